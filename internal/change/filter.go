@@ -1,0 +1,69 @@
+package change
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+)
+
+const keyHashBytes = 8
+
+// ComputeKeyHash returns the hash that stands for key in a change of KindKeyHash.
+func ComputeKeyHash(key []byte) uint64 { return xxh3.Hash(key) }
+
+// GetKeyHash returns the ComputeKeyHash of the changed key, for a change of any Kind.
+func (c *Change) GetKeyHash() uint64 {
+	if c.Kind == KindKeyHash {
+		return binary.LittleEndian.Uint64(c.Key)
+	}
+	return ComputeKeyHash(c.Key)
+}
+
+// Filter selects the changes of a subscription or the rows of a snapshot.
+type Filter struct {
+	Slots keyspace.SlotRange
+	// Tables lists the selected tables. Empty selects all.
+	Tables []string
+	// IncludesPrivate selects private keys too, whatever their slot. It never crosses a subscription.
+	IncludesPrivate bool
+	// HashesOnly replaces each selected change by one of KindKeyHash.
+	HashesOnly bool
+}
+
+// Matches reports whether f selects change. A hash has no table, so only its slot is compared.
+func (f *Filter) Matches(change *Change) bool {
+	if change.Kind == KindKeyHash {
+		return f.Slots.Contains(change.Slot)
+	}
+	if keyspace.IsPrivate(change.Key) {
+		return f.IncludesPrivate
+	}
+	if !f.Slots.Contains(change.Slot) {
+		return false
+	}
+	if len(f.Tables) == 0 {
+		return true
+	}
+	table := keyspace.GetTable(change.Key)
+	return slices.ContainsFunc(f.Tables, func(selected string) bool { return selected == string(table) })
+}
+
+// AppendMatches appends to output the changes of input that f selects and whose Index exceeds after.
+func (f *Filter) AppendMatches(output, input Batch, after freshness.CommitIndex) Batch {
+	var hash [keyHashBytes]byte
+	for change := range input.All() {
+		if change.Index <= after || !f.Matches(&change) {
+			continue
+		}
+		if f.HashesOnly {
+			binary.LittleEndian.PutUint64(hash[:], change.GetKeyHash())
+			change.Kind, change.Key, change.Value = KindKeyHash, hash[:], nil
+		}
+		output = output.Append(change)
+	}
+	return output
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package clock
+
+// NewSystem returns the runtime's monotonic clock. Outside Linux it may omit suspend, so these
+// platforms are for clients and development, not for production nodes.
+func NewSystem() Clock { return NewRuntime() }

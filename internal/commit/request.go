@@ -1,0 +1,72 @@
+// Package commit defines write transactions and carries them from a cache to the source.
+package commit
+
+import (
+	"github.com/betterfield/freshpath/internal/freshness"
+)
+
+// Condition requires that Key has Version when the transaction commits. Zero requires its absence.
+type Condition struct {
+	Key     []byte
+	Version freshness.CommitIndex
+}
+
+// Write sets or deletes one key. Of several writes to one key in a Request, the last one counts.
+type Write struct {
+	Key      []byte
+	Value    []byte
+	IsDelete bool
+}
+
+// Request is one atomic transaction.
+type Request struct {
+	// ID makes retries idempotent for at least a minute. It may be empty.
+	ID         []byte
+	Conditions []Condition
+	Writes     []Write
+}
+
+// Outcome says whether a Request took effect.
+type Outcome uint8
+
+// The outcomes. The zero value promises nothing.
+const (
+	// OutcomeUnknown means that the transaction may or may not commit.
+	OutcomeUnknown Outcome = iota
+	// OutcomeCommitted means that the transaction is saved on a majority.
+	OutcomeCommitted
+	// OutcomeConflict means that a Condition failed and nothing was written.
+	OutcomeConflict
+	// OutcomeUnavailable means that nothing was or will be written.
+	OutcomeUnavailable
+	// OutcomeInvalid means that the Request is malformed and nothing was written.
+	OutcomeInvalid
+)
+
+// Result is the reply to a Request.
+type Result struct {
+	Outcome Outcome
+	// Index is the commit index of a committed transaction. For a conflict it is an index at which
+	// the Conflicts were current.
+	Index freshness.CommitIndex
+	// DeletedCount is the number of distinct deleted keys that existed.
+	DeletedCount int
+	// Conflicts lists each failed Condition's key with its current version.
+	Conflicts []Condition
+	// Reason explains an unknown, unavailable or invalid outcome.
+	Reason string
+}
+
+// Sequence commits the requests of one client connection in the order of their submission.
+type Sequence interface {
+	// Submit validates request and starts its commit without waiting for earlier ones. It does not
+	// block and does not retain request. onResult is called exactly once, within 2.5 s, on any
+	// goroutine, possibly before Submit returns; it must not block.
+	Submit(request *Request, onResult func(Result))
+}
+
+// Committer is the write side of a cache.
+type Committer interface {
+	// NewSequence is cheap, and a Sequence needs no closing.
+	NewSequence() Sequence
+}

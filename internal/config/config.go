@@ -1,0 +1,114 @@
+// Package config loads and validates the cluster-wide configuration, and maps keys to paths.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+)
+
+// ErrInvalidKey reports a key that is too long or belongs to no configured table.
+var ErrInvalidKey = errors.New("invalid key")
+
+// Config is a validated configuration. It is immutable once it is shared.
+type Config struct {
+	// Paths are sorted by budget, tightest first, and then by name.
+	Paths []*Path
+	// Tables are the base tables and views of all paths.
+	Tables     []*Table
+	Escalation Escalation
+	Cache      Cache
+}
+
+// Path is a named set of tables with one budget and one policy.
+type Path struct {
+	Name string
+	// Index is the position in Config.Paths. It can differ between two configurations.
+	Index  int
+	Policy freshness.Policy
+	Limits freshness.Limits
+	// Weight is the path's relative share of the escalation cap under contention.
+	Weight int
+	Tables []*Table
+}
+
+// Table is a base table or a view.
+type Table struct {
+	Name string
+	// Index is the position in Config.Tables. It can differ between two configurations.
+	Index int
+	Path  *Path
+	// View is nil for a base table.
+	View *View
+	// AffectedPaths are Path and the paths of all views over this table, direct or not. A commit
+	// that writes the table raises the session's floor on each.
+	AffectedPaths []*Path
+}
+
+// BypassForm selects what a cache's bypass stream carries.
+type BypassForm string
+
+// The bypass forms.
+const (
+	// BypassValues streams changed keys with their values.
+	BypassValues BypassForm = "values"
+	// BypassHashes streams only hashes of changed keys.
+	BypassHashes BypassForm = "hashes"
+	// BypassAuto streams values, and hashes while values do not fit the bandwidth or the memory.
+	BypassAuto BypassForm = "auto"
+)
+
+// Escalation limits the load that the read path puts on the source, across the whole cluster.
+type Escalation struct {
+	// MaxRate is in key reads and bypass requests per second.
+	MaxRate int
+	// MaxBypassBandwidth is in bytes per second. Zero turns bypass streams off.
+	MaxBypassBandwidth int64
+	BypassForm         BypassForm
+}
+
+// Cache configures each cache node.
+type Cache struct {
+	// MaxMemory is in bytes.
+	MaxMemory int64
+	// DeliveryReserve is the part of a budget that Redis and HTTP replies keep for their delivery.
+	DeliveryReserve time.Duration
+}
+
+// FindTable returns the table called name, or nil. A linear search beats hashing at this size.
+func (c *Config) FindTable(name []byte) *Table {
+	for _, table := range c.Tables {
+		if table.Name == string(name) {
+			return table
+		}
+	}
+	return nil
+}
+
+// FindPath returns the path called name, or nil.
+func (c *Config) FindPath(name string) *Path {
+	for _, path := range c.Paths {
+		if path.Name == name {
+			return path
+		}
+	}
+	return nil
+}
+
+// ResolveKey returns the table of key, or an error that wraps ErrInvalidKey.
+func (c *Config) ResolveKey(key []byte) (*Table, error) {
+	if len(key) > keyspace.MaxKeyBytes {
+		return nil, fmt.Errorf("%w: length=%d exceeds the limit of %d bytes", ErrInvalidKey, len(key), keyspace.MaxKeyBytes)
+	}
+	name := keyspace.GetTable(key)
+	if table := c.FindTable(name); table != nil {
+		return table, nil
+	}
+	if name == nil {
+		return nil, fmt.Errorf("%w: key=%.80q has no table, expected table:rest", ErrInvalidKey, key)
+	}
+	return nil, fmt.Errorf("%w: unknown table %.80q: no path lists it", ErrInvalidKey, name)
+}

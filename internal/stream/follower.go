@@ -1,0 +1,157 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+// Sink receives a stream, on one goroutine. An error ends the Follower.
+type Sink interface {
+	// ApplySegment makes the changes readable. The segment starts at the Sink's position and advances
+	// it, and the Sink may keep it.
+	ApplySegment(segment change.Segment) error
+	// BeginReset starts to replace the Sink's content by the state at index, above its position.
+	BeginReset(index freshness.CommitIndex) (change.Restore, error)
+}
+
+// Candidate is a node that a Follower may subscribe to.
+type Candidate struct {
+	Node topology.Node
+	// IsLastResort excludes the node while any other candidate is reachable, however far that one lags.
+	IsLastResort bool
+	// AcquireTicket, if set, returns the Request.Ticket of a bypass stream.
+	AcquireTicket func(ctx context.Context) ([]byte, error)
+}
+
+// FollowerOptions configure a Follower.
+type FollowerOptions struct {
+	// Request is the subscription. The Follower sets its From and Ticket.
+	Request Request
+	// ListCandidates returns the current candidates, the most preferred first.
+	ListCandidates func() []Candidate
+	// GetBudget returns the tightest budget that depends on the stream. An upstream whose age exceeds
+	// ComputeLagThreshold of it is ejected if another is better.
+	GetBudget func() time.Duration
+	// Pool, for wire.ServiceRead, measures the candidates.
+	Pool *routing.Pool
+	Sink Sink
+	// Tracker starts at the Sink's position, and follows it.
+	Tracker *Tracker
+}
+
+// Follower keeps a Sink up to date from the best of several upstreams.
+type Follower struct {
+	FollowerOptions
+	env      *environment.Environment
+	queue    *eventQueue
+	upstream atomic.Pointer[topology.Node]
+	// receivedPosition is the position that the Sink will have once the queue is empty.
+	receivedPosition freshness.CommitIndex
+	failures         map[string]failure
+}
+
+// failure is why the last subscription to a candidate ended.
+type failure struct {
+	at time.Time
+	// truncatedAt is the position that the candidate's log did not reach, or zero.
+	truncatedAt freshness.CommitIndex
+}
+
+// NewFollower returns a Follower that is idle until Run.
+func NewFollower(env *environment.Environment, options FollowerOptions) *Follower {
+	return &Follower{
+		FollowerOptions: options, env: env, queue: newEventQueue(env.InjectedLag),
+		receivedPosition: options.Tracker.Load().Position, failures: map[string]failure{},
+	}
+}
+
+// GetUpstream returns the node of the current subscription, or nil.
+func (f *Follower) GetUpstream() *topology.Node { return f.upstream.Load() }
+
+// Run follows until ctx ends, when it returns nil, or the Sink fails. With ResetNever it returns
+// change.ErrTruncated when no reachable candidate can continue from the position. It may be called once.
+func (f *Follower) Run(ctx context.Context) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return f.applyEvents(groupCtx) })
+	group.Go(func() error { return f.receiveEvents(groupCtx) })
+	return group.Wait()
+}
+
+func (f *Follower) receiveEvents(ctx context.Context) error {
+	var next *Candidate
+	for ctx.Err() == nil {
+		if next == nil {
+			next = f.selectCandidate(ctx)
+		}
+		if next == nil {
+			watch.Sleep(ctx, pollInterval)
+			continue
+		}
+		current, position := *next, f.receivedPosition
+		// A reset costs a snapshot or a cache's content, so every other candidate gets a turn first.
+		mayReset := position == 0 || f.failures[current.Node.Name].truncatedAt == position
+		if mayReset && f.Request.Reset == ResetNever {
+			return change.ErrTruncated
+		}
+		var err error
+		if next, err = f.followCandidate(ctx, current, mayReset); err == nil || ctx.Err() != nil {
+			continue
+		}
+		outcome := failure{at: time.Now()}
+		if errors.Is(err, change.ErrTruncated) {
+			outcome.truncatedAt = f.receivedPosition
+		}
+		if time.Since(f.failures[current.Node.Name].at) > failureLogInterval {
+			f.env.Logger.Info("subscription ended", "dataset", f.Request.Dataset, "upstream", current.Node.Name, "error", err)
+		}
+		f.failures[current.Node.Name] = outcome
+	}
+	return nil
+}
+
+// applyEvents publishes each position and watermark only after the Sink has applied its changes.
+func (f *Follower) applyEvents(ctx context.Context) error {
+	var restore change.Restore
+	defer func() {
+		if restore != nil {
+			restore.Abort()
+		}
+	}()
+	for {
+		next, ok := f.queue.pop(ctx)
+		if !ok {
+			return nil
+		}
+		var err error
+		switch next.kind {
+		case eventUpdate:
+			if next.segment.Through > next.segment.From {
+				err = f.Sink.ApplySegment(next.segment)
+			}
+		case eventResetBegin:
+			restore, err = f.Sink.BeginReset(next.resetIndex)
+		case eventResetRows:
+			err = restore.AddRows(next.segment.Changes)
+		case eventResetCommit:
+			err, restore = restore.Commit(), nil
+		case eventResetAbort:
+			restore.Abort()
+			restore = nil
+		}
+		if err != nil {
+			return err
+		}
+		f.Tracker.Advance(next.segment.Through, next.watermark)
+	}
+}

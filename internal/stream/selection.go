@@ -1,0 +1,195 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+const (
+	// pollInterval separates two measurements of the candidates while the upstream is unhealthy.
+	pollInterval = 100 * time.Millisecond
+	// pollStagger is how long a candidate may be silent before the next one is asked too.
+	pollStagger = 15 * time.Millisecond
+	// A measurement waits pollTimeout for a first reply, and pollGrace after it for a better one.
+	pollTimeout = 2 * time.Second
+	pollGrace   = 300 * time.Millisecond
+	// A preferred candidate takes over after it was healthy in returnPollCount consecutive measurements.
+	returnPollInterval = time.Second
+	returnPollCount    = 2
+	// failureBackoff excludes a candidate whose subscription has just failed.
+	failureBackoff     = 250 * time.Millisecond
+	failureLogInterval = 10 * time.Second
+	// An upstream counts as stalled after stallMargin plus three idle intervals without a frame.
+	stallMargin = 80 * time.Millisecond
+	// silenceTimeout ends a subscription even if no other candidate is younger.
+	silenceTimeout = 3 * time.Second
+	// busyGrace is how long after a connect, a reset or a full queue an upstream's age is not judged.
+	busyGrace = 300 * time.Millisecond
+	// minImprovement is how much younger a healthy candidate must be than an unhealthy upstream.
+	minImprovement = 50 * time.Millisecond
+)
+
+// ComputeLagThreshold returns the age above which a stream with this budget is lagging. It leaves
+// time to switch before the budget runs out, and lies above the age that three regions cause.
+func ComputeLagThreshold(budget time.Duration) time.Duration {
+	return min(max(budget/4, 400*time.Millisecond), 10*time.Second)
+}
+
+// ComputeIdleInterval returns the Request.IdleInterval for a stream with this budget.
+func ComputeIdleInterval(budget time.Duration) time.Duration {
+	return min(max(budget/100, minIdleInterval), 100*time.Millisecond)
+}
+
+// measurement is a reachable candidate with its age.
+type measurement struct {
+	candidate Candidate
+	rank      int
+	moment    freshness.Moment
+}
+
+// selectCandidate returns the best reachable candidate, or nil.
+func (f *Follower) selectCandidate(ctx context.Context) *Candidate {
+	threshold := ComputeLagThreshold(f.GetBudget())
+	candidates := f.ListCandidates()
+	for _, isLastResort := range []bool{false, true} {
+		tier := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.IsLastResort != isLastResort })
+		if best := f.measureCandidates(ctx, tier, threshold); best != nil {
+			return &best.candidate
+		}
+	}
+	return nil
+}
+
+// measureCandidates returns the first candidate to report an age within threshold, asking them in
+// order; otherwise the least bad one, or nil if none is reachable.
+func (f *Follower) measureCandidates(ctx context.Context, candidates []Candidate, threshold time.Duration) *measurement {
+	candidates = slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool {
+		return time.Since(f.failures[c.Node.Name].at) < failureBackoff
+	})
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	results := make(chan *measurement, len(candidates))
+	var best *measurement
+	var graceEnded <-chan time.Time
+	for startedCount, finishedCount := 0, 0; finishedCount < len(candidates); {
+		var staggerEnded <-chan time.Time
+		if startedCount < len(candidates) {
+			go f.measureCandidate(ctx, measurement{candidate: candidates[startedCount], rank: startedCount}, results)
+			startedCount++
+			staggerEnded = time.After(pollStagger)
+		}
+		select {
+		case <-staggerEnded:
+		case <-graceEnded:
+			return best
+		case result := <-results:
+			finishedCount++
+			if result == nil {
+				continue
+			}
+			now := f.env.Clock.Now()
+			if result.moment.ComputeAge(now) <= threshold {
+				return result
+			}
+			if best == nil {
+				best, graceEnded = result, time.After(pollGrace)
+			} else {
+				best = selectLessStale(best, result, now, threshold)
+			}
+		}
+	}
+	return best
+}
+
+func (f *Follower) measureCandidate(ctx context.Context, result measurement, results chan<- *measurement) {
+	status, err := FetchStatus(ctx, f.env.Clock, f.Pool.GetPeer(result.candidate.Node.NodeAddress), &f.Request)
+	if err != nil {
+		results <- nil
+		return
+	}
+	result.moment = status.Moment
+	results <- &result
+}
+
+// selectLessStale returns the preferred of two lagging candidates unless the other is clearly younger.
+func selectLessStale(a, b *measurement, now clock.Time, threshold time.Duration) *measurement {
+	if b.rank < a.rank {
+		a, b = b, a
+	}
+	if isClearlyYounger(b.moment.ComputeAge(now), a.moment.ComputeAge(now), threshold) {
+		return b
+	}
+	return a
+}
+
+// isClearlyYounger is the hysteresis that keeps a Follower from flapping when every candidate lags.
+func isClearlyYounger(age, otherAge, threshold time.Duration) bool {
+	return age != freshness.UnknownAge && age < otherAge-max(threshold, otherAge/4)
+}
+
+// waitForBetterCandidate returns a candidate to switch to, an error if the upstream must be left
+// without one, or neither when ctx ends.
+func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, error) {
+	nextReturnPoll, healthyCount := time.Now().Add(returnPollInterval), 0
+	for watch.Sleep(ctx, max(pollInterval/2, s.Request.IdleInterval)) {
+		candidates := s.ListCandidates()
+		rank := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Node.Name == s.candidate.Node.Name })
+		if rank < 0 {
+			return nil, errors.New("the upstream is no longer a candidate")
+		}
+		threshold := ComputeLagThreshold(s.GetBudget())
+		now := s.env.Clock.Now()
+		silence := now.Sub(clock.Time(s.lastFrameAt.Load()))
+		switch {
+		case silence > silenceTimeout:
+			return nil, fmt.Errorf("no frame for %v", silence.Round(time.Millisecond))
+		case now.Sub(clock.Time(s.busyAt.Load())) < busyGrace || s.isResetting.Load():
+		case silence > stallMargin+3*s.Request.IdleInterval || s.computeUpstreamAge(now) > threshold:
+			if better := s.findYoungerCandidate(ctx, slices.Delete(slices.Clone(candidates), rank, rank+1), threshold); better != nil {
+				return better, nil
+			}
+			watch.Sleep(ctx, pollInterval/2)
+		case rank > 0 && time.Now().After(nextReturnPoll):
+			returnThreshold := threshold * 4 / 5
+			best := s.measureCandidates(ctx, excludeLastResorts(candidates[:rank]), returnThreshold)
+			nextReturnPoll = time.Now().Add(returnPollInterval)
+			if best == nil || best.moment.ComputeAge(s.env.Clock.Now()) > returnThreshold && !s.candidate.IsLastResort {
+				healthyCount = 0
+			} else if healthyCount++; healthyCount >= returnPollCount {
+				return &best.candidate, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (s *subscription) computeUpstreamAge(now clock.Time) time.Duration {
+	return freshness.Moment(s.upstreamMoment.Load()).ComputeAge(now)
+}
+
+func (s *subscription) findYoungerCandidate(ctx context.Context, others []Candidate, threshold time.Duration) *Candidate {
+	if !s.candidate.IsLastResort {
+		others = excludeLastResorts(others)
+	}
+	best := s.measureCandidates(ctx, others, threshold)
+	if best == nil {
+		return nil
+	}
+	now := s.env.Clock.Now()
+	age, upstreamAge := best.moment.ComputeAge(now), s.computeUpstreamAge(now)
+	if age <= threshold && age < upstreamAge-minImprovement || isClearlyYounger(age, upstreamAge, threshold) {
+		return &best.candidate
+	}
+	return nil
+}
+
+func excludeLastResorts(candidates []Candidate) []Candidate {
+	return slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.IsLastResort })
+}

@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"github.com/betterfield/freshpath/internal/codec"
+)
+
+// The frame kinds of a connection that carries calls. Each payload starts with the call's ID.
+const (
+	kindReply Kind = iota + 1
+	kindError
+	// MethodPing has an empty request and reply. ServeCalls answers it.
+	MethodPing
+	// MethodRead carries a lookup.Batch.
+	MethodRead
+	// MethodStatus asks for the position and age of a dataset.
+	MethodStatus
+	// MethodCommit carries a commit.Request.
+	MethodCommit
+	// FirstServiceMethod starts the methods that only one service uses.
+	FirstServiceMethod Kind = 32
+)
+
+// Call is a received request. It is a small value that may be copied to reply later.
+type Call struct {
+	Method Kind
+	// Payload is valid only until the handler returns.
+	Payload []byte
+
+	conn *Conn
+	id   uint64
+}
+
+// Reply answers the call from any goroutine. It does not block.
+func (c Call) Reply(encode Encoder) { c.sendResponse(c.conn.Send, kindReply, encode) }
+
+// ReplyInline answers the call before its handler returns. Replies to pipelined calls then share
+// one write call, with no goroutine switch.
+func (c Call) ReplyInline(encode Encoder) { c.sendResponse(c.conn.queueFrame, kindReply, encode) }
+
+// Fail answers the call with a RemoteError, from any goroutine.
+func (c Call) Fail(err error) {
+	c.sendResponse(c.conn.Send, kindError, EncodeBytes([]byte(err.Error())))
+}
+
+// sendResponse closes the connection if the response cannot be queued, so that no call is lost silently.
+func (c Call) sendResponse(send func(Kind, Encoder) error, kind Kind, encode Encoder) {
+	if err := send(kind, prependID(c.id, encode)); err != nil {
+		c.conn.CloseWithCause(err)
+	}
+}
+
+func prependID(id uint64, encode Encoder) Encoder {
+	return func(buffer []byte) []byte {
+		buffer = codec.AppendUint(buffer, id)
+		if encode == nil {
+			return buffer
+		}
+		return encode(buffer)
+	}
+}
+
+// readCallFrame reads a frame and splits off its ID.
+func readCallFrame(conn *Conn) (kind Kind, id uint64, payload []byte, err error) {
+	kind, payload, err = conn.ReadFrame()
+	if err != nil {
+		return 0, 0, nil, err
+	}
+	decoder := codec.NewDecoder(payload)
+	id, payload = decoder.ReadUint(), decoder.ReadRemaining()
+	if err := decoder.Finish(); err != nil {
+		conn.CloseWithCause(err)
+		return 0, 0, nil, err
+	}
+	return kind, id, payload, nil
+}
+
+// ServeCalls passes each request to handle, in order and on this goroutine, until conn closes.
+// A handle that blocks delays the later requests of conn.
+func ServeCalls(conn *Conn, handle func(Call)) {
+	for {
+		method, id, payload, err := readCallFrame(conn)
+		if err != nil {
+			return
+		}
+		if call := (Call{Method: method, Payload: payload, conn: conn, id: id}); method == MethodPing {
+			call.ReplyInline(nil)
+		} else {
+			handle(call)
+		}
+		if !conn.hasBufferedFrame() || conn.GetBacklogBytes() > maxRetainedBytes {
+			if conn.flush() != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,240 @@
+// Package wire is the binary protocol between nodes, and between the Go client and a cache: framed
+// connections, a versioned handshake, and multiplexed calls.
+//
+// A frame is a little-endian uint32 payload length, one Kind byte and the payload. No lock is held
+// while a socket blocks.
+package wire
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+)
+
+const (
+	// MaxPayloadBytes bounds one frame.
+	MaxPayloadBytes = 256 << 20
+	// maxBacklogBytes bounds the unsent output of a connection; Send fails beyond it.
+	maxBacklogBytes  = 64 << 20
+	headerBytes      = 5
+	readBufferBytes  = 32 << 10
+	maxRetainedBytes = 1 << 20
+)
+
+// ErrBacklogged reports that the peer does not read fast enough. The frame was not queued.
+var ErrBacklogged = errors.New("connection output is backlogged")
+
+// Kind is the type of a frame. Each service defines its own.
+type Kind uint8
+
+// Encoder appends a payload to buffer. It runs under the connection's lock and must not block.
+type Encoder func(buffer []byte) []byte
+
+// EncodeBytes returns an Encoder of a finished payload.
+func EncodeBytes(payload []byte) Encoder {
+	return func(buffer []byte) []byte { return append(buffer, payload...) }
+}
+
+// Conn is a framed connection. One goroutine reads; any number may write.
+type Conn struct {
+	// Peer is the other side's handshake.
+	Peer Hello
+
+	socket       net.Conn
+	reader       *bufio.Reader
+	payloadLimit int
+	largePayload []byte
+
+	mutex         sync.Mutex
+	output, spare []byte
+	isFlushing    bool
+	closeCause    error
+
+	flushRequests chan struct{}
+	closed        chan struct{}
+}
+
+func newConn(socket net.Conn) *Conn {
+	c := &Conn{
+		socket:        socket,
+		reader:        bufio.NewReaderSize(socket, readBufferBytes),
+		payloadLimit:  maxHelloBytes,
+		flushRequests: make(chan struct{}, 1),
+		closed:        make(chan struct{}),
+	}
+	go c.runFlusher()
+	return c
+}
+
+// ReadFrame returns the next frame. The payload is valid until the next call.
+func (c *Conn) ReadFrame() (Kind, []byte, error) {
+	kind, payload, err := c.readFrame()
+	if err != nil {
+		c.CloseWithCause(err)
+		return 0, nil, c.GetCloseCause()
+	}
+	return kind, payload, nil
+}
+
+func (c *Conn) readFrame() (Kind, []byte, error) {
+	header, err := c.reader.Peek(headerBytes)
+	if err != nil {
+		return 0, nil, err
+	}
+	length, kind := int(binary.LittleEndian.Uint32(header)), Kind(header[4])
+	if length > c.payloadLimit {
+		return 0, nil, fmt.Errorf("frame length=%d exceeds the limit of %d bytes", length, c.payloadLimit)
+	}
+	if headerBytes+length <= readBufferBytes {
+		frame, err := c.reader.Peek(headerBytes + length)
+		if err != nil {
+			return 0, nil, err
+		}
+		_, err = c.reader.Discard(len(frame))
+		return kind, slices.Clip(frame[headerBytes:]), err
+	}
+	if _, err := c.reader.Discard(headerBytes); err != nil {
+		return 0, nil, err
+	}
+	// The buffer grows with the bytes that arrive, so a false length allocates little.
+	payload := c.largePayload[:0]
+	for len(payload) < length {
+		start, count := len(payload), min(length-len(payload), max(len(payload), maxRetainedBytes))
+		payload = slices.Grow(payload, count)[:start+count]
+		if _, err := io.ReadFull(c.reader, payload[start:]); err != nil {
+			return 0, nil, err
+		}
+	}
+	if cap(payload) <= 2*maxRetainedBytes {
+		c.largePayload = payload
+	}
+	return kind, slices.Clip(payload), nil
+}
+
+// hasBufferedFrame reports whether ReadFrame can return without reading the socket.
+func (c *Conn) hasBufferedFrame() bool {
+	if c.reader.Buffered() < headerBytes {
+		return false
+	}
+	header, err := c.reader.Peek(headerBytes)
+	return err == nil && c.reader.Buffered() >= headerBytes+int(binary.LittleEndian.Uint32(header))
+}
+
+// Send queues a frame and returns at once. Concurrent frames share one write call.
+func (c *Conn) Send(kind Kind, encode Encoder) error {
+	if err := c.queueFrame(kind, encode); err != nil {
+		return err
+	}
+	select {
+	case c.flushRequests <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// Write sends a frame on the calling goroutine. It gives a connection's only writer back-pressure.
+func (c *Conn) Write(kind Kind, encode Encoder) error {
+	if err := c.queueFrame(kind, encode); err != nil {
+		return err
+	}
+	return c.flush()
+}
+
+// GetBacklogBytes returns the size of the frames that wait behind the current write call.
+func (c *Conn) GetBacklogBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.output)
+}
+
+func (c *Conn) queueFrame(kind Kind, encode Encoder) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	start := len(c.output)
+	switch {
+	case c.closeCause != nil:
+		return c.closeCause
+	case start > maxBacklogBytes:
+		return ErrBacklogged
+	}
+	c.output = append(c.output, 0, 0, 0, 0, byte(kind))
+	if encode != nil {
+		c.output = encode(c.output)
+	}
+	length := len(c.output) - start - headerBytes
+	if length > MaxPayloadBytes {
+		c.output = c.output[:start]
+		return fmt.Errorf("frame length=%d exceeds the limit of %d bytes", length, MaxPayloadBytes)
+	}
+	binary.LittleEndian.PutUint32(c.output[start:], uint32(length))
+	return nil
+}
+
+// flush writes all queued frames, unless another goroutine is already doing so.
+func (c *Conn) flush() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isFlushing {
+		return c.closeCause
+	}
+	c.isFlushing = true
+	for len(c.output) > 0 && c.closeCause == nil {
+		frames := c.output
+		c.output, c.spare = c.spare[:0], nil
+		c.mutex.Unlock()
+		if _, err := c.socket.Write(frames); err != nil {
+			c.CloseWithCause(err)
+		}
+		c.mutex.Lock()
+		if cap(frames) <= 2*maxRetainedBytes {
+			c.spare = frames
+		}
+	}
+	c.isFlushing = false
+	return c.closeCause
+}
+
+func (c *Conn) runFlusher() {
+	for {
+		select {
+		case <-c.flushRequests:
+			if c.flush() != nil {
+				return
+			}
+		case <-c.closed:
+			return
+		}
+	}
+}
+
+// Close closes the connection and discards queued frames.
+func (c *Conn) Close() { c.CloseWithCause(net.ErrClosed) }
+
+// CloseWithCause is Close, after which every operation returns the first cause.
+func (c *Conn) CloseWithCause(cause error) {
+	c.mutex.Lock()
+	isFirst := c.closeCause == nil
+	if isFirst {
+		c.closeCause = cause
+	}
+	c.mutex.Unlock()
+	if isFirst {
+		close(c.closed)
+		_ = c.socket.Close()
+	}
+}
+
+// Closed returns a channel that is closed with the connection.
+func (c *Conn) Closed() <-chan struct{} { return c.closed }
+
+// GetCloseCause returns why the connection closed, or nil while it is open.
+func (c *Conn) GetCloseCause() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.closeCause
+}
