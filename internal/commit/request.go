@@ -1,4 +1,5 @@
-// Package commit defines write transactions and carries them from a cache to the source.
+// Package commit defines write transactions, their results and their binary encodings. The Go client
+// imports it, so it depends on no server package.
 package commit
 
 import (
@@ -21,9 +22,12 @@ type Write struct {
 // Request is one atomic transaction.
 type Request struct {
 	// ID makes retries idempotent for at least a minute. It may be empty.
-	ID         []byte
-	Conditions []Condition
-	Writes     []Write
+	ID []byte
+	// IsFirstAttempt promises that no earlier request had this ID. Without it, a request with an ID
+	// never gets OutcomeUnavailable, because an earlier attempt may have committed.
+	IsFirstAttempt bool
+	Conditions     []Condition
+	Writes         []Write
 }
 
 // Outcome says whether a Request took effect.
