@@ -1,0 +1,2 @@
+views:
+  card: {inputs: [price, stock]}

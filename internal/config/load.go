@@ -1,0 +1,129 @@
+package config
+
+import (
+	_ "embed" // The defaults are YAML, read by the same code as a user's file.
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/yamlfile"
+)
+
+const (
+	minCacheMemory     = 64 << 10
+	maxEscalationRate  = 100_000_000
+	maxDeliveryReserve = time.Minute
+)
+
+var (
+	//go:embed default.yaml
+	defaultYAML []byte
+	//go:embed default_views.yaml
+	defaultViewsYAML []byte
+)
+
+// Default returns a new copy of the default configuration.
+func Default() *Config {
+	cfg, err := Parse("(defaults)", nil)
+	if err != nil {
+		panic(fmt.Sprintf("the embedded default configuration is invalid: %v", err))
+	}
+	return cfg
+}
+
+// Load reads a configuration file. An empty fileName gives the defaults.
+func Load(fileName string) (*Config, error) {
+	if fileName == "" {
+		return Default(), nil
+	}
+	content, err := yamlfile.ReadFile(fileName)
+	if err != nil {
+		return nil, fmt.Errorf("read configuration: %w", err)
+	}
+	return Parse(fileName, content)
+}
+
+// Parse applies content to the defaults: `paths` replaces the default paths as a whole, `views`
+// adds or replaces views by name, and any other omitted field keeps its default. Each error names
+// fileName, a line and a field.
+func Parse(fileName string, content []byte) (*Config, error) {
+	b := &builder{config: &Config{}}
+	if err := b.readFile("default.yaml", defaultYAML, true); err != nil {
+		return nil, err
+	}
+	if err := b.readFile("default_views.yaml", defaultViewsYAML, true); err != nil {
+		return nil, err
+	}
+	if err := b.readFile(fileName, content, false); err != nil {
+		return nil, err
+	}
+	b.linkTables()
+	for _, document := range b.documents {
+		if err := document.GetError(); err != nil {
+			return nil, err
+		}
+	}
+	return b.config, nil
+}
+
+// builder accumulates the files that make one Config.
+type builder struct {
+	config    *Config
+	documents []*yamlfile.Document
+	paths     []pathDeclaration
+	views     []viewDeclaration
+}
+
+type viewDeclaration struct {
+	view      *View
+	field     yamlfile.Field
+	isDefault bool
+}
+
+func (b *builder) readFile(fileName string, content []byte, isDefault bool) error {
+	document, err := yamlfile.Parse(fileName, content)
+	if err != nil {
+		return err
+	}
+	b.documents = append(b.documents, document)
+	fields := document.Root.GetMapping("paths", "views", "escalation", "cache")
+	if paths := fields["paths"]; paths.Node != nil {
+		if !isDefault {
+			b.paths = nil
+		}
+		b.paths = append(b.paths, parsePaths(paths)...)
+	}
+	for _, field := range listBoundedEntries(fields["views"], MaxTableCount) {
+		checkName(field, "view", field.Name)
+		b.views = slices.DeleteFunc(b.views, func(other viewDeclaration) bool { return other.field.Name == field.Name })
+		b.views = append(b.views, viewDeclaration{view: parseView(field), field: field, isDefault: isDefault})
+	}
+	b.config.Escalation.applyField(fields["escalation"])
+	b.config.Cache.applyField(fields["cache"])
+	return document.GetError()
+}
+
+func listBoundedEntries(field yamlfile.Field, maxCount int) []yamlfile.Field {
+	entries := field.ListEntries()
+	if len(entries) > maxCount {
+		field.Fail("%d entries exceed the limit of %d", len(entries), maxCount)
+		return entries[:maxCount]
+	}
+	return entries
+}
+
+func (e *Escalation) applyField(field yamlfile.Field) {
+	fields := field.GetMapping("max_rate", "max_bypass_bandwidth", "bypass_form")
+	e.MaxRate = fields["max_rate"].ParseInt(e.MaxRate, 0, maxEscalationRate)
+	e.MaxBypassBandwidth = fields["max_bypass_bandwidth"].ParseSize(e.MaxBypassBandwidth)
+	e.BypassForm = yamlfile.ParseChoice(fields["bypass_form"], e.BypassForm, BypassAuto, BypassValues, BypassHashes)
+}
+
+func (c *Cache) applyField(field yamlfile.Field) {
+	fields := field.GetMapping("max_memory", "delivery_reserve")
+	c.MaxMemory = fields["max_memory"].ParseSize(c.MaxMemory)
+	if fields["max_memory"].IsSet() && c.MaxMemory < minCacheMemory {
+		fields["max_memory"].Fail("%d bytes is below the minimum of 64KiB; a plain integer is bytes", c.MaxMemory)
+	}
+	c.DeliveryReserve = fields["delivery_reserve"].ParseDuration(c.DeliveryReserve, 0, maxDeliveryReserve)
+}
