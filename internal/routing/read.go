@@ -11,8 +11,9 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-// At most one read in hedgeCost is hedged, after a burst of maxHedgeDebt/hedgeCost. The burst covers
-// the reads in flight when a node stalls; the ratio keeps hedges from amplifying an overload.
+// At most one read in hedgeCost goes to a second live peer, after a burst of maxHedgeDebt/hedgeCost.
+// The burst covers the reads in flight when a node stalls; the ratio keeps hedges from amplifying an
+// overload or an outage that every peer shares.
 const (
 	hedgeCost    = 20
 	maxHedgeDebt = 4096 * hedgeCost
@@ -61,6 +62,14 @@ func (p *Pool) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int,
 	}
 }
 
+func (p *Pool) admitHedge() bool {
+	if p.hedgeDebt.Load() > maxHedgeDebt {
+		return false
+	}
+	p.hedgeDebt.Add(hedgeCost)
+	return true
+}
+
 type hedgedRead struct {
 	pool    *Pool
 	batch   *lookup.Batch
@@ -102,6 +111,7 @@ func (r *hedgedRead) run(ctx context.Context) (failure string) {
 	timer := time.NewTimer(min(hedgeDelay, r.options.Timeout))
 	defer timer.Stop()
 	for {
+		var mayContinue bool
 		select {
 		case <-ctx.Done():
 			return ctx.Err().Error()
@@ -110,13 +120,14 @@ func (r *hedgedRead) run(ctx context.Context) (failure string) {
 				r.hasTimedOut = true
 				return fmt.Sprintf("no reply from address=%s within %v", r.attempts[0].peer.Address, r.options.Timeout)
 			}
-			if r.pool.hedgeDebt.Load() > maxHedgeDebt {
+			if !r.pool.admitHedge() {
 				timer.Reset(min(hedgeDelay, time.Until(deadline)))
 				continue
 			}
-			r.pool.hedgeDebt.Add(hedgeCost)
+			mayContinue = true
 		case event := <-r.events:
-			if err := r.handleEvent(event); err != nil {
+			err := r.handleEvent(event)
+			if err != nil {
 				failure = err.Error()
 			}
 			if !r.attempts[event.attemptIndex].isDone {
@@ -125,9 +136,10 @@ func (r *hedgedRead) run(ctx context.Context) (failure string) {
 			if len(r.openIndexes) == 0 {
 				return ""
 			}
+			mayContinue = err != nil || r.replyCount < r.options.MaxReplies && r.pool.admitHedge()
 		}
 		isStarted = false
-		if r.replyCount < r.options.MaxReplies {
+		if mayContinue && r.replyCount < r.options.MaxReplies {
 			hedgeDelay, isStarted = r.startAttempt(ctx)
 		}
 		if isStarted {

@@ -1,0 +1,113 @@
+package freshpath
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+const (
+	defaultReadTimeout   = 2500 * time.Millisecond
+	defaultCommitTimeout = 5 * time.Second
+	defaultHedgeDelay    = 20 * time.Millisecond
+	requestIDPrefixBytes = 12
+)
+
+// Options configure a Client. Only Addresses is required.
+type Options struct {
+	// Addresses are the resp_address of any caches. The client discovers the others.
+	Addresses []string
+	// Region is the region whose caches are preferred. The default is that of the first address to answer.
+	Region string
+	// ReadTimeout is when a read is refused. The default is 2.5 s.
+	ReadTimeout time.Duration
+	// CommitTimeout is how long a commit is retried. The default is 5 s, and the limit 30 s.
+	CommitTimeout time.Duration
+	// HedgeDelay, plus the round trip, is how long a cache may be silent before a read goes to another
+	// one too. The default is 20 ms.
+	HedgeDelay time.Duration
+	// DialContext opens connections. The default is TCP.
+	DialContext func(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use, and a process needs only one.
+type Client struct {
+	options  Options
+	clock    clock.Clock
+	endpoint *wire.Endpoint
+	pool     *routing.Pool
+	routes   atomic.Pointer[routeTable]
+
+	// refreshLock is a mutex that a waiter can abandon. It guards refreshedAt and seedAddresses.
+	refreshLock chan struct{}
+	refreshedAt time.Time
+	// seedAddresses maps a cache's name to the address in Options that reached it, which then
+	// replaces its advertised address.
+	seedAddresses map[string]string
+
+	requestIDPrefix [requestIDPrefixBytes]byte
+	requestCount    atomic.Uint64
+
+	stopRefresh context.CancelFunc
+	refresher   sync.WaitGroup
+}
+
+// Dial connects to a cluster. ctx bounds only the connection attempt.
+func Dial(ctx context.Context, options Options) (*Client, error) {
+	if len(options.Addresses) == 0 {
+		return nil, fmt.Errorf("%w: Options.Addresses is empty", ErrInvalid)
+	}
+	if min(options.ReadTimeout, options.CommitTimeout, options.HedgeDelay) < 0 || options.CommitTimeout > maxCommitTimeout {
+		return nil, fmt.Errorf("%w: ReadTimeout=%v CommitTimeout=%v HedgeDelay=%v: expected no negative duration and CommitTimeout <= %v",
+			ErrInvalid, options.ReadTimeout, options.CommitTimeout, options.HedgeDelay, maxCommitTimeout)
+	}
+	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)
+	options.CommitTimeout = cmp.Or(options.CommitTimeout, defaultCommitTimeout)
+	options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
+	c := &Client{
+		options: options, clock: clock.FromContext(ctx), endpoint: &wire.Endpoint{Network: wire.TCP{}},
+		refreshLock: make(chan struct{}, 1), seedAddresses: map[string]string{},
+	}
+	if options.DialContext != nil {
+		c.endpoint.Network = dialerNetwork(options.DialContext)
+	}
+	_, _ = rand.Read(c.requestIDPrefix[:])
+	c.pool = routing.NewPool(c.endpoint, wire.ServiceClient, c.clock)
+	if err := c.refreshRoutes(ctx, 0); err != nil {
+		c.pool.Close()
+		return nil, err
+	}
+	refreshCtx, cancel := context.WithCancel(context.Background())
+	c.stopRefresh = cancel
+	c.refresher.Go(func() { c.refreshPeriodically(refreshCtx) })
+	return c, nil
+}
+
+// Close ends every connection. Later reads are refused and later commits are unavailable.
+func (c *Client) Close() error {
+	c.stopRefresh()
+	c.pool.Close()
+	c.refresher.Wait()
+	return nil
+}
+
+// dialerNetwork is a wire.Network that can only dial.
+type dialerNetwork func(ctx context.Context, address string) (net.Conn, error)
+
+func (dial dialerNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return dial(ctx, address)
+}
+
+func (dialerNetwork) Listen(context.Context, string) (net.Listener, error) {
+	return nil, errors.ErrUnsupported
+}

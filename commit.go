@@ -1,0 +1,104 @@
+package freshpath
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/freshness"
+)
+
+// Operation is one part of a transaction.
+type Operation func(*commit.Request)
+
+// Set writes value to key. Of several writes to one key, the last one counts.
+func Set(key string, value []byte) Operation {
+	return func(r *commit.Request) { r.Writes = append(r.Writes, commit.Write{Key: []byte(key), Value: value}) }
+}
+
+// Delete removes key, whether or not it exists.
+func Delete(key string) Operation {
+	return func(r *commit.Request) { r.Writes = append(r.Writes, commit.Write{Key: []byte(key), IsDelete: true}) }
+}
+
+// IfVersion makes the transaction fail with ErrConflict unless key has version. Zero requires its absence.
+func IfVersion(key string, version uint64) Operation {
+	return func(r *commit.Request) {
+		r.Conditions = append(r.Conditions, commit.Condition{Key: []byte(key), Version: freshness.CommitIndex(version)})
+	}
+}
+
+// RequestID names the transaction. For at least a minute, a Commit with the same id, from any client,
+// returns the first commit index or conflict. Without it, Commit generates an ID for its own retries.
+func RequestID(id string) Operation {
+	return func(r *commit.Request) { r.ID = []byte(id) }
+}
+
+// Commit applies operations atomically and returns the commit index once the transaction is saved.
+// The session's later reads reflect it, in views too. After ErrConflict they reflect the versions that
+// caused the conflict.
+//
+// Only ErrUnknownOutcome leaves it open whether the transaction commits.
+func (s *Session) Commit(ctx context.Context, operations ...Operation) (uint64, error) {
+	var request commit.Request
+	for _, operation := range operations {
+		operation(&request)
+	}
+	if err := request.ValidateLimits(); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	var affectedPaths []string
+	for _, write := range request.Writes {
+		table, err := s.client.resolveTable(ctx, write.Key)
+		if err != nil {
+			return 0, err
+		}
+		affectedPaths = appendMissing(affectedPaths, table.AffectedPaths)
+	}
+	if len(request.ID) == 0 {
+		request.ID = binary.AppendUvarint(slices.Clone(s.client.requestIDPrefix[:]), s.client.requestCount.Add(1))
+		request.IsFirstAttempt = true
+	}
+	result, cause := s.client.sendCommit(ctx, &request)
+	switch result.Outcome {
+	case commit.OutcomeCommitted:
+		s.raiseFloors(affectedPaths, result.Index)
+		return uint64(result.Index), nil
+	case commit.OutcomeConflict:
+		return 0, s.recordConflict(ctx, &result)
+	case commit.OutcomeInvalid:
+		return 0, fmt.Errorf("%w: %s", ErrInvalid, result.Reason)
+	case commit.OutcomeUnavailable:
+		return 0, fmt.Errorf("%w: %w", ErrUnavailable, cause)
+	default:
+		return 0, fmt.Errorf("%w: %w", ErrUnknownOutcome, cause)
+	}
+}
+
+func (s *Session) recordConflict(ctx context.Context, result *commit.Result) error {
+	conflictError := &ConflictError{}
+	for _, condition := range result.Conflicts {
+		conflictError.Conflicts = append(conflictError.Conflicts, Conflict{Key: string(condition.Key), Version: uint64(condition.Version)})
+		if table, err := s.client.resolveTable(ctx, condition.Key); err == nil {
+			s.raiseFloors(table.AffectedPaths, result.Index)
+		}
+	}
+	return conflictError
+}
+
+func (s *Session) raiseFloors(paths []string, index freshness.CommitIndex) {
+	for _, path := range paths {
+		s.RaiseFloor(path, uint64(index))
+	}
+}
+
+func appendMissing(paths, additions []string) []string {
+	for _, path := range additions {
+		if !slices.Contains(paths, path) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}

@@ -1,0 +1,114 @@
+package freshpath
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/discovery"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+const (
+	refreshInterval = 2 * time.Second
+	// minRefreshInterval limits the refreshes that keys of unknown tables cause.
+	minRefreshInterval = 100 * time.Millisecond
+	describeTimeout    = 3 * time.Second
+	// describeStagger is how long a cache may be silent before the next one is asked too.
+	describeStagger = 250 * time.Millisecond
+)
+
+func (c *Client) refreshPeriodically(ctx context.Context) {
+	for watch.Sleep(ctx, refreshInterval) {
+		// The previous routes stay in use if no cache answers.
+		_ = c.refreshRoutes(ctx, minRefreshInterval)
+	}
+}
+
+// describeReply is one cache's answer to discovery.MethodDescribe.
+type describeReply struct {
+	address string
+	hello   wire.Hello
+	payload []byte
+	err     error
+}
+
+// refreshRoutes fetches the description, unless that was done within maxAge.
+func (c *Client) refreshRoutes(ctx context.Context, maxAge time.Duration) error {
+	select {
+	case c.refreshLock <- struct{}{}:
+		defer func() { <-c.refreshLock }()
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+	if time.Since(c.refreshedAt) < maxAge {
+		return nil
+	}
+	reply, err := c.fetchDescription(ctx)
+	c.refreshedAt = time.Now()
+	if err != nil || len(reply.payload) == 0 && c.routes.Load() != nil {
+		return err
+	}
+	var description discovery.Description
+	if err := json.Unmarshal(reply.payload, &description); err != nil {
+		return fmt.Errorf("%w: description from address=%s: %w", ErrUnavailable, reply.address, err)
+	}
+	if slices.Contains(c.options.Addresses, reply.address) {
+		c.seedAddresses[reply.hello.Name] = reply.address
+	}
+	if c.options.Region == "" {
+		c.options.Region = reply.hello.Region
+	}
+	routes, err := c.buildRouteTable(&description)
+	if err == nil {
+		c.routes.Store(routes)
+	}
+	return err
+}
+
+// fetchDescription asks the known caches in order, and returns the first reply.
+func (c *Client) fetchDescription(ctx context.Context) (describeReply, error) {
+	var knownTag string
+	var peers []*routing.Peer
+	if routes := c.routes.Load(); routes != nil {
+		knownTag, peers = routes.tag, slices.Clone(routes.selectAnyRoute().peers)
+	}
+	for _, address := range c.options.Addresses {
+		peers = append(peers, c.pool.GetPeer(address))
+	}
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout+time.Duration(len(peers))*describeStagger)
+	defer cancel()
+	replies := make(chan describeReply, len(peers))
+	var failures []error
+	for startedCount := 0; len(failures) < len(peers); {
+		var staggerEnded <-chan time.Time
+		if startedCount < len(peers) {
+			go func(peer *routing.Peer) { replies <- describeCluster(ctx, peer, knownTag) }(peers[startedCount])
+			startedCount++
+			staggerEnded = time.After(describeStagger)
+		}
+		select {
+		case <-staggerEnded:
+		case reply := <-replies:
+			if reply.err == nil {
+				return reply, nil
+			}
+			failures = append(failures, reply.err)
+		}
+	}
+	return describeReply{}, fmt.Errorf("%w: no cache answered: %w", ErrUnavailable, errors.Join(failures...))
+}
+
+func describeCluster(ctx context.Context, peer *routing.Peer, knownTag string) describeReply {
+	caller, err := peer.GetCaller(ctx)
+	if err != nil {
+		return describeReply{err: err}
+	}
+	payload, err := caller.Call(ctx, discovery.MethodDescribe, wire.EncodeBytes([]byte(knownTag)))
+	return describeReply{address: peer.Address, hello: caller.Peer, payload: payload, err: err}
+}

@@ -1,0 +1,53 @@
+package freshpath
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Match these errors with errors.Is.
+var (
+	// ErrStale refuses a read that could not be answered within its budget and the session's floor.
+	ErrStale = errors.New("freshpath: read refused")
+	// ErrConflict reports a failed IfVersion. Nothing was written. The error is a *ConflictError.
+	ErrConflict = errors.New("freshpath: version conflict")
+	// ErrUnavailable reports that the cluster could not be reached. Nothing was written.
+	ErrUnavailable = errors.New("freshpath: unavailable")
+	// ErrUnknownOutcome reports a transaction that may or may not commit. Retry it with the same RequestID.
+	ErrUnknownOutcome = errors.New("freshpath: commit outcome unknown")
+	// ErrInvalid reports a malformed request, such as a key of an unknown table. Nothing was written.
+	ErrInvalid = errors.New("freshpath: invalid request")
+	// ErrForeignSession reports a session token that another cluster issued.
+	ErrForeignSession = errors.New("freshpath: session belongs to another cluster")
+)
+
+// Conflict is a key whose version differs from that of its IfVersion.
+type Conflict struct {
+	Key string
+	// Version is the key's current version, or zero if it is absent.
+	Version uint64
+}
+
+// ConflictError lists every failed IfVersion of a transaction.
+type ConflictError struct{ Conflicts []Conflict }
+
+func (e *ConflictError) Error() string {
+	var message strings.Builder
+	message.WriteString(ErrConflict.Error() + ":")
+	for _, conflict := range e.Conflicts {
+		fmt.Fprintf(&message, " key=%q version=%d", conflict.Key, conflict.Version)
+	}
+	return message.String()
+}
+
+// Unwrap returns ErrConflict.
+func (e *ConflictError) Unwrap() error { return ErrConflict }
+
+// refusalError is ErrStale with its reason. It is cheap to make, because refusals come in floods.
+type refusalError struct{ key, reason string }
+
+func (e *refusalError) Error() string {
+	return fmt.Sprintf("%v: key=%q: %s", ErrStale, e.key, e.reason)
+}
+func (e *refusalError) Unwrap() error { return ErrStale }

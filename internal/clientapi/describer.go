@@ -1,0 +1,62 @@
+package clientapi
+
+import (
+	"encoding/json"
+	"strconv"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/discovery"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+// describer encodes the discovery.Description once for each configuration and topology.
+type describer struct {
+	mutex         sync.Mutex
+	configuration *config.Config
+	placement     *topology.Map
+	tag           string
+	encoded       []byte
+}
+
+// encodeDescription returns the current description, or nothing if knownTag is current.
+func (d *describer) encodeDescription(configuration *config.Config, placement *topology.Map, knownTag string) ([]byte, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.configuration != configuration || d.placement != placement {
+		description := buildDescription(configuration, placement)
+		untagged, err := json.Marshal(description)
+		if err != nil {
+			return nil, err
+		}
+		description.Tag = strconv.FormatUint(xxh3.Hash(untagged), 16)
+		if d.encoded, err = json.Marshal(description); err != nil {
+			return nil, err
+		}
+		d.configuration, d.placement, d.tag = configuration, placement, description.Tag
+	}
+	if knownTag == d.tag {
+		return nil, nil
+	}
+	return d.encoded, nil
+}
+
+func buildDescription(configuration *config.Config, placement *topology.Map) discovery.Description {
+	var description discovery.Description
+	for _, node := range placement.Nodes {
+		if node.Role == topology.RoleCache {
+			node.NodeAddress = ""
+			description.Caches = append(description.Caches, node)
+		}
+	}
+	for _, table := range configuration.Tables {
+		described := discovery.Table{Name: table.Name, Path: table.Path.Name}
+		for _, path := range table.AffectedPaths {
+			described.AffectedPaths = append(described.AffectedPaths, path.Name)
+		}
+		description.Tables = append(description.Tables, described)
+	}
+	return description
+}

@@ -1,0 +1,64 @@
+// Package clientapi serves the Go client on a cache: reads, commits and discovery over the binary
+// protocol, whose replies need not keep their order.
+package clientapi
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/discovery"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+type service struct {
+	env       *environment.Environment
+	reader    lookup.Reader
+	committer commit.Committer
+	describer describer
+}
+
+// NewServer returns a server that offers only wire.ServiceClient.
+func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer) *wire.Server {
+	server := wire.NewServer(env.Endpoint)
+	server.Handle(wire.ServiceClient, (&service{env: env, reader: reader, committer: committer}).serveConnection)
+	return server
+}
+
+func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
+	responder := lookup.NewResponder(s.env.Clock, s.reader)
+	defer responder.Wait()
+	var request commit.Request
+	wire.ServeCalls(conn, func(call wire.Call) {
+		switch call.Method {
+		case wire.MethodRead:
+			responder.ServeCall(ctx, call)
+		case wire.MethodCommit:
+			s.serveCommit(call, &request)
+		case discovery.MethodDescribe:
+			s.serveDescribe(call)
+		default:
+			call.Fail(fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceClient))
+		}
+	})
+}
+
+// serveCommit gives each commit its own Sequence, because a connection carries unrelated sessions.
+func (s *service) serveCommit(call wire.Call, request *commit.Request) {
+	if err := request.Decode(call.Payload); err != nil {
+		call.Fail(err)
+		return
+	}
+	s.committer.NewSequence().Submit(request, func(result commit.Result) { call.Reply(result.AppendTo) })
+}
+
+func (s *service) serveDescribe(call wire.Call) {
+	encoded, err := s.describer.encodeDescription(s.env.Config.Load(), s.env.Topology.Load(), string(call.Payload))
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	call.ReplyInline(wire.EncodeBytes(encoded))
+}

@@ -1,0 +1,27 @@
+// Package discovery defines what a cache tells the Go client about its cluster.
+package discovery
+
+import (
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+// MethodDescribe, on wire.ServiceClient, takes the Description.Tag that the client has, if any. The
+// reply is empty if that is current, and otherwise a Description in JSON.
+const MethodDescribe = wire.FirstServiceMethod
+
+// Description is what a client needs to route keys and to keep session floors.
+type Description struct {
+	// Tag changes with the other fields.
+	Tag    string          `json:"tag"`
+	Caches []topology.Node `json:"caches"`
+	Tables []Table         `json:"tables"`
+}
+
+// Table is a base table or a view.
+type Table struct {
+	Name string `json:"name"`
+	Path string `json:"path"`
+	// AffectedPaths are the paths whose floors a write to the table raises.
+	AffectedPaths []string `json:"affected_paths"`
+}

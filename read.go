@@ -1,0 +1,194 @@
+package freshpath
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/discovery"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/routing"
+)
+
+const (
+	// requestedReserve makes a cache apply its policy to an answer that would expire on the way here.
+	requestedReserve = 50 * time.Millisecond
+	// maxReplies lets one more cache try a key that the first refused or degraded.
+	maxReplies = 2
+)
+
+// Result is the answer for one key.
+type Result struct {
+	// Value belongs to the caller. It is nil unless Found.
+	Value []byte
+	Found bool
+	// Version is the commit index of the key's last write, or zero if the key is absent.
+	Version uint64
+	// AsOf is a commit index at which Value, or the absence, was the source's state.
+	AsOf uint64
+	// Age is an upper bound: every write acknowledged more than Age ago has a commit index <= AsOf.
+	Age time.Duration
+	// TTL is how long the answer stays inside its budget.
+	TTL time.Duration
+	// Degraded labels an answer that is past its budget. Only degrade paths give one.
+	Degraded bool
+	// Err matches ErrStale if the key was refused. The other fields are then zero.
+	Err error
+}
+
+// ReadOption changes one read.
+type ReadOption struct{ budget time.Duration }
+
+// WithBudget tightens the budget of every key of the read. A looser one than the path's has no effect.
+func WithBudget(budget time.Duration) ReadOption { return ReadOption{budget: max(budget, 1)} }
+
+// Get reads one key. A refusal is an error that matches ErrStale; an absent key is not an error.
+func (s *Session) Get(ctx context.Context, key string, options ...ReadOption) (Result, error) {
+	var results [1]Result
+	if err := s.readKeys(ctx, []string{key}, results[:], options); err != nil {
+		return Result{Err: err}, err
+	}
+	return results[0], results[0].Err
+}
+
+// GetMany reads keys of any paths and shards, and returns their results in key order. A refusal is
+// that result's Err. The error is for the whole call: an invalid key, or the end of ctx.
+func (s *Session) GetMany(ctx context.Context, keys []string, options ...ReadOption) ([]Result, error) {
+	if len(keys) > keyspace.MaxBatchKeys {
+		return nil, fmt.Errorf("%w: key count=%d exceeds the limit of %d", ErrInvalid, len(keys), keyspace.MaxBatchKeys)
+	}
+	results := make([]Result, len(keys))
+	if err := s.readKeys(ctx, keys, results, options); err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// readState is the reusable memory of one read.
+type readState struct {
+	batch  lookup.Batch
+	tables []*discovery.Table
+	groups []routeGroup
+}
+
+// routeGroup is the part of a read that one route serves.
+type routeGroup struct {
+	route       *route
+	itemIndexes []int
+}
+
+var readStatePool = sync.Pool{New: func() any { return new(readState) }}
+
+func (s *Session) readKeys(ctx context.Context, keys []string, results []Result, options []ReadOption) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	state := readStatePool.Get().(*readState)
+	defer readStatePool.Put(state)
+	if err := s.prepareRead(ctx, state, keys, options); err != nil {
+		return err
+	}
+	s.client.readGroups(ctx, state)
+	for i := range state.batch.Items {
+		switch item := &state.batch.Items[i]; {
+		case item.State == lookup.StateInvalid:
+			return fmt.Errorf("%w: %s", ErrInvalid, item.Reason)
+		case item.State != lookup.StateAnswered && ctx.Err() != nil:
+			return ctx.Err()
+		}
+	}
+	s.finishRead(state, keys, results)
+	return nil
+}
+
+func (s *Session) prepareRead(ctx context.Context, state *readState, keys []string, options []ReadOption) error {
+	batch := &state.batch
+	batch.Reset()
+	state.tables, state.groups = state.tables[:0], state.groups[:0]
+	batch.Reserve = requestedReserve
+	for _, option := range options {
+		batch.Budget = option.budget
+	}
+	routes := s.client.routes.Load()
+	var floor freshness.CommitIndex
+	for i, text := range keys {
+		key := batch.CopyBytes([]byte(text))
+		table, err := s.client.resolveTable(ctx, key)
+		if err != nil {
+			return err
+		}
+		if i == 0 || table != state.tables[i-1] {
+			floor = freshness.CommitIndex(s.GetFloor(table.Path))
+		}
+		state.tables = append(state.tables, table)
+		batch.AddKey(key, floor)
+		state.addToGroup(routes.findRoute(key), i)
+	}
+	return nil
+}
+
+func (state *readState) addToGroup(target *route, itemIndex int) {
+	for i := len(state.groups) - 1; i >= 0; i-- {
+		if group := &state.groups[i]; group.route == target {
+			group.itemIndexes = append(group.itemIndexes, itemIndex)
+			return
+		}
+	}
+	var reusedIndexes []int
+	if count := len(state.groups); count < cap(state.groups) {
+		reusedIndexes = state.groups[:count+1][count].itemIndexes[:0]
+	}
+	state.groups = append(state.groups, routeGroup{route: target, itemIndexes: append(reusedIndexes, itemIndex)})
+}
+
+func (c *Client) readGroups(ctx context.Context, state *readState) {
+	if len(state.groups) == 1 {
+		c.readGroup(ctx, &state.batch, state.groups[0])
+		return
+	}
+	var reads sync.WaitGroup
+	for _, group := range state.groups {
+		reads.Go(func() { c.readGroup(ctx, &state.batch, group) })
+	}
+	reads.Wait()
+}
+
+func (c *Client) readGroup(ctx context.Context, batch *lookup.Batch, group routeGroup) {
+	c.pool.Read(ctx, batch, group.itemIndexes, &routing.ReadOptions{
+		Peers: group.route.peers, HedgeDelay: c.options.HedgeDelay, Timeout: c.options.ReadTimeout, MaxReplies: maxReplies,
+		IsFinal: c.isFresh,
+	})
+}
+
+func (c *Client) isFresh(item *lookup.Item) bool {
+	status, _ := item.Classify(c.clock.Now(), 0)
+	return status == freshness.StatusFresh
+}
+
+// finishRead raises the floors and then labels the answers, so that the age check is the last step.
+func (s *Session) finishRead(state *readState, keys []string, results []Result) {
+	items := state.batch.Items
+	s.mutex.Lock()
+	for i := range items {
+		if items[i].State == lookup.StateAnswered {
+			s.raiseFloorLocked(state.tables[i].Path, items[i].AsOf)
+		}
+	}
+	s.mutex.Unlock()
+	now := s.client.clock.Now()
+	for i := range items {
+		answer := &items[i].Answer
+		if status, age := answer.Classify(now, 0); status == freshness.StatusRefused {
+			results[i].Err = &refusalError{key: keys[i], reason: answer.DescribeRefusal(age)}
+		} else {
+			results[i] = Result{
+				Value: answer.Value, Found: answer.Found, Version: uint64(answer.Version), AsOf: uint64(answer.AsOf),
+				Age: age, TTL: answer.Limits.ComputeTTL(age), Degraded: status == freshness.StatusDegraded,
+			}
+		}
+		answer.Value = nil
+	}
+}

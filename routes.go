@@ -1,0 +1,99 @@
+package freshpath
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/discovery"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+// routeTable maps keys to caches and paths. It is immutable.
+type routeTable struct {
+	tag    string
+	tables []discovery.Table
+	routes []route
+	// routeIndexes holds each slot's index in routes.
+	routeIndexes [keyspace.SlotCount]uint16
+}
+
+// route lists the caches of a slot range: its owner, the rest of the owner's group, and then the
+// owner in each other region.
+type route struct {
+	peers []*routing.Peer
+	// groupSize is the number of peers in the client's region.
+	groupSize int
+}
+
+func (c *Client) buildRouteTable(description *discovery.Description) (*routeTable, error) {
+	placement := topology.Map{Nodes: description.Caches}
+	local := placement.ListAssignments(c.options.Region)
+	if len(local) == 0 {
+		return nil, fmt.Errorf("%w: Options.Region=%q has no cache", ErrInvalid, c.options.Region)
+	}
+	var remote []topology.Assignment
+	visitedRegions := []string{c.options.Region}
+	for _, node := range description.Caches {
+		if !slices.Contains(visitedRegions, node.Region) {
+			visitedRegions = append(visitedRegions, node.Region)
+			remote = append(remote, placement.ListAssignments(node.Region)...)
+		}
+	}
+	table := &routeTable{tag: description.Tag, tables: description.Tables}
+	for _, assignment := range local {
+		caches := assignment.Caches
+		for _, other := range remote {
+			if other.Slots.Contains(assignment.Slots.Start) {
+				caches = append(caches, other.Caches[0])
+			}
+		}
+		next := route{groupSize: len(assignment.Caches)}
+		for _, node := range caches {
+			next.peers = append(next.peers, c.pool.GetPeer(cmp.Or(c.seedAddresses[node.Name], node.RESPAddress)))
+		}
+		for slot := assignment.Slots.Start; slot < min(assignment.Slots.End, keyspace.SlotCount); slot++ {
+			table.routeIndexes[slot] = uint16(len(table.routes))
+		}
+		table.routes = append(table.routes, next)
+	}
+	return table, nil
+}
+
+func (t *routeTable) findRoute(key []byte) *route {
+	return &t.routes[t.routeIndexes[keyspace.ComputeSlot(key)]]
+}
+
+func (t *routeTable) selectAnyRoute() *route { return &t.routes[rand.IntN(len(t.routes))] }
+
+func (t *routeTable) findTable(name []byte) *discovery.Table {
+	for i := range t.tables {
+		if t.tables[i].Name == string(name) {
+			return &t.tables[i]
+		}
+	}
+	return nil
+}
+
+// resolveTable returns the table of key. An unknown one may be new, so it refreshes the routes once.
+func (c *Client) resolveTable(ctx context.Context, key []byte) (*discovery.Table, error) {
+	name := keyspace.GetTable(key)
+	switch {
+	case len(key) > keyspace.MaxKeyBytes:
+		return nil, fmt.Errorf("%w: key length=%d exceeds the limit of %d bytes", ErrInvalid, len(key), keyspace.MaxKeyBytes)
+	case name == nil:
+		return nil, fmt.Errorf("%w: key=%.80q has no table, expected table:rest", ErrInvalid, key)
+	}
+	if table := c.routes.Load().findTable(name); table != nil {
+		return table, nil
+	}
+	err := c.refreshRoutes(ctx, minRefreshInterval)
+	if table := c.routes.Load().findTable(name); table != nil {
+		return table, nil
+	}
+	return nil, cmp.Or(err, fmt.Errorf("%w: unknown table %.80q: no path lists it", ErrInvalid, name))
+}

@@ -1,0 +1,112 @@
+package freshpath
+
+import (
+	"encoding/base64"
+	"fmt"
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/codec"
+	"github.com/betterfield/freshpath/internal/freshness"
+)
+
+const (
+	tokenVersion  = 1
+	maxTokenBytes = 16 << 10
+)
+
+// Session is one user's view of the cluster: on each path its reads never go backwards, and they see
+// its own commits. It is cheap, needs no closing, and is safe for concurrent use; calls that overlap
+// in time are not ordered.
+type Session struct {
+	client *Client
+
+	mutex  sync.Mutex
+	floors []pathFloor
+}
+
+// pathFloor is the largest as-of that a session has seen on a path.
+type pathFloor struct {
+	path  string
+	index freshness.CommitIndex
+}
+
+// NewSession returns a session that has seen nothing.
+func (c *Client) NewSession() *Session { return &Session{client: c} }
+
+// ResumeSession returns the session of a token from Session.EncodeToken, which any Client of the same
+// cluster may have issued. An empty token is a new session.
+func (c *Client) ResumeSession(token string) (*Session, error) {
+	session := c.NewSession()
+	if token == "" {
+		return session, nil
+	}
+	clusterID, err := session.decodeToken(token)
+	if err != nil {
+		return nil, fmt.Errorf("%w: session token: %w", ErrInvalid, err)
+	}
+	if expected := c.endpoint.GetClusterID(); clusterID != expected {
+		return nil, fmt.Errorf("%w: cluster_id=%.80q, expected %q", ErrForeignSession, clusterID, expected)
+	}
+	return session, nil
+}
+
+// EncodeToken returns the session's floors and the cluster ID as text that is valid in a cookie or a
+// URL. It is not secret. Whoever alters it can only make their own reads older or refused.
+func (s *Session) EncodeToken() string {
+	encoded := codec.AppendBytes(codec.AppendUint(nil, tokenVersion), s.client.endpoint.GetClusterID())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	encoded = codec.AppendUint(encoded, len(s.floors))
+	for _, floor := range s.floors {
+		encoded = codec.AppendUint(codec.AppendBytes(encoded, floor.path), floor.index)
+	}
+	return base64.RawURLEncoding.EncodeToString(encoded)
+}
+
+func (s *Session) decodeToken(token string) (clusterID string, err error) {
+	if len(token) > maxTokenBytes {
+		return "", fmt.Errorf("length=%d exceeds the limit of %d bytes", len(token), maxTokenBytes)
+	}
+	encoded, err := base64.RawURLEncoding.DecodeString(token)
+	if err != nil {
+		return "", err
+	}
+	decoder := codec.NewDecoder(encoded)
+	if version := decoder.ReadUint(); version != tokenVersion {
+		return "", fmt.Errorf("version=%d, expected %d", version, tokenVersion)
+	}
+	clusterID = decoder.ReadString()
+	for range decoder.ReadCount() {
+		s.raiseFloorLocked(decoder.ReadString(), freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex))))
+	}
+	return clusterID, decoder.Finish()
+}
+
+// GetFloor returns the lowest as-of that the session accepts on path.
+func (s *Session) GetFloor(path string) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, floor := range s.floors {
+		if floor.path == path {
+			return uint64(floor.index)
+		}
+	}
+	return 0
+}
+
+// RaiseFloor makes later reads on path reflect at least index, such as another writer's commit index.
+func (s *Session) RaiseFloor(path string, index uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.raiseFloorLocked(path, min(freshness.CommitIndex(index), freshness.MaxCommitIndex))
+}
+
+func (s *Session) raiseFloorLocked(path string, index freshness.CommitIndex) {
+	for i := range s.floors {
+		if s.floors[i].path == path {
+			s.floors[i].index = max(s.floors[i].index, index)
+			return
+		}
+	}
+	s.floors = append(s.floors, pathFloor{path: path, index: index})
+}
