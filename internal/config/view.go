@@ -1,8 +1,92 @@
 package config
 
-// View is the definition of a materialized view.
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/viewdef"
+	"github.com/betterfield/freshpath/internal/yamlfile"
+)
+
+const (
+	// viewSemanticsVersion is part of every fingerprint. Raise it when a release computes different
+	// rows from the same definition, so that builders and caches discard the old ones.
+	viewSemanticsVersion = 1
+	// maxViewStageCount bounds the views that one view evaluates: itself and those it reads, directly or not.
+	maxViewStageCount = 16
+)
+
+// View is a materialized view linked to its inputs.
 type View struct {
-	Name string
+	*viewdef.Definition
 	// Inputs are the tables and views that the view reads directly.
 	Inputs []string
+	// InputViews are the views among Inputs.
+	InputViews []*View
+	// BaseTables are the base tables that the view reads, directly or not, in ascending order.
+	BaseTables []string
+	// Fingerprint changes whenever the definition of the view, or of a view below it, does.
+	Fingerprint string
+	// CanEscalate says that ListInputKeys and ComputeRow give a row from base tables at the source.
+	CanEscalate bool
+
+	stageCount int
+}
+
+// parseView reads the definition of the view called field.Name.
+func parseView(field yamlfile.Field) *View {
+	definition := viewdef.Parse(field)
+	view := &View{Definition: definition, Inputs: []string{definition.FromTable}}
+	for _, join := range definition.Joins {
+		if !slices.Contains(view.Inputs, join.Table) {
+			view.Inputs = append(view.Inputs, join.Table)
+		}
+	}
+	return view
+}
+
+// linkViews completes each view that is attached to a table.
+func (b *builder) linkViews() {
+	for _, declaration := range b.views {
+		view := declaration.view
+		if table := b.findTable(view.Name); table == nil || table.View != view {
+			continue
+		}
+		b.linkView(view)
+		if view.stageCount > maxViewStageCount {
+			declaration.field.Fail("the view and the views below it exceed the limit of %d", maxViewStageCount)
+		}
+		for _, input := range view.InputViews {
+			if slices.Contains(view.VersionedTables, input.Name) {
+				declaration.field.Fail("the version of a row of view %q cannot be read, because it can differ between builders", input.Name)
+			}
+		}
+	}
+}
+
+// linkView terminates on a cycle too, which rejectCycles reports.
+func (b *builder) linkView(view *View) {
+	if view.stageCount > 0 {
+		return
+	}
+	view.stageCount = 1
+	text := fmt.Appendf(nil, "%d;%s", viewSemanticsVersion, view.CanonicalText)
+	for _, name := range view.Inputs {
+		input := b.findTable(name).View
+		if input == nil {
+			view.BaseTables = append(view.BaseTables, name)
+			continue
+		}
+		b.linkView(input)
+		view.InputViews = append(view.InputViews, input)
+		view.BaseTables = append(view.BaseTables, input.BaseTables...)
+		view.stageCount = min(view.stageCount+input.stageCount, maxViewStageCount+1)
+		text = append(text, input.Fingerprint...)
+	}
+	view.BaseTables = slices.Compact(slices.Sorted(slices.Values(view.BaseTables)))
+	digest := sha256.Sum256(text)
+	view.Fingerprint = hex.EncodeToString(digest[:12])
+	view.CanEscalate = view.HasKnownInputKeys() && len(view.InputViews) == 0
 }

@@ -1,0 +1,128 @@
+package viewdef
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
+)
+
+const (
+	// maxFastValidationBytes keeps gjson.Valid, which recurses without a limit, below the nesting
+	// limit of json.Valid, so that the two agree.
+	maxFastValidationBytes = 10_000
+	// An operand of an operator or a function has at most maxOperandBytes of JSON text and
+	// maxElementCount nested values. A value that is only copied to the output has neither limit.
+	maxOperandBytes = 64 << 10
+	maxElementCount = 1000
+)
+
+// ConvertToJSON returns value itself if it is valid JSON, and otherwise value as a JSON string.
+func ConvertToJSON(value []byte) []byte {
+	if len(value) <= maxFastValidationBytes && gjson.ValidBytes(value) || len(value) > maxFastValidationBytes && json.Valid(value) {
+		return value
+	}
+	return appendJSONString(make([]byte, 0, len(value)+2), aliasString(value))
+}
+
+// aliasString returns data as a string without a copy. data must not change while that is in use.
+func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// appendJSONString appends text as a JSON string. Invalid UTF-8 becomes U+FFFD.
+func appendJSONString(buffer []byte, text string) []byte {
+	for i := range len(text) {
+		if b := text[i]; b < ' ' || b > '~' || b == '"' || b == '\\' {
+			buffer, _ = appendEncodedJSON(buffer, text) // Every string can be encoded.
+			return buffer
+		}
+	}
+	return append(append(append(buffer, '"'), text...), '"')
+}
+
+// appendEncodedJSON appends value as encoding/json does, with sorted keys and without HTML escapes.
+func appendEncodedJSON(buffer []byte, value any) ([]byte, error) {
+	output := bytes.NewBuffer(buffer)
+	encoder := json.NewEncoder(output)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		return buffer, err
+	}
+	return output.Bytes()[:output.Len()-1], nil
+}
+
+// appendValue appends the JSON text of value. Key parts and computed strings have no Raw text.
+func appendValue(buffer []byte, value gjson.Result) []byte {
+	switch {
+	case value.Raw != "":
+		return append(buffer, value.Raw...)
+	case value.Type == gjson.String:
+		return appendJSONString(buffer, value.Str)
+	default:
+		return append(buffer, "null"...)
+	}
+}
+
+// extractField returns the field at path of a valid JSON document, or the document if path is empty.
+func extractField(document, path string) gjson.Result {
+	trimmed := strings.TrimLeft(document, " \t\r\n")
+	isContainer := trimmed != "" && (trimmed[0] == '{' || trimmed[0] == '[')
+	switch {
+	case path == "" && isContainer:
+		return gjson.Result{Type: gjson.JSON, Raw: trimmed}
+	case path == "":
+		return gjson.Parse(trimmed)
+	case isContainer:
+		return gjson.Get(trimmed, path)
+	default:
+		// gjson.Get would search for a brace inside a string.
+		return gjson.Result{}
+	}
+}
+
+// decodeOperand converts value for the expression library, and counts its nested values in elementCount.
+func decodeOperand(value gjson.Result, elementCount *int) (any, error) {
+	if *elementCount++; *elementCount > maxElementCount || len(value.Raw) > maxOperandBytes {
+		return nil, fmt.Errorf("an operand exceeds the limit of %d elements or %d bytes", maxElementCount, maxOperandBytes)
+	}
+	switch value.Type {
+	case gjson.String:
+		return value.Str, nil
+	case gjson.True, gjson.False:
+		return value.Type == gjson.True, nil
+	case gjson.Number:
+		integer, err := strconv.Atoi(value.Raw)
+		if err == nil {
+			return integer, nil
+		}
+		if errors.Is(err, strconv.ErrRange) && !strings.ContainsAny(value.Raw, ".eE") {
+			return nil, fmt.Errorf("operand %.40s does not fit a 64-bit integer", value.Raw)
+		}
+		return strconv.ParseFloat(value.Raw, 64)
+	case gjson.JSON:
+		return decodeContainer(value, elementCount)
+	default:
+		return nil, nil
+	}
+}
+
+func decodeContainer(value gjson.Result, elementCount *int) (result any, err error) {
+	array, object := []any{}, map[string]any{}
+	value.ForEach(func(key, member gjson.Result) bool {
+		var element any
+		if element, err = decodeOperand(member, elementCount); value.IsArray() {
+			array = append(array, element)
+		} else if _, isDuplicate := object[key.Str]; !isDuplicate {
+			object[key.Str] = element
+		}
+		return err == nil
+	})
+	if value.IsArray() {
+		return array, err
+	}
+	return object, err
+}
