@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// pebbleFormat is pinned, so that a library upgrade does not change the files.
+	pebbleFormat       = pebble.FormatValueSeparation
+	bloomBitsPerKey    = 10
+	maxCompactionCount = 4
+	// neverStall disables Pebble's write stalls, which cannot be interrupted and so never end on a
+	// full disk. waitForCapacity replaces them.
+	neverStall = 1 << 20
+)
+
+// buildEngineOptions returns Pebble's options. journal/storage-engine.md has the measurements.
+func (s *Store) buildEngineOptions() *pebble.Options {
+	options := &pebble.Options{
+		FS:                          guardedFileSystem{FS: s.options.FileSystem, failure: &s.failure},
+		Logger:                      pebbleLogger{failure: &s.failure},
+		Cache:                       s.blockCache,
+		FormatMajorVersion:          pebbleFormat,
+		DisableWAL:                  true,
+		MemTableSize:                uint64(s.options.MemtableBytes),
+		MemTableStopWritesThreshold: neverStall,
+		L0StopWritesThreshold:       neverStall,
+		L0CompactionThreshold:       4,
+		LBaseMaxBytes:               8 * s.options.MemtableBytes,
+		MaxOpenFiles:                4096,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, runtime.GOMAXPROCS(0)) },
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					_ = s.failure.record(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = s.failure.record(fmt.Errorf("%w: file=%s: %w", ErrCorrupt, info.Path, info.Details))
+			},
+		},
+	}
+	options.TargetFileSizes[0] = s.options.MemtableBytes / 4
+	options.Experimental.FileCacheShards = min(4, runtime.GOMAXPROCS(0))
+	options.Experimental.L0CompactionConcurrency = 4
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.EnsureDefaults()
+	return options
+}
+
+// openEngine opens Pebble in directory, which must hold a database unless isNew.
+func (s *Store) openEngine(directory string, isNew bool) (*pebble.DB, error) {
+	options := s.buildEngineOptions()
+	options.ErrorIfNotExists = !isNew
+	db, err := pebble.Open(directory, options)
+	if !isNew && (errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist)) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return db, markCorruption(err)
+}

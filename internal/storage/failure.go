@@ -1,0 +1,102 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var (
+	// ErrCorrupt reports files that are damaged or missing. The content must be fetched again.
+	ErrCorrupt = errors.New("store is corrupt")
+	// ErrUnsupportedVersion reports files in a format that this build cannot read.
+	ErrUnsupportedVersion = errors.New("unsupported storage format version")
+	// ErrClosed reports a call after Close, or on a snapshot of content that a reset has replaced.
+	ErrClosed = errors.New("store is closed")
+)
+
+// failure holds the first disk error or corruption of a Store, which ends its use.
+type failure struct {
+	logger *slog.Logger
+	once   sync.Once
+	cause  atomic.Pointer[error]
+	done   chan struct{}
+}
+
+func (f *failure) getCause() error {
+	if cause := f.cause.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+// record keeps err if it is the first failure, and returns the first. A nil err records nothing.
+func (f *failure) record(err error) error {
+	if err != nil {
+		f.once.Do(func() {
+			cause := markCorruption(err)
+			f.logger.Error("store failed", "error", cause)
+			f.cause.Store(&cause)
+			close(f.done)
+		})
+	}
+	return f.getCause()
+}
+
+func markCorruption(err error) error {
+	if pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
+// pebbleLogger sends Pebble's messages to slog.
+type pebbleLogger struct{ failure *failure }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.failure.logger.Debug("pebble", "message", fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	if l.failure.getCause() == nil {
+		l.failure.logger.Warn("pebble", "message", fmt.Sprintf(format, args...))
+	}
+}
+
+// Fatalf fails the Store instead of ending the process. Pebble calls it when a manifest write fails,
+// as on a full disk, and goes on if it returns; guardedFileSystem keeps that from doing harm.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	err := fmt.Errorf("pebble: "+format, args...)
+	for _, argument := range args {
+		if cause, ok := argument.(error); ok {
+			err = fmt.Errorf("pebble: %w", cause)
+		}
+	}
+	_ = l.failure.record(err)
+}
+
+// guardedFileSystem refuses to create or remove files after a failure. Otherwise Pebble would delete
+// the tables of a manifest record that it could not sync, although that record may be on the disk.
+type guardedFileSystem struct {
+	vfs.FS
+	failure *failure
+}
+
+func (fs guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.failure.getCause(); err != nil {
+		return nil, err
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs guardedFileSystem) Remove(name string) error {
+	if err := fs.failure.getCause(); err != nil {
+		return err
+	}
+	return fs.FS.Remove(name)
+}

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"cmp"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The defaults of Options. Each is a limit, not an allocation: an idle Store uses about 1 MiB.
+const (
+	DefaultBlockCacheBytes = 128 << 20
+	DefaultMemtableBytes   = 32 << 20
+	DefaultTailBytes       = 16 << 20
+	// DefaultLogRetentionBytes holds 60 s of 130,000 changes per second, at 170 bytes per change.
+	DefaultLogRetentionBytes = 1280 << 20
+)
+
+// Options configure a Store. A size of zero selects its default.
+type Options struct {
+	FileSystem vfs.FS
+	// Directory belongs to the Store alone. Open creates it.
+	Directory string
+	Logger    *slog.Logger
+
+	// BlockCacheBytes limits the cache of table blocks.
+	BlockCacheBytes int64
+	// MemtableBytes is the size of one write buffer. Under load there are two, and at most maxMemtableCount.
+	MemtableBytes int64
+	// TailBytes limits the newest part of the change log, which is served from memory.
+	TailBytes int64
+	// LogRetentionBytes is how much of the change log is kept on disk.
+	LogRetentionBytes int64
+}
+
+func (o Options) fillDefaults() Options {
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes)
+	o.MemtableBytes = cmp.Or(o.MemtableBytes, DefaultMemtableBytes)
+	o.TailBytes = cmp.Or(o.TailBytes, DefaultTailBytes)
+	o.LogRetentionBytes = cmp.Or(o.LogRetentionBytes, DefaultLogRetentionBytes)
+	return o
+}

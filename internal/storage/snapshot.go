@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"cmp"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+)
+
+// maxScannedRowCount bounds the time of one snapshot read, so that a selective filter does not look
+// like a silent upstream.
+const maxScannedRowCount = 1 << 17
+
+// snapshot is a change.Snapshot. Its iterator pins the tables of its index until Close.
+type snapshot struct {
+	generation *generation
+	iterator   *pebble.Iterator
+	index      freshness.CommitIndex
+	filter     change.Filter
+}
+
+// OpenSnapshot implements stream.Feed. A read of the snapshot can return no rows before io.EOF. It
+// fails with ErrClosed once a reset has replaced the content, or the Store is closed.
+func (s *Store) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
+	g, err := s.acquireGeneration()
+	if err != nil {
+		return nil, err
+	}
+	defer g.release()
+	iterator, index, err := g.openIterator()
+	if err != nil {
+		return nil, s.failure.record(err)
+	}
+	g.snapshotIterators.Store(iterator, nil)
+	iterator.SeekGE(firstKey)
+	return &snapshot{generation: g, iterator: iterator, index: index, filter: filter}, nil
+}
+
+func (s *snapshot) GetIndex() freshness.CommitIndex { return s.index }
+
+func (s *snapshot) ReadRows(maxBytes int) (change.Batch, error) {
+	g := s.generation
+	if s.iterator == nil || !g.acquire() {
+		return nil, cmp.Or(g.failure.getCause(), ErrClosed)
+	}
+	defer g.release()
+	rows, err := s.scanRows(max(maxBytes, 1))
+	if err := g.failure.record(cmp.Or(err, s.iterator.Error())); err != nil {
+		return nil, err
+	}
+	if len(rows) == 0 && !s.iterator.Valid() {
+		return nil, io.EOF
+	}
+	if s.filter.HashesOnly {
+		rows = s.filter.AppendMatches(nil, rows, 0)
+	}
+	return rows, nil
+}
+
+func (s *snapshot) scanRows(maxBytes int) (rows change.Batch, err error) {
+	for scannedCount := 0; s.iterator.Valid() && len(rows) < maxBytes && scannedCount < maxScannedRowCount; scannedCount++ {
+		row := change.Change{Key: s.iterator.Key()}
+		row.Slot = keyspace.ComputeSlot(row.Key)
+		if !s.filter.Matches(&row) {
+			s.skipRow(row.Key)
+			continue
+		}
+		if row.Value, row.Index, err = decodeCurrentRow(s.iterator); err != nil {
+			return nil, err
+		}
+		rows = rows.Append(row)
+		s.iterator.Next()
+	}
+	return rows, nil
+}
+
+// skipRow moves past key, and past its neighbors too if the filter excludes them all.
+func (s *snapshot) skipRow(key []byte) {
+	switch table := keyspace.GetTable(key); {
+	case keyspace.IsPrivate(key):
+		s.iterator.SeekGE(computePrefixEnd(key[:1]))
+	case table != nil && len(s.filter.Tables) > 0 && !slices.Contains(s.filter.Tables, string(table)):
+		s.iterator.SeekGE(computePrefixEnd(key[:len(table)+1]))
+	default:
+		s.iterator.Next()
+	}
+}
+
+func (s *snapshot) Close() error {
+	iterator := s.iterator
+	if s.iterator = nil; iterator == nil || !s.generation.acquire() {
+		return nil
+	}
+	defer s.generation.release()
+	return s.generation.closeSnapshotIterator(iterator)
+}
