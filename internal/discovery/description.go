@@ -6,7 +6,7 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-// MethodDescribe, on wire.ServiceClient, takes the Description.Tag that the client has, if any. The
+// MethodDescribe is a call of wire.ServiceClient. It takes the Description.Tag that the client has. The
 // reply is empty if that is current, and otherwise a Description in JSON.
 const MethodDescribe = wire.FirstServiceMethod
 

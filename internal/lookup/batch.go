@@ -111,7 +111,10 @@ type Answer struct {
 	// Version is zero for an absent key.
 	Version freshness.CommitIndex
 	AsOf    freshness.CommitIndex
-	Moment  freshness.Moment
+	// ValidThrough, if above AsOf, is a later index at which the value was still the source's state.
+	// It stays inside the node.
+	ValidThrough freshness.CommitIndex
+	Moment       freshness.Moment
 	// Limits are those of the key's path, tightened by Batch.Budget. Only caches set them.
 	Limits freshness.Limits
 	Reason string

@@ -1,0 +1,199 @@
+package freshpath_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/clientapi"
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/simnet"
+	"github.com/betterfield/freshpath/internal/testenv"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+// fakeCluster is two caches that answer every key with itself, and the link to them.
+type fakeCluster struct {
+	network *simnet.Network
+	stops   []func()
+
+	mutex      sync.Mutex
+	asOf       freshness.CommitIndex
+	age        time.Duration
+	replyDelay time.Duration
+	// results are returned by successive commits; the last one repeats.
+	results    []commit.Result
+	requestIDs []string
+}
+
+func (c *fakeCluster) update(modify func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	modify()
+}
+
+type fakeCache struct {
+	*fakeCluster
+	env *environment.Environment
+}
+
+func (c fakeCache) ReadResident(batch *lookup.Batch) bool {
+	c.update(func() {
+		for i := range batch.Items {
+			item := &batch.Items[i]
+			table, _ := c.env.Config.Load().ResolveKey(item.Key)
+			item.Answer = lookup.Answer{
+				State: lookup.StateAnswered, Found: true, Value: item.Key, Version: 1, AsOf: c.asOf,
+				Moment: freshness.NewMoment(c.env.Clock.Now().Add(-c.age)), Limits: table.Path.Limits.TightenBudget(batch.Budget),
+			}
+		}
+	})
+	return true
+}
+
+func (fakeCache) ReadPending(context.Context, *lookup.Batch) {}
+func (c fakeCache) NewSequence() commit.Sequence             { return c }
+
+func (c fakeCache) Submit(request *commit.Request, onResult func(commit.Result)) {
+	c.update(func() {
+		onResult(c.results[min(len(c.requestIDs), len(c.results)-1)])
+		c.requestIDs = append(c.requestIDs, string(request.ID))
+	})
+}
+
+// delayedSocket holds each reply after the cache has sent it.
+type delayedSocket struct {
+	net.Conn
+	cluster *fakeCluster
+}
+
+func (s delayedSocket) Read(data []byte) (int, error) {
+	count, err := s.Conn.Read(data)
+	var delay time.Duration
+	s.cluster.update(func() { delay = s.cluster.replyDelay })
+	if err == nil {
+		time.Sleep(delay)
+	}
+	return count, err
+}
+
+func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster, *freshpath.Client)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &fakeCluster{network: simnet.New(), asOf: 10}
+		placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("a", topology.RoleCache), testenv.NewNode("b", topology.RoleCache)}}
+		for _, node := range placement.Nodes {
+			cache := fakeCache{cluster, testenv.New(t, cluster.network, placement, node.Name, config.Default())}
+			cache.env.Server, cache.env.Self.NodeAddress = clientapi.NewServer(cache.env, cache, cache), node.RESPAddress
+			cluster.stops = append(cluster.stops, testenv.Serve(t, cache.env))
+		}
+		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), freshpath.Options{
+			Addresses: []string{"unreachable:1", "a:3"},
+			DialContext: func(ctx context.Context, address string) (net.Conn, error) {
+				socket, err := cluster.network.Dial(ctx, address)
+				return delayedSocket{socket, cluster}, err
+			},
+		})
+		require.NoError(t, err)
+		test(t, cluster, client)
+		require.NoError(t, client.Close())
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestGetManyKeepsKeyOrderAcrossCachesAndFailsOver(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		keys := []string{"price:{a}:1", "stock:{b}:1", "order:{a}:2", "card:{b}:2"}
+		for range 2 {
+			results, err := client.NewSession().GetMany(t.Context(), keys)
+			require.NoError(t, err)
+			for i, result := range results {
+				require.NoError(t, result.Err)
+				require.Equal(t, keys[i], string(result.Value))
+			}
+			cluster.stops[0]()
+		}
+		_, err := client.NewSession().GetMany(t.Context(), []string{"price:1", "prize:1"})
+		require.ErrorIs(t, err, freshpath.ErrInvalid)
+	})
+}
+
+func TestGetCountsDelayOfReplyAsAge(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		session := client.NewSession()
+		cluster.update(func() { cluster.age = 1500 * time.Millisecond })
+		result, err := session.Get(t.Context(), "order:1")
+		require.NoError(t, err)
+		require.Equal(t, 2*time.Second, result.Age+result.TTL)
+
+		cluster.update(func() { cluster.replyDelay = 600 * time.Millisecond })
+		_, err = session.Get(t.Context(), "order:1")
+		require.ErrorIs(t, err, freshpath.ErrStale)
+
+		result, err = session.Get(t.Context(), "stock:1", freshpath.WithBudget(2*time.Second))
+		require.NoError(t, err)
+		require.True(t, result.Degraded)
+		require.GreaterOrEqual(t, result.Age, 2100*time.Millisecond)
+	})
+}
+
+func TestSessionFloorsSurviveTokenAndApplyPerPath(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.update(func() { cluster.results = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 20}} })
+		original := client.NewSession()
+		_, err := original.Get(t.Context(), "rec:1")
+		require.NoError(t, err)
+		_, err = original.Commit(t.Context(), freshpath.Set("stock:1", nil))
+		require.NoError(t, err)
+
+		session, err := client.ResumeSession(original.EncodeToken())
+		require.NoError(t, err)
+		cluster.update(func() { cluster.asOf = 9 })
+		results, err := session.GetMany(t.Context(), []string{"stock:1", "card:1", "rec:1", "order:1"})
+		require.NoError(t, err)
+		for _, result := range results[:3] {
+			require.ErrorIs(t, result.Err, freshpath.ErrStale)
+		}
+		require.NoError(t, results[3].Err)
+
+		_, err = client.ResumeSession("AQF4AA")
+		require.ErrorIs(t, err, freshpath.ErrForeignSession)
+		_, err = client.ResumeSession("not a token")
+		require.ErrorIs(t, err, freshpath.ErrInvalid)
+	})
+}
+
+func TestCommitRetriesWithOneIDAndReportsWeakestOutcome(t *testing.T) {
+	unknown, unavailable := commit.Result{Outcome: commit.OutcomeUnknown}, commit.Result{Outcome: commit.OutcomeUnavailable}
+	conflict := commit.Result{Outcome: commit.OutcomeConflict, Index: 5, Conflicts: []commit.Condition{{Key: []byte("price:1"), Version: 4}}}
+	for _, test := range []struct {
+		results  []commit.Result
+		expected error
+	}{
+		{[]commit.Result{unavailable, unknown, {Outcome: commit.OutcomeCommitted, Index: 7}}, nil},
+		{[]commit.Result{unknown, conflict}, freshpath.ErrConflict},
+		{[]commit.Result{unavailable}, freshpath.ErrUnavailable},
+		{[]commit.Result{unknown, unavailable}, freshpath.ErrUnknownOutcome},
+	} {
+		runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+			cluster.update(func() { cluster.results = test.results })
+			_, err := client.NewSession().Commit(t.Context(), freshpath.IfVersion("price:1", 3), freshpath.Delete("order:1"))
+			require.ErrorIs(t, err, test.expected)
+			cluster.update(func() {
+				require.Greater(t, len(cluster.requestIDs), 1)
+				require.Len(t, slices.Compact(cluster.requestIDs), 1)
+			})
+		})
+	}
+}

@@ -1,0 +1,130 @@
+package routing_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/serving"
+	"github.com/betterfield/freshpath/internal/simnet"
+	"github.com/betterfield/freshpath/internal/testenv"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+const hedgeDelay = 10 * time.Millisecond
+
+// fakeNode answers every key with its own name at asOf, after delay.
+type fakeNode struct {
+	name                   string
+	stop                   func()
+	delay, asOf, readCount atomic.Int64
+}
+
+func (*fakeNode) ReadResident(*lookup.Batch) bool { return false }
+
+func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
+	n.readCount.Add(1)
+	watch.Sleep(ctx, time.Duration(n.delay.Load()))
+	for i := range batch.Items {
+		batch.Items[i].Answer = lookup.Answer{State: lookup.StateAnswered, Found: true, Value: []byte(n.name), Version: 1, AsOf: freshness.CommitIndex(n.asOf.Load())}
+	}
+}
+
+// startNodes returns two nodes and a function that reads one key from them, the first preferred.
+func startNodes(t *testing.T) (first, second *fakeNode, readKey func(floor freshness.CommitIndex) (lookup.Answer, time.Duration)) {
+	network := simnet.New()
+	pool := routing.NewPool(&wire.Endpoint{Network: network}, wire.ServiceRead, clock.NewRuntime())
+	t.Cleanup(pool.Close)
+	options := &routing.ReadOptions{HedgeDelay: hedgeDelay, Timeout: time.Second, MaxReplies: 2}
+	first, second = &fakeNode{name: "first"}, &fakeNode{name: "second"}
+	for _, node := range []*fakeNode{first, second} {
+		node.asOf.Store(10)
+		env := testenv.New(t, network, &topology.Map{Nodes: []topology.Node{testenv.NewNode(node.name, topology.RoleReplica)}}, node.name, nil)
+		serving.RegisterReadService(env, nil, node)
+		node.stop = testenv.Serve(t, env)
+		options.Peers = append(options.Peers, pool.GetPeer(env.Self.NodeAddress))
+	}
+	return first, second, func(floor freshness.CommitIndex) (lookup.Answer, time.Duration) {
+		batch, start := &lookup.Batch{}, time.Now()
+		batch.AddKey([]byte("a:b"), floor)
+		pool.Read(t.Context(), batch, []int{0}, options)
+		return batch.Items[0].Answer, time.Since(start)
+	}
+}
+
+func TestReadHedgesEjectsAndReadmitsSlowPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		answer, _ := readKey(0)
+		require.Equal(t, "first", string(answer.Value))
+		require.Zero(t, second.readCount.Load())
+
+		first.delay.Store(int64(time.Minute))
+		for _, expectedLatency := range []time.Duration{hedgeDelay, hedgeDelay, hedgeDelay, 0} {
+			answer, latency := readKey(0)
+			require.Equal(t, "second", string(answer.Value))
+			require.Equal(t, expectedLatency, latency.Round(time.Millisecond))
+		}
+		first.delay.Store(0)
+		time.Sleep(time.Second)
+		answer, _ = readKey(0)
+		require.Equal(t, "first", string(answer.Value))
+	})
+}
+
+func TestReadNeverAcceptsAnswerBelowFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, second, readKey := startNodes(t)
+		answer, _ := readKey(11)
+		require.Equal(t, lookup.StateRefused, answer.State)
+		require.Contains(t, answer.Reason, "floor=11")
+		second.asOf.Store(11)
+		answer, _ = readKey(11)
+		require.Equal(t, "second", string(answer.Value))
+	})
+}
+
+func TestReadFailsOverAtOnceAndRefusesWithoutPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		readKey(0)
+		first.stop()
+		answer, latency := readKey(0)
+		require.Equal(t, "second", string(answer.Value))
+		require.Zero(t, latency)
+
+		second.delay.Store(int64(time.Minute))
+		answer, latency = readKey(0)
+		require.Contains(t, answer.Reason, "no reply")
+		require.Equal(t, time.Second, latency)
+
+		second.stop()
+		answer, latency = readKey(0)
+		require.Equal(t, lookup.StateRefused, answer.State)
+		require.Zero(t, latency)
+	})
+}
+
+func TestHedgesAreBoundedWhenEveryPeerRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, second, readKey := startNodes(t)
+		for range 6000 {
+			readKey(11)
+		}
+		before := second.readCount.Load()
+		for range 1000 {
+			readKey(11)
+		}
+		require.InDelta(t, 50, second.readCount.Load()-before, 2)
+	})
+}

@@ -1,0 +1,190 @@
+package stream_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/serving"
+	"github.com/betterfield/freshpath/internal/simnet"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/testenv"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+const budget = 2 * time.Second
+
+// relay is a node that keeps its stream in memory and serves it on.
+type relay struct {
+	*change.Tail
+	env                     *environment.Environment
+	tracker                 *stream.Tracker
+	follower                *stream.Follower
+	stop                    func()
+	resetIndex              freshness.CommitIndex
+	resetCount, changeCount atomic.Int64
+}
+
+func (r *relay) GetTracker() *stream.Tracker { return r.tracker }
+
+func (*relay) OpenSnapshot(change.Filter) (change.Snapshot, error) { return nil, errors.ErrUnsupported }
+
+func (r *relay) ApplySegment(segment change.Segment) error {
+	r.Append(segment)
+	for range segment.Changes.All() {
+		r.changeCount.Add(1)
+	}
+	return nil
+}
+
+func (r *relay) BeginReset(index freshness.CommitIndex) (change.Restore, error) {
+	r.resetIndex = index
+	return r, nil
+}
+
+func (*relay) AddRows(change.Batch) error { return errors.ErrUnsupported }
+func (*relay) Abort()                     {}
+
+func (r *relay) Commit() error {
+	r.Reset(r.resetIndex)
+	r.resetCount.Add(1)
+	return nil
+}
+
+func (r *relay) computeAge() time.Duration { return r.tracker.Load().ComputeAge(r.env.Clock.Now()) }
+
+// tree is a source, two relays that follow it, and a leaf that prefers the first relay.
+type tree struct {
+	t                           *testing.T
+	network                     *simnet.Network
+	placement                   topology.Map
+	source, first, second, leaf *relay
+}
+
+func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
+	c.placement.Nodes = append(c.placement.Nodes, testenv.NewNode(name, topology.RoleReplica))
+	r := &relay{Tail: change.NewTail(position, 1<<20), tracker: stream.NewTracker(position), env: testenv.New(c.t, c.network, &c.placement, name, nil)}
+	serving.RegisterReadService(r.env, stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil }), nil)
+	return r
+}
+
+func (c *tree) newFollower(r *relay, reset stream.ResetMode, upstreams ...*relay) *stream.Follower {
+	var candidates []stream.Candidate
+	for _, upstream := range upstreams {
+		candidates = append(candidates, stream.Candidate{Node: upstream.env.Self, IsLastResort: len(upstreams) > 1 && upstream == c.source})
+	}
+	pool := routing.NewPool(r.env.Endpoint, wire.ServiceRead, r.env.Clock)
+	c.t.Cleanup(pool.Close)
+	return stream.NewFollower(r.env, stream.FollowerOptions{
+		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: reset, IdleInterval: stream.ComputeIdleInterval(budget)},
+		ListCandidates: func() []stream.Candidate { return candidates },
+		GetBudget:      func() time.Duration { return budget },
+		Pool:           pool, Sink: r, Tracker: r.tracker,
+	})
+}
+
+func (c *tree) startRelay(name string, upstreams ...*relay) *relay {
+	r := c.newRelay(name, 0)
+	r.follower = c.newFollower(r, stream.ResetToPosition, upstreams...)
+	r.stop = testenv.Serve(c.t, r.env, r.follower.Run)
+	time.Sleep(time.Second)
+	return r
+}
+
+func startTree(t *testing.T) *tree {
+	c := &tree{t: t, network: simnet.New()}
+	c.source = c.newRelay("source", 1)
+	c.source.stop = testenv.Serve(t, c.source.env, func(ctx context.Context) error {
+		for index := freshness.CommitIndex(2); watch.Sleep(ctx, 20*time.Millisecond); index++ {
+			c.source.Append(change.Segment{From: index - 1, Through: index, Changes: change.Batch(nil).AppendDelete(index, []byte("a:b"))})
+			c.source.tracker.Advance(index, freshness.Watermark{Index: index, Moment: freshness.NewMoment(c.source.env.Clock.Now()), ID: rand.Uint64()})
+		}
+		return nil
+	})
+	c.first, c.second = c.startRelay("first", c.source), c.startRelay("second", c.source)
+	c.leaf = c.startRelay("leaf", c.first, c.second, c.source)
+	return c
+}
+
+// requireLeaf waits for duration, and checks the leaf's upstream and that it has missed no change.
+func (c *tree) requireLeaf(duration time.Duration, expectedUpstream string) {
+	c.t.Helper()
+	time.Sleep(duration)
+	synctest.Wait()
+	require.Equal(c.t, expectedUpstream, c.leaf.follower.GetUpstream().Name)
+	require.EqualValues(c.t, 1, c.leaf.resetCount.Load())
+	from, through := c.leaf.GetBounds()
+	require.EqualValues(c.t, through-from, c.leaf.changeCount.Load())
+}
+
+func TestFollowerEjectsLaggingUpstreamAndReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.requireLeaf(0, "first")
+		require.Less(t, c.leaf.computeAge(), 100*time.Millisecond)
+		c.first.env.InjectedLag.Store(8 * time.Second)
+		c.requireLeaf(700*time.Millisecond, "second")
+		require.Less(t, c.leaf.computeAge(), 100*time.Millisecond)
+		c.first.env.InjectedLag.Store(0)
+		c.requireLeaf(3*time.Second, "first")
+	})
+}
+
+func TestFollowerKeepsUpstreamWhenAllLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.first.env.InjectedLag.Store(8 * time.Second)
+		c.second.env.InjectedLag.Store(7500 * time.Millisecond)
+		for range 100 {
+			c.requireLeaf(200*time.Millisecond, "first")
+		}
+		require.InDelta(t, 8100*time.Millisecond, c.leaf.computeAge(), float64(100*time.Millisecond))
+	})
+}
+
+func TestFollowerUsesLastResortOnlyWithoutOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.first.stop()
+		c.requireLeaf(50*time.Millisecond, "second")
+		c.second.stop()
+		c.requireLeaf(200*time.Millisecond, "source")
+	})
+}
+
+func TestAgeGrowsWhileSourceIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.source.stop()
+		time.Sleep(19 * time.Second)
+		for _, r := range []*relay{c.startRelay("late", c.first), c.leaf} {
+			require.InDelta(t, 20150*time.Millisecond, r.computeAge(), float64(150*time.Millisecond))
+		}
+	})
+}
+
+func TestFollowerTriesEveryLogBeforeGivingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		require.ErrorIs(t, c.newFollower(c.newRelay("behind", 2), stream.ResetNever, c.leaf, c.second).Run(t.Context()), change.ErrTruncated)
+
+		r := c.newRelay("resuming", 2)
+		testenv.Serve(t, r.env, c.newFollower(r, stream.ResetToPosition, c.leaf, c.first).Run)
+		time.Sleep(time.Second)
+		require.Greater(t, r.changeCount.Load(), int64(150))
+		require.Zero(t, r.resetCount.Load())
+	})
+}
