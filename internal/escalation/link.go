@@ -1,0 +1,5 @@
+package escalation
+
+import "time"
+
+const keepAliveInterval = 5 * time.Second

@@ -1,0 +1,80 @@
+package forwarding
+
+import (
+	"context"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/codec"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+const (
+	// watchTimeout ends a connection whose member does not answer a methodWatchLeadership call.
+	watchTimeout   = watchDuration + 3*time.Second
+	reconnectDelay = 50 * time.Millisecond
+)
+
+// leader is one member's claim to lead, on one connection. It is comparable.
+type leader struct {
+	name   string
+	term   uint64
+	caller *wire.Caller
+}
+
+// watchMember keeps a call open that the member answers when its Leadership changes. A new leader
+// thus announces itself within one network delay, however silent the previous one is.
+func (f *Forwarder) watchMember(ctx context.Context, peer *routing.Peer, node topology.Node) {
+	for ctx.Err() == nil {
+		if caller, err := peer.GetCaller(ctx); err == nil {
+			for known := (Leadership{}); err == nil; peer.FindCaller() {
+				known, err = f.fetchLeadership(ctx, caller, node.Name, known)
+			}
+			caller.CloseWithCause(err)
+			f.recordLeadership(leader{name: node.Name}, false, 0)
+		}
+		watch.Sleep(ctx, reconnectDelay)
+	}
+}
+
+func (f *Forwarder) fetchLeadership(ctx context.Context, caller *wire.Caller, name string, known Leadership) (Leadership, error) {
+	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
+	defer cancel()
+	payload, err := caller.Call(ctx, methodWatchLeadership, known.appendTo)
+	if err != nil {
+		return known, err
+	}
+	decoder := codec.NewDecoder(payload)
+	current, position := readLeadership(&decoder), readIndex(&decoder)
+	if err := decoder.Finish(); err != nil {
+		return known, err
+	}
+	f.recordLeadership(leader{name: name, term: current.Term, caller: caller}, current.IsLeader, position)
+	return current, nil
+}
+
+// recordLeadership selects the claim with the highest term. A higher term of a member that does not
+// lead counts for nothing, because that member may be cut off from a working majority.
+func (f *Forwarder) recordLeadership(claim leader, isLeader bool, position freshness.CommitIndex) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.knownIndex = max(f.knownIndex, position)
+	delete(f.claims, claim.name)
+	if isLeader {
+		f.claims[claim.name] = claim
+	}
+	var best leader
+	for _, candidate := range f.claims {
+		if best.caller == nil || candidate.term > best.term {
+			best = candidate
+		}
+	}
+	if best != f.leader {
+		f.leader, f.lastReplyAt = best, time.Now()
+		f.window = newBulkWindow()
+		f.restartSending(time.Time{})
+	}
+}

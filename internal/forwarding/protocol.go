@@ -1,0 +1,124 @@
+package forwarding
+
+import (
+	"iter"
+
+	"github.com/betterfield/freshpath/internal/codec"
+	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+// The methods of wire.ServiceCommit.
+const (
+	// methodCommitBatch carries a Batch and returns a Reply.
+	methodCommitBatch = wire.FirstServiceMethod + iota
+	// methodWatchLeadership carries the Leadership that the caller knows, and returns the member's as
+	// soon as it differs, or after watchDuration.
+	methodWatchLeadership
+)
+
+// Batch is a numbered list of transactions of one session. The Raft log stores its encoding.
+type Batch struct {
+	// Session is random and identifies one Forwarder.
+	Session uint64
+	// Number starts at 1 and is dense.
+	Number uint64
+	// FirstPending is the lowest Number whose Reply the session still waits for. A Batch applies only
+	// if its Number is max(FirstPending, that of the session's last applied Batch + 1).
+	FirstPending uint64
+	// KnownIndex was committed before the Batch was first sent. A source that has forgotten the session
+	// uses it to recognize a Batch that is old enough to have been applied already.
+	KnownIndex freshness.CommitIndex
+	// Requests is a list of encoded commit.Request values; see SplitList.
+	Requests []byte
+}
+
+// AppendTo appends the encoding of b.
+func (b *Batch) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, b.Session), b.Number)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, b.FirstPending), b.KnownIndex)
+	return append(buffer, b.Requests...)
+}
+
+// Decode replaces the content of b. Requests aliases payload, and its elements are not checked.
+func (b *Batch) Decode(payload []byte) error {
+	decoder := codec.NewDecoder(payload)
+	*b = Batch{Session: decoder.ReadUint(), Number: decoder.ReadUint(), FirstPending: decoder.ReadUint(), KnownIndex: readIndex(&decoder)}
+	b.Requests = decoder.GetRemaining()
+	for len(decoder.GetRemaining()) > 0 {
+		decoder.ReadBytes()
+	}
+	if b.FirstPending == 0 || b.FirstPending > b.Number {
+		decoder.MarkMalformed()
+	}
+	return decoder.Finish()
+}
+
+// SplitList yields the elements of a list of length-prefixed byte strings, up to a malformed one.
+func SplitList(list []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for decoder := codec.NewDecoder(list); len(decoder.GetRemaining()) > 0; {
+			if element := decoder.ReadBytes(); decoder.IsMalformed() || !yield(element) {
+				return
+			}
+		}
+	}
+}
+
+// Verdict says what became of one attempt to commit a Batch.
+type Verdict uint8
+
+// The verdicts. After any but VerdictApplied the Forwarder sends the Batch again.
+const (
+	// VerdictIndeterminate means that this attempt may or may not take effect.
+	VerdictIndeterminate Verdict = iota
+	// VerdictRejected means that this attempt never takes effect.
+	VerdictRejected
+	// VerdictApplied means that this or an earlier attempt took effect.
+	VerdictApplied
+)
+
+// Reply answers one attempt to commit a Batch.
+type Reply struct {
+	Verdict Verdict
+	// Results lists an encoded commit.Result for each request of an applied Batch; see SplitList.
+	Results []byte
+}
+
+func (r *Reply) appendTo(buffer []byte) []byte {
+	return append(codec.AppendUint(buffer, r.Verdict), r.Results...)
+}
+
+func decodeReply(payload []byte, requestCount int) (Verdict, []commit.Result, error) {
+	decoder := codec.NewDecoder(payload)
+	verdict := Verdict(decoder.ReadBoundedUint(uint64(VerdictApplied)))
+	if verdict != VerdictApplied {
+		return verdict, nil, decoder.Finish()
+	}
+	results := make([]commit.Result, requestCount)
+	for i := range results {
+		if err := results[i].Decode(decoder.ReadBytes()); err != nil {
+			return VerdictIndeterminate, nil, err
+		}
+	}
+	return verdict, results, decoder.Finish()
+}
+
+// Leadership is a source member's own claim. Of two members that lead, the higher Term is right.
+type Leadership struct {
+	IsLeader bool
+	Term     uint64
+}
+
+func (l Leadership) appendTo(buffer []byte) []byte {
+	return codec.AppendUint(codec.AppendBool(buffer, l.IsLeader), l.Term)
+}
+
+func readLeadership(decoder *codec.Decoder) Leadership {
+	return Leadership{IsLeader: decoder.ReadBool(), Term: decoder.ReadUint()}
+}
+
+func readIndex(decoder *codec.Decoder) freshness.CommitIndex {
+	return freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex)))
+}

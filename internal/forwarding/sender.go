@@ -1,0 +1,263 @@
+package forwarding
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/stream"
+)
+
+const (
+	// expiryInterval separates two searches for batches past their deadline.
+	expiryInterval = 25 * time.Millisecond
+	// resendDelay follows a rejection, so that an overloaded or deposed leader is not flooded.
+	resendDelay = 20 * time.Millisecond
+	// silenceTimeout ends the connection to a leader that answers no batch.
+	silenceTimeout = 2 * time.Second
+	// Unanswered batches are limited in cost, below the backlog limit of a connection, and in number.
+	maxInFlightCost  = 32 << 20
+	maxInFlightCount = 8192
+	// maxPacingCredit is how much lateness of its timer the bulk lane may make up for.
+	maxPacingCredit = 5 * time.Millisecond
+
+	reasonStopped = "the cache is stopping"
+)
+
+var errSilentLeader = errors.New("the leader does not answer")
+
+// failure is a batch that ends without a reply.
+type failure struct {
+	batch     *pendingBatch
+	mayCommit bool
+	reason    string
+}
+
+// runSender is the only goroutine that numbers and sends batches. Submissions that arrive while it
+// works share the next batch.
+func (f *Forwarder) runSender(ctx context.Context) {
+	timer := time.NewTimer(expiryInterval)
+	defer timer.Stop()
+	var streamAge time.Duration
+	var measuredAt time.Time
+	for isStopped := false; !isStopped; {
+		select {
+		case <-f.wakeups:
+		case <-timer.C:
+		case <-ctx.Done():
+			isStopped = true
+		}
+		now := time.Now()
+		if f.GetStreamAge != nil && now.Sub(measuredAt) >= expiryInterval {
+			streamAge, measuredAt = f.GetStreamAge(), now
+		}
+		f.mutex.Lock()
+		f.isStopped = isStopped
+		failures := f.expireBatches(now)
+		f.sendBatches(now, streamAge)
+		if len(f.inFlight)+len(f.interactive.batches)+len(f.bulk.batches) > 0 {
+			timer.Reset(f.computeWait(now))
+		}
+		f.mutex.Unlock()
+		for _, failed := range failures {
+			for _, entry := range failed.batch.submissions {
+				f.reportFailure(entry, failed.mayCommit, failed.reason)
+			}
+		}
+	}
+}
+
+func (f *Forwarder) computeWait(now time.Time) time.Duration {
+	wait := f.nextExpiryAt.Sub(now)
+	for _, dueAt := range []time.Time{f.resumeAt, f.nextBulkAt} {
+		if dueAt.After(now) {
+			wait = min(wait, dueAt.Sub(now))
+		}
+	}
+	return wait
+}
+
+// expireBatches resolves the batches past their deadline, or all of them once the Forwarder stops.
+func (f *Forwarder) expireBatches(now time.Time) []failure {
+	if now.Before(f.nextExpiryAt) && !f.isStopped {
+		return nil
+	}
+	f.nextExpiryAt = now.Add(expiryInterval)
+	if len(f.inFlight) > 0 && f.leader.caller != nil && now.Sub(f.lastReplyAt) > silenceTimeout {
+		f.leader.caller.CloseWithCause(errSilentLeader)
+	}
+	var failures []failure
+	for _, batch := range f.inFlight {
+		if !batch.isResolved && (f.isStopped || now.Sub(batch.createdAt) >= resultTimeout) {
+			failures = append(failures, failure{batch, batch.attemptCount > batch.rejectionCount, f.describeTimeout(batch, resultTimeout)})
+		}
+	}
+	for _, queue := range []*lane{&f.interactive, &f.bulk} {
+		for len(queue.batches) > 0 && (f.isStopped || now.Sub(queue.batches[0].createdAt) >= queue.timeout) {
+			batch := queue.popBatch()
+			failures = append(failures, failure{batch, false, f.describeTimeout(batch, queue.timeout)})
+		}
+	}
+	for _, failed := range failures {
+		f.resolveBatch(failed.batch)
+	}
+	return failures
+}
+
+func (f *Forwarder) describeTimeout(batch *pendingBatch, timeout time.Duration) string {
+	switch {
+	case f.isStopped:
+		return reasonStopped
+	case batch.attemptCount > batch.rejectionCount:
+		return fmt.Sprintf("the source did not confirm the commit within %v", timeout)
+	case f.leader.caller == nil:
+		return fmt.Sprintf("no source leader was reachable within %v", timeout)
+	default:
+		return fmt.Sprintf("overloaded: leader=%s did not take the transaction within %v", f.leader.name, timeout)
+	}
+}
+
+// restartSending makes the sender send every unresolved batch again, in order, from resumeAt.
+func (f *Forwarder) restartSending(resumeAt time.Time) {
+	f.epoch++
+	f.resumeAt = resumeAt
+	f.wakeSender()
+}
+
+func (f *Forwarder) sendBatches(now time.Time, streamAge time.Duration) {
+	if f.leader.caller == nil || now.Before(f.resumeAt) || f.leader.caller.GetCloseCause() != nil {
+		return
+	}
+	if f.sentEpoch != f.epoch {
+		f.sentEpoch = f.epoch
+		for _, batch := range f.inFlight {
+			if !batch.isResolved {
+				f.resendCount.Inc()
+				f.sendAttempt(batch)
+			}
+		}
+	}
+	for f.inFlightCost < maxInFlightCost && len(f.inFlight) < maxInFlightCount {
+		batch := f.selectBatch(now, streamAge)
+		if batch == nil {
+			return
+		}
+		if len(f.inFlight) == 0 {
+			f.lastReplyAt = now
+		}
+		f.lastNumber++
+		batch.Session, batch.Number, batch.KnownIndex, batch.firstSentAt = f.session, f.lastNumber, f.knownIndex, now
+		f.inFlight = append(f.inFlight, batch)
+		f.addInFlightCost(batch, batch.cost)
+		f.sendAttempt(batch)
+	}
+}
+
+// selectBatch removes the next batch from its lane, or returns nil if none may leave now.
+func (f *Forwarder) selectBatch(now time.Time, streamAge time.Duration) *pendingBatch {
+	if len(f.interactive.batches) > 0 {
+		return f.interactive.popBatch()
+	}
+	if len(f.bulk.batches) == 0 || now.Before(f.nextBulkAt) || !f.window.admitBatch(f.inFlightBulkCost, f.bulk.batches[0].cost) {
+		return nil
+	}
+	batch := f.bulk.popBatch()
+	if earliest := now.Add(-maxPacingCredit); f.nextBulkAt.Before(earliest) {
+		f.nextBulkAt = earliest
+	}
+	lagThreshold := stream.ComputeLagThreshold(f.env.Config.Load().Paths[0].Limits.Budget)
+	f.nextBulkAt = f.nextBulkAt.Add(computeLagDelay(batch.cost, streamAge, lagThreshold))
+	return batch
+}
+
+func (f *Forwarder) addInFlightCost(batch *pendingBatch, cost int) {
+	f.inFlightCost += cost
+	if batch.isBulk {
+		f.inFlightBulkCost += cost
+	}
+}
+
+// sendAttempt closes the connection if the batch cannot be queued on it; the next one starts an epoch.
+func (f *Forwarder) sendAttempt(batch *pendingBatch) {
+	caller, epoch := f.leader.caller, f.epoch
+	batch.FirstPending = f.inFlight[0].Number
+	_, err := caller.StartCall(methodCommitBatch, batch.AppendTo, func(payload []byte, err error) {
+		verdict, results := VerdictIndeterminate, []commit.Result(nil)
+		if err == nil {
+			verdict, results, err = decodeReply(payload, len(batch.submissions))
+		}
+		if err != nil {
+			caller.CloseWithCause(err)
+		} else if f.recordVerdict(batch, epoch, verdict, results) {
+			f.reportResults(batch, results)
+		}
+	})
+	if err != nil {
+		caller.CloseWithCause(err)
+		return
+	}
+	batch.attemptCount++
+}
+
+// recordVerdict reports whether the reply to an attempt of epoch resolved batch.
+func (f *Forwarder) recordVerdict(batch *pendingBatch, epoch uint64, verdict Verdict, results []commit.Result) bool {
+	now := time.Now()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if epoch == f.epoch {
+		f.lastReplyAt = now
+	}
+	if batch.isResolved {
+		return false
+	}
+	if verdict != VerdictApplied {
+		if verdict == VerdictRejected {
+			batch.rejectionCount++
+		}
+		if epoch == f.epoch {
+			f.restartSending(now.Add(resendDelay))
+		}
+		return false
+	}
+	if batch.attemptCount == 1 && epoch == f.epoch {
+		f.window.recordLatency(batch.firstSentAt, now, batch.isBulk)
+	}
+	f.knownIndex = max(f.knownIndex, results[len(results)-1].Index)
+	f.resolveBatch(batch)
+	if len(f.interactive.batches)+len(f.bulk.batches) > 0 {
+		f.wakeSender()
+	}
+	return true
+}
+
+// resolveBatch releases what batch holds. The caller reports its results after unlocking.
+func (f *Forwarder) resolveBatch(batch *pendingBatch) {
+	batch.isResolved, batch.Requests = true, nil
+	for _, entry := range batch.submissions {
+		entry.sequence.pendingCount--
+	}
+	if batch.Number != 0 {
+		f.addInFlightCost(batch, -batch.cost)
+	}
+	for len(f.inFlight) > 0 && f.inFlight[0].isResolved {
+		f.inFlight[0] = nil
+		f.inFlight = f.inFlight[1:]
+	}
+}
+
+func (f *Forwarder) reportResults(batch *pendingBatch, results []commit.Result) {
+	var counts [len(f.outcomeCounts)]int
+	for _, result := range results {
+		counts[result.Outcome]++
+	}
+	for outcome, count := range counts {
+		if count > 0 {
+			f.outcomeCounts[outcome].Add(float64(count))
+		}
+	}
+	for i, entry := range batch.submissions {
+		entry.onResult(results[i])
+	}
+}

@@ -1,0 +1,72 @@
+package forwarding
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/codec"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+// watchDuration is the longest that a member holds a methodWatchLeadership call.
+const watchDuration = 4 * time.Second
+
+// Database is the source's end of a Forwarder.
+type Database interface {
+	// CommitBatch starts one attempt to commit an encoded Batch, which is well formed and which it must
+	// not retain. It does not block. Attempts are applied in the order of the calls. onReply is called
+	// once, on any goroutine; it does not block and does not retain the Reply.
+	CommitBatch(encodedBatch []byte, onReply func(Reply))
+	// WatchLeadership returns this member's Leadership and a channel that is closed when it may differ.
+	WatchLeadership() (Leadership, <-chan struct{})
+	// GetPosition returns a recent commit index.
+	GetPosition() freshness.CommitIndex
+}
+
+// RegisterService serves wire.ServiceCommit from database.
+func RegisterService(server *wire.Server, database Database) {
+	server.Handle(wire.ServiceCommit, func(ctx context.Context, conn *wire.Conn) {
+		var watcher sync.WaitGroup
+		defer watcher.Wait()
+		wire.ServeCalls(conn, func(call wire.Call) {
+			var err error
+			switch call.Method {
+			case methodCommitBatch:
+				if err = new(Batch).Decode(call.Payload); err == nil {
+					database.CommitBatch(call.Payload, func(reply Reply) { call.Reply(reply.appendTo) })
+				}
+			case methodWatchLeadership:
+				decoder := codec.NewDecoder(call.Payload)
+				known := readLeadership(&decoder)
+				if err = decoder.Finish(); err == nil {
+					// A Forwarder has one such call open, so this bounds the goroutines without blocking it.
+					watcher.Wait()
+					watcher.Go(func() { serveLeadership(ctx, database, call, known) })
+				}
+			default:
+				err = fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceCommit)
+			}
+			if err != nil {
+				call.Fail(err)
+			}
+		})
+	})
+}
+
+func serveLeadership(ctx context.Context, database Database, call wire.Call, known Leadership) {
+	ctx, cancel := context.WithTimeout(ctx, watchDuration)
+	defer cancel()
+	current, changed := database.WatchLeadership()
+	for current == known && ctx.Err() == nil {
+		select {
+		case <-changed:
+			current, changed = database.WatchLeadership()
+		case <-ctx.Done():
+		}
+	}
+	position := database.GetPosition()
+	call.Reply(func(buffer []byte) []byte { return codec.AppendUint(current.appendTo(buffer), position) })
+}

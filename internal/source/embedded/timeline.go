@@ -1,0 +1,39 @@
+package embedded
+
+import (
+	"time"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/freshness"
+)
+
+const (
+	// retention is how long request IDs and idle sessions are kept. It is the promised minute, which
+	// starts at a reply up to 3 s after the commit, plus clock drift and slack.
+	retention      = 70 * time.Second
+	sampleInterval = 100 * time.Millisecond
+)
+
+// timeline remembers when this member reached which position. A member that has just started knows
+// no old position, so a restart or a change of leader only ever lengthens the retention.
+type timeline struct{ samples []positionSample }
+
+type positionSample struct {
+	at       clock.Time
+	position freshness.CommitIndex
+}
+
+// addSample takes a position that was applied before now, and returns one that was applied at least
+// retention ago, or zero.
+func (t *timeline) addSample(position freshness.CommitIndex, now clock.Time) freshness.CommitIndex {
+	if len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval {
+		t.samples = append(t.samples, positionSample{at: now, position: position})
+	}
+	for len(t.samples) > 1 && now.Sub(t.samples[1].at) >= retention {
+		t.samples = t.samples[1:]
+	}
+	if now.Sub(t.samples[0].at) < retention {
+		return 0
+	}
+	return t.samples[0].position
+}
