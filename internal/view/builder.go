@@ -1,0 +1,196 @@
+// Package view is the view builder role. It keeps the configured views up to date for its slots, and
+// serves each as a dataset of its own.
+//
+// Invariants, with the tests that check them:
+//   - A read returns the rows that an evaluation from scratch gives at its as-of, which is always a
+//     transaction boundary, across crashes, restarts and damaged disks (TestReadsMatchSourceUnderFaults).
+//   - Copies give the same rows at the same index, so a subscriber can resume on another copy or
+//     after a restart (TestSubscriberResumesWithoutReset).
+//   - Views share no stream, lock or file, so one never ages another (TestAddedViewIsRefusedUntilCaughtUp).
+package view
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/escalation"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/serving"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+// floorTimeout is how long a read waits for a view that is just below the session's floor.
+const floorTimeout = 250 * time.Millisecond
+
+// bypassClient is the part of escalation.Client that a Builder uses.
+type bypassClient interface {
+	Run(ctx context.Context) error
+	Prepare()
+	ListBypassCandidates() []stream.Candidate
+}
+
+// Builder is the view builder role.
+type Builder struct {
+	env       *environment.Environment
+	directory string
+	pool      *routing.Pool
+	bypass    bypassClient
+	// workers is nil before Run, and is replaced as a whole. Its keys are view names.
+	workers atomic.Pointer[map[string]*worker]
+}
+
+// New returns a Builder and registers its services.
+func New(env *environment.Environment) (*Builder, error) {
+	b := &Builder{
+		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"),
+		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), bypass: escalation.NewClient(env),
+	}
+	reader := &serving.Reader{Clock: env.Clock, FindDataset: b.findDataset, FloorTimeout: floorTimeout}
+	serving.RegisterReadService(env, stream.NewPublisher(env, b.findFeed), reader)
+	return b, nil
+}
+
+// Run implements environment.Role.
+func (b *Builder) Run(ctx context.Context) error {
+	defer b.pool.Close()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return b.bypass.Run(groupCtx) })
+	group.Go(func() error { return b.runWorkers(groupCtx) })
+	return group.Wait()
+}
+
+func (b *Builder) runWorkers(ctx context.Context) error {
+	workerCtx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for workerCtx.Err() == nil {
+		_, configChanged := b.env.Config.Watch()
+		_, topologyChanged := b.env.Topology.Watch()
+		b.reconcileWorkers(workerCtx, fail)
+		select {
+		case <-configChanged:
+		case <-topologyChanged:
+		case <-workerCtx.Done():
+		}
+	}
+	for _, w := range *b.workers.Swap(nil) {
+		w.stop()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(workerCtx)
+}
+
+func (b *Builder) getWorkers() map[string]*worker {
+	if workers := b.workers.Load(); workers != nil {
+		return *workers
+	}
+	return nil
+}
+
+// reconcileWorkers keeps each worker whose definition and slots are unchanged, and replaces the others.
+func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error)) {
+	configuration, slots := b.env.Config.Load(), b.env.Self.Slots
+	if self, isFound := b.env.Topology.Load().FindNode(b.env.Self.Name); isFound {
+		slots = self.Slots
+	}
+	previous, retained := b.getWorkers(), map[string]*worker{}
+	for name, w := range previous {
+		if table := configuration.FindTable([]byte(name)); table != nil && table.View != nil && formatIdentity(table.View, slots) == w.getIdentity() {
+			w.path.Store(table.Path)
+			retained[name] = w
+		}
+	}
+	if previous != nil {
+		b.workers.Store(&retained)
+	}
+	for name, w := range previous {
+		if retained[name] == nil {
+			w.stop()
+		}
+	}
+	current := maps.Clone(retained)
+	var identities []string
+	for _, table := range configuration.Tables {
+		if table.View == nil {
+			continue
+		}
+		identities = append(identities, formatIdentity(table.View, slots))
+		if current[table.Name] == nil {
+			current[table.Name] = b.newWorker(table, slots)
+			current[table.Name].start(ctx, fail)
+		}
+	}
+	b.workers.Store(&current)
+	if err := b.removeObsoleteState(identities); err != nil {
+		b.env.Logger.Warn("cannot remove the state of obsolete views", "error", err)
+	}
+}
+
+func (b *Builder) removeObsoleteState(identities []string) error {
+	names, err := b.env.FileSystem.List(b.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if !slices.Contains(identities, name) {
+			err = errors.Join(err, b.env.FileSystem.RemoveAll(b.env.FileSystem.PathJoin(b.directory, name)))
+		}
+	}
+	return err
+}
+
+func (b *Builder) findFeed(request *stream.Request) (stream.Feed, error) {
+	switch w := b.getWorkers()[request.Dataset]; {
+	case w == nil:
+		return nil, fmt.Errorf("view=%.80q is not built by node=%s", request.Dataset, b.env.Self.Name)
+	case w.dataset.view.Fingerprint != request.Definition:
+		return nil, fmt.Errorf("view=%s has fingerprint=%s on node=%s, expected %.80q", request.Dataset, w.dataset.view.Fingerprint, b.env.Self.Name, request.Definition)
+	case !w.dataset.slots.Covers(request.Filter.Slots):
+		return nil, fmt.Errorf("node=%s builds slots=%s, which do not cover %s", b.env.Self.Name, w.dataset.slots, request.Filter.Slots)
+	default:
+		return w.dataset, nil
+	}
+}
+
+func (b *Builder) findDataset(key []byte) (serving.Dataset, error) {
+	name := keyspace.GetTable(key)
+	switch w := b.getWorkers()[string(name)]; {
+	case w == nil:
+		return nil, fmt.Errorf("view=%.80q is not built by node=%s", name, b.env.Self.Name)
+	case !w.dataset.slots.Contains(keyspace.ComputeSlot(key)):
+		return nil, fmt.Errorf("node=%s builds slots=%s, not slot=%d", b.env.Self.Name, w.dataset.slots, keyspace.ComputeSlot(key))
+	case w.dataset.tracker.Load().Newest.Moment == freshness.UnknownMoment:
+		return nil, fmt.Errorf("view=%s has not caught up yet on node=%s", name, b.env.Self.Name)
+	default:
+		return w.dataset, nil
+	}
+}
+
+// GetStatus implements environment.Role. The index and the age are those of the oldest view.
+func (b *Builder) GetStatus() environment.Status {
+	workers, views := b.getWorkers(), map[string]viewStatus{}
+	status := environment.Status{IsReady: workers != nil, Details: map[string]any{"views": views}}
+	for name, w := range workers {
+		progress := w.dataset.tracker.Load()
+		if len(views) == 0 {
+			status.AppliedIndex, status.Moment = progress.Position, progress.Newest.Moment
+		}
+		status.AppliedIndex, status.Moment = min(status.AppliedIndex, progress.Position), min(status.Moment, progress.Newest.Moment)
+		status.IsReady = status.IsReady && progress.Newest.Moment != freshness.UnknownMoment
+		views[name] = w.getStatus(progress)
+	}
+	return status
+}

@@ -1,0 +1,150 @@
+package view
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/view/checkpoint"
+)
+
+// worker builds one view with its own stream, state and goroutines.
+type worker struct {
+	builder   *Builder
+	dataset   *dataset
+	persister *persister
+	// path is the view's path in the newest configuration that has this view.
+	path atomic.Pointer[config.Path]
+	// follower is nil during recovery.
+	follower atomic.Pointer[stream.Follower]
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// formatIdentity returns a file name that changes whenever stored state would not be valid.
+func formatIdentity(view *config.View, slots keyspace.SlotRange) string {
+	return fmt.Sprintf("%s.%s.%s", view.Name, view.Fingerprint, slots)
+}
+
+func (b *Builder) newWorker(table *config.Table, slots keyspace.SlotRange) *worker {
+	env, identity := b.env, formatIdentity(table.View, slots)
+	logger := env.Logger.With("view", table.Name)
+	w := &worker{builder: b, dataset: newDataset(table.View, slots, newViewMetrics(env.Metrics, logger, table.Name))}
+	w.dataset.metrics.registerProgress(env.Clock, w.dataset.tracker)
+	directory := checkpoint.NewDirectory(env.FileSystem, env.FileSystem.PathJoin(b.directory, identity), identity)
+	w.persister = &persister{dataset: w.dataset, directory: directory, logger: logger}
+	w.path.Store(table.Path)
+	return w
+}
+
+func (w *worker) getIdentity() string { return formatIdentity(w.dataset.view, w.dataset.slots) }
+
+// start runs the worker until stop, and passes a fatal error to fail.
+func (w *worker) start(ctx context.Context, fail func(error)) {
+	ctx, w.cancel = context.WithCancel(ctx)
+	w.goroutines.Go(func() {
+		w.persister.recoverState(ctx)
+		w.goroutines.Go(func() { w.persister.run(ctx) })
+		follower := stream.NewFollower(w.builder.env, stream.FollowerOptions{
+			Request: stream.Request{
+				Dataset: stream.BaseDataset, Filter: change.Filter{Slots: keyspace.AllSlots, Tables: w.dataset.view.BaseTables},
+				Reset: stream.ResetToSnapshot, IdleInterval: stream.ComputeIdleInterval(w.getBudget()),
+			},
+			ListCandidates: w.listCandidates, GetBudget: w.getBudget,
+			Pool: w.builder.pool, Sink: w.dataset, Tracker: w.dataset.tracker,
+		})
+		w.follower.Store(follower)
+		if err := follower.Run(ctx); err != nil {
+			fail(fmt.Errorf("view=%s: %w", w.dataset.view.Name, err))
+		}
+	})
+}
+
+func (w *worker) stop() {
+	w.cancel()
+	w.goroutines.Wait()
+	w.dataset.metrics.unregisterAll()
+}
+
+func (w *worker) getBudget() time.Duration { return w.path.Load().Limits.Budget }
+
+// listCandidates returns the head replicas, the other replicas that hold every slot, and the source.
+func (w *worker) listCandidates() []stream.Candidate {
+	env := w.builder.env
+	placement := env.Topology.Load()
+	replicas := placement.ListHolders(topology.RoleReplica, keyspace.AllSlots)
+	var candidates []stream.Candidate
+	for _, isHead := range []bool{true, false} {
+		tier := slices.DeleteFunc(slices.Clone(replicas), func(node topology.Node) bool { return node.IsHead != isHead })
+		candidates = append(candidates, stream.NewCandidates(stream.OrderByPreference(placement, env.Self, tier))...)
+	}
+	if w.needsBypass() {
+		w.builder.bypass.Prepare()
+		if sources := w.builder.bypass.ListBypassCandidates(); len(sources) > 0 {
+			return append(candidates, sources...)
+		}
+	}
+	for _, node := range stream.OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleSource, keyspace.SlotRange{})) {
+		candidates = append(candidates, stream.Candidate{Node: node, IsLastResort: true})
+	}
+	return candidates
+}
+
+// needsBypass reports whether the view may spend the source's bypass bandwidth. A view that has not
+// caught up may not, and one that can degrade waits for half its budget. So during a short lag only
+// the tight views bypass, and a table that feeds a loose view too is still sent once.
+func (w *worker) needsBypass() bool {
+	path := w.path.Load()
+	threshold := stream.ComputeLagThreshold(path.Limits.Budget) * 3 / 4
+	if path.Policy == freshness.PolicyDegrade {
+		threshold = path.Limits.Budget / 2
+	}
+	age := w.dataset.tracker.Load().ComputeAge(w.builder.env.Clock.Now())
+	return age != freshness.UnknownAge && age > threshold
+}
+
+// viewStatus is one view's part of the status document.
+type viewStatus struct {
+	// State is recovering, backfilling, catching_up or serving.
+	State           string                `json:"state"`
+	Fingerprint     string                `json:"fingerprint"`
+	AppliedIndex    freshness.CommitIndex `json:"applied_index"`
+	AgeMilliseconds *int64                `json:"age_ms"`
+	Upstream        string                `json:"upstream,omitempty"`
+	RowErrorCount   uint64                `json:"row_error_count"`
+	LastRowError    string                `json:"last_row_error,omitempty"`
+}
+
+func (w *worker) getStatus(progress *freshness.Progress) viewStatus {
+	d, follower := w.dataset, w.follower.Load()
+	status := viewStatus{Fingerprint: d.view.Fingerprint, AppliedIndex: progress.Position, RowErrorCount: d.metrics.rowErrorCount.Load()}
+	switch age := progress.ComputeAge(w.builder.env.Clock.Now()); {
+	case follower == nil:
+		status.State = "recovering"
+	case progress.Position == 0:
+		status.State = "backfilling"
+	case age == freshness.UnknownAge:
+		status.State = "catching_up"
+	default:
+		status.State, status.AgeMilliseconds = "serving", new((age + time.Millisecond - 1).Milliseconds())
+	}
+	if follower != nil {
+		if upstream := follower.GetUpstream(); upstream != nil {
+			status.Upstream = upstream.Name
+		}
+	}
+	if record := d.metrics.lastRowError.Load(); record != nil {
+		status.LastRowError = record.String()
+	}
+	return status
+}
