@@ -1,0 +1,137 @@
+package delivery
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/clock"
+)
+
+// stallTimeout is how long a write may make no progress, whatever its expiry.
+const stallTimeout = 30 * time.Second
+
+// ErrExpired reports that the connection was reset because a reply was not delivered in time.
+var ErrExpired = errors.New("the reply expired before the client received it")
+
+// Conn is a net.Conn whose output expires. One goroutine at a time may write.
+type Conn struct {
+	net.Conn
+	clock     clock.Clock
+	onExpired func()
+	// socket is nil unless the connection is a Linux TCP socket.
+	socket *socket
+	guard  guard
+
+	expiresAt    clock.Time
+	writtenBytes atomic.Uint64
+	isAborted    atomic.Bool
+}
+
+// NewConn takes over conn, to which nothing has been written. onExpired is called at most once, on
+// any goroutine, when an expired reply resets the connection.
+func NewConn(conn net.Conn, nodeClock clock.Clock, onExpired func()) *Conn {
+	return &Conn{Conn: conn, clock: nodeClock, onExpired: onExpired, socket: newSocket(conn), expiresAt: NoExpiry}
+}
+
+// SetExpiry sets the expiry of the following writes.
+func (c *Conn) SetExpiry(expiresAt clock.Time) { c.expiresAt = expiresAt }
+
+// TryWrite writes the part of data that fits the socket buffer. Without a Linux TCP socket it is Write.
+func (c *Conn) TryWrite(data []byte) (int, error) {
+	if c.socket == nil {
+		return c.Write(data)
+	}
+	if _, err := c.beginWrite(len(data)); err != nil {
+		return 0, err
+	}
+	byteCount, err := c.socket.tryWrite(data)
+	c.writtenBytes.Add(uint64(byteCount))
+	return byteCount, err
+}
+
+// Write writes all of data, or resets the connection at the expiry or after stallTimeout.
+func (c *Conn) Write(data []byte) (int, error) {
+	totalCount := 0
+	for {
+		lifetime, err := c.beginWrite(len(data) - totalCount)
+		if err != nil {
+			return totalCount, err
+		}
+		_ = c.SetWriteDeadline(time.Now().Add(min(lifetime, stallTimeout)))
+		byteCount, err := c.Conn.Write(data[totalCount:])
+		_ = c.SetWriteDeadline(time.Time{})
+		totalCount += byteCount
+		c.writtenBytes.Add(uint64(byteCount))
+		switch {
+		case !errors.Is(err, os.ErrDeadlineExceeded):
+			return totalCount, err
+		case lifetime <= stallTimeout:
+			c.abortExpired()
+			return totalCount, ErrExpired
+		case byteCount == 0:
+			c.Abort()
+			return totalCount, err
+		}
+	}
+}
+
+// beginWrite returns the time left until the expiry. It reads the clock itself, because the process
+// may have been stopped since the reply was labeled.
+func (c *Conn) beginWrite(byteCount int) (time.Duration, error) {
+	if c.expiresAt == NoExpiry {
+		return 2 * stallTimeout, nil
+	}
+	now := c.clock.Now()
+	if now >= c.expiresAt {
+		c.abortExpired()
+		return 0, ErrExpired
+	}
+	if c.socket != nil {
+		c.trackOutput(c.writtenBytes.Load()+uint64(byteCount), now)
+	}
+	return c.expiresAt.Sub(now), nil
+}
+
+func (c *Conn) abortExpired() {
+	if !c.isAborted.Load() && c.discardOutput() {
+		c.onExpired()
+	}
+}
+
+// Abort resets the connection and discards its unacknowledged output.
+func (c *Conn) Abort() { c.discardOutput() }
+
+// discardOutput reports whether this call was the one that aborted c.
+func (c *Conn) discardOutput() bool {
+	if c.isAborted.Swap(true) {
+		return false
+	}
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0)
+	}
+	c.guard.stop()
+	// Close waits for a running Receiver, which may be the caller.
+	go func() { _ = c.Conn.Close() }()
+	return true
+}
+
+// CloseWrite sends the end of the stream, if the connection supports that.
+func (c *Conn) CloseWrite() error {
+	if closer, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return closer.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+// Close ends the connection. It keeps the socket until output that can expire is acknowledged,
+// because the kernel would go on sending that of a closed one.
+func (c *Conn) Close() error {
+	if c.socket != nil && c.deferClose() {
+		c.socket.shutDown()
+		return nil
+	}
+	return c.Conn.Close()
+}

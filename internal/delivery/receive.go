@@ -1,0 +1,26 @@
+package delivery
+
+// Receiver consumes the input of a Conn.
+type Receiver interface {
+	// AcquireBuffer returns non-empty memory for the next read.
+	AcquireBuffer() []byte
+	// ConsumeInput takes the first byteCount bytes, possibly none, of that memory. An error ends Receive.
+	ConsumeInput(byteCount int) error
+}
+
+// Receive passes the input to receiver until either fails, and returns that error, or io.EOF. On a
+// Linux TCP socket it holds no buffer while it waits. It sets the read deadline as it needs.
+func (c *Conn) Receive(receiver Receiver) error {
+	if c.socket != nil {
+		return c.socket.receive(receiver)
+	}
+	for {
+		byteCount, readErr := c.Read(receiver.AcquireBuffer())
+		if err := receiver.ConsumeInput(byteCount); err != nil {
+			return err
+		}
+		if readErr != nil {
+			return readErr
+		}
+	}
+}

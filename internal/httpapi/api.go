@@ -1,0 +1,166 @@
+// Package httpapi serves keys over HTTP from a lookup.Reader and a commit.Committer.
+//
+// Invariants, each with the test that checks it:
+//
+//   - A shared cache that honors or ignores Age stops serving a reply before its budget ends, and
+//     stores no degraded reply or refusal (TestCacheLifetimeStaysInsideBudget, TestDegradedReadIsLabeled).
+//   - A floor is part of the URL, so a cache cannot answer below it, and a misspelled one is an error
+//     (TestReadParameters).
+//   - An expired reply is not sent (TestClientThatDoesNotReadIsDropped).
+//   - A request that a web page made cannot write (TestBrowserCannotWrite).
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/lookup"
+)
+
+const (
+	keysPrefix = "/v1/keys/"
+	// maxJSONBytes leaves room for a transaction of the largest size in base64.
+	maxJSONBytes = 2 * keyspace.MaxTransactionBytes
+	// bodyTimeout bounds the time in which a client may send a request's body.
+	bodyTimeout = 30 * time.Second
+)
+
+// The error codes, as in the Redis protocol.
+const (
+	codeInvalid     = "ERR"
+	codeStale       = "STALE"
+	codeConflict    = "CONFLICT"
+	codeUnavailable = "UNAVAILABLE"
+	codeUnknown     = "UNKNOWN"
+)
+
+type api struct {
+	env       *environment.Environment
+	reader    lookup.Reader
+	committer commit.Committer
+	keyCounts *prometheus.CounterVec
+}
+
+// RegisterKeyRoutes adds the key, batch read and commit routes to mux. The server of mux must also
+// be passed to ConfigureServer.
+func RegisterKeyRoutes(mux *http.ServeMux, env *environment.Environment, reader lookup.Reader, committer commit.Committer) {
+	a := &api{env: env, reader: reader, committer: committer}
+	a.keyCounts = promauto.With(env.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "freshpath_http_keys_total", Help: "Keys read over HTTP, by the status of their reply.",
+	}, []string{"path", "status"})
+	mux.Handle("GET "+keysPrefix+"{key...}", handler(a.serveGet))
+	mux.Handle("PUT "+keysPrefix+"{key...}", rejectBrowsers(a.servePut))
+	mux.Handle("DELETE "+keysPrefix+"{key...}", rejectBrowsers(a.serveDelete))
+	mux.Handle("POST /v1/read", handler(a.serveBatchRead))
+	mux.Handle("POST /v1/commit", rejectBrowsers(a.serveCommit))
+}
+
+// failure is an error reply. Any other error that a handler returns is an invalid request.
+type failure struct {
+	status    int
+	Code      string          `json:"code"`
+	Message   string          `json:"error"`
+	Conflicts []conditionJSON `json:"conflicts,omitempty"`
+}
+
+func (f *failure) Error() string { return f.Message }
+
+// handler writes a reply, or returns an error before it has written anything.
+type handler func(http.ResponseWriter, *http.Request) error
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	err := h(w, r)
+	if err == nil {
+		return
+	}
+	reply, ok := errors.AsType[*failure](err)
+	if !ok {
+		reply = &failure{status: http.StatusBadRequest, Code: codeInvalid, Message: err.Error()}
+	}
+	if reply.status == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	writeJSON(w, reply.status, reply)
+}
+
+// rejectBrowsers refuses every request that a page made. A browser sends Origin with each PUT, POST
+// and DELETE. Comparing it with Host would admit a page whose name was rebound to this address.
+func rejectBrowsers(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if site := r.Header.Get("Sec-Fetch-Site"); len(r.Header.Values("Origin")) > 0 || site != "" && site != "none" {
+			return &failure{status: http.StatusForbidden, Code: codeInvalid, Message: "a web page cannot write: the request has an Origin or Sec-Fetch-Site header"}
+		}
+		return next(w, r)
+	}
+}
+
+func writeJSON(w http.ResponseWriter, status int, document any) {
+	body, _ := json.Marshal(document) // The reply types hold nothing that can fail to encode.
+	writeBody(w, status, "application/json", append(body, '\n'))
+}
+
+func writeBody(w http.ResponseWriter, status int, contentType string, body []byte) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = w.Write(body)
+}
+
+func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, error) {
+	tooLarge := &failure{status: http.StatusRequestEntityTooLarge, Code: codeInvalid, Message: fmt.Sprintf("the body exceeds the limit of %d bytes", maxBytes)}
+	if r.ContentLength > maxBytes {
+		return nil, tooLarge
+	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return nil, &failure{status: http.StatusUnsupportedMediaType, Code: codeInvalid, Message: fmt.Sprintf("Content-Encoding=%.40q is not supported", encoding)}
+	}
+	controller := http.NewResponseController(w)
+	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, tooLarge
+	} else if err != nil {
+		return nil, fmt.Errorf("reading the body: %w", err)
+	}
+	_ = controller.SetReadDeadline(time.Time{})
+	return body, nil
+}
+
+// readJSON rejects unknown fields and parameters, because a misspelled floor or condition must not be ignored.
+func readJSON(w http.ResponseWriter, r *http.Request, document any) error {
+	if err := rejectParameters(r); err != nil {
+		return err
+	}
+	body, err := readBody(w, r, maxJSONBytes)
+	if err != nil {
+		return err
+	}
+	if !utf8.Valid(body) {
+		return errors.New(`the body is not UTF-8: send binary keys and values with "encoding": "base64"`)
+	}
+	if err := decodeStrictly(body, document); err != nil {
+		return fmt.Errorf("invalid JSON body: %w", err)
+	}
+	return nil
+}
+
+func rejectParameters(r *http.Request) error {
+	if r.URL.RawQuery != "" || r.URL.ForceQuery {
+		return fmt.Errorf("query=%.80q: this request takes no parameters; write a ? in a key as %%3F", r.URL.RawQuery)
+	}
+	return nil
+}

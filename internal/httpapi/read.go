@@ -1,0 +1,165 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/delivery"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/lookup"
+)
+
+// The headers of a key's metadata, in canonical form.
+const (
+	headerStatus  = "Freshpath-Status"
+	headerVersion = "Freshpath-Version"
+	headerAsOf    = "Freshpath-As-Of"
+	headerAge     = "Freshpath-Age-Ms"
+	headerTTL     = "Freshpath-Ttl-Ms"
+)
+
+func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
+	cfg := a.env.Config.Load()
+	key := []byte(r.PathValue("key"))
+	table, err := cfg.ResolveKey(key)
+	if err != nil {
+		return err
+	}
+	batch := lookup.Batch{Reserve: cfg.Cache.DeliveryReserve}
+	batch.AddKey(key, 0)
+	if err := parseReadParameters(r.URL.RawQuery, &batch); err != nil {
+		return err
+	}
+	a.readBatch(r.Context(), &batch)
+
+	answer, now := &batch.Items[0].Answer, a.env.Clock.Now()
+	if answer.State == lookup.StateInvalid {
+		return errors.New(answer.Reason)
+	}
+	status, age := answer.Classify(now, batch.Reserve)
+	a.countKeys(table.Path, status, 1)
+	w.Header().Set(headerStatus, status.String())
+	if status == freshness.StatusRefused {
+		return &failure{status: http.StatusServiceUnavailable, Code: codeStale, Message: answer.DescribeRefusal(age) + " path=" + table.Path.Name}
+	}
+	setMetadata(w.Header(), answer, age)
+	if seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve); status == freshness.StatusFresh && seconds > 0 {
+		// A private cache behind a shared one that ignores Age would start the lifetime again, so it gets none.
+		w.Header().Set("Cache-Control", "max-age=0, s-maxage="+strconv.FormatInt(seconds, 10)+", must-revalidate")
+	}
+	writeExpiringReply(w, r, delivery.ComputeExpiry(now, status, age, answer.Limits, batch.Reserve), func() {
+		switch {
+		case !answer.Found:
+			w.Header().Set("Content-Length", "0")
+			w.WriteHeader(http.StatusNotFound)
+		case status == freshness.StatusFresh && hasEntityTag(r.Header.Get("If-None-Match"), answer.Version):
+			w.WriteHeader(http.StatusNotModified)
+		default:
+			writeBody(w, http.StatusOK, "application/octet-stream", answer.Value)
+		}
+	})
+	return nil
+}
+
+func parseReadParameters(rawQuery string, batch *lookup.Batch) error {
+	parameters, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return fmt.Errorf("invalid query: %w", err)
+	}
+	for name, values := range parameters {
+		value, err := strconv.ParseUint(values[0], 10, 63)
+		switch {
+		case name != "after" && name != "budget_ms":
+			return fmt.Errorf("unknown parameter %.40q: expected after or budget_ms; write a ? in a key as %%3F", name)
+		case err != nil || len(values) > 1:
+			return fmt.Errorf("%s=%.40q: expected one integer from 0 to %d", name, strings.Join(values, ","), math.MaxInt64)
+		case name == "after":
+			batch.Items[0].Floor = freshness.CommitIndex(value)
+		default:
+			if batch.Budget, err = convertBudget(value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func convertBudget(milliseconds uint64) (time.Duration, error) {
+	if milliseconds == 0 {
+		return 0, fmt.Errorf("budget_ms=%d: expected a positive integer", milliseconds)
+	}
+	return time.Duration(min(milliseconds, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond, nil
+}
+
+// readBatch answers batch. Resident answers that aged while others were fetched are looked up again.
+func (a *api) readBatch(ctx context.Context, batch *lookup.Batch) {
+	if a.reader.ReadResident(batch) {
+		return
+	}
+	startedAt := a.env.Clock.Now()
+	a.reader.ReadPending(ctx, batch)
+	now := a.env.Clock.Now()
+	repeated := lookup.Batch{Budget: batch.Budget, Reserve: batch.Reserve}
+	var agedItems []*lookup.Item
+	for i := range batch.Items {
+		item := &batch.Items[i]
+		firstStatus, _ := item.Classify(startedAt, batch.Reserve)
+		if status, _ := item.Classify(now, batch.Reserve); status != firstStatus {
+			repeated.AddKey(item.Key, item.Floor)
+			agedItems = append(agedItems, item)
+		}
+	}
+	if len(agedItems) > 0 {
+		a.reader.ReadResident(&repeated)
+	}
+	for i, item := range agedItems {
+		if repeated.Items[i].State == lookup.StateAnswered {
+			item.Answer = repeated.Items[i].Answer
+		}
+	}
+}
+
+func (a *api) countKeys(path *config.Path, status freshness.Status, keyCount int) {
+	a.keyCounts.WithLabelValues(path.Name, status.String()).Add(float64(keyCount))
+}
+
+func setMetadata(header http.Header, answer *lookup.Answer, age time.Duration) {
+	ageMilliseconds := freshness.RoundUpToMilliseconds(age)
+	header.Set(headerVersion, formatIndex(answer.Version))
+	header.Set(headerAsOf, formatIndex(answer.AsOf))
+	header.Set(headerAge, strconv.FormatInt(ageMilliseconds, 10))
+	header.Set(headerTTL, strconv.FormatInt(answer.Limits.ComputeTTL(age).Milliseconds(), 10))
+	header.Set("Age", strconv.FormatInt((ageMilliseconds+999)/1000, 10))
+	if answer.Found {
+		header.Set("ETag", formatEntityTag(answer.Version))
+	}
+}
+
+// computeCacheSeconds returns the lifetime for a shared cache. It counts from the reply and not from
+// the watermark, because nginx ignores Age. It omits the delivery reserve, which covers the hop to the
+// cache and from it, and one second, because caches compare whole seconds.
+func computeCacheSeconds(limits freshness.Limits, age, reserve time.Duration) int64 {
+	lifetime := limits.ComputeTTL(age) - limits.ComputeReserve(reserve)
+	return int64(lifetime.Seconds()*(1-freshness.MaxDrift)) - 1
+}
+
+func formatIndex(index freshness.CommitIndex) string { return strconv.FormatUint(uint64(index), 10) }
+
+func formatEntityTag(version freshness.CommitIndex) string { return `"` + formatIndex(version) + `"` }
+
+// hasEntityTag makes the weak comparison of If-None-Match.
+func hasEntityTag(list string, version freshness.CommitIndex) bool {
+	return list != "" && slices.ContainsFunc(strings.Split(list, ","), func(tag string) bool {
+		tag = strings.TrimPrefix(strings.TrimSpace(tag), "W/")
+		return tag == "*" || tag == formatEntityTag(version)
+	})
+}

@@ -1,0 +1,93 @@
+package resp
+
+import (
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+)
+
+const statusCount = 3
+
+// pathID identifies a path name for the life of a Server, across configurations.
+type pathID int
+
+// catalog is what the hot path needs of one configuration. It is immutable.
+type catalog struct {
+	config *config.Config
+	// tables is indexed by config.Table.Index.
+	tables []tableEntry
+	// pathNames and keyCounters are indexed by pathID. A later catalog only appends to them.
+	pathNames   []string
+	keyCounters [][statusCount]prometheus.Counter
+}
+
+type tableEntry struct {
+	keyPrefix     string
+	path          pathID
+	affectedPaths []pathID
+	isView        bool
+}
+
+// loadCatalog returns the catalog of the current configuration.
+func (s *Server) loadCatalog() *catalog {
+	for {
+		previous := s.catalog.Load()
+		cfg := s.env.Config.Load()
+		if previous.config == cfg {
+			return previous
+		}
+		s.catalog.CompareAndSwap(previous, newCatalog(cfg, previous, s.metrics.keys))
+	}
+}
+
+func newCatalog(cfg *config.Config, previous *catalog, keyCounters *prometheus.CounterVec) *catalog {
+	c := &catalog{config: cfg, pathNames: slices.Clone(previous.pathNames), keyCounters: slices.Clone(previous.keyCounters)}
+	for _, path := range cfg.Paths {
+		if slices.Contains(c.pathNames, path.Name) {
+			continue
+		}
+		var counters [statusCount]prometheus.Counter
+		for status := range counters {
+			counters[status] = keyCounters.WithLabelValues(path.Name, freshness.Status(status).String())
+		}
+		c.pathNames, c.keyCounters = append(c.pathNames, path.Name), append(c.keyCounters, counters)
+	}
+	for _, table := range cfg.Tables {
+		entry := tableEntry{keyPrefix: table.Name + ":", path: c.getPathID(table.Path), isView: table.View != nil}
+		for _, path := range table.AffectedPaths {
+			entry.affectedPaths = append(entry.affectedPaths, c.getPathID(path))
+		}
+		c.tables = append(c.tables, entry)
+	}
+	return c
+}
+
+func (c *catalog) getPathID(path *config.Path) pathID {
+	return pathID(slices.Index(c.pathNames, path.Name))
+}
+
+// hasKey is a cheaper test than config.Config.ResolveKey, for the table of the previous key.
+func (t *tableEntry) hasKey(key []byte) bool {
+	return len(key) >= len(t.keyPrefix) && len(key) <= keyspace.MaxKeyBytes && string(key[:len(t.keyPrefix)]) == t.keyPrefix
+}
+
+// pathFloors is a session: the lowest index that a GET may show, by pathID.
+type pathFloors []freshness.CommitIndex
+
+func (f pathFloors) getFloor(path pathID) freshness.CommitIndex {
+	if int(path) < len(f) {
+		return f[path]
+	}
+	return 0
+}
+
+func (f *pathFloors) raiseFloor(path pathID, index freshness.CommitIndex) {
+	for len(*f) <= int(path) {
+		*f = append(*f, 0)
+	}
+	(*f)[path] = max((*f)[path], index)
+}

@@ -1,0 +1,171 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/lookup"
+)
+
+// maxBatchedKeys ends a job, so that its items stay in the processor's cache and in the pools.
+const maxBatchedKeys = 1024
+
+// readOptions are the trailing arguments of FGET and FMGET.
+type readOptions struct {
+	after  freshness.CommitIndex
+	floors pathFloors
+	budget time.Duration
+}
+
+func executeGet(c *connection, arguments [][]byte) error {
+	return c.addSessionRead(kindGet, arguments[1:])
+}
+func executeMGet(c *connection, arguments [][]byte) error {
+	return c.addSessionRead(kindMGet, arguments[1:])
+}
+func executeExists(c *connection, arguments [][]byte) error {
+	return c.addSessionRead(kindExists, arguments[1:])
+}
+
+// executeTTL says that keys do not expire, except to a client-side cache.
+func executeTTL(c *connection, arguments [][]byte) error {
+	if c.isTracked() {
+		return c.addSessionRead(kindTrackedTTL, arguments[1:])
+	}
+	return c.addSessionRead(kindTTL, arguments[1:])
+}
+
+func executeFGet(c *connection, arguments [][]byte) error {
+	return c.addLabeledRead(kindFGet, arguments[1:2], arguments[2:])
+}
+
+func executeFMGet(c *connection, arguments [][]byte) error {
+	keyCount, ok := parseUint(arguments[1])
+	if !ok || keyCount == 0 || keyCount > uint64(len(arguments)-2) {
+		return fmt.Errorf("numkeys=%.40q: expected 1 to %d, the number of arguments that follow", arguments[1], len(arguments)-2)
+	}
+	return c.addLabeledRead(kindFMGet, arguments[2:2+keyCount], arguments[2+keyCount:])
+}
+
+func (c *connection) addSessionRead(kind commandKind, keys [][]byte) error {
+	j := c.openReadJob(len(keys), 0, true)
+	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, 0, c.floorHints)
+}
+
+func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) error {
+	var options readOptions
+	if len(arguments) > 0 {
+		options.floors = c.optionFloors[:0]
+		if err := options.parseArguments(c.openJob().catalog, arguments); err != nil {
+			return err
+		}
+		c.optionFloors = options.floors
+	}
+	j := c.openReadJob(len(keys), options.budget, false)
+	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, options.after, options.floors)
+}
+
+// openReadJob returns a job whose batch has these options and room for keyCount keys.
+func (c *connection) openReadJob(keyCount int, budget time.Duration, requiresFresh bool) *job {
+	j := c.openJob()
+	if batch := &j.batch; len(batch.Items) > 0 && (batch.Budget != budget || batch.RequiresFresh != requiresFresh || len(batch.Items)+keyCount > maxBatchedKeys) {
+		c.dispatchJob()
+		j = c.openJob()
+	}
+	j.batch.Budget, j.batch.RequiresFresh = budget, requiresFresh
+	return j
+}
+
+// addRead adds all of keys, or none if one is invalid.
+func (j *job) addRead(added command, keys [][]byte, after freshness.CommitIndex, floors pathFloors) error {
+	if len(keys) > keyspace.MaxBatchKeys {
+		return fmt.Errorf("key_count=%d exceeds the limit of %d", len(keys), keyspace.MaxBatchKeys)
+	}
+	items, tableIndexes := j.batch.Items, j.tableIndexes
+	added.start = int32(len(items))
+	tableIndex := j.lastTableIndex
+	for _, key := range keys {
+		if tableIndex >= len(j.catalog.tables) || !j.catalog.tables[tableIndex].hasKey(key) {
+			table, err := j.catalog.config.ResolveKey(key)
+			if err != nil {
+				return err
+			}
+			tableIndex = table.Index
+		}
+		items = append(items, lookup.Item{})
+		item := &items[len(items)-1]
+		item.Key, item.Floor = key, max(after, floors.getFloor(j.catalog.tables[tableIndex].path))
+		tableIndexes = append(tableIndexes, int32(tableIndex))
+	}
+	added.end = int32(len(items))
+	j.batch.Items, j.tableIndexes, j.lastTableIndex = items, tableIndexes, tableIndex
+	j.commands = append(j.commands, added)
+	return nil
+}
+
+func (o *readOptions) parseArguments(current *catalog, arguments [][]byte) error {
+	for len(arguments) > 0 {
+		switch name := arguments[0]; {
+		case isKeyword(name, "AFTER") && len(arguments) >= 2:
+			after, err := parseIndex("AFTER", arguments[1])
+			if err != nil {
+				return err
+			}
+			o.after, arguments = max(o.after, after), arguments[2:]
+		case isKeyword(name, "FLOOR") && len(arguments) >= 3:
+			if err := o.parseFloor(current, arguments[1], arguments[2]); err != nil {
+				return err
+			}
+			arguments = arguments[3:]
+		case isKeyword(name, "BUDGET") && len(arguments) >= 2:
+			if err := o.parseBudget(arguments[1]); err != nil {
+				return err
+			}
+			arguments = arguments[2:]
+		default:
+			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, FLOOR path as_of or BUDGET ms", name)
+		}
+	}
+	return nil
+}
+
+func (o *readOptions) parseFloor(current *catalog, pathName, argument []byte) error {
+	path := current.config.FindPath(string(pathName))
+	if path == nil {
+		return fmt.Errorf("FLOOR names the unknown path %.80q", pathName)
+	}
+	floor, err := parseIndex("FLOOR", argument)
+	o.floors.raiseFloor(current.getPathID(path), floor)
+	return err
+}
+
+func (o *readOptions) parseBudget(argument []byte) error {
+	milliseconds, ok := parseUint(argument)
+	if !ok || milliseconds == 0 {
+		return fmt.Errorf("BUDGET=%.40q: expected a positive integer of milliseconds", argument)
+	}
+	if o.budget != 0 {
+		return errors.New("syntax error: BUDGET is given twice")
+	}
+	o.budget = time.Duration(min(milliseconds, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+	return nil
+}
+
+func parseIndex(name string, argument []byte) (freshness.CommitIndex, error) {
+	index, ok := parseUint(argument)
+	if !ok {
+		return 0, fmt.Errorf("%s=%.40q: expected an integer from 0 to %d", name, argument, freshness.MaxCommitIndex)
+	}
+	return freshness.CommitIndex(index), nil
+}
+
+// parseUint accepts the decimal integers from 0 to math.MaxInt64.
+func parseUint(argument []byte) (uint64, bool) {
+	value, err := strconv.ParseUint(string(argument), 10, 63)
+	return value, err == nil
+}

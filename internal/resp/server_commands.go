@@ -1,0 +1,65 @@
+package resp
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+func executeInfo(c *connection, arguments [][]byte) error {
+	s := c.server
+	sections := []struct{ name, fields string }{
+		{"Server", fmt.Sprintf("redis_version:%s\r\nserver_name:freshpath\r\nredis_mode:cluster\r\nrun_id:%s\r\nuptime_in_seconds:%d\r\nnode_name:%s\r\navailability_zone:%s",
+			redisVersion, computeNodeID(s.env.Self.Name), int(s.env.Clock.Now().Sub(s.startedAt).Seconds()), s.env.Self.Name, s.env.Self.Region)},
+		{"Clients", fmt.Sprintf("connected_clients:%d\r\nmaxclients:%d", s.connectionCount.Load(), s.maxConnections)},
+		{"Memory", fmt.Sprintf("maxmemory:%d", s.env.Config.Load().Cache.MaxMemory)},
+		{"Persistence", "loading:0"},
+		{"Replication", "role:master\r\nconnected_slaves:0"},
+		{"Cluster", "cluster_enabled:1"},
+	}
+	var texts []string
+	for _, section := range sections {
+		isSelected := func(name []byte) bool {
+			return isKeyword(name, section.name) || isKeyword(name, "all") || isKeyword(name, "default") || isKeyword(name, "everything")
+		}
+		if len(arguments) == 1 || slices.ContainsFunc(arguments[1:], isSelected) {
+			texts = append(texts, "# "+section.name+"\r\n"+section.fields+"\r\n")
+		}
+	}
+	c.addText(strings.Join(texts, "\r\n"))
+	return nil
+}
+
+// addText adds a reply that redis-cli prints without quoting.
+func (c *connection) addText(text string) {
+	if c.isRESP3 {
+		c.addLiteral(fmt.Sprintf("=%d\r\ntxt:%s\r\n", len(text)+len("txt:"), text))
+	} else {
+		c.addValue(text)
+	}
+}
+
+func executeConfig(c *connection, arguments [][]byte) error {
+	if !isKeyword(arguments[1], "GET") || len(arguments) < 3 {
+		return newSubcommandError(arguments)
+	}
+	parameters := [][2]string{
+		{"save", ""}, {"appendonly", "no"}, {"databases", "1"}, {"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
+		{"maxclients", strconv.FormatInt(c.server.maxConnections, 10)},
+		{"maxmemory", strconv.FormatInt(c.server.env.Config.Load().Cache.MaxMemory, 10)},
+	}
+	var reply keyValues
+	for _, parameter := range parameters {
+		isMatch := func(pattern []byte) bool {
+			isMatched, _ := path.Match(strings.ToLower(string(pattern)), parameter[0])
+			return isMatched
+		}
+		if slices.ContainsFunc(arguments[2:], isMatch) {
+			reply = append(reply, parameter[0], parameter[1])
+		}
+	}
+	c.addValue(reply)
+	return nil
+}

@@ -1,0 +1,151 @@
+package resp
+
+import (
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/delivery"
+	"github.com/betterfield/freshpath/internal/freshness"
+)
+
+// flushBytes is the output after which a write is made. Later replies get a later clock reading.
+const flushBytes = 64 << 10
+
+// encodeState says why the encoding of replies stopped.
+type encodeState uint8
+
+const (
+	stateEncoded encodeState = iota
+	// stateWaiting needs a read or a commit to finish.
+	stateWaiting
+	// stateRepeat needs keys to be read again.
+	stateRepeat
+	// stateFull needs a flush.
+	stateFull
+)
+
+// outputBuffer is held by a connection only while it has unwritten replies.
+type outputBuffer struct {
+	data         []byte
+	writtenCount int
+	expiresAt    clock.Time
+	label        label
+	// keyCounts is indexed by pathID and status.
+	keyCounts [][statusCount]int
+}
+
+var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
+
+// replyWriter makes the replies of one connection, in order, and holds its session.
+type replyWriter struct {
+	server *Server
+	socket *delivery.Conn
+	floors pathFloors
+	output *outputBuffer
+}
+
+func (w *replyWriter) hasOutput() bool { return w.output != nil }
+
+// writeWithoutWaiting writes the leading replies of j that are ready, as far as the socket has room.
+// It reports whether that was all of them.
+func (w *replyWriter) writeWithoutWaiting(j *job) (isFinished bool, err error) {
+	for now := j.startedAt; ; now = w.server.env.Clock.Now() {
+		state := w.encodeJob(j, false, now)
+		if !w.hasOutput() {
+			return state == stateEncoded, nil
+		}
+		w.socket.SetExpiry(w.output.expiresAt)
+		if w.output.writtenCount, err = w.socket.TryWrite(w.output.data); err != nil || w.output.writtenCount < len(w.output.data) {
+			return false, err
+		}
+		w.releaseOutput()
+		if state != stateFull {
+			return state == stateEncoded, nil
+		}
+	}
+}
+
+// flush blocks until the output is written.
+func (w *replyWriter) flush() error {
+	w.socket.SetExpiry(w.output.expiresAt)
+	_, err := w.socket.Write(w.output.data[w.output.writtenCount:])
+	w.releaseOutput()
+	return err
+}
+
+func (w *replyWriter) releaseOutput() {
+	if cap(w.output.data) <= maxPooledBytes {
+		outputPool.Put(w.output)
+	}
+	w.output = nil
+}
+
+// encodeJobs makes the leading replies of jobs that are ready.
+func (w *replyWriter) encodeJobs(jobs []*job) encodeState {
+	for _, j := range jobs {
+		// The clock is read after isReading, so after every lookup whose answer is labeled with it.
+		isReading := j.isReading.Load()
+		if state := w.encodeJob(j, isReading, w.server.env.Clock.Now()); state != stateEncoded {
+			return state
+		}
+	}
+	return stateEncoded
+}
+
+func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state encodeState) {
+	if w.output == nil {
+		w.output = outputPool.Get().(*outputBuffer)
+		w.output.data, w.output.writtenCount, w.output.expiresAt = w.output.data[:0], 0, delivery.NoExpiry
+	}
+	output := w.output
+	output.label.moment, output.label.limits = freshness.UnknownMoment, freshness.Limits{Budget: -1}
+	for len(output.keyCounts) < len(j.catalog.keyCounters) {
+		output.keyCounts = append(output.keyCounts, [statusCount]int{})
+	}
+	for state == stateEncoded && j.encodedCount < len(j.commands) {
+		switch c := &j.commands[j.encodedCount]; {
+		case len(output.data) >= flushBytes:
+			state = stateFull
+		case c.kind == kindLiteral:
+			output.data = append(output.data, j.literals[c.start:c.end]...)
+		case c.kind == kindWrite:
+			state = w.encodeWrite(j.writes[c.start], c.isRESP3)
+		case isReading:
+			state = stateWaiting
+		default:
+			state = w.encodeRead(j, c, now)
+		}
+		if state == stateEncoded {
+			j.encodedCount++
+		}
+	}
+	output.publishKeyCounts(j.catalog)
+	if len(output.data) == 0 {
+		w.releaseOutput()
+	}
+	return state
+}
+
+func (w *replyWriter) encodeWrite(pending *write, isRESP3 bool) encodeState {
+	if !pending.raiseFloors(&w.floors) {
+		return stateWaiting
+	}
+	w.output.data = pending.appendReply(w.output.data, isRESP3)
+	return stateEncoded
+}
+
+// publishKeyCounts touches the shared counters once per job, not once per key.
+func (o *outputBuffer) publishKeyCounts(current *catalog) {
+	for path := range current.keyCounters {
+		counts := &o.keyCounts[path]
+		if *counts == [statusCount]int{} {
+			continue
+		}
+		for status, count := range counts {
+			if count > 0 {
+				current.keyCounters[path][status].Add(float64(count))
+			}
+		}
+		*counts = [statusCount]int{}
+	}
+}
