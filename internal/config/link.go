@@ -28,6 +28,7 @@ func (b *builder) linkTables() {
 		b.attachView(declaration)
 	}
 	b.rejectCycles()
+	b.linkViews()
 	b.computeAffectedPaths()
 }
 

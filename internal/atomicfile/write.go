@@ -1,0 +1,67 @@
+// Package atomicfile replaces small files so that a reader, or a crash, sees the old content or the new.
+package atomicfile
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// TemporarySuffix ends the name of a file that a crash during Write can leave behind.
+const TemporarySuffix = ".tmp"
+
+// Write durably replaces fileName. Calls for one fileName must not overlap.
+func Write(fileSystem vfs.FS, fileName string, content []byte) error {
+	file, err := fileSystem.Create(fileName+TemporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// A vfs.File may modify the slice that it writes.
+	_, err = file.Write(bytes.Clone(content))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("write file=%s: %w", fileName, err)
+	}
+	if err := fileSystem.Rename(fileName+TemporarySuffix, fileName); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, fileSystem.PathDir(fileName))
+}
+
+// WriteJSON is Write of value as indented JSON.
+func WriteJSON(fileSystem vfs.FS, fileName string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return Write(fileSystem, fileName, append(content, '\n'))
+}
+
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// CreateDirectory creates directory and its missing ancestors durably.
+func CreateDirectory(fileSystem vfs.FS, directory string) error {
+	parent := fileSystem.PathDir(directory)
+	if parent == directory {
+		return nil
+	}
+	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := CreateDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(directory, 0o750); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, parent)
+}

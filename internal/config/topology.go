@@ -1,0 +1,198 @@
+package config
+
+import (
+	"fmt"
+	"math"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/yamlfile"
+)
+
+const (
+	// MaxNodeCount bounds a topology.
+	MaxNodeCount          = 5000
+	topologyFormatVersion = 1
+	loopbackHost          = "127.0.0.1"
+)
+
+// LoadTopology reads a topology file.
+func LoadTopology(fileName string) (*topology.Map, error) {
+	content, err := yamlfile.ReadFile(fileName)
+	if err != nil {
+		return nil, fmt.Errorf("read topology: %w", err)
+	}
+	return ParseTopology(fileName, content)
+}
+
+// ParseTopology validates a list of nodes. Each error names fileName, a line and a field.
+func ParseTopology(fileName string, content []byte) (*topology.Map, error) {
+	document, err := yamlfile.Parse(fileName, content)
+	if err != nil {
+		return nil, err
+	}
+	fields := document.Root.GetMapping("format_version", "version", "nodes")
+	fields["format_version"].ParseInt(topologyFormatVersion, topologyFormatVersion, topologyFormatVersion)
+	placement := &topology.Map{Version: uint64(fields["version"].ParseInt(1, 1, math.MaxInt32))}
+	items := fields["nodes"].Require().ListItems()
+	if len(items) > MaxNodeCount {
+		fields["nodes"].Fail("%d nodes exceed the limit of %d", len(items), MaxNodeCount)
+		return nil, document.GetError()
+	}
+	usedValues := uniqueValues{}
+	for _, item := range items {
+		placement.Nodes = append(placement.Nodes, parseNode(item, usedValues))
+	}
+	if document.GetError() == nil {
+		checkCoverage(placement, fields["nodes"], items)
+	}
+	if err := document.GetError(); err != nil {
+		return nil, err
+	}
+	return placement, nil
+}
+
+// FormatTopology returns a file that ParseTopology reads as placement.
+func FormatTopology(placement *topology.Map) []byte {
+	content := fmt.Appendf(nil, "format_version: %d\nversion: %d\nnodes:\n", topologyFormatVersion, placement.Version)
+	for _, node := range placement.Nodes {
+		content = fmt.Appendf(content, "  - {name: %q, role: %s, region: %q, slots: %s, node_address: %q, http_address: %q",
+			node.Name, node.Role, node.Region, node.Slots, node.NodeAddress, node.HTTPAddress)
+		if node.RESPAddress != "" {
+			content = fmt.Appendf(content, ", resp_address: %q", node.RESPAddress)
+		}
+		if node.IsHead {
+			content = append(content, ", is_head: true"...)
+		}
+		content = append(content, "}\n"...)
+	}
+	return content
+}
+
+// uniqueValues maps each name and address to the line that first used it.
+type uniqueValues map[string]int
+
+func (u uniqueValues) claimValue(field yamlfile.Field, value string) string {
+	if line, isUsed := u[value]; isUsed && value != "" {
+		field.Fail("%.80q is already used on line %d", value, line)
+	}
+	u[value] = field.GetLine()
+	return value
+}
+
+func parseNode(field yamlfile.Field, usedValues uniqueValues) topology.Node {
+	fields := field.GetMapping("name", "role", "region", "node_address", "http_address", "resp_address", "slots", "is_head")
+	node := topology.Node{
+		Name:        usedValues.claimValue(fields["name"], fields["name"].ParseString()),
+		Role:        yamlfile.ParseChoice(fields["role"].Require(), "", topology.RoleSource, topology.RoleReplica, topology.RoleView, topology.RoleCache),
+		Region:      fields["region"].ParseString(),
+		NodeAddress: parseAddress(fields["node_address"].Require(), usedValues),
+		HTTPAddress: parseAddress(fields["http_address"].Require(), usedValues),
+		RESPAddress: parseAddress(fields["resp_address"], usedValues),
+		Slots:       parseSlots(fields["slots"]),
+		IsHead:      fields["is_head"].ParseBool(false),
+	}
+	checkName(fields["name"], "node", node.Name)
+	checkName(fields["region"], "region", node.Region)
+	if node.Role != "" && (node.Role == topology.RoleCache) != fields["resp_address"].IsSet() {
+		fields["resp_address"].Fail("every cache needs one, and no other role has one; this node has role %s", node.Role)
+	}
+	if node.IsHead && node.Role != topology.RoleReplica {
+		fields["is_head"].Fail("it applies only to role replica")
+	}
+	if (node.IsHead || node.Role == topology.RoleSource) && node.Slots != keyspace.AllSlots {
+		fields["slots"].Fail("source members and head replicas hold all slots; omit the field")
+	}
+	return node
+}
+
+// parseAddress returns host:port. A port alone is on loopback.
+func parseAddress(field yamlfile.Field, usedValues uniqueValues) string {
+	if !field.IsSet() {
+		return ""
+	}
+	text := field.ParseString()
+	host, portText, err := net.SplitHostPort(text)
+	if err != nil {
+		host, portText = "", text
+	}
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil || port == 0 {
+		field.Fail("expected host:port with a port from 1 to 65535, found %.80q", text)
+	}
+	if net.ParseIP(host).IsUnspecified() {
+		field.Fail("other nodes cannot dial %s; give this node's own address, and start it with --listen-host %s", host, host)
+	}
+	if host == "" {
+		host = loopbackHost
+	}
+	return usedValues.claimValue(field, net.JoinHostPort(host, strconv.FormatUint(port, 10)))
+}
+
+// parseSlots reads an inclusive range, as Redis writes it. The default is every slot.
+func parseSlots(field yamlfile.Field) keyspace.SlotRange {
+	if !field.IsSet() {
+		return keyspace.AllSlots
+	}
+	text := field.ParseString()
+	firstText, lastText, _ := strings.Cut(strings.ReplaceAll(text, " ", ""), "-")
+	first, firstError := strconv.ParseUint(firstText, 10, 16)
+	last, lastError := strconv.ParseUint(lastText, 10, 16)
+	if firstError != nil || lastError != nil || first > last || last >= keyspace.SlotCount {
+		field.Fail("expected an inclusive range within %s, found %.80q", keyspace.AllSlots, text)
+		return keyspace.AllSlots
+	}
+	return keyspace.SlotRange{Start: keyspace.Slot(first), End: keyspace.Slot(last + 1)}
+}
+
+// checkCoverage requires that every cache can obtain every key.
+func checkCoverage(placement *topology.Map, field yamlfile.Field, items []yamlfile.Field) {
+	hasNode := func(isSelected func(topology.Node) bool) bool {
+		return slices.ContainsFunc(placement.Nodes, isSelected)
+	}
+	if !hasNode(func(node topology.Node) bool { return node.Role == topology.RoleSource }) {
+		field.Fail("at least one node must have role source")
+	}
+	if !hasNode(func(node topology.Node) bool { return node.IsHead }) {
+		field.Fail("at least one replica must have `is_head: true`, so that it follows the source")
+	}
+	hasBuilders := hasNode(func(node topology.Node) bool { return node.Role == topology.RoleView })
+	shards := map[string][]keyspace.SlotRange{}
+	var regions []string
+	for i, cache := range placement.Nodes {
+		if cache.Role != topology.RoleCache || slices.Contains(shards[cache.Region], cache.Slots) {
+			continue
+		}
+		if shards[cache.Region] = append(shards[cache.Region], cache.Slots); len(shards[cache.Region]) == 1 {
+			regions = append(regions, cache.Region)
+		}
+		if hasBuilders && len(placement.ListHolders(topology.RoleView, cache.Slots)) == 0 {
+			items[i].Fail("no view builder holds all of the slots %s of cache %s", cache.Slots, cache.Name)
+		}
+	}
+	for _, region := range regions {
+		if err := checkShards(shards[region]); err != nil {
+			field.Fail("the caches of region %s: %w", region, err)
+		}
+	}
+}
+
+// checkShards requires that shards hold every slot exactly once.
+func checkShards(shards []keyspace.SlotRange) error {
+	slices.SortFunc(shards, func(a, b keyspace.SlotRange) int { return int(a.Start) - int(b.Start) })
+	var previous keyspace.SlotRange
+	for _, shard := range append(shards, keyspace.SlotRange{Start: keyspace.SlotCount}) {
+		switch {
+		case shard.Start > previous.End:
+			return fmt.Errorf("none holds the slots %s", keyspace.SlotRange{Start: previous.End, End: shard.Start})
+		case shard.Start < previous.End:
+			return fmt.Errorf("the slot ranges %s and %s overlap; two ranges must be equal or disjoint", previous, shard)
+		}
+		previous = shard
+	}
+	return nil
+}
