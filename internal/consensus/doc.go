@@ -1,0 +1,16 @@
+// Package consensus is the replicated log of the source role: go.etcd.io/raft with a durable log,
+// a transport, snapshots, membership changes, and a restart rule for disks that are empty or old.
+//
+// One goroutine owns raft. A writer goroutine syncs the log and an applier goroutine feeds the
+// StateMachine; each takes, as one batch, all the work that arrived while it was busy. A leader sends
+// entries while it syncs them.
+//
+// Invariants:
+//   - An entry is applied only after a majority has synced it, and is never lost while, at any time,
+//     only a minority has lost data and not yet recovered (TestRandomFaults, TestModel*).
+//   - A read index covers every entry that was applied anywhere before the call (TestRandomFaults).
+//   - A member trusts its disk only if evidence outside it covers all that the member acknowledged.
+//     Otherwise it follows the restart rule in recovery.go (TestRolledBackMemberDoesNotVote).
+//   - A cluster starts only when every member reports an empty disk (TestEmptyMajorityDoesNotBootstrap).
+//   - The StateMachine can be ahead of the log, but never behind its first entry.
+package consensus

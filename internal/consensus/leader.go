@@ -1,0 +1,132 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// responsiveTicks is how long a member counts as responsive after its last message.
+	responsiveTicks = 40
+	// maxWriteTicks is how long a leader waits for its own disk before it transfers the leadership.
+	maxWriteTicks           = 80
+	nonceRetryTicks         = 40
+	membershipIntervalTicks = 10
+)
+
+// leadershipState is what a leader tracks during one term.
+type leadershipState struct {
+	term                 uint64
+	unconfirmedReadCount int
+	followers            map[uint64]*followerState
+	// previousCommitIndex is the commit index at the last membership check.
+	previousCommitIndex uint64
+	// membershipIndex is that of the last membership entry that this leader proposed.
+	membershipIndex uint64
+}
+
+type followerState struct {
+	// The member is responsive before responsiveEndTick, and recovering before recoveringEndTick.
+	responsiveEndTick, recoveringEndTick int
+	// nonce was last proposed at nonceIndex and nonceTick.
+	nonce, nonceIndex uint64
+	nonceTick         int
+}
+
+func (n *Node) getLeadership() *leadershipState {
+	if term := n.raft.BasicStatus().GetTerm(); n.leadership.term != term || n.leadership.followers == nil {
+		n.leadership = leadershipState{term: term, followers: map[uint64]*followerState{}}
+	}
+	return &n.leadership
+}
+
+func (n *Node) getFollower(id uint64) *followerState {
+	followers := n.getLeadership().followers
+	if followers[id] == nil {
+		followers[id] = &followerState{}
+	}
+	return followers[id]
+}
+
+func (n *Node) observeFollowerMessage(message *raftpb.Message) {
+	n.getFollower(message.GetFrom()).responsiveEndTick = n.tickCount + responsiveTicks
+}
+
+func (n *Node) isResponsive(id uint64) bool {
+	return id == n.id || n.tickCount < n.getFollower(id).responsiveEndTick
+}
+
+// isHealthy reports whether a member is responsive and has recovered.
+func (n *Node) isHealthy(id uint64) bool {
+	return n.isResponsive(id) && n.tickCount >= n.getFollower(id).recoveringEndTick
+}
+
+func (n *Node) getMatchIndex(id uint64) (matchIndex uint64) {
+	n.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if other == id {
+			matchIndex = progress.Match
+		}
+	})
+	return matchIndex
+}
+
+func (n *Node) tickLeader() {
+	n.extendLease(n.id)
+	n.raft.Tick()
+	if n.tickCount%membershipIntervalTicks != 0 || n.raft.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	if n.writes.isBusy && n.tickCount-n.writes.startTick > maxWriteTicks {
+		n.transferLeadership(n.membership.listNames(false))
+		return
+	}
+	n.reconcileMembership()
+}
+
+// transferLeadership picks the healthy voter with the longest log among names, if there is one.
+func (n *Node) transferLeadership(names []string) {
+	var successor, successorMatchIndex uint64
+	for _, name := range names {
+		voter, isMember := n.membership.findMember(name)
+		if !isMember || voter.IsLearner || voter.id == n.id || !n.isHealthy(voter.id) {
+			continue
+		}
+		if matchIndex := n.getMatchIndex(voter.id); matchIndex > successorMatchIndex {
+			successor, successorMatchIndex = voter.id, matchIndex
+		}
+	}
+	if successor != raft.None {
+		n.raft.TransferLeader(successor)
+	}
+}
+
+// proposeRestartNonce answers a recovering member's poll. It repeats a committed nonce, because a
+// snapshot can carry the member past that entry.
+func (n *Node) proposeRestartNonce(id, nonce uint64) {
+	state, follower := n.raft.BasicStatus(), n.getFollower(id)
+	follower.recoveringEndTick = n.tickCount + responsiveTicks
+	if follower.nonce == nonce && (follower.nonceIndex > state.GetCommit() || n.tickCount < follower.nonceTick+nonceRetryTicks) {
+		return
+	}
+	if index, err := n.appendProposal(state.GetTerm(), encodeRestartNonce(nonce)); err == nil {
+		follower.nonce, follower.nonceIndex, follower.nonceTick = nonce, index, n.tickCount
+	}
+}
+
+// detectForgottenEntries starts a new term when a member rejects an index that it has acknowledged.
+// Raft never lowers a member's Match within a term, so it would never send those entries again.
+func (n *Node) detectForgottenEntries(response *raftpb.Message) {
+	if !response.GetReject() {
+		return
+	}
+	state := n.raft.BasicStatus()
+	if state.RaftState != raft.StateLeader || response.GetTerm() != state.GetTerm() || response.GetIndex() > n.getMatchIndex(response.GetFrom()) {
+		return
+	}
+	n.env.Logger.Warn("starting a new term: a member has lost acknowledged entries", "member", n.findMemberName(response.GetFrom()), "index", response.GetIndex())
+	// Step down, then campaign as in a leadership transfer, which the followers' leases do not delay.
+	nextTerm := state.GetTerm() + 1
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: response.From, Term: &nextTerm})
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: response.From, Term: &nextTerm})
+}

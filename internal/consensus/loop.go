@@ -1,0 +1,175 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// runLoop owns raft. It never waits for the network, an fsync or the state machine.
+func (n *Node) runLoop() {
+	defer close(n.loopEnded)
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case storageFailure:
+			n.stop(cause.err)
+		default:
+			panic(cause)
+		}
+	}()
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	n.handleTick()
+	for n.lifetime.Err() == nil {
+		n.advance()
+		select {
+		case event := <-n.events:
+			event()
+			for range len(n.events) {
+				(<-n.events)()
+			}
+		case <-ticker.C:
+			n.handleTick()
+		case <-n.lifetime.Done():
+		}
+	}
+}
+
+// advance does all the work that the last events have made possible.
+func (n *Node) advance() {
+	for hasStepped := true; hasStepped; {
+		n.processReady()
+		n.finishRecoveryAtFloor()
+		hasStepped = n.submitWrite()
+	}
+	n.publishStatus()
+	n.submitApply()
+}
+
+func (n *Node) handleTick() {
+	n.transport.updatePeers(n.env.Topology.Load(), n.membership)
+	if n.raft.BasicStatus().RaftState == raft.StateLeader {
+		n.tickLeader()
+	} else {
+		n.tickElection()
+	}
+	n.tickRecovery()
+	n.expireReads()
+	n.snapshots.cancelObsolete()
+	n.tickTruncation()
+	n.tickCount++
+}
+
+func (n *Node) processReady() {
+	for n.raft.HasReady() {
+		ready := n.raft.Ready()
+		if ready.Snapshot != nil {
+			n.adoptSnapshot(ready.Snapshot)
+		}
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				n.queueAppend(message)
+			case raftpb.MsgStorageApply:
+				n.queueApply(message)
+			case raftpb.MsgVote:
+				// The restart rule needs a candidate to remember every term in which it has collected a vote.
+				n.writes.pending.messages = append(n.writes.pending.messages, message)
+			case raftpb.MsgSnap:
+				n.snapshots.startSending(message)
+			default:
+				n.sendMessage(message)
+			}
+		}
+		for _, state := range ready.ReadStates {
+			n.completeRead(state)
+		}
+	}
+}
+
+// stepRaft ignores the error, which only says that raft has dropped the message.
+func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raft.Step(message) }
+
+func (n *Node) sendMessage(message *raftpb.Message) {
+	n.restrictOutgoing(message)
+	switch message.GetType() {
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		n.observeOwnVote(message)
+	case raftpb.MsgReadIndexResp:
+		n.leadership.unconfirmedReadCount = 0
+	}
+	if !n.transport.sendRaftMessage(message) && message.GetType() == raftpb.MsgApp {
+		n.raft.ReportUnreachable(message.GetTo())
+	}
+}
+
+func (n *Node) receiveMessage(message *raftpb.Message) {
+	if !n.restrictIncoming(message) {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		if !n.admitPreVoteMessage(message) {
+			return
+		}
+	case raftpb.MsgReadIndex:
+		if n.admitRead() != nil {
+			return
+		}
+	case raftpb.MsgAppResp:
+		n.detectForgottenEntries(message)
+	}
+	n.stepRaft(message)
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		n.observeLeaderMessage(message)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		n.observeFollowerMessage(message)
+	}
+}
+
+// publishedState is what the published Status was built from.
+type publishedState struct {
+	term, leader uint64
+	isLeader     bool
+	waitingFor   string
+	membership   *membership
+}
+
+func (n *Node) publishStatus() {
+	raftState := n.raft.BasicStatus()
+	previous := n.publishedState
+	state := publishedState{
+		term: raftState.GetTerm(), leader: raftState.Lead, waitingFor: n.recovery.waitingFor, membership: n.membership,
+		isLeader: raftState.RaftState == raft.StateLeader && raftState.LeadTransferee == raft.None,
+	}
+	if state == previous {
+		return
+	}
+	n.publishedState = state
+	status := Status{
+		Term: state.term, Leader: n.findMemberName(state.leader), IsLeader: state.isLeader,
+		IsRecovering: n.recovery.phase != phaseTrusted, WaitingFor: state.waitingFor,
+		Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
+	}
+	if state.term != previous.term || state.leader != previous.leader {
+		n.failReads()
+		if state.leader != raft.None {
+			n.env.Logger.Info("raft leader is known", "leader", status.Leader, "term", status.Term)
+		}
+	}
+	n.metrics.recordStatus(status)
+	n.status.Store(status)
+}
+
+// findMemberName returns "" for an unknown id.
+func (n *Node) findMemberName(id uint64) string {
+	names := slices.Concat(n.membership.listAllNames(), listSourceNames(n.env.Topology.Load()))
+	if i := slices.IndexFunc(names, func(name string) bool { return computeMemberID(name) == id }); i >= 0 {
+		return names[i]
+	}
+	return ""
+}

@@ -1,0 +1,206 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func runForEachSize(t *testing.T, memberCounts []int, test func(c *testCluster)) {
+	for _, memberCount := range memberCounts {
+		t.Run(fmt.Sprint("members=", memberCount), func(t *testing.T) { runCluster(t, memberCount, memberCount, test) })
+	}
+}
+
+func TestBootstrapCommitAndRead(t *testing.T) {
+	runForEachSize(t, []int{1, 2, 3, 5}, func(c *testCluster) {
+		require.Less(c.t, c.commit("first"), 2*time.Second)
+		c.waitForConvergence(c.members...)
+		clusterID := c.members[0].process.Load().env.Endpoint.GetClusterID()
+		require.NotEmpty(c.t, clusterID)
+		for _, m := range c.members {
+			require.NoError(c.t, c.confirmRead(m))
+			require.Equal(c.t, clusterID, m.process.Load().env.Endpoint.GetClusterID())
+			require.Equal(c.t, listNames(c.members...), m.getStatus().Voters)
+			require.Equal(c.t, c.findLeader().name, m.getStatus().Leader)
+		}
+	})
+}
+
+func TestProposeReportsWhatItDidNotAppend(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		leader := c.findLeader()
+		node, term := leader.process.Load(), leader.getStatus().Term
+		_, err := c.listOthers(leader)[0].process.Load().Propose(term, []byte("rejected"))
+		require.ErrorIs(c.t, err, ErrNotLeader)
+		_, err = node.Propose(term-1, []byte("rejected"))
+		require.ErrorIs(c.t, err, ErrNotLeader)
+		_, err = node.Propose(term, nil)
+		require.ErrorContains(c.t, err, "length=0")
+		c.waitForConvergence(c.members...)
+		require.False(c.t, slices.ContainsFunc(c.history.listEntries(), func(entry Entry) bool { return string(entry.Data) == "rejected" }))
+
+		time.Sleep(time.Second)
+		c.kill(c.listOthers(leader)...)
+		_, err = node.Propose(term, make([]byte, maxUnappliedBytes-1))
+		require.NoError(c.t, err)
+		_, err = node.Propose(term, []byte("rejected"))
+		require.ErrorIs(c.t, err, ErrOverloaded)
+		c.kill(leader)
+		_, err = node.Propose(term, []byte("rejected"))
+		require.ErrorIs(c.t, err, ErrStopped)
+	})
+}
+
+func TestWholeClusterRestart(t *testing.T) {
+	for name, stop := range map[string]func(*testCluster, ...*testMember){"kill": (*testCluster).kill, "power loss": (*testCluster).cutPower} {
+		t.Run(name, func(t *testing.T) {
+			runForEachSize(t, []int{1, 3, 5}, func(c *testCluster) {
+				c.commitBeyondRetention()
+				stop(c, c.members...)
+				time.Sleep(20 * time.Second)
+				c.start(c.members...)
+				duration := c.waitUntil("a read", func() bool { return c.confirmRead(c.members[0]) == nil })
+				c.t.Logf("first read index after %s", duration)
+				require.Less(c.t, duration, 2*time.Second)
+				c.waitForConvergence(c.members...)
+			})
+		})
+	}
+}
+
+func TestLaggingMemberGetsSnapshotAndLogStaysBounded(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		leader := c.findLeader()
+		lagging := c.listOthers(leader)[0]
+		c.kill(lagging)
+		c.commitBeyondRetention()
+		time.Sleep(2 * time.Second)
+		segments, err := leader.disk.List("/" + logDirectoryName)
+		require.NoError(c.t, err)
+		require.LessOrEqual(c.t, len(segments), 4)
+		c.start(lagging)
+		c.waitForConvergence(c.members...)
+		require.Equal(c.t, 1, lagging.process.Load().machine.getRestoreCount())
+		c.cutPower(c.members...)
+		c.start(c.members...)
+		c.waitForConvergence(c.members...)
+	})
+}
+
+// The durations are virtual, so they depend only on the timers and the simulated round trips.
+func TestFailoverDuration(t *testing.T) {
+	for _, kind := range []string{"kill", "partition"} {
+		t.Run(kind, func(t *testing.T) {
+			runForEachSize(t, []int{3, 5}, func(c *testCluster) {
+				var writeDurations, readDurations []time.Duration
+				for range 20 {
+					c.waitForConvergence(c.members...)
+					leader := c.findLeader()
+					for range 5 { // The followers' logs differ.
+						_, _ = c.propose("in flight")
+						time.Sleep(7 * time.Millisecond)
+					}
+					term, start := leader.getStatus().Term, time.Now()
+					if kind == "kill" {
+						c.kill(leader)
+					} else {
+						c.partition(leader)
+					}
+					c.waitUntil("a new leader", func() bool { return c.findLeader() != nil && c.findLeader().getStatus().Term > term })
+					reads := make(chan time.Duration)
+					for _, m := range c.listOthers(leader) {
+						go func() {
+							for c.confirmRead(m) != nil && time.Since(start) < convergenceTimeout {
+								time.Sleep(10 * time.Millisecond)
+							}
+							reads <- time.Since(start)
+						}()
+					}
+					writeDurations = append(writeDurations, time.Since(start)+c.commit("after failover"))
+					for range len(c.members) - 1 {
+						readDurations = append(readDurations, <-reads)
+					}
+					if c.heal(); kind == "kill" {
+						c.start(leader)
+					}
+				}
+				slices.Sort(writeDurations)
+				c.t.Logf("writes: median=%s max=%s; read indexes: max=%s", writeDurations[10], writeDurations[19], slices.Max(readDurations))
+				require.Less(c.t, writeDurations[10], time.Second)
+				require.Less(c.t, slices.Max(readDurations), 1500*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestCutOffLeaderConfirmsNoRead(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		leader := c.findLeader()
+		c.partition(leader)
+		require.ErrorIs(c.t, c.confirmRead(leader), ErrNoQuorum)
+		require.False(c.t, leader.getStatus().IsLeader)
+	})
+}
+
+func TestRejoiningMemberDoesNotDisturbLeader(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		leader := c.findLeader()
+		expected := leader.getStatus()
+		follower := c.listOthers(leader)[0]
+		c.partition(follower)
+		time.Sleep(10 * time.Second)
+		c.heal()
+		c.waitForConvergence(c.members...)
+		c.cutPower(follower)
+		c.start(follower)
+		c.waitForConvergence(c.members...)
+		require.Equal(c.t, expected, leader.getStatus())
+	})
+}
+
+func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		leader := c.findLeader()
+		leader.syncDelay.Store(int64(1000 * time.Hour))
+		c.commit("stalls the leader")
+		c.waitUntil("another leader", func() bool { return c.findLeader() != nil && c.findLeader() != leader })
+	})
+}
+
+func TestMembershipFollowsTopology(t *testing.T) {
+	runCluster(t, 1, 6, func(c *testCluster) {
+		requireVoters := func(members ...*testMember) {
+			c.setSources(members...)
+			c.waitUntil("the new membership", func() bool {
+				return !slices.ContainsFunc(members, func(m *testMember) bool { return !slices.Equal(m.getStatus().Voters, listNames(members...)) })
+			})
+			c.waitForConvergence(members...)
+		}
+		c.commitBeyondRetention()
+		c.setSources(c.members[:3]...)
+		c.waitUntil("two learners", func() bool { return len(c.members[0].getStatus().Learners) == 2 })
+		c.commit("nodes that never started do not count")
+		require.Len(c.t, c.members[0].getStatus().Voters, 1)
+		c.start(c.members[1:3]...)
+		requireVoters(c.members[:3]...)
+
+		c.kill(c.members[1]) // A dead voter and the leader are replaced as well.
+		c.setSources(c.members[2:]...)
+		c.start(c.members[3:]...)
+		requireVoters(c.members[2:]...)
+		requireVoters(c.members[3:]...)
+		c.kill(c.members[:3]...)
+		c.cutPower(c.members[3:]...)
+		c.start(c.members[3:]...)
+		c.waitForConvergence(c.members[3:]...)
+	})
+}

@@ -1,0 +1,93 @@
+package raftlog
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const maxRetainedBufferBytes = 4 << 20
+
+// Writer appends to the last segment. It is not safe for concurrent use, and unusable after an error.
+type Writer struct {
+	directory    directory
+	segmentBytes int
+
+	file          vfs.File
+	segmentNumber uint64
+	salt          [saltBytes]byte
+	offset        int
+	lastChecksum  uint64
+	buffer        []byte
+}
+
+// Write stores record and returns once it is durable.
+func (w *Writer) Write(record *Record) (Location, error) {
+	if w.offset >= w.segmentBytes {
+		if err := w.startSegment(); err != nil {
+			return Location{}, err
+		}
+	}
+	frame := record.appendEncoding(slices.Grow(w.buffer[:0], frameHeaderBytes)[:frameHeaderBytes])
+	if cap(frame) <= maxRetainedBufferBytes {
+		w.buffer = frame
+	}
+	location := Location{segmentNumber: w.segmentNumber, offset: uint32(w.offset), length: uint32(len(frame))}
+	return location, w.writeFrame(frame)
+}
+
+// GetLastChecksum identifies everything that has been written.
+func (w *Writer) GetLastChecksum() uint64 { return w.lastChecksum }
+
+// Close closes the segment file.
+func (w *Writer) Close() error {
+	file := w.file
+	if w.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+func (w *Writer) writeFrame(frame []byte) error {
+	checksum := sealFrame(frame, w.salt[:], w.offset)
+	_, err := w.file.Write(frame)
+	if err == nil {
+		err = w.file.SyncData()
+	}
+	if err != nil {
+		return fmt.Errorf("write raft log file=%s: %w", w.directory.getSegmentPath(w.segmentNumber), err)
+	}
+	w.offset += len(frame)
+	w.lastChecksum = checksum
+	return nil
+}
+
+// startSegment names the new file only after its header is durable, so a header is never torn.
+func (w *Writer) startSegment() error {
+	fileSystem := w.directory.fileSystem
+	temporaryPath := fileSystem.PathJoin(w.directory.path, temporaryName)
+	if err := w.Close(); err != nil {
+		return err
+	}
+	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("create raft log segment: %w", err)
+	}
+	w.file, w.offset = file, 0
+	w.segmentNumber++
+	_, _ = rand.Read(w.salt[:]) // It never fails.
+	err = w.writeFrame(appendSegmentHeader(make([]byte, frameHeaderBytes), w.lastChecksum))
+	if err == nil {
+		err = fileSystem.Rename(temporaryPath, w.directory.getSegmentPath(w.segmentNumber))
+	}
+	if err == nil {
+		err = w.directory.syncPath(w.directory.path)
+	}
+	if err != nil {
+		return errors.Join(err, w.Close())
+	}
+	return nil
+}
