@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
 const (
@@ -37,17 +39,39 @@ func Remove(fileSystem vfs.FS, directory string) error {
 	return fileSystem.RemoveAll(removed)
 }
 
-// parseMarker returns the generation that the marker's value names, or zero if there is no marker.
-func parseMarker(value string) (generationNumber uint64, err error) {
-	if value == "" {
-		return 0, nil
+// openMarker returns the marker of directory with its generation, which is zero until the first one
+// is complete. A marker precedes every generation, so its absence beside one is damage.
+func openMarker(fileSystem vfs.FS, directory string) (marker *atomicfs.Marker, generationNumber uint64, err error) {
+	names, err := fileSystem.List(directory)
+	if err != nil {
+		return nil, 0, err
 	}
+	marker, value, err := atomicfs.LocateMarkerInListing(fileSystem, directory, markerName, names)
+	if err != nil {
+		return nil, 0, err
+	}
+	if value == "" && !slices.ContainsFunc(names, isGenerationName) {
+		err = marker.Move(formatMarker(0))
+	} else {
+		generationNumber, err = parseMarker(value)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, marker.Close())
+	}
+	return marker, generationNumber, nil
+}
+
+func formatMarker(generationNumber uint64) string {
+	return fmt.Sprintf(markerFormat, formatVersion, generationNumber)
+}
+
+func parseMarker(value string) (generationNumber uint64, err error) {
 	var version int
 	fieldCount, err := fmt.Sscanf(value, markerFormat, &version, &generationNumber)
 	if fieldCount > 0 && version != formatVersion {
 		return 0, fmt.Errorf("%w: version=%d, expected %d", ErrUnsupportedVersion, version, formatVersion)
 	}
-	if err != nil || generationNumber == 0 {
+	if err != nil || value != formatMarker(generationNumber) {
 		return 0, fmt.Errorf("%w: marker=%q names no generation", ErrCorrupt, value)
 	}
 	return generationNumber, nil
@@ -55,11 +79,13 @@ func parseMarker(value string) (generationNumber uint64, err error) {
 
 func formatGenerationName(number uint64) string { return fmt.Sprint(generationPrefix, number) }
 
+func isGenerationName(name string) bool { return strings.HasPrefix(name, generationPrefix) }
+
 // removeOtherGenerations deletes what interrupted resets have left in directory.
 func removeOtherGenerations(fileSystem vfs.FS, directory string, currentNumber uint64) error {
 	names, err := fileSystem.List(directory)
 	for _, name := range names {
-		if strings.HasPrefix(name, generationPrefix) && name != formatGenerationName(currentNumber) {
+		if isGenerationName(name) && name != formatGenerationName(currentNumber) {
 			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(directory, name)))
 		}
 	}

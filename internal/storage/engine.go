@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"runtime"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -61,7 +62,10 @@ func (s *Store) openEngine(directory string, isNew bool) (*pebble.DB, error) {
 	options := s.buildEngineOptions()
 	options.ErrorIfNotExists = !isNew
 	db, err := pebble.Open(directory, options)
-	if !isNew && (errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist)) {
+	// Pebble leaves many signs of damage unmarked, such as a table of the wrong size, so whatever the
+	// operating system did not report counts as one.
+	_, isSystemError := errors.AsType[syscall.Errno](err)
+	if err != nil && !isNew && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return db, markCorruption(err)

@@ -67,7 +67,11 @@ func (m *model) generateSegment() change.Segment {
 		}
 	}
 	segment.Through = m.position
-	m.changes = slices.AppendSeq(m.changes, segment.Changes.All())
+	return m.recordSegment(segment)
+}
+
+func (m *model) recordSegment(segment change.Segment) change.Segment {
+	m.position, m.changes = segment.Through, slices.AppendSeq(m.changes, segment.Changes.All())
 	return segment
 }
 

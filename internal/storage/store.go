@@ -63,12 +63,8 @@ func (s *Store) openDirectory() (err error) {
 		s.lock = nil
 		return fmt.Errorf("lock the directory, which another process may be using: %w", err)
 	}
-	var markerValue string
-	if s.marker, markerValue, err = atomicfs.LocateMarker(fileSystem, directory, markerName); err != nil {
-		return err
-	}
-	number, err := parseMarker(markerValue)
-	if err != nil {
+	var number uint64
+	if s.marker, number, err = openMarker(fileSystem, directory); err != nil {
 		return err
 	}
 	// A process can end between moving the marker and syncing it.
@@ -105,7 +101,7 @@ func (s *Store) switchGeneration(number uint64, tablePaths []string) error {
 	if err != nil {
 		return s.failure.record(err)
 	}
-	if err := s.marker.Move(fmt.Sprintf(markerFormat, formatVersion, number)); err != nil {
+	if err := s.marker.Move(formatMarker(number)); err != nil {
 		return errors.Join(s.failure.record(err), g.close())
 	}
 	if previous := s.current.Swap(g); previous != nil {
