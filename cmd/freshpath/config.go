@@ -1,0 +1,72 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/yamlfile"
+)
+
+type configCommand struct {
+	Check configCheckCommand `cmd:"" help:"Validate a configuration file and print what it means."`
+}
+
+type configCheckCommand struct {
+	File     string `arg:"" optional:"" help:"Configuration file; without one, the defaults are printed."`
+	Topology string `help:"Validate this topology file too." placeholder:"FILE"`
+}
+
+func (c *configCheckCommand) Run() error {
+	cfg, err := config.Load(c.File)
+	if c.Topology == "" && err == nil {
+		return printConfig(cfg)
+	} else if c.Topology == "" {
+		return err
+	}
+	placement, topologyError := config.LoadTopology(c.Topology)
+	if err := errors.Join(err, topologyError); err != nil {
+		return err
+	}
+	if err := printConfig(cfg); err != nil {
+		return err
+	}
+	_, err = fmt.Printf("\n%s", config.FormatTopology(placement))
+	return err
+}
+
+func printConfig(cfg *config.Config) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	printLine := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
+	printLine("PATH\tBUDGET\tPOLICY\tMAX_STALE\tWEIGHT\tTABLES")
+	for _, path := range cfg.Paths {
+		maxStale := "-"
+		if path.Limits.MaxStale > 0 {
+			maxStale = yamlfile.FormatDuration(path.Limits.MaxStale)
+		}
+		printLine("%s\t%s\t%s\t%s\t%d\t%s", path.Name, yamlfile.FormatDuration(path.Limits.Budget), path.Policy, maxStale, path.Weight, describeTables(path))
+	}
+	printLine("\nescalation.max_rate\t%d per second", cfg.Escalation.MaxRate)
+	printLine("escalation.max_bypass_bandwidth\t%s per second", humanize.IBytes(uint64(cfg.Escalation.MaxBypassBandwidth)))
+	printLine("escalation.bypass_form\t%s", cfg.Escalation.BypassForm)
+	printLine("cache.max_memory\t%s", humanize.IBytes(uint64(cfg.Cache.MaxMemory)))
+	printLine("cache.delivery_reserve\t%s", yamlfile.FormatDuration(cfg.Cache.DeliveryReserve))
+	return table.Flush()
+}
+
+func describeTables(path *config.Path) string {
+	var descriptions []string
+	for _, table := range path.Tables {
+		description := table.Name
+		if table.View != nil {
+			description += fmt.Sprintf(" (view of %s)", strings.Join(table.View.Inputs, " and "))
+		}
+		descriptions = append(descriptions, description)
+	}
+	return strings.Join(descriptions, ", ")
+}

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+
+	"github.com/betterfield/freshpath/internal/localcluster"
+)
+
+// defaultCacheAddress is that of the first cache of `cluster up` with the default base port.
+const defaultCacheAddress = "127.0.0.1:7001"
+
+// clusterFlags find the caches of a cluster.
+type clusterFlags struct {
+	Dir     string   `help:"Directory of a local cluster." placeholder:"D" xor:"cluster"`
+	Address []string `help:"resp_address of one or more caches (default: 127.0.0.1:7001)." placeholder:"HOST:PORT" xor:"cluster"`
+}
+
+func (f clusterFlags) listCacheAddresses() ([]string, error) {
+	switch {
+	case f.Dir != "":
+		manifest, err := localcluster.ReadManifest(f.Dir)
+		return manifest.ListRESPAddresses(""), err
+	case len(f.Address) > 0:
+		return f.Address, nil
+	default:
+		return []string{defaultCacheAddress}, nil
+	}
+}
+
+// shapeFlags count the nodes of a local cluster.
+type shapeFlags struct {
+	Sources  int `default:"3" help:"Source members, dealt to the regions in turn."`
+	Regions  int `default:"3" help:"Regions, named r1, r2, ..."`
+	Shards   int `default:"1" help:"Slot ranges."`
+	Replicas int `default:"2" help:"Replicas per shard per region."`
+	Views    int `default:"1" help:"View builders per region."`
+	Caches   int `default:"2" help:"Caches per shard per region."`
+}
+
+func (f shapeFlags) getShape() localcluster.Shape {
+	return localcluster.Shape{Sources: f.Sources, Regions: f.Regions, Shards: f.Shards, Replicas: f.Replicas, Views: f.Views, Caches: f.Caches}
+}
+
+func printJSON(value any) error {
+	encoder := json.NewEncoder(os.Stdout)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}

@@ -1,0 +1,86 @@
+// Command freshpath runs and operates a freshpath cluster. docs/cli.md describes its commands.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/betterfield/freshpath/internal/node"
+)
+
+// The exit codes other than 0.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+	// exitNotFound reports an absent key.
+	exitNotFound = 3
+	// exitRefused reports a read that could not be answered within its budget.
+	exitRefused = 4
+	// exitConflict reports a failed --if-version.
+	exitConflict = 5
+	// exitUnknownOutcome reports a write that may or may not commit.
+	exitUnknownOutcome = 6
+)
+
+type commands struct {
+	Cluster clusterCommand `cmd:"" help:"Run a whole cluster on this machine."`
+	Node    nodeCommand    `cmd:"" help:"Run one node of a topology file."`
+	Status  statusCommand  `cmd:"" help:"Show every node's position, age and readiness."`
+	Get     getCommand     `cmd:"" help:"Read keys, with their age."`
+	Set     setCommand     `cmd:"" help:"Write a key."`
+	Delete  deleteCommand  `cmd:"" aliases:"del" help:"Delete keys in one transaction."`
+	Fault   faultCommand   `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
+	Source  sourceCommand  `cmd:"" help:"Operate the source."`
+	Config  configCommand  `cmd:"" help:"Work with configuration and topology files."`
+	Version versionCommand `cmd:"" help:"Print the version."`
+}
+
+// exitError is an error with its own exit code.
+type exitError struct {
+	error
+	code int
+}
+
+func main() { os.Exit(runCommand(os.Args[1:])) }
+
+func runCommand(arguments []string) (exitCode int) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parser := kong.Must(&commands{},
+		kong.Name("freshpath"),
+		kong.Description("A read path whose every answer is within its freshness budget, labeled with its age, or refused."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.WithHyphenPrefixedParameters(true),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	parsed, err := parser.Parse(arguments)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "freshpath: %v (--help shows the usage)\n", err)
+		return exitUsage
+	}
+	if err = parsed.Run(); err == nil {
+		return 0
+	}
+	fmt.Fprintf(os.Stderr, "freshpath: %v\n", err)
+	if exit, hasCode := errors.AsType[exitError](err); hasCode {
+		return exit.code
+	}
+	return exitFailure
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run() error {
+	fmt.Printf("freshpath %s %s %s/%s\n", node.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return nil
+}

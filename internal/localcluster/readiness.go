@@ -1,0 +1,144 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+const (
+	readinessPollInterval = 50 * time.Millisecond
+	maxConcurrentProbes   = 32
+	// minProbedBudget excludes the budgets that a healthy but busy machine can miss for good.
+	minProbedBudget = 500 * time.Millisecond
+)
+
+// errFatal marks a failed check that waiting cannot repair.
+var errFatal = errors.New("the cluster cannot start")
+
+// waitUntilReady waits for every node's own readiness, and then uses every cache as a client would.
+func (c *Cluster) waitUntilReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.options.ReadyTimeout, fmt.Errorf("the cluster is not ready after %v", c.options.ReadyTimeout))
+	defer cancel()
+	if err := c.retryCheck(ctx, c.checkStatuses); err != nil {
+		return err
+	}
+	probes, ctx := errgroup.WithContext(ctx)
+	probes.SetLimit(maxConcurrentProbes)
+	for _, cache := range c.placement.Nodes {
+		if cache.Role == topology.RoleCache {
+			probes.Go(func() error {
+				return c.retryCheck(ctx, func(ctx context.Context) error { return c.probeCache(ctx, cache) })
+			})
+		}
+	}
+	return probes.Wait()
+}
+
+// retryCheck repeats check until it passes, it fails for good, a node exits, or ctx ends.
+func (c *Cluster) retryCheck(ctx context.Context, check func(context.Context) error) error {
+	var lastFailure error
+	for {
+		for _, member := range c.placement.Nodes {
+			if running := c.processes[member.Name]; running.hasExited() {
+				return fmt.Errorf("%w: node %s ended with %s", errFatal, member.Name, running.describeExit())
+			}
+		}
+		startedAt := time.Now()
+		err := check(ctx)
+		if err == nil || errors.Is(err, errFatal) {
+			return err
+		}
+		if ctx.Err() == nil || lastFailure == nil {
+			lastFailure = err
+		}
+		if !watch.Sleep(ctx, max(readinessPollInterval, min(time.Second, time.Since(startedAt)))) {
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastFailure)
+		}
+	}
+}
+
+// checkStatuses reports the node that is furthest upstream among those that are not ready.
+func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
+	var addresses []string
+	for _, member := range c.placement.Nodes {
+		addresses = append(addresses, member.HTTPAddress)
+	}
+	statuses, failures := node.FetchStatuses(ctx, addresses)
+	var joined node.Status
+	for i, member := range c.placement.Nodes {
+		status := statuses[i]
+		switch {
+		case failures[i] != nil:
+			failure = fmt.Errorf("node %s: %w", member.Name, failures[i])
+		case !status.IsReady:
+			failure = fmt.Errorf("node %s: %s (log: %s)", member.Name, status.DescribeWait(), c.directory.getLogFile(member.Name))
+		}
+		if status.ClusterID == "" {
+			continue
+		}
+		if joined.ClusterID != "" && joined.ClusterID != status.ClusterID {
+			return fmt.Errorf("%w: the data directories belong to different clusters: %s has cluster_id=%s and %s has cluster_id=%s",
+				errFatal, joined.Name, joined.ClusterID, status.Name, status.ClusterID)
+		}
+		joined = status
+	}
+	return failure
+}
+
+// probeCache commits through cache, and reads a key of each table and view from it.
+func (c *Cluster) probeCache(ctx context.Context, cache topology.Node) error {
+	client := redis.NewClient(&redis.Options{Addr: cache.RESPAddress, Protocol: 2, DisableIdentity: true, MaxRetries: -1, ContextTimeoutEnabled: true})
+	defer func() { _ = client.Close() }()
+	keySuffix := findProbeSuffix(cache.Slots)
+	for _, table := range c.directory.config.Tables {
+		if table.View == nil {
+			// Deleting a key on the condition that it is absent cannot change any row.
+			key := table.Name + keySuffix
+			if err := client.Do(ctx, "FCOMMIT", "IFVERSION", key, 0, "DEL", key).Err(); err != nil && !redis.HasErrorPrefix(err, "CONFLICT") {
+				return fmt.Errorf("write through %s: %w", cache.Name, err)
+			}
+			break
+		}
+	}
+	for _, table := range c.directory.config.Tables {
+		if table.View != nil && c.options.Shape.Views == 0 {
+			continue
+		}
+		if err := probeTable(ctx, client, table, keySuffix); err != nil {
+			return fmt.Errorf("read of table %s from %s: %w", table.Name, cache.Name, err)
+		}
+	}
+	return nil
+}
+
+func probeTable(ctx context.Context, client *redis.Client, table *config.Table, keySuffix string) error {
+	result, err := client.Do(ctx, "FGET", table.Name+keySuffix).Slice()
+	switch {
+	case err != nil:
+		return err
+	case len(result) < 2 || result[0] != "fresh" && table.Path.Limits.Budget >= minProbedBudget:
+		return errors.New(strings.TrimSpace(fmt.Sprintln(result...)))
+	}
+	return nil
+}
+
+// findProbeSuffix returns the part after the table of a key that is in slots.
+func findProbeSuffix(slots keyspace.SlotRange) string {
+	for i := 0; ; i++ {
+		if suffix := fmt.Sprintf(":{freshpath-readiness-%d}", i); slots.Contains(keyspace.ComputeSlot([]byte(suffix))) {
+			return suffix
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+const (
+	// requestTimeout is how long a paused or overloaded node can hold up its caller.
+	requestTimeout     = 2 * time.Second
+	maxResponseBytes   = 8 << 20
+	maxConcurrentCalls = 128
+)
+
+// httpClient uses no proxy, and keeps no connections, because a fleet has hundreds of nodes.
+var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: requestTimeout}
+
+// FetchStatus returns the Status of the node at httpAddress.
+func FetchStatus(ctx context.Context, httpAddress string) (status Status, err error) {
+	err = callNode(ctx, http.MethodGet, httpAddress, "/v1/status", &status)
+	return status, err
+}
+
+// FetchStatuses calls FetchStatus concurrently. Both results are indexed as httpAddresses is.
+func FetchStatuses(ctx context.Context, httpAddresses []string) ([]Status, []error) {
+	statuses, failures := make([]Status, len(httpAddresses)), make([]error, len(httpAddresses))
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
+	for i, address := range httpAddresses {
+		calls.Go(func() error {
+			statuses[i], failures[i] = FetchStatus(ctx, address)
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	return statuses, failures
+}
+
+// FetchTopology returns the placement map of the node at httpAddress.
+func FetchTopology(ctx context.Context, httpAddress string) (*topology.Map, error) {
+	placement := &topology.Map{}
+	return placement, callNode(ctx, http.MethodGet, httpAddress, "/v1/topology", placement)
+}
+
+// DeclareLost tells the source member at httpAddress to stop waiting for the member called name.
+func DeclareLost(ctx context.Context, httpAddress, name string) error {
+	return callNode(ctx, http.MethodPut, httpAddress, lostMembersRoute+url.PathEscape(name), &Status{})
+}
+
+func callNode(ctx context.Context, method, httpAddress, path string, result any) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+httpAddress+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s %s: %s: %.200s", method, request.URL, response.Status, strings.TrimSpace(string(content)))
+	}
+	return json.Unmarshal(content, result)
+}

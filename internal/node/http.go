@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/betterfield/freshpath/internal/httpapi"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+	maxHeaderBytes    = 64 << 10
+)
+
+func (n *node) startHTTP() error {
+	listener, err := n.listen("http_address", n.env.Self.HTTPAddress)
+	if err != nil {
+		return err
+	}
+	n.registerMetrics()
+	startingRoutes := n.newCommonRoutes()
+	startingRoutes.HandleFunc("/", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Retry-After", "1")
+		writeText(response, http.StatusServiceUnavailable, "the node is starting")
+	})
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if started := n.started.Load(); started != nil {
+				started.routes.ServeHTTP(response, request)
+			} else {
+				startingRoutes.ServeHTTP(response, request)
+			}
+		}),
+		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(n.env.Logger.Handler(), slog.LevelWarn),
+	}
+	if n.env.Self.Role == topology.RoleCache {
+		listener = httpapi.ConfigureServer(n.env, server, listener)
+	}
+	n.startTask(func(ctx context.Context) {
+		<-ctx.Done()
+		_ = server.Close()
+	})
+	n.tasks.Go(func() error {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("serve HTTP: %w", err)
+		}
+		return nil
+	})
+	return nil
+}
+
+// newCommonRoutes returns the routes that every role has.
+func (n *node) newCommonRoutes() *http.ServeMux {
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(n.options.Metrics, promhttp.HandlerOpts{}))
+	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
+		writeText(response, http.StatusOK, "ok")
+	})
+	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
+		if status := n.getStatus(); status.IsReady {
+			writeText(response, http.StatusOK, "ready")
+		} else {
+			writeText(response, http.StatusServiceUnavailable, "not ready: "+status.DescribeWait())
+		}
+	})
+	routes.HandleFunc("GET /v1/status", func(response http.ResponseWriter, _ *http.Request) {
+		writeJSON(response, n.getStatus())
+	})
+	routes.HandleFunc("GET /v1/topology", func(response http.ResponseWriter, _ *http.Request) {
+		writeJSON(response, n.env.Topology.Load())
+	})
+	if n.options.ServesProfiles {
+		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
+		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	return routes
+}
+
+func writeText(response http.ResponseWriter, statusCode int, text string) {
+	response.Header().Set("Cache-Control", "no-store")
+	response.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	response.WriteHeader(statusCode)
+	_, _ = fmt.Fprintln(response, text)
+}
+
+func writeJSON(response http.ResponseWriter, value any) {
+	content, err := json.Marshal(value)
+	if err != nil {
+		writeText(response, http.StatusInternalServerError, err.Error())
+		return
+	}
+	response.Header().Set("Cache-Control", "no-store")
+	response.Header().Set("Content-Type", "application/json")
+	_, _ = response.Write(append(content, '\n'))
+}

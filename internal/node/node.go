@@ -1,0 +1,186 @@
+// Package node runs one process of a cluster: it opens the data directory, builds the role's
+// environment, starts the role and its front ends, and serves HTTP.
+//
+// Invariants:
+//   - A data directory serves one node of one cluster, and one process at a time
+//     (TestDataDirectoryBelongsToOneNode).
+//   - HTTP answers before the role has started and whatever its state (TestHTTPAnswersWithoutSource).
+//   - Time, the network and the disk come from Options, so a whole cluster runs in one
+//     testing/synctest bubble (TestClusterRunsInBubble).
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/fault"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/wire"
+	"github.com/betterfield/freshpath/internal/yamlfile"
+)
+
+// Options configure Run. Name, Topology and DataDirectory are required.
+type Options struct {
+	// Name selects the node of Topology.
+	Name          string
+	Topology      *topology.Map
+	DataDirectory string
+	// Config defaults to config.Default.
+	Config *config.Config
+	// VolatileDirectory is environment.Environment.VolatileDirectory. It is created if it is set.
+	VolatileDirectory string
+	// ListenHost replaces the host of the node's own addresses when it listens.
+	ListenHost string
+	// ServesProfiles adds /debug/pprof/ to the HTTP server.
+	ServesProfiles bool
+	// Faults is nil in a node without fault injection.
+	Faults fault.Source
+
+	// These default to those of the operating system.
+	Clock              clock.Clock
+	Network            wire.Network
+	FileSystem         vfs.FS
+	VolatileFileSystem vfs.FS
+	Logger             *slog.Logger
+	// Metrics defaults to an empty registry.
+	Metrics *prometheus.Registry
+}
+
+func (o *Options) applyDefaults() {
+	if o.Config == nil {
+		o.Config = config.Default()
+	}
+	if o.Clock == nil {
+		o.Clock = clock.NewSystem()
+	}
+	o.Network = cmp.Or[wire.Network](o.Network, wire.TCP{})
+	o.FileSystem = cmp.Or(o.FileSystem, vfs.Default)
+	o.VolatileFileSystem = cmp.Or(o.VolatileFileSystem, vfs.Default)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	o.Metrics = cmp.Or(o.Metrics, prometheus.NewRegistry())
+}
+
+// node is the state of one Run.
+type node struct {
+	options   Options
+	env       *environment.Environment
+	startedAt time.Time
+	// ctx ends when the caller's does or a task fails.
+	ctx   context.Context
+	tasks *errgroup.Group
+	// started is nil until the role is constructed.
+	started atomic.Pointer[startedRole]
+}
+
+// Run serves until ctx ends, and then returns nil, or until the node fails. It returns after every
+// file and listener is closed.
+func Run(ctx context.Context, options Options) error {
+	options.applyDefaults()
+	self, err := FindNode(options.Topology, options.Name)
+	if err != nil {
+		return err
+	}
+	directory, err := openDataDirectory(options.FileSystem, options.DataDirectory, self)
+	if err != nil {
+		return err
+	}
+	defer directory.close()
+
+	n := &node{options: options, env: newEnvironment(options, self), startedAt: time.Now()}
+	if err := directory.bindClusterID(n.env.Endpoint); err != nil {
+		return err
+	}
+	n.tasks, n.ctx = errgroup.WithContext(ctx)
+	n.tasks.Go(n.start)
+	if err := n.tasks.Wait(); err != nil && ctx.Err() == nil {
+		return err
+	}
+	n.env.Logger.Info("stopped")
+	return nil
+}
+
+// FindNode returns the node called name, or an error that suggests another name.
+func FindNode(placement *topology.Map, name string) (topology.Node, error) {
+	if self, isFound := placement.FindNode(name); isFound {
+		return self, nil
+	}
+	var names []string
+	for _, other := range placement.Nodes {
+		names = append(names, other.Name)
+	}
+	return topology.Node{}, fmt.Errorf("the topology has no node %q; %s", name, yamlfile.SuggestName(name, names))
+}
+
+func newEnvironment(options Options, self topology.Node) *environment.Environment {
+	endpoint := &wire.Endpoint{Network: options.Network, Self: self}
+	return &environment.Environment{
+		Self: self, Clock: options.Clock, Endpoint: endpoint, Server: wire.NewServer(endpoint),
+		FileSystem: options.FileSystem, DataDirectory: options.DataDirectory,
+		VolatileFileSystem: options.VolatileFileSystem, VolatileDirectory: options.VolatileDirectory,
+		Config: watch.NewValue(options.Config), Topology: watch.NewValue(options.Topology),
+		InjectedLag: watch.NewValue(time.Duration(0)),
+		Logger:      options.Logger.With("node", self.Name), Metrics: options.Metrics,
+	}
+}
+
+func (n *node) start() error {
+	env := n.env
+	if n.options.Faults != nil {
+		injector := fault.NewInjector(env.Self.Name, n.options.Faults, env.Clock)
+		env.Clock, env.InjectedLag = injector, injector.GetLag()
+		env.Endpoint.Network = injector.WrapNetwork(env.Endpoint.Network, env.Topology)
+		n.startTask(injector.Run)
+	}
+	if env.VolatileDirectory != "" {
+		if err := env.VolatileFileSystem.MkdirAll(env.VolatileDirectory, 0o700); err != nil {
+			return fmt.Errorf("create the volatile directory: %w", err)
+		}
+	}
+	if err := n.startHTTP(); err != nil {
+		return err
+	}
+	if err := n.startRole(); err != nil {
+		return err
+	}
+	listener, err := n.listen("node_address", env.Self.NodeAddress)
+	if err != nil {
+		return err
+	}
+	n.startTask(func(ctx context.Context) { env.Server.Serve(ctx, listener) })
+	env.Logger.Info("started", "role", env.Self.Role, "region", env.Self.Region, "slots", env.Self.Slots.String(),
+		"http_address", env.Self.HTTPAddress, "has_faults", n.options.Faults != nil, "version", GetVersion())
+	return nil
+}
+
+// startTask runs a task that cannot fail and that returns when ctx ends.
+func (n *node) startTask(task func(ctx context.Context)) {
+	n.tasks.Go(func() error {
+		task(n.ctx)
+		return nil
+	})
+}
+
+// listen opens one of the node's own addresses. field names it in an error.
+func (n *node) listen(field, address string) (net.Listener, error) {
+	if _, port, err := net.SplitHostPort(address); err == nil && n.options.ListenHost != "" {
+		address = net.JoinHostPort(n.options.ListenHost, port)
+	}
+	listener, err := n.options.Network.Listen(n.ctx, address)
+	if err != nil {
+		return nil, fmt.Errorf("%s of node %s: %w", field, n.env.Self.Name, err)
+	}
+	return listener, nil
+}

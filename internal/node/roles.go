@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/cache"
+	"github.com/betterfield/freshpath/internal/clientapi"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/forwarding"
+	"github.com/betterfield/freshpath/internal/httpapi"
+	"github.com/betterfield/freshpath/internal/replica"
+	"github.com/betterfield/freshpath/internal/resp"
+	"github.com/betterfield/freshpath/internal/source"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/view"
+)
+
+const lostMembersRoute = "/v1/source/lost-members/"
+
+// startedRole is a running role with its HTTP routes.
+type startedRole struct {
+	role   environment.Role
+	routes *http.ServeMux
+}
+
+func (n *node) startRole() (err error) {
+	started := &startedRole{routes: n.newCommonRoutes()}
+	switch n.env.Self.Role {
+	case topology.RoleSource:
+		started.role, err = source.New(n.env)
+	case topology.RoleReplica:
+		started.role, err = replica.New(n.env)
+	case topology.RoleView:
+		started.role, err = view.New(n.env)
+	case topology.RoleCache:
+		started.role, err = cache.New(n.env)
+	default:
+		err = fmt.Errorf("unknown role %q", n.env.Self.Role)
+	}
+	if err != nil {
+		return fmt.Errorf("start role %s: %w", n.env.Self.Role, err)
+	}
+	n.tasks.Go(func() error { return started.role.Run(n.ctx) })
+	switch role := started.role.(type) {
+	case *cache.Cache:
+		err = n.startFrontEnds(role, started.routes)
+	case *source.Source:
+		started.routes.HandleFunc("PUT "+lostMembersRoute+"{name}", func(response http.ResponseWriter, request *http.Request) {
+			if err := role.DeclareLost(request.PathValue("name")); err != nil {
+				writeText(response, http.StatusConflict, err.Error())
+			} else {
+				writeJSON(response, n.getStatus())
+			}
+		})
+	}
+	n.started.Store(started)
+	return err
+}
+
+// startFrontEnds serves the Redis protocol, the Go client and the HTTP key routes of a cache.
+func (n *node) startFrontEnds(reader *cache.Cache, routes *http.ServeMux) error {
+	listener, err := n.listen("resp_address", n.env.Self.RESPAddress)
+	if err != nil {
+		return err
+	}
+	forwarder := forwarding.New(n.env)
+	forwarder.GetStreamAge = func() time.Duration { return reader.GetStatus().Moment.ComputeAge(n.env.Clock.Now()) }
+	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })
+	server := resp.NewServer(n.env, reader, forwarder, clientapi.NewServer(n.env, reader, forwarder).ServeSocket)
+	n.startTask(func(ctx context.Context) { server.Serve(ctx, listener) })
+	httpapi.RegisterKeyRoutes(routes, n.env, reader, forwarder)
+	return nil
+}
