@@ -30,6 +30,7 @@ const (
 )
 
 type commands struct {
+	Demo    demoCommand    `cmd:"" help:"Start a small cluster, run traffic through a source outage, and check every answer."`
 	Cluster clusterCommand `cmd:"" help:"Run a whole cluster on this machine."`
 	Node    nodeCommand    `cmd:"" help:"Run one node of a topology file."`
 	Status  statusCommand  `cmd:"" help:"Show every node's position, age and readiness."`
@@ -37,6 +38,8 @@ type commands struct {
 	Set     setCommand     `cmd:"" help:"Write a key."`
 	Delete  deleteCommand  `cmd:"" aliases:"del" help:"Delete keys in one transaction."`
 	Fault   faultCommand   `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
+	Load    loadCommand    `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
+	Check   checkCommand   `cmd:"" help:"Check the five promises on recorded histories."`
 	Source  sourceCommand  `cmd:"" help:"Operate the source."`
 	Config  configCommand  `cmd:"" help:"Work with configuration and topology files."`
 	Version versionCommand `cmd:"" help:"Print the version."`

@@ -1,0 +1,174 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// sessionState is what a session has seen.
+type sessionState struct {
+	lastEnd time.Duration
+	// floors is by path index.
+	floors []uint64
+}
+
+// laneChecker checks the reads of one lane, whose sessions appear in no other.
+type laneChecker struct {
+	*checker
+	// pathIndexes and affectedPaths are by table index.
+	pathIndexes   []int
+	affectedPaths [][]int
+	sessions      map[uint64]*sessionState
+	// totals holds this lane's counts until it ends.
+	totals Report
+	err    error
+}
+
+func (c *checker) checkReads(ctx context.Context) error {
+	var pathIndexes []int
+	var affectedPaths [][]int
+	for _, table := range c.header.Tables {
+		pathIndexes = append(pathIndexes, c.header.findPath(table.Path))
+		var affected []int
+		for _, other := range c.header.Tables {
+			if other.Name == table.Name || slices.Contains(other.Inputs, table.Name) {
+				affected = append(affected, c.header.findPath(other.Path))
+			}
+		}
+		affectedPaths = append(affectedPaths, affected)
+	}
+	for _, path := range c.header.Paths {
+		c.report.Paths = append(c.report.Paths, PathSummary{Name: path.Name})
+	}
+	return c.forEachLane(ctx, func(f *file, laneIndex int) error {
+		l := &laneChecker{checker: c, pathIndexes: pathIndexes, affectedPaths: affectedPaths, sessions: map[uint64]*sessionState{}}
+		l.totals.Paths = make([]PathSummary, len(c.header.Paths))
+		if err := f.scanLane(ctx, laneIndex, l.checkRecord); err != nil {
+			return err
+		}
+		c.report.addReadTotals(&l.totals)
+		return l.err
+	})
+}
+
+func (b *reportBuilder) addReadTotals(totals *Report) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.VerifiedCount += totals.VerifiedCount
+	b.UnverifiedCount += totals.UnverifiedCount
+	b.ToleratedCount += totals.ToleratedCount
+	for i, part := range totals.Paths {
+		sum := &b.Paths[i]
+		sum.FreshCount += part.FreshCount
+		sum.DegradedCount += part.DegradedCount
+		sum.RefusedCount += part.RefusedCount
+		sum.MaxFreshAge = max(sum.MaxFreshAge, part.MaxFreshAge)
+		sum.MaxDegradedAge = max(sum.MaxDegradedAge, part.MaxDegradedAge)
+	}
+}
+
+func (l *laneChecker) checkRecord(record *sessionRecord) {
+	session := l.sessions[record.sessionID]
+	if session == nil {
+		session = &sessionState{floors: make([]uint64, len(l.header.Paths))}
+		l.sessions[record.sessionID] = session
+	}
+	if record.start < session.lastEnd {
+		l.err = fmt.Errorf("%w: session=%d has overlapping operations at time=%v", ErrMalformed, record.sessionID, record.start)
+		return
+	}
+	session.lastEnd = record.end
+	if record.kind == recordCommit {
+		for _, tableIndex := range record.writtenTables {
+			for _, pathIndex := range l.affectedPaths[tableIndex] {
+				session.floors[pathIndex] = max(session.floors[pathIndex], record.index)
+			}
+		}
+		return
+	}
+	l.checkRead(record, session.floors)
+	for i := range record.answers {
+		if a := &record.answers[i]; a.isAnswered() {
+			floor := &session.floors[l.pathIndexes[a.tableIndex]]
+			*floor = max(*floor, a.asOf)
+		}
+	}
+}
+
+func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
+	if duration := read.end - read.start; duration > l.options.MaxReadDuration {
+		l.report.addViolation(RuleExplicit, "time=%v session=%d: a read took duration=%v, limit=%v", read.end, read.sessionID, duration, l.options.MaxReadDuration)
+	}
+	var createdAt, supersededAt time.Duration
+	var previous *answer
+	for i := range read.answers {
+		a := &read.answers[i]
+		pathIndex := l.pathIndexes[a.tableIndex]
+		if a.status == StatusMissing {
+			l.reportAnswer(RuleExplicit, read, a, "neither an answer nor an explicit error")
+		}
+		if !a.isAnswered() {
+			l.totals.Paths[pathIndex].RefusedCount++
+			continue
+		}
+		if previous == nil || previous.asOf != a.asOf {
+			createdAt, supersededAt = l.order.findValidity(a.asOf)
+		}
+		previous = a
+		if createdAt > read.end {
+			l.reportAnswer(RuleState, read, a, "the as-of includes a write that was not sent before time=%v", createdAt)
+		}
+		if a.asOf < floors[pathIndex] {
+			l.reportAnswer(RuleMonotonic, read, a, "the session had already seen or written index=%d", floors[pathIndex])
+		}
+		l.checkAge(read, a, pathIndex, supersededAt)
+		l.checkValue(read, a)
+	}
+}
+
+// checkAge checks the label of a, which lacks a write that was acknowledged at supersededAt.
+func (l *laneChecker) checkAge(read *sessionRecord, a *answer, pathIndex int, supersededAt time.Duration) {
+	path, summary := &l.header.Paths[pathIndex], &l.totals.Paths[pathIndex]
+	trueAge := max(0, max(read.start, read.end-l.options.ReturnDelay)-supersededAt)
+	rule, limit := RuleBounded, path.Budget
+	if a.status == StatusFresh {
+		summary.FreshCount++
+		summary.MaxFreshAge = max(summary.MaxFreshAge, trueAge)
+	} else {
+		rule, limit = RuleExplicit, path.MaxStale
+		summary.DegradedCount++
+		summary.MaxDegradedAge = max(summary.MaxDegradedAge, trueAge)
+	}
+	switch {
+	case a.status == StatusDegraded && path.MaxStale == 0:
+		l.reportAnswer(rule, read, a, "path=%s must not degrade", path.Name)
+	case trueAge > limit || a.age > limit:
+		l.reportAnswer(rule, read, a, "true_age=%v or the reported age exceeds limit=%v of path=%s", trueAge, limit, path.Name)
+	case trueAge > a.age:
+		l.reportAnswer(rule, read, a, "the reported age is below true_age=%v", trueAge)
+	case read.end-supersededAt > a.age:
+		l.totals.ToleratedCount++
+	}
+}
+
+func (l *laneChecker) checkValue(read *sessionRecord, a *answer) {
+	isReadBack := read.kind == recordReadBack
+	switch isVerified, mismatch := l.state.verifyAnswer(a, isReadBack); {
+	case isVerified:
+		l.totals.VerifiedCount++
+	case mismatch == "":
+		l.totals.UnverifiedCount++
+	case isReadBack:
+		l.reportAnswer(RuleDurable, read, a, "read-back: %s", mismatch)
+	default:
+		l.reportAnswer(RuleState, read, a, "%s", mismatch)
+	}
+}
+
+func (l *laneChecker) reportAnswer(rule Rule, read *sessionRecord, a *answer, format string, arguments ...any) {
+	l.report.addViolation(rule, "time=%v duration=%v session=%d key=%s degraded=%t found=%t version=%d checksum=%08x as_of=%d age=%v: "+format,
+		append([]any{read.end, read.end - read.start, read.sessionID, l.state.describeKey(a), a.status == StatusDegraded,
+			a.isFound, a.version, a.checksum, a.asOf, a.age}, arguments...)...)
+}

@@ -1,0 +1,114 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+const (
+	// readStreamCount splits the reads, because one goroutine cannot dispatch a peak.
+	readStreamCount = 4
+	// An arrival past its stream's limit of requests in flight is dropped, and counts as refused.
+	maxReadsInFlight  = 32 << 10
+	maxWritesInFlight = 16 << 10
+	maxFeedsInFlight  = 128
+	// maxArrivalGap bounds the time until a stream notices a change of its rate.
+	maxArrivalGap = 50 * time.Millisecond
+)
+
+// stream is a Poisson process of one kind of request.
+type stream struct {
+	computeRate func(*Rates) float64
+	maxInFlight int
+	// plan draws a request and returns its series. It is all that a dropped arrival executes.
+	plan    func(*worker) (seriesIndex int)
+	execute func(*worker, context.Context)
+}
+
+func (d *Driver) listStreams() []stream {
+	streams := []stream{
+		{func(r *Rates) float64 { return r.Writes }, maxWritesInFlight, (*worker).planWrite, (*worker).executeWrite},
+		{func(r *Rates) float64 { return r.FeedRows / feedRowCount }, maxFeedsInFlight, (*worker).planFeed, (*worker).executeFeed},
+	}
+	computeReadRate := func(r *Rates) float64 { return (r.Reads - r.computeOwnReadRate()) / readStreamCount }
+	for range readStreamCount {
+		streams = append(streams, stream{computeReadRate, maxReadsInFlight, (*worker).planRead, (*worker).executeRead})
+	}
+	if len(d.aggregates) > 0 {
+		computeRate := func(r *Rates) float64 { return r.Reads * aggregateShare }
+		streams = append(streams, stream{computeRate, maxReadsInFlight, (*worker).planAggregateRead, (*worker).executeRead})
+	}
+	return streams
+}
+
+// arrival determines one request.
+type arrival struct {
+	scheduledAt time.Duration
+	seed        uint64
+}
+
+// scheduleStream dispatches the arrivals from start until end, and waits for their requests. A
+// scheduler that falls behind keeps the scheduled times, so its delay counts as latency.
+func (d *Driver) scheduleStream(ctx context.Context, s stream, random *rand.Rand, start, end time.Duration) {
+	pool := workerPool{driver: d, stream: s, arrivals: make(chan arrival), dropper: d.newWorker(0)}
+	defer pool.workers.Wait()
+	defer close(pool.arrivals)
+	now := start
+	for next := start; ctx.Err() == nil; {
+		// The distribution has no memory, so cutting a long gap short and drawing again keeps the rate.
+		gap := random.ExpFloat64() / s.computeRate(d.rates.Load()) * float64(time.Second)
+		isArrival := gap < float64(maxArrivalGap)
+		if !isArrival {
+			gap = float64(maxArrivalGap)
+		}
+		next = min(end, next+time.Duration(gap))
+		if next > now {
+			if now = d.recorder.Now(); next > now {
+				watch.Sleep(ctx, next-now)
+			}
+		}
+		if next == end || ctx.Err() != nil {
+			return
+		}
+		if isArrival {
+			pool.dispatch(ctx, arrival{scheduledAt: next, seed: random.Uint64()})
+		}
+	}
+}
+
+// workerPool grows to the number of requests in flight. Reusing a goroutine saves growing its stack.
+type workerPool struct {
+	driver      *Driver
+	stream      stream
+	arrivals    chan arrival
+	workers     sync.WaitGroup
+	workerCount int
+	dropper     *worker
+}
+
+func (p *workerPool) dispatch(ctx context.Context, first arrival) {
+	select {
+	case p.arrivals <- first:
+		return
+	default:
+	}
+	if p.workerCount == p.stream.maxInFlight {
+		p.dropper.beginRequest(first)
+		p.driver.collector.recordDrop(p.stream.plan(p.dropper))
+		return
+	}
+	p.workerCount++
+	workerIndex := p.workerCount
+	p.workers.Go(func() {
+		w := p.driver.newWorker(workerIndex)
+		for next, isOpen := first, true; isOpen; next, isOpen = <-p.arrivals {
+			w.beginRequest(next)
+			w.seriesIndex = p.stream.plan(w)
+			p.stream.execute(w, ctx)
+		}
+	})
+}
