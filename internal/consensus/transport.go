@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +19,8 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-// The frames of wire.ServiceConsensus. A dialer first sends kindOpenLane or kindSnapshotStart.
+// The frames of wire.ServiceConsensus. A dialer first sends kindOpenLane, with its own address, or
+// kindSnapshotStart.
 const (
 	kindOpenLane wire.Kind = iota + 1
 	kindRaftMessage
@@ -51,7 +54,9 @@ const (
 type transport struct {
 	node  *Node
 	peers map[uint64]*peer
-	// peers was built from these.
+	// dialers holds the name and address of the member behind each accepted lane.
+	dialers map[*wire.Conn]member
+	// peers was built from these. members is nil after a change of dialers.
 	placement *topology.Map
 	members   *membership
 }
@@ -64,16 +69,19 @@ type peer struct {
 	cancel  context.CancelFunc
 }
 
-func newTransport(node *Node) *transport { return &transport{node: node, peers: map[uint64]*peer{}} }
+func newTransport(node *Node) *transport {
+	return &transport{node: node, peers: map[uint64]*peer{}, dialers: map[*wire.Conn]member{}}
+}
 
-// updatePeers keeps lanes to the members and to the topology's source nodes.
+// updatePeers keeps lanes to the topology's source nodes, to the members, and to the members that
+// have dialed this one: a new member must answer a leader that its topology no longer lists.
 func (t *transport) updatePeers(placement *topology.Map, members *membership) {
 	if placement == t.placement && members == t.members {
 		return
 	}
 	t.placement, t.members = placement, members
 	addresses := map[string]string{}
-	for _, other := range members.Members {
+	for _, other := range slices.Concat(slices.Collect(maps.Values(t.dialers)), members.Members) {
 		addresses[other.Name] = other.Address
 	}
 	for _, node := range listSources(placement) {
@@ -115,7 +123,7 @@ func (t *transport) runLane(ctx context.Context, p *peer, lane int) {
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
 		conn, err := t.dialPeer(ctx, p)
 		if err == nil {
-			holdLane(ctx, conn, &p.lanes[lane])
+			t.holdLane(ctx, conn, &p.lanes[lane])
 			delay, hasLoggedMismatch = minRedialDelay, false
 		} else if errors.Is(err, wire.ErrClusterMismatch) && lane == laneControl && !hasLoggedMismatch {
 			t.node.env.Logger.Error("cannot connect to a member", "member", p.name, "error", err)
@@ -131,12 +139,12 @@ func (t *transport) runLane(ctx context.Context, p *peer, lane int) {
 }
 
 // holdLane publishes conn until it closes or the acceptor falls silent.
-func holdLane(ctx context.Context, conn *wire.Conn, lane *atomic.Pointer[wire.Conn]) {
+func (t *transport) holdLane(ctx context.Context, conn *wire.Conn, lane *atomic.Pointer[wire.Conn]) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
 	timeout := time.AfterFunc(keepaliveTimeout, conn.Close)
 	defer timeout.Stop()
-	err := conn.Send(kindOpenLane, nil)
+	err := conn.Send(kindOpenLane, wire.EncodeBytes([]byte(t.node.env.Self.NodeAddress)))
 	lane.Store(conn)
 	defer lane.Store(nil)
 	for err == nil {
@@ -199,7 +207,7 @@ func (t *transport) serveConnection(ctx context.Context, conn *wire.Conn) {
 	switch {
 	case err != nil || conn.Peer.Role != topology.RoleSource || conn.Peer.Name == n.env.Self.Name:
 	case kind == kindOpenLane:
-		t.serveLane(ctx, conn)
+		t.serveLane(ctx, conn, string(payload))
 	case kind == kindSnapshotStart:
 		if err := n.snapshots.receiveSnapshot(conn, payload); err != nil && n.lifetime.Err() == nil {
 			n.env.Logger.Warn("receiving a raft snapshot failed", "member", conn.Peer.Name, "error", err)
@@ -207,15 +215,22 @@ func (t *transport) serveConnection(ctx context.Context, conn *wire.Conn) {
 	}
 }
 
-func (t *transport) serveLane(ctx context.Context, conn *wire.Conn) {
+func (t *transport) serveLane(ctx context.Context, conn *wire.Conn, dialerAddress string) {
 	n, id := t.node, computeMemberID(conn.Peer.Name)
 	go func() {
 		for watch.Sleep(ctx, keepaliveInterval) {
 			_ = conn.Send(kindKeepalive, nil)
 		}
 	}()
-	n.postEvent(func() { t.requestRedial(id) })
-	defer n.postEvent(func() { n.handleDisconnect(id) })
+	n.postEvent(func() {
+		t.requestRedial(id)
+		t.dialers[conn], t.members = member{Name: conn.Peer.Name, Address: dialerAddress}, nil
+	})
+	defer n.postEvent(func() {
+		delete(t.dialers, conn)
+		t.members = nil
+		n.handleDisconnect(id)
+	})
 	for {
 		kind, payload, err := conn.ReadFrame()
 		if err != nil {
