@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
+	"runtime/pprof"
 	"time"
 
 	"github.com/betterfield/freshpath"
@@ -40,6 +42,7 @@ type loadCommand struct {
 	History  string `placeholder:"F" help:"Keep the history in this file (default: a temporary one, kept if it is rejected)."`
 	Timeline string `placeholder:"F" help:"Write each second's figures to this .csv or .jsonl file."`
 	Summary  string `placeholder:"F" help:"Write the totals to this file as JSON."`
+	Profile  string `placeholder:"F" help:"Write a CPU profile of the load generator to this file."`
 }
 
 func (c *loadCommand) Validate() error {
@@ -125,7 +128,9 @@ func (c *loadCommand) generateLoad(ctx context.Context, historyOutput io.Writer)
 		Rates: workload.Rates{Reads: c.ReadRate, Writes: c.WriteRate, FeedRows: c.FeedRate}, Steps: c.Step,
 		History: historyOutput, SamplePeriod: c.SamplePeriod,
 		OnInterval: func(interval *workload.Interval) {
-			fmt.Println(interval.FormatLine())
+			if !interval.IsPartial() {
+				fmt.Println(interval.FormatLine())
+			}
 			timeline.WriteInterval(interval)
 		},
 	}
@@ -149,7 +154,10 @@ func (c *loadCommand) runPhases(ctx context.Context, driver *workload.Driver, ca
 		}
 		fmt.Printf("loaded %d keys in %s\n", catalog.CountKeys(), workload.FormatDuration(time.Since(start)))
 	}
-	summary := driver.Run(ctx, c.Duration)
+	summary, err := c.runProfiled(ctx, driver)
+	if err != nil {
+		return err
+	}
 	fmt.Print("\n", summary.FormatTable())
 	if c.Summary != "" {
 		content, err := json.Marshal(summary)
@@ -161,4 +169,23 @@ func (c *loadCommand) runPhases(ctx context.Context, driver *workload.Driver, ca
 		return context.Cause(ctx)
 	}
 	return driver.ReadBack(ctx)
+}
+
+func (c *loadCommand) runProfiled(ctx context.Context, driver *workload.Driver) (*workload.Interval, error) {
+	if os.Getenv("GOGC") == "" {
+		// The live heap is small and every answer is garbage, so the default collects several times a second.
+		defer debug.SetGCPercent(debug.SetGCPercent(400))
+	}
+	if c.Profile != "" {
+		profile, err := os.Create(c.Profile)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = profile.Close() }()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return nil, err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	return driver.Run(ctx, c.Duration), nil
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/workload"
@@ -77,8 +76,8 @@ func (d *display) printHeader() {
 }
 
 func (d *display) printInterval(interval *workload.Interval) {
-	if interval.Duration < time.Second/2 {
-		return // These are only the requests that were in flight at the end.
+	if interval.IsPartial() {
+		return
 	}
 	if d.rowCount++; d.rowCount%headerPeriod == 0 {
 		d.printHeader()

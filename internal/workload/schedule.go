@@ -12,18 +12,23 @@ import (
 const (
 	// readStreamCount splits the reads, because one goroutine cannot dispatch a peak.
 	readStreamCount = 4
-	// An arrival past its stream's limit of requests in flight is dropped, and counts as refused.
-	maxReadsInFlight  = 32 << 10
-	maxWritesInFlight = 16 << 10
-	maxFeedsInFlight  = 128
+	// A stream has at most baseWorkerCount requests in flight, or inFlightDuration of its arrivals if
+	// that is more. Without this bound a stall of the generator feeds itself (journal/load-generator.md).
+	baseWorkerCount     = 2048
+	feedBaseWorkerCount = 64
+	inFlightDuration    = 250 * time.Millisecond
+	// queueFactor times the base count of arrivals wait for a worker, which counts as latency. Further
+	// ones, and those that have waited for maxQueueDuration, are dropped and count as refused.
+	queueFactor      = 4
+	maxQueueDuration = 3 * time.Second
 	// maxArrivalGap bounds the time until a stream notices a change of its rate.
 	maxArrivalGap = 50 * time.Millisecond
 )
 
 // stream is a Poisson process of one kind of request.
 type stream struct {
-	computeRate func(*Rates) float64
-	maxInFlight int
+	computeRate     func(*Rates) float64
+	baseWorkerCount int
 	// plan draws a request and returns its series. It is all that a dropped arrival executes.
 	plan    func(*worker) (seriesIndex int)
 	execute func(*worker, context.Context)
@@ -31,16 +36,16 @@ type stream struct {
 
 func (d *Driver) listStreams() []stream {
 	streams := []stream{
-		{func(r *Rates) float64 { return r.Writes }, maxWritesInFlight, (*worker).planWrite, (*worker).executeWrite},
-		{func(r *Rates) float64 { return r.FeedRows / feedRowCount }, maxFeedsInFlight, (*worker).planFeed, (*worker).executeFeed},
+		{func(r *Rates) float64 { return r.Writes }, baseWorkerCount, (*worker).planWrite, (*worker).executeWrite},
+		{func(r *Rates) float64 { return r.FeedRows / feedRowCount }, feedBaseWorkerCount, (*worker).planFeed, (*worker).executeFeed},
 	}
 	computeReadRate := func(r *Rates) float64 { return (r.Reads - r.computeOwnReadRate()) / readStreamCount }
 	for range readStreamCount {
-		streams = append(streams, stream{computeReadRate, maxReadsInFlight, (*worker).planRead, (*worker).executeRead})
+		streams = append(streams, stream{computeReadRate, baseWorkerCount, (*worker).planRead, (*worker).executeRead})
 	}
 	if len(d.aggregates) > 0 {
 		computeRate := func(r *Rates) float64 { return r.Reads * aggregateShare }
-		streams = append(streams, stream{computeRate, maxReadsInFlight, (*worker).planAggregateRead, (*worker).executeRead})
+		streams = append(streams, stream{computeRate, baseWorkerCount, (*worker).planAggregateRead, (*worker).executeRead})
 	}
 	return streams
 }
@@ -54,13 +59,14 @@ type arrival struct {
 // scheduleStream dispatches the arrivals from start until end, and waits for their requests. A
 // scheduler that falls behind keeps the scheduled times, so its delay counts as latency.
 func (d *Driver) scheduleStream(ctx context.Context, s stream, random *rand.Rand, start, end time.Duration) {
-	pool := workerPool{driver: d, stream: s, arrivals: make(chan arrival), dropper: d.newWorker(0)}
+	pool := workerPool{driver: d, stream: s, arrivals: make(chan arrival, queueFactor*s.baseWorkerCount), dropper: d.newWorker(0)}
 	defer pool.workers.Wait()
 	defer close(pool.arrivals)
 	now := start
 	for next := start; ctx.Err() == nil; {
 		// The distribution has no memory, so cutting a long gap short and drawing again keeps the rate.
-		gap := random.ExpFloat64() / s.computeRate(d.rates.Load()) * float64(time.Second)
+		rate := s.computeRate(d.rates.Load())
+		gap := random.ExpFloat64() / rate * float64(time.Second)
 		isArrival := gap < float64(maxArrivalGap)
 		if !isArrival {
 			gap = float64(maxArrivalGap)
@@ -75,7 +81,7 @@ func (d *Driver) scheduleStream(ctx context.Context, s stream, random *rand.Rand
 			return
 		}
 		if isArrival {
-			pool.dispatch(ctx, arrival{scheduledAt: next, seed: random.Uint64()})
+			pool.dispatch(ctx, arrival{scheduledAt: next, seed: random.Uint64()}, max(s.baseWorkerCount, int(rate*inFlightDuration.Seconds())))
 		}
 	}
 }
@@ -90,25 +96,29 @@ type workerPool struct {
 	dropper     *worker
 }
 
-func (p *workerPool) dispatch(ctx context.Context, first arrival) {
+func (p *workerPool) dispatch(ctx context.Context, next arrival, maxWorkerCount int) {
 	select {
-	case p.arrivals <- first:
-		return
+	case p.arrivals <- next:
 	default:
-	}
-	if p.workerCount == p.stream.maxInFlight {
-		p.dropper.beginRequest(first)
+		p.dropper.beginRequest(next)
 		p.driver.collector.recordDrop(p.stream.plan(p.dropper))
+	}
+	// An idle worker receives an arrival directly, so a queued one means that there is none.
+	if len(p.arrivals) == 0 || p.workerCount >= maxWorkerCount {
 		return
 	}
 	p.workerCount++
 	workerIndex := p.workerCount
 	p.workers.Go(func() {
 		w := p.driver.newWorker(workerIndex)
-		for next, isOpen := first, true; isOpen; next, isOpen = <-p.arrivals {
+		for next := range p.arrivals {
 			w.beginRequest(next)
 			w.seriesIndex = p.stream.plan(w)
-			p.stream.execute(w, ctx)
+			if ctx.Err() == nil && p.driver.recorder.Now()-next.scheduledAt < maxQueueDuration {
+				p.stream.execute(w, ctx)
+			} else {
+				p.driver.collector.recordDrop(w.seriesIndex)
+			}
 		}
 	})
 }

@@ -92,6 +92,10 @@ func (i *Interval) ComputeRate(count int64) float64 {
 	return float64(count) / max(i.Duration, time.Millisecond).Seconds()
 }
 
+// IsPartial reports whether the interval is too short for its rates to mean much, as is the one that
+// holds only the requests in flight at the end of a run.
+func (i *Interval) IsPartial() bool { return i.Duration < time.Second/2 }
+
 func (i *Interval) isEmpty() bool {
 	return !slices.ContainsFunc(i.Series, func(s Series) bool { return s.CountRequests() > 0 })
 }
