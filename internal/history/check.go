@@ -28,8 +28,9 @@ type Options struct {
 	// ClockUncertainty bounds the difference between the clocks of any two merged histories.
 	ClockUncertainty time.Duration
 	// ReturnDelay bounds the time from a client's last age check to the recorded end of its read, in
-	// which the scheduler can suspend the caller. Ages are checked that long before the end, and never
-	// before the start.
+	// which the scheduler can suspend the caller. If it is zero, ages are checked at the end. Otherwise
+	// they are checked at Read.MeasuredAt, and one read in 10,000 may exceed the bound; without
+	// MeasuredAt they are checked ReturnDelay before the end, and never before the start.
 	ReturnDelay time.Duration
 	// MaxReadDuration is the time after which a read counts as unanswered. Zero means the default.
 	MaxReadDuration time.Duration
@@ -86,6 +87,7 @@ func Check(ctx context.Context, options Options, inputs ...Input) (*Report, erro
 	if err := errors.Join(c.checkLinearizability(ctx, transactions), c.checkReads(ctx)); err != nil {
 		return nil, err
 	}
+	c.checkReturnDelays()
 	c.checkCoverage()
 	return &c.report.Report, nil
 }

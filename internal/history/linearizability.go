@@ -71,9 +71,10 @@ func (c *checker) checkLinearizability(ctx context.Context, transactions []*tran
 		return nil
 	})
 	for i, result := range results {
-		if result == porcupine.Ok {
+		switch result {
+		case porcupine.Ok:
 			c.report.LinearizedKeyCount++
-		} else if result == porcupine.Illegal {
+		case porcupine.Illegal:
 			c.report.addViolation(RuleDurable, "the writes of key=%s are not linearizable", lines[i].key)
 		}
 	}

@@ -97,6 +97,9 @@ func (a *Answer) IsAnswered() bool { return a.Status == StatusFresh || a.Status 
 type Read struct {
 	// Start is from Session.Begin. End is from Recorder.Now, read right after the call returned.
 	Start, End time.Duration
+	// MeasuredAt is when the client says that it measured the ages. A time outside the read, such as
+	// zero, means that it does not say.
+	MeasuredAt time.Duration
 	Answers    []Answer
 	// IsReadBack marks the reads that end a run. Together they must cover every written key at or
 	// after its last write.

@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// maxSuspendedShare is the share of the reads that may exceed Options.ReturnDelay.
+const maxSuspendedShare = 0.0001
+
 // sessionState is what a session has seen.
 type sessionState struct {
 	lastEnd time.Duration
@@ -58,7 +61,8 @@ func (b *reportBuilder) addReadTotals(totals *Report) {
 	defer b.mutex.Unlock()
 	b.VerifiedCount += totals.VerifiedCount
 	b.UnverifiedCount += totals.UnverifiedCount
-	b.ToleratedCount += totals.ToleratedCount
+	b.ReadCount += totals.ReadCount
+	b.SuspendedReadCount += totals.SuspendedReadCount
 	for i, part := range totals.Paths {
 		sum := &b.Paths[i]
 		sum.FreshCount += part.FreshCount
@@ -101,6 +105,7 @@ func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
 	if duration := read.end - read.start; duration > l.options.MaxReadDuration {
 		l.report.addViolation(RuleExplicit, "time=%v session=%d: a read took duration=%v, limit=%v", read.end, read.sessionID, duration, l.options.MaxReadDuration)
 	}
+	checkTime := l.findCheckTime(read)
 	var createdAt, supersededAt time.Duration
 	var previous *answer
 	for i := range read.answers {
@@ -123,15 +128,34 @@ func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
 		if a.asOf < floors[pathIndex] {
 			l.reportAnswer(RuleMonotonic, read, a, "the session had already seen or written index=%d", floors[pathIndex])
 		}
-		l.checkAge(read, a, pathIndex, supersededAt)
+		l.checkAge(read, a, pathIndex, max(0, checkTime-supersededAt))
 		l.checkValue(read, a)
 	}
 }
 
-// checkAge checks the label of a, which lacks a write that was acknowledged at supersededAt.
-func (l *laneChecker) checkAge(read *sessionRecord, a *answer, pathIndex int, supersededAt time.Duration) {
+// findCheckTime returns the time at which the ages of read must be true. That is its end, except
+// that in real time the scheduler can suspend the caller between the client's last check and the
+// recording. checkReturnDelays keeps a client from hiding its own delays that way.
+func (l *laneChecker) findCheckTime(read *sessionRecord) time.Duration {
+	l.totals.ReadCount++
+	if read.returnDelay < 0 || l.options.ReturnDelay == 0 {
+		return max(read.start, read.end-l.options.ReturnDelay)
+	}
+	if read.returnDelay > l.options.ReturnDelay {
+		l.totals.SuspendedReadCount++
+	}
+	return read.end - read.returnDelay
+}
+
+func (c *checker) checkReturnDelays() {
+	if report := &c.report; float64(report.SuspendedReadCount) > maxSuspendedShare*float64(report.ReadCount) {
+		report.addViolation(RuleBounded, "%d of %d reads returned more than %v after their ages were measured",
+			report.SuspendedReadCount, report.ReadCount, c.options.ReturnDelay)
+	}
+}
+
+func (l *laneChecker) checkAge(read *sessionRecord, a *answer, pathIndex int, trueAge time.Duration) {
 	path, summary := &l.header.Paths[pathIndex], &l.totals.Paths[pathIndex]
-	trueAge := max(0, max(read.start, read.end-l.options.ReturnDelay)-supersededAt)
 	rule, limit := RuleBounded, path.Budget
 	if a.status == StatusFresh {
 		summary.FreshCount++
@@ -148,8 +172,6 @@ func (l *laneChecker) checkAge(read *sessionRecord, a *answer, pathIndex int, su
 		l.reportAnswer(rule, read, a, "true_age=%v or the reported age exceeds limit=%v of path=%s", trueAge, limit, path.Name)
 	case trueAge > a.age:
 		l.reportAnswer(rule, read, a, "the reported age is below true_age=%v", trueAge)
-	case read.end-supersededAt > a.age:
-		l.totals.ToleratedCount++
 	}
 }
 

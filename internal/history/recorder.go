@@ -151,6 +151,9 @@ func (r *Recorder) findTable(key string) (int, bool) {
 	return tableIndex, tableIndex >= 0
 }
 
+// ConvertTime returns the history's time at moment, which is from time.Now.
+func (r *Recorder) ConvertTime(moment time.Time) time.Duration { return moment.Sub(r.origin) }
+
 // Session records the operations of one client session. They must not overlap: call Begin, perform
 // the operation, and record it before the next Begin. No method retains its argument.
 type Session struct {
@@ -192,7 +195,11 @@ func (s Session) RecordRead(read *Read) {
 		kind = recordReadBack
 	}
 	buffer := s.appendRecordStart(l.sessions, kind, read.Start, read.End)
-	buffer = binary.AppendUvarint(buffer, uint64(len(read.Answers)))
+	var returnDelay uint64 // One more than the delay, so that zero is unknown.
+	if read.MeasuredAt > 0 && read.Start <= read.MeasuredAt && read.MeasuredAt <= read.End {
+		returnDelay = uint64(read.End-read.MeasuredAt) + 1
+	}
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, returnDelay), uint64(len(read.Answers)))
 	var previous answer
 	for i := range read.Answers {
 		tableIndex, isKnown := s.recorder.findTable(read.Answers[i].Key)

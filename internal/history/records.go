@@ -73,6 +73,8 @@ type sessionRecord struct {
 	sessionID  uint64
 	start, end time.Duration
 	answers    []answer
+	// returnDelay is the time from Read.MeasuredAt to end, or negative if that is unknown.
+	returnDelay time.Duration
 	// index and writtenTables belong to recordCommit.
 	index         uint64
 	writtenTables []byte
@@ -91,6 +93,9 @@ func (d *decoder) readSessionRecord(record *sessionRecord, offset time.Duration,
 			}
 		}
 	case recordRead, recordReadBack:
+		if record.returnDelay = time.Duration(d.readUvarint()) - 1; record.returnDelay > record.end-record.start {
+			d.fail()
+		}
 		var current answer
 		for count := d.readCount(); count > 0 && !d.hasFailed; count-- {
 			d.readAnswer(&current)

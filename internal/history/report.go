@@ -60,8 +60,8 @@ type Report struct {
 	// VerifiedCount is the number of answers that matched the state at their as-of. UnverifiedCount is
 	// the number of those whose state the recorded writes do not determine.
 	VerifiedCount, UnverifiedCount int64
-	// ToleratedCount is the number of answers whose age holds only thanks to Options.ReturnDelay.
-	ToleratedCount int64
+	// SuspendedReadCount is the part of ReadCount that exceeded Options.ReturnDelay.
+	ReadCount, SuspendedReadCount int64
 	// The numbers of transactions by outcome. ResolvedCount is the part of UnknownCount that was read.
 	CommittedCount, ConflictCount, RejectedCount, UnknownCount, ResolvedCount int
 	// WrittenKeyCount is the number of keys with a committed write, and ReadBackKeyCount that of
@@ -108,8 +108,8 @@ func (r *Report) String() string {
 		RuleState: fmt.Sprintf("%d answers match the recorded writes, %d are not determined by them", r.VerifiedCount, r.UnverifiedCount),
 		RuleDurable: fmt.Sprintf("%d commits, %d of %d keys read back, %d keys linearized",
 			r.CommittedCount, r.ReadBackKeyCount, r.WrittenKeyCount, r.LinearizedKeyCount),
-		RuleBounded: fmt.Sprintf("%d answers, %d within the return delay of %v, clock uncertainty %v",
-			answerCount, r.ToleratedCount, r.Options.ReturnDelay, r.Options.ClockUncertainty),
+		RuleBounded: fmt.Sprintf("%d reads, %d with a return delay over %v, clock uncertainty %v",
+			r.ReadCount, r.SuspendedReadCount, r.Options.ReturnDelay, r.Options.ClockUncertainty),
 		RuleMonotonic: fmt.Sprintf("%d answers", answerCount),
 		RuleExplicit:  fmt.Sprintf("%d keys degraded or refused", labelledCount),
 		RuleCapped:    fmt.Sprintf("%d samples, peak %d escalations in one second, cap %d", r.SampleCount, r.PeakEscalationCount, r.MaxEscalationRate),

@@ -212,7 +212,7 @@ func (s *stateIndex) verifyAnswer(a *answer, isReadBack bool) (isVerified bool, 
 
 func (s *stateIndex) verifyViewRow(a *answer, line *timeline, expected revision) (isVerified bool, mismatch string) {
 	// The row's real last change can precede an index at which the evaluation lacked inherited inputs.
-	isVersionValid := !a.isFound || a.version >= expected.index || !(expected.isSelfContained || expected.index > s.knownFrom)
+	isVersionValid := !a.isFound || a.version >= expected.index || !expected.isSelfContained && expected.index <= s.knownFrom
 	switch {
 	case !s.isDetermined(expected, a.asOf):
 		return false, ""
