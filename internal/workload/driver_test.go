@@ -265,11 +265,11 @@ type emptyStore struct{ memoryStore }
 
 func (s *emptyStore) NewSession(int) Session { return s }
 
-func (*emptyStore) Read(_ context.Context, answers []history.Answer) error {
+func (*emptyStore) Read(_ context.Context, answers []history.Answer) (time.Time, error) {
 	for i := range answers {
 		answers[i].Status = history.StatusFresh
 	}
-	return nil
+	return time.Time{}, nil
 }
 
 // BenchmarkReadRequest measures the generator's own work for one request: drawing, recording and counting.

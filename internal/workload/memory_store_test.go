@@ -55,7 +55,7 @@ func (s *memoryStore) findRow(key string) memoryRow {
 	return memoryRow{fmt.Sprintf(`{"price":%s,"price_version":%d,"stock":%s,"stock_version":%d}`, price.value, price.version, stock.value, stock.version), s.index}
 }
 
-func (s *memoryStore) Read(_ context.Context, answers []history.Answer) error {
+func (s *memoryStore) Read(_ context.Context, answers []history.Answer) (time.Time, error) {
 	time.Sleep(s.readLatency)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -73,7 +73,7 @@ func (s *memoryStore) Read(_ context.Context, answers []history.Answer) error {
 	if s.onRead != nil {
 		s.onRead(answers)
 	}
-	return nil
+	return time.Now(), nil
 }
 
 func (s *memoryStore) Commit(_ context.Context, write *history.Write) error {

@@ -19,8 +19,9 @@ type Store interface {
 
 // Session is one user of a Store. Its methods are called one at a time.
 type Session interface {
-	// Read fills in answers, of which only the keys are set. The error explains one of the refusals.
-	Read(ctx context.Context, answers []history.Answer) error
+	// Read fills in answers, of which only the keys are set. measuredAt is when their ages were
+	// measured, or zero if that is unknown. The error explains one of the refusals.
+	Read(ctx context.Context, answers []history.Answer) (measuredAt time.Time, err error)
 	// Commit sets the Outcome and Index of write. The error explains any outcome but a commit.
 	Commit(ctx context.Context, write *history.Write) error
 	// MoveTo continues the session in another region.
@@ -75,7 +76,7 @@ type clientSession struct {
 	session *freshpath.Session
 }
 
-func (s *clientSession) Read(ctx context.Context, answers []history.Answer) error {
+func (s *clientSession) Read(ctx context.Context, answers []history.Answer) (measuredAt time.Time, err error) {
 	keys := make([]string, 0, maxRequestKeyCount)
 	for i := range answers {
 		keys = append(keys, answers[i].Key)
@@ -85,7 +86,7 @@ func (s *clientSession) Read(ctx context.Context, answers []history.Answer) erro
 		for i := range answers {
 			answers[i].Status = history.StatusRefused
 		}
-		return err
+		return measuredAt, err
 	}
 	for i := range min(len(results), len(answers)) {
 		result, answer := &results[i], &answers[i]
@@ -99,7 +100,7 @@ func (s *clientSession) Read(ctx context.Context, answers []history.Answer) erro
 		}
 		answer.Found, answer.Value, answer.Version, answer.AsOf, answer.Age = result.Found, result.Value, result.Version, result.AsOf, result.Age
 	}
-	return err
+	return measuredAt, err
 }
 
 func (s *clientSession) Commit(ctx context.Context, write *history.Write) (err error) {

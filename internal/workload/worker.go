@@ -91,8 +91,8 @@ func (w *worker) prepareRead() {
 // sendRead performs and records w.read. The result has the worst status of its keys.
 func (w *worker) sendRead(ctx context.Context, u user) result {
 	w.read.Start = u.record.Begin()
-	err := u.session.Read(ctx, w.read.Answers)
-	w.read.End = w.recorder.Now()
+	measuredAt, err := u.session.Read(ctx, w.read.Answers)
+	w.read.End, w.read.MeasuredAt = w.recorder.Now(), w.recorder.ConvertTime(measuredAt)
 	u.record.RecordRead(&w.read)
 	outcome := result{status: history.StatusFresh, keyCount: len(w.read.Answers), latency: w.read.End - w.scheduledAt, err: err}
 	for i := range w.read.Answers {
