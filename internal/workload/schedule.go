@@ -110,6 +110,9 @@ func (p *workerPool) dispatch(ctx context.Context, next arrival, maxWorkerCount 
 	p.workerCount++
 	workerIndex := p.workerCount
 	p.workers.Go(func() {
+		// Every call selects on the context's channel, whose lock the workers must not share.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
 		w := p.driver.newWorker(workerIndex)
 		for next := range p.arrivals {
 			w.beginRequest(next)
