@@ -52,6 +52,9 @@ func (g *generation) applySegment(segment change.Segment) error {
 	if err != nil {
 		return fmt.Errorf("append to the change log: %w", err)
 	}
+	for next := range segment.Changes.All() {
+		g.rowCache.applyChange(&next)
+	}
 	// A position without changes reaches Pebble once per file, so that every file can be trimmed.
 	if len(segment.Changes) > 0 || isFileComplete {
 		if err := g.commitRows(segment); err != nil {
@@ -93,7 +96,6 @@ func (g *generation) commitRows(segment change.Segment) error {
 		_ = operation.Finish()
 	}
 	_ = batch.Set(positionKey, appendRow(versionBuffer[:0], segment.Through, nil), nil)
-	g.committingPosition.Store(uint64(segment.Through))
 	return batch.Commit(pebble.NoSync)
 }
 

@@ -142,7 +142,9 @@ func BenchmarkRead(b *testing.B) {
 		return foundCount
 	}
 	readRequests(300_000, readBatch)
-	b.Run("ReadRows", func(b *testing.B) { measureRows(b, func() { readRequests(b.N, readBatch) }) })
+	rowCache := &s.current.Load().rowCache
+	*rowCache = newRowCache(1 << 20)
+	b.Run("ReadRows/uncached", func(b *testing.B) { measureRows(b, func() { readRequests(b.N, readBatch) }) })
 	b.Run("PebbleGet", func(b *testing.B) {
 		db := s.current.Load().db
 		measureRows(b, func() {
@@ -156,6 +158,12 @@ func BenchmarkRead(b *testing.B) {
 			})
 		})
 	})
+	*rowCache = newRowCache(int64(*benchmarkRowCount) * 256)
+	for keyIndex := range *benchmarkRowCount {
+		_, err := s.GetVersion(appendBenchmarkKey(s.key[:0], keyIndex))
+		require.NoError(b, err)
+	}
+	b.Run("ReadRows/cached", func(b *testing.B) { measureRows(b, func() { readRequests(b.N, readBatch) }) })
 }
 
 func BenchmarkBulkTransfer(b *testing.B) {

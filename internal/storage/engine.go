@@ -14,8 +14,10 @@ import (
 
 const (
 	// pebbleFormat is pinned, so that a library upgrade does not change the files.
-	pebbleFormat       = pebble.FormatValueSeparation
-	bloomBitsPerKey    = 10
+	pebbleFormat    = pebble.FormatValueSeparation
+	bloomBitsPerKey = 10
+	// indexBlockBytes gives most tables an index of one level.
+	indexBlockBytes    = 256 << 10
 	maxCompactionCount = 4
 	// neverStall disables Pebble's write stalls, which cannot be interrupted and so never end on a
 	// full disk. waitForCapacity replaces them.
@@ -33,8 +35,8 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 		MemTableSize:                uint64(s.options.MemtableBytes),
 		MemTableStopWritesThreshold: neverStall,
 		L0StopWritesThreshold:       neverStall,
-		L0CompactionThreshold:       4,
-		LBaseMaxBytes:               8 * s.options.MemtableBytes,
+		L0CompactionThreshold:       8,
+		LBaseMaxBytes:               16 * s.options.MemtableBytes,
 		MaxOpenFiles:                4096,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, runtime.GOMAXPROCS(0)) },
 		EventListener: &pebble.EventListener{
@@ -48,9 +50,10 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 			},
 		},
 	}
-	options.TargetFileSizes[0] = s.options.MemtableBytes / 4
+	options.TargetFileSizes[0] = s.options.MemtableBytes / 2
 	options.Experimental.FileCacheShards = min(4, runtime.GOMAXPROCS(0))
 	options.Experimental.L0CompactionConcurrency = 4
+	options.Levels[0].IndexBlockSize = indexBlockBytes
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.EnsureDefaults()

@@ -26,10 +26,10 @@ type generation struct {
 	db        *pebble.DB
 	log       *changeLog
 	tail      *change.Tail
+	rowCache  *rowCache
 
-	// position is stored after a segment's changes are readable, and committingPosition before, so a
-	// reader that finds committingPosition <= position saw no change beyond position.
-	position, committingPosition atomic.Uint64
+	// position is stored after a segment's changes are readable.
+	position atomic.Uint64
 	// uncheckedBytes counts the changes since waitForCapacity last looked. It belongs to the writer.
 	uncheckedBytes int64
 
@@ -69,6 +69,7 @@ func (g *generation) load(ingestedPaths []string) error {
 		return err
 	}
 	g.position.Store(uint64(g.log.position))
+	g.rowCache = newRowCache(g.options.RowCacheBytes)
 	g.tail = change.NewTail(g.log.position, int(g.options.TailBytes))
 	return nil
 }

@@ -25,7 +25,7 @@ var everyRow = change.Filter{Slots: keyspace.AllSlots, IncludesPrivate: true}
 func buildTestOptions(fileSystem vfs.FS) Options {
 	return Options{
 		FileSystem: fileSystem, Directory: testDirectory,
-		BlockCacheBytes: 1 << 20, MemtableBytes: 64 << 10, TailBytes: 4 << 10, LogRetentionBytes: 128 << 10,
+		RowCacheBytes: 256 << 10, BlockCacheBytes: 1 << 20, MemtableBytes: 64 << 10, TailBytes: 4 << 10, LogRetentionBytes: 128 << 10,
 	}
 }
 

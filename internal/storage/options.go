@@ -9,8 +9,9 @@ import (
 
 // The defaults of Options. Each is a limit, not an allocation: an idle Store uses about 1 MiB.
 const (
+	DefaultRowCacheBytes   = 256 << 20
 	DefaultBlockCacheBytes = 128 << 20
-	DefaultMemtableBytes   = 32 << 20
+	DefaultMemtableBytes   = 16 << 20
 	DefaultTailBytes       = 16 << 20
 	// DefaultLogRetentionBytes holds 60 s of 130,000 changes per second, at 170 bytes per change.
 	DefaultLogRetentionBytes = 1280 << 20
@@ -23,6 +24,8 @@ type Options struct {
 	Directory string
 	Logger    *slog.Logger
 
+	// RowCacheBytes limits the keys and values of recently read rows. Their index takes about 30 bytes a row more.
+	RowCacheBytes int64
 	// BlockCacheBytes limits the cache of table blocks.
 	BlockCacheBytes int64
 	// MemtableBytes is the size of one write buffer. Under load there are two, and at most maxMemtableCount.
@@ -35,6 +38,7 @@ type Options struct {
 
 func (o Options) fillDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, DefaultRowCacheBytes)
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes)
 	o.MemtableBytes = cmp.Or(o.MemtableBytes, DefaultMemtableBytes)
 	o.TailBytes = cmp.Or(o.TailBytes, DefaultTailBytes)

@@ -12,70 +12,6 @@ import (
 	"github.com/betterfield/freshpath/internal/freshness"
 )
 
-// Get returns a copy of the value of key with its version, which is zero if key is absent.
-func (s *Store) Get(key []byte) (value []byte, version freshness.CommitIndex, err error) {
-	err = s.readRow(key, func(stored []byte, storedVersion freshness.CommitIndex) {
-		value, version = slices.Clone(stored), storedVersion
-	})
-	return value, version, err
-}
-
-// GetVersion returns the version of key, or zero if it is absent.
-func (s *Store) GetVersion(key []byte) (version freshness.CommitIndex, err error) {
-	err = s.readRow(key, func(_ []byte, storedVersion freshness.CommitIndex) { version = storedVersion })
-	return version, err
-}
-
-func (s *Store) readRow(key []byte, visit func(value []byte, version freshness.CommitIndex)) error {
-	g, err := s.acquireGeneration()
-	if err != nil {
-		return err
-	}
-	defer g.release()
-	if isReserved(key) {
-		return nil
-	}
-	stored, closer, err := g.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return s.failure.getCause()
-	} else if err != nil {
-		return s.failure.record(err)
-	}
-	value, version, err := decodeRow(stored)
-	if err == nil {
-		visit(value, version)
-	}
-	return s.failure.record(errors.Join(err, closer.Close()))
-}
-
-// ReadRows implements serving.Dataset. After an error, the rows that were visited must not be used.
-func (s *Store) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) (freshness.CommitIndex, error) {
-	g, err := s.acquireGeneration()
-	if err != nil {
-		return 0, err
-	}
-	defer g.release()
-	iterator, index, err := g.openIterator()
-	if err != nil {
-		return 0, s.failure.record(err)
-	}
-	for i := 0; i < len(keys) && err == nil; i++ {
-		if isReserved(keys[i]) {
-			continue
-		}
-		if !iterator.SeekPrefixGE(keys[i]) {
-			err = iterator.Error()
-			continue
-		}
-		var value []byte
-		var version freshness.CommitIndex
-		if value, version, err = decodeCurrentRow(iterator); err == nil {
-			visit(i, value, version)
-		}
-	}
-	return index, s.failure.record(errors.Join(err, iterator.Close()))
-}
-
 // ScanPrefix is ScanRange over the keys that start with prefix.
 func (s *Store) ScanPrefix(prefix []byte, visit func(key, value []byte, version freshness.CommitIndex) bool) error {
 	return s.ScanRange(prefix, computePrefixEnd(prefix), visit)
@@ -149,10 +85,11 @@ func (s *Store) ReadChanges(after freshness.CommitIndex, visit func(change.Segme
 func (g *generation) openIterator() (*pebble.Iterator, freshness.CommitIndex, error) {
 	position := g.getPosition()
 	iterator, err := g.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil || g.committingPosition.Load() <= uint64(position) {
-		return iterator, position, err
+	if err != nil {
+		return nil, 0, err
 	}
-	storedPosition, err := readStoredPosition(iterator)
+	// Pebble holds every change through position, but does not learn of segments without changes.
+	_, storedPosition, err := seekRow(iterator, positionKey)
 	if err != nil {
 		return nil, 0, errors.Join(err, iterator.Close())
 	}
@@ -165,16 +102,8 @@ func (g *generation) readFlushedPosition() (freshness.CommitIndex, error) {
 	if err != nil {
 		return 0, err
 	}
-	position, err := readStoredPosition(iterator)
+	_, position, err := seekRow(iterator, positionKey)
 	return position, errors.Join(err, iterator.Close())
-}
-
-func readStoredPosition(iterator *pebble.Iterator) (freshness.CommitIndex, error) {
-	if !iterator.SeekPrefixGE(positionKey) {
-		return 0, iterator.Error()
-	}
-	_, position, err := decodeCurrentRow(iterator)
-	return position, err
 }
 
 func decodeCurrentRow(iterator *pebble.Iterator) (value []byte, version freshness.CommitIndex, err error) {
