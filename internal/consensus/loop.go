@@ -77,6 +77,7 @@ func (n *Node) processReady() {
 				n.queueApply(message)
 			case raftpb.MsgVote:
 				// The restart rule needs a candidate to remember every term in which it has collected a vote.
+				message.Vote = &n.incarnation
 				n.writes.pending.messages = append(n.writes.pending.messages, message)
 			case raftpb.MsgSnap:
 				n.snapshots.startSending(message)
@@ -113,6 +114,13 @@ func (n *Node) receiveMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		if !n.admitPreVoteMessage(message) {
+			return
+		}
+	case raftpb.MsgVote:
+		n.answerVoteRequest(message)
+		return
+	case raftpb.MsgVoteResp:
+		if message.GetVote() != n.incarnation {
 			return
 		}
 	case raftpb.MsgReadIndex:

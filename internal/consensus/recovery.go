@@ -33,10 +33,15 @@ type recoveryState struct {
 	// floor is the most recent log that any member reported.
 	floor raftlog.Position
 	// reports holds each other member's last answer to a poll of this process.
-	reports       map[string]report
-	lostNames     []string
-	evidence      raftlog.Evidence
-	hasQuarantine bool
+	reports map[string]report
+	// Only answers to polls from firstValidSequence on count. Those polls were sent after every
+	// reporter's current process had been heard, so all reporters were running at one instant before
+	// their reports. Otherwise a leader could commit with a forgotten acknowledgement between two
+	// reports, and then lose its own copy.
+	pollSequence, firstValidSequence uint64
+	lostNames                        []string
+	evidence                         raftlog.Evidence
+	hasQuarantine                    bool
 }
 
 func (n *Node) startRecovery(evidence raftlog.Evidence, hasQuarantine bool) {
@@ -95,24 +100,38 @@ func (n *Node) restrictOutgoing(message *raftpb.Message) {
 	}
 }
 
+// answerVoteRequest copies the candidate's incarnation from the request to the response, in the Vote
+// field, which raft does not use between members. A candidate that was rolled back can campaign in
+// the same term again, and must not count the votes for its earlier process.
+func (n *Node) answerVoteRequest(request *raftpb.Message) {
+	n.stepRaft(request)
+	n.processReady()
+	for _, response := range n.writes.pending.messages {
+		if response.GetType() == raftpb.MsgVoteResp && response.GetTo() == request.GetFrom() && response.Vote == nil {
+			response.Vote = new(request.GetVote())
+		}
+	}
+}
+
 func (n *Node) tickRecovery() {
 	if n.recovery.phase == phaseTrusted || n.tickCount%pollIntervalTicks != 0 {
 		return
 	}
-	n.transport.broadcastPoll()
+	n.recovery.pollSequence++
+	n.transport.broadcastPoll(poll{Incarnation: n.incarnation, Sequence: n.recovery.pollSequence})
 	n.evaluateReports()
 }
 
 // answerPoll reports this member's state once that is durable. It includes the entries that a leader
 // has sent but not yet synced, because the recovering member may have acknowledged them.
-func (n *Node) answerPoll(peer, incarnation uint64) {
-	n.proposeRestartNonce(peer, incarnation)
+func (n *Node) answerPoll(peer uint64, request poll) {
+	n.proposeRestartNonce(peer, request.Incarnation)
 	if n.writes.isBusy && len(n.writes.pending.callbacks) >= eventQueueLength {
 		return
 	}
 	n.processReady()
 	answer := n.buildReport()
-	answer.Incarnation = incarnation
+	answer.Poll, answer.Incarnation = request, n.incarnation
 	n.writes.pending.callbacks = append(n.writes.pending.callbacks, func() { n.transport.sendReport(peer, answer) })
 }
 
@@ -128,7 +147,10 @@ func (n *Node) buildReport() report {
 }
 
 func (n *Node) receiveReport(name string, answer report) {
-	if n.recovery.phase != phaseTrusted && answer.Incarnation == n.incarnation {
+	if n.recovery.phase != phaseTrusted && answer.Poll.Incarnation == n.incarnation {
+		if previous, isKnown := n.recovery.reports[name]; !isKnown || previous.Incarnation != answer.Incarnation {
+			n.recovery.firstValidSequence = n.recovery.pollSequence + 1
+		}
 		n.recovery.reports[name] = answer
 		n.evaluateReports()
 	}
@@ -137,8 +159,13 @@ func (n *Node) receiveReport(name string, answer report) {
 func (n *Node) evaluateReports() {
 	n.processReady()
 	recovery := &n.recovery
-	recovery.reports[n.env.Self.Name] = n.buildReport()
-	decision := decideRecovery(n.env.Self.Name, recovery.reports, recovery.lostNames)
+	validReports := map[string]report{n.env.Self.Name: n.buildReport()}
+	for name, answer := range recovery.reports {
+		if answer.Poll.Sequence >= recovery.firstValidSequence {
+			validReports[name] = answer
+		}
+	}
+	decision := decideRecovery(n.env.Self.Name, validReports, recovery.lostNames)
 	switch {
 	case recovery.phase == phaseBelowFloor:
 		// The floor follows a member that has lost its uncommitted entries since its last report.

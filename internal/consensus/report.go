@@ -14,9 +14,16 @@ import (
 	"github.com/betterfield/freshpath/internal/consensus/raftlog"
 )
 
+// poll asks for a report, and a leader for an entry with the restart nonce.
+type poll struct {
+	Incarnation uint64 `json:"incarnation"`
+	Sequence    uint64 `json:"sequence"`
+}
+
 // report is a member's answer to the poll of a recovering one.
 type report struct {
-	// Incarnation repeats the poll's, which proves that the report was made after the restart.
+	// Poll proves that the report was made after that poll. Incarnation is the reporter's.
+	Poll        poll             `json:"poll"`
 	Incarnation uint64           `json:"incarnation"`
 	ClusterID   string           `json:"cluster_id"`
 	Term        uint64           `json:"term"`

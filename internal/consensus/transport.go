@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -177,9 +176,10 @@ func (t *transport) sendRaftMessage(message *raftpb.Message) (isQueued bool) {
 	return t.sendFrame(message.GetTo(), lane, kindRaftMessage, encodeRaftMessage(message))
 }
 
-func (t *transport) broadcastPoll() {
+func (t *transport) broadcastPoll(request poll) {
+	payload, _ := json.Marshal(request) // Numbers cannot fail.
 	for id := range t.peers {
-		t.sendFrame(id, laneControl, kindPoll, wire.EncodeBytes(binary.LittleEndian.AppendUint64(nil, t.node.incarnation)))
+		t.sendFrame(id, laneControl, kindPoll, wire.EncodeBytes(payload))
 	}
 }
 
@@ -248,17 +248,18 @@ func (t *transport) serveLane(ctx context.Context, conn *wire.Conn, dialerAddres
 // decodeLaneFrame returns the event that handles a frame from the member called name.
 func (n *Node) decodeLaneFrame(name string, kind wire.Kind, payload []byte) (func(), error) {
 	id := computeMemberID(name)
-	switch {
-	case kind == kindRaftMessage:
+	switch kind {
+	case kindRaftMessage:
 		message, err := decodeRaftMessage(payload, id, n.id)
 		if err == nil && !isLaneMessage(message) {
 			err = fmt.Errorf("raft message type=%s is not valid on this connection", message.GetType())
 		}
 		return func() { n.receiveMessage(message) }, err
-	case kind == kindPoll && len(payload) == 8:
-		incarnation := binary.LittleEndian.Uint64(payload)
-		return func() { n.answerPoll(id, incarnation) }, nil
-	case kind == kindReport:
+	case kindPoll:
+		var request poll
+		err := json.Unmarshal(payload, &request)
+		return func() { n.answerPoll(id, request) }, err
+	case kindReport:
 		var answer report
 		err := json.Unmarshal(payload, &answer)
 		return func() { n.receiveReport(name, answer) }, err

@@ -1,0 +1,184 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	violationTwoLeaders = "a term has two leaders"
+	violationLostEntry  = "a later leader lacks a committed entry"
+	violationHeartbeat  = "a heartbeat commits an entry that the follower lacks"
+	violationStaleRead  = "a member can confirm the read index of a leader older than an entry that it committed"
+
+	stepRecoverByNonce = "recover by the nonce"
+	stepAdoptFloor     = "adopt the floor"
+)
+
+// listViolations returns the safety properties that s violates.
+func (m *model) listViolations(s *modelState) (violations []string) {
+	for term := uint8(1); term <= m.maxTerm; term++ {
+		committed := modelPosition{term: term, index: s.terms[term].commitIndex}
+		for _, later := range s.terms[term+1:] {
+			if committed.index > 0 && later.hasLeader && !s.containsEntry(later.inherited, committed) {
+				violations = append(violations, violationLostEntry)
+			}
+		}
+		for i := range m.memberCount {
+			follower := &s.members[i]
+			if follower.phase != phaseTrusted || follower.term > term || !s.terms[term].hasLeader {
+				continue
+			}
+			heartbeatIndex := min(follower.acknowledged[term], s.getKnownCommitIndex(term))
+			if !s.containsEntry(follower.log, s.getPosition(modelPosition{term: term}, heartbeatIndex)) {
+				violations = append(violations, violationHeartbeat)
+			}
+			if committed.index > 0 && follower.acknowledged[term] >= committed.index && follower.term < term {
+				violations = append(violations, violationStaleRead)
+			}
+		}
+	}
+	return violations
+}
+
+// modelChecker searches depth first. It stores a 64-bit hash of each state.
+type modelChecker struct {
+	model
+	// target, if set, is the only violation that ends the search.
+	target       string
+	visited      map[uint64]struct{}
+	path         []modelStep
+	violation    string
+	actionCounts map[string]int
+}
+
+// computeHash gives most states that differ only in the numbering of members the same hash.
+func (c *modelChecker) computeHash(s *modelState) uint64 {
+	var keys [modelMaxMembers]uint64
+	order := []int{0, 1, 2, 3, 4}[:c.memberCount]
+	for i := range order {
+		anonymous := s.members[i]
+		anonymous.mapSets(func(set uint8) uint8 { return uint8(bits.OnesCount8(set)) | set&modelAbstention | set>>i&1<<6 })
+		keys[i] = hashMemory(&anonymous)
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(keys[a], keys[b]) })
+	renumbered := *s
+	for i, original := range order {
+		renumbered.members[i] = s.members[original]
+		renumbered.members[i].mapSets(func(set uint8) uint8 {
+			result := set & modelAbstention
+			for j := 0; set != 0 && j < len(order); j++ {
+				result |= set >> order[j] & 1 << j
+			}
+			return result
+		})
+	}
+	return hashMemory(&renumbered)
+}
+
+// hashMemory hashes a value that consists of single bytes, and so has no padding.
+func hashMemory[T any](value *T) uint64 {
+	return xxh3.Hash(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
+}
+
+func (m *modelMember) mapSets(convert func(set uint8) uint8) {
+	m.vote, m.voters, m.reporters = convert(m.vote), convert(m.voters), convert(m.reporters)
+}
+
+// visitState takes a nil state from a step that is itself a violation.
+func (c *modelChecker) visitState(step modelStep, s *modelState) {
+	if c.violation != "" {
+		return
+	}
+	violations := []string{step.action}
+	if s != nil {
+		hash := c.computeHash(s)
+		if _, isVisited := c.visited[hash]; isVisited {
+			return
+		}
+		c.visited[hash] = struct{}{}
+		c.actionCounts[step.action]++
+		violations = c.listViolations(s)
+	}
+	c.path = append(c.path, step)
+	if i := slices.IndexFunc(violations, func(violation string) bool { return c.target == "" || violation == c.target }); i >= 0 {
+		c.violation = violations[i]
+	} else if s != nil {
+		c.visitSuccessors(s, c.visitState)
+	}
+	if c.violation == "" {
+		c.path = c.path[:len(c.path)-1]
+	}
+}
+
+func (c *modelChecker) formatPath() string {
+	var lines strings.Builder
+	for _, step := range c.path {
+		fmt.Fprintf(&lines, "member %d: %s (term=%d index=%d)\n", step.member, step.action, step.term, step.index)
+	}
+	return lines.String()
+}
+
+func checkModel(bounds model, target string) *modelChecker {
+	c := &modelChecker{model: bounds, target: target, visited: map[uint64]struct{}{}, actionCounts: map[string]int{}}
+	c.visitSuccessors(&modelState{}, c.visitState)
+	return c
+}
+
+// TestModelRestartRuleIsSafe explores every state within the bounds. FRESHPATH_MODEL_BOUNDS replaces
+// them by a space-separated list of members,terms,entries,restarts.
+func TestModelRestartRuleIsSafe(t *testing.T) {
+	for _, text := range strings.Fields(cmp.Or(os.Getenv("FRESHPATH_MODEL_BOUNDS"), "3,2,1,1 3,1,1,2")) {
+		t.Run(text, func(t *testing.T) {
+			t.Parallel()
+			var bounds model
+			_, err := fmt.Sscanf(text, "%d,%d,%d,%d", &bounds.memberCount, &bounds.maxTerm, &bounds.maxEntries, &bounds.maxRestarts)
+			require.NoError(t, err)
+			require.LessOrEqual(t, bounds.memberCount, modelMaxMembers)
+			require.LessOrEqual(t, int(bounds.maxTerm), modelMaxTerm)
+			checker := checkModel(bounds, "")
+			t.Logf("state_count=%d", len(checker.visited))
+			require.Empty(t, checker.violation, checker.formatPath())
+			for _, action := range []string{"commit", "roll back", "reboot every member", stepRecoverByNonce, stepAdoptFloor} {
+				require.Positive(t, checker.actionCounts[action], "action=%q never happened", action)
+			}
+		})
+	}
+}
+
+func TestModelFindsEachDefect(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		defect   modelDefect
+		expected string
+	}{
+		{"plain Raft loses an entry", trustOldDisk, violationLostEntry},
+		{"plain Raft commits past the log", trustOldDisk, violationHeartbeat},
+		{"plain Raft votes twice", trustOldDisk, violationTwoLeaders},
+		{"plain Raft confirms a stale read", trustOldDisk, violationStaleRead},
+		{"catching up is not enough", catchUpThenVote, violationLostEntry},
+		{"the nonce needs a majority without the member", countUntrustedAcknowledgements, violationLostEntry},
+		{"the member must abstain", skipAbstention, violationTwoLeaders},
+		{"votes need the log floor", skipLogFloor, violationLostEntry},
+		{"a majority of reports is not enough", hearOnlyMajority, violationLostEntry},
+		{"reports must include unsynced entries", reportOnlySyncedEntries, violationLostEntry},
+		{"reports need a second round", hearOnlyOnce, violationLostEntry},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			bounds := model{memberCount: 3, maxTerm: 2, maxEntries: 1, maxRestarts: 1, defect: test.defect}
+			checker := checkModel(bounds, test.expected)
+			require.Equal(t, test.expected, checker.violation)
+			t.Log("\n" + checker.formatPath())
+		})
+	}
+}
