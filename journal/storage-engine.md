@@ -1,0 +1,48 @@
+# The store's write path
+
+**Problem.** Every source member, replica and view builder applies up to 130 k rows/s, and must keep a
+change log across restarts. With Pebble's own write-ahead log, each change is written to two logs.
+
+**Choice.** The change log is the write-ahead log. Each Pebble batch sets a position key; recovery replays
+the log from the flushed position, and a file is trimmed only below that position.
+
+## Measurements
+`BenchmarkApply`, 2 M rows, 3 M uniform overwrites of 100 B, `GOMAXPROCS=4`. The variants ran at the same
+time on a busy machine (load 12-20), once each, so differences under about 15% mean nothing. The base has
+32 MiB memtables and an L0 threshold of 4.
+
+| One change from the base | k rows/s | k rows/CPU s | longest call, ms | compaction rewrites per row |
+| --- | --- | --- | --- | --- |
+| none | 174 | 108 | 42 | 1.3 |
+| Pebble's WAL on as well (the plain design) | 137 | 88 | 471 | 1.6 |
+| sort each batch | 159 | 107 | 45 | 1.2 |
+| 16 MiB memtable | 193 | 105 | 59 | 2.0 |
+| 8 MiB memtable | 205 | 100 | 146 | 2.7 |
+| L0 threshold 8 | 174 | 119 | 35 | 1.0 |
+| BytesPerSync 64 MiB | 180 | 105 | 43 | 1.7 |
+| no cgo | 166 | 111 | 177 | 1.0 |
+
+Chosen: no Pebble WAL, 16 MiB, threshold 8. On a quieter machine that gives 330-344 k rows/s and 148-156 k
+rows/CPU s (three runs); that is not comparable with the table.
+
+With 1 KB values (1 M rows, 1.5 M writes, three variants sharing the disk, one run): base 79 k rows/s,
+longest call 845 ms; value separation above 512 B 69 k, 1,840 ms; threshold 8 with a 1 GiB base level 79 k,
+835 ms. An earlier, longer run of the base (2 M rows, 4 M writes) gave 72 k and 520 ms. The final options
+gave 166 k and 135 ms in one 9 s run, ending with 16 sorted runs, so compaction was falling behind:
+**130 k rows/s of 1 KB is not shown to be sustainable.**
+
+## Wrong guesses
+- Sorting a batch should shorten skiplist searches. 260 random keys are too far apart for that.
+- Value separation should cut rewrites of 1 KB values. It did not at this size (1.7 against 1.8).
+- I expected Pebble to mark all damage as corruption. A table of the wrong size is a plain error, so any
+  error of `pebble.Open` that the operating system did not report now counts as corruption.
+
+## Full disk
+Pebble retries a failed flush without delay and stalls writers uninterruptibly. So its stalls are off and
+`waitForCapacity` replaces them; the first background error fails the store and closes Pebble. `Fatalf`
+returns instead of exiting, and the file system then refuses to create or remove files. Pebble's marker
+code still panics if a directory sync fails.
+
+## Headroom
+The memtable's skiplist search is the largest user-space cost in the profile. A hash table that is sorted
+at flush time would remove it, but prefix scans would have to merge it. Not built.

@@ -1,0 +1,38 @@
+# The store's read path
+
+**Problem.** Cache fills, version checks and view joins are point reads, and those of one batch must see one
+index. The first version (commit 6149181) used one iterator per batch, at about 24 us a key.
+
+## Pebble options
+`BenchmarkRead`: 2 M rows of 100 B after 1 M overwrites, 10 uniform keys of one shop per request. The
+variants ran at the same time on a busy machine (load 20), once each. Microseconds per key:
+
+| One change from the base | iterator | `Get` |
+| --- | --- | --- |
+| none (4 KiB blocks, 128 MiB cache, 32 MiB memtable) | 23.9 | 17.4 |
+| 2 KiB blocks | 20.9 | 16.2 |
+| 256 KiB index blocks | 21.3 | 16.2 |
+| the same, with row blocks instead of columnar | 21.2 | 17.4 |
+| 8 MiB memtable | 15.9 | 14.0 |
+| no read sampling | 21.9 | 17.6 |
+| no cgo | 22.1 | 17.1 |
+| 1 GiB block cache | 14.0 | 11.1 |
+
+Wrong guess: one iterator per batch would amortize its setup. `Get` was faster in every variant, because it
+stops at the first level that has the key. No option comes near a hash lookup.
+
+## Choice
+Keys are looked up one by one, in a row cache and then with `Get`. The writer stamps a stripe of key hashes
+with each change's index before it commits. A read whose stripes are all at or below the position that it
+started from saw that position; otherwise only the stamped keys are read again, from an iterator. The same
+test guards fills. With the test disabled, `TestReadsAreAtomic` fails.
+
+| Three runs, us per key | | | |
+| --- | --- | --- | --- |
+| raw Pebble `Get` | 11.7 | 11.7 | 12.8 |
+| `ReadRows`, row cache misses | 14.4 | 13.9 | 15.5 |
+| `ReadRows`, row cache hits | 1.3 | 1.0 | 1.4 |
+
+The cost: a miss is about 20% slower than a raw `Get`, and the cache takes up to 256 MiB of Go heap per store.
+It pays above a hit rate of about 20%. The hit rate under the Betterfield mix is not measured; a replica sees
+only what its caches miss, so expect about the share of its rows that fits.
