@@ -1,3 +1,6 @@
+// The checker has no concurrency, and the race detector only slows it down.
+//go:build !race
+
 package consensus
 
 import "math/bits"

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"math"
@@ -41,7 +42,7 @@ func openModifiedCopy(t *testing.T, original *vfs.MemFS, number uint64, content 
 	clone := original.CrashClone(vfs.CrashCloneCfg{})
 	file, err := clone.Create(directory{clone, "/raft"}.getSegmentPath(number), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	_, err = file.Write(content)
+	_, err = file.Write(bytes.Clone(content)) // With -race, MemFS overwrites its input.
 	require.NoError(t, err)
 	log, _, hasExpectedChecksum, err := Open(buildOptions(clone, expectedChecksum))
 	return log, hasExpectedChecksum, err

@@ -1,0 +1,48 @@
+# The restart rule
+
+## Problem
+Raft trusts its disk. With an empty or old one, a member forgets votes and acknowledgements. The model
+(`internal/consensus/model_test.go`) shows four failures of plain Raft with 3 members and one rollback:
+a lost entry, a heartbeat that commits past the log, two leaders in a term, and a stale read index.
+
+## Options, each run through the checker (3 members, 2 terms, 1 entry, 1 restart)
+| Rule | Result |
+| --- | --- |
+| Catch up, then vote | loses an entry |
+| Restart nonce, with the member's own acknowledgement counted | loses an entry |
+| Reports from a majority only | loses an entry |
+| Reports, but voting again in the reported term | two leaders |
+| Reports, but no floor on the candidate's log | loses an entry |
+| Reports that leave out a leader's unsynced entries | loses an entry |
+| One round of reports from all members | loses an entry |
+| Nonce without the member, or two rounds from all members | no violation |
+
+## Wrong guesses
+I had argued on paper that the first committed version was safe, and it passed 300 seeds of
+`TestRandomFaults`. The checker found two holes in it.
+1. **Votes for a dead process.** A campaigns in term 1, is rolled back, recovers, and campaigns in term 1
+   again. B answers the first request and is rolled back too. A counts that vote, while B votes for C.
+   Fix: a vote names the candidate's incarnation.
+2. **One round of reports is not a snapshot.** R acknowledges an entry and is rolled back. It hears X,
+   which lacks the entry. X syncs it, and the leader commits with X and R's forgotten acknowledgement
+   before its own fsync, then crashes. R hears the former leader, which lacks it too. Making the leader
+   wait for its own fsync would close only this trace: by my reasoning, with 5 members the leader can be
+   the second lost disk. Fix: a report counts only if it answers a poll sent after every reporter's current
+   process had been heard. The first read index after a simulated full power loss went from 506 to 590 ms (3 members).
+
+Clamping a heartbeat's commit index to the last index is not enough either, because an old log can hold
+other entries there. A recovering member ignores that field.
+
+The first model kept every vote request and vote forever and did not finish small bounds in 100 s.
+Keeping votes at the live candidate, which fix 1 justifies, made it tractable.
+
+## Checked without violation (members, terms, entries, restarts)
+3,2,1,1 and 3,1,1,2 in every test run (0.6 to 0.8 M states). Once: 3,2,2,1 (20.5 M), 3,2,1,2 (18.4 M),
+3,1,2,2 (14.0 M), 3,3,1,1 (9.0 M). 5,1,1,1 did not finish in 280 s, so 5 members are covered only by
+`TestRandomFaults` (600 seeds, half of them with 5).
+
+## Evidence
+A term and an index do not tell two copies of one origin apart. The evidence is the checksum of the last
+synced record, seeded by a random salt per segment. It is written after the fsync and before the
+acknowledgement, and cleared on an untrusted start. The leader's `Match` is reset by a new term, only when
+a member rejects an index that it had acknowledged, so a reboot with an intact disk costs no election.
