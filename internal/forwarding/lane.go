@@ -34,10 +34,19 @@ type pendingBatch struct {
 	isBulk      bool
 	createdAt   time.Time
 
-	firstSentAt time.Time
-	// attemptCount exceeds rejectionCount while an attempt may take effect.
+	firstSentAt                  time.Time
 	attemptCount, rejectionCount int
 	isResolved                   bool
+}
+
+// mayCommit reports whether an attempt has taken effect or still can.
+func (b *pendingBatch) mayCommit() bool { return b.attemptCount > b.rejectionCount }
+
+func (b *pendingBatch) getBulkCost() int {
+	if b.isBulk {
+		return b.cost
+	}
+	return 0
 }
 
 // lane is a queue of batches that have no Number yet.

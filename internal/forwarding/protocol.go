@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"iter"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/commit"
@@ -27,8 +28,8 @@ type Batch struct {
 	// FirstPending is the lowest Number whose Reply the session still waits for. A Batch applies only
 	// if its Number is max(FirstPending, that of the session's last applied Batch + 1).
 	FirstPending uint64
-	// KnownIndex was committed before the Batch was first sent. A source that has forgotten the session
-	// uses it to recognize a Batch that is old enough to have been applied already.
+	// KnownIndex was committed before any attempt that can take effect was sent. A source that has
+	// forgotten the session uses it to recognize a Batch that is old enough to have been applied already.
 	KnownIndex freshness.CommitIndex
 	// Requests is a list of encoded commit.Request values; see SplitList.
 	Requests []byte
@@ -86,23 +87,32 @@ type Reply struct {
 	Results []byte
 }
 
-func (r *Reply) appendTo(buffer []byte) []byte {
+// appendTo appends the encoding of r with a recent position of the source, and with the time that the
+// attempt spent there beyond the base latency.
+func (r *Reply) appendTo(buffer []byte, position freshness.CommitIndex, queueing time.Duration) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, position), queueing)
 	return append(codec.AppendUint(buffer, r.Verdict), r.Results...)
 }
 
-func decodeReply(payload []byte, requestCount int) (Verdict, []commit.Result, error) {
+type receivedReply struct {
+	position freshness.CommitIndex
+	queueing time.Duration
+	verdict  Verdict
+	results  []commit.Result
+}
+
+func decodeReply(payload []byte, requestCount int) (receivedReply, error) {
 	decoder := codec.NewDecoder(payload)
-	verdict := Verdict(decoder.ReadBoundedUint(uint64(VerdictApplied)))
-	if verdict != VerdictApplied {
-		return verdict, nil, decoder.Finish()
+	reply := receivedReply{position: readIndex(&decoder), queueing: decoder.ReadDuration(), verdict: Verdict(decoder.ReadBoundedUint(uint64(VerdictApplied)))}
+	if reply.verdict == VerdictApplied {
+		reply.results = make([]commit.Result, requestCount)
 	}
-	results := make([]commit.Result, requestCount)
-	for i := range results {
-		if err := results[i].Decode(decoder.ReadBytes()); err != nil {
-			return VerdictIndeterminate, nil, err
+	for i := range reply.results {
+		if err := reply.results[i].Decode(decoder.ReadBytes()); err != nil {
+			return reply, err
 		}
 	}
-	return verdict, results, decoder.Finish()
+	return reply, decoder.Finish()
 }
 
 // Leadership is a source member's own claim. Of two members that lead, the higher Term is right.

@@ -91,7 +91,7 @@ func (f *Forwarder) expireBatches(now time.Time) []failure {
 	var failures []failure
 	for _, batch := range f.inFlight {
 		if !batch.isResolved && (f.isStopped || now.Sub(batch.createdAt) >= resultTimeout) {
-			failures = append(failures, failure{batch, batch.attemptCount > batch.rejectionCount, f.describeTimeout(batch, resultTimeout)})
+			failures = append(failures, failure{batch, batch.mayCommit(), f.describeTimeout(batch, resultTimeout)})
 		}
 	}
 	for _, queue := range []*lane{&f.interactive, &f.bulk} {
@@ -110,7 +110,7 @@ func (f *Forwarder) describeTimeout(batch *pendingBatch, timeout time.Duration) 
 	switch {
 	case f.isStopped:
 		return reasonStopped
-	case batch.attemptCount > batch.rejectionCount:
+	case batch.mayCommit():
 		return fmt.Sprintf("the source did not confirm the commit within %v", timeout)
 	case f.leader.caller == nil:
 		return fmt.Sprintf("no source leader was reachable within %v", timeout)
@@ -148,9 +148,10 @@ func (f *Forwarder) sendBatches(now time.Time, streamAge time.Duration) {
 			f.lastReplyAt = now
 		}
 		f.lastNumber++
-		batch.Session, batch.Number, batch.KnownIndex, batch.firstSentAt = f.session, f.lastNumber, f.knownIndex, now
+		batch.Session, batch.Number, batch.firstSentAt = f.session, f.lastNumber, now
 		f.inFlight = append(f.inFlight, batch)
-		f.addInFlightCost(batch, batch.cost)
+		f.inFlightCost += batch.cost
+		f.inFlightBulkCost += batch.getBulkCost()
 		f.sendAttempt(batch)
 	}
 }
@@ -160,7 +161,7 @@ func (f *Forwarder) selectBatch(now time.Time, streamAge time.Duration) *pending
 	if len(f.interactive.batches) > 0 {
 		return f.interactive.popBatch()
 	}
-	if len(f.bulk.batches) == 0 || now.Before(f.nextBulkAt) || !f.window.admitBatch(f.inFlightBulkCost, f.bulk.batches[0].cost) {
+	if len(f.bulk.batches) == 0 || now.Before(f.nextBulkAt) || f.inFlightBulkCost >= f.window.limit {
 		return nil
 	}
 	batch := f.bulk.popBatch()
@@ -168,30 +169,26 @@ func (f *Forwarder) selectBatch(now time.Time, streamAge time.Duration) *pending
 		f.nextBulkAt = earliest
 	}
 	lagThreshold := stream.ComputeLagThreshold(f.env.Config.Load().Paths[0].Limits.Budget)
-	f.nextBulkAt = f.nextBulkAt.Add(computeLagDelay(batch.cost, streamAge, lagThreshold))
+	f.nextBulkAt = f.nextBulkAt.Add(max(f.window.computePacingDelay(batch.cost), computeLagDelay(batch.cost, streamAge, lagThreshold)))
 	return batch
-}
-
-func (f *Forwarder) addInFlightCost(batch *pendingBatch, cost int) {
-	f.inFlightCost += cost
-	if batch.isBulk {
-		f.inFlightBulkCost += cost
-	}
 }
 
 // sendAttempt closes the connection if the batch cannot be queued on it; the next one starts an epoch.
 func (f *Forwarder) sendAttempt(batch *pendingBatch) {
 	caller, epoch := f.leader.caller, f.epoch
 	batch.FirstPending = f.inFlight[0].Number
+	if !batch.mayCommit() {
+		batch.KnownIndex = f.knownIndex
+	}
 	_, err := caller.StartCall(methodCommitBatch, batch.AppendTo, func(payload []byte, err error) {
-		verdict, results := VerdictIndeterminate, []commit.Result(nil)
+		var reply receivedReply
 		if err == nil {
-			verdict, results, err = decodeReply(payload, len(batch.submissions))
+			reply, err = decodeReply(payload, len(batch.submissions))
 		}
 		if err != nil {
 			caller.CloseWithCause(err)
-		} else if f.recordVerdict(batch, epoch, verdict, results) {
-			f.reportResults(batch, results)
+		} else if f.recordReply(batch, epoch, reply) {
+			f.reportResults(batch, reply.results)
 		}
 	})
 	if err != nil {
@@ -201,19 +198,20 @@ func (f *Forwarder) sendAttempt(batch *pendingBatch) {
 	batch.attemptCount++
 }
 
-// recordVerdict reports whether the reply to an attempt of epoch resolved batch.
-func (f *Forwarder) recordVerdict(batch *pendingBatch, epoch uint64, verdict Verdict, results []commit.Result) bool {
+// recordReply reports whether the reply to an attempt of epoch resolved batch.
+func (f *Forwarder) recordReply(batch *pendingBatch, epoch uint64, reply receivedReply) bool {
 	now := time.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.knownIndex = max(f.knownIndex, reply.position)
 	if epoch == f.epoch {
 		f.lastReplyAt = now
 	}
 	if batch.isResolved {
 		return false
 	}
-	if verdict != VerdictApplied {
-		if verdict == VerdictRejected {
+	if reply.verdict != VerdictApplied {
+		if reply.verdict == VerdictRejected {
 			batch.rejectionCount++
 		}
 		if epoch == f.epoch {
@@ -222,9 +220,8 @@ func (f *Forwarder) recordVerdict(batch *pendingBatch, epoch uint64, verdict Ver
 		return false
 	}
 	if batch.attemptCount == 1 && epoch == f.epoch {
-		f.window.recordLatency(batch.firstSentAt, now, batch.isBulk)
+		f.window.recordReply(batch.firstSentAt, now, reply.queueing, batch.getBulkCost())
 	}
-	f.knownIndex = max(f.knownIndex, results[len(results)-1].Index)
 	f.resolveBatch(batch)
 	if len(f.interactive.batches)+len(f.bulk.batches) > 0 {
 		f.wakeSender()
@@ -239,7 +236,8 @@ func (f *Forwarder) resolveBatch(batch *pendingBatch) {
 		entry.sequence.pendingCount--
 	}
 	if batch.Number != 0 {
-		f.addInFlightCost(batch, -batch.cost)
+		f.inFlightCost -= batch.cost
+		f.inFlightBulkCost -= batch.getBulkCost()
 	}
 	for len(f.inFlight) > 0 && f.inFlight[0].isResolved {
 		f.inFlight[0] = nil

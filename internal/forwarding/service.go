@@ -24,6 +24,9 @@ type Database interface {
 	WatchLeadership() (Leadership, <-chan struct{})
 	// GetPosition returns a recent commit index.
 	GetPosition() freshness.CommitIndex
+	// GetBaseLatency returns the part of a commit's latency that does not depend on the load, such as
+	// the round trip to a quorum.
+	GetBaseLatency() time.Duration
 }
 
 // RegisterService serves wire.ServiceCommit from database.
@@ -35,9 +38,7 @@ func RegisterService(server *wire.Server, database Database) {
 			var err error
 			switch call.Method {
 			case methodCommitBatch:
-				if err = new(Batch).Decode(call.Payload); err == nil {
-					database.CommitBatch(call.Payload, func(reply Reply) { call.Reply(reply.appendTo) })
-				}
+				err = startCommit(database, call)
 			case methodWatchLeadership:
 				decoder := codec.NewDecoder(call.Payload)
 				known := readLeadership(&decoder)
@@ -54,6 +55,18 @@ func RegisterService(server *wire.Server, database Database) {
 			}
 		})
 	})
+}
+
+func startCommit(database Database, call wire.Call) error {
+	if err := new(Batch).Decode(call.Payload); err != nil {
+		return err
+	}
+	receivedAt := time.Now()
+	database.CommitBatch(call.Payload, func(reply Reply) {
+		queueing := max(0, time.Since(receivedAt)-database.GetBaseLatency())
+		call.Reply(func(buffer []byte) []byte { return reply.appendTo(buffer, database.GetPosition(), queueing) })
+	})
+	return nil
 }
 
 func serveLeadership(ctx context.Context, database Database, call wire.Call, known Leadership) {

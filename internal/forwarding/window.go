@@ -6,13 +6,13 @@ import (
 )
 
 const (
-	minBulkWindow = 2 * targetBatchCost
+	minBulkWindow = targetBatchCost
 	maxBulkWindow = 16 << 20
-	// queueingMargin, plus a quarter of the base latency, is the queueing delay that bulk may cause.
-	queueingMargin = 3 * time.Millisecond
-	// baseLatencyPeriod is how soon a slower route or disk becomes the new base latency.
+	// Bulk aims at a latency of latencyFactor times the base latency, plus latencyMargin.
+	latencyFactor = 1.4
+	latencyMargin = 2 * time.Millisecond
+	// baseLatencyPeriod is how soon a slower route becomes the new base latency.
 	baseLatencyPeriod = 5 * time.Second
-	noLatency         = time.Duration(math.MaxInt64 / 2)
 
 	// At the lag threshold bulk may send laggingBulkRate cost units per second. The rate halves with
 	// each further quarter of the threshold, down to minBulkRate.
@@ -20,57 +20,49 @@ const (
 	minBulkRate     = 2 << 20
 )
 
-// bulkWindow limits the cost of unanswered bulk batches to what the route to the source carries
-// without queueing. It is delay-based congestion control: once per round trip it compares the lowest
-// latency of that round with the lowest of the last seconds. It is a pure state machine.
+// bulkWindow limits the cost of unanswered bulk batches to what the source commits within the target
+// latency, so that the excess waits on the cache. Once per round trip it sets the limit to the measured
+// delivery rate times that target: below capacity the limit grows by latencyFactor, and at capacity it
+// stands still. It is a pure state machine. journal/commit-ordering.md has the alternatives.
 type bulkWindow struct {
-	limit int
-	// isLimiting says that the limit held a batch back during this round.
-	isLimiting     bool
+	limit          int
 	roundStartedAt time.Time
-	roundLatency   time.Duration
-	// baseLatencies are the lowest latencies of the current and the previous period.
+	roundCost      int
+	// baseLatencies are the lowest latencies, without the time queued at the source, of the current and
+	// the previous period.
 	baseLatencies   [2]time.Duration
 	periodStartedAt time.Time
 }
 
-func newBulkWindow() bulkWindow {
-	return bulkWindow{limit: minBulkWindow, roundLatency: noLatency, baseLatencies: [2]time.Duration{noLatency, noLatency}}
+func newBulkWindow() bulkWindow { return bulkWindow{limit: minBulkWindow} }
+
+func (w *bulkWindow) getBaseLatency() time.Duration {
+	return min(w.baseLatencies[0], w.baseLatencies[1])
 }
 
-// admitBatch reports whether a batch of cost may join inFlightCost. One batch is always admitted.
-func (w *bulkWindow) admitBatch(inFlightCost, cost int) bool {
-	if inFlightCost > 0 && inFlightCost+cost > w.limit {
-		w.isLimiting = true
-		return false
+// computePacingDelay spreads one window over the base latency, so that it never arrives as a burst.
+func (w *bulkWindow) computePacingDelay(cost int) time.Duration {
+	return time.Duration(float64(w.getBaseLatency()) * min(1, float64(cost)/float64(w.limit)) / latencyFactor)
+}
+
+// recordReply takes the reply to a batch that was sent once. bulkCost is zero for an interactive one.
+func (w *bulkWindow) recordReply(sentAt, now time.Time, queueing time.Duration, bulkCost int) {
+	latency := max(0, now.Sub(sentAt)-queueing)
+	if w.periodStartedAt.IsZero() {
+		w.baseLatencies[0] = latency
 	}
-	return true
-}
-
-// recordLatency takes the reply to a batch of either lane that was sent once.
-func (w *bulkWindow) recordLatency(sentAt, now time.Time, isBulk bool) {
-	latency := now.Sub(sentAt)
 	if now.Sub(w.periodStartedAt) > baseLatencyPeriod {
-		w.periodStartedAt, w.baseLatencies = now, [2]time.Duration{noLatency, w.baseLatencies[0]}
+		w.periodStartedAt, w.baseLatencies = now, [2]time.Duration{latency, w.baseLatencies[0]}
 	}
 	w.baseLatencies[0] = min(w.baseLatencies[0], latency)
-	if !isBulk {
+	w.roundCost += bulkCost
+	if bulkCost == 0 || sentAt.Before(w.roundStartedAt) {
 		return
 	}
-	w.roundLatency = min(w.roundLatency, latency)
-	if sentAt.Before(w.roundStartedAt) {
-		return
-	}
-	baseLatency := min(w.baseLatencies[0], w.baseLatencies[1])
-	switch queueing, tolerance := w.roundLatency-baseLatency, baseLatency/4+queueingMargin; {
-	case queueing > tolerance:
-		w.limit = max(minBulkWindow, w.limit*2/3)
-	case w.isLimiting && queueing < tolerance/2:
-		w.limit = min(maxBulkWindow, w.limit*3/2)
-	case w.isLimiting:
-		w.limit = min(maxBulkWindow, w.limit+targetBatchCost)
-	}
-	w.roundStartedAt, w.roundLatency, w.isLimiting = now, noLatency, false
+	target := latencyFactor*float64(w.getBaseLatency()) + float64(latencyMargin)
+	deliverable := float64(w.roundCost) * target / float64(max(1, now.Sub(w.roundStartedAt)))
+	w.limit = max(minBulkWindow, w.limit*3/4, int(min(deliverable, maxBulkWindow)))
+	w.roundStartedAt, w.roundCost = now, 0
 }
 
 // computeLagDelay returns the pause after a bulk batch of cost while the streams are streamAge old.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -30,6 +31,7 @@ type Database struct {
 	watermarks watermarkQueue
 	// expireThrough is a commit index that this member applied at least retention ago.
 	expireThrough  atomic.Uint64
+	latencies      latencyEstimator
 	rejectionCount prometheus.Counter
 }
 
@@ -45,10 +47,10 @@ func Open(env *environment.Environment) (*Database, error) {
 		proposals:  proposalQueue{wakeups: make(chan struct{}, 1), proposed: map[uint64]*proposal{}},
 		watermarks: watermarkQueue{tracker: store.GetTracker()},
 	}
-	d.machine.store = store
+	d.machine.store, d.machine.onStarted = store, d.latencies.recordApplyStart
 	d.machine.onApplied = func(appliedIndex uint64, position freshness.CommitIndex, proposals []appliedProposal) {
 		d.watermarks.recordApplied(appliedIndex, position)
-		d.proposals.answerProposals(proposals)
+		d.answerProposals(proposals)
 	}
 	if err = d.machine.load(); err == nil {
 		d.node, err = consensus.New(env, &d.machine)
@@ -83,6 +85,9 @@ func (d *Database) WatchLeadership() (forwarding.Leadership, <-chan struct{}) {
 	status, changed := d.node.WatchStatus()
 	return forwarding.Leadership{IsLeader: status.IsLeader, Term: status.Term}, changed
 }
+
+// GetBaseLatency implements forwarding.Database.
+func (d *Database) GetBaseLatency() time.Duration { return d.latencies.getBaseLatency() }
 
 // GetWaitingFor describes what must happen before the member serves, or returns "".
 func (d *Database) GetWaitingFor() string {

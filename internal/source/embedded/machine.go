@@ -33,6 +33,8 @@ type appliedProposal struct {
 // stateMachine is the consensus.StateMachine.
 type stateMachine struct {
 	store *storage.Store
+	// onStarted, if set, runs before each segment is built.
+	onStarted func()
 	// onApplied runs when the log through appliedIndex is readable, at position.
 	onApplied func(appliedIndex uint64, position freshness.CommitIndex, proposals []appliedProposal)
 
@@ -92,6 +94,9 @@ func (m *stateMachine) Apply(entries []consensus.Entry) error {
 }
 
 func (m *stateMachine) applySegment(entries []consensus.Entry, byteCount int) error {
+	if m.onStarted != nil {
+		m.onStarted()
+	}
 	position := m.store.GetPosition()
 	segment := &m.builder.segment
 	m.builder = segmentBuilder{store: m.store}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/forwarding"
@@ -22,8 +23,9 @@ const (
 
 // proposal is the batches of one entry with the calls that wait for them.
 type proposal struct {
-	batches []byte
-	waiters []func(forwarding.Reply)
+	batches   []byte
+	waiters   []func(forwarding.Reply)
+	createdAt time.Time
 }
 
 func (p *proposal) answerAll(verdict forwarding.Verdict) {
@@ -45,7 +47,7 @@ type proposalQueue struct {
 
 // CommitBatch implements forwarding.Database.
 func (d *Database) CommitBatch(encodedBatch []byte, onReply func(forwarding.Reply)) {
-	// Expiry needs entries, so a full table stops new batches only while nothing in it can expire.
+	// Only an entry expires request IDs, so a full table causes empty entries.
 	isFull := d.machine.requests.idCount.Load() >= maxRequestIDCount
 	if isFull {
 		d.proposals.addBatch(nil, nil)
@@ -64,7 +66,7 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(forwarding.Re
 		return false
 	}
 	if len(q.queued) == 0 || len(q.queued[len(q.queued)-1].batches) >= targetEntryBytes {
-		q.queued = append(q.queued, &proposal{})
+		q.queued = append(q.queued, &proposal{createdAt: time.Now()})
 		select {
 		case q.wakeups <- struct{}{}:
 		default:
@@ -79,7 +81,7 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(forwarding.Re
 }
 
 // startProposal moves the oldest queued proposal to the proposed ones, because it can be applied
-// before Propose returns. It returns nil if none is queued.
+// before Propose returns. ok is false if none is queued.
 func (q *proposalQueue) startProposal(id uint64) (batches []byte, ok bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -104,9 +106,11 @@ func (q *proposalQueue) takeProposal(id uint64) *proposal {
 	return taken
 }
 
-func (q *proposalQueue) answerProposals(applied []appliedProposal) {
+func (d *Database) answerProposals(applied []appliedProposal) {
+	defer d.latencies.recordApplyEnd()
 	for _, outcome := range applied {
-		if taken := q.takeProposal(outcome.id); taken != nil {
+		if taken := d.proposals.takeProposal(outcome.id); taken != nil {
+			d.latencies.recordProposal(taken.createdAt)
 			for i, onReply := range taken.waiters {
 				onReply(outcome.replies[i])
 			}

@@ -85,8 +85,11 @@ func (d *Database) confirmWatermark(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	// The clock is read first: a write acknowledged before this reading is committed before the quorum answers.
-	moment := freshness.NewMoment(d.env.Clock.Now())
-	if logIndex, err := d.node.ConfirmReadIndex(ctx); err == nil {
-		d.watermarks.addConfirmation(confirmation{logIndex: logIndex, moment: moment})
+	startedAt := d.env.Clock.Now()
+	logIndex, err := d.node.ConfirmReadIndex(ctx)
+	if err != nil {
+		return
 	}
+	d.latencies.recordConfirmation(d.env.Clock.Now().Sub(startedAt))
+	d.watermarks.addConfirmation(confirmation{logIndex: logIndex, moment: freshness.NewMoment(startedAt)})
 }

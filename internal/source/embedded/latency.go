@@ -1,0 +1,48 @@
+package embedded
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minIdleGap between two Apply calls shows that the second one's entries did not wait for the first.
+	minIdleGap = 100 * time.Microsecond
+	// maxDiskLatency keeps a queue at the disk from passing for base latency.
+	maxDiskLatency = 15 * time.Millisecond
+	// smoothingDivisor is the number of samples over which an estimate follows a change.
+	smoothingDivisor = 32
+)
+
+// latencyEstimator measures the latency of a commit that waits for no other one. Forwarders size their
+// bulk windows by it; no promise depends on it.
+type latencyEstimator struct {
+	// quorumLatency is the round trip to a quorum, and idleLatency the time until an entry reaches an
+	// idle state machine, which adds the disks.
+	quorumLatency, idleLatency atomic.Int64
+	// Only the goroutine that applies uses these.
+	applyStartedAt, applyEndedAt time.Time
+}
+
+// recordConfirmation lets the estimate fall at once. A lost update between two goroutines is harmless.
+func (e *latencyEstimator) recordConfirmation(latency time.Duration) {
+	sample, estimate := int64(max(0, latency)), e.quorumLatency.Load()
+	e.quorumLatency.Store(min(sample, estimate+(sample-estimate)/smoothingDivisor))
+}
+
+func (e *latencyEstimator) recordApplyStart() { e.applyStartedAt = time.Now() }
+
+func (e *latencyEstimator) recordApplyEnd() { e.applyEndedAt = time.Now() }
+
+// recordProposal takes a proposal of the current Apply call.
+func (e *latencyEstimator) recordProposal(createdAt time.Time) {
+	if e.applyStartedAt.Sub(e.applyEndedAt) >= minIdleGap {
+		estimate := e.idleLatency.Load()
+		e.idleLatency.Store(estimate + (int64(e.applyStartedAt.Sub(createdAt))-estimate)/smoothingDivisor)
+	}
+}
+
+func (e *latencyEstimator) getBaseLatency() time.Duration {
+	quorumLatency := time.Duration(e.quorumLatency.Load())
+	return min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+maxDiskLatency)
+}
