@@ -99,7 +99,8 @@ func (l *ledger) spendTokens(holder *account, count int, now clock.Time) bool {
 	return ok
 }
 
-// returnTokens frees tokens at once. They need no cooling, because no arrival has used or can use them.
+// returnTokens frees tokens at once. They need no cooling, because no arrival has used or can use them
+// (journal/escalation-tokens.md).
 func (l *ledger) returnTokens(holder *account, count int) bool {
 	if count > holder.balance {
 		return false

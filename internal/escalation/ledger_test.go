@@ -51,7 +51,7 @@ func TestLedgerCapsArrivals(t *testing.T) {
 			holder := holders[index]
 			switch operation := rapid.IntRange(0, 40).Draw(t, "operation"); {
 			case operation < 12:
-				trueTime += rapid.SampledFrom([]time.Duration{1, 4, 250, 330, 990, 1000, 1011}).Draw(t, "milliseconds") * time.Millisecond
+				trueTime += time.Duration(rapid.SampledFrom([]int{1, 4, 250, 330, 990, 1000, 1011}).Draw(t, "milliseconds")) * time.Millisecond
 			case operation < 22:
 				class := rapid.SampledFrom([]string{"a", "b", classStanding}).Draw(t, "class")
 				l.setDemand(holder, class, 2, rapid.Uint64Range(0, 100_000).Draw(t, "limit"))

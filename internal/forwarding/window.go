@@ -23,7 +23,7 @@ const (
 // bulkWindow limits the cost of unanswered bulk batches to what the source commits within the target
 // latency, so that the excess waits on the cache. Once per round trip it sets the limit to the measured
 // delivery rate times that target: below capacity the limit grows by latencyFactor, and at capacity it
-// stands still. It is a pure state machine. journal/commit-ordering.md has the alternatives.
+// stands still. It is a pure state machine. journal/bulk-feeds.md has the alternatives.
 type bulkWindow struct {
 	limit          int
 	roundStartedAt time.Time

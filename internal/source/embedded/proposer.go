@@ -16,7 +16,7 @@ const (
 	targetEntryBytes = 256 << 10
 	// maxQueuedBytes bounds the batches that are not proposed yet.
 	maxQueuedBytes = 64 << 20
-	// maxRequestIDCount bounds the memory for request IDs to about 1.5 GiB. It lasts for 900,000 a second.
+	// maxRequestIDCount bounds the memory for request IDs. It is the retention of 950,000 IDs a second.
 	maxRequestIDCount = 64 << 20
 	entryHeaderBytes  = 32
 )
@@ -132,7 +132,7 @@ func (q *proposalQueue) abandonProposals(isStopped bool) {
 // proposeEntries is the group commit: batches that arrive during one Propose share the next entry.
 func (d *Database) proposeEntries(ctx context.Context) error {
 	// An entry from before a restart must not answer a new proposal. Zero is the ID of empty entries.
-	proposalID := rand.Uint64() >> 1
+	proposalID := rand.Uint64()>>1 + 1
 	leadership, changed := d.WatchLeadership()
 	for isStopped := false; !isStopped; {
 		select {
@@ -145,7 +145,8 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 		if leadership, changed = d.WatchLeadership(); leadership != previous || isStopped {
 			d.proposals.abandonProposals(isStopped)
 		}
-		for proposalID++; d.proposeEntry(proposalID, leadership.Term); proposalID++ {
+		for d.proposeEntry(proposalID, leadership.Term) {
+			proposalID++
 		}
 	}
 	return nil

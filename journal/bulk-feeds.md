@@ -1,0 +1,39 @@
+# Keeping bulk feeds out of checkout's way
+
+## Problem
+The log and the state machine are first in, first out. Whatever a feed has sent to the source is in front of the next
+checkout, so the excess must wait on the cache. A fixed limit cannot work: 100,000 rows/s need about 2 MB in flight between
+regions, and on a local network that much is a queue of 100 ms.
+
+## Options
+`TestBulkFeedDoesNotDelayCheckout` simulates a source of 100,000 rows/s behind a fixed latency, with a feed that keeps
+30,000 rows pending. The figures are the slowest checkout, for a feed of 1-row and of 500-row transactions.
+
+| window | latency 10 ms | latency 100 ms | feed rows/s |
+| --- | --- | --- | --- |
+| grow by half while the delay is low, shrink by a third when it is high | 23.9, 37.0 ms | 297, 297 ms | 95,000-100,000 |
+| **delivery rate x (1.4 x base latency + 2 ms), paced** | 16.3, 20.0 ms | 140, 142 ms | 97,000-100,000 |
+
+The first reacts two round trips late and overshoots. The second cannot ask for much more than the source delivered.
+
+The base latency excludes the time queued at the source, which each reply reports. Otherwise a standing queue would become the
+new base. The first version counted only the quorum round trip as base, and not the disks; on a loaded machine it held the feed
+to 41,000-45,000 rows/s. The base is now the time until an entry reaches an idle state machine, at most 15 ms above the quorum
+round trip. The gain of that change alone is not known, because the later runs had an idle machine.
+
+## On real sockets and disks
+`go test -run '^$' -bench CheckoutBesideFeed -benchtime 5000x ./internal/source`, loopback, three runs.
+
+| feed | feed rows/s | checkout p50, ms | checkout p99, ms |
+| --- | --- | --- | --- |
+| none | | 1.7, 1.3, 1.4 | 5.3, 2.7, 2.8 |
+| 100,000 rows/s | 94,700, 99,900, 99,900 | 3.1, 2.2, 2.6 | 8.1, 6.8, 7.0 |
+| unlimited | 126,000, 120,000, 110,000 | 2.5, 2.6, 2.8 | 7.3, 7.7, 7.4 |
+
+The target is a p99 within twice the calm one. On loopback the ratio was 1.5, 2.5 and 2.5: the feed adds 3-4 ms, about the
+time to apply one or two of its transactions, and a transaction cannot be split. Real processes with delay between regions were
+not measured.
+
+## Lag downstream
+Above the lag threshold of the tightest budget, a cache limits bulk to 32 MiB/s, halved for each further quarter of the threshold,
+down to 2 MiB/s (14,500 rows/s of 60 bytes). The rule has no state, and the floor keeps a feed moving when something else causes the lag.

@@ -1,0 +1,38 @@
+# Escalation tokens
+
+## Problem
+Arrivals at the source must stay within `max_rate` in every one-second window. A limiter on the source refuses too late, and tokens
+that expire by time let requests from a slow link arrive together with their replacements.
+
+## Choice
+Each member owns an equal share of the tokens. A token is free, held by a connection, or cooling for 1.01 s after its request arrived
+or its connection closed. A member starts with all of its tokens cooling, because its previous process may have spent them.
+
+The rejected options were rejected by reasoning. They were not built or measured.
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| A returned token | Cool it too. Each recall would idle the token for a second, which at a rate of 1 or 10 is the whole cap. | Free at once. The return travels in order on the token's own connection, and the member lowers the balance first, so no arrival can use it. |
+| Demand | "Send n more" is served twice when it crosses a grant. | A cumulative limit per path. |
+| Sharing | Recompute an allocation over all caches each period. | Stride scheduling over paths by weight, round robin over connections, only while demand is unmet. |
+| Overload | Grant everything that is free: a burst each second, with a light path starved in between. | A quarter of the share at once, and the rest paced. |
+| First escalation | Only a standing grant, which a small cap cannot give every cache. | A standing grant from the surplus, and a wait of up to 20 ms for a near member unless such a wait failed within the last second. |
+| Bypass ticket | Count it when it is issued, so that delayed subscriptions could arrive together. | The ticket holds its token until the subscription arrives, or for 5 s. |
+
+An idle cache sends one frame to each member every 5 s.
+
+## Measurements
+Virtual time, three regions 60 ms apart: `go test -v -run 'CapHolds|FollowDemand' ./internal/escalation`.
+
+| case | result |
+| --- | --- |
+| Overload with caps of 1, 2, 10 and 3,000, first 5 s | 1, 2, 9 and 2,713 arrivals/s |
+| The same through delays, partitions and restarts | no one-second window above the cap |
+| The same with the negative control `no-escalation-cap` | busiest second 133, 178, 143 and 26,274; the test fails |
+| One of 12 caches asks for half of a cap of 6,000; three are cut off with their standing grants | 2,994 of 3,000 keys/s |
+| It asks for three times the cap | 5,527 keys/s, and a light path on another cache gets 100 of 100 |
+
+## Limits
+- A member that is down takes its share with it.
+- When the membership or `max_rate` changes, added tokens cool for a second, and a member whose share fell closes its connections
+  within 50 ms. The cap holds across the change only if all members learn of it at about the same time.
