@@ -1,0 +1,184 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+const (
+	// relayDelay lets the first cache of a group open its window before the others look for a relay.
+	relayDelay = 150 * time.Millisecond
+	// maxRelayCount is how many of the earlier caches of a group are candidates.
+	maxRelayCount = 3
+	// recoveryDelay is how long the stream must keep up before a window closes.
+	recoveryDelay = time.Second
+	// A window that was truncated, or that overflowed and would fetch the same changes again, is retried after these.
+	truncatedRetryDelay = time.Second
+	overflowRetryDelay  = 30 * time.Second
+
+	// A window may use a quarter of max_memory for hashes and an eighth for values, and at least these.
+	minWindowHashBytes = 128 << 20
+	minWindowTailBytes = 32 << 20
+	bytesPerChange     = 48
+
+	// With BypassAuto, the form is checked every formCheckInterval. Values are tried again after the
+	// window has kept up for minHashesDuration, which doubles each time up to maxHashesDuration.
+	formCheckInterval = 250 * time.Millisecond
+	minHashesDuration = 5 * time.Second
+	maxHashesDuration = 80 * time.Second
+)
+
+func listBaseTables(path *config.Path) (names []string) {
+	for _, table := range path.Tables {
+		if table.View == nil {
+			names = append(names, table.Name)
+		}
+	}
+	return names
+}
+
+// listRelays returns the caches that precede this one in its group, so relays never form a cycle.
+func (l *layout) listRelays() []topology.Node {
+	group := l.placement.ListGroup(l.self)
+	position := slices.IndexFunc(group, func(node topology.Node) bool { return node.Name == l.self.Name })
+	return group[:min(max(position, 0), maxRelayCount)]
+}
+
+// updateWindows opens a window for each path whose budget the base stream's lag threatens, and closes the others.
+func (c *Cache) updateWindows(current *layout, now clock.Time) {
+	base := current.getBaseDataset()
+	progress := base.tracker.Load()
+	age, isEnabled := progress.ComputeAge(now), current.config.Escalation.MaxBypassBandwidth > 0
+	for _, w := range *base.windows.Load() {
+		path := current.config.FindPath(w.path)
+		if path != nil && age > stream.ComputeLagThreshold(path.Limits.Budget) {
+			w.lastLaggingAt = time.Now()
+		}
+		if failure := w.failure.Load(); failure != nil {
+			c.env.Logger.Warn("bypass window failed", "path", w.path, "error", *failure)
+			c.metrics.windowFailures.WithLabelValues(w.path).Inc()
+			if base.windowRetryTimes[w.path] = time.Now().Add(truncatedRetryDelay); errors.Is(*failure, errWindowFull) {
+				base.windowRetryTimes[w.path] = time.Now().Add(overflowRetryDelay)
+			}
+			base.removeWindow(w)
+		} else if !isEnabled || path == nil || !slices.Equal(w.tables, listBaseTables(path)) || time.Since(w.lastLaggingAt) > recoveryDelay {
+			c.env.Logger.Info("bypass window closed", "path", w.path)
+			base.removeWindow(w)
+		}
+	}
+	if !isEnabled || progress.Position == 0 {
+		return
+	}
+	for _, path := range current.config.Paths {
+		threshold := stream.ComputeLagThreshold(path.Limits.Budget)
+		if age <= threshold || time.Now().Before(base.windowRetryTimes[path.Name]) || age <= threshold+relayDelay && len(current.listRelays()) > 0 {
+			continue
+		}
+		if tables := listBaseTables(path); len(tables) > 0 && base.findWindow([]byte(tables[0])) == nil {
+			c.openWindow(current, path, tables)
+		}
+	}
+}
+
+func (c *Cache) openWindow(current *layout, path *config.Path, tables []string) {
+	maxMemory := int(current.config.Cache.MaxMemory)
+	w := &window{path: path.Name, tables: tables, maxChangeCount: max(maxMemory/4, minWindowHashBytes) / bytesPerChange, lastLaggingAt: time.Now()}
+	w.isHashesOnly.Store(current.config.Escalation.BypassForm == config.BypassHashes)
+	current.getBaseDataset().addWindow(w, max(maxMemory/8, minWindowTailBytes))
+	c.env.Logger.Info("bypass window opened", "path", path.Name, "position", w.tracker.Load().Position)
+	c.startGoroutine(func() {
+		form := formSelector{window: w, budget: path.Limits.Budget, hashesDuration: minHashesDuration}
+		for w.ctx.Err() == nil {
+			if err := c.followWindow(w, &form); err != nil {
+				w.failure.Store(&err)
+				return
+			}
+		}
+	})
+}
+
+// followWindow follows the bypass stream in one form, until the form changes or the window closes.
+func (c *Cache) followWindow(w *window, form *formSelector) error {
+	follower := stream.NewFollower(c.env, stream.FollowerOptions{
+		Request: stream.Request{
+			Filter:       change.Filter{Slots: w.dataset.request.Filter.Slots, Tables: w.tables, HashesOnly: w.isHashesOnly.Load()},
+			IdleInterval: stream.ComputeIdleInterval(form.budget),
+		},
+		ListCandidates: func() []stream.Candidate {
+			return append(stream.NewCandidates(c.layout.Load().listRelays()), c.source.ListBypassCandidates()...)
+		},
+		GetBudget: func() time.Duration { return form.budget },
+		Pool:      c.pool, Sink: w, Tracker: w.tracker,
+	})
+	w.follower.Store(follower)
+	ctx, cancel := context.WithCancel(w.ctx)
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() {
+		defer cancel()
+		ended <- follower.Run(ctx)
+	}()
+	for watch.Sleep(ctx, formCheckInterval) {
+		if isHashesOnly := form.selectForm(c.layout.Load().config.Escalation.BypassForm, c.env.Clock.Now()); isHashesOnly != w.isHashesOnly.Swap(isHashesOnly) {
+			cancel()
+		}
+	}
+	return <-ended
+}
+
+// formSelector chooses between values and hashes for one window.
+type formSelector struct {
+	window *window
+	budget time.Duration
+	// previous and previousAge are from the last check.
+	previous       freshness.Progress
+	previousAge    time.Duration
+	lastBehindAt   time.Time
+	hashesDuration time.Duration
+}
+
+// selectForm reports whether the window should carry only hashes. Values do not fit the bandwidth if
+// changes arrive while the window lags and gets no younger. If nothing arrives, hashes would not help.
+func (f *formSelector) selectForm(configured config.BypassForm, now clock.Time) (isHashesOnly bool) {
+	if configured == config.BypassValues || configured == config.BypassHashes {
+		return configured == config.BypassHashes
+	}
+	progress := *f.window.tracker.Load()
+	age := progress.ComputeAge(now)
+	isBehind := age > stream.ComputeLagThreshold(f.budget)
+	isLosing := isBehind && f.previous.Position != 0 && progress.Position > f.previous.Position && age >= f.previousAge
+	if f.previous, f.previousAge = progress, age; isBehind {
+		f.lastBehindAt = time.Now()
+	}
+	if !f.window.isHashesOnly.Load() {
+		return isLosing
+	}
+	if time.Since(f.lastBehindAt) < f.hashesDuration {
+		return true
+	}
+	f.hashesDuration = min(2*f.hashesDuration, maxHashesDuration)
+	return false
+}
+
+// findRelayFeed serves an open window to a cache whose request it covers exactly.
+func (c *Cache) findRelayFeed(request *stream.Request) (stream.Feed, error) {
+	base, filter := c.layout.Load().getBaseDataset(), &request.Filter
+	for _, w := range *base.windows.Load() {
+		if request.Dataset == stream.BaseDataset && request.Reset == stream.ResetNever && slices.Equal(filter.Tables, w.tables) &&
+			base.request.Filter.Slots.Covers(filter.Slots) && (filter.HashesOnly || !w.isHashesOnly.Load()) {
+			return w, nil
+		}
+	}
+	return nil, fmt.Errorf("no bypass window holds tables=%v slots=%s hashes_only=%t", filter.Tables, filter.Slots, filter.HashesOnly)
+}

@@ -1,0 +1,122 @@
+package cache
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/escalation"
+	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/serving"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+// monitorInterval separates two checks of the streams' ages.
+const monitorInterval = 50 * time.Millisecond
+
+// sourceClient is the part of escalation.Client that a Cache uses.
+type sourceClient interface {
+	Run(ctx context.Context) error
+	Prepare()
+	Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int)
+	ListBypassCandidates() []stream.Candidate
+}
+
+// Cache is the cache role: an environment.Role and a lookup.Reader.
+type Cache struct {
+	env     *environment.Environment
+	pool    *routing.Pool
+	source  sourceClient
+	metrics *metrics
+	layout  atomic.Pointer[layout]
+	// readStates holds *readState values.
+	readStates sync.Pool
+
+	// ctx ends when Run does. Fetches run under it, because they outlive the read that started them.
+	ctx            context.Context
+	cancel         context.CancelFunc
+	goroutineMutex sync.Mutex
+	goroutines     sync.WaitGroup
+}
+
+// New returns a Cache and registers its services. It follows no stream until Run.
+func New(env *environment.Environment) (*Cache, error) {
+	return newCache(env, escalation.NewClient(env))
+}
+
+func newCache(env *environment.Environment, source sourceClient) (*Cache, error) {
+	c := &Cache{env: env, source: source, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.metrics = newMetrics(c)
+	c.readStates.New = func() any { return &readState{stripeIndex: c.metrics.assignStripe()} }
+	first, err := c.buildLayout(&layout{}, env.Config.Load(), env.Topology.Load())
+	if err != nil {
+		return nil, err
+	}
+	c.layout.Store(first)
+	serving.RegisterReadService(env, stream.NewPublisher(env, c.findRelayFeed), c)
+	return c, env.Metrics.Register(c.metrics)
+}
+
+// Run implements environment.Role.
+func (c *Cache) Run(ctx context.Context) error {
+	defer c.stopGoroutines()
+	sourceEnded := make(chan error, 1)
+	c.startGoroutine(func() { sourceEnded <- c.source.Run(c.ctx) })
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for {
+		configuration, configurationChanged := c.env.Config.Watch()
+		placement, placementChanged := c.env.Topology.Watch()
+		if err := c.updateLayout(configuration, placement); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-sourceEnded:
+			return err
+		case <-configurationChanged:
+		case <-placementChanged:
+		case <-ticker.C:
+			c.monitorStreams(c.layout.Load())
+		}
+	}
+}
+
+// monitorStreams reacts to lag: it measures other upstreams, asks for tokens and opens bypass windows.
+func (c *Cache) monitorStreams(current *layout) {
+	now := c.env.Clock.Now()
+	for _, d := range current.datasets {
+		isLagging := d.tracker.Load().ComputeAge(now) > stream.ComputeLagThreshold(d.getBudget())
+		d.surveyUpstreams(isLagging, now)
+		if isLagging && d.canEscalate() && len(*d.upstreams.Load()) > 0 {
+			c.source.Prepare()
+		}
+	}
+	c.updateWindows(current, now)
+}
+
+// startGoroutine runs work, which must end with c.ctx, and reports false once Run has ended.
+func (c *Cache) startGoroutine(work func()) bool {
+	c.goroutineMutex.Lock()
+	defer c.goroutineMutex.Unlock()
+	if c.ctx.Err() != nil {
+		return false
+	}
+	c.goroutines.Go(work)
+	return true
+}
+
+func (c *Cache) stopGoroutines() {
+	c.goroutineMutex.Lock()
+	c.cancel()
+	c.goroutineMutex.Unlock()
+	c.goroutines.Wait()
+	c.pool.Close()
+	c.layout.Load().store.closeTable()
+}

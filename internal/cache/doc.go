@@ -1,0 +1,2 @@
+// Package cache is the cache role: it answers reads from memory, within each path's budget.
+package cache

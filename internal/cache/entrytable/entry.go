@@ -1,0 +1,110 @@
+package entrytable
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"github.com/betterfield/freshpath/internal/freshness"
+)
+
+// Entry is a value or an absence, with the indexes that bound its validity.
+type Entry struct {
+	Value []byte
+	// ValidFrom is the version of a value, or an index at which the key was absent.
+	ValidFrom freshness.CommitIndex
+	// AsOf and Moment are the stamp of the read that returned the entry. They are stored, at a cost of
+	// 16 bytes, only if AsOf is not zero.
+	AsOf   freshness.CommitIndex
+	Moment freshness.Moment
+	// Generation identifies the unbroken stream that keeps the entry up to date.
+	Generation uint32
+	Found      bool
+	// IsSuperseded says that a bypass stream reported a later change without its value.
+	IsSuperseded bool
+}
+
+// GetKnownIndex returns the highest index at which e is known to be valid without any stream.
+func (e *Entry) GetKnownIndex() freshness.CommitIndex { return max(e.ValidFrom, e.AsOf) }
+
+// header starts a record. The key, the value and the optional stamp follow it.
+type header struct {
+	validFrom  freshness.CommitIndex
+	generation uint32
+	// recordBytes is the distance to the next record of the page.
+	recordBytes uint32
+	valueLength uint32
+	keyLength   uint16
+	flags       uint16
+}
+
+const (
+	flagFound = 1 << iota
+	flagSuperseded
+	flagStamped
+	// flagRemoved marks a record that no slot refers to.
+	flagRemoved
+	// flagMainQueue marks a record in a page of the main queue.
+	flagMainQueue
+)
+
+const (
+	headerBytes     = int(unsafe.Sizeof(header{}))
+	stampBytes      = 16
+	recordAlignment = 8
+)
+
+func computeRecordBytes(key []byte, entry *Entry) int {
+	byteCount := headerBytes + len(key) + len(entry.Value)
+	if entry.AsOf != 0 {
+		byteCount += stampBytes
+	}
+	return (byteCount + recordAlignment - 1) &^ (recordAlignment - 1)
+}
+
+func (t *Table) getHeader(offset int) *header { return (*header)(unsafe.Pointer(&t.records[offset])) }
+
+func (t *Table) getKey(offset int) []byte {
+	return t.records[offset+headerBytes:][:t.getHeader(offset).keyLength]
+}
+
+// decodeRecord sets entry, with a Value that aliases the table, if the record holds key. A reader can
+// see arbitrary bytes here, so the lengths are bounded; the mapping extends far enough past the last page.
+func (t *Table) decodeRecord(offset int, key []byte, entry *Entry) bool {
+	h := t.getHeader(offset)
+	valueStart, valueLength, flags := offset+headerBytes+len(key), int(h.valueLength), h.flags
+	if int(h.keyLength) != len(key) || valueLength > t.pageBytes || string(t.records[offset+headerBytes:valueStart]) != string(key) {
+		return false
+	}
+	entry.Value = t.records[valueStart : valueStart+valueLength]
+	entry.ValidFrom, entry.Generation = h.validFrom, h.generation
+	entry.Found, entry.IsSuperseded = flags&flagFound != 0, flags&flagSuperseded != 0
+	entry.AsOf, entry.Moment = 0, freshness.UnknownMoment
+	if flags&flagStamped != 0 {
+		stamp := t.records[valueStart+valueLength:]
+		entry.AsOf = freshness.CommitIndex(binary.NativeEndian.Uint64(stamp))
+		entry.Moment = freshness.Moment(binary.NativeEndian.Uint64(stamp[8:]))
+	}
+	return true
+}
+
+// encodeRecord overwrites a record whose recordBytes and flagMainQueue are already set.
+func (t *Table) encodeRecord(offset int, key []byte, entry *Entry) {
+	h := t.getHeader(offset)
+	flags := h.flags & flagMainQueue
+	body := t.records[offset+headerBytes : offset+int(h.recordBytes)]
+	body = body[copy(body, key):]
+	body = body[copy(body, entry.Value):]
+	if entry.AsOf != 0 {
+		flags |= flagStamped
+		binary.NativeEndian.PutUint64(body, uint64(entry.AsOf))
+		binary.NativeEndian.PutUint64(body[8:], uint64(entry.Moment))
+	}
+	if entry.Found {
+		flags |= flagFound
+	}
+	if entry.IsSuperseded {
+		flags |= flagSuperseded
+	}
+	h.validFrom, h.generation, h.flags = entry.ValidFrom, entry.Generation, flags
+	h.keyLength, h.valueLength = uint16(len(key)), uint32(len(entry.Value))
+}

@@ -1,0 +1,146 @@
+package entrytable
+
+const (
+	// smallQueueDivisor gives the small queue a tenth of the pages once memory is full.
+	smallQueueDivisor = 10
+	// sparePageCount pages stay free for the records that survive the eviction of a page.
+	sparePageCount = 1
+	// maxEvictedPages bounds the work of one Put. If that frees nothing, the entry is not stored.
+	maxEvictedPages = 2
+)
+
+// page is a run of records.
+type page struct{ start, end int }
+
+// pageQueue lists pages from the oldest to the one that takes new records.
+type pageQueue struct {
+	pages []page
+	// flags are set on each of the queue's records.
+	flags uint16
+}
+
+// pageAllocator holds the queues of S3-FIFO. A new key enters the small queue, and moves to the main
+// queue if it is read again before it reaches the end, or if it returns while its ghost remains.
+type pageAllocator struct {
+	small, main pageQueue
+	// freePages are resident and releasedPages are not. Both hold start offsets.
+	freePages, releasedPages []int
+	// unusedOffset starts the pages that were never used.
+	unusedOffset         int
+	hasEvicted, isClosed bool
+}
+
+func (t *Table) countUsedPages() int { return len(t.small.pages) + len(t.main.pages) }
+
+func (t *Table) countAllowedPages() int {
+	return (t.maxBytes - len(t.index.Load().memory.bytes)) / t.pageBytes
+}
+
+func (t *Table) hasSpace(queue *pageQueue, recordBytes int) bool {
+	if len(queue.pages) == 0 {
+		return false
+	}
+	last := queue.pages[len(queue.pages)-1]
+	return last.end+recordBytes <= last.start+t.pageBytes
+}
+
+// reserveBytes evicts until appendRecord may be called, and reports whether it succeeded.
+func (t *Table) reserveBytes(queue *pageQueue, recordBytes int) bool {
+	for evictedCount := 0; !t.hasSpace(queue, recordBytes) && t.countUsedPages()+sparePageCount >= t.countAllowedPages(); evictedCount++ {
+		if evictedCount == maxEvictedPages {
+			return false
+		}
+		t.evictPage()
+	}
+	return true
+}
+
+// appendRecord returns the offset of a new record in queue.
+func (t *Table) appendRecord(queue *pageQueue, recordBytes int) int {
+	if !t.hasSpace(queue, recordBytes) {
+		start := t.allocatePage()
+		queue.pages = append(queue.pages, page{start: start, end: start})
+	}
+	last := &queue.pages[len(queue.pages)-1]
+	offset := last.end
+	last.end += recordBytes
+	*t.getHeader(offset) = header{recordBytes: uint32(recordBytes), flags: queue.flags}
+	return offset
+}
+
+func (t *Table) allocatePage() (start int) {
+	switch {
+	case len(t.freePages) > 0:
+		start, t.freePages = t.freePages[len(t.freePages)-1], t.freePages[:len(t.freePages)-1]
+	case len(t.releasedPages) > 0:
+		start, t.releasedPages = t.releasedPages[len(t.releasedPages)-1], t.releasedPages[:len(t.releasedPages)-1]
+	default:
+		start = t.unusedOffset
+		t.unusedOffset += t.pageBytes
+	}
+	t.updateResidentBytes()
+	return start
+}
+
+// releaseExcessPages returns the free pages that a larger index has displaced.
+func (t *Table) releaseExcessPages() {
+	for len(t.freePages) > 0 && t.countUsedPages()+len(t.freePages) > t.countAllowedPages() {
+		start := t.freePages[len(t.freePages)-1]
+		t.freePages, t.releasedPages = t.freePages[:len(t.freePages)-1], append(t.releasedPages, start)
+		t.memory.releaseRange(start, start+t.pageBytes)
+	}
+	t.updateResidentBytes()
+}
+
+func (t *Table) updateResidentBytes() {
+	t.residentBytes.Store(int64(t.unusedOffset - len(t.releasedPages)*t.pageBytes + len(t.index.Load().memory.bytes)))
+}
+
+// evictPage frees the oldest page of one queue. Its records that were read move to the main queue,
+// which takes at most one new page.
+func (t *Table) evictPage() {
+	queue := &t.main
+	if len(t.small.pages) > max(1, t.countUsedPages()/smallQueueDivisor) || len(t.main.pages) == 0 {
+		queue = &t.small
+	}
+	victim := queue.pages[0]
+	queue.pages, t.hasEvicted = queue.pages[1:], true
+	var hashes [PrefetchCount]uint64
+	var offsets [PrefetchCount]int
+	for offset := victim.start; offset < victim.end; {
+		count := 0
+		for ; count < PrefetchCount && offset < victim.end; offset += int(t.getHeader(offset).recordBytes) {
+			if t.getHeader(offset).flags&flagRemoved == 0 {
+				hashes[count], offsets[count] = ComputeHash(t.getKey(offset)), offset
+				count++
+			}
+		}
+		t.Prefetch(hashes[:count])
+		for i := range count {
+			t.evictRecord(hashes[i], offsets[i], queue == &t.small)
+		}
+	}
+	t.freePages = append(t.freePages, victim.start)
+}
+
+func (t *Table) evictRecord(hash uint64, offset int, isInSmallQueue bool) {
+	current, tag := t.index.Load(), t.computeTag(hash)
+	position := current.findRecordSlot(tag, offset)
+	slot := current.slots[position].Load()
+	if slot&frequencyMask == 0 {
+		if isInSmallQueue {
+			ghost, fingerprint := current.getGhost(hash)
+			*ghost = fingerprint
+		}
+		t.removeEntry(position, slot)
+		t.evictionCount.Add(1)
+		return
+	}
+	recordBytes := int(t.getHeader(offset).recordBytes)
+	newOffset := t.appendRecord(&t.main, recordBytes)
+	copy(t.records[newOffset:], t.records[offset:offset+recordBytes])
+	t.getHeader(newOffset).flags |= flagMainQueue
+	t.beginWrite(tag)
+	current.slots[position].Store(replaceOffset(slot-frequencyUnit, newOffset))
+	t.endWrite(tag)
+}

@@ -1,0 +1,121 @@
+package entrytable
+
+import "sync/atomic"
+
+// A slot holds, from the top: a tag, a frequency, and a record's offset in units of recordAlignment.
+// The tag's top bits are the slot's home position, so the index grows without reading a record.
+// Zero is an empty slot; no tag is zero.
+const (
+	tagBitCount    = 28
+	tagShift       = 64 - tagBitCount
+	frequencyShift = tagShift - 2
+	frequencyUnit  = 1 << frequencyShift
+	frequencyMask  = 3 << frequencyShift
+	offsetMask     = frequencyUnit - 1
+
+	minIndexBitCount = 8
+	// maxProbeCount bounds the work that keys with colliding hashes cause. Further keys are not stored.
+	maxProbeCount = 1024
+	// indexBytesPerSlot counts a slot and its share of the ghost fingerprints.
+	indexBytesPerSlot = 9
+)
+
+func getOffset(slot uint64) int { return int(slot&offsetMask) * recordAlignment }
+
+func replaceOffset(slot uint64, offset int) uint64 {
+	return slot&^offsetMask | uint64(offset/recordAlignment)
+}
+
+// index is a linear-probing hash table of slots. A reader that races with a removal can miss a key.
+type index struct {
+	memory *mapping
+	slots  []atomic.Uint64
+	// ghosts are fingerprints of keys that recently left the small queue. A later one overwrites an
+	// earlier one, which approximates S3-FIFO's ghost queue without any order.
+	ghosts    []uint16
+	homeShift uint8
+}
+
+func newIndex(bitCount int) (*index, error) {
+	slotCount := 1 << bitCount
+	memory, err := newMapping(slotCount*indexBytesPerSlot, 0)
+	if err != nil {
+		return nil, err
+	}
+	return &index{
+		memory:    memory,
+		slots:     getArray[atomic.Uint64](memory, 0, slotCount),
+		ghosts:    getArray[uint16](memory, slotCount*8, slotCount/2),
+		homeShift: uint8(tagBitCount - bitCount),
+	}, nil
+}
+
+func (x *index) getHome(tag uint64) int { return int(tag >> (x.homeShift & 63)) }
+
+func (x *index) getNext(position int) int { return (position + 1) & (len(x.slots) - 1) }
+
+// findEmptySlot returns the position for a new slot with tag, or -1 after maxProbeCount probes.
+func (x *index) findEmptySlot(tag uint64) int {
+	position := x.getHome(tag)
+	for range maxProbeCount {
+		if x.slots[position].Load() == 0 {
+			return position
+		}
+		position = x.getNext(position)
+	}
+	return -1
+}
+
+// findRecordSlot returns the position of the slot that refers to the live record at offset.
+func (x *index) findRecordSlot(tag uint64, offset int) int {
+	position := x.getHome(tag)
+	for {
+		switch slot := x.slots[position].Load(); {
+		case slot == 0:
+			panic("entrytable: a live record has no slot")
+		case getOffset(slot) == offset:
+			return position
+		}
+		position = x.getNext(position)
+	}
+}
+
+// removeSlot closes the gap by moving later slots back, so the index needs no tombstones.
+func (x *index) removeSlot(gap int) {
+	mask := len(x.slots) - 1
+	for position := x.getNext(gap); ; position = x.getNext(position) {
+		slot := x.slots[position].Load()
+		if slot == 0 {
+			x.slots[gap].Store(0)
+			return
+		}
+		if (position-x.getHome(slot>>tagShift))&mask >= (position-gap)&mask {
+			x.slots[gap].Store(slot)
+			gap = position
+		}
+	}
+}
+
+// buildLargerIndex returns a copy with twice the slots. Both are scanned almost sequentially.
+func (x *index) buildLargerIndex() (*index, error) {
+	larger, err := newIndex(tagBitCount - int(x.homeShift) + 1)
+	if err != nil {
+		return nil, err
+	}
+	// No reader has the new index yet, so it takes plain stores.
+	slots := getArray[uint64](larger.memory, 0, len(larger.slots))
+	for i := range x.slots {
+		if slot := x.slots[i].Load(); slot != 0 {
+			position := larger.getHome(slot >> tagShift)
+			for slots[position] != 0 {
+				position = larger.getNext(position)
+			}
+			slots[position] = slot
+		}
+	}
+	return larger, nil
+}
+
+func (x *index) getGhost(hash uint64) (ghost *uint16, fingerprint uint16) {
+	return &x.ghosts[hash&uint64(len(x.ghosts)-1)], uint16(hash>>48) | 1
+}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package entrytable
+
+func adviseHugePages([]byte, bool) {}

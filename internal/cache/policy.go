@@ -1,0 +1,138 @@
+package cache
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/lookup"
+)
+
+const (
+	// maxAgeToWait is the age above which a stream or a replica is not expected to reach a floor soon.
+	maxAgeToWait = 750 * time.Millisecond
+	// refusalPrefix starts the reason of every refusal by policy.
+	refusalPrefix = "freshness budget exceeded"
+)
+
+// step is one way to improve a key's answer. Each is taken at most once. The first are the fetch kinds.
+type step uint8
+
+const (
+	stepWaitBriefly = step(fetchKindCount) + iota
+	stepWaitLonger
+	stepFinish
+)
+
+// keyTask is the work on one key that had no fresh resident answer. Its item holds the best answer so far.
+type keyTask struct {
+	item *lookup.Item
+	hash uint64
+	// takenSteps has a bit for each step.
+	takenSteps uint16
+	// hasValue says that the key has a value that the stream renews, resident or just fetched.
+	hasValue bool
+	// isOverloaded says that a queue was full. The excess is refused, and never moves to the source.
+	isOverloaded bool
+	// cause is why the last fetch failed.
+	cause string
+
+	lease *lease
+	// isJoined says that lease belongs to another read. needsOwnLease says that such a lease did not suffice.
+	isJoined, needsOwnLease bool
+}
+
+func (t *keyTask) canTake(next step) bool { return t.takenSteps&(1<<next) == 0 }
+
+// selectStep returns the next step for a key of the node's slots whose answer is missing or off target.
+func (r *readState) selectStep(state *tableState, task *keyTask) step {
+	d, item := state.route.dataset, task.item
+	_, leading := state.getLeadingStream()
+	leadingAge := leading.ComputeAge(r.now)
+	isBelowFloor := item.State != lookup.StateAnswered && item.Floor > leading.Position
+	mayWait := isBelowFloor && leadingAge <= maxAgeToWait
+	upstreams := d.loadSurvey(r.now)
+
+	// A fill is useful if its own age is acceptable, or if a stream that is on target will renew it.
+	isFillUseful := upstreams.isWithin(r.now, max(state.limits.Budget, state.limits.MaxStale)) ||
+		leadingAge <= state.targetAge && (state.window != nil || upstreams.isReachable())
+	switch {
+	case task.isOverloaded:
+		return stepFinish
+	case !task.hasValue && isFillUseful && task.canTake(step(fetchFill)):
+		return step(fetchFill)
+	case mayWait && task.canTake(stepWaitBriefly):
+		return stepWaitBriefly
+	case task.canTake(step(fetchRefill)) && upstreams.isReachable() &&
+		(!task.hasValue && isFillUseful && !isBelowFloor || upstreams.canImprove(state, item)):
+		return step(fetchRefill)
+	case d.view != nil && d.view.CanEscalate && task.canTake(step(fetchInputs)) && r.layout.getBaseDataset().loadSurvey(r.now).canImprove(state, item):
+		return step(fetchInputs)
+	case mayWait && task.canTake(stepWaitLonger):
+		return stepWaitLonger
+	case !state.mayEscalate(item):
+		return stepFinish
+	case task.canTake(step(fetchFromOwner)) && task.canTake(step(fetchFromSource)) && !r.batch.IsForwarded && r.layout.findOwner(item.Key) != nil:
+		return step(fetchFromOwner)
+	case task.canTake(step(fetchFromSource)):
+		return step(fetchFromSource)
+	default:
+		return stepFinish
+	}
+}
+
+// mayEscalate lets a degrade path ask the source only if no layer has a value of known age that the
+// session may see. Past max_stale such a value is refused, not replaced.
+func (s *tableState) mayEscalate(item *lookup.Item) bool {
+	policy := s.route.Path.Policy
+	hasLabeledAnswer := item.State == lookup.StateAnswered && item.Moment != freshness.UnknownMoment
+	return policy.MayEscalate() && s.route.dataset.canEscalate() && (policy != freshness.PolicyDegrade || !hasLabeledAnswer)
+}
+
+// refusal is the input and the text of a refusal's reason.
+type refusal struct {
+	moment freshness.Moment
+	// floor is zero unless the key is refused for its floor.
+	floor         freshness.CommitIndex
+	cause, reason string
+}
+
+// applyPolicy keeps the task's answer if it is fresh or may be labeled, and refuses it otherwise.
+func (r *readState) applyPolicy(state *tableState, task *keyTask) {
+	item := task.item
+	status, _ := item.Classify(r.now, r.batch.Reserve)
+	if status == freshness.StatusFresh || status == freshness.StatusDegraded && !r.batch.RequiresFresh {
+		return
+	}
+	next := refusal{moment: item.Moment, cause: task.cause, reason: state.refusal.reason}
+	if _, leading := state.getLeadingStream(); item.State != lookup.StateAnswered {
+		if next.moment = leading.Newest.Moment; item.Floor > leading.Position {
+			next.floor = item.Floor
+		}
+	}
+	if next != state.refusal || next.reason == "" {
+		next.reason = state.describeRefusal(next)
+		state.refusal = next
+	}
+	item.Refuse(next.reason)
+	state.route.counters.add(r.stripeIndex, counterRefusals, 1)
+}
+
+func (s *tableState) describeRefusal(refused refusal) string {
+	age := "unknown"
+	if refused.moment != freshness.UnknownMoment {
+		age = refused.moment.ComputeAge(s.now).Round(time.Millisecond).String()
+	}
+	reason := fmt.Sprintf("%s: path=%s age=%s budget=%v policy=%s", refusalPrefix, s.route.Path.Name, age, s.limits.Budget, s.route.Path.Policy)
+	if s.limits.MaxStale > 0 {
+		reason += fmt.Sprintf(" max_stale=%v", s.limits.MaxStale)
+	}
+	if refused.floor != 0 {
+		_, leading := s.getLeadingStream()
+		reason += fmt.Sprintf(": position=%d is below the session's floor=%d", leading.Position, refused.floor)
+	}
+	if refused.cause == "" {
+		return reason + ": no upstream is recent enough"
+	}
+	return reason + ": " + refused.cause
+}

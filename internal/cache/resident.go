@@ -1,0 +1,136 @@
+package cache
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/cache/entrytable"
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/lookup"
+)
+
+var oversizeReason = fmt.Sprintf("the values of one read exceed the limit of %d bytes", keyspace.MaxReadBytes)
+
+// readState is the reusable state of one read.
+type readState struct {
+	// stripeIndex selects counters that other processors rarely write.
+	stripeIndex int
+	layout      *layout
+	batch       *lookup.Batch
+	now         clock.Time
+	// tables holds the tables that the current pass has met.
+	tables     []tableState
+	valueBytes int
+	hashes     [entrytable.PrefetchCount]uint64
+}
+
+func (c *Cache) beginRead(batch *lookup.Batch) *readState {
+	r := c.readStates.Get().(*readState)
+	r.layout, r.batch, r.valueBytes = c.layout.Load(), batch, 0
+	// This reading only selects among true answers. The caller classifies them with a later one.
+	r.now = c.env.Clock.Now()
+	return r
+}
+
+func (c *Cache) endRead(r *readState) {
+	r.endPass()
+	r.layout, r.batch = nil, nil
+	c.readStates.Put(r)
+}
+
+// endPass publishes the pass's counts and discards its coverage.
+func (r *readState) endPass() {
+	for i := range r.tables {
+		state := &r.tables[i]
+		state.route.counters.add(r.stripeIndex, counterHits, state.hitCount)
+		state.route.counters.add(r.stripeIndex, counterMisses, state.missCount)
+	}
+	r.tables = r.tables[:0]
+}
+
+// findTableState returns the state of item's table, which is valid until the next call, or marks the
+// item invalid and returns nil.
+func (r *readState) findTableState(item *lookup.Item) *tableState {
+	for i := range r.tables {
+		if prefix := r.tables[i].route.keyPrefix; len(item.Key) >= len(prefix) && string(item.Key[:len(prefix)]) == prefix && len(item.Key) <= keyspace.MaxKeyBytes {
+			return &r.tables[i]
+		}
+	}
+	table, err := r.layout.config.ResolveKey(item.Key)
+	if err != nil {
+		item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+		return nil
+	}
+	r.tables = slices.Grow(r.tables, 1)[:len(r.tables)+1]
+	state := &r.tables[len(r.tables)-1]
+	state.load(&r.layout.tables[table.Index], r.batch, r.now)
+	return state
+}
+
+// readEntry answers item from its entry, if it can, and reports whether there is one. Only keys of the
+// node's slots have entries, so a hit needs no slot computation.
+func (r *readState) readEntry(state *tableState, item *lookup.Item, hash uint64) (isResident bool) {
+	var entry entrytable.Entry
+	if !r.layout.store.table.Get(hash, item.Key, &entry, r.batch.CopyBytes) || entry.Generation != state.generation {
+		return false
+	}
+	state.answerItem(item, &entry)
+	return true
+}
+
+// ReadResident implements lookup.Reader.
+func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
+	r := c.beginRead(batch)
+	isComplete = true
+	for items := range slices.Chunk(batch.Items, entrytable.PrefetchCount) {
+		for i := range items {
+			r.hashes[i] = entrytable.ComputeHash(items[i].Key)
+		}
+		if len(items) > 1 {
+			r.layout.store.table.Prefetch(r.hashes[:len(items)])
+		}
+		for i := range items {
+			if items[i].State == lookup.StatePending && !r.readResidentItem(&items[i], r.hashes[i]) {
+				isComplete = false
+			}
+		}
+	}
+	c.endRead(r)
+	return isComplete
+}
+
+// readResidentItem reports whether item has its outcome.
+func (r *readState) readResidentItem(item *lookup.Item, hash uint64) bool {
+	state := r.findTableState(item)
+	if state == nil {
+		return true
+	}
+	if r.valueBytes > keyspace.MaxReadBytes {
+		item.Refuse(oversizeReason)
+		return true
+	}
+	isResident := r.readEntry(state, item, hash)
+	if state.isComplete(item) {
+		state.hitCount++
+	} else {
+		state.missCount++
+		task := keyTask{item: item, hasValue: isResident}
+		if !isResident && !r.layout.holdsKey(item.Key) || r.selectStep(state, &task) != stepFinish {
+			item.Answer = lookup.Answer{}
+			return false
+		}
+		r.applyPolicy(state, &task)
+	}
+	r.countValue(item)
+	return true
+}
+
+// countValue refuses item if its value takes the read past keyspace.MaxReadBytes.
+func (r *readState) countValue(item *lookup.Item) {
+	if r.valueBytes += len(item.Value); r.valueBytes > keyspace.MaxReadBytes {
+		item.Refuse(oversizeReason)
+	}
+}
+
+func (l *layout) holdsKey(key []byte) bool { return l.self.Slots.Contains(keyspace.ComputeSlot(key)) }

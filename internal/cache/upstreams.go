@@ -1,0 +1,161 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+const (
+	// While a stream lags, its upstream and the first maxSurveyedCount candidates are asked for their
+	// status every statusInterval.
+	maxSurveyedCount = 6
+	statusInterval   = 150 * time.Millisecond
+	statusTimeout    = time.Second
+	// maxSurveyAge discards a survey that this process was too slow to renew, as after a pause.
+	maxSurveyAge = 300 * time.Millisecond
+)
+
+// upstream is a replica or a view builder that holds the slots of a dataset.
+type upstream struct {
+	node topology.Node
+	peer *routing.Peer
+	// status is nil until it is measured, and has position zero if the node did not answer.
+	status      atomic.Pointer[stream.Status]
+	isMeasuring atomic.Bool
+}
+
+// listUpstreams returns local nodes first, and within a region those that hold no more than slots.
+func (c *Cache) listUpstreams(current *layout, role topology.Role, slots keyspace.SlotRange) []*upstream {
+	nodes := stream.OrderByPreference(current.placement, current.self, current.placement.ListHolders(role, slots))
+	var upstreams []*upstream
+	for _, isLocal := range []bool{true, false} {
+		for _, isExact := range []bool{true, false} {
+			for _, node := range nodes {
+				if (node.Region == current.self.Region) == isLocal && (node.Slots == slots) == isExact {
+					upstreams = append(upstreams, &upstream{node: node, peer: c.pool.GetPeer(node.NodeAddress)})
+				}
+			}
+		}
+	}
+	return upstreams
+}
+
+func (d *dataset) listCandidates() []stream.Candidate {
+	var candidates []stream.Candidate
+	for _, candidate := range *d.upstreams.Load() {
+		candidates = append(candidates, stream.Candidate{Node: candidate.node})
+	}
+	return candidates
+}
+
+// orderPeers puts the stream's upstream first, because it is the nearest that is known to keep up and
+// is never behind the stream. Only a candidate that was measured to be clearly younger precedes it.
+func (d *dataset) orderPeers() []*routing.Peer {
+	upstreams, current, measured := *d.upstreams.Load(), d.follower.GetUpstream(), d.survey.Load()
+	peers := make([]*routing.Peer, 0, len(upstreams))
+	for _, candidate := range upstreams {
+		if current != nil && candidate.node.Name == current.Name {
+			peers = slices.Insert(peers, 0, candidate.peer)
+		} else {
+			peers = append(peers, candidate.peer)
+		}
+	}
+	if measured != nil && measured.moment > d.tracker.Load().Newest.Moment+freshness.Moment(maxAgeToWait) {
+		if position := slices.Index(peers, measured.youngest); position > 0 {
+			peers = slices.Insert(slices.Delete(peers, position, position+1), 0, measured.youngest)
+		}
+	}
+	return peers
+}
+
+// survey is the best that any upstream of a lagging stream can offer. It keeps reads that no upstream
+// can answer from reaching them. A nil survey means that any of them may be able to.
+type survey struct {
+	takenAt  clock.Time
+	position freshness.CommitIndex
+	moment   freshness.Moment
+	youngest *routing.Peer
+}
+
+func (d *dataset) loadSurvey(now clock.Time) *survey {
+	if measured := d.survey.Load(); measured != nil && now.Sub(measured.takenAt) <= maxSurveyAge {
+		return measured
+	}
+	return nil
+}
+
+func (s *survey) isReachable() bool { return s == nil || s.position > 0 }
+
+func (s *survey) isWithin(now clock.Time, maxAge time.Duration) bool {
+	return s == nil || s.moment.ComputeAge(now) <= maxAge
+}
+
+// canImprove reports whether an upstream may have an answer that item lacks.
+func (s *survey) canImprove(state *tableState, item *lookup.Item) bool {
+	if s == nil {
+		return true
+	}
+	maxAge := state.targetAge
+	if item.State != lookup.StateAnswered || item.Moment == freshness.UnknownMoment {
+		maxAge = max(maxAge, state.limits.MaxStale)
+	}
+	return s.isWithin(state.now, maxAge) && (item.Floor <= s.position || s.isWithin(state.now, maxAgeToWait))
+}
+
+// surveyUpstreams renews the dataset's survey from the statuses that have arrived, and asks for new ones.
+func (d *dataset) surveyUpstreams(isLagging bool, now clock.Time) {
+	if !isLagging {
+		if d.survey.Load() != nil {
+			d.survey.Store(nil)
+		}
+		return
+	}
+	isRestart := time.Since(d.lastSurveyAt) > maxSurveyAge
+	d.lastSurveyAt = time.Now()
+	current := cmp.Or(d.follower.GetUpstream(), &topology.Node{})
+	next := &survey{takenAt: now}
+	for rank, candidate := range *d.upstreams.Load() {
+		if rank >= maxSurveyedCount && candidate.node.Name != current.Name {
+			continue
+		}
+		if isRestart {
+			candidate.status.Store(nil)
+		}
+		if !candidate.isMeasuring.Swap(true) {
+			d.cache.startGoroutine(func() { d.measureUpstream(candidate) })
+		}
+		status := candidate.status.Load()
+		if status == nil || next == nil {
+			next = nil
+			continue
+		}
+		if next.position = max(next.position, status.Position); status.Moment > next.moment {
+			next.moment, next.youngest = status.Moment, candidate.peer
+		}
+	}
+	d.survey.Store(next)
+}
+
+func (d *dataset) measureUpstream(candidate *upstream) {
+	defer candidate.isMeasuring.Store(false)
+	ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)
+	defer cancel()
+	status, err := stream.FetchStatus(ctx, d.cache.env.Clock, candidate.peer, &d.request)
+	if err != nil {
+		status = stream.Status{}
+	}
+	candidate.status.Store(&status)
+	watch.Sleep(d.ctx, statusInterval-monitorInterval)
+}
