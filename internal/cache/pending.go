@@ -3,7 +3,6 @@ package cache
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/cache/entrytable"
@@ -224,5 +223,5 @@ func (t *keyTask) applyLease(state *tableState) {
 
 // isOwnerUnreachable reports whether a fetch from the owner failed early enough to ask the source instead.
 func (l *lease) isOwnerUnreachable() bool {
-	return l.failure != "" && !strings.HasPrefix(l.failure, refusalPrefix) && !l.call.hasTimedOut
+	return l.failure != "" && !isPolicyRefusal(l.failure) && !l.call.hasTimedOut
 }

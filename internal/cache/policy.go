@@ -1,7 +1,9 @@
 package cache
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/freshness"
@@ -11,8 +13,9 @@ import (
 const (
 	// maxAgeToWait is the age above which a stream or a replica is not expected to reach a floor soon.
 	maxAgeToWait = 750 * time.Millisecond
-	// refusalPrefix starts the reason of every refusal by policy.
-	refusalPrefix = "freshness budget exceeded"
+	// One of these starts the reason of every refusal by policy.
+	ageRefusalPrefix   = "freshness budget exceeded"
+	floorRefusalPrefix = "session floor not reached"
 )
 
 // step is one way to improve a key's answer. Each is taken at most once. The first are the fetch kinds.
@@ -118,21 +121,26 @@ func (r *readState) applyPolicy(state *tableState, task *keyTask) {
 	state.route.counters.add(r.stripeIndex, counterRefusals, 1)
 }
 
+func isPolicyRefusal(reason string) bool {
+	return strings.HasPrefix(reason, ageRefusalPrefix) || strings.HasPrefix(reason, floorRefusalPrefix)
+}
+
 func (s *tableState) describeRefusal(refused refusal) string {
+	if isPolicyRefusal(refused.cause) {
+		// The slot's owner has already described it.
+		return refused.cause
+	}
 	age := "unknown"
 	if refused.moment != freshness.UnknownMoment {
 		age = refused.moment.ComputeAge(s.now).Round(time.Millisecond).String()
 	}
-	reason := fmt.Sprintf("%s: path=%s age=%s budget=%v policy=%s", refusalPrefix, s.route.Path.Name, age, s.limits.Budget, s.route.Path.Policy)
+	prefix, details := ageRefusalPrefix, fmt.Sprintf("path=%s age=%s budget=%v policy=%s", s.route.Path.Name, age, s.limits.Budget, s.route.Path.Policy)
 	if s.limits.MaxStale > 0 {
-		reason += fmt.Sprintf(" max_stale=%v", s.limits.MaxStale)
+		details += fmt.Sprintf(" max_stale=%v", s.limits.MaxStale)
 	}
 	if refused.floor != 0 {
 		_, leading := s.getLeadingStream()
-		reason += fmt.Sprintf(": position=%d is below the session's floor=%d", leading.Position, refused.floor)
+		prefix, details = floorRefusalPrefix, fmt.Sprintf("%s position=%d floor=%d", details, leading.Position, refused.floor)
 	}
-	if refused.cause == "" {
-		return reason + ": no upstream is recent enough"
-	}
-	return reason + ": " + refused.cause
+	return fmt.Sprintf("%s: %s: %s", prefix, details, cmp.Or(refused.cause, "no upstream is recent enough"))
 }

@@ -14,15 +14,17 @@ import (
 	"github.com/betterfield/freshpath/internal/routing"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/topology"
-	"github.com/betterfield/freshpath/internal/watch"
 )
 
 const (
 	// While a stream lags, its upstream and the first maxSurveyedCount candidates are asked for their
 	// status every statusInterval.
 	maxSurveyedCount = 6
-	statusInterval   = 150 * time.Millisecond
+	statusInterval   = 100 * time.Millisecond
 	statusTimeout    = time.Second
+	// While a view's stream keeps up, its first maxVerifiedCount builders are asked every verifyInterval.
+	maxVerifiedCount = 3
+	verifyInterval   = 2 * time.Second
 	// maxSurveyAge discards a survey that this process was too slow to renew, as after a pause.
 	maxSurveyAge = 300 * time.Millisecond
 )
@@ -34,6 +36,10 @@ type upstream struct {
 	// status is nil until it is measured, and has position zero if the node did not answer.
 	status      atomic.Pointer[stream.Status]
 	isMeasuring atomic.Bool
+	// hasDefinition says that the node's last status was for the dataset's definition of its view.
+	hasDefinition atomic.Bool
+	// measuredAt belongs to the goroutine of Cache.Run.
+	measuredAt time.Time
 }
 
 // listUpstreams returns local nodes first, and within a region those that hold no more than slots.
@@ -62,13 +68,14 @@ func (d *dataset) listCandidates() []stream.Candidate {
 
 // orderPeers puts the stream's upstream first, because it is the nearest that is known to keep up and
 // is never behind the stream. Only a candidate that was measured to be clearly younger precedes it.
+// A read names no definition, so a view builder is listed only if it accepts the dataset's.
 func (d *dataset) orderPeers() []*routing.Peer {
 	upstreams, current, measured := *d.upstreams.Load(), d.follower.GetUpstream(), d.survey.Load()
 	peers := make([]*routing.Peer, 0, len(upstreams))
 	for _, candidate := range upstreams {
 		if current != nil && candidate.node.Name == current.Name {
 			peers = slices.Insert(peers, 0, candidate.peer)
-		} else {
+		} else if d.view == nil || candidate.hasDefinition.Load() {
 			peers = append(peers, candidate.peer)
 		}
 	}
@@ -120,6 +127,7 @@ func (d *dataset) surveyUpstreams(isLagging bool, now clock.Time) {
 		if d.survey.Load() != nil {
 			d.survey.Store(nil)
 		}
+		d.verifyDefinitions()
 		return
 	}
 	isRestart := time.Since(d.lastSurveyAt) > maxSurveyAge
@@ -133,9 +141,7 @@ func (d *dataset) surveyUpstreams(isLagging bool, now clock.Time) {
 		if isRestart {
 			candidate.status.Store(nil)
 		}
-		if !candidate.isMeasuring.Swap(true) {
-			d.cache.startGoroutine(func() { d.measureUpstream(candidate) })
-		}
+		d.startMeasurement(candidate, statusInterval)
 		status := candidate.status.Load()
 		if status == nil || next == nil {
 			next = nil
@@ -148,14 +154,35 @@ func (d *dataset) surveyUpstreams(isLagging bool, now clock.Time) {
 	d.survey.Store(next)
 }
 
-func (d *dataset) measureUpstream(candidate *upstream) {
-	defer candidate.isMeasuring.Store(false)
-	ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)
-	defer cancel()
-	status, err := stream.FetchStatus(ctx, d.cache.env.Clock, candidate.peer, &d.request)
-	if err != nil {
-		status = stream.Status{}
+// verifyDefinitions keeps hasDefinition current for the view builders that a fill can be hedged to.
+func (d *dataset) verifyDefinitions() {
+	if d.view == nil {
+		return
 	}
-	candidate.status.Store(&status)
-	watch.Sleep(d.ctx, statusInterval-monitorInterval)
+	for rank, candidate := range *d.upstreams.Load() {
+		if rank < maxVerifiedCount {
+			d.startMeasurement(candidate, verifyInterval)
+		} else {
+			candidate.hasDefinition.Store(false)
+		}
+	}
+}
+
+// startMeasurement asks candidate for its status, unless it was asked within interval or has yet to reply.
+func (d *dataset) startMeasurement(candidate *upstream, interval time.Duration) {
+	if time.Since(candidate.measuredAt) < interval && candidate.status.Load() != nil || candidate.isMeasuring.Swap(true) {
+		return
+	}
+	candidate.measuredAt = time.Now()
+	d.cache.startGoroutine(func() {
+		defer candidate.isMeasuring.Store(false)
+		ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)
+		defer cancel()
+		status, err := stream.FetchStatus(ctx, d.cache.env.Clock, candidate.peer, &d.request)
+		if err != nil {
+			status = stream.Status{}
+		}
+		candidate.hasDefinition.Store(err == nil)
+		candidate.status.Store(&status)
+	})
 }

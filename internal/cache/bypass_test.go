@@ -1,0 +1,79 @@
+package cache
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/lookup"
+)
+
+func getWindows(c *Cache) map[string]streamStatus {
+	return c.GetStatus().Details["bypass_windows"].(map[string]streamStatus)
+}
+
+func TestBypassKeepsLaggingPathFresh(t *testing.T) {
+	for form, expectedEscalations := range map[string]int64{"values": 0, "hashes": 2} {
+		t.Run(form, func(t *testing.T) {
+			runWithCluster(t, "escalation: {bypass_form: "+form+"}\n", 2, func(t *testing.T, c *testCluster) {
+				c.requireFresh(1, "order:changed", 0)
+				c.requireFresh(1, "order:unchanged", 0)
+				setLag(c.replicas, time.Minute)
+				c.model.commitWrite("order:changed", "1")
+				c.model.commitWrite("order:changed-missing", "1")
+				time.Sleep(20 * time.Second)
+				for range 2 {
+					for _, key := range []string{"order:changed", "order:unchanged", "order:changed-missing", "order:missing"} {
+						require.Equal(t, strings.Contains(key, ":changed"), c.requireFresh(1, key, 0).Found)
+					}
+					time.Sleep(5 * time.Second)
+				}
+				require.Equal(t, expectedEscalations, c.source.keyCount.Load())
+				require.Equal(t, "cache-0", getWindows(c.caches[1])["order_status"].Upstream)
+				require.EqualValues(t, 4, c.sourceLog.subscriptionCount.Load(), "one for each path")
+				_, err := c.caches[1].env.Metrics.(prometheus.Gatherer).Gather()
+				require.NoError(t, err)
+
+				time.Sleep(time.Minute)
+				require.Zero(t, getWindows(c.caches[1])["strict"].ChangeCount)
+				setLag(c.replicas, 0)
+				time.Sleep(3 * time.Second)
+				require.Empty(t, getWindows(c.caches[1]))
+				require.Zero(t, c.sourceLog.subscriptionCount.Load())
+			})
+		})
+	}
+}
+
+func TestTruncatedBypassProvesNothing(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		c.requireFresh(0, "strict:a", 0)
+		setLag(c.replicas, time.Minute)
+		c.sourceLog.skipsLog.Store(true)
+		time.Sleep(tickInterval)
+		c.model.commitWrite("strict:a", "1")
+		time.Sleep(5 * time.Second)
+		require.Equal(t, lookup.StateRefused, c.readKey(0, "strict:a", 0).State)
+	})
+}
+
+func TestAutoFormSwitchesToHashesOnNarrowLink(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		c.requireFresh(0, "strict:a", 0)
+		setLag(c.replicas, time.Minute)
+		c.sourceLog.bytesPerSecond.Store(400 << 10)
+		for i := range 500 {
+			c.model.commitWrite(fmt.Sprint("strict:", i), strings.Repeat("v", 8<<10))
+			time.Sleep(10 * time.Millisecond)
+			c.requireFresh(0, "strict:a", 0)
+		}
+		require.Equal(t, config.BypassHashes, getWindows(c.caches[0])["strict"].Form)
+		time.Sleep(3 * minHashesDuration)
+		require.Equal(t, config.BypassValues, getWindows(c.caches[0])["strict"].Form)
+	})
+}
