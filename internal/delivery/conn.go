@@ -48,7 +48,9 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 		return 0, err
 	}
 	byteCount, err := c.socket.tryWrite(data)
-	c.writtenBytes.Add(uint64(byteCount))
+	if writtenBytes := c.writtenBytes.Add(uint64(byteCount)); byteCount < len(data) {
+		c.guard.truncateMarks(writtenBytes)
+	}
 	return byteCount, err
 }
 

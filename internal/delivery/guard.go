@@ -64,6 +64,15 @@ func (g *guard) addMark(added mark) {
 	g.marks = append(g.marks, added)
 }
 
+// truncateMarks forgets the output past endOffset, which the kernel did not accept.
+func (g *guard) truncateMarks(endOffset uint64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for i := range g.marks {
+		g.marks[i].endOffset = min(g.marks[i].endOffset, endOffset)
+	}
+}
+
 // trackOutput records that the stream up to endOffset expires at c.expiresAt.
 func (c *Conn) trackOutput(endOffset uint64, now clock.Time) {
 	g := &c.guard

@@ -69,8 +69,8 @@ type job struct {
 	deadline   time.Time
 	keyStorage []byte
 	// isReading says that batch belongs to the goroutine that runs ReadPending.
-	isReading               atomic.Bool
-	queuedBytes, valueBytes int
+	isReading                          atomic.Bool
+	queuedBytes, writeCost, valueBytes int
 }
 
 var jobPool = sync.Pool{New: func() any { return new(job) }}
@@ -123,13 +123,14 @@ func (j *job) retainKeys() {
 	}
 }
 
-// estimateBytes returns the memory of j without the values that it reads.
-func (j *job) estimateBytes() int {
-	byteCount := len(j.keyStorage) + len(j.literals) + len(j.commands)*int(unsafe.Sizeof(command{})) + len(j.batch.Items)*int(unsafe.Sizeof(lookup.Item{}))
+// measureSize sets writeCost, and queuedBytes, which omits the values that j reads.
+func (j *job) measureSize() {
+	j.writeCost = 0
 	for _, w := range j.writes {
-		byteCount += countRequestBytes(&w.request)
+		j.writeCost += computeRequestCost(&w.request)
 	}
-	return byteCount
+	j.queuedBytes = j.writeCost + len(j.keyStorage) + len(j.literals) +
+		len(j.commands)*int(unsafe.Sizeof(command{})) + len(j.batch.Items)*int(unsafe.Sizeof(lookup.Item{}))
 }
 
 // discardAnswers frees the values of j. Its keys are read again when their turn comes.

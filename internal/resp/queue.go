@@ -11,9 +11,11 @@ import (
 
 // A connection's input is not read while its queue is past one of the first three limits.
 const (
-	maxQueuedJobs   = 1024
-	maxQueuedWrites = 4096
-	maxQueuedBytes  = 64 << 20
+	maxQueuedJobs  = 1024
+	maxQueuedBytes = 64 << 20
+	// maxQueuedWriteCost is about 4,096 small writes. It slows a pipelining feed to the pace of the
+	// source before its commits time out in the forwarder's queue.
+	maxQueuedWriteCost = 1 << 20
 	// maxQueuedValueBytes bounds the values that wait for their turn. Further ones are read again then.
 	maxQueuedValueBytes = 16 << 20
 )
@@ -34,9 +36,9 @@ type queue struct {
 	// progressed wakes the draining goroutine and shrank the connection's. Each holds one signal.
 	progressed, shrank chan struct{}
 
-	mutex                 sync.Mutex
-	jobs                  []*job
-	byteCount, writeCount int
+	mutex                sync.Mutex
+	jobs                 []*job
+	byteCount, writeCost int
 	// heldWrites are not submitted yet. The first waits for an earlier read, the others for the first.
 	heldWrites []*write
 	// encodedSequence is the number of the first command whose reply is not made.
@@ -61,7 +63,7 @@ func (q *queue) appendFloors(floors pathFloors) pathFloors {
 func (q *queue) isFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.jobs) >= maxQueuedJobs || q.writeCount >= maxQueuedWrites || q.byteCount >= maxQueuedBytes
+	return len(q.jobs) >= maxQueuedJobs || q.writeCost >= maxQueuedWriteCost || q.byteCount >= maxQueuedBytes
 }
 
 func (q *queue) waitForSpace(ctx context.Context) error {
@@ -84,7 +86,7 @@ func (c *connection) enqueueJob(j *job, isComplete bool) {
 	}
 	j.deadline = time.Now().Add(commandTimeout)
 	j.retainKeys()
-	j.queuedBytes = j.estimateBytes()
+	j.measureSize()
 	c.hazards.recordJob(j)
 	if isComplete {
 		q.accountValues(j)
@@ -121,7 +123,7 @@ func (c *connection) appendJob(j *job) (isFirst bool) {
 	}
 	q.jobs = append(q.jobs, j)
 	q.byteCount += j.queuedBytes
-	q.writeCount += len(j.writes)
+	q.writeCost += j.writeCost
 	for _, w := range j.writes {
 		w.deadline = j.deadline
 		if len(q.heldWrites) == 0 && w.barrierSequence <= q.encodedSequence {
@@ -199,7 +201,7 @@ func (c *connection) advanceQueue() (jobs []*job, isDrained bool) {
 		}
 		q.jobs[0], q.jobs = nil, q.jobs[1:]
 		q.byteCount -= j.queuedBytes
-		q.writeCount -= len(j.writes)
+		q.writeCost -= j.writeCost
 		q.valueBytes.Add(-int64(j.valueBytes))
 		j.release()
 		signal(q.shrank)

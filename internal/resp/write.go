@@ -7,10 +7,11 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/commit"
 )
+
+const keyCost = 128
 
 // writeReply selects the reply of a committed write.
 type writeReply uint8
@@ -147,8 +148,9 @@ func describeConflicts(conflicts []commit.Condition) string {
 	return string(text)
 }
 
-func countRequestBytes(request *commit.Request) int {
-	byteCount := len(request.ID) + (len(request.Conditions)+len(request.Writes))*int(unsafe.Sizeof(commit.Write{}))
+// computeRequestCost returns the bytes of request, plus keyCost for it and for each of its keys.
+func computeRequestCost(request *commit.Request) int {
+	byteCount := len(request.ID) + (1+len(request.Conditions)+len(request.Writes))*keyCost
 	for _, condition := range request.Conditions {
 		byteCount += len(condition.Key)
 	}
