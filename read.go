@@ -33,6 +33,8 @@ type Result struct {
 	Age time.Duration
 	// TTL is how long the answer stays inside its budget.
 	TTL time.Duration
+	// MeasuredAt is when Age and TTL were true. The answer expires at MeasuredAt.Add(TTL).
+	MeasuredAt time.Time
 	// Degraded labels an answer that is past its budget. Only degrade paths give one.
 	Degraded bool
 	// Err matches ErrStale if the key was refused. The other fields are then zero.
@@ -178,6 +180,8 @@ func (s *Session) finishRead(state *readState, keys []string, results []Result) 
 		}
 	}
 	s.mutex.Unlock()
+	// measuredAt is read first, so that the ages are upper bounds at that time too.
+	measuredAt := time.Now()
 	now := s.client.clock.Now()
 	for i := range items {
 		answer := &items[i].Answer
@@ -186,7 +190,7 @@ func (s *Session) finishRead(state *readState, keys []string, results []Result) 
 		} else {
 			results[i] = Result{
 				Value: answer.Value, Found: answer.Found, Version: uint64(answer.Version), AsOf: uint64(answer.AsOf),
-				Age: age, TTL: answer.Limits.ComputeTTL(age), Degraded: status == freshness.StatusDegraded,
+				Age: age, TTL: answer.Limits.ComputeTTL(age), MeasuredAt: measuredAt, Degraded: status == freshness.StatusDegraded,
 			}
 		}
 		answer.Value = nil

@@ -98,6 +98,9 @@ func (s *clientSession) Read(ctx context.Context, answers []history.Answer) (mea
 		default:
 			answer.Status = history.StatusFresh
 		}
+		if result.Err == nil {
+			measuredAt = result.MeasuredAt
+		}
 		answer.Found, answer.Value, answer.Version, answer.AsOf, answer.Age = result.Found, result.Value, result.Version, result.AsOf, result.Age
 	}
 	return measuredAt, err
