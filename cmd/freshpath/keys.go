@@ -107,7 +107,11 @@ func (c *getCommand) Run(ctx context.Context) error {
 		return exitError{errors.New("--budget must be positive, and --raw and --json exclude each other"), exitUsage}
 	}
 	return c.runSession(ctx, func(session *freshpath.Session) error {
-		results, err := session.GetMany(ctx, c.Keys, freshpath.WithBudget(c.Budget))
+		var options []freshpath.ReadOption
+		if c.Budget > 0 {
+			options = append(options, freshpath.WithBudget(c.Budget))
+		}
+		results, err := session.GetMany(ctx, c.Keys, options...)
 		if err != nil {
 			return err
 		}

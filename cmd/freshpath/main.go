@@ -84,6 +84,6 @@ func runCommand(arguments []string) (exitCode int) {
 type versionCommand struct{}
 
 func (versionCommand) Run() error {
-	fmt.Printf("freshpath %s %s %s/%s\n", node.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	return nil
+	_, err := fmt.Printf("freshpath %s %s %s/%s\n", node.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return err
 }
