@@ -344,9 +344,10 @@ func (c *testCluster) readBatch(cacheIndex int, batch *lookup.Batch) (outcomes [
 	lookup.Read(c.t.Context(), c.caches[cacheIndex], batch)
 	for i := range batch.Items {
 		item := &batch.Items[i]
-		if item.State == lookup.StatePending {
+		switch item.State {
+		case lookup.StatePending:
 			c.t.Errorf("key=%s is still pending", item.Key)
-		} else if item.State == lookup.StateAnswered {
+		case lookup.StateAnswered:
 			if err := c.model.checkAnswer(item); err != nil {
 				c.t.Error(err)
 			}

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// MinBytes and MaxBytes bound the byte limit of a Table.
+	// MinBytes is the smallest byte limit of a Table.
 	MinBytes = 64 << 10
+	// MaxBytes is the largest byte limit of a Table.
 	MaxBytes = (offsetMask + 1) * recordAlignment
 
 	// A page is at most 1/minPageCount of the limit. A record that exceeds a page is not stored.
