@@ -34,6 +34,8 @@ func TestFilterSelectsChanges(t *testing.T) {
 		{Filter{Slots: keyspace.AllSlots}, 2, []string{"stock:{b}:1"}},
 		{Filter{Slots: keyspace.AllSlots, Tables: []string{"price"}}, 0, []string{"price:{a}:1"}},
 		{Filter{Slots: keyspace.SlotRange{Start: slot, End: slot + 1}}, 0, []string{"stock:{b}:1"}},
+		{Filter{Slots: keyspace.AllSlots, Partition: Partition{Tables: []string{"price"}}}, 0, []string{"stock:{b}:1"}},
+		{Filter{Slots: keyspace.AllSlots, Partition: Partition{Tables: []string{"stock"}, Slots: keyspace.AllSlots}}, 2, []string{"stock:{b}:1"}},
 		{Filter{IncludesPrivate: true}, 0, []string{"\x00state"}},
 	} {
 		require.Equal(t, test.expected, listKeys(test.filter.AppendMatches(nil, buildBatch(), test.after)), "%+v", test.filter)

@@ -28,10 +28,29 @@ type Filter struct {
 	Slots keyspace.SlotRange
 	// Tables lists the selected tables. Empty selects all.
 	Tables []string
+	// Partition narrows the selection of some tables.
+	Partition Partition
 	// IncludesPrivate selects private keys too, whatever their slot. It never crosses a subscription.
 	IncludesPrivate bool
 	// HashesOnly replaces each selected change by one of KindKeyHash.
 	HashesOnly bool
+}
+
+// Partition excludes the keys of Tables that have a hash tag and lie outside Slots. A view builder
+// needs no such input, because its output row has the same tag. An input without a tag can have its
+// output row in any slot.
+type Partition struct {
+	Tables []string
+	Slots  keyspace.SlotRange
+}
+
+func (p *Partition) excludesChange(change *Change) bool {
+	return len(p.Tables) > 0 && !p.Slots.Contains(change.Slot) && containsTableOf(p.Tables, change.Key) && keyspace.GetHashTag(change.Key) != nil
+}
+
+func containsTableOf(tables []string, key []byte) bool {
+	table := keyspace.GetTable(key)
+	return slices.ContainsFunc(tables, func(name string) bool { return name == string(table) })
 }
 
 // Matches reports whether f selects change. A hash has no table, so only its slot is compared.
@@ -42,14 +61,7 @@ func (f *Filter) Matches(change *Change) bool {
 	if keyspace.IsPrivate(change.Key) {
 		return f.IncludesPrivate
 	}
-	if !f.Slots.Contains(change.Slot) {
-		return false
-	}
-	if len(f.Tables) == 0 {
-		return true
-	}
-	table := keyspace.GetTable(change.Key)
-	return slices.ContainsFunc(f.Tables, func(selected string) bool { return selected == string(table) })
+	return f.Slots.Contains(change.Slot) && (len(f.Tables) == 0 || containsTableOf(f.Tables, change.Key)) && !f.Partition.excludesChange(change)
 }
 
 // AppendMatches appends to output the changes of input that f selects and whose Index exceeds after.

@@ -64,10 +64,8 @@ func IsPrivate(key []byte) bool { return len(key) > 0 && key[0] == PrivatePrefix
 
 // ComputeSlot returns the CRC16 of the key's non-empty {hash tag}, or else of the key, modulo SlotCount.
 func ComputeSlot(key []byte) Slot {
-	if openIndex := bytes.IndexByte(key, '{'); openIndex >= 0 {
-		if tagLength := bytes.IndexByte(key[openIndex+1:], '}'); tagLength > 0 {
-			key = key[openIndex+1 : openIndex+1+tagLength]
-		}
+	if tag := GetHashTag(key); tag != nil {
+		key = tag
 	}
 	var checksum uint16
 	for _, b := range key {

@@ -57,11 +57,9 @@ type Request struct {
 
 func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(buffer, sentAt), r.Dataset), r.Definition)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, r.Filter.Slots.Start), r.Filter.Slots.End)
-	buffer = codec.AppendUint(codec.AppendBool(buffer, r.Filter.HashesOnly), len(r.Filter.Tables))
-	for _, table := range r.Filter.Tables {
-		buffer = codec.AppendBytes(buffer, table)
-	}
+	buffer = appendSelection(buffer, r.Filter.Slots, r.Filter.Tables)
+	buffer = appendSelection(buffer, r.Filter.Partition.Slots, r.Filter.Partition.Tables)
+	buffer = codec.AppendBool(buffer, r.Filter.HashesOnly)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.From), r.Reset)
 	return codec.AppendBytes(codec.AppendUint(buffer, r.IdleInterval), r.Ticket)
 }
@@ -70,17 +68,31 @@ func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err erro
 	decoder := codec.NewDecoder(payload)
 	sentAt = clock.Time(decoder.ReadUint())
 	request.Dataset, request.Definition = decoder.ReadString(), decoder.ReadString()
-	request.Filter.Slots.Start = keyspace.Slot(decoder.ReadBoundedUint(keyspace.SlotCount))
-	request.Filter.Slots.End = keyspace.Slot(decoder.ReadBoundedUint(keyspace.SlotCount))
+	request.Filter.Slots, request.Filter.Tables = readSelection(&decoder)
+	request.Filter.Partition.Slots, request.Filter.Partition.Tables = readSelection(&decoder)
 	request.Filter.HashesOnly = decoder.ReadBool()
-	for range decoder.ReadCount() {
-		request.Filter.Tables = append(request.Filter.Tables, decoder.ReadString())
-	}
 	request.From = readIndex(&decoder)
 	request.Reset = ResetMode(decoder.ReadBoundedUint(uint64(ResetToPosition)))
 	request.IdleInterval = decoder.ReadDuration()
 	request.Ticket = []byte(decoder.ReadString())
 	return request, sentAt, decoder.Finish()
+}
+
+func appendSelection(buffer []byte, slots keyspace.SlotRange, tables []string) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, slots.Start), slots.End), len(tables))
+	for _, table := range tables {
+		buffer = codec.AppendBytes(buffer, table)
+	}
+	return buffer
+}
+
+func readSelection(decoder *codec.Decoder) (slots keyspace.SlotRange, tables []string) {
+	slots.Start = keyspace.Slot(decoder.ReadBoundedUint(keyspace.SlotCount))
+	slots.End = keyspace.Slot(decoder.ReadBoundedUint(keyspace.SlotCount))
+	for range decoder.ReadCount() {
+		tables = append(tables, decoder.ReadString())
+	}
+	return slots, tables
 }
 
 // update is a segment with the publisher's newest watermark, whose age is in echo.
