@@ -179,6 +179,10 @@ func (u *fakeUpstream) ReadRows(keys [][]byte, visit func(int, []byte, freshness
 func (*fakeUpstream) ReadResident(*lookup.Batch) bool { return false }
 
 func (u *fakeUpstream) ReadPending(ctx context.Context, batch *lookup.Batch) {
+	if u.hasOtherDefinition.Load() && batch.Definition != "" {
+		batch.RefusePending("the view has another definition")
+		return
+	}
 	u.readKeyCount.Add(int64(len(batch.Items)))
 	u.reader.ReadPending(ctx, batch)
 	watch.Sleep(ctx, time.Duration(u.replyDelay.Load()))

@@ -26,8 +26,10 @@ func (d *dataset) fetchItems(call *fetchCall, batch *lookup.Batch) {
 	c := d.cache
 	switch call.kind {
 	case fetchFill:
+		batch.Definition = d.request.Definition
 		c.readFromUpstreams(batch, d.orderPeers(), fillTimeout, anyKnownAge)
 	case fetchRefill:
+		batch.Definition = d.request.Definition
 		c.readFromUpstreams(batch, d.orderPeers(), refillTimeout, call.maxAge)
 	case fetchInputs:
 		d.computeRows(batch, func(inputs *lookup.Batch) {

@@ -163,7 +163,6 @@ func TestLaggingViewRowIsComputedFromReplicaThenSource(t *testing.T) {
 func TestViewIsNotFilledFromAnotherDefinition(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		c.builders[1].hasOtherDefinition.Store(true)
-		time.Sleep(verifyInterval + settleDelay)
 		c.builders[0].replyDelay.Store(int64(5 * hedgeDelay))
 		c.requireFresh(0, "card:a", 0)
 		require.Zero(t, c.builders[1].readKeyCount.Load())

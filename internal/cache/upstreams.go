@@ -22,9 +22,6 @@ const (
 	maxSurveyedCount = 6
 	statusInterval   = 100 * time.Millisecond
 	statusTimeout    = time.Second
-	// While a view's stream keeps up, its first maxVerifiedCount builders are asked every verifyInterval.
-	maxVerifiedCount = 3
-	verifyInterval   = 2 * time.Second
 	// maxSurveyAge discards a survey that this process was too slow to renew, as after a pause.
 	maxSurveyAge = 300 * time.Millisecond
 )
@@ -36,8 +33,6 @@ type upstream struct {
 	// status is nil until it is measured, and has position zero if the node did not answer.
 	status      atomic.Pointer[stream.Status]
 	isMeasuring atomic.Bool
-	// hasDefinition says that the node's last status was for the dataset's definition of its view.
-	hasDefinition atomic.Bool
 	// measuredAt belongs to the goroutine of Cache.Run.
 	measuredAt time.Time
 }
@@ -68,14 +63,13 @@ func (d *dataset) listCandidates() []stream.Candidate {
 
 // orderPeers puts the stream's upstream first, because it is the nearest that is known to keep up and
 // is never behind the stream. Only a candidate that was measured to be clearly younger precedes it.
-// A read names no definition, so a view builder is listed only if it accepts the dataset's.
 func (d *dataset) orderPeers() []*routing.Peer {
 	upstreams, current, measured := *d.upstreams.Load(), d.follower.GetUpstream(), d.survey.Load()
 	peers := make([]*routing.Peer, 0, len(upstreams))
 	for _, candidate := range upstreams {
 		if current != nil && candidate.node.Name == current.Name {
 			peers = slices.Insert(peers, 0, candidate.peer)
-		} else if d.view == nil || candidate.hasDefinition.Load() {
+		} else {
 			peers = append(peers, candidate.peer)
 		}
 	}
@@ -127,7 +121,6 @@ func (d *dataset) surveyUpstreams(isLagging bool, now clock.Time) {
 		if d.survey.Load() != nil {
 			d.survey.Store(nil)
 		}
-		d.verifyDefinitions()
 		return
 	}
 	isRestart := time.Since(d.lastSurveyAt) > maxSurveyAge
@@ -141,7 +134,7 @@ func (d *dataset) surveyUpstreams(isLagging bool, now clock.Time) {
 		if isRestart {
 			candidate.status.Store(nil)
 		}
-		d.startMeasurement(candidate, statusInterval)
+		d.startMeasurement(candidate)
 		status := candidate.status.Load()
 		if status == nil || next == nil {
 			next = nil
@@ -154,23 +147,9 @@ func (d *dataset) surveyUpstreams(isLagging bool, now clock.Time) {
 	d.survey.Store(next)
 }
 
-// verifyDefinitions keeps hasDefinition current for the view builders that a fill can be hedged to.
-func (d *dataset) verifyDefinitions() {
-	if d.view == nil {
-		return
-	}
-	for rank, candidate := range *d.upstreams.Load() {
-		if rank < maxVerifiedCount {
-			d.startMeasurement(candidate, verifyInterval)
-		} else {
-			candidate.hasDefinition.Store(false)
-		}
-	}
-}
-
-// startMeasurement asks candidate for its status, unless it was asked within interval or has yet to reply.
-func (d *dataset) startMeasurement(candidate *upstream, interval time.Duration) {
-	if time.Since(candidate.measuredAt) < interval && candidate.status.Load() != nil || candidate.isMeasuring.Swap(true) {
+// startMeasurement asks candidate for its status, unless it was asked within statusInterval or has yet to reply.
+func (d *dataset) startMeasurement(candidate *upstream) {
+	if time.Since(candidate.measuredAt) < statusInterval && candidate.status.Load() != nil || candidate.isMeasuring.Swap(true) {
 		return
 	}
 	candidate.measuredAt = time.Now()
@@ -182,7 +161,6 @@ func (d *dataset) startMeasurement(candidate *upstream, interval time.Duration) 
 		if err != nil {
 			status = stream.Status{}
 		}
-		candidate.hasDefinition.Store(err == nil)
 		candidate.status.Store(&status)
 	})
 }

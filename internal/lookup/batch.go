@@ -50,6 +50,8 @@ type Batch struct {
 	RequiresFresh bool
 	// IsForwarded says that another cache sent the batch, so it must not be forwarded again.
 	IsForwarded bool
+	// Definition, in a read from a view builder, is the fingerprint that the keys' view must have there.
+	Definition string
 	// Storage is scratch memory for the bytes of Items. Reset reuses it.
 	Storage []byte
 }

@@ -21,7 +21,7 @@ const (
 func (b *Batch) AppendRequest(buffer []byte, itemIndexes []int) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, b.Budget), b.Reserve)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, b.RequiresFresh), b.IsForwarded)
-	buffer = codec.AppendUint(buffer, len(itemIndexes))
+	buffer = codec.AppendUint(codec.AppendBytes(buffer, b.Definition), len(itemIndexes))
 	for _, i := range itemIndexes {
 		buffer = codec.AppendBytes(codec.AppendUint(buffer, b.Items[i].Floor), b.Items[i].Key)
 	}
@@ -34,6 +34,7 @@ func (b *Batch) DecodeRequest(payload []byte) error {
 	decoder := codec.NewDecoder(payload)
 	b.Budget, b.Reserve = decoder.ReadDuration(), decoder.ReadDuration()
 	b.RequiresFresh, b.IsForwarded = decoder.ReadBool(), decoder.ReadBool()
+	b.Definition = decoder.ReadString()
 	keyCount := decoder.ReadBoundedUint(keyspace.MaxBatchKeys)
 	for i := uint64(0); i < keyCount && !decoder.IsMalformed(); i++ {
 		floor := readIndex(&decoder)

@@ -12,27 +12,21 @@ package view
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/routing"
 	"github.com/betterfield/freshpath/internal/serving"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/wire"
 )
-
-// floorTimeout is how long a read waits for a view that is just below the session's floor.
-const floorTimeout = 250 * time.Millisecond
 
 // bypassClient is the part of escalation.Client that a Builder uses.
 type bypassClient interface {
@@ -57,8 +51,7 @@ func New(env *environment.Environment) (*Builder, error) {
 		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"),
 		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), bypass: escalation.NewClient(env),
 	}
-	reader := &serving.Reader{Clock: env.Clock, FindDataset: b.findDataset, FloorTimeout: floorTimeout}
-	serving.RegisterReadService(env, stream.NewPublisher(env, b.findFeed), reader)
+	serving.RegisterReadService(env, stream.NewPublisher(env, b.findFeed), reader{builder: b})
 	return b, nil
 }
 
@@ -150,33 +143,6 @@ func (b *Builder) removeObsoleteState(identities []string) error {
 		}
 	}
 	return err
-}
-
-func (b *Builder) findFeed(request *stream.Request) (stream.Feed, error) {
-	switch w := b.getWorkers()[request.Dataset]; {
-	case w == nil:
-		return nil, fmt.Errorf("view=%.80q is not built by node=%s", request.Dataset, b.env.Self.Name)
-	case w.dataset.view.Fingerprint != request.Definition:
-		return nil, fmt.Errorf("view=%s has fingerprint=%s on node=%s, expected %.80q", request.Dataset, w.dataset.view.Fingerprint, b.env.Self.Name, request.Definition)
-	case !w.dataset.slots.Covers(request.Filter.Slots):
-		return nil, fmt.Errorf("node=%s builds slots=%s, which do not cover %s", b.env.Self.Name, w.dataset.slots, request.Filter.Slots)
-	default:
-		return w.dataset, nil
-	}
-}
-
-func (b *Builder) findDataset(key []byte) (serving.Dataset, error) {
-	name := keyspace.GetTable(key)
-	switch w := b.getWorkers()[string(name)]; {
-	case w == nil:
-		return nil, fmt.Errorf("view=%.80q is not built by node=%s", name, b.env.Self.Name)
-	case !w.dataset.slots.Contains(keyspace.ComputeSlot(key)):
-		return nil, fmt.Errorf("node=%s builds slots=%s, not slot=%d", b.env.Self.Name, w.dataset.slots, keyspace.ComputeSlot(key))
-	case w.dataset.tracker.Load().Newest.Moment == freshness.UnknownMoment:
-		return nil, fmt.Errorf("view=%s has not caught up yet on node=%s", name, b.env.Self.Name)
-	default:
-		return w.dataset, nil
-	}
 }
 
 // GetStatus implements environment.Role. The index and the age are those of the oldest view.

@@ -179,6 +179,7 @@ func TestBuilderServesOnlyItsSlotsAndDefinitions(t *testing.T) {
 		time.Sleep(time.Second)
 		const lowerKey = "card:{b}"
 		require.Contains(t, c.readKeys(upper, lowerKey)[0].Reason, "builds slots=8192-16383")
+		require.Contains(t, c.readDefinition(upper, "other", "card:{a}")[0].Reason, "fingerprint")
 		request := stream.Request{Dataset: "card", Definition: "other", Filter: change.Filter{Slots: upper.env.Self.Slots}}
 		_, err := upper.findFeed(&request)
 		require.ErrorContains(t, err, "fingerprint")

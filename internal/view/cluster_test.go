@@ -192,9 +192,24 @@ func (b *testBuilder) computeAge() time.Duration {
 	return b.GetStatus().Moment.ComputeAge(b.env.Clock.Now())
 }
 
-// readKeys reads over the network, as a cache does.
-func (c *testCluster) readKeys(b *testBuilder, keys ...string) []lookup.Item {
-	batch, itemIndexes := &lookup.Batch{}, []int(nil)
+// readKeys reads over the network, as a cache with the builder's configuration does.
+func (c *testCluster) readKeys(b *testBuilder, keys ...string) (items []lookup.Item) {
+	for len(keys) > 0 {
+		name, fingerprint := keyspace.GetTable([]byte(keys[0])), ""
+		if table := b.env.Config.Load().FindTable(name); table != nil && table.View != nil {
+			fingerprint = table.View.Fingerprint
+		}
+		count := 1
+		for count < len(keys) && string(keyspace.GetTable([]byte(keys[count]))) == string(name) {
+			count++
+		}
+		items, keys = append(items, c.readDefinition(b, fingerprint, keys[:count]...)...), keys[count:]
+	}
+	return items
+}
+
+func (c *testCluster) readDefinition(b *testBuilder, fingerprint string, keys ...string) []lookup.Item {
+	batch, itemIndexes := &lookup.Batch{Definition: fingerprint}, []int(nil)
 	for i, key := range keys {
 		batch.AddKey([]byte(key), 0)
 		itemIndexes = append(itemIndexes, i)
@@ -207,7 +222,7 @@ func (c *testCluster) readKeys(b *testBuilder, keys ...string) []lookup.Item {
 
 // checkReads reads every key that ever existed, checks each answer and returns their number.
 func (c *testCluster) checkReads(b *testBuilder) (answerCount int) {
-	for _, item := range c.readKeys(b, slices.Collect(maps.Keys(c.history.GetKeys()))...) {
+	for _, item := range c.readKeys(b, slices.Sorted(maps.Keys(c.history.GetKeys()))...) {
 		if item.State == lookup.StateAnswered {
 			c.history.CheckRow(c.t, string(item.Key), item.Value, item.Version, item.AsOf)
 			answerCount++
