@@ -95,7 +95,7 @@ func (s *Server) AdmitSubscription(_ context.Context, peer wire.Hello, request *
 		return nil, errBypassOff
 	}
 	return func(ctx context.Context, byteCount int) error {
-		err := s.bandwidth.waitForBytes(ctx, byteCount, computeLooseness(s.env.Config.Load(), request.Filter.Tables))
+		err := s.bandwidth.waitForBytes(ctx, byteCount, computeLooseness(s.env.Config.Load(), request.Budget))
 		if err == nil {
 			s.bypassBytes.Add(float64(byteCount))
 		}
@@ -103,21 +103,13 @@ func (s *Server) AdmitSubscription(_ context.Context, peer wire.Hello, request *
 	}, nil
 }
 
-// computeLooseness ranks the tightest path that tables affect, from 0 for the tightest of all to below 1.
-func computeLooseness(cfg *config.Config, tables []string) float64 {
-	if len(tables) == 0 {
-		return 0
+// computeLooseness returns the share of the paths that are tighter than budget, which is below 1.
+func computeLooseness(cfg *config.Config, budget time.Duration) float64 {
+	tighterCount := 0
+	for tighterCount < len(cfg.Paths)-1 && cfg.Paths[tighterCount].Limits.Budget < budget {
+		tighterCount++
 	}
-	rank := len(cfg.Paths) - 1
-	for _, name := range tables {
-		if table := cfg.FindTable([]byte(name)); table != nil {
-			rank = min(rank, table.Path.Index)
-		}
-	}
-	for rank > 0 && cfg.Paths[rank-1].Limits.Budget == cfg.Paths[rank].Limits.Budget {
-		rank--
-	}
-	return float64(rank) / float64(len(cfg.Paths))
+	return float64(tighterCount) / float64(len(cfg.Paths))
 }
 
 // bandwidthLimiter is a token bucket with priorities: a looser stream must leave more in the bucket,

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/fault"
 	"github.com/betterfield/freshpath/internal/lookup"
 	"github.com/betterfield/freshpath/internal/stream"
@@ -233,10 +232,10 @@ func TestBandwidthPrefersTightPaths(t *testing.T) {
 		c := startCluster(t, 50_000, 1)
 		share := int(c.cfg.Escalation.MaxBypassBandwidth / 3)
 		var streams sync.WaitGroup
-		startStream := func(table string, duration time.Duration) *atomic.Int64 {
+		startStream := func(budget, duration time.Duration) *atomic.Int64 {
 			ticket, err := c.clients[0].ListBypassCandidates()[0].AcquireTicket(t.Context())
 			require.NoError(t, err)
-			throttle, err := c.members[0].AdmitSubscription(t.Context(), wire.Hello{Role: topology.RoleCache}, &stream.Request{Ticket: ticket, Filter: change.Filter{Tables: []string{table}}})
+			throttle, err := c.members[0].AdmitSubscription(t.Context(), wire.Hello{Role: topology.RoleCache}, &stream.Request{Ticket: ticket, Budget: budget})
 			require.NoError(t, err)
 			var byteCount atomic.Int64
 			streams.Go(func() {
@@ -248,9 +247,9 @@ func TestBandwidthPrefersTightPaths(t *testing.T) {
 			})
 			return &byteCount
 		}
-		tight := startStream("order", time.Second)
+		tight := startStream(2*time.Second, time.Second)
 		synctest.Wait()
-		loose := startStream("price", 2*time.Second)
+		loose := startStream(5*time.Second, 2*time.Second)
 		time.Sleep(time.Second)
 		require.LessOrEqual(t, c.members[0].sumCounter("freshpath_source_bypass_bytes_total"), share)
 		require.Greater(t, int(tight.Load()), share*9/10)

@@ -19,9 +19,8 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
-	// The delay before a redial doubles from minRedialDelay to maxRedialDelay.
-	minRedialDelay = 50 * time.Millisecond
-	maxRedialDelay = 400 * time.Millisecond
+	// redialDelay is shorter than an election, so a restarted member is known before it acknowledges a write.
+	redialDelay = 100 * time.Millisecond
 	// silenceTimeout ends a connection whose member does not answer a demand.
 	silenceTimeout = 4 * time.Second
 	// maxRoundTrip is the slowest link on which a read can still be answered within readTimeout.
@@ -48,6 +47,8 @@ type link struct {
 	lastRoundTrip, typicalRoundTrip time.Duration
 	reportedAge                     time.Duration
 	reportedAt                      time.Time
+	// currentSince is when the member's age last fell to healthyAge.
+	currentSince time.Time
 	isRecalled                      bool
 
 	ticketWaiterCount int
@@ -87,7 +88,11 @@ func (l *link) canServe(maxAge time.Duration, now time.Time) bool {
 
 // isImpaired reports whether the member is behind, slow or late with an answer.
 func (l *link) isImpaired(now time.Time) bool {
-	return l.reportedAge > healthyAge || l.lastRoundTrip > maxRoundTrip || l.computeSilence(now) > 2*l.typicalRoundTrip+silenceMargin
+	return l.reportedAge > healthyAge || !l.isResponsive(now)
+}
+
+func (l *link) isResponsive(now time.Time) bool {
+	return l.lastRoundTrip <= maxRoundTrip && l.computeSilence(now) <= 2*l.typicalRoundTrip+silenceMargin
 }
 
 // startCall sends a frame whose kindReply arrives on the returned channel.
@@ -122,15 +127,14 @@ func (c *Client) waitForReply(ctx context.Context, call pendingCall) ([]byte, er
 }
 
 func (c *Client) maintainLink(ctx context.Context, node topology.Node) {
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+	for {
 		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 		conn, err := c.env.Endpoint.Dial(dialCtx, node.NodeAddress, wire.ServiceEscalation)
 		cancel()
 		if err == nil {
 			c.runLink(ctx, node, conn)
-			delay = minRedialDelay
 		}
-		if !watch.Sleep(ctx, delay) {
+		if !watch.Sleep(ctx, redialDelay) {
 			return
 		}
 	}
@@ -215,6 +219,9 @@ func (c *Client) recordStatus(l *link, status statusFrame) {
 		if l.unansweredSince = now; status.demandSentAt == l.lastSentAt {
 			l.unansweredSince = time.Time{}
 		}
+	}
+	if l.reportedAge > healthyAge {
+		l.currentSince = now
 	}
 	l.reportedAge, l.reportedAt = status.age, now
 	if l.isImpaired(now) != wasImpaired {

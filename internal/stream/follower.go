@@ -36,12 +36,11 @@ type Candidate struct {
 
 // FollowerOptions configure a Follower.
 type FollowerOptions struct {
-	// Request is the subscription. The Follower sets its From and Ticket.
+	// Request is the subscription. The Follower sets its From, Budget and Ticket.
 	Request Request
 	// ListCandidates returns the current candidates, the most preferred first.
 	ListCandidates func() []Candidate
-	// GetBudget returns the tightest budget that depends on the stream. An upstream whose age exceeds
-	// ComputeLagThreshold of it is ejected if another is better.
+	// GetBudget returns the tightest budget that depends on the stream.
 	GetBudget func() time.Duration
 	// Pool, for wire.ServiceRead, measures the candidates.
 	Pool *routing.Pool
@@ -128,16 +127,16 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 			restore.Abort()
 		}
 	}()
+	var events []event
 	for {
-		next, ok := f.queue.pop(ctx)
-		if !ok {
+		if events = f.queue.pop(ctx, events); len(events) == 0 {
 			return nil
 		}
 		var err error
-		switch next.kind {
+		switch next := &events[0]; next.kind {
 		case eventUpdate:
-			if next.segment.Through > next.segment.From {
-				err = f.Sink.ApplySegment(next.segment)
+			if segment := mergeSegments(events); segment.Through > segment.From {
+				err = f.Sink.ApplySegment(segment)
 			}
 		case eventResetBegin:
 			restore, err = f.Sink.BeginReset(next.resetIndex)
@@ -152,6 +151,9 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		f.Tracker.Advance(next.segment.Through, next.watermark)
+		for i := range events {
+			f.Tracker.Advance(events[len(events)-1].segment.Through, events[i].watermark)
+		}
+		clear(events)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
@@ -25,7 +26,8 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-const budget = 2 * time.Second
+// budget is looser than the tightest path of the default configuration, which decides ejection.
+const budget = 4 * time.Second
 
 // relay is a node that keeps its stream in memory and serves it on.
 type relay struct {
@@ -76,7 +78,7 @@ type tree struct {
 
 func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
 	c.placement.Nodes = append(c.placement.Nodes, testenv.NewNode(name, topology.RoleReplica))
-	r := &relay{Tail: change.NewTail(position, 1<<20), tracker: stream.NewTracker(position), env: testenv.New(c.t, c.network, &c.placement, name, nil)}
+	r := &relay{Tail: change.NewTail(position, 1<<20), tracker: stream.NewTracker(position), env: testenv.New(c.t, c.network, &c.placement, name, config.Default())}
 	serving.RegisterReadService(r.env, stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil }), nil)
 	return r
 }

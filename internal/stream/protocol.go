@@ -51,6 +51,8 @@ type Request struct {
 	Reset ResetMode
 	// IdleInterval is the time between frames while the position stands still.
 	IdleInterval time.Duration
+	// Budget is the tightest budget that depends on the stream. It is the priority of a bypass stream.
+	Budget time.Duration
 	// Ticket authorizes a bypass stream from the source. It is empty otherwise.
 	Ticket []byte
 }
@@ -61,7 +63,8 @@ func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {
 	buffer = appendSelection(buffer, r.Filter.Partition.Slots, r.Filter.Partition.Tables)
 	buffer = codec.AppendBool(buffer, r.Filter.HashesOnly)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.From), r.Reset)
-	return codec.AppendBytes(codec.AppendUint(buffer, r.IdleInterval), r.Ticket)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, r.IdleInterval), r.Budget)
+	return codec.AppendBytes(buffer, r.Ticket)
 }
 
 func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err error) {
@@ -73,7 +76,7 @@ func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err erro
 	request.Filter.HashesOnly = decoder.ReadBool()
 	request.From = readIndex(&decoder)
 	request.Reset = ResetMode(decoder.ReadBoundedUint(uint64(ResetToPosition)))
-	request.IdleInterval = decoder.ReadDuration()
+	request.IdleInterval, request.Budget = decoder.ReadDuration(), decoder.ReadDuration()
 	request.Ticket = []byte(decoder.ReadString())
 	return request, sentAt, decoder.Finish()
 }

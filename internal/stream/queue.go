@@ -2,6 +2,7 @@ package stream
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	// maxLaggedQueueBytes replaces maxQueueBytes under an injected lag, which holds that long a stream.
 	maxLaggedQueueBytes = 2 << 30
 	eventOverheadBytes  = 128
+	// maxMergedBytes bounds the updates that are applied as one. An applier that waits for a lock or a
+	// processor then pays for that wait once, and not once a frame, so it keeps up under read overload.
+	maxMergedBytes = 256 << 10
 )
 
 type eventKind uint8
@@ -78,14 +82,15 @@ func (q *eventQueue) isFull() bool {
 	return q.byteCount > limit
 }
 
-// pop returns the oldest event once the injected lag has passed, or false when ctx ends.
-func (q *eventQueue) pop(ctx context.Context) (event, bool) {
+// pop returns the oldest event once the injected lag has passed, or nothing when ctx ends. An update
+// comes with the updates that follow it, up to maxMergedBytes. The result reuses the memory of events.
+func (q *eventQueue) pop(ctx context.Context, events []event) []event {
 	for ctx.Err() == nil {
 		lag, lagChanged := q.injectedLag.Watch()
-		next, wait, ok := q.takeDueEvent(lag)
-		if ok {
+		var wait time.Duration
+		if events, wait = q.takeDueEvents(events[:0], lag); len(events) > 0 {
 			signal(q.popped)
-			return next, true
+			return events
 		}
 		pushed, due := q.pushed, (<-chan time.Time)(nil)
 		if wait > 0 {
@@ -98,20 +103,38 @@ func (q *eventQueue) pop(ctx context.Context) (event, bool) {
 		case <-ctx.Done():
 		}
 	}
-	return event{}, false
+	return nil
 }
 
-func (q *eventQueue) takeDueEvent(lag time.Duration) (next event, wait time.Duration, ok bool) {
+func (q *eventQueue) takeDueEvents(taken []event, lag time.Duration) (_ []event, wait time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.events) == 0 {
-		return event{}, 0, false
+	for takenBytes := 0; len(q.events) > 0; {
+		next := q.events[0]
+		byteCount := len(next.segment.Changes) + eventOverheadBytes
+		if len(taken) > 0 && (taken[0].kind != eventUpdate || next.kind != eventUpdate || takenBytes+byteCount > maxMergedBytes) {
+			break
+		}
+		if lag > 0 {
+			if wait = lag - time.Since(next.receivedAt); wait > 0 {
+				break
+			}
+		}
+		taken, takenBytes = append(taken, next), takenBytes+byteCount
+		q.events[0] = event{}
+		q.events, q.byteCount = q.events[1:], q.byteCount-byteCount
 	}
-	if wait = lag - time.Since(q.events[0].receivedAt); wait > 0 {
-		return event{}, wait, false
+	return taken, wait
+}
+
+// mergeSegments returns one segment that covers consecutive updates.
+func mergeSegments(updates []event) change.Segment {
+	if len(updates) == 1 {
+		return updates[0].segment
 	}
-	next, q.events[0] = q.events[0], event{}
-	q.events = q.events[1:]
-	q.byteCount -= len(next.segment.Changes) + eventOverheadBytes
-	return next, 0, true
+	parts := make([]change.Batch, len(updates))
+	for i := range updates {
+		parts[i] = updates[i].segment.Changes
+	}
+	return change.Segment{From: updates[0].segment.From, Through: updates[len(updates)-1].segment.Through, Changes: slices.Concat(parts...)}
 }

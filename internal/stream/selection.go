@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/watch"
 )
@@ -42,6 +43,12 @@ func ComputeLagThreshold(budget time.Duration) time.Duration {
 	return min(max(budget/4, 400*time.Millisecond), 10*time.Second)
 }
 
+// ComputeEjectionThreshold returns the age above which any stream looks for a younger upstream. It is
+// that of the tightest path, because a session that has just written needs a recent index on every path.
+func ComputeEjectionThreshold(configuration *config.Config) time.Duration {
+	return ComputeLagThreshold(configuration.Paths[0].Limits.Budget)
+}
+
 // ComputeIdleInterval returns the Request.IdleInterval for a stream with this budget.
 func ComputeIdleInterval(budget time.Duration) time.Duration {
 	return min(max(budget/100, minIdleInterval), 100*time.Millisecond)
@@ -56,7 +63,7 @@ type measurement struct {
 
 // selectCandidate returns the best reachable candidate, or nil.
 func (f *Follower) selectCandidate(ctx context.Context) *Candidate {
-	threshold := ComputeLagThreshold(f.GetBudget())
+	threshold := ComputeEjectionThreshold(f.env.Config.Load())
 	candidates := f.ListCandidates()
 	for _, isLastResort := range []bool{false, true} {
 		tier := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.IsLastResort != isLastResort })
@@ -144,7 +151,7 @@ func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, 
 		if rank < 0 {
 			return nil, errors.New("the upstream is no longer a candidate")
 		}
-		threshold := ComputeLagThreshold(s.GetBudget())
+		threshold := ComputeEjectionThreshold(s.env.Config.Load())
 		now := s.env.Clock.Now()
 		silence := now.Sub(clock.Time(s.lastFrameAt.Load()))
 		switch {

@@ -71,7 +71,7 @@ func (s *subscription) connect(ctx context.Context, mayReset bool) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	request := s.Request
-	request.From = s.receivedPosition
+	request.From, request.Budget = s.receivedPosition, s.GetBudget()
 	if !mayReset {
 		request.Reset = ResetNever
 	}

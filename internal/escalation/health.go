@@ -1,0 +1,44 @@
+package escalation
+
+import (
+	"time"
+
+	"github.com/betterfield/freshpath/internal/source/members"
+)
+
+// recoveryDuration is how long after the source became current its streams may still be reconnecting.
+const recoveryDuration = time.Second
+
+// Health is the state of the source, as one node sees it.
+type Health int32
+
+// The states.
+const (
+	// HealthUnreachable has no current member, and no majority that answers promptly.
+	HealthUnreachable Health = iota
+	// HealthRecovering has a majority that answers promptly, but no member that has been current for
+	// recoveryDuration. Every stream is then old because of the source, and is about to resume with it.
+	HealthRecovering
+	// HealthCurrent has a member that answers promptly and has been current for recoveryDuration.
+	HealthCurrent
+)
+
+// GetHealth returns the state of the source. It is at most 100 ms old while Prepare is being called.
+func (c *Client) GetHealth() Health {
+	now, health, responsiveCount := time.Now(), HealthUnreachable, 0
+	memberCount := len(members.List(c.env.Topology.Load()))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, l := range c.links {
+		if !l.isResponsive(now) {
+			continue
+		}
+		if l.reportedAge <= healthyAge && now.Sub(l.currentSince) >= recoveryDuration {
+			return HealthCurrent
+		}
+		if responsiveCount++; responsiveCount > memberCount/2 {
+			health = HealthRecovering
+		}
+	}
+	return health
+}
