@@ -15,8 +15,14 @@ const MaxIDBytes = 256
 // ErrInvalid reports a Request that can never commit.
 var ErrInvalid = errors.New("invalid transaction")
 
+// ErrPostgresSource refuses every write to a cluster in front of PostgreSQL. It wraps ErrInvalid.
+var ErrPostgresSource = fmt.Errorf("%w: FCOMMIT, SET, MSET and DEL are not available, because the source is PostgreSQL; write with SQL", ErrInvalid)
+
 // Validate checks r against the size limits and the tables of cfg. Its error wraps ErrInvalid.
 func (r *Request) Validate(cfg *config.Config) error {
+	if cfg.Postgres != nil {
+		return ErrPostgresSource
+	}
 	if err := r.ValidateLimits(); err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ type Config struct {
 	Tables     []*Table
 	Escalation Escalation
 	Cache      Cache
+	// Postgres is nil on the embedded source.
+	Postgres *Postgres
 }
 
 // Path is a named set of tables with one budget and one policy.

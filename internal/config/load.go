@@ -58,6 +58,7 @@ func Parse(fileName string, content []byte) (*Config, error) {
 		return nil, err
 	}
 	b.linkTables()
+	b.config.Postgres = parsePostgres(b.postgres, b.config.Tables)
 	for _, document := range b.documents {
 		if err := document.GetError(); err != nil {
 			return nil, err
@@ -72,6 +73,7 @@ type builder struct {
 	documents []*yamlfile.Document
 	paths     []pathDeclaration
 	views     []viewDeclaration
+	postgres  yamlfile.Field
 }
 
 type viewDeclaration struct {
@@ -86,7 +88,8 @@ func (b *builder) readFile(fileName string, content []byte, isDefault bool) erro
 		return err
 	}
 	b.documents = append(b.documents, document)
-	fields := document.Root.GetMapping("paths", "views", "escalation", "cache")
+	fields := document.Root.GetMapping("paths", "views", "escalation", "cache", "postgres")
+	b.postgres = fields["postgres"]
 	if paths := fields["paths"]; paths.Node != nil {
 		if !isDefault {
 			b.paths = nil
