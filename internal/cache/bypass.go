@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/cache/entrytable"
 	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/config"
@@ -23,14 +25,18 @@ const (
 	maxRelayCount = 3
 	// recoveryDelay is how long the stream must keep up before a window closes.
 	recoveryDelay = time.Second
+	// demandDuration is how long a floor that the stream had not reached counts as a need for a window.
+	demandDuration = 2 * time.Second
 	// A window that was truncated, or that overflowed and would fetch the same changes again, is retried after these.
 	truncatedRetryDelay = time.Second
 	overflowRetryDelay  = 30 * time.Second
 
 	// A window may use a quarter of max_memory for hashes and an eighth for values, and at least these.
-	minWindowHashBytes = 128 << 20
-	minWindowTailBytes = 32 << 20
-	bytesPerChange     = 48
+	minWindowHashBytes  = 128 << 20
+	minWindowValueBytes = 64 << 20
+	bytesPerChange      = 48
+	// relayTailBytes is how far a cache may fall behind its relay before it must turn to the source.
+	relayTailBytes = 16 << 20
 
 	// With BypassAuto, the form is checked every formCheckInterval. Values are tried again after the
 	// window has kept up for minHashesDuration, which doubles each time up to maxHashesDuration.
@@ -55,16 +61,18 @@ func (l *layout) listRelays() []topology.Node {
 	return group[:min(max(position, 0), maxRelayCount)]
 }
 
-// updateWindows opens a window for each path whose budget the base stream's lag threatens, and closes the others.
+// updateWindows opens a window for each path that the base stream's lag threatens, and closes them all
+// once the stream has recovered.
 func (c *Cache) updateWindows(current *layout, now clock.Time) {
 	base := current.getBaseDataset()
 	progress := base.tracker.Load()
 	age, isEnabled := progress.ComputeAge(now), current.config.Escalation.MaxBypassBandwidth > 0
+	if age > stream.ComputeEjectionThreshold(current.config) {
+		base.lastLaggingAt = time.Now()
+	}
+	hasRecovered := time.Since(base.lastLaggingAt) > recoveryDelay
 	for _, w := range *base.windows.Load() {
 		path := current.config.FindPath(w.path)
-		if path != nil && age > stream.ComputeLagThreshold(path.Limits.Budget) {
-			w.lastLaggingAt = time.Now()
-		}
 		if failure := w.failure.Load(); failure != nil {
 			c.env.Logger.Warn("bypass window failed", "path", w.path, "error", *failure)
 			c.metrics.windowFailures.WithLabelValues(w.path).Inc()
@@ -72,30 +80,58 @@ func (c *Cache) updateWindows(current *layout, now clock.Time) {
 				base.windowRetryTimes[w.path] = time.Now().Add(overflowRetryDelay)
 			}
 			base.removeWindow(w)
-		} else if !isEnabled || path == nil || !slices.Equal(w.tables, listBaseTables(path)) || time.Since(w.lastLaggingAt) > recoveryDelay {
+		} else if !isEnabled || path == nil || !slices.Equal(w.tables, listBaseTables(path)) || hasRecovered {
 			c.env.Logger.Info("bypass window closed", "path", w.path)
 			base.removeWindow(w)
 		}
 	}
-	if !isEnabled || progress.Position == 0 {
+	if !isEnabled || progress.Position == 0 || hasRecovered {
 		return
 	}
 	for _, path := range current.config.Paths {
-		threshold := stream.ComputeLagThreshold(path.Limits.Budget)
-		if age <= threshold || time.Now().Before(base.windowRetryTimes[path.Name]) || age <= threshold+relayDelay && len(current.listRelays()) > 0 {
-			continue
-		}
-		if tables := listBaseTables(path); len(tables) > 0 && base.findWindow([]byte(tables[0])) == nil {
+		tables := listBaseTables(path)
+		if len(tables) > 0 && base.findWindow([]byte(tables[0])) == nil && time.Now().After(base.windowRetryTimes[path.Name]) &&
+			age > current.computeWindowThreshold(path, now) {
 			c.openWindow(current, path, tables)
 		}
 	}
 }
 
+// computeWindowThreshold returns the age of the base stream above which path needs a window. A loose
+// path needs one early only if sessions have floors that the stream cannot reach.
+func (l *layout) computeWindowThreshold(path *config.Path, now clock.Time) time.Duration {
+	threshold := stream.ComputeLagThreshold(path.Limits.Budget)
+	for _, table := range path.Tables {
+		if table.View == nil && l.tables[table.Index].windowDemand.isRecent(now) {
+			threshold = stream.ComputeEjectionThreshold(l.config)
+		}
+	}
+	if len(l.listRelays()) > 0 {
+		threshold += relayDelay
+	}
+	return threshold
+}
+
+// windowDemand is when a read, or a cache that wants a relay, last needed an index beyond the stream's.
+type windowDemand struct{ recordedAt atomic.Uint64 }
+
+func (d *windowDemand) record(now clock.Time) { d.recordedAt.Store(uint64(freshness.NewMoment(now))) }
+
+func (d *windowDemand) isRecent(now clock.Time) bool {
+	return freshness.Moment(d.recordedAt.Load()).ComputeAge(now) <= demandDuration
+}
+
 func (c *Cache) openWindow(current *layout, path *config.Path, tables []string) {
-	maxMemory := int(current.config.Cache.MaxMemory)
-	w := &window{path: path.Name, tables: tables, maxChangeCount: max(maxMemory/4, minWindowHashBytes) / bytesPerChange, lastLaggingAt: time.Now()}
+	maxMemory := current.config.Cache.MaxMemory
+	values, err := entrytable.New(max(maxMemory/8, minWindowValueBytes))
+	if err != nil {
+		c.env.Logger.Warn("cannot open a bypass window", "path", path.Name, "error", err)
+		current.getBaseDataset().windowRetryTimes[path.Name] = time.Now().Add(overflowRetryDelay)
+		return
+	}
+	w := &window{path: path.Name, tables: tables, values: values, maxChangeCount: int(max(maxMemory/4, minWindowHashBytes) / bytesPerChange)}
 	w.isHashesOnly.Store(current.config.Escalation.BypassForm == config.BypassHashes)
-	current.getBaseDataset().addWindow(w, max(maxMemory/8, minWindowTailBytes))
+	current.getBaseDataset().addWindow(w)
 	c.env.Logger.Info("bypass window opened", "path", path.Name, "position", w.tracker.Load().Position)
 	c.startGoroutine(func() {
 		form := formSelector{window: w, budget: path.Limits.Budget, hashesDuration: minHashesDuration}
@@ -130,7 +166,7 @@ func (c *Cache) followWindow(w *window, form *formSelector) error {
 		ended <- follower.Run(ctx)
 	}()
 	for watch.Sleep(ctx, formCheckInterval) {
-		if isHashesOnly := form.selectForm(c.layout.Load().config.Escalation.BypassForm, c.env.Clock.Now()); isHashesOnly != w.isHashesOnly.Swap(isHashesOnly) {
+		if isHashesOnly := form.selectForm(c.layout.Load().config, c.env.Clock.Now()); isHashesOnly != w.isHashesOnly.Swap(isHashesOnly) {
 			cancel()
 		}
 	}
@@ -150,13 +186,13 @@ type formSelector struct {
 
 // selectForm reports whether the window should carry only hashes. Values do not fit the bandwidth if
 // changes arrive while the window lags and gets no younger. If nothing arrives, hashes would not help.
-func (f *formSelector) selectForm(configured config.BypassForm, now clock.Time) (isHashesOnly bool) {
-	if configured == config.BypassValues || configured == config.BypassHashes {
+func (f *formSelector) selectForm(configuration *config.Config, now clock.Time) (isHashesOnly bool) {
+	if configured := configuration.Escalation.BypassForm; configured == config.BypassValues || configured == config.BypassHashes {
 		return configured == config.BypassHashes
 	}
 	progress := *f.window.tracker.Load()
 	age := progress.ComputeAge(now)
-	isBehind := age > stream.ComputeLagThreshold(f.budget)
+	isBehind := age > stream.ComputeEjectionThreshold(configuration)
 	isLosing := isBehind && f.previous.Position != 0 && progress.Position > f.previous.Position && age >= f.previousAge
 	if f.previous, f.previousAge = progress, age; isBehind {
 		f.lastBehindAt = time.Now()
@@ -173,11 +209,17 @@ func (f *formSelector) selectForm(configured config.BypassForm, now clock.Time) 
 
 // findRelayFeed serves an open window to a cache whose request it covers exactly.
 func (c *Cache) findRelayFeed(request *stream.Request) (stream.Feed, error) {
-	base, filter := c.layout.Load().getBaseDataset(), &request.Filter
+	current := c.layout.Load()
+	base, filter := current.getBaseDataset(), &request.Filter
 	for _, w := range *base.windows.Load() {
 		if request.Dataset == stream.BaseDataset && request.Reset == stream.ResetNever && slices.Equal(filter.Tables, w.tables) &&
 			base.request.Filter.Slots.Covers(filter.Slots) && (filter.HashesOnly || !w.isHashesOnly.Load()) {
 			return w, nil
+		}
+	}
+	for _, name := range filter.Tables {
+		if table := current.config.FindTable([]byte(name)); table != nil {
+			current.tables[table.Index].windowDemand.record(c.env.Clock.Now())
 		}
 	}
 	return nil, fmt.Errorf("no bypass window holds tables=%v slots=%s hashes_only=%t", filter.Tables, filter.Slots, filter.HashesOnly)

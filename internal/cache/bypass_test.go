@@ -3,13 +3,16 @@ package cache
 import (
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/lookup"
 )
 
@@ -75,5 +78,52 @@ func TestAutoFormSwitchesToHashesOnNarrowLink(t *testing.T) {
 		require.Equal(t, config.BypassHashes, getWindows(c.caches[0])["strict"].Form)
 		time.Sleep(3 * minHashesDuration)
 		require.Equal(t, config.BypassValues, getWindows(c.caches[0])["strict"].Form)
+	})
+}
+
+func TestFloorsOpenWindowOfLoosePath(t *testing.T) {
+	runWithCluster(t, "", 2, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		setLag(c.replicas, 900*time.Millisecond)
+		time.Sleep(3 * time.Second)
+		require.NotContains(t, getWindows(c.caches[1]), "prices", "the lag is far from this budget")
+		for i := range 20 {
+			index := c.model.commitWrite("price:a", fmt.Sprint(i))
+			require.Equal(t, index, c.requireFresh(1, "price:a", index).Version)
+			time.Sleep(250 * time.Millisecond)
+		}
+		require.Equal(t, "cache-0", getWindows(c.caches[1])["prices"].Upstream)
+	})
+}
+
+func TestOwnWritesAreReadWithoutTokensWhileLagBegins(t *testing.T) {
+	runWithCluster(t, "", 2, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		setLag(c.replicas, time.Minute)
+		var readers sync.WaitGroup
+		for i := range 200 {
+			time.Sleep(10 * time.Millisecond)
+			key := fmt.Sprint([]string{"order:", "price:", "stock:"}[i%3], i)
+			index := c.model.commitWrite(key, "1")
+			readers.Go(func() {
+				actual := c.readKey(i%2, key, index)
+				assert.Equal(t, freshness.StatusFresh, actual.status, "key=%s reason=%s", key, actual.Reason)
+			})
+		}
+		readers.Wait()
+	})
+}
+
+func TestWindowKeepsLastValueOfEachKey(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		setLag(c.replicas, time.Minute)
+		time.Sleep(time.Second)
+		c.model.commitWrite("strict:cold", "1")
+		value := strings.Repeat("v", 256<<10)
+		for range 2 * minWindowValueBytes / len(value) {
+			c.model.commitWrite("strict:hot", value)
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.Equal(t, "1", string(c.requireFresh(0, "strict:cold", 0).Value))
 	})
 }

@@ -22,6 +22,7 @@ const monitorInterval = 50 * time.Millisecond
 type sourceClient interface {
 	Run(ctx context.Context) error
 	Prepare()
+	GetHealth() escalation.Health
 	Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int)
 	ListBypassCandidates() []stream.Candidate
 }
@@ -33,8 +34,10 @@ type Cache struct {
 	source  sourceClient
 	metrics *metrics
 	layout  atomic.Pointer[layout]
-	// readStates holds *readState values.
-	readStates sync.Pool
+	// readStates holds *readState values, and pendingReads holds *pendingRead values.
+	readStates, pendingReads sync.Pool
+	// sourceHealth is an escalation.Health, at most monitorInterval old.
+	sourceHealth atomic.Int32
 
 	// ctx ends when Run does. Fetches run under it, because they outlive the read that started them.
 	ctx            context.Context
@@ -53,6 +56,7 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.metrics = newMetrics(c)
 	c.readStates.New = func() any { return &readState{stripeIndex: c.metrics.assignStripe()} }
+	c.pendingReads.New = func() any { return &pendingRead{cache: c} }
 	first, err := c.buildLayout(&layout{}, env.Config.Load(), env.Topology.Load())
 	if err != nil {
 		return nil, err
@@ -90,14 +94,16 @@ func (c *Cache) Run(ctx context.Context) error {
 
 // monitorStreams reacts to lag: it measures other upstreams, asks for tokens and opens bypass windows.
 func (c *Cache) monitorStreams(current *layout) {
-	now := c.env.Clock.Now()
+	now, threshold := c.env.Clock.Now(), stream.ComputeEjectionThreshold(current.config)
 	for _, d := range current.datasets {
-		isLagging := d.tracker.Load().ComputeAge(now) > stream.ComputeLagThreshold(d.getBudget())
-		d.surveyUpstreams(isLagging, now)
-		if isLagging && d.canEscalate() && len(*d.upstreams.Load()) > 0 {
+		age := d.tracker.Load().ComputeAge(now)
+		d.surveyUpstreams(age > threshold, now)
+		// Half the threshold leaves time to learn the source's health and get tokens before they are needed.
+		if age > threshold/2 && len(*d.upstreams.Load()) > 0 {
 			c.source.Prepare()
 		}
 	}
+	c.sourceHealth.Store(int32(c.source.GetHealth()))
 	c.updateWindows(current, now)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
@@ -155,7 +156,7 @@ type fakeUpstream struct {
 	tracker *stream.Tracker
 	reader  serving.Reader
 
-	lag, replyDelay, readKeyCount, subscriptionCount, bytesPerSecond atomic.Int64
+	lag, replyDelay, readKeyCount, readCallCount, subscriptionCount, bytesPerSecond atomic.Int64
 	// skipsLog makes the node discard its log as it advances.
 	skipsLog, hasOtherDefinition atomic.Bool
 }
@@ -183,6 +184,7 @@ func (u *fakeUpstream) ReadPending(ctx context.Context, batch *lookup.Batch) {
 		batch.RefusePending("the view has another definition")
 		return
 	}
+	u.readCallCount.Add(1)
 	u.readKeyCount.Add(int64(len(batch.Items)))
 	u.reader.ReadPending(ctx, batch)
 	watch.Sleep(ctx, time.Duration(u.replyDelay.Load()))
@@ -211,6 +213,7 @@ type fakeSource struct {
 	node      topology.Node
 	hasTokens atomic.Bool
 	keyCount  atomic.Int64
+	health    atomic.Int32
 }
 
 func (*fakeSource) Run(ctx context.Context) error {
@@ -219,6 +222,8 @@ func (*fakeSource) Run(ctx context.Context) error {
 }
 
 func (*fakeSource) Prepare() {}
+
+func (s *fakeSource) GetHealth() escalation.Health { return escalation.Health(s.health.Load()) }
 
 func (s *fakeSource) ListBypassCandidates() []stream.Candidate {
 	return []stream.Candidate{{Node: s.node}}
@@ -271,6 +276,7 @@ func startCluster(t *testing.T, settings string, cacheSlots ...keyspace.SlotRang
 	}}
 	c.source = &fakeSource{model: c.model, node: placement.Nodes[0]}
 	c.source.hasTokens.Store(true)
+	c.source.health.Store(int32(escalation.HealthCurrent))
 	for i, slots := range cacheSlots {
 		node := testenv.NewNode(fmt.Sprint("cache-", i), topology.RoleCache)
 		node.Slots = slots

@@ -61,8 +61,8 @@ type dataset struct {
 	budget atomic.Int64
 
 	// These belong to the goroutine of Cache.Run.
-	isStarted    bool
-	lastSurveyAt time.Time
+	isStarted                   bool
+	lastSurveyAt, lastLaggingAt time.Time
 	// windowRetryTimes holds, by path, when a window that failed may be opened again.
 	windowRetryTimes map[string]time.Time
 
@@ -85,8 +85,9 @@ func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *
 	d.ctx, d.cancel = context.WithCancel(c.ctx)
 	d.windows.Store(new([]*window))
 	for kind := range d.queues {
-		d.queues[kind].leases = map[uint64]*lease{}
+		d.queues[kind] = fetchQueue{leases: map[uint64]*lease{}, maxWorkerCount: maxOtherCalls}
 	}
+	d.queues[fetchFill].maxWorkerCount = maxFillCalls
 	d.follower = stream.NewFollower(c.env, stream.FollowerOptions{
 		Request: request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Pool: c.pool, Sink: d, Tracker: d.tracker,
 	})
@@ -133,7 +134,7 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 		hash := entrytable.ComputeHash(committed.Key)
 		d.lastChanges[hash%changeBucketCount] = committed.Index
 		if pending := leases[hash]; pending != nil && string(pending.key) == string(committed.Key) {
-			pending.lastChange = d.convertChange(&committed)
+			pending.lastChange = new(d.convertChange(&committed))
 		}
 		d.updateEntry(hash, &committed)
 	}

@@ -30,8 +30,8 @@ func (d *dataset) installAnswer(pending *lease, answer *lookup.Answer, kind fetc
 	}
 	switch {
 	case negativecontrol.IsEnabled(negativecontrol.UnguardedFills):
-	case pending.lastChange.Generation == entry.Generation:
-		replaceByChange(&entry, pending.lastChange)
+	case pending.lastChange != nil && pending.lastChange.Generation == entry.Generation:
+		replaceByChange(&entry, *pending.lastChange)
 	case answer.AsOf < max(d.resetIndex, d.lastChanges[pending.hash%changeBucketCount]):
 		pending.entry, pending.coverage = entry, coverage{progress: &freshness.Progress{}}
 		d.cache.metrics.uncoveredFills.Inc()
@@ -44,6 +44,10 @@ func (d *dataset) installAnswer(pending *lease, answer *lookup.Answer, kind fetc
 // storeEntry completes pending with an entry that is valid through the stream's position.
 func (d *dataset) storeEntry(pending *lease, entry entrytable.Entry, kind fetchKind) {
 	pending.entry, pending.coverage = entry, d.loadCoverage(keyspace.GetTable(pending.key))
+	// Every session that read this entry would get a floor beyond the streams, and need fetches of its own.
+	if pending.isForFloor && entry.ValidFrom > pending.coverage.computePosition() {
+		return
+	}
 	var resident entrytable.Entry
 	if d.peekEntry(pending.hash, pending.key, &resident) && resident.GetKnownIndex() > entry.GetKnownIndex() {
 		return
@@ -52,6 +56,14 @@ func (d *dataset) storeEntry(pending *lease, entry entrytable.Entry, kind fetchK
 		entry.AsOf = 0
 	}
 	d.store.table.Put(pending.hash, pending.key, &entry)
+}
+
+// computePosition returns the position of the stream or the window, whichever is ahead.
+func (c *coverage) computePosition() freshness.CommitIndex {
+	if c.window != nil {
+		return max(c.progress.Position, c.windowProgress.Position)
+	}
+	return c.progress.Position
 }
 
 // replaceByChange makes entry the later of itself and changed. The state at a later index reflects

@@ -62,7 +62,7 @@ func (s *fillScript) completeFill(value string, version, asOf freshness.CommitIn
 }
 
 func (s *fillScript) deliverAnswer(answer lookup.Answer) {
-	call := &fetchCall{leases: []*lease{s.lease}, done: make(chan struct{})}
+	call := &fetchCall{leases: []*lease{s.lease}}
 	s.completeCall(&s.queues[fetchFill], call, &lookup.Batch{Items: []lookup.Item{{Answer: answer}}})
 }
 

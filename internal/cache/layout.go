@@ -31,10 +31,11 @@ type layout struct {
 type tableRoute struct {
 	*config.Table
 	// keyPrefix is the name and a colon.
-	keyPrefix string
-	name      []byte
-	dataset   *dataset
-	counters  *pathCounters
+	keyPrefix    string
+	name         []byte
+	dataset      *dataset
+	counters     *pathCounters
+	windowDemand *windowDemand
 }
 
 func (l *layout) getBaseDataset() *dataset { return l.datasets[0] }
@@ -86,7 +87,10 @@ func (c *Cache) buildLayout(previous *layout, configuration *config.Config, plac
 	}
 	base := c.addDataset(previous, next, nil, baseBudget)
 	for _, table := range configuration.Tables {
-		route := tableRoute{Table: table, keyPrefix: table.Name + ":", name: []byte(table.Name), dataset: base, counters: c.metrics.getPathCounters(table.Path.Name)}
+		route := tableRoute{
+			Table: table, keyPrefix: table.Name + ":", name: []byte(table.Name), dataset: base,
+			counters: c.metrics.getPathCounters(table.Path.Name), windowDemand: new(windowDemand),
+		}
 		if table.View != nil {
 			route.dataset = c.addDataset(previous, next, table.View, table.Path.Limits.Budget)
 		}

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/cache/entrytable"
@@ -12,16 +13,22 @@ import (
 
 const (
 	maxCallKeys = 128
-	// Fills beyond maxFillCalls in flight queue up and share calls. The other kinds can wait for a floor
-	// or a slow link, which must not delay the next call.
+	// While a call is in flight, new keys share the next one. It is sent when any call ends, when it is
+	// full, or after maxBatchDelay. So an idle cache adds no delay, and calls grow with the load.
+	maxBatchDelay = time.Millisecond
+	// At most maxFillCalls fills are in flight. The other kinds can wait for a floor or a slow link.
 	maxFillCalls  = 32
 	maxOtherCalls = 512
-	// A queue refuses new keys while it holds maxQueuedCalls, or its oldest call has waited maxQueueDelay.
+	// With every worker busy, a queue refuses new keys while it holds maxQueuedCalls or its oldest call
+	// has waited maxQueueDelay. It drops a call that has waited maxCallDelay.
+	maxCallDelay   = time.Second
 	maxQueuedCalls = 512
 	maxQueueDelay  = 250 * time.Millisecond
 
 	overloadCause = "overloaded: too many fetches are waiting"
 )
+
+var fetchBatches = sync.Pool{New: func() any { return new(lookup.Batch) }}
 
 // fetchKind says whom a fetch asks.
 type fetchKind uint8
@@ -64,10 +71,12 @@ type lease struct {
 	key   []byte
 	hash  uint64
 	floor freshness.CommitIndex
+	// isForFloor says that only a session's floor made the fetch necessary.
+	isForFloor bool
 	// call is nil if the result needed none.
 	call *fetchCall
-	// lastChange is the key's last change on the stream during a fetchFill. Its Generation is zero without one.
-	lastChange entrytable.Entry
+	// lastChange is the key's last change on the stream during a fetchFill. It is nil without one.
+	lastChange *entrytable.Entry
 
 	// The result is a failure, or an entry with its coverage, whose generation is zero if the stream
 	// does not cover the entry.
@@ -80,15 +89,20 @@ type lease struct {
 type fetchQueue struct {
 	leases      map[uint64]*lease
 	queuedCalls []*fetchCall
-	workerCount int
+	// Each worker has one call in flight.
+	workerCount, maxWorkerCount int
+	// batchTimer runs dispatchCalls if hasTimer.
+	batchTimer *time.Timer
+	hasTimer   bool
 }
 
 // leaseRequest asks for a lease on behalf of task.
 type leaseRequest struct {
-	task    *keyTask
-	dataset *dataset
-	floor   freshness.CommitIndex
-	options fetchOptions
+	task       *keyTask
+	dataset    *dataset
+	floor      freshness.CommitIndex
+	isForFloor bool
+	options    fetchOptions
 	// counters, if set, count a new lease as an escalation.
 	counters *pathCounters
 }
@@ -98,28 +112,43 @@ func (s *store) acquireLeases(requests []leaseRequest) {
 	if len(requests) == 0 {
 		return
 	}
+	// Leases outlive the read, so they need memory of their own. It is allocated outside the lock.
+	leases, keyBytes := make([]lease, len(requests)), 0
+	for i := range requests {
+		keyBytes += len(requests[i].task.item.Key)
+	}
+	keys := make([]byte, 0, keyBytes)
+	for i := range requests {
+		request, start := &requests[i], len(keys)
+		keys = append(keys, request.task.item.Key...)
+		leases[i] = lease{key: keys[start:len(keys):len(keys)], hash: request.task.hash, floor: request.floor, isForFloor: request.isForFloor}
+	}
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := range requests {
-		requests[i].dataset.acquireLease(&requests[i], now)
+		request := &requests[i]
+		queue := &request.dataset.queues[request.options.kind]
+		request.dataset.acquireLease(queue, request, &leases[i], now)
+		if i == len(requests)-1 || requests[i+1].dataset != request.dataset || requests[i+1].options.kind != request.options.kind {
+			request.dataset.dispatchCalls(queue, now)
+		}
 	}
 }
 
-func (d *dataset) acquireLease(request *leaseRequest, now time.Time) {
-	task, queue := request.task, &d.queues[request.options.kind]
+func (d *dataset) acquireLease(queue *fetchQueue, request *leaseRequest, pending *lease, now time.Time) {
+	task := request.task
 	shared := queue.leases[task.hash]
-	if task.isJoined = shared != nil && !task.needsOwnLease && string(shared.key) == string(task.item.Key); task.isJoined {
+	if task.isJoined = shared != nil && !task.needsOwnLease && string(shared.key) == string(pending.key); task.isJoined {
 		task.lease = shared
 		return
 	}
-	pending := &lease{key: slices.Clone(task.item.Key), hash: task.hash, floor: request.floor}
 	task.lease, task.needsOwnLease = pending, false
 	if request.options.kind == fetchFill && d.fillFromWindow(pending) {
 		return
 	}
-	if pending.call = d.findQueuedCall(queue, request.options, now); pending.call == nil {
-		pending.failure, task.isOverloaded = overloadCause, true
+	if pending.call = queue.findQueuedCall(request.options, now); pending.call == nil {
+		pending.failure = overloadCause
 		return
 	}
 	pending.call.leases = append(pending.call.leases, pending)
@@ -131,61 +160,110 @@ func (d *dataset) acquireLease(request *leaseRequest, now time.Time) {
 	}
 }
 
-// findQueuedCall returns a call that has room for a key and will be sent, or nil under overload.
-func (d *dataset) findQueuedCall(queue *fetchQueue, options fetchOptions, now time.Time) *fetchCall {
-	if len(queue.queuedCalls) > 0 && (len(queue.queuedCalls) >= maxQueuedCalls || now.Sub(queue.queuedCalls[0].queuedAt) > maxQueueDelay) {
+// findQueuedCall returns a call that has room for a key, or nil under overload.
+func (q *fetchQueue) findQueuedCall(options fetchOptions, now time.Time) *fetchCall {
+	if q.workerCount == q.maxWorkerCount && len(q.queuedCalls) > 0 &&
+		(len(q.queuedCalls) >= maxQueuedCalls || now.Sub(q.queuedCalls[0].queuedAt) > maxQueueDelay) {
 		return nil
 	}
-	for _, call := range slices.Backward(queue.queuedCalls) {
+	for _, call := range slices.Backward(q.queuedCalls) {
 		if call.fetchOptions == options && len(call.leases) < maxCallKeys {
 			return call
 		}
 	}
-	if queue.workerCount < maxFillCalls || options.kind != fetchFill && queue.workerCount < maxOtherCalls {
-		if !d.cache.startGoroutine(func() { d.sendCalls(queue) }) {
-			return nil
-		}
-		queue.workerCount++
-	}
-	call := &fetchCall{fetchOptions: options, queuedAt: now, done: make(chan struct{})}
-	queue.queuedCalls = append(queue.queuedCalls, call)
+	call := &fetchCall{fetchOptions: options, leases: make([]*lease, 0, 16), queuedAt: now, done: make(chan struct{})}
+	q.queuedCalls = append(q.queuedCalls, call)
 	return call
 }
 
-// sendCalls sends queued calls, one at a time, until none is left.
-func (d *dataset) sendCalls(queue *fetchQueue) {
-	for call := d.takeCall(queue); call != nil; call = d.takeCall(queue) {
-		batch := lookup.Batch{Items: make([]lookup.Item, len(call.leases)), Budget: call.budget}
-		for i, pending := range call.leases {
-			batch.Items[i].Key, batch.Items[i].Floor = pending.key, pending.floor
+// dispatchCalls starts a worker for each queued call that should not wait for one. The caller holds store.mutex.
+func (d *dataset) dispatchCalls(queue *fetchQueue, now time.Time) {
+	for len(queue.queuedCalls) > 0 && queue.workerCount < queue.maxWorkerCount {
+		call := queue.queuedCalls[0]
+		if delay := maxBatchDelay - now.Sub(call.queuedAt); delay > 0 && queue.workerCount > 0 && len(call.leases) < maxCallKeys {
+			d.startBatchTimer(queue, delay)
+			return
 		}
-		d.fetchItems(call, &batch)
-		d.completeCall(queue, call, &batch)
+		queue.queuedCalls = slices.Delete(queue.queuedCalls, 0, 1)
+		if d.cache.startGoroutine(func() { d.sendCalls(queue, call) }) {
+			queue.workerCount++
+		} else {
+			queue.failCall(call, "the cache is stopping")
+		}
 	}
 }
 
-func (d *dataset) takeCall(queue *fetchQueue) *fetchCall {
-	d.store.mutex.Lock()
-	defer d.store.mutex.Unlock()
-	if len(queue.queuedCalls) == 0 {
-		queue.workerCount--
-		return nil
+func (d *dataset) startBatchTimer(queue *fetchQueue, delay time.Duration) {
+	switch {
+	case queue.hasTimer:
+	case queue.batchTimer != nil:
+		queue.batchTimer.Reset(delay)
+	default:
+		queue.batchTimer = time.AfterFunc(delay, func() {
+			d.store.mutex.Lock()
+			defer d.store.mutex.Unlock()
+			queue.hasTimer = false
+			d.dispatchCalls(queue, time.Now())
+		})
 	}
-	call := queue.queuedCalls[0]
-	queue.queuedCalls = slices.Delete(queue.queuedCalls, 0, 1)
-	return call
+	queue.hasTimer = true
 }
 
-// completeCall installs the answers. A failure leaves the key's entry as it is.
+// sendCalls sends call, and then the queued calls, one at a time, until none is left.
+func (d *dataset) sendCalls(queue *fetchQueue, call *fetchCall) {
+	batch := fetchBatches.Get().(*lookup.Batch)
+	defer fetchBatches.Put(batch)
+	for call != nil {
+		// Results alias the values, so only the items are reused.
+		*batch = lookup.Batch{Items: batch.Items[:0], Budget: call.budget}
+		for _, pending := range call.leases {
+			batch.AddKey(pending.key, pending.floor)
+		}
+		d.fetchItems(call, batch)
+		d.cache.metrics.fetchedKeys[call.kind].Add(float64(len(call.leases)))
+		d.cache.metrics.fetchCalls[call.kind].Inc()
+
+		d.store.mutex.Lock()
+		completed := call
+		d.completeCall(queue, completed, batch)
+		call = queue.takeCall()
+		d.store.mutex.Unlock()
+		close(completed.done)
+		clear(batch.Items)
+	}
+}
+
+// takeCall returns a worker's next call, or nil when the worker must end.
+func (q *fetchQueue) takeCall() *fetchCall {
+	for len(q.queuedCalls) > 0 {
+		call := q.queuedCalls[0]
+		if q.queuedCalls = slices.Delete(q.queuedCalls, 0, 1); time.Since(call.queuedAt) <= maxCallDelay {
+			return call
+		}
+		q.failCall(call, overloadCause)
+	}
+	q.workerCount--
+	return nil
+}
+
+func (q *fetchQueue) failCall(call *fetchCall, cause string) {
+	for _, pending := range call.leases {
+		q.releaseLease(pending)
+		pending.failure = cause
+	}
+	close(call.done)
+}
+
+func (q *fetchQueue) releaseLease(pending *lease) {
+	if q.leases[pending.hash] == pending {
+		delete(q.leases, pending.hash)
+	}
+}
+
+// completeCall installs the answers. A failure leaves the key's entry as it is. The caller holds store.mutex.
 func (d *dataset) completeCall(queue *fetchQueue, call *fetchCall, batch *lookup.Batch) {
-	defer close(call.done)
-	d.cache.metrics.fetchedKeys[call.kind].Add(float64(len(call.leases)))
-	d.store.mutex.Lock()
-	defer d.store.mutex.Unlock()
 	for i, pending := range call.leases {
-		if queue.leases[pending.hash] == pending {
-			delete(queue.leases, pending.hash)
-		}
+		queue.releaseLease(pending)
 		if answer := &batch.Items[i].Answer; answer.State == lookup.StateAnswered {
 			d.installAnswer(pending, answer, call.kind)
 		} else if pending.failure = answer.Reason; pending.failure == "" {

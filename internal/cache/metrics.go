@@ -50,9 +50,9 @@ type metrics struct {
 	paths       map[string]*pathCounters
 	stripeCount int
 
-	fetchedKeys            [fetchKindCount]prometheus.Counter
-	uncoveredFills         prometheus.Counter
-	resets, windowFailures *prometheus.CounterVec
+	fetchedKeys, fetchCalls [fetchKindCount]prometheus.Counter
+	uncoveredFills          prometheus.Counter
+	resets, windowFailures  *prometheus.CounterVec
 
 	pathCounts                                 [counterCount]*prometheus.Desc
 	entries, residentBytes, evictions          *prometheus.Desc
@@ -90,8 +90,9 @@ func newMetrics(c *Cache) *metrics {
 		windowHashesOnly: describe("bypass_hashes_only", "1 if an open bypass window receives hashes, 0 if values.", "path"),
 	}
 	fetchedKeys := newCounters("fetched_keys_total", "Keys fetched after coalescing, by kind: fill, refill, inputs, owner or source.", "kind")
+	fetchCalls := newCounters("fetch_calls_total", "Calls that carried the fetched keys, by kind.", "kind")
 	for kind, label := range fetchKindLabels {
-		m.fetchedKeys[kind] = fetchedKeys.WithLabelValues(label)
+		m.fetchedKeys[kind], m.fetchCalls[kind] = fetchedKeys.WithLabelValues(label), fetchCalls.WithLabelValues(label)
 	}
 	return m
 }

@@ -9,34 +9,24 @@ import (
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
-	"github.com/betterfield/freshpath/internal/stream"
 )
 
 // maxTaskCount is how many keys of one read are fetched at once. It bounds the values that are in
 // memory before the read is found to exceed keyspace.MaxReadBytes.
 const maxTaskCount = 1024
 
-// floorWaitLimits end a wait for a floor. maxSilence detects a stalled upstream, which sends a frame
-// every few milliseconds while it is healthy and writes flow. maxDuration counts from the read's start.
-type floorWaitLimits struct{ maxSilence, maxDuration time.Duration }
-
-var (
-	briefWait  = floorWaitLimits{maxSilence: 18 * time.Millisecond, maxDuration: 120 * time.Millisecond}
-	longerWait = floorWaitLimits{maxSilence: 120 * time.Millisecond, maxDuration: 400 * time.Millisecond}
-)
-
-// floorWait is a position that a stream must reach.
-type floorWait struct {
-	tracker *stream.Tracker
-	floor   freshness.CommitIndex
-	limits  floorWaitLimits
-}
-
-// pendingRead takes the keys of one batch through their steps, in rounds.
+// pendingRead takes the keys of one batch through their steps, in rounds. It is reused.
 type pendingRead struct {
 	*readState
 	cache     *Cache
 	startedAt time.Time
+	// ctx gets the deadline of lookup.MaxDuration only after the first round, which most reads end with.
+	// The timeouts of one round's steps are well below it.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	hasWaited bool
+
+	tasks []keyTask
 	// requests and waits are the work of the current round.
 	requests []leaseRequest
 	waits    []floorWait
@@ -44,26 +34,25 @@ type pendingRead struct {
 
 // ReadPending implements lookup.Reader.
 func (c *Cache) ReadPending(ctx context.Context, batch *lookup.Batch) {
-	ctx, cancel := context.WithTimeout(ctx, lookup.MaxDuration)
-	defer cancel()
-	p := pendingRead{readState: c.beginRead(batch), cache: c, startedAt: time.Now()}
-	defer c.endRead(p.readState)
-	var tasks []keyTask
+	p := c.pendingReads.Get().(*pendingRead)
+	p.readState, p.ctx, p.startedAt = c.beginRead(batch), ctx, time.Now()
+	defer p.release()
 	var foreignItems []*lookup.Item
+	holdsAllSlots := p.layout.self.Slots == keyspace.AllSlots
 	for i := range batch.Items {
 		switch item := &batch.Items[i]; {
 		case item.State != lookup.StatePending:
 			p.valueBytes += len(item.Value)
-		case p.layout.holdsKey(item.Key):
-			tasks = append(tasks, keyTask{item: item, hash: entrytable.ComputeHash(item.Key)})
+		case holdsAllSlots || p.layout.holdsKey(item.Key):
+			p.tasks = append(p.tasks, keyTask{item: item, hash: entrytable.ComputeHash(item.Key)})
 		default:
 			foreignItems = append(foreignItems, item)
 		}
 	}
 	waitForForwarded := p.forwardItems(ctx, foreignItems)
-	for open := range slices.Chunk(tasks, maxTaskCount) {
-		for len(open) > 0 {
-			open = p.runRound(ctx, open)
+	for open := range slices.Chunk(p.tasks, maxTaskCount) {
+		for p.runRound(&open) {
+			p.now = c.env.Clock.Now()
 		}
 	}
 	waitForForwarded()
@@ -72,30 +61,57 @@ func (c *Cache) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	}
 }
 
-// runRound takes one step for each task, and returns those that are still open.
-func (p *pendingRead) runRound(ctx context.Context, tasks []keyTask) []keyTask {
+func (p *pendingRead) release() {
+	if p.cancel != nil {
+		p.cancel()
+	}
+	c := p.cache
+	c.endRead(p.readState)
+	clear(p.tasks)
+	*p = pendingRead{cache: c, tasks: p.tasks[:0], requests: p.requests, waits: p.waits}
+	c.pendingReads.Put(p)
+}
+
+// runRound takes one step for each task, keeps those that are still open, and reports whether there are any.
+func (p *pendingRead) runRound(tasks *[]keyTask) bool {
 	p.endPass()
-	p.now, p.requests, p.waits = p.cache.env.Clock.Now(), p.requests[:0], p.waits[:0]
-	open := tasks[:0]
-	for i := range tasks {
+	open := (*tasks)[:0]
+	for _, task := range *tasks {
 		// Lease requests point at the task, so it moves to its final position first.
-		if open = append(open, tasks[i]); !p.planStep(ctx, &open[len(open)-1]) {
-			p.countValue(open[len(open)-1].item)
+		if open = append(open, task); !p.planStep(&open[len(open)-1]) {
+			p.countValue(task.item)
 			open = open[:len(open)-1]
 		}
 	}
+	if *tasks = open; len(open) == 0 {
+		return false
+	}
+	if p.hasWaited && p.cancel == nil {
+		p.ctx, p.cancel = context.WithDeadline(p.ctx, p.startedAt.Add(lookup.MaxDuration))
+	}
 	p.layout.store.acquireLeases(p.requests)
-	for _, wait := range p.waits {
-		wait.waitForPosition(ctx, p.startedAt)
+	for i := range p.waits {
+		p.waits[i].waitForPosition(p.ctx, p.startedAt)
 	}
-	for _, request := range p.requests {
-		request.task.waitForLease(ctx)
+	var completed *fetchCall
+	for i := range p.requests {
+		if task := p.requests[i].task; task.lease.call != nil && task.lease.call != completed {
+			select {
+			case <-task.lease.call.done:
+				completed = task.lease.call
+			case <-p.ctx.Done():
+				task.lease = nil
+			}
+		}
 	}
-	return open
+	clear(p.requests)
+	clear(p.waits)
+	p.requests, p.waits, p.hasWaited = p.requests[:0], p.waits[:0], true
+	return true
 }
 
 // planStep improves the task's answer from the last step's outcome, and reports whether it has a next step.
-func (p *pendingRead) planStep(ctx context.Context, task *keyTask) bool {
+func (p *pendingRead) planStep(task *keyTask) bool {
 	item := task.item
 	state := p.findTableState(item)
 	if state == nil {
@@ -105,22 +121,26 @@ func (p *pendingRead) planStep(ctx context.Context, task *keyTask) bool {
 		item.Refuse(oversizeReason)
 		return false
 	}
-	// A fetched key is not looked up again, which would count as a second read of it.
+	// A key that its fetch has answered is not looked up again, which would count as a second read of it.
 	if task.lease != nil {
 		task.applyLease(state)
-	} else if p.readEntry(state, item, task.hash) {
-		task.hasValue = true
+	}
+	if !state.isComplete(item) {
+		task.hasValue = p.readEntry(state, item, task.hash)
 	}
 	if state.isComplete(item) {
 		return false
 	}
 	next := stepFinish
-	if err := ctx.Err(); err != nil {
+	if err := p.ctx.Err(); err != nil {
 		task.cause = err.Error()
 	} else {
 		next = p.selectStep(state, task)
 	}
-	task.takenSteps |= 1 << next
+	if task.takenSteps |= 1 << next; next == stepWaitLonger || next == stepWaitForRecovery {
+		// The entry can be evicted, or a window can open, during a long wait.
+		task.takenSteps &^= 1 << fetchFill
+	}
 	switch next {
 	case stepFinish:
 		p.applyPolicy(state, task)
@@ -129,6 +149,8 @@ func (p *pendingRead) planStep(ctx context.Context, task *keyTask) bool {
 		p.addWait(state, item.Floor, briefWait)
 	case stepWaitLonger:
 		p.addWait(state, item.Floor, longerWait)
+	case stepWaitForRecovery:
+		p.addWait(state, item.Floor, recoveryWait)
 	default:
 		p.addRequest(state, task, fetchKind(next))
 	}
@@ -136,18 +158,20 @@ func (p *pendingRead) planStep(ctx context.Context, task *keyTask) bool {
 }
 
 func (p *pendingRead) addWait(state *tableState, floor freshness.CommitIndex, limits floorWaitLimits) {
-	tracker, _ := state.getLeadingStream()
 	for i := range p.waits {
-		if p.waits[i].tracker == tracker {
-			p.waits[i].floor = max(p.waits[i].floor, floor)
+		if wait := &p.waits[i]; wait.route == state.route && wait.limits == limits {
+			wait.floor = max(wait.floor, floor)
 			return
 		}
 	}
-	p.waits = append(p.waits, floorWait{tracker: tracker, floor: floor, limits: limits})
+	p.waits = append(p.waits, floorWait{route: state.route, floor: floor, maxAge: state.targetAge, limits: limits})
 }
 
 func (p *pendingRead) addRequest(state *tableState, task *keyTask, kind fetchKind) {
 	request := leaseRequest{task: task, dataset: state.route.dataset, floor: task.item.Floor, options: fetchOptions{kind: kind}}
+	if _, leading := state.getLeadingStream(); kind != fetchFill {
+		request.isForFloor = task.item.Floor > leading.Position && state.isOnTarget(leading.Newest.Moment)
+	}
 	switch kind {
 	case fetchFill:
 		// A floor would make the upstream hold every key of the call. The stream extends the answer instead.
@@ -166,49 +190,16 @@ func (p *pendingRead) addRequest(state *tableState, task *keyTask, kind fetchKin
 	p.requests = append(p.requests, request)
 }
 
-func (w floorWait) waitForPosition(ctx context.Context, startedAt time.Time) {
-	timer := time.NewTimer(w.limits.maxSilence)
-	defer timer.Stop()
-	for {
-		progress, changed := w.tracker.Watch()
-		remaining := w.limits.maxDuration - time.Since(startedAt)
-		if progress.Position >= w.floor || remaining <= 0 {
-			return
-		}
-		timer.Reset(min(w.limits.maxSilence, remaining))
-		select {
-		case <-changed:
-		case <-timer.C:
-			return
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// waitForLease returns when the task's lease has its result, or else drops the lease.
-func (t *keyTask) waitForLease(ctx context.Context) {
-	if t.lease == nil || t.lease.call == nil {
-		return
-	}
-	select {
-	case <-t.lease.call.done:
-	case <-ctx.Done():
-		t.lease = nil
-	}
-}
-
 // applyLease checks the result of the task's lease against its own floor and budget.
 func (t *keyTask) applyLease(state *tableState) {
 	result := t.lease
 	t.lease = nil
 	if result.failure != "" {
-		t.cause = result.failure
+		t.cause, t.isOverloaded = result.failure, result.failure == overloadCause
 	} else {
 		leaseState := tableState{route: state.route, now: state.now, limits: state.limits, targetAge: state.targetAge}
 		leaseState.setCoverage(result.coverage)
 		leaseState.answerItem(t.item, &result.entry)
-		t.hasValue = t.hasValue || result.coverage.generation != 0
 	}
 	switch {
 	case result.call == nil || result.call.kind == fetchFill:

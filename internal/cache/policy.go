@@ -6,16 +6,22 @@ import (
 	"strings"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/stream"
 )
 
 const (
 	// maxAgeToWait is the age above which a stream or a replica is not expected to reach a floor soon.
 	maxAgeToWait = 750 * time.Millisecond
+	// bypassStartDuration is how long after a stream starts to lag a bypass stream should have caught up.
+	bypassStartDuration = 750 * time.Millisecond
 	// One of these starts the reason of every refusal by policy.
 	ageRefusalPrefix   = "freshness budget exceeded"
 	floorRefusalPrefix = "session floor not reached"
+	fetchRefusalPrefix = "value not fetched"
 )
 
 // step is one way to improve a key's answer. Each is taken at most once. The first are the fetch kinds.
@@ -24,6 +30,7 @@ type step uint8
 const (
 	stepWaitBriefly = step(fetchKindCount) + iota
 	stepWaitLonger
+	stepWaitForRecovery
 	stepFinish
 )
 
@@ -33,7 +40,7 @@ type keyTask struct {
 	hash uint64
 	// takenSteps has a bit for each step.
 	takenSteps uint16
-	// hasValue says that the key has a value that the stream renews, resident or just fetched.
+	// hasValue says that the key has a resident entry.
 	hasValue bool
 	// isOverloaded says that a queue was full. The excess is refused, and never moves to the source.
 	isOverloaded bool
@@ -54,7 +61,10 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 	leadingAge := leading.ComputeAge(r.now)
 	isBelowFloor := item.State != lookup.StateAnswered && item.Floor > leading.Position
 	mayWait := isBelowFloor && leadingAge <= maxAgeToWait
-	upstreams := d.loadSurvey(r.now)
+	upstreams, mayEscalate := d.loadSurvey(r.now), state.mayEscalate(item)
+	if isBelowFloor && state.window == nil && leadingAge > stream.ComputeEjectionThreshold(r.layout.config)/2 {
+		state.route.windowDemand.record(r.now)
+	}
 
 	// A fill is useful if its own age is acceptable, or if a stream that is on target will renew it.
 	isFillUseful := upstreams.isWithin(r.now, max(state.limits.Budget, state.limits.MaxStale)) ||
@@ -73,15 +83,23 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 		return step(fetchInputs)
 	case mayWait && task.canTake(stepWaitLonger):
 		return stepWaitLonger
-	case !state.mayEscalate(item):
-		return stepFinish
-	case task.canTake(step(fetchFromOwner)) && task.canTake(step(fetchFromSource)) && !r.batch.IsForwarded && r.layout.findOwner(item.Key) != nil:
+	case mayEscalate && task.canTake(step(fetchFromOwner)) && task.canTake(step(fetchFromSource)) && !r.batch.IsForwarded && r.layout.findOwner(item.Key) != nil:
 		return step(fetchFromOwner)
-	case task.canTake(step(fetchFromSource)):
+	case mayEscalate && task.canTake(step(fetchFromSource)):
 		return step(fetchFromSource)
+	case isBelowFloor && task.canTake(stepWaitForRecovery) && d.cache.expectsRecovery(r.layout.config, leadingAge):
+		return stepWaitForRecovery
 	default:
 		return stepFinish
 	}
+}
+
+// expectsRecovery reports whether a stream of this age is about to be current again, because the source
+// is coming back, or because the lag has only just begun and a bypass stream is starting.
+func (c *Cache) expectsRecovery(configuration *config.Config, age time.Duration) bool {
+	health, threshold := escalation.Health(c.sourceHealth.Load()), stream.ComputeEjectionThreshold(configuration)
+	return health == escalation.HealthRecovering ||
+		health == escalation.HealthCurrent && configuration.Escalation.MaxBypassBandwidth > 0 && age > threshold/4 && age <= threshold+bypassStartDuration
 }
 
 // mayEscalate lets a degrade path ask the source only if no layer has a value of known age that the
@@ -122,7 +140,7 @@ func (r *readState) applyPolicy(state *tableState, task *keyTask) {
 }
 
 func isPolicyRefusal(reason string) bool {
-	return strings.HasPrefix(reason, ageRefusalPrefix) || strings.HasPrefix(reason, floorRefusalPrefix)
+	return strings.HasPrefix(reason, ageRefusalPrefix) || strings.HasPrefix(reason, floorRefusalPrefix) || strings.HasPrefix(reason, fetchRefusalPrefix)
 }
 
 func (s *tableState) describeRefusal(refused refusal) string {
@@ -141,6 +159,8 @@ func (s *tableState) describeRefusal(refused refusal) string {
 	if refused.floor != 0 {
 		_, leading := s.getLeadingStream()
 		prefix, details = floorRefusalPrefix, fmt.Sprintf("%s position=%d floor=%d", details, leading.Position, refused.floor)
+	} else if s.isOnTarget(refused.moment) {
+		prefix = fetchRefusalPrefix
 	}
 	return fmt.Sprintf("%s: %s: %s", prefix, details, cmp.Or(refused.cause, "no upstream is recent enough"))
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/betterfield/freshpath/internal/cache/entrytable"
 	"github.com/betterfield/freshpath/internal/change"
@@ -31,8 +30,10 @@ type window struct {
 	path    string
 	tables  []string
 	tracker *stream.Tracker
-	// tail holds the newest changes, for fills and for relaying. An older one is known only by its hash.
-	tail           *change.Tail
+	// tail holds the newest changes for the caches that this one relays to.
+	tail *change.Tail
+	// values holds the last value of each changed key. One that it has evicted is known only by its hash.
+	values         *entrytable.Table
 	maxChangeCount int
 	ctx            context.Context
 	cancel         context.CancelFunc
@@ -43,8 +44,6 @@ type window struct {
 	follower     atomic.Pointer[stream.Follower]
 	// failure is why the window's stream ended.
 	failure atomic.Pointer[error]
-	// lastLaggingAt, which belongs to the goroutine of Cache.Run, is when the stream was last seen to lag.
-	lastLaggingAt time.Time
 
 	// These are guarded by store.mutex. lastChanges maps a key's hash to the index of its last change,
 	// and changes lists them in commit order.
@@ -71,11 +70,11 @@ func (d *dataset) findWindow(table []byte) *window {
 }
 
 // addWindow starts w at the stream's position, through which every entry is valid.
-func (d *dataset) addWindow(w *window, maxTailBytes int) {
+func (d *dataset) addWindow(w *window) {
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
 	w.dataset, w.lastChanges = d, map[uint64]freshness.CommitIndex{}
-	w.tracker, w.tail = stream.NewTracker(d.position), change.NewTail(d.position, maxTailBytes)
+	w.tracker, w.tail = stream.NewTracker(d.position), change.NewTail(d.position, relayTailBytes)
 	w.ctx, w.cancel = context.WithCancel(d.ctx)
 	windows := append(slices.Clone(*d.windows.Load()), w)
 	d.windows.Store(&windows)
@@ -87,6 +86,7 @@ func (d *dataset) removeWindow(w *window) {
 	defer d.store.mutex.Unlock()
 	w.isClosed.Store(true)
 	w.lastChanges, w.changes = nil, nil
+	w.values.Close()
 	windows := slices.DeleteFunc(slices.Clone(*d.windows.Load()), func(open *window) bool { return open == w })
 	d.windows.Store(&windows)
 }
@@ -112,6 +112,7 @@ func (w *window) ApplySegment(segment change.Segment) error {
 		if committed.Kind == change.KindKeyHash {
 			d.store.table.MarkSuperseded(hash, func(entry *entrytable.Entry) bool { return entry.GetKnownIndex() < committed.Index })
 		} else {
+			w.values.Put(hash, committed.Key, new(d.convertChange(&committed)))
 			d.updateEntry(hash, &committed)
 		}
 	}
@@ -129,7 +130,7 @@ func (w *window) discardAppliedChanges() {
 }
 
 // findChange returns the index of the key's last change beyond the stream's position, or zero, and the
-// change itself if the window has its value. The caller holds store.mutex.
+// change itself if the window has its value, which aliases the window. The caller holds store.mutex.
 func (d *dataset) findChange(hash uint64, key []byte) (index freshness.CommitIndex, changed entrytable.Entry, hasValue bool) {
 	w := d.findWindow(keyspace.GetTable(key))
 	if w == nil {
@@ -138,16 +139,8 @@ func (d *dataset) findChange(hash uint64, key []byte) (index freshness.CommitInd
 	if index = w.lastChanges[hash]; index <= d.position {
 		return 0, changed, false
 	}
-	// A truncated tail leaves hasValue false.
-	_ = w.tail.ReadChanges(index-1, func(segment change.Segment) bool {
-		for committed := range segment.Changes.All() {
-			if committed.Index == index && committed.Kind != change.KindKeyHash && string(committed.Key) == string(key) {
-				changed, hasValue = d.convertChange(&committed), true
-				break
-			}
-		}
-		return false
-	})
+	hasValue = w.values.Peek(hash, key, &changed) && changed.ValidFrom == index
+	changed.Generation = d.generation.Load()
 	return index, changed, hasValue
 }
 
@@ -157,6 +150,7 @@ func (d *dataset) applyWindow(hash uint64, key []byte, entry *entrytable.Entry) 
 	switch index, changed, hasValue := d.findChange(hash, key); {
 	case index <= entry.GetKnownIndex():
 	case hasValue:
+		changed.Value = slices.Clone(changed.Value)
 		replaceByChange(entry, changed)
 	default:
 		entry.IsSuperseded = true
@@ -167,6 +161,7 @@ func (d *dataset) applyWindow(hash uint64, key []byte, entry *entrytable.Entry) 
 func (d *dataset) fillFromWindow(pending *lease) bool {
 	_, changed, hasValue := d.findChange(pending.hash, pending.key)
 	if hasValue {
+		changed.Value = slices.Clone(changed.Value)
 		d.storeEntry(pending, changed, fetchFill)
 	}
 	return hasValue

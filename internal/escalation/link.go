@@ -49,7 +49,7 @@ type link struct {
 	reportedAt                      time.Time
 	// currentSince is when the member's age last fell to healthyAge.
 	currentSince time.Time
-	isRecalled                      bool
+	isRecalled   bool
 
 	ticketWaiterCount int
 	lastCallID        uint64

@@ -32,12 +32,12 @@ const budget = 4 * time.Second
 // relay is a node that keeps its stream in memory and serves it on.
 type relay struct {
 	*change.Tail
-	env                     *environment.Environment
-	tracker                 *stream.Tracker
-	follower                *stream.Follower
-	stop                    func()
-	resetIndex              freshness.CommitIndex
-	resetCount, changeCount atomic.Int64
+	env                                 *environment.Environment
+	tracker                             *stream.Tracker
+	follower                            *stream.Follower
+	stop                                func()
+	resetIndex                          freshness.CommitIndex
+	resetCount, changeCount, applyDelay atomic.Int64
 }
 
 func (r *relay) GetTracker() *stream.Tracker { return r.tracker }
@@ -45,6 +45,7 @@ func (r *relay) GetTracker() *stream.Tracker { return r.tracker }
 func (*relay) OpenSnapshot(change.Filter) (change.Snapshot, error) { return nil, errors.ErrUnsupported }
 
 func (r *relay) ApplySegment(segment change.Segment) error {
+	time.Sleep(time.Duration(r.applyDelay.Load()))
 	r.Append(segment)
 	for range segment.Changes.All() {
 		r.changeCount.Add(1)
@@ -188,5 +189,15 @@ func TestFollowerTriesEveryLogBeforeGivingUp(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Greater(t, r.changeCount.Load(), int64(150))
 		require.Zero(t, r.resetCount.Load())
+	})
+}
+
+func TestContendedSinkKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		// Each call takes as long as five frames take to arrive.
+		c.leaf.applyDelay.Store(int64(100 * time.Millisecond))
+		c.requireLeaf(10*time.Second, "first")
+		require.Less(t, c.leaf.computeAge(), 300*time.Millisecond)
 	})
 }

@@ -1,0 +1,47 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/escalation"
+	"github.com/betterfield/freshpath/internal/lookup"
+)
+
+func TestFetchForFloorDoesNotRaiseOtherFloors(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		c.requireFresh(0, "price:a", 0)
+		setLag(c.replicas, time.Minute)
+		time.Sleep(time.Second)
+		index := c.model.commitWrite("price:a", "1")
+		require.Equal(t, index, c.requireFresh(0, "price:a", index).Version)
+		require.Less(t, c.requireFresh(0, "price:a", 0).AsOf, index)
+	})
+}
+
+func TestFloorWaitsOnlyForRecoveringSource(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		c.requireFresh(0, "order:resident", 0)
+		c.model.setDown(true)
+		c.source.hasTokens.Store(false)
+		c.source.health.Store(int32(escalation.HealthUnreachable))
+		time.Sleep(10 * time.Second)
+		index := c.model.commitWrite("order:resident", "1")
+		refused := c.readKey(0, "order:resident", index)
+		require.Equal(t, lookup.StateRefused, refused.State)
+		require.Zero(t, refused.latency)
+
+		c.source.health.Store(int32(escalation.HealthRecovering))
+		time.Sleep(2 * monitorInterval)
+		time.AfterFunc(300*time.Millisecond, func() { c.model.setDown(false) })
+		batch := &lookup.Batch{}
+		batch.AddKey([]byte("order:resident"), index)
+		batch.AddKey([]byte("order:missing"), index)
+		for _, actual := range c.readBatch(0, batch) {
+			require.Equal(t, lookup.StateAnswered, actual.State, actual.Reason)
+			require.Less(t, actual.latency, 350*time.Millisecond)
+		}
+	})
+}

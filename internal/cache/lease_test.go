@@ -1,0 +1,56 @@
+package cache
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/lookup"
+)
+
+func TestMissesShareCallsOnlyWhileOneIsInFlight(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		const replyDelay, missCount = 5 * time.Millisecond, 1000
+		c.replicas[0].replyDelay.Store(int64(replyDelay))
+		require.Equal(t, replyDelay, c.requireFresh(0, "order:first", 0).latency)
+		var readers sync.WaitGroup
+		for i := range missCount {
+			time.Sleep(50 * time.Microsecond)
+			readers.Go(func() {
+				actual := c.readKey(0, fmt.Sprint("order:", i), 0)
+				assert.Equal(t, freshness.StatusFresh, actual.status)
+				assert.LessOrEqual(t, actual.latency, replyDelay+maxBatchDelay)
+			})
+		}
+		readers.Wait()
+		require.Less(t, c.replicas[0].readCallCount.Load(), int64(missCount/10))
+	})
+}
+
+func TestSilentReplicasBoundEveryRead(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(time.Hour))
+		}
+		c.source.hasTokens.Store(false)
+		var readers sync.WaitGroup
+		for i := range 3000 {
+			time.Sleep(time.Millisecond)
+			readers.Go(func() {
+				actual := c.readKey(0, fmt.Sprint("order:", i), 0)
+				assert.Equal(t, lookup.StateRefused, actual.State)
+				assert.Regexp(t, `^value not fetched: path=order_status`, actual.Reason)
+				assert.LessOrEqual(t, actual.latency, lookup.MaxDuration)
+			})
+		}
+		readers.Wait()
+		c.replicas[1].replyDelay.Store(0)
+		time.Sleep(5 * time.Second)
+		c.requireFresh(0, "order:0", 0)
+	})
+}
