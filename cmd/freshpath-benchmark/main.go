@@ -1,0 +1,42 @@
+// Command freshpath-benchmark compares freshpath with other servers. It is a separate program, so
+// that their client libraries stay out of the freshpath binary. docs/performance.md has its results.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/betterfield/freshpath/internal/benchmark"
+)
+
+func main() {
+	if err := runCase(); err != nil {
+		fmt.Fprintln(os.Stderr, "freshpath-benchmark:", err)
+		os.Exit(1)
+	}
+}
+
+func runCase() error {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	parserOptions := []kong.Option{
+		kong.Description("Measure freshpath and its peers in turn, on the cores that this process may use, and verify every answer."),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	}
+	for _, c := range benchmark.ListCases() {
+		parserOptions = append(parserOptions, kong.DynamicCommand(c.Name, c.Help, "", c.Command))
+	}
+	var options benchmark.Options
+	parsed := kong.Parse(&options, parserOptions...)
+	harness, err := benchmark.NewHarness(options, os.Stdout)
+	if err != nil {
+		return err
+	}
+	defer harness.Close()
+	return parsed.Run(harness)
+}
