@@ -169,7 +169,7 @@ func (p *pendingRead) addWait(state *tableState, floor freshness.CommitIndex, li
 
 func (p *pendingRead) addRequest(state *tableState, task *keyTask, kind fetchKind) {
 	request := leaseRequest{task: task, dataset: state.route.dataset, floor: task.item.Floor, options: fetchOptions{kind: kind}}
-	if _, leading := state.getLeadingStream(); kind != fetchFill {
+	if leading := state.getLeadingProgress(); kind != fetchFill {
 		request.isForFloor = task.item.Floor > leading.Position && state.isOnTarget(leading.Newest.Moment)
 	}
 	switch kind {

@@ -57,7 +57,7 @@ func (t *keyTask) canTake(next step) bool { return t.takenSteps&(1<<next) == 0 }
 // selectStep returns the next step for a key of the node's slots whose answer is missing or off target.
 func (r *readState) selectStep(state *tableState, task *keyTask) step {
 	d, item := state.route.dataset, task.item
-	_, leading := state.getLeadingStream()
+	leading := state.getLeadingProgress()
 	leadingAge := leading.ComputeAge(r.now)
 	isBelowFloor := item.State != lookup.StateAnswered && item.Floor > leading.Position
 	mayWait := isBelowFloor && leadingAge <= maxAgeToWait
@@ -126,7 +126,7 @@ func (r *readState) applyPolicy(state *tableState, task *keyTask) {
 		return
 	}
 	next := refusal{moment: item.Moment, cause: task.cause, reason: state.refusal.reason}
-	if _, leading := state.getLeadingStream(); item.State != lookup.StateAnswered {
+	if leading := state.getLeadingProgress(); item.State != lookup.StateAnswered {
 		if next.moment = leading.Newest.Moment; item.Floor > leading.Position {
 			next.floor = item.Floor
 		}
@@ -157,7 +157,7 @@ func (s *tableState) describeRefusal(refused refusal) string {
 		details += fmt.Sprintf(" max_stale=%v", s.limits.MaxStale)
 	}
 	if refused.floor != 0 {
-		_, leading := s.getLeadingStream()
+		leading := s.getLeadingProgress()
 		prefix, details = floorRefusalPrefix, fmt.Sprintf("%s position=%d floor=%d", details, leading.Position, refused.floor)
 	} else if s.isOnTarget(refused.moment) {
 		prefix = fetchRefusalPrefix

@@ -7,7 +7,6 @@ import (
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/lookup"
-	"github.com/betterfield/freshpath/internal/stream"
 )
 
 // maxAgeMargin is how long before its budget ends an answer starts to be renewed, so that it is still
@@ -65,12 +64,12 @@ func (s *tableState) isOnTarget(moment freshness.Moment) bool {
 	return moment.ComputeAge(s.now) <= s.targetAge
 }
 
-// getLeadingStream returns the stream or the window, whichever is younger.
-func (s *tableState) getLeadingStream() (*stream.Tracker, *freshness.Progress) {
+// getLeadingProgress returns that of the stream or the window, whichever is younger.
+func (s *tableState) getLeadingProgress() *freshness.Progress {
 	if s.window != nil && s.windowProgress.Newest.Moment > s.progress.Newest.Moment {
-		return s.window.tracker, s.windowProgress
+		return s.windowProgress
 	}
-	return s.route.dataset.tracker, s.progress
+	return s.progress
 }
 
 // answerItem answers item with the best true stamp of entry, unless the entry is below the item's floor
