@@ -23,11 +23,11 @@ import (
 )
 
 const (
-	// frameInterval paces a subscriber that has caught up, so that frames carry many transactions.
-	frameInterval = 2 * time.Millisecond
-	// positionInterval paces frames that only advance the position, which session floors wait for.
-	positionInterval = 6 * time.Millisecond
-	minIdleInterval  = 10 * time.Millisecond
+	// A busy subscription that has caught up gets one frame for each tick, so frames carry many
+	// transactions. Ticks are frameInterval apart, or twice that if the budget is looseBudget or more.
+	frameInterval   = 4 * time.Millisecond
+	looseBudget     = 5 * time.Second
+	minIdleInterval = 10 * time.Millisecond
 	// A frame ends at the first segment boundary after targetFrameBytes of output or maxScanBytes of input.
 	targetFrameBytes = 256 << 10
 	maxScanBytes     = 4 << 20
@@ -57,7 +57,9 @@ type Publisher struct {
 	// Admit, if set, can reject a subscription or limit its bandwidth. ctx ends with the subscription.
 	Admit func(ctx context.Context, peer wire.Hello, request *Request) (Throttle, error)
 
-	clock           clock.Clock
+	clock clock.Clock
+	// firstTick is shared by all subscriptions, so that one wakeup of the process serves them all.
+	firstTick       time.Time
 	bulkLimiter     *rate.Limiter
 	subscriberCount prometheus.Gauge
 	sentBytes       prometheus.Counter
@@ -70,6 +72,7 @@ func NewPublisher(env *environment.Environment, findFeed func(*Request) (Feed, e
 	p := &Publisher{
 		FindFeed:        findFeed,
 		clock:           env.Clock,
+		firstTick:       time.Now(),
 		bulkLimiter:     rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
 		subscriberCount: metrics.NewGauge(prometheus.GaugeOpts{Name: "freshpath_stream_subscribers", Help: "Open subscriptions to this node."}),
 		sentBytes:       metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_sent_bytes_total", Help: "Bytes of changes, watermarks and snapshots sent to subscribers."}),
@@ -195,13 +198,15 @@ func (s *publication) sendReset(ctx context.Context) (freshness.CommitIndex, err
 }
 
 func (s *publication) sendUpdates(ctx context.Context, position freshness.CommitIndex) error {
-	idleInterval := max(s.request.IdleInterval, minIdleInterval)
+	idleInterval, tickInterval := max(s.request.IdleInterval, minIdleInterval), frameInterval
+	if s.request.Budget >= looseBudget {
+		tickInterval *= 2
+	}
 	tracker := s.feed.GetTracker()
-	timer := time.NewTimer(idleInterval)
-	defer timer.Stop()
+	idleTimer := time.NewTimer(idleInterval)
+	defer idleTimer.Stop()
 	pending := change.Segment{From: position, Through: position}
-	var lastSentAt time.Time
-	for {
+	for lastSentAt := (time.Time{}); ctx.Err() == nil; {
 		// A feed that was replaced or withdrawn stops being served.
 		if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != tracker {
 			return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
@@ -210,30 +215,25 @@ func (s *publication) sendUpdates(ctx context.Context, position freshness.Commit
 		if err := s.extendSegment(&pending, target); err != nil {
 			return err
 		}
-		isBehind := pending.Through < target
-		interval := idleInterval
-		if pending.Through > pending.From {
-			interval = positionInterval
-		}
-		if len(pending.Changes) > 0 || time.Since(lastSentAt) >= interval {
-			if err := s.sendUpdate(ctx, pending, isBehind); err != nil {
-				return err
+		hasAdvanced, isBehind := pending.Through > pending.From, pending.Through < target
+		if idleDuration := time.Since(lastSentAt); !hasAdvanced && idleDuration < idleInterval {
+			idleTimer.Reset(idleInterval - idleDuration)
+			select {
+			case <-ctx.Done():
+			case <-idleTimer.C:
+			case <-advanced:
 			}
-			pending = change.Segment{From: pending.Through, Through: pending.Through, Changes: pending.Changes[:0]}
-			lastSentAt, interval = time.Now(), idleInterval
-		}
-		if isBehind {
 			continue
 		}
-		timer.Reset(interval - time.Since(lastSentAt))
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-timer.C:
-		case <-advanced:
-			time.Sleep(frameInterval - time.Since(lastSentAt))
+		if err := s.sendUpdate(ctx, pending, isBehind); err != nil {
+			return err
+		}
+		pending, lastSentAt = change.Segment{From: pending.Through, Through: pending.Through, Changes: pending.Changes[:0]}, time.Now()
+		if hasAdvanced && !isBehind {
+			time.Sleep(tickInterval - lastSentAt.Sub(s.firstTick)%tickInterval)
 		}
 	}
+	return ctx.Err()
 }
 
 // extendSegment adds the selected changes that follow segment, up to about target.
