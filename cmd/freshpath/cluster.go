@@ -5,21 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
 type clusterCommand struct {
-	Up clusterUpCommand `cmd:"" help:"Run each node as a process on 127.0.0.1 until SIGINT or SIGTERM."`
+	Up      clusterUpCommand      `cmd:"" help:"Run each node as a process on 127.0.0.1 until SIGINT or SIGTERM."`
+	Host    clusterHostCommand    `cmd:"" help:"Run this machine's nodes of a topology file, and restart those that exit, until SIGINT or SIGTERM."`
+	Restart clusterRestartCommand `cmd:"" help:"Restart the nodes of a running cluster one after another, each from its executable on disk."`
 }
 
 type clusterUpCommand struct {
 	Dir      string `required:"" help:"Directory for the data, the logs and cluster.json." placeholder:"D"`
-	Config   string `help:"Configuration file." placeholder:"FILE"`
+	Config   string `help:"Configuration file; it replaces the one that D has stored." placeholder:"FILE"`
 	BasePort int    `default:"7001" help:"First port; 0 finds free ones."`
 	Faults   bool   `help:"Allow 'freshpath fault'."`
 	shapeFlags
@@ -50,4 +56,76 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 	fmt.Printf("  logs            %s\n", filepath.Dir(cache.LogFile))
 	<-ctx.Done()
 	return nil
+}
+
+type clusterHostCommand struct {
+	Dir           string `required:"" help:"Directory for the data, the logs and cluster.json." placeholder:"D"`
+	Topology      string `required:"" help:"Topology file, the same on every machine." placeholder:"FILE"`
+	Host          string `help:"Run the nodes whose node_address has this host (default: the host name)."`
+	Config        string `help:"Configuration file of a new cluster." placeholder:"FILE"`
+	ListenHost    string `help:"Listen on this host, such as 0.0.0.0. Required unless the addresses are on loopback." placeholder:"HOST"`
+	ForceTopology bool   `help:"Let the topology file replace a stored topology of a lower version."`
+	Faults        bool   `help:"Allow 'freshpath fault', which acts on this machine's nodes."`
+	diagnosticFlags
+}
+
+func (c *clusterHostCommand) Run(ctx context.Context) (err error) {
+	host := &localcluster.Host{TopologyFile: c.Topology, Name: c.Host}
+	if host.Name == "" {
+		if host.Name, err = os.Hostname(); err != nil {
+			return err
+		}
+	}
+	if err := node.CheckLoopback(net.JoinHostPort(host.Name, "*")); err != nil && c.ListenHost == "" {
+		return err
+	}
+	cluster, err := localcluster.Start(ctx, localcluster.Options{
+		Directory: c.Dir, Host: host, ConfigFile: c.Config, AllowsFaults: c.Faults, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		NodeArguments: append(c.formatArguments(), "--listen-host="+c.ListenHost, fmt.Sprintf("--force-topology=%t", c.ForceTopology)),
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	nodes := slices.DeleteFunc(cluster.GetManifest().Nodes, func(member localcluster.ManifestNode) bool { return member.PID == 0 })
+	fmt.Printf("%d nodes of host %s have started, with logs in %s. `freshpath status --dir %s` shows the cluster.\n", len(nodes), host.Name, filepath.Dir(nodes[0].LogFile), c.Dir)
+	<-ctx.Done()
+	return nil
+}
+
+type clusterRestartCommand struct {
+	Nodes []string `arg:"" optional:"" help:"Names, roles or regions (default: every node)."`
+	fleetFlags
+	Parallel int           `default:"1" help:"How many nodes with disjoint slots may restart at once."`
+	Pause    time.Duration `default:"1s" help:"Time between two restarts, in which a cache warms."`
+	Timeout  time.Duration `default:"2m" help:"How long a node may take to be ready again."`
+}
+
+func (c *clusterRestartCommand) Run(ctx context.Context) error {
+	cluster, err := c.connect(ctx, c.Timeout)
+	if err != nil {
+		return err
+	}
+	nodes, err := selectNodes(cluster.Document.Topology, c.Nodes)
+	if err != nil {
+		return err
+	}
+	return cluster.RestartNodes(ctx, nodes, c.Parallel, c.Pause)
+}
+
+// selectNodes returns the nodes that a name, role or region of selectors matches, or all without selectors.
+func selectNodes(placement *topology.Map, selectors []string) ([]topology.Node, error) {
+	isMatch := func(member topology.Node, selector string) bool {
+		return selector == member.Name || selector == string(member.Role) || selector == member.Region
+	}
+	nodes := placement.ListAllNodes()
+	for _, selector := range selectors {
+		if !slices.ContainsFunc(nodes, func(member topology.Node) bool { return isMatch(member, selector) }) {
+			_, err := settings.FindNode(placement, selector)
+			return nil, err
+		}
+	}
+	return slices.DeleteFunc(nodes, func(member topology.Node) bool {
+		return len(selectors) > 0 && !slices.ContainsFunc(selectors, func(selector string) bool { return isMatch(member, selector) })
+	}), nil
 }

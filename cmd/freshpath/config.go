@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -10,11 +12,52 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/yamlfile"
 )
 
 type configCommand struct {
 	Check configCheckCommand `cmd:"" help:"Validate a configuration file and print what it means."`
+	Show  configShowCommand  `cmd:"" help:"Print the configuration of a running cluster."`
+	Apply configApplyCommand `cmd:"" help:"Replace the configuration of a running cluster, and wait for every node to confirm."`
+}
+
+type configShowCommand struct {
+	fleetFlags
+	YAML bool `name:"yaml" help:"Print the stored file, which 'config apply' accepts."`
+}
+
+func (c *configShowCommand) Run(ctx context.Context) error {
+	document, err := c.fetchDocument(ctx)
+	if err != nil {
+		return err
+	}
+	if c.YAML {
+		_, err = fmt.Print(cmp.Or(document.ConfigText, "# Every field has its default.\n"))
+		return err
+	}
+	cfg, err := document.ParseConfig()
+	if err != nil {
+		return err
+	}
+	fmt.Printf("configuration version %d\n\n", document.ConfigVersion)
+	return printConfig(cfg)
+}
+
+type configApplyCommand struct {
+	File string `arg:"" help:"Configuration file. An omitted field returns to its default."`
+	changeFlags
+}
+
+func (c *configApplyCommand) Run(ctx context.Context) error {
+	if c.File == "" {
+		return exitError{errors.New("the file name is empty"), exitUsage}
+	}
+	cfg, err := config.Load(c.File)
+	if err != nil {
+		return err
+	}
+	return c.applyChange(ctx, settings.Change{ConfigText: &cfg.Text})
 }
 
 type configCheckCommand struct {

@@ -28,19 +28,26 @@ func (f clusterFlags) listCacheAddresses() ([]string, error) {
 	}
 }
 
-// shapeFlags count the nodes of a local cluster.
-type shapeFlags struct {
+// countFlags count the nodes of a cluster.
+type countFlags struct {
 	Sources  int `default:"3" help:"Source members, dealt to the regions in turn."`
-	Regions  int `default:"3" help:"Regions, named r1, r2, ..."`
 	Shards   int `default:"1" help:"Slot ranges."`
 	Replicas int `default:"2" help:"Replicas per shard per region."`
 	Views    int `default:"1" help:"View builders per region."`
 	Caches   int `default:"2" help:"Caches per shard per region."`
 }
 
-func (f shapeFlags) getShape() localcluster.Shape {
-	return localcluster.Shape{Sources: f.Sources, Regions: f.Regions, Shards: f.Shards, Replicas: f.Replicas, Views: f.Views, Caches: f.Caches}
+func (f countFlags) buildShape(regionCount int) localcluster.Shape {
+	return localcluster.Shape{Sources: f.Sources, Regions: regionCount, Shards: f.Shards, Replicas: f.Replicas, Views: f.Views, Caches: f.Caches}
 }
+
+// shapeFlags count the nodes of a local cluster.
+type shapeFlags struct {
+	Regions int `default:"3" help:"Regions, named r1, r2, ..."`
+	countFlags
+}
+
+func (f shapeFlags) getShape() localcluster.Shape { return f.buildShape(f.Regions) }
 
 func printJSON(value any) error {
 	encoder := json.NewEncoder(os.Stdout)

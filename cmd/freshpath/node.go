@@ -1,13 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
+	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"runtime"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -15,6 +20,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/fault"
 	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/volatile"
 )
@@ -40,23 +46,57 @@ func (f diagnosticFlags) newLogger() *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }
 
+// joinFlags describe a node that finds its cluster through a seed.
+type joinFlags struct {
+	Seed     []string `group:"Joining" help:"http_address of any running node. The node adds itself to that cluster." placeholder:"HOST:PORT"`
+	Role     string   `group:"Joining" help:"source, replica, view or cache." enum:"source,replica,view,cache," default:""`
+	Region   string   `group:"Joining" help:"Region of this node."`
+	Host     string   `group:"Joining" help:"Name or address at which others reach this node (default: the host name with --listen-host, otherwise 127.0.0.1)."`
+	BasePort int      `group:"Joining" default:"7001" help:"First of the node's ports: Redis (caches only), HTTP, node."`
+	Slots    string   `group:"Joining" help:"Slot range, such as 0-8191 (default: the shard with the fewest nodes)." placeholder:"RANGE"`
+	Replaces string   `group:"Joining" help:"Take this node's slots, and remove it after catching up." placeholder:"NAME"`
+}
+
 type nodeCommand struct {
-	Name       string `required:"" help:"Name of this node in the topology file."`
-	Topology   string `required:"" help:"Topology file, the same on every node." placeholder:"FILE"`
 	DataDir    string `required:"" help:"Data directory of this node; it is created if absent." placeholder:"DIRECTORY"`
-	Config     string `help:"Configuration file, the same on every node." placeholder:"FILE"`
+	Name       string `help:"Name of this node. With --seed, the cluster can choose one."`
+	Topology   string `help:"Topology file, used until the node has the cluster's stored topology." placeholder:"FILE"`
+	Config     string `help:"Configuration file, used until the node has the cluster's stored configuration." placeholder:"FILE"`
 	ListenHost string `help:"Listen on this host, such as 0.0.0.0. Required unless the node's addresses are on loopback." placeholder:"HOST"`
+	// ForceTopology moves a stopped cluster to new addresses. It is off because it skips the checks of
+	// `topology apply`; turn it on, on every node, only for that move (journal/control-plane.md).
+	ForceTopology bool `help:"Let the topology file replace a stored topology of a lower version."`
+	joinFlags
 	diagnosticFlags
 	// `cluster up` sets these two.
 	FaultDir      string `hidden:""`
 	ExitWithStdin bool   `hidden:""`
 }
 
+func (c *nodeCommand) Validate() error {
+	switch hasSeed := len(c.Seed) > 0; {
+	case hasSeed == (c.Topology != ""):
+		return errors.New("pass either --topology with --name, or --seed with --role and --region")
+	case hasSeed && (c.Role == "" || c.Region == ""):
+		return errors.New("--seed needs --role and --region")
+	case hasSeed && c.ForceTopology:
+		return errors.New("--force-topology needs --topology")
+	case hasSeed && c.Slots != "" && c.Replaces != "":
+		return errors.New("--replaces takes the slots of that node; omit --slots")
+	case !hasSeed && c.Name == "":
+		return errors.New("--topology needs --name")
+	case !hasSeed && c.Role+c.Region+c.Host+c.Slots+c.Replaces != "":
+		return errors.New("the topology file describes the node; --role, --region, --host, --slots and --replaces apply only with --seed")
+	}
+	return nil
+}
+
 func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	options := node.Options{
-		Name: c.Name, ListenHost: c.ListenHost, ServesProfiles: c.Pprof, Logger: c.newLogger(), Metrics: prometheus.NewRegistry(),
+		Name: c.Name, ListenHost: c.ListenHost, RequiresLoopback: c.ListenHost == "", ForcesTopology: c.ForceTopology,
+		ServesProfiles: c.Pprof, Logger: c.newLogger(), Metrics: prometheus.NewRegistry(),
 	}
 	self, err := c.loadFiles(&options)
 	if err != nil {
@@ -81,32 +121,60 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	}
 	options.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	go node.TuneGarbageCollector(ctx, self.Role)
-	return node.Run(ctx, options)
+	// Once the file has been replaced, the path that the kernel reports can be that of the old one.
+	executable, err := exec.LookPath(os.Args[0])
+	options.AllowsRestart = err == nil
+	if err := node.Run(ctx, options); !errors.Is(err, node.ErrRestartRequested) {
+		return err
+	}
+	options.Logger.Info("restarting", "executable", executable)
+	return fmt.Errorf("start %s again: %w", executable, syscall.Exec(executable, os.Args, os.Environ()))
+}
+
+// The signal that ends a node with its supervisor belongs to the main thread, and survives only an
+// exec on that thread (prctl(2)).
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		runtime.LockOSThread()
+	}
 }
 
 func (c *nodeCommand) loadFiles(options *node.Options) (self topology.Node, err error) {
 	if options.Config, err = config.Load(c.Config); err != nil {
 		return self, err
 	}
-	if options.Topology, err = config.LoadTopology(c.Topology); err != nil {
-		return self, err
-	}
 	if options.DataDirectory, err = filepath.Abs(c.DataDir); err != nil {
 		return self, err
 	}
-	if self, err = node.FindNode(options.Topology, c.Name); err != nil || c.ListenHost != "" {
+	if c.Topology == "" {
+		self, err = c.describeJoiningNode()
+		options.Join = &node.Join{Seeds: trimSchemes(c.Seed), Node: self, Replaced: c.Replaces}
+	} else if options.Topology, err = config.LoadTopology(c.Topology); err == nil {
+		self, err = settings.FindNode(options.Topology, c.Name)
+	}
+	if err != nil || c.ListenHost != "" {
 		return self, err
 	}
-	return self, checkLoopback(self)
+	return self, cmp.Or(node.CheckLoopback(self.NodeAddress), node.CheckLoopback(self.HTTPAddress), node.CheckLoopback(self.RESPAddress))
 }
 
-func checkLoopback(self topology.Node) error {
-	for _, address := range []string{self.NodeAddress, self.HTTPAddress, self.RESPAddress} {
-		if host, _, err := net.SplitHostPort(address); err == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-			return fmt.Errorf("address %s is not on loopback, and nodes do not authenticate their peers; on a trusted network, pass --listen-host %s", address, host)
+func (c *nodeCommand) describeJoiningNode() (self topology.Node, err error) {
+	self = topology.Node{Name: c.Name, Role: topology.Role(c.Role), Region: c.Region}
+	host := c.Host
+	if host == "" && c.ListenHost != "" {
+		if host, err = os.Hostname(); err != nil {
+			return self, err
 		}
 	}
-	return nil
+	if nextPort := self.AssignAddresses(cmp.Or(host, "127.0.0.1"), c.BasePort); c.BasePort < 1 || nextPort-1 > math.MaxUint16 {
+		return self, fmt.Errorf("--base-port=%d: the node's ports must be from 1 to %d", c.BasePort, math.MaxUint16)
+	}
+	if c.Slots != "" {
+		if self.Slots, err = config.ParseSlotRange(c.Slots); err != nil {
+			return self, fmt.Errorf("--slots: %w", err)
+		}
+	}
+	return self, nil
 }
 
 // prepareVolatileDirectory returns "" where there is none, which is safe but slows a restart.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
@@ -29,7 +30,7 @@ func (c *declareLostCommand) Run(ctx context.Context) error {
 	}
 	members := &topology.Map{Nodes: nodes}
 	members.Nodes = members.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleSource })
-	lost, err := node.FindNode(members, c.Member)
+	lost, err := settings.FindNode(members, c.Member)
 	if err != nil {
 		return fmt.Errorf("among the source members, %w", err)
 	}

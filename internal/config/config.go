@@ -23,6 +23,8 @@ type Config struct {
 	Cache      Cache
 	// Postgres is nil on the embedded source.
 	Postgres *Postgres
+	// Text is the content that Parse was given.
+	Text string
 }
 
 // Path is a named set of tables with one budget and one policy.

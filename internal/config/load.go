@@ -47,7 +47,7 @@ func Load(fileName string) (*Config, error) {
 // adds or replaces views by name, and any other omitted field keeps its default. Each error names
 // fileName, a line and a field.
 func Parse(fileName string, content []byte) (*Config, error) {
-	b := &builder{config: &Config{}}
+	b := &builder{config: &Config{Text: string(content)}}
 	if err := b.readFile("default.yaml", defaultYAML, true); err != nil {
 		return nil, err
 	}

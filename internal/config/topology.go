@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -18,6 +17,8 @@ const (
 	MaxNodeCount          = 5000
 	topologyFormatVersion = 1
 	loopbackHost          = "127.0.0.1"
+	// stateActive is how a file spells topology.StateActive.
+	stateActive topology.State = "active"
 )
 
 // LoadTopology reads a topology file.
@@ -29,7 +30,8 @@ func LoadTopology(fileName string) (*topology.Map, error) {
 	return ParseTopology(fileName, content)
 }
 
-// ParseTopology validates a list of nodes. Each error names fileName, a line and a field.
+// ParseTopology validates a list of nodes. Each error names fileName, a line and a field. An omitted
+// version is zero.
 func ParseTopology(fileName string, content []byte) (*topology.Map, error) {
 	document, err := yamlfile.Parse(fileName, content)
 	if err != nil {
@@ -37,7 +39,7 @@ func ParseTopology(fileName string, content []byte) (*topology.Map, error) {
 	}
 	fields := document.Root.GetMapping("format_version", "version", "nodes")
 	fields["format_version"].ParseInt(topologyFormatVersion, topologyFormatVersion, topologyFormatVersion)
-	placement := &topology.Map{Version: uint64(fields["version"].ParseInt(1, 1, math.MaxInt32))}
+	placement := &topology.Map{Version: uint64(fields["version"].ParseInt(0, 1, math.MaxInt32))}
 	items := fields["nodes"].Require().ListItems()
 	if len(items) > MaxNodeCount {
 		fields["nodes"].Fail("%d nodes exceed the limit of %d", len(items), MaxNodeCount)
@@ -45,10 +47,12 @@ func ParseTopology(fileName string, content []byte) (*topology.Map, error) {
 	}
 	usedValues := uniqueValues{}
 	for _, item := range items {
-		placement.Nodes = append(placement.Nodes, parseNode(item, usedValues))
+		placement.AddNode(parseNode(item, usedValues))
 	}
 	if document.GetError() == nil {
-		checkCoverage(placement, fields["nodes"], items)
+		if err := placement.CheckCoverage(); err != nil {
+			fields["nodes"].Fail("%w", err)
+		}
 	}
 	if err := document.GetError(); err != nil {
 		return nil, err
@@ -58,8 +62,12 @@ func ParseTopology(fileName string, content []byte) (*topology.Map, error) {
 
 // FormatTopology returns a file that ParseTopology reads as placement.
 func FormatTopology(placement *topology.Map) []byte {
-	content := fmt.Appendf(nil, "format_version: %d\nversion: %d\nnodes:\n", topologyFormatVersion, placement.Version)
-	for _, node := range placement.Nodes {
+	content := fmt.Appendf(nil, "format_version: %d\n", topologyFormatVersion)
+	if placement.Version > 0 {
+		content = fmt.Appendf(content, "version: %d\n", placement.Version)
+	}
+	content = append(content, "nodes:\n"...)
+	for _, node := range placement.ListAllNodes() {
 		content = fmt.Appendf(content, "  - {name: %q, role: %s, region: %q, slots: %s, node_address: %q, http_address: %q",
 			node.Name, node.Role, node.Region, node.Slots, node.NodeAddress, node.HTTPAddress)
 		if node.RESPAddress != "" {
@@ -67,6 +75,9 @@ func FormatTopology(placement *topology.Map) []byte {
 		}
 		if node.IsHead {
 			content = append(content, ", is_head: true"...)
+		}
+		if node.State != topology.StateActive {
+			content = fmt.Appendf(content, ", state: %s", node.State)
 		}
 		content = append(content, "}\n"...)
 	}
@@ -85,7 +96,7 @@ func (u uniqueValues) claimValue(field yamlfile.Field, value string) string {
 }
 
 func parseNode(field yamlfile.Field, usedValues uniqueValues) topology.Node {
-	fields := field.GetMapping("name", "role", "region", "node_address", "http_address", "resp_address", "slots", "is_head")
+	fields := field.GetMapping("name", "role", "region", "node_address", "http_address", "resp_address", "slots", "is_head", "state")
 	node := topology.Node{
 		Name:        usedValues.claimValue(fields["name"], fields["name"].ParseString()),
 		Role:        yamlfile.ParseChoice(fields["role"].Require(), "", topology.RoleSource, topology.RoleReplica, topology.RoleView, topology.RoleCache),
@@ -95,6 +106,12 @@ func parseNode(field yamlfile.Field, usedValues uniqueValues) topology.Node {
 		RESPAddress: parseAddress(fields["resp_address"], usedValues),
 		Slots:       parseSlots(fields["slots"]),
 		IsHead:      fields["is_head"].ParseBool(false),
+	}
+	if state := yamlfile.ParseChoice(fields["state"], stateActive, stateActive, topology.StateJoining, topology.StateDrained); state != stateActive {
+		node.State = state
+	}
+	if node.Role == topology.RoleSource && node.State != topology.StateActive {
+		fields["state"].Fail("a source member is always active; remove it instead")
 	}
 	checkName(fields["name"], "node", node.Name)
 	checkName(fields["region"], "region", node.Region)
@@ -138,61 +155,20 @@ func parseSlots(field yamlfile.Field) keyspace.SlotRange {
 	if !field.IsSet() {
 		return keyspace.AllSlots
 	}
-	text := field.ParseString()
+	slots, err := ParseSlotRange(field.ParseString())
+	if err != nil {
+		field.Fail("%w", err)
+	}
+	return slots
+}
+
+// ParseSlotRange reads an inclusive range such as 0-8191. With an error it returns every slot.
+func ParseSlotRange(text string) (keyspace.SlotRange, error) {
 	firstText, lastText, _ := strings.Cut(strings.ReplaceAll(text, " ", ""), "-")
 	first, firstError := strconv.ParseUint(firstText, 10, 16)
 	last, lastError := strconv.ParseUint(lastText, 10, 16)
 	if firstError != nil || lastError != nil || first > last || last >= keyspace.SlotCount {
-		field.Fail("expected an inclusive range within %s, found %.80q", keyspace.AllSlots, text)
-		return keyspace.AllSlots
+		return keyspace.AllSlots, fmt.Errorf("expected an inclusive range within %s, found %.80q", keyspace.AllSlots, text)
 	}
-	return keyspace.SlotRange{Start: keyspace.Slot(first), End: keyspace.Slot(last + 1)}
-}
-
-// checkCoverage requires that every cache can obtain every key.
-func checkCoverage(placement *topology.Map, field yamlfile.Field, items []yamlfile.Field) {
-	hasNode := func(isSelected func(topology.Node) bool) bool {
-		return slices.ContainsFunc(placement.Nodes, isSelected)
-	}
-	if !hasNode(func(node topology.Node) bool { return node.Role == topology.RoleSource }) {
-		field.Fail("at least one node must have role source")
-	}
-	if !hasNode(func(node topology.Node) bool { return node.IsHead }) {
-		field.Fail("at least one replica must have `is_head: true`, so that it follows the source")
-	}
-	hasBuilders := hasNode(func(node topology.Node) bool { return node.Role == topology.RoleView })
-	shards := map[string][]keyspace.SlotRange{}
-	var regions []string
-	for i, cache := range placement.Nodes {
-		if cache.Role != topology.RoleCache || slices.Contains(shards[cache.Region], cache.Slots) {
-			continue
-		}
-		if shards[cache.Region] = append(shards[cache.Region], cache.Slots); len(shards[cache.Region]) == 1 {
-			regions = append(regions, cache.Region)
-		}
-		if hasBuilders && len(placement.ListHolders(topology.RoleView, cache.Slots)) == 0 {
-			items[i].Fail("no view builder holds all of the slots %s of cache %s", cache.Slots, cache.Name)
-		}
-	}
-	for _, region := range regions {
-		if err := checkShards(shards[region]); err != nil {
-			field.Fail("the caches of region %s: %w", region, err)
-		}
-	}
-}
-
-// checkShards requires that shards hold every slot exactly once.
-func checkShards(shards []keyspace.SlotRange) error {
-	slices.SortFunc(shards, func(a, b keyspace.SlotRange) int { return int(a.Start) - int(b.Start) })
-	var previous keyspace.SlotRange
-	for _, shard := range append(shards, keyspace.SlotRange{Start: keyspace.SlotCount}) {
-		switch {
-		case shard.Start > previous.End:
-			return fmt.Errorf("none holds the slots %s", keyspace.SlotRange{Start: previous.End, End: shard.Start})
-		case shard.Start < previous.End:
-			return fmt.Errorf("the slot ranges %s and %s overlap; two ranges must be equal or disjoint", previous, shard)
-		}
-		previous = shard
-	}
-	return nil
+	return keyspace.SlotRange{Start: keyspace.Slot(first), End: keyspace.Slot(last + 1)}, nil
 }

@@ -97,6 +97,10 @@ func (c *Cluster) InjectFault(ctx context.Context, action Action) ([]string, err
 }
 
 func (c *Cluster) applyAction(action Action, targets *targets) error {
+	if slices.Contains([]ActionKind{ActionKill, ActionPause, ActionResume, ActionRestart}, action.Kind) {
+		// The other nodes belong to the supervisors of other machines.
+		targets.names = slices.DeleteFunc(targets.names, func(name string) bool { return c.processes[name] == nil })
+	}
 	switch action.Kind {
 	case ActionKill:
 		c.killNodes(targets.names)
@@ -173,6 +177,10 @@ func (c *Cluster) restartNodes(names []string, isWiped bool) (err error) {
 	if err != nil {
 		return err
 	}
+	return c.startNodes(names)
+}
+
+func (c *Cluster) startNodes(names []string) (err error) {
 	for _, name := range names {
 		err = errors.Join(err, c.startNode(name))
 	}

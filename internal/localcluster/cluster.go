@@ -1,8 +1,9 @@
 // Package localcluster plans a topology, runs each of its nodes as a process on loopback, and
-// injects faults into them.
+// injects faults into them. It supervises one machine's part of a larger cluster in the same way.
 //
 // Invariants:
-//   - cluster.json appears only once reads and writes work, and it is replaced atomically.
+//   - The cluster.json of a whole cluster appears only once reads and writes work, and it is replaced
+//     atomically (TestRestartAppliesConfigurationAndPorts).
 //   - No node outlives its supervisor, even one that is killed (TestNodesEndWithSupervisor in test/e2e).
 //   - A signal goes only to a child that has not been reaped, never to a reused process ID.
 package localcluster
@@ -33,13 +34,15 @@ const (
 	stopTimeout = 3 * time.Second
 )
 
-// Options configure Start. Directory and Shape are required.
+// Options configure Start. Directory is required, and so is either Shape or Host.
 type Options struct {
 	Directory string
 	Shape     Shape
+	Host      *Host
 	// BasePort is the first port. Zero finds free ones.
 	BasePort int
-	// ConfigFile is empty for the default configuration.
+	// ConfigFile replaces the configuration that a whole cluster has stored. With Host it counts only
+	// for a new cluster. If it is empty, a new cluster has the defaults.
 	ConfigFile   string
 	AllowsFaults bool
 	// RoundTrips are those between regions, as fault.State.WithRoundTrips takes them.
@@ -60,6 +63,8 @@ type Cluster struct {
 	directory *clusterDirectory
 	launcher  *launcher
 	control   *http.Server
+	// faultAddress is that of control.
+	faultAddress string
 
 	// mutex orders faults, restarts and Stop.
 	mutex     sync.Mutex
@@ -71,12 +76,13 @@ type Cluster struct {
 }
 
 // Start returns once every node is ready, reads and writes work, and cluster.json is written. ctx
-// bounds only that wait. After an error no process remains.
+// bounds only that wait. With Host it does not wait, because the other machines may start later. After
+// an error no process remains.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	placement, err := PlanTopology(options.Shape, options.BasePort)
+	placement, err := options.planTopology()
 	if err != nil {
 		return nil, err
 	}
@@ -97,9 +103,6 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 func (o *Options) applyDefaults() (err error) {
-	if err := o.Shape.Validate(); err != nil {
-		return err
-	}
 	for _, roundTrip := range o.RoundTrips {
 		if err := checkDuration("round trip", roundTrip); err != nil {
 			return err
@@ -110,10 +113,20 @@ func (o *Options) applyDefaults() (err error) {
 	if o.Directory, err = filepath.Abs(o.Directory); err == nil && o.Executable == "" {
 		o.Executable, err = os.Executable()
 	}
-	if err == nil && o.BasePort == 0 {
+	return err
+}
+
+func (o *Options) planTopology() (placement *topology.Map, err error) {
+	if o.Host != nil {
+		return o.Host.loadTopology()
+	}
+	if err = o.Shape.Validate(); err == nil && o.BasePort == 0 {
 		o.BasePort, err = FindFreePorts(o.Shape.CountPorts())
 	}
-	return err
+	if err != nil {
+		return nil, err
+	}
+	return PlanTopology(o.Shape, o.BasePort)
 }
 
 func (c *Cluster) hasInjection() bool { return c.options.AllowsFaults || len(c.options.RoundTrips) > 0 }
@@ -124,16 +137,21 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if c.launcher, err = newLauncher(c.options.Executable, len(c.placement.Nodes), c.options.Logger); err != nil {
+	nodes := c.options.Host.selectNodes(c.placement)
+	if c.launcher, err = newLauncher(c.options.Executable, len(nodes), c.options.Logger); err != nil {
 		return err
 	}
-	for _, node := range c.placement.Nodes {
+	for _, node := range nodes {
 		if err := cmp.Or(ctx.Err(), c.startNode(node.Name)); err != nil {
 			return err
 		}
 	}
-	if err := c.waitUntilReady(ctx); err != nil {
-		return err
+	if c.options.Host == nil {
+		if err := c.waitUntilReady(ctx); err != nil {
+			return err
+		}
+	} else {
+		go c.restartFailedNodes()
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -149,6 +167,9 @@ func (c *Cluster) startNode(name string) error {
 	arguments := []string{
 		"node", "--name", name, "--data-dir", c.directory.getDataDirectory(name),
 		"--topology", c.directory.getPrivatePath(topologyFileName), "--config", c.directory.getPrivatePath(configFileName),
+	}
+	if c.options.Host == nil {
+		arguments = append(arguments, "--force-topology")
 	}
 	if c.hasInjection() {
 		arguments = append(arguments, "--fault-dir", c.directory.getPrivatePath(""))
@@ -169,16 +190,16 @@ func (c *Cluster) GetManifest() Manifest {
 }
 
 func (c *Cluster) buildManifest() Manifest {
-	manifest := Manifest{FormatVersion: manifestFormatVersion, SupervisorPID: os.Getpid(), ConfigFile: c.directory.getPrivatePath(configFileName)}
-	if c.options.AllowsFaults {
-		manifest.FaultAddress = c.getFaultAddress()
+	manifest := Manifest{
+		FormatVersion: manifestFormatVersion, SupervisorPID: os.Getpid(),
+		ConfigFile: c.directory.getPrivatePath(configFileName), FaultAddress: c.faultAddress,
 	}
-	for _, node := range c.placement.Nodes {
-		manifest.Nodes = append(manifest.Nodes, ManifestNode{
-			Name: node.Name, Role: node.Role, Region: node.Region, PID: c.processes[node.Name].getPID(),
-			RESPAddress: node.RESPAddress, HTTPAddress: node.HTTPAddress,
-			DataDirectory: c.directory.getDataDirectory(node.Name), LogFile: c.directory.getLogFile(node.Name),
-		})
+	for _, node := range c.placement.ListAllNodes() {
+		described := ManifestNode{Name: node.Name, Role: node.Role, Region: node.Region, RESPAddress: node.RESPAddress, HTTPAddress: node.HTTPAddress}
+		if running := c.processes[node.Name]; running != nil {
+			described.PID, described.DataDirectory, described.LogFile = running.getPID(), c.directory.getDataDirectory(node.Name), running.logFile
+		}
+		manifest.Nodes = append(manifest.Nodes, described)
 	}
 	return manifest
 }

@@ -24,20 +24,21 @@ const (
 	tokenHeaderName = "Authorization"
 )
 
-func (c *Cluster) getFaultAddress() string {
-	return formatAddress(c.options.BasePort + c.options.Shape.CountPorts() - 1)
-}
-
 // serveFaults accepts actions from whoever can read the token in the cluster's directory.
 func (c *Cluster) serveFaults() error {
 	token := []byte("Bearer " + rand.Text())
 	if err := os.WriteFile(c.directory.getPrivatePath(tokenFileName), token, 0o600); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", c.getFaultAddress())
+	port := 0
+	if c.options.Host == nil {
+		port = c.options.BasePort + c.options.Shape.CountPorts() - 1
+	}
+	listener, err := net.Listen("tcp", formatAddress(port))
 	if err != nil {
 		return err
 	}
+	c.faultAddress = listener.Addr().String()
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST "+faultRoute, func(response http.ResponseWriter, request *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(request.Header.Get(tokenHeaderName)), token) != 1 {

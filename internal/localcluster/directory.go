@@ -13,9 +13,10 @@ import (
 
 	"github.com/betterfield/freshpath/internal/atomicfile"
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/volatile"
-	"github.com/betterfield/freshpath/internal/yamlfile"
 )
 
 const (
@@ -33,6 +34,8 @@ type clusterDirectory struct {
 	path   string
 	lock   io.Closer
 	config *config.Config
+	// isReused says that a cluster has run here before.
+	isReused bool
 }
 
 func (d *clusterDirectory) getPrivatePath(name string) string {
@@ -46,15 +49,10 @@ func (d *clusterDirectory) getLogFile(name string) string {
 }
 
 // openDirectory checks everything that it can before it replaces the topology and the configuration.
+// It may raise the version of placement.
 func openDirectory(options Options, placement *topology.Map) (_ *clusterDirectory, err error) {
 	d := &clusterDirectory{path: options.Directory}
-	var configContent []byte
-	if options.ConfigFile != "" {
-		if configContent, err = yamlfile.ReadFile(options.ConfigFile); err != nil {
-			return nil, fmt.Errorf("read configuration: %w", err)
-		}
-	}
-	if d.config, err = config.Parse(options.ConfigFile, configContent); err != nil {
+	if d.config, err = config.Load(options.ConfigFile); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(filepath.Join(d.path, logDirectoryName), 0o755); err != nil {
@@ -67,16 +65,18 @@ func openDirectory(options Options, placement *topology.Map) (_ *clusterDirector
 		return nil, fmt.Errorf("another cluster is running in %s: %w", d.path, err)
 	}
 	d.removeManifest()
-	if err := d.prepare(options, placement, configContent); err != nil {
+	if err := d.prepare(options, placement); err != nil {
 		d.close()
 		return nil, err
 	}
 	return d, nil
 }
 
-func (d *clusterDirectory) prepare(options Options, placement *topology.Map, configContent []byte) error {
-	if err := checkPorts(options.BasePort, options.Shape.CountPorts()); err != nil {
-		return err
+func (d *clusterDirectory) prepare(options Options, placement *topology.Map) error {
+	if options.Host == nil {
+		if err := checkPorts(options.BasePort, options.Shape.CountPorts()); err != nil {
+			return err
+		}
 	}
 	previous, err := config.LoadTopology(d.getPrivatePath(topologyFileName))
 	switch {
@@ -84,15 +84,38 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map, con
 		d.removeVolatileState(placement)
 	case err != nil:
 		return err
-	default:
-		if err := checkCompatibility(previous, placement); err != nil {
+	case options.Host == nil:
+		if err := d.succeedTopology(previous, placement); err != nil {
 			return fmt.Errorf("%s holds a cluster of another shape: %w; use the earlier flags or a new directory", d.path, err)
 		}
 	}
-	return errors.Join(
-		atomicfile.Write(vfs.Default, d.getPrivatePath(topologyFileName), config.FormatTopology(placement)),
-		atomicfile.Write(vfs.Default, d.getPrivatePath(configFileName), configContent),
-	)
+	if d.isReused = previous != nil; d.isReused && options.ConfigFile == "" {
+		if d.config, err = config.Load(d.getPrivatePath(configFileName)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(d.saveConfig(d.config), atomicfile.Write(vfs.Default, d.getPrivatePath(topologyFileName), config.FormatTopology(placement)))
+}
+
+func (d *clusterDirectory) saveConfig(configuration *config.Config) error {
+	d.config = configuration
+	return atomicfile.Write(vfs.Default, d.getPrivatePath(configFileName), []byte(configuration.Text))
+}
+
+// succeedTopology gives next a version above that of any topology that the stopped cluster has stored.
+func (d *clusterDirectory) succeedTopology(previous, next *topology.Map) error {
+	if err := checkCompatibility(previous, next); err != nil {
+		return err
+	}
+	for _, member := range next.ListHolders(topology.RoleSource, keyspace.AllSlots) {
+		// A node reports its own unreadable file when it starts.
+		if stored, _ := settings.ReadFile(vfs.Default, d.getDataDirectory(member.Name)); stored != nil && stored.Topology.Version > previous.Version {
+			previous = stored.Topology
+		}
+	}
+	// One change can be committed and on no member's disk yet, so its version is skipped.
+	next.Version = previous.Version + 2
+	return checkSourceNames(previous, next)
 }
 
 // removeVolatileState discards what a deleted cluster at the same path has left in memory.
@@ -106,21 +129,26 @@ func (d *clusterDirectory) removeVolatileState(placement *topology.Map) {
 
 // checkCompatibility accepts new ports, and added or removed nodes other than source members.
 func checkCompatibility(previous, next *topology.Map) error {
+	for _, after := range next.Nodes {
+		if before, existed := previous.FindNode(after.Name); existed && after.Role != topology.RoleCache && before.Slots != after.Slots {
+			return fmt.Errorf("%s holds the slots %s, and --shards and --views give it %s", after.Name, before.Slots, after.Slots)
+		}
+	}
+	return checkSourceNames(previous, next)
+}
+
+func checkSourceNames(previous, next *topology.Map) error {
 	listSources := func(placement *topology.Map) (names []string) {
 		for _, node := range placement.Nodes {
 			if node.Role == topology.RoleSource {
 				names = append(names, node.Name)
 			}
 		}
+		slices.Sort(names)
 		return names
 	}
 	if before, after := listSources(previous), listSources(next); !slices.Equal(before, after) {
 		return fmt.Errorf("its source members are %v, and --sources and --regions give %v", before, after)
-	}
-	for _, after := range next.Nodes {
-		if before, existed := previous.FindNode(after.Name); existed && after.Role != topology.RoleCache && before.Slots != after.Slots {
-			return fmt.Errorf("%s holds the slots %s, and --shards and --views give it %s", after.Name, before.Slots, after.Slots)
-		}
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ const (
 type Manifest struct {
 	FormatVersion int `json:"format_version"`
 	SupervisorPID int `json:"supervisor_pid"`
-	// ConfigFile is the copy of the configuration that the nodes read.
+	// ConfigFile is a copy of the configuration that the cluster started with.
 	ConfigFile string `json:"config_file"`
 	// FaultAddress is empty unless the cluster allows faults.
 	FaultAddress string         `json:"fault_address,omitempty"`
@@ -33,7 +33,8 @@ type ManifestNode struct {
 	Name   string        `json:"name"`
 	Role   topology.Role `json:"role"`
 	Region string        `json:"region"`
-	// PID is that of the node's latest process, also after it has exited.
+	// PID is that of the node's latest process, also after it has exited. It is zero for a node of
+	// another machine, which has no DataDirectory or LogFile either.
 	PID           int    `json:"pid"`
 	RESPAddress   string `json:"resp_address,omitempty"`
 	HTTPAddress   string `json:"http_address"`

@@ -12,8 +12,8 @@ import (
 
 const (
 	loopbackHost = "127.0.0.1"
-	// headCount is the number of head replicas of a region, and of builders that hold one shard.
-	headCount = 2
+	// builderCopyCount is the number of builders of a region that hold one shard.
+	builderCopyCount = 2
 )
 
 // Shape counts the nodes of a cluster.
@@ -69,20 +69,33 @@ func PlanTopology(shape Shape, basePort int) (*topology.Map, error) {
 	if maxBasePort := math.MaxUint16 + 1 - shape.CountPorts(); basePort < 1 || basePort > maxBasePort {
 		return nil, fmt.Errorf("--base-port=%d: the cluster needs %d ports, so expected a port from 1 to %d", basePort, shape.CountPorts(), maxBasePort)
 	}
-	p := &planner{shape: shape, nextPort: basePort}
+	var regions []string
+	for i := range shape.Regions {
+		regions = append(regions, fmt.Sprintf("r%d", i+1))
+	}
+	nodes, nextPort := planNodes(shape, regions), basePort
+	for i := range nodes {
+		nextPort = nodes[i].AssignAddresses(loopbackHost, nextPort)
+	}
+	return &topology.Map{Version: 1, Nodes: nodes}, nil
+}
+
+// planNodes returns nodes without addresses.
+func planNodes(shape Shape, regions []string) []topology.Node {
+	p := &planner{shape: shape, regions: regions}
 	p.addToEachRegion(topology.RoleCache, shape.Shards*shape.Caches, p.getShard)
 	p.addToEachRegion(topology.RoleView, shape.Views, p.getBuilderSlots)
 	p.addToEachRegion(topology.RoleReplica, shape.Shards*shape.Replicas, p.getShard)
 	for i := range shape.Sources {
 		p.addNode(topology.RoleSource, i%shape.Regions, i/shape.Regions, keyspace.AllSlots)
 	}
-	return &topology.Map{Version: 1, Nodes: p.nodes}, nil
+	return p.nodes
 }
 
 type planner struct {
-	shape    Shape
-	nextPort int
-	nodes    []topology.Node
+	shape   Shape
+	regions []string
+	nodes   []topology.Node
 }
 
 // getShard deals nodes to the shards in turn, so the two heads replace replicas of different shards.
@@ -92,7 +105,7 @@ func (p *planner) getShard(nodeIndex int) keyspace.SlotRange {
 
 // getBuilderSlots splits the shards into as many runs as leaves two builders for each.
 func (p *planner) getBuilderSlots(nodeIndex int) keyspace.SlotRange {
-	groupCount := min(p.shape.Shards, max(1, p.shape.Views/headCount))
+	groupCount := min(p.shape.Shards, max(1, p.shape.Views/builderCopyCount))
 	group := nodeIndex % groupCount
 	firstShard, lastShard := p.shape.Shards*group/groupCount, p.shape.Shards*(group+1)/groupCount-1
 	return keyspace.SlotRange{Start: p.getShard(firstShard).Start, End: p.getShard(lastShard).End}
@@ -107,22 +120,12 @@ func (p *planner) addToEachRegion(role topology.Role, nodeCount int, getSlots fu
 }
 
 func (p *planner) addNode(role topology.Role, regionIndex, nodeIndex int, slots keyspace.SlotRange) {
-	region := fmt.Sprintf("r%d", regionIndex+1)
-	node := topology.Node{Name: fmt.Sprintf("%s-%s-%d", role, region, nodeIndex), Role: role, Region: region, Slots: slots}
-	if role == topology.RoleReplica && nodeIndex < headCount {
+	region := p.regions[regionIndex]
+	node := topology.Node{Name: topology.FormatName(role, region, nodeIndex), Role: role, Region: region, Slots: slots}
+	if role == topology.RoleReplica && nodeIndex < topology.HeadCount {
 		node.IsHead, node.Slots = true, keyspace.AllSlots
 	}
-	if role == topology.RoleCache {
-		node.RESPAddress = p.takeAddress()
-	}
-	node.HTTPAddress = p.takeAddress()
-	node.NodeAddress = p.takeAddress()
 	p.nodes = append(p.nodes, node)
-}
-
-func (p *planner) takeAddress() string {
-	p.nextPort++
-	return formatAddress(p.nextPort - 1)
 }
 
 func formatAddress(port int) string { return fmt.Sprintf("%s:%d", loopbackHost, port) }

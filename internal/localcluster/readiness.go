@@ -11,10 +11,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/fleet"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/wire"
 )
 
 const (
@@ -32,6 +35,9 @@ func (c *Cluster) waitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.options.ReadyTimeout, fmt.Errorf("the cluster is not ready after %v", c.options.ReadyTimeout))
 	defer cancel()
 	if err := c.retryCheck(ctx, c.checkStatuses); err != nil {
+		return err
+	}
+	if err := c.retryCheck(ctx, c.checkSettings); err != nil {
 		return err
 	}
 	probes, ctx := errgroup.WithContext(ctx)
@@ -95,6 +101,44 @@ func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
 		joined = status
 	}
 	return failure
+}
+
+// checkSettings applies Options.ConfigFile if the cluster has stored another configuration, and
+// requires that every node serves with the leader's settings.
+func (c *Cluster) checkSettings(ctx context.Context) error {
+	leader, isFound := c.placement.FindNode(c.queryLeader(ctx))
+	if !isFound {
+		return errors.New("the source has no leader")
+	}
+	document, err := node.FetchSettings(ctx, leader.HTTPAddress)
+	if err != nil {
+		return err
+	}
+	// A commit also proves that document is the latest. A new cluster needs neither.
+	if c.directory.isReused {
+		change := settings.Change{IsForced: true}
+		if c.options.ConfigFile != "" {
+			change.ConfigText = &c.directory.config.Text
+		}
+		ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+		defer cancel()
+		stored, err := settings.SubmitChange(ctx, wire.TCP{}, c.placement, change)
+		if err == nil {
+			document = stored
+		} else if !errors.Is(err, settings.ErrRefused) {
+			return err
+		} else if !document.IsProvisional() {
+			return fmt.Errorf("%w: %w", errFatal, err)
+		}
+	}
+	if stragglers := fleet.WaitForConfirmation(ctx, document, electionTimeout); len(stragglers) > 0 {
+		return fmt.Errorf("node %s: %s", stragglers[0].Name, stragglers[0].Reason)
+	}
+	configuration, err := document.ParseConfig()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errFatal, err)
+	}
+	return c.directory.saveConfig(configuration)
 }
 
 // probeCache commits through cache, and reads a key of each table and view from it.

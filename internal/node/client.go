@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -12,13 +13,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/settings"
 )
 
 const (
 	// requestTimeout is how long a paused or overloaded node can hold up its caller.
 	requestTimeout     = 2 * time.Second
-	maxResponseBytes   = 8 << 20
 	maxConcurrentCalls = 128
 )
 
@@ -46,10 +46,13 @@ func FetchStatuses(ctx context.Context, httpAddresses []string) ([]Status, []err
 	return statuses, failures
 }
 
-// FetchTopology returns the placement map of the node at httpAddress.
-func FetchTopology(ctx context.Context, httpAddress string) (*topology.Map, error) {
-	placement := &topology.Map{}
-	return placement, callNode(ctx, http.MethodGet, httpAddress, "/v1/topology", placement)
+// FetchSettings returns the settings of the node at httpAddress.
+func FetchSettings(ctx context.Context, httpAddress string) (*settings.Document, error) {
+	var content json.RawMessage
+	if err := callNode(ctx, http.MethodGet, httpAddress, "/v1/settings", &content); err != nil {
+		return nil, err
+	}
+	return settings.ReadDocument(bytes.NewReader(content))
 }
 
 // DeclareLost tells the source member at httpAddress to stop waiting for the member called name.
@@ -67,7 +70,7 @@ func callNode(ctx context.Context, method, httpAddress, path string, result any)
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	content, err := io.ReadAll(io.LimitReader(response.Body, settings.MaxDocumentBytes))
 	if err != nil {
 		return err
 	}

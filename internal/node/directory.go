@@ -28,11 +28,10 @@ type identity struct {
 	FormatVersion int           `json:"format_version"`
 	Name          string        `json:"name"`
 	Role          topology.Role `json:"role"`
-	Slots         string        `json:"slots"`
 	ClusterID     string        `json:"cluster_id"`
 }
 
-// dataDirectory is a locked directory whose identity matches the node.
+// dataDirectory is a locked directory.
 type dataDirectory struct {
 	fileSystem vfs.FS
 	path       string
@@ -40,7 +39,8 @@ type dataDirectory struct {
 	identity   identity
 }
 
-func openDataDirectory(fileSystem vfs.FS, path string, self topology.Node) (*dataDirectory, error) {
+// openDataDirectory leaves the identity zero for an empty directory.
+func openDataDirectory(fileSystem vfs.FS, path string) (*dataDirectory, error) {
 	if err := atomicfile.CreateDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
@@ -49,7 +49,7 @@ func openDataDirectory(fileSystem vfs.FS, path string, self topology.Node) (*dat
 		return nil, fmt.Errorf("lock data directory %s (is another process using it?): %w", path, err)
 	}
 	d := &dataDirectory{fileSystem: fileSystem, path: path, lock: lock}
-	if err := d.claim(self); err != nil {
+	if err := d.loadIdentity(); err != nil {
 		d.close()
 		return nil, fmt.Errorf("data directory %s: %w", path, err)
 	}
@@ -58,24 +58,26 @@ func openDataDirectory(fileSystem vfs.FS, path string, self topology.Node) (*dat
 
 func (d *dataDirectory) close() { _ = d.lock.Close() }
 
-func (d *dataDirectory) claim(self topology.Node) error {
-	expected := identity{FormatVersion: identityFormatVersion, Name: self.Name, Role: self.Role, Slots: self.Slots.String()}
-	err := d.readIdentity()
-	switch actual := d.identity; {
+func (d *dataDirectory) loadIdentity() error {
+	switch err := d.readIdentity(); {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := d.checkEmpty(); err != nil {
-			return err
-		}
-		d.identity = expected
-		return d.writeIdentity()
+		return d.checkEmpty()
 	case err != nil:
 		return fmt.Errorf("read %s: %w", identityFileName, err)
-	case actual.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("%s has format_version=%d, expected %d", identityFileName, actual.FormatVersion, expected.FormatVersion)
-	case actual.Name != expected.Name || actual.Role != expected.Role:
-		return fmt.Errorf("it belongs to node %s with role %s, not to node %s with role %s", actual.Name, actual.Role, self.Name, self.Role)
-	case actual.Slots != expected.Slots && self.Role != topology.RoleCache:
-		return fmt.Errorf("it holds slots=%s, but the topology assigns slots=%s; empty it to rebuild the node", actual.Slots, expected.Slots)
+	case d.identity.FormatVersion != identityFormatVersion:
+		return fmt.Errorf("%s has format_version=%d, expected %d", identityFileName, d.identity.FormatVersion, identityFormatVersion)
+	}
+	return nil
+}
+
+// claim gives an empty directory to self, and refuses that of another node.
+func (d *dataDirectory) claim(self topology.Node) error {
+	switch actual := d.identity; {
+	case actual.Name == "":
+		d.identity = identity{FormatVersion: identityFormatVersion, Name: self.Name, Role: self.Role}
+		return d.writeIdentity()
+	case actual.Name != self.Name || actual.Role != self.Role:
+		return fmt.Errorf("data directory %s belongs to node %s with role %s, not to node %s with role %s", d.path, actual.Name, actual.Role, self.Name, self.Role)
 	}
 	return nil
 }

@@ -80,6 +80,9 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 	routes.HandleFunc("GET /v1/topology", func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, n.env.Topology.Load())
 	})
+	routes.HandleFunc("GET /v1/settings", func(response http.ResponseWriter, _ *http.Request) {
+		writeJSON(response, n.settings.GetDocument())
+	})
 	if n.options.ServesProfiles {
 		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

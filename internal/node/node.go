@@ -12,6 +12,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net"
@@ -26,18 +27,29 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/fault"
+	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
-	"github.com/betterfield/freshpath/internal/yamlfile"
 )
 
-// Options configure Run. Name, Topology and DataDirectory are required.
+// Options configure Run. DataDirectory is required, and so are either Name and Topology, or Join.
+//
+// Topology and Config count only until the node has the settings that the cluster stores. The first
+// leader of a new cluster stores its own.
 type Options struct {
 	// Name selects the node of Topology.
 	Name          string
 	Topology      *topology.Map
 	DataDirectory string
+	// ForcesTopology makes Topology replace a stored topology of a lower version, without the checks of
+	// a change. It is for a stopped cluster whose addresses have changed (journal/control-plane.md).
+	ForcesTopology bool
+	Join           *Join
+	// AllowsRestart lets an operator end Run with ErrRestartRequested.
+	AllowsRestart bool
+	// RequiresLoopback refuses to listen on any other address.
+	RequiresLoopback bool
 	// Config defaults to config.Default.
 	Config *config.Config
 	// VolatileDirectory is environment.Environment.VolatileDirectory. It is created if it is set.
@@ -77,7 +89,12 @@ func (o *Options) applyDefaults() {
 type node struct {
 	options   Options
 	env       *environment.Environment
+	settings  *settings.Store
 	startedAt time.Time
+	// startID differs between two runs.
+	startID string
+	// isFirstStart says that the data directory was empty.
+	isFirstStart bool
 	// ctx ends when the caller's does or a task fails.
 	ctx   context.Context
 	tasks *errgroup.Group
@@ -89,18 +106,15 @@ type node struct {
 // file and listener is closed.
 func Run(ctx context.Context, options Options) error {
 	options.applyDefaults()
-	self, err := FindNode(options.Topology, options.Name)
-	if err != nil {
-		return err
-	}
-	directory, err := openDataDirectory(options.FileSystem, options.DataDirectory, self)
+	directory, err := openDataDirectory(options.FileSystem, options.DataDirectory)
 	if err != nil {
 		return err
 	}
 	defer directory.close()
-
-	n := &node{options: options, env: newEnvironment(options, self), startedAt: time.Now()}
-	if err := directory.bindClusterID(n.env.Endpoint); err != nil {
+	n, err := newNode(ctx, options, directory)
+	if ctx.Err() != nil {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	n.tasks, n.ctx = errgroup.WithContext(ctx)
@@ -112,16 +126,30 @@ func Run(ctx context.Context, options Options) error {
 	return nil
 }
 
-// FindNode returns the node called name, or an error that suggests another name.
-func FindNode(placement *topology.Map, name string) (topology.Node, error) {
-	if self, isFound := placement.FindNode(name); isFound {
-		return self, nil
+func newNode(ctx context.Context, options Options, directory *dataDirectory) (*node, error) {
+	isFirstStart := directory.identity.Name == ""
+	self, stored, err := findSelf(ctx, &options, directory)
+	if err != nil {
+		return nil, err
 	}
-	var names []string
-	for _, other := range placement.Nodes {
-		names = append(names, other.Name)
+	if err := directory.claim(self); err != nil {
+		return nil, err
 	}
-	return topology.Node{}, fmt.Errorf("the topology has no node %q; %s", name, yamlfile.SuggestName(name, names))
+	if options.Join != nil {
+		options.Topology = stored.Topology
+	}
+	n := &node{options: options, env: newEnvironment(options, self), startedAt: time.Now(), startID: rand.Text(), isFirstStart: isFirstStart}
+	if err := directory.bindClusterID(n.env.Endpoint); err != nil {
+		return nil, err
+	}
+	var forcedTopology *topology.Map
+	if options.ForcesTopology {
+		forcedTopology = options.Topology
+	}
+	if n.settings = settings.NewStore(n.env, forcedTopology); stored != nil {
+		err = n.settings.Adopt(stored)
+	}
+	return n, err
 }
 
 func newEnvironment(options Options, self topology.Node) *environment.Environment {
@@ -152,9 +180,11 @@ func (n *node) start() error {
 	if err := n.startHTTP(); err != nil {
 		return err
 	}
+	n.settings.Refresh(n.ctx)
 	if err := n.startRole(); err != nil {
 		return err
 	}
+	n.startSettings()
 	listener, err := n.listen("node_address", env.Self.NodeAddress)
 	if err != nil {
 		return err
@@ -178,9 +208,22 @@ func (n *node) listen(field, address string) (net.Listener, error) {
 	if _, port, err := net.SplitHostPort(address); err == nil && n.options.ListenHost != "" {
 		address = net.JoinHostPort(n.options.ListenHost, port)
 	}
+	if n.options.RequiresLoopback {
+		if err := CheckLoopback(address); err != nil {
+			return nil, err
+		}
+	}
 	listener, err := n.options.Network.Listen(n.ctx, address)
 	if err != nil {
 		return nil, fmt.Errorf("%s of node %s: %w", field, n.env.Self.Name, err)
 	}
 	return listener, nil
+}
+
+// CheckLoopback refuses an address that other machines can reach.
+func CheckLoopback(address string) error {
+	if host, _, err := net.SplitHostPort(address); err == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return fmt.Errorf("address %s is not on loopback, and nodes do not authenticate their peers; on a trusted network, pass --listen-host 0.0.0.0", address)
+	}
+	return nil
 }

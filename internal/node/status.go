@@ -13,7 +13,14 @@ import (
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
+)
+
+// The values of Status.State that are no topology.State.
+const (
+	StateActive   = "active"
+	StateUnlisted = "unlisted"
 )
 
 // Status is the document of GET /v1/status.
@@ -28,6 +35,14 @@ type Status struct {
 	IsReady         bool   `json:"is_ready"`
 	ClusterID       string `json:"cluster_id"`
 	Version         string `json:"version"`
+	// State is "active", "joining", "drained", or "unlisted" for a node that the topology does not have.
+	State string `json:"state"`
+	// Versions are those of the settings that the node serves with, or zeros while it has none from the
+	// cluster or is switching to new ones. SettingsError is why it has not adopted later ones.
+	settings.Versions
+	SettingsError string `json:"settings_error,omitempty"`
+	// StartID changes when the node restarts.
+	StartID string `json:"start_id"`
 	// WallTime is the node's calendar clock. No age derives from it.
 	WallTime      time.Time `json:"wall_time"`
 	UptimeSeconds int64     `json:"uptime_s"`
@@ -85,8 +100,13 @@ func (n *node) getRoleStatus() environment.Status {
 }
 
 func (n *node) getStatus() Status {
-	self, role := n.env.Self, n.getRoleStatus()
+	versions := n.getConfirmedVersions()
+	self, role, state := n.env.Self, n.getRoleStatus(), StateUnlisted
+	if listed, isFound := n.env.Topology.Load().FindNode(self.Name); isFound {
+		self, state = listed, cmp.Or(string(listed.State), StateActive)
+	}
 	status := Status{
+		State: state, Versions: versions, SettingsError: n.settings.GetFailure(), StartID: n.startID,
 		Name: self.Name, Role: self.Role, Region: self.Region, Slots: self.Slots.String(),
 		AppliedIndex: uint64(role.AppliedIndex), IsReady: role.IsReady, Details: role.Details,
 		ClusterID: n.env.Endpoint.GetClusterID(), Version: GetVersion(),
@@ -111,6 +131,10 @@ func (n *node) registerMetrics() {
 		}
 		return float64(*status.AgeMilliseconds) / 1000
 	})
+	register("config_version", "Version of the cluster's configuration that the node serves with.",
+		func(status Status) float64 { return float64(status.Config) })
+	register("topology_version", "Version of the cluster's topology that the node serves with.",
+		func(status Status) float64 { return float64(status.Topology) })
 	register("ready", "1 if the node has caught up and serves, otherwise 0.", func(status Status) float64 {
 		if status.IsReady {
 			return 1

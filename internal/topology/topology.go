@@ -2,7 +2,9 @@
 package topology
 
 import (
+	"net"
 	"slices"
+	"strconv"
 
 	"github.com/betterfield/freshpath/internal/keyspace"
 )
@@ -18,6 +20,22 @@ const (
 	RoleCache   Role = "cache"
 )
 
+// State says whether other nodes and clients use a node.
+type State string
+
+// The states.
+const (
+	// StateActive is that of every node in Map.Nodes.
+	StateActive State = ""
+	// StateJoining ends when the node has caught up and activates itself.
+	StateJoining State = "joining"
+	// StateDrained lasts until an operator activates or removes the node.
+	StateDrained State = "drained"
+)
+
+// HeadCount is the number of head replicas that a region is given.
+const HeadCount = 2
+
 // Node is one process of a cluster.
 type Node struct {
 	Name   string `json:"name" yaml:"name"`
@@ -31,26 +49,62 @@ type Node struct {
 	// Slots are the slots that the node stores, builds or caches. Sources and head replicas hold all.
 	Slots keyspace.SlotRange `json:"slots" yaml:"slots"`
 	// IsHead marks a replica that follows the source and feeds the rest of its region.
-	IsHead bool `json:"is_head,omitempty" yaml:"is_head,omitempty"`
+	IsHead bool  `json:"is_head,omitempty" yaml:"is_head,omitempty"`
+	State  State `json:"state,omitempty" yaml:"state,omitempty"`
+}
+
+// AssignAddresses gives n consecutive ports of host, and returns the next free one. The order is
+// RESPAddress, which only a cache has, HTTPAddress and NodeAddress.
+func (n *Node) AssignAddresses(host string, port int) (nextPort int) {
+	addresses := []*string{&n.RESPAddress, &n.HTTPAddress, &n.NodeAddress}
+	if n.Role != RoleCache {
+		addresses = addresses[1:]
+	}
+	for i, address := range addresses {
+		*address = net.JoinHostPort(host, strconv.Itoa(port+i))
+	}
+	return port + len(addresses)
+}
+
+// GetHost returns the host of NodeAddress.
+func (n *Node) GetHost() string {
+	host, _, _ := net.SplitHostPort(n.NodeAddress)
+	return host
 }
 
 // Map lists the nodes of a cluster. It is immutable once it is shared.
 type Map struct {
 	// Version increases with every change of the map.
 	Version uint64 `json:"version" yaml:"version"`
-	Nodes   []Node `json:"nodes" yaml:"nodes"`
+	// Nodes are the active nodes.
+	Nodes []Node `json:"nodes" yaml:"nodes"`
+	// Standby nodes follow their streams, but no node or client is routed to them.
+	Standby []Node `json:"standby,omitempty" yaml:"standby,omitempty"`
 }
 
-// FindNode returns the node called name.
+// FindNode returns the active or standby node called name.
 func (m *Map) FindNode(name string) (Node, bool) {
-	index := slices.IndexFunc(m.Nodes, func(node Node) bool { return node.Name == name })
-	if index < 0 {
-		return Node{}, false
+	for _, nodes := range [][]Node{m.Nodes, m.Standby} {
+		if index := findIndex(nodes, name); index >= 0 {
+			return nodes[index], true
+		}
 	}
-	return m.Nodes[index], true
+	return Node{}, false
 }
 
-// SelectNodes returns the nodes that satisfy isSelected, in map order.
+func findIndex(nodes []Node, name string) int {
+	return slices.IndexFunc(nodes, func(node Node) bool { return node.Name == name })
+}
+
+// ListAllNodes returns a new slice with the active nodes and then the standby nodes.
+func (m *Map) ListAllNodes() []Node { return slices.Concat(m.Nodes, m.Standby) }
+
+// HasSameNodes reports whether m and other differ at most in their versions.
+func (m *Map) HasSameNodes(other *Map) bool {
+	return slices.Equal(m.Nodes, other.Nodes) && slices.Equal(m.Standby, other.Standby)
+}
+
+// SelectNodes returns the active nodes that satisfy isSelected, in map order.
 func (m *Map) SelectNodes(isSelected func(*Node) bool) []Node {
 	var selected []Node
 	for i := range m.Nodes {

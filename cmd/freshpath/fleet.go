@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/fleet"
+	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/settings"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+// defaultHTTPAddress is that of the first cache of `cluster up` with the default base port.
+const defaultHTTPAddress = "127.0.0.1:7002"
+
+var rolesInStreamOrder = []topology.Role{topology.RoleSource, topology.RoleReplica, topology.RoleView, topology.RoleCache}
+
+// fleetFlags find every node of a cluster.
+type fleetFlags struct {
+	Dir     string `help:"Directory of a local cluster." placeholder:"D" xor:"cluster"`
+	Address string `help:"http_address of any node (default: 127.0.0.1:7002)." placeholder:"HOST:PORT" xor:"cluster"`
+}
+
+func trimSchemes(addresses []string) (trimmed []string) {
+	for _, address := range addresses {
+		trimmed = append(trimmed, strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/"))
+	}
+	return trimmed
+}
+
+// listManifestNodes returns the name, role, region and HTTP address of each node that --dir lists.
+func (f fleetFlags) listManifestNodes() (nodes []topology.Node, err error) {
+	manifest, err := localcluster.ReadManifest(f.Dir)
+	for _, member := range manifest.Nodes {
+		nodes = append(nodes, topology.Node{Name: member.Name, Role: member.Role, Region: member.Region, HTTPAddress: member.HTTPAddress})
+	}
+	return sortByRole(nodes), err
+}
+
+func sortByRole(nodes []topology.Node) []topology.Node {
+	slices.SortStableFunc(nodes, func(a, b topology.Node) int {
+		return slices.Index(rolesInStreamOrder, a.Role) - slices.Index(rolesInStreamOrder, b.Role)
+	})
+	return nodes
+}
+
+func (f fleetFlags) fetchDocument(ctx context.Context) (*settings.Document, error) {
+	addresses := trimSchemes([]string{cmp.Or(f.Address, defaultHTTPAddress)})
+	if f.Dir != "" {
+		nodes, err := f.listManifestNodes()
+		if err != nil {
+			return nil, err
+		}
+		addresses = nil
+		for _, member := range nodes {
+			addresses = append(addresses, member.HTTPAddress)
+		}
+	}
+	document, err := fleet.FetchDocument(ctx, addresses)
+	if err != nil {
+		return nil, fmt.Errorf("pass --dir, or --address with the http_address of a running node: %w", err)
+	}
+	return document, nil
+}
+
+// listNodes returns at least the name, role, region and HTTP address of each node, upstream roles first.
+func (f fleetFlags) listNodes(ctx context.Context) ([]topology.Node, error) {
+	document, err := f.fetchDocument(ctx)
+	switch {
+	case err == nil:
+		return sortByRole(document.Topology.ListAllNodes()), nil
+	case f.Dir != "":
+		return f.listManifestNodes()
+	}
+	return nil, err
+}
+
+func (f fleetFlags) connect(ctx context.Context, timeout time.Duration) (*fleet.Fleet, error) {
+	document, err := f.fetchDocument(ctx)
+	return &fleet.Fleet{Document: document, Timeout: timeout, Output: os.Stdout}, err
+}
+
+// changeFlags are those of every command that changes the settings in one step.
+type changeFlags struct {
+	fleetFlags
+	Timeout time.Duration `default:"10s" help:"How long to wait for the source, and then for the nodes to confirm."`
+	Force   bool          `help:"Accept the effects that a refusal has named."`
+}
+
+func (f changeFlags) applyChange(ctx context.Context, change settings.Change) error {
+	cluster, err := f.connect(ctx, f.Timeout)
+	if err != nil {
+		return err
+	}
+	// The leader accepts absent names, so that a retry is harmless.
+	for _, name := range change.Remove {
+		if _, err := settings.FindNode(cluster.Document.Topology, name); err != nil {
+			return err
+		}
+	}
+	change.IsForced = f.Force
+	return cluster.Apply(ctx, change)
+}

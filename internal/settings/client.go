@@ -1,0 +1,84 @@
+package settings
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+const (
+	// changeTimeout covers a Change that waits on the leader behind those of many joining nodes.
+	changeTimeout    = 10 * time.Second
+	changeRetryDelay = 200 * time.Millisecond
+)
+
+// ErrRefused reports a Change that is invalid or unsafe. Nothing was changed.
+var ErrRefused = errors.New("the change is refused")
+
+// SubmitChange sends change to the source members of placement until their leader has stored or
+// refused it, or ctx ends. It returns the stored Document.
+func SubmitChange(ctx context.Context, network wire.Network, placement *topology.Map, change Change) (*Document, error) {
+	request, err := json.Marshal(change)
+	if err != nil {
+		return nil, err
+	}
+	endpoint := &wire.Endpoint{Network: network}
+	var failures []error
+	for {
+		var roundFailures []error
+		for _, member := range placement.ListHolders(topology.RoleSource, keyspace.AllSlots) {
+			reply, err := callNode(ctx, endpoint, member, methodChange, request)
+			if refusal, isRefused := errors.AsType[wire.RemoteError](err); isRefused {
+				return nil, fmt.Errorf("%w: %w", ErrRefused, refusal)
+			}
+			if len(reply) > 0 {
+				return decompressDocument(reply)
+			}
+			if err == nil {
+				err = errors.New("it is not a leader with a majority")
+			}
+			roundFailures = append(roundFailures, fmt.Errorf("%s: %w", member.Name, err))
+		}
+		if ctx.Err() == nil || failures == nil {
+			failures = roundFailures
+		}
+		if !watch.Sleep(ctx, changeRetryDelay) {
+			return nil, fmt.Errorf("no source member has confirmed the change, and repeating it is safe:\n%w", errors.Join(failures...))
+		}
+	}
+}
+
+// RequestRestart asks node to stop and to start its executable again. A node can stop before it
+// replies, so only its status shows whether it has restarted.
+func RequestRestart(ctx context.Context, network wire.Network, node topology.Node) error {
+	caller, err := dialNode(ctx, &wire.Endpoint{Network: network}, node)
+	if err != nil {
+		return err
+	}
+	defer caller.Close()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	_, err = caller.Call(ctx, methodRestart, nil)
+	if refusal, isRefused := errors.AsType[wire.RemoteError](err); isRefused {
+		return refusal
+	}
+	return nil
+}
+
+func callNode(ctx context.Context, endpoint *wire.Endpoint, node topology.Node, method wire.Kind, request []byte) ([]byte, error) {
+	caller, err := dialNode(ctx, endpoint, node)
+	if err != nil {
+		return nil, err
+	}
+	defer caller.Close()
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return caller.Call(ctx, method, wire.EncodeBytes(request))
+}
