@@ -30,19 +30,20 @@ const (
 )
 
 type commands struct {
-	Demo    demoCommand    `cmd:"" help:"Start a small cluster, run traffic through a source outage, and check every answer."`
-	Cluster clusterCommand `cmd:"" help:"Run a whole cluster on this machine."`
-	Node    nodeCommand    `cmd:"" help:"Run one node of a topology file."`
-	Status  statusCommand  `cmd:"" help:"Show every node's position, age and readiness."`
-	Get     getCommand     `cmd:"" help:"Read keys, with their age."`
-	Set     setCommand     `cmd:"" help:"Write a key."`
-	Delete  deleteCommand  `cmd:"" aliases:"del" help:"Delete keys in one transaction."`
-	Fault   faultCommand   `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
-	Load    loadCommand    `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
-	Check   checkCommand   `cmd:"" help:"Check the five promises on recorded histories."`
-	Source  sourceCommand  `cmd:"" help:"Operate the source."`
-	Config  configCommand  `cmd:"" help:"Work with configuration and topology files."`
-	Version versionCommand `cmd:"" help:"Print the version."`
+	Demo     demoCommand     `cmd:"" help:"Start a small cluster, run traffic through a source outage, and check every answer."`
+	Cluster  clusterCommand  `cmd:"" help:"Run a cluster, or its part on this machine, and restart a fleet."`
+	Node     nodeCommand     `cmd:"" help:"Run one node, from a topology file or a seed address."`
+	Status   statusCommand   `cmd:"" help:"Show every node's position, age and readiness."`
+	Get      getCommand      `cmd:"" help:"Read keys, with their age."`
+	Set      setCommand      `cmd:"" help:"Write a key."`
+	Delete   deleteCommand   `cmd:"" aliases:"del" help:"Delete keys in one transaction."`
+	Fault    faultCommand    `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
+	Load     loadCommand     `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
+	Check    checkCommand    `cmd:"" help:"Check the five promises on recorded histories."`
+	Source   sourceCommand   `cmd:"" help:"Operate the source."`
+	Config   configCommand   `cmd:"" help:"Check, show and apply the configuration."`
+	Topology topologyCommand `cmd:"" help:"Generate, show and change the list of nodes."`
+	Version  versionCommand  `cmd:"" help:"Print the version."`
 }
 
 // exitError is an error with its own exit code.
