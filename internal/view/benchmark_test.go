@@ -4,6 +4,7 @@ package view
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -25,10 +26,11 @@ import (
 )
 
 const (
-	skusPerStore         = 10_000
-	changesPerSegment    = 200
-	benchmarkChangeCount = 10_000_000
+	skusPerStore      = 10_000
+	changesPerSegment = 200
 )
+
+var benchmarkChangeCount = flag.Int("changes", 10_000_000, "number of changes that BenchmarkApply applies")
 
 // rowGenerator returns the key of a row and a new value for it.
 type rowGenerator func(random *rand.Rand, rowNumber int) (key, value []byte)
@@ -102,7 +104,7 @@ func (v benchmarkView) applyChanges(b *testing.B, generate rowGenerator, rowCoun
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { v.persister.run(ctx) })
 	random, start := rand.New(rand.NewPCG(2, 2)), readCPUTime(b)
-	for range benchmarkChangeCount / changesPerSegment {
+	for range *benchmarkChangeCount / changesPerSegment {
 		generationStart := time.Now()
 		segment := change.Segment{From: v.position, Through: v.position + changesPerSegment}
 		for index := segment.From + 1; index <= segment.Through; index++ {
@@ -117,7 +119,7 @@ func (v benchmarkView) applyChanges(b *testing.B, generate rowGenerator, rowCoun
 	return readCPUTime(b) - start
 }
 
-// BenchmarkApply runs 10 M changes once for each size; use -benchtime 1x.
+// BenchmarkApply applies -changes changes once for each size; use -benchtime 1x.
 func BenchmarkApply(b *testing.B) {
 	for _, workload := range []struct {
 		viewName string
@@ -130,7 +132,7 @@ func BenchmarkApply(b *testing.B) {
 				b.ReportMetric(float64(rowCount)/v.loadRows(b, workload.generate, rowCount).Seconds(), "backfill-rows/s")
 				b.ReportMetric((readLiveHeapBytes()-baseBytes)/float64(rowCount), "heap-B/row")
 				require.NoError(b, v.persister.persistState(b.Context()))
-				b.ReportMetric(benchmarkChangeCount/v.applyChanges(b, workload.generate, rowCount).Seconds(), "changes/cpu-s")
+				b.ReportMetric(float64(*benchmarkChangeCount)/v.applyChanges(b, workload.generate, rowCount).Seconds(), "changes/cpu-s")
 				require.Zero(b, v.metrics.rowErrorCount.Load())
 
 				restarted, start := newBenchmarkView(b, workload.viewName, directory), time.Now()
