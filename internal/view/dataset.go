@@ -144,6 +144,7 @@ func (d *dataset) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte,
 	var buffer []byte
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
+	d.pipeline.PrefetchRows(keys)
 	for i, key := range keys {
 		if value, version := d.pipeline.ReadRow(&buffer, key); version != 0 {
 			visit(i, value, version)

@@ -60,6 +60,11 @@ func (m *KeyMapping) AppendFromKey(buffer, key []byte) (result []byte, ok bool) 
 	return append(append(buffer, m.fromPrefix...), suffix...), ok
 }
 
+// AppendMappedKey appends the key that corresponds to fromKey, which must have the `from` prefix.
+func (m *KeyMapping) AppendMappedKey(buffer, fromKey []byte) []byte {
+	return append(append(buffer, m.prefix...), fromKey[len(m.fromPrefix):]...)
+}
+
 // Definition is a compiled view. It is immutable and safe for concurrent use.
 type Definition struct {
 	Name      string

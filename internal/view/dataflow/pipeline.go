@@ -49,12 +49,14 @@ type Result struct {
 	StateChanges change.Batch
 }
 
-// Pipeline holds one view. ReadRow may run concurrently with itself, but no other two calls may.
+// Pipeline holds one view. Reads may run concurrently with each other, but with no other call.
 type Pipeline struct {
 	Options
 	// stages are in evaluation order, so the view itself is the last.
 	stages []*stage
 	result Result
+	// prefetcher belongs to writes.
+	prefetcher prefetcher
 	// isLoading discards the Result. isRestoring says that the input is state, already evaluated once.
 	isLoading, isRestoring bool
 }
@@ -121,6 +123,7 @@ func (p *Pipeline) ReplayChanges(changes []change.Change) Result { return p.appl
 func (p *Pipeline) applyBatch(changes []change.Change, isState bool) Result {
 	p.isLoading, p.isRestoring = false, isState
 	p.result = Result{Output: resetSlice(p.result.Output), StateChanges: resetSlice(p.result.StateChanges)}
+	p.prefetchInputs(changes)
 	var index freshness.CommitIndex
 	for _, input := range changes {
 		if input.Index != index {

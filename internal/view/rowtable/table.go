@@ -119,6 +119,7 @@ func (t *Table) Clone() *Table {
 func (t *Table) All() iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		for i := range t.shards {
+			t.shards[i].prefetchArena()
 			for _, entry := range t.shards[i].index {
 				if entry == 0 {
 					continue
@@ -205,6 +206,7 @@ func (s *shard) compactArena(capacity int) {
 		s.arena = append(arena, s.arena...)
 		return
 	}
+	s.prefetchArena()
 	for position, entry := range s.index {
 		if entry == 0 {
 			continue

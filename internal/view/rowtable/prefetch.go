@@ -1,0 +1,70 @@
+package rowtable
+
+const (
+	cacheLineBytes = 64
+	// prefetchBatchLength is about the number of cache misses that a core can have outstanding.
+	prefetchBatchLength = 32
+)
+
+// Prefetcher loads the rows of several keys into the processor's cache with overlapping misses. A
+// later Get or Put of each would otherwise wait for two misses in turn. It counts as a read of the
+// tables, and the zero value is ready for use.
+type Prefetcher struct {
+	targets [prefetchBatchLength]prefetchTarget
+	count   int
+	// checksum keeps the compiler from removing the loads.
+	checksum uint64
+}
+
+type prefetchTarget struct {
+	shard *shard
+	tag   uint64
+}
+
+// AddKey schedules the row at key, and flushes when the batch is full.
+func (p *Prefetcher) AddKey(table *Table, key []byte) {
+	s, tag := table.locateKey(key)
+	if len(s.index) == 0 {
+		return
+	}
+	p.targets[p.count] = prefetchTarget{shard: s, tag: tag}
+	if p.count++; p.count == len(p.targets) {
+		p.Flush()
+	}
+}
+
+// Flush loads the scheduled rows. The loops that miss have no branch that depends on what they load.
+func (p *Prefetcher) Flush() {
+	targets, checksum := p.targets[:p.count], p.checksum
+	for _, target := range targets {
+		checksum += target.shard.index[target.tag&uint64(len(target.shard.index)-1)]
+	}
+	var rows [prefetchBatchLength][]byte
+	rowCount := 0
+	for _, target := range targets {
+		index := target.shard.index
+		mask := uint64(len(index) - 1)
+		for position := target.tag & mask; index[position] != 0; position = (position + 1) & mask {
+			if index[position]&tagMask == target.tag {
+				rows[rowCount] = target.shard.arena[index[position]>>tagBitCount-1:]
+				rowCount++
+				break
+			}
+		}
+	}
+	for _, row := range rows[:rowCount] {
+		checksum += uint64(row[0]) + uint64(row[min(cacheLineBytes, len(row)-1)])
+	}
+	p.count, p.checksum = 0, checksum
+}
+
+// prefetchArena reads the arena in address order, at the speed of the hardware prefetcher, before a
+// pass that visits its rows in index order.
+//
+//go:noinline
+func (s *shard) prefetchArena() (checksum byte) {
+	for offset := 0; offset < len(s.arena); offset += cacheLineBytes {
+		checksum += s.arena[offset]
+	}
+	return checksum
+}
