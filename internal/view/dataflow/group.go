@@ -6,14 +6,12 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"strings"
-
-	"github.com/tidwall/btree"
 
 	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/view/rowtable"
+	"github.com/betterfield/freshpath/internal/view/sortedmap"
 	"github.com/betterfield/freshpath/internal/viewdef"
 )
 
@@ -46,7 +44,7 @@ type groupSet struct {
 	stage *stage
 	// entries orders the terms of each top-k, min and max. A key is a length-prefixed output key, the
 	// term's number, its rank and its `from` key. A value is JSON text.
-	entries btree.Map[string, string]
+	entries sortedmap.Map
 	deltas  []delta
 
 	sums                               []viewdef.Decimal
@@ -157,7 +155,7 @@ func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 			g.encoded = sum.AppendBinary(g.encoded[:0])
 			g.summary = codec.AppendBytes(g.summary, g.encoded)
 		case viewdef.FunctionMin, viewdef.FunctionMax:
-			if g.appendEntries(deltas[0].outputKey, number, 1) == "" {
+			if g.appendEntries(deltas[0].outputKey, number, 1) == nil {
 				g.output = append(g.output, "null"...)
 			}
 		}
@@ -192,11 +190,10 @@ func (g *groupSet) updateList(current *group, deltas []delta) {
 func (g *groupSet) updateEntry(d *delta, termNumber int, rank, value []byte) {
 	g.entryKey = append(append(appendEntryPrefix(g.entryKey[:0], d.outputKey, termNumber), rank...), d.fromKey...)
 	if d.isRetraction {
-		g.entries.Delete(string(g.entryKey))
-		return
+		g.entries.Delete(g.entryKey)
+	} else {
+		g.entries.Put(g.entryKey, value)
 	}
-	entry := string(g.entryKey) + string(value)
-	g.entries.Set(entry[:len(g.entryKey)], entry[len(g.entryKey):])
 }
 
 func appendEntryPrefix(buffer, outputKey []byte, termNumber int) []byte {
@@ -204,21 +201,17 @@ func appendEntryPrefix(buffer, outputKey []byte, termNumber int) []byte {
 }
 
 // appendEntries appends the first values of a term to g.output, with commas between them. It returns
-// the key of the last one if it stopped at limit or past MaxRowBytes, and "" if the entries ran out.
-func (g *groupSet) appendEntries(outputKey []byte, termNumber, limit int) (lastKey string) {
+// the key of the last one if it stopped at limit or past MaxRowBytes, and nil if the entries ran out.
+func (g *groupSet) appendEntries(outputKey []byte, termNumber, limit int) (lastKey []byte) {
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], outputKey, termNumber)
-	prefix, count := string(g.entryKey), 0
-	g.entries.Ascend(prefix, func(key, value string) bool {
-		if !strings.HasPrefix(key, prefix) {
-			return false
-		}
+	count := 0
+	for key, value := range g.entries.ListPrefix(g.entryKey) {
 		if count++; count > 1 {
 			g.output = append(g.output, ',')
 		}
 		if g.output = append(g.output, value...); count == limit || len(g.output) > viewdef.MaxRowBytes {
-			lastKey = key
+			return key
 		}
-		return lastKey == ""
-	})
-	return lastKey
+	}
+	return nil
 }

@@ -3,12 +3,10 @@ package dataflow
 import (
 	"bytes"
 	"slices"
-	"strings"
-
-	"github.com/tidwall/btree"
 
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/view/sortedmap"
 	"github.com/betterfield/freshpath/internal/viewdef"
 )
 
@@ -70,7 +68,7 @@ func (s *stage) collectAffectedRows() {
 			}
 		}
 		if s.dependents != nil {
-			s.dependents.visitFromKeys(key, func(fromKey string) {
+			s.dependents.visitFromKeys(key, func(fromKey []byte) {
 				s.scratch = append(s.scratch, fromKey...)
 				s.affected = append(s.affected, affectedRow{key: s.scratch[len(s.scratch)-len(fromKey):]})
 			})
@@ -96,28 +94,26 @@ func (s *stage) evaluateJoinedRow(key []byte) (evaluation joinedEvaluation) {
 
 // dependentIndex finds the `from` rows that look up a key, whether or not that key exists.
 type dependentIndex struct {
-	// entries are a length-prefixed joined key followed by a `from` key.
-	entries btree.Set[string]
+	// entries has empty values. A key is a length-prefixed joined key followed by a `from` key.
+	entries  sortedmap.Map
+	entryKey []byte
 }
 
 func (d *dependentIndex) replaceEntries(fromKey, previousKeys, currentKeys []byte) {
-	visitEntries(fromKey, previousKeys, d.entries.Delete)
-	visitEntries(fromKey, currentKeys, d.entries.Insert)
+	d.visitEntries(fromKey, previousKeys, d.entries.Delete)
+	d.visitEntries(fromKey, currentKeys, func(entryKey []byte) { d.entries.Put(entryKey, nil) })
 }
 
-func visitEntries(fromKey, joinedKeys []byte, visit func(entry string)) {
+func (d *dependentIndex) visitEntries(fromKey, joinedKeys []byte, visit func(entryKey []byte)) {
 	for decoder := codec.NewDecoder(joinedKeys); len(decoder.GetRemaining()) > 0; {
-		visit(string(append(codec.AppendBytes(nil, decoder.ReadBytes()), fromKey...)))
+		d.entryKey = append(codec.AppendBytes(d.entryKey[:0], decoder.ReadBytes()), fromKey...)
+		visit(d.entryKey)
 	}
 }
 
-func (d *dependentIndex) visitFromKeys(joinedKey []byte, visit func(fromKey string)) {
-	prefix := string(codec.AppendBytes(nil, joinedKey))
-	d.entries.Ascend(prefix, func(entry string) bool {
-		fromKey, hasPrefix := strings.CutPrefix(entry, prefix)
-		if hasPrefix {
-			visit(fromKey)
-		}
-		return hasPrefix
-	})
+func (d *dependentIndex) visitFromKeys(joinedKey []byte, visit func(fromKey []byte)) {
+	d.entryKey = codec.AppendBytes(d.entryKey[:0], joinedKey)
+	for entryKey := range d.entries.ListPrefix(d.entryKey) {
+		visit(entryKey[len(d.entryKey):])
+	}
 }

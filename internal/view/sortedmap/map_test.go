@@ -1,0 +1,50 @@
+package sortedmap
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMapMatchesSortedSlice(t *testing.T) {
+	random, actual, expected := rand.New(rand.NewPCG(1, 1)), &Map{}, map[string]string{}
+	for _, deletePercent := range []int{0, 30, 95, 50, 100, 100, 10} {
+		for range 10_000 {
+			key := fmt.Sprint(random.IntN(3000))
+			if random.IntN(100) < deletePercent {
+				actual.Delete([]byte(key))
+				delete(expected, key)
+				continue
+			}
+			maxValueBytes := 60
+			if random.IntN(50) == 0 {
+				maxValueBytes = 5 * maxLeafBytes
+			}
+			expected[key] = strings.Repeat(key[:1], random.IntN(maxValueBytes))
+			actual.Put([]byte(key), []byte(expected[key]))
+		}
+		keys, liveBytes := slices.Sorted(maps.Keys(expected)), 0
+		for _, prefix := range []string{"", "1", "25", "2999", "7", "x"} {
+			var expectedEntries, actualEntries []string
+			for _, key := range keys {
+				if strings.HasPrefix(key, prefix) {
+					expectedEntries = append(expectedEntries, key+"="+expected[key])
+				}
+			}
+			for key, value := range actual.ListPrefix([]byte(prefix)) {
+				actualEntries = append(actualEntries, string(key)+"="+string(value))
+			}
+			require.Equal(t, expectedEntries, actualEntries, "prefix=%q", prefix)
+		}
+		capacity := 0
+		for _, l := range actual.leaves.Values() {
+			capacity, liveBytes = capacity+cap(l.entries), liveBytes+len(l.entries)
+		}
+		require.LessOrEqual(t, capacity, 5*(liveBytes+2*maxLeafBytes), "memory must follow the live entries")
+	}
+}
