@@ -35,6 +35,17 @@ type View struct {
 	stageCount int
 }
 
+// IsPartitionedBy reports whether a row of baseTable that has a hash tag can affect only rows of the
+// view with that tag.
+func (v *View) IsPartitionedBy(baseTable string) bool {
+	for _, input := range v.InputViews {
+		if slices.Contains(input.BaseTables, baseTable) && (!v.PreservesHashTag(input.Name) || !input.IsPartitionedBy(baseTable)) {
+			return false
+		}
+	}
+	return !slices.Contains(v.Inputs, baseTable) || v.PreservesHashTag(baseTable)
+}
+
 // parseView reads the definition of the view called field.Name.
 func parseView(field yamlfile.Field) *View {
 	definition := viewdef.Parse(field)

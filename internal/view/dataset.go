@@ -29,6 +29,7 @@ const (
 type dataset struct {
 	view    *config.View
 	slots   keyspace.SlotRange
+	options dataflow.Options
 	metrics *viewMetrics
 	// tracker stays at zero until recovery or the first backfill has ended.
 	tracker *stream.Tracker
@@ -48,12 +49,15 @@ type dataset struct {
 
 func newDataset(view *config.View, slots keyspace.SlotRange, metrics *viewMetrics) *dataset {
 	d := &dataset{view: view, slots: slots, metrics: metrics, tracker: stream.NewTracker(0), tail: change.NewTail(0, maxTailBytes)}
+	d.options = dataflow.Options{View: view, Slots: slots, ReportError: metrics.reportRowError}
 	d.pipeline = d.newPipeline(0)
 	return d
 }
 
 func (d *dataset) newPipeline(index freshness.CommitIndex) *dataflow.Pipeline {
-	return dataflow.New(dataflow.Options{View: d.view, Slots: d.slots, Index: index, ReportError: d.metrics.reportRowError})
+	options := d.options
+	options.Index = index
+	return dataflow.New(options)
 }
 
 // ApplySegment implements stream.Sink.

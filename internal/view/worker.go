@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
@@ -57,7 +56,7 @@ func (w *worker) start(ctx context.Context, fail func(error)) {
 		w.goroutines.Go(func() { w.persister.run(ctx) })
 		follower := stream.NewFollower(w.builder.env, stream.FollowerOptions{
 			Request: stream.Request{
-				Dataset: stream.BaseDataset, Filter: change.Filter{Slots: keyspace.AllSlots, Tables: w.dataset.view.BaseTables},
+				Dataset: stream.BaseDataset, Filter: w.dataset.options.BuildInputFilter(),
 				Reset: stream.ResetToSnapshot, IdleInterval: stream.ComputeIdleInterval(w.getBudget()),
 			},
 			ListCandidates: w.listCandidates, GetBudget: w.getBudget,

@@ -110,6 +110,18 @@ func (d *Definition) HasKnownInputKeys() bool {
 	return d.OutputMapping != nil
 }
 
+// PreservesHashTag reports whether a row of the input table that has a hash tag can affect only output
+// rows with that tag.
+func (d *Definition) PreservesHashTag(table string) bool {
+	source := d.key.describeTagSource(d.from)
+	for _, join := range d.Joins {
+		if join.Table == table && join.key.describeTagSource(d.from) != source {
+			return false
+		}
+	}
+	return source != "" && source == d.from.describeTagSource(d.from)
+}
+
 // ListInputKeys returns the `from` key and then the joined keys of outputKey, or nil if no input can
 // produce that row. It requires HasKnownInputKeys.
 func (d *Definition) ListInputKeys(outputKey []byte) [][]byte {

@@ -119,3 +119,16 @@ func (t *template) findMapping(from *template) *KeyMapping {
 	}
 	return &KeyMapping{fromPrefix: []byte(from.literals[0]), prefix: []byte(t.literals[0])}
 }
+
+// describeTagSource returns what determines the hash tag of the template's keys, or "" if that is not
+// known. Keys of two templates with one description have the same tag, or both have none.
+func (t *template) describeTagSource(from *template) string {
+	switch braceIndex := strings.IndexByte(t.literals[0], '{'); {
+	case braceIndex < 0 && t.findMapping(from) != nil:
+		return "the suffix"
+	case braceIndex == len(t.literals[0])-1 && len(t.placeholders) > 0 && strings.HasPrefix(t.literals[1], "}"):
+		return "placeholder " + t.placeholders[0]
+	default:
+		return ""
+	}
+}

@@ -39,6 +39,17 @@ type Options struct {
 	ReportError func(key []byte, rowError *viewdef.RowError)
 }
 
+// BuildInputFilter returns the filter of the rows and changes that the Pipeline needs.
+func (o *Options) BuildInputFilter() change.Filter {
+	filter := change.Filter{Slots: keyspace.AllSlots, Tables: o.View.BaseTables, Partition: change.Partition{Slots: o.Slots}}
+	for _, table := range o.View.BaseTables {
+		if o.View.IsPartitionedBy(table) {
+			filter.Partition.Tables = append(filter.Partition.Tables, table)
+		}
+	}
+	return filter
+}
+
 // Result is the effect of some transactions. Its batches are valid until the Pipeline's next write.
 type Result struct {
 	// Output holds the changes of the view's rows. It is incomplete if HasOverflowed.

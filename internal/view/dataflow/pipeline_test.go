@@ -57,6 +57,12 @@ func (h *harness) restart() {
 	h.ReplayChanges(slices.Collect(h.log.All()))
 }
 
+// selectInputs returns what upstream would send.
+func (h *harness) selectInputs(changes change.Batch) change.Batch {
+	filter := h.BuildInputFilter()
+	return filter.AppendMatches(nil, changes, 0)
+}
+
 func (h *harness) backfill(state viewtest.State, index freshness.CommitIndex) {
 	h.resetPipeline(index)
 	for keys := range slices.Chunk(slices.Sorted(maps.Keys(state)), 7) {
@@ -64,14 +70,14 @@ func (h *harness) backfill(state viewtest.State, index freshness.CommitIndex) {
 		for _, key := range keys {
 			rows = rows.AppendSet(state[key].Version, []byte(key), []byte(state[key].Value))
 		}
-		h.LoadRows(rows)
+		h.LoadRows(h.selectInputs(rows))
 	}
 	h.takeCheckpoint(index)
 }
 
 // applyTransaction returns the number of output changes.
 func (h *harness) applyTransaction(t *testing.T, changes change.Batch) int {
-	inputs := slices.Collect(changes.All())
+	inputs := slices.Collect(h.selectInputs(changes).All())
 	result := h.ApplyChanges(inputs)
 	h.log = append(h.log, result.StateChanges...)
 	changedKeys := map[string]bool{}
@@ -234,5 +240,14 @@ func TestShardStoresOnlyItsOwnInputs(t *testing.T) {
 		h.writeRows(t, 2, table+":{s1}:u:o", `{"sku":"a","quantity":1}`)
 		rowCount, _ := h.GetSize()
 		require.Zero(t, rowCount, "view=%s", viewName)
+	}
+}
+
+func TestShardSubscribesOnlyToItsShareOfTablesThatKeepTheirHashTag(t *testing.T) {
+	for viewName, expected := range map[string][]string{
+		"card": {"price", "stock"}, "open_orders": {"order"}, "aisle_stock": {"stock"}, "best_sellers": {"order"},
+		"listing": {"price"}, "cheapest": {"price", "stock"}, "brand_prices": nil, "price_sales": nil, "product_price": nil, "family": nil,
+	} {
+		require.Equal(t, expected, newTestHarness(t, viewName).BuildInputFilter().Partition.Tables, "view=%s", viewName)
 	}
 }
