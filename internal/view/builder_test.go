@@ -196,7 +196,7 @@ func TestBuilderServesOnlyItsSlotsAndDefinitions(t *testing.T) {
 	})
 }
 
-func TestOnlyTightViewsBypassLaggingReplicas(t *testing.T) {
+func TestViewsBypassLaggingReplicas(t *testing.T) {
 	runCluster(t, 1, "", func(t *testing.T, c *testCluster) {
 		a, withoutBypass := c.startBuilder("a", nil, c.source.env.Self), c.startBuilder("b", nil)
 		time.Sleep(time.Second)
@@ -206,8 +206,8 @@ func TestOnlyTightViewsBypassLaggingReplicas(t *testing.T) {
 			require.Less(t, *a.getViewStatus("open_orders").AgeMilliseconds, int64(1000))
 			require.Less(t, *a.getViewStatus("card").AgeMilliseconds, int64(2500))
 		}
-		for name, expected := range map[string]string{"open_orders": "source", "card": "source", "aisle_stock": "head", "best_sellers": "head"} {
-			require.Equal(t, expected, a.getViewStatus(name).Upstream, "view=%s", name)
+		for _, name := range []string{"open_orders", "card", "aisle_stock", "best_sellers"} {
+			require.Equal(t, "source", a.getViewStatus(name).Upstream, "view=%s", name)
 			require.Equal(t, "head", withoutBypass.getViewStatus(name).Upstream)
 		}
 		require.Positive(t, c.checkReads(a))

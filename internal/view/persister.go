@@ -20,6 +20,7 @@ const (
 	// That bounds the disk writes, and the time of a restart, to about twice the minimum.
 	minCheckpointLogBytes = 4 << 20
 	checkpointBatchBytes  = 256 << 10
+	maxSpareBytes         = 8 << 20
 )
 
 // persister copies a dataset's state to disk in the background. The state can be recomputed, so a
@@ -28,6 +29,8 @@ type persister struct {
 	dataset   *dataset
 	directory *checkpoint.Directory
 	logger    *slog.Logger
+	// spare is the memory of the last segment written, which the next but one reuses.
+	spare change.Batch
 }
 
 // recovery is a checkpoint.Loader. Replaying the log refills the tail, so subscribers can resume.
@@ -100,9 +103,13 @@ func (p *persister) persistState(ctx context.Context) error {
 
 // takeUnlogged returns the segment that continues the log, which is empty after a gap. The caller
 // holds the dataset's mutex.
-func (d *dataset) takeUnlogged() change.Segment {
+func (p *persister) takeUnlogged() change.Segment {
+	d := p.dataset
 	segment := d.unlogged
-	d.unlogged = change.Segment{From: d.position, Through: d.position}
+	d.unlogged = change.Segment{From: d.position, Through: d.position, Changes: p.spare[:0]}
+	if p.spare = segment.Changes; cap(p.spare) > maxSpareBytes {
+		p.spare = nil
+	}
 	if d.hasLogGap {
 		return change.Segment{}
 	}
@@ -111,7 +118,7 @@ func (d *dataset) takeUnlogged() change.Segment {
 
 func (p *persister) flushLog() error {
 	p.dataset.mutex.Lock()
-	segment := p.dataset.takeUnlogged()
+	segment := p.takeUnlogged()
 	p.dataset.mutex.Unlock()
 	return p.appendSegment(segment)
 }
@@ -126,7 +133,7 @@ func (p *persister) appendSegment(segment change.Segment) error {
 func (p *persister) writeCheckpoint(ctx context.Context) error {
 	d := p.dataset
 	d.mutex.Lock()
-	segment, snapshot, index := d.takeUnlogged(), d.pipeline.TakeSnapshot(), d.position
+	segment, snapshot, index := p.takeUnlogged(), d.pipeline.TakeSnapshot(), d.position
 	d.hasLogGap = false
 	d.mutex.Unlock()
 	if err := p.appendSegment(segment); err != nil {

@@ -16,11 +16,15 @@ import (
 	"github.com/betterfield/freshpath/internal/view/checkpoint"
 )
 
+// lastResortDelay keeps a view that starts together with the replicas from backfilling at the source.
+const lastResortDelay = 3 * time.Second
+
 // worker builds one view with its own stream, state and goroutines.
 type worker struct {
 	builder   *Builder
 	dataset   *dataset
 	persister *persister
+	startedAt time.Time
 	// path is the view's path in the newest configuration that has this view.
 	path atomic.Pointer[config.Path]
 	// follower is nil during recovery.
@@ -38,7 +42,7 @@ func formatIdentity(view *config.View, slots keyspace.SlotRange) string {
 func (b *Builder) newWorker(table *config.Table, slots keyspace.SlotRange) *worker {
 	env, identity := b.env, formatIdentity(table.View, slots)
 	logger := env.Logger.With("view", table.Name)
-	w := &worker{builder: b, dataset: newDataset(table.View, slots, newViewMetrics(env.Metrics, logger, table.Name))}
+	w := &worker{builder: b, startedAt: time.Now(), dataset: newDataset(table.View, slots, newViewMetrics(env.Metrics, logger, table.Name))}
 	w.dataset.metrics.registerProgress(env.Clock, w.dataset.tracker)
 	directory := checkpoint.NewDirectory(env.FileSystem, env.FileSystem.PathJoin(b.directory, identity), identity)
 	w.persister = &persister{dataset: w.dataset, directory: directory, logger: logger}
@@ -87,29 +91,30 @@ func (w *worker) listCandidates() []stream.Candidate {
 		tier := slices.DeleteFunc(slices.Clone(replicas), func(node topology.Node) bool { return node.IsHead != isHead })
 		candidates = append(candidates, stream.NewCandidates(stream.OrderByPreference(placement, env.Self, tier))...)
 	}
-	if w.needsBypass() {
+	// The source admits a builder without a ticket only while bypass streams are off.
+	sources := w.builder.bypass.ListBypassCandidates()
+	switch {
+	case len(sources) == 0:
+		sources = stream.NewCandidates(stream.OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleSource, keyspace.SlotRange{})))
+	case w.isLagging():
 		w.builder.bypass.Prepare()
-		if sources := w.builder.bypass.ListBypassCandidates(); len(sources) > 0 {
-			return append(candidates, sources...)
-		}
+		return append(candidates, sources...)
+	case time.Since(w.startedAt) < lastResortDelay:
+		return candidates
 	}
-	for _, node := range stream.OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleSource, keyspace.SlotRange{})) {
-		candidates = append(candidates, stream.Candidate{Node: node, IsLastResort: true})
+	for _, source := range sources {
+		source.IsLastResort = true
+		candidates = append(candidates, source)
 	}
 	return candidates
 }
 
-// needsBypass reports whether the view may spend the source's bypass bandwidth. A view that has not
-// caught up may not, and one that can degrade waits for half its budget. So during a short lag only
-// the tight views bypass, and a table that feeds a loose view too is still sent once.
-func (w *worker) needsBypass() bool {
-	path := w.path.Load()
-	threshold := stream.ComputeLagThreshold(path.Limits.Budget) * 3 / 4
-	if path.Policy == freshness.PolicyDegrade {
-		threshold = path.Limits.Budget / 2
-	}
-	age := w.dataset.tracker.Load().ComputeAge(w.builder.env.Clock.Now())
-	return age != freshness.UnknownAge && age > threshold
+// isLagging reports whether the view has caught up before and is now near the ejection threshold. That
+// follows the tightest path for every view, because a session's commit raises the floors of them all.
+func (w *worker) isLagging() bool {
+	env := w.builder.env
+	age := w.dataset.tracker.Load().ComputeAge(env.Clock.Now())
+	return age != freshness.UnknownAge && age > stream.ComputeLagThreshold(env.Config.Load().Paths[0].Limits.Budget)*3/4
 }
 
 // viewStatus is one view's part of the status document.

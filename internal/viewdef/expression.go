@@ -119,6 +119,8 @@ func (p *expressionPatcher) Visit(node *ast.Node) {
 	case *ast.IdentifierNode:
 		if target, isKnown := p.scope[n.Value]; isKnown {
 			p.replaceByVariable(node, target)
+		} else if n.Value == "null" {
+			ast.Patch(node, &ast.NilNode{})
 		} else {
 			p.fail("unknown name %.80q; %s", n.Value, yamlfile.SuggestName(n.Value, slices.Sorted(maps.Keys(p.scope))))
 		}

@@ -100,6 +100,7 @@ func TestEvaluateExpressions(t *testing.T) {
 		`split(id, ":")[1]`:            `"y"`,
 		`id matches "^x" ? 1 : 0`:      "1",
 		`{"b": row_version, "a": nil}`: `{"a":null,"b":7}`,
+		`row.missing == null`:          `true`,
 	} {
 		_, actual, rowError := evaluateRow(mustParse(t, fmt.Sprintf("%sselect: %q", minimalView, source)), "t:x:y", row)
 		require.Nil(t, rowError, source)
