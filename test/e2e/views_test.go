@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,9 +22,9 @@ import (
 const userViews = `
 paths:
   base:      {tables: [price, stock, product], budget: 2s, policy: escalate}
-  escalated: {tables: [sold_out, listing], budget: 2s, policy: escalate}
-  degraded:  {tables: [brand_prices, cheapest], budget: 2s, policy: degrade}
-  refused:   {tables: [card], budget: 2s, policy: refuse}
+  escalated: {tables: [card, sold_out, listing], budget: 2s, policy: escalate}
+  degraded:  {tables: [cheapest], budget: 2s, policy: degrade}
+  refused:   {tables: [brand_prices], budget: 2s, policy: refuse}
 views:
   sold_out:
     from: stock:{<store>}:<sku>
@@ -103,13 +104,15 @@ func TestViewsOfEveryKindFollowWritesStallsAndRestarts(t *testing.T) {
 		"brand_prices:acme": `{"n":3,"total":199.3,"low":0.1,"high":199}`,
 		"card:untagged":     fmt.Sprintf(`{"price":"text","price_version":%d,"stock":null,"stock_version":0}`, index),
 	})
-	require.Contains(t, fetchMetrics(t, c.listNodes("view")[0]), `freshpath_view_row_errors_total{reason="expression",view="listing"} 1`)
+	waitUntil(t, "the row error was counted", func() bool {
+		return strings.Contains(fetchMetrics(t, c.listNodes("view")[0]), `freshpath_view_row_errors_total{reason="expression",view="listing"} 1`)
+	})
 
 	c.injectFault("pause view")
 	commitValues(t, session, map[string]string{"price:{a}:x": "", "stock:{b}:x": `{"quantity":0}`})
 	time.Sleep(2 * time.Second)
 	waitForValues(t, session, map[string]string{"price:{a}:x": "", "sold_out:{b}:x": `{"quantity":0}`})
-	results, err := c.dialSession().GetMany(t.Context(), []string{"listing:{b}:x", "card:untagged", "cheapest:{a}"})
+	results, err := c.dialSession().GetMany(t.Context(), []string{"listing:{b}:x", "brand_prices:acme", "cheapest:{a}"})
 	require.NoError(t, err)
 	require.ErrorIs(t, results[0].Err, freshpath.ErrStale, "a join on a field cannot be escalated")
 	require.ErrorIs(t, results[1].Err, freshpath.ErrStale)
@@ -142,8 +145,9 @@ const fanOutViews = `
 paths:
   base:     {tables: [price, stock, product], budget: 5s, policy: escalate}
   listings: {tables: [listing], budget: 1m, policy: refuse}
-  cards:    {tables: [card], budget: 5s, policy: refuse}
+  counts:   {tables: [price_count], budget: 5s, policy: refuse}
 views:
+  price_count: {from: "price:{<store>}:<sku>", key: "price_count:{<store>}", aggregate: {n: count()}}
   listing:
     from: price:{<store>}:<sku>
     join:
@@ -192,13 +196,13 @@ func TestFanOutIsAtomicAndAgesNoOtherView(t *testing.T) {
 	session := c.dialSession()
 	keys := loadListings(t, session, rowCount)
 	indexes := []uint64{commitValues(t, session, map[string]string{"product:p": "0"})}
-	waitForValues(t, session, map[string]string{"listing:{s0}:x": "0", "listing:{s2}:x": "0", "card:{a}:x": "", "card:{b}:x": ""})
+	waitForValues(t, session, map[string]string{"listing:{s0}:x": "0", "listing:{s2}:x": "0", "price_count:{a}": "", "price_count:{b}": ""})
 
 	type answer struct {
 		asOf  uint64
 		value string
 	}
-	answerCounts, maxCardAge := map[answer]int{}, time.Duration(0)
+	answerCounts, maxOtherAge := map[answer]int{}, time.Duration(0)
 	var lastChangeAnswerCount atomic.Int64
 	stopListings := readRepeatedly(t, c.dialSession(), keys, func(results []freshpath.Result) {
 		for _, result := range results {
@@ -211,10 +215,10 @@ func TestFanOutIsAtomicAndAgesNoOtherView(t *testing.T) {
 			}
 		}
 	})
-	stopCards := readRepeatedly(t, c.dialSession(), []string{"card:{a}:x", "card:{b}:x"}, func(results []freshpath.Result) {
+	stopOtherView := readRepeatedly(t, c.dialSession(), []string{"price_count:{a}", "price_count:{b}"}, func(results []freshpath.Result) {
 		for _, result := range results {
 			assert.NoError(t, result.Err)
-			maxCardAge = max(maxCardAge, result.Age)
+			maxOtherAge = max(maxOtherAge, result.Age)
 		}
 	})
 	for number := 1; number <= changeCount; number++ {
@@ -223,7 +227,7 @@ func TestFanOutIsAtomicAndAgesNoOtherView(t *testing.T) {
 	}
 	waitUntil(t, "the last change was read", func() bool { return lastChangeAnswerCount.Load() >= rowCount })
 	stopListings()
-	stopCards()
+	stopOtherView()
 
 	totalCount := 0
 	for actual, count := range answerCounts {
@@ -233,5 +237,74 @@ func TestFanOutIsAtomicAndAgesNoOtherView(t *testing.T) {
 		}
 	}
 	require.GreaterOrEqual(t, totalCount, rowCount)
-	t.Logf("verified_answers=%d as_of_count=%d max_card_age=%v", totalCount, len(answerCounts), maxCardAge)
+	t.Logf("verified_answers=%d as_of_count=%d max_other_view_age=%v", totalCount, len(answerCounts), maxOtherAge)
+}
+
+const changingViews = `
+paths:
+  base:   {tables: [price, product], budget: 5s, policy: escalate}
+  counts: {tables: [price_count], budget: 5s, policy: refuse}
+  %s
+views:
+  price_count: {from: "price:{<store>}:<sku>", key: "price_count:{<store>}", aggregate: {n: count()}}
+  %s
+`
+
+// applyListingView defines listing as the text label, or removes it if label is empty.
+func (c *cluster) applyListingView(label string) {
+	c.t.Helper()
+	text := fmt.Sprintf(changingViews, "", "")
+	if label != "" {
+		text = fmt.Sprintf(changingViews, "listings: {tables: [listing], budget: 5s, policy: degrade}", fmt.Sprintf(
+			`listing: {from: "price:{<store>}:<sku>", join: {product: "product:<row.product>"}, key: "listing:{<store>}:<sku>", select: '"%s"'}`, label))
+	}
+	output, exitCode := runProgram(c.t, getBinary(c.t), "config", "apply", writeFile(c.t, "freshpath.yaml", text), "--dir", c.directory, "--force")
+	require.Zero(c.t, exitCode, output)
+}
+
+func TestViewIsAddedChangedAndRemovedUnderLoad(t *testing.T) {
+	c := startViewCluster(t, fmt.Sprintf(changingViews, "", ""))
+	session := c.dialSession()
+	keys := loadListings(t, session, 4000)
+	otherKeys := []string{"price_count:{a}", "price_count:{b}", "price:{a}:y", "price:{b}:y"}
+	for _, key := range otherKeys {
+		waitForValue(t, session, key, "")
+	}
+	writer := c.dialSession()
+	stopLoad := readRepeatedly(t, c.dialSession(), otherKeys, func(results []freshpath.Result) {
+		for _, result := range results {
+			assert.NoError(t, result.Err)
+		}
+		_, err := writer.Commit(t.Context(), freshpath.Set("price:{a}:y", []byte(time.Now().String())))
+		assert.NoError(t, err)
+	})
+	// The lag prolongs each backfill, and leaves the other view inside its budget.
+	c.injectFault("lag view 500ms")
+	for _, label := range []string{"first", "second", "", "first"} {
+		c.applyListingView(label)
+		if label == "" {
+			output, exitCode := c.runCommand("get", keys[0])
+			require.NotZero(t, exitCode, output)
+			require.Contains(t, output, "unknown table")
+			continue
+		}
+		refusalCount := 0
+		waitUntil(t, "every row was answered", func() bool {
+			previousCount := refusalCount
+			for batch := range slices.Chunk(keys, 2000) {
+				results, err := session.GetMany(t.Context(), batch)
+				require.NoError(t, err)
+				for _, result := range results {
+					if result.Err != nil {
+						refusalCount++
+					} else {
+						require.Equal(t, `"`+label+`"`, string(result.Value))
+					}
+				}
+			}
+			return refusalCount == previousCount
+		})
+		t.Logf("definition=%s refusals_during_backfill=%d", label, refusalCount)
+	}
+	stopLoad()
 }

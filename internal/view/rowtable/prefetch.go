@@ -1,5 +1,7 @@
 package rowtable
 
+import "runtime"
+
 const (
 	cacheLineBytes = 64
 	// prefetchBatchLength is about the number of cache misses that a core can have outstanding.
@@ -60,11 +62,10 @@ func (p *Prefetcher) Flush() {
 
 // prefetchArena reads the arena in address order, at the speed of the hardware prefetcher, before a
 // pass that visits its rows in index order.
-//
-//go:noinline
-func (s *shard) prefetchArena() (checksum byte) {
+func (s *shard) prefetchArena() {
+	var checksum byte
 	for offset := 0; offset < len(s.arena); offset += cacheLineBytes {
 		checksum += s.arena[offset]
 	}
-	return checksum
+	runtime.KeepAlive(checksum)
 }
