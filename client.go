@@ -55,6 +55,9 @@ type Client struct {
 	// replaces its advertised address.
 	seedAddresses map[string]string
 
+	// idleAttempts holds *firstAttempt values.
+	idleAttempts sync.Pool
+
 	requestIDPrefix [requestIDPrefixBytes]byte
 	requestCount    atomic.Uint64
 
@@ -81,6 +84,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if options.DialContext != nil {
 		c.endpoint.Network = dialerNetwork(options.DialContext)
 	}
+	c.idleAttempts.New = func() any { return newFirstAttempt() }
 	_, _ = rand.Read(c.requestIDPrefix[:])
 	c.pool = routing.NewPool(c.endpoint, wire.ServiceClient, c.clock)
 	if err := c.refreshRoutes(ctx, 0); err != nil {

@@ -23,17 +23,90 @@ const (
 
 // commitReply is the end of one attempt. cause is set unless the outcome is final.
 type commitReply struct {
-	peer   *routing.Peer
 	result commit.Result
 	cause  error
+}
+
+// decodeCommitReply converts the outcome of a call.
+func decodeCommitReply(payload []byte, err error) (reply commitReply) {
+	if err == nil {
+		err = reply.result.Decode(payload)
+	}
+	switch {
+	case err != nil && errors.Is(err, wire.ErrNotSent):
+		reply.result, reply.cause = commit.Result{Outcome: commit.OutcomeUnavailable}, err
+	case err != nil:
+		reply.result, reply.cause = commit.Result{Outcome: commit.OutcomeUnknown}, err
+	case reply.result.Outcome == commit.OutcomeUnavailable || reply.result.Outcome == commit.OutcomeUnknown:
+		reply.cause = errors.New(reply.result.Reason)
+	}
+	return reply
+}
+
+// firstAttempt receives the alarm and the reply of a commit's first call.
+type firstAttempt struct {
+	replies  chan commitReply
+	callback wire.Callback
+}
+
+func newFirstAttempt() *firstAttempt {
+	replies := make(chan commitReply, 2)
+	return &firstAttempt{replies: replies, callback: func(payload []byte, err error) { replies <- decodeCommitReply(payload, err) }}
+}
+
+// sendCommit returns a final outcome, or else an unavailable or unknown one with its cause. A commit
+// that its first cache answers in time uses no timer and no goroutine.
+func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commit.Result, error) {
+	retrier := commitRetrier{
+		request: request, peers: c.routes.Load().selectAnyRoute().readOptions.Peers, mayCommit: !request.IsFirstAttempt, startedAt: time.Now(),
+	}
+	peer := retrier.selectPeer()
+	caller := peer.FindCaller()
+	if caller == nil || peer.IsEjected() || ctx.Err() != nil {
+		retrier.nextPeerIndex = 0
+		return retrier.run(ctx, &c.options, nil, nil)
+	}
+	first := c.idleAttempts.Get().(*firstAttempt)
+	id, err := caller.StartCallWithAlarm(wire.MethodCommit, request.AppendTo, first.callback, retrier.startedAt.Add(min(commitHedgeDelay, c.options.CommitTimeout)))
+	if err != nil {
+		first.callback(nil, err)
+	}
+	select {
+	case reply := <-first.replies:
+		if reply.cause == nil {
+			c.idleAttempts.Put(first)
+			return reply.result, nil
+		}
+		if !errors.Is(reply.cause, wire.ErrOverdue) {
+			first.replies <- reply
+		}
+	case <-ctx.Done():
+	}
+	return retrier.run(ctx, &c.options, peer, func(ctx context.Context) commitReply {
+		for {
+			select {
+			case reply := <-first.replies:
+				if !errors.Is(reply.cause, wire.ErrOverdue) {
+					return reply
+				}
+			case <-ctx.Done():
+				if caller.AbandonCall(id) {
+					return decodeCommitReply(nil, ctx.Err())
+				}
+				// The reply is in the channel, or about to be.
+				ctx = context.WithoutCancel(ctx)
+			}
+		}
+	})
 }
 
 // commitRetrier sends one transaction to caches until one gives a final outcome. The request ID makes
 // the attempts idempotent.
 type commitRetrier struct {
-	request *commit.Request
-	peers   []*routing.Peer
-	replies chan commitReply
+	request   *commit.Request
+	peers     []*routing.Peer
+	startedAt time.Time
+	replies   chan peerReply
 	// openPeers have an attempt without a reply, oldest first.
 	openPeers     []*routing.Peer
 	nextPeerIndex int
@@ -41,33 +114,41 @@ type commitRetrier struct {
 	mayCommit bool
 }
 
-// sendCommit returns a final outcome, or else an unavailable or unknown one with its cause.
-func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commit.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.options.CommitTimeout)
+type peerReply struct {
+	commitReply
+	peer *routing.Peer
+}
+
+// run continues the attempt on firstPeer, whose end waitForFirst returns, or else starts the first.
+func (r *commitRetrier) run(ctx context.Context, options *Options, firstPeer *routing.Peer, waitForFirst func(context.Context) commitReply) (commit.Result, error) {
+	ctx, cancel := context.WithDeadline(ctx, r.startedAt.Add(options.CommitTimeout))
 	defer cancel()
-	peers := c.routes.Load().selectAnyRoute().peers
-	retrier := commitRetrier{request: request, peers: peers, replies: make(chan commitReply, len(peers)), mayCommit: !request.IsFirstAttempt}
-	timer := time.NewTimer(c.options.HedgeDelay)
+	r.replies = make(chan peerReply, len(r.peers))
+	timer := time.NewTimer(options.HedgeDelay)
 	defer timer.Stop()
+	if firstPeer == nil {
+		r.startAttempt(ctx)
+	} else {
+		r.watchAttempt(ctx, firstPeer, waitForFirst)
+	}
 	var cause error
-	startedAt, retryDelay := time.Now(), commitRetryDelay
-	for retrier.startAttempt(ctx); ; {
+	for attemptedAt, retryDelay := r.startedAt, commitRetryDelay; ; {
 		select {
-		case reply := <-retrier.replies:
-			if retrier.recordReply(&reply) {
+		case reply := <-r.replies:
+			if r.recordReply(&reply) {
 				return reply.result, nil
 			}
 			cause = reply.cause
 			timer.Reset(retryDelay)
 			retryDelay = min(2*retryDelay, maxCommitRetryDelay)
 		case <-timer.C:
-			if time.Since(startedAt) >= commitHedgeDelay || retrier.isStalled() {
-				retrier.startAttempt(ctx)
-				startedAt = time.Now()
+			if time.Since(attemptedAt) >= commitHedgeDelay || r.isStalled() {
+				r.startAttempt(ctx)
+				attemptedAt = time.Now()
 			}
-			timer.Reset(c.options.HedgeDelay)
+			timer.Reset(max(options.HedgeDelay, time.Since(attemptedAt)/4))
 		case <-ctx.Done():
-			return retrier.drainReplies(), errors.Join(ctx.Err(), cause)
+			return r.drainReplies(), errors.Join(ctx.Err(), cause)
 		}
 	}
 }
@@ -98,33 +179,22 @@ func (r *commitRetrier) startAttempt(ctx context.Context) {
 	// The attempt can outlive Commit, and the request aliases the caller's values, so it is encoded now.
 	r.request.IsFirstAttempt = !r.mayCommit && len(r.openPeers) == 0
 	payload := r.request.AppendTo(nil)
-	r.openPeers = append(r.openPeers, peer)
-	go func() { r.replies <- attemptCommit(ctx, peer, payload) }()
+	r.watchAttempt(ctx, peer, func(ctx context.Context) commitReply {
+		if err := ctx.Err(); err != nil {
+			return commitReply{result: commit.Result{Outcome: commit.OutcomeUnavailable}, cause: err}
+		}
+		return decodeCommitReply(peer.Call(ctx, wire.MethodCommit, wire.EncodeBytes(payload)))
+	})
 }
 
-func attemptCommit(ctx context.Context, peer *routing.Peer, request []byte) commitReply {
-	reply := commitReply{peer: peer}
-	if reply.cause = ctx.Err(); reply.cause != nil {
-		reply.result.Outcome = commit.OutcomeUnavailable
-		return reply
-	}
-	payload, err := peer.Call(ctx, wire.MethodCommit, wire.EncodeBytes(request))
-	if err == nil {
-		err = reply.result.Decode(payload)
-	}
-	switch {
-	case errors.Is(err, wire.ErrNotSent):
-		reply.result, reply.cause = commit.Result{Outcome: commit.OutcomeUnavailable}, err
-	case err != nil:
-		reply.result, reply.cause = commit.Result{Outcome: commit.OutcomeUnknown}, err
-	case reply.result.Outcome == commit.OutcomeUnavailable || reply.result.Outcome == commit.OutcomeUnknown:
-		reply.cause = errors.New(reply.result.Reason)
-	}
-	return reply
+func (r *commitRetrier) watchAttempt(ctx context.Context, peer *routing.Peer, waitForReply func(context.Context) commitReply) {
+	r.openPeers = append(r.openPeers, peer)
+	replies := r.replies
+	go func() { replies <- peerReply{commitReply: waitForReply(ctx), peer: peer} }()
 }
 
 // recordReply reports whether reply is final.
-func (r *commitRetrier) recordReply(reply *commitReply) bool {
+func (r *commitRetrier) recordReply(reply *peerReply) bool {
 	r.openPeers = slices.DeleteFunc(r.openPeers, func(peer *routing.Peer) bool { return peer == reply.peer })
 	r.mayCommit = r.mayCommit || reply.result.Outcome == commit.OutcomeUnknown
 	return reply.cause == nil

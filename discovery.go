@@ -76,7 +76,7 @@ func (c *Client) fetchDescription(ctx context.Context) (describeReply, error) {
 	var knownTag string
 	var peers []*routing.Peer
 	if routes := c.routes.Load(); routes != nil {
-		knownTag, peers = routes.tag, slices.Clone(routes.selectAnyRoute().peers)
+		knownTag, peers = routes.tag, slices.Clone(routes.selectAnyRoute().readOptions.Peers)
 	}
 	for _, address := range c.options.Addresses {
 		peers = append(peers, c.pool.GetPeer(address))

@@ -16,8 +16,8 @@ import (
 const (
 	// requestedReserve makes a cache apply its policy to an answer that would expire on the way here.
 	requestedReserve = 50 * time.Millisecond
-	// maxReplies lets one more cache try a key that the first refused or degraded.
-	maxReplies = 2
+	// maxReplies lets another cache of the group, and then another region, try a key that was refused or degraded.
+	maxReplies = 4
 )
 
 // Result is the answer for one key.
@@ -80,6 +80,7 @@ type readState struct {
 type routeGroup struct {
 	route       *route
 	itemIndexes []int
+	read        *routing.HedgedRead
 }
 
 var readStatePool = sync.Pool{New: func() any { return new(readState) }}
@@ -146,28 +147,23 @@ func (state *readState) addToGroup(target *route, itemIndex int) {
 	state.groups = append(state.groups, routeGroup{route: target, itemIndexes: append(reusedIndexes, itemIndex)})
 }
 
+// readGroups sends every group before it waits for any. Only a group that needs a second cache makes
+// the others continue on goroutines, so that their hedges are not delayed.
 func (c *Client) readGroups(ctx context.Context, state *readState) {
-	if len(state.groups) == 1 {
-		c.readGroup(ctx, &state.batch, state.groups[0])
-		return
+	groups := state.groups
+	for i := range groups {
+		groups[i].read = c.pool.StartRead(ctx, &state.batch, groups[i].itemIndexes, &groups[i].route.readOptions)
 	}
-	var reads sync.WaitGroup
-	for _, group := range state.groups {
-		reads.Go(func() { c.readGroup(ctx, &state.batch, group) })
+	for ; len(groups) > 0 && (len(groups) == 1 || groups[0].read.Advance()); groups = groups[1:] {
+		groups[0].read.Finish()
 	}
-	reads.Wait()
-}
-
-func (c *Client) readGroup(ctx context.Context, batch *lookup.Batch, group routeGroup) {
-	c.pool.Read(ctx, batch, group.itemIndexes, &routing.ReadOptions{
-		Peers: group.route.peers, HedgeDelay: c.options.HedgeDelay, Timeout: c.options.ReadTimeout, MaxReplies: maxReplies,
-		IsFinal: c.isFresh,
-	})
-}
-
-func (c *Client) isFresh(item *lookup.Item) bool {
-	status, _ := item.Classify(c.clock.Now(), 0)
-	return status == freshness.StatusFresh
+	if len(groups) > 0 {
+		var reads sync.WaitGroup
+		for i := range groups {
+			reads.Go(groups[i].read.Finish)
+		}
+		reads.Wait()
+	}
 }
 
 // finishRead raises the floors and then labels the answers, so that the age check is the last step.

@@ -25,9 +25,7 @@ type routeTable struct {
 // route lists the caches of a slot range: its owner, the rest of the owner's group, and then the
 // owner in each other region.
 type route struct {
-	peers []*routing.Peer
-	// groupSize is the number of peers in the client's region.
-	groupSize int
+	readOptions routing.ReadOptions
 }
 
 func (c *Client) buildRouteTable(description *discovery.Description) (*routeTable, error) {
@@ -52,9 +50,11 @@ func (c *Client) buildRouteTable(description *discovery.Description) (*routeTabl
 				caches = append(caches, other.Caches[0])
 			}
 		}
-		next := route{groupSize: len(assignment.Caches)}
+		next := route{readOptions: routing.ReadOptions{
+			HedgeDelay: c.options.HedgeDelay, Timeout: c.options.ReadTimeout, MaxReplies: maxReplies, RequiresFresh: true,
+		}}
 		for _, node := range caches {
-			next.peers = append(next.peers, c.pool.GetPeer(cmp.Or(c.seedAddresses[node.Name], node.RESPAddress)))
+			next.readOptions.Peers = append(next.readOptions.Peers, c.pool.GetPeer(cmp.Or(c.seedAddresses[node.Name], node.RESPAddress)))
 		}
 		for slot := assignment.Slots.Start; slot < min(assignment.Slots.End, keyspace.SlotCount); slot++ {
 			table.routeIndexes[slot] = uint16(len(table.routes))

@@ -28,13 +28,9 @@ func NewServer(env *environment.Environment, reader lookup.Reader, committer com
 }
 
 func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
-	responder := lookup.NewResponder(s.env.Clock, s.reader)
-	defer responder.Wait()
 	var request commit.Request
-	wire.ServeCalls(conn, func(call wire.Call) {
+	lookup.ServeReads(ctx, conn, s.env.Clock, s.reader, func(call wire.Call) {
 		switch call.Method {
-		case wire.MethodRead:
-			responder.ServeCall(ctx, call)
 		case wire.MethodCommit:
 			s.serveCommit(call, &request)
 		case discovery.MethodDescribe:

@@ -17,30 +17,67 @@ const (
 	unknownAgeCode = 0
 )
 
+// The first byte of an answer holds its State and these flags. A field whose flag is clear equals that
+// of the previous answer, as it does for most keys of one table.
+const (
+	stateMask     = 3
+	flagNewAsOf   = 4
+	flagNewAge    = 8
+	flagNewLimits = 16
+	// flagFound says that a version and a value follow.
+	flagFound = 32
+	allFlags  = 63
+)
+
 // AppendRequest encodes the options of b and the items at itemIndexes.
 func (b *Batch) AppendRequest(buffer []byte, itemIndexes []int) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, b.Budget), b.Reserve)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, b.RequiresFresh), b.IsForwarded)
 	buffer = codec.AppendUint(codec.AppendBytes(buffer, b.Definition), len(itemIndexes))
+	var floor freshness.CommitIndex
 	for _, i := range itemIndexes {
-		buffer = codec.AppendBytes(codec.AppendUint(buffer, b.Items[i].Floor), b.Items[i].Key)
+		// The exclusive or with the previous floor is one byte for the keys of one path.
+		buffer = codec.AppendBytes(codec.AppendUint(buffer, b.Items[i].Floor^floor), b.Items[i].Key)
+		floor = b.Items[i].Floor
 	}
 	return buffer
+}
+
+// requestHeader is what a request says before its keys.
+type requestHeader struct {
+	budget, reserve            time.Duration
+	requiresFresh, isForwarded bool
+	definition                 string
+}
+
+func readRequestHeader(decoder *codec.Decoder) (header requestHeader, keyCount int) {
+	header = requestHeader{budget: decoder.ReadDuration(), reserve: decoder.ReadDuration(), requiresFresh: decoder.ReadBool(), isForwarded: decoder.ReadBool()}
+	header.definition = decoder.ReadString()
+	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))
+}
+
+func (b *Batch) setHeader(header requestHeader) {
+	b.Budget, b.Reserve, b.RequiresFresh, b.IsForwarded = header.budget, header.reserve, header.requiresFresh, header.isForwarded
+	b.Definition = header.definition
+}
+
+// readKeys adds the keys that follow a requestHeader. They alias the decoder's input.
+func (b *Batch) readKeys(decoder *codec.Decoder, keyCount int) error {
+	var floor freshness.CommitIndex
+	for i := 0; i < keyCount && !decoder.IsMalformed(); i++ {
+		floor ^= readIndex(decoder)
+		b.AddKey(decoder.ReadBytes(), floor)
+	}
+	return decoder.Finish()
 }
 
 // DecodeRequest replaces the content of b. Its keys alias payload.
 func (b *Batch) DecodeRequest(payload []byte) error {
 	b.Reset()
 	decoder := codec.NewDecoder(payload)
-	b.Budget, b.Reserve = decoder.ReadDuration(), decoder.ReadDuration()
-	b.RequiresFresh, b.IsForwarded = decoder.ReadBool(), decoder.ReadBool()
-	b.Definition = decoder.ReadString()
-	keyCount := decoder.ReadBoundedUint(keyspace.MaxBatchKeys)
-	for i := uint64(0); i < keyCount && !decoder.IsMalformed(); i++ {
-		floor := readIndex(&decoder)
-		b.AddKey(decoder.ReadBytes(), floor)
-	}
-	return decoder.Finish()
+	header, keyCount := readRequestHeader(&decoder)
+	b.setHeader(header)
+	return b.readKeys(&decoder, keyCount)
 }
 
 // RetainKeys copies the keys into Storage, so that b outlives the memory that they aliased.
@@ -53,52 +90,89 @@ func (b *Batch) RetainKeys() {
 // AppendResponse encodes every answer with its age at now. held is the time from a reading taken
 // after the request arrived until now; zero is always safe.
 func (b *Batch) AppendResponse(buffer []byte, now clock.Time, held time.Duration) []byte {
+	return appendAnswers(buffer, b.Items, now, held)
+}
+
+func appendAnswers(buffer []byte, items []Item, now clock.Time, held time.Duration) []byte {
 	buffer = codec.AppendUint(buffer, max(0, held))
-	for i := range b.Items {
-		answer := &b.Items[i].Answer
+	previous := &noAnswer
+	for i := range items {
+		answer, flagsIndex := &items[i].Answer, len(buffer)
 		buffer = append(buffer, byte(answer.State))
 		if answer.State != StateAnswered {
 			buffer = codec.AppendBytes(buffer, answer.Reason)
 			continue
 		}
-		ageCode := time.Duration(unknownAgeCode)
-		if answer.Moment != freshness.UnknownMoment {
-			ageCode = answer.Moment.ComputeAge(now)/ageUnit + 1
+		if answer.AsOf != previous.AsOf {
+			buffer[flagsIndex] |= flagNewAsOf
+			buffer = codec.AppendUint(buffer, answer.AsOf)
 		}
-		buffer = codec.AppendUint(codec.AppendUint(buffer, answer.AsOf), answer.Version)
-		buffer = codec.AppendUint(buffer, ageCode)
-		buffer = codec.AppendUint(codec.AppendUint(buffer, answer.Limits.Budget/limitUnit), answer.Limits.MaxStale/limitUnit)
-		buffer = codec.AppendBytes(buffer, answer.Value)
+		if answer.Moment != previous.Moment {
+			ageCode := time.Duration(unknownAgeCode)
+			if answer.Moment != freshness.UnknownMoment {
+				ageCode = answer.Moment.ComputeAge(now)/ageUnit + 1
+			}
+			buffer[flagsIndex] |= flagNewAge
+			buffer = codec.AppendUint(buffer, ageCode)
+		}
+		if answer.Limits != previous.Limits {
+			buffer[flagsIndex] |= flagNewLimits
+			buffer = codec.AppendUint(codec.AppendUint(buffer, answer.Limits.Budget/limitUnit), answer.Limits.MaxStale/limitUnit)
+		}
+		if answer.Version != 0 {
+			buffer[flagsIndex] |= flagFound
+			buffer = codec.AppendBytes(codec.AppendUint(buffer, answer.Version), answer.Value)
+		}
+		previous = answer
 	}
 	return buffer
 }
+
+// noAnswer precedes the first answer of a response.
+var noAnswer Answer
 
 // DecodeResponse passes the answers to a request of answerCount keys, sent at sentAt, to visit.
 // Their values alias payload. visit sees no answer at or after a malformed one.
 func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit func(position int, answer Answer)) error {
 	decoder := codec.NewDecoder(payload)
 	held := decoder.ReadDuration()
+	answer := Answer{State: StateAnswered}
 	for position := range answerCount {
-		answer := Answer{State: State(decoder.ReadBoundedUint(uint64(StateInvalid)))}
-		if answer.State == StateAnswered {
-			answer.AsOf, answer.Version = readIndex(&decoder), readIndex(&decoder)
-			answer.Found = answer.Version != 0
-			if age := readDuration(&decoder, ageUnit); age != unknownAgeCode {
-				answer.Moment = freshness.ConvertAge(sentAt, held, age)
+		flags := decoder.ReadBoundedUint(allFlags)
+		if state := State(flags & stateMask); state != StateAnswered {
+			reason := decoder.ReadString()
+			if decoder.IsMalformed() || state == StatePending {
+				return codec.ErrMalformed
 			}
-			answer.Limits.Budget, answer.Limits.MaxStale = readDuration(&decoder, limitUnit), readDuration(&decoder, limitUnit)
-			if value := decoder.ReadBytes(); answer.Found {
-				answer.Value = value
-			}
-		} else {
-			answer.Reason = decoder.ReadString()
+			visit(position, Answer{State: state, Reason: reason})
+			continue
 		}
-		if decoder.IsMalformed() || answer.State == StatePending || answer.Version > answer.AsOf {
+		answer.readFields(&decoder, flags, sentAt, held)
+		if decoder.IsMalformed() || answer.Version > answer.AsOf || answer.Found && answer.Version == 0 {
 			return codec.ErrMalformed
 		}
 		visit(position, answer)
 	}
 	return decoder.Finish()
+}
+
+// readFields turns the previous answer of a response into the next.
+func (a *Answer) readFields(decoder *codec.Decoder, flags uint64, sentAt clock.Time, held time.Duration) {
+	if flags&flagNewAsOf != 0 {
+		a.AsOf = readIndex(decoder)
+	}
+	if flags&flagNewAge != 0 {
+		a.Moment = freshness.UnknownMoment
+		if age := readDuration(decoder, ageUnit); age != unknownAgeCode {
+			a.Moment = freshness.ConvertAge(sentAt, held, age)
+		}
+	}
+	if flags&flagNewLimits != 0 {
+		a.Limits.Budget, a.Limits.MaxStale = readDuration(decoder, limitUnit), readDuration(decoder, limitUnit)
+	}
+	if a.Found, a.Version, a.Value = flags&flagFound != 0, 0, nil; a.Found {
+		a.Version, a.Value = readIndex(decoder), decoder.ReadBytes()
+	}
 }
 
 func readIndex(decoder *codec.Decoder) freshness.CommitIndex {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
 )
@@ -19,11 +20,17 @@ const (
 	pingTimeout = 3 * time.Second
 	// idleTimeout closes the connection of a Peer that nobody uses.
 	idleTimeout = 2 * time.Minute
-	// maxLossCount is how many consecutive reads another peer may win before this one is ejected.
-	maxLossCount = 3
-	// An ejection lasts minEjection, doubled up to maxEjection while ejections recur.
-	minEjection = 200 * time.Millisecond
-	maxEjection = 3200 * time.Millisecond
+	// A read that another peer wins adds lossScore, and one that this peer wins subtracts one. So a peer
+	// is ejected after three losses in a row, or if it keeps losing more than one read in nine.
+	lossScore    = 8
+	maxLossScore = 3 * lossScore
+	// An ejection lasts minEjection, doubled up to maxEjection while the next one follows within
+	// probationPeriod. The first is short, because the other peers do not hold this one's keys.
+	minEjection     = 25 * time.Millisecond
+	maxEjection     = 3200 * time.Millisecond
+	probationPeriod = 500 * time.Millisecond
+	// failedRetryInterval separates the retries on a peer whose last one gave no final answer.
+	failedRetryInterval = 100 * time.Millisecond
 )
 
 // Peer is a connection to one node that is redialed while it is in use.
@@ -37,8 +44,10 @@ type Peer struct {
 	isInUse   atomic.Bool
 	isEjected atomic.Bool
 	ejections chan struct{}
-	lossCount atomic.Int32
+	lossScore atomic.Int32
 	roundTrip atomic.Int64
+	// retryFailedAt is the clock.Time of the last retry that failed or probed. A useful retry resets it to zero.
+	retryFailedAt atomic.Int64
 }
 
 // link is a connection or the cause of its absence. Both are nil until a dial has ended.
@@ -57,9 +66,12 @@ func (p *Peer) IsEjected() bool { return p.isEjected.Load() }
 // GetRoundTrip returns the lowest round trip measured on the current connection, or zero before any.
 func (p *Peer) GetRoundTrip() time.Duration { return time.Duration(p.roundTrip.Load()) }
 
-// Eject ranks the node last until it answers a ping after a delay.
+// Eject ranks the node last until it answers a ping after a delay. Its open calls become overdue.
 func (p *Peer) Eject() {
 	if !p.isEjected.Swap(true) {
+		if caller := p.link.Load().caller; caller != nil {
+			caller.RaiseAlarms()
+		}
 		select {
 		case p.ejections <- struct{}{}:
 		default:
@@ -110,16 +122,31 @@ func (p *Peer) Call(ctx context.Context, method wire.Kind, encode wire.Encoder) 
 	return caller.Call(ctx, method, encode)
 }
 
-func (p *Peer) recordWin() {
-	if p.lossCount.Load() != 0 {
-		p.lossCount.Store(0)
+func (p *Peer) recordWin(isRetry bool) {
+	if score := p.lossScore.Load(); score > 0 {
+		p.lossScore.CompareAndSwap(score, score-1)
+	}
+	if isRetry {
+		p.retryFailedAt.Store(0)
 	}
 }
 
 func (p *Peer) recordLoss() {
-	if p.lossCount.Add(1) >= maxLossCount {
+	if p.lossScore.Add(lossScore) >= maxLossScore {
 		p.Eject()
 	}
+}
+
+func (p *Peer) recordFailedRetry() { p.retryFailedAt.Store(int64(p.pool.clock.Now()) | 1) }
+
+// admitRetry admits every retry while they succeed, and otherwise one in each failedRetryInterval.
+func (p *Peer) admitRetry() bool {
+	failedAt := p.retryFailedAt.Load()
+	if failedAt == 0 {
+		return true
+	}
+	now := p.pool.clock.Now()
+	return now.Sub(clock.Time(failedAt)) >= failedRetryInterval && p.retryFailedAt.CompareAndSwap(failedAt, int64(now)|1)
 }
 
 var errIdle = errors.New("connection is idle")
@@ -173,7 +200,7 @@ func (p *Peer) runConnection(ctx context.Context) error {
 				return errIdle
 			}
 		case <-p.ejections:
-			if time.Since(admittedAt) > maxEjection {
+			if time.Since(admittedAt) > probationPeriod {
 				ejection = minEjection
 			}
 			watch.Sleep(ctx, ejection)
@@ -192,7 +219,7 @@ func (p *Peer) pingAndAdmit(ctx context.Context, caller *wire.Caller) error {
 	if roundTrip := max(1, time.Since(sentAt)); p.GetRoundTrip() == 0 || roundTrip < p.GetRoundTrip() {
 		p.roundTrip.Store(int64(roundTrip))
 	}
-	p.lossCount.Store(0)
+	p.lossScore.Store(0)
 	p.isEjected.Store(false)
 	return nil
 }

@@ -26,6 +26,8 @@ type Pool struct {
 
 	// hedgeDebt rises with each hedge and falls with each read, which bounds the share of hedges.
 	hedgeDebt atomic.Int64
+	// idleReads holds *HedgedRead values.
+	idleReads sync.Pool
 }
 
 // NewPool returns a Pool that connects on demand.

@@ -2,11 +2,13 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/lookup"
 	"github.com/betterfield/freshpath/internal/wire"
 )
@@ -30,36 +32,31 @@ type ReadOptions struct {
 	MaxReplies int
 	// IsFinal reports whether an answered item needs no other peer. Nil accepts every answer.
 	IsFinal func(item *lookup.Item) bool
+	// RequiresFresh makes only an answer within its own budget final. The retry of any other is not
+	// limited as a hedge is. It skips the peers on which such a retry has just failed.
+	RequiresFresh bool
 }
 
 // Read answers or refuses the items of batch at itemIndexes. An item keeps the
 // youngest answer at or above its floor; values are in memory of their own. Concurrent reads of
 // disjoint items of one batch are safe.
 func (p *Pool) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int, options *ReadOptions) {
+	p.StartRead(ctx, batch, itemIndexes, options).Finish()
+}
+
+// StartRead sends the first request of a Read. The caller must call Finish.
+func (p *Pool) StartRead(ctx context.Context, batch *lookup.Batch, itemIndexes []int, options *ReadOptions) *HedgedRead {
 	if p.hedgeDebt.Load() > 0 {
 		p.hedgeDebt.Add(-1)
 	}
-	read := hedgedRead{
-		pool: p, batch: batch, options: options, openIndexes: itemIndexes,
-		events: make(chan attemptEvent, len(options.Peers)),
+	r, _ := p.idleReads.Get().(*HedgedRead)
+	if r == nil || cap(r.events) <= len(options.Peers) {
+		r = &HedgedRead{pool: p, events: make(chan attemptEvent, len(options.Peers)+1)}
+		r.firstCallback = r.buildCallback(0)
 	}
-	failure := read.run(ctx)
-	for _, attempt := range read.attempts {
-		if attempt.isDone {
-			continue
-		}
-		if attempt.caller != nil {
-			attempt.caller.AbandonCall(attempt.callID)
-		}
-		if read.hasTimedOut {
-			attempt.peer.recordLoss()
-		}
-	}
-	for _, i := range read.openIndexes {
-		if batch.Items[i].State == lookup.StatePending {
-			batch.Items[i].Refuse(failure)
-		}
-	}
+	r.readProgress = readProgress{ctx: ctx, batch: batch, options: *options, openIndexes: itemIndexes, failure: "no node holds the key"}
+	r.isEnded = !r.startAttempt(false)
+	return r
 }
 
 func (p *Pool) admitHedge() bool {
@@ -70,17 +67,31 @@ func (p *Pool) admitHedge() bool {
 	return true
 }
 
-type hedgedRead struct {
-	pool    *Pool
+// HedgedRead is a Read in progress. One that its first peer answers in time uses no timer and no
+// goroutine, and allocates only the reply.
+type HedgedRead struct {
+	pool *Pool
+	// events has room for the first attempt's alarm and for one other event from each attempt.
+	events        chan attemptEvent
+	firstCallback wire.Callback
+	attempts      []attempt
+	readProgress
+}
+
+type readProgress struct {
+	ctx     context.Context
 	batch   *lookup.Batch
-	options *ReadOptions
+	options ReadOptions
 	// openIndexes are the items without a final answer. The slice is replaced, never modified.
 	openIndexes []int
-	attempts    []attempt
-	// events has room for one event from each attempt, which never has two outstanding.
-	events      chan attemptEvent
-	replyCount  int
-	hasTimedOut bool
+	// timer is nil while the first attempt's alarm stands in for it.
+	timer      *time.Timer
+	hedgeDelay time.Duration
+	startedAt  time.Time
+	replyCount int
+	// failure is the reason to give for items that no peer answered.
+	failure              string
+	isEnded, hasTimedOut bool
 }
 
 type attempt struct {
@@ -89,10 +100,11 @@ type attempt struct {
 	callID      wire.CallID
 	sentAt      clock.Time
 	itemIndexes []int
-	isDone      bool
+	// isRetry says that an earlier peer had replied when the attempt began.
+	isRetry, isDone bool
 }
 
-// attemptEvent is a finished dial (caller), a reply (payload) or a failure (err).
+// attemptEvent is a finished dial (caller), a reply (payload), or an alarm or a failure (err).
 type attemptEvent struct {
 	attemptIndex int
 	caller       *wire.Caller
@@ -100,115 +112,190 @@ type attemptEvent struct {
 	err          error
 }
 
-// run returns the reason to give for items that no peer answered.
-func (r *hedgedRead) run(ctx context.Context) (failure string) {
-	failure = "no node holds the key"
-	hedgeDelay, isStarted := r.startAttempt(ctx)
-	if !isStarted {
-		return failure
-	}
-	deadline := time.Now().Add(r.options.Timeout)
-	timer := time.NewTimer(min(hedgeDelay, r.options.Timeout))
-	defer timer.Stop()
-	for {
-		var mayContinue bool
-		select {
-		case <-ctx.Done():
-			return ctx.Err().Error()
-		case <-timer.C:
-			if !time.Now().Before(deadline) {
-				r.hasTimedOut = true
-				return fmt.Sprintf("no reply from address=%s within %v", r.attempts[0].peer.Address, r.options.Timeout)
-			}
-			if !r.pool.admitHedge() {
-				timer.Reset(min(hedgeDelay, time.Until(deadline)))
-				continue
-			}
-			mayContinue = true
-		case event := <-r.events:
-			err := r.handleEvent(event)
-			if err != nil {
-				failure = err.Error()
-			}
-			if !r.attempts[event.attemptIndex].isDone {
-				continue
-			}
-			if len(r.openIndexes) == 0 {
-				return ""
-			}
-			mayContinue = err != nil || r.replyCount < r.options.MaxReplies && r.pool.admitHedge()
-		}
-		isStarted = false
-		if mayContinue && r.replyCount < r.options.MaxReplies {
-			hedgeDelay, isStarted = r.startAttempt(ctx)
-		}
-		if isStarted {
-			timer.Reset(min(hedgeDelay, time.Until(deadline)))
-			continue
-		}
-		if !slices.ContainsFunc(r.attempts, func(a attempt) bool { return !a.isDone && (r.replyCount == 0 || !a.peer.IsEjected()) }) {
-			return failure
-		}
-		timer.Reset(time.Until(deadline))
+func (r *HedgedRead) buildCallback(attemptIndex int) wire.Callback {
+	events := r.events
+	return func(payload []byte, err error) {
+		events <- attemptEvent{attemptIndex: attemptIndex, payload: slices.Clone(payload), err: err}
 	}
 }
 
-func (r *hedgedRead) selectPeer() (selected *Peer) {
+// Advance waits for the next reply or timeout, acts on it, and reports whether the read has ended.
+func (r *HedgedRead) Advance() (isEnded bool) {
+	if r.isEnded {
+		return true
+	}
+	canceled := r.ctx.Done()
+	if canceled == nil && r.timer == nil {
+		r.handleEvent(<-r.events)
+		return r.isEnded
+	}
+	var timerFired <-chan time.Time
+	if r.timer != nil {
+		timerFired = r.timer.C
+	}
+	select {
+	case event := <-r.events:
+		r.handleEvent(event)
+	case <-timerFired:
+		r.handleSilence()
+	case <-canceled:
+		r.failure, r.isEnded = r.ctx.Err().Error(), true
+	}
+	return r.isEnded
+}
+
+// Finish waits until every item is answered or refused. r must not be used afterwards.
+func (r *HedgedRead) Finish() {
+	for isEnded := false; !isEnded; {
+		isEnded = r.Advance()
+	}
+	isReusable := true
+	for i := range r.attempts {
+		if attempt := &r.attempts[i]; !attempt.isDone {
+			isAbandoned := attempt.caller != nil && attempt.caller.AbandonCall(attempt.callID)
+			isReusable = isReusable && isAbandoned
+			if r.hasTimedOut {
+				attempt.peer.recordLoss()
+			}
+		}
+	}
+	for _, i := range r.openIndexes {
+		if r.batch.Items[i].State == lookup.StatePending {
+			r.batch.Items[i].Refuse(r.failure)
+		}
+	}
+	if r.timer != nil {
+		r.timer.Stop()
+	}
+	if isReusable && len(r.events) == 0 {
+		clear(r.attempts)
+		r.attempts, r.readProgress = r.attempts[:0], readProgress{}
+		r.pool.idleReads.Put(r)
+	}
+}
+
+// setTimer calls handleSilence after delay, or at the deadline if that is sooner.
+func (r *HedgedRead) setTimer(delay time.Duration) {
+	delay = min(delay, r.options.Timeout-time.Since(r.startedAt))
+	if r.timer == nil {
+		r.timer = time.NewTimer(delay)
+	} else {
+		r.timer.Reset(delay)
+	}
+}
+
+func (r *HedgedRead) handleSilence() {
+	latest := &r.attempts[len(r.attempts)-1]
+	switch {
+	case time.Since(r.startedAt) >= r.options.Timeout:
+		r.failure = fmt.Sprintf("no reply from address=%s within %v", r.attempts[0].peer.Address, r.options.Timeout)
+		r.isEnded, r.hasTimedOut = true, true
+	case r.replyCount >= r.options.MaxReplies || len(r.attempts) == len(r.options.Peers):
+		r.setTimer(r.options.Timeout)
+	case r.isStrandedOn(latest.peer) || r.pool.admitHedge():
+		r.startAttempt(false)
+	default:
+		// The delay doubles, so that waiting reads do not consume the processor during an overload.
+		r.hedgeDelay *= 2
+		r.setTimer(r.hedgeDelay)
+	}
+}
+
+// isStrandedOn reports whether peer is ejected and the next one is not. The read then moves as new
+// reads do, which adds no load.
+func (r *HedgedRead) isStrandedOn(peer *Peer) bool {
+	return peer.IsEjected() && !r.selectPeer(false).IsEjected()
+}
+
+func (r *HedgedRead) handleEvent(event attemptEvent) {
+	switch {
+	case event.caller != nil:
+		r.sendRequest(event.attemptIndex, event.caller)
+		return
+	case event.err != nil && errors.Is(event.err, wire.ErrOverdue):
+		r.handleSilence()
+		return
+	}
+	err := r.handleReply(&event)
+	if err != nil {
+		r.failure = err.Error()
+	}
+	if r.isEnded = len(r.openIndexes) == 0; r.isEnded {
+		return
+	}
+	if r.replyCount < r.options.MaxReplies && (err != nil || r.options.RequiresFresh || r.pool.admitHedge()) && r.startAttempt(r.replyCount > 0) {
+		return
+	}
+	r.isEnded = !slices.ContainsFunc(r.attempts, func(a attempt) bool { return !a.isDone && (r.replyCount == 0 || !a.peer.IsEjected()) })
+	if !r.isEnded {
+		r.setTimer(r.options.Timeout)
+	}
+}
+
+// selectPeer returns the best peer that has no attempt, or nil.
+func (r *HedgedRead) selectPeer(isRetry bool) (selected *Peer) {
+	isSelective := isRetry && r.options.RequiresFresh
 	for _, peer := range r.options.Peers {
 		switch {
 		case slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.peer == peer }):
 		case !peer.IsEjected():
-			return peer
-		case selected == nil:
+			if !isSelective || peer.admitRetry() {
+				return peer
+			}
+		case selected == nil && !isSelective:
 			selected = peer
 		}
 	}
 	return selected
 }
 
-func (r *hedgedRead) startAttempt(ctx context.Context) (hedgeDelay time.Duration, isStarted bool) {
-	peer := r.selectPeer()
+func (r *HedgedRead) startAttempt(isRetry bool) (isStarted bool) {
+	peer := r.selectPeer(isRetry)
 	if peer == nil {
-		return 0, false
+		return false
 	}
-	attemptIndex, events := len(r.attempts), r.events
-	r.attempts = append(r.attempts, attempt{peer: peer})
-	if caller := peer.FindCaller(); caller != nil {
+	attemptIndex, caller := len(r.attempts), peer.FindCaller()
+	r.attempts = append(r.attempts, attempt{peer: peer, isRetry: isRetry})
+	r.hedgeDelay = r.options.HedgeDelay + peer.GetRoundTrip()
+	if attemptIndex == 0 {
+		r.startedAt = time.Now()
+	}
+	if attemptIndex > 0 || caller == nil {
+		r.setTimer(r.hedgeDelay)
+	}
+	if caller != nil {
 		r.sendRequest(attemptIndex, caller)
-	} else {
-		go func() {
-			caller, err := peer.GetCaller(ctx)
-			events <- attemptEvent{attemptIndex: attemptIndex, caller: caller, err: err}
-		}()
+		return true
 	}
-	return r.options.HedgeDelay + peer.GetRoundTrip(), true
+	ctx, events := r.ctx, r.events
+	go func() {
+		caller, err := peer.GetCaller(ctx)
+		events <- attemptEvent{attemptIndex: attemptIndex, caller: caller, err: err}
+	}()
+	return true
 }
 
-func (r *hedgedRead) sendRequest(attemptIndex int, caller *wire.Caller) {
-	attempt, events := &r.attempts[attemptIndex], r.events
+func (r *HedgedRead) sendRequest(attemptIndex int, caller *wire.Caller) {
+	attempt := &r.attempts[attemptIndex]
 	attempt.caller, attempt.itemIndexes, attempt.sentAt = caller, r.openIndexes, r.pool.clock.Now()
+	callback, alarmTime := r.firstCallback, r.startedAt.Add(min(r.hedgeDelay, r.options.Timeout))
+	if r.timer != nil {
+		callback, alarmTime = r.buildCallback(attemptIndex), time.Time{}
+	}
 	var err error
-	attempt.callID, err = caller.StartCall(wire.MethodRead,
-		func(buffer []byte) []byte { return r.batch.AppendRequest(buffer, attempt.itemIndexes) },
-		func(payload []byte, err error) {
-			events <- attemptEvent{attemptIndex: attemptIndex, payload: slices.Clone(payload), err: err}
-		})
-	if err != nil {
-		events <- attemptEvent{attemptIndex: attemptIndex, err: err}
+	encode := func(buffer []byte) []byte { return r.batch.AppendRequest(buffer, attempt.itemIndexes) }
+	if attempt.callID, err = caller.StartCallWithAlarm(wire.MethodRead, encode, callback, alarmTime); err != nil {
+		r.events <- attemptEvent{attemptIndex: attemptIndex, err: err}
 	}
 }
 
-func (r *hedgedRead) handleEvent(event attemptEvent) error {
-	if event.caller != nil {
-		r.sendRequest(event.attemptIndex, event.caller)
-		return nil
-	}
+func (r *HedgedRead) handleReply(event *attemptEvent) error {
 	attempt := &r.attempts[event.attemptIndex]
 	attempt.isDone = true
 	err := event.err
 	if err == nil {
 		err = lookup.DecodeResponse(event.payload, len(attempt.itemIndexes), attempt.sentAt, func(position int, answer lookup.Answer) {
-			mergeAnswer(&r.batch.Items[attempt.itemIndexes[position]], answer)
+			mergeAnswer(&r.batch.Items[attempt.itemIndexes[position]], &answer)
 		})
 	}
 	if err != nil {
@@ -217,31 +304,42 @@ func (r *hedgedRead) handleEvent(event attemptEvent) error {
 	}
 	r.replyCount++
 	var openIndexes []int
+	now := r.pool.clock.Now()
 	for _, i := range r.openIndexes {
-		if !r.isFinal(&r.batch.Items[i]) {
+		if !r.isFinal(&r.batch.Items[i], now) {
 			openIndexes = append(openIndexes, i)
 		}
 	}
-	if r.openIndexes = openIndexes; len(openIndexes) == 0 {
-		attempt.peer.recordWin()
-		for _, loser := range r.attempts[:event.attemptIndex] {
-			loser.peer.recordLoss()
+	if r.openIndexes = openIndexes; len(openIndexes) > 0 {
+		if attempt.isRetry {
+			attempt.peer.recordFailedRetry()
 		}
+		return nil
+	}
+	attempt.peer.recordWin(attempt.isRetry)
+	for _, loser := range r.attempts[:event.attemptIndex] {
+		loser.peer.recordLoss()
 	}
 	return nil
 }
 
-func (r *hedgedRead) isFinal(item *lookup.Item) bool {
-	return item.State == lookup.StateInvalid ||
-		item.State == lookup.StateAnswered && (r.options.IsFinal == nil || r.options.IsFinal(item))
+func (r *HedgedRead) isFinal(item *lookup.Item, now clock.Time) bool {
+	if item.State != lookup.StateAnswered {
+		return item.State == lookup.StateInvalid
+	}
+	if r.options.RequiresFresh {
+		status, _ := item.Classify(now, 0)
+		return status == freshness.StatusFresh
+	}
+	return r.options.IsFinal == nil || r.options.IsFinal(item)
 }
 
 // mergeAnswer keeps the better of the item's answer and candidate.
-func mergeAnswer(item *lookup.Item, candidate lookup.Answer) {
+func mergeAnswer(item *lookup.Item, candidate *lookup.Answer) {
 	if candidate.State == lookup.StateAnswered && candidate.AsOf < item.Floor {
 		candidate.Refuse(fmt.Sprintf("as_of=%d is below the session's floor=%d", candidate.AsOf, item.Floor))
 	}
 	if item.State != lookup.StateAnswered || candidate.State == lookup.StateAnswered && candidate.Moment >= item.Moment {
-		item.Answer = candidate
+		item.Answer = *candidate
 	}
 }

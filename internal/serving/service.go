@@ -14,15 +14,10 @@ import (
 // A source member passes a nil reader, because it serves reads only against escalation tokens.
 func RegisterReadService(env *environment.Environment, publisher *stream.Publisher, reader lookup.Reader) {
 	env.Server.Handle(wire.ServiceRead, func(ctx context.Context, conn *wire.Conn) {
-		responder := lookup.NewResponder(env.Clock, reader)
-		defer responder.Wait()
-		wire.ServeCalls(conn, func(call wire.Call) {
-			switch {
-			case call.Method == wire.MethodStatus:
+		lookup.ServeReads(ctx, conn, env.Clock, reader, func(call wire.Call) {
+			if call.Method == wire.MethodStatus {
 				publisher.ServeStatus(call)
-			case call.Method == wire.MethodRead && reader != nil:
-				responder.ServeCall(ctx, call)
-			default:
+			} else {
 				call.Fail(fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceRead))
 			}
 		})

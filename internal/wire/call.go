@@ -27,46 +27,44 @@ type Call struct {
 	Payload []byte
 
 	conn *Conn
-	id   uint64
+	id   CallID
 }
 
 // Reply answers the call from any goroutine. It does not block.
-func (c Call) Reply(encode Encoder) { c.sendResponse(c.conn.Send, kindReply, encode) }
+func (c Call) Reply(encode Encoder) { c.sendResponse(kindReply, encode, false) }
 
-// ReplyInline answers the call before its handler returns. Replies to pipelined calls then share
+// ReplyInline answers the call on the goroutine of ServeCalls. Replies to pipelined calls then share
 // one write call, with no goroutine switch.
-func (c Call) ReplyInline(encode Encoder) { c.sendResponse(c.conn.queueFrame, kindReply, encode) }
+func (c Call) ReplyInline(encode Encoder) { c.sendResponse(kindReply, encode, true) }
 
 // Fail answers the call with a RemoteError, from any goroutine.
-func (c Call) Fail(err error) {
-	c.sendResponse(c.conn.Send, kindError, EncodeBytes([]byte(err.Error())))
-}
+func (c Call) Fail(err error) { c.sendResponse(kindError, EncodeBytes([]byte(err.Error())), false) }
 
 // sendResponse closes the connection if the response cannot be queued, so that no call is lost silently.
-func (c Call) sendResponse(send func(Kind, Encoder) error, kind Kind, encode Encoder) {
-	if err := send(kind, prependID(c.id, encode)); err != nil {
+func (c Call) sendResponse(kind Kind, encode Encoder, isInline bool) {
+	c.conn.mutex.Lock()
+	err := c.conn.appendFrameLocked(kind, c.id, encode)
+	if isInline {
+		c.conn.mutex.Unlock()
+	} else {
+		c.conn.unlockAndRequestFlush()
+	}
+	if err != nil {
 		c.conn.CloseWithCause(err)
 	}
 }
 
-func prependID(id uint64, encode Encoder) Encoder {
-	return func(buffer []byte) []byte {
-		buffer = codec.AppendUint(buffer, id)
-		if encode == nil {
-			return buffer
-		}
-		return encode(buffer)
-	}
-}
-
 // readCallFrame reads a frame and splits off its ID.
-func readCallFrame(conn *Conn) (kind Kind, id uint64, payload []byte, err error) {
+func readCallFrame(conn *Conn) (kind Kind, id CallID, payload []byte, err error) {
 	kind, payload, err = conn.ReadFrame()
 	if err != nil {
 		return 0, 0, nil, err
 	}
 	decoder := codec.NewDecoder(payload)
-	id, payload = decoder.ReadUint(), decoder.ReadRemaining()
+	id, payload = CallID(decoder.ReadUint()), decoder.ReadRemaining()
+	if id == noCallID {
+		decoder.MarkMalformed()
+	}
 	if err := decoder.Finish(); err != nil {
 		conn.CloseWithCause(err)
 		return 0, 0, nil, err
@@ -76,7 +74,11 @@ func readCallFrame(conn *Conn) (kind Kind, id uint64, payload []byte, err error)
 
 // ServeCalls passes each request to handle, in order and on this goroutine, until conn closes.
 // A handle that blocks delays the later requests of conn.
-func ServeCalls(conn *Conn, handle func(Call)) {
+func ServeCalls(conn *Conn, handle func(Call)) { ServeCallGroups(conn, handle, func() {}) }
+
+// ServeCallGroups is ServeCalls for a handle that gathers the requests that arrived together. Their
+// payloads stay valid until endGroup returns, which runs before the socket is read again.
+func ServeCallGroups(conn *Conn, handle func(Call), endGroup func()) {
 	for {
 		method, id, payload, err := readCallFrame(conn)
 		if err != nil {
@@ -87,10 +89,12 @@ func ServeCalls(conn *Conn, handle func(Call)) {
 		} else {
 			handle(call)
 		}
-		if !conn.hasBufferedFrame() || conn.GetBacklogBytes() > maxRetainedBytes {
-			if conn.flush() != nil {
-				return
-			}
+		isGroupComplete := !conn.hasBufferedFrame()
+		if isGroupComplete {
+			endGroup()
+		}
+		if (isGroupComplete || conn.hasLargeOutput.Load()) && conn.flush() != nil {
+			return
 		}
 	}
 }

@@ -4,12 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-	"sync"
+	"time"
 )
 
 // ErrNotSent marks the failure of a call that the peer has certainly not received.
 var ErrNotSent = errors.New("request was not sent")
+
+// ErrOverdue is the alarm of a call. The call is still open.
+var ErrOverdue = errors.New("call is overdue")
+
+// minAlarmInterval bounds how often the open calls of a slow connection are scanned.
+const minAlarmInterval = time.Millisecond
 
 // RemoteError is the peer's rejection of a call.
 type RemoteError string
@@ -20,16 +27,16 @@ func (e RemoteError) Error() string { return string(e) }
 // block, and must copy what it keeps of payload.
 type Callback func(payload []byte, err error)
 
-// CallID identifies a call on its Caller.
-type CallID uint64
-
 // Caller multiplexes calls over one connection. Replies arrive in any order. It does not reconnect.
 type Caller struct {
 	*Conn
 
-	mutex     sync.Mutex
-	lastID    CallID
-	callbacks map[CallID]Callback
+	origin time.Time
+	// The fields below are guarded by Conn.mutex, so that starting a call takes one lock.
+	calls callTable
+	// alarmTimer serves every call. It is set for nextAlarmAt, counted from origin, unless that is zero.
+	alarmTimer  *time.Timer
+	nextAlarmAt time.Duration
 }
 
 // DialCaller connects to a service that carries calls.
@@ -38,7 +45,7 @@ func (e *Endpoint) DialCaller(ctx context.Context, address string, service Servi
 	if err != nil {
 		return nil, err
 	}
-	caller := &Caller{Conn: conn, callbacks: map[CallID]Callback{}}
+	caller := &Caller{Conn: conn, origin: time.Now()}
 	go caller.dispatchReplies()
 	return caller, nil
 }
@@ -46,14 +53,57 @@ func (e *Endpoint) DialCaller(ctx context.Context, address string, service Servi
 // StartCall queues a request without blocking. Requests arrive in the order of their StartCall.
 // Either it returns an error that wraps ErrNotSent, or callback runs once unless the call is abandoned.
 func (c *Caller) StartCall(method Kind, encode Encoder, callback Callback) (CallID, error) {
+	return c.StartCallWithAlarm(method, encode, callback, time.Time{})
+}
+
+// StartCallWithAlarm is StartCall. If alarmTime is not zero and passes without a reply, callback
+// first runs with ErrOverdue, under the connection's lock, and the call stays open. That is much
+// cheaper than a timer for each call.
+func (c *Caller) StartCallWithAlarm(method Kind, encode Encoder, callback Callback, alarmTime time.Time) (CallID, error) {
+	var alarmAt time.Duration
+	if !alarmTime.IsZero() {
+		alarmAt = max(1, alarmTime.Sub(c.origin))
+	}
+	c.mutex.Lock()
+	id, err := c.calls.add(callback, alarmAt)
+	if err == nil {
+		err = c.appendFrameLocked(method, id, encode)
+	}
+	if err != nil {
+		c.calls.remove(id)
+		c.mutex.Unlock()
+		return noCallID, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	if alarmAt != 0 && (c.nextAlarmAt == 0 || alarmAt < c.nextAlarmAt) {
+		c.setAlarmTimerLocked(alarmAt, time.Until(alarmTime))
+	}
+	c.unlockAndRequestFlush()
+	return id, nil
+}
+
+func (c *Caller) setAlarmTimerLocked(alarmAt, delay time.Duration) {
+	if c.nextAlarmAt = alarmAt; c.alarmTimer == nil {
+		c.alarmTimer = time.AfterFunc(delay, c.raiseDueAlarms)
+	} else {
+		c.alarmTimer.Reset(delay)
+	}
+}
+
+func (c *Caller) raiseDueAlarms() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.lastID++
-	if err := c.Send(method, prependID(uint64(c.lastID), encode)); err != nil {
-		return 0, fmt.Errorf("%w: %w", ErrNotSent, err)
+	now := time.Since(c.origin)
+	if c.nextAlarmAt = c.calls.raiseAlarms(now); c.nextAlarmAt != 0 {
+		delay := max(c.nextAlarmAt-now, minAlarmInterval)
+		c.setAlarmTimerLocked(now+delay, delay)
 	}
-	c.callbacks[c.lastID] = callback
-	return c.lastID, nil
+}
+
+// RaiseAlarms makes every open call that has an alarm overdue now.
+func (c *Caller) RaiseAlarms() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.calls.raiseAlarms(math.MaxInt64)
 }
 
 // AbandonCall discards a call's callback. It returns false if the callback has run or is about to.
@@ -82,9 +132,7 @@ func (c *Caller) Call(ctx context.Context, method Kind, encode Encoder) ([]byte,
 func (c *Caller) takeCallback(id CallID) Callback {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	callback := c.callbacks[id]
-	delete(c.callbacks, id)
-	return callback
+	return c.calls.remove(id)
 }
 
 func (c *Caller) dispatchReplies() {
@@ -94,7 +142,7 @@ func (c *Caller) dispatchReplies() {
 			c.failCalls(fmt.Errorf("connection to %s lost: %w", c.Peer.Name, err))
 			return
 		}
-		switch callback := c.takeCallback(CallID(id)); {
+		switch callback := c.takeCallback(id); {
 		case callback == nil:
 		case kind == kindReply:
 			callback(payload, nil)
@@ -107,8 +155,10 @@ func (c *Caller) dispatchReplies() {
 // failCalls runs after the connection has closed, so StartCall adds no further callback.
 func (c *Caller) failCalls(err error) {
 	c.mutex.Lock()
-	callbacks := c.callbacks
-	c.callbacks = nil
+	callbacks := c.calls.removeAll()
+	if c.alarmTimer != nil {
+		c.alarmTimer.Stop()
+	}
 	c.mutex.Unlock()
 	for _, callback := range callbacks {
 		callback(nil, err)

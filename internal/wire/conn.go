@@ -12,8 +12,11 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -52,8 +55,12 @@ type Conn struct {
 
 	mutex         sync.Mutex
 	output, spare []byte
-	isFlushing    bool
-	closeCause    error
+	// isFlushRequested says that the flusher has been woken and has yet to start.
+	isFlushing, isFlushRequested bool
+	closeCause                   error
+
+	// hasLargeOutput says, without the mutex, that output exceeds maxRetainedBytes.
+	hasLargeOutput atomic.Bool
 
 	flushRequests chan struct{}
 	closed        chan struct{}
@@ -127,19 +134,31 @@ func (c *Conn) hasBufferedFrame() bool {
 
 // Send queues a frame and returns at once. Concurrent frames share one write call.
 func (c *Conn) Send(kind Kind, encode Encoder) error {
-	if err := c.queueFrame(kind, encode); err != nil {
-		return err
+	c.mutex.Lock()
+	err := c.appendFrameLocked(kind, noCallID, encode)
+	c.unlockAndRequestFlush()
+	return err
+}
+
+// unlockAndRequestFlush wakes the flusher, unless the queued frames are already certain to be written.
+func (c *Conn) unlockAndRequestFlush() {
+	needsWakeup := !c.isFlushRequested && !c.isFlushing
+	c.isFlushRequested = c.isFlushRequested || needsWakeup
+	c.mutex.Unlock()
+	if needsWakeup {
+		select {
+		case c.flushRequests <- struct{}{}:
+		default:
+		}
 	}
-	select {
-	case c.flushRequests <- struct{}{}:
-	default:
-	}
-	return nil
 }
 
 // Write sends a frame on the calling goroutine. It gives a connection's only writer back-pressure.
 func (c *Conn) Write(kind Kind, encode Encoder) error {
-	if err := c.queueFrame(kind, encode); err != nil {
+	c.mutex.Lock()
+	err := c.appendFrameLocked(kind, noCallID, encode)
+	c.mutex.Unlock()
+	if err != nil {
 		return err
 	}
 	return c.flush()
@@ -152,9 +171,8 @@ func (c *Conn) GetBacklogBytes() int {
 	return len(c.output)
 }
 
-func (c *Conn) queueFrame(kind Kind, encode Encoder) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// appendFrameLocked queues a frame whose payload starts with id, unless that is noCallID.
+func (c *Conn) appendFrameLocked(kind Kind, id CallID, encode Encoder) error {
 	start := len(c.output)
 	switch {
 	case c.closeCause != nil:
@@ -163,6 +181,9 @@ func (c *Conn) queueFrame(kind Kind, encode Encoder) error {
 		return ErrBacklogged
 	}
 	c.output = append(c.output, 0, 0, 0, 0, byte(kind))
+	if id != noCallID {
+		c.output = binary.AppendUvarint(c.output, uint64(id))
+	}
 	if encode != nil {
 		c.output = encode(c.output)
 	}
@@ -172,6 +193,9 @@ func (c *Conn) queueFrame(kind Kind, encode Encoder) error {
 		return fmt.Errorf("frame length=%d exceeds the limit of %d bytes", length, MaxPayloadBytes)
 	}
 	binary.LittleEndian.PutUint32(c.output[start:], uint32(length))
+	if len(c.output) > maxRetainedBytes {
+		c.hasLargeOutput.Store(true)
+	}
 	return nil
 }
 
@@ -179,13 +203,14 @@ func (c *Conn) queueFrame(kind Kind, encode Encoder) error {
 func (c *Conn) flush() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isFlushing {
+	if c.isFlushRequested = false; c.isFlushing {
 		return c.closeCause
 	}
 	c.isFlushing = true
 	for len(c.output) > 0 && c.closeCause == nil {
 		frames := c.output
 		c.output, c.spare = c.spare[:0], nil
+		c.hasLargeOutput.Store(false)
 		c.mutex.Unlock()
 		if _, err := c.socket.Write(frames); err != nil {
 			c.CloseWithCause(err)
@@ -203,6 +228,10 @@ func (c *Conn) runFlusher() {
 	for {
 		select {
 		case <-c.flushRequests:
+			// The goroutines that are ready to run usually add frames, which then share the write call.
+			if yieldFlag {
+				runtime.Gosched()
+			}
 			if c.flush() != nil {
 				return
 			}
@@ -238,3 +267,5 @@ func (c *Conn) GetCloseCause() error {
 	defer c.mutex.Unlock()
 	return c.closeCause
 }
+
+var yieldFlag = os.Getenv("NOYIELD") == ""
