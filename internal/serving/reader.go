@@ -5,6 +5,8 @@ package serving
 import (
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
@@ -25,6 +27,14 @@ type Dataset interface {
 	ReadRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) (freshness.CommitIndex, error)
 }
 
+// CachedDataset is a Dataset that can read some rows without blocking.
+type CachedDataset interface {
+	Dataset
+	// ReadCachedRows is as ReadRows, but skips every key whose read could block, and visits a key that
+	// is known to be absent with version zero.
+	ReadCachedRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) freshness.CommitIndex
+}
+
 // Reader is a lookup.Reader of stored datasets. It applies no policy: it reports each answer's age,
 // and the caller checks it. The keys of one batch and one dataset are read at the same index.
 type Reader struct {
@@ -35,41 +45,102 @@ type Reader struct {
 	FloorTimeout time.Duration
 }
 
-// ReadResident implements lookup.Reader. Every key stays pending, because a disk read can block.
-func (r *Reader) ReadResident(batch *lookup.Batch) bool { return len(batch.Items) == 0 }
-
-// ReadPending implements lookup.Reader.
-func (r *Reader) ReadPending(ctx context.Context, batch *lookup.Batch) {
-	itemIndexes := map[Dataset][]int{}
-	for i := range batch.Items {
-		item := &batch.Items[i]
-		if item.State != lookup.StatePending {
-			continue
-		}
-		if keyspace.IsPrivate(item.Key) {
-			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: "invalid key: it starts with a zero byte"}
-		} else if dataset, err := r.FindDataset(item.Key); err != nil {
-			item.Refuse(err.Error())
-		} else {
-			itemIndexes[dataset] = append(itemIndexes[dataset], i)
-		}
-	}
-	for dataset, indexes := range itemIndexes {
-		r.readDataset(ctx, dataset, batch, indexes)
-	}
+// keyGroup is the part of a batch that one dataset holds.
+type keyGroup struct {
+	dataset     Dataset
+	itemIndexes []int
+	keys        [][]byte
 }
 
-func (r *Reader) readDataset(ctx context.Context, dataset Dataset, batch *lookup.Batch, itemIndexes []int) {
-	keys := make([][]byte, len(itemIndexes))
+var keyGroupsPool = sync.Pool{New: func() any { return new([]keyGroup) }}
+
+// visitGroups refuses the items that no dataset holds, and passes the others to visit. They become
+// pending, because all keys of a dataset must be read at one index.
+func (r *Reader) visitGroups(batch *lookup.Batch, visit func(*keyGroup)) {
+	pooled := keyGroupsPool.Get().(*[]keyGroup)
+	groups := (*pooled)[:0]
+	for i := range batch.Items {
+		item := &batch.Items[i]
+		if item.State != lookup.StatePending && item.State != lookup.StateAnswered {
+			continue
+		}
+		if item.Answer = (lookup.Answer{}); keyspace.IsPrivate(item.Key) {
+			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: "invalid key: it starts with a zero byte"}
+			continue
+		}
+		dataset, err := r.FindDataset(item.Key)
+		if err != nil {
+			item.Refuse(err.Error())
+			continue
+		}
+		position := slices.IndexFunc(groups, func(group keyGroup) bool { return group.dataset == dataset })
+		if position < 0 {
+			position, groups = len(groups), slices.Grow(groups, 1)[:len(groups)+1]
+			groups[position].dataset = dataset
+		}
+		group := &groups[position]
+		group.itemIndexes, group.keys = append(group.itemIndexes, i), append(group.keys, item.Key)
+	}
+	for i := range groups {
+		visit(&groups[i])
+		groups[i] = keyGroup{itemIndexes: groups[i].itemIndexes[:0], keys: groups[i].keys[:0]}
+	}
+	*pooled = groups
+	keyGroupsPool.Put(pooled)
+}
+
+// ReadResident implements lookup.Reader. It answers the keys that a CachedDataset has in memory.
+func (r *Reader) ReadResident(batch *lookup.Batch) (isComplete bool) {
+	pendingCount := 0
+	r.visitGroups(batch, func(group *keyGroup) {
+		pendingCount += len(group.keys)
+		if cached, isCached := group.dataset.(CachedDataset); isCached {
+			pendingCount -= readCachedRows(cached, batch, group)
+		}
+	})
+	return pendingCount == 0
+}
+
+func readCachedRows(dataset CachedDataset, batch *lookup.Batch, group *keyGroup) (answerCount int) {
+	progress := dataset.GetTracker().Load()
+	if progress.Position == 0 {
+		return 0
+	}
+	valueBytes := 0
+	asOf := dataset.ReadCachedRows(group.keys, func(position int, value []byte, version freshness.CommitIndex) {
+		item := &batch.Items[group.itemIndexes[position]]
+		if valueBytes += len(value); valueBytes > keyspace.MaxReadBytes || item.Floor > progress.Position {
+			return
+		}
+		item.State, item.Moment = lookup.StateAnswered, progress.Newest.Moment
+		if answerCount++; version != 0 {
+			item.Found, item.Value, item.Version = true, batch.CopyBytes(value), version
+		}
+	})
+	for _, i := range group.itemIndexes {
+		if item := &batch.Items[i]; item.State == lookup.StateAnswered {
+			item.AsOf = asOf
+		}
+	}
+	return answerCount
+}
+
+// ReadPending implements lookup.Reader. It reads the keys that ReadResident answered again.
+func (r *Reader) ReadPending(ctx context.Context, batch *lookup.Batch) {
+	r.visitGroups(batch, func(group *keyGroup) { r.readDataset(ctx, batch, group) })
+}
+
+func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *keyGroup) {
+	dataset, itemIndexes := group.dataset, group.itemIndexes
 	var floor freshness.CommitIndex
-	for position, i := range itemIndexes {
-		keys[position], floor = batch.Items[i].Key, max(floor, batch.Items[i].Floor)
+	for _, i := range itemIndexes {
+		floor = max(floor, batch.Items[i].Floor)
 	}
 	r.waitForFloor(ctx, dataset.GetTracker(), floor)
 
 	progress := dataset.GetTracker().Load()
 	valueBytes := 0
-	asOf, err := dataset.ReadRows(keys, func(position int, value []byte, version freshness.CommitIndex) {
+	asOf, err := dataset.ReadRows(group.keys, func(position int, value []byte, version freshness.CommitIndex) {
 		item := &batch.Items[itemIndexes[position]]
 		if valueBytes += len(value); valueBytes > keyspace.MaxReadBytes {
 			item.Refuse(fmt.Sprintf("the values of one read exceed the limit of %d bytes", keyspace.MaxReadBytes))

@@ -52,9 +52,7 @@ func (g *generation) applySegment(segment change.Segment) error {
 	if err != nil {
 		return fmt.Errorf("append to the change log: %w", err)
 	}
-	for next := range segment.Changes.All() {
-		g.rowCache.applyChange(&next)
-	}
+	g.rowCache.applyChanges(segment.Changes)
 	// A position without changes reaches Pebble once per file, so that every file can be trimmed.
 	if len(segment.Changes) > 0 || isFileComplete {
 		if err := g.commitRows(segment); err != nil {

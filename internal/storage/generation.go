@@ -64,12 +64,14 @@ func (g *generation) load(ingestedPaths []string) error {
 	if err != nil {
 		return err
 	}
+	if g.rowCache, err = newRowCache(g.options.RowCacheBytes); err != nil {
+		return err
+	}
 	g.log, err = openChangeLog(g.options, g.options.FileSystem.PathJoin(g.directory, logDirectoryName), flushedPosition, g.replaySegment)
 	if err != nil {
 		return err
 	}
 	g.position.Store(uint64(g.log.position))
-	g.rowCache = newRowCache(g.options.RowCacheBytes)
 	g.tail = change.NewTail(g.log.position, int(g.options.TailBytes))
 	return nil
 }
@@ -108,6 +110,7 @@ func (g *generation) close() error {
 			_ = g.closeSnapshotIterator(iterator.(*pebble.Iterator))
 			return true
 		})
+		g.rowCache.close()
 		g.closeErr = errors.Join(g.log.close(), g.db.Close())
 	})
 	return g.closeErr

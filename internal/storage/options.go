@@ -24,7 +24,7 @@ type Options struct {
 	Directory string
 	Logger    *slog.Logger
 
-	// RowCacheBytes limits the keys and values of recently read rows. Their index takes about 30 bytes a row more.
+	// RowCacheBytes limits the cache of rows, its index included.
 	RowCacheBytes int64
 	// BlockCacheBytes limits the cache of table blocks.
 	BlockCacheBytes int64

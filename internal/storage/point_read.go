@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/cache/entrytable"
 	"github.com/betterfield/freshpath/internal/freshness"
 )
 
@@ -18,6 +18,7 @@ const maxBufferedBytes = 1 << 20
 type rowBuffer struct {
 	rows   []bufferedRow
 	values []byte
+	hashes [entrytable.PrefetchCount]uint64
 }
 
 type bufferedRow struct {
@@ -33,6 +34,40 @@ func (b *rowBuffer) release() {
 		b.rows, b.values = b.rows[:0], b.values[:0]
 		rowBufferPool.Put(b)
 	}
+}
+
+// prefetchKey returns the hash of keys[keyIndex]. Calls in key order overlap the memory accesses of lookups.
+func (b *rowBuffer) prefetchKey(cache *rowCache, keys [][]byte, keyIndex int) uint64 {
+	if keyIndex%len(b.hashes) == 0 {
+		hashes := b.hashes[:min(len(b.hashes), len(keys)-keyIndex)]
+		for i := range hashes {
+			hashes[i] = entrytable.ComputeHash(keys[keyIndex+i])
+		}
+		cache.table.Prefetch(hashes)
+	}
+	return b.hashes[keyIndex%len(b.hashes)]
+}
+
+// ReadCachedRows implements serving.CachedDataset.
+func (s *Store) ReadCachedRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) freshness.CommitIndex {
+	g, err := s.acquireGeneration()
+	if err != nil {
+		return 0
+	}
+	defer g.release()
+	buffer := rowBufferPool.Get().(*rowBuffer)
+	defer buffer.release()
+	position := g.getPosition()
+	for i, key := range keys {
+		hash := buffer.prefetchKey(g.rowCache, keys, i)
+		var version freshness.CommitIndex
+		var isCached bool
+		buffer.values, version, isCached = g.rowCache.appendValue(buffer.values[:0], hash, key)
+		if isCached && !g.rowCache.mayHaveChanged(hash, position) && !isReserved(key) {
+			visit(i, buffer.values, version)
+		}
+	}
+	return position
 }
 
 // Get returns a copy of the value of key with its version, which is zero if key is absent.
@@ -63,7 +98,7 @@ func (s *Store) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte, v
 	defer buffer.release()
 	position := g.getPosition()
 	for i := 0; i < len(keys) && len(buffer.values) < maxBufferedBytes; i++ {
-		if err := g.bufferRow(buffer, keys[i], position); err != nil {
+		if err := g.bufferRow(buffer, keys[i], buffer.prefetchKey(g.rowCache, keys, i), position); err != nil {
 			return 0, s.failure.record(err)
 		}
 	}
@@ -95,8 +130,8 @@ func (s *Store) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte, v
 }
 
 // bufferRow adds the newest state of key to buffer. position was loaded before the call.
-func (g *generation) bufferRow(buffer *rowBuffer, key []byte, position freshness.CommitIndex) (err error) {
-	row := bufferedRow{hash: change.ComputeKeyHash(key), valueStart: len(buffer.values)}
+func (g *generation) bufferRow(buffer *rowBuffer, key []byte, hash uint64, position freshness.CommitIndex) (err error) {
+	row := bufferedRow{hash: hash, valueStart: len(buffer.values)}
 	var isCached bool
 	if buffer.values, row.version, isCached = g.rowCache.appendValue(buffer.values, row.hash, key); !isCached {
 		if buffer.values, row.version, err = g.appendStoredValue(buffer.values, key); err != nil {

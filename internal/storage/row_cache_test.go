@@ -16,9 +16,28 @@ func lookUpCachedRow(cache *rowCache, key []byte) (row testRow, isCached bool) {
 	return testRow{string(value), version}, isCached
 }
 
+func newTestRowCache(t testing.TB, maxBytes int64) *rowCache {
+	cache, err := newRowCache(maxBytes)
+	require.NoError(t, err)
+	return cache
+}
+
+func TestRowCacheAdmitsWritesOnlyIntoUnusedMemory(t *testing.T) {
+	cache, value := newTestRowCache(t, 1<<20), make([]byte, 100)
+	for i := range 20_000 {
+		cache.applyChanges(change.Batch{}.AppendSet(freshness.CommitIndex(i+1), fmt.Appendf(nil, "price:%d", i), value))
+	}
+	row, _ := lookUpCachedRow(cache, []byte("price:0"))
+	require.Equal(t, testRow{string(value), 1}, row)
+	_, isCached := lookUpCachedRow(cache, []byte("price:19999"))
+	require.False(t, isCached)
+	require.Zero(t, cache.table.GetStatistics().EvictionCount)
+}
+
 func TestRowCacheRejectsFillThatRacedWithChange(t *testing.T) {
-	cache, key := newRowCache(1<<20), []byte("price:a")
-	cache.applyChange(&change.Change{Index: 6, Key: key, Value: []byte("new")})
+	cache, key := newTestRowCache(t, 1<<20), []byte("price:a")
+	cache.admissionBytes = 0
+	cache.applyChanges(change.Batch{}.AppendSet(6, key, []byte("new")))
 	cache.fill(change.ComputeKeyHash(key), key, []byte("old"), 2, 5)
 	_, isCached := lookUpCachedRow(cache, key)
 	require.False(t, isCached)
@@ -32,7 +51,7 @@ func TestRowCacheRejectsFillThatRacedWithChange(t *testing.T) {
 
 func TestRowCacheKeepsHotRowWithinItsLimit(t *testing.T) {
 	const maxBytes = 256 << 10
-	cache, hotKey, value := newRowCache(maxBytes), []byte("price:hot"), make([]byte, 100)
+	cache, hotKey, value := newTestRowCache(t, maxBytes), []byte("price:hot"), make([]byte, 100)
 	cache.fill(change.ComputeKeyHash(hotKey), hotKey, value, 1, 1)
 	for i := range 20_000 {
 		key := fmt.Appendf(nil, "price:%d", i)
@@ -40,28 +59,30 @@ func TestRowCacheKeepsHotRowWithinItsLimit(t *testing.T) {
 		_, isCached := lookUpCachedRow(cache, hotKey)
 		require.True(t, isCached)
 	}
-	rowCount := 0
-	for i := range cache.shards {
-		rowCount += len(cache.shards[i].offsets)
-	}
-	require.Less(t, rowCount*len(value), maxBytes)
-	require.Greater(t, rowCount*len(value), maxBytes/2)
+	require.LessOrEqual(t, cache.table.GetStatistics().ResidentBytes, int64(maxBytes))
 }
 
 // TestCachedReadsFollowChanges covers eviction, updates in place, rows that outgrow the cache and deletes.
 func TestCachedReadsFollowChanges(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store *Store, history *model) {
-		store.current.Load().rowCache = newRowCache(128 << 10)
+		store.current.Load().rowCache = newTestRowCache(t, 128<<10)
+		cachedCount := 0
 		for range 100 {
 			history.applySegments(t, store, 10)
 			state := history.computeState(history.position)
 			for range 200 {
 				key := history.generateKey()
+				index := store.ReadCachedRows([][]byte{[]byte(key)}, func(_ int, value []byte, version freshness.CommitIndex) {
+					require.Equal(t, state[key], testRow{string(value), version})
+					cachedCount++
+				})
+				require.Equal(t, history.position, index)
 				value, version, err := store.Get([]byte(key))
 				require.NoError(t, err)
 				require.Equal(t, state[key], testRow{string(value), version})
 			}
 		}
+		require.Greater(t, cachedCount, 1000)
 	})
 }
 
