@@ -14,7 +14,7 @@ import (
 const (
 	// maxCommitTimeout keeps every retry well inside the time for which the source remembers a request ID.
 	maxCommitTimeout = 30 * time.Second
-	// commitHedgeDelay is how long a cache that is not ejected may hold a commit before another gets it too.
+	// commitHedgeDelay is how long a cache that is not silent may hold a commit before another gets it too.
 	commitHedgeDelay = time.Second
 	// commitRetryDelay follows an attempt that failed.
 	commitRetryDelay    = 10 * time.Millisecond
@@ -62,7 +62,7 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commi
 	}
 	peer := retrier.selectPeer()
 	caller := peer.FindCaller()
-	if caller == nil || peer.IsEjected() || ctx.Err() != nil {
+	if caller == nil || peer.IsSilent() || ctx.Err() != nil {
 		retrier.nextPeerIndex = 0
 		return retrier.run(ctx, &c.options, nil, nil)
 	}
@@ -128,8 +128,8 @@ func (r *commitRetrier) run(ctx context.Context, options *Options, firstPeer *ro
 	defer timer.Stop()
 	if firstPeer == nil {
 		r.startAttempt(ctx)
-	} else {
-		r.watchAttempt(ctx, firstPeer, waitForFirst)
+	} else if r.watchAttempt(ctx, firstPeer, waitForFirst); firstPeer.IsSilent() {
+		r.startAttempt(ctx)
 	}
 	var cause error
 	for attemptedAt, retryDelay := r.startedAt, commitRetryDelay; ; {
@@ -146,7 +146,7 @@ func (r *commitRetrier) run(ctx context.Context, options *Options, firstPeer *ro
 				r.startAttempt(ctx)
 				attemptedAt = time.Now()
 			}
-			timer.Reset(max(options.HedgeDelay, time.Since(attemptedAt)/4))
+			timer.Reset(max(options.HedgeDelay, time.Since(attemptedAt)/2))
 		case <-ctx.Done():
 			return r.drainReplies(), errors.Join(ctx.Err(), cause)
 		}
@@ -155,14 +155,17 @@ func (r *commitRetrier) run(ctx context.Context, options *Options, firstPeer *ro
 
 // isStalled reports whether no open attempt is on a cache that seems to work.
 func (r *commitRetrier) isStalled() bool {
-	return !slices.ContainsFunc(r.openPeers, func(peer *routing.Peer) bool { return !peer.IsEjected() })
+	return !slices.ContainsFunc(r.openPeers, func(peer *routing.Peer) bool { return !peer.IsSilent() })
 }
 
+// peerFilters are tried in order. A cache that was just readmitted may still be cut off from the source.
+var peerFilters = []func(*routing.Peer) bool{(*routing.Peer).IsSuspect, (*routing.Peer).IsSilent, func(*routing.Peer) bool { return false }}
+
 func (r *commitRetrier) selectPeer() *routing.Peer {
-	for _, allowsEjected := range []bool{false, true} {
+	for _, isExcluded := range peerFilters {
 		for offset := range r.peers {
 			index := (r.nextPeerIndex + offset) % len(r.peers)
-			if peer := r.peers[index]; !slices.Contains(r.openPeers, peer) && (allowsEjected || !peer.IsEjected()) {
+			if peer := r.peers[index]; !slices.Contains(r.openPeers, peer) && !isExcluded(peer) {
 				r.nextPeerIndex = index + 1
 				return peer
 			}
@@ -173,7 +176,7 @@ func (r *commitRetrier) selectPeer() *routing.Peer {
 
 func (r *commitRetrier) startAttempt(ctx context.Context) {
 	peer := r.selectPeer()
-	if peer == nil {
+	if peer == nil || ctx.Err() != nil {
 		return
 	}
 	// The attempt can outlive Commit, and the request aliases the caller's values, so it is encoded now.

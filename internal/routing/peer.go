@@ -18,6 +18,8 @@ const (
 	redialDelay = 100 * time.Millisecond
 	// pingTimeout ends a silent connection, whose retransmission timer may have backed off for minutes.
 	pingTimeout = 3 * time.Second
+	// maxSilence, plus the round trip, is how long an ejected node may send nothing before it counts as silent.
+	maxSilence = 15 * time.Millisecond
 	// idleTimeout closes the connection of a Peer that nobody uses.
 	idleTimeout = 2 * time.Minute
 	// A read that another peer wins adds lossScore, and one that this peer wins subtracts one. So a peer
@@ -38,14 +40,15 @@ type Peer struct {
 	// Address is the node's address for the Pool's service.
 	Address string
 
-	pool      *Pool
-	link      *watch.Value[link]
-	isRunning atomic.Bool
-	isInUse   atomic.Bool
-	isEjected atomic.Bool
-	ejections chan struct{}
-	lossScore atomic.Int32
-	roundTrip atomic.Int64
+	pool                    *Pool
+	link                    *watch.Value[link]
+	isRunning               atomic.Bool
+	isInUse                 atomic.Bool
+	isEjected               atomic.Bool
+	isSilent, isOnProbation atomic.Bool
+	ejections               chan struct{}
+	lossScore               atomic.Int32
+	roundTrip               atomic.Int64
 	// retryFailedAt is the clock.Time of the last retry that failed or probed. A useful retry resets it to zero.
 	retryFailedAt atomic.Int64
 }
@@ -63,15 +66,19 @@ func newPeer(pool *Pool, address string) *Peer {
 // IsEjected reports whether the node recently failed, stalled or lost to other nodes.
 func (p *Peer) IsEjected() bool { return p.isEjected.Load() }
 
+// IsSilent reports whether the node is unreachable, or is ejected and has stopped replying altogether.
+// When that begins, the alarms of its open calls are raised.
+func (p *Peer) IsSilent() bool { return p.isSilent.Load() }
+
+// IsSuspect reports whether the node is ejected, or was within probationPeriod.
+func (p *Peer) IsSuspect() bool { return p.IsEjected() || p.isOnProbation.Load() }
+
 // GetRoundTrip returns the lowest round trip measured on the current connection, or zero before any.
 func (p *Peer) GetRoundTrip() time.Duration { return time.Duration(p.roundTrip.Load()) }
 
-// Eject ranks the node last until it answers a ping after a delay. Its open calls become overdue.
+// Eject ranks the node last until it answers a ping after a delay.
 func (p *Peer) Eject() {
 	if !p.isEjected.Swap(true) {
-		if caller := p.link.Load().caller; caller != nil {
-			caller.RaiseAlarms()
-		}
 		select {
 		case p.ejections <- struct{}{}:
 		default:
@@ -159,6 +166,7 @@ func (p *Peer) maintainConnection() {
 			break
 		}
 		p.isEjected.Store(true)
+		p.isSilent.Store(true)
 		p.link.Store(link{err: err})
 		if !watch.Sleep(ctx, redialDelay) {
 			return
@@ -168,6 +176,7 @@ func (p *Peer) maintainConnection() {
 		}
 	}
 	p.isEjected.Store(false)
+	p.isSilent.Store(false)
 	p.isRunning.Store(false)
 	p.link.Store(link{})
 }
@@ -184,12 +193,12 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	p.link.Store(link{caller: caller})
 	idleCheck := time.NewTicker(idleTimeout)
 	defer idleCheck.Stop()
-	ejection := minEjection
-	for {
-		if err := p.pingAndAdmit(ctx, caller); err != nil {
-			return err
-		}
-		admittedAt := time.Now()
+	if err := p.pingAndAdmit(ctx, caller, 0); err != nil {
+		return err
+	}
+	defer p.isOnProbation.Store(false)
+	var probationEnded <-chan time.Time
+	for ejection := minEjection; ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -199,27 +208,67 @@ func (p *Peer) runConnection(ctx context.Context) error {
 			if !p.isInUse.Swap(false) {
 				return errIdle
 			}
+		case <-probationEnded:
+			ejection = minEjection
+			p.isOnProbation.Store(false)
 		case <-p.ejections:
-			if time.Since(admittedAt) > probationPeriod {
-				ejection = minEjection
+			p.isOnProbation.Store(true)
+			if err := p.pingAndAdmit(ctx, caller, ejection); err != nil {
+				return err
 			}
-			watch.Sleep(ctx, ejection)
-			ejection = min(2*ejection, maxEjection)
+			ejection, probationEnded = min(2*ejection, maxEjection), time.After(probationPeriod)
 		}
 	}
 }
 
-func (p *Peer) pingAndAdmit(ctx context.Context, caller *wire.Caller) error {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
+// pingAndAdmit ends the ejection once the node has answered a ping and ejection has passed.
+func (p *Peer) pingAndAdmit(ctx context.Context, caller *wire.Caller, ejection time.Duration) error {
 	sentAt := time.Now()
-	if _, err := caller.Call(ctx, wire.MethodPing, nil); err != nil {
+	replied := make(chan error, 1)
+	if _, err := caller.StartCall(wire.MethodPing, nil, func(_ []byte, err error) { replied <- err }); err != nil {
+		return fmt.Errorf("ping: %w", err)
+	}
+	if err := p.waitForPing(ctx, caller, replied, ejection > 0); err != nil {
 		return fmt.Errorf("ping: %w", err)
 	}
 	if roundTrip := max(1, time.Since(sentAt)); p.GetRoundTrip() == 0 || roundTrip < p.GetRoundTrip() {
 		p.roundTrip.Store(int64(roundTrip))
 	}
+	p.isSilent.Store(false)
+	if remaining := ejection - time.Since(sentAt); remaining > 0 {
+		select {
+		case <-time.After(remaining):
+		case <-caller.Closed():
+			return caller.GetCloseCause()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 	p.lossScore.Store(0)
 	p.isEjected.Store(false)
 	return nil
+}
+
+// waitForPing tells a silent node from a busy one, whose replies to earlier calls keep arriving.
+func (p *Peer) waitForPing(ctx context.Context, caller *wire.Caller, replied <-chan error, detectsSilence bool) error {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	for {
+		replyCount := caller.CountReplies()
+		var silenceEnded <-chan time.Time
+		if detectsSilence && !p.IsSilent() {
+			silenceEnded = time.After(maxSilence + p.GetRoundTrip())
+		}
+		select {
+		case err := <-replied:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-silenceEnded:
+			if caller.CountReplies() == replyCount {
+				p.isSilent.Store(true)
+				caller.RaiseAlarms()
+			}
+		}
+	}
 }

@@ -19,6 +19,9 @@ import (
 const (
 	hedgeCost    = 20
 	maxHedgeDebt = 4096 * hedgeCost
+	// hedgeBackoffFactor lengthens the delay while hedges are denied, so that waiting reads do not
+	// consume the processor during an overload.
+	hedgeBackoffFactor = 8
 )
 
 // ReadOptions control one Read.
@@ -195,16 +198,15 @@ func (r *HedgedRead) handleSilence() {
 	case r.isStrandedOn(latest.peer) || r.pool.admitHedge():
 		r.startAttempt(false)
 	default:
-		// The delay doubles, so that waiting reads do not consume the processor during an overload.
-		r.hedgeDelay *= 2
+		r.hedgeDelay *= hedgeBackoffFactor
 		r.setTimer(r.hedgeDelay)
 	}
 }
 
-// isStrandedOn reports whether peer is ejected and the next one is not. The read then moves as new
+// isStrandedOn reports whether peer is silent and the next one is not ejected. The read then moves as new
 // reads do, which adds no load.
 func (r *HedgedRead) isStrandedOn(peer *Peer) bool {
-	return peer.IsEjected() && !r.selectPeer(false).IsEjected()
+	return peer.IsSilent() && !r.selectPeer(false).IsEjected()
 }
 
 func (r *HedgedRead) handleEvent(event attemptEvent) {
@@ -258,7 +260,9 @@ func (r *HedgedRead) startAttempt(isRetry bool) (isStarted bool) {
 	r.attempts = append(r.attempts, attempt{peer: peer, isRetry: isRetry})
 	r.hedgeDelay = r.options.HedgeDelay + peer.GetRoundTrip()
 	if attemptIndex == 0 {
-		r.startedAt = time.Now()
+		if r.startedAt = time.Now(); r.pool.hedgeDebt.Load() > maxHedgeDebt-hedgeCost {
+			r.hedgeDelay *= hedgeBackoffFactor
+		}
 	}
 	if attemptIndex > 0 || caller == nil {
 		r.setTimer(r.hedgeDelay)
@@ -317,8 +321,11 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 		return nil
 	}
 	attempt.peer.recordWin(attempt.isRetry)
-	for _, loser := range r.attempts[:event.attemptIndex] {
-		loser.peer.recordLoss()
+	// A win by a peer that was slow too is a sign of an overload, which an ejection would make worse.
+	if now.Sub(attempt.sentAt) <= r.options.HedgeDelay+attempt.peer.GetRoundTrip() {
+		for _, loser := range r.attempts[:event.attemptIndex] {
+			loser.peer.recordLoss()
+		}
 	}
 	return nil
 }

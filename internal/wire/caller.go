@@ -37,6 +37,7 @@ type Caller struct {
 	// alarmTimer serves every call. It is set for nextAlarmAt, counted from origin, unless that is zero.
 	alarmTimer  *time.Timer
 	nextAlarmAt time.Duration
+	replyCount  uint64
 }
 
 // DialCaller connects to a service that carries calls.
@@ -107,7 +108,18 @@ func (c *Caller) RaiseAlarms() {
 }
 
 // AbandonCall discards a call's callback. It returns false if the callback has run or is about to.
-func (c *Caller) AbandonCall(id CallID) bool { return c.takeCallback(id) != nil }
+func (c *Caller) AbandonCall(id CallID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.calls.remove(id) != nil
+}
+
+// CountReplies returns the number of replies so far, those to abandoned calls included.
+func (c *Caller) CountReplies() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.replyCount
+}
 
 // Call sends a request and waits for its reply.
 func (c *Caller) Call(ctx context.Context, method Kind, encode Encoder) ([]byte, error) {
@@ -132,6 +144,7 @@ func (c *Caller) Call(ctx context.Context, method Kind, encode Encoder) ([]byte,
 func (c *Caller) takeCallback(id CallID) Callback {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.replyCount++
 	return c.calls.remove(id)
 }
 

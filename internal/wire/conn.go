@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -229,9 +228,7 @@ func (c *Conn) runFlusher() {
 		select {
 		case <-c.flushRequests:
 			// The goroutines that are ready to run usually add frames, which then share the write call.
-			if yieldFlag {
-				runtime.Gosched()
-			}
+			runtime.Gosched()
 			if c.flush() != nil {
 				return
 			}
@@ -267,5 +264,3 @@ func (c *Conn) GetCloseCause() error {
 	defer c.mutex.Unlock()
 	return c.closeCause
 }
-
-var yieldFlag = os.Getenv("NOYIELD") == ""
