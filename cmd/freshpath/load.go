@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -45,9 +44,16 @@ type loadCommand struct {
 	Profile  string `placeholder:"F" help:"Write a CPU profile of the load generator to this file."`
 }
 
+func checkTimelineName(name string) error {
+	if extension := filepath.Ext(name); name != "" && extension != ".csv" && extension != ".jsonl" {
+		return fmt.Errorf("--timeline=%s must end in .csv or .jsonl", name)
+	}
+	return nil
+}
+
 func (c *loadCommand) Validate() error {
-	if extension := filepath.Ext(c.Timeline); c.Timeline != "" && extension != ".csv" && extension != ".jsonl" {
-		return fmt.Errorf("--timeline=%s must end in .csv or .jsonl", c.Timeline)
+	if err := checkTimelineName(c.Timeline); err != nil {
+		return err
 	}
 	if c.Duration < 0 {
 		return fmt.Errorf("--duration=%v must not be negative", c.Duration)
@@ -172,10 +178,7 @@ func (c *loadCommand) runPhases(ctx context.Context, driver *workload.Driver, ca
 }
 
 func (c *loadCommand) runProfiled(ctx context.Context, driver *workload.Driver) (*workload.Interval, error) {
-	if os.Getenv("GOGC") == "" {
-		// The live heap is small and every answer is garbage, so the default collects several times a second.
-		defer debug.SetGCPercent(debug.SetGCPercent(400))
-	}
+	defer workload.RelaxGarbageCollector()()
 	if c.Profile != "" {
 		profile, err := os.Create(c.Profile)
 		if err != nil {

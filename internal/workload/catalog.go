@@ -147,3 +147,11 @@ func (g *valueGenerator) appendRecommendation(buffer []byte) []byte {
 	}
 	return buffer[:end]
 }
+
+// ComputeBytes returns the expected size of the keys and values of the base tables and of card.
+func (c Catalog) ComputeBytes() int64 {
+	// The mean sizes of a key, and of one item's price, stock, order and card.
+	const keyBytes, jsonBytes = 19, 34 + 47 + 72 + 146
+	recommendationBytes := (maxRecommendationBytes - minRecommendationBytes) / math.Log(maxRecommendationBytes/float64(minRecommendationBytes))
+	return int64(float64(c.StoreCount*c.ItemCount) * (float64(tableCard+1)*keyBytes + jsonBytes + recommendationBytes))
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,51 +24,59 @@ const scrapeTimeout = 2 * time.Second
 // Counter reads one source node's EscalationMetric, summed over its labels. An error skips the sample.
 type Counter func(ctx context.Context) (uint64, error)
 
-// NewHTTPCounter returns a Counter that scrapes /metrics at a source node's HTTP address.
+// NewHTTPCounter returns a Counter that scrapes /metrics at a source node's HTTP address. It fails if
+// the metric is missing, so that P5 cannot pass for lack of a counter.
 func NewHTTPCounter(client *http.Client, address string) Counter {
 	return func(ctx context.Context) (uint64, error) {
-		ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
-		defer cancel()
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
-		if err != nil {
-			return 0, err
+		sums, err := ScrapeMetrics(ctx, client, address, EscalationMetric)
+		if _, isPresent := sums[EscalationMetric]; err == nil && !isPresent {
+			err = fmt.Errorf("address=%s has no metric %s", address, EscalationMetric)
 		}
-		request.Header.Set("Accept-Encoding", "identity")
-		response, err := client.Do(request)
-		if err != nil {
-			return 0, err
-		}
-		defer func() { _ = response.Body.Close() }()
-		return sumEscalations(response.Body)
+		return uint64(sums[EscalationMetric]), err
 	}
 }
 
-// sumEscalations fails if the metric is missing, so that P5 cannot pass for lack of a counter.
-func sumEscalations(page io.Reader) (uint64, error) {
-	// Parsing only the metric's own lines keeps frequent samples cheap.
+// ScrapeMetrics returns those of names that the node at an HTTP address has, summed over their labels.
+func ScrapeMetrics(ctx context.Context, client *http.Client, address string, names ...string) (map[string]float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Accept-Encoding", "identity")
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	return sumMetrics(response.Body, names)
+}
+
+func sumMetrics(page io.Reader, names []string) (map[string]float64, error) {
+	// Parsing only the selected lines keeps frequent samples cheap.
 	var selected strings.Builder
 	lines := bufio.NewScanner(page)
 	for lines.Scan() {
-		if line := lines.Text(); strings.HasPrefix(line, EscalationMetric) {
+		if line := lines.Text(); slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(line, name) }) {
 			selected.WriteString(line + "\n")
 		}
 	}
 	if err := lines.Err(); err != nil {
-		return 0, err
+		return nil, err
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(strings.NewReader(selected.String()))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	if families[EscalationMetric] == nil {
-		return 0, fmt.Errorf("the page has no metric %s", EscalationMetric)
+	sums := map[string]float64{}
+	for _, name := range names {
+		for _, metric := range families[name].GetMetric() {
+			sums[name] += metric.GetUntyped().GetValue()
+		}
 	}
-	var sum float64
-	for _, metric := range families[EscalationMetric].GetMetric() {
-		sum += metric.GetUntyped().GetValue()
-	}
-	return uint64(sum), nil
+	return sums, nil
 }
 
 func (d *Driver) sampleCounter(ctx context.Context, node string, readCounter Counter) {

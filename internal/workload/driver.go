@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/history"
+	"github.com/betterfield/freshpath/internal/watch"
 )
 
 // The defaults of Options.
@@ -54,6 +56,8 @@ type Driver struct {
 	rates    atomic.Pointer[Rates]
 	// runCount makes the arrivals of successive calls of Run differ.
 	runCount uint64
+	// arrivalsEndAt is the time at which the current Run stops offering load.
+	arrivalsEndAt atomic.Int64
 	// isConfigured and pathIndexes are by table.
 	isConfigured [tableCount]bool
 	pathIndexes  [tableCount]int
@@ -78,7 +82,7 @@ func New(options Options) (*Driver, error) {
 		return nil, fmt.Errorf("invalid options: sessions=%d and sample_period=%v must not be negative, and hot_store_share=%v must be from 0 to 1",
 			options.SessionCount, options.SamplePeriod, options.HotStoreShare)
 	}
-	options.SessionCount = cmp.Or(options.SessionCount, DefaultSessionCount)
+	options.SessionCount = max(options.Store.CountRegions(), cmp.Or(options.SessionCount, DefaultSessionCount))
 	options.SamplePeriod = cmp.Or(options.SamplePeriod, DefaultSamplePeriod)
 	if options.History == nil {
 		options.History = io.Discard
@@ -86,7 +90,7 @@ func New(options Options) (*Driver, error) {
 	d := &Driver{
 		options: options, items: newZipfSampler(options.Catalog.ItemCount, zipfExponent), runID: rand.Uint64(),
 		shoppers: make([]shopper, options.SessionCount), isWritten: make([]atomic.Bool, options.Catalog.CountKeys()),
-		collector: newCollector(options.Config), extraKeys: listBarrierKeys(options.Catalog),
+		collector: newCollector(options.Config, options.Store.CountRegions()), extraKeys: listBarrierKeys(options.Catalog),
 	}
 	if err := d.resolveTables(); err != nil {
 		return nil, err
@@ -96,7 +100,8 @@ func New(options Options) (*Driver, error) {
 		return nil, err
 	}
 	for i := range d.shoppers {
-		d.shoppers[i].user = d.newUser(i)
+		d.shoppers[i].regionIndex = i % options.Store.CountRegions()
+		d.shoppers[i].user = d.newUser(d.shoppers[i].regionIndex)
 	}
 	d.rates.Store(&options.Rates)
 	return d, nil
@@ -149,43 +154,65 @@ func (d *Driver) SetRates(rates Rates) error {
 // Run offers load for duration, waits for the requests in flight, and returns the totals. The end of
 // ctx cancels them instead. Run can be called again, but not concurrently.
 func (d *Driver) Run(ctx context.Context, duration time.Duration) *Interval {
-	requestCtx, cancelRequests := context.WithTimeout(ctx, duration+maxCommitTimeout+history.DefaultMaxReadDuration)
+	return d.run(ctx, duration, func(ctx context.Context) { watch.Sleep(ctx, duration) })
+}
+
+// RunDuring is Run for as long as script runs.
+func (d *Driver) RunDuring(ctx context.Context, script func(context.Context)) *Interval {
+	return d.run(ctx, math.MaxInt64/2, script)
+}
+
+func (d *Driver) run(ctx context.Context, maxDuration time.Duration, script func(context.Context)) *Interval {
+	requestCtx, cancelRequests := context.WithCancel(ctx)
 	defer cancelRequests()
 	observerCtx, stopObservers := context.WithCancel(ctx)
 	var observers, requests sync.WaitGroup
-	start := d.recorder.Now()
+	total, second := d.OpenWindow(), d.OpenWindow()
+	start := total.start
+	d.collector.mutex.Lock()
+	d.collector.runStart = start
+	d.collector.mutex.Unlock()
 	for node, counter := range d.options.EscalationCounters {
 		observers.Go(func() { d.sampleCounter(observerCtx, node, counter) })
 	}
-	timeline := d.collector.startTimeline(start)
-	observers.Go(func() { d.reportIntervals(observerCtx, timeline) })
+	observers.Go(func() { second = d.reportIntervals(observerCtx, second) })
 	observers.Go(func() { d.applySteps(observerCtx, start) })
 	d.runCount++
+	d.arrivalsEndAt.Store(int64(start + maxDuration))
 	for streamIndex, s := range d.listStreams() {
 		random := rand.New(rand.NewPCG(d.options.Seed, d.runCount<<32|uint64(streamIndex)))
-		requests.Go(func() { d.scheduleStream(requestCtx, s, random, start, start+duration) })
+		requests.Go(func() { d.scheduleStream(requestCtx, s, random, start) })
 	}
+	script(ctx)
+	duration := min(maxDuration, d.recorder.Now()-start)
+	d.arrivalsEndAt.Store(int64(start + duration))
+	defer time.AfterFunc(maxCommitTimeout+history.DefaultMaxReadDuration, cancelRequests).Stop()
 	requests.Wait()
 	stopObservers()
 	observers.Wait()
-	end := d.recorder.Now()
-	if last := timeline.closeInterval(end); !last.isEmpty() && d.options.OnInterval != nil {
+	second.Close()
+	if last := second.Summarize(); !last.isEmpty() && d.options.OnInterval != nil {
 		d.options.OnInterval(last)
 	}
-	return timeline.summarize(min(duration, end-start))
+	total.Close()
+	summary := total.Summarize()
+	summary.Duration = duration
+	return summary
 }
 
-func (d *Driver) reportIntervals(ctx context.Context, timeline *timeline) {
+// reportIntervals replaces the window every second, and returns the one that is still open.
+func (d *Driver) reportIntervals(ctx context.Context, open *Window) *Window {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
-			if interval := timeline.closeInterval(d.recorder.Now()); d.options.OnInterval != nil {
-				d.options.OnInterval(interval)
+			closed := open
+			if open = d.replaceWindow(closed, true); d.options.OnInterval != nil {
+				d.options.OnInterval(closed.Summarize())
 			}
 		case <-ctx.Done():
-			return
+			return open
 		}
 	}
 }

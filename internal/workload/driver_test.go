@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/csv"
+	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -183,9 +186,11 @@ func TestSlowStoreDoesNotSlowArrivals(t *testing.T) {
 			// One worker, and the usual queue factor, make a small load exceed the limits.
 			s := driver.listStreams()[2]
 			s.baseWorkerCount = 1
-			timeline := driver.collector.startTimeline(0)
-			driver.scheduleStream(t.Context(), s, rand.New(rand.NewPCG(1, 1)), 0, 4*time.Second)
-			reads = timeline.closeInterval(4 * time.Second).Reads
+			window := driver.OpenWindow()
+			driver.arrivalsEndAt.Store(int64(4 * time.Second))
+			driver.scheduleStream(t.Context(), s, rand.New(rand.NewPCG(1, 1)), 0)
+			window.Close()
+			reads = window.Summarize().Reads
 		})
 		return reads
 	}
@@ -240,11 +245,16 @@ func TestInvalidOptionsNameTheCause(t *testing.T) {
 	}
 }
 
-func TestSumEscalations(t *testing.T) {
-	count, err := sumEscalations(strings.NewReader("other 5\n" + EscalationMetric + `{path="a b"} 1e+06` + "\n" + EscalationMetric + `{path="c"} 2` + "\n"))
+func TestHTTPCounterSumsLabelsAndRequiresMetric(t *testing.T) {
+	readCounter := func(page string) (uint64, error) {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(response, page) }))
+		defer server.Close()
+		return NewHTTPCounter(server.Client(), server.Listener.Addr().String())(t.Context())
+	}
+	count, err := readCounter("other 5\n" + EscalationMetric + `{path="a b"} 1e+06` + "\n" + EscalationMetric + `{path="c"} 2` + "\n")
 	require.NoError(t, err)
 	require.EqualValues(t, 1_000_002, count)
-	_, err = sumEscalations(strings.NewReader("other 5\n"))
+	_, err = readCounter("other 5\n")
 	require.ErrorContains(t, err, "no metric")
 }
 
@@ -276,7 +286,7 @@ func (*emptyStore) Read(_ context.Context, answers []history.Answer) (time.Time,
 func BenchmarkReadRequest(b *testing.B) {
 	options := newTestOptions(b, &emptyStore{})
 	options.Catalog, options.SessionCount = NewCatalog(1_000_000, 100), DefaultSessionCount
-	w := newDriver(b, options).newWorker(0)
+	w := newDriver(b, options).newWorker(0, 0)
 	b.ReportAllocs()
 	for seed := uint64(0); b.Loop(); seed++ {
 		w.beginRequest(arrival{seed: seed})

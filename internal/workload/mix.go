@@ -164,7 +164,7 @@ func (w *worker) writeAndRead(ctx context.Context, u user) {
 // checkOut reads a cart and places an order on the condition that its prices are still current.
 func (w *worker) checkOut(ctx context.Context, u user) {
 	if !w.measureRead(ctx, u, w.pathIndexes[w.rows[0].table]) {
-		w.collector.recordResult(w.index, w.seriesIndex, &result{status: history.StatusRefused, latency: w.read.End - w.scheduledAt})
+		w.recordResult(w.seriesIndex, &result{status: history.StatusRefused, latency: w.read.End - w.scheduledAt})
 		return
 	}
 	w.scheduledAt = w.read.End

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// maxRefusalLength cuts the examples in a table. Timeline files have the whole text.
+const maxRefusalLength = 200
+
 // FormatDuration returns duration with at most three significant digits below 1000 s.
 func FormatDuration(duration time.Duration) string {
 	if duration < 999500*time.Microsecond {
@@ -32,7 +35,7 @@ func (i *Interval) FormatLine() string {
 		if s.DegradedCount > 0 {
 			fmt.Fprintf(&line, "  %s degraded %.3g%% age %s", s.Name, 100*s.ComputeShare(s.DegradedCount), FormatDuration(s.MaxAge))
 		}
-		if s.RefusedCount > 0 {
+		if s.RefusedCount > 0 && !s.isRepetition() {
 			fmt.Fprintf(&line, "  %s refused %.3g%%", s.Name, 100*s.ComputeShare(s.RefusedCount))
 		}
 	}
@@ -57,7 +60,7 @@ func (i *Interval) FormatTable() string {
 	fmt.Fprintf(&text, "escalations: %d\n", i.EscalationCount)
 	for _, s := range i.Series {
 		if s.Refusal != "" {
-			fmt.Fprintf(&text, "refusal in %s: %s\n", s.Name, strings.ReplaceAll(s.Refusal, "\n", "; "))
+			fmt.Fprintf(&text, "refusal in %s: %.*s\n", s.Name, maxRefusalLength, strings.ReplaceAll(strings.TrimPrefix(s.Refusal, "freshpath: read refused: "), "\n", "; "))
 		}
 	}
 	return text.String()

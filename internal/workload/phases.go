@@ -17,7 +17,7 @@ import (
 
 const (
 	bulkRowCount    = 500
-	bulkWorkerCount = 16
+	bulkWorkerCount = 96
 	// A step of LoadCatalog or ReadBack is retried every retryDelay until retryTimeout.
 	retryDelay   = 100 * time.Millisecond
 	retryTimeout = 90 * time.Second
@@ -26,7 +26,7 @@ const (
 // LoadCatalog writes every key of the catalog and waits until every region answers with them. It also
 // deletes the keys that a larger catalog left in its stores, so that the history determines their state.
 func (d *Driver) LoadCatalog(ctx context.Context) error {
-	w := d.newWorker(0)
+	w := d.newWorker(0, 0)
 	if err := w.deleteSurplusKeys(ctx); err != nil {
 		return fmt.Errorf("replace the earlier catalog: %w", err)
 	}
@@ -133,7 +133,7 @@ func (d *Driver) ReadBack(ctx context.Context) error {
 	})
 	if err == nil {
 		// The barriers are writes too, so their keys are read after the last one.
-		w := d.newWorker(0)
+		w := d.newWorker(0, 0)
 		w.read.IsReadBack = true
 		if err = w.commitBarrier(ctx); err == nil {
 			err = w.readWithRetries(ctx, listBarrierKeys(d.options.Catalog))
@@ -153,7 +153,7 @@ func (d *Driver) runInBatches(ctx context.Context, count int, prepare func(*work
 	var claimedCount atomic.Int64
 	for workerIndex := range min(bulkWorkerCount, (count+bulkRowCount-1)/bulkRowCount) {
 		group.Go(func() (err error) {
-			w := d.newWorker(workerIndex)
+			w := d.newWorker(workerIndex, workerIndex%d.options.Store.CountRegions())
 			if prepare != nil {
 				err = prepare(w, ctx)
 			}

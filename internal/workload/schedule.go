@@ -10,13 +10,14 @@ import (
 )
 
 const (
-	// readStreamCount splits the reads, because one goroutine cannot dispatch a peak.
-	readStreamCount = 4
+	// Each region has its own streams, so that one whose requests hang does not delay the others.
+	// readStreamCount splits a region's reads, because one goroutine cannot dispatch a peak.
+	readStreamCount = 2
 	// A stream has at most baseWorkerCount requests in flight, or inFlightDuration of its arrivals if
 	// that is more. Without this bound a stall of the generator feeds itself (journal/load-generator.md).
 	baseWorkerCount     = 2048
 	feedBaseWorkerCount = 64
-	inFlightDuration    = 250 * time.Millisecond
+	inFlightDuration    = 500 * time.Millisecond
 	// queueFactor times the base count of arrivals wait for a worker, which counts as latency. Further
 	// ones, and those that have waited for maxQueueDuration, are dropped and count as refused.
 	queueFactor      = 4
@@ -27,6 +28,7 @@ const (
 
 // stream is a Poisson process of one kind of request.
 type stream struct {
+	regionIndex     int
 	computeRate     func(*Rates) float64
 	baseWorkerCount int
 	// plan draws a request and returns its series. It is all that a dropped arrival executes.
@@ -34,18 +36,21 @@ type stream struct {
 	execute func(*worker, context.Context)
 }
 
-func (d *Driver) listStreams() []stream {
-	streams := []stream{
-		{func(r *Rates) float64 { return r.Writes }, baseWorkerCount, (*worker).planWrite, (*worker).executeWrite},
-		{func(r *Rates) float64 { return r.FeedRows / feedRowCount }, feedBaseWorkerCount, (*worker).planFeed, (*worker).executeFeed},
-	}
-	computeReadRate := func(r *Rates) float64 { return (r.Reads - r.computeOwnReadRate()) / readStreamCount }
-	for range readStreamCount {
-		streams = append(streams, stream{computeReadRate, baseWorkerCount, (*worker).planRead, (*worker).executeRead})
-	}
-	if len(d.aggregates) > 0 {
-		computeRate := func(r *Rates) float64 { return r.Reads * aggregateShare }
-		streams = append(streams, stream{computeRate, baseWorkerCount, (*worker).planAggregateRead, (*worker).executeRead})
+func (d *Driver) listStreams() (streams []stream) {
+	regionCount := d.options.Store.CountRegions()
+	for regionIndex := range regionCount {
+		addStream := func(computeTotalRate func(*Rates) float64, workerCount int, plan func(*worker) int, execute func(*worker, context.Context)) {
+			computeRate := func(r *Rates) float64 { return computeTotalRate(r) / float64(regionCount) }
+			streams = append(streams, stream{regionIndex, computeRate, workerCount, plan, execute})
+		}
+		addStream(func(r *Rates) float64 { return r.Writes }, baseWorkerCount, (*worker).planWrite, (*worker).executeWrite)
+		addStream(func(r *Rates) float64 { return r.FeedRows / feedRowCount }, feedBaseWorkerCount, (*worker).planFeed, (*worker).executeFeed)
+		for range readStreamCount {
+			addStream(func(r *Rates) float64 { return (r.Reads - r.computeOwnReadRate()) / readStreamCount }, baseWorkerCount, (*worker).planRead, (*worker).executeRead)
+		}
+		if len(d.aggregates) > 0 {
+			addStream(func(r *Rates) float64 { return r.Reads * aggregateShare }, baseWorkerCount, (*worker).planAggregateRead, (*worker).executeRead)
+		}
 	}
 	return streams
 }
@@ -56,10 +61,10 @@ type arrival struct {
 	seed        uint64
 }
 
-// scheduleStream dispatches the arrivals from start until end, and waits for their requests. A
+// scheduleStream dispatches the arrivals from start until d.arrivalsEndAt, and waits for their requests. A
 // scheduler that falls behind keeps the scheduled times, so its delay counts as latency.
-func (d *Driver) scheduleStream(ctx context.Context, s stream, random *rand.Rand, start, end time.Duration) {
-	pool := workerPool{driver: d, stream: s, arrivals: make(chan arrival, queueFactor*s.baseWorkerCount), dropper: d.newWorker(0)}
+func (d *Driver) scheduleStream(ctx context.Context, s stream, random *rand.Rand, start time.Duration) {
+	pool := workerPool{driver: d, stream: s, arrivals: make(chan arrival, queueFactor*s.baseWorkerCount), dropper: d.newWorker(0, s.regionIndex)}
 	defer pool.workers.Wait()
 	defer close(pool.arrivals)
 	now := start
@@ -71,6 +76,7 @@ func (d *Driver) scheduleStream(ctx context.Context, s stream, random *rand.Rand
 		if !isArrival {
 			gap = float64(maxArrivalGap)
 		}
+		end := time.Duration(d.arrivalsEndAt.Load())
 		next = min(end, next+time.Duration(gap))
 		if next > now {
 			if now = d.recorder.Now(); next > now {
@@ -101,7 +107,7 @@ func (p *workerPool) dispatch(ctx context.Context, next arrival, maxWorkerCount 
 	case p.arrivals <- next:
 	default:
 		p.dropper.beginRequest(next)
-		p.driver.collector.recordDrop(p.stream.plan(p.dropper))
+		p.dropper.recordResult(p.stream.plan(p.dropper), nil)
 	}
 	// An idle worker receives an arrival directly, so a queued one means that there is none.
 	if len(p.arrivals) == 0 || p.workerCount >= maxWorkerCount {
@@ -113,14 +119,14 @@ func (p *workerPool) dispatch(ctx context.Context, next arrival, maxWorkerCount 
 		// Every call selects on the context's channel, whose lock the workers must not share.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		w := p.driver.newWorker(workerIndex)
+		w := p.driver.newWorker(workerIndex, p.stream.regionIndex)
 		for next := range p.arrivals {
 			w.beginRequest(next)
 			w.seriesIndex = p.stream.plan(w)
 			if ctx.Err() == nil && p.driver.recorder.Now()-next.scheduledAt < maxQueueDuration {
 				p.stream.execute(w, ctx)
 			} else {
-				p.driver.collector.recordDrop(w.seriesIndex)
+				w.recordResult(w.seriesIndex, nil)
 			}
 		}
 	})

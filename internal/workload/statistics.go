@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/history"
 )
 
@@ -18,6 +15,10 @@ import (
 const (
 	// SeriesOwnRead has the reads that follow the session's own write, timed from its acknowledgement.
 	SeriesOwnRead = "read:own_write"
+	// SeriesNoToken repeats the reads of which every key was refused without an escalation, and
+	// SeriesOtherRefusal the other refused reads that were sent.
+	SeriesNoToken      = "refusal:no_token"
+	SeriesOtherRefusal = "refusal:other"
 	// SeriesWrite has the updates and deletes of one row.
 	SeriesWrite = "write:row"
 	// SeriesCheckout has the conditional commits, timed from the read of the cart.
@@ -25,7 +26,7 @@ const (
 	SeriesFeed     = "write:feed"
 )
 
-var extraSeriesNames = []string{SeriesOwnRead, SeriesWrite, SeriesCheckout, SeriesFeed}
+var extraSeriesNames = []string{SeriesOwnRead, SeriesNoToken, SeriesOtherRefusal, SeriesWrite, SeriesCheckout, SeriesFeed}
 
 var errDropped = errors.New("the load generator reached its limit of requests in flight")
 
@@ -50,6 +51,8 @@ type Series struct {
 	MaxLatency time.Duration `json:"max_latency_ns"`
 	// MaxAge is the largest reported age.
 	MaxAge time.Duration `json:"max_age_ns"`
+	// MaxCommitGap is the longest time between two commits of one region's clients, in SeriesWrite.
+	MaxCommitGap time.Duration `json:"max_commit_gap_ns,omitempty"`
 	// Refusal is the error of one refused request.
 	Refusal string `json:"refusal,omitempty"`
 }
@@ -59,14 +62,17 @@ func (s *Series) CountRequests() int64 {
 	return s.FreshCount + s.DegradedCount + s.ConflictCount + s.RefusedCount
 }
 
+// isRepetition reports whether the requests of s also count in another series.
+func (s *Series) isRepetition() bool { return s.Name == SeriesNoToken || s.Name == SeriesOtherRefusal }
+
 // ComputeShare returns count as a share of the requests, or 0 if there were none.
 func (s *Series) ComputeShare(count int64) float64 {
 	return float64(count) / float64(max(1, s.CountRequests()))
 }
 
-// Interval measures one second of a run, or all of it.
+// Interval measures one second of a run, all of it, or a Window.
 type Interval struct {
-	// End counts from the start of Run.
+	// End counts from the start of the latest Run.
 	End      time.Duration `json:"end_ns"`
 	Duration time.Duration `json:"duration_ns"`
 	// Series has the paths in the order of the configuration, and then the other series.
@@ -106,6 +112,7 @@ type result struct {
 	isConflict      bool
 	keyCount        int
 	latency, maxAge time.Duration
+	commitGap       time.Duration
 	err             error
 }
 
@@ -114,80 +121,18 @@ const maxRecordedLatency = 10 * time.Minute
 // accumulator is a Series whose latencies are still a histogram, in microseconds.
 type accumulator struct {
 	Series
+	// latencies is nil until the first request.
 	latencies *hdrhistogram.Histogram
 }
 
-func newAccumulators(count int) []accumulator {
-	accumulators := make([]accumulator, count)
-	for i := range accumulators {
-		accumulators[i].latencies = hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 2)
+func (a *accumulator) getLatencies() *hdrhistogram.Histogram {
+	if a.latencies == nil {
+		a.latencies = hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 2)
 	}
-	return accumulators
+	return a.latencies
 }
 
-func (a *accumulator) merge(other *accumulator) {
-	if other.CountRequests() == 0 {
-		return
-	}
-	a.FreshCount += other.FreshCount
-	a.DegradedCount += other.DegradedCount
-	a.ConflictCount += other.ConflictCount
-	a.RefusedCount += other.RefusedCount
-	a.DroppedCount += other.DroppedCount
-	a.KeyCount += other.KeyCount
-	a.MaxAge, a.MaxLatency = max(a.MaxAge, other.MaxAge), max(a.MaxLatency, other.MaxLatency)
-	a.Refusal = cmp.Or(a.Refusal, other.Refusal)
-	a.latencies.Merge(other.latencies)
-}
-
-func (a *accumulator) reset() {
-	a.Series = Series{}
-	a.latencies.Reset()
-}
-
-func (a *accumulator) buildSeries(name string, isWrite bool) Series {
-	series := a.Series
-	series.Name, series.IsWrite = name, isWrite
-	findPercentile := func(percentile float64) time.Duration {
-		return min(a.MaxLatency, time.Duration(a.latencies.ValueAtQuantile(percentile))*time.Microsecond)
-	}
-	series.P50, series.P99, series.P999 = findPercentile(50), findPercentile(99), findPercentile(99.9)
-	return series
-}
-
-// collector gathers the results since the last interval, in shards that spread the locking.
-type collector struct {
-	names           []string
-	pathCount       int
-	escalationCount atomic.Uint64
-	shards          [8]struct {
-		mutex        sync.Mutex
-		accumulators []accumulator
-		_            [64]byte
-	}
-}
-
-func newCollector(cfg *config.Config) *collector {
-	c := &collector{pathCount: len(cfg.Paths)}
-	for _, path := range cfg.Paths {
-		c.names = append(c.names, path.Name)
-	}
-	c.names = append(c.names, extraSeriesNames...)
-	for i := range c.shards {
-		c.shards[i].accumulators = newAccumulators(len(c.names))
-	}
-	return c
-}
-
-func (c *collector) findSeries(name string) int {
-	return c.pathCount + slices.Index(extraSeriesNames, name)
-}
-
-func (c *collector) recordResult(workerIndex, seriesIndex int, r *result) {
-	shard := &c.shards[workerIndex%len(c.shards)]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	a := &shard.accumulators[seriesIndex]
+func (a *accumulator) addResult(r *result) {
 	switch {
 	case r.isConflict:
 		a.ConflictCount++
@@ -203,71 +148,48 @@ func (c *collector) recordResult(workerIndex, seriesIndex int, r *result) {
 	if a.Refusal == "" && r.err != nil {
 		a.Refusal = r.err.Error()
 	}
-	a.MaxAge, a.MaxLatency = max(a.MaxAge, r.maxAge), max(a.MaxLatency, r.latency)
-	_ = a.latencies.RecordValue(min(r.latency, maxRecordedLatency).Microseconds()) // The value is in range.
+	a.MaxAge, a.MaxLatency, a.MaxCommitGap = max(a.MaxAge, r.maxAge), max(a.MaxLatency, r.latency), max(a.MaxCommitGap, r.commitGap)
+	_ = a.getLatencies().RecordValue(min(r.latency, maxRecordedLatency).Microseconds()) // The value is in range.
 }
 
-func (c *collector) recordDrop(seriesIndex int) {
-	shard := &c.shards[0]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	a := &shard.accumulators[seriesIndex]
+func (a *accumulator) addDrop() {
 	a.RefusedCount++
 	a.DroppedCount++
 	a.Refusal = cmp.Or(a.Refusal, errDropped.Error())
 }
 
-// timeline cuts one run into intervals and sums them.
-type timeline struct {
-	collector       *collector
-	start, lastEnd  time.Duration
-	totals          []accumulator
-	escalationCount uint64
-}
-
-func (c *collector) startTimeline(start time.Duration) *timeline {
-	return &timeline{collector: c, start: start, lastEnd: start, totals: newAccumulators(len(c.names))}
-}
-
-func (t *timeline) closeInterval(now time.Duration) *Interval {
-	c := t.collector
-	accumulators := newAccumulators(len(c.names))
-	for shardIndex := range c.shards {
-		shard := &c.shards[shardIndex]
-		shard.mutex.Lock()
-		for i := range accumulators {
-			accumulators[i].merge(&shard.accumulators[i])
-			shard.accumulators[i].reset()
-		}
-		shard.mutex.Unlock()
+func (a *accumulator) merge(other *accumulator) {
+	if other.CountRequests() == 0 {
+		return
 	}
-	for i := range accumulators {
-		t.totals[i].merge(&accumulators[i])
-	}
-	interval := c.buildInterval(accumulators)
-	interval.End, interval.Duration, interval.EscalationCount = now-t.start, now-t.lastEnd, c.escalationCount.Swap(0)
-	t.lastEnd = now
-	t.escalationCount += interval.EscalationCount
-	return interval
+	a.FreshCount += other.FreshCount
+	a.DegradedCount += other.DegradedCount
+	a.ConflictCount += other.ConflictCount
+	a.RefusedCount += other.RefusedCount
+	a.DroppedCount += other.DroppedCount
+	a.KeyCount += other.KeyCount
+	a.MaxAge, a.MaxLatency = max(a.MaxAge, other.MaxAge), max(a.MaxLatency, other.MaxLatency)
+	a.Refusal = cmp.Or(a.Refusal, other.Refusal)
+	a.MaxCommitGap = max(a.MaxCommitGap, other.MaxCommitGap)
+	a.getLatencies().Merge(other.getLatencies())
 }
 
-func (t *timeline) summarize(duration time.Duration) *Interval {
-	summary := t.collector.buildInterval(t.totals)
-	summary.End, summary.Duration, summary.EscalationCount = t.lastEnd-t.start, duration, t.escalationCount
-	return summary
+func (a *accumulator) reset() {
+	if a.CountRequests() > 0 {
+		a.Series = Series{}
+		a.getLatencies().Reset()
+	}
 }
 
-func (c *collector) buildInterval(accumulators []accumulator) *Interval {
-	interval, combined := &Interval{}, newAccumulators(2)
-	reads, writes := &combined[0], &combined[1]
-	for i, name := range c.names {
-		interval.Series = append(interval.Series, accumulators[i].buildSeries(name, i >= c.findSeries(SeriesWrite)))
-		if i < c.pathCount {
-			reads.merge(&accumulators[i])
-		} else if name == SeriesWrite || name == SeriesCheckout {
-			writes.merge(&accumulators[i])
-		}
+func (a *accumulator) buildSeries(name string, isWrite bool) Series {
+	series := a.Series
+	series.Name, series.IsWrite = name, isWrite
+	if a.latencies == nil {
+		return series
 	}
-	interval.Reads, interval.Writes = reads.buildSeries("read:all", false), writes.buildSeries("write:all", true)
-	return interval
+	findPercentile := func(percentile float64) time.Duration {
+		return min(a.MaxLatency, time.Duration(a.latencies.ValueAtQuantile(percentile))*time.Microsecond)
+	}
+	series.P50, series.P99, series.P999 = findPercentile(50), findPercentile(99), findPercentile(99.9)
+	return series
 }

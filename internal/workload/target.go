@@ -3,6 +3,8 @@ package workload
 import (
 	"context"
 	"net/http"
+	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -52,4 +54,14 @@ func (t Target) Connect(ctx context.Context, options *Options, commitTimeout tim
 		client.CloseIdleConnections()
 		_ = store.Close() // No request is in flight, so nothing can be lost.
 	}, nil
+}
+
+// RelaxGarbageCollector tunes this process for generating load, unless GOGC is set. The live heap is
+// small and every answer is garbage, so the default collects several times a second.
+func RelaxGarbageCollector() (restore func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	previous := debug.SetGCPercent(400)
+	return func() { debug.SetGCPercent(previous) }
 }

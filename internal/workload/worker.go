@@ -3,11 +3,16 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/history"
 )
+
+// noTokenReason is in the reason of a key that a cache refused without asking the source.
+const noTokenReason = "cannot escalate"
 
 // user is a session of the Store with its record.
 type user struct {
@@ -15,23 +20,23 @@ type user struct {
 	record  history.Session
 }
 
-func (d *Driver) newUser(index int) user {
-	store := d.options.Store
-	return user{store.NewSession(index % store.CountRegions()), d.recorder.NewSession()}
+func (d *Driver) newUser(regionIndex int) user {
+	return user{d.options.Store.NewSession(regionIndex), d.recorder.NewSession()}
 }
 
 // shopper is a user that the workers share, one request at a time.
 type shopper struct {
 	user
-	isBusy atomic.Bool
+	regionIndex int
+	isBusy      atomic.Bool
 }
 
 // worker is the reusable memory of one goroutine that sends requests.
 type worker struct {
 	*Driver
 	valueGenerator
-	source rand.PCG
-	index  int
+	source             rand.PCG
+	index, regionIndex int
 	// own makes the retailers' writes, and stands in for a busy shopper.
 	own user
 
@@ -45,8 +50,8 @@ type worker struct {
 	write       history.Write
 }
 
-func (d *Driver) newWorker(index int) *worker {
-	w := &worker{Driver: d, index: index, own: d.newUser(index)}
+func (d *Driver) newWorker(index, regionIndex int) *worker {
+	w := &worker{Driver: d, index: index, regionIndex: regionIndex, own: d.newUser(regionIndex)}
 	w.valueGenerator = valueGenerator{random: rand.New(&w.source), products: d.items, runID: d.runID}
 	return w
 }
@@ -56,20 +61,25 @@ func (w *worker) beginRequest(a arrival) {
 	w.scheduledAt, w.rows = a.scheduledAt, w.rows[:0]
 }
 
-// runAsShopper calls run with a random shopper, who now and then moves to another region first.
+// runAsShopper calls run with a random shopper of the worker's region, or now and then of any
+// region. A shopper who was last in another region moves first.
 func (w *worker) runAsShopper(run func(user)) {
-	candidate := &w.shoppers[w.random.IntN(len(w.shoppers))]
-	isMoving, regionIndex := w.random.Float64() < regionMoveShare, w.random.IntN(w.options.Store.CountRegions())
+	regionCount, homeRegionIndex := len(w.collector.regions), w.regionIndex
+	if w.random.Float64() < regionMoveShare {
+		homeRegionIndex = w.random.IntN(regionCount)
+	}
+	candidate := &w.shoppers[w.random.IntN(len(w.shoppers)/regionCount)*regionCount+homeRegionIndex]
 	if !candidate.isBusy.CompareAndSwap(false, true) {
 		run(w.own)
 		return
 	}
 	defer candidate.isBusy.Store(false)
-	if isMoving {
-		if err := candidate.session.MoveTo(regionIndex); err != nil {
-			w.collector.recordResult(w.index, w.seriesIndex, &result{status: history.StatusRefused, err: err})
+	if candidate.regionIndex != w.regionIndex {
+		if err := candidate.session.MoveTo(w.regionIndex); err != nil {
+			w.recordResult(w.seriesIndex, &result{status: history.StatusRefused, err: err})
 			return
 		}
+		candidate.regionIndex = w.regionIndex
 	}
 	run(candidate.user)
 }
@@ -109,8 +119,21 @@ func (w *worker) sendRead(ctx context.Context, u user) result {
 func (w *worker) measureRead(ctx context.Context, u user, seriesIndex int) bool {
 	w.prepareRead()
 	outcome := w.sendRead(ctx, u)
-	w.collector.recordResult(w.index, seriesIndex, &outcome)
-	return outcome.status != history.StatusRefused
+	w.recordResult(seriesIndex, &outcome)
+	if outcome.status != history.StatusRefused {
+		return true
+	}
+	w.recordResult(w.collector.findSeries(classifyRefusal(w.read.Answers, outcome.err)), &result{status: outcome.status, latency: outcome.latency})
+	return false
+}
+
+// classifyRefusal returns the series of a refused read. A key that was answered may have used a token.
+func classifyRefusal(answers []history.Answer, err error) string {
+	isAnswered := slices.ContainsFunc(answers, func(answer history.Answer) bool { return answer.IsAnswered() })
+	if !isAnswered && err != nil && strings.Contains(err.Error(), noTokenReason) {
+		return SeriesNoToken
+	}
+	return SeriesOtherRefusal
 }
 
 func (w *worker) resetWrite() {
@@ -148,11 +171,14 @@ func (w *worker) measureWrite(ctx context.Context, u user) bool {
 	switch w.write.Outcome {
 	case history.OutcomeCommitted:
 		outcome.status = history.StatusFresh
+		if w.seriesIndex == w.collector.findSeries(SeriesWrite) {
+			outcome.commitGap = w.measureCommitGap(w.write.End)
+		}
 	case history.OutcomeConflict:
 		outcome.isConflict = true
 	default:
 		outcome.err = err
 	}
-	w.collector.recordResult(w.index, w.seriesIndex, &outcome)
+	w.recordResult(w.seriesIndex, &outcome)
 	return w.write.Outcome == history.OutcomeCommitted
 }

@@ -1,0 +1,88 @@
+package scenario
+
+import (
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/workload"
+)
+
+// overloadFactor times the peak's feed rate is past the capacity of one machine.
+const overloadFactor = 10
+
+// runFeed offers rateFactor times the peak's feed. It compares the memory and the disk of each role in
+// the last third with those in the second, because the first fills the bounded buffers.
+func runFeed(r *run, rateFactor float64, defaultDuration time.Duration) {
+	calm, rates, duration := r.measureCalm(), r.options.computeRates(), r.getDuration(defaultDuration)
+	rates.FeedRows = rateFactor * peakFeedRate * r.options.Scale
+	var thirds [3]footprint
+	feeding := r.measure(func() {
+		r.setRates(rates)
+		for i := range thirds {
+			if i == 1 {
+				r.startProfiles(duration / 3)
+			}
+			thirds[i] = r.measureFootprint(duration / 3)
+		}
+	})
+	r.setRates(r.options.computeRates())
+	feed := feeding.FindSeries(workload.SeriesFeed)
+	if rateFactor > 1 {
+		r.reportValue("feed rows/s committed", feeding.ComputeRate(feed.KeyCount), formatCount)
+		r.reportValue("feed transactions held back or refused", feed.ComputeShare(feed.RefusedCount), formatShare)
+	} else {
+		r.expectAtLeast("feed rows/s committed", feeding.ComputeRate(feed.KeyCount), 0.98*rates.FeedRows, formatCount)
+	}
+	r.expectFresh("feed", feeding.Interval, pathOrders, pathPrices)
+	r.reportValue("feed: read p99", float64(feeding.Reads.P99), formatLatency)
+	r.expectRatio("checkout p99", feeding.FindSeries(workload.SeriesCheckout).P99, calm.FindSeries(workload.SeriesCheckout).P99, 2)
+	for _, role := range roles {
+		reportGrowth := func(resource string, getBytes func(footprint) float64) {
+			r.reportValue(fmt.Sprintf("%s: %s in the first third", role, resource), getBytes(thirds[0]), formatBytes)
+			r.reportValue(fmt.Sprintf("%s: %s in the second third", role, resource), getBytes(thirds[1]), formatBytes)
+			// Steady growth from the start of the feed would give a ratio of up to 1.5.
+			r.expectAtMost(fmt.Sprintf("%s: %s in the last third", role, resource), getBytes(thirds[2]), 1.2*getBytes(thirds[1])+(16<<20), formatBytes)
+		}
+		reportGrowth("memory", func(f footprint) float64 { return f.memoryBytes[string(role)] })
+		reportGrowth("disk", func(f footprint) float64 { return f.diskBytes[string(role)] })
+	}
+	r.sleep(3 * time.Second)
+}
+
+// footprint has the largest use by one node, for each role.
+type footprint struct{ memoryBytes, diskBytes map[string]float64 }
+
+func (r *run) measureFootprint(duration time.Duration) footprint {
+	largest := footprint{map[string]float64{}, map[string]float64{}}
+	for end := time.Now().Add(duration); time.Now().Before(end) && r.ctx.Err() == nil; {
+		r.sleep(min(2*time.Second, time.Until(end)))
+		for _, metrics := range r.monitor.takeSnapshot(r.ctx).nodes {
+			role := string(metrics.node.Role)
+			largest.memoryBytes[role] = max(largest.memoryBytes[role], metrics.values[metricMemory])
+			var diskBytes float64
+			for _, file := range listFiles(metrics.node.DataDirectory) {
+				diskBytes += float64(file.Size())
+			}
+			largest.diskBytes[role] = max(largest.diskBytes[role], diskBytes)
+		}
+	}
+	return largest
+}
+
+type dataFile struct {
+	fs.FileInfo
+	path string
+}
+
+// listFiles returns the regular files under directory. It skips those that a running node deletes.
+func listFiles(directory string) (files []dataFile) {
+	_ = filepath.Walk(directory, func(path string, information fs.FileInfo, err error) error {
+		if err == nil && information.Mode().IsRegular() {
+			files = append(files, dataFile{information, path})
+		}
+		return nil
+	})
+	return files
+}

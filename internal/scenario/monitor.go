@@ -1,0 +1,135 @@
+package scenario
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/workload"
+)
+
+// The metrics of the nodes that figures use.
+const (
+	metricStartTime     = "process_start_time_seconds"
+	metricCPU           = "process_cpu_seconds_total"
+	metricMemory        = "process_resident_memory_bytes"
+	metricBypassBytes   = "freshpath_source_bypass_bytes_total"
+	metricHits          = "freshpath_cache_hits_total"
+	metricMisses        = "freshpath_cache_misses_total"
+	metricFetchedKeys   = "freshpath_cache_fetched_keys_total"
+	metricEntries       = "freshpath_cache_entries"
+	metricCacheResets   = "freshpath_cache_stream_resets_total"
+	metricSnapshotsSent = "freshpath_stream_snapshots_sent_total"
+)
+
+var (
+	counterNames = []string{metricCPU, metricBypassBytes, metricHits, metricMisses, metricFetchedKeys, metricCacheResets, metricSnapshotsSent}
+	scrapedNames = append([]string{metricStartTime, metricMemory, metricEntries}, counterNames...)
+)
+
+const (
+	monitorPeriod = time.Second
+	// snapshotTimeout is how long a paused node can hold up a script.
+	snapshotTimeout = 100 * time.Millisecond
+)
+
+// nodeMetrics are a node's latest gauges, and its counters summed over its restarts.
+type nodeMetrics struct {
+	node   localcluster.ManifestNode
+	values map[string]float64
+}
+
+// snapshot has the metrics of every node at one time.
+type snapshot struct {
+	time  time.Time
+	nodes []nodeMetrics
+	// ownCPU is the CPU time of this process, which has the generator and the clients.
+	ownCPU time.Duration
+}
+
+// sumMetric sums over the nodes that have selector as their name or role.
+func (s snapshot) sumMetric(name, selector string) (sum float64) {
+	for _, metrics := range s.nodes {
+		if metrics.node.Name == selector || string(metrics.node.Role) == selector {
+			sum += metrics.values[name]
+		}
+	}
+	return sum
+}
+
+// monitor scrapes every node once a second, and on demand.
+type monitor struct {
+	client *http.Client
+	stop   func()
+
+	mutex sync.Mutex
+	nodes []nodeMetrics
+	// scrapes are by node: the latest values as its process reported them, and when that scrape began.
+	scrapes   []map[string]float64
+	scrapedAt []time.Time
+}
+
+func startMonitor(ctx context.Context, manifest localcluster.Manifest) *monitor {
+	nodeCount := len(manifest.Nodes)
+	m := &monitor{client: &http.Client{Transport: &http.Transport{}}, scrapes: make([]map[string]float64, nodeCount), scrapedAt: make([]time.Time, nodeCount)}
+	for _, node := range manifest.Nodes {
+		m.nodes = append(m.nodes, nodeMetrics{node: node})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var scrapers sync.WaitGroup
+	for nodeIndex := range nodeCount {
+		scrapers.Go(func() {
+			for isRunning := true; isRunning; isRunning = watch.Sleep(ctx, monitorPeriod) {
+				m.scrapeNode(ctx, nodeIndex)
+			}
+		})
+	}
+	m.stop = func() {
+		cancel()
+		scrapers.Wait()
+		m.client.CloseIdleConnections()
+	}
+	return m
+}
+
+// scrapeNode keeps the previous values if the node does not answer.
+func (m *monitor) scrapeNode(ctx context.Context, nodeIndex int) {
+	startedAt := time.Now()
+	scrape, err := workload.ScrapeMetrics(ctx, m.client, m.nodes[nodeIndex].node.HTTPAddress, scrapedNames...)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err != nil || startedAt.Before(m.scrapedAt[nodeIndex]) {
+		return
+	}
+	previous, values := m.scrapes[nodeIndex], maps.Clone(scrape)
+	if previous[metricStartTime] != scrape[metricStartTime] {
+		previous = nil
+	}
+	for _, name := range counterNames {
+		values[name] += m.nodes[nodeIndex].values[name] - previous[name]
+	}
+	m.nodes[nodeIndex].values, m.scrapes[nodeIndex], m.scrapedAt[nodeIndex] = values, scrape, startedAt
+}
+
+func (m *monitor) takeSnapshot(ctx context.Context) snapshot {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
+	taken := snapshot{time: time.Now(), ownCPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	var scrapers sync.WaitGroup
+	for nodeIndex := range m.nodes {
+		scrapers.Go(func() { m.scrapeNode(ctx, nodeIndex) })
+	}
+	scrapers.Wait()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	taken.nodes = slices.Clone(m.nodes)
+	return taken
+}
