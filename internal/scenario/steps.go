@@ -76,14 +76,12 @@ func (r *run) apply(kind localcluster.ActionKind, nodes ...string) []string {
 }
 
 // isolate cuts nodes off from the other nodes and from the clients, except for those of clientRegions.
-func (r *run) isolate(nodes string, clientRegions ...string) []string {
-	names := r.apply(localcluster.ActionPartition, nodes)
-	side := slices.Clone(names)
+func (r *run) isolate(nodes string, clientRegions ...string) {
+	side := r.apply(localcluster.ActionPartition, nodes)
 	for _, region := range clientRegions {
 		side = append(side, formatClientName(region))
 	}
 	r.clients.partition(side)
-	return names
 }
 
 func (r *run) heal() {
