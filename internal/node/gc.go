@@ -22,7 +22,7 @@ const (
 // nothing if GOGC is set.
 //
 // Go's default lets garbage grow as large as the live heap. That collects a small heap many times a
-// second under load, and doubles the memory of a cache, whose heap is large but cheap to mark.
+// second under load, and doubles the memory of a cache or a view builder, whose heap is large but cheap to mark.
 func TuneGarbageCollector(ctx context.Context, role topology.Role) {
 	if os.Getenv("GOGC") != "" {
 		return
@@ -41,6 +41,8 @@ func computeGCPercent(role topology.Role, liveBytes uint64) int {
 	minPercent := 100
 	if role == topology.RoleCache {
 		minPercent = 10
+	} else if role == topology.RoleView {
+		minPercent = 25
 	}
 	return max(minPercent, int(100*minGarbageBytes/max(liveBytes, runtimeMinHeapBytes)))
 }
