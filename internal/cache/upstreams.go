@@ -90,8 +90,10 @@ type survey struct {
 	youngest *routing.Peer
 }
 
+// loadSurvey ignores the survey as soon as the stream has caught up, before the monitor discards it.
 func (d *dataset) loadSurvey(now clock.Time) *survey {
-	if measured := d.survey.Load(); measured != nil && now.Sub(measured.takenAt) <= maxSurveyAge {
+	if measured := d.survey.Load(); measured != nil && now.Sub(measured.takenAt) <= maxSurveyAge &&
+		d.tracker.Load().ComputeAge(now) > stream.ComputeLagThreshold(d.getBudget()) {
 		return measured
 	}
 	return nil
