@@ -1,4 +1,4 @@
-// Package fault injects lag, delay, partitions and clock skew into a node, without privileges.
+// Package fault injects lag, delay, partitions, clock skew and a full disk into a node, without privileges.
 //
 // One immutable State describes the faults of a whole cluster. Each node's Injector decorates its
 // network and clock, and consults the State before every read, write and clock reading, so a new
@@ -21,8 +21,9 @@ import (
 
 // State lists the faults of a cluster by node name. The zero value has none. It is immutable.
 type State struct {
-	Lags   map[string]time.Duration `json:"lags,omitempty"`
-	Clocks map[string]ClockSkew     `json:"clocks,omitempty"`
+	Lags      map[string]time.Duration `json:"lags,omitempty"`
+	Clocks    map[string]ClockSkew     `json:"clocks,omitempty"`
+	FullDisks map[string]bool          `json:"full_disks,omitempty"`
 	// Sides gives each partitioned node a positive number. Nodes communicate if theirs are equal.
 	Sides map[string]int `json:"sides,omitempty"`
 	// Delays are in call order. The last one that matches a pair of nodes applies.
@@ -35,6 +36,8 @@ type State struct {
 type ClockSkew struct {
 	Offset   time.Duration `json:"offset"`
 	DriftPPM float64       `json:"drift_ppm"`
+	// SlewPPM is the rate at which a time daemon moves the kernel's wall and monotonic clocks.
+	SlewPPM float64 `json:"slew_ppm"`
 }
 
 // Delay holds each write for Duration plus a uniformly distributed part of Jitter.
@@ -59,6 +62,12 @@ func (s State) WithLag(names []string, lag time.Duration) *State {
 // WithClock returns s with the skew of names replaced.
 func (s State) WithClock(names []string, skew ClockSkew) *State {
 	s.Clocks = replaceValues(s.Clocks, names, skew)
+	return &s
+}
+
+// WithFullDisk returns s with the disks of names full, or no longer full.
+func (s State) WithFullDisk(names []string, isFull bool) *State {
+	s.FullDisks = replaceValues(s.FullDisks, names, isFull)
 	return &s
 }
 
