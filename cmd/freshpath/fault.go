@@ -45,8 +45,13 @@ type faultCommand struct {
 		nodesArgument
 		Offset   time.Duration `help:"Shift of the wall clock, such as -1h."`
 		DriftPPM float64       `name:"drift-ppm" help:"Rate error of both clocks, in parts per million."`
+		SlewPPM  float64       `name:"slew-ppm" help:"Rate at which a time daemon slews the kernel's clocks, up to 100000."`
 	} `cmd:"" help:"Skew the clocks that the nodes see."`
-	Heal struct{} `cmd:"" help:"End every lag, delay, partition and clock fault."`
+	FullDisk struct {
+		nodesArgument
+		End bool `help:"Free the space."`
+	} `cmd:"" help:"Make every write to the data directory fail with ENOSPC."`
+	Heal struct{} `cmd:"" help:"End every lag, delay, partition, clock and disk fault."`
 }
 
 type nodesArgument struct {
@@ -62,7 +67,8 @@ func (c *faultCommand) getAction(kind localcluster.ActionKind) localcluster.Acti
 		localcluster.ActionLag:       {Nodes: c.Lag.Nodes, Duration: c.Lag.Duration},
 		localcluster.ActionDelay:     {Nodes: c.Delay.From, To: c.Delay.To, Duration: c.Delay.Duration, Jitter: c.Delay.Jitter},
 		localcluster.ActionPartition: {Nodes: c.Partition.Nodes, End: c.Partition.End},
-		localcluster.ActionClock:     {Nodes: c.Clock.Nodes, Offset: c.Clock.Offset, DriftPPM: c.Clock.DriftPPM},
+		localcluster.ActionClock:     {Nodes: c.Clock.Nodes, Offset: c.Clock.Offset, DriftPPM: c.Clock.DriftPPM, SlewPPM: c.Clock.SlewPPM},
+		localcluster.ActionFullDisk:  {Nodes: c.FullDisk.Nodes, End: c.FullDisk.End},
 	}[kind]
 	action.Kind = kind
 	return action

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -110,7 +111,8 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		options.Faults = source
+		options.Faults, options.Clock = source, fault.NewHostClock(c.Name, source)
+		options.FileSystem = fault.WrapFileSystem(vfs.Default, c.Name, source)
 		go source.Poll(ctx)
 	}
 	if c.ExitWithStdin {

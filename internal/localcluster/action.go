@@ -19,6 +19,8 @@ import (
 const (
 	maxFaultDuration = 24 * time.Hour
 	maxDriftPPM      = 500_000
+	// maxSlewPPM is the limit of the tick field of adjtimex(2).
+	maxSlewPPM = 100_000
 )
 
 // ErrFaultsDisabled reports a fault for a cluster that does not allow them.
@@ -37,6 +39,7 @@ const (
 	ActionDelay     ActionKind = "delay"
 	ActionPartition ActionKind = "partition"
 	ActionClock     ActionKind = "clock"
+	ActionFullDisk  ActionKind = "full-disk"
 	ActionHeal      ActionKind = "heal"
 )
 
@@ -51,9 +54,10 @@ type Action struct {
 	Jitter   time.Duration `json:"jitter,omitempty"`
 	Offset   time.Duration `json:"offset,omitempty"`
 	DriftPPM float64       `json:"drift_ppm,omitempty"`
+	SlewPPM  float64       `json:"slew_ppm,omitempty"`
 	// Wipe empties the data directory in a restart.
 	Wipe bool `json:"wipe,omitempty"`
-	// End ends a partition.
+	// End ends a partition or a full disk.
 	End bool `json:"end,omitempty"`
 }
 
@@ -67,6 +71,9 @@ func checkDuration(name string, duration time.Duration) error {
 func (a Action) validate() error {
 	if math.IsNaN(a.DriftPPM) || math.Abs(a.DriftPPM) > maxDriftPPM {
 		return fmt.Errorf("drift-ppm=%v: expected a value from -%d to %d", a.DriftPPM, maxDriftPPM, maxDriftPPM)
+	}
+	if math.IsNaN(a.SlewPPM) || math.Abs(a.SlewPPM) > maxSlewPPM {
+		return fmt.Errorf("slew-ppm=%v: expected a value from -%d to %d", a.SlewPPM, maxSlewPPM, maxSlewPPM)
 	}
 	return errors.Join(checkDuration("duration", a.Duration), checkDuration("jitter", a.Jitter))
 }
@@ -147,7 +154,9 @@ func (c *Cluster) computeFaults(action Action, targets *targets) (*fault.State, 
 		c.recordLeader(ActionPartition, targets)
 		return c.faults.WithPartition(targets.names), nil
 	case ActionClock:
-		return c.faults.WithClock(targets.names, fault.ClockSkew{Offset: action.Offset, DriftPPM: action.DriftPPM}), nil
+		return c.faults.WithClock(targets.names, fault.ClockSkew{Offset: action.Offset, DriftPPM: action.DriftPPM, SlewPPM: action.SlewPPM}), nil
+	case ActionFullDisk:
+		return c.faults.WithFullDisk(targets.names, !action.End), nil
 	case ActionHeal:
 		delete(c.formerLeaders, ActionPartition)
 		return c.faults.WithoutFaults(), nil
