@@ -1,0 +1,183 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/forwarding"
+	"github.com/betterfield/freshpath/internal/storage"
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+const (
+	// tailBytes holds about 5 s of a bulk feed in memory, for bypass streams.
+	tailBytes = 96 << 20
+	// A failed session is retried after minRetryDelay. The delay doubles while none reaches the stream,
+	// because a snapshot that fails again and again loads the database.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 30 * time.Second
+)
+
+// Connector follows a PostgreSQL database into a Store, which serves reads and changes.
+type Connector struct {
+	*storage.Store
+	env     *environment.Environment
+	hosts   []*pgx.ConnConfig
+	metrics metrics
+
+	// checkpoint describes the content of the Store. It is nil while that is empty.
+	checkpoint atomic.Pointer[checkpoint]
+	// isServing says that a watermark has confirmed the content of the Store since it was opened or replaced.
+	isServing atomic.Bool
+	// streaming is the session that streams, or nil.
+	streaming *watch.Value[*session]
+	activity  atomic.Pointer[string]
+	// invalidation is a reason for a new snapshot that the next session must record in the database.
+	invalidation *invalidation
+	// commitMutex is held by the one commit of a system row in progress.
+	commitMutex sync.Mutex
+}
+
+type metrics struct {
+	retainedBytes *prometheus.GaugeVec
+	loadCount     *prometheus.CounterVec
+	changeCount   prometheus.Counter
+	failureCount  prometheus.Counter
+}
+
+// Open opens the connector in env.DataDirectory and registers its service. url may list several hosts.
+func Open(env *environment.Environment, url string) (*Connector, error) {
+	hosts, err := ParseHosts(url)
+	if err != nil {
+		return nil, err
+	}
+	c := &Connector{env: env, hosts: hosts, streaming: watch.NewValue[*session](nil)}
+	directory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-rows")
+	if c.Store, err = storage.Open(storage.Options{FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes}); err != nil {
+		return nil, err
+	}
+	if err := c.loadCheckpoint(); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	factory := promauto.With(env.Metrics)
+	c.metrics = metrics{
+		retainedBytes: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "freshpath_postgres_retained_wal_bytes", Help: "WAL that each connector's slot keeps PostgreSQL from removing."}, []string{"slot"}),
+		loadCount:     factory.NewCounterVec(prometheus.CounterOpts{Name: "freshpath_postgres_loads_total", Help: "Complete loads of the rows, from the database or from a peer."}, []string{"origin"}),
+		changeCount:   factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_changes_total", Help: "Changed keys decoded from the stream."}),
+		failureCount:  factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_session_failures_total", Help: "Sessions with the primary that ended in an error."}),
+	}
+	c.setActivity("a connection to PostgreSQL")
+	env.Server.Handle(serviceConnector, c.servePeer)
+	return c, nil
+}
+
+// Run works until ctx ends or the disk fails, and closes the Store.
+func (c *Connector) Run(ctx context.Context) error {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		before := c.GetTracker().Load().Newest
+		err := c.followConfiguration(ctx)
+		if ctx.Err() != nil || c.GetFailure() != nil {
+			return c.Close()
+		}
+		c.metrics.failureCount.Inc()
+		c.reportFailure(err)
+		if c.GetTracker().Load().Newest != before || !errors.Is(err, errSnapshotFailed) {
+			delay = minRetryDelay
+		}
+		watch.Sleep(ctx, delay)
+	}
+}
+
+// followConfiguration runs one session, until it fails or its part of the configuration changes.
+func (c *Connector) followConfiguration(ctx context.Context) error {
+	cfg := c.env.Config.Load().Postgres
+	if cfg == nil {
+		watch.Sleep(ctx, time.Second)
+		return errors.New("the configuration has no postgres section")
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(c.waitForInterruption(ctx, cfg)) }()
+	s, err := c.connectToPrimary(ctx, cfg)
+	if err == nil {
+		defer s.close()
+		err = s.run(ctx)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (c *Connector) waitForInterruption(ctx context.Context, cfg *config.Postgres) error {
+	for {
+		current, changed := c.env.Config.Watch()
+		if !reflect.DeepEqual(current.Postgres, cfg) {
+			return errors.New("the postgres section of the configuration has changed")
+		}
+		select {
+		case <-changed:
+		case <-c.Failed():
+			return c.GetFailure()
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// setActivity states what the connector waits for, and logs it if it is new.
+func (c *Connector) setActivity(format string, arguments ...any) {
+	activity := fmt.Sprintf(format, arguments...)
+	if previous := c.activity.Swap(&activity); previous != nil && *previous != activity {
+		c.env.Logger.Info("the connector waits", "for", activity)
+	}
+}
+
+func (c *Connector) reportFailure(err error) {
+	activity := "PostgreSQL: " + err.Error()
+	if *c.activity.Swap(&activity) != activity {
+		c.env.Logger.Warn("the connector cannot follow PostgreSQL", "error", err)
+	}
+}
+
+// GetWaitingFor describes what must happen before the connector serves, or returns "". Through an
+// outage of the database it keeps serving, and its age grows.
+func (c *Connector) GetWaitingFor() string {
+	if c.isServing.Load() {
+		return ""
+	}
+	return *c.activity.Load()
+}
+
+// GetDetails returns the fields of the status document that describe the connection.
+func (c *Connector) GetDetails() map[string]any {
+	s := c.streaming.Load()
+	if s == nil {
+		return map[string]any{"database": "postgres", "waiting_for": *c.activity.Load()}
+	}
+	return map[string]any{
+		"database": "postgres", "primary": FormatAddress(s.host), "timeline": s.timeline, "slot": s.slot,
+		"index_offset": s.offset, "synchronous_standby_names": s.catalog.StandbyNames,
+	}
+}
+
+// WatchLeadership implements forwarding.Database. Every connector that streams leads, because
+// PostgreSQL orders the writes.
+func (c *Connector) WatchLeadership() (forwarding.Leadership, <-chan struct{}) {
+	s, changed := c.streaming.Watch()
+	return forwarding.Leadership{IsLeader: s != nil, Term: 1}, changed
+}
+
+// GetBaseLatency implements forwarding.Database. No bulk transaction depends on it here.
+func (c *Connector) GetBaseLatency() time.Duration { return 0 }

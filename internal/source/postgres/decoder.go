@@ -1,0 +1,166 @@
+package postgres
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+const heartbeatBytes = 16
+
+// decoder turns the messages of pgoutput into segments and watermarks. PostgreSQL decodes a commit
+// before any standby has it, so the decoder holds each one until a later heartbeat is acknowledged.
+type decoder struct {
+	*session
+	// acknowledged is the LSN of the message of the last acknowledged heartbeat.
+	acknowledged      *watch.Value[pglogrepl.LSN]
+	heartbeatRequests chan struct{}
+
+	// resumedAt is the last commit that the Store held when the stream started.
+	resumedAt commitID
+	// expected holds the published commits that the stream has yet to contain.
+	expected  []commitID
+	relations map[uint32][]boundTable
+
+	transaction transaction
+	// pending holds the changes of the commits through state.last, which end at pendingEnd.
+	pending    change.Batch
+	pendingEnd pglogrepl.LSN
+	state      checkpoint
+	// requiredLSN is what acknowledged must reach before pending is applied.
+	requiredLSN pglogrepl.LSN
+}
+
+func (s *session) newDecoder() *decoder {
+	own := s.checkpoint.Load()
+	d := &decoder{
+		session: s, acknowledged: watch.NewValue[pglogrepl.LSN](0), heartbeatRequests: make(chan struct{}, 1),
+		resumedAt: own.last, relations: map[uint32][]boundTable{}, state: *s.newCheckpoint(own.last),
+	}
+	for _, known := range append(slices.Clone(s.known), own) {
+		if known.offset == s.offset && known.last.xid != 0 && known.last.lsn >= own.last.lsn {
+			d.expected = append(d.expected, known.last)
+		}
+	}
+	return d
+}
+
+func (d *decoder) handleCopyData(ctx context.Context, data []byte) error {
+	if len(data) == 0 || data[0] != pglogrepl.XLogDataByteID {
+		return nil
+	}
+	record, err := pglogrepl.ParseXLogData(data[1:])
+	if err != nil {
+		return err
+	}
+	parsed, err := pglogrepl.Parse(record.WALData)
+	if err != nil {
+		return err
+	}
+	switch message := parsed.(type) {
+	case *pglogrepl.RelationMessage:
+		return d.bindRelation(message)
+	case *pglogrepl.BeginMessage:
+		return d.beginTransaction(commitID{lsn: message.FinalLSN, xid: message.Xid, microseconds: message.CommitTime.UnixMicro()})
+	}
+	if d.transaction.id == d.resumedAt {
+		return nil
+	}
+	switch message := parsed.(type) {
+	case *pglogrepl.InsertMessage:
+		return d.changeRow(ctx, message.RelationID, nil, message.Tuple)
+	case *pglogrepl.UpdateMessage:
+		return d.changeRow(ctx, message.RelationID, message.OldTuple, message.NewTuple)
+	case *pglogrepl.DeleteMessage:
+		return d.changeRow(ctx, message.RelationID, message.OldTuple, nil)
+	case *pglogrepl.TruncateMessage:
+		return d.truncateTables(ctx, message.RelationIDs)
+	case *pglogrepl.LogicalDecodingMessage:
+		if message.Transactional && len(message.Content) == heartbeatBytes && binary.LittleEndian.Uint64(message.Content) == d.nonce {
+			d.transaction.heartbeatLSN, d.transaction.moment = message.LSN, freshness.Moment(binary.LittleEndian.Uint64(message.Content[8:]))
+		}
+	case *pglogrepl.CommitMessage:
+		return d.commitTransaction(ctx, message.TransactionEndLSN)
+	}
+	return nil
+}
+
+func (d *decoder) beginTransaction(id commitID) error {
+	for _, expected := range d.expected {
+		if expected.lsn <= id.lsn && expected != id {
+			return d.newDivergence("it lacks the published commit at %s with xid=%d", expected.lsn, expected.xid)
+		}
+	}
+	d.expected = slices.DeleteFunc(d.expected, func(expected commitID) bool { return expected == id })
+	d.transaction.reset(id)
+	return nil
+}
+
+func (d *decoder) commitTransaction(ctx context.Context, end pglogrepl.LSN) error {
+	t, index := &d.transaction, d.state.computeIndex(end)
+	for key, value := range t.values {
+		if value == nil {
+			d.pending = d.pending.AppendDelete(index, []byte(key))
+		} else {
+			d.pending = d.pending.AppendSet(index, []byte(key), value)
+		}
+	}
+	d.state.last, d.pendingEnd, d.requiredLSN = t.id, end, end
+	if len(t.values) > 0 {
+		d.metrics.changeCount.Add(float64(len(t.values)))
+		d.requestHeartbeat()
+	}
+	if t.moment == freshness.UnknownMoment {
+		if len(d.pending) < batchBytes {
+			return nil
+		}
+		return d.applyPending(ctx)
+	}
+	d.requiredLSN = t.heartbeatLSN
+	if err := d.applyPending(ctx); err != nil {
+		return err
+	}
+	d.GetTracker().Advance(index, freshness.Watermark{Index: index, Moment: t.moment, ID: rand.Uint64()})
+	d.isServing.Store(true)
+	return nil
+}
+
+func (d *decoder) requestHeartbeat() {
+	select {
+	case d.heartbeatRequests <- struct{}{}:
+	default:
+	}
+}
+
+// applyPending waits until the synchronous standbys have the pending commits, and publishes them.
+func (d *decoder) applyPending(ctx context.Context) error {
+	if d.pendingEnd == 0 {
+		return nil
+	}
+	for acknowledged, changed := d.acknowledged.Watch(); acknowledged < d.requiredLSN; acknowledged, changed = d.acknowledged.Watch() {
+		if d.requiredLSN == d.pendingEnd {
+			d.requestHeartbeat()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	state, index := d.state, d.state.computeIndex(d.pendingEnd)
+	segment := change.Segment{From: d.GetPosition(), Through: index, Changes: d.pending.AppendSet(index, checkpointKey, state.appendTo(nil))}
+	if err := d.ApplySegment(segment); err != nil {
+		return err
+	}
+	d.pending, d.pendingEnd = nil, 0
+	d.checkpoint.Store(&state)
+	d.GetTracker().Advance(index, freshness.Watermark{})
+	return nil
+}

@@ -1,0 +1,19 @@
+// Package postgres is a source.Database in front of PostgreSQL. Every source node is a Connector with
+// its own replication slot and its own copy of the mapped rows, from which it serves streams and
+// escalations. docs/postgresql.md describes its operation.
+//
+// A commit index is the end LSN of the commit record plus an offset that the database stores. Each
+// snapshot after the first raises the offset, so its index exceeds all that were published before.
+// Only one connector takes a snapshot, and the others copy it, so versions agree too.
+//
+// Invariants, each with the test that checks it:
+//
+//   - A change or a watermark is published only after a later commit of the same server was
+//     acknowledged, which needs its synchronous standbys (TestNothingIsPublishedWithoutQuorum).
+//   - A watermark's moment is read before its heartbeat is sent (TestFaults).
+//   - A stream resumes only if it repeats the last applied commit, and contains those of the other
+//     connectors (TestRestoredDatabaseIsDetected, TestLaggingConnectorDetectsDivergence).
+//   - Connectors agree on every version, also after one has lost its disk or its slot
+//     (TestConnectorsAgreeOnVersions).
+//   - No read reaches PostgreSQL (TestConnectorServesDuringOutage).
+package postgres

@@ -1,0 +1,216 @@
+package postgres
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/source/postgres/pgtest"
+)
+
+func TestConnectorServesDuringOutage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.Execute("INSERT INTO prices VALUES ('s1', 'b', 1)", "UPDATE prices SET sku = 'c' WHERE sku = 'b'")
+	values, versions := c.waitUntilFresh().listRows()
+
+	f.server.Crash()
+	crashedAt := freshness.NewMoment(c.env.Clock.Now())
+	c.waitForFailure("connection refused")
+	require.Empty(t, c.GetWaitingFor())
+	require.Less(t, c.GetTracker().Load().Newest.Moment, crashedAt)
+	actual, _ := c.listRows()
+	require.Equal(t, values, actual)
+
+	// The crash has moved the slot back, so the server replays what the connector has applied.
+	f.server.Start()
+	_, actualVersions := c.waitUntilFresh().listRows()
+	require.Equal(t, versions, actualVersions)
+	require.Equal(t, 1, c.countLoads("database"))
+}
+
+func TestConnectorsAgreeOnVersions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	a, b := f.startConnector("a"), f.startConnector("b")
+	requireAgreement := func(rowCount int) {
+		t.Helper()
+		values, versions := a.waitUntilFresh().listRows()
+		otherValues, otherVersions := b.waitUntilFresh().listRows()
+		require.Len(t, values, rowCount)
+		require.Equal(t, values, otherValues)
+		require.Equal(t, versions, otherVersions)
+	}
+	requireAgreement(1)
+	require.Equal(t, 1, a.countLoads("database")+b.countLoads("database"))
+
+	for i, damage := range []func(){
+		func() {},
+		func() { delete(f.disks, "b") },
+		func() {
+			f.server.Execute("SELECT pg_drop_replication_slot('" + formatSlotName("freshpath", "b") + "')")
+		},
+		func() {
+			f.server.Execute("SELECT pg_replication_slot_advance('" + formatSlotName("freshpath", "b") + "', pg_current_wal_lsn())")
+		},
+	} {
+		b.stop()
+		f.server.WaitUntil("SELECT count(*) = 1 FROM pg_replication_slots WHERE active")
+		f.server.Execute("INSERT INTO prices VALUES ('s2', gen_random_uuid(), 1)")
+		damage()
+		b = f.startConnector("b")
+		requireAgreement(2 + i)
+		require.Equal(t, min(i, 1), b.countLoads("peer"))
+		require.Zero(t, b.countLoads("database"))
+	}
+}
+
+func TestLostSlotReloadsTheSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping, pgtest.StartServer(t, "wal_level = logical", "max_slot_wal_keep_size = 16MB"))
+	c := f.startConnector("a").waitUntilFresh()
+	before := c.GetPosition()
+	c.stop()
+	for range 4 {
+		f.server.Execute("UPDATE prices SET cents = cents + 1", "SELECT pg_switch_wal()", "CHECKPOINT")
+	}
+	require.Equal(t, "wal_removed", pgtest.Query[string](f.server, "SELECT invalidation_reason FROM pg_replication_slots"))
+
+	c = f.startConnector("a")
+	c.requireRows("price:{s1}:a", `{"cents":104}`)
+	require.ErrorIs(t, c.ReadChanges(before, nil), change.ErrTruncated)
+}
+
+func TestNothingIsPublishedWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartReplicatedServers(t)
+	f := newFixture(t, priceTable, priceMapping, servers...)
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.WaitForSlots(servers[1])
+	f.server.WaitForSlots(servers[2])
+	servers[1].Disconnect()
+	f.server.Execute("UPDATE prices SET cents = 101")
+	c.requireRows("price:{s1}:a", `{"cents":101}`)
+
+	servers[2].Disconnect()
+	cutAt := freshness.NewMoment(c.env.Clock.Now())
+	// The second statement exceeds batchBytes, so it does not wait for the connector's own heartbeat.
+	f.server.Execute("SET synchronous_commit = local", "UPDATE prices SET cents = 666", "INSERT INTO prices SELECT 'lost', generate_series(1, 20000), 1")
+	// A cancelled wait returns success to the connector, with a warning.
+	f.server.WaitUntil("SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	c.waitForFailure("acknowledged with the warning")
+	time.Sleep(200 * time.Millisecond)
+	values, _ := c.listRows()
+	require.Equal(t, map[string]string{"price:{s1}:a": `{"cents":101}`}, values)
+	require.Less(t, c.GetTracker().Load().Newest.Moment, cutAt)
+
+	// The deposed primary stays up, and comes first in the URL.
+	pgtest.FailOver(servers[1], servers[2]).Execute("UPDATE prices SET cents = cents + 1")
+	c.requireRows("price:{s1}:a", `{"cents":102}`)
+	require.Equal(t, 1, c.countLoads("database"))
+}
+
+// requireReset requires the rows of the surviving history, at indexes that make every subscriber reset.
+func requireReset(c *runningConnector, published freshness.CommitIndex, expected string) {
+	c.requireRows("price:{s1}:a", expected)
+	require.Greater(c.f.t, c.GetPosition(), published)
+	require.ErrorIs(c.f.t, c.ReadChanges(published, nil), change.ErrTruncated)
+}
+
+// startDivergence backs the database up. After diverge it holds another history, with more WAL if isLonger.
+func (f *fixture) startDivergence() (diverge func(isLonger bool)) {
+	f.server.Stop()
+	restore := f.server.Backup()
+	f.server.Start()
+	f.server.Execute("UPDATE prices SET cents = 666")
+	return func(isLonger bool) {
+		f.server.Crash()
+		restore()
+		f.server.Start()
+		if isLonger {
+			f.server.Execute("UPDATE prices SET cents = 100", "SELECT pg_switch_wal()", "CREATE TABLE filler ()")
+		}
+	}
+}
+
+func TestRestoredDatabaseIsDetected(t *testing.T) {
+	t.Parallel()
+	for _, isLonger := range []bool{false, true} {
+		f := newFixture(t, priceTable, priceMapping)
+		c := f.startConnector("a").waitUntilFresh()
+		diverge := f.startDivergence()
+		f.server.Execute("CREATE TABLE filler AS SELECT generate_series(1, 10000)")
+		c.requireRows("price:{s1}:a", `{"cents":666}`)
+		c.stop()
+		diverge(isLonger)
+		requireReset(f.startConnector("a"), c.GetPosition(), `{"cents":100}`)
+	}
+}
+
+func TestLaggingConnectorDetectsDivergence(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	a, b := f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()
+	b.stop()
+	diverge := f.startDivergence()
+	a.requireRows("price:{s1}:a", `{"cents":666}`)
+	a.stop()
+	diverge(true)
+
+	// Connector a cannot reach the database, and b's own position is in both histories.
+	url := f.url
+	f.url += "&dbname=absent"
+	a = f.startConnector("a")
+	require.NoError(t, a.env.Endpoint.AdoptClusterID(b.env.Endpoint.GetClusterID()))
+	f.url = url
+	requireReset(f.startConnector("b"), a.GetPosition(), `{"cents":100}`)
+}
+
+func TestAsynchronousFailoverReloadsAndDeposedPrimaryIsRefused(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	standby := primary.StartStandby("standby")
+	f := newFixture(t, priceTable, priceMapping, primary, standby)
+	c := f.startConnector("a").waitUntilFresh()
+	standby.WaitUntil("SELECT is_loaded FROM freshpath.state")
+	standby.Disconnect()
+	primary.Execute("UPDATE prices SET cents = 666")
+	c.requireRows("price:{s1}:a", `{"cents":666}`)
+	primary.Crash()
+	c.waitForFailure("connection refused")
+	published := c.GetPosition()
+	standby.Promote()
+	requireReset(c, published, `{"cents":100}`)
+
+	standby.Crash()
+	primary.Start()
+	c.waitForFailure("it is a deposed primary")
+}
+
+func TestSnapshotIsConsistentUnderWrites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE prices (id integer PRIMARY KEY, cents integer); INSERT INTO prices SELECT generate_series(0, 19999), 0",
+		`tables: [{from: prices, key: "price:id", value: cents}]`)
+	conn, err := pgx.Connect(t.Context(), f.url)
+	require.NoError(t, err)
+	ctx, stopWriter := context.WithCancel(t.Context())
+	written := make(chan error)
+	go func() {
+		var err error
+		for i := 0; ctx.Err() == nil && err == nil; i++ {
+			_, err = conn.Exec(t.Context(), "UPDATE prices SET cents = cents + 1 WHERE id = $1", i*7919%20000)
+		}
+		written <- err
+	}()
+	c := f.startConnector("a").waitUntilFresh()
+	stopWriter()
+	require.NoError(t, <-written)
+	values, _ := c.waitUntilFresh().listRows()
+	require.Equal(t, pgtest.Query[map[string]string](f.server, "SELECT jsonb_object_agg('price:' || id, cents::text) FROM prices"), values)
+}

@@ -1,0 +1,153 @@
+package postgres
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+const (
+	// confirmInterval separates two syncs of the Store, each of which lets the slot advance.
+	confirmInterval = time.Second
+	// silenceTimeout exceeds half of wal_sender_timeout, after which a busy sender still writes.
+	silenceTimeout = 30 * time.Second
+	// A change waits for the next heartbeat, which it therefore brings forward to this share of the interval.
+	earlyHeartbeatDivisor = 4
+)
+
+var errSchemaChanged = errors.New("the definition of a mapped table or of the publication has changed")
+
+// followStream applies the slot's transactions until an error.
+func (s *session) followStream(ctx context.Context) error {
+	d := s.newDecoder()
+	options := pglogrepl.StartReplicationOptions{
+		Mode:       pglogrepl.LogicalReplication,
+		PluginArgs: []string{"proto_version '1'", "messages 'true'", "publication_names '" + s.cfg.Name + "'"},
+	}
+	startCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	if err := pglogrepl.StartReplication(startCtx, s.stream, s.slot, d.resumedAt.lsn, options); err != nil {
+		return fmt.Errorf("start the stream of slot %s: %w", s.slot, err)
+	}
+	s.setActivity("the stream of slot %s to catch up", s.slot)
+	s.env.Logger.Info("the connector streams", "primary", FormatAddress(s.host), "timeline", s.timeline, "lsn", d.resumedAt.lsn.String(),
+		"synchronous_standby_names", s.catalog.StandbyNames)
+	s.streaming.Store(s)
+	defer s.streaming.Store(nil)
+	group, ctx := errgroup.WithContext(ctx)
+	socket := s.stream.Conn()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	group.Go(func() error { return s.sendHeartbeats(ctx, d) })
+	group.Go(func() error { return s.confirmPositions(ctx) })
+	group.Go(func() error { return s.receiveMessages(ctx, d) })
+	return group.Wait()
+}
+
+// sendHeartbeats commits one heartbeat at a time. Each also reads what could make the stream
+// incomplete, so no watermark follows an acknowledged DDL statement or another connector's snapshot.
+func (s *session) sendHeartbeats(ctx context.Context, d *decoder) error {
+	sql := "SELECT pg_logical_emit_message(true, $1::text, $6::bytea), (SELECT index_offset FROM " + s.schema + ".state), " +
+		"current_setting('synchronous_standby_names'), " + catalog.FingerprintSQL
+	var measuredAt time.Time
+	for {
+		sentAt := time.Now()
+		// The clock is read first: a write acknowledged before this reading precedes the heartbeat in the WAL.
+		content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.nonce), uint64(freshness.NewMoment(s.env.Clock.Now())))
+		var lsn pglogrepl.LSN
+		var offset uint64
+		var standbyNames, fingerprint string
+		switch err := s.commitWithQuorum(ctx, sql, append(s.catalog.FingerprintArguments[:5:5], content), &lsn, &offset, &standbyNames, &fingerprint); {
+		case err != nil:
+			return err
+		case offset != s.offset:
+			return errors.New("another connector has started a new snapshot")
+		case standbyNames != s.catalog.StandbyNames:
+			return fmt.Errorf("synchronous_standby_names has changed from %q to %q", s.catalog.StandbyNames, standbyNames)
+		case fingerprint != s.catalog.Fingerprint:
+			return errSchemaChanged
+		}
+		d.acknowledged.Store(lsn)
+		if time.Since(measuredAt) >= confirmInterval {
+			if err := s.measureSlots(ctx); err != nil {
+				return err
+			}
+			measuredAt = time.Now()
+		}
+		watch.Sleep(ctx, s.cfg.HeartbeatInterval/earlyHeartbeatDivisor-time.Since(sentAt))
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-d.heartbeatRequests:
+		case <-time.After(s.cfg.HeartbeatInterval - time.Since(sentAt)):
+		}
+	}
+}
+
+// measureSlots reports the slots of all connectors, because one that is down cannot report its own.
+func (s *session) measureSlots(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	rows, _ := s.control.Query(ctx, "SELECT slot_name::text, coalesce(pg_current_wal_lsn() - restart_lsn, 0)::float8 FROM pg_replication_slots WHERE starts_with(slot_name, $1)",
+		FormatSlotPrefix(s.cfg.Name))
+	slots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		Name          string
+		RetainedBytes float64
+	}])
+	s.metrics.retainedBytes.Reset()
+	for _, slot := range slots {
+		s.metrics.retainedBytes.WithLabelValues(slot.Name).Set(max(0, slot.RetainedBytes))
+	}
+	return err
+}
+
+// confirmPositions keeps the slot at the start of the last durable commit, so that a new session
+// receives that commit again and can compare it.
+func (s *session) confirmPositions(ctx context.Context) error {
+	for watch.Sleep(ctx, confirmInterval) {
+		status := pglogrepl.StandbyStatusUpdate{WALWritePosition: s.checkpoint.Load().last.lsn, ReplyRequested: true}
+		if err := s.Sync(); err != nil {
+			return err
+		}
+		if err := pglogrepl.SendStandbyStatusUpdate(ctx, s.stream, status); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// receiveMessages reads from the Frontend, which, unlike the PgConn, allows a concurrent writer.
+func (s *session) receiveMessages(ctx context.Context, d *decoder) error {
+	for {
+		if err := s.stream.Conn().SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+			return err
+		}
+		received, err := s.stream.Frontend().Receive()
+		switch message := received.(type) {
+		case *pgproto3.CopyData:
+			err = d.handleCopyData(ctx, message.Data)
+		case *pgproto3.ErrorResponse:
+			err = pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.CopyDone, *pgproto3.CommandComplete:
+			err = errors.New("the server ended it")
+		}
+		if errors.Is(err, catalog.ErrRowTooLarge) {
+			// The row may have been repaired since, which only a snapshot can skip to.
+			err = &invalidation{offset: s.offset, reason: err.Error()}
+		}
+		if err != nil {
+			return fmt.Errorf("the stream of slot %s: %w", s.slot, err)
+		}
+	}
+}
