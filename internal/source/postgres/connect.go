@@ -19,7 +19,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/zeebo/xxh3"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/watch"
 )
@@ -100,7 +99,7 @@ func ConnectForReplication(ctx context.Context, host *pgx.ConnConfig) (*pgconn.P
 
 // connectToPrimary tries every host at once, until one has committed a transaction. A primary that is
 // cut off from its standbys cannot, however writable it claims to be.
-func (c *Connector) connectToPrimary(ctx context.Context, cfg *config.Postgres) (*session, error) {
+func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 	raceCtx, endRace := context.WithCancel(ctx)
 	defer endRace()
 	var (
@@ -112,7 +111,7 @@ func (c *Connector) connectToPrimary(ctx context.Context, cfg *config.Postgres) 
 	for i, host := range c.hosts {
 		attempts.Go(func() {
 			for raceCtx.Err() == nil {
-				s := &session{Connector: c, cfg: cfg, host: host.Copy(), nonce: nonce, slot: formatSlotName(cfg.Name, c.env.Self.Name), schema: catalog.QuoteName(cfg.Name)}
+				s := &session{Connector: c, host: host.Copy(), nonce: nonce, slot: formatSlotName(c.cfg.Name, c.env.Self.Name), schema: catalog.QuoteName(c.cfg.Name)}
 				err := s.connect(raceCtx)
 				mutex.Lock()
 				if err == nil && winner == nil {

@@ -33,6 +33,7 @@ const (
 type Connector struct {
 	*storage.Store
 	env     *environment.Environment
+	cfg     *config.Postgres
 	hosts   []*pgx.ConnConfig
 	metrics metrics
 
@@ -57,12 +58,14 @@ type metrics struct {
 }
 
 // Open opens the connector in env.DataDirectory and registers its service. url may list several hosts.
-func Open(env *environment.Environment, url string) (*Connector, error) {
+// cfg holds for the connector's lifetime: a live change could not repair a mapping that stops the stream,
+// because the settings travel in that stream.
+func Open(env *environment.Environment, cfg *config.Postgres, url string) (*Connector, error) {
 	hosts, err := ParseHosts(url)
 	if err != nil {
 		return nil, err
 	}
-	c := &Connector{env: env, hosts: hosts, streaming: watch.NewValue[*session](nil)}
+	c := &Connector{env: env, cfg: cfg, hosts: hosts, streaming: watch.NewValue[*session](nil)}
 	directory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-rows")
 	if c.Store, err = storage.Open(storage.Options{FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes}); err != nil {
 		return nil, err
@@ -86,7 +89,7 @@ func Open(env *environment.Environment, url string) (*Connector, error) {
 func (c *Connector) Run(ctx context.Context) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		before := c.GetTracker().Load().Newest
-		err := c.followConfiguration(ctx)
+		err := c.runSession(ctx)
 		if ctx.Err() != nil || c.GetFailure() != nil {
 			return c.Close()
 		}
@@ -99,41 +102,40 @@ func (c *Connector) Run(ctx context.Context) error {
 	}
 }
 
-// followConfiguration runs one session, until it fails or its part of the configuration changes.
-func (c *Connector) followConfiguration(ctx context.Context) error {
-	cfg := c.env.Config.Load().Postgres
-	if cfg == nil {
-		watch.Sleep(ctx, time.Second)
-		return errors.New("the configuration has no postgres section")
+func (c *Connector) runSession(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-c.Failed():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	s, err := c.connectToPrimary(ctx)
+	if err != nil {
+		return err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() { cancel(c.waitForInterruption(ctx, cfg)) }()
-	s, err := c.connectToPrimary(ctx, cfg)
-	if err == nil {
-		defer s.close()
-		err = s.run(ctx)
-	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
+	defer s.close()
+	return s.run(ctx)
 }
 
-func (c *Connector) waitForInterruption(ctx context.Context, cfg *config.Postgres) error {
-	for {
-		current, changed := c.env.Config.Watch()
-		if !reflect.DeepEqual(current.Postgres, cfg) {
-			return errors.New("the postgres section of the configuration has changed")
-		}
-		select {
-		case <-changed:
-		case <-c.Failed():
-			return c.GetFailure()
-		case <-ctx.Done():
-			return nil
+// CheckConfig refuses a configuration whose mapping the connector does not stream. Unless isForced, it
+// also refuses a new table while a node may still call its rows absent within the table's budget.
+func (c *Connector) CheckConfig(previous, next *config.Config, isForced bool) error {
+	if !reflect.DeepEqual(next.Postgres, c.cfg) {
+		return errors.New("source nodes read the postgres section when they start; restart each with this file as its --config, and then apply it")
+	}
+	var streamedFor time.Duration
+	if s := c.streaming.Load(); s != nil {
+		streamedFor = time.Since(s.streamingSince)
+	}
+	for _, table := range next.Tables {
+		if remaining := table.Path.Limits.Budget - streamedFor; table.View == nil && previous.FindTable([]byte(table.Name)) == nil && remaining > 0 && !isForced {
+			return fmt.Errorf("a lagging node could still report the rows of the new table %s as absent; apply again in %v, or pass --force", table.Name, remaining.Round(time.Second))
 		}
 	}
+	return nil
 }
 
 // setActivity states what the connector waits for, and logs it if it is new.

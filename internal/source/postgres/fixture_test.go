@@ -76,7 +76,7 @@ func (f *fixture) startConnector(name string) *runningConnector {
 		f.disks[name] = env.FileSystem
 	}
 	env.FileSystem = f.disks[name]
-	connector, err := Open(env, f.url)
+	connector, err := Open(env, f.cfg.Postgres, f.url)
 	require.NoError(f.t, err)
 	return &runningConnector{Connector: connector, f: f, stop: testenv.Serve(f.t, env, connector.Run)}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/source/postgres/catalog"
 )
 
@@ -24,7 +23,6 @@ const (
 // session is two connections to one run of one primary. Any error ends it.
 type session struct {
 	*Connector
-	cfg  *config.Postgres
 	host *pgx.ConnConfig
 	// nonce marks the session's own heartbeats.
 	nonce uint64
@@ -46,7 +44,8 @@ type session struct {
 	isLoaded bool
 	walEnd   pglogrepl.LSN
 	// known holds the checkpoints of this connector and its reachable peers when the session began.
-	known []*checkpoint
+	known          []*checkpoint
+	streamingSince time.Time
 }
 
 // invalidation says why no connector may continue from the snapshot with offset.

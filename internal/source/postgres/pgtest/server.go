@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// RequiredVariable, if set, turns the absence of PostgreSQL into a failure.
+	// RequiredVariable names an environment variable that turns the absence of PostgreSQL into a failure.
 	RequiredVariable = "FRESHPATH_REQUIRE_POSTGRES"
 	// WaitTimeout bounds every wait for a server or a connector.
 	WaitTimeout  = 60 * time.Second
