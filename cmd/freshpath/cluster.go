@@ -29,6 +29,7 @@ type clusterUpCommand struct {
 	BasePort int    `default:"7001" help:"First port; 0 finds free ones."`
 	Faults   bool   `help:"Allow 'freshpath fault'."`
 	shapeFlags
+	postgresFlag
 	RoundTrips   []time.Duration `help:"Round-trip times to add between the regions r1-r2, r1-r3, r2-r3, ..., such as 30ms,60ms,80ms." placeholder:"DURATION"`
 	ReadyTimeout time.Duration   `default:"3m" help:"How long the cluster may take to become ready."`
 	diagnosticFlags
@@ -39,7 +40,7 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Directory: c.Dir, Shape: c.getShape(), BasePort: c.BasePort, ConfigFile: c.Config,
 		AllowsFaults: c.Faults, RoundTrips: c.RoundTrips, ReadyTimeout: c.ReadyTimeout,
-		NodeArguments: c.formatArguments(), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		NodeArguments: c.formatArguments(), NodeEnvironment: c.formatEnvironment(), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		return nil

@@ -44,6 +44,7 @@ type commands struct {
 	Source   sourceCommand   `cmd:"" help:"Operate the source."`
 	Config   configCommand   `cmd:"" help:"Check, show and apply the configuration."`
 	Topology topologyCommand `cmd:"" help:"Generate, show and change the list of nodes."`
+	Postgres postgresCommand `cmd:"" help:"Prepare a PostgreSQL database as the source."`
 	Version  versionCommand  `cmd:"" help:"Print the version."`
 }
 

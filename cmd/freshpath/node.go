@@ -68,6 +68,7 @@ type nodeCommand struct {
 	// `topology apply`; turn it on, on every node, only for that move (journal/control-plane.md).
 	ForceTopology bool `help:"Let the topology file replace a stored topology of a lower version."`
 	joinFlags
+	postgresFlag
 	diagnosticFlags
 	// `cluster up` sets these two.
 	FaultDir      string `hidden:""`
@@ -97,7 +98,7 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 	defer cancel()
 	options := node.Options{
 		Name: c.Name, ListenHost: c.ListenHost, RequiresLoopback: c.ListenHost == "", ForcesTopology: c.ForceTopology,
-		ServesProfiles: c.Pprof, Logger: c.newLogger(), Metrics: prometheus.NewRegistry(),
+		PostgresURL: c.Postgres, ServesProfiles: c.Pprof, Logger: c.newLogger(), Metrics: prometheus.NewRegistry(),
 	}
 	self, err := c.loadFiles(&options)
 	if err != nil {

@@ -95,7 +95,7 @@ func parsePostgres(field yamlfile.Field, tables []*Table) *Postgres {
 
 func parsePostgresTable(field yamlfile.Field) PostgresTable {
 	fields := field.GetMapping("from", "key", "columns", "value")
-	table := PostgresTable{From: fields["from"].ParseString()}
+	table := PostgresTable{From: fields["from"].Require().ParseString()}
 	table.KeyLiterals, table.KeyColumns = parseKeyTemplate(fields["key"])
 	for _, item := range fields["columns"].ListItems() {
 		column := item.ParseString()

@@ -49,7 +49,9 @@ type Options struct {
 	RoundTrips []time.Duration
 	// NodeArguments are further flags of every `freshpath node`.
 	NodeArguments []string
-	ReadyTimeout  time.Duration
+	// NodeEnvironment holds further NAME=value variables of every node.
+	NodeEnvironment []string
+	ReadyTimeout    time.Duration
 	// Executable is the freshpath binary. The default is the running one.
 	Executable string
 	// Logger receives the exits of nodes and the faults. The default discards them.
@@ -141,6 +143,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.launcher, err = newLauncher(c.options.Executable, len(nodes), c.options.Logger); err != nil {
 		return err
 	}
+	c.launcher.environment = append(c.launcher.environment, c.options.NodeEnvironment...)
 	for _, node := range nodes {
 		if err := cmp.Or(ctx.Err(), c.startNode(node.Name)); err != nil {
 			return err

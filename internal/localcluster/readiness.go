@@ -147,7 +147,7 @@ func (c *Cluster) probeCache(ctx context.Context, cache topology.Node) error {
 	defer func() { _ = client.Close() }()
 	keySuffix := findProbeSuffix(cache.Slots)
 	for _, table := range c.directory.config.Tables {
-		if table.View == nil {
+		if table.View == nil && c.directory.config.Postgres == nil {
 			// Deleting a key on the condition that it is absent cannot change any row.
 			key := table.Name + keySuffix
 			if err := client.Do(ctx, "FCOMMIT", "IFVERSION", key, 0, "DEL", key).Err(); err != nil && !redis.HasErrorPrefix(err, "CONFLICT") {

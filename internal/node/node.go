@@ -52,6 +52,8 @@ type Options struct {
 	RequiresLoopback bool
 	// Config defaults to config.Default.
 	Config *config.Config
+	// PostgresURL locates the database of a source node whose configuration has a postgres section.
+	PostgresURL string
 	// VolatileDirectory is environment.Environment.VolatileDirectory. It is created if it is set.
 	VolatileDirectory string
 	// ListenHost replaces the host of the node's own addresses when it listens.

@@ -30,7 +30,7 @@ func (n *node) startRole() (err error) {
 	started := &startedRole{routes: n.newCommonRoutes()}
 	switch n.env.Self.Role {
 	case topology.RoleSource:
-		started.role, err = source.New(n.env)
+		started.role, err = n.newSource()
 	case topology.RoleReplica:
 		started.role, err = replica.New(n.env)
 	case topology.RoleView:

@@ -88,6 +88,9 @@ func (a *Authority) applyChange(ctx context.Context, change *Change) error {
 	if err != nil || change.isEmpty() && a.stored.Covers(next.GetVersions()) {
 		return err
 	}
+	if err := a.checkDatabase(current, next, change.IsForced); err != nil {
+		return err
+	}
 	// A Change without effect is written too, because only a commit proves that this member still leads.
 	if err := a.writeRow(ctx, next); err != nil {
 		return err

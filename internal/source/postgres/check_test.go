@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -28,7 +27,7 @@ func TestPrintedSQLCompletesTheSetup(t *testing.T) {
 	server.Start()
 	findings, err := Check(t.Context(), f.url, f.cfg.Postgres, 2)
 	require.NoError(t, err)
-	require.False(t, slices.ContainsFunc(findings, func(finding catalog.Finding) bool { return !finding.IsWarning }), "%v", findings)
+	require.False(t, catalog.HasError(findings), "%v", findings)
 	require.Contains(t, catalog.FormatScript(findings), "PostgreSQL's own promise for one disk")
 	c.requireRows("price:a", "1")
 	server.Execute(`UPDATE "Shop".prices SET sku = 'b'`)

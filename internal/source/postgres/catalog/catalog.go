@@ -131,6 +131,11 @@ func (c *Catalog) GetError() error {
 	return fmt.Errorf("%s (`freshpath postgres check` prints the missing SQL)", strings.Join(problems, "; "))
 }
 
+// HasError reports whether any of findings keeps the connector from running.
+func HasError(findings []Finding) bool {
+	return slices.ContainsFunc(findings, func(finding Finding) bool { return !finding.IsWarning })
+}
+
 // FormatScript returns findings as a script for psql, with each problem as a comment.
 func FormatScript(findings []Finding) string {
 	var script strings.Builder
