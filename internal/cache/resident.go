@@ -22,7 +22,7 @@ type readState struct {
 	// tables holds the tables that the current pass has met.
 	tables     []tableState
 	valueBytes int
-	hashes     [entrytable.PrefetchCount]uint64
+	cursors    [entrytable.PrefetchCount]uint64
 }
 
 func (c *Cache) beginRead(batch *lookup.Batch) *readState {
@@ -53,7 +53,7 @@ func (r *readState) endPass() {
 // item invalid and returns nil.
 func (r *readState) findTableState(item *lookup.Item) *tableState {
 	for i := range r.tables {
-		if prefix := r.tables[i].route.keyPrefix; len(item.Key) >= len(prefix) && string(item.Key[:len(prefix)]) == prefix && len(item.Key) <= keyspace.MaxKeyBytes {
+		if r.tables[i].keyPrefix.HasKey(item.Key) {
 			return &r.tables[i]
 		}
 	}
@@ -83,46 +83,63 @@ func (r *readState) readEntry(state *tableState, item *lookup.Item, hash uint64)
 func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
 	r := c.beginRead(batch)
 	isComplete = true
-	for items := range slices.Chunk(batch.Items, entrytable.PrefetchCount) {
-		for i := range items {
-			r.hashes[i] = entrytable.ComputeHash(items[i].Key)
-		}
-		if len(items) > 1 {
-			r.layout.store.table.Prefetch(r.hashes[:len(items)])
-		}
-		for i := range items {
-			if items[i].State == lookup.StatePending && !r.readResidentItem(&items[i], r.hashes[i]) {
-				isComplete = false
-			}
-		}
+	for items := range slices.Chunk(batch.Items, len(r.cursors)) {
+		isComplete = r.readResidentItems(items) && isComplete
 	}
 	c.endRead(r)
 	return isComplete
 }
 
-// readResidentItem reports whether item has its outcome.
-func (r *readState) readResidentItem(item *lookup.Item, hash uint64) bool {
-	state := r.findTableState(item)
-	if state == nil {
-		return true
+// readResidentItems reports whether each of up to entrytable.PrefetchCount items has its outcome.
+func (r *readState) readResidentItems(items []lookup.Item) (isComplete bool) {
+	table, cursors := r.layout.store.table, r.cursors[:len(items)]
+	for i := range items {
+		cursors[i] = entrytable.ComputeHash(items[i].Key)
 	}
-	if r.valueBytes > keyspace.MaxReadBytes {
-		item.Refuse(oversizeReason)
-		return true
-	}
-	isResident := r.readEntry(state, item, hash)
-	if state.isComplete(item) {
-		state.hitCount++
-	} else {
-		state.missCount++
-		task := keyTask{item: item, hasValue: isResident}
-		if !isResident && !r.layout.holdsKey(item.Key) || r.selectStep(state, &task) != stepFinish {
-			item.Answer = lookup.Answer{}
-			return false
+	table.Locate(cursors)
+	isComplete = true
+	var state *tableState
+	var entry entrytable.Entry
+	copyValue := r.batch.CopyBytes
+	for i := range items {
+		item := &items[i]
+		if item.State != lookup.StatePending {
+			continue
 		}
-		r.applyPolicy(state, &task)
+		if state == nil || !state.keyPrefix.HasKey(item.Key) {
+			if state = r.findTableState(item); state == nil {
+				continue
+			}
+		}
+		if r.valueBytes > keyspace.MaxReadBytes {
+			item.Refuse(oversizeReason)
+			continue
+		}
+		isResident := table.GetAt(cursors[i], item.Key, &entry, copyValue) && entry.Generation == state.generation
+		if isResident {
+			state.answerItem(item, &entry)
+		}
+		if item.State == lookup.StateAnswered && item.Moment >= state.onTargetMoment || state.isComplete(item) {
+			state.hitCount++
+		} else if !r.finishMiss(state, item, isResident) {
+			isComplete = false
+			continue
+		}
+		r.countValue(item)
 	}
-	r.countValue(item)
+	return isComplete
+}
+
+// finishMiss applies the policy to item if no step can improve its answer, or else leaves it pending
+// and returns false.
+func (r *readState) finishMiss(state *tableState, item *lookup.Item, isResident bool) bool {
+	state.missCount++
+	task := keyTask{item: item, hasValue: isResident}
+	if !isResident && !r.layout.holdsKey(item.Key) || r.selectStep(state, &task) != stepFinish {
+		item.Answer = lookup.Answer{}
+		return false
+	}
+	r.applyPolicy(state, &task)
 	return true
 }
 

@@ -1,11 +1,13 @@
 package cache
 
 import (
+	"math"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/cache/entrytable"
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
 )
 
@@ -35,13 +37,16 @@ func (d *dataset) loadCoverage(table []byte) coverage {
 
 // tableState is what one pass over a batch knows about one table.
 type tableState struct {
-	route *tableRoute
+	route     *tableRoute
+	keyPrefix keyspace.TablePrefix
 	coverage
 	base, windowBase freshness.Watermark
 	now              clock.Time
 	limits           freshness.Limits
 	// targetAge is the largest age of an answer that needs no further work.
-	targetAge           time.Duration
+	targetAge time.Duration
+	// No moment from onTargetMoment on exceeds targetAge. It saves computing the age of each hit.
+	onTargetMoment      freshness.Moment
 	hitCount, missCount uint64
 	// refusal is the reason that was last formatted, which most keys of a lagging table share.
 	refusal refusal
@@ -49,12 +54,16 @@ type tableState struct {
 
 func (s *tableState) load(route *tableRoute, batch *lookup.Batch, now clock.Time) {
 	*s = tableState{route: route, now: now, limits: route.Path.Limits.TightenBudget(batch.Budget)}
+	s.keyPrefix = keyspace.NewTablePrefix(route.keyPrefix)
 	s.targetAge = s.limits.Budget - s.limits.ComputeReserve(batch.Reserve) - min(s.limits.Budget/16, maxAgeMargin)
 	s.setCoverage(route.dataset.loadCoverage(route.name))
 }
 
 func (s *tableState) setCoverage(loaded coverage) {
 	s.coverage, s.base = loaded, loaded.progress.SelectBase(s.now, s.limits.Budget)
+	if s.onTargetMoment = math.MaxUint64; s.isOnTarget(s.base.Moment) {
+		s.onTargetMoment = s.base.Moment
+	}
 	if loaded.window != nil {
 		s.windowBase = loaded.windowProgress.SelectBase(s.now, s.limits.Budget)
 	}

@@ -1,6 +1,7 @@
 package keyspace
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,17 @@ func TestGetPartCoversRangeWithoutOverlap(t *testing.T) {
 func TestGetTable(t *testing.T) {
 	require.Equal(t, "price", string(GetTable([]byte("price:a:b"))))
 	require.Nil(t, GetTable([]byte("price")))
+}
+
+func TestTablePrefixAgreesWithGetTable(t *testing.T) {
+	names := []string{"a", "price", "prices", "price_7", "price_78", "price_789", "price_78x"}
+	for _, name := range names {
+		prefix := NewTablePrefix(name + ":")
+		for _, other := range names {
+			for _, rest := range []string{"", ":", ":1", ":12345678", "_:12345678", ":" + strings.Repeat("k", MaxKeyBytes)} {
+				key := []byte(other + rest)
+				require.Equal(t, string(GetTable(key)) == name && len(key) <= MaxKeyBytes, prefix.HasKey(key), "table=%s key=%.20s", name, key)
+			}
+		}
+	}
 }

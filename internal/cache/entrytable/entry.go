@@ -2,6 +2,7 @@ package entrytable
 
 import (
 	"encoding/binary"
+	"math"
 	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/freshness"
@@ -51,6 +52,8 @@ const (
 	headerBytes     = int(unsafe.Sizeof(header{}))
 	stampBytes      = 16
 	recordAlignment = 8
+	// maxReadBytes is the most that decodeRecord reads after a header.
+	maxReadBytes = math.MaxUint16 + maxPageBytes + stampBytes
 )
 
 func computeRecordBytes(key []byte, entry *Entry) int {
@@ -67,24 +70,26 @@ func (t *Table) getKey(offset int) []byte {
 	return t.records[offset+headerBytes:][:t.getHeader(offset).keyLength]
 }
 
-// decodeRecord sets entry, with a Value that aliases the table, if the record holds key. A reader can
-// see arbitrary bytes here, so the lengths are bounded; the mapping extends far enough past the last page.
+// decodeRecord reports whether the record holds key. If so, entry is set, with a Value that aliases the
+// table, and otherwise it is undefined. A reader can see arbitrary bytes here, so the lengths are
+// bounded; the mapping extends far enough past the last page.
 func (t *Table) decodeRecord(offset int, key []byte, entry *Entry) bool {
 	h := t.getHeader(offset)
-	valueStart, valueLength, flags := offset+headerBytes+len(key), int(h.valueLength), h.flags
-	if int(h.keyLength) != len(key) || valueLength > t.pageBytes || string(t.records[offset+headerBytes:valueStart]) != string(key) {
+	body, valueLength, flags := unsafe.Add(unsafe.Pointer(h), headerBytes), int(h.valueLength), h.flags
+	if int(h.keyLength) != len(key) || valueLength > t.pageBytes {
 		return false
 	}
-	entry.Value = t.records[valueStart : valueStart+valueLength]
+	record := (*[maxReadBytes]byte)(body)
+	entry.Value = record[len(key) : len(key)+valueLength]
 	entry.ValidFrom, entry.Generation = h.validFrom, h.generation
 	entry.Found, entry.IsSuperseded = flags&flagFound != 0, flags&flagSuperseded != 0
 	entry.AsOf, entry.Moment = 0, freshness.UnknownMoment
 	if flags&flagStamped != 0 {
-		stamp := t.records[valueStart+valueLength:]
+		stamp := record[len(key)+valueLength:]
 		entry.AsOf = freshness.CommitIndex(binary.NativeEndian.Uint64(stamp))
 		entry.Moment = freshness.Moment(binary.NativeEndian.Uint64(stamp[8:]))
 	}
-	return true
+	return string(record[:len(key)]) == string(key)
 }
 
 // encodeRecord overwrites a record whose recordBytes and flagMainQueue are already set.

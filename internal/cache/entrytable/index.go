@@ -16,8 +16,9 @@ const (
 	minIndexBitCount = 8
 	// maxProbeCount bounds the work that keys with colliding hashes cause. Further keys are not stored.
 	maxProbeCount = 1024
+	slotBytes     = 8
 	// indexBytesPerSlot counts a slot and its share of the ghost fingerprints.
-	indexBytesPerSlot = 9
+	indexBytesPerSlot = slotBytes + 1
 )
 
 func getOffset(slot uint64) int { return int(slot&offsetMask) * recordAlignment }
@@ -45,7 +46,7 @@ func newIndex(bitCount int) (*index, error) {
 	return &index{
 		memory:    memory,
 		slots:     getArray[atomic.Uint64](memory, 0, slotCount),
-		ghosts:    getArray[uint16](memory, slotCount*8, slotCount/2),
+		ghosts:    getArray[uint16](memory, slotCount*slotBytes, slotCount/2),
 		homeShift: uint8(tagBitCount - bitCount),
 	}, nil
 }

@@ -3,9 +3,10 @@ package entrytable
 import (
 	"runtime"
 	"sync/atomic"
+	"unsafe"
 )
 
-// PrefetchCount is the number of lookups whose cache misses Prefetch overlaps.
+// PrefetchCount is the number of lookups whose cache misses Locate overlaps.
 const PrefetchCount = 32
 
 // maxReadAttempts bounds the retries of a reader whose stripe is being written.
@@ -15,6 +16,12 @@ const maxReadAttempts = 64
 // that races with the writer. copyValue can run more than once, and must not retain its argument.
 func (t *Table) Get(hash uint64, key []byte, entry *Entry, copyValue func([]byte) []byte) bool {
 	tag := t.computeTag(hash)
+	return t.GetAt(tag<<tagShift|uint64(t.index.Load().getHome(tag)), key, entry, copyValue)
+}
+
+// GetAt is Get with a cursor from Locate: a tag, and a guess of the slot's position.
+func (t *Table) GetAt(cursor uint64, key []byte, entry *Entry, copyValue func([]byte) []byte) bool {
+	tag := cursor >> tagShift
 	sequence := &t.sequences[tag%stripeCount]
 	for range maxReadAttempts {
 		before := sequence.Load()
@@ -23,9 +30,12 @@ func (t *Table) Get(hash uint64, key []byte, entry *Entry, copyValue func([]byte
 		}
 		// An index that is replaced after this load is still right for every stripe that has not changed.
 		current := t.index.Load()
-		position, slot := t.findEntry(current, tag, key, entry)
-		if slot == 0 {
-			return false
+		position := int(cursor) & (len(current.slots) - 1)
+		slot := current.slots[position].Load()
+		if slot>>tagShift != tag || !t.decodeRecord(getOffset(slot), key, entry) {
+			if position, slot = t.findEntry(current, tag, key, entry); slot == 0 {
+				return false
+			}
 		}
 		entry.Value = copyValue(entry.Value)
 		orderEarlierLoads()
@@ -62,30 +72,33 @@ func (t *Table) findEntry(current *index, tag uint64, key []byte, entry *Entry) 
 	}
 }
 
-// Prefetch loads the slots, and then the records, of up to PrefetchCount hashes into the processor's
-// cache. The loads of each stage are independent, so their misses overlap.
-func (t *Table) Prefetch(hashes []uint64) {
+// Locate replaces each of up to PrefetchCount hashes by its cursor for GetAt. Meanwhile it starts to
+// load their slots, and then their records, into the processor's cache, so that the misses overlap.
+func (t *Table) Locate(hashes []uint64) {
 	current := t.index.Load()
-	var offsets [PrefetchCount]int
-	for _, hash := range hashes {
-		current.slots[current.getHome(t.computeTag(hash))].Load()
-	}
+	slots, mask := current.slots, len(current.slots)-1
+	var offsetArray [PrefetchCount]int
+	offsets := offsetArray[:len(hashes)]
 	for i, hash := range hashes {
 		tag := t.computeTag(hash)
-		position := current.getHome(tag)
-		slot := current.slots[position].Load()
-		for slot != 0 && slot>>tagShift != tag {
-			position = current.getNext(position)
-			slot = current.slots[position].Load()
+		hashes[i], offsets[i] = tag, current.getHome(tag)*slotBytes
+	}
+	prefetchLines(unsafe.Pointer(&slots[0]), offsets)
+	for i, tag := range hashes {
+		position := offsets[i] / slotBytes
+		slot := slots[position].Load()
+		for slot>>tagShift != tag && slot != 0 {
+			position = (position + 1) & mask
+			slot = slots[position].Load()
 		}
-		offsets[i] = getOffset(slot)
+		hashes[i] = tag<<tagShift | uint64(position)
+		prefetchRecord(unsafe.Pointer(t.getHeader(getOffset(slot))))
 	}
-	var sum byte
-	for _, offset := range offsets[:len(hashes)] {
-		record := t.records[offset : offset+2*cacheLineBytes+1]
-		sum += record[0] + record[cacheLineBytes] + record[2*cacheLineBytes]
-	}
-	runtime.KeepAlive(sum)
 	runtime.KeepAlive(current)
-	runtime.KeepAlive(t)
+}
+
+// Prefetch is Locate for a caller that goes on to use the hashes.
+func (t *Table) Prefetch(hashes []uint64) {
+	var cursors [PrefetchCount]uint64
+	t.Locate(cursors[:copy(cursors[:], hashes)])
 }

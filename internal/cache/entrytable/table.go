@@ -29,7 +29,7 @@ const (
 // ComputeHash returns the hash that the methods of Table take beside a key.
 func ComputeHash(key []byte) uint64 { return change.ComputeKeyHash(key) }
 
-// Table maps keys to entries. Get, Prefetch and GetStatistics are safe at any time. The caller
+// Table maps keys to entries. Get, GetAt, Locate, Prefetch and GetStatistics are safe at any time. The caller
 // serializes all other methods.
 type Table struct {
 	memory    *mapping
@@ -61,7 +61,7 @@ func New(maxBytes int64) (*Table, error) {
 		return nil, err
 	}
 	t.index.Store(firstIndex)
-	if t.memory, err = newMapping(t.maxBytes+t.pageBytes+headerBytes+math.MaxUint16+stampBytes, smallPageBytes); err != nil {
+	if t.memory, err = newMapping(t.maxBytes+headerBytes+maxReadBytes, smallPageBytes); err != nil {
 		return nil, err
 	}
 	t.records = t.memory.bytes

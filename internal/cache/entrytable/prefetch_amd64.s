@@ -1,0 +1,27 @@
+#include "textflag.h"
+
+// func prefetchLines(base unsafe.Pointer, offsets []int)
+TEXT ·prefetchLines(SB), NOSPLIT, $0-32
+	MOVQ base+0(FP), AX
+	MOVQ offsets_base+8(FP), SI
+	MOVQ offsets_len+16(FP), CX
+	JMP  test
+
+next:
+	MOVQ       (SI), DX
+	PREFETCHT0 (AX)(DX*1)
+	ADDQ       $8, SI
+
+test:
+	DECQ CX
+	JGE  next
+	RET
+
+// func prefetchRecord(address unsafe.Pointer)
+TEXT ·prefetchRecord(SB), NOSPLIT, $0-8
+	MOVQ       address+0(FP), AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 64(AX)
+	PREFETCHT0 128(AX)
+	PREFETCHT0 144(AX)
+	RET

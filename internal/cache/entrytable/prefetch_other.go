@@ -1,0 +1,8 @@
+//go:build !amd64 && !arm64
+
+package entrytable
+
+import "unsafe"
+
+func prefetchLines(unsafe.Pointer, []int) {}
+func prefetchRecord(unsafe.Pointer)       {}
