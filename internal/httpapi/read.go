@@ -49,7 +49,11 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 	a.countKeys(table.Path, status, 1)
 	w.Header().Set(headerStatus, status.String())
 	if status == freshness.StatusRefused {
-		return &failure{status: http.StatusServiceUnavailable, Code: codeStale, Message: answer.DescribeRefusal(age) + " path=" + table.Path.Name}
+		message := answer.DescribeRefusal(age)
+		if !strings.Contains(message, " path=") {
+			message += " path=" + table.Path.Name
+		}
+		return &failure{status: http.StatusServiceUnavailable, Code: codeStale, Message: message}
 	}
 	setMetadata(w.Header(), answer, age)
 	if seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve); status == freshness.StatusFresh && seconds > 0 {

@@ -10,10 +10,13 @@ import (
 	"github.com/betterfield/freshpath/internal/keyspace"
 )
 
-const statusCount = 3
+const (
+	statusCount      = 3
+	maxScannedTables = 8
+)
 
 // pathID identifies a path name for the life of a Server, across configurations.
-type pathID int
+type pathID int32
 
 // catalog is what the hot path needs of one configuration. It is immutable.
 type catalog struct {
@@ -25,11 +28,16 @@ type catalog struct {
 	keyCounters [][statusCount]prometheus.Counter
 }
 
+// keyRoute is what a reply needs to know of a key's table.
+type keyRoute struct {
+	path   pathID
+	isView bool
+}
+
 type tableEntry struct {
-	keyPrefix     string
-	path          pathID
+	keyPrefix keyspace.TablePrefix
+	keyRoute
 	affectedPaths []pathID
-	isView        bool
 }
 
 // loadCatalog returns the catalog of the current configuration.
@@ -57,7 +65,7 @@ func newCatalog(cfg *config.Config, previous *catalog, keyCounters *prometheus.C
 		c.pathNames, c.keyCounters = append(c.pathNames, path.Name), append(c.keyCounters, counters)
 	}
 	for _, table := range cfg.Tables {
-		entry := tableEntry{keyPrefix: table.Name + ":", path: c.getPathID(table.Path), isView: table.View != nil}
+		entry := tableEntry{keyPrefix: keyspace.NewTablePrefix(table.Name + ":"), keyRoute: keyRoute{path: c.getPathID(table.Path), isView: table.View != nil}}
 		for _, path := range table.AffectedPaths {
 			entry.affectedPaths = append(entry.affectedPaths, c.getPathID(path))
 		}
@@ -70,9 +78,18 @@ func (c *catalog) getPathID(path *config.Path) pathID {
 	return pathID(slices.Index(c.pathNames, path.Name))
 }
 
-// hasKey is a cheaper test than config.Config.ResolveKey, for the table of the previous key.
-func (t *tableEntry) hasKey(key []byte) bool {
-	return len(key) >= len(t.keyPrefix) && len(key) <= keyspace.MaxKeyBytes && string(key[:len(t.keyPrefix)]) == t.keyPrefix
+// findTable returns the table of key. The first tables are tested without a map lookup.
+func (c *catalog) findTable(key []byte) (*tableEntry, error) {
+	for i := range min(len(c.tables), maxScannedTables) {
+		if c.tables[i].keyPrefix.HasKey(key) {
+			return &c.tables[i], nil
+		}
+	}
+	table, err := c.config.ResolveKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return &c.tables[table.Index], nil
 }
 
 // pathFloors is a session: the lowest index that a GET may show, by pathID.

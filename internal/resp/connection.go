@@ -125,6 +125,15 @@ func (c *connection) ConsumeInput(byteCount int) error {
 	input.data = input.data[:len(input.data)+byteCount]
 	unparsed := input.data
 	for len(unparsed) > 0 && c.inputErr == nil {
+		// Runs of GET skip the command table, unless a transaction or tracking changes their replies.
+		if c.transaction == nil && c.tracking == trackingOff {
+			var length int
+			if input.arguments, length = c.parser.parseGets(unparsed, input.arguments[:0]); length > 0 {
+				c.addGets(input.arguments)
+				unparsed = unparsed[length:]
+				continue
+			}
+		}
 		arguments, length, err := c.parser.parseCommand(unparsed, input.arguments[:0])
 		input.arguments = arguments
 		if err != nil {

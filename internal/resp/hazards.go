@@ -43,8 +43,8 @@ func (h *hazards) recordRead(j *job, c *command, nextSequence uint64) {
 		h.keyReads, h.viewReads = map[uint64]uint64{}, map[pathID]uint64{}
 	}
 	for i := int(c.start); i < int(c.end); i++ {
-		if table := j.getTable(i); table.isView {
-			h.viewReads[table.path] = nextSequence
+		if route := j.routes[i]; route.isView {
+			h.viewReads[route.path] = nextSequence
 		} else {
 			h.keyReads[xxh3.Hash(j.batch.Items[i].Key)] = nextSequence
 		}

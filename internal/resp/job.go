@@ -52,10 +52,8 @@ type job struct {
 	literals []byte
 	writes   []*write
 	batch    lookup.Batch
-	// tableIndexes holds the index in catalog.tables of each batch item.
-	tableIndexes []int32
-	// lastTableIndex is a guess of the next key's table.
-	lastTableIndex int
+	// routes has an element for each batch item.
+	routes []keyRoute
 	// firstSequence numbers commands[0] among all commands of the connection.
 	firstSequence uint64
 	// startedAt is a reading taken after the resident keys were looked up.
@@ -89,7 +87,7 @@ func (j *job) release() {
 	clear(j.writes)
 	j.batch.Reset()
 	j.commands, j.literals, j.writes = j.commands[:0], j.literals[:0], j.writes[:0]
-	j.tableIndexes, j.keyStorage = j.tableIndexes[:0], j.keyStorage[:0]
+	j.routes, j.keyStorage = j.routes[:0], j.keyStorage[:0]
 	j.encodedCount, j.valueBytes, j.sizeCheck.isValid = 0, 0, false
 	jobPool.Put(j)
 }
@@ -101,11 +99,6 @@ func (j *job) addLiteral(reply string) {
 }
 
 func (j *job) getItems(c *command) []lookup.Item { return j.batch.Items[c.start:c.end] }
-
-// getTable returns the table of the batch item at itemIndex.
-func (j *job) getTable(itemIndex int) *tableEntry {
-	return &j.catalog.tables[j.tableIndexes[itemIndex]]
-}
 
 // retainKeys copies the keys out of the input buffer. They are kept apart from batch.Storage, so
 // that discardAnswers can free that.

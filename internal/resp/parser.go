@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/betterfield/freshpath/internal/keyspace"
@@ -43,6 +44,16 @@ func (p *parser) parseCommand(input []byte, arguments [][]byte) ([][]byte, int, 
 			return arguments, 0, describeLengthError(offset, "argument count", remainingCount, maxArgumentCount)
 		}
 	}
+	if !isResumed {
+		for ; remainingCount > 0; remainingCount-- {
+			start, end := findShortArgument(input[offset:])
+			if end == 0 {
+				break
+			}
+			arguments = append(arguments, input[offset+start:offset+end:offset+end])
+			offset += end + 2
+		}
+	}
 	for ; remainingCount > 0 && offset < len(input); remainingCount-- {
 		if input[offset] != '$' {
 			return arguments, 0, fmt.Errorf("expected '$', got %q", input[offset])
@@ -75,6 +86,46 @@ func (p *parser) parseCommand(input []byte, arguments [][]byte) ([][]byte, int, 
 		return p.parseCommand(input, arguments)
 	}
 	return arguments, offset, nil
+}
+
+// findShortArgument returns the bounds of a complete argument of under 100 bytes at the start of input.
+// end is zero for any other input.
+func findShortArgument(input []byte) (start, end int) {
+	if len(input) < 6 {
+		return 0, 0
+	}
+	if first, second := int(input[1]-'0'), int(input[2]-'0'); input[0] != '$' || first > 9 {
+		return 0, 0
+	} else if start, end = 4, 4+first; second <= 9 {
+		start, end = 5, 5+10*first+second
+	}
+	if end+2 > len(input) || !hasCRLF(input, start-2) || !hasCRLF(input, end) {
+		return 0, 0
+	}
+	return start, end
+}
+
+func hasCRLF(input []byte, offset int) bool {
+	return binary.LittleEndian.Uint16(input[offset:]) == '\r'|'\n'<<8
+}
+
+// parseGets appends the keys of the GET commands at the start of input, up to maxBatchedKeys, and
+// returns the length of those commands. It leaves an unusual or incomplete one to parseCommand.
+func (p *parser) parseGets(input []byte, keys [][]byte) ([][]byte, int) {
+	const header, lowerCase = "*2\r\n$3\r\n", 0x202020
+	rest := input
+	for p.resumeOffset == 0 && len(keys) < maxBatchedKeys && len(rest) > len(header+"get\r\n") && string(rest[:len(header)]) == header {
+		if binary.LittleEndian.Uint32(rest[len(header):])|lowerCase != 'g'|'e'<<8|'t'<<16|'\r'<<24 || rest[len(header+"get\r")] != '\n' {
+			break
+		}
+		argument := rest[len(header+"get\r\n"):]
+		start, end := findShortArgument(argument)
+		if end == 0 {
+			break
+		}
+		keys, rest = append(keys, argument[start:end:end]), argument[end+2:]
+	}
+	return keys, len(input) - len(rest)
 }
 
 // parseLength reads decimal digits and CRLF at offset, and returns the offset that follows them.

@@ -81,3 +81,19 @@ func FuzzParseFragmented(f *testing.F) {
 		require.Equal(t, expectedErr, actualErr)
 	})
 }
+
+// FuzzParseGets compares parseGets with parseCommand.
+func FuzzParseGets(f *testing.F) {
+	f.Add(encodeCommand("GET", "price:a") + encodeCommand("get", "") + encodeCommand("gEt", strings.Repeat("k", 99)) + encodeCommand("GET", strings.Repeat("k", 100)))
+	f.Add(encodeCommand("GET", "price:a") + encodeCommand("DEL", "price:a") + "*2\r\n$3\r\nGET\r\n$1\r\nab\r\n")
+	f.Fuzz(func(t *testing.T, input string) {
+		keys, length := new(parser).parseGets([]byte(input), nil)
+		// Single bytes take the general path through each command first.
+		commands, err := parseFragments(input[:length], 1)
+		require.NoError(t, err)
+		require.Len(t, commands, len(keys))
+		for i, command := range commands {
+			require.Equal(t, []string{"GET", string(keys[i])}, append([]string{strings.ToUpper(command[0])}, command[1:]...))
+		}
+	})
+}

@@ -4,12 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
-	"github.com/betterfield/freshpath/internal/lookup"
 )
 
 // maxBatchedKeys ends a job, so that its items stay in the processor's cache and in the pools.
@@ -81,30 +80,55 @@ func (c *connection) openReadJob(keyCount int, budget time.Duration, requiresFre
 	return j
 }
 
-// addRead adds all of keys, or none if one is invalid.
+// addRead adds one command with all of keys, or nothing if a key is invalid.
 func (j *job) addRead(added command, keys [][]byte, after freshness.CommitIndex, floors pathFloors) error {
 	if len(keys) > keyspace.MaxBatchKeys {
 		return fmt.Errorf("key_count=%d exceeds the limit of %d", len(keys), keyspace.MaxBatchKeys)
 	}
-	items, tableIndexes := j.batch.Items, j.tableIndexes
-	added.start = int32(len(items))
-	tableIndex := j.lastTableIndex
-	for _, key := range keys {
-		if tableIndex >= len(j.catalog.tables) || !j.catalog.tables[tableIndex].hasKey(key) {
-			table, err := j.catalog.config.ResolveKey(key)
-			if err != nil {
+	added.start = int32(len(j.batch.Items))
+	if err := j.addKeys(keys, after, floors); err != nil {
+		return err
+	}
+	added.end = int32(len(j.batch.Items))
+	j.commands = append(j.commands, added)
+	return nil
+}
+
+// addGets adds a GET command for each of keys.
+func (c *connection) addGets(keys [][]byte) {
+	j := c.openReadJob(len(keys), 0, true)
+	start := int32(len(j.batch.Items))
+	if j.addKeys(keys, 0, c.floorHints) == nil {
+		for i := range int32(len(keys)) {
+			j.commands = append(j.commands, command{kind: kindGet, isRESP3: c.isRESP3, start: start + i, end: start + i + 1})
+		}
+		return
+	}
+	for i := range keys {
+		if err := c.addSessionRead(kindGet, keys[i:i+1]); err != nil {
+			c.addError(err)
+		}
+	}
+}
+
+// addKeys adds an item for each of keys, or none if one is invalid.
+func (j *job) addKeys(keys [][]byte, after freshness.CommitIndex, floors pathFloors) (err error) {
+	start, end := len(j.batch.Items), len(j.batch.Items)+len(keys)
+	j.batch.Items, j.routes = slices.Grow(j.batch.Items, len(keys)), slices.Grow(j.routes, len(keys))
+	items, routes := j.batch.Items[start:end], j.routes[start:end]
+	clear(items)
+	var table *tableEntry
+	var floor freshness.CommitIndex
+	for i, key := range keys {
+		if table == nil || !table.keyPrefix.HasKey(key) {
+			if table, err = j.catalog.findTable(key); err != nil {
 				return err
 			}
-			tableIndex = table.Index
+			floor = max(after, floors.getFloor(table.path))
 		}
-		items = append(items, lookup.Item{})
-		item := &items[len(items)-1]
-		item.Key, item.Floor = key, max(after, floors.getFloor(j.catalog.tables[tableIndex].path))
-		tableIndexes = append(tableIndexes, int32(tableIndex))
+		items[i].Key, items[i].Floor, routes[i] = key, floor, table.keyRoute
 	}
-	added.end = int32(len(items))
-	j.batch.Items, j.tableIndexes, j.lastTableIndex = items, tableIndexes, tableIndex
-	j.commands = append(j.commands, added)
+	j.batch.Items, j.routes = j.batch.Items[:end], j.routes[:end]
 	return nil
 }
 
@@ -165,7 +189,12 @@ func parseIndex(name string, argument []byte) (freshness.CommitIndex, error) {
 }
 
 // parseUint accepts the decimal integers from 0 to math.MaxInt64.
-func parseUint(argument []byte) (uint64, bool) {
-	value, err := strconv.ParseUint(string(argument), 10, 63)
-	return value, err == nil
+func parseUint(argument []byte) (value uint64, ok bool) {
+	for _, character := range argument {
+		if character-'0' > 9 || value > math.MaxInt64/10 {
+			return 0, false
+		}
+		value = value*10 + uint64(character-'0')
+	}
+	return value, len(argument) > 0 && value <= math.MaxInt64
 }

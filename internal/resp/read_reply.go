@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
@@ -10,8 +11,14 @@ import (
 	"github.com/betterfield/freshpath/internal/lookup"
 )
 
-// label is the classification of the previous answer. Most answers of a batch share their watermark
-// and their limits, so it and its encoding are computed once for all of them.
+// pathOutput is the state of one path while the replies of a job are made.
+type pathOutput struct {
+	label
+	keyCounts [statusCount]int
+}
+
+// label is the classification of a path's previous answer. Most answers of a batch share their
+// watermark and their limits, so it and its encoding are computed once for all of them.
 type label struct {
 	moment freshness.Moment
 	limits freshness.Limits
@@ -22,119 +29,144 @@ type label struct {
 	asOf  freshness.CommitIndex
 }
 
-// classifyAnswer returns the status of answer at now, and leaves its age in o.label.
-func (o *outputBuffer) classifyAnswer(answer *lookup.Answer, now clock.Time, reserve time.Duration) freshness.Status {
-	if answer.State != lookup.StateAnswered {
-		return freshness.StatusRefused
-	}
-	if answer.Moment != o.label.moment || answer.Limits != o.label.limits {
-		o.updateLabel(answer, now, reserve)
-	}
-	return o.label.status
-}
-
-func (o *outputBuffer) updateLabel(answer *lookup.Answer, now clock.Time, reserve time.Duration) {
-	l := &o.label
+// updateLabel classifies answer, which is StateAnswered, at now.
+func (o *outputBuffer) updateLabel(l *label, answer *lookup.Answer, now clock.Time, reserve time.Duration) {
 	l.moment, l.limits, l.stamp = answer.Moment, answer.Limits, l.stamp[:0]
 	l.status, l.age = answer.Classify(now, reserve)
 	o.expiresAt = min(o.expiresAt, delivery.ComputeExpiry(now, l.status, l.age, l.limits, reserve))
 }
 
+// encodeGets makes the replies of the next GET commands, as far as they are fresh and at their floor.
+// It returns their number.
+func (w *replyWriter) encodeGets(j *job, now clock.Time) int {
+	commands := j.commands[j.encodedCount:]
+	run := commands[0]
+	for _, c := range commands[1:] {
+		if c.kind != kindGet || c.isRESP3 != run.isRESP3 {
+			break
+		}
+		run.end = c.end
+	}
+	return w.appendValues(j, &run, w.floors, now)
+}
+
 // encodeRead makes the reply of c, or leaves the output unchanged if keys must be read again.
 func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState {
 	output := w.output
-	start := len(output.data)
+	start, keyCount := len(output.data), int(c.end-c.start)
 	if c.kind == kindMGet || c.kind == kindFMGet {
-		output.data = appendNumber(output.data, '*', uint64(c.end-c.start))
+		output.data = appendNumber(output.data, '*', uint64(keyCount))
 	}
-	var isPlain bool
+	var freshCount int
 	if c.kind.isSessionRead() {
-		isPlain = w.appendValues(j, c, now)
-	} else {
-		isPlain = w.appendResults(j, c, now)
-	}
-	if !isPlain {
-		return w.finishIrregularRead(j, c, now, start)
-	}
-	for i := int(c.start); i < int(c.end); i++ {
-		path := j.getTable(i).path
-		output.keyCounts[path][freshness.StatusFresh]++
-		if shownIndex := getShownIndex(&j.batch.Items[i].Answer); c.kind.isSessionRead() && shownIndex > w.floors.getFloor(path) {
-			w.floors.raiseFloor(path, shownIndex)
+		// The keys of one command are concurrent, so each is checked against the floors from before it.
+		output.floors = append(output.floors[:0], w.floors...)
+		if freshCount = w.appendValues(j, c, output.floors, now); freshCount < keyCount {
+			copy(w.floors, output.floors)
+		} else if c.kind > kindMGet {
+			output.data = appendSummary(output.data, c.kind, j.getItems(c))
 		}
+	} else {
+		freshCount = w.appendResults(j, c, now)
 	}
-	return stateEncoded
+	if freshCount == keyCount {
+		return stateEncoded
+	}
+	for _, route := range j.routes[c.start:][:freshCount] {
+		output.paths[route.path].keyCounts[freshness.StatusFresh]--
+	}
+	return w.finishIrregularRead(j, c, now, start)
 }
 
-// appendValues appends the reply of a session read. It stops and reports false at a key that is not
-// fresh or is below the floor.
-func (w *replyWriter) appendValues(j *job, c *command, now clock.Time) bool {
-	output, foundCount := w.output, 0
-	data := output.data
-	for i := int(c.start); i < int(c.end); i++ {
-		answer := &j.batch.Items[i].Answer
-		switch {
-		case output.classifyAnswer(answer, now, j.batch.Reserve) != freshness.StatusFresh,
-			isBelowFloor(answer, w.floors.getFloor(j.getTable(i).path)):
-			return false
-		case c.kind > kindMGet:
-			if answer.Found {
-				foundCount++
+// appendValues adds the keys of a session read to the floors and the counts, and appends the values
+// of GET and MGET. It returns the number of keys before the first that is not fresh or is below
+// checkedFloors. A run of GET commands also ends when the output is full.
+func (w *replyWriter) appendValues(j *job, c *command, checkedFloors pathFloors, now clock.Time) (keyCount int) {
+	output, items := w.output, j.getItems(c)
+	data, routes := output.data, j.routes[c.start:c.end]
+	for ; keyCount < len(items); keyCount++ {
+		answer, id := &items[keyCount].Answer, routes[keyCount].path
+		if answer.State != lookup.StateAnswered || isBelowFloor(answer, checkedFloors[id]) || len(data) >= flushBytes && keyCount > 0 && c.kind == kindGet {
+			break
+		}
+		// An answer that is younger than a fresh one is fresh too, and expires later.
+		path := &output.paths[id]
+		if answer.Moment < path.moment || answer.Limits != path.limits || path.status != freshness.StatusFresh {
+			if output.updateLabel(&path.label, answer, now, j.batch.Reserve); path.status != freshness.StatusFresh {
+				break
 			}
+		}
+		path.keyCounts[freshness.StatusFresh]++
+		w.floors[id] = max(w.floors[id], getShownIndex(answer))
+		switch {
+		case c.kind > kindMGet:
 		case answer.Found:
 			data = appendBulk(data, answer.Value)
 		default:
 			data = appendNull(data, c.isRESP3)
 		}
 	}
-	switch {
-	case c.kind <= kindMGet:
-	case c.kind == kindExists:
-		data = appendNumber(data, ':', uint64(foundCount))
-	case c.kind == kindTrackedTTL:
-		data = append(data, ":0\r\n"...)
-	case foundCount > 0:
-		data = append(data, ":-1\r\n"...)
-	default:
-		data = append(data, ":-2\r\n"...)
-	}
 	output.data = data
-	return true
+	return keyCount
 }
 
-// appendResults appends the results of FGET or FMGET, and reports whether all are fresh. It stops
-// at a pending key.
-func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (areAllFresh bool) {
-	output, items := w.output, j.getItems(c)
-	data := output.data
-	areAllFresh = true
+// appendSummary appends the reply of EXISTS or TTL.
+func appendSummary(data []byte, kind commandKind, items []lookup.Item) []byte {
+	foundCount := 0
 	for i := range items {
-		answer := &items[i].Answer
-		switch output.classifyAnswer(answer, now, j.batch.Reserve) {
-		case freshness.StatusFresh:
-			data = append(data, "*6\r\n$5\r\nfresh\r\n"...)
-		case freshness.StatusDegraded:
-			data, areAllFresh = append(data, "*6\r\n$8\r\ndegraded\r\n"...), false
-		default:
-			if answer.State == lookup.StatePending {
-				return false
-			}
-			data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), answer.DescribeRefusal(output.label.age))
-			data, areAllFresh = append(data, ":0\r\n:0\r\n:0\r\n:0\r\n"...), false
+		if items[i].Found {
+			foundCount++
+		}
+	}
+	switch {
+	case kind == kindExists:
+		return appendNumber(data, ':', uint64(foundCount))
+	case kind == kindTrackedTTL:
+		return append(data, ":0\r\n"...)
+	case foundCount > 0:
+		return append(data, ":-1\r\n"...)
+	default:
+		return append(data, ":-2\r\n"...)
+	}
+}
+
+// appendResults appends the results of FGET or FMGET, up to a pending key. It counts and returns the
+// keys before the first that is not fresh.
+func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCount int) {
+	output, items := w.output, j.getItems(c)
+	data, routes := output.data, j.routes[c.start:c.end]
+	for i := range items {
+		answer, path := &items[i].Answer, &output.paths[routes[i].path]
+		if answer.State == lookup.StateAnswered && (answer.Moment != path.moment || answer.Limits != path.limits) {
+			output.updateLabel(&path.label, answer, now, j.batch.Reserve)
+		}
+		switch {
+		case answer.State == lookup.StatePending:
+			return freshCount
+		case answer.State != lookup.StateAnswered || path.status == freshness.StatusRefused:
+			data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), []byte(answer.DescribeRefusal(path.age)))
+			data = append(data, ":0\r\n:0\r\n:0\r\n:0\r\n"...)
 			continue
+		case path.status == freshness.StatusDegraded:
+			data = append(data, "*6\r\n$8\r\ndegraded\r\n"...)
+		default:
+			if data = append(data, "*6\r\n$5\r\nfresh\r\n"...); freshCount == i {
+				path.keyCounts[freshness.StatusFresh]++
+				freshCount++
+			}
 		}
 		if answer.Found {
 			data = appendBulk(data, answer.Value)
 		} else {
 			data = appendNull(data, c.isRESP3)
 		}
-		if len(output.label.stamp) == 0 || output.label.asOf != answer.AsOf {
-			output.label.encodeStamp(answer.AsOf)
+		if len(path.stamp) == 0 || path.asOf != answer.AsOf {
+			path.encodeStamp(answer.AsOf)
 		}
-		data = append(appendNumber(data, ':', uint64(answer.Version)), output.label.stamp...)
+		data = append(appendNumber(data, ':', uint64(answer.Version)), path.stamp...)
 	}
 	output.data = data
-	return areAllFresh
+	return freshCount
 }
 
 func (l *label) encodeStamp(asOf freshness.CommitIndex) {
@@ -153,7 +185,7 @@ func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, st
 		item := &j.batch.Items[i]
 		var floor freshness.CommitIndex
 		if c.kind.isSessionRead() {
-			floor = w.floors.getFloor(j.getTable(i).path)
+			floor = w.floors.getFloor(j.routes[i].path)
 		}
 		if j.needsRepeat(c, item, floor, now) {
 			output.data = output.data[:start]
@@ -164,8 +196,12 @@ func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, st
 		case item.State == lookup.StateInvalid:
 			failure = appendError(nil, "ERR", item.Reason)
 		case status != freshness.StatusFresh && c.kind.isSessionRead():
-			pathName := j.catalog.pathNames[j.getTable(i).path]
-			failure = appendError(nil, "STALE", fmt.Sprintf("%s key=%.80q path=%s", item.DescribeRefusal(age), item.Key, pathName))
+			reason := item.DescribeRefusal(age)
+			message := fmt.Sprintf("%s key=%.80q", reason, item.Key)
+			if !strings.Contains(reason, " path=") {
+				message += " path=" + j.catalog.pathNames[j.routes[i].path]
+			}
+			failure = appendError(nil, "STALE", message)
 		}
 	}
 	if failure != nil {
@@ -176,7 +212,7 @@ func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, st
 		if failure == nil {
 			status, _ = j.batch.Items[i].Classify(now, j.batch.Reserve)
 		}
-		output.keyCounts[j.getTable(i).path][status]++
+		output.paths[j.routes[i].path].keyCounts[status]++
 	}
 	return stateEncoded
 }

@@ -135,7 +135,7 @@ func (r *repeater) collectCommand(j *job, c *command, floors *pathFloors, now cl
 		item := &j.batch.Items[i]
 		floor := item.Floor
 		if c.kind.isSessionRead() {
-			floor = floors.getFloor(j.getTable(i).path)
+			floor = floors.getFloor(j.routes[i].path)
 		}
 		if j.needsRepeat(c, item, floor, now) {
 			r.batch.AddKey(item.Key, floor)
@@ -150,7 +150,7 @@ func (r *repeater) collectCommand(j *job, c *command, floors *pathFloors, now cl
 // raiseFloors adds what the session read c shows to floors.
 func (j *job) raiseFloors(c *command, floors *pathFloors) {
 	for i := int(c.start); i < int(c.end); i++ {
-		path := j.getTable(i).path
+		path := j.routes[i].path
 		if shownIndex := getShownIndex(&j.batch.Items[i].Answer); shownIndex > floors.getFloor(path) {
 			floors.raiseFloor(path, shownIndex)
 		}

@@ -57,11 +57,11 @@ func (c *connection) addWrite(w *write) {
 
 // addAffectedPaths returns the union of paths and those that a write of key affects.
 func (c *catalog) addAffectedPaths(paths []pathID, key []byte) []pathID {
-	table, err := c.config.ResolveKey(key)
+	table, err := c.findTable(key)
 	if err != nil {
 		return paths
 	}
-	affectedPaths := c.tables[table.Index].affectedPaths
+	affectedPaths := table.affectedPaths
 	if paths == nil {
 		return slices.Clip(affectedPaths)
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/delivery"
-	"github.com/betterfield/freshpath/internal/freshness"
 )
 
 // flushBytes is the output after which a write is made. Later replies get a later clock reading.
@@ -29,9 +28,10 @@ type outputBuffer struct {
 	data         []byte
 	writtenCount int
 	expiresAt    clock.Time
-	label        label
-	// keyCounts is indexed by pathID and status.
-	keyCounts [][statusCount]int
+	// paths is indexed by pathID.
+	paths []pathOutput
+	// floors holds those from before the current command.
+	floors pathFloors
 }
 
 var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
@@ -98,9 +98,13 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 		w.output.data, w.output.writtenCount, w.output.expiresAt = w.output.data[:0], 0, delivery.NoExpiry
 	}
 	output := w.output
-	output.label.moment, output.label.limits = freshness.UnknownMoment, freshness.Limits{Budget: -1}
-	for len(output.keyCounts) < len(j.catalog.keyCounters) {
-		output.keyCounts = append(output.keyCounts, [statusCount]int{})
+	pathCount := len(j.catalog.pathNames)
+	w.floors.raiseFloor(pathID(pathCount-1), 0)
+	for len(output.paths) < pathCount {
+		output.paths = append(output.paths, pathOutput{})
+	}
+	for i := range output.paths[:pathCount] {
+		output.paths[i].limits.Budget = -1 // No answer matches the label.
 	}
 	for state == stateEncoded && j.encodedCount < len(j.commands) {
 		switch c := &j.commands[j.encodedCount]; {
@@ -113,6 +117,12 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 		case isReading:
 			state = stateWaiting
 		default:
+			if c.kind == kindGet {
+				if count := w.encodeGets(j, now); count > 0 {
+					j.encodedCount += count
+					continue
+				}
+			}
 			state = w.encodeRead(j, c, now)
 		}
 		if state == stateEncoded {
@@ -137,7 +147,7 @@ func (w *replyWriter) encodeWrite(pending *write, isRESP3 bool) encodeState {
 // publishKeyCounts touches the shared counters once per job, not once per key.
 func (o *outputBuffer) publishKeyCounts(current *catalog) {
 	for path := range current.keyCounters {
-		counts := &o.keyCounts[path]
+		counts := &o.paths[path].keyCounts
 		if *counts == [statusCount]int{} {
 			continue
 		}
