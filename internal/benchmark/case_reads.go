@@ -24,7 +24,8 @@ type datasetFlags struct {
 
 // peerFlags select the servers beside freshpath.
 type peerFlags struct {
-	Peers []string `default:"valkey,redis,memcached" enum:"valkey,redis,memcached" help:"Peers to compare with."`
+	Peers    []string `default:"valkey,redis,memcached" enum:"valkey,redis,memcached" help:"Peers to compare with."`
+	Baseline string   `help:"Another freshpath binary to compare with." type:"existingfile"`
 }
 
 type readsCase struct {
@@ -42,7 +43,7 @@ func (c *readsCase) Run(ctx context.Context, h *Harness) error {
 	if err != nil {
 		return err
 	}
-	servers, err := h.startServers(ctx, c.Peers)
+	servers, err := h.startServers(ctx, c.peerFlags)
 	if err != nil {
 		return err
 	}
@@ -68,17 +69,25 @@ func (c *readsCase) Run(ctx context.Context, h *Harness) error {
 	return nil
 }
 
-// startServers starts freshpath, which comes first, and the peers, all on the same single core.
-func (h *Harness) startServers(ctx context.Context, peerNames []string) ([]*server, error) {
+// startServers starts freshpath, which comes first, the baseline and the peers, all on the same single core.
+func (h *Harness) startServers(ctx context.Context, flags peerFlags) ([]*server, error) {
 	plan, err := h.planCores(1)
 	if err != nil {
 		return nil, err
 	}
 	cache, err := h.startFreshpath(ctx, ampleMemoryBytes, plan)
 	servers := []*server{cache}
-	for i := 0; i < len(peerNames) && err == nil; i++ {
+	if flags.Baseline != "" && err == nil {
+		executable := h.Executable
+		h.Executable = flags.Baseline
+		if cache, err = h.startFreshpath(ctx, ampleMemoryBytes, plan); err == nil {
+			cache.name, servers = nameBaseline, append(servers, cache)
+		}
+		h.Executable = executable
+	}
+	for i := 0; i < len(flags.Peers) && err == nil; i++ {
 		var peer *server
-		peer, err = h.startPeer(ctx, peerNames[i], plan.server)
+		peer, err = h.startPeer(ctx, flags.Peers[i], plan.server)
 		servers = append(servers, peer)
 	}
 	return servers, err
@@ -129,8 +138,8 @@ func (h *Harness) compareReads(ctx context.Context, servers []*server, name stri
 		cells = append(cells, result.format(1000, 0))
 	}
 	verdicts := []string{"", ""}
-	if len(results) > 1 {
-		ratios := results[0].divideBy(findHighest(results[1:]))
+	if firstPeer := slices.IndexFunc(servers, (*server).isPeer); firstPeer > 0 {
+		ratios := results[0].divideBy(findHighest(results[firstPeer:]))
 		verdicts = []string{ratios.format(1, 2), formatTarget(ratios, target)}
 	}
 	h.printRow(slices.Concat(cells, verdicts)...)

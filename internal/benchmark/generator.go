@@ -42,7 +42,7 @@ func (s *server) selectMode(requested mode) mode {
 	switch {
 	case s.name == nameMemcached:
 		return modeMemcached
-	case s.name != nameFreshpath && requested.name == modeFMGet.name:
+	case s.isPeer() && requested.name == modeFMGet.name:
 		return modeMGet
 	default:
 		return requested

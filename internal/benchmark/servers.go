@@ -19,6 +19,7 @@ import (
 
 const (
 	nameFreshpath = "freshpath"
+	nameBaseline  = "baseline"
 	nameMemcached = "memcached"
 	startTimeout  = 10 * time.Second
 )
@@ -34,6 +35,8 @@ type server struct {
 	// contents is nil until loadDataset has run.
 	contents *contents
 }
+
+func (s *server) isPeer() bool { return s.httpAddress == "" }
 
 // startProcess runs a program from PATH on cores, and returns once address accepts connections.
 func (h *Harness) startProcess(ctx context.Context, cores coreSet, address string, environment []string, program string, arguments ...string) (pid int, err error) {
@@ -158,7 +161,7 @@ func (s *server) fetchDocument(ctx context.Context, path string) ([]byte, error)
 
 // saveProfile profiles a cache for one run, if --profile-dir is set.
 func (h *Harness) saveProfile(ctx context.Context, s *server, runName string) error {
-	if h.ProfileDir == "" || s.httpAddress == "" {
+	if h.ProfileDir == "" || s.name != nameFreshpath {
 		return nil
 	}
 	profile, err := s.fetchDocument(ctx, fmt.Sprintf("/debug/pprof/profile?seconds=%d", max(1, h.Duration/time.Second)))
