@@ -3,6 +3,7 @@ package benchmark
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -135,7 +136,7 @@ func (h *Harness) compareReads(ctx context.Context, servers []*server, name stri
 	}
 	cells := []string{name}
 	for _, result := range results {
-		cells = append(cells, result.format(1000, 0))
+		cells = append(cells, result.format(1000, max(0, 2-int(math.Log10(result.computeMedian()/1000+1)))))
 	}
 	verdicts := []string{"", ""}
 	if firstPeer := slices.IndexFunc(servers, (*server).isPeer); firstPeer > 0 {

@@ -42,8 +42,10 @@ func (s *server) selectMode(requested mode) mode {
 	switch {
 	case s.name == nameMemcached:
 		return modeMemcached
-	case s.isPeer() && requested.name == modeFMGet.name:
+	case s.isPeer() && (requested.name == modeFMGet.name || requested.name == modeHTTPBatch.name):
 		return modeMGet
+	case s.isPeer() && requested.isHTTP:
+		return modeGet
 	default:
 		return requested
 	}

@@ -17,6 +17,12 @@ import (
 // errRefused is a correct reply that holds no fresh answer.
 var errRefused = errors.New("the read was refused")
 
+// refusalError is errRefused with its reason.
+type refusalError string
+
+func (e refusalError) Error() string { return errRefused.Error() + ": " + string(e) }
+func (e refusalError) Unwrap() error { return errRefused }
+
 // mode is one way to read a batch of keys in one round trip.
 type mode struct {
 	name          string
@@ -120,7 +126,7 @@ func (c *connection) readNumber(marker byte) (int, error) {
 		}
 	}
 	if bytes.HasPrefix(line, []byte("-STALE")) {
-		return 0, fmt.Errorf("%w: %s", errRefused, line)
+		return 0, refusalError(line)
 	}
 	return 0, fmt.Errorf("line=%q, expected %q and an integer", line, marker)
 }
@@ -207,7 +213,7 @@ func (c *connection) verifyResult(keyIndex uint32) error {
 	if isFresh {
 		verdict = c.contents.verifyValue(keyIndex, value)
 	} else {
-		verdict = fmt.Errorf("%w: %s", errRefused, value)
+		verdict = refusalError(value)
 	}
 	var stamp [4]int
 	for i := range stamp {
@@ -254,7 +260,7 @@ func (c *connection) readHTTPBody() ([]byte, error) {
 	case err != nil || response.StatusCode == http.StatusOK:
 		return c.scratch, err
 	case response.StatusCode == http.StatusServiceUnavailable:
-		return nil, fmt.Errorf("%w: %s", errRefused, c.scratch)
+		return nil, refusalError(c.scratch)
 	default:
 		return nil, fmt.Errorf("status=%q body=%.200q", response.Status, c.scratch)
 	}
@@ -279,7 +285,7 @@ func (c *connection) verifyHTTPBatch(keyIndexes []uint32) error {
 	}
 	for i, result := range results {
 		if result.Get("status").Str != "fresh" {
-			return fmt.Errorf("%w: %s", errRefused, result.Raw)
+			return refusalError(result.Raw)
 		}
 		if err := c.contents.verifyValue(keyIndexes[i], []byte(result.Get("value").Str)); err != nil {
 			return err
