@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -40,6 +41,8 @@ type Server struct {
 	// directory holds the data directory and the log.
 	directory string
 	command   *exec.Cmd
+	// exited receives the result of the start, and is closed at the exit.
+	exited chan error
 }
 
 // StartServer starts a new server with settings, which are lines of postgresql.conf. fsync is off
@@ -114,7 +117,15 @@ func (s *Server) Start() {
 	defer func() { _ = log.Close() }()
 	s.command = s.newCommand("postgres", "-D", s.getDataDirectory(), "-p", fmt.Sprint(s.Port))
 	s.command.Stdout, s.command.Stderr = log, log
-	require.NoError(s.t, s.command.Start())
+	s.exited = make(chan error)
+	go func() {
+		// The server ends with the thread that started it, so no other goroutine may end that thread.
+		runtime.LockOSThread()
+		s.exited <- s.command.Start()
+		_ = s.command.Wait()
+		close(s.exited)
+	}()
+	require.NoError(s.t, <-s.exited)
 	s.WaitUntil("SELECT true")
 }
 
@@ -127,7 +138,7 @@ func (s *Server) Stop() { s.stopWithSignal(syscall.SIGINT) }
 func (s *Server) stopWithSignal(signal syscall.Signal) {
 	if s.command != nil && s.command.Process != nil {
 		_ = s.command.Process.Signal(signal)
-		_ = s.command.Wait()
+		<-s.exited
 		s.command = nil
 	}
 }
