@@ -10,7 +10,7 @@ import (
 const maxCalmLatency = 10 * time.Millisecond
 
 func runCalm(r *run) {
-	r.sleep(warmUpDuration)
+	r.warmUp()
 	duration := r.getDuration(15 * time.Second)
 	r.startProfiles(duration)
 	calm, offered := r.measureFor(duration), r.options.computeRates()

@@ -35,6 +35,9 @@ func List() []Scenario {
 		{"outage-double", "outage, and reads double at the first new watermark", setup{}, func(r *run) { runOutage(r, 2) }},
 		{"outage-empty-cache", "outage, and then one region's caches start empty", setup{}, runEmptyCache},
 		{"outage-restart", "outage, during which a cache and a replica restart", setup{}, runRestartInOutage},
+		{"clock-steps", "clock steps of 300 ms and of an hour in both directions, with drift and 10% slew", setup{}, runClockSteps},
+		{"clock-outage", "the source down for 40 s while the clocks are slewed by 10%", setup{}, runClockOutage},
+		{"slow-fills", "fills that race writes, deletes and evictions", setup{}, runSlowFills},
 		{"leader-kill", "the leader killed 20 times", setup{}, func(r *run) { runFailovers(r, localcluster.ActionKill, localcluster.ActionRestart) }},
 		{"leader-pause", "the leader paused 20 times", setup{}, func(r *run) { runFailovers(r, localcluster.ActionPause, localcluster.ActionResume) }},
 		{"region-down", "a region with two of five source members down, and a third member restarts", setup{sourceCount: 5}, runRegionDown},
@@ -45,6 +48,12 @@ func List() []Scenario {
 		{"view-loss", "a view builder killed, paused and cut off", setup{}, func(r *run) { runNodeLoss(r, topology.RoleView) }},
 		{"feed", "a feed of 100,000 rows/s for two minutes", setup{}, func(r *run) { runFeed(r, 1, 2*time.Minute) }},
 		{"feed-overload", "a feed of 1,000,000 rows/s for 90 s", setup{}, func(r *run) { runFeed(r, overloadFactor, 90*time.Second) }},
+		{"source-disk", "the leader's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleSource) }},
+		{"replica-disk", "a replica's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleReplica) }},
+		{"view-disk", "a view builder's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleView) }},
+		{"cache-disk", "a cache's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleCache) }},
+		{"power-loss", "every node rebooted at once, and one source member on an old copy", setup{}, runPowerLoss},
+		{"random", "random faults of every kind, for two minutes", setup{}, runRandomFaults},
 	}
 }
 

@@ -83,12 +83,7 @@ func runLeaderPartition(r *run) {
 // runRegionPartition cuts off the leader's region together with its clients.
 func runRegionPartition(r *run) {
 	r.measureCalm()
-	// Resuming a running node changes nothing, and names it.
-	leaders := r.selectNodes(r.apply(localcluster.ActionResume, "leader")...)
-	if len(leaders) == 0 {
-		return
-	}
-	regionIndex := slices.Index(regions, leaders[0].Region)
+	regionIndex := slices.Index(regions, r.findLeader().Region)
 	cut := r.measure(func() {
 		r.isolate(regions[regionIndex], regions[regionIndex])
 		r.sleep(r.getDuration(partitionDuration))

@@ -2,8 +2,6 @@ package scenario
 
 import (
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/workload"
@@ -69,20 +67,4 @@ func (r *run) measureFootprint(duration time.Duration) footprint {
 		}
 	}
 	return largest
-}
-
-type dataFile struct {
-	fs.FileInfo
-	path string
-}
-
-// listFiles returns the regular files under directory. It skips those that a running node deletes.
-func listFiles(directory string) (files []dataFile) {
-	_ = filepath.Walk(directory, func(path string, information fs.FileInfo, err error) error {
-		if err == nil && information.Mode().IsRegular() {
-			files = append(files, dataFile{information, path})
-		}
-		return nil
-	})
-	return files
 }

@@ -16,20 +16,20 @@ import (
 
 // The metrics of the nodes that figures use.
 const (
-	metricStartTime     = "process_start_time_seconds"
-	metricCPU           = "process_cpu_seconds_total"
-	metricMemory        = "process_resident_memory_bytes"
-	metricBypassBytes   = "freshpath_source_bypass_bytes_total"
-	metricHits          = "freshpath_cache_hits_total"
-	metricMisses        = "freshpath_cache_misses_total"
-	metricFetchedKeys   = "freshpath_cache_fetched_keys_total"
-	metricEntries       = "freshpath_cache_entries"
-	metricCacheResets   = "freshpath_cache_stream_resets_total"
-	metricSnapshotsSent = "freshpath_stream_snapshots_sent_total"
+	metricStartTime      = "process_start_time_seconds"
+	metricCPU            = "process_cpu_seconds_total"
+	metricMemory         = "process_resident_memory_bytes"
+	metricBypassBytes    = "freshpath_source_bypass_bytes_total"
+	metricHits           = "freshpath_cache_hits_total"
+	metricMisses         = "freshpath_cache_misses_total"
+	metricFetchedKeys    = "freshpath_cache_fetched_keys_total"
+	metricEntries        = "freshpath_cache_entries"
+	metricEvictions      = "freshpath_cache_evictions_total"
+	metricUncoveredFills = "freshpath_cache_uncovered_fills_total"
 )
 
 var (
-	counterNames = []string{metricCPU, metricBypassBytes, metricHits, metricMisses, metricFetchedKeys, metricCacheResets, metricSnapshotsSent}
+	counterNames = []string{metricCPU, metricBypassBytes, metricHits, metricMisses, metricFetchedKeys, metricEvictions, metricUncoveredFills}
 	scrapedNames = append([]string{metricStartTime, metricMemory, metricEntries}, counterNames...)
 )
 

@@ -89,7 +89,7 @@ func runRestartInOutage(r *run) {
 	r.apply(localcluster.ActionKill, "cache-r1-1", "replica-r1-1")
 	r.sleep(2 * time.Second)
 	alone := r.measureFor(r.getDuration(outageDuration) / 2)
-	r.expectFresh("only restarted nodes in r1", alone.window.Summarize(0), "stock_levels", "recommendations")
+	r.expectFresh("only restarted nodes in r1", alone.window.Summarize(0), pathStock, "recommendations")
 	r.expectAtLeast("hits of the restarted cache", alone.computeGrowth(metricHits, "cache-r1-0"), 1, formatCount)
 	r.apply(localcluster.ActionRestart, "cache-r1-1", "replica-r1-1")
 	r.endOutage()

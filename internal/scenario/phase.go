@@ -12,7 +12,7 @@ import (
 
 const (
 	// warmUpDuration fills the caches before anything is measured.
-	warmUpDuration = 5 * time.Second
+	warmUpDuration = 6 * time.Second
 	calmDuration   = 5 * time.Second
 	minFreshShare  = 0.999
 )
@@ -21,6 +21,7 @@ const (
 const (
 	pathOrders = "order_status"
 	pathPrices = "prices"
+	pathStock  = "stock_levels"
 )
 
 var roles = []topology.Role{topology.RoleSource, topology.RoleReplica, topology.RoleView, topology.RoleCache}
@@ -45,9 +46,20 @@ func (r *run) measureFor(duration time.Duration) *phase {
 	return r.measure(func() { r.sleep(duration) })
 }
 
+// warmUp raises the load in steps while the caches fill, and then holds it.
+func (r *run) warmUp() {
+	const stepCount = 10
+	rates := r.options.computeRates()
+	for step := 1.0; step <= stepCount; step++ {
+		r.require(r.driver.SetRates(workload.Rates{Reads: rates.Reads * step / stepCount, Writes: rates.Writes * step / stepCount}))
+		r.sleep(warmUpDuration / 2 / stepCount)
+	}
+	r.sleep(warmUpDuration / 2)
+}
+
 // measureCalm starts a script. Its phase is the baseline of the targets that are ratios.
 func (r *run) measureCalm() *phase {
-	r.sleep(warmUpDuration)
+	r.warmUp()
 	calm := r.measureFor(calmDuration)
 	r.reportValue("calm: fresh requests", calm.Reads.ComputeShare(calm.Reads.FreshCount), formatShare)
 	r.reportValue("calm: read p99", float64(calm.Reads.P99), formatLatency)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -40,18 +41,19 @@ type run struct {
 	clients   *clientNetwork
 	monitor   *monitor
 	driver    *workload.Driver
-	startedAt time.Time
-	figures   []figure
-	// exitCount counts the nodes that exited without a signal from the script.
-	exitCount         atomic.Int64
-	expectedExitCount int64
-	profiles          sync.WaitGroup
-	outputMutex       sync.Mutex
+	// startedAt is when the load started. It is nil before.
+	startedAt   atomic.Pointer[time.Time]
+	figures     []figure
+	exits       exitLog
+	random      *rand.Rand
+	profiles    sync.WaitGroup
+	outputMutex sync.Mutex
 }
 
 // Run runs a scenario. The error wraps history.ErrRejected if a promise was broken.
 func Run(ctx context.Context, options Options) (err error) {
-	r := &run{options: options, directory: options.Directory}
+	r := &run{options: options, directory: options.Directory, random: rand.New(rand.NewPCG(options.Seed, 0))}
+	r.exits.printEvent, r.exits.mayFail = r.printEvent, map[string]bool{}
 	if r.scenario, err = findScenario(options.Name); err != nil {
 		return err
 	}
@@ -68,10 +70,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		err = r.checkHistory()
 	}
 	r.printText("\n" + formatFigures(r.figures))
-	if count := r.exitCount.Load() - r.expectedExitCount; count > 0 {
-		err = errors.Join(err, fmt.Errorf("%d nodes exited unexpectedly", count))
-	}
-	if err != nil && ctx.Err() == nil {
+	if err = errors.Join(err, r.exits.getError()); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w (logs and history: %s)", err, r.directory)
 	}
 	if options.Directory == "" {
@@ -107,7 +106,7 @@ func (r *run) runCluster() (err error) {
 	options := localcluster.Options{
 		Directory: r.getPath(clusterDirectoryName), Shape: r.scenario.setup.computeShape(), BasePort: r.options.BasePort, ConfigFile: configFile,
 		AllowsFaults: true, Executable: r.options.Executable, NodeArguments: []string{fmt.Sprintf("--pprof=%t", r.options.Directory != "")},
-		Logger: slog.New(slog.NewTextHandler(exitLog{r}, &slog.HandlerOptions{Level: slog.LevelWarn})),
+		Logger: slog.New(slog.NewTextHandler(&r.exits, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
 	if !r.options.OmitsRegionDelay {
 		options.RoundTrips = roundTrips
@@ -131,7 +130,7 @@ func (r *run) stopCluster() (err error) {
 	manifest := r.cluster.GetManifest()
 	r.cluster.Stop()
 	for _, node := range manifest.Nodes {
-		err = errors.Join(err, removeVolatileState(node), os.RemoveAll(node.DataDirectory))
+		err = errors.Join(err, removeVolatileState(node), os.RemoveAll(node.DataDirectory), os.RemoveAll(r.getCopyPath(node)))
 	}
 	return err
 }
@@ -177,7 +176,7 @@ func (r *run) runTraffic() (err error) {
 		return err
 	}
 	r.printLine("loaded %d keys in %s", options.Catalog.CountKeys(), workload.FormatDuration(time.Since(loadStart)))
-	r.startedAt = time.Now()
+	r.startedAt.Store(new(time.Now()))
 	defer workload.RelaxGarbageCollector()()
 	summary := r.driver.RunDuring(r.ctx, func(context.Context) { r.scenario.script(r) })
 	r.profiles.Wait()
@@ -216,13 +215,4 @@ func (r *run) printText(text string) {
 	if _, err := fmt.Fprint(r.options.Output, text); err != nil {
 		r.fail(err)
 	}
-}
-
-// exitLog receives the supervisor's warnings, of which there is one for each exit that it did not cause.
-type exitLog struct{ run *run }
-
-func (l exitLog) Write(line []byte) (int, error) {
-	l.run.exitCount.Add(1)
-	l.run.printText(string(line))
-	return len(line), nil
 }

@@ -35,7 +35,11 @@ func (r *run) require(err error) {
 }
 
 func (r *run) printEvent(format string, arguments ...any) {
-	r.printLine("%6.1fs  -- %s", time.Since(r.startedAt).Seconds(), fmt.Sprintf(format, arguments...))
+	var elapsed time.Duration
+	if startedAt := r.startedAt.Load(); startedAt != nil {
+		elapsed = time.Since(*startedAt)
+	}
+	r.printLine("%6.1fs  -- %s", elapsed.Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 // inject puts action in force and returns the names of the affected nodes.
@@ -64,7 +68,7 @@ func describeAction(action localcluster.Action) string {
 	}
 	addWord(action.Kind == localcluster.ActionLag || action.Kind == localcluster.ActionDelay, "%v", action.Duration)
 	addWord(action.Jitter != 0, "--jitter=%v", action.Jitter)
-	addWord(action.Kind == localcluster.ActionClock, "--offset=%v --drift-ppm=%.0f", action.Offset, action.DriftPPM)
+	addWord(action.Kind == localcluster.ActionClock, "--offset=%v --drift-ppm=%.0f --slew-ppm=%.0f", action.Offset, action.DriftPPM, action.SlewPPM)
 	addWord(action.Wipe, "--wipe")
 	addWord(action.End, "--end")
 	return strings.Join(strings.Fields(strings.Join(words, " ")), " ")
@@ -106,10 +110,35 @@ func (r *run) waitUntil(description string, isDone func() bool) time.Duration {
 	startedAt := time.Now()
 	for r.ctx.Err() == nil && !isDone() {
 		if r.sleep(statusPollPeriod); time.Since(startedAt) > recoveryTimeout {
+			r.printStatuses()
 			r.fail(fmt.Errorf("timeout after %v: expected that %s", recoveryTimeout, description))
 		}
 	}
 	return time.Since(startedAt)
+}
+
+// printStatuses describes the nodes that have not caught up.
+func (r *run) printStatuses() {
+	for _, n := range r.cluster.GetManifest().Nodes {
+		if !r.isCurrent(n) {
+			status, err := node.FetchStatus(r.ctx, n.HTTPAddress)
+			r.printEvent("%s: error=%v status=%v", n.Name, err, status.Details)
+		}
+	}
+}
+
+// findLeader returns the source's leader. After a failure of the script it returns any member.
+func (r *run) findLeader() localcluster.ManifestNode {
+	sources := r.selectNodes(roleSource)
+	leaderIndex := -1
+	r.waitUntil("the source has a leader", func() bool {
+		leaderIndex = slices.IndexFunc(sources, func(n localcluster.ManifestNode) bool {
+			status, err := node.FetchStatus(r.ctx, n.HTTPAddress)
+			return err == nil && status.IsLeader()
+		})
+		return leaderIndex >= 0
+	})
+	return sources[max(0, leaderIndex)]
 }
 
 // isCurrent reports whether a node is ready and has a watermark of the last second.
