@@ -22,6 +22,7 @@ type scenarioCommand struct {
 	Dir       string        `placeholder:"D" help:"Keep the logs, the timeline and the history in this new directory, and let the nodes serve /debug/pprof/."`
 	Timeline  string        `placeholder:"F" help:"Write each second's figures to this .csv or .jsonl file."`
 	Profile   bool          `help:"Write CPU profiles of the main phase to --dir."`
+	Valkey    string        `placeholder:"EXECUTABLE" help:"Compare: read through cache-aside on this valkey-server, with TTL = budget, over the same replicas."`
 	BasePort  int           `help:"First port (default: free ones)."`
 }
 
@@ -37,6 +38,6 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 	return scenario.Run(ctx, scenario.Options{
 		Name: c.Name, Scale: c.Scale, ReadRate: c.ReadRate, WriteRate: c.WriteRate, KeyCount: c.Keys, Duration: c.Duration, Seed: c.Seed,
 		OmitsRegionDelay: !c.Delay, SkipsCheck: !c.Check, Directory: c.Dir, TimelineFile: c.Timeline, TakesProfiles: c.Profile,
-		BasePort: c.BasePort, Output: os.Stdout,
+		ValkeyExecutable: c.Valkey, BasePort: c.BasePort, Output: os.Stdout,
 	})
 }

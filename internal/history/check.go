@@ -29,8 +29,8 @@ type Options struct {
 	ClockUncertainty time.Duration
 	// ReturnDelay bounds the time from a client's last age check to the recorded end of its read, in
 	// which the scheduler can suspend the caller. If it is zero, ages are checked at the end. Otherwise
-	// they are checked at Read.MeasuredAt, and one read in 10,000 may exceed the bound; without
-	// MeasuredAt they are checked ReturnDelay before the end, and never before the start.
+	// they are checked at Read.MeasuredAt, and one read in 10,000 may have exceeded its budget or label
+	// ReturnDelay before its end; without MeasuredAt they are checked ReturnDelay before the end, and never before the start.
 	ReturnDelay time.Duration
 	// MaxReadDuration is the time after which a read counts as unanswered. Zero means the default.
 	MaxReadDuration time.Duration

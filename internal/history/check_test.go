@@ -216,24 +216,52 @@ func TestReturnDelayExcusesOnlyTheEndOfARead(t *testing.T) {
 }
 
 func TestAgeIsCheckedWhenItWasMeasured(t *testing.T) {
-	check := func(returnDelay, measuredAt, age time.Duration, otherReadCount int) *Report {
+	check := func(returnDelay, measuredAt, age time.Duration) *Report {
 		s := newValidScript(t)
 		s.session.Begin()
 		s.session.RecordRead(&Read{End: time.Second, MeasuredAt: measuredAt, Answers: []Answer{relabel(newAnswer(priceKey, "1", 10, 10), StatusFresh, age)}})
-		s.switchSession()
-		for range otherReadCount {
-			s.read(newAnswer(priceKey, "2", 20, 20))
-		}
 		options := lenientOptions
 		options.ReturnDelay = returnDelay
 		return checkInputs(t, options, s.finish())
 	}
 	const ms = time.Millisecond
-	require.NoError(t, check(100*ms, 990*ms, 988*ms, 0).Err())
-	requireOnlyViolation(t, check(100*ms, 990*ms, 987*ms, 0), RuleBounded, "below true_age")
-	requireOnlyViolation(t, check(0, 990*ms, 988*ms, 0), RuleBounded, "below true_age")
-	requireOnlyViolation(t, check(100*ms, 500*ms, 500*ms, 9000), RuleBounded, "1 of 9002 reads returned more than 100ms after")
-	require.NoError(t, check(100*ms, 500*ms, 500*ms, 10_000).Err())
+	require.NoError(t, check(100*ms, 990*ms, 988*ms).Err())
+	requireOnlyViolation(t, check(100*ms, 990*ms, 987*ms), RuleBounded, "below true_age")
+	requireOnlyViolation(t, check(0, 990*ms, 988*ms), RuleBounded, "below true_age")
+}
+
+func TestLateReturnCountsOnlyIfItBreaksAPromise(t *testing.T) {
+	const ms = time.Millisecond
+	check := func(answer Answer, status Status, end time.Duration, otherReadCount int) *Report {
+		s := newValidScript(t)
+		s.session.Begin()
+		s.session.RecordRead(&Read{End: end, MeasuredAt: 500 * ms, Answers: []Answer{relabel(answer, status, 700*ms)}})
+		s.switchSession()
+		for range otherReadCount {
+			s.read(newAnswer(priceKey, "2", 20, 20))
+		}
+		options := lenientOptions
+		options.ReturnDelay = 100 * ms
+		return checkInputs(t, options, s.finish())
+	}
+	price, absentStock := newAnswer(priceKey, "1", 10, 10), Answer{Key: "stock:{s1}:absent", AsOf: 10}
+	require.NoError(t, check(price, StatusFresh, 5100*ms, 0).Err())
+	requireOnlyViolation(t, check(price, StatusFresh, 5110*ms, 9000), RuleBounded, "1 of 9002 reads returned more than 100ms after")
+	require.NoError(t, check(price, StatusFresh, 5110*ms, 10_000).Err())
+	require.NoError(t, check(absentStock, StatusDegraded, 800*ms, 0).Err())
+	requireOnlyViolation(t, check(absentStock, StatusDegraded, 810*ms, 0), RuleBounded, "returned more than 100ms after")
+}
+
+func TestOverwrittenReadsAreCounted(t *testing.T) {
+	count := func(answer Answer, end time.Duration) int64 {
+		s := newValidScript(t)
+		s.session.Begin()
+		s.session.RecordRead(&Read{Start: end, End: end, Answers: []Answer{answer}})
+		return checkInputs(t, lenientOptions, s.finish()).OverwrittenReadCount
+	}
+	require.Zero(t, count(newAnswer(priceKey, "1", 10, 10), 5*time.Second))
+	require.EqualValues(t, 1, count(newAnswer(priceKey, "1", 10, 10), 6*time.Second))
+	require.Zero(t, count(Answer{Key: "price:{s1}:absent", Status: StatusFresh, AsOf: 10}, 6*time.Second))
 }
 
 func TestMergedHistoriesAllowOnlyTheStatedUncertainty(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// maxSuspendedShare is the share of the reads that may exceed Options.ReturnDelay.
+// maxSuspendedShare is the share of the reads that may break a promise by exceeding Options.ReturnDelay.
 const maxSuspendedShare = 0.0001
 
 // sessionState is what a session has seen.
@@ -63,6 +63,7 @@ func (b *reportBuilder) addReadTotals(totals *Report) {
 	b.UnverifiedCount += totals.UnverifiedCount
 	b.ReadCount += totals.ReadCount
 	b.SuspendedReadCount += totals.SuspendedReadCount
+	b.OverwrittenReadCount += totals.OverwrittenReadCount
 	for i, part := range totals.Paths {
 		sum := &b.Paths[i]
 		sum.FreshCount += part.FreshCount
@@ -106,6 +107,7 @@ func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
 		l.report.addViolation(RuleExplicit, "time=%v session=%d: a read took duration=%v, limit=%v", read.end, read.sessionID, duration, l.options.MaxReadDuration)
 	}
 	checkTime := l.findCheckTime(read)
+	var isExpiredOnReturn, isOverwritten bool
 	var createdAt, supersededAt time.Duration
 	var previous *answer
 	for i := range read.answers {
@@ -130,26 +132,43 @@ func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
 		}
 		l.checkAge(read, a, pathIndex, max(0, checkTime-supersededAt))
 		l.checkValue(read, a)
+		// An answer within its budget is true as long as the budget, but a label only at the moment.
+		limit := a.age
+		if a.status == StatusFresh {
+			limit = l.header.Paths[pathIndex].Budget
+			isOverwritten = isOverwritten || supersededAt < checkTime-limit && l.isOverwrittenBefore(a, checkTime-limit)
+		}
+		isExpiredOnReturn = isExpiredOnReturn || supersededAt < read.end-l.options.ReturnDelay-limit
 	}
+	l.totals.ReadCount++
+	if isExpiredOnReturn && checkTime < read.end-l.options.ReturnDelay {
+		l.totals.SuspendedReadCount++
+	}
+	if isOverwritten {
+		l.totals.OverwrittenReadCount++
+	}
+}
+
+// isOverwrittenBefore reports whether the key of a had changed again, and that was acknowledged, before moment.
+func (l *laneChecker) isOverwrittenBefore(a *answer, moment time.Duration) bool {
+	line := l.state.tables[a.tableIndex].find(a.keyHash)
+	count := line.countRevisions(a.asOf)
+	return count < len(line.revisions) && line.revisions[count].index <= l.order.findAcknowledgedBefore(moment)
 }
 
 // findCheckTime returns the time at which the ages of read must be true. That is its end, except
 // that in real time the scheduler can suspend the caller between the client's last check and the
 // recording. checkReturnDelays keeps a client from hiding its own delays that way.
 func (l *laneChecker) findCheckTime(read *sessionRecord) time.Duration {
-	l.totals.ReadCount++
 	if read.returnDelay < 0 || l.options.ReturnDelay == 0 {
 		return max(read.start, read.end-l.options.ReturnDelay)
-	}
-	if read.returnDelay > l.options.ReturnDelay {
-		l.totals.SuspendedReadCount++
 	}
 	return read.end - read.returnDelay
 }
 
 func (c *checker) checkReturnDelays() {
 	if report := &c.report; float64(report.SuspendedReadCount) > maxSuspendedShare*float64(report.ReadCount) {
-		report.addViolation(RuleBounded, "%d of %d reads returned more than %v after their ages were measured",
+		report.addViolation(RuleBounded, "%d of %d reads returned more than %v after their ages were measured, and had by then exceeded their budget or label",
 			report.SuspendedReadCount, report.ReadCount, c.options.ReturnDelay)
 	}
 }

@@ -3,7 +3,11 @@ package history
 import (
 	"encoding/binary"
 	"time"
+	"unsafe"
 )
+
+// maxPreallocatedCount bounds the memory that a malformed count can claim.
+const maxPreallocatedCount = 4096
 
 // answer is an Answer as a history stores it.
 type answer struct {
@@ -139,7 +143,7 @@ type transaction struct {
 	mutations  []mutation
 }
 
-// readTransaction returns a transaction whose values alias the payload.
+// readTransaction returns a transaction whose keys and values alias the payload.
 func (d *decoder) readTransaction(offset time.Duration) *transaction {
 	t := &transaction{outcome: Outcome(d.readByte())}
 	t.start, t.end = d.readInterval(offset)
@@ -149,8 +153,12 @@ func (d *decoder) readTransaction(offset time.Duration) *transaction {
 	for count := d.readCount(); count > 0 && !d.hasFailed; count-- {
 		t.conditions = append(t.conditions, Condition{Key: string(d.readBytes()), Version: d.readUvarint()})
 	}
-	for count := d.readCount(); count > 0 && !d.hasFailed; count-- {
-		m := mutation{key: string(d.readBytes())}
+	count := d.readCount()
+	t.mutations = make([]mutation, 0, min(count, maxPreallocatedCount))
+	for ; count > 0 && !d.hasFailed; count-- {
+		// The payload is never modified, and a copy of every key would double its memory.
+		key := d.readBytes()
+		m := mutation{key: unsafe.String(unsafe.SliceData(key), len(key))}
 		switch d.readByte() {
 		case formDelete:
 			m.isDelete = true

@@ -60,8 +60,12 @@ type Report struct {
 	// VerifiedCount is the number of answers that matched the state at their as-of. UnverifiedCount is
 	// the number of those whose state the recorded writes do not determine.
 	VerifiedCount, UnverifiedCount int64
-	// SuspendedReadCount is the part of ReadCount that exceeded Options.ReturnDelay.
+	// SuspendedReadCount is the part of ReadCount that exceeded Options.ReturnDelay, and by so much that
+	// an answer's true age exceeded its budget or, if it is degraded, its label.
 	ReadCount, SuspendedReadCount int64
+	// OverwrittenReadCount is the part of ReadCount in which a fresh answer's own key had been overwritten
+	// more than the budget before. Each is also a violation of P2, which counts a write to any key.
+	OverwrittenReadCount int64
 	// The numbers of transactions by outcome. ResolvedCount is the part of UnknownCount that was read.
 	CommittedCount, ConflictCount, RejectedCount, UnknownCount, ResolvedCount int
 	// WrittenKeyCount is the number of keys with a committed write, and ReadBackKeyCount that of
@@ -95,7 +99,7 @@ func (r *Report) String() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	printRow := func(format string, arguments ...any) { _, _ = fmt.Fprintf(table, format+"\n", arguments...) }
-	printRow("path\tfresh keys\tdegraded\trefused\toldest fresh\toldest degraded")
+	printRow("path\tfresh keys\tdegraded\trefused\tmax true age, fresh\tmax true age, degraded")
 	var answerCount, labelledCount int64
 	for _, path := range r.Paths {
 		printRow("%s\t%d\t%d\t%d\t%v\t%v", path.Name, path.FreshCount, path.DegradedCount, path.RefusedCount,
@@ -108,7 +112,7 @@ func (r *Report) String() string {
 		RuleState: fmt.Sprintf("%d answers match the recorded writes, %d are not determined by them", r.VerifiedCount, r.UnverifiedCount),
 		RuleDurable: fmt.Sprintf("%d commits, %d of %d keys read back, %d keys linearized",
 			r.CommittedCount, r.ReadBackKeyCount, r.WrittenKeyCount, r.LinearizedKeyCount),
-		RuleBounded: fmt.Sprintf("%d reads, %d with a return delay over %v, clock uncertainty %v",
+		RuleBounded: fmt.Sprintf("%d reads, %d expired in a return delay over %v, clock uncertainty %v",
 			r.ReadCount, r.SuspendedReadCount, r.Options.ReturnDelay, r.Options.ClockUncertainty),
 		RuleMonotonic: fmt.Sprintf("%d answers", answerCount),
 		RuleExplicit:  fmt.Sprintf("%d keys degraded or refused", labelledCount),

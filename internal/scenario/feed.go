@@ -56,7 +56,7 @@ func (r *run) measureFootprint(duration time.Duration) footprint {
 	largest := footprint{map[string]float64{}, map[string]float64{}}
 	for end := time.Now().Add(duration); time.Now().Before(end) && r.ctx.Err() == nil; {
 		r.sleep(min(2*time.Second, time.Until(end)))
-		for _, metrics := range r.monitor.takeSnapshot(r.ctx).nodes {
+		for _, metrics := range r.monitor.takeSnapshot(r.ctx, snapshotTimeout).nodes {
 			role := string(metrics.node.Role)
 			largest.memoryBytes[role] = max(largest.memoryBytes[role], metrics.values[metricMemory])
 			var diskBytes float64

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/workload"
 )
@@ -43,6 +44,8 @@ const (
 type nodeMetrics struct {
 	node   localcluster.ManifestNode
 	values map[string]float64
+	// time is when their scrape began.
+	time time.Time
 }
 
 // snapshot has the metrics of every node at one time.
@@ -63,6 +66,19 @@ func (s snapshot) sumMetric(name, selector string) (sum float64) {
 	return sum
 }
 
+// computeRate returns the growth per second since earlier of a counter, summed over the nodes of role.
+func (s snapshot) computeRate(earlier snapshot, name string, role topology.Role) (rate float64) {
+	for i, metrics := range s.nodes {
+		if before := earlier.nodes[i]; metrics.node.Role == role && before.values != nil && metrics.time.After(before.time) {
+			rate += (metrics.values[name] - before.values[name]) / metrics.time.Sub(before.time).Seconds()
+		}
+	}
+	return rate
+}
+
+// upstreamLoad is what the layers above the caches bear in one second.
+type upstreamLoad struct{ sourceCoreCount, bypassBytes, fetchedKeyCount float64 }
+
 // monitor scrapes every node once a second, and on demand.
 type monitor struct {
 	client *http.Client
@@ -70,32 +86,42 @@ type monitor struct {
 
 	mutex sync.Mutex
 	nodes []nodeMetrics
-	// scrapes are by node: the latest values as its process reported them, and when that scrape began.
-	scrapes   []map[string]float64
-	scrapedAt []time.Time
+	// scrapes are by node: the latest values as its process reported them.
+	scrapes    []map[string]float64
+	latestLoad upstreamLoad
 }
 
 func startMonitor(ctx context.Context, manifest localcluster.Manifest) *monitor {
-	nodeCount := len(manifest.Nodes)
-	m := &monitor{client: &http.Client{Transport: &http.Transport{}}, scrapes: make([]map[string]float64, nodeCount), scrapedAt: make([]time.Time, nodeCount)}
+	m := &monitor{client: &http.Client{Transport: &http.Transport{}}, scrapes: make([]map[string]float64, len(manifest.Nodes))}
 	for _, node := range manifest.Nodes {
 		m.nodes = append(m.nodes, nodeMetrics{node: node})
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	var scrapers sync.WaitGroup
-	for nodeIndex := range nodeCount {
-		scrapers.Go(func() {
-			for isRunning := true; isRunning; isRunning = watch.Sleep(ctx, monitorPeriod) {
-				m.scrapeNode(ctx, nodeIndex)
+	var scraper sync.WaitGroup
+	scraper.Go(func() {
+		for previous := m.takeSnapshot(ctx, monitorPeriod/2); watch.Sleep(ctx, monitorPeriod-time.Since(previous.time)); {
+			next := m.takeSnapshot(ctx, monitorPeriod/2)
+			m.mutex.Lock()
+			m.latestLoad = upstreamLoad{
+				next.computeRate(previous, metricCPU, topology.RoleSource), next.computeRate(previous, metricBypassBytes, topology.RoleSource),
+				next.computeRate(previous, metricFetchedKeys, topology.RoleCache),
 			}
-		})
-	}
+			m.mutex.Unlock()
+			previous = next
+		}
+	})
 	m.stop = func() {
 		cancel()
-		scrapers.Wait()
+		scraper.Wait()
 		m.client.CloseIdleConnections()
 	}
 	return m
+}
+
+func (m *monitor) getLatestLoad() upstreamLoad {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.latestLoad
 }
 
 // scrapeNode keeps the previous values if the node does not answer.
@@ -104,7 +130,7 @@ func (m *monitor) scrapeNode(ctx context.Context, nodeIndex int) {
 	scrape, err := workload.ScrapeMetrics(ctx, m.client, m.nodes[nodeIndex].node.HTTPAddress, scrapedNames...)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err != nil || startedAt.Before(m.scrapedAt[nodeIndex]) {
+	if err != nil || startedAt.Before(m.nodes[nodeIndex].time) {
 		return
 	}
 	previous, values := m.scrapes[nodeIndex], maps.Clone(scrape)
@@ -114,14 +140,14 @@ func (m *monitor) scrapeNode(ctx context.Context, nodeIndex int) {
 	for _, name := range counterNames {
 		values[name] += m.nodes[nodeIndex].values[name] - previous[name]
 	}
-	m.nodes[nodeIndex].values, m.scrapes[nodeIndex], m.scrapedAt[nodeIndex] = values, scrape, startedAt
+	m.nodes[nodeIndex].values, m.nodes[nodeIndex].time, m.scrapes[nodeIndex] = values, startedAt, scrape
 }
 
-func (m *monitor) takeSnapshot(ctx context.Context) snapshot {
+func (m *monitor) takeSnapshot(ctx context.Context, timeout time.Duration) snapshot {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
 	taken := snapshot{time: time.Now(), ownCPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
-	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var scrapers sync.WaitGroup
 	for nodeIndex := range m.nodes {

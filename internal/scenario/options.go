@@ -57,6 +57,8 @@ type Options struct {
 	TakesProfiles bool
 	// SkipsCheck leaves the history in Directory, for `freshpath check`.
 	SkipsCheck bool
+	// ValkeyExecutable, if set, has Valkey cache-aside serve the reads in place of the caches.
+	ValkeyExecutable string
 	// BasePort is the first port. Zero finds free ones.
 	BasePort int
 	// Executable is the freshpath binary. The default is the running one.
@@ -101,7 +103,8 @@ func (s setup) computeShape() localcluster.Shape {
 // formatConfig returns the configuration file of the scenario's cluster.
 func (s setup) formatConfig(options *Options) string {
 	escalation := config.Default().Escalation
-	if s.hasNoBypass {
+	// Beside Valkey the caches only forward writes, and their bypass streams would count as source load.
+	if s.hasNoBypass || options.ValkeyExecutable != "" {
 		escalation.MaxBypassBandwidth = 0
 	}
 	// Each source member needs a token for each of the caches.

@@ -35,10 +35,10 @@ type phase struct {
 
 // measure returns the phase in which steps run.
 func (r *run) measure(steps func()) *phase {
-	p := &phase{before: r.monitor.takeSnapshot(r.ctx), window: r.driver.OpenWindow()}
+	p := &phase{before: r.monitor.takeSnapshot(r.ctx, snapshotTimeout), window: r.driver.OpenWindow()}
 	steps()
 	p.window.Close()
-	p.after, p.Interval = r.monitor.takeSnapshot(r.ctx), p.window.Summarize()
+	p.after, p.Interval = r.monitor.takeSnapshot(r.ctx, snapshotTimeout), p.window.Summarize()
 	return p
 }
 
@@ -77,7 +77,7 @@ func (p *phase) computeGrowth(name, selector string) float64 {
 }
 
 func (p *phase) computeMetricRate(name string, role topology.Role) float64 {
-	return p.computeGrowth(name, string(role)) / p.after.time.Sub(p.before.time).Seconds()
+	return p.after.computeRate(p.before, name, role)
 }
 
 func computeFreshShare(series *workload.Series) float64 {

@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/cacheaside"
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/history"
 	"github.com/betterfield/freshpath/internal/localcluster"
 	"github.com/betterfield/freshpath/internal/volatile"
 	"github.com/betterfield/freshpath/internal/workload"
@@ -42,8 +42,11 @@ type run struct {
 	monitor   *monitor
 	driver    *workload.Driver
 	// startedAt is when the load started. It is nil before.
-	startedAt   atomic.Pointer[time.Time]
-	figures     []figure
+	startedAt atomic.Pointer[time.Time]
+	figures   []figure
+	totals    totals
+	// cacheAside is nil unless Valkey serves the reads.
+	cacheAside  *cacheaside.Store
 	exits       exitLog
 	random      *rand.Rand
 	profiles    sync.WaitGroup
@@ -139,68 +142,6 @@ func (r *run) stopCluster() (err error) {
 func removeVolatileState(node localcluster.ManifestNode) error {
 	if store, err := volatile.OpenStore(); err == nil {
 		return store.Remove(node.DataDirectory)
-	}
-	return nil
-}
-
-func (r *run) runTraffic() (err error) {
-	historyFile, err := os.Create(r.getPath(historyFileName))
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, historyFile.Close()) }()
-	timeline, err := workload.CreateTimelineFile(cmp.Or(r.options.TimelineFile, r.getPath(timelineFileName)))
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, timeline.Close()) }()
-	options := workload.Options{
-		Config: r.config, Catalog: r.options.computeCatalog(), Rates: r.options.computeRates(), Seed: r.options.Seed, History: historyFile,
-		OnInterval: func(interval *workload.Interval) {
-			if timeline.WriteInterval(interval); !interval.IsPartial() {
-				r.printLine("%s", interval.FormatLine())
-			}
-		},
-	}
-	disconnect, err := r.clients.wrapTarget(workload.NewLocalTarget(r.cluster.GetManifest())).Connect(r.ctx, &options, 0)
-	if err != nil {
-		return err
-	}
-	defer disconnect()
-	if r.driver, err = workload.New(options); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, r.driver.Close()) }()
-	loadStart := time.Now()
-	if err := r.driver.LoadCatalog(r.ctx); err != nil {
-		return err
-	}
-	r.printLine("loaded %d keys in %s", options.Catalog.CountKeys(), workload.FormatDuration(time.Since(loadStart)))
-	r.startedAt.Store(new(time.Now()))
-	defer workload.RelaxGarbageCollector()()
-	summary := r.driver.RunDuring(r.ctx, func(context.Context) { r.scenario.script(r) })
-	r.profiles.Wait()
-	r.printText("\n" + summary.FormatTable())
-	if r.ctx.Err() != nil || r.options.SkipsCheck && r.options.Directory == "" {
-		return context.Cause(r.ctx)
-	}
-	return r.driver.ReadBack(r.ctx)
-}
-
-func (r *run) checkHistory() error {
-	report, err := history.CheckFiles(r.ctx, history.Options{ReturnDelay: history.DefaultReturnDelay}, r.getPath(historyFileName))
-	if err != nil {
-		return err
-	}
-	r.printText("\n" + report.String())
-	var violationCount int64
-	for _, violations := range report.Violations {
-		violationCount += violations.Count
-	}
-	r.expectAtMost("escalations in the worst second", float64(report.PeakEscalationCount), float64(report.MaxEscalationRate), formatCount)
-	r.expectAtMost("violations", float64(violationCount), 0, formatCount)
-	if report.Err() != nil {
-		return history.ErrRejected
 	}
 	return nil
 }
