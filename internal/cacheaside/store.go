@@ -1,8 +1,8 @@
 // Package cacheaside is the system with which scenarios compare freshpath: Valkey as a cache-aside with
 // TTL = budget, whose misses go to a local cluster's replicas and view builders with no check of their age.
 //
-// Invariant: a value is served until its TTL ends, whatever the source does (TestValkeyServesStaleValuesInLag
-// in internal/scenario).
+// Invariant: every answer was the source's state at its as-of, so the checker finds only staleness
+// (TestValkeyServesOldButRealValues in internal/scenario).
 package cacheaside
 
 import (

@@ -39,13 +39,14 @@ func TestRandomFaultsKeepPromises(t *testing.T) {
 	require.Contains(t, output, "verdict: PASS")
 }
 
-func TestValkeyServesStaleValuesInLag(t *testing.T) {
+func TestValkeyServesOldButRealValues(t *testing.T) {
 	executable, err := exec.LookPath("valkey-server")
 	if err != nil {
 		t.Skip("valkey-server is not in PATH")
 	}
-	output := runSmall(t, Options{Name: "lag", Duration: 4 * time.Second, ValkeyExecutable: executable})
-	require.Regexp(t, `silently stale +[1-9]`, output)
+	output := runSmall(t, Options{Name: "calm", Duration: time.Second, ValkeyExecutable: executable})
+	require.Regexp(t, `behind their session +[1-9]`, output)
+	require.Regexp(t, `never were the source's state +0 `, output)
 }
 
 func TestFiguresAreComparedWithTargets(t *testing.T) {
