@@ -64,7 +64,16 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 func (s *Store) openEngine(directory string, isNew bool) (*pebble.DB, error) {
 	options := s.buildEngineOptions()
 	options.ErrorIfNotExists = !isNew
+	opening := &openingFileSystem{FS: options.FS, failure: &s.failure}
+	options.FS = opening
 	db, err := pebble.Open(directory, options)
+	opening.isOpen.Store(true)
+	if cause := s.failure.getCause(); cause != nil {
+		if err == nil {
+			_ = db.Close() // It can only repeat the failure.
+		}
+		return nil, cause
+	}
 	// Pebble leaves many signs of damage unmarked, such as a table of the wrong size, so whatever the
 	// operating system did not report counts as one.
 	_, isSystemError := errors.AsType[syscall.Errno](err)

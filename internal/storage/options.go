@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"log/slog"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -40,8 +41,13 @@ func (o Options) fillDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, DefaultRowCacheBytes)
 	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes)
-	o.MemtableBytes = cmp.Or(o.MemtableBytes, DefaultMemtableBytes)
-	o.TailBytes = cmp.Or(o.TailBytes, DefaultTailBytes)
-	o.LogRetentionBytes = cmp.Or(o.LogRetentionBytes, DefaultLogRetentionBytes)
+	// The default retention must not fill a small disk.
+	diskBytes := int64(math.MaxInt64)
+	if usage, err := o.FileSystem.GetDiskUsage(o.FileSystem.PathDir(o.Directory)); err == nil && usage.TotalBytes > 0 {
+		diskBytes = int64(min(usage.TotalBytes, math.MaxInt64))
+	}
+	o.MemtableBytes = cmp.Or(o.MemtableBytes, min(DefaultMemtableBytes, diskBytes/8))
+	o.TailBytes = min(cmp.Or(o.TailBytes, DefaultTailBytes), diskBytes/16)
+	o.LogRetentionBytes = cmp.Or(o.LogRetentionBytes, min(DefaultLogRetentionBytes, diskBytes/8))
 	return o
 }
