@@ -52,9 +52,9 @@ func (s *Server) issueTicket(h *holder, payload []byte) error {
 	return nil
 }
 
-func (s *Server) expireTickets() {
+func (s *Server) expireTickets(maxAge time.Duration) {
 	for code, issued := range s.tickets {
-		if time.Since(issued.issuedAt) > ticketLifetime {
+		if time.Since(issued.issuedAt) >= maxAge {
 			s.ledger.closeAccount(issued.account, s.env.Clock.Now())
 			delete(s.tickets, code)
 		}

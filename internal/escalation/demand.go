@@ -98,13 +98,18 @@ func (c *Client) updateDemands(now time.Time) {
 		shortfalls[i] = int(math.Ceil(demand.estimateKeyCount(now)))
 	}
 	isActive := now.Before(c.activeUntil)
-	for rank, l := range c.links {
+	standingLinkCount := 1
+	if isActive {
+		standingLinkCount = 2
+	}
+	for _, l := range c.links {
 		if l.computeSilence(now) > silenceTimeout {
 			l.conn.CloseWithCause(errSilentMember)
 			continue
 		}
 		targets := map[string]int{classBypass: l.ticketWaiterCount}
-		if (rank == 0 || rank == 1 && isActive) && l.canServe(freshness.UnknownAge, now) {
+		if standingLinkCount > 0 && l.canServe(freshness.UnknownAge, now) {
+			standingLinkCount--
 			targets[classStanding] = c.computeStandingCount(cfg)
 		}
 		for i, path := range cfg.Paths {

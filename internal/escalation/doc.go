@@ -10,6 +10,7 @@
 //
 //   - A member's arrivals in any one second do not exceed its share, and the shares sum to max_rate
 //     (TestLedgerCapsArrivals, TestCapHoldsThroughDelaysAndRestarts).
+//   - That holds however late a member learns of a change of the members (TestCapHoldsWhileMemberMissesChange).
 //   - Under contention paths get tokens in proportion to their weights (TestLedgerSharesByWeight).
 //   - Without a token a read is refused within 50 ms, and with one it ends within 500 ms
 //     (TestRefusalDeadlines).

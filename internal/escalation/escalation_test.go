@@ -154,6 +154,8 @@ func TestStaleOrSilentMemberIsAvoided(t *testing.T) {
 		require.Equal(t, reasonNoMember, readKeys(c.clients[0], "order", 1).last.Reason)
 		require.Equal(t, arrivalCount, c.countArrivals(), "nothing is sent when no member can help")
 		require.Equal(t, 1, readKeys(c.clients[0], "stock", 1).answeredCount, "an old member still serves a looser path")
+		time.Sleep(maxSettingsAge)
+		require.Equal(t, reasonNoMember, readKeys(c.clients[0], "stock", 1).last.Reason, "until it no longer knows its share")
 	})
 }
 
@@ -256,5 +258,28 @@ func TestBandwidthPrefersTightPaths(t *testing.T) {
 		require.Zero(t, loose.Load())
 		streams.Wait()
 		require.Greater(t, int(loose.Load()), share*9/10)
+	})
+}
+
+func TestCapHoldsWhileMemberMissesChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxRate = 600
+		c := startCluster(t, maxRate, 3)
+		for _, client := range c.clients {
+			c.startLoad(client, "stock", 50, 20*time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		// source-2 is cut off from the other members, which remove it. It still serves its region.
+		c.members[2].isStalled.Store(true)
+		next := &topology.Map{Version: 2, Nodes: c.placement.SelectNodes(func(node *topology.Node) bool { return node.Name != "source-2" })}
+		c.members[0].env.Topology.Store(next)
+		c.members[1].env.Topology.Store(next)
+		time.Sleep(7 * time.Second)
+		arrivalCount := c.countArrivals()
+		time.Sleep(3 * time.Second)
+		require.Greater(t, c.countArrivals()-arrivalCount, 3*maxRate*3/4, "the others take over its share")
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.LessOrEqual(t, computeBusiestSecond(c.arrivals), maxRate)
 	})
 }

@@ -83,7 +83,7 @@ func (l *link) canServe(maxAge time.Duration, now time.Time) bool {
 	if l.reportedAge == freshness.UnknownAge || max(l.lastRoundTrip, l.computeSilence(now)) > maxRoundTrip {
 		return false
 	}
-	return l.reportedAge <= healthyAge || l.reportedAge <= maxAge-now.Sub(l.reportedAt)-l.lastRoundTrip
+	return l.reportedAge <= healthyAge || l.reportedAge <= min(maxAge, maxSettingsAge)-now.Sub(l.reportedAt)-l.lastRoundTrip
 }
 
 // isImpaired reports whether the member is behind, slow or late with an answer.

@@ -17,7 +17,6 @@ import (
 	"github.com/betterfield/freshpath/internal/lookup"
 	"github.com/betterfield/freshpath/internal/negativecontrol"
 	"github.com/betterfield/freshpath/internal/serving"
-	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
@@ -39,7 +38,10 @@ const (
 	labelUnknown = "unknown"
 )
 
-var errNoToken = errors.New("a request arrived without a token")
+var (
+	errNoToken     = errors.New("a request arrived without a token")
+	errStaleMember = errors.New("the member is too far behind to know its share of max_rate")
+)
 
 // Server grants one source member's tokens, and serves the reads and bypass requests that spend them.
 type Server struct {
@@ -57,9 +59,7 @@ type Server struct {
 	holders   map[*account]*holder
 	tickets   map[string]ticket
 	isHealthy bool
-	// cfg and placement are those from which the shares were computed.
-	cfg       *config.Config
-	placement *topology.Map
+	share
 }
 
 // holder is one connection.
@@ -81,7 +81,7 @@ func NewServer(env *environment.Environment, findDataset func() (serving.Dataset
 		bypassBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_source_bypass_bytes_total", Help: "Bytes sent on bypass streams."}),
 	}
 	s.arrivals.WithLabelValues(labelBypass)
-	s.applySettings()
+	s.updateShare(freshness.UnknownAge)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_source_free_tokens", Help: "Escalation tokens of this member that are neither held nor cooling."}, func() float64 {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -108,33 +108,17 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		s.mutex.Lock()
 		if isReviewDue {
-			s.applySettings()
-			s.expireTickets()
-			s.reviewHolders()
+			age := s.computeAge()
+			s.updateShare(age)
+			s.expireTickets(ticketLifetime)
+			s.reviewHolders(age)
 		}
-		if s.sendGrants(); s.ledger.selectQueue() != nil {
-			grantDue = time.After(grantInterval)
+		if s.mayGrant() {
+			if s.sendGrants(); s.ledger.selectQueue() != nil {
+				grantDue = time.After(grantInterval)
+			}
 		}
 		s.mutex.Unlock()
-	}
-}
-
-// applySettings follows changes of the configuration and the topology. If the held tokens exceed a
-// reduced share, it voids them all.
-func (s *Server) applySettings() {
-	cfg, placement := s.env.Config.Load(), s.env.Topology.Load()
-	if cfg == s.cfg && placement == s.placement {
-		return
-	}
-	s.cfg, s.placement = cfg, placement
-	for _, path := range cfg.Paths {
-		s.arrivals.WithLabelValues(path.Name)
-	}
-	s.bandwidth.setRate(computeShare(cfg.Escalation.MaxBypassBandwidth, placement, s.env.Self.Name))
-	if !s.ledger.setCapacity(int(computeShare(int64(cfg.Escalation.MaxRate), placement, s.env.Self.Name)), s.env.Clock.Now()) {
-		for _, h := range s.holders {
-			h.conn.Close()
-		}
 	}
 }
 
@@ -148,8 +132,8 @@ func (s *Server) computeAge() time.Duration {
 
 // reviewHolders announces a change of health, recalls idle tokens under contention, and closes
 // silent connections.
-func (s *Server) reviewHolders() {
-	age, now, isContended := s.computeAge(), time.Now(), s.ledger.isContended()
+func (s *Server) reviewHolders(age time.Duration) {
+	now, isContended := time.Now(), s.ledger.isContended()
 	wasHealthy := s.isHealthy
 	s.isHealthy = age <= healthyAge
 	for _, h := range s.holders {
@@ -209,6 +193,9 @@ func (s *Server) serveConnection(ctx context.Context, conn *wire.Conn) {
 		case err != nil:
 		case kind == kindDemand:
 			err = s.serveDemand(h, payload)
+		case s.computeAge() > maxSettingsAge:
+			// The member was paused past the review that would have closed the connection.
+			err = errStaleMember
 		case kind == kindRead:
 			err = s.startRead(ctx, h, payload, &reads)
 		case kind == kindTicket:
