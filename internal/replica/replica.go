@@ -5,6 +5,7 @@
 //   - It answers only for slots whose every change it has applied (TestRefusesWhatItDoesNotHold,
 //     TestSlotChangeRebuildsBesideOldShard), and never before it has a position (TestBootstrapAndFollow).
 //   - Its age comes only from upstream watermarks, never from its disk (TestRestartDuringSourceOutage).
+//   - On a full disk it refuses, and resumes by itself once there is space (TestWaitsOutFullDisk).
 //   - A corrupt store is fetched again, and not served (TestRebuildsCorruptStore).
 package replica
 
@@ -57,7 +58,7 @@ func New(env *environment.Environment) (*Replica, error) {
 	return r, nil
 }
 
-// Run implements environment.Role. It fails on a disk error, such as a full disk.
+// Run implements environment.Role. It fails on a disk error other than a full disk or corruption.
 func (r *Replica) Run(ctx context.Context) error {
 	defer r.pool.Close()
 	storedSlots, err := r.listStoredSlots()

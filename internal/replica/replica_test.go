@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -211,7 +210,7 @@ func TestRebuildsCorruptStore(t *testing.T) {
 	})
 }
 
-func TestFullDiskEndsRunAndKeepsData(t *testing.T) {
+func TestWaitsOutFullDisk(t *testing.T) {
 	runCluster(t, oneHead, func(t *testing.T, c *testCluster) {
 		var isFull atomic.Bool
 		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -220,19 +219,17 @@ func TestFullDiskEndsRunAndKeepsData(t *testing.T) {
 			}
 			return nil
 		}))
-		head, result := c.newReplica("head1", disk), make(chan error, 1)
-		stop := testenv.Serve(t, head.env, func(ctx context.Context) error {
-			result <- head.Run(ctx)
-			return nil
-		})
+		head := c.startReplica("head1", disk)
 		head.waitUntilFresh(time.Second)
 		isFull.Store(true)
-		require.ErrorIs(t, <-result, syscall.ENOSPC)
+		time.Sleep(5*diskFullRetryDelay - time.Second)
 		require.Equal(t, lookup.StateRefused, head.read(0, formatKey(1))[0].State)
-		stop()
+		require.False(t, head.GetStatus().IsReady)
+		require.Contains(t, head.GetStatus().Details["waiting_for"], "free disk space")
 
 		isFull.Store(false)
-		c.startReplica("head1", disk).waitUntilFresh(time.Second)
+		head.waitUntilFresh(diskFullRetryDelay + time.Second)
+		require.NotContains(t, head.GetStatus().Details, "waiting_for")
 		require.Equal(t, 1, countSentSnapshots(t, c.source))
 	})
 }

@@ -22,6 +22,8 @@ const (
 	directoryNameFormat = "slots-%d-%d"
 	// rebuildDelay keeps a disk that corrupts everything from fetching snapshots back to back.
 	rebuildDelay = time.Second
+	// diskFullRetryDelay separates two attempts to reopen a store on a full disk.
+	diskFullRetryDelay = 2 * time.Second
 )
 
 var errRetired = errors.New("the shard's slots are no longer assigned")
@@ -45,6 +47,8 @@ type shard struct {
 	// store and follower are nil while the store is not open.
 	store    atomic.Pointer[storage.Store]
 	follower atomic.Pointer[stream.Follower]
+	// diskFailure is set while the store is closed because the disk is full.
+	diskFailure atomic.Pointer[error]
 }
 
 func (r *Replica) startShard(ctx context.Context, group *errgroup.Group, slots keyspace.SlotRange) *shard {
@@ -85,6 +89,13 @@ func (s *shard) run(ctx context.Context) error {
 		switch {
 		case errors.Is(context.Cause(ctx), errRetired):
 			return storage.Remove(options.FileSystem, options.Directory)
+		case isDiskFull(err):
+			env.Logger.Error("the disk is full, so the store stays closed until it can be written", "slots", s.slots, "error", err)
+			s.replica.metrics.diskFullCount.Inc()
+			if s.diskFailure.Store(&err); !watch.Sleep(ctx, diskFullRetryDelay) && !errors.Is(context.Cause(ctx), errRetired) {
+				return nil
+			}
+			continue
 		case !errors.Is(err, storage.ErrCorrupt):
 			return err
 		}
@@ -98,11 +109,15 @@ func (s *shard) run(ctx context.Context) error {
 
 // serveStore keeps the store open and current until ctx ends or the store fails.
 func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
+	if err := probeDisk(options.FileSystem, s.replica.env.DataDirectory); err != nil {
+		return err
+	}
 	store, err := storage.Open(options)
 	if err != nil {
 		return err
 	}
 	s.store.Store(store)
+	s.diskFailure.Store(nil)
 	for err == nil && ctx.Err() == nil {
 		err = s.followUpstream(ctx, store)
 	}

@@ -25,6 +25,9 @@ func (r *Replica) GetStatus() environment.Status {
 		AppliedIndex: progress.Position, Moment: progress.Newest.Moment, IsReady: s.isCaughtUp(),
 		Details: map[string]any{"slots": s.slots.String()},
 	}
+	if failure := s.diskFailure.Load(); failure != nil {
+		status.Details["waiting_for"] = "free disk space: " + (*failure).Error()
+	}
 	if follower := s.follower.Load(); follower != nil {
 		if upstream := follower.GetUpstream(); upstream != nil {
 			status.Details[upstreamDetail] = upstream.Name
@@ -33,11 +36,14 @@ func (r *Replica) GetStatus() environment.Status {
 	return status
 }
 
-type metrics struct{ rebuildCount prometheus.Counter }
+type metrics struct{ rebuildCount, diskFullCount prometheus.Counter }
 
 func (r *Replica) registerMetrics() {
 	r.metrics.rebuildCount = promauto.With(r.env.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "freshpath_replica_rebuilds_total", Help: "Corrupt stores that were discarded and fetched again.",
+	})
+	r.metrics.diskFullCount = promauto.With(r.env.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "freshpath_replica_disk_full_total", Help: "Times that a store was closed, or could not be opened, because the disk was full.",
 	})
 	r.env.Metrics.MustRegister(statusCollector{r})
 }

@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	probeFileName = "space-probe"
+	probeBytes    = 1 << 20
+)
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// probeDisk fails if the disk of directory has no room to open a store. Pebble would retry its first
+// flush forever. Other errors are left for the store to report.
+func probeDisk(fileSystem vfs.FS, directory string) error {
+	name := fileSystem.PathJoin(directory, probeFileName)
+	file, err := fileSystem.Create(name, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		_, err = file.Write(make([]byte, probeBytes))
+		err = errors.Join(err, file.Close(), fileSystem.Remove(name))
+	}
+	if isDiskFull(err) {
+		return err
+	}
+	return nil
+}
