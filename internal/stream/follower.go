@@ -58,6 +58,9 @@ type Follower struct {
 	// receivedPosition is the position that the Sink will have once the queue is empty.
 	receivedPosition freshness.CommitIndex
 	failures         map[string]failure
+	// lastReturnAt is when the Follower last left a healthy upstream for a preferred one, after lastReturnDelay.
+	lastReturnAt    time.Time
+	lastReturnDelay time.Duration
 }
 
 // failure is why the last subscription to a candidate ended.

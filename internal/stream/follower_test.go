@@ -142,7 +142,16 @@ func TestFollowerEjectsLaggingUpstreamAndReturns(t *testing.T) {
 		c.requireLeaf(700*time.Millisecond, "second")
 		require.Less(t, c.leaf.computeAge(), 100*time.Millisecond)
 		c.first.env.InjectedLag.Store(0)
-		c.requireLeaf(3*time.Second, "first")
+		c.requireLeaf(500*time.Millisecond, "first")
+
+		for range 5 {
+			c.first.env.InjectedLag.Store(8 * time.Second)
+			c.requireLeaf(700*time.Millisecond, "second")
+			c.first.env.InjectedLag.Store(0)
+			time.Sleep(time.Second)
+		}
+		c.requireLeaf(0, "second")
+		c.requireLeaf(5*time.Second, "first")
 	})
 }
 

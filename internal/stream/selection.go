@@ -21,9 +21,12 @@ const (
 	// A measurement waits pollTimeout for a first reply, and pollGrace after it for a better one.
 	pollTimeout = 2 * time.Second
 	pollGrace   = 300 * time.Millisecond
-	// A preferred candidate takes over after it was healthy in returnPollCount consecutive measurements.
-	returnPollInterval = time.Second
-	returnPollCount    = 2
+	// A preferred candidate takes over once it has been healthy for the return delay, which starts at
+	// minReturnDelay. It doubles, up to maxReturnDelay, if the previous return was within flapDuration.
+	returnPollInterval = 150 * time.Millisecond
+	minReturnDelay     = 150 * time.Millisecond
+	maxReturnDelay     = 5 * time.Second
+	flapDuration       = 10 * time.Second
 	// failureBackoff excludes a candidate whose subscription has just failed.
 	failureBackoff     = 250 * time.Millisecond
 	failureLogInterval = 10 * time.Second
@@ -144,8 +147,9 @@ func isClearlyYounger(age, otherAge, threshold time.Duration) bool {
 // waitForBetterCandidate returns a candidate to switch to, an error if the upstream must be left
 // without one, or neither when ctx ends.
 func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, error) {
-	nextReturnPoll, healthyCount := time.Now().Add(returnPollInterval), 0
-	for watch.Sleep(ctx, max(pollInterval/2, s.Request.IdleInterval)) {
+	var healthySince time.Time
+	nextReturnPoll, returnDelay := time.Now().Add(returnPollInterval), s.computeReturnDelay()
+	for watch.Sleep(ctx, pollInterval/2) {
 		candidates := s.ListCandidates()
 		rank := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Node.Name == s.candidate.Node.Name })
 		if rank < 0 {
@@ -164,17 +168,39 @@ func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, 
 			}
 			watch.Sleep(ctx, pollInterval/2)
 		case rank > 0 && time.Now().After(nextReturnPoll):
-			returnThreshold := threshold * 4 / 5
-			best := s.measureCandidates(ctx, excludeLastResorts(candidates[:rank]), returnThreshold)
-			nextReturnPoll = time.Now().Add(returnPollInterval)
-			if best == nil || best.moment.ComputeAge(s.env.Clock.Now()) > returnThreshold && !s.candidate.IsLastResort {
-				healthyCount = 0
-			} else if healthyCount++; healthyCount >= returnPollCount {
-				return &best.candidate, nil
+			preferred := s.findPreferredCandidate(ctx, candidates[:rank], threshold*4/5)
+			switch nextReturnPoll = time.Now().Add(returnPollInterval); {
+			case preferred == nil:
+				healthySince = time.Time{}
+			case healthySince.IsZero():
+				healthySince = time.Now()
+			case time.Since(healthySince) >= returnDelay:
+				s.lastReturnAt, s.lastReturnDelay = time.Now(), returnDelay
+				return preferred, nil
 			}
 		}
 	}
 	return nil, nil
+}
+
+func (f *Follower) computeReturnDelay() time.Duration {
+	if time.Since(f.lastReturnAt) > flapDuration {
+		return minReturnDelay
+	}
+	return min(2*f.lastReturnDelay, maxReturnDelay)
+}
+
+// findPreferredCandidate returns one of candidates that is at most maxAge old. To leave a last resort,
+// any reachable one will do.
+func (s *subscription) findPreferredCandidate(ctx context.Context, candidates []Candidate, maxAge time.Duration) *Candidate {
+	// A silent candidate must not keep the caller from noticing a stall of the upstream.
+	ctx, cancel := context.WithTimeout(ctx, maxAge)
+	defer cancel()
+	best := s.measureCandidates(ctx, excludeLastResorts(candidates), maxAge)
+	if best == nil || best.moment.ComputeAge(s.env.Clock.Now()) > maxAge && !s.candidate.IsLastResort {
+		return nil
+	}
+	return &best.candidate
 }
 
 func (s *subscription) computeUpstreamAge(now clock.Time) time.Duration {
