@@ -121,7 +121,7 @@ func (p *planner) addToEachRegion(role topology.Role, nodeCount int, getSlots fu
 
 func (p *planner) addNode(role topology.Role, regionIndex, nodeIndex int, slots keyspace.SlotRange) {
 	region := p.regions[regionIndex]
-	node := topology.Node{Name: topology.FormatName(role, region, nodeIndex), Role: role, Region: region, Slots: slots}
+	node := topology.Node{Name: fmt.Sprintf("%s-%s-%d", role, region, nodeIndex), Role: role, Region: region, Slots: slots}
 	if role == topology.RoleReplica && nodeIndex < topology.HeadCount {
 		node.IsHead, node.Slots = true, keyspace.AllSlots
 	}

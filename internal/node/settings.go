@@ -123,13 +123,13 @@ func (n *node) completeJoin(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		placement, changed := n.env.Topology.Watch()
-		self, _ := placement.FindNode(change.Joined)
+		self, _ := settings.FindByAddress(placement, n.env.Self.NodeAddress)
 		// The name of a replaced node can be reused, so only the first start removes it.
 		if _, isListed := placement.FindNode(change.Replaced); !isListed || !n.isFirstStart && self.State != topology.StateJoining {
 			change.Replaced = ""
 		}
 		var retryDue <-chan time.Time
-		if self.State == topology.StateJoining || change.Replaced != "" {
+		if self.Name == change.Joined && (self.State == topology.StateJoining || self.State == topology.StateActive && change.Replaced != "") {
 			retryDue = time.After(activationInterval)
 			if status := n.getRoleStatus(); status.IsReady && status.Moment.ComputeAge(n.env.Clock.Now()) <= CurrentAge {
 				n.submitJoined(ctx, placement, change)

@@ -82,7 +82,7 @@ func ReadDocument(input io.Reader) (*Document, error) {
 		return nil, fmt.Errorf("decode settings: %w", err)
 	case document.FormatVersion != formatVersion:
 		return nil, fmt.Errorf("the settings have format_version=%d, expected %d", document.FormatVersion, formatVersion)
-	case document.Topology == nil || !document.IsProvisional() && document.Topology.Version == 0:
+	case document.Topology == nil || len(document.Topology.Nodes) == 0 || !document.IsProvisional() && document.Topology.Version == 0:
 		return nil, errors.New("the settings have no topology")
 	}
 	return document, nil

@@ -79,11 +79,9 @@ func (m *Map) CompleteNode(node Node) Node {
 			return other.Role != node.Role || other.Region != node.Region || !isSelected(other)
 		}))
 	}
-	for number := 0; node.Name == ""; number++ {
-		name := FormatName(node.Role, node.Region, number)
-		if _, isUsed := m.FindNode(name); !isUsed {
-			node.Name = name
-		}
+	if node.Name == "" {
+		// The version makes the name differ from that of a removed node, which may still run.
+		node.Name = fmt.Sprintf("%s-%s-v%d", node.Role, node.Region, m.Version+1)
 	}
 	if node.Slots != (keyspace.SlotRange{}) {
 		return node
@@ -104,9 +102,4 @@ func (m *Map) CompleteNode(node Node) Node {
 		node.Slots = slices.MinFunc(shards, func(a, b keyspace.SlotRange) int { return countHolders(a) - countHolders(b) })
 	}
 	return node
-}
-
-// FormatName returns the usual name of a node, such as cache-r1-0.
-func FormatName(role Role, region string, number int) string {
-	return fmt.Sprintf("%s-%s-%d", role, region, number)
 }

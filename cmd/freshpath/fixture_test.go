@@ -1,0 +1,174 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/fleet"
+	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/settings"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+const (
+	// runsCommandVariable makes the test binary act as freshpath. Child processes inherit it.
+	runsCommandVariable = "FRESHPATH_TEST_RUNS_COMMAND"
+	// waitTimeout is generous because other packages' tests share the cores.
+	waitTimeout = 2 * time.Minute
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv(runsCommandVariable) != "" {
+		main()
+	}
+	if err := os.Setenv(runsCommandVariable, "1"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	return exec.CommandContext(context.Background(), executable, arguments...)
+}
+
+// runProcess returns standard output and standard error together.
+func runProcess(t *testing.T, arguments ...string) (output string, exitCode int) {
+	t.Helper()
+	content, err := newCommand(t, arguments...).CombinedOutput()
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
+		return string(content), exit.ExitCode()
+	}
+	require.NoError(t, err)
+	return string(content), 0
+}
+
+// startProcess returns a function that stops the process, which also runs when the test ends.
+func startProcess(t *testing.T, arguments ...string) (stop func()) {
+	t.Helper()
+	var output bytes.Buffer
+	command := newCommand(t, arguments...)
+	command.Stdout, command.Stderr = &output, &output
+	require.NoError(t, command.Start())
+	stop = func() {
+		if command.ProcessState == nil {
+			_ = command.Process.Signal(syscall.SIGTERM)
+			if err := command.Wait(); err != nil || t.Failed() {
+				t.Errorf("%v ended with error=%v:\n%s", arguments, err, &output)
+			}
+		}
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+func waitUntil(t *testing.T, description string, isDone func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(50 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout=%v passed before %s", waitTimeout, description)
+	}
+}
+
+func writeFile(t *testing.T, content string) string {
+	t.Helper()
+	fileName := filepath.Join(t.TempDir(), "input.yaml")
+	require.NoError(t, os.WriteFile(fileName, []byte(content), 0o600))
+	return fileName
+}
+
+func findFreePort(t *testing.T, portCount int) string {
+	port, err := localcluster.FindFreePorts(portCount)
+	require.NoError(t, err)
+	return strconv.Itoa(port)
+}
+
+// testCluster is a local cluster whose nodes are processes of the test binary.
+type testCluster struct {
+	*localcluster.Cluster
+	t         *testing.T
+	directory string
+}
+
+func startCluster(t *testing.T, options localcluster.Options) *testCluster {
+	t.Helper()
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	options.AllowsFaults = true
+	cluster, err := localcluster.Start(t.Context(), options)
+	require.NoError(t, err)
+	t.Cleanup(cluster.Stop)
+	return &testCluster{Cluster: cluster, t: t, directory: options.Directory}
+}
+
+// runCommand runs the space-separated commandLine against the cluster.
+func (c *testCluster) runCommand(commandLine string) (output string, exitCode int) {
+	c.t.Helper()
+	return runProcess(c.t, append(strings.Fields(commandLine), "--dir", c.directory)...)
+}
+
+func (c *testCluster) requireSuccess(commandLine string) (output string) {
+	c.t.Helper()
+	output, exitCode := c.runCommand(commandLine)
+	require.Zero(c.t, exitCode, "%s:\n%s", commandLine, output)
+	return output
+}
+
+func (c *testCluster) requireFailure(commandLine, expectedText string) (output string) {
+	c.t.Helper()
+	output, exitCode := c.runCommand(commandLine)
+	require.NotZero(c.t, exitCode, "%s:\n%s", commandLine, output)
+	require.Contains(c.t, output, expectedText)
+	return output
+}
+
+func (c *testCluster) fetchTopology() *topology.Map {
+	c.t.Helper()
+	var addresses []string
+	for _, member := range c.GetManifest().Nodes {
+		addresses = append(addresses, member.HTTPAddress)
+	}
+	document, err := fleet.FetchDocument(c.t.Context(), addresses)
+	require.NoError(c.t, err)
+	return document.Topology
+}
+
+// fetchStatus returns the zero value if the node is not listed or does not answer.
+func (c *testCluster) fetchStatus(name string) node.Status {
+	member, _ := c.fetchTopology().FindNode(name)
+	status, _ := node.FetchStatus(c.t.Context(), member.HTTPAddress)
+	return status
+}
+
+// joinNode starts a node from a seed, and returns once it is active and ready and has removed the node that it replaces.
+func (c *testCluster) joinNode(role topology.Role, region, replacedName string) (joined topology.Node, stop func()) {
+	c.t.Helper()
+	port := findFreePort(c.t, 3)
+	seed := c.fetchTopology().Nodes[0].HTTPAddress
+	stop = startProcess(c.t, "node", "--seed", seed, "--role", string(role), "--region", region, "--replaces", replacedName,
+		"--host", "localhost", "--base-port", port, "--data-dir", c.t.TempDir())
+	expected := topology.Node{Role: role}
+	basePort, _ := strconv.Atoi(port)
+	expected.AssignAddresses("localhost", basePort)
+	waitUntil(c.t, "the new "+string(role)+" was active", func() bool {
+		placement := c.fetchTopology()
+		_, hasReplaced := placement.FindNode(replacedName)
+		joined, _ = settings.FindByAddress(placement, expected.NodeAddress)
+		status := c.fetchStatus(joined.Name)
+		return !hasReplaced && status.IsReady && status.State == node.StateActive
+	})
+	return joined, stop
+}
