@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - The cluster.json of a whole cluster appears only once reads and writes work, and it is replaced
-//     atomically (TestRestartAppliesConfigurationAndPorts).
+//     atomically (TestRestartAppliesConfigurationAndPorts in cmd/freshpath).
 //   - No node outlives its supervisor, even one that is killed (TestNodesEndWithSupervisor in test/e2e).
 //   - A signal goes only to a child that has not been reaped, never to a reused process ID.
 package localcluster

@@ -1,0 +1,51 @@
+package localcluster
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+)
+
+func TestRefusedStartLeavesTheDirectoryUnchanged(t *testing.T) {
+	options := Options{Directory: t.TempDir(), Shape: DefaultShape(), ConfigFile: filepath.Join(t.TempDir(), "config.yaml")}
+	require.NoError(t, os.WriteFile(options.ConfigFile, []byte("escalation: {max_rate: 7}"), 0o600))
+	reopenDirectory := func(options Options) (*clusterDirectory, error) {
+		placement, err := options.planTopology()
+		require.NoError(t, err)
+		directory, err := openDirectory(options, placement)
+		if err == nil {
+			directory.close()
+		}
+		return directory, err
+	}
+	_, err := reopenDirectory(options)
+	require.NoError(t, err)
+
+	require.NoError(t, os.WriteFile(options.ConfigFile, []byte("escalation: {max_rate: 8}"), 0o600))
+	changed := options
+	changed.Shape.Sources = 5
+	_, err = reopenDirectory(changed)
+	require.ErrorContains(t, err, "its source members are")
+
+	options.ConfigFile, options.Shape.Caches = "", 3
+	directory, err := reopenDirectory(options)
+	require.NoError(t, err)
+	require.Equal(t, 7, directory.config.Escalation.MaxRate)
+	placement, err := config.LoadTopology(directory.getPrivatePath(topologyFileName))
+	require.NoError(t, err)
+	require.EqualValues(t, 3, placement.Version)
+}
+
+func TestStartReportsTheLogOfANodeThatExits(t *testing.T) {
+	executable := filepath.Join(t.TempDir(), "failing")
+	require.NoError(t, os.WriteFile(executable, []byte("#!/bin/sh\necho 'the disk is full'\nexit 3\n"), 0o700))
+	options := Options{Directory: t.TempDir(), Shape: Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 1}, Executable: executable}
+	_, err := Start(t.Context(), options)
+	require.ErrorContains(t, err, "exit status 3")
+	require.ErrorContains(t, err, "the disk is full")
+	require.NoFileExists(t, filepath.Join(options.Directory, ManifestFileName))
+}
