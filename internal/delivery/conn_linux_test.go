@@ -144,7 +144,7 @@ type collectingReceiver struct{ data []byte }
 
 func (r *collectingReceiver) AcquireBuffer() []byte { return r.data[len(r.data):cap(r.data)] }
 
-func (r *collectingReceiver) ConsumeInput(byteCount int) error {
+func (r *collectingReceiver) ConsumeInput(byteCount int, _ bool) error {
 	r.data = r.data[:len(r.data)+byteCount]
 	return nil
 }

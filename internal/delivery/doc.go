@@ -9,6 +9,7 @@
 //   - A peer that has received its replies is never dropped (TestDeliveredReplyKeepsConnection).
 //   - The kernel has a timeout of its own, for the time in which the process is stopped
 //     (TestKernelTimeoutFollowsExpiry).
+//   - Input is shed only from a lasting backlog that other connections cause (TestOnlyLastingBacklogIsShed).
 //
 // Without a Linux TCP socket only the first holds, together with a write deadline.
 package delivery

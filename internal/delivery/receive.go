@@ -5,7 +5,9 @@ type Receiver interface {
 	// AcquireBuffer returns non-empty memory for the next read.
 	AcquireBuffer() []byte
 	// ConsumeInput takes the first byteCount bytes, possibly none, of that memory. An error ends Receive.
-	ConsumeInput(byteCount int) error
+	// isShedding says that the node is overloaded and the input has waited too long, so it should be
+	// refused as cheaply as possible.
+	ConsumeInput(byteCount int, isShedding bool) error
 }
 
 // Receive passes the input to receiver until either fails, and returns that error, or io.EOF. On a
@@ -16,7 +18,7 @@ func (c *Conn) Receive(receiver Receiver) error {
 	}
 	for {
 		byteCount, readErr := c.Read(receiver.AcquireBuffer())
-		if err := receiver.ConsumeInput(byteCount); err != nil {
+		if err := receiver.ConsumeInput(byteCount, false); err != nil {
 			return err
 		}
 		if readErr != nil {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -25,6 +26,8 @@ const (
 type socket struct {
 	tcp *net.TCPConn
 	raw syscall.RawConn
+	// backlog belongs to the goroutine of receive.
+	backlog backlog
 
 	// These fields pass the argument and results of writeOnce without allocating a closure.
 	writeOnce   func(fd uintptr) bool
@@ -86,13 +89,17 @@ func (s *socket) receive(receiver Receiver) error {
 	readAvailable := func(fd uintptr) (isDone bool) {
 		buffer := receiver.AcquireBuffer()
 		byteCount, errno := transferBytes(unix.SYS_RECVFROM, fd, buffer, 0)
-		switch result = receiver.ConsumeInput(byteCount); {
+		if result = receiver.ConsumeInput(byteCount, s.backlog.isShedding); byteCount < len(buffer) {
+			s.backlog.recordEmptySocket()
+		}
+		switch {
 		case result != nil || errno == unix.EAGAIN:
 		case errno != 0:
 			result = os.NewSyscallError("recvfrom", errno)
 		case byteCount == 0:
 			result = io.EOF
 		case byteCount == len(buffer):
+			s.endTurn(fd, byteCount)
 			return true // The next RawConn.Read reads at once.
 		case !hasDeadline:
 			hasDeadline = true
@@ -109,6 +116,19 @@ func (s *socket) receive(receiver Receiver) error {
 		}
 	}
 	return result
+}
+
+// endTurn lets other goroutines run, the change stream among them, before more input is read.
+func (s *socket) endTurn(fd uintptr, byteCount int) {
+	countUnreadBytes := func() int {
+		unreadBytes, _ := unix.IoctlGetUint32(int(fd), unix.SIOCINQ)
+		return int(unreadBytes)
+	}
+	if s.backlog.recordFullRead(byteCount, countUnreadBytes) {
+		startedAt := time.Now()
+		runtime.Gosched()
+		s.backlog.recordWait(startedAt, time.Now())
+	}
 }
 
 // readProgress returns how much of the stream was transmitted and acknowledged. writtenBytes is a

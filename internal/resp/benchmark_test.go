@@ -70,7 +70,7 @@ func newHitRunner(t testing.TB, input string) (run func(), socket *countingConn)
 	socket = &countingConn{}
 	c := newConnection(t.Context(), f.server, socket)
 	return func() {
-		if err := c.ConsumeInput(copy(c.AcquireBuffer(), input)); err != nil {
+		if err := c.ConsumeInput(copy(c.AcquireBuffer(), input), false); err != nil {
 			t.Fatal(err)
 		}
 	}, socket

@@ -51,6 +51,8 @@ type connection struct {
 	parser parser
 	// inputErr, once set, ends the input after the current command.
 	inputErr error
+	// isShedding says that the reads of the current input are refused for overload.
+	isShedding bool
 	// job collects the commands of the current socket read.
 	job *job
 	// floorHints are the session's floors as of the start of job. writer has the binding ones.
@@ -93,7 +95,7 @@ func (c *connection) serve(firstByte byte) {
 	defer c.cancel()
 	stopAborting := context.AfterFunc(c.ctx, c.socket.Abort)
 	c.AcquireBuffer()[0] = firstByte
-	err := c.ConsumeInput(1)
+	err := c.ConsumeInput(1, false)
 	if err == nil {
 		err = c.socket.Receive(c)
 	}
@@ -120,7 +122,8 @@ func (c *connection) AcquireBuffer() []byte {
 }
 
 // ConsumeInput implements delivery.Receiver. It starts every complete command.
-func (c *connection) ConsumeInput(byteCount int) error {
+func (c *connection) ConsumeInput(byteCount int, isShedding bool) error {
+	c.isShedding = isShedding
 	input := c.input
 	input.data = input.data[:len(input.data)+byteCount]
 	unparsed := input.data
@@ -214,7 +217,15 @@ func (c *connection) startJob() {
 // addLiteral adds a command whose reply is already known.
 func (c *connection) addLiteral(reply string) {
 	j := c.openJob()
-	if j.addLiteral(reply); len(j.literals) >= flushBytes {
+	j.literals = append(j.literals, reply...)
+	c.finishLiteral(len(j.literals) - len(reply))
+}
+
+// finishLiteral adds a command whose reply is the current job's literals from start on.
+func (c *connection) finishLiteral(start int) {
+	j := c.job
+	j.commands = append(j.commands, command{kind: kindLiteral, start: int32(start), end: int32(len(j.literals))})
+	if len(j.literals) >= flushBytes {
 		c.dispatchJob()
 	}
 }
@@ -232,6 +243,9 @@ func (c *connection) dispatchJob() {
 	c.job = nil
 	if c.inputErr != nil && !errors.Is(c.inputErr, errFinalReply) {
 		return
+	}
+	if j.shedKeyCount > 0 {
+		c.server.metrics.shedKeys.Add(float64(j.shedKeyCount))
 	}
 	c.nextSequence += uint64(len(j.commands))
 	isComplete := len(j.batch.Items) == 0 || c.server.reader.ReadResident(&j.batch)

@@ -60,6 +60,8 @@ type job struct {
 	startedAt clock.Time
 	// encodedCount is the number of commands whose replies are made.
 	encodedCount int
+	// shedKeyCount is the number of keys that literals refuse for overload.
+	shedKeyCount int
 	// sizeCheck caches isOversized for the current answers.
 	sizeCheck struct{ isValid, isOversized bool }
 
@@ -88,14 +90,8 @@ func (j *job) release() {
 	j.batch.Reset()
 	j.commands, j.literals, j.writes = j.commands[:0], j.literals[:0], j.writes[:0]
 	j.routes, j.keyStorage = j.routes[:0], j.keyStorage[:0]
-	j.encodedCount, j.valueBytes, j.sizeCheck.isValid = 0, 0, false
+	j.encodedCount, j.shedKeyCount, j.valueBytes, j.sizeCheck.isValid = 0, 0, 0, false
 	jobPool.Put(j)
-}
-
-func (j *job) addLiteral(reply string) {
-	start := len(j.literals)
-	j.literals = append(j.literals, reply...)
-	j.commands = append(j.commands, command{kind: kindLiteral, start: int32(start), end: int32(len(j.literals))})
 }
 
 func (j *job) getItems(c *command) []lookup.Item { return j.batch.Items[c.start:c.end] }

@@ -1,14 +1,18 @@
 package resp
 
 import (
+	"bufio"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/commit"
@@ -189,5 +193,24 @@ func TestFeedGetsBackPressure(t *testing.T) {
 		time.Sleep(1500 * time.Millisecond)
 		require.InDelta(t, 4096, int(f.cache.GetIndex()), 1100)
 		require.Equal(t, []string{"OK"}, slices.Compact(c.readReplies(commandCount)))
+	})
+}
+
+func TestSheddingRefusesOnlyReads(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, _ *client) {
+		serverSide, clientSide := net.Pipe()
+		connection := newConnection(t.Context(), f.server, serverSide)
+		var input string
+		for _, command := range []string{"GET price:a", "GET price:b", "SET price:a 1", "MGET price:a price:b", "FGET price:a", "FMGET 2 price:a price:b", "PING"} {
+			input += encodeCommand(strings.Split(command, " ")...)
+		}
+		go func() {
+			assert.NoError(t, connection.ConsumeInput(copy(connection.AcquireBuffer(), input), true))
+			assert.NoError(t, connection.ConsumeInput(copy(connection.AcquireBuffer(), encodeCommand("GET", "price:a")), false))
+		}()
+		const stale, refused = "-STALE overloaded: reads arrive faster than this node can answer them", "[refused overloaded 0 0 0 0]"
+		replies := (&client{t: t, reader: bufio.NewReader(clientSide)}).readReplies(8)
+		require.Equal(t, []string{stale, stale, "OK", stale, refused, "[" + refused + " " + refused + "]", "PONG", "1"}, replies)
+		require.EqualValues(t, 7, testutil.ToFloat64(f.server.metrics.shedKeys))
 	})
 }

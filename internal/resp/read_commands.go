@@ -52,11 +52,19 @@ func executeFMGet(c *connection, arguments [][]byte) error {
 }
 
 func (c *connection) addSessionRead(kind commandKind, keys [][]byte) error {
+	if c.isShedding {
+		c.shedRead(kind, len(keys))
+		return nil
+	}
 	j := c.openReadJob(len(keys), 0, true)
 	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, 0, c.floorHints)
 }
 
 func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) error {
+	if c.isShedding {
+		c.shedRead(kind, len(keys))
+		return nil
+	}
 	var options readOptions
 	if len(arguments) > 0 {
 		options.floors = c.optionFloors[:0]
@@ -67,6 +75,24 @@ func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) 
 	}
 	j := c.openReadJob(len(keys), options.budget, false)
 	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, options.after, options.floors)
+}
+
+// shedRead refuses a read without looking at its keys.
+func (c *connection) shedRead(kind commandKind, keyCount int) {
+	j := c.openJob()
+	j.shedKeyCount += keyCount
+	if kind.isSessionRead() {
+		c.addLiteral("-STALE overloaded: reads arrive faster than this node can answer them\r\n")
+		return
+	}
+	start := len(j.literals)
+	if kind == kindFMGet {
+		j.literals = appendNumber(j.literals, '*', uint64(keyCount))
+	}
+	for range keyCount {
+		j.literals = append(j.literals, "*6\r\n$7\r\nrefused\r\n$10\r\noverloaded\r\n:0\r\n:0\r\n:0\r\n:0\r\n"...)
+	}
+	c.finishLiteral(start)
 }
 
 // openReadJob returns a job whose batch has these options and room for keyCount keys.
@@ -98,7 +124,7 @@ func (j *job) addRead(added command, keys [][]byte, after freshness.CommitIndex,
 func (c *connection) addGets(keys [][]byte) {
 	j := c.openReadJob(len(keys), 0, true)
 	start := int32(len(j.batch.Items))
-	if j.addKeys(keys, 0, c.floorHints) == nil {
+	if !c.isShedding && j.addKeys(keys, 0, c.floorHints) == nil {
 		for i := range int32(len(keys)) {
 			j.commands = append(j.commands, command{kind: kindGet, isRESP3: c.isRESP3, start: start + i, end: start + i + 1})
 		}

@@ -44,9 +44,9 @@ type Server struct {
 }
 
 type metrics struct {
-	keys               *prometheus.CounterVec
-	repeatedKeys       prometheus.Counter
-	droppedConnections *prometheus.CounterVec
+	keys                   *prometheus.CounterVec
+	repeatedKeys, shedKeys prometheus.Counter
+	droppedConnections     *prometheus.CounterVec
 }
 
 // NewServer returns a Server. A connection whose first byte is wire.MagicByte goes to serveWire,
@@ -61,6 +61,9 @@ func NewServer(env *environment.Environment, reader lookup.Reader, committer com
 		}, []string{"path", "status"}),
 		repeatedKeys: factory.NewCounter(prometheus.CounterOpts{
 			Name: "freshpath_resp_repeated_keys_total", Help: "Keys read again because their first answer aged or fell below the connection's floor.",
+		}),
+		shedKeys: factory.NewCounter(prometheus.CounterOpts{
+			Name: "freshpath_resp_shed_keys_total", Help: "Keys refused without a lookup, because the node was overloaded.",
 		}),
 		droppedConnections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "freshpath_resp_dropped_connections_total", Help: "Connections that the server ended, by reason.",
