@@ -2,8 +2,10 @@ package benchmark
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,8 +14,10 @@ import (
 const (
 	loadConnectionCount = 8
 	// loadBatchBytes is about the size of one request while a dataset is loaded.
-	loadBatchBytes = 128 << 10
-	// streamedBatchKeys is the size of each transaction of streamWrites.
+	loadBatchBytes     = 128 << 10
+	maxWarmingAttempts = 20
+	warmingRetryDelay  = 250 * time.Millisecond
+	// streamedBatchKeys is the size of each transaction of streamWrites, unless the values are large.
 	streamedBatchKeys = 10
 	streamInterval    = 2 * time.Millisecond
 )
@@ -55,36 +59,44 @@ func (s *server) getAcknowledgement() string {
 // loadDataset writes every key, and then reads every key, which fills a freshpath cache.
 func (s *server) loadDataset(ctx context.Context, d dataset) error {
 	s.contents = newContents(d)
-	err := s.visitAllKeys(ctx, s.writeAddress, func(c *connection, keyIndexes []uint32) error {
-		if _, err := c.Write(s.appendWrite(nil, keyIndexes, 0)); err != nil {
-			return err
-		}
-		return c.expectLine(s.getAcknowledgement())
-	})
-	if err != nil {
+	if err := s.visitAllKeys(ctx, s.writeAddress, s.writeInitialValues); err != nil {
 		return fmt.Errorf("load %s: %w", s.name, err)
 	}
-	// A write through the measured cache makes that connection wait for all earlier ones.
-	batchMode := s.selectMode(modeMGet)
-	err = s.visitAllKeys(ctx, s.address, func(c *connection, keyIndexes []uint32) error {
-		request, isFirst := []byte(nil), keyIndexes[0] < uint32(loadConnectionCount*len(keyIndexes))
-		if isFirst {
-			request = s.appendWrite(request, keyIndexes[:1], 0)
-		}
-		if _, err := c.Write(batchMode.appendRequest(request, keyIndexes)); err != nil {
-			return err
-		}
-		if isFirst {
-			if err := c.expectLine(s.getAcknowledgement()); err != nil {
-				return err
-			}
-		}
-		return batchMode.verifyReply(c, keyIndexes)
-	})
-	if err != nil {
+	if err := s.visitAllKeys(ctx, s.address, s.newWarmingRead()); err != nil {
 		return fmt.Errorf("read the dataset back from %s: %w", s.name, err)
 	}
 	return nil
+}
+
+// newWarmingRead returns a function that reads keys, again if a busy cache refuses to fetch them. It
+// first rewrites one key on each connection, which then sees every earlier write.
+func (s *server) newWarmingRead() func(c *connection, keyIndexes []uint32) error {
+	batchMode := s.selectMode(modeMGet)
+	var preparedConnections sync.Map
+	return func(c *connection, keyIndexes []uint32) (err error) {
+		if _, isPrepared := preparedConnections.LoadOrStore(c, true); !isPrepared {
+			if err := s.writeInitialValues(c, keyIndexes[:1]); err != nil {
+				return err
+			}
+		}
+		for range maxWarmingAttempts {
+			if _, err := c.Write(batchMode.appendRequest(nil, keyIndexes)); err != nil {
+				return err
+			}
+			if err = batchMode.verifyReply(c, keyIndexes); !errors.Is(err, errRefused) {
+				break
+			}
+			time.Sleep(warmingRetryDelay)
+		}
+		return err
+	}
+}
+
+func (s *server) writeInitialValues(c *connection, keyIndexes []uint32) error {
+	if _, err := c.Write(s.appendWrite(nil, keyIndexes, 0)); err != nil {
+		return err
+	}
+	return c.expectLine(s.getAcknowledgement())
 }
 
 // visitAllKeys deals batches of consecutive keys to loadConnectionCount connections in turn.
@@ -130,6 +142,7 @@ func (s *server) streamWrites(ctx context.Context, t trace, keysPerSecond int, s
 		defer close(sent)
 		ticker, startedAt, sentKeys := time.NewTicker(streamInterval), time.Now(), 0
 		defer ticker.Stop()
+		batchKeys := min(streamedBatchKeys, max(1, loadBatchBytes/s.contents.maxValueBytes))
 		var request []byte
 		for {
 			select {
@@ -139,8 +152,8 @@ func (s *server) streamWrites(ctx context.Context, t trace, keysPerSecond int, s
 				return ctx.Err()
 			case <-ticker.C:
 			}
-			for request = request[:0]; float64(sentKeys) < time.Since(startedAt).Seconds()*float64(keysPerSecond) && len(sent) < cap(sent); sentKeys += streamedBatchKeys {
-				write := acknowledgedWrite{keyIndexes: t.drawKeys(streamedBatchKeys), sequence: s.contents.lastSequence.Add(1)}
+			for request = request[:0]; float64(sentKeys) < time.Since(startedAt).Seconds()*float64(keysPerSecond) && len(sent) < cap(sent); sentKeys += batchKeys {
+				write := acknowledgedWrite{keyIndexes: t.drawKeys(batchKeys), sequence: s.contents.lastSequence.Add(1)}
 				request = s.appendWrite(request, write.keyIndexes, write.sequence)
 				sent <- write
 			}
