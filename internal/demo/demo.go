@@ -20,6 +20,8 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/history"
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/source/postgres"
+	"github.com/betterfield/freshpath/internal/source/postgres/sqlstore"
 	"github.com/betterfield/freshpath/internal/volatile"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/workload"
@@ -52,6 +54,8 @@ type Options struct {
 	UsesColor    bool
 	// Executable is the freshpath binary. The default is the running one.
 	Executable string
+	// PostgresURL, if set, makes that database the source.
+	PostgresURL string
 }
 
 // Run returns an error that wraps history.ErrRejected if a promise was broken.
@@ -64,15 +68,28 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, removeDirectory(directory)) }()
+	clusterOptions := localcluster.Options{
+		Directory: directory, Shape: shape, AllowsFaults: true, Executable: options.Executable,
+		NodeEnvironment: []string{postgres.URLVariable + "=" + options.PostgresURL},
+	}
+	var database *sqlstore.Database
+	if options.PostgresURL != "" {
+		if database, err = preparePostgres(ctx, options.PostgresURL, view, &clusterOptions); database != nil {
+			defer func() { err = errors.Join(err, database.Remove()) }()
+		}
+		if err != nil {
+			return err
+		}
+	}
 	view.printLine("Starting %d processes: %d source nodes, and a replica, a view builder and a cache in each of %d regions.",
 		shape.CountNodes(), shape.Sources, shape.Regions)
-	cluster, err := localcluster.Start(ctx, localcluster.Options{Directory: directory, Shape: shape, AllowsFaults: true, Executable: options.Executable})
+	cluster, err := localcluster.Start(ctx, clusterOptions)
 	if err != nil {
 		return err
 	}
 	defer cluster.Stop()
 	var recorded bytes.Buffer
-	if err := runTraffic(ctx, cluster, view, options.Outage, &recorded); err != nil {
+	if err := runTraffic(ctx, cluster, database, view, options.Outage, &recorded); err != nil {
 		return err
 	}
 	view.printLine("\nChecking every answer against the writes that clients saw acknowledged.\n")
@@ -104,7 +121,7 @@ func removeDirectory(directory string) (err error) {
 	return errors.Join(err, os.RemoveAll(directory))
 }
 
-func runTraffic(ctx context.Context, cluster *localcluster.Cluster, view *display, outage time.Duration, recorded io.Writer) error {
+func runTraffic(ctx context.Context, cluster *localcluster.Cluster, database *sqlstore.Database, view *display, outage time.Duration, recorded io.Writer) error {
 	options := workload.Options{
 		Config: view.config, Catalog: catalog, Rates: rates, Seed: 1, SessionCount: 1000,
 		History: recorded, SamplePeriod: samplePeriod, OnInterval: view.printInterval,
@@ -114,6 +131,9 @@ func runTraffic(ctx context.Context, cluster *localcluster.Cluster, view *displa
 		return err
 	}
 	defer disconnect()
+	if database != nil {
+		options.Store = database.WrapStore(options.Store, commitTimeout)
+	}
 	driver, err := workload.New(options)
 	if err != nil {
 		return err

@@ -22,7 +22,8 @@ type observedOutput struct {
 	temporaryDirectory string
 	processIDs         []int
 	// failAt makes the write of a text that contains it fail.
-	failAt string
+	failAt      string
+	postgresURL string
 }
 
 func (o *observedOutput) WriteString(text string) (int, error) {
@@ -52,7 +53,7 @@ func runDemo(ctx context.Context, t *testing.T, outage time.Duration, output *ob
 	output.temporaryDirectory = t.TempDir()
 	t.Setenv("TMPDIR", output.temporaryDirectory)
 
-	runErr := Run(ctx, Options{Outage: outage, Output: output, Executable: executable})
+	runErr := Run(ctx, Options{Outage: outage, Output: output, Executable: executable, PostgresURL: output.postgresURL})
 
 	entries, err := os.ReadDir(output.temporaryDirectory)
 	require.NoError(t, err)
