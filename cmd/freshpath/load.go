@@ -13,6 +13,7 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/fleet"
 	"github.com/betterfield/freshpath/internal/history"
 	"github.com/betterfield/freshpath/internal/localcluster"
 	"github.com/betterfield/freshpath/internal/workload"
@@ -21,7 +22,7 @@ import (
 type loadCommand struct {
 	clusterFlags
 	SourceAddress []string `placeholder:"HOST:PORT" help:"With --address: the http_address of every source node, for checking P5."`
-	Config        string   `placeholder:"F" help:"With --address: the cluster's configuration file."`
+	Config        string   `placeholder:"F" help:"With --address: the cluster's configuration file (default: the one that the source nodes store)."`
 
 	Duration      time.Duration       `default:"30s" help:"How long to offer load."`
 	ReadRate      float64             `default:"2000" help:"Read requests per second, of 10 keys on average."`
@@ -94,14 +95,13 @@ func (c *loadCommand) createHistoryFile() (*os.File, error) {
 }
 
 // findTarget gives each --address a client of its own, which prefers that cache's region.
-func (c *loadCommand) findTarget() (target workload.Target, cfg *config.Config, err error) {
-	configFile := c.Config
+func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, cfg *config.Config, err error) {
 	if c.Dir != "" {
 		manifest, err := localcluster.ReadManifest(c.Dir)
 		if err != nil {
 			return target, nil, err
 		}
-		target, configFile = workload.NewLocalTarget(manifest), manifest.ConfigFile
+		target = workload.NewLocalTarget(manifest)
 	} else {
 		addresses, err := c.listCacheAddresses()
 		if err != nil {
@@ -112,15 +112,20 @@ func (c *loadCommand) findTarget() (target workload.Target, cfg *config.Config, 
 		}
 		target.SourceAddresses = c.SourceAddress
 	}
-	if configFile == "" {
-		return target, config.Default(), nil
+	if c.Config != "" || len(target.SourceAddresses) == 0 {
+		cfg, err = config.Load(c.Config)
+		return target, cfg, err
 	}
-	cfg, err = config.Load(configFile)
+	document, err := fleet.FetchDocument(ctx, target.SourceAddresses)
+	if err != nil {
+		return target, nil, fmt.Errorf("fetch the configuration from the source: %w", err)
+	}
+	cfg, err = document.ParseConfig()
 	return target, cfg, err
 }
 
 func (c *loadCommand) generateLoad(ctx context.Context, historyOutput io.Writer) (err error) {
-	target, cfg, err := c.findTarget()
+	target, cfg, err := c.findTarget(ctx)
 	if err != nil {
 		return err
 	}
