@@ -112,11 +112,14 @@ type commitRetrier struct {
 	nextPeerIndex int
 	// mayCommit says that an attempt which has ended can still commit.
 	mayCommit bool
+	// refusalDuration is the longest that an attempt took to end without having written anything.
+	refusalDuration time.Duration
 }
 
 type peerReply struct {
 	commitReply
-	peer *routing.Peer
+	peer     *routing.Peer
+	duration time.Duration
 }
 
 // run continues the attempt on firstPeer, whose end waitForFirst returns, or else starts the first.
@@ -128,7 +131,7 @@ func (r *commitRetrier) run(ctx context.Context, options *Options, firstPeer *ro
 	defer timer.Stop()
 	if firstPeer == nil {
 		r.startAttempt(ctx)
-	} else if r.watchAttempt(ctx, firstPeer, waitForFirst); firstPeer.IsSilent() {
+	} else if r.watchAttempt(ctx, firstPeer, r.startedAt, waitForFirst); firstPeer.IsSilent() {
 		r.startAttempt(ctx)
 	}
 	var cause error
@@ -175,14 +178,19 @@ func (r *commitRetrier) selectPeer() *routing.Peer {
 }
 
 func (r *commitRetrier) startAttempt(ctx context.Context) {
+	// An attempt that is open at the deadline would turn a certain "nothing written" into an unknown outcome.
+	if deadline, _ := ctx.Deadline(); !r.mayCommit && time.Until(deadline) <= r.refusalDuration {
+		return
+	}
 	peer := r.selectPeer()
 	if peer == nil || ctx.Err() != nil {
 		return
 	}
+	// drainReplies accounts for the open attempts, so a cache reports only on its own.
+	r.request.IsFirstAttempt = !r.mayCommit
 	// The attempt can outlive Commit, and the request aliases the caller's values, so it is encoded now.
-	r.request.IsFirstAttempt = !r.mayCommit && len(r.openPeers) == 0
 	payload := r.request.AppendTo(nil)
-	r.watchAttempt(ctx, peer, func(ctx context.Context) commitReply {
+	r.watchAttempt(ctx, peer, time.Now(), func(ctx context.Context) commitReply {
 		if err := ctx.Err(); err != nil {
 			return commitReply{result: commit.Result{Outcome: commit.OutcomeUnavailable}, cause: err}
 		}
@@ -190,16 +198,22 @@ func (r *commitRetrier) startAttempt(ctx context.Context) {
 	})
 }
 
-func (r *commitRetrier) watchAttempt(ctx context.Context, peer *routing.Peer, waitForReply func(context.Context) commitReply) {
+func (r *commitRetrier) watchAttempt(ctx context.Context, peer *routing.Peer, startedAt time.Time, waitForReply func(context.Context) commitReply) {
 	r.openPeers = append(r.openPeers, peer)
 	replies := r.replies
-	go func() { replies <- peerReply{commitReply: waitForReply(ctx), peer: peer} }()
+	go func() {
+		reply := waitForReply(ctx)
+		replies <- peerReply{commitReply: reply, peer: peer, duration: time.Since(startedAt)}
+	}()
 }
 
 // recordReply reports whether reply is final.
 func (r *commitRetrier) recordReply(reply *peerReply) bool {
 	r.openPeers = slices.DeleteFunc(r.openPeers, func(peer *routing.Peer) bool { return peer == reply.peer })
 	r.mayCommit = r.mayCommit || reply.result.Outcome == commit.OutcomeUnknown
+	if reply.result.Outcome == commit.OutcomeUnavailable {
+		r.refusalDuration = max(r.refusalDuration, reply.duration)
+	}
 	return reply.cause == nil
 }
 
