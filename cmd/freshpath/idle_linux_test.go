@@ -1,0 +1,98 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/fleet"
+	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/settings"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+const (
+	idleWarmup   = 5 * time.Second
+	idleDuration = 10 * time.Second
+	// clockTicksPerSecond is the unit of the times in /proc/PID/stat.
+	clockTicksPerSecond = 100
+)
+
+// processUsage is a sum over processes. cpuSeconds and writtenBytes count from their starts.
+type processUsage struct{ processCount, cpuSeconds, writtenBytes, anonymousBytes, socketCount float64 }
+
+func measureUsage(b *testing.B, nodes []localcluster.ManifestNode) (usage processUsage) {
+	for _, member := range nodes {
+		directory := fmt.Sprintf("/proc/%d/", member.PID)
+		// readNumber returns the field at index among those that follow label.
+		readNumber := func(fileName, label string, index int) float64 {
+			content, err := os.ReadFile(directory + fileName)
+			require.NoError(b, err)
+			_, rest, _ := strings.Cut(string(content), label)
+			number, err := strconv.ParseFloat(strings.Fields(rest)[index], 64)
+			require.NoError(b, err)
+			return number
+		}
+		usage.processCount++
+		usage.cpuSeconds += (readNumber("stat", ") ", 11) + readNumber("stat", ") ", 12)) / clockTicksPerSecond
+		usage.writtenBytes += readNumber("io", "wchar:", 0)
+		usage.anonymousBytes += readNumber("status", "RssAnon:", 0) * 1024
+		descriptors, err := os.ReadDir(directory + "fd")
+		require.NoError(b, err)
+		for _, descriptor := range descriptors {
+			if target, _ := os.Readlink(directory + "fd/" + descriptor.Name()); strings.HasPrefix(target, "socket:") {
+				usage.socketCount++
+			}
+		}
+	}
+	return usage
+}
+
+func measureRoles(b *testing.B, manifest localcluster.Manifest) (usages []processUsage, measuredAt []time.Time) {
+	for _, role := range rolesInStreamOrder {
+		usages, measuredAt = append(usages, measureUsage(b, manifest.SelectNodes(role, ""))), append(measuredAt, time.Now())
+	}
+	return usages, measuredAt
+}
+
+// BenchmarkIdleFleet prints the mean cost of a node of each role without load, and the time in which
+// all nodes confirm a new configuration.
+func BenchmarkIdleFleet(b *testing.B) {
+	for _, shape := range []localcluster.Shape{{Shards: 1, Views: 2}, {Shards: 5, Views: 2}, {Shards: 21, Views: 10}} {
+		shape.Sources, shape.Regions, shape.Replicas, shape.Caches = 5, 3, 3, 10
+		b.Run(fmt.Sprint(shape.CountNodes(), "_nodes"), func(b *testing.B) {
+			startedAt := time.Now()
+			cluster, err := localcluster.Start(b.Context(), localcluster.Options{Directory: b.TempDir(), Shape: shape})
+			require.NoError(b, err)
+			defer cluster.Stop()
+			fmt.Printf("\n%d nodes are ready after %.1fs\n", shape.CountNodes(), time.Since(startedAt).Seconds())
+			time.Sleep(idleWarmup)
+			manifest := cluster.GetManifest()
+			before, beforeTimes := measureRoles(b, manifest)
+			time.Sleep(idleDuration)
+			after, afterTimes := measureRoles(b, manifest)
+			for i, role := range rolesInStreamOrder {
+				count := after[i].processCount
+				processSeconds := count * afterTimes[i].Sub(beforeTimes[i]).Seconds()
+				fmt.Printf("%-8s count=%-4.0f cpu=%5.2f%% memory=%5.1fMiB sockets=%-6.1f egress=%.1fKiB/s\n", role, count,
+					100*(after[i].cpuSeconds-before[i].cpuSeconds)/processSeconds, after[i].anonymousBytes/count/(1<<20),
+					after[i].socketCount/count, (after[i].writtenBytes-before[i].writtenBytes)/processSeconds/1024)
+			}
+			measureConfirmation(b, manifest)
+		})
+	}
+}
+
+func measureConfirmation(b *testing.B, manifest localcluster.Manifest) {
+	ctx := b.Context()
+	document, err := fleet.FetchDocument(ctx, []string{manifest.SelectNodes(topology.RoleSource, "")[0].HTTPAddress})
+	require.NoError(b, err)
+	startedAt := time.Now()
+	require.NoError(b, (&fleet.Fleet{Document: document, Timeout: time.Minute, Output: os.Stdout}).Apply(ctx, settings.Change{ConfigText: new("escalation: {max_rate: 40000}")}))
+	fmt.Printf("the change took %.2fs\n", time.Since(startedAt).Seconds())
+}
