@@ -23,7 +23,7 @@ type Config struct {
 	Cache      Cache
 	// Postgres is nil on the embedded source.
 	Postgres *Postgres
-	// Text is the content that Parse was given.
+	// Text is the content that Parse was given, in UTF-8.
 	Text string
 }
 

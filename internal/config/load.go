@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"github.com/betterfield/freshpath/internal/yamlfile"
 )
 
@@ -47,7 +50,11 @@ func Load(fileName string) (*Config, error) {
 // adds or replaces views by name, and any other omitted field keeps its default. Each error names
 // fileName, a line and a field.
 func Parse(fileName string, content []byte) (*Config, error) {
-	b := &builder{config: &Config{Text: string(content)}}
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", fileName, err)
+	}
+	b := &builder{config: &Config{Text: string(text)}}
 	if err := b.readFile("default.yaml", defaultYAML, true); err != nil {
 		return nil, err
 	}

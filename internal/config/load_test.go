@@ -117,6 +117,7 @@ func TestSpellingsGiveTheSameConfiguration(t *testing.T) {
 	} {
 		actual, err := Parse("f.yaml", []byte(content))
 		require.NoError(t, err, name)
+		require.Regexp(t, `^[[:print:][:space:]]+$`, actual.Text, "%s: the cluster stores the text as a JSON string", name)
 		require.Equal(t, expected.Escalation, actual.Escalation, name)
 		require.Equal(t, expected.Cache, actual.Cache, name)
 		for i, path := range expected.Paths {

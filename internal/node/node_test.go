@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/atomicfile"
 	"github.com/betterfield/freshpath/internal/settings"
 )
 
@@ -72,9 +71,6 @@ func TestRunNamesWhatIsWrong(t *testing.T) {
 		options := c.newOptions("cache")
 		options.RequiresLoopback = true
 		require.ErrorContains(t, Run(t.Context(), options), "address cache:2 is not on loopback")
-
-		require.NoError(t, atomicfile.Write(c.disks["cache"], "/data/settings.json", []byte(`{"format_version": 2}`)))
-		require.ErrorContains(t, Run(t.Context(), c.newOptions("cache")), "format_version=2, expected 1")
 	})
 }
 

@@ -40,7 +40,7 @@ type Join struct {
 func findSelf(ctx context.Context, options *Options, directory *dataDirectory) (topology.Node, *settings.Document, error) {
 	stored, err := settings.ReadFile(options.FileSystem, options.DataDirectory)
 	if err != nil {
-		return topology.Node{}, nil, err
+		options.Logger.Error("ignoring the saved settings, which the cluster will send again", "error", err)
 	}
 	if options.Join == nil {
 		if stored != nil && (!options.ForcesTopology || stored.Topology.Version >= options.Topology.Version) {

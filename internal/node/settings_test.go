@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/atomicfile"
 	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/testenv"
 	"github.com/betterfield/freshpath/internal/topology"
@@ -101,6 +102,19 @@ func TestEmptyNodeNeverServesWithTheBudgetOfItsFile(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		require.Equal(t, versions, status.Versions)
+	})
+}
+
+func TestDamagedSettingsAreFetchedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.stopNodes("cache")
+		require.NoError(t, atomicfile.Write(c.disks["cache"], "/data/settings.json.gz", []byte("damaged")))
+		c.startNodes("cache")
+		c.waitForVersions(firstVersions, "cache")
+		saved, err := settings.ReadFile(c.disks["cache"], "/data")
+		require.NoError(t, err)
+		require.Equal(t, firstVersions, saved.GetVersions())
 	})
 }
 

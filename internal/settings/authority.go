@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -115,7 +116,7 @@ func (a *Authority) readRow() error {
 		a.rowVersion, a.stored = 0, Versions{}
 		return nil
 	}
-	document, err := decompressDocument(compressed)
+	document, err := decompressDocument(bytes.NewReader(compressed))
 	if err != nil {
 		a.store.failure.Store(err.Error())
 		return err

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -39,7 +40,7 @@ func SubmitChange(ctx context.Context, network wire.Network, placement *topology
 				return nil, fmt.Errorf("%w: %w", ErrRefused, refusal)
 			}
 			if len(reply) > 0 {
-				return decompressDocument(reply)
+				return decompressDocument(bytes.NewReader(reply))
 			}
 			if err == nil {
 				err = errors.New("it is not a leader with a majority")

@@ -88,7 +88,7 @@ func ReadDocument(input io.Reader) (*Document, error) {
 	return document, nil
 }
 
-// compress returns the form of d in the source's row and between nodes.
+// compress returns the form of d in the source's row, between nodes and on disk.
 func (d *Document) compress() []byte {
 	var output bytes.Buffer
 	writer := gzip.NewWriter(&output)
@@ -97,8 +97,8 @@ func (d *Document) compress() []byte {
 	return output.Bytes()
 }
 
-func decompressDocument(compressed []byte) (*Document, error) {
-	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+func decompressDocument(compressed io.Reader) (*Document, error) {
+	reader, err := gzip.NewReader(compressed)
 	if err != nil {
 		return nil, fmt.Errorf("decode settings: %w", err)
 	}

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -122,7 +123,7 @@ func (s *Store) callWatch(ctx context.Context, caller *wire.Caller, waits bool) 
 }
 
 func (s *Store) adoptCompressed(compressed []byte) error {
-	document, err := decompressDocument(compressed)
+	document, err := decompressDocument(bytes.NewReader(compressed))
 	if err != nil {
 		s.failure.Store(err.Error())
 		return err

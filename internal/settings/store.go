@@ -1,7 +1,6 @@
 package settings
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,7 +16,8 @@ import (
 )
 
 const (
-	fileName = "settings.json"
+	// fileName holds the compressed form, whose checksum detects damage.
+	fileName = "settings.json.gz"
 	// storedConfigName stands for the file name in an error about Document.ConfigText.
 	storedConfigName = "(stored configuration)"
 )
@@ -32,9 +32,9 @@ func ReadFile(fileSystem vfs.FS, dataDirectory string) (*Document, error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
-	document, err := ReadDocument(file)
+	document, err := decompressDocument(file)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w; if it is deleted, the node fetches it again", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return document, nil
 }
@@ -109,12 +109,12 @@ func (s *Store) publish(previous, next *Document) (err error) {
 			return err
 		}
 	}
-	content, err := json.Marshal(next)
-	if err != nil {
-		return err
-	}
-	if err := atomicfile.Write(env.FileSystem, env.FileSystem.PathJoin(env.DataDirectory, fileName), content); err != nil {
-		return err
+	adopted := newRevision(next)
+	// A restart writes nothing, so it works on a full disk.
+	if !previous.IsProvisional() || !s.isSaved(next) {
+		if err := atomicfile.Write(env.FileSystem, env.FileSystem.PathJoin(env.DataDirectory, fileName), adopted.getCompressed()); err != nil {
+			return err
+		}
 	}
 	if configuration != env.Config.Load() {
 		if previous.IsProvisional() && previous.ConfigText != "" {
@@ -125,7 +125,12 @@ func (s *Store) publish(previous, next *Document) (err error) {
 	if next.Topology != previous.Topology {
 		env.Topology.Store(next.Topology)
 	}
-	s.current.Store(newRevision(next))
+	s.current.Store(adopted)
 	env.Logger.Info("settings applied", "config_version", next.ConfigVersion, "topology_version", next.Topology.Version)
 	return nil
+}
+
+func (s *Store) isSaved(document *Document) bool {
+	saved, _ := ReadFile(s.env.FileSystem, s.env.DataDirectory)
+	return saved != nil && saved.GetVersions() == document.GetVersions()
 }

@@ -59,7 +59,7 @@ func FuzzReadDocument(f *testing.F) {
 			return
 		}
 		require.NotEmpty(t, document.Topology.Nodes)
-		decoded, err := decompressDocument(document.compress())
+		decoded, err := decompressDocument(bytes.NewReader(document.compress()))
 		require.NoError(t, err)
 		require.Equal(t, document.GetVersions(), decoded.GetVersions())
 		require.True(t, document.Topology.HasSameNodes(decoded.Topology))
