@@ -13,8 +13,9 @@ import (
 
 const (
 	maxCallKeys = 128
-	// While a call is in flight, new keys share the next one. It is sent when any call ends, when it is
-	// full, or after maxBatchDelay. So an idle cache adds no delay, and calls grow with the load.
+	// While a fill is in flight, new keys share the next one. It is sent when any fill ends, when it is
+	// full, or after maxBatchDelay. So an idle cache adds no delay, and calls grow with the load. The other
+	// kinds are sent at once, so that one read's floor or token does not delay another read's refusal.
 	maxBatchDelay = time.Millisecond
 	// At most maxFillCalls fills are in flight. The other kinds can wait for a floor or a slow link.
 	maxFillCalls  = 32
@@ -180,7 +181,7 @@ func (q *fetchQueue) findQueuedCall(options fetchOptions, now time.Time) *fetchC
 func (d *dataset) dispatchCalls(queue *fetchQueue, now time.Time) {
 	for len(queue.queuedCalls) > 0 && queue.workerCount < queue.maxWorkerCount {
 		call := queue.queuedCalls[0]
-		if delay := maxBatchDelay - now.Sub(call.queuedAt); delay > 0 && queue.workerCount > 0 && len(call.leases) < maxCallKeys {
+		if delay := maxBatchDelay - now.Sub(call.queuedAt); call.kind == fetchFill && delay > 0 && queue.workerCount > 0 && len(call.leases) < maxCallKeys {
 			d.startBatchTimer(queue, delay)
 			return
 		}
