@@ -25,7 +25,7 @@ const (
 	maxLockedChangeCount = 256
 )
 
-// dataset is one view's rows and change log. It is a stream.Sink and a serving.Dataset.
+// dataset is one view's rows and change log. It is a stream.Sink and a serving.CachedDataset.
 type dataset struct {
 	view    *config.View
 	slots   keyspace.SlotRange
@@ -145,16 +145,35 @@ func (d *dataset) ReadChanges(after freshness.CommitIndex, visit func(change.Seg
 
 // ReadRows implements serving.Dataset.
 func (d *dataset) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) (freshness.CommitIndex, error) {
-	var buffer []byte
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
+	d.visitRows(keys, func(keyIndex int, value []byte, version freshness.CommitIndex) {
+		if version != 0 {
+			visit(keyIndex, value, version)
+		}
+	})
+	return d.position, nil
+}
+
+// ReadCachedRows implements serving.CachedDataset. It visits nothing during a write, because a large
+// transaction would delay the reads of other views on the same connection.
+func (d *dataset) ReadCachedRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) freshness.CommitIndex {
+	if !d.mutex.TryRLock() {
+		return 0
+	}
+	defer d.mutex.RUnlock()
+	d.visitRows(keys, visit)
+	return d.position
+}
+
+// visitRows visits absent rows too. The caller holds the mutex.
+func (d *dataset) visitRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) {
+	var buffer []byte
 	d.pipeline.PrefetchRows(keys)
 	for i, key := range keys {
-		if value, version := d.pipeline.ReadRow(&buffer, key); version != 0 {
-			visit(i, value, version)
-		}
+		value, version := d.pipeline.ReadRow(&buffer, key)
+		visit(i, value, version)
 	}
-	return d.position, nil
 }
 
 // OpenSnapshot implements stream.Feed. It sorts a copy of the selected keys, without blocking writes.

@@ -18,17 +18,21 @@ const floorTimeout = 250 * time.Millisecond
 // reader is the lookup.Reader of a Builder.
 type reader struct{ builder *Builder }
 
-// ReadResident implements lookup.Reader. Every key stays pending, because a large transaction can
-// hold a view's lock, and the reads of other views share the connection.
-func (reader) ReadResident(batch *lookup.Batch) bool { return len(batch.Items) == 0 }
+func (r reader) bindDefinition(fingerprint string) *serving.Reader {
+	return &serving.Reader{
+		Clock: r.builder.env.Clock, FloorTimeout: floorTimeout,
+		FindDataset: func(key []byte) (serving.Dataset, error) { return r.builder.findReadableDataset(key, fingerprint) },
+	}
+}
+
+// ReadResident implements lookup.Reader.
+func (r reader) ReadResident(batch *lookup.Batch) bool {
+	return r.bindDefinition(batch.Definition).ReadResident(batch)
+}
 
 // ReadPending implements lookup.Reader.
 func (r reader) ReadPending(ctx context.Context, batch *lookup.Batch) {
-	stored := serving.Reader{
-		Clock: r.builder.env.Clock, FloorTimeout: floorTimeout,
-		FindDataset: func(key []byte) (serving.Dataset, error) { return r.builder.findReadableDataset(key, batch.Definition) },
-	}
-	stored.ReadPending(ctx, batch)
+	r.bindDefinition(batch.Definition).ReadPending(ctx, batch)
 }
 
 // findDataset fails unless the view called name is built from the definition with this fingerprint.

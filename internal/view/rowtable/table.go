@@ -202,7 +202,6 @@ func (s *shard) growIndex() {
 // compactArena moves the live rows to a new array. Clones and returned rows keep the previous one.
 func (s *shard) compactArena(capacity int) {
 	arena := make([]byte, 0, capacity)
-	adviseHugePages(arena)
 	if s.liveBytes == len(s.arena) {
 		s.arena = append(arena, s.arena...)
 		return
