@@ -3,8 +3,10 @@ package freshpath
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/discovery"
 	"github.com/betterfield/freshpath/internal/freshness"
@@ -50,7 +52,7 @@ func WithBudget(budget time.Duration) ReadOption { return ReadOption{budget: max
 // Get reads one key. A refusal is an error that matches ErrStale; an absent key is not an error.
 func (s *Session) Get(ctx context.Context, key string, options ...ReadOption) (Result, error) {
 	var results [1]Result
-	if err := s.readKeys(ctx, []string{key}, results[:], options); err != nil {
+	if err := s.readWithPooledState(ctx, []string{key}, results[:], options); err != nil {
 		return Result{Err: err}, err
 	}
 	return results[0], results[0].Err
@@ -59,14 +61,27 @@ func (s *Session) Get(ctx context.Context, key string, options ...ReadOption) (R
 // GetMany reads keys of any paths and shards, and returns their results in key order. A refusal is
 // that result's Err. The error is for the whole call: an invalid key, or the end of ctx.
 func (s *Session) GetMany(ctx context.Context, keys []string, options ...ReadOption) ([]Result, error) {
-	if len(keys) > keyspace.MaxBatchKeys {
-		return nil, fmt.Errorf("%w: key count=%d exceeds the limit of %d", ErrInvalid, len(keys), keyspace.MaxBatchKeys)
-	}
-	results := make([]Result, len(keys))
-	if err := s.readKeys(ctx, keys, results, options); err != nil {
+	results := make([]Result, min(len(keys), keyspace.MaxBatchKeys))
+	if err := s.readWithPooledState(ctx, keys, results, options); err != nil {
 		return nil, err
 	}
 	return results, nil
+}
+
+// Buffer is the memory of GetManyInto. The zero value is ready, and one call at a time may use it.
+type Buffer struct {
+	state   readState
+	results []Result
+}
+
+// GetManyInto is GetMany without allocation. The results and their values are valid until the next use of buffer.
+func (s *Session) GetManyInto(ctx context.Context, buffer *Buffer, keys []string, options ...ReadOption) ([]Result, error) {
+	count := min(len(keys), keyspace.MaxBatchKeys)
+	buffer.results, buffer.state.ownsValues = slices.Grow(buffer.results[:0], count)[:count], true
+	if err := s.readKeys(ctx, &buffer.state, keys, buffer.results, options); err != nil {
+		return nil, err
+	}
+	return buffer.results, nil
 }
 
 // readState is the reusable memory of one read.
@@ -74,6 +89,8 @@ type readState struct {
 	batch  lookup.Batch
 	tables []*discovery.Table
 	groups []routeGroup
+	// ownsValues says that the values stay in the memory of groups, and do not pass to the caller.
+	ownsValues bool
 }
 
 // routeGroup is the part of a read that one route serves.
@@ -81,16 +98,24 @@ type routeGroup struct {
 	route       *route
 	itemIndexes []int
 	read        *routing.HedgedRead
+	replyBuffer []byte
 }
 
 var readStatePool = sync.Pool{New: func() any { return new(readState) }}
 
-func (s *Session) readKeys(ctx context.Context, keys []string, results []Result, options []ReadOption) error {
+func (s *Session) readWithPooledState(ctx context.Context, keys []string, results []Result, options []ReadOption) error {
+	state := readStatePool.Get().(*readState)
+	defer readStatePool.Put(state)
+	return s.readKeys(ctx, state, keys, results, options)
+}
+
+func (s *Session) readKeys(ctx context.Context, state *readState, keys []string, results []Result, options []ReadOption) error {
+	if len(keys) > keyspace.MaxBatchKeys {
+		return fmt.Errorf("%w: key count=%d exceeds the limit of %d", ErrInvalid, len(keys), keyspace.MaxBatchKeys)
+	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	state := readStatePool.Get().(*readState)
-	defer readStatePool.Put(state)
 	if err := s.prepareRead(ctx, state, keys, options); err != nil {
 		return err
 	}
@@ -116,14 +141,16 @@ func (s *Session) prepareRead(ctx context.Context, state *readState, keys []stri
 		batch.Budget = option.budget
 	}
 	routes := s.client.routes.Load()
+	var table *discovery.Table
 	var floor freshness.CommitIndex
 	for i, text := range keys {
-		key := batch.CopyBytes([]byte(text))
-		table, err := s.client.resolveTable(ctx, key)
-		if err != nil {
-			return err
-		}
-		if i == 0 || table != state.tables[i-1] {
+		// The key is only read, and only during this call.
+		key := unsafe.Slice(unsafe.StringData(text), len(text))
+		if table == nil || !isValidKeyOf(table, text) {
+			var err error
+			if table, err = s.client.resolveTable(ctx, key); err != nil {
+				return err
+			}
 			floor = freshness.CommitIndex(s.GetFloor(table.Path))
 		}
 		state.tables = append(state.tables, table)
@@ -133,6 +160,11 @@ func (s *Session) prepareRead(ctx context.Context, state *readState, keys []stri
 	return nil
 }
 
+func isValidKeyOf(table *discovery.Table, key string) bool {
+	nameLength := len(table.Name)
+	return nameLength < len(key) && len(key) <= keyspace.MaxKeyBytes && key[nameLength] == ':' && key[:nameLength] == table.Name
+}
+
 func (state *readState) addToGroup(target *route, itemIndex int) {
 	for i := len(state.groups) - 1; i >= 0; i-- {
 		if group := &state.groups[i]; group.route == target {
@@ -140,11 +172,9 @@ func (state *readState) addToGroup(target *route, itemIndex int) {
 			return
 		}
 	}
-	var reusedIndexes []int
-	if count := len(state.groups); count < cap(state.groups) {
-		reusedIndexes = state.groups[:count+1][count].itemIndexes[:0]
-	}
-	state.groups = append(state.groups, routeGroup{route: target, itemIndexes: append(reusedIndexes, itemIndex)})
+	state.groups = slices.Grow(state.groups, 1)[:len(state.groups)+1]
+	group := &state.groups[len(state.groups)-1]
+	group.route, group.itemIndexes = target, append(group.itemIndexes[:0], itemIndex)
 }
 
 // readGroups sends every group before it waits for any. Only a group that needs a second cache makes
@@ -152,7 +182,11 @@ func (state *readState) addToGroup(target *route, itemIndex int) {
 func (c *Client) readGroups(ctx context.Context, state *readState) {
 	groups := state.groups
 	for i := range groups {
-		groups[i].read = c.pool.StartRead(ctx, &state.batch, groups[i].itemIndexes, &groups[i].route.readOptions)
+		var replyBuffer *[]byte
+		if state.ownsValues {
+			replyBuffer = &groups[i].replyBuffer
+		}
+		groups[i].read = c.pool.StartRead(ctx, &state.batch, groups[i].itemIndexes, &groups[i].route.readOptions, replyBuffer)
 	}
 	for ; len(groups) > 0 && (len(groups) == 1 || groups[0].read.Advance()); groups = groups[1:] {
 		groups[0].read.Finish()
@@ -170,9 +204,12 @@ func (c *Client) readGroups(ctx context.Context, state *readState) {
 func (s *Session) finishRead(state *readState, keys []string, results []Result) {
 	items := state.batch.Items
 	s.mutex.Lock()
+	var asOf freshness.CommitIndex
 	for i := range items {
-		if items[i].State == lookup.StateAnswered {
-			s.raiseFloorLocked(state.tables[i].Path, items[i].AsOf)
+		// The as-of of an item without an answer is zero.
+		if asOf = max(asOf, items[i].AsOf); i == len(items)-1 || state.tables[i+1] != state.tables[i] {
+			s.raiseFloorLocked(state.tables[i].Path, asOf)
+			asOf = 0
 		}
 	}
 	s.mutex.Unlock()
@@ -182,7 +219,7 @@ func (s *Session) finishRead(state *readState, keys []string, results []Result) 
 	for i := range items {
 		answer := &items[i].Answer
 		if status, age := answer.Classify(now, 0); status == freshness.StatusRefused {
-			results[i].Err = &refusalError{key: keys[i], reason: answer.DescribeRefusal(age)}
+			results[i] = Result{Err: &refusalError{key: keys[i], reason: answer.DescribeRefusal(age)}}
 		} else {
 			results[i] = Result{
 				Value: answer.Value, Found: answer.Found, Version: uint64(answer.Version), AsOf: uint64(answer.AsOf),

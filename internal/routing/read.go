@@ -44,20 +44,25 @@ type ReadOptions struct {
 // youngest answer at or above its floor; values are in memory of their own. Concurrent reads of
 // disjoint items of one batch are safe.
 func (p *Pool) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int, options *ReadOptions) {
-	p.StartRead(ctx, batch, itemIndexes, options).Finish()
+	p.StartRead(ctx, batch, itemIndexes, options, nil).Finish()
 }
 
-// StartRead sends the first request of a Read. The caller must call Finish.
-func (p *Pool) StartRead(ctx context.Context, batch *lookup.Batch, itemIndexes []int, options *ReadOptions) *HedgedRead {
+// StartRead sends the first request of a Read. The caller must call Finish. If replyBuffer is not nil,
+// values can alias it, and it keeps the memory for the next read.
+func (p *Pool) StartRead(ctx context.Context, batch *lookup.Batch, itemIndexes []int, options *ReadOptions, replyBuffer *[]byte) *HedgedRead {
 	if p.hedgeDebt.Load() > 0 {
 		p.hedgeDebt.Add(-1)
 	}
 	r, _ := p.idleReads.Get().(*HedgedRead)
 	if r == nil || cap(r.events) <= len(options.Peers) {
 		r = &HedgedRead{pool: p, events: make(chan attemptEvent, len(options.Peers)+1)}
-		r.firstCallback = r.buildCallback(0)
+		r.firstCallback = r.receiveFirstReply
 	}
 	r.readProgress = readProgress{ctx: ctx, batch: batch, options: *options, openIndexes: itemIndexes, failure: "no node holds the key"}
+	if r.replyBuffer = replyBuffer; replyBuffer != nil {
+		// The memory returns only with the reply, because a late one can still be copied into it.
+		r.lentMemory, *replyBuffer = (*replyBuffer)[:0], nil
+	}
 	r.isEnded = !r.startAttempt(false)
 	return r
 }
@@ -82,9 +87,11 @@ type HedgedRead struct {
 }
 
 type readProgress struct {
-	ctx     context.Context
-	batch   *lookup.Batch
-	options ReadOptions
+	ctx         context.Context
+	batch       *lookup.Batch
+	options     ReadOptions
+	replyBuffer *[]byte
+	lentMemory  []byte
 	// openIndexes are the items without a final answer. The slice is replaced, never modified.
 	openIndexes []int
 	// timer is nil while the first attempt's alarm stands in for it.
@@ -113,6 +120,10 @@ type attemptEvent struct {
 	caller       *wire.Caller
 	payload      []byte
 	err          error
+}
+
+func (r *HedgedRead) receiveFirstReply(payload []byte, err error) {
+	r.events <- attemptEvent{payload: append(r.lentMemory, payload...), err: err}
 }
 
 func (r *HedgedRead) buildCallback(attemptIndex int) wire.Callback {
@@ -297,6 +308,9 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 	attempt := &r.attempts[event.attemptIndex]
 	attempt.isDone = true
 	err := event.err
+	if event.attemptIndex == 0 && r.replyBuffer != nil {
+		*r.replyBuffer = event.payload
+	}
 	if err == nil {
 		err = lookup.DecodeResponse(event.payload, len(attempt.itemIndexes), attempt.sentAt, func(position int, answer lookup.Answer) {
 			mergeAnswer(&r.batch.Items[attempt.itemIndexes[position]], &answer)

@@ -143,7 +143,7 @@ func BenchmarkRead(b *testing.B) {
 	}
 	readRequests(300_000, readBatch)
 	rowCache := &s.current.Load().rowCache
-	*rowCache = newTestRowCache(b, 1 << 20)
+	*rowCache = newTestRowCache(b, 1<<20)
 	b.Run("ReadRows/uncached", func(b *testing.B) { measureRows(b, func() { readRequests(b.N, readBatch) }) })
 	b.Run("PebbleGet", func(b *testing.B) {
 		db := s.current.Load().db
@@ -158,7 +158,7 @@ func BenchmarkRead(b *testing.B) {
 			})
 		})
 	})
-	*rowCache = newTestRowCache(b, int64(*benchmarkRowCount) * 256)
+	*rowCache = newTestRowCache(b, int64(*benchmarkRowCount)*256)
 	for keyIndex := range *benchmarkRowCount {
 		_, err := s.GetVersion(appendBenchmarkKey(s.key[:0], keyIndex))
 		require.NoError(b, err)

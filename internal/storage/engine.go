@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/betterfield/freshpath/internal/change"
 )
 
 const (
@@ -26,16 +28,18 @@ const (
 
 // buildEngineOptions returns Pebble's options. journal/storage-engine.md has the measurements.
 func (s *Store) buildEngineOptions() *pebble.Options {
+	// The replicas of a shard apply the same changes. With equal options they would all compact at once.
+	jitter := int64(change.ComputeKeyHash([]byte(s.options.Directory)) % 256)
 	options := &pebble.Options{
 		FS:                          guardedFileSystem{FS: s.options.FileSystem, failure: &s.failure},
 		Logger:                      pebbleLogger{failure: &s.failure},
 		Cache:                       s.blockCache,
 		FormatMajorVersion:          pebbleFormat,
 		DisableWAL:                  true,
-		MemTableSize:                uint64(s.options.MemtableBytes),
+		MemTableSize:                uint64(s.options.MemtableBytes - s.options.MemtableBytes/4*jitter/256),
 		MemTableStopWritesThreshold: neverStall,
 		L0StopWritesThreshold:       neverStall,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       8 + int(jitter%5),
 		LBaseMaxBytes:               16 * s.options.MemtableBytes,
 		MaxOpenFiles:                4096,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, runtime.GOMAXPROCS(0)) },

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -91,7 +92,11 @@ func (fs guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) 
 	if err := fs.failure.getCause(); err != nil {
 		return nil, err
 	}
-	return fs.FS.Create(name, category)
+	file, err := fs.FS.Create(name, category)
+	if err == nil && strings.HasSuffix(name, ".sst") {
+		return newTableFile(file), nil
+	}
+	return file, err
 }
 
 func (fs guardedFileSystem) Remove(name string) error {

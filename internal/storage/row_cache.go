@@ -13,6 +13,9 @@ import (
 // stripeCount makes it unlikely that a read shares a stripe with a segment that is being applied.
 const stripeCount = 1 << 14
 
+// maxAdmittedValueBytes leaves larger rows to their first read, which saves the fewest table lookups per byte.
+const maxAdmittedValueBytes = 1 << 10
+
 // rowCache holds rows and absences outside the Go heap. Lookups take no lock. It also tells which keys
 // may have changed since an index, which lets a read of many keys prove that it saw one state.
 // journal/storage-reads.md has the measurements.
@@ -95,7 +98,7 @@ func (c *rowCache) applyGroup(group []change.Change) {
 		next := &group[i]
 		c.changedAt[hashes[i]%stripeCount].Store(uint64(next.Index))
 		var entry entrytable.Entry
-		if isAdmitted := hasRoom && !keyspace.IsPrivate(next.Key); !isAdmitted && !c.table.Peek(hashes[i], next.Key, &entry) {
+		if isAdmitted := hasRoom && len(next.Value) <= maxAdmittedValueBytes && !keyspace.IsPrivate(next.Key); !isAdmitted && !c.table.Peek(hashes[i], next.Key, &entry) {
 			continue
 		}
 		if entry = (entrytable.Entry{}); next.Kind != change.KindDelete {

@@ -16,7 +16,8 @@ type TCP struct{}
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return AccelerateSocket(socket), err
 }
 
 // Listen implements Network.

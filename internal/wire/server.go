@@ -55,7 +55,7 @@ func AcceptConnections(ctx context.Context, listener net.Listener, serve func(co
 
 // ServeSocket serves and closes one accepted connection, whose MagicByte is still unread.
 func (s *Server) ServeSocket(ctx context.Context, socket net.Conn) {
-	conn := newConn(socket)
+	conn := newConn(AccelerateSocket(socket))
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
