@@ -77,7 +77,10 @@ func (b *Builder) runWorkers(ctx context.Context) error {
 		case <-workerCtx.Done():
 		}
 	}
-	for _, w := range *b.workers.Swap(nil) {
+	// There are none if ctx ended before the first iteration.
+	workers := b.getWorkers()
+	b.workers.Store(nil)
+	for _, w := range workers {
 		w.stop()
 	}
 	if ctx.Err() != nil {
