@@ -93,7 +93,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	case !stopClosing() || err != nil:
 		_ = socket.Close()
 	case firstByte[0] == wire.MagicByte:
-		s.serveWire(ctx, &prefixedConn{Conn: socket, prefix: firstByte})
+		s.serveWire(ctx, &prefixedConn{Conn: wire.AccelerateSocket(socket), prefix: firstByte})
 	default:
 		newConnection(ctx, s, socket).serve(firstByte[0])
 	}
