@@ -138,7 +138,7 @@ func (s *Server) Stop() { s.stopWithSignal(syscall.SIGINT) }
 func (s *Server) stopWithSignal(signal syscall.Signal) {
 	if s.command != nil && s.command.Process != nil {
 		_ = s.command.Process.Signal(signal)
-		<-s.exited
+		require.NoError(s.t, <-s.exited)
 		s.command = nil
 	}
 }
