@@ -3,9 +3,11 @@ package simnet
 import (
 	"bytes"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -13,17 +15,31 @@ import (
 // pipeCapacityBytes stands for the socket buffers of one direction.
 const pipeCapacityBytes = 256 << 10
 
-// pipe is one direction of a connection.
-type pipe struct {
-	mutex                          sync.Mutex
-	changed                        *sync.Cond
-	buffer                         bytes.Buffer
-	isReaderClosed, isWriterClosed bool
-	readDeadline, writeDeadline    time.Time
+// segment is the next byteCount bytes of a pipe's buffer. An empty one ends the stream.
+type segment struct {
+	byteCount      int
+	sentAt         time.Time
+	jitterFraction float64
 }
 
-func newPipe() *pipe {
-	p := &pipe{}
+// pipe is one direction of a connection.
+type pipe struct {
+	sender, receiver *Host
+	link             *atomic.Pointer[Link]
+
+	mutex   sync.Mutex
+	changed *sync.Cond
+	// arrivalTimer wakes the reader when the first segment is due.
+	arrivalTimer                            *time.Timer
+	buffer                                  bytes.Buffer
+	segments                                []segment
+	isReaderClosed, isWriterClosed, isReset bool
+	readerClosedAt                          time.Time
+	readDeadline, writeDeadline             time.Time
+}
+
+func newPipe(sender, receiver *Host) *pipe {
+	p := &pipe{sender: sender, receiver: receiver, link: sender.network.getLink(sender.name, receiver.name)}
 	p.changed = sync.NewCond(&p.mutex)
 	return p
 }
@@ -36,19 +52,75 @@ func (p *pipe) update(modify func()) {
 	p.changed.Broadcast()
 }
 
+func (p *pipe) wakeWaiters() { p.update(func() {}) }
+
 // waitForChange returns after an update or at deadline. The lock is held.
 func (p *pipe) waitForChange(deadline time.Time) {
 	if !deadline.IsZero() {
-		defer time.AfterFunc(time.Until(deadline), func() { p.update(func() {}) }).Stop()
+		defer time.AfterFunc(time.Until(deadline), p.wakeWaiters).Stop()
 	}
 	p.changed.Wait()
 }
 
 func hasExpired(deadline time.Time) bool { return !deadline.IsZero() && !time.Now().Before(deadline) }
 
+// addSegment wakes the reader when the segment is due.
+func (p *pipe) addSegment(byteCount int) {
+	p.segments = append(p.segments, segment{byteCount: byteCount, sentAt: time.Now(), jitterFraction: rand.Float64()})
+	if len(p.segments) == 1 && p.checkArrival() {
+		p.changed.Broadcast()
+	}
+}
+
+// checkArrival reports whether the first segment has arrived. If only its delay is left, it sets the timer.
+func (p *pipe) checkArrival() bool {
+	link := p.link.Load()
+	if len(p.segments) == 0 || link.IsCut || p.sender.isPoweredOff.Load() || p.segments[0].byteCount == 0 && p.sender.isPaused.Load() {
+		return false
+	}
+	first := p.segments[0]
+	remaining := link.Delay + time.Duration(first.jitterFraction*float64(link.Jitter)) - time.Since(first.sentAt)
+	switch {
+	case remaining <= 0:
+		return true
+	case p.arrivalTimer == nil:
+		p.arrivalTimer = time.AfterFunc(remaining, p.wakeWaiters)
+	default:
+		p.arrivalTimer.Reset(remaining)
+	}
+	return false
+}
+
+// readArrived moves the segments that have arrived to data. The first one has.
+func (p *pipe) readArrived(data []byte) (readBytes int, err error) {
+	if p.segments[0].byteCount == 0 {
+		return 0, io.EOF
+	}
+	for hasMore := true; hasMore; hasMore = readBytes < len(data) && p.checkArrival() && p.segments[0].byteCount > 0 {
+		first := &p.segments[0]
+		count := copy(data[readBytes:], p.buffer.Next(min(first.byteCount, len(data)-readBytes)))
+		readBytes += count
+		if first.byteCount -= count; first.byteCount == 0 {
+			p.segments = p.segments[1:]
+		}
+	}
+	p.changed.Broadcast()
+	return readBytes, nil
+}
+
+// isBroken reports whether the writer has learned that the reader is closed.
+func (p *pipe) isBroken() bool {
+	if !p.isReaderClosed {
+		return false
+	}
+	link := p.link.Load()
+	return !link.IsCut && !p.receiver.isPaused.Load() && !p.receiver.isPoweredOff.Load() && time.Since(p.readerClosedAt) >= link.Delay
+}
+
 type conn struct {
 	input, output *pipe
 	local, remote address
+	isClosed      atomic.Bool
 }
 
 func (c *conn) Read(data []byte) (int, error) {
@@ -61,11 +133,11 @@ func (c *conn) Read(data []byte) (int, error) {
 			return 0, net.ErrClosed
 		case hasExpired(p.readDeadline):
 			return 0, os.ErrDeadlineExceeded
-		case p.buffer.Len() > 0:
-			p.changed.Broadcast()
-			return p.buffer.Read(data)
-		case p.isWriterClosed:
-			return 0, io.EOF
+		case p.receiver.isPaused.Load():
+		case p.isReset:
+			return 0, syscall.ECONNRESET
+		case p.checkArrival():
+			return p.readArrived(data)
 		}
 		p.waitForChange(p.readDeadline)
 	}
@@ -73,33 +145,52 @@ func (c *conn) Read(data []byte) (int, error) {
 
 func (c *conn) Write(data []byte) (writtenBytes int, err error) {
 	p := c.output
+	if p.receiver.hasRebooted.Load() && !p.link.Load().IsCut {
+		c.reset()
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for {
 		switch {
 		case p.isWriterClosed:
 			return writtenBytes, net.ErrClosed
-		case p.isReaderClosed:
-			return writtenBytes, syscall.EPIPE
 		case hasExpired(p.writeDeadline):
 			return writtenBytes, os.ErrDeadlineExceeded
-		}
-		if count := min(len(data)-writtenBytes, pipeCapacityBytes-p.buffer.Len()); count > 0 {
-			p.buffer.Write(data[writtenBytes : writtenBytes+count])
-			writtenBytes += count
-			p.changed.Broadcast()
-		}
-		if writtenBytes == len(data) {
-			return writtenBytes, nil
+		case p.sender.isPaused.Load():
+		case p.isReset || p.isBroken():
+			return writtenBytes, syscall.EPIPE
+		default:
+			if count := min(len(data)-writtenBytes, pipeCapacityBytes-p.buffer.Len()); count > 0 {
+				p.buffer.Write(data[writtenBytes : writtenBytes+count])
+				writtenBytes += count
+				p.addSegment(count)
+			}
+			if writtenBytes == len(data) {
+				return writtenBytes, nil
+			}
 		}
 		p.waitForChange(p.writeDeadline)
 	}
 }
 
 func (c *conn) Close() error {
-	c.input.update(func() { c.input.isReaderClosed = true })
-	c.output.update(func() { c.output.isWriterClosed = true })
+	if c.isClosed.Swap(true) {
+		return nil
+	}
+	c.input.update(func() { c.input.isReaderClosed, c.input.readerClosedAt = true, time.Now() })
+	if delay := c.input.link.Load().Delay; delay > 0 {
+		time.AfterFunc(delay, c.input.wakeWaiters)
+	}
+	c.output.update(func() {
+		c.output.isWriterClosed = true
+		c.output.addSegment(0)
+	})
 	return nil
+}
+
+func (c *conn) reset() {
+	c.input.update(func() { c.input.isReset = true })
+	c.output.update(func() { c.output.isReset = true })
 }
 
 func (c *conn) LocalAddr() net.Addr  { return c.local }

@@ -1,63 +1,109 @@
 // Package simnet is an in-memory wire.Network for tests. Its connections are buffered like TCP's and
-// block only on channels and timers, so they work on the virtual time of a testing/synctest bubble.
+// block only on condition variables and timers, so they work on the virtual time of a testing/synctest
+// bubble. A Host is one process on the Network, and can be delayed, cut off, paused, killed or powered off.
 package simnet
 
 import (
 	"context"
-	"fmt"
 	"net"
+	"slices"
 	"sync"
-	"syscall"
+	"sync/atomic"
+	"time"
 )
 
-const acceptBacklog = 1024
+// Link is the condition of the traffic from one host to another.
+type Link struct {
+	// Each write arrives after Delay plus a uniformly distributed part of Jitter, in order.
+	Delay, Jitter time.Duration
+	// IsCut holds every byte, and the end of the stream, until it is false again.
+	IsCut bool
+}
 
 // Network connects dialers to the listeners of the same Network. Any string is an address.
 type Network struct {
+	defaultHost *Host
+
 	mutex     sync.Mutex
 	listeners map[string]*listener
+	// owners are the hosts that last listened on each address.
+	owners map[string]*Host
+	links  map[[2]string]*atomic.Pointer[Link]
+	conns  []*conn
+	// changed is closed and replaced after each change of a link or a host.
+	changed chan struct{}
 }
 
-// New returns a Network without listeners.
-func New() *Network { return &Network{listeners: map[string]*listener{}} }
-
-// Listen implements wire.Network.
-func (n *Network) Listen(_ context.Context, listenAddress string) (net.Listener, error) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.listeners[listenAddress] != nil {
-		return nil, fmt.Errorf("listen on address=%s: %w", listenAddress, syscall.EADDRINUSE)
+// New returns a Network without listeners, delays or faults.
+func New() *Network {
+	n := &Network{
+		listeners: map[string]*listener{}, owners: map[string]*Host{}, links: map[[2]string]*atomic.Pointer[Link]{},
+		changed: make(chan struct{}),
 	}
-	l := &listener{network: n, address: address(listenAddress), backlog: make(chan net.Conn, acceptBacklog)}
-	n.listeners[listenAddress] = l
-	return l, nil
+	n.defaultHost = n.NewHost("dialer")
+	return n
 }
 
-// Dial implements wire.Network.
+// Listen implements wire.Network, on a host that never fails.
+func (n *Network) Listen(ctx context.Context, listenAddress string) (net.Listener, error) {
+	return n.defaultHost.Listen(ctx, listenAddress)
+}
+
+// Dial implements wire.Network, on a host that never fails.
 func (n *Network) Dial(ctx context.Context, remoteAddress string) (net.Conn, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	return n.defaultHost.Dial(ctx, remoteAddress)
+}
+
+// SetLinks sets the Link between every two of hostNames. It also applies to the bytes in flight.
+func (n *Network) SetLinks(hostNames []string, getLink func(from, to string) Link) {
+	n.update(func() {
+		for _, from := range hostNames {
+			for _, to := range hostNames {
+				n.getLink(from, to).Store(new(getLink(from, to)))
+			}
+		}
+	})
+}
+
+// getLink needs the mutex.
+func (n *Network) getLink(from, to string) *atomic.Pointer[Link] {
+	link := n.links[[2]string{from, to}]
+	if link == nil {
+		link = new(atomic.Pointer[Link])
+		link.Store(&Link{})
+		n.links[[2]string{from, to}] = link
 	}
+	return link
+}
+
+// update runs modify under the mutex, and then wakes every blocked dial, read and write.
+func (n *Network) update(modify func()) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	l := n.listeners[remoteAddress]
-	if l == nil || len(l.backlog) == acceptBacklog {
-		return nil, fmt.Errorf("dial address=%s: %w", remoteAddress, syscall.ECONNREFUSED)
+	modify()
+	close(n.changed)
+	n.changed = make(chan struct{})
+	for _, c := range n.conns {
+		c.input.update(func() {})
+		c.output.update(func() {})
 	}
-	outbound, inbound := newPipe(), newPipe()
-	l.backlog <- &conn{input: outbound, output: inbound, local: l.address, remote: dialerAddress}
-	return &conn{input: inbound, output: outbound, local: dialerAddress, remote: l.address}, nil
+}
+
+// addConns needs the mutex.
+func (n *Network) addConns(added ...*conn) {
+	if len(n.conns)+len(added) > cap(n.conns) {
+		n.conns = slices.DeleteFunc(n.conns, func(c *conn) bool { return c.isClosed.Load() })
+	}
+	n.conns = append(n.conns, added...)
 }
 
 type address string
-
-const dialerAddress address = "dialer:0"
 
 func (address) Network() string  { return "simnet" }
 func (a address) String() string { return string(a) }
 
 type listener struct {
-	network *Network
+	host    *Host
 	address address
 	backlog chan net.Conn
 }
@@ -70,12 +116,17 @@ func (l *listener) Accept() (net.Conn, error) {
 }
 
 func (l *listener) Close() error {
-	l.network.mutex.Lock()
-	defer l.network.mutex.Unlock()
-	if l.network.listeners[string(l.address)] != l {
+	l.host.network.mutex.Lock()
+	defer l.host.network.mutex.Unlock()
+	return l.closeLocked()
+}
+
+func (l *listener) closeLocked() error {
+	listeners := l.host.network.listeners
+	if listeners[string(l.address)] != l {
 		return net.ErrClosed
 	}
-	delete(l.network.listeners, string(l.address))
+	delete(listeners, string(l.address))
 	close(l.backlog)
 	for unaccepted := range l.backlog {
 		_ = unaccepted.Close()

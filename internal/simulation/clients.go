@@ -1,0 +1,53 @@
+package simulation
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/fault"
+	"github.com/betterfield/freshpath/internal/history"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/workload"
+)
+
+// regionMovePeriod is the mean number of reads between two moves of a session.
+const regionMovePeriod = 10
+
+// dialClients connects one Go client in each region. They share the clock of the first one's host.
+func (c *cluster) dialClients(ctx context.Context) (*workload.ClientStore, error) {
+	var regions []freshpath.Options
+	for _, region := range c.regions {
+		options := freshpath.Options{Region: region, CommitTimeout: c.plan.commitTimeout, DialContext: c.network.NewHost(clientPrefix + region).Dial}
+		for _, m := range c.listRole(topology.RoleCache) {
+			if m.node.Region == region {
+				options.Addresses = append(options.Addresses, m.node.RESPAddress)
+			}
+		}
+		regions = append(regions, options)
+	}
+	return workload.DialClients(clock.WithClock(ctx, fault.NewInjector(clientPrefix+c.regions[0], c.faults, clock.NewRuntime())), regions)
+}
+
+// roamingStore moves sessions between regions far more often than the workload does.
+type roamingStore struct{ workload.Store }
+
+func (s roamingStore) NewSession(regionIndex int) workload.Session {
+	return roamingSession{Session: s.Store.NewSession(regionIndex), regionCount: s.CountRegions()}
+}
+
+type roamingSession struct {
+	workload.Session
+	regionCount int
+}
+
+func (s roamingSession) Read(ctx context.Context, answers []history.Answer) (time.Time, error) {
+	if rand.IntN(regionMovePeriod) == 0 {
+		if err := s.MoveTo(rand.IntN(s.regionCount)); err != nil {
+			return time.Time{}, err
+		}
+	}
+	return s.Session.Read(ctx, answers)
+}

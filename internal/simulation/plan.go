@@ -1,0 +1,95 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/workload"
+)
+
+// plan is what a seed selects before the run starts.
+type plan struct {
+	shape localcluster.Shape
+	// configText is the cluster's configuration file.
+	configText string
+	// regionDelay and localDelay are the one-way delays between regions and inside one.
+	regionDelay, localDelay time.Duration
+	syncLatency             time.Duration
+	// diskBytes is the capacity that each disk reports.
+	diskBytes     uint64
+	catalog       workload.Catalog
+	rates         workload.Rates
+	sessionCount  int
+	commitTimeout time.Duration
+	// faultDuration is the length of the phase with faults, and meanFaultGap the time between two.
+	faultDuration, meanFaultGap time.Duration
+	// faultKinds is a subset of all kinds, so that some seeds concentrate on a few.
+	faultKinds []faultKind
+}
+
+func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// drawDuration returns a log-uniform duration.
+func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Duration {
+	return time.Duration(float64(minimum) * math.Pow(float64(maximum)/float64(minimum), random.Float64()))
+}
+
+func drawPlan(random *rand.Rand) plan {
+	p := plan{
+		shape: localcluster.Shape{
+			Sources: pickOne(random, 1, 3, 3, 3, 3, 5), Regions: pickOne(random, 1, 1, 2, 2, 3), Shards: pickOne(random, 1, 1, 2),
+			Replicas: pickOne(random, 1, 2, 2, 3), Caches: pickOne(random, 1, 2, 2, 3), Views: pickOne(random, 1, 1, 2),
+		},
+		configText:  drawConfig(random),
+		regionDelay: pickOne[time.Duration](random, 1, 15, 40) * time.Millisecond, localDelay: pickOne[time.Duration](random, 0, 100, 2000) * time.Microsecond,
+		syncLatency: pickOne[time.Duration](random, 100, 1000, 8000) * time.Microsecond, diskBytes: pickOne[uint64](random, 1<<20, 8<<20, 1<<40),
+		catalog:       workload.Catalog{StoreCount: pickOne(random, 1, 2, 4), ItemCount: pickOne(random, 38, 64, 100)},
+		rates:         workload.Rates{Reads: pickOne(random, 100., 200, 300), Writes: pickOne(random, 10., 40, 100), FeedRows: pickOne(random, 0., 0, 250)},
+		sessionCount:  pickOne(random, 4, 16, 200),
+		commitTimeout: pickOne[time.Duration](random, 1, 3, 8) * time.Second,
+		faultDuration: 18 * time.Second, meanFaultGap: pickOne[time.Duration](random, 300, 800, 2000) * time.Millisecond,
+	}
+	for p.shape.CountNodes() > maxNodeCount {
+		if count := pickOne(random, &p.shape.Shards, &p.shape.Replicas, &p.shape.Caches, &p.shape.Views); *count > 1 {
+			*count--
+		}
+	}
+	for share := pickOne(random, 0.2, 0.5, 1); len(p.faultKinds) == 0; {
+		for _, kind := range faultKinds {
+			if random.Float64() < share {
+				p.faultKinds = append(p.faultKinds, kind)
+			}
+		}
+	}
+	return p
+}
+
+// maxNodeCount bounds the cost of a seed.
+const maxNodeCount = 18
+
+// drawConfig returns budgets that are short enough for a fault to outlast them.
+func drawConfig(random *rand.Rand) string {
+	return fmt.Sprintf(`paths:
+  order_status: {tables: [order], budget: %s, policy: escalate}
+  prices: {tables: [price, card], budget: %s, policy: escalate}
+  stock_levels: {tables: [stock, aisle_stock], budget: %s, policy: degrade, max_stale: %s}
+  recommendations: {tables: [rec, sku_sales, best_sellers], budget: %s, policy: degrade, max_stale: 1h}
+  open_orders: {tables: [open_orders], budget: 2s, policy: refuse}
+escalation: {max_rate: %d, max_bypass_bandwidth: %s, bypass_form: %s}
+cache: {max_memory: %s}
+`, pickOne(random, "1s", "2s"), pickOne(random, "1500ms", "5s"), pickOne(random, "1500ms", "3s"), pickOne(random, "4s", "1h"), pickOne(random, "3s", "10m"),
+		pickOne(random, 0, 10, 60, 60, 400, 50_000), pickOne(random, "0", "48KiB", "64MiB", "64MiB"), pickOne(random, "auto", "values", "hashes"),
+		pickOne(random, "64KiB", "128KiB", "8MiB"))
+}
+
+func (p *plan) String() string {
+	var kindNames []string
+	for _, kind := range p.faultKinds {
+		kindNames = append(kindNames, kind.name)
+	}
+	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d commit_timeout=%v faults=%v\n%s",
+		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.commitTimeout, kindNames, p.configText)
+}

@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/simnet"
+	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+const (
+	dataDirectory = "/data"
+	// yieldPeriod is the mean number of sites between two goroutine switches that a site forces.
+	yieldPeriod = 16
+)
+
+// site is a kind of call at which a fault can interrupt a process.
+type site uint8
+
+const (
+	siteClock site = iota
+	siteDisk
+)
+
+// trap runs fire on the goroutine that reaches its site for the remainingCount-th time.
+type trap struct {
+	site           site
+	remainingCount atomic.Int64
+	fire           func()
+}
+
+// process is one node.Run. It is also that node's true clock.
+type process struct {
+	*clock.Runtime
+	id      int
+	machine *machine
+	host    *simnet.Host
+	// origin makes the readings of different processes incomparable.
+	origin time.Duration
+	ctx    context.Context
+	cancel context.CancelFunc
+	// exitErr is valid once exited is closed.
+	exited  chan struct{}
+	exitErr error
+
+	trap                           atomic.Pointer[trap]
+	isTerminated, hasSeenDiskError atomic.Bool
+}
+
+func startProcess(m *machine) *process {
+	c := m.cluster
+	p := &process{
+		Runtime: clock.NewRuntime(), id: int(c.processCount.Add(1)), machine: m, host: c.network.NewHost(m.node.Name),
+		origin: rand.N(1000 * time.Hour), exited: make(chan struct{}),
+	}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	registry := prometheus.NewRegistry()
+	var network wire.Network = p.host
+	if m.node.Role == topology.RoleSource {
+		network = c.arrivals.watchSource(p.host, registry)
+	}
+	options := node.Options{
+		Name: m.node.Name, Topology: c.placement, Config: c.config, DataDirectory: dataDirectory, VolatileDirectory: "/volatile",
+		Faults: c.faults, Clock: p, Network: network, Logger: slog.New(processHandler{c.logger.Handler(), p}), Metrics: registry,
+		FileSystem: disk{FS: m.fileSystem, process: p}, VolatileFileSystem: disk{FS: m.volatileFileSystem, process: p, isVolatile: true},
+	}
+	go func() {
+		defer close(p.exited)
+		joinProcess(p.id)
+		p.exitErr = node.Run(p.ctx, options)
+	}()
+	return p
+}
+
+// Now implements clock.Clock. A pause can strike before the reading or between it and its use.
+func (p *process) Now() clock.Time {
+	p.reachSite(siteClock)
+	defer p.reachSite(siteClock)
+	return p.Runtime.Now().Add(p.origin)
+}
+
+func (p *process) reachSite(reached site) {
+	if armed := p.trap.Load(); armed != nil && armed.site == reached && armed.remainingCount.Add(-1) == 0 && p.trap.CompareAndSwap(armed, nil) {
+		armed.fire()
+	} else if rand.IntN(yieldPeriod) == 0 {
+		runtime.Gosched()
+	}
+}
+
+// interruptAt runs interrupt at one of the process's next sites, or on the caller if none comes soon.
+// It returns when interrupt has. The interrupted goroutine then calls afterwards.
+func (p *process) interruptAt(at site, siteCount int, interrupt, afterwards func()) {
+	fired := make(chan struct{})
+	armed := &trap{site: at, fire: func() {
+		interrupt()
+		close(fired)
+		afterwards()
+	}}
+	armed.remainingCount.Store(int64(siteCount))
+	p.trap.Store(armed)
+	select {
+	case <-fired:
+	case <-time.After(300 * time.Millisecond):
+		if p.trap.CompareAndSwap(armed, nil) {
+			interrupt()
+		} else {
+			<-fired
+		}
+	}
+}
+
+// setPaused stops or resumes the process's network calls and, on the patched runtime, its goroutines.
+func (p *process) setPaused(isPaused bool) {
+	p.host.SetPaused(isPaused)
+	setProcessPaused(p.id, isPaused)
+}
+
+// terminate ends the process's effects at once. Its goroutines then unwind unobserved.
+func (p *process) terminate(isPowerLoss bool) {
+	if isPowerLoss {
+		p.host.PowerOff()
+	} else {
+		p.host.Kill()
+	}
+	p.isTerminated.Store(true)
+	setProcessPaused(p.id, false)
+	p.cancel()
+}
+
+// processHandler drops what a terminated process logs while it unwinds.
+type processHandler struct {
+	slog.Handler
+	process *process
+}
+
+func (h processHandler) Enabled(ctx context.Context, level slog.Level) bool {
+	return !h.process.isTerminated.Load() && h.Handler.Enabled(ctx, level)
+}
+
+func (h processHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return processHandler{h.Handler.WithAttrs(attributes), h.process}
+}

@@ -1,0 +1,26 @@
+//go:build patchedruntime
+
+package simulation
+
+import (
+	"runtime"
+	"time"
+)
+
+// hasPatchedRuntime is true: this build has the overlay of overlay_test.go, which adds these functions
+// to package runtime.
+const hasPatchedRuntime = true
+
+// seedRuntime determines every random choice in the bubble, those of the scheduler included.
+func seedRuntime(seed uint64) { runtime.SeedSimulation(seed) }
+
+// joinProcess makes the calling goroutine, and those that it starts, part of a process.
+func joinProcess(processID int) { runtime.JoinSimulatedProcess(processID) }
+
+// setProcessPaused holds each goroutine of a process when it next blocks, or releases them all.
+func setProcessPaused(processID int, isPaused bool) {
+	runtime.PauseSimulatedProcess(processID, isPaused)
+}
+
+// waitWhilePaused blocks the calling goroutine once, so that a pause of its process holds it.
+func waitWhilePaused() { time.Sleep(time.Nanosecond) }

@@ -1,0 +1,15 @@
+//go:build !patchedruntime
+
+package simulation
+
+// hasPatchedRuntime is false: the Go runtime schedules at random and cannot hold a group of goroutines,
+// so a seed does not replay exactly and a paused process's timers still fire.
+const hasPatchedRuntime = false
+
+func seedRuntime(uint64) {}
+
+func joinProcess(int) {}
+
+func setProcessPaused(int, bool) {}
+
+func waitWhilePaused() {}
