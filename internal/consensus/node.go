@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -45,6 +46,13 @@ var defaultLimits = limits{
 	segmentBytes: 16 << 20, cacheBytes: 32 << 20,
 	retainedBytes: 256 << 20, maxRetainedBytes: 4 << 30,
 	snapshotBytesPerSecond: 128 << 20,
+}
+
+// fitToDisk keeps the log within a quarter of a small disk.
+func (l limits) fitToDisk(diskBytes int64) limits {
+	l.retainedBytes, l.maxRetainedBytes = min(l.retainedBytes, diskBytes/16), min(l.maxRetainedBytes, diskBytes/4)
+	l.segmentBytes, l.cacheBytes = min(l.segmentBytes, int(l.retainedBytes/4)), min(l.cacheBytes, int(l.retainedBytes/2))
+	return l
 }
 
 // Node is one member of the group.
@@ -92,7 +100,11 @@ type Node struct {
 // New opens the log in env.DataDirectory/raft and registers wire.ServiceConsensus. The members are
 // the source nodes of env.Topology.
 func New(env *environment.Environment, machine StateMachine) (*Node, error) {
-	return newNode(env, machine, defaultLimits)
+	sizes := defaultLimits
+	if usage, err := env.FileSystem.GetDiskUsage(env.DataDirectory); err == nil && usage.TotalBytes > 0 {
+		sizes = sizes.fitToDisk(int64(min(usage.TotalBytes, math.MaxInt64)))
+	}
+	return newNode(env, machine, sizes)
 }
 
 func newNode(env *environment.Environment, machine StateMachine, sizes limits) (*Node, error) {

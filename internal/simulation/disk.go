@@ -57,7 +57,10 @@ func (d disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 
 func (d disk) OpenDir(name string) (vfs.File, error) {
 	opened, err := d.FS.OpenDir(name)
-	return d.wrapFile(name, opened, err)
+	if err != nil {
+		return nil, err
+	}
+	return directory{&file{File: opened, disk: d, name: name}}, nil
 }
 
 func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
@@ -161,11 +164,22 @@ func (f *file) Sync() error {
 
 func (f *file) SyncData() error { return f.Sync() }
 
-// listFiles returns the paths of the files under directory that are not empty.
-func listFiles(fileSystem vfs.FS, directory string) (paths []string) {
-	names, _ := fileSystem.List(directory)
+type directory struct{ *file }
+
+// Sync never fails, because Pebble answers that with a panic, which would end every simulated process.
+// In a terminated process it has no effect.
+func (d directory) Sync() error {
+	if err := d.file.Sync(); err != nil && !d.disk.process.isTerminated.Load() {
+		return d.File.Sync()
+	}
+	return nil
+}
+
+// listFiles returns the paths of the files under parent that are not empty.
+func listFiles(fileSystem vfs.FS, parent string) (paths []string) {
+	names, _ := fileSystem.List(parent)
 	for _, name := range names {
-		path := fileSystem.PathJoin(directory, name)
+		path := fileSystem.PathJoin(parent, name)
 		if information, err := fileSystem.Stat(path); err == nil && information.IsDir() {
 			paths = append(paths, listFiles(fileSystem, path)...)
 		} else if err == nil && information.Size() > 0 {

@@ -45,7 +45,7 @@ func drawPlan(random *rand.Rand) plan {
 		},
 		configText:  drawConfig(random),
 		regionDelay: pickOne[time.Duration](random, 1, 15, 40) * time.Millisecond, localDelay: pickOne[time.Duration](random, 0, 100, 2000) * time.Microsecond,
-		syncLatency: pickOne[time.Duration](random, 100, 1000, 8000) * time.Microsecond, diskBytes: pickOne[uint64](random, 1<<20, 8<<20, 1<<40),
+		syncLatency: pickOne[time.Duration](random, 100, 1000, 8000) * time.Microsecond, diskBytes: pickOne[uint64](random, 256<<10, 2<<20, 1<<40),
 		catalog:       workload.Catalog{StoreCount: pickOne(random, 1, 2, 4), ItemCount: pickOne(random, 38, 64, 100)},
 		rates:         workload.Rates{Reads: pickOne(random, 100., 200, 300), Writes: pickOne(random, 10., 40, 100), FeedRows: pickOne(random, 0., 0, 250)},
 		sessionCount:  pickOne(random, 4, 16, 200),

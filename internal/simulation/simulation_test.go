@@ -31,7 +31,7 @@ const (
 	// defaultSeedCount seeds run without -seeds, on the standard runtime.
 	defaultSeedCount = 4
 	// seedTimeout is real time. It ends a run that no longer advances, with the stacks of its goroutines.
-	seedTimeout   = 5 * time.Minute
+	seedTimeout   = 2 * time.Minute
 	failureMarker = "FAILURE: "
 )
 
