@@ -23,8 +23,8 @@ type Write struct {
 type Request struct {
 	// ID makes retries idempotent for at least a minute. It may be empty.
 	ID []byte
-	// IsFirstAttempt promises that no earlier request had this ID. Without it, a request with an ID
-	// never gets OutcomeUnavailable, because an earlier attempt may have committed.
+	// IsFirstAttempt says that the sender accounts for any other request with this ID itself. Without it,
+	// a request with an ID never gets OutcomeUnavailable, because an earlier attempt may have committed.
 	IsFirstAttempt bool
 	Conditions     []Condition
 	Writes         []Write

@@ -84,8 +84,9 @@ func (n *Node) tickLeader() {
 	n.reconcileMembership()
 }
 
-// transferLeadership picks the healthy voter with the longest log among names, if there is one.
-func (n *Node) transferLeadership(names []string) {
+// transferLeadership picks the healthy voter with the longest log among names, and reports whether
+// there is one.
+func (n *Node) transferLeadership(names []string) bool {
 	var successor, successorMatchIndex uint64
 	for _, name := range names {
 		voter, isMember := n.membership.findMember(name)
@@ -99,6 +100,7 @@ func (n *Node) transferLeadership(names []string) {
 	if successor != raft.None {
 		n.raft.TransferLeader(successor)
 	}
+	return successor != raft.None
 }
 
 // proposeRestartNonce answers a recovering member's poll. It repeats a committed nonce, because a

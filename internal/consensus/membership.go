@@ -171,13 +171,12 @@ func (n *Node) reconcileMembership() {
 		leadership.membershipIndex > n.applied.Index {
 		return
 	}
-	next := n.planMembership(placement, caughtUpIndex)
-	if next == nil {
+	// Forwarders dial only the listed nodes, so another leader takes no writes.
+	if sourceNames := listSourceNames(placement); !slices.Contains(sourceNames, n.env.Self.Name) && n.transferLeadership(sourceNames) {
 		return
 	}
-	if _, isMember := next.findMember(n.env.Self.Name); !isMember {
-		n.transferLeadership(listSourceNames(placement))
-	} else if n.raft.ProposeConfChange(&raftpb.ConfChange{Context: next.encode()}) == nil {
+	next := n.planMembership(placement, caughtUpIndex)
+	if next != nil && n.raft.ProposeConfChange(&raftpb.ConfChange{Context: next.encode()}) == nil {
 		n.processReady()
 		leadership.membershipIndex = n.writes.last.Index
 	}
@@ -185,6 +184,7 @@ func (n *Node) reconcileMembership() {
 
 // planMembership returns the next membership, or nil. It adds a node as a learner, promotes it once it
 // has recovered and holds caughtUpIndex, and only then removes voters. A healthy majority must remain.
+// A leader is removed by its successor.
 func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *membership {
 	sourceNames := listSourceNames(placement)
 	for _, node := range listSources(placement) {
@@ -193,7 +193,6 @@ func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *me
 		}
 	}
 	hasLearners := n.membership.countVoters() < len(n.membership.Members)
-	var ownRemoval *membership
 	for _, current := range n.membership.Members {
 		var next *membership
 		switch isListed := slices.Contains(sourceNames, current.Name); {
@@ -203,15 +202,11 @@ func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *me
 		case !isListed && (current.IsLearner || !hasLearners):
 			next = n.membership.buildSuccessor(placement.Version, current.Name)
 		}
-		switch {
-		case next == nil || !n.hasHealthyMajority(next):
-		case current.id == n.id:
-			ownRemoval = next
-		default:
+		if next != nil && current.id != n.id && n.hasHealthyMajority(next) {
 			return next
 		}
 	}
-	return ownRemoval
+	return nil
 }
 
 func (n *Node) hasHealthyMajority(members *membership) bool {

@@ -204,3 +204,15 @@ func TestMembershipFollowsTopology(t *testing.T) {
 		c.waitForConvergence(c.members[3:]...)
 	})
 }
+
+func TestUnlistedLeaderHandsOverBeforeItsRemoval(t *testing.T) {
+	runCluster(t, 3, 4, func(c *testCluster) {
+		c.commit("first")
+		leader := c.findLeader()
+		// The fourth member never starts, so it stays a learner and no voter can be removed.
+		listed := c.listOthers(leader)
+		c.setSources(listed...)
+		c.waitUntil("a listed leader", func() bool { return listed[0].getStatus().IsLeader || listed[1].getStatus().IsLeader })
+		require.Len(c.t, leader.getStatus().Voters, 3)
+	})
+}

@@ -191,6 +191,7 @@ func TestBulkFeedDoesNotDelayCheckout(t *testing.T) {
 						return time.Since(sentAt)
 					}
 					calmLatency := measureCheckout(forwarders[0])
+					require.LessOrEqual(t, calmLatency, latency+time.Millisecond, "a slow calm sample would loosen the limit")
 					ctx, stopFeed := context.WithCancel(t.Context())
 					var committedRowCount atomic.Int64
 					var feed sync.WaitGroup

@@ -28,10 +28,10 @@ func (d disk) checkChange(operation, name string, needsSpace bool) error {
 	switch {
 	case d.process.isTerminated.Load():
 		errno = syscall.EIO
-	case errno == 0 || d.isVolatile || errno == syscall.ENOSPC && !needsSpace:
+	case errno == 0 || d.isVolatile || d.process.isPaused.Load() || errno == syscall.ENOSPC && !needsSpace:
 		return nil
 	}
-	d.process.hasSeenDiskError.Store(true)
+	d.process.failDisk()
 	return &fs.PathError{Op: operation, Path: name, Err: errno}
 }
 
@@ -157,7 +157,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 // other callers may hold a mutex, which would stop virtual time.
 func (f *file) Sync() error {
 	if process := f.disk.process; !f.disk.isVolatile && (hasPatchedRuntime || strings.Contains(f.name, "/raft/")) {
-		watch.Sleep(process.ctx, process.machine.getSyncLatency())
+		watch.Sleep(process.diskCtx, process.machine.getSyncLatency())
 	}
 	return f.disk.applyChange("sync", f.name, false, f.File.Sync)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	maxFaultDuration = 8 * time.Second
+	maxFaultDuration = 7 * time.Second
 	// maxDriftPPM is the drift that nodes tolerate by default.
 	maxDriftPPM = 1000
 )

@@ -70,6 +70,7 @@ func (m *machine) supervise(p *process) {
 	if p.isTerminated.Load() {
 		return
 	}
+	hasSeenDiskError := p.diskCtx.Err() != nil
 	p.terminate(false)
 	m.cluster.logger.Info("EXIT", "node", m.node.Name, "error", p.exitErr)
 	time.Sleep(restartDelay)
@@ -78,7 +79,7 @@ func (m *machine) supervise(p *process) {
 	switch {
 	case m.process != p || m.cluster.isStopping.Load():
 		return
-	case p.hasSeenDiskError.Load():
+	case hasSeenDiskError:
 	case m.isCorrupted:
 		m.replaceDisk(vfs.NewCrashableMem())
 	default:

@@ -29,7 +29,9 @@ var runtimeEdits = []struct{ fileName, original, replacement string }{
 	{"time.go", "t.rand = cheaprand()", "t.rand = uint32(drawSimulatedRandom())"},
 	{"proc.go", "cheaprandn(i + 1)", "randn(i + 1)"},
 	{"proc.go", "const randomizeScheduler = raceenabled", "const randomizeScheduler = true"},
-	{"proc.go", "next && randn(2) == 0", "next && gp.bubble != nil && drawSimulatedRandom()&1 == 0"},
+	{"proc.go", "next && randn(2) == 0", "next && (gp.bubble == nil || drawSimulatedRandom()&1 == 0)"},
+	{"proc.go", "func execute(gp *g, inheritTime bool) {\n", "func execute(gp *g, inheritTime bool) { if gp.bubble != nil { simulation.switchCount++ }\n"},
+	{"proc.go", "pp.schedtick%61 == 0", "simulation.switchCount%61 == 0"},
 	// Real time decides neither preemption nor the starvation mode of a mutex.
 	{"proc.go", "func retake(now int64) uint32 {\n", "func retake(now int64) uint32 { if gomaxprocs == 1 { return 0 }\n"},
 	{"sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1"},
@@ -39,11 +41,12 @@ const runtimeAdditions = `package runtime
 
 var simulation struct {
 	randomState uint64
+	switchCount uint64
 	isPaused    [1 << 12]bool
 	held        [1 << 12]gQueue
 }
 
-func SeedSimulation(seed uint64) { simulation.randomState = seed }
+func SeedSimulation(seed uint64) { simulation.randomState, simulation.switchCount = seed, 0 }
 
 // drawSimulatedRandom is SplitMix64.
 //

@@ -47,13 +47,14 @@ func drawPlan(random *rand.Rand) plan {
 		regionDelay: pickOne[time.Duration](random, 1, 15, 40) * time.Millisecond, localDelay: pickOne[time.Duration](random, 0, 100, 2000) * time.Microsecond,
 		syncLatency: pickOne[time.Duration](random, 100, 1000, 8000) * time.Microsecond, diskBytes: pickOne[uint64](random, 256<<10, 2<<20, 1<<40),
 		catalog:       workload.Catalog{StoreCount: pickOne(random, 1, 2, 4), ItemCount: pickOne(random, 38, 64, 100)},
-		rates:         workload.Rates{Reads: pickOne(random, 100., 200, 300), Writes: pickOne(random, 10., 40, 100), FeedRows: pickOne(random, 0., 0, 250)},
+		rates:         workload.Rates{Reads: pickOne(random, 100., 150, 250), Writes: pickOne(random, 10., 30, 80), FeedRows: pickOne(random, 0., 0, 0, 250)},
 		sessionCount:  pickOne(random, 4, 16, 200),
 		commitTimeout: pickOne[time.Duration](random, 1, 3, 8) * time.Second,
-		faultDuration: 18 * time.Second, meanFaultGap: pickOne[time.Duration](random, 300, 800, 2000) * time.Millisecond,
+		faultDuration: 12 * time.Second, meanFaultGap: pickOne[time.Duration](random, 250, 600, 1500) * time.Millisecond,
 	}
-	for p.shape.CountNodes() > maxNodeCount {
-		if count := pickOne(random, &p.shape.Shards, &p.shape.Replicas, &p.shape.Caches, &p.shape.Views); *count > 1 {
+	// Most clusters are small, because the cost of a seed grows with the number of streams.
+	for maxNodeCount := pickOne(random, 8, 9, 10, 11, 12, 12, 18); p.shape.CountNodes() > maxNodeCount; {
+		if count := pickOne(random, &p.shape.Regions, &p.shape.Shards, &p.shape.Replicas, &p.shape.Caches, &p.shape.Views); *count > 1 {
 			*count--
 		}
 	}
@@ -67,20 +68,21 @@ func drawPlan(random *rand.Rand) plan {
 	return p
 }
 
-// maxNodeCount bounds the cost of a seed.
-const maxNodeCount = 18
-
-// drawConfig returns budgets that are short enough for a fault to outlast them.
+// drawConfig returns budgets that are short enough for a fault to outlast them. It has the card
+// view, and each other default view in one seed of four.
 func drawConfig(random *rand.Rand) string {
+	includeSometimes := func(text string) string { return pickOne(random, text, "", "", "") }
 	return fmt.Sprintf(`paths:
   order_status: {tables: [order], budget: %s, policy: escalate}
   prices: {tables: [price, card], budget: %s, policy: escalate}
-  stock_levels: {tables: [stock, aisle_stock], budget: %s, policy: degrade, max_stale: %s}
-  recommendations: {tables: [rec, sku_sales, best_sellers], budget: %s, policy: degrade, max_stale: 1h}
-  open_orders: {tables: [open_orders], budget: 2s, policy: refuse}
-escalation: {max_rate: %d, max_bypass_bandwidth: %s, bypass_form: %s}
+  stock_levels: {tables: [stock%s], budget: %s, policy: degrade, max_stale: %s}
+  recommendations: {tables: [rec%s], budget: %s, policy: degrade, max_stale: 1h}
+%sescalation: {max_rate: %d, max_bypass_bandwidth: %s, bypass_form: %s}
 cache: {max_memory: %s}
-`, pickOne(random, "1s", "2s"), pickOne(random, "1500ms", "5s"), pickOne(random, "1500ms", "3s"), pickOne(random, "4s", "1h"), pickOne(random, "3s", "10m"),
+`, pickOne(random, "1s", "2s"), pickOne(random, "1500ms", "5s"),
+		includeSometimes(", aisle_stock"), pickOne(random, "1500ms", "3s"), pickOne(random, "4s", "1h"),
+		includeSometimes(", sku_sales, best_sellers"), pickOne(random, "3s", "10m"),
+		includeSometimes("  open_orders: {tables: [open_orders], budget: 2s, policy: refuse}\n"),
 		pickOne(random, 0, 10, 60, 60, 400, 50_000), pickOne(random, "0", "48KiB", "64MiB", "64MiB"), pickOne(random, "auto", "values", "hashes"),
 		pickOne(random, "64KiB", "128KiB", "8MiB"))
 }

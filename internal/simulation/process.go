@@ -52,8 +52,12 @@ type process struct {
 	exited  chan struct{}
 	exitErr error
 
-	trap                           atomic.Pointer[trap]
-	isTerminated, hasSeenDiskError atomic.Bool
+	trap                   atomic.Pointer[trap]
+	isTerminated, isPaused atomic.Bool
+	// diskCtx ends at the first disk error. From then on the disk has no latency, because Pebble retries
+	// in a busy loop until it is closed, which stops virtual time.
+	diskCtx  context.Context
+	failDisk context.CancelFunc
 }
 
 func startProcess(m *machine) *process {
@@ -63,6 +67,7 @@ func startProcess(m *machine) *process {
 		origin: rand.N(1000 * time.Hour), exited: make(chan struct{}),
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.diskCtx, p.failDisk = context.WithCancel(context.Background())
 	registry := prometheus.NewRegistry()
 	var network wire.Network = p.host
 	if m.node.Role == topology.RoleSource {
@@ -120,6 +125,8 @@ func (p *process) interruptAt(at site, siteCount int, interrupt, afterwards func
 
 // setPaused stops or resumes the process's network calls and, on the patched runtime, its goroutines.
 func (p *process) setPaused(isPaused bool) {
+	isPaused = isPaused && p.diskCtx.Err() == nil
+	p.isPaused.Store(isPaused)
 	p.host.SetPaused(isPaused)
 	setProcessPaused(p.id, isPaused)
 }
@@ -133,6 +140,7 @@ func (p *process) terminate(isPowerLoss bool) {
 	}
 	p.isTerminated.Store(true)
 	setProcessPaused(p.id, false)
+	p.failDisk()
 	p.cancel()
 }
 

@@ -20,10 +20,8 @@ const (
 	recoveryTimeout = 30 * time.Second
 	healthyAge      = 500 * time.Millisecond
 	// From settleDuration after that, every request of calmDuration must be fresh or committed.
-	settleDuration = 3 * time.Second
+	settleDuration = 2 * time.Second
 	calmDuration   = time.Second
-	// drainDuration lets the timers of closed connections expire before the bubble ends.
-	drainDuration = 2 * time.Minute
 )
 
 // Run simulates one seed and writes its log to output. It must be called in a testing/synctest bubble.
@@ -39,7 +37,6 @@ func Run(ctx context.Context, seed uint64, output io.Writer) error {
 	var recorded bytes.Buffer
 	err = c.runWorkload(ctx, seed, random, &recorded)
 	c.stop()
-	time.Sleep(drainDuration)
 	return errors.Join(err, errors.Join(c.failures...), c.checkCap(), checkHistory(ctx, recorded.Bytes(), output))
 }
 

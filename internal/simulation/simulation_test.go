@@ -31,7 +31,7 @@ const (
 	// defaultSeedCount seeds run without -seeds, on the standard runtime.
 	defaultSeedCount = 4
 	// seedTimeout is real time. It ends a run that no longer advances, with the stacks of its goroutines.
-	seedTimeout   = 2 * time.Minute
+	seedTimeout   = time.Minute
 	failureMarker = "FAILURE: "
 )
 
@@ -44,8 +44,10 @@ func TestChild(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if err := Run(t.Context(), *childFlag, os.Stdout); err != nil {
 			fmt.Println(failureMarker + strings.ReplaceAll(err.Error(), "\n", "\n"+failureMarker))
-			t.Fail()
+			os.Exit(1)
 		}
+		// A bubble cannot end while a goroutine remains, and a failed pebble.Open leaves one.
+		os.Exit(0)
 	})
 }
 
@@ -54,7 +56,7 @@ func runSeed(ctx context.Context, binary string, seed uint64, environment ...str
 	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, binary, "-test.run=^TestChild$", fmt.Sprint("-child-seed=", seed))
-	command.Env = append(append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB"), environment...)
+	command.Env = append(append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOTRACEBACK=all", "GOMEMLIMIT=2GiB"), environment...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
 	combined, err := command.CombinedOutput()
 	if state := command.ProcessState; state != nil {
