@@ -138,13 +138,13 @@ func checkModel(bounds model, target string) *modelChecker {
 }
 
 // TestModelRestartRuleIsSafe explores every state within the bounds. FRESHPATH_MODEL_BOUNDS replaces
-// them by a space-separated list of members,terms,entries,restarts.
+// them by a space-separated list of members,terms,entries,restarts,collectors.
 func TestModelRestartRuleIsSafe(t *testing.T) {
-	for _, text := range strings.Fields(cmp.Or(os.Getenv("FRESHPATH_MODEL_BOUNDS"), "3,2,1,1 3,1,1,2")) {
+	for _, text := range strings.Fields(cmp.Or(os.Getenv("FRESHPATH_MODEL_BOUNDS"), "3,2,1,1,0 3,1,1,2,0")) {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()
 			var bounds model
-			_, err := fmt.Sscanf(text, "%d,%d,%d,%d", &bounds.memberCount, &bounds.maxTerm, &bounds.maxEntries, &bounds.maxRestarts)
+			_, err := fmt.Sscanf(text, "%d,%d,%d,%d,%d", &bounds.memberCount, &bounds.maxTerm, &bounds.maxEntries, &bounds.maxRestarts, &bounds.maxCollectors)
 			require.NoError(t, err)
 			require.LessOrEqual(t, bounds.memberCount, modelMaxMembers)
 			require.LessOrEqual(t, int(bounds.maxTerm), modelMaxTerm)

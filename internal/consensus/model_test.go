@@ -91,7 +91,9 @@ const (
 type model struct {
 	memberCount                      int
 	maxTerm, maxEntries, maxRestarts uint8
-	defect                           modelDefect
+	// maxCollectors, unless it is zero, bounds the members that collect reports at the same time.
+	maxCollectors int
+	defect        modelDefect
 }
 
 // modelStep describes a transition for a counterexample.
@@ -273,6 +275,9 @@ func (m *modelMember) finishAtFloor() {
 func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisitor) {
 	current, changed := &s.members[i], &next.members[i]
 	if current.phase == phaseTrusted {
+		return
+	}
+	if m.maxCollectors > 0 && current.reporters == 0 && m.countMembers(s, func(other *modelMember) bool { return other.reporters != 0 }) >= m.maxCollectors {
 		return
 	}
 	for j := range m.memberCount {
