@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxOversubscription bounds the scheduler threads of all nodes, as a multiple of the cores.
-	maxOversubscription = 8
+	maxOversubscription = 3
 	// manyNodes is the size from which nodes keep Go's default GC percentage, to save memory.
 	manyNodes       = 100
 	maxLogTailBytes = 2 << 10
