@@ -97,26 +97,35 @@ func readLiveHeapBytes() float64 {
 	return float64(statistics.HeapAlloc)
 }
 
-// applyChanges applies one-row transactions on uniformly random keys, the worst case for processor
-// caches. It returns the process's CPU time, which includes the persister and the garbage collector.
+// generateSegment returns one-row transactions on uniformly random keys, the worst case for processor caches.
+func generateSegment(random *rand.Rand, generate rowGenerator, rowCount int, from freshness.CommitIndex) change.Segment {
+	segment := change.Segment{From: from, Through: from + changesPerSegment}
+	for index := segment.From + 1; index <= segment.Through; index++ {
+		key, value := generate(random, random.IntN(rowCount))
+		segment.Changes = segment.Changes.AppendSet(index, key, value)
+	}
+	return segment
+}
+
+// applyChanges returns the process's CPU time, which includes the persister and the garbage collector,
+// less that of the generator, which a run of a tenth of the segments measures first.
 func (v benchmarkView) applyChanges(b *testing.B, generate rowGenerator, rowCount int) (cpuTime time.Duration) {
+	const sampleDivisor = 10
+	random, segmentCount, start := rand.New(rand.NewPCG(2, 2)), *benchmarkChangeCount/changesPerSegment, readCPUTime(b)
+	for range segmentCount / sampleDivisor {
+		generateSegment(random, generate, rowCount, v.position)
+	}
+	generatorTime := (readCPUTime(b) - start) * sampleDivisor
 	ctx, cancel := context.WithCancel(b.Context())
 	var goroutines sync.WaitGroup
+	start = readCPUTime(b)
 	goroutines.Go(func() { v.persister.run(ctx) })
-	random, start := rand.New(rand.NewPCG(2, 2)), readCPUTime(b)
-	for range *benchmarkChangeCount / changesPerSegment {
-		generationStart := time.Now()
-		segment := change.Segment{From: v.position, Through: v.position + changesPerSegment}
-		for index := segment.From + 1; index <= segment.Through; index++ {
-			key, value := generate(random, random.IntN(rowCount))
-			segment.Changes = segment.Changes.AppendSet(index, key, value)
-		}
-		start += time.Since(generationStart)
-		require.NoError(b, v.ApplySegment(segment))
+	for range segmentCount {
+		require.NoError(b, v.ApplySegment(generateSegment(random, generate, rowCount, v.position)))
 	}
 	cancel()
 	goroutines.Wait()
-	return readCPUTime(b) - start
+	return readCPUTime(b) - start - generatorTime
 }
 
 // BenchmarkApply applies -changes changes once for each size; use -benchtime 1x.
