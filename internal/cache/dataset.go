@@ -66,6 +66,9 @@ type dataset struct {
 	// windowRetryTimes holds, by path, when a window that failed may be opened again.
 	windowRetryTimes map[string]time.Time
 
+	// decoded belongs to ApplySegment.
+	decoded decodedChanges
+
 	// These are guarded by store.mutex.
 	_ [cacheLineBytes]byte
 	// position is the index through which changes are applied. tracker follows it.
@@ -85,7 +88,7 @@ func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *
 	d.ctx, d.cancel = context.WithCancel(c.ctx)
 	d.windows.Store(new([]*window))
 	for kind := range d.queues {
-		d.queues[kind] = fetchQueue{leases: map[uint64]*lease{}, maxWorkerCount: maxOtherCalls}
+		d.queues[kind] = fetchQueue{maxWorkerCount: maxOtherCalls}
 	}
 	d.queues[fetchFill].maxWorkerCount = maxFillCalls
 	d.follower = stream.NewFollower(c.env, stream.FollowerOptions{
@@ -124,19 +127,18 @@ func (d *dataset) startGeneration(position freshness.CommitIndex) {
 
 // ApplySegment implements stream.Sink.
 func (d *dataset) ApplySegment(segment change.Segment) error {
+	d.decoded.decodeBatch(segment.Changes)
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
-	leases := d.queues[fetchFill].leases
-	for committed := range segment.Changes.All() {
+	for hash, committed := range d.decoded.iteratePrefetched(d.store.table) {
 		if committed.Kind == change.KindKeyHash {
 			return errors.New("received a key hash on a stream of values")
 		}
-		hash := entrytable.ComputeHash(committed.Key)
 		d.lastChanges[hash%changeBucketCount] = committed.Index
-		if pending := leases[hash]; pending != nil && string(pending.key) == string(committed.Key) {
-			pending.lastChange = new(d.convertChange(&committed))
+		if pending := d.queues[fetchFill].findLease(hash, committed.Key); pending != nil {
+			pending.lastChange = new(d.convertChange(committed))
 		}
-		d.updateEntry(hash, &committed)
+		d.updateEntry(hash, committed)
 	}
 	d.position = segment.Through
 	return nil

@@ -51,9 +51,13 @@ func (s *fillScript) streamWrite(index freshness.CommitIndex, value string) {
 	s.publishPosition()
 }
 
+// beginFill hides the stream from an earlier lease, as from one that does not share the key's fetch.
 func (s *fillScript) beginFill() {
+	if s.lease != nil {
+		s.queues[fetchFill].removeLease(s.lease)
+	}
 	s.lease = &lease{key: s.key, hash: entrytable.ComputeHash(s.key)}
-	s.queues[fetchFill].leases[s.lease.hash] = s.lease
+	s.queues[fetchFill].addLease(s.lease)
 }
 
 // completeFill delivers a value that was read at asOf, or an absence if version is zero.

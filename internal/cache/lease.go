@@ -74,6 +74,9 @@ type lease struct {
 	floor freshness.CommitIndex
 	// isForFloor says that only a session's floor made the fetch necessary.
 	isForFloor bool
+	// isIndexed and next belong to the leaseIndex.
+	isIndexed bool
+	next      *lease
 	// call is nil if the result needed none.
 	call *fetchCall
 	// lastChange is the key's last change on the stream during a fetchFill. It is nil without one.
@@ -88,7 +91,7 @@ type lease struct {
 
 // fetchQueue holds the leases of one dataset and kind. It is guarded by store.mutex.
 type fetchQueue struct {
-	leases      map[uint64]*lease
+	leaseIndex
 	queuedCalls []*fetchCall
 	// Each worker has one call in flight.
 	workerCount, maxWorkerCount int
@@ -139,8 +142,8 @@ func (s *store) acquireLeases(requests []leaseRequest) {
 
 func (d *dataset) acquireLease(queue *fetchQueue, request *leaseRequest, pending *lease, now time.Time) {
 	task := request.task
-	shared := queue.leases[task.hash]
-	if task.isJoined = shared != nil && !task.needsOwnLease && string(shared.key) == string(pending.key); task.isJoined {
+	shared := queue.findLease(task.hash, pending.key)
+	if task.isJoined = shared != nil && !task.needsOwnLease; task.isJoined {
 		task.lease = shared
 		return
 	}
@@ -154,7 +157,7 @@ func (d *dataset) acquireLease(queue *fetchQueue, request *leaseRequest, pending
 	}
 	pending.call.leases = append(pending.call.leases, pending)
 	if shared == nil {
-		queue.leases[task.hash] = pending
+		queue.addLease(pending)
 	}
 	if request.counters != nil {
 		request.counters.add(0, counterEscalations, 1)
@@ -249,22 +252,24 @@ func (q *fetchQueue) takeCall() *fetchCall {
 
 func (q *fetchQueue) failCall(call *fetchCall, cause string) {
 	for _, pending := range call.leases {
-		q.releaseLease(pending)
+		q.removeLease(pending)
 		pending.failure = cause
 	}
 	close(call.done)
 }
 
-func (q *fetchQueue) releaseLease(pending *lease) {
-	if q.leases[pending.hash] == pending {
-		delete(q.leases, pending.hash)
-	}
-}
-
 // completeCall installs the answers. A failure leaves the key's entry as it is. The caller holds store.mutex.
 func (d *dataset) completeCall(queue *fetchQueue, call *fetchCall, batch *lookup.Batch) {
+	var hashes [entrytable.PrefetchCount]uint64
 	for i, pending := range call.leases {
-		queue.releaseLease(pending)
+		if i%len(hashes) == 0 {
+			next := call.leases[i:min(i+len(hashes), len(call.leases))]
+			for position := range next {
+				hashes[position] = next[position].hash
+			}
+			d.store.table.Locate(hashes[:len(next)])
+		}
+		queue.removeLease(pending)
 		if answer := &batch.Items[i].Answer; answer.State == lookup.StateAnswered {
 			d.installAnswer(pending, answer, call.kind)
 		} else if pending.failure = answer.Reason; pending.failure == "" {

@@ -44,6 +44,8 @@ type window struct {
 	follower     atomic.Pointer[stream.Follower]
 	// failure is why the window's stream ended.
 	failure atomic.Pointer[error]
+	// decoded belongs to ApplySegment.
+	decoded decodedChanges
 
 	// These are guarded by store.mutex. lastChanges maps a key's hash to the index of its last change,
 	// and changes lists them in commit order.
@@ -94,6 +96,7 @@ func (d *dataset) removeWindow(w *window) {
 // ApplySegment implements stream.Sink.
 func (w *window) ApplySegment(segment change.Segment) error {
 	d := w.dataset
+	w.decoded.decodeBatch(segment.Changes)
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
 	if w.isClosed.Load() {
@@ -103,17 +106,16 @@ func (w *window) ApplySegment(segment change.Segment) error {
 		return fmt.Errorf("%w: path=%s changes=%d limit=%d", errWindowFull, w.path, len(w.changes), w.maxChangeCount)
 	}
 	w.tail.Append(segment)
-	for committed := range segment.Changes.All() {
+	for hash, committed := range w.decoded.iteratePrefetched(d.store.table) {
 		if committed.Index <= d.position {
 			continue
 		}
-		hash := committed.GetKeyHash()
 		w.lastChanges[hash], w.changes = committed.Index, append(w.changes, hashedChange{hash: hash, index: committed.Index})
 		if committed.Kind == change.KindKeyHash {
 			d.store.table.MarkSuperseded(hash, func(entry *entrytable.Entry) bool { return entry.GetKnownIndex() < committed.Index })
 		} else {
-			w.values.Put(hash, committed.Key, new(d.convertChange(&committed)))
-			d.updateEntry(hash, &committed)
+			w.values.Put(hash, committed.Key, new(d.convertChange(committed)))
+			d.updateEntry(hash, committed)
 		}
 	}
 	return nil
