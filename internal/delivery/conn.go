@@ -55,8 +55,13 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 }
 
 // Write writes all of data, or resets the connection at the expiry or after stallTimeout.
-func (c *Conn) Write(data []byte) (int, error) {
-	totalCount := 0
+func (c *Conn) Write(data []byte) (totalCount int, err error) {
+	// Most writes fit at once, and need no deadline.
+	if c.socket != nil {
+		if totalCount, err = c.TryWrite(data); err != nil || totalCount == len(data) {
+			return totalCount, err
+		}
+	}
 	for {
 		lifetime, err := c.beginWrite(len(data) - totalCount)
 		if err != nil {

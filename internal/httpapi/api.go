@@ -11,10 +11,10 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -33,6 +33,8 @@ const (
 	keysPrefix = "/v1/keys/"
 	// maxJSONBytes leaves room for a transaction of the largest size in base64.
 	maxJSONBytes = 2 * keyspace.MaxTransactionBytes
+	// maxInitialBodyBytes bounds the memory that a Content-Length reserves before the body arrives.
+	maxInitialBodyBytes = 64 << 10
 	// bodyTimeout bounds the time in which a client may send a request's body.
 	bodyTimeout = 30 * time.Second
 )
@@ -130,32 +132,27 @@ func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, e
 	}
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBytes))
+	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxInitialBodyBytes)+bytes.MinRead))
+	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, maxBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, tooLarge
 	} else if err != nil {
 		return nil, fmt.Errorf("reading the body: %w", err)
 	}
 	_ = controller.SetReadDeadline(time.Time{})
-	return body, nil
+	return body.Bytes(), nil
 }
 
-// readJSON rejects unknown fields and parameters, because a misspelled floor or condition must not be ignored.
-func readJSON(w http.ResponseWriter, r *http.Request, document any) error {
+// readJSONText rejects parameters, because a misplaced floor or condition must not be ignored.
+func readJSONText(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if err := rejectParameters(r); err != nil {
-		return err
+		return nil, err
 	}
 	body, err := readBody(w, r, maxJSONBytes)
-	if err != nil {
-		return err
+	if err == nil && !utf8.Valid(body) {
+		return nil, errors.New(`the body is not UTF-8: send binary keys and values with "encoding": "base64"`)
 	}
-	if !utf8.Valid(body) {
-		return errors.New(`the body is not UTF-8: send binary keys and values with "encoding": "base64"`)
-	}
-	if err := decodeStrictly(body, document); err != nil {
-		return fmt.Errorf("invalid JSON body: %w", err)
-	}
-	return nil
+	return body, err
 }
 
 func rejectParameters(r *http.Request) error {

@@ -1,11 +1,17 @@
 package httpapi
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
+	"sync"
 	"unicode/utf8"
 
+	"github.com/tidwall/gjson"
+
+	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/delivery"
 	"github.com/betterfield/freshpath/internal/freshness"
@@ -20,107 +26,154 @@ type readRequest struct {
 	Encoding           encoding                         `json:"encoding"`
 }
 
-type resultJSON struct {
-	Status string `json:"status"`
-	Path   string `json:"path"`
-	Found  bool   `json:"found"`
-	// Value is null for an absent or refused key, and for one that needs ValueBase64.
-	Value           *string               `json:"value"`
-	ValueBase64     []byte                `json:"value_base64,omitempty"`
-	Reason          string                `json:"reason,omitempty"`
-	Version         freshness.CommitIndex `json:"version"`
-	AsOf            freshness.CommitIndex `json:"as_of"`
-	AgeMilliseconds int64                 `json:"age_ms"`
-	TTLMilliseconds int64                 `json:"ttl_ms"`
+// maxPooledBytes bounds the size of a buffer that a pool keeps for reuse.
+const maxPooledBytes = 2 << 20
+
+// batchRead is the reusable memory of one batch read.
+type batchRead struct {
+	batch lookup.Batch
+	// paths has an element for each item of batch.
+	paths []*config.Path
+	body  []byte
 }
 
-type readReply struct {
-	Results []resultJSON `json:"results"`
+var batchReadPool = sync.Pool{New: func() any { return new(batchRead) }}
+
+func (b *batchRead) release() {
+	if max(cap(b.body), cap(b.batch.Storage)) <= maxPooledBytes {
+		b.batch.Reset()
+		b.paths, b.body = b.paths[:0], b.body[:0]
+		batchReadPool.Put(b)
+	}
 }
 
 func (a *api) serveBatchRead(w http.ResponseWriter, r *http.Request) error {
-	var request readRequest
-	if err := readJSON(w, r, &request); err != nil {
-		return err
-	}
-	batch, paths, err := request.buildBatch(a.env.Config.Load())
+	body, err := readJSONText(w, r)
 	if err != nil {
 		return err
 	}
-	a.readBatch(r.Context(), batch)
+	var request readRequest
+	keys, err := request.decodeKeys(body)
+	if err != nil {
+		return err
+	}
+	read := batchReadPool.Get().(*batchRead)
+	defer read.release()
+	if err := read.addKeys(a.env.Config.Load(), &request, keys); err != nil {
+		return err
+	}
+	a.readBatch(r.Context(), &read.batch)
+	expiresAt, err := a.encodeResults(read, request.Encoding)
+	if err == nil {
+		writeExpiringReply(w, r, expiresAt, func() { writeBody(w, http.StatusOK, "application/json", read.body) })
+	}
+	return err
+}
 
-	type counterKey struct {
-		path   *config.Path
-		status freshness.Status
-	}
-	counts := map[counterKey]int{}
-	reply := readReply{Results: make([]resultJSON, len(batch.Items))}
-	now, expiresAt := a.env.Clock.Now(), delivery.NoExpiry
-	for i := range batch.Items {
-		answer, result := &batch.Items[i].Answer, &reply.Results[i]
-		if answer.State == lookup.StateInvalid {
-			return errors.New(answer.Reason)
+// decodeKeys sets the options of r from body, and returns the keys, which may alias body.
+func (r *readRequest) decodeKeys(body []byte) (keys [][]byte, err error) {
+	// Most of a usual body is its keys, and encoding/json takes longer over each than the cache does.
+	if keys, rest, isPlain := cutPlainKeys(body); isPlain {
+		if string(rest) == "}" {
+			return keys, nil
 		}
-		status, age := answer.Classify(now, batch.Reserve)
-		counts[counterKey{paths[i], status}]++
-		result.Status, result.Path = status.String(), paths[i].Name
-		if status == freshness.StatusRefused {
-			result.Reason = answer.DescribeRefusal(age)
-			continue
+		err := decodeStrictly(append([]byte(`{"encoding":"text"`), rest...), r)
+		if err == nil && r.Keys == nil && r.Encoding == encodingText {
+			return keys, nil
 		}
-		result.setValue(answer, request.Encoding)
-		result.AgeMilliseconds, result.TTLMilliseconds = freshness.RoundUpToMilliseconds(age), answer.Limits.ComputeTTL(age).Milliseconds()
-		expiresAt = min(expiresAt, delivery.ComputeExpiry(now, status, age, answer.Limits, batch.Reserve))
+		*r = readRequest{}
 	}
-	for key, count := range counts {
-		a.countKeys(key.path, key.status, count)
+	if err := decodeStrictly(body, r); err != nil {
+		return nil, err
 	}
-	writeExpiringReply(w, r, expiresAt, func() { writeJSON(w, http.StatusOK, reply) })
+	keys = make([][]byte, len(r.Keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		keys[i], err = r.Encoding.decodeBytes("key", r.Keys[i])
+	}
+	return keys, err
+}
+
+func (b *batchRead) addKeys(cfg *config.Config, request *readRequest, keys [][]byte) (err error) {
+	if len(keys) == 0 {
+		return errors.New("keys is empty: expected at least one key")
+	}
+	for name := range request.Floors {
+		if cfg.FindPath(name) == nil {
+			return fmt.Errorf("floors names the unknown path %.80q", name)
+		}
+	}
+	if b.batch.Reserve = cfg.Cache.DeliveryReserve; request.BudgetMilliseconds != nil {
+		if b.batch.Budget, err = convertBudget(*request.BudgetMilliseconds); err != nil {
+			return err
+		}
+	}
+	for _, key := range keys {
+		table, err := cfg.ResolveKey(key)
+		if err != nil {
+			return err
+		}
+		floor := max(request.After, request.Floors[table.Path.Name])
+		if floor > freshness.MaxCommitIndex {
+			return fmt.Errorf("floor=%d: expected at most %d", floor, freshness.MaxCommitIndex)
+		}
+		b.batch.AddKey(key, floor)
+		b.paths = append(b.paths, table.Path)
+	}
 	return nil
 }
 
-// buildBatch also returns the path of each key.
-func (r *readRequest) buildBatch(cfg *config.Config) (batch *lookup.Batch, paths []*config.Path, err error) {
-	if len(r.Keys) == 0 {
-		return nil, nil, errors.New("keys is empty: expected at least one key")
+// encodeResults sets read.body, labeled at this moment, and returns its expiry.
+func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time, error) {
+	body, reserve := append(read.body, `{"results":[`...), read.batch.Reserve
+	now, expiresAt := a.env.Clock.Now(), delivery.NoExpiry
+	// A run of keys with one path and one status is counted at once.
+	var runPath *config.Path
+	var runStatus freshness.Status
+	runLength := 0
+	for i, path := range read.paths {
+		answer := &read.batch.Items[i].Answer
+		if answer.State == lookup.StateInvalid {
+			return 0, errors.New(answer.Reason)
+		}
+		status, age := answer.Classify(now, reserve)
+		if i > 0 && (path != runPath || status != runStatus) {
+			a.countKeys(runPath, runStatus, runLength)
+			runLength = 0
+		}
+		runPath, runStatus, runLength = path, status, runLength+1
+		body = append(append(append(body, `{"status":"`...), status.String()...), `","path":`...)
+		body = gjson.AppendJSONString(body, path.Name)
+		if status == freshness.StatusRefused {
+			body = gjson.AppendJSONString(append(body, `,"found":false,"value":null,"reason":`...), answer.DescribeRefusal(age))
+			body = append(body, `,"version":0,"as_of":0,"age_ms":0,"ttl_ms":0},`...)
+			continue
+		}
+		body = appendValue(body, answer, valueEncoding)
+		body = strconv.AppendUint(append(body, `,"version":`...), uint64(answer.Version), 10)
+		body = strconv.AppendUint(append(body, `,"as_of":`...), uint64(answer.AsOf), 10)
+		body = strconv.AppendInt(append(body, `,"age_ms":`...), freshness.RoundUpToMilliseconds(age), 10)
+		body = strconv.AppendInt(append(body, `,"ttl_ms":`...), answer.Limits.ComputeTTL(age).Milliseconds(), 10)
+		body = append(body, "},"...)
+		expiresAt = min(expiresAt, delivery.ComputeExpiry(now, status, age, answer.Limits, reserve))
 	}
-	for name := range r.Floors {
-		if cfg.FindPath(name) == nil {
-			return nil, nil, fmt.Errorf("floors names the unknown path %.80q", name)
-		}
-	}
-	batch = &lookup.Batch{Reserve: cfg.Cache.DeliveryReserve}
-	if r.BudgetMilliseconds != nil {
-		if batch.Budget, err = convertBudget(*r.BudgetMilliseconds); err != nil {
-			return nil, nil, err
-		}
-	}
-	for _, text := range r.Keys {
-		key, err := r.Encoding.decodeBytes("key", text)
-		if err != nil {
-			return nil, nil, err
-		}
-		table, err := cfg.ResolveKey(key)
-		if err != nil {
-			return nil, nil, err
-		}
-		floor := max(r.After, r.Floors[table.Path.Name])
-		if floor > freshness.MaxCommitIndex {
-			return nil, nil, fmt.Errorf("floor=%d: expected at most %d", floor, freshness.MaxCommitIndex)
-		}
-		batch.AddKey(key, floor)
-		paths = append(paths, table.Path)
-	}
-	return batch, paths, nil
+	a.countKeys(runPath, runStatus, runLength)
+	read.body = append(body[:len(body)-len(",")], "]}\n"...)
+	return expiresAt, nil
 }
 
-func (r *resultJSON) setValue(answer *lookup.Answer, valueEncoding encoding) {
-	r.Found, r.Version, r.AsOf = answer.Found, answer.Version, answer.AsOf
+// appendValue makes value null for an absent key, and for one that needs value_base64.
+func appendValue(body []byte, answer *lookup.Answer, valueEncoding encoding) []byte {
 	switch {
 	case !answer.Found:
-	case valueEncoding == encodingBase64 || utf8.Valid(answer.Value):
-		r.Value = new(valueEncoding.encodeBytes(answer.Value))
+		return append(body, `,"found":false,"value":null`...)
+	case valueEncoding == encodingBase64:
+		body = base64.StdEncoding.AppendEncode(append(body, `,"found":true,"value":"`...), answer.Value)
+	case isPlainText(answer.Value):
+		body = append(append(body, `,"found":true,"value":"`...), answer.Value...)
+	case utf8.Valid(answer.Value):
+		return gjson.AppendJSONString(append(body, `,"found":true,"value":`...), string(answer.Value))
 	default:
-		r.ValueBase64 = answer.Value
+		body = base64.StdEncoding.AppendEncode(append(body, `,"found":true,"value":null,"value_base64":"`...), answer.Value)
 	}
+	return append(body, '"')
 }

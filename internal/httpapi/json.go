@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,15 +48,63 @@ func newStrictDecoder(data []byte) *json.Decoder {
 	return decoder
 }
 
+// decodeStrictly rejects unknown fields, because a misspelled floor or condition must not be ignored.
 func decodeStrictly(data []byte, document any) error {
 	decoder := newStrictDecoder(data)
 	if err := decoder.Decode(document); err != nil {
-		return err
+		return fmt.Errorf("invalid JSON body: %w", err)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("text follows the object")
+		return errors.New("invalid JSON body: text follows the object")
 	}
 	return nil
+}
+
+// isPlainText reports whether text is ASCII that a JSON string holds without escapes. It tests eight
+// bytes at a time: subtracting from a byte sets its top bit if it was smaller.
+func isPlainText(text []byte) bool {
+	const ones, topBits = 0x01010101_01010101, 0x80808080_80808080
+	var flags uint64
+	addWord := func(word uint64) {
+		flags |= word | (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)
+	}
+	for ; len(text) >= 8; text = text[8:] {
+		addWord(binary.LittleEndian.Uint64(text))
+	}
+	for _, character := range text {
+		addWord(uint64(character) * ones)
+	}
+	return flags&topBits == 0
+}
+
+// cutPlainKeys splits a body that starts with the field keys, if all of them are plain text. rest
+// follows the array, and is not checked.
+func cutPlainKeys(body []byte) (keys [][]byte, rest []byte, isPlain bool) {
+	rest = body
+	cutToken := func(token string) (isFound bool) {
+		for len(rest) > 0 && (rest[0] == ' ' || rest[0] == '\n') {
+			rest = rest[1:]
+		}
+		if isFound = len(rest) >= len(token) && string(rest[:len(token)]) == token; isFound {
+			rest = rest[len(token):]
+		}
+		return isFound
+	}
+	if !cutToken("{") || !cutToken(`"keys"`) || !cutToken(":") || !cutToken("[") {
+		return nil, nil, false
+	}
+	keys = make([][]byte, 0, min(bytes.Count(rest, []byte(`"`))/2, keyspace.MaxBatchKeys))
+	for len(keys) < keyspace.MaxBatchKeys && cutToken(`"`) {
+		length := bytes.IndexByte(rest, '"')
+		if length < 0 || !isPlainText(rest[:length]) {
+			break
+		}
+		if keys, rest = append(keys, rest[:length:length]), rest[length+1:]; !cutToken(",") {
+			isPlain = cutToken("]")
+			break
+		}
+	}
+	return keys, rest, isPlain
 }
 
 // boundedList is a JSON array whose length is checked before its elements take memory.

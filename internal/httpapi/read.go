@@ -136,15 +136,18 @@ func (a *api) countKeys(path *config.Path, status freshness.Status, keyCount int
 	a.keyCounts.WithLabelValues(path.Name, status.String()).Add(float64(keyCount))
 }
 
+// setMetadata assigns the canonical names directly, with one allocation for all of their slices.
 func setMetadata(header http.Header, answer *lookup.Answer, age time.Duration) {
 	ageMilliseconds := freshness.RoundUpToMilliseconds(age)
-	header.Set(headerVersion, formatIndex(answer.Version))
-	header.Set(headerAsOf, formatIndex(answer.AsOf))
-	header.Set(headerAge, strconv.FormatInt(ageMilliseconds, 10))
-	header.Set(headerTTL, strconv.FormatInt(answer.Limits.ComputeTTL(age).Milliseconds(), 10))
-	header.Set("Age", strconv.FormatInt((ageMilliseconds+999)/1000, 10))
-	if answer.Found {
-		header.Set("ETag", formatEntityTag(answer.Version))
+	entityTag := formatEntityTag(answer.Version)
+	values := []string{
+		entityTag[1 : len(entityTag)-1], formatIndex(answer.AsOf), strconv.FormatInt(ageMilliseconds, 10),
+		strconv.FormatInt(answer.Limits.ComputeTTL(age).Milliseconds(), 10), strconv.FormatInt((ageMilliseconds+999)/1000, 10), entityTag,
+	}
+	for i, name := range [...]string{headerVersion, headerAsOf, headerAge, headerTTL, "Age", "Etag"} {
+		if name != "Etag" || answer.Found {
+			header[name] = values[i : i+1 : i+1]
+		}
 	}
 }
 

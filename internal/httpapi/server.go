@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -53,14 +55,53 @@ func (l *guardedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return delivery.NewConn(conn, l.clock, l.onExpired), nil
+	return &replyConn{Conn: delivery.NewConn(conn, l.clock, l.onExpired)}, nil
+}
+
+// maxJoinedBytes bounds the output that a replyConn copies to save a system call.
+const maxJoinedBytes = 64 << 10
+
+var outputPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// replyConn can join the writes of one reply, which net/http splits after 4 KiB.
+type replyConn struct {
+	*delivery.Conn
+	// output is nil outside writeExpiringReply.
+	output *bytes.Buffer
+}
+
+func (c *replyConn) Write(data []byte) (int, error) {
+	if c.output != nil && c.output.Len()+len(data) <= maxJoinedBytes {
+		return c.output.Write(data)
+	}
+	if err := c.flushOutput(); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}
+
+// flushOutput resets the connection if it fails, because net/http counts the output as written.
+func (c *replyConn) flushOutput() (err error) {
+	if c.output != nil && c.output.Len() > 0 {
+		if _, err = c.output.WriteTo(c.Conn); err != nil {
+			c.Abort()
+		}
+		c.output.Reset()
+	}
+	return err
 }
 
 // writeExpiringReply runs write, and drops the connection if its output is not delivered by expiresAt.
 func writeExpiringReply(w http.ResponseWriter, r *http.Request, expiresAt clock.Time, write func()) {
-	if conn, ok := r.Context().Value(connContextKey{}).(*delivery.Conn); ok {
+	if conn, ok := r.Context().Value(connContextKey{}).(*replyConn); ok {
 		conn.SetExpiry(expiresAt)
-		defer conn.SetExpiry(delivery.NoExpiry)
+		conn.output = outputPool.Get().(*bytes.Buffer)
+		defer func() {
+			_ = conn.flushOutput()
+			outputPool.Put(conn.output)
+			conn.output = nil
+			conn.SetExpiry(delivery.NoExpiry)
+		}()
 	}
 	write()
 	_ = http.NewResponseController(w).Flush()

@@ -98,8 +98,12 @@ func parseConditions(header http.Header, key []byte) (conditions []commit.Condit
 }
 
 func (a *api) serveCommit(w http.ResponseWriter, r *http.Request) error {
+	body, err := readJSONText(w, r)
+	if err != nil {
+		return err
+	}
 	var document commitRequest
-	if err := readJSON(w, r, &document); err != nil {
+	if err := decodeStrictly(body, &document); err != nil {
 		return err
 	}
 	if r.Header.Get("If-Match") != "" || r.Header.Get("If-None-Match") != "" {
