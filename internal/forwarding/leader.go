@@ -14,7 +14,7 @@ import (
 
 const (
 	// watchTimeout ends a connection whose member does not answer a methodWatchLeadership call.
-	watchTimeout   = watchDuration + 3*time.Second
+	watchTimeout   = watchDuration + silenceTimeout
 	reconnectDelay = 50 * time.Millisecond
 )
 

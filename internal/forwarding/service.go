@@ -11,8 +11,9 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-// watchDuration is the longest that a member holds a methodWatchLeadership call.
-const watchDuration = 4 * time.Second
+// watchDuration is the longest that a member holds a methodWatchLeadership call. The next call is what
+// reveals a connection that a reboot has broken.
+const watchDuration = 500 * time.Millisecond
 
 // Database is the source's end of a Forwarder.
 type Database interface {

@@ -31,6 +31,7 @@ func (d disk) checkChange(operation, name string, needsSpace bool) error {
 	case errno == 0 || d.isVolatile || d.process.isPaused.Load() || errno == syscall.ENOSPC && !needsSpace:
 		return nil
 	}
+	d.process.hasSeenDiskError.Store(true)
 	d.process.failDisk()
 	return &fs.PathError{Op: operation, Path: name, Err: errno}
 }

@@ -70,7 +70,6 @@ func (m *machine) supervise(p *process) {
 	if p.isTerminated.Load() {
 		return
 	}
-	hasSeenDiskError := p.diskCtx.Err() != nil
 	p.terminate(false)
 	m.cluster.logger.Info("EXIT", "node", m.node.Name, "error", p.exitErr)
 	time.Sleep(restartDelay)
@@ -79,7 +78,7 @@ func (m *machine) supervise(p *process) {
 	switch {
 	case m.process != p || m.cluster.isStopping.Load():
 		return
-	case hasSeenDiskError:
+	case p.hasSeenDiskError.Load():
 	case m.isCorrupted:
 		m.replaceDisk(vfs.NewCrashableMem())
 	default:

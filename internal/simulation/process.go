@@ -52,9 +52,9 @@ type process struct {
 	exited  chan struct{}
 	exitErr error
 
-	trap                   atomic.Pointer[trap]
-	isTerminated, isPaused atomic.Bool
-	// diskCtx ends at the first disk error. From then on the disk has no latency, because Pebble retries
+	trap                                     atomic.Pointer[trap]
+	isTerminated, isPaused, hasSeenDiskError atomic.Bool
+	// diskCtx ends at the first disk error or logged error. From then on the disk has no latency, because Pebble retries
 	// in a busy loop until it is closed, which stops virtual time.
 	diskCtx  context.Context
 	failDisk context.CancelFunc
@@ -151,6 +151,9 @@ type processHandler struct {
 }
 
 func (h processHandler) Enabled(ctx context.Context, level slog.Level) bool {
+	if level >= slog.LevelError {
+		h.process.failDisk()
+	}
 	return !h.process.isTerminated.Load() && h.Handler.Enabled(ctx, level)
 }
 
