@@ -59,7 +59,7 @@ type cluster struct {
 func startCluster(p plan, logger *slog.Logger) (*cluster, error) {
 	c := &cluster{plan: p, logger: logger, network: simnet.New(), faults: watch.NewValue(&fault.State{}), arrivals: &arrivalLog{}}
 	var err error
-	if c.config, err = config.Parse("simulation.yaml", []byte(p.configText)); err != nil {
+	if c.config, err = config.Parse("simulation.yaml", []byte(p.promisesText+p.tuningText)); err != nil {
 		return nil, err
 	}
 	if c.placement, err = localcluster.PlanTopology(p.shape, 1); err != nil {

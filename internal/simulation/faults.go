@@ -42,6 +42,8 @@ var faultKinds = []faultKind{
 	{"corruption", (*injection).injectCorruption},
 	{"disk-error", (*injection).injectDiskError},
 	{"slow-disk", (*injection).injectSlowDisk},
+	{"reconfigure", (*injection).injectConfigChange},
+	{"drain", (*injection).injectDrain},
 }
 
 // injection is one fault in progress. Faults overlap freely.

@@ -13,8 +13,8 @@ import (
 // plan is what a seed selects before the run starts.
 type plan struct {
 	shape localcluster.Shape
-	// configText is the cluster's configuration file.
-	configText string
+	// promisesText is the start of the cluster's configuration file, and tuningText the rest.
+	promisesText, tuningText string
 	// regionDelay and localDelay are the one-way delays between regions and inside one.
 	regionDelay, localDelay time.Duration
 	syncLatency             time.Duration
@@ -43,7 +43,7 @@ func drawPlan(random *rand.Rand) plan {
 			Sources: pickOne(random, 1, 3, 3, 3, 3, 5), Regions: pickOne(random, 1, 1, 2, 2, 3), Shards: pickOne(random, 1, 1, 2),
 			Replicas: pickOne(random, 1, 2, 2, 3), Caches: pickOne(random, 1, 2, 2, 3), Views: pickOne(random, 1, 1, 2),
 		},
-		configText:  drawConfig(random),
+		promisesText: drawPromises(random), tuningText: drawTuning(random),
 		regionDelay: pickOne[time.Duration](random, 1, 15, 40) * time.Millisecond, localDelay: pickOne[time.Duration](random, 0, 100, 2000) * time.Microsecond,
 		syncLatency: pickOne[time.Duration](random, 100, 1000, 8000) * time.Microsecond, diskBytes: pickOne[uint64](random, 256<<10, 2<<20, 1<<40),
 		catalog:       workload.Catalog{StoreCount: pickOne(random, 1, 2, 4), ItemCount: pickOne(random, 38, 64, 100)},
@@ -68,22 +68,28 @@ func drawPlan(random *rand.Rand) plan {
 	return p
 }
 
-// drawConfig returns budgets that are short enough for a fault to outlast them. It has the card
+// drawPromises returns budgets that are short enough for a fault to outlast them. It has the card
 // view, and each other default view in one seed of four.
-func drawConfig(random *rand.Rand) string {
+func drawPromises(random *rand.Rand) string {
 	includeSometimes := func(text string) string { return pickOne(random, text, "", "", "") }
 	return fmt.Sprintf(`paths:
   order_status: {tables: [order], budget: %s, policy: escalate}
   prices: {tables: [price, card], budget: %s, policy: escalate}
   stock_levels: {tables: [stock%s], budget: %s, policy: degrade, max_stale: %s}
   recommendations: {tables: [rec%s], budget: %s, policy: degrade, max_stale: 1h}
-%sescalation: {max_rate: %d, max_bypass_bandwidth: %s, bypass_form: %s}
-cache: {max_memory: %s}
+%sescalation:
+  max_rate: %d
 `, pickOne(random, "1s", "2s"), pickOne(random, "1500ms", "5s"),
 		includeSometimes(", aisle_stock"), pickOne(random, "1500ms", "3s"), pickOne(random, "4s", "1h"),
 		includeSometimes(", sku_sales, best_sellers"), pickOne(random, "3s", "10m"),
 		includeSometimes("  open_orders: {tables: [open_orders], budget: 2s, policy: refuse}\n"),
-		pickOne(random, 0, 10, 60, 60, 400, 50_000), pickOne(random, "0", "48KiB", "64MiB", "64MiB"), pickOne(random, "auto", "values", "hashes"),
+		pickOne(random, 0, 10, 60, 60, 400, 50_000))
+}
+
+// drawTuning returns the settings on which no promise depends, which may therefore change during a run.
+func drawTuning(random *rand.Rand) string {
+	return fmt.Sprintf("  max_bypass_bandwidth: %s\n  bypass_form: %s\ncache: {max_memory: %s}\n",
+		pickOne(random, "0", "48KiB", "64MiB", "64MiB"), pickOne(random, "auto", "values", "hashes"),
 		pickOne(random, "64KiB", "128KiB", "8MiB"))
 }
 
@@ -93,5 +99,5 @@ func (p *plan) String() string {
 		kindNames = append(kindNames, kind.name)
 	}
 	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d commit_timeout=%v faults=%v\n%s",
-		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.commitTimeout, kindNames, p.configText)
+		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.commitTimeout, kindNames, p.promisesText+p.tuningText)
 }

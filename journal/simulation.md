@@ -1,0 +1,42 @@
+# Simulating a whole cluster
+
+## Problem
+Each role had fault tests of its own, but nothing ran all of them together with the client under every fault. A seed has to be
+cheap, hostile and repeatable. `testing/synctest` gives virtual time to unmodified code, but it lacks three things:
+1. A goroutine that waits for a mutex stops virtual time. No fault may therefore sleep in a call that can hold one, which
+   excludes most disk latency and any pause at a clock reading.
+2. It cannot pause a process: timers fire regardless.
+3. The scheduler, `select`, maps and `math/rand/v2` are random, so a seed does not replay.
+
+## Options
+| option | verdict |
+| --- | --- |
+| Rewrite the roles as state machines on one event loop | Exact, but Pebble and the real concurrency would go untested. Not built. |
+| Standard runtime; a pause blocks only network calls | Built, and used by `go test ./...`. A paused leader still steps down by its timer, which is the friendly case. |
+| A watchdog that releases a pause when time stops | It would have to run outside the bubble, from where it may not wake a goroutine. Not built. |
+| **A build overlay of the runtime** | About 15 lines. Two runs of a seed give the same log, byte for byte. It costs a full recompilation, and depends on the Go version. |
+
+The first overlay seeded only the random numbers and turned preemption off, and runs still diverged within 1.5 virtual seconds.
+The scheduler polls its global queue on every 61st switch, and goroutines outside the bubble shifted that count and took the
+`runnext` slot. Both now depend only on the bubble's goroutines; the two changes were made together.
+
+## Cost of a seed
+| version | CPU seconds, on an overloaded machine |
+| --- | --- |
+| Up to 18 nodes, all five views, 18 s of faults | 4.1 |
+| Mostly up to 12 nodes, each aggregate view in one seed of four, 12 s of faults | 1.9 |
+
+The profile is flat. Most of it is 50 watermarks a second on every stream, so the number of streams sets the cost.
+
+## What it found
+| fault | cause |
+| --- | --- |
+| A source or replica that restarts on a full disk hangs at 100% CPU | `pebble.Open` waits for a flush that Pebble retries forever. |
+| A view builder panics when it is stopped during startup | A nil map pointer. |
+| Writes stay down for 7 s after the source has recovered from a power loss | The cache waited on a dead connection to the member that then won the election. The call now repeats every 500 ms. |
+
+## What failed
+- Sleeping in a refused `Create`, to slow Pebble's retries. The storage tests on virtual time hung, and the loop in `Open` never calls it.
+- Pebble also retries flushes and table statistics in a busy loop until it is closed. That stops virtual time while the closing
+  goroutine sleeps in a simulated sync, so a process's disk has no latency after its first error.
+- Failing a directory sync. Pebble panics, which is a valid exit for one process but ends all the simulated ones.
