@@ -3,7 +3,6 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/watch"
@@ -64,9 +63,8 @@ type arrival struct {
 // scheduleStream dispatches the arrivals from start until d.arrivalsEndAt, and waits for their requests. A
 // scheduler that falls behind keeps the scheduled times, so its delay counts as latency.
 func (d *Driver) scheduleStream(ctx context.Context, s stream, random *rand.Rand, start time.Duration) {
-	pool := workerPool{driver: d, stream: s, arrivals: make(chan arrival, queueFactor*s.baseWorkerCount), dropper: d.newWorker(0, s.regionIndex)}
-	defer pool.workers.Wait()
-	defer close(pool.arrivals)
+	pool := workerPool{driver: d, stream: s, ctx: ctx, dropper: d.newWorker(0, s.regionIndex)}
+	defer pool.close()
 	now := start
 	for next := start; ctx.Err() == nil; {
 		// The distribution has no memory, so cutting a long gap short and drawing again keeps the rate.
@@ -87,47 +85,7 @@ func (d *Driver) scheduleStream(ctx context.Context, s stream, random *rand.Rand
 			return
 		}
 		if isArrival {
-			pool.dispatch(ctx, arrival{scheduledAt: next, seed: random.Uint64()}, max(s.baseWorkerCount, int(rate*inFlightDuration.Seconds())))
+			pool.dispatch(arrival{scheduledAt: next, seed: random.Uint64()}, rate)
 		}
 	}
-}
-
-// workerPool grows to the number of requests in flight. Reusing a goroutine saves growing its stack.
-type workerPool struct {
-	driver      *Driver
-	stream      stream
-	arrivals    chan arrival
-	workers     sync.WaitGroup
-	workerCount int
-	dropper     *worker
-}
-
-func (p *workerPool) dispatch(ctx context.Context, next arrival, maxWorkerCount int) {
-	select {
-	case p.arrivals <- next:
-	default:
-		p.dropper.beginRequest(next)
-		p.dropper.recordResult(p.stream.plan(p.dropper), nil)
-	}
-	// An idle worker receives an arrival directly, so a queued one means that there is none.
-	if len(p.arrivals) == 0 || p.workerCount >= maxWorkerCount {
-		return
-	}
-	p.workerCount++
-	workerIndex := p.workerCount
-	p.workers.Go(func() {
-		// Every call selects on the context's channel, whose lock the workers must not share.
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		w := p.driver.newWorker(workerIndex, p.stream.regionIndex)
-		for next := range p.arrivals {
-			w.beginRequest(next)
-			w.seriesIndex = p.stream.plan(w)
-			if ctx.Err() == nil && p.driver.recorder.Now()-next.scheduledAt < maxQueueDuration {
-				p.stream.execute(w, ctx)
-			} else {
-				w.recordResult(w.seriesIndex, nil)
-			}
-		}
-	})
 }

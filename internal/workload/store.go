@@ -77,11 +77,16 @@ type clientSession struct {
 }
 
 func (s *clientSession) Read(ctx context.Context, answers []history.Answer) (measuredAt time.Time, err error) {
+	return s.readInto(ctx, new(freshpath.Buffer), answers)
+}
+
+// readInto is Read with values that are valid until the next use of buffer.
+func (s *clientSession) readInto(ctx context.Context, buffer *freshpath.Buffer, answers []history.Answer) (measuredAt time.Time, err error) {
 	keys := make([]string, 0, maxRequestKeyCount)
 	for i := range answers {
 		keys = append(keys, answers[i].Key)
 	}
-	results, err := s.session.GetMany(ctx, keys)
+	results, err := s.session.GetManyInto(ctx, buffer, keys)
 	if err != nil {
 		for i := range answers {
 			answers[i].Status = history.StatusRefused

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/history"
 )
 
@@ -47,6 +48,7 @@ type worker struct {
 	buffer      []byte
 	keyEnds     []int
 	read        history.Read
+	readBuffer  freshpath.Buffer
 	write       history.Write
 }
 
@@ -98,10 +100,18 @@ func (w *worker) prepareRead() {
 	}
 }
 
+// readAnswers lends the Go client the worker's memory, because garbage collections stall the generator.
+func (w *worker) readAnswers(ctx context.Context, session Session) (measuredAt time.Time, err error) {
+	if client, isClient := session.(*clientSession); isClient {
+		return client.readInto(ctx, &w.readBuffer, w.read.Answers)
+	}
+	return session.Read(ctx, w.read.Answers)
+}
+
 // sendRead performs and records w.read. The result has the worst status of its keys.
 func (w *worker) sendRead(ctx context.Context, u user) result {
 	w.read.Start = u.record.Begin()
-	measuredAt, err := u.session.Read(ctx, w.read.Answers)
+	measuredAt, err := w.readAnswers(ctx, u.session)
 	w.read.End, w.read.MeasuredAt = w.recorder.Now(), w.recorder.ConvertTime(measuredAt)
 	u.record.RecordRead(&w.read)
 	outcome := result{status: history.StatusFresh, keyCount: len(w.read.Answers), latency: w.read.End - w.scheduledAt, err: err}
