@@ -67,7 +67,7 @@ func BenchmarkIdleFleet(b *testing.B) {
 		shape.Sources, shape.Regions, shape.Replicas, shape.Caches = 5, 3, 3, 10
 		b.Run(fmt.Sprint(shape.CountNodes(), "_nodes"), func(b *testing.B) {
 			startedAt := time.Now()
-			cluster, err := localcluster.Start(b.Context(), localcluster.Options{Directory: b.TempDir(), Shape: shape})
+			cluster, err := localcluster.Start(b.Context(), localcluster.Options{Directory: b.TempDir(), Shape: shape, ReadyTimeout: time.Minute})
 			require.NoError(b, err)
 			defer cluster.Stop()
 			fmt.Printf("\n%d nodes are ready after %.1fs\n", shape.CountNodes(), time.Since(startedAt).Seconds())

@@ -191,7 +191,8 @@ func (c *Cluster) restartNodes(names []string, isWiped bool) (err error) {
 
 func (c *Cluster) startNodes(names []string) (err error) {
 	for _, name := range names {
-		err = errors.Join(err, c.startNode(name))
+		node, _ := c.placement.FindNode(name)
+		err = errors.Join(err, c.startNode(node))
 	}
 	return cmp.Or(err, c.writeManifest())
 }

@@ -144,17 +144,13 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.launcher.environment = append(c.launcher.environment, c.options.NodeEnvironment...)
-	for _, node := range nodes {
-		if err := cmp.Or(ctx.Err(), c.startNode(node.Name)); err != nil {
-			return err
-		}
-	}
 	if c.options.Host == nil {
-		if err := c.waitUntilReady(ctx); err != nil {
-			return err
-		}
-	} else {
+		err = c.startUntilReady(ctx)
+	} else if err = c.startEach(ctx, nodes); err == nil {
 		go c.restartFailedNodes()
+	}
+	if err != nil {
+		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -166,7 +162,17 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	return c.writeManifest()
 }
 
-func (c *Cluster) startNode(name string) error {
+func (c *Cluster) startEach(ctx context.Context, nodes []topology.Node) error {
+	for _, node := range nodes {
+		if err := cmp.Or(ctx.Err(), c.startNode(node)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) startNode(node topology.Node) error {
+	name := node.Name
 	arguments := []string{
 		"node", "--name", name, "--data-dir", c.directory.getDataDirectory(name),
 		"--topology", c.directory.getPrivatePath(topologyFileName), "--config", c.directory.getPrivatePath(configFileName),
@@ -177,7 +183,7 @@ func (c *Cluster) startNode(name string) error {
 	if c.hasInjection() {
 		arguments = append(arguments, "--fault-dir", c.directory.getPrivatePath(""))
 	}
-	started, err := c.launcher.startProcess(name, append(arguments, c.options.NodeArguments...), c.directory.getLogFile(name))
+	started, err := c.launcher.startProcess(node, append(arguments, c.options.NodeArguments...), c.directory.getLogFile(name))
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", name, err)
 	}

@@ -30,12 +30,31 @@ const (
 // errFatal marks a failed check that waiting cannot repair.
 var errFatal = errors.New("the cluster cannot start")
 
-// waitUntilReady waits for every node's own readiness, and then uses every cache as a client would.
-func (c *Cluster) waitUntilReady(ctx context.Context) error {
+// listStages orders the start of a large cluster, whose waiting nodes would otherwise starve the
+// source with their retries.
+func listStages(placement *topology.Map) (stages [][]topology.Node) {
+	if len(placement.Nodes) < manyNodes {
+		return [][]topology.Node{placement.Nodes}
+	}
+	isUpstream := func(member *topology.Node) bool { return member.Role == topology.RoleSource || member.IsHead }
+	return [][]topology.Node{
+		placement.SelectNodes(isUpstream),
+		placement.SelectNodes(func(member *topology.Node) bool { return !isUpstream(member) && member.Role != topology.RoleCache }),
+		placement.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleCache }),
+	}
+}
+
+// startUntilReady starts every node, waits for its own readiness, and then uses every cache as a client would.
+func (c *Cluster) startUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.options.ReadyTimeout, fmt.Errorf("the cluster is not ready after %v", c.options.ReadyTimeout))
 	defer cancel()
-	if err := c.retryCheck(ctx, c.checkStatuses); err != nil {
-		return err
+	for _, stage := range listStages(c.placement) {
+		if err := c.startEach(ctx, stage); err != nil {
+			return err
+		}
+		if err := c.retryCheck(ctx, c.checkStatuses); err != nil {
+			return err
+		}
 	}
 	if err := c.retryCheck(ctx, c.checkSettings); err != nil {
 		return err
@@ -57,7 +76,7 @@ func (c *Cluster) retryCheck(ctx context.Context, check func(context.Context) er
 	var lastFailure error
 	for {
 		for _, member := range c.placement.Nodes {
-			if running := c.processes[member.Name]; running.hasExited() {
+			if running := c.processes[member.Name]; running != nil && running.hasExited() {
 				return fmt.Errorf("%w: node %s ended with %s", errFatal, member.Name, running.describeExit())
 			}
 		}
@@ -75,15 +94,16 @@ func (c *Cluster) retryCheck(ctx context.Context, check func(context.Context) er
 	}
 }
 
-// checkStatuses reports the node that is furthest upstream among those that are not ready.
+// checkStatuses reports the node that is furthest upstream among the started ones that are not ready.
 func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
+	started := c.placement.SelectNodes(func(member *topology.Node) bool { return c.processes[member.Name] != nil })
 	var addresses []string
-	for _, member := range c.placement.Nodes {
+	for _, member := range started {
 		addresses = append(addresses, member.HTTPAddress)
 	}
 	statuses, failures := node.FetchStatuses(ctx, addresses)
 	var joined node.Status
-	for i, member := range c.placement.Nodes {
+	for i, member := range started {
 		status := statuses[i]
 		switch {
 		case failures[i] != nil:
