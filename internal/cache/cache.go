@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/routing"
 	"github.com/betterfield/freshpath/internal/serving"
 	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
@@ -71,8 +72,8 @@ func (c *Cache) Run(ctx context.Context) error {
 	defer c.stopGoroutines()
 	sourceEnded := make(chan error, 1)
 	c.startGoroutine(func() { sourceEnded <- c.source.Run(c.ctx) })
-	ticker := time.NewTicker(monitorInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(monitorInterval)
+	defer timer.Stop()
 	for {
 		configuration, configurationChanged := c.env.Config.Watch()
 		placement, placementChanged := c.env.Topology.Watch()
@@ -86,8 +87,9 @@ func (c *Cache) Run(ctx context.Context) error {
 			return err
 		case <-configurationChanged:
 		case <-placementChanged:
-		case <-ticker.C:
+		case <-timer.C:
 			c.monitorStreams(c.layout.Load())
+			timer.Reset(watch.ComputeTickDelay(c.env.Self.Name, monitorInterval))
 		}
 	}
 }

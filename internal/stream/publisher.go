@@ -57,9 +57,8 @@ type Publisher struct {
 	// Admit, if set, can reject a subscription or limit its bandwidth. ctx ends with the subscription.
 	Admit func(ctx context.Context, peer wire.Hello, request *Request) (Throttle, error)
 
-	clock clock.Clock
-	// firstTick is shared by all subscriptions, so that one wakeup of the process serves them all.
-	firstTick       time.Time
+	clock           clock.Clock
+	nodeName        string
 	bulkLimiter     *rate.Limiter
 	subscriberCount prometheus.Gauge
 	sentBytes       prometheus.Counter
@@ -72,7 +71,7 @@ func NewPublisher(env *environment.Environment, findFeed func(*Request) (Feed, e
 	p := &Publisher{
 		FindFeed:        findFeed,
 		clock:           env.Clock,
-		firstTick:       time.Now(),
+		nodeName:        env.Self.Name,
 		bulkLimiter:     rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
 		subscriberCount: metrics.NewGauge(prometheus.GaugeOpts{Name: "freshpath_stream_subscribers", Help: "Open subscriptions to this node."}),
 		sentBytes:       metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_sent_bytes_total", Help: "Bytes of changes, watermarks and snapshots sent to subscribers."}),
@@ -206,7 +205,7 @@ func (s *publication) sendUpdates(ctx context.Context, position freshness.Commit
 	idleTimer := time.NewTimer(idleInterval)
 	defer idleTimer.Stop()
 	pending := change.Segment{From: position, Through: position}
-	for lastSentAt := (time.Time{}); ctx.Err() == nil; {
+	for idleAt := (time.Time{}); ctx.Err() == nil; {
 		// A feed that was replaced or withdrawn stops being served.
 		if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != tracker {
 			return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
@@ -216,8 +215,8 @@ func (s *publication) sendUpdates(ctx context.Context, position freshness.Commit
 			return err
 		}
 		hasAdvanced, isBehind := pending.Through > pending.From, pending.Through < target
-		if idleDuration := time.Since(lastSentAt); !hasAdvanced && idleDuration < idleInterval {
-			idleTimer.Reset(idleInterval - idleDuration)
+		if idleDelay := time.Until(idleAt); !hasAdvanced && idleDelay > 0 {
+			idleTimer.Reset(idleDelay)
 			select {
 			case <-ctx.Done():
 			case <-idleTimer.C:
@@ -228,9 +227,10 @@ func (s *publication) sendUpdates(ctx context.Context, position freshness.Commit
 		if err := s.sendUpdate(ctx, pending, isBehind); err != nil {
 			return err
 		}
-		pending, lastSentAt = change.Segment{From: pending.Through, Through: pending.Through, Changes: pending.Changes[:0]}, time.Now()
+		pending = change.Segment{From: pending.Through, Through: pending.Through, Changes: pending.Changes[:0]}
+		idleAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, idleInterval))
 		if hasAdvanced && !isBehind {
-			time.Sleep(tickInterval - lastSentAt.Sub(s.firstTick)%tickInterval)
+			time.Sleep(watch.ComputeTickDelay(s.nodeName, tickInterval))
 		}
 	}
 	return ctx.Err()

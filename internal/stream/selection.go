@@ -149,7 +149,7 @@ func isClearlyYounger(age, otherAge, threshold time.Duration) bool {
 func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, error) {
 	var healthySince time.Time
 	nextReturnPoll, returnDelay := time.Now().Add(returnPollInterval), s.computeReturnDelay()
-	for watch.Sleep(ctx, pollInterval/2) {
+	for watch.Sleep(ctx, watch.ComputeTickDelay(s.env.Self.Name, pollInterval/2)) {
 		candidates := s.ListCandidates()
 		rank := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Node.Name == s.candidate.Node.Name })
 		if rank < 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/negativecontrol"
+	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
@@ -90,13 +91,15 @@ func (s *subscription) connect(ctx context.Context, mayReset bool) (err error) {
 }
 
 func (s *subscription) sendProbes() {
-	ticker := time.NewTicker(max(probeInterval, s.Request.IdleInterval))
-	defer ticker.Stop()
+	interval := max(probeInterval, s.Request.IdleInterval)
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
 	for {
+		timer.Reset(watch.ComputeTickDelay(s.env.Self.Name, interval))
 		select {
 		case <-s.conn.Closed():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 			if s.conn.Write(kindProbe, func(buffer []byte) []byte { return codec.AppendUint(buffer, s.env.Clock.Now()) }) != nil {
 				return
 			}
