@@ -97,11 +97,13 @@ func (c *Cache) Run(ctx context.Context) error {
 // monitorStreams reacts to lag: it measures other upstreams, asks for tokens and opens bypass windows.
 func (c *Cache) monitorStreams(current *layout) {
 	now, threshold := c.env.Clock.Now(), stream.ComputeEjectionThreshold(current.config)
+	base := current.getBaseDataset()
+	hasNearInputs := base.hasNearUpstream() && base.tracker.Load().ComputeAge(now) <= threshold
 	for _, d := range current.datasets {
-		age := d.tracker.Load().ComputeAge(now)
-		d.surveyUpstreams(age > threshold, now)
+		d.surveyUpstreams(threshold, now)
+		d.prefersInputs.Store(d.view != nil && d.view.CanEscalate && hasNearInputs && !d.hasNearUpstream())
 		// Half the threshold leaves time to learn the source's health and get tokens before they are needed.
-		if age > threshold/2 && len(*d.upstreams.Load()) > 0 {
+		if d.tracker.Load().ComputeAge(now) > threshold/2 && len(*d.upstreams.Load()) > 0 {
 			c.source.Prepare()
 		}
 	}

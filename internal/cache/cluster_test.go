@@ -157,6 +157,8 @@ type fakeUpstream struct {
 	reader  serving.Reader
 
 	lag, replyDelay, readKeyCount, readCallCount, subscriptionCount, bytesPerSecond atomic.Int64
+	// refusalCount is the number of further reads that the node refuses.
+	refusalCount atomic.Int64
 	// skipsLog makes the node discard its log as it advances.
 	skipsLog, hasOtherDefinition atomic.Bool
 }
@@ -182,6 +184,10 @@ func (*fakeUpstream) ReadResident(*lookup.Batch) bool { return false }
 func (u *fakeUpstream) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	if u.hasOtherDefinition.Load() && batch.Definition != "" {
 		batch.RefusePending("the view has another definition")
+		return
+	}
+	if u.refusalCount.Add(-1) >= 0 {
+		batch.RefusePending("disk error")
 		return
 	}
 	u.readCallCount.Add(1)

@@ -59,6 +59,8 @@ type dataset struct {
 	// survey is nil unless the stream lags and the upstreams have been measured.
 	survey atomic.Pointer[survey]
 	budget atomic.Int64
+	// prefersInputs says that a replica has the inputs of the view's rows sooner than a builder has the rows.
+	prefersInputs atomic.Bool
 
 	// These belong to the goroutine of Cache.Run.
 	isStarted                   bool

@@ -135,6 +135,6 @@ func (d *dataset) computeRow(row *lookup.Item, inputs []lookup.Item) {
 	}
 	row.Answer = lookup.Answer{State: lookup.StateAnswered, AsOf: asOf, Moment: moment}
 	if row.Value, row.Found = d.view.ComputeRow(row.Key, values); row.Found {
-		row.Version = asOf
+		row.Version = validFrom
 	}
 }

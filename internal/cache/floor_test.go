@@ -45,3 +45,18 @@ func TestFloorWaitsOnlyForRecoveringSource(t *testing.T) {
 		}
 	})
 }
+
+func TestRefillBehindWindowNeedsOnlyTheStreamsPosition(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		c.replicas[0].lag.Store(int64(8 * time.Second))
+		c.replicas[1].lag.Store(int64(8 * time.Second))
+		time.Sleep(10 * time.Second)
+		floor := c.model.commitWrite("order:other", "1")
+		time.Sleep(settleDelay)
+		for _, replica := range c.replicas {
+			replica.refusalCount.Store(1)
+		}
+		c.requireFresh(0, "order:missing", floor)
+	})
+}

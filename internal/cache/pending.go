@@ -169,17 +169,19 @@ func (p *pendingRead) addWait(state *tableState, floor freshness.CommitIndex, li
 
 func (p *pendingRead) addRequest(state *tableState, task *keyTask, kind fetchKind) {
 	request := leaseRequest{task: task, dataset: state.route.dataset, floor: task.item.Floor, options: fetchOptions{kind: kind}}
-	if leading := state.getLeadingProgress(); kind != fetchFill {
-		request.isForFloor = task.item.Floor > leading.Position && state.isOnTarget(leading.Newest.Moment)
-	}
+	leading := state.getLeadingProgress()
+	isBelowFloor, isLeadingOnTarget := task.item.Floor > leading.Position, state.isOnTarget(leading.Newest.Moment)
+	request.isForFloor = kind != fetchFill && isBelowFloor && isLeadingOnTarget
 	switch kind {
 	case fetchFill:
 		// A floor would make the upstream hold every key of the call. The stream extends the answer instead.
 		request.floor = 0
 	case fetchRefill, fetchInputs:
 		request.options.maxAge = state.targetAge
-		if !task.hasValue && state.progress.ComputeAge(p.now) <= state.targetAge || state.window != nil {
-			// The stream can renew any answer at or after its position.
+		if kind == fetchRefill && !task.hasValue && !isBelowFloor && isLeadingOnTarget {
+			// The stream and its window renew any answer at or after the stream's position.
+			request.floor, request.options.maxAge = state.progress.Position, anyKnownAge
+		} else if state.window != nil {
 			request.floor = max(request.floor, state.progress.Position)
 		}
 	case fetchFromOwner:

@@ -72,6 +72,8 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 	switch {
 	case task.isOverloaded:
 		return stepFinish
+	case d.prefersInputs.Load() && task.canTake(step(fetchInputs)):
+		return step(fetchInputs)
 	case !task.hasValue && isFillUseful && task.canTake(step(fetchFill)):
 		return step(fetchFill)
 	case mayWait && task.canTake(stepWaitBriefly):

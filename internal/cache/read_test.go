@@ -210,3 +210,19 @@ func TestChangedMemoryLimitAndPathsTakeEffect(t *testing.T) {
 		require.Equal(t, time.Second, c.requireFresh(0, "extra:a", 0).Limits.Budget)
 	})
 }
+
+func TestViewRowIsComputedFromInputsWhileBuildersAreSilent(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		for _, builder := range c.builders {
+			builder.replyDelay.Store(int64(time.Hour))
+		}
+		var readers sync.WaitGroup
+		for i := range 100 {
+			time.Sleep(10 * time.Millisecond)
+			readers.Go(func() { c.readKey(0, fmt.Sprint("card:", i), 0) })
+		}
+		require.Less(t, c.requireFresh(0, "card:a", c.model.commitWrite("price:a", "1")).latency, 4*tickInterval)
+		readers.Wait()
+		require.Zero(t, c.source.keyCount.Load())
+	})
+}

@@ -81,19 +81,29 @@ func (d *dataset) orderPeers() []*routing.Peer {
 	return peers
 }
 
+// hasNearUpstream reports whether the stream comes from a node of this region that answers reads.
+func (d *dataset) hasNearUpstream() bool {
+	current := d.follower.GetUpstream()
+	return current != nil && current.Region == d.cache.env.Self.Region && slices.ContainsFunc(*d.upstreams.Load(), func(candidate *upstream) bool {
+		return candidate.node.Name == current.Name && !candidate.peer.IsEjected()
+	})
+}
+
 // survey is the best that any upstream of a lagging stream can offer. It keeps reads that no upstream
 // can answer from reaching them. A nil survey means that any of them may be able to.
 type survey struct {
-	takenAt  clock.Time
-	position freshness.CommitIndex
-	moment   freshness.Moment
-	youngest *routing.Peer
+	takenAt clock.Time
+	// lagThreshold is the age of the stream above which the survey applies.
+	lagThreshold time.Duration
+	position     freshness.CommitIndex
+	moment       freshness.Moment
+	youngest     *routing.Peer
 }
 
 // loadSurvey ignores the survey as soon as the stream has caught up, before the monitor discards it.
 func (d *dataset) loadSurvey(now clock.Time) *survey {
 	if measured := d.survey.Load(); measured != nil && now.Sub(measured.takenAt) <= maxSurveyAge &&
-		d.tracker.Load().ComputeAge(now) > stream.ComputeLagThreshold(d.getBudget()) {
+		d.tracker.Load().ComputeAge(now) > measured.lagThreshold {
 		return measured
 	}
 	return nil
@@ -118,8 +128,8 @@ func (s *survey) canImprove(state *tableState, item *lookup.Item) bool {
 }
 
 // surveyUpstreams renews the dataset's survey from the statuses that have arrived, and asks for new ones.
-func (d *dataset) surveyUpstreams(isLagging bool, now clock.Time) {
-	if !isLagging {
+func (d *dataset) surveyUpstreams(lagThreshold time.Duration, now clock.Time) {
+	if d.tracker.Load().ComputeAge(now) <= lagThreshold {
 		if d.survey.Load() != nil {
 			d.survey.Store(nil)
 		}
@@ -128,7 +138,7 @@ func (d *dataset) surveyUpstreams(isLagging bool, now clock.Time) {
 	isRestart := time.Since(d.lastSurveyAt) > maxSurveyAge
 	d.lastSurveyAt = time.Now()
 	current := cmp.Or(d.follower.GetUpstream(), &topology.Node{})
-	next := &survey{takenAt: now}
+	next := &survey{takenAt: now, lagThreshold: lagThreshold}
 	for rank, candidate := range *d.upstreams.Load() {
 		if rank >= maxSurveyedCount && candidate.node.Name != current.Name {
 			continue
