@@ -57,6 +57,6 @@ func TestRefillBehindWindowNeedsOnlyTheStreamsPosition(t *testing.T) {
 		for _, replica := range c.replicas {
 			replica.refusalCount.Store(1)
 		}
-		c.requireFresh(0, "order:missing", floor)
+		require.False(t, c.requireFresh(0, "order:missing", floor).Found)
 	})
 }

@@ -80,7 +80,18 @@ type tree struct {
 func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
 	c.placement.Nodes = append(c.placement.Nodes, testenv.NewNode(name, topology.RoleReplica))
 	r := &relay{Tail: change.NewTail(position, 1<<20), tracker: stream.NewTracker(position), env: testenv.New(c.t, c.network, &c.placement, name, config.Default())}
-	serving.RegisterReadService(r.env, stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil }), nil)
+	publisher := stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil })
+	// A subscription with a ticket gets no bandwidth.
+	publisher.Admit = func(_ context.Context, _ wire.Hello, request *stream.Request) (stream.Throttle, error) {
+		if len(request.Ticket) == 0 {
+			return nil, nil
+		}
+		return func(ctx context.Context, _ int) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}, nil
+	}
+	serving.RegisterReadService(r.env, publisher, nil)
 	return r
 }
 
@@ -208,5 +219,25 @@ func TestContendedSinkKeepsUp(t *testing.T) {
 		c.leaf.applyDelay.Store(int64(100 * time.Millisecond))
 		c.requireLeaf(10*time.Second, "first")
 		require.Less(t, c.leaf.computeAge(), 300*time.Millisecond)
+	})
+}
+
+func TestStarvedBypassIsNoWorseThanLaggingUpstream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		const lag = 3 * time.Second
+		r := c.newRelay("bypassing", 0)
+		follower := c.newFollower(r, stream.ResetToPosition)
+		acquireTicket := func(context.Context) ([]byte, error) { return []byte("ticket"), nil }
+		follower.ListCandidates = func() []stream.Candidate {
+			return []stream.Candidate{{Node: c.first.env.Self}, {Node: c.source.env.Self, AcquireTicket: acquireTicket}, {Node: c.second.env.Self, AcquireTicket: acquireTicket}}
+		}
+		testenv.Serve(t, r.env, follower.Run)
+		time.Sleep(time.Second)
+		c.first.env.InjectedLag.Store(lag)
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			require.Less(t, r.computeAge(), 3*lag/2)
+		}
 	})
 }

@@ -36,6 +36,8 @@ const (
 	silenceTimeout = 3 * time.Second
 	// busyGrace is how long after a connect, a reset or a full queue an upstream's age is not judged.
 	busyGrace = 300 * time.Millisecond
+	// A bypass stream is compared with the other candidates above starvationFactor times the ejection threshold.
+	starvationFactor = 4
 	// minImprovement is how much younger a healthy candidate must be than an unhealthy upstream.
 	minImprovement = 50 * time.Millisecond
 )
@@ -156,6 +158,9 @@ func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, 
 			return nil, errors.New("the upstream is no longer a candidate")
 		}
 		threshold := ComputeEjectionThreshold(s.env.Config.Load())
+		if unthrottled := s.findUnthrottledCandidate(ctx, candidates, threshold); unthrottled != nil {
+			return unthrottled, nil
+		}
 		now := s.env.Clock.Now()
 		silence := now.Sub(clock.Time(s.lastFrameAt.Load()))
 		switch {
@@ -181,6 +186,22 @@ func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, 
 		}
 	}
 	return nil, nil
+}
+
+// findUnthrottledCandidate returns a candidate that needs no ticket, if a bypass stream that lacks
+// bandwidth has fallen clearly behind it. The stream is then never much older than without the bypass.
+func (s *subscription) findUnthrottledCandidate(ctx context.Context, candidates []Candidate, threshold time.Duration) *Candidate {
+	age := s.Tracker.Load().ComputeAge(s.env.Clock.Now())
+	if s.candidate.AcquireTicket == nil || age <= starvationFactor*threshold || age == freshness.UnknownAge {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, threshold)
+	defer cancel()
+	best := s.measureCandidates(ctx, slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.AcquireTicket != nil }), threshold)
+	if best == nil || !isClearlyYounger(best.moment.ComputeAge(s.env.Clock.Now()), age, threshold) {
+		return nil
+	}
+	return &best.candidate
 }
 
 func (f *Follower) computeReturnDelay() time.Duration {
