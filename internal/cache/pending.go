@@ -185,7 +185,7 @@ func (p *pendingRead) addRequest(state *tableState, task *keyTask, kind fetchKin
 			request.floor = max(request.floor, state.progress.Position)
 		}
 	case fetchFromOwner:
-		request.options.budget, request.options.owner = p.batch.Budget, p.layout.findOwner(task.item.Key)
+		request.options.budget, request.options.owner = p.batch.Budget, task.owner
 	case fetchFromSource:
 		request.options.budget, request.counters = state.limits.Budget, state.route.counters
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/routing"
 	"github.com/betterfield/freshpath/internal/stream"
 )
 
@@ -47,6 +48,7 @@ type keyTask struct {
 	// cause is why the last fetch failed.
 	cause string
 
+	owner *routing.Peer
 	lease *lease
 	// isJoined says that lease belongs to another read. needsOwnLease says that such a lease did not suffice.
 	isJoined, needsOwnLease bool
@@ -85,7 +87,7 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 		return step(fetchInputs)
 	case mayWait && task.canTake(stepWaitLonger):
 		return stepWaitLonger
-	case mayEscalate && task.canTake(step(fetchFromOwner)) && task.canTake(step(fetchFromSource)) && !r.batch.IsForwarded && r.layout.findOwner(item.Key) != nil:
+	case mayEscalate && task.canTake(step(fetchFromOwner)) && task.canTake(step(fetchFromSource)) && r.selectOwner(task):
 		return step(fetchFromOwner)
 	case mayEscalate && task.canTake(step(fetchFromSource)):
 		return step(fetchFromSource)
@@ -94,6 +96,15 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 	default:
 		return stepFinish
 	}
+}
+
+// selectOwner reports whether another cache escalates the task's key. The task keeps that peer, which
+// can be ejected at any moment.
+func (r *readState) selectOwner(task *keyTask) bool {
+	if !r.batch.IsForwarded {
+		task.owner = r.layout.findOwner(task.item.Key)
+	}
+	return task.owner != nil
 }
 
 // expectsRecovery reports whether a stream of this age is about to be current again, because the source
