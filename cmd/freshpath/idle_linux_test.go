@@ -12,13 +12,15 @@ import (
 
 	"github.com/betterfield/freshpath/internal/fleet"
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/node"
 	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
 const (
-	idleWarmup   = 5 * time.Second
-	idleDuration = 10 * time.Second
+	idleWarmup     = 5 * time.Second
+	idleDuration   = 10 * time.Second
+	outageDuration = 10 * time.Second
 	// clockTicksPerSecond is the unit of the times in /proc/PID/stat.
 	clockTicksPerSecond = 100
 )
@@ -60,14 +62,14 @@ func measureRoles(b *testing.B, manifest localcluster.Manifest) (usages []proces
 	return usages, measuredAt
 }
 
-// BenchmarkIdleFleet prints the mean cost of a node of each role without load, and the time in which
-// all nodes confirm a new configuration.
+// BenchmarkIdleFleet prints the mean cost of a node of each role without load, and the times in which
+// all nodes confirm a new configuration and recover from a source outage.
 func BenchmarkIdleFleet(b *testing.B) {
 	for _, shape := range []localcluster.Shape{{Shards: 1, Views: 2}, {Shards: 5, Views: 2}, {Shards: 21, Views: 10}} {
 		shape.Sources, shape.Regions, shape.Replicas, shape.Caches = 5, 3, 3, 10
 		b.Run(fmt.Sprint(shape.CountNodes(), "_nodes"), func(b *testing.B) {
 			startedAt := time.Now()
-			cluster, err := localcluster.Start(b.Context(), localcluster.Options{Directory: b.TempDir(), Shape: shape, ReadyTimeout: time.Minute})
+			cluster, err := localcluster.Start(b.Context(), localcluster.Options{Directory: b.TempDir(), Shape: shape, ReadyTimeout: time.Minute, AllowsFaults: true})
 			require.NoError(b, err)
 			defer cluster.Stop()
 			fmt.Printf("\n%d nodes are ready after %.1fs\n", shape.CountNodes(), time.Since(startedAt).Seconds())
@@ -84,6 +86,7 @@ func BenchmarkIdleFleet(b *testing.B) {
 					after[i].socketCount/count, (after[i].writtenBytes-before[i].writtenBytes)/processSeconds/1024)
 			}
 			measureConfirmation(b, manifest)
+			measureRecovery(b, cluster)
 		})
 	}
 }
@@ -95,4 +98,27 @@ func measureConfirmation(b *testing.B, manifest localcluster.Manifest) {
 	startedAt := time.Now()
 	require.NoError(b, (&fleet.Fleet{Document: document, Timeout: time.Minute, Output: os.Stdout}).Apply(ctx, settings.Change{ConfigText: new("escalation: {max_rate: 40000}")}))
 	fmt.Printf("the change took %.2fs\n", time.Since(startedAt).Seconds())
+}
+
+func measureRecovery(b *testing.B, cluster *localcluster.Cluster) {
+	injectFault := func(kind localcluster.ActionKind) {
+		_, err := cluster.InjectFault(b.Context(), localcluster.Action{Kind: kind, Nodes: "source"})
+		require.NoError(b, err)
+	}
+	caches := cluster.GetManifest().SelectNodes(topology.RoleCache, "")
+	before, startedAt := measureUsage(b, caches), time.Now()
+	injectFault(localcluster.ActionKill)
+	time.Sleep(outageDuration)
+	fmt.Printf("a cache without the source has cpu=%.2f%%\n", 100*(measureUsage(b, caches).cpuSeconds-before.cpuSeconds)/before.processCount/time.Since(startedAt).Seconds())
+	startedAt = time.Now()
+	injectFault(localcluster.ActionRestart)
+	for len(caches) > 0 {
+		require.Less(b, time.Since(startedAt), 30*time.Second, "%d caches have not recovered", len(caches))
+		if status, _ := node.FetchStatus(b.Context(), caches[0].HTTPAddress); status.AgeMilliseconds != nil && *status.AgeMilliseconds < 1000 {
+			caches = caches[1:]
+		} else {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	fmt.Printf("every cache is under 1s old %.1fs after the source's restart\n", time.Since(startedAt).Seconds())
 }
