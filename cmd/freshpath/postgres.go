@@ -43,11 +43,11 @@ func (c *postgresCheckCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := os.Stdout.WriteString(catalog.FormatScript(findings)); err != nil {
+	if _, err := os.Stdout.WriteString("\\set ON_ERROR_STOP on\n" + catalog.FormatScript(findings)); err != nil {
 		return err
 	}
 	if catalog.HasError(findings) {
-		return errors.New("the database is not ready; run the SQL above as a superuser, and check again")
+		return errors.New("the database is not ready; run the script above with psql as a superuser, and check again")
 	}
 	_, err = fmt.Println("-- The database is ready.")
 	return err
