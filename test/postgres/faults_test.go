@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/history"
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/node"
 	"github.com/betterfield/freshpath/internal/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/source/postgres/sqlstore"
 	"github.com/betterfield/freshpath/internal/workload"
@@ -120,7 +121,10 @@ func (r *faultRun) killConnectors() {
 		r.t.Logf("without %s: fresh=%d of %d reads, max_age=%v", source.Name, observed.Reads.FreshCount, observed.Reads.CountRequests(), observed.Reads.MaxAge)
 		r.waitForRecovery("the kill of " + source.Name)
 		r.injectFault(localcluster.Action{Kind: localcluster.ActionRestart, Nodes: source.Name, Wipe: i == 0})
-		r.servers[0].WaitUntil("SELECT bool_and(active) FROM pg_replication_slots")
+		require.Eventually(r.t, func() bool {
+			status, err := node.FetchStatus(r.t.Context(), source.HTTPAddress)
+			return err == nil && status.IsReady
+		}, pgtest.WaitTimeout, 20*time.Millisecond, "%s is not ready", source.Name)
 	}
 }
 

@@ -53,6 +53,12 @@ func TestUnsupportedSetupsAreRefusedByName(t *testing.T) {
 	requireFinding(`from: odd, key: "price:regin"`, `did you mean "region"?`)
 	requireFinding(`from: odd, key: "price:region"`, "two rows could share a key")
 	requireFinding(`from: odd, key: "price:region:id"`, "REPLICA IDENTITY FULL")
+	server.Execute("CREATE TABLE keyless (id integer)")
+	for key, expected := range map[string]string{"id": `(?s)REPLICA IDENTITY USING INDEX.*ADD TABLE public.keyless`, "di": `has no column "di"[^\n]*\n$`} {
+		findings, err := Check(t.Context(), pgtest.FormatURL(server), parseConfig(t, `tables: [{from: keyless, key: "price:`+key+`"}]`).Postgres, 1)
+		require.NoError(t, err)
+		require.Regexp(t, expected, catalog.FormatScript(findings), "publishing a table without a replica identity would break its updates")
+	}
 	for setting, expected := range map[string]string{"*": "would count the connector as a standby", "a, b, c": "= 'ANY 2 (a, b, c)'", "any 1 (a,b,c,d)": "2 of 5 servers"} {
 		server.Execute("ALTER SYSTEM SET synchronous_standby_names = '"+setting+"'", "SELECT pg_reload_conf()")
 		server.WaitUntil("SELECT current_setting('synchronous_standby_names') = '" + setting + "'")

@@ -119,7 +119,9 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 					endRace()
 				} else if err != nil && raceCtx.Err() == nil {
 					failures[i] = fmt.Sprintf("%s: %v; ", FormatAddress(host), err)
-					c.reportFailure(errors.New(strings.TrimSuffix(strings.Join(failures, ""), "; ")))
+					if !errors.Is(err, errStandby) || !slices.Contains(failures, "") {
+						c.reportFailure(errors.New(strings.TrimSuffix(strings.Join(failures, ""), "; ")))
+					}
 				}
 				isWinner := winner == s
 				mutex.Unlock()

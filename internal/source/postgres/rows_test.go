@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/forwarding"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/source/postgres/pgtest"
@@ -121,6 +122,29 @@ func TestSchemaChangesReloadTheSnapshot(t *testing.T) {
 	droppedAt := freshness.NewMoment(c.env.Clock.Now())
 	c.waitForFailure("table prices does not exist")
 	require.Less(t, c.GetTracker().Load().Newest.Moment, droppedAt)
+}
+
+func TestMappingChangesByRollingRestart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	a, b := f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()
+	previous := f.cfg
+	next, err := config.Parse("next.yaml", []byte(`{paths: {prices: {tables: [price, label], budget: 1h}},
+  postgres: {tables: [{from: prices, key: "price:sku:store_id", value: cents}, {from: prices, key: "label:sku:store_id"}]}}`))
+	require.NoError(t, err)
+	require.ErrorContains(t, a.CheckConfig(previous, next, true), "restart each with this file")
+
+	f.cfg = next
+	a.stop()
+	a = f.startConnector("a")
+	a.waitForFailure("with the same mapping")
+	b.requireRows("price:{s1}:a", `{"cents":100}`)
+	b.stop()
+	f.startConnector("b").requireRows("price:a:s1", "100")
+	a.requireRows("price:a:s1", "100")
+	require.ErrorContains(t, a.CheckConfig(previous, next, false), "the new table label as absent")
+	require.NoError(t, a.CheckConfig(previous, next, true))
+	require.NoError(t, a.CheckConfig(next, next, false))
 }
 
 func TestLargeTransactionsAndRows(t *testing.T) {

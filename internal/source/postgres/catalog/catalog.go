@@ -136,7 +136,7 @@ func HasError(findings []Finding) bool {
 	return slices.ContainsFunc(findings, func(finding Finding) bool { return !finding.IsWarning })
 }
 
-// FormatScript returns findings as a script for psql, with each problem as a comment.
+// FormatScript returns findings as SQL, with each problem as a comment. It must stop at the first error.
 func FormatScript(findings []Finding) string {
 	var script strings.Builder
 	for _, finding := range findings {

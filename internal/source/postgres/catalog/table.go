@@ -70,8 +70,11 @@ func (c *Catalog) inspectTable(ctx context.Context, tx pgx.Tx, mapping *config.P
 		return err
 	}
 	c.checkAccess(&r)
-	c.buildTable(&r, mapping)
-	c.checkIdentity(&r, mapping.KeyColumns)
+	// PostgreSQL rejects updates of a published table without a replica identity, so that comes first.
+	if c.buildTable(&r, mapping) {
+		c.checkIdentity(&r, mapping.KeyColumns)
+		c.checkPublication(&r)
+	}
 	return nil
 }
 
@@ -89,6 +92,9 @@ func (c *Catalog) checkAccess(r *relation) {
 	if r.hasRowSecurity {
 		c.addError("ALTER ROLE "+c.role+" BYPASSRLS;", "row security hides rows of table %s from the snapshot, but not from the stream", r.name)
 	}
+}
+
+func (c *Catalog) checkPublication(r *relation) {
 	if r.isPublishedWhole != nil && !*r.isPublishedWhole {
 		c.addError(fmt.Sprintf("ALTER PUBLICATION %s DROP TABLE %s;", c.schema, r.name), "publication %s filters the rows or columns of table %s", c.schema, r.name)
 	}
@@ -110,8 +116,6 @@ func (c *Catalog) checkIdentity(r *relation, keyColumns []string) {
 	}
 	isUnique := len(r.identityColumns) > 0 && !slices.ContainsFunc(r.identityColumns, func(name string) bool { return !slices.Contains(keyColumns, name) })
 	switch {
-	case len(quotedColumns) < len(slices.Compact(slices.Sorted(slices.Values(keyColumns)))):
-		// buildTable has reported the unknown column.
 	case !isUnique:
 		index := QuoteName(fmt.Sprintf("%s_key_%d", c.name, r.oid))
 		c.addError(fmt.Sprintf("CREATE UNIQUE INDEX CONCURRENTLY %[1]s ON %[2]s (%[3]s);\nALTER TABLE %[2]s REPLICA IDENTITY USING INDEX %[1]s;", index, r.name, strings.Join(quotedColumns, ", ")),
@@ -122,7 +126,7 @@ func (c *Catalog) checkIdentity(r *relation, keyColumns []string) {
 	}
 }
 
-func (c *Catalog) buildTable(r *relation, mapping *config.PostgresTable) {
+func (c *Catalog) buildTable(r *relation, mapping *config.PostgresTable) (hasKeyColumns bool) {
 	table := &Table{
 		Name: mapping.GetName(), From: r.name, OID: r.oid,
 		keyLiterals: mapping.KeyLiterals, isSingleValue: mapping.ValueColumn != "", types: pgtype.NewMap(),
@@ -143,6 +147,7 @@ func (c *Catalog) buildTable(r *relation, mapping *config.PostgresTable) {
 		table.valueIndexes = append(table.valueIndexes, c.addColumn(table, r, name))
 	}
 	c.Tables, c.tableNames, c.tableOIDs = append(c.Tables, table), append(c.tableNames, mapping.From), append(c.tableOIDs, r.oid)
+	return !slices.Contains(table.keyIndexes, -1)
 }
 
 // addColumn returns the index of the named column in table.Columns.
