@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/simnet"
@@ -120,6 +121,11 @@ func (c *runningConnector) requireRows(pairs ...string) {
 	}
 	actual, _ := c.waitUntilFresh().listRows()
 	require.Equal(c.f.t, expected, actual)
+}
+
+// resumeFrom returns the error of a subscriber at position.
+func (c *runningConnector) resumeFrom(position freshness.CommitIndex) error {
+	return c.ReadChanges(position, func(change.Segment) bool { return false })
 }
 
 func (c *runningConnector) countLoads(origin string) int {

@@ -84,7 +84,7 @@ func TestLostSlotReloadsTheSnapshot(t *testing.T) {
 
 	c = f.startConnector("a")
 	c.requireRows("price:{s1}:a", `{"cents":104}`)
-	require.ErrorIs(t, c.ReadChanges(before, nil), change.ErrTruncated)
+	require.ErrorIs(t, c.resumeFrom(before), change.ErrTruncated)
 }
 
 func TestNothingIsPublishedWithoutQuorum(t *testing.T) {
@@ -102,10 +102,10 @@ func TestNothingIsPublishedWithoutQuorum(t *testing.T) {
 	cutAt := freshness.NewMoment(c.env.Clock.Now())
 	// The second statement exceeds batchBytes, so it does not wait for the connector's own heartbeat.
 	f.server.Execute("SET synchronous_commit = local", "UPDATE prices SET cents = 666", "INSERT INTO prices SELECT 'lost', generate_series(1, 20000), 1")
+	time.Sleep(500 * time.Millisecond)
 	// A cancelled wait returns success to the connector, with a warning.
 	f.server.WaitUntil("SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
 	c.waitForFailure("acknowledged with the warning")
-	time.Sleep(200 * time.Millisecond)
 	values, _ := c.listRows()
 	require.Equal(t, map[string]string{"price:{s1}:a": `{"cents":101}`}, values)
 	require.Less(t, c.GetTracker().Load().Newest.Moment, cutAt)
@@ -120,7 +120,7 @@ func TestNothingIsPublishedWithoutQuorum(t *testing.T) {
 func requireReset(c *runningConnector, published freshness.CommitIndex, expected string) {
 	c.requireRows("price:{s1}:a", expected)
 	require.Greater(c.f.t, c.GetPosition(), published)
-	require.ErrorIs(c.f.t, c.ReadChanges(published, nil), change.ErrTruncated)
+	require.ErrorIs(c.f.t, c.resumeFrom(published), change.ErrTruncated)
 }
 
 // startDivergence backs the database up. After diverge it holds another history, with more WAL if isLonger.

@@ -115,7 +115,7 @@ func TestSchemaChangesReloadTheSnapshot(t *testing.T) {
 		before := c.GetPosition()
 		f.server.Execute(step[0])
 		c.requireRows("price:a", step[1])
-		require.ErrorIs(t, c.ReadChanges(before, nil), change.ErrTruncated, "subscribers must reset after %s", step[0])
+		require.ErrorIs(t, c.resumeFrom(before), change.ErrTruncated, "subscribers must reset after %s", step[0])
 	}
 
 	f.server.Execute("DROP TABLE prices")
