@@ -36,6 +36,11 @@ type Options struct {
 	// HedgeDelay, plus the round trip, is how long a cache may be silent before a read goes to another
 	// one too. The default is 20 ms.
 	HedgeDelay time.Duration
+	// LocalCacheBytes, if positive, keeps that much of fresh answers in this process, each for the rest of
+	// its budget. That saves the round trip of a repeated read. It is off by default because answers are
+	// then up to a whole budget old, not about 100 ms. Turn it on for hot keys on paths with long
+	// budgets, read by sessions that are new or pause between reads (journal/client-local-cache.md).
+	LocalCacheBytes int64
 	// DialContext opens connections. The default is TCP.
 	DialContext func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -47,6 +52,9 @@ type Client struct {
 	endpoint *wire.Endpoint
 	pool     *routing.Pool
 	routes   atomic.Pointer[routeTable]
+	// localCache is nil without Options.LocalCacheBytes.
+	localCache *localCache
+	hotSlots   hotSlots
 
 	// refreshLock is a mutex that a waiter can abandon. It guards refreshedAt and seedAddresses.
 	refreshLock chan struct{}
@@ -74,6 +82,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, fmt.Errorf("%w: ReadTimeout=%v CommitTimeout=%v HedgeDelay=%v: expected no negative duration and CommitTimeout <= %v",
 			ErrInvalid, options.ReadTimeout, options.CommitTimeout, options.HedgeDelay, maxCommitTimeout)
 	}
+	if options.LocalCacheBytes < 0 {
+		return nil, fmt.Errorf("%w: LocalCacheBytes=%d must not be negative", ErrInvalid, options.LocalCacheBytes)
+	}
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)
 	options.CommitTimeout = cmp.Or(options.CommitTimeout, defaultCommitTimeout)
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
@@ -85,6 +96,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		c.endpoint.Network = dialerNetwork(options.DialContext)
 	}
 	c.idleAttempts.New = func() any { return newFirstAttempt() }
+	if options.LocalCacheBytes > 0 {
+		c.localCache = newLocalCache(options.LocalCacheBytes)
+	}
 	_, _ = rand.Read(c.requestIDPrefix[:])
 	c.pool = routing.NewPool(c.endpoint, wire.ServiceClient, c.clock)
 	if err := c.refreshRoutes(ctx, 0); err != nil {

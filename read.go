@@ -3,11 +3,13 @@ package freshpath
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 	"unsafe"
 
+	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/discovery"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
@@ -89,6 +91,8 @@ type readState struct {
 	batch  lookup.Batch
 	tables []*discovery.Table
 	groups []routeGroup
+	// localIndexes are the items that the local cache answered.
+	localIndexes []int
 	// ownsValues says that the values stay in the memory of groups, and do not pass to the caller.
 	ownsValues bool
 }
@@ -116,10 +120,18 @@ func (s *Session) readKeys(ctx context.Context, state *readState, keys []string,
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if err := s.prepareRead(ctx, state, keys, options); err != nil {
-		return err
+	c := s.client
+	c.hotSlots.sampleRead(keys, len(c.routes.Load().routes))
+	// A second pass follows if an answer of the local cache expired during the wait for the other keys.
+	for usesLocalCache := c.localCache != nil; ; usesLocalCache = false {
+		if err := s.prepareRead(ctx, state, keys, options, usesLocalCache); err != nil {
+			return err
+		}
+		c.readGroups(ctx, state)
+		if !usesLocalCache || len(state.groups) == 0 || c.updateLocalCache(state, keys) {
+			break
+		}
 	}
-	s.client.readGroups(ctx, state)
 	for i := range state.batch.Items {
 		switch item := &state.batch.Items[i]; {
 		case item.State == lookup.StateInvalid:
@@ -132,33 +144,46 @@ func (s *Session) readKeys(ctx context.Context, state *readState, keys []string,
 	return nil
 }
 
-func (s *Session) prepareRead(ctx context.Context, state *readState, keys []string, options []ReadOption) error {
-	batch := &state.batch
+func (s *Session) prepareRead(ctx context.Context, state *readState, keys []string, options []ReadOption, usesLocalCache bool) error {
+	c, batch := s.client, &state.batch
 	batch.Reset()
-	state.tables, state.groups = state.tables[:0], state.groups[:0]
+	state.tables, state.groups, state.localIndexes = state.tables[:0], state.groups[:0], state.localIndexes[:0]
 	batch.Reserve = requestedReserve
 	for _, option := range options {
 		batch.Budget = option.budget
 	}
-	routes := s.client.routes.Load()
+	var now clock.Time
+	if usesLocalCache {
+		now = c.clock.Now()
+	}
+	routes, spillChoice := c.routes.Load(), rand.Uint32()
 	var table *discovery.Table
 	var floor freshness.CommitIndex
 	for i, text := range keys {
-		// The key is only read, and only during this call.
-		key := unsafe.Slice(unsafe.StringData(text), len(text))
+		key := viewBytes(text)
 		if table == nil || !isValidKeyOf(table, text) {
 			var err error
-			if table, err = s.client.resolveTable(ctx, key); err != nil {
+			if table, err = c.resolveTable(ctx, key); err != nil {
 				return err
 			}
 			floor = freshness.CommitIndex(s.GetFloor(table.Path))
 		}
 		state.tables = append(state.tables, table)
 		batch.AddKey(key, floor)
-		state.addToGroup(routes.findRoute(key), i)
+		switch {
+		case usesLocalCache && c.localCache.answerItem(&batch.Items[i], text, table, batch, now):
+			state.localIndexes = append(state.localIndexes, i)
+		case len(routes.routes) == 1:
+			state.addToGroup(&routes.routes[0], i)
+		default:
+			state.addToGroup(routes.findRoute(keyspace.ComputeSlot(key), &c.hotSlots, spillChoice), i)
+		}
 	}
 	return nil
 }
+
+// viewBytes returns the bytes of text, which must not be modified.
+func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
 func isValidKeyOf(table *discovery.Table, key string) bool {
 	nameLength := len(table.Name)

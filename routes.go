@@ -26,6 +26,8 @@ type routeTable struct {
 // owner in each other region.
 type route struct {
 	readOptions routing.ReadOptions
+	// groupIndexes holds, for each cache of the group, the index of the route that it owns. This one is first.
+	groupIndexes []int
 }
 
 func (c *Client) buildRouteTable(description *discovery.Description) (*routeTable, error) {
@@ -43,6 +45,10 @@ func (c *Client) buildRouteTable(description *discovery.Description) (*routeTabl
 		}
 	}
 	table := &routeTable{tag: description.Tag, tables: description.Tables}
+	ownedIndexes := map[string]int{}
+	for i, assignment := range local {
+		ownedIndexes[assignment.Caches[0].Name] = i
+	}
 	for _, assignment := range local {
 		caches := assignment.Caches
 		for _, other := range remote {
@@ -52,9 +58,13 @@ func (c *Client) buildRouteTable(description *discovery.Description) (*routeTabl
 		}
 		next := route{readOptions: routing.ReadOptions{
 			HedgeDelay: c.options.HedgeDelay, Timeout: c.options.ReadTimeout, MaxReplies: maxReplies, RequiresFresh: true,
+			RemotePeerCount: len(caches) - len(assignment.Caches),
 		}}
 		for _, node := range caches {
 			next.readOptions.Peers = append(next.readOptions.Peers, c.pool.GetPeer(cmp.Or(c.seedAddresses[node.Name], node.RESPAddress)))
+		}
+		for _, member := range assignment.Caches {
+			next.groupIndexes = append(next.groupIndexes, ownedIndexes[member.Name])
 		}
 		for slot := assignment.Slots.Start; slot < min(assignment.Slots.End, keyspace.SlotCount); slot++ {
 			table.routeIndexes[slot] = uint16(len(table.routes))
@@ -64,8 +74,13 @@ func (c *Client) buildRouteTable(description *discovery.Description) (*routeTabl
 	return table, nil
 }
 
-func (t *routeTable) findRoute(key []byte) *route {
-	return &t.routes[t.routeIndexes[keyspace.ComputeSlot(key)]]
+// findRoute returns the route of the slot's owner or, for a hot slot, the one of its caches that choice selects.
+func (t *routeTable) findRoute(slot keyspace.Slot, hot *hotSlots, choice uint32) *route {
+	owner := &t.routes[t.routeIndexes[slot]]
+	if width := min(hot.getWidth(slot), len(owner.groupIndexes)); width > 1 {
+		return &t.routes[owner.groupIndexes[choice%uint32(width)]]
+	}
+	return owner
 }
 
 func (t *routeTable) selectAnyRoute() *route { return &t.routes[rand.IntN(len(t.routes))] }

@@ -52,7 +52,10 @@ func buildDescription(configuration *config.Config, placement *topology.Map) dis
 		}
 	}
 	for _, table := range configuration.Tables {
-		described := discovery.Table{Name: table.Name, Path: table.Path.Name}
+		described := discovery.Table{Name: table.Name, Path: table.Path.Name, Budget: table.Path.Limits.Budget}
+		if table.View != nil {
+			described.Definition = table.View.Fingerprint
+		}
 		for _, path := range table.AffectedPaths {
 			described.AffectedPaths = append(described.AffectedPaths, path.Name)
 		}

@@ -2,6 +2,8 @@
 package discovery
 
 import (
+	"time"
+
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/wire"
 )
@@ -22,6 +24,10 @@ type Description struct {
 type Table struct {
 	Name string `json:"name"`
 	Path string `json:"path"`
+	// Budget is that of the path, and Definition the fingerprint of a view. A change of either applies
+	// to the answers that a client has kept.
+	Budget     time.Duration `json:"budget_ns"`
+	Definition string        `json:"definition,omitempty"`
 	// AffectedPaths are the paths whose floors a write to the table raises.
 	AffectedPaths []string `json:"affected_paths"`
 }

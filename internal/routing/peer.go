@@ -47,6 +47,7 @@ type Peer struct {
 	isEjected               atomic.Bool
 	isSilent, isOnProbation atomic.Bool
 	ejections               chan struct{}
+	overdueSignals          chan struct{}
 	lossScore               atomic.Int32
 	roundTrip               atomic.Int64
 	// retryFailedAt is the clock.Time of the last retry that failed or probed. A useful retry resets it to zero.
@@ -60,7 +61,7 @@ type link struct {
 }
 
 func newPeer(pool *Pool, address string) *Peer {
-	return &Peer{Address: address, pool: pool, link: watch.NewValue(link{}), ejections: make(chan struct{}, 1)}
+	return &Peer{Address: address, pool: pool, link: watch.NewValue(link{}), ejections: make(chan struct{}, 1), overdueSignals: make(chan struct{}, 1)}
 }
 
 // IsEjected reports whether the node recently failed, stalled or lost to other nodes.
@@ -197,6 +198,10 @@ func (p *Peer) runConnection(ctx context.Context) error {
 		return err
 	}
 	defer p.isOnProbation.Store(false)
+	// A node bounds its own calls to its upstreams. Only a client's callers can be unbounded.
+	if p.pool.service == wire.ServiceClient {
+		p.pool.startGoroutine(func() { p.shedLoad(ctx, caller) })
+	}
 	var probationEnded <-chan time.Time
 	for ejection := minEjection; ; {
 		select {

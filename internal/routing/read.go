@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,12 +23,17 @@ const (
 	// hedgeBackoffFactor lengthens the delay while hedges are denied, so that waiting reads do not
 	// consume the processor during an overload.
 	hedgeBackoffFactor = 8
+	// The nodes of a region often fail together, as when it is cut off.
+	maxLocalAttempts = 2
 )
 
 // ReadOptions control one Read.
 type ReadOptions struct {
 	// Peers are the candidates in order of preference. Ejected ones are tried last.
 	Peers []*Peer
+	// RemotePeerCount says that the last Peers are in other regions. They are ranked by round trip, and
+	// precede the rest of the others after maxLocalAttempts.
+	RemotePeerCount int
 	// HedgeDelay, plus its round trip, is how long a peer may stay silent before the next is asked too.
 	HedgeDelay time.Duration
 	Timeout    time.Duration
@@ -226,6 +232,7 @@ func (r *HedgedRead) handleEvent(event attemptEvent) {
 		r.sendRequest(event.attemptIndex, event.caller)
 		return
 	case event.err != nil && errors.Is(event.err, wire.ErrOverdue):
+		r.attempts[0].peer.reportOverdue()
 		r.handleSilence()
 		return
 	}
@@ -236,7 +243,9 @@ func (r *HedgedRead) handleEvent(event attemptEvent) {
 	if r.isEnded = len(r.openIndexes) == 0; r.isEnded {
 		return
 	}
-	if r.replyCount < r.options.MaxReplies && (err != nil || r.options.RequiresFresh || r.pool.admitHedge()) && r.startAttempt(r.replyCount > 0) {
+	// Moving the excess of an overload to another peer would overload that one too.
+	mayContinue := r.replyCount < r.options.MaxReplies && !errors.Is(err, wire.ErrOverloaded)
+	if mayContinue && (err != nil || r.options.RequiresFresh || r.pool.admitHedge()) && r.startAttempt(r.replyCount > 0) {
 		return
 	}
 	r.isEnded = !slices.ContainsFunc(r.attempts, func(a attempt) bool { return !a.isDone && (r.replyCount == 0 || !a.peer.IsEjected()) })
@@ -245,10 +254,30 @@ func (r *HedgedRead) handleEvent(event attemptEvent) {
 	}
 }
 
+// rankPeers returns the peers in order of preference, in buffer unless the first one is selected anyway.
+func (r *HedgedRead) rankPeers(buffer []*Peer) []*Peer {
+	peers, remoteCount := r.options.Peers, r.options.RemotePeerCount
+	if remoteCount == 0 || len(r.attempts) == 0 && !peers[0].IsEjected() {
+		return peers
+	}
+	localCount := len(peers) - remoteCount
+	ranked := append(buffer, peers...)
+	for _, peer := range ranked[localCount:] {
+		// The first sign of trouble opens the connections that may soon be needed.
+		peer.FindCaller()
+	}
+	// An unknown round trip is zero, and ranks last.
+	slices.SortStableFunc(ranked[localCount:], func(a, b *Peer) int { return cmp.Compare(uint64(a.GetRoundTrip()-1), uint64(b.GetRoundTrip()-1)) })
+	if len(r.attempts) >= maxLocalAttempts {
+		ranked = append(ranked[localCount:], ranked[:localCount]...)
+	}
+	return ranked
+}
+
 // selectPeer returns the best peer that has no attempt, or nil.
 func (r *HedgedRead) selectPeer(isRetry bool) (selected *Peer) {
 	isSelective := isRetry && r.options.RequiresFresh
-	for _, peer := range r.options.Peers {
+	for _, peer := range r.rankPeers(make([]*Peer, 0, 16)) {
 		switch {
 		case slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.peer == peer }):
 		case !peer.IsEjected():
@@ -317,7 +346,9 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 		})
 	}
 	if err != nil {
-		attempt.peer.recordLoss()
+		if !errors.Is(err, wire.ErrOverloaded) {
+			attempt.peer.recordLoss()
+		}
 		return err
 	}
 	r.replyCount++

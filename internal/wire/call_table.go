@@ -16,6 +16,8 @@ const (
 type callTable struct {
 	slots       []callSlot
 	freeIndexes []uint32
+	// readCount is the number of open MethodRead calls.
+	readCount int
 }
 
 type callSlot struct {
@@ -24,9 +26,12 @@ type callSlot struct {
 	callback Callback
 	// alarmAt is zero if the call has no alarm, or has had it.
 	alarmAt time.Duration
+	isRead  bool
 }
 
-func (t *callTable) add(callback Callback, alarmAt time.Duration) (CallID, error) {
+func (t *callTable) countOpen() int { return len(t.slots) - len(t.freeIndexes) }
+
+func (t *callTable) add(method Kind, callback Callback, alarmAt time.Duration) (CallID, error) {
 	if len(t.freeIndexes) == 0 {
 		if len(t.slots) == maxOpenCalls {
 			return noCallID, ErrBacklogged
@@ -40,7 +45,9 @@ func (t *callTable) add(callback Callback, alarmAt time.Duration) (CallID, error
 	if slot.id += maxOpenCalls; slot.id == noCallID {
 		slot.id = maxOpenCalls
 	}
-	slot.callback, slot.alarmAt = callback, alarmAt
+	if slot.callback, slot.alarmAt, slot.isRead = callback, alarmAt, method == MethodRead; slot.isRead {
+		t.readCount++
+	}
 	return slot.id, nil
 }
 
@@ -52,7 +59,9 @@ func (t *callTable) remove(id CallID) Callback {
 	}
 	slot := &t.slots[index]
 	callback := slot.callback
-	slot.callback, slot.alarmAt = nil, 0
+	if slot.callback, slot.alarmAt = nil, 0; slot.isRead {
+		t.readCount--
+	}
 	t.freeIndexes = append(t.freeIndexes, uint32(index))
 	return callback
 }

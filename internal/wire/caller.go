@@ -12,6 +12,9 @@ import (
 // ErrNotSent marks the failure of a call that the peer has certainly not received.
 var ErrNotSent = errors.New("request was not sent")
 
+// ErrOverloaded refuses a read beyond the limit of LimitReads.
+var ErrOverloaded = fmt.Errorf("overloaded: too many reads are waiting for the node: %w", ErrNotSent)
+
 // ErrOverdue is the alarm of a call. The call is still open.
 var ErrOverdue = errors.New("call is overdue")
 
@@ -38,6 +41,11 @@ type Caller struct {
 	alarmTimer  *time.Timer
 	nextAlarmAt time.Duration
 	replyCount  uint64
+	// maxReadCount is zero without a limit.
+	maxReadCount            int
+	hasRefusedRead          bool
+	isPaced, isHoldTimerSet bool
+	holdTimer               *time.Timer
 }
 
 // DialCaller connects to a service that carries calls.
@@ -46,7 +54,7 @@ func (e *Endpoint) DialCaller(ctx context.Context, address string, service Servi
 	if err != nil {
 		return nil, err
 	}
-	caller := &Caller{Conn: conn, origin: time.Now()}
+	caller := &Caller{Conn: conn, origin: time.Now(), isPaced: service == ServiceClient}
 	go caller.dispatchReplies()
 	return caller, nil
 }
@@ -66,7 +74,12 @@ func (c *Caller) StartCallWithAlarm(method Kind, encode Encoder, callback Callba
 		alarmAt = max(1, alarmTime.Sub(c.origin))
 	}
 	c.mutex.Lock()
-	id, err := c.calls.add(callback, alarmAt)
+	if method == MethodRead && c.maxReadCount > 0 && c.calls.readCount >= c.maxReadCount {
+		c.hasRefusedRead = true
+		c.mutex.Unlock()
+		return noCallID, ErrOverloaded
+	}
+	id, err := c.calls.add(method, callback, alarmAt)
 	if err == nil {
 		err = c.appendFrameLocked(method, id, encode)
 	}
@@ -78,8 +91,21 @@ func (c *Caller) StartCallWithAlarm(method Kind, encode Encoder, callback Callba
 	if alarmAt != 0 && (c.nextAlarmAt == 0 || alarmAt < c.nextAlarmAt) {
 		c.setAlarmTimerLocked(alarmAt, time.Until(alarmTime))
 	}
-	c.unlockAndRequestFlush()
+	if method == MethodPing {
+		c.unlockAndRequestFlush()
+	} else {
+		c.unlockAndPace()
+	}
 	return id, nil
+}
+
+// LimitReads makes a MethodRead call fail with ErrOverloaded while maxCount are open. Zero ends the limit.
+// It returns how many are open, and whether any has failed since the previous LimitReads.
+func (c *Caller) LimitReads(maxCount int) (openCount int, hasRefused bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hasRefused, c.maxReadCount, c.hasRefusedRead = c.hasRefusedRead, maxCount, false
+	return c.calls.readCount, hasRefused
 }
 
 func (c *Caller) setAlarmTimerLocked(alarmAt, delay time.Duration) {
@@ -143,7 +169,7 @@ func (c *Caller) Call(ctx context.Context, method Kind, encode Encoder) ([]byte,
 
 func (c *Caller) takeCallback(id CallID) Callback {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlockAndPace()
 	c.replyCount++
 	return c.calls.remove(id)
 }

@@ -54,6 +54,8 @@ type Conn struct {
 
 	mutex         sync.Mutex
 	output, spare []byte
+	// queuedFrameCount is the number of frames in output.
+	queuedFrameCount int
 	// isFlushRequested says that the flusher has been woken and has yet to start.
 	isFlushing, isFlushRequested bool
 	closeCause                   error
@@ -192,6 +194,7 @@ func (c *Conn) appendFrameLocked(kind Kind, id CallID, encode Encoder) error {
 		return fmt.Errorf("frame length=%d exceeds the limit of %d bytes", length, MaxPayloadBytes)
 	}
 	binary.LittleEndian.PutUint32(c.output[start:], uint32(length))
+	c.queuedFrameCount++
 	if len(c.output) > maxRetainedBytes {
 		c.hasLargeOutput.Store(true)
 	}
@@ -208,7 +211,7 @@ func (c *Conn) flush() error {
 	c.isFlushing = true
 	for len(c.output) > 0 && c.closeCause == nil {
 		frames := c.output
-		c.output, c.spare = c.spare[:0], nil
+		c.output, c.spare, c.queuedFrameCount = c.spare[:0], nil, 0
 		c.hasLargeOutput.Store(false)
 		c.mutex.Unlock()
 		if _, err := c.socket.Write(frames); err != nil {

@@ -1,0 +1,88 @@
+package routing
+
+import (
+	"context"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+// A ping waits behind the requests of its connection, and for the processor at both ends, but never for
+// an upstream. So its delay beyond the round trip tells an overload from reads that are slow by nature.
+const (
+	overloadPingInterval = 20 * time.Millisecond
+	// An overload is a delay above overloadDelay for overloadDuration. A pause delays only one ping.
+	overloadDelay     = 50 * time.Millisecond
+	overloadDuration  = 400 * time.Millisecond
+	overloadPingCount = 3
+	// The limit of open reads then follows targetDelay, until none has been refused for overloadDuration.
+	targetDelay  = 15 * time.Millisecond
+	minReadLimit = 64
+)
+
+// reportOverdue starts a check for an overload, unless one is running.
+func (p *Peer) reportOverdue() {
+	if len(p.overdueSignals) == 0 {
+		select {
+		case p.overdueSignals <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// shedLoad limits the open reads of caller whenever it is overloaded, until it closes. The excess is
+// refused at once, so the others keep a short delay and the queue cannot grow.
+func (p *Peer) shedLoad(ctx context.Context, caller *wire.Caller) {
+	for {
+		select {
+		case <-caller.Closed():
+			return
+		case <-p.overdueSignals:
+		}
+		if p.detectOverload(ctx, caller) {
+			p.limitReads(ctx, caller)
+		}
+	}
+}
+
+// measureDelay waits overloadPingInterval and then for a ping. It reports false if the connection ends.
+func (p *Peer) measureDelay(ctx context.Context, caller *wire.Caller) (delay time.Duration, ok bool) {
+	if !watch.Sleep(ctx, overloadPingInterval) {
+		return 0, false
+	}
+	sentAt := time.Now()
+	_, err := caller.Call(ctx, wire.MethodPing, nil)
+	return time.Since(sentAt) - p.GetRoundTrip(), err == nil
+}
+
+func (p *Peer) detectOverload(ctx context.Context, caller *wire.Caller) bool {
+	for startedAt, pingCount := time.Now(), 0; pingCount < overloadPingCount || time.Since(startedAt) < overloadDuration; pingCount++ {
+		if delay, ok := p.measureDelay(ctx, caller); !ok || delay < overloadDelay {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *Peer) limitReads(ctx context.Context, caller *wire.Caller) {
+	defer caller.LimitReads(0)
+	openCount, _ := caller.LimitReads(0)
+	limit := openCount / 2
+	for refusedAt := time.Now(); time.Since(refusedAt) < overloadDuration; {
+		limit = max(limit, minReadLimit)
+		if _, hasRefused := caller.LimitReads(limit); hasRefused {
+			refusedAt = time.Now()
+		}
+		switch delay, ok := p.measureDelay(ctx, caller); {
+		case !ok:
+			return
+		case delay > overloadDelay:
+			limit /= 2
+		case delay > targetDelay:
+			limit -= limit / 8
+		default:
+			limit += limit / 8
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package freshpath
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/discovery"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/lookup"
+)
+
+// localEntryOverheadBytes is the memory of a localEntry and of its node in the cache.
+const localEntryOverheadBytes = 256
+
+// localCache keeps fresh answers in the process. An entry keeps the stamp of its read and is never
+// renewed, so it serves only while that age is within the budget and that as-of meets the session's floor.
+type localCache struct {
+	entries *otter.Cache[string, *localEntry]
+}
+
+type localEntry struct {
+	answer lookup.Answer
+	// definition is that of the key's table when the answer was read.
+	definition string
+}
+
+func newLocalCache(maxBytes int64) *localCache {
+	return &localCache{entries: otter.Must(&otter.Options[string, *localEntry]{
+		MaximumWeight: uint64(maxBytes),
+		Weigher: func(key string, entry *localEntry) uint32 {
+			return uint32(localEntryOverheadBytes + len(key) + len(entry.answer.Value))
+		},
+	})}
+}
+
+// answerItem answers item, with a value of its own, if the key has an entry that the read may use.
+func (c *localCache) answerItem(item *lookup.Item, key string, table *discovery.Table, batch *lookup.Batch, now clock.Time) bool {
+	entry, isFound := c.entries.GetIfPresent(key)
+	if !isFound || entry.answer.AsOf < item.Floor || entry.definition != table.Definition {
+		return false
+	}
+	answer := entry.answer
+	answer.Limits = answer.Limits.TightenBudget(table.Budget).TightenBudget(batch.Budget)
+	if status, _ := answer.Classify(now, batch.Reserve); status != freshness.StatusFresh {
+		return false
+	}
+	answer.Value = slices.Clone(answer.Value)
+	item.Answer = answer
+	return true
+}
+
+func (c *localCache) storeAnswer(key string, table *discovery.Table, answer lookup.Answer, now clock.Time) {
+	if status, _ := answer.Classify(now, requestedReserve); status == freshness.StatusFresh {
+		answer.Value = slices.Clone(answer.Value)
+		c.entries.Set(strings.Clone(key), &localEntry{answer: answer, definition: table.Definition})
+	}
+}
+
+// updateLocalCache stores the answers that came from caches. It reports whether every answer from the
+// local cache is still fresh after the wait for them.
+func (c *Client) updateLocalCache(state *readState, keys []string) (isStillFresh bool) {
+	items, now := state.batch.Items, c.clock.Now()
+	for _, group := range state.groups {
+		for _, i := range group.itemIndexes {
+			c.localCache.storeAnswer(keys[i], state.tables[i], items[i].Answer, now)
+		}
+	}
+	return !slices.ContainsFunc(state.localIndexes, func(i int) bool {
+		status, _ := items[i].Classify(now, requestedReserve/2)
+		return status != freshness.StatusFresh
+	})
+}
