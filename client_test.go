@@ -1,6 +1,7 @@
 package freshpath_test
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -24,7 +25,7 @@ import (
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
-// fakeCluster is two caches that answer every key with itself, and the link to them.
+// fakeCluster is caches that answer every key with itself, and the link to them.
 type fakeCluster struct {
 	network *simnet.Network
 	stops   []func()
@@ -36,6 +37,11 @@ type fakeCluster struct {
 	// results are returned by successive commits; the last one repeats.
 	results    []commit.Result
 	requestIDs []string
+	// ages replace age for single caches, and readCounts count their keys.
+	ages       map[string]time.Duration
+	readCounts map[string]int
+	// readCost is how long each key occupies a cache's connection.
+	readCost time.Duration
 }
 
 func (c *fakeCluster) update(modify func()) {
@@ -50,13 +56,17 @@ type fakeCache struct {
 }
 
 func (c fakeCache) ReadResident(batch *lookup.Batch) bool {
+	var cost time.Duration
+	defer func() { time.Sleep(cost) }()
 	c.update(func() {
+		c.readCounts[c.env.Self.Name] += len(batch.Items)
+		cost = time.Duration(len(batch.Items)) * c.readCost
 		for i := range batch.Items {
 			item := &batch.Items[i]
 			table, _ := c.env.Config.Load().ResolveKey(item.Key)
 			item.Answer = lookup.Answer{
 				State: lookup.StateAnswered, Found: true, Value: item.Key, Version: 1, AsOf: c.asOf,
-				Moment: freshness.NewMoment(c.env.Clock.Now().Add(-c.age)), Limits: table.Path.Limits.TightenBudget(batch.Budget),
+				Moment: freshness.NewMoment(c.env.Clock.Now().Add(-cmp.Or(c.ages[c.env.Self.Name], c.age))), Limits: table.Path.Limits.TightenBudget(batch.Budget),
 			}
 		}
 	})
@@ -90,21 +100,29 @@ func (s delayedSocket) Read(data []byte) (int, error) {
 }
 
 func runWithCluster(t *testing.T, test func(*testing.T, *fakeCluster, *freshpath.Client)) {
+	runWithOptions(t, freshpath.Options{}, test)
+}
+
+// runWithOptions starts the caches a and b in the client's region, and the cache remote in another.
+func runWithOptions(t *testing.T, options freshpath.Options, test func(*testing.T, *fakeCluster, *freshpath.Client)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := &fakeCluster{network: simnet.New(), asOf: 10}
-		placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("a", topology.RoleCache), testenv.NewNode("b", topology.RoleCache)}}
+		cluster := &fakeCluster{network: simnet.New(), asOf: 10, ages: map[string]time.Duration{}, readCounts: map[string]int{}}
+		placement := &topology.Map{}
+		for _, name := range []string{"a", "b", "remote"} {
+			placement.Nodes = append(placement.Nodes, testenv.NewNode(name, topology.RoleCache))
+		}
+		placement.Nodes[2].Region = "other"
 		for _, node := range placement.Nodes {
 			cache := fakeCache{cluster, testenv.New(t, cluster.network, placement, node.Name, config.Default())}
 			cache.env.Server, cache.env.Self.NodeAddress = clientapi.NewServer(cache.env, cache, cache), node.RESPAddress
 			cluster.stops = append(cluster.stops, testenv.Serve(t, cache.env))
 		}
-		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), freshpath.Options{
-			Addresses: []string{"unreachable:1", "a:3"},
-			DialContext: func(ctx context.Context, address string) (net.Conn, error) {
-				socket, err := cluster.network.Dial(ctx, address)
-				return delayedSocket{socket, cluster}, err
-			},
-		})
+		options.Addresses = []string{"unreachable:1", "a:3"}
+		options.DialContext = func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := cluster.network.Dial(ctx, address)
+			return delayedSocket{socket, cluster}, err
+		}
+		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), options)
 		require.NoError(t, err)
 		test(t, cluster, client)
 		require.NoError(t, client.Close())
@@ -196,4 +214,24 @@ func TestCommitRetriesWithOneIDAndReportsWeakestOutcome(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestGetManyIntoReplacesEarlierResults(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		var buffer freshpath.Buffer
+		session := client.NewSession()
+		for _, keys := range [][]string{{"price:{a}:1", "stock:{b}:1", "order:{a}:2"}, {"rec:{b}:long-key"}, {}, {"order:{b}:1", "order:{a}:3"}} {
+			results, err := session.GetManyInto(t.Context(), &buffer, keys)
+			require.NoError(t, err)
+			require.Len(t, results, len(keys))
+			for i, result := range results {
+				require.Equal(t, keys[i], string(result.Value))
+			}
+		}
+		cluster.update(func() { cluster.age = time.Minute })
+		results, err := session.GetManyInto(t.Context(), &buffer, []string{"order:{b}:1"})
+		require.NoError(t, err)
+		require.ErrorIs(t, results[0].Err, freshpath.ErrStale)
+		require.Equal(t, freshpath.Result{Err: results[0].Err}, results[0])
+	})
 }

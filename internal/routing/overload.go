@@ -15,10 +15,11 @@ const (
 	// An overload is a delay above overloadDelay for overloadDuration. A pause delays only one ping.
 	overloadDelay     = 50 * time.Millisecond
 	overloadDuration  = 400 * time.Millisecond
-	overloadPingCount = 3
+	overloadPingCount = 2
 	// The limit of open reads then follows targetDelay, until none has been refused for overloadDuration.
 	targetDelay  = 15 * time.Millisecond
 	minReadLimit = 64
+	maxReadLimit = 1 << 20
 )
 
 // reportOverdue starts a check for an overload, unless one is running.
@@ -40,8 +41,11 @@ func (p *Peer) shedLoad(ctx context.Context, caller *wire.Caller) {
 			return
 		case <-p.overdueSignals:
 		}
+		startedAt, replyCount := time.Now(), caller.CountReplies()
 		if p.detectOverload(ctx, caller) {
-			p.limitReads(ctx, caller)
+			// By Little's law, this many open reads give targetDelay at the measured rate of replies.
+			replyRate := float64(caller.CountReplies()-replyCount) / time.Since(startedAt).Seconds()
+			p.limitReads(ctx, caller, int(replyRate*(targetDelay+p.GetRoundTrip()).Seconds()))
 		}
 	}
 }
@@ -65,24 +69,26 @@ func (p *Peer) detectOverload(ctx context.Context, caller *wire.Caller) bool {
 	return true
 }
 
-func (p *Peer) limitReads(ctx context.Context, caller *wire.Caller) {
+func (p *Peer) limitReads(ctx context.Context, caller *wire.Caller, limit int) {
 	defer caller.LimitReads(0)
-	openCount, _ := caller.LimitReads(0)
-	limit := openCount / 2
-	for refusedAt := time.Now(); time.Since(refusedAt) < overloadDuration; {
-		limit = max(limit, minReadLimit)
-		if _, hasRefused := caller.LimitReads(limit); hasRefused {
+	for refusedAt := time.Now(); ; {
+		limit = min(max(limit, minReadLimit), maxReadLimit)
+		openCount, hasRefused := caller.LimitReads(limit)
+		if hasRefused {
 			refusedAt = time.Now()
+		}
+		if time.Since(refusedAt) > overloadDuration {
+			return
 		}
 		switch delay, ok := p.measureDelay(ctx, caller); {
 		case !ok:
 			return
-		case delay > overloadDelay:
-			limit /= 2
+		case openCount > limit:
+			// The delay is that of the backlog from before the limit.
 		case delay > targetDelay:
 			limit -= limit / 8
 		default:
-			limit += limit / 8
+			limit += limit / 4
 		}
 	}
 }

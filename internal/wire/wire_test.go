@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -128,4 +129,79 @@ func FuzzServeSocket(f *testing.F) {
 		server.ServeSocket(ctx, replayedSocket{input: bytes.NewReader(input)})
 		require.NoError(t, ctx.Err(), "the server must finish at the end of its input")
 	})
+}
+
+func TestAlarmFiresOnceAndLeavesCallOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, stop := startServer(t, "cluster")
+		caller, err := (&Endpoint{Network: network}).DialCaller(t.Context(), "server", ServiceRead)
+		require.NoError(t, err)
+		startedAt, outcomes := time.Now(), make(chan error, 4)
+		for _, delay := range []time.Duration{time.Second, 10 * time.Millisecond} {
+			_, err = caller.StartCallWithAlarm(methodHold, nil, func(_ []byte, err error) { outcomes <- err }, startedAt.Add(delay))
+			require.NoError(t, err)
+		}
+		for _, expected := range []time.Duration{10 * time.Millisecond, time.Second} {
+			require.ErrorIs(t, <-outcomes, ErrOverdue)
+			require.Equal(t, expected, time.Since(startedAt))
+		}
+		caller.RaiseAlarms()
+		stop()
+		for range 2 {
+			require.ErrorContains(t, <-outcomes, "lost")
+		}
+	})
+}
+
+func TestReusedSlotIgnoresEarlierCall(t *testing.T) {
+	var table callTable
+	first, _ := table.add(MethodRead, func([]byte, error) {}, 0)
+	require.NotNil(t, table.remove(first))
+	second, _ := table.add(MethodRead, func([]byte, error) {}, 0)
+	require.Len(t, table.slots, 1)
+	require.Nil(t, table.remove(first))
+	require.NotNil(t, table.remove(second))
+	require.Zero(t, table.readCount)
+}
+
+func TestRequestIsHeldOnlyBehindManyOpenCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, _ := startServer(t, "cluster")
+		caller, err := (&Endpoint{Network: network}).DialCaller(t.Context(), "server", ServiceRead)
+		require.NoError(t, err)
+		caller.isPaced = true
+		for _, expected := range []time.Duration{0, maxHoldTime} {
+			startedAt := time.Now()
+			_, err := caller.Call(t.Context(), methodEcho, nil)
+			require.NoError(t, err)
+			require.Equal(t, expected, time.Since(startedAt))
+			for range minPacedCalls {
+				_, err = caller.StartCall(methodHold, nil, func([]byte, error) {})
+				require.NoError(t, err)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestAcceleratedSocketCarriesLargeWriteAndEnd(t *testing.T) {
+	listener, err := TCP{}.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	writer, err := TCP{}.Dial(t.Context(), listener.Addr().String())
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	reader, expected := AccelerateSocket(accepted), make([]byte, 16<<20)
+	_, _ = rand.Read(expected)
+	go func() {
+		_, _ = writer.Write(expected)
+		_ = writer.Close()
+	}()
+	actual, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual))
+	require.NoError(t, reader.Close())
+	_, err = reader.Read(make([]byte, 1))
+	require.ErrorIs(t, err, net.ErrClosed)
 }

@@ -1,0 +1,80 @@
+package freshpath_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/commit"
+)
+
+var localCacheOptions = freshpath.Options{LocalCacheBytes: 1 << 20, HedgeDelay: time.Second}
+
+// readAndLocate returns the result for key, and whether no cache was asked.
+func readAndLocate(t *testing.T, cluster *fakeCluster, session *freshpath.Session, key string, options ...freshpath.ReadOption) (result freshpath.Result, isLocal bool) {
+	cluster.takeReadCounts()
+	result, err := session.Get(t.Context(), key, options...)
+	require.NoError(t, err)
+	require.Equal(t, key, string(result.Value))
+	return result, len(cluster.takeReadCounts()) == 0
+}
+
+func TestLocalEntryLivesForRemainingBudget(t *testing.T) {
+	runWithOptions(t, localCacheOptions, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		session := client.NewSession()
+		cluster.update(func() { cluster.age = 500 * time.Millisecond })
+		first, _ := readAndLocate(t, cluster, session, "order:1")
+		clear(first.Value)
+		time.Sleep(time.Second)
+		for range 2 {
+			result, isLocal := readAndLocate(t, cluster, session, "order:1")
+			require.True(t, isLocal)
+			require.GreaterOrEqual(t, result.Age, 1500*time.Millisecond)
+			clear(result.Value)
+		}
+		time.Sleep(500 * time.Millisecond)
+		_, isLocal := readAndLocate(t, cluster, session, "order:1")
+		require.False(t, isLocal, "the entry is past its budget")
+
+		time.Sleep(500 * time.Millisecond)
+		_, isLocal = readAndLocate(t, cluster, session, "order:1", freshpath.WithBudget(900*time.Millisecond))
+		require.False(t, isLocal, "the entry is past the call's budget")
+	})
+}
+
+func TestLocalEntryIsNeverBelowFloor(t *testing.T) {
+	runWithOptions(t, localCacheOptions, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		reader, writer := client.NewSession(), client.NewSession()
+		readAndLocate(t, cluster, reader, "price:1")
+		readAndLocate(t, cluster, reader, "price:2")
+		cluster.update(func() {
+			cluster.asOf, cluster.results = 20, []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 20}}
+		})
+		_, err := writer.Commit(t.Context(), freshpath.Set("price:1", nil))
+		require.NoError(t, err)
+		for _, session := range []*freshpath.Session{writer, reader} {
+			result, _ := readAndLocate(t, cluster, session, "price:1")
+			require.Equal(t, uint64(20), result.AsOf)
+		}
+		result, isLocal := readAndLocate(t, cluster, client.NewSession(), "price:2")
+		require.True(t, isLocal)
+		require.Equal(t, uint64(10), result.AsOf)
+		result, _ = readAndLocate(t, cluster, reader, "price:2")
+		require.Equal(t, uint64(20), result.AsOf, "a local hit must raise the floor")
+	})
+}
+
+func TestLocalEntryThatExpiresDuringReadIsReadAgain(t *testing.T) {
+	runWithOptions(t, localCacheOptions, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		session := client.NewSession()
+		readAndLocate(t, cluster, session, "order:{a}:1")
+		time.Sleep(1800 * time.Millisecond)
+		cluster.update(func() { cluster.replyDelay = 300 * time.Millisecond })
+		results, err := session.GetMany(t.Context(), []string{"order:{a}:1", "stock:{a}:1"})
+		require.NoError(t, err)
+		require.NoError(t, results[0].Err)
+		require.Less(t, results[0].Age, time.Second)
+	})
+}

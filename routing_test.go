@@ -1,0 +1,106 @@
+package freshpath_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+)
+
+// takeReadCounts returns the keys that each cache was asked for since the previous call.
+func (c *fakeCluster) takeReadCounts() (counts map[string]int) {
+	c.update(func() { counts, c.readCounts = c.readCounts, map[string]int{} })
+	return counts
+}
+
+func TestStaleRegionIsReplacedWithoutRefusal(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		readOrders := func() (refusalCount int) {
+			for i := range 6000 {
+				if _, err := client.NewSession().Get(t.Context(), fmt.Sprint("order:", i)); err != nil {
+					require.ErrorIs(t, err, freshpath.ErrStale)
+					refusalCount++
+				}
+				time.Sleep(time.Millisecond)
+			}
+			return refusalCount
+		}
+		cluster.update(func() { cluster.ages["a"], cluster.ages["b"] = time.Minute, time.Minute })
+		require.Zero(t, readOrders())
+		counts := cluster.takeReadCounts()
+		require.Less(t, counts["a"]+counts["b"], 300, "the stale caches must be ejected")
+
+		cluster.update(func() { cluster.ages["remote"] = time.Minute })
+		require.Equal(t, 6000, readOrders())
+		counts = cluster.takeReadCounts()
+		require.Less(t, counts["a"]+counts["b"]+counts["remote"], 6300, "retries that fail everywhere must stop")
+	})
+}
+
+func TestOnlyHotSlotIsSpreadOverItsGroup(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		session := client.NewSession()
+		readKey := func(key string) {
+			_, err := session.Get(t.Context(), key)
+			require.NoError(t, err)
+		}
+		countCaches := func(key string) int {
+			cluster.takeReadCounts()
+			for range 60 {
+				readKey(key)
+			}
+			return len(cluster.takeReadCounts())
+		}
+		require.Equal(t, 1, countCaches("price:{hot}:1"))
+		for i := range 20_000 {
+			if i%5 == 0 {
+				readKey("price:{hot}:1")
+			} else {
+				readKey(fmt.Sprintf("price:{s%d}:1", i%100))
+			}
+		}
+		require.Equal(t, 2, countCaches("price:{hot}:1"))
+		require.Equal(t, 1, countCaches("price:{s1}:1"))
+	})
+}
+
+func TestOverloadIsRefusedAtOnceAndEnds(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		// offerLoad returns the fresh reads that took under 100 ms, and the refusals that took no time.
+		offerLoad := func(interval, duration time.Duration) (freshCount, refusalCount int64) {
+			var fresh, refused atomic.Int64
+			var reads sync.WaitGroup
+			for i := range int(duration / interval) {
+				reads.Go(func() {
+					startedAt := time.Now()
+					if _, err := client.NewSession().Get(t.Context(), fmt.Sprint("stock:", i)); err == nil && time.Since(startedAt) < 100*time.Millisecond {
+						fresh.Add(1)
+					} else if err != nil && time.Since(startedAt) == 0 {
+						refused.Add(1)
+					}
+				})
+				time.Sleep(interval)
+			}
+			reads.Wait()
+			return fresh.Load(), refused.Load()
+		}
+		// The two local caches together answer 5,000 reads a second.
+		cluster.stops[2]()
+		cluster.update(func() { cluster.readCost = 400 * time.Microsecond })
+		var warmup sync.WaitGroup
+		warmup.Go(func() { offerLoad(100*time.Microsecond, 3*time.Second) })
+		time.Sleep(3 * time.Second)
+		freshCount, refusalCount := offerLoad(100*time.Microsecond, time.Second)
+		warmup.Wait()
+		require.Greater(t, freshCount, int64(4500))
+		require.Equal(t, int64(10_000), freshCount+refusalCount)
+
+		freshCount, _ = offerLoad(time.Millisecond, time.Second)
+		require.Equal(t, int64(1000), freshCount)
+	})
+}
