@@ -5,8 +5,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/fault"
 	"github.com/betterfield/freshpath/internal/history"
 	"github.com/betterfield/freshpath/internal/topology"
@@ -31,10 +34,18 @@ func (c *cluster) dialClients(ctx context.Context) (*workload.ClientStore, error
 	return workload.DialClients(clock.WithClock(ctx, fault.NewInjector(clientPrefix+c.regions[0], c.faults, clock.NewRuntime())), regions)
 }
 
-// roamingStore moves sessions between regions far more often than the workload does.
-type roamingStore struct{ workload.Store }
+// roamingStore moves sessions between regions far more often than the workload does. If it has
+// redisClients, half of its sessions read through them.
+type roamingStore struct {
+	workload.Store
+	config       *config.Config
+	redisClients []*redis.Client
+}
 
 func (s roamingStore) NewSession(regionIndex int) workload.Session {
+	if len(s.redisClients) > 0 && rand.IntN(2) == 0 {
+		return &redisSession{Session: s.Store.NewSession(regionIndex), config: s.config, clients: s.redisClients, floors: map[*config.Path]uint64{}}
+	}
 	return roamingSession{Session: s.Store.NewSession(regionIndex), regionCount: s.CountRegions()}
 }
 

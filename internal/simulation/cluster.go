@@ -177,17 +177,17 @@ func (c *cluster) findLeader() *machine {
 	}))]
 }
 
-// waitUntilReady waits until every node is ready and at most maxAge old.
-func (c *cluster) waitUntilReady(maxAge, timeout time.Duration) error {
-	deadline := time.Now().Add(timeout)
+// waitUntilReady waits until every node is ready and at most healthyAge old.
+func (c *cluster) waitUntilReady() error {
+	deadline := time.Now().Add(recoveryTimeout)
 	for _, m := range c.machines {
 		for ; ; time.Sleep(statusInterval) {
 			status, err := c.fetchStatus(m)
-			if err == nil && status.IsReady && status.AgeMilliseconds != nil && *status.AgeMilliseconds <= maxAge.Milliseconds() {
+			if err == nil && status.IsReady && status.AgeMilliseconds != nil && *status.AgeMilliseconds <= healthyAge.Milliseconds() {
 				break
 			}
 			if time.Now().After(deadline) {
-				return fmt.Errorf("node=%s is not ready within %v: status=%v error=%v", m.node.Name, timeout, status.Details, fmt.Sprint(err))
+				return fmt.Errorf("node=%s is not ready within %v: status=%v error=%v", m.node.Name, recoveryTimeout, status.Details, fmt.Sprint(err))
 			}
 		}
 	}

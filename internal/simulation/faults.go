@@ -186,7 +186,7 @@ func (i *injection) injectResets() {
 func (i *injection) injectClockSkew() {
 	for _, name := range i.pickHosts() {
 		skew := fault.ClockSkew{
-			Offset:   pickOne[time.Duration](i.random, -1, 1) * pickOne(i.random, 0, 300*time.Millisecond, 3*time.Second, time.Hour),
+			Offset:   time.Duration(pickOne(i.random, -1, 1)) * pickOne(i.random, 0, 300*time.Millisecond, 3*time.Second, time.Hour),
 			DriftPPM: pickOne[float64](i.random, -maxDriftPPM, 0, maxDriftPPM),
 		}
 		i.logEvent("host", name, "offset", skew.Offset, "drift_ppm", skew.DriftPPM)

@@ -23,7 +23,7 @@ func TestCommitIsUnavailableWithoutSource(t *testing.T) {
 		c, err := startCluster(p, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		defer c.stop()
-		require.NoError(t, c.waitUntilReady(healthyAge, recoveryTimeout))
+		require.NoError(t, c.waitUntilReady())
 		options := freshpath.Options{Addresses: []string{c.listRole(topology.RoleCache)[0].node.RESPAddress}, DialContext: c.network.Dial}
 		client, err := freshpath.Dial(clock.WithClock(context.Background(), clock.NewRuntime()), options)
 		require.NoError(t, err)

@@ -19,11 +19,12 @@ type plan struct {
 	regionDelay, localDelay time.Duration
 	syncLatency             time.Duration
 	// diskBytes is the capacity that each disk reports.
-	diskBytes     uint64
-	catalog       workload.Catalog
-	rates         workload.Rates
-	sessionCount  int
-	commitTimeout time.Duration
+	diskBytes        uint64
+	catalog          workload.Catalog
+	rates            workload.Rates
+	sessionCount     int
+	usesRedisClients bool
+	commitTimeout    time.Duration
 	// faultDuration is the length of the phase with faults, and meanFaultGap the time between two.
 	faultDuration, meanFaultGap time.Duration
 	// faultKinds is a subset of all kinds, so that some seeds concentrate on a few.
@@ -44,13 +45,13 @@ func drawPlan(random *rand.Rand) plan {
 			Replicas: pickOne(random, 1, 2, 2, 3), Caches: pickOne(random, 1, 2, 2, 3), Views: pickOne(random, 1, 1, 2),
 		},
 		promisesText: drawPromises(random), tuningText: drawTuning(random),
-		regionDelay: pickOne[time.Duration](random, 1, 15, 40) * time.Millisecond, localDelay: pickOne[time.Duration](random, 0, 100, 2000) * time.Microsecond,
-		syncLatency: pickOne[time.Duration](random, 100, 1000, 8000) * time.Microsecond, diskBytes: pickOne[uint64](random, 256<<10, 2<<20, 1<<40),
-		catalog:       workload.Catalog{StoreCount: pickOne(random, 1, 2, 4), ItemCount: pickOne(random, 38, 64, 100)},
-		rates:         workload.Rates{Reads: pickOne(random, 100., 150, 250), Writes: pickOne(random, 10., 30, 80), FeedRows: pickOne(random, 0., 0, 0, 250)},
-		sessionCount:  pickOne(random, 4, 16, 200),
-		commitTimeout: pickOne[time.Duration](random, 1, 3, 8) * time.Second,
-		faultDuration: 12 * time.Second, meanFaultGap: pickOne[time.Duration](random, 250, 600, 1500) * time.Millisecond,
+		regionDelay: time.Duration(pickOne(random, 1, 15, 40)) * time.Millisecond, localDelay: time.Duration(pickOne(random, 0, 100, 2000)) * time.Microsecond,
+		syncLatency: time.Duration(pickOne(random, 100, 1000, 8000)) * time.Microsecond, diskBytes: pickOne[uint64](random, 256<<10, 2<<20, 1<<40),
+		catalog:      workload.Catalog{StoreCount: pickOne(random, 1, 2, 4), ItemCount: pickOne(random, 38, 64, 100)},
+		rates:        workload.Rates{Reads: pickOne(random, 100., 150, 250), Writes: pickOne(random, 10., 30, 80), FeedRows: pickOne(random, 0., 0, 0, 250)},
+		sessionCount: pickOne(random, 4, 16, 200), usesRedisClients: random.IntN(3) == 0,
+		commitTimeout: time.Duration(pickOne(random, 1, 3, 8)) * time.Second,
+		faultDuration: 12 * time.Second, meanFaultGap: time.Duration(pickOne(random, 250, 600, 1500)) * time.Millisecond,
 	}
 	// Most clusters are small, because the cost of a seed grows with the number of streams.
 	for maxNodeCount := pickOne(random, 8, 9, 10, 11, 12, 12, 18); p.shape.CountNodes() > maxNodeCount; {
@@ -98,6 +99,6 @@ func (p *plan) String() string {
 	for _, kind := range p.faultKinds {
 		kindNames = append(kindNames, kind.name)
 	}
-	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d commit_timeout=%v faults=%v\n%s",
-		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.commitTimeout, kindNames, p.promisesText+p.tuningText)
+	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d uses_redis_clients=%v commit_timeout=%v faults=%v\n%s",
+		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.usesRedisClients, p.commitTimeout, kindNames, p.promisesText+p.tuningText)
 }

@@ -52,16 +52,20 @@ func newLogger(output io.Writer) *slog.Logger {
 }
 
 func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Rand, recorded io.Writer) (err error) {
-	if err := c.waitUntilReady(healthyAge, recoveryTimeout); err != nil {
+	if err := c.waitUntilReady(); err != nil {
 		return fmt.Errorf("start: %w", err)
 	}
 	clients, err := c.dialClients(ctx)
 	if err != nil {
 		return err
 	}
+	store := roamingStore{Store: clients, config: c.config}
+	if c.plan.usesRedisClients {
+		store.redisClients = c.newRedisClients()
+	}
 	c.logger.Info("the history starts")
 	driver, err := workload.New(workload.Options{
-		Store: roamingStore{clients}, Config: c.config, Catalog: c.plan.catalog, Rates: c.plan.rates, Seed: seed,
+		Store: store, Config: c.config, Catalog: c.plan.catalog, Rates: c.plan.rates, Seed: seed,
 		SessionCount: c.plan.sessionCount, History: recorded,
 	})
 	if err != nil {
@@ -81,7 +85,7 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Ran
 	load.Go(func() { driver.Run(ctx, c.plan.faultDuration+time.Second) })
 	c.injectFaults(faultCtx, random)
 	c.logger.Info("the faults have ended")
-	err = c.waitUntilReady(healthyAge, recoveryTimeout)
+	err = c.waitUntilReady()
 	load.Wait()
 	if err != nil {
 		return fmt.Errorf("recovery: %w", err)
@@ -102,7 +106,7 @@ func (c *cluster) checkAvailability(ctx context.Context, driver *workload.Driver
 				series.Name, series.FreshCount, series.DegradedCount, series.RefusedCount, series.Refusal))
 		}
 	}
-	if len(failures) > 0 && c.waitUntilReady(healthyAge, recoveryTimeout) == nil && c.processCount.Load() != processCount {
+	if len(failures) > 0 && c.waitUntilReady() == nil && c.processCount.Load() != processCount {
 		return c.checkAvailability(ctx, driver)
 	}
 	return errors.Join(failures...)
