@@ -23,7 +23,9 @@ func (c *cluster) newRedisClients() (clients []*redis.Client) {
 		host := c.network.NewHost(clientPrefix + m.node.Region)
 		clients = append(clients, redis.NewClient(&redis.Options{
 			Addr: m.node.RESPAddress, Protocol: 2, DisableIdentity: true, PoolSize: 1000, ContextTimeoutEnabled: true,
-			MaxRetries: 1, DialerRetries: 1, ReadBufferSize: 4 << 10, WriteBufferSize: 4 << 10,
+			// go-redis cannot probe a simulated socket, so it would keep the dead ones in its pool.
+			ConnMaxIdleTime: time.Second,
+			MaxRetries:      1, DialerRetries: 1, ReadBufferSize: 4 << 10, WriteBufferSize: 4 << 10,
 			Dialer: func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) },
 		}))
 	}

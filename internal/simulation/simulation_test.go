@@ -17,8 +17,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/watch"
 )
 
 var (
@@ -30,9 +33,11 @@ var (
 const (
 	// defaultSeedCount seeds run without -seeds, on the standard runtime.
 	defaultSeedCount = 4
-	// seedTimeout is real time. It ends a run that no longer advances, with the stacks of its goroutines.
-	seedTimeout   = time.Minute
-	failureMarker = "FAILURE: "
+	// These end a run that no longer advances, with the stacks of its goroutines. The real time is
+	// generous, because a busy machine can starve a run.
+	maxSeedCPUSeconds = 40
+	seedTimeout       = 8 * time.Minute
+	failureMarker     = "FAILURE: "
 )
 
 // TestChild is the process that runSeed starts.
@@ -58,11 +63,30 @@ func runSeed(ctx context.Context, binary string, seed uint64, environment ...str
 	command := exec.CommandContext(ctx, binary, "-test.run=^TestChild$", fmt.Sprint("-child-seed=", seed))
 	command.Env = append(append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOTRACEBACK=all", "GOMEMLIMIT=2GiB"), environment...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
-	combined, err := command.CombinedOutput()
-	if state := command.ProcessState; state != nil {
-		cpuTime = state.UserTime() + state.SystemTime()
+	var combined strings.Builder
+	command.Stdout, command.Stderr = &combined, &combined
+	if err := command.Start(); err != nil {
+		return "", 0, err
 	}
-	return string(combined), cpuTime, err
+	go func() {
+		for watch.Sleep(ctx, time.Second) {
+			if readCPUSeconds(command.Process.Pid) > maxSeedCPUSeconds {
+				cancel()
+			}
+		}
+	}()
+	err = command.Wait()
+	return combined.String(), command.ProcessState.UserTime() + command.ProcessState.SystemTime(), err
+}
+
+// readCPUSeconds returns zero where there is no /proc.
+func readCPUSeconds(pid int) float64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	stat, _ := process.Stat()
+	return stat.CPUTime()
 }
 
 // summarizeFailure returns the lines of a child's output that say why it failed.
