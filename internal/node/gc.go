@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	minGarbageBytes = 64 << 20
+	minGarbageBytes      = 64 << 20
+	minCacheGarbageBytes = 8 << 20
 	// runtimeMinHeapBytes is the smallest heap to which the runtime applies the GC percentage.
 	runtimeMinHeapBytes = 4 << 20
 	gcTuningInterval    = 250 * time.Millisecond
@@ -27,22 +28,26 @@ func TuneGarbageCollector(ctx context.Context, role topology.Role) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for appliedPercent := 0; watch.Sleep(ctx, gcTuningInterval); {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var allocatedBytes uint64
+	for appliedPercent := 0; watch.Sleep(ctx, gcTuningInterval); allocatedBytes = samples[1].Value.Uint64() {
 		metrics.Read(samples)
-		if percent := computeGCPercent(role, samples[0].Value.Uint64()); percent != appliedPercent {
+		if percent := computeGCPercent(role, samples[0].Value.Uint64(), samples[1].Value.Uint64()-allocatedBytes); percent != appliedPercent {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
 		}
 	}
 }
 
-func computeGCPercent(role topology.Role, liveBytes uint64) int {
-	minPercent := 100
-	if role == topology.RoleCache {
-		minPercent = 10
-	} else if role == topology.RoleView {
+// computeGCPercent takes in recentBytes what was allocated during the last gcTuningInterval.
+func computeGCPercent(role topology.Role, liveBytes, recentBytes uint64) int {
+	minPercent, garbageBytes := 100, uint64(minGarbageBytes)
+	switch role {
+	case topology.RoleCache:
+		// A cache that only serves hits allocates little, and returns the memory that its fills needed.
+		minPercent, garbageBytes = 10, min(minGarbageBytes, max(minCacheGarbageBytes, 2*recentBytes))
+	case topology.RoleView:
 		minPercent = 25
 	}
-	return max(minPercent, int(100*minGarbageBytes/max(liveBytes, runtimeMinHeapBytes)))
+	return max(minPercent, int(100*garbageBytes/max(liveBytes, runtimeMinHeapBytes)))
 }
