@@ -37,12 +37,6 @@ const (
 	bytesPerChange      = 48
 	// relayTailBytes is how far a cache may fall behind its relay before it must turn to the source.
 	relayTailBytes = 16 << 20
-
-	// With BypassAuto, the form is checked every formCheckInterval. Values are tried again after the
-	// window has kept up for minHashesDuration, which doubles each time up to maxHashesDuration.
-	formCheckInterval = 250 * time.Millisecond
-	minHashesDuration = 5 * time.Second
-	maxHashesDuration = 80 * time.Second
 )
 
 func listBaseTables(path *config.Path) (names []string) {
@@ -134,9 +128,9 @@ func (c *Cache) openWindow(current *layout, path *config.Path, tables []string) 
 	current.getBaseDataset().addWindow(w)
 	c.env.Logger.Info("bypass window opened", "path", path.Name, "position", w.tracker.Load().Position)
 	c.startGoroutine(func() {
-		form := formSelector{window: w, budget: path.Limits.Budget, hashesDuration: minHashesDuration}
+		form := newFormSelector(w, path.Limits.Budget, w.dataset.tracker.Load().ComputeAge(c.env.Clock.Now()))
 		for w.ctx.Err() == nil {
-			if err := c.followWindow(w, &form); err != nil {
+			if err := c.followWindow(w, form); err != nil {
 				w.failure.Store(&err)
 				return
 			}
@@ -166,45 +160,11 @@ func (c *Cache) followWindow(w *window, form *formSelector) error {
 		ended <- follower.Run(ctx)
 	}()
 	for watch.Sleep(ctx, formCheckInterval) {
-		if isHashesOnly := form.selectForm(c.layout.Load().config, c.env.Clock.Now()); isHashesOnly != w.isHashesOnly.Swap(isHashesOnly) {
+		if isHashesOnly := form.selectForm(c.layout.Load().config.Escalation.BypassForm, c.env.Clock.Now()); isHashesOnly != w.isHashesOnly.Swap(isHashesOnly) {
 			cancel()
 		}
 	}
 	return <-ended
-}
-
-// formSelector chooses between values and hashes for one window.
-type formSelector struct {
-	window *window
-	budget time.Duration
-	// previous and previousAge are from the last check.
-	previous       freshness.Progress
-	previousAge    time.Duration
-	lastBehindAt   time.Time
-	hashesDuration time.Duration
-}
-
-// selectForm reports whether the window should carry only hashes. Values do not fit the bandwidth if
-// changes arrive while the window lags and gets no younger. If nothing arrives, hashes would not help.
-func (f *formSelector) selectForm(configuration *config.Config, now clock.Time) (isHashesOnly bool) {
-	if configured := configuration.Escalation.BypassForm; configured == config.BypassValues || configured == config.BypassHashes {
-		return configured == config.BypassHashes
-	}
-	progress := *f.window.tracker.Load()
-	age := progress.ComputeAge(now)
-	isBehind := age > stream.ComputeEjectionThreshold(configuration)
-	isLosing := isBehind && f.previous.Position != 0 && progress.Position > f.previous.Position && age >= f.previousAge
-	if f.previous, f.previousAge = progress, age; isBehind {
-		f.lastBehindAt = time.Now()
-	}
-	if !f.window.isHashesOnly.Load() {
-		return isLosing
-	}
-	if time.Since(f.lastBehindAt) < f.hashesDuration {
-		return true
-	}
-	f.hashesDuration = min(2*f.hashesDuration, maxHashesDuration)
-	return false
 }
 
 // findRelayFeed serves an open window to a cache whose request it covers exactly.

@@ -127,3 +127,19 @@ func TestWindowKeepsLastValueOfEachKey(t *testing.T) {
 		require.Equal(t, "1", string(c.requireFresh(0, "strict:cold", 0).Value))
 	})
 }
+
+func TestAutoFormKeepsValuesThroughShortBacklog(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		setLag(c.replicas, time.Minute)
+		time.Sleep(2 * time.Second)
+		// The backlog takes almost 2 s to send, which is under half of the path's budget.
+		c.sourceLog.bytesPerSecond.Store(256 << 10)
+		for i := range 400 {
+			if i < 60 {
+				c.model.commitWrite(fmt.Sprint("price:", i), strings.Repeat("v", 8<<10))
+			}
+			time.Sleep(10 * time.Millisecond)
+			require.Equal(t, config.BypassValues, getWindows(c.caches[0])["prices"].Form)
+		}
+	})
+}

@@ -58,9 +58,9 @@ func (d *dataset) storeEntry(pending *lease, entry entrytable.Entry, kind fetchK
 	d.store.table.Put(pending.hash, pending.key, &entry)
 }
 
-// computePosition returns the position of the stream or the window, whichever is ahead.
+// computePosition returns the index through which the stream or the window delivers values.
 func (c *coverage) computePosition() freshness.CommitIndex {
-	if c.window != nil {
+	if c.window != nil && !c.window.isHashesOnly.Load() {
 		return max(c.progress.Position, c.windowProgress.Position)
 	}
 	return c.progress.Position

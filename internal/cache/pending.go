@@ -171,7 +171,9 @@ func (p *pendingRead) addRequest(state *tableState, task *keyTask, kind fetchKin
 	request := leaseRequest{task: task, dataset: state.route.dataset, floor: task.item.Floor, options: fetchOptions{kind: kind}}
 	leading := state.getLeadingProgress()
 	isBelowFloor, isLeadingOnTarget := task.item.Floor > leading.Position, state.isOnTarget(leading.Newest.Moment)
-	request.isForFloor = kind != fetchFill && isBelowFloor && isLeadingOnTarget
+	// A key that a window knows only by its hash is fetched for the floor too, if the stream is young enough.
+	request.isForFloor = kind != fetchFill &&
+		(isBelowFloor && isLeadingOnTarget || task.item.Floor > state.progress.Position && state.isOnTarget(state.progress.Newest.Moment))
 	switch kind {
 	case fetchFill:
 		// A floor would make the upstream hold every key of the call. The stream extends the answer instead.
