@@ -27,29 +27,37 @@ type Entry struct {
 // GetKnownIndex returns the highest index at which e is known to be valid without any stream.
 func (e *Entry) GetKnownIndex() freshness.CommitIndex { return max(e.ValidFrom, e.AsOf) }
 
-// header starts a record. The key, the value and the optional stamp follow it.
+// header starts a record. The key, the value and the optional stamp follow it, over its padding.
 type header struct {
 	validFrom  freshness.CommitIndex
+	layout     layout
 	generation uint32
-	// recordBytes is the distance to the next record of the page.
-	recordBytes uint32
-	valueLength uint32
-	keyLength   uint16
-	flags       uint16
 }
 
+// layout holds, from the top: the distance to the next record of the page, the length of the value,
+// the length of the key, and the flags.
+type layout uint64
+
 const (
-	flagFound = 1 << iota
+	flagFound layout = 1 << iota
 	flagSuperseded
 	flagStamped
 	// flagRemoved marks a record that no slot refers to.
 	flagRemoved
 	// flagMainQueue marks a record in a page of the main queue.
 	flagMainQueue
+
+	keyLengthShift   = iota
+	valueLengthShift = keyLengthShift + 16
+	recordBytesShift = valueLengthShift + 21
 )
 
+func (l layout) getKeyLength() int   { return int(uint16(l >> keyLengthShift)) }
+func (l layout) getValueLength() int { return int(l>>valueLengthShift) & (maxPageBytes - 1) }
+func (l layout) getRecordBytes() int { return int(l >> recordBytesShift) }
+
 const (
-	headerBytes     = int(unsafe.Sizeof(header{}))
+	headerBytes     = int(unsafe.Offsetof(header{}.generation)) + 4
 	stampBytes      = 16
 	recordAlignment = 8
 	// maxReadBytes is the most that decodeRecord reads after a header.
@@ -67,19 +75,19 @@ func computeRecordBytes(key []byte, entry *Entry) int {
 func (t *Table) getHeader(offset int) *header { return (*header)(unsafe.Pointer(&t.records[offset])) }
 
 func (t *Table) getKey(offset int) []byte {
-	return t.records[offset+headerBytes:][:t.getHeader(offset).keyLength]
+	return t.records[offset+headerBytes:][:t.getHeader(offset).layout.getKeyLength()]
 }
 
 // decodeRecord reports whether the record holds key. If so, entry is set, with a Value that aliases the
-// table, and otherwise it is undefined. A reader can see arbitrary bytes here, so the lengths are
-// bounded; the mapping extends far enough past the last page.
+// table, and otherwise it is undefined. A reader can see arbitrary bytes here, so the mapping extends
+// past the last page by the largest lengths.
 func (t *Table) decodeRecord(offset int, key []byte, entry *Entry) bool {
 	h := t.getHeader(offset)
-	body, valueLength, flags := unsafe.Add(unsafe.Pointer(h), headerBytes), int(h.valueLength), h.flags
-	if int(h.keyLength) != len(key) || valueLength > t.pageBytes {
+	flags := h.layout
+	if flags.getKeyLength() != len(key) {
 		return false
 	}
-	record := (*[maxReadBytes]byte)(body)
+	record, valueLength := (*[maxReadBytes]byte)(unsafe.Add(unsafe.Pointer(h), headerBytes)), flags.getValueLength()
 	entry.Value = record[len(key) : len(key)+valueLength]
 	entry.ValidFrom, entry.Generation = h.validFrom, h.generation
 	entry.Found, entry.IsSuperseded = flags&flagFound != 0, flags&flagSuperseded != 0
@@ -92,11 +100,11 @@ func (t *Table) decodeRecord(offset int, key []byte, entry *Entry) bool {
 	return string(record[:len(key)]) == string(key)
 }
 
-// encodeRecord overwrites a record whose recordBytes and flagMainQueue are already set.
+// encodeRecord overwrites a record whose size and flagMainQueue are already set.
 func (t *Table) encodeRecord(offset int, key []byte, entry *Entry) {
 	h := t.getHeader(offset)
-	flags := h.flags & flagMainQueue
-	body := t.records[offset+headerBytes : offset+int(h.recordBytes)]
+	flags, recordBytes := h.layout&flagMainQueue, h.layout.getRecordBytes()
+	body := t.records[offset+headerBytes : offset+recordBytes]
 	body = body[copy(body, key):]
 	body = body[copy(body, entry.Value):]
 	if entry.AsOf != 0 {
@@ -110,6 +118,6 @@ func (t *Table) encodeRecord(offset int, key []byte, entry *Entry) {
 	if entry.IsSuperseded {
 		flags |= flagSuperseded
 	}
-	h.validFrom, h.generation, h.flags = entry.ValidFrom, entry.Generation, flags
-	h.keyLength, h.valueLength = uint16(len(key)), uint32(len(entry.Value))
+	h.validFrom, h.generation = entry.ValidFrom, entry.Generation
+	h.layout = flags | layout(len(key))<<keyLengthShift | layout(len(entry.Value))<<valueLengthShift | layout(recordBytes)<<recordBytesShift
 }

@@ -1,5 +1,7 @@
 package entrytable
 
+import "cmp"
+
 const (
 	// smallQueueDivisor gives the small queue a tenth of the pages once memory is full.
 	smallQueueDivisor = 10
@@ -16,7 +18,7 @@ type page struct{ start, end int }
 type pageQueue struct {
 	pages []page
 	// flags are set on each of the queue's records.
-	flags uint16
+	flags layout
 }
 
 // pageAllocator holds the queues of S3-FIFO. A new key enters the small queue, and moves to the main
@@ -64,7 +66,7 @@ func (t *Table) appendRecord(queue *pageQueue, recordBytes int) int {
 	last := &queue.pages[len(queue.pages)-1]
 	offset := last.end
 	last.end += recordBytes
-	*t.getHeader(offset) = header{recordBytes: uint32(recordBytes), flags: queue.flags}
+	t.getHeader(offset).layout = layout(recordBytes)<<recordBytesShift | queue.flags
 	return offset
 }
 
@@ -79,6 +81,8 @@ func (t *Table) allocatePage() (start int) {
 		t.unusedOffset += t.pageBytes
 	}
 	t.updateResidentBytes()
+	meanBytes := t.countUsedPages() * t.pageBytes / max(1, int(t.entryCount.Load()))
+	t.prefetchStride.Store(int32(min(cacheLineBytes, (cmp.Or(meanBytes, t.pageBytes)-1)/3)))
 	return start
 }
 
@@ -109,8 +113,8 @@ func (t *Table) evictPage() {
 	var offsets [PrefetchCount]int
 	for offset := victim.start; offset < victim.end; {
 		count := 0
-		for ; count < PrefetchCount && offset < victim.end; offset += int(t.getHeader(offset).recordBytes) {
-			if t.getHeader(offset).flags&flagRemoved == 0 {
+		for ; count < PrefetchCount && offset < victim.end; offset += t.getHeader(offset).layout.getRecordBytes() {
+			if t.getHeader(offset).layout&flagRemoved == 0 {
 				hashes[count], offsets[count] = ComputeHash(t.getKey(offset)), offset
 				count++
 			}
@@ -136,10 +140,10 @@ func (t *Table) evictRecord(hash uint64, offset int, isInSmallQueue bool) {
 		t.evictionCount.Add(1)
 		return
 	}
-	recordBytes := int(t.getHeader(offset).recordBytes)
+	recordBytes := t.getHeader(offset).layout.getRecordBytes()
 	newOffset := t.appendRecord(&t.main, recordBytes)
 	copy(t.records[newOffset:], t.records[offset:offset+recordBytes])
-	t.getHeader(newOffset).flags |= flagMainQueue
+	t.getHeader(newOffset).layout |= flagMainQueue
 	t.beginWrite(tag)
 	current.slots[position].Store(replaceOffset(slot-frequencyUnit, newOffset))
 	t.endWrite(tag)

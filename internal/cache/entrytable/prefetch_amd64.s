@@ -17,11 +17,13 @@ test:
 	JGE  next
 	RET
 
-// func prefetchRecord(address unsafe.Pointer)
-TEXT ·prefetchRecord(SB), NOSPLIT, $0-8
+// func prefetchRecord(address unsafe.Pointer, stride int)
+TEXT ·prefetchRecord(SB), NOSPLIT, $0-16
 	MOVQ       address+0(FP), AX
+	MOVQ       stride+8(FP), DX
 	PREFETCHT0 (AX)
-	PREFETCHT0 64(AX)
-	PREFETCHT0 128(AX)
-	PREFETCHT0 144(AX)
+	ADDQ       DX, AX
+	PREFETCHT0 (AX)
+	PREFETCHT0 (AX)(DX*1)
+	PREFETCHT0 (AX)(DX*2)
 	RET

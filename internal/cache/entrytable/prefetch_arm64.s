@@ -17,11 +17,15 @@ next:
 done:
 	RET
 
-// func prefetchRecord(address unsafe.Pointer)
-TEXT ·prefetchRecord(SB), NOSPLIT, $0-8
+// func prefetchRecord(address unsafe.Pointer, stride int)
+TEXT ·prefetchRecord(SB), NOSPLIT, $0-16
 	MOVD address+0(FP), R0
+	MOVD stride+8(FP), R1
 	PRFM (R0), PLDL1KEEP
-	PRFM 64(R0), PLDL1KEEP
-	PRFM 128(R0), PLDL1KEEP
-	PRFM 144(R0), PLDL1KEEP
+	ADD  R1, R0
+	PRFM (R0), PLDL1KEEP
+	ADD  R1, R0
+	PRFM (R0), PLDL1KEEP
+	ADD  R1, R0
+	PRFM (R0), PLDL1KEEP
 	RET

@@ -9,8 +9,8 @@ import "unsafe"
 //go:noescape
 func prefetchLines(base unsafe.Pointer, offsets []int)
 
-// prefetchRecord does the same for the 152 bytes from address, which is a multiple of 8. The
+// prefetchRecord does the same for address and the next three multiples of stride from it. The
 // processor's own prefetcher continues a longer record.
 //
 //go:noescape
-func prefetchRecord(address unsafe.Pointer)
+func prefetchRecord(address unsafe.Pointer, stride int)

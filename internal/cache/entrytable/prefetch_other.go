@@ -5,4 +5,4 @@ package entrytable
 import "unsafe"
 
 func prefetchLines(unsafe.Pointer, []int) {}
-func prefetchRecord(unsafe.Pointer)       {}
+func prefetchRecord(unsafe.Pointer, int)  {}

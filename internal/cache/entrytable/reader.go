@@ -84,6 +84,7 @@ func (t *Table) Locate(hashes []uint64) {
 		hashes[i], offsets[i] = tag, current.getHome(tag)*slotBytes
 	}
 	prefetchLines(unsafe.Pointer(&slots[0]), offsets)
+	stride := int(t.prefetchStride.Load())
 	for i, tag := range hashes {
 		position := offsets[i] / slotBytes
 		slot := slots[position].Load()
@@ -92,7 +93,7 @@ func (t *Table) Locate(hashes []uint64) {
 			slot = slots[position].Load()
 		}
 		hashes[i] = tag<<tagShift | uint64(position)
-		prefetchRecord(unsafe.Pointer(t.getHeader(getOffset(slot))))
+		prefetchRecord(unsafe.Pointer(t.getHeader(getOffset(slot))), stride)
 	}
 	runtime.KeepAlive(current)
 }

@@ -39,6 +39,8 @@ type Table struct {
 	multiplier uint64
 	index      atomic.Pointer[index]
 	sequences  *[stripeCount]atomic.Uint32
+	// prefetchStride makes the four addresses of prefetchRecord span a record of the mean size.
+	prefetchStride atomic.Int32
 
 	// The fields below change with every write, so they do not share a cache line with those above.
 	_        [2 * cacheLineBytes]byte
@@ -116,13 +118,13 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 	var previous Entry
 	if position, slot := t.findEntry(t.index.Load(), tag, key, &previous); slot != 0 {
 		h := t.getHeader(getOffset(slot))
-		if capacity := int(h.recordBytes); recordBytes <= capacity && recordBytes >= capacity/2 {
+		if capacity := h.layout.getRecordBytes(); recordBytes <= capacity && recordBytes >= capacity/2 {
 			t.beginWrite(tag)
 			t.encodeRecord(getOffset(slot), key, entry)
 			t.endWrite(tag)
 			return true
 		}
-		if frequency = slot & frequencyMask; h.flags&flagMainQueue != 0 {
+		if frequency = slot & frequencyMask; h.layout&flagMainQueue != 0 {
 			queue = &t.main
 		}
 		t.removeEntry(position, slot)
@@ -158,7 +160,7 @@ func (t *Table) MarkSuperseded(hash uint64, isAffected func(*Entry) bool) {
 		var entry Entry
 		if key := t.getKey(getOffset(slot)); ComputeHash(key) == hash && t.decodeRecord(getOffset(slot), key, &entry) && isAffected(&entry) {
 			t.beginWrite(tag)
-			t.getHeader(getOffset(slot)).flags |= flagSuperseded
+			t.getHeader(getOffset(slot)).layout |= flagSuperseded
 			t.endWrite(tag)
 		}
 	}
@@ -167,7 +169,7 @@ func (t *Table) MarkSuperseded(hash uint64, isAffected func(*Entry) bool) {
 func (t *Table) removeEntry(position int, slot uint64) {
 	t.beginWrite(slot >> tagShift)
 	t.index.Load().removeSlot(position)
-	t.getHeader(getOffset(slot)).flags |= flagRemoved
+	t.getHeader(getOffset(slot)).layout |= flagRemoved
 	t.endWrite(slot >> tagShift)
 	t.entryCount.Add(-1)
 }

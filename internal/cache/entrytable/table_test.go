@@ -3,6 +3,7 @@ package entrytable
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -145,4 +146,33 @@ func TestClosedTableMisses(t *testing.T) {
 	require.False(t, putEntry(table, 1, Entry{}))
 	_, isFound := getEntry(table, 1)
 	require.False(t, isFound)
+}
+
+func TestLargestRecordKeepsItsLengths(t *testing.T) {
+	table := newTable(t, minPageCount*maxPageBytes)
+	for _, key := range [][]byte{{}, make([]byte, math.MaxUint16)} {
+		expected := Entry{Value: bytes.Repeat([]byte{1}, maxPageBytes-headerBytes-len(key)), Generation: math.MaxUint32, Found: true}
+		require.True(t, table.Put(ComputeHash(key), key, &expected))
+		var actual Entry
+		require.True(t, table.Peek(ComputeHash(key), key, &actual))
+		require.Equal(t, expected, actual)
+		require.False(t, table.Put(ComputeHash(key), key, &Entry{Value: append(expected.Value, 1)}))
+	}
+}
+
+func TestCursorSurvivesWrites(t *testing.T) {
+	table, cursors := newTable(t, 4<<20), make([]uint64, PrefetchCount)
+	for number := range cursors {
+		putEntry(table, number, Entry{})
+		cursors[number] = ComputeHash(formatKey(number))
+	}
+	table.Locate(cursors)
+	for number := range 5000 {
+		putEntry(table, number, Entry{Value: make([]byte, 100), ValidFrom: freshness.CommitIndex(number + 1)})
+	}
+	for number, cursor := range cursors {
+		var entry Entry
+		require.True(t, table.GetAt(cursor, formatKey(number), &entry, slices.Clone))
+		require.EqualValues(t, number+1, entry.ValidFrom)
+	}
 }
