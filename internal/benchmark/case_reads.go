@@ -48,7 +48,11 @@ func (c *readsCase) Run(ctx context.Context, h *Harness) error {
 	if err != nil {
 		return err
 	}
-	if err := h.loadAndReportMemory(ctx, servers, d); err != nil {
+	emptyBytes, err := readResidentBytes(servers)
+	if err != nil {
+		return err
+	}
+	if err := loadServers(ctx, servers, d); err != nil {
 		return err
 	}
 	h.printComparisonHeader(fmt.Sprintf("%d keys of %d B, %d writes/s", c.Keys, c.ValueBytes, c.WriteRate), servers)
@@ -67,7 +71,7 @@ func (c *readsCase) Run(ctx context.Context, h *Harness) error {
 			}
 		}
 	}
-	return nil
+	return h.reportMemory(servers, emptyBytes, c.Keys)
 }
 
 // startServers starts freshpath, which comes first, the baseline and the peers, all on the same single core.
@@ -102,17 +106,25 @@ func loadServers(ctx context.Context, servers []*server, d dataset) error {
 	return loads.Wait()
 }
 
-func (h *Harness) loadAndReportMemory(ctx context.Context, servers []*server, d dataset) error {
-	if err := loadServers(ctx, servers, d); err != nil {
+func readResidentBytes(servers []*server) (residentBytes []float64, err error) {
+	for _, s := range servers {
+		used, err := readUsage(s.pid)
+		if err != nil {
+			return nil, err
+		}
+		residentBytes = append(residentBytes, float64(used.residentBytes))
+	}
+	return residentBytes, nil
+}
+
+func (h *Harness) reportMemory(servers []*server, emptyBytes []float64, keyCount int) error {
+	loadedBytes, err := readResidentBytes(servers)
+	if err != nil {
 		return err
 	}
-	h.printHeader("Resident memory of the whole process", "server", "bytes per key")
-	for _, s := range servers {
-		loaded, err := readUsage(s.pid)
-		if err != nil {
-			return err
-		}
-		h.printRow(s.name, fmt.Sprint(loaded.residentBytes/uint64(d.keyCount)))
+	h.printHeader("Resident bytes per key after the runs", "server", "growth from empty", "whole process")
+	for i, s := range servers {
+		h.printRow(s.name, fmt.Sprintf("%.0f", (loadedBytes[i]-emptyBytes[i])/float64(keyCount)), fmt.Sprintf("%.0f", loadedBytes[i]/float64(keyCount)))
 	}
 	return nil
 }

@@ -99,6 +99,8 @@ type connection struct {
 	reader   *bufio.Reader
 	contents *contents
 	scratch  []byte
+	// stamp holds the version, as-of, age and TTL of the last result.
+	stamp [4]int
 }
 
 func (c *connection) readLine() ([]byte, error) {
@@ -215,7 +217,7 @@ func (c *connection) verifyResult(keyIndex uint32) error {
 	} else {
 		verdict = refusalError(value)
 	}
-	var stamp [4]int
+	stamp := &c.stamp
 	for i := range stamp {
 		if stamp[i], err = c.readNumber(':'); err != nil {
 			return err

@@ -16,6 +16,9 @@ func (s series) computeMedian() float64 {
 
 // format returns the median and the range, divided by unit.
 func (s series) format(unit float64, decimalCount int) string {
+	if len(s) == 1 {
+		return fmt.Sprintf("%.*f", decimalCount, s[0]/unit)
+	}
 	return fmt.Sprintf("%.*f (%.*f-%.*f)", decimalCount, s.computeMedian()/unit, decimalCount, slices.Min(s)/unit, decimalCount, slices.Max(s)/unit)
 }
 

@@ -133,13 +133,25 @@ func (h *Harness) startCluster(ctx context.Context, shape localcluster.Shape, co
 // startFreshpath starts three source nodes, a replica and two caches, and returns the first cache.
 func (h *Harness) startFreshpath(ctx context.Context, maxMemoryBytes int64, plan corePlan) (*server, error) {
 	shape := localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Caches: 2}
+	caches, err := h.startCaches(ctx, shape, maxMemoryBytes, plan)
+	if err != nil {
+		return nil, err
+	}
+	return caches[0], nil
+}
+
+// startCaches starts a cluster with the benchmark's path, and returns its caches. All write through the last.
+func (h *Harness) startCaches(ctx context.Context, shape localcluster.Shape, maxMemoryBytes int64, plan corePlan) (caches []*server, err error) {
 	configuration := fmt.Sprintf("paths:\n  prices: {tables: [price], budget: %v, policy: escalate}\ncache:\n  max_memory: %d\n", budget, maxMemoryBytes)
 	cluster, err := h.startCluster(ctx, shape, configuration, plan)
 	if err != nil {
 		return nil, err
 	}
-	caches := cluster.GetManifest().SelectNodes(topology.RoleCache, "")
-	return &server{name: nameFreshpath, pid: caches[0].PID, address: caches[0].RESPAddress, writeAddress: caches[1].RESPAddress, httpAddress: caches[0].HTTPAddress}, nil
+	nodes := cluster.GetManifest().SelectNodes(topology.RoleCache, "")
+	for _, node := range nodes {
+		caches = append(caches, &server{name: nameFreshpath, pid: node.PID, address: node.RESPAddress, writeAddress: nodes[len(nodes)-1].RESPAddress, httpAddress: node.HTTPAddress})
+	}
+	return caches, nil
 }
 
 // fetchDocument returns the body of a GET request to a node.
