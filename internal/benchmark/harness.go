@@ -62,6 +62,8 @@ type Harness struct {
 	workDirectory string
 	nextPort      int
 	cleanups      []func()
+	// allowsFaults applies to the clusters that are started afterwards.
+	allowsFaults bool
 }
 
 // NewHarness returns a Harness that reports to output. The caller must close it.

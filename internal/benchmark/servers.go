@@ -108,7 +108,7 @@ func (h *Harness) startCluster(ctx context.Context, shape localcluster.Shape, co
 	}
 	h.addCleanup(func() { _ = os.RemoveAll(directory) })
 	options := localcluster.Options{
-		Directory: filepath.Join(directory, "data"), Shape: shape, NodeArguments: []string{"--pprof"},
+		Directory: filepath.Join(directory, "data"), Shape: shape, NodeArguments: []string{"--pprof"}, AllowsFaults: h.allowsFaults,
 		ConfigFile: filepath.Join(directory, "config.yaml"), Executable: filepath.Join(directory, "pin"),
 	}
 	if err := os.Symlink(executable, filepath.Join(directory, "freshpath")); err != nil {
