@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/betterfield/freshpath/internal/fleet"
 	"github.com/betterfield/freshpath/internal/localcluster"
@@ -25,8 +27,8 @@ const (
 	clockTicksPerSecond = 100
 )
 
-// processUsage is a sum over processes. cpuSeconds and writtenBytes count from their starts.
-type processUsage struct{ processCount, cpuSeconds, writtenBytes, anonymousBytes, socketCount float64 }
+// processUsage is a sum over processes. cpuSeconds and sentBytes count from their starts.
+type processUsage struct{ processCount, cpuSeconds, sentBytes, anonymousBytes, socketCount float64 }
 
 func measureUsage(b *testing.B, nodes []localcluster.ManifestNode) (usage processUsage) {
 	for _, member := range nodes {
@@ -42,17 +44,34 @@ func measureUsage(b *testing.B, nodes []localcluster.ManifestNode) (usage proces
 		}
 		usage.processCount++
 		usage.cpuSeconds += (readNumber("stat", ") ", 11) + readNumber("stat", ") ", 12)) / clockTicksPerSecond
-		usage.writtenBytes += readNumber("io", "wchar:", 0)
 		usage.anonymousBytes += readNumber("status", "RssAnon:", 0) * 1024
 		descriptors, err := os.ReadDir(directory + "fd")
 		require.NoError(b, err)
 		for _, descriptor := range descriptors {
 			if target, _ := os.Readlink(directory + "fd/" + descriptor.Name()); strings.HasPrefix(target, "socket:") {
 				usage.socketCount++
+				usage.sentBytes += readSentBytes(b, member.PID, descriptor.Name())
 			}
 		}
 	}
 	return usage
+}
+
+// readSentBytes returns the TCP payload that a socket of a child has sent, or zero if it has closed.
+func readSentBytes(b *testing.B, pid int, descriptorName string) float64 {
+	process, err := unix.PidfdOpen(pid, 0)
+	require.NoError(b, err)
+	defer func() { _ = unix.Close(process) }()
+	descriptor, _ := strconv.Atoi(descriptorName)
+	socket, err := unix.PidfdGetfd(process, descriptor, 0)
+	if errors.Is(err, unix.EBADF) {
+		return 0
+	}
+	require.NoError(b, err)
+	defer func() { _ = unix.Close(socket) }()
+	information, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+	require.NoError(b, err)
+	return float64(information.Bytes_sent)
 }
 
 func measureRoles(b *testing.B, manifest localcluster.Manifest) (usages []processUsage, measuredAt []time.Time) {
@@ -83,7 +102,7 @@ func BenchmarkIdleFleet(b *testing.B) {
 				processSeconds := count * afterTimes[i].Sub(beforeTimes[i]).Seconds()
 				fmt.Printf("%-8s count=%-4.0f cpu=%5.2f%% memory=%5.1fMiB sockets=%-6.1f egress=%.1fKiB/s\n", role, count,
 					100*(after[i].cpuSeconds-before[i].cpuSeconds)/processSeconds, after[i].anonymousBytes/count/(1<<20),
-					after[i].socketCount/count, (after[i].writtenBytes-before[i].writtenBytes)/processSeconds/1024)
+					after[i].socketCount/count, (after[i].sentBytes-before[i].sentBytes)/processSeconds/1024)
 			}
 			measureConfirmation(b, manifest)
 			measureRecovery(b, cluster)
