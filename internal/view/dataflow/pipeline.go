@@ -91,7 +91,6 @@ func (p *Pipeline) addStage(view *config.View, isNeeded func([]byte) bool, emit 
 		} else {
 			p.addStage(input, s.needsInput, s.receiveChange)
 		}
-		p.getLastStage().consumer = s
 	}
 	s.number = keyspace.Slot(len(p.stages))
 	p.stages = append(p.stages, s)

@@ -3,7 +3,6 @@ package dataflow
 import (
 	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/view/rowtable"
-	"github.com/betterfield/freshpath/internal/viewdef"
 )
 
 // prefetcher loads the stored rows that a batch of changes or reads will look up. It changes no result.
@@ -43,31 +42,12 @@ func (p *prefetcher) addInput(s *stage, key []byte) {
 	}
 }
 
-// addGroup schedules the group of the stored row at key, and that group's row in the stage above.
-func (p *prefetcher) addGroup(s *stage, key []byte) {
-	contribution := viewdef.Contribution(s.rows.Get(key).Value)
-	if len(contribution) == 0 {
-		return
-	}
-	outputKey, _ := contribution.Split()
-	if p.AddKey(s.outputs, outputKey); s.consumer != nil {
-		p.addInput(s.consumer, outputKey)
-	}
-}
-
 func (p *Pipeline) prefetchInputs(changes []change.Change) {
 	for _, s := range p.stages {
-		p.prefetchEach(s, changes, p.prefetcher.addInput)
-		if s.groups != nil && len(s.view.Joins) == 0 {
-			p.prefetchEach(s, changes, p.prefetcher.addGroup)
-		}
-	}
-}
-
-func (p *Pipeline) prefetchEach(s *stage, changes []change.Change, add func(s *stage, key []byte)) {
-	for i := range changes {
-		if s.readsBaseTable(changes[i].Key) {
-			add(s, changes[i].Key)
+		for i := range changes {
+			if s.readsBaseTable(changes[i].Key) {
+				p.prefetcher.addInput(s, changes[i].Key)
+			}
 		}
 	}
 	p.prefetcher.Flush()

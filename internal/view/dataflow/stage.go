@@ -22,8 +22,6 @@ type stage struct {
 	isNeeded func(outputKey []byte) bool
 	// emit receives each output change, whose bytes stay valid until the next transaction.
 	emit func(change.Change)
-	// consumer is the stage that reads this one, or nil.
-	consumer *stage
 	// dependents is nil if every joined key maps to its `from` key.
 	dependents *dependentIndex
 	// groups is nil if every output key maps to its `from` key.
