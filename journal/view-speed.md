@@ -1,0 +1,41 @@
+# The CPU time and memory of a view builder
+
+## Problem
+At 30 k writes/s three builders took 3.3 of 32 cores. In `BenchmarkApply`, 44% of `card`'s time was in `rowtable.Get`,
+waiting for two dependent cache misses, and 37% of `best_sellers`' was in a B-tree of strings. A miss costs 300 to
+500 ns on this virtual machine.
+
+## Options
+Thousands of changes per CPU second at 1 M rows, in three rounds. In each round all 16 combinations ran at once, so
+they shared the last-level cache and the noise. Each line includes the changes above it.
+
+| | `card` | `aisle_stock` | `open_orders` | `best_sellers` |
+| --- | --- | --- | --- | --- |
+| Before | 223, 273, 225 | 167, 217, 172 | 160, 187, 169 | 82, 93, 80 |
+| Ordered entries packed into 1 KiB leaves, and a reused log buffer | 215, 279, 233 | 175, 192, 188 | 182, 206, 204 | 86, 99, 76 |
+| Prefetch of each batch's rows, and of an arena before its compaction | 277, 316, 271 | 173, 228, 213 | 184, 218, 193 | 89, 105, 80 |
+| `MADV_HUGEPAGE` on the arenas | 282, 301, 285 | 193, 231, 208 | 189, 227, 200 | 86, 102, 84 |
+
+- **Leaves, kept:** 10 to 21% on `open_orders`. The guess was a factor of two on `best_sellers`, and it gained nothing:
+  the search over the leaves' separators still misses, and the scan of a leaf replaces the rest.
+- **Prefetch, kept:** 13 to 29% on `card`. Go has no prefetch instruction, so the loads are real, in loops without a
+  branch that depends on them.
+- **Huge pages, removed** (commit 959cc1e): -5 to 12%, with a median of 3%, and 216 k with and without on `card` at
+  10 M rows. It needed an `unsafe` system call on the Go heap.
+- **Prefetch of each changed row's group, removed** (commit ac40ef5): medians of 151 k to 160 k on `open_orders`, and
+  70 k to 65 k on `best_sellers`, on a busy machine.
+- **One update of a group for each batch, not built:** a cache may stamp any index of a stream as an as-of, so the
+  output must be exact at every transaction.
+
+The comparison of 1 M with 10 M rows in docs/views.md is one run on a quiet machine, with the huge page advice still in.
+Two more runs exceeded their time limit in the restart phase. Without the advice, on a busy machine, `card` gave 234 k
+to 254 k at 1 M rows and 216 k at 10 M.
+
+## Memory
+Rows cost 87 to 125 B each in the heap. Go's default would let garbage double that, so a builder's GC percentage is 25.
+The arenas hold no pointers, and the leaves one for each kilobyte, so marking stays cheap.
+
+## What remains
+`best_sellers` is under 100 k changes/s: an order changes up to two `sku_sales` rows, and each is a delete and an insert
+in the ranking. It reads only orders, about 10 k changes/s at peak. A restart replays a log of up to the state's size
+and rebuilds every group, which is slower than a backfill from a local replica.
