@@ -14,6 +14,9 @@ import (
 // MaxDuration is the longest that a node works on one read before it refuses the remaining keys.
 const MaxDuration = 2 * time.Second
 
+// NoTokenReason is in the reason of a key that was refused for want of an escalation token.
+const NoTokenReason = "no token is left"
+
 // Reader answers batches. Front ends and the node protocol are all built on it.
 type Reader interface {
 	// ReadResident sets every Answer that needs no waiting and leaves the others pending. It does
@@ -61,7 +64,10 @@ func (b *Batch) Reset() { *b = Batch{Items: b.Items[:0], Storage: b.Storage[:0]}
 
 // AddKey adds a pending item that aliases key.
 func (b *Batch) AddKey(key []byte, floor freshness.CommitIndex) {
-	b.Items = append(b.Items, Item{Key: key, Floor: floor})
+	b.Items = slices.Grow(b.Items, 1)[:len(b.Items)+1]
+	item := &b.Items[len(b.Items)-1]
+	*item = Item{}
+	item.Key, item.Floor = key, floor
 }
 
 // RefusePending refuses every item that has no outcome yet.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
@@ -365,6 +366,9 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 		}
 		return nil
 	}
+	if slices.ContainsFunc(attempt.itemIndexes, func(i int) bool { return r.batch.Items[i].State == lookup.StateRefused }) {
+		return nil
+	}
 	attempt.peer.recordWin(attempt.isRetry)
 	// A win by a peer that was slow too is a sign of an overload, which an ejection would make worse.
 	if now.Sub(attempt.sentAt) <= r.options.HedgeDelay+attempt.peer.GetRoundTrip() {
@@ -377,7 +381,8 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 
 func (r *HedgedRead) isFinal(item *lookup.Item, now clock.Time) bool {
 	if item.State != lookup.StateAnswered {
-		return item.State == lookup.StateInvalid
+		// The tokens are one pool for the whole cluster, so no other cache is likelier to have one.
+		return item.State == lookup.StateInvalid || r.options.RequiresFresh && strings.Contains(item.Reason, lookup.NoTokenReason)
 	}
 	if r.options.RequiresFresh {
 		status, _ := item.Classify(now, 0)

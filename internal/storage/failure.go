@@ -93,10 +93,19 @@ func (fs guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) 
 		return nil, err
 	}
 	file, err := fs.FS.Create(name, category)
-	if err == nil && strings.HasSuffix(name, ".sst") {
+	switch {
+	case err != nil:
+		return nil, err
+	case strings.HasSuffix(name, ".sst"):
 		return newTableFile(file), nil
+	case strings.HasPrefix(fs.PathBase(name), "MANIFEST"):
+		// Pebble syncs the directory only after it has also created the marker that names the manifest,
+		// so a power loss could keep the marker alone.
+		if err := syncDirectory(fs.FS, fs.PathDir(name)); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
 	}
-	return file, err
+	return file, nil
 }
 
 func (fs guardedFileSystem) Remove(name string) error {
