@@ -60,3 +60,18 @@ func TestRefillBehindWindowNeedsOnlyTheStreamsPosition(t *testing.T) {
 		require.False(t, c.requireFresh(0, "order:missing", floor).Found)
 	})
 }
+
+func TestHashesRaiseNoFloorWhileStreamIsWithinBudget(t *testing.T) {
+	runWithCluster(t, "escalation: {bypass_form: hashes}\n", 1, func(t *testing.T, c *testCluster) {
+		setLag(c.replicas, 3*time.Second)
+		time.Sleep(4 * time.Second)
+		index := c.model.commitWrite("price:changed", "1")
+		time.Sleep(settleDelay)
+		c.requireFresh(0, "price:unchanged", index)
+		require.Zero(t, c.source.keyCount.Load())
+		require.Equal(t, index, c.requireFresh(0, "price:changed", index).Version)
+		for _, key := range []string{"price:changed", "price:unchanged"} {
+			require.Less(t, c.requireFresh(0, key, 0).AsOf, index)
+		}
+	})
+}

@@ -90,7 +90,9 @@ func (s *tableState) answerItem(item *lookup.Item, entry *entrytable.Entry) {
 	// An entry that was stored after the window closed has not been checked against it.
 	if s.window != nil && !entry.IsSuperseded && !s.window.isClosed.Load() {
 		validThrough = max(validThrough, s.windowProgress.Position)
-		if windowAsOf, windowMoment, _ := s.windowProgress.ComputeStamp(s.windowBase, entry.ValidFrom, item.Floor); windowMoment > moment {
+		// Without values, a floor beyond the stream costs a token for each changed key, so it is raised only if needed.
+		windowAsOf, windowMoment, _ := s.windowProgress.ComputeStamp(s.windowBase, entry.ValidFrom, item.Floor)
+		if windowMoment > moment && (!s.window.isHashesOnly.Load() || !s.isOnTarget(moment)) {
 			asOf, moment = windowAsOf, windowMoment
 		}
 	}
