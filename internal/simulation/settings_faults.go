@@ -11,6 +11,9 @@ import (
 
 // submitChange waits beyond the fault phase, so that no change can still commit after it returns.
 func (i *injection) submitChange(change settings.Change) (isAccepted bool) {
+	if !hasPatchedRuntime {
+		return false // The leader holds a mutex while it commits a change, which would stop virtual time.
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(i.ctx), i.plan.faultDuration+recoveryTimeout)
 	defer cancel()
 	_, err := settings.SubmitChange(ctx, i.network, i.placement, change)
