@@ -10,10 +10,9 @@ import (
 
 // The defaults of Options. Each is a limit, not an allocation: an idle Store uses about 1 MiB.
 const (
-	DefaultRowCacheBytes   = 256 << 20
-	DefaultBlockCacheBytes = 128 << 20
-	DefaultMemtableBytes   = 16 << 20
-	DefaultTailBytes       = 16 << 20
+	DefaultCacheBytes    = 384 << 20
+	DefaultMemtableBytes = 16 << 20
+	DefaultTailBytes     = 16 << 20
 	// DefaultLogRetentionBytes holds 60 s of 130,000 changes per second, at 170 bytes per change.
 	DefaultLogRetentionBytes = 1280 << 20
 )
@@ -25,6 +24,8 @@ type Options struct {
 	Directory string
 	Logger    *slog.Logger
 
+	// CacheBytes supplies the defaults of RowCacheBytes, two thirds of it, and of BlockCacheBytes.
+	CacheBytes int64
 	// RowCacheBytes limits the cache of rows, its index included.
 	RowCacheBytes int64
 	// BlockCacheBytes limits the cache of table blocks.
@@ -39,8 +40,9 @@ type Options struct {
 
 func (o Options) fillDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, DefaultRowCacheBytes)
-	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, DefaultBlockCacheBytes)
+	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
+	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, o.CacheBytes/3*2)
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, o.CacheBytes/3)
 	// The default retention must not fill a small disk.
 	diskBytes := int64(math.MaxInt64)
 	if usage, err := o.FileSystem.GetDiskUsage(o.FileSystem.PathDir(o.Directory)); err == nil && usage.TotalBytes > 0 {
