@@ -29,6 +29,10 @@ func (c *cluster) dialClients(ctx context.Context) (*workload.ClientStore, error
 				options.Addresses = append(options.Addresses, m.node.RESPAddress)
 			}
 		}
+		if len(regions) == 1 {
+			// Sessions move between clients with and without a local cache.
+			options.LocalCacheBytes = 1 << 20
+		}
 		regions = append(regions, options)
 	}
 	return workload.DialClients(clock.WithClock(ctx, fault.NewInjector(clientPrefix+c.regions[0], c.faults, clock.NewRuntime())), regions)
