@@ -99,6 +99,7 @@ func printConfig(cfg *config.Config) error {
 	printLine("escalation.bypass_form\t%s", cfg.Escalation.BypassForm)
 	printLine("cache.max_memory\t%s", humanize.IBytes(uint64(cfg.Cache.MaxMemory)))
 	printLine("cache.delivery_reserve\t%s", yamlfile.FormatDuration(cfg.Cache.DeliveryReserve))
+	printLine("storage.cache_memory\t%s", humanize.IBytes(uint64(cfg.Storage.CacheMemory)))
 	return table.Flush()
 }
 

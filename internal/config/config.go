@@ -21,6 +21,7 @@ type Config struct {
 	Tables     []*Table
 	Escalation Escalation
 	Cache      Cache
+	Storage    Storage
 	// Postgres is nil on the embedded source.
 	Postgres *Postgres
 	// Text is the content that Parse was given, in UTF-8.
@@ -80,6 +81,12 @@ type Cache struct {
 	MaxMemory int64
 	// DeliveryReserve is the part of a budget that Redis and HTTP replies keep for their delivery.
 	DeliveryReserve time.Duration
+}
+
+// Storage configures the store of each source member and replica. A change applies when a node restarts.
+type Storage struct {
+	// CacheMemory is in bytes, for rows and table blocks together.
+	CacheMemory int64
 }
 
 // FindTable returns the table called name, or nil. A linear search beats hashing at this size.

@@ -10,3 +10,5 @@ escalation:
 cache:
   max_memory: 1GiB
   delivery_reserve: 250ms
+storage:
+  cache_memory: 384MiB

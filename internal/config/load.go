@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	minCacheMemory     = 64 << 10
-	maxEscalationRate  = 100_000_000
-	maxDeliveryReserve = time.Minute
+	minCacheMemory        = 64 << 10
+	maxEscalationRate     = 100_000_000
+	maxDeliveryReserve    = time.Minute
+	minStorageCacheMemory = 1 << 20
 )
 
 var (
@@ -95,7 +96,7 @@ func (b *builder) readFile(fileName string, content []byte, isDefault bool) erro
 		return err
 	}
 	b.documents = append(b.documents, document)
-	fields := document.Root.GetMapping("paths", "views", "escalation", "cache", "postgres")
+	fields := document.Root.GetMapping("paths", "views", "escalation", "cache", "storage", "postgres")
 	b.postgres = fields["postgres"]
 	if paths := fields["paths"]; paths.Node != nil {
 		if !isDefault {
@@ -110,6 +111,7 @@ func (b *builder) readFile(fileName string, content []byte, isDefault bool) erro
 	}
 	b.config.Escalation.applyField(fields["escalation"])
 	b.config.Cache.applyField(fields["cache"])
+	b.config.Storage.applyField(fields["storage"])
 	return document.GetError()
 }
 
@@ -136,4 +138,11 @@ func (c *Cache) applyField(field yamlfile.Field) {
 		fields["max_memory"].Fail("%d bytes is below the minimum of 64KiB; a plain integer is bytes", c.MaxMemory)
 	}
 	c.DeliveryReserve = fields["delivery_reserve"].ParseDuration(c.DeliveryReserve, 0, maxDeliveryReserve)
+}
+
+func (s *Storage) applyField(field yamlfile.Field) {
+	memory := field.GetMapping("cache_memory")["cache_memory"]
+	if s.CacheMemory = memory.ParseSize(s.CacheMemory); memory.IsSet() && s.CacheMemory < minStorageCacheMemory {
+		memory.Fail("%d bytes is below the minimum of 1MiB; a plain integer is bytes", s.CacheMemory)
+	}
 }

@@ -83,6 +83,7 @@ func (s *shard) isCaughtUp() bool {
 func (s *shard) run(ctx context.Context) error {
 	env, options := s.replica.env, s.replica.storeSizes
 	options.FileSystem, options.Logger = env.FileSystem, env.Logger
+	options.CacheBytes = env.Config.Load().Storage.CacheMemory
 	options.Directory = env.FileSystem.PathJoin(env.DataDirectory, formatDirectoryName(s.slots))
 	for {
 		err := s.serveStore(ctx, options)

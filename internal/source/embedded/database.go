@@ -38,7 +38,9 @@ type Database struct {
 // Open opens the member in env.DataDirectory and registers wire.ServiceConsensus.
 func Open(env *environment.Environment) (*Database, error) {
 	directory := env.FileSystem.PathJoin(env.DataDirectory, "rows")
-	store, err := storage.Open(storage.Options{FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes})
+	store, err := storage.Open(storage.Options{
+		FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes, CacheBytes: env.Config.Load().Storage.CacheMemory,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open directory=%s: %w", directory, err)
 	}

@@ -67,7 +67,9 @@ func Open(env *environment.Environment, cfg *config.Postgres, url string) (*Conn
 	}
 	c := &Connector{env: env, cfg: cfg, hosts: hosts, streaming: watch.NewValue[*session](nil)}
 	directory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-rows")
-	if c.Store, err = storage.Open(storage.Options{FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes}); err != nil {
+	if c.Store, err = storage.Open(storage.Options{
+		FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes, CacheBytes: env.Config.Load().Storage.CacheMemory,
+	}); err != nil {
 		return nil, err
 	}
 	if err := c.loadCheckpoint(); err != nil {
