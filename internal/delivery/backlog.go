@@ -3,61 +3,47 @@ package delivery
 import "time"
 
 const (
-	// maxInputWait is how long input may wait for the turns of other connections.
+	// maxInputWait is how long input may have to wait for the turns of other connections.
 	maxInputWait = 50 * time.Millisecond
-	// backlogTolerance is how long all input must have waited longer before shedding begins, so that a
-	// burst or a pause is only delayed. After shedding, the tolerance is suspended for as long.
+	// backlogTolerance is how long a backlog must exceed maxInputWait before it is shed, so that a burst
+	// or a pause is only delayed. Shedding then stays immediate until it has not been needed for as long.
 	backlogTolerance = time.Second
-	// shedReadsPerTurn gives a connection that sheds about the processor time of any other.
-	shedReadsPerTurn = 8
+	// maxShedReads bounds one turn, so that some input is answered at any load.
+	maxShedReads = 16
 )
 
 // backlog detects that a connection's input arrives faster than its share of the processors can
-// answer. It samples the time for which the last byte in the socket waits. Time spent on the
-// connection's own commands does not count, and a client that waits for its replies empties the socket
-// each time, so neither a bulk reader nor any number of unpipelined clients is shed.
+// answer. A connection answers one full buffer in each turn, so the last byte in its socket waits for
+// as many turns as there are buffers. Time spent on the connection's own commands does not count, and
+// a client that waits for its replies empties the socket, so neither a bulk reader nor any number of
+// unpipelined clients is shed.
 type backlog struct {
-	// sampleBytes are unread and ahead of the sampled byte, which has waited for sampleWait.
-	sampleBytes int
-	sampleWait  time.Duration
-	// lateSince is zero unless every sample since then has exceeded maxInputWait.
-	lateSince  time.Time
-	shedAt     time.Time
-	isShedding bool
-	readCount  int
+	// turnWaits are the last two waits between turns.
+	turnWaits [2]time.Duration
+	// lateSince is zero unless the backlog has been too long ever since.
+	lateSince, shedAt time.Time
+	// shedCount, unless it is zero, says that the next read is shed, and how many of this turn are.
+	shedCount int
 }
 
-// recordFullRead notes a read that may have left input in the socket, and reports whether the
-// connection's turn has ended.
-func (b *backlog) recordFullRead(byteCount int, countUnreadBytes func() int) bool {
-	if b.isShedding {
-		b.readCount++
-		return b.readCount%shedReadsPerTurn == 0
+// recordFullRead notes that unreadBuffers remain, and reports whether the connection's turn has ended.
+func (b *backlog) recordFullRead(unreadBuffers int, now time.Time) bool {
+	switch {
+	case time.Duration(unreadBuffers)*min(b.turnWaits[0], b.turnWaits[1]) <= maxInputWait:
+		b.lateSince = time.Time{}
+	case b.lateSince.IsZero() && now.Sub(b.shedAt) >= backlogTolerance:
+		b.lateSince = now
+	case b.shedCount < maxShedReads && (now.Sub(b.shedAt) < backlogTolerance || now.Sub(b.lateSince) >= backlogTolerance):
+		b.shedAt = now
+		b.shedCount++
+		return false
 	}
-	if b.sampleBytes -= byteCount; b.sampleBytes <= 0 {
-		if b.sampleWait <= maxInputWait {
-			b.lateSince = time.Time{}
-		}
-		b.sampleBytes, b.sampleWait = countUnreadBytes(), 0
-	}
+	b.shedCount = 0
 	return true
 }
 
-// recordWait notes that other connections ran from startedAt until now.
-func (b *backlog) recordWait(startedAt, now time.Time) {
-	if b.sampleWait += now.Sub(startedAt); b.sampleWait <= maxInputWait || b.isShedding {
-		return
-	}
-	if b.lateSince.IsZero() {
-		b.lateSince = now
-	}
-	b.isShedding = now.Sub(b.lateSince) >= backlogTolerance || now.Sub(b.shedAt) < backlogTolerance
+func (b *backlog) recordWait(wait time.Duration) {
+	b.turnWaits = [2]time.Duration{b.turnWaits[1], wait}
 }
 
-// recordEmptySocket ends the backlog.
-func (b *backlog) recordEmptySocket() {
-	if b.isShedding {
-		b.shedAt = time.Now()
-	}
-	b.sampleBytes, b.sampleWait, b.lateSince, b.isShedding = 0, 0, time.Time{}, false
-}
+func (b *backlog) recordEmptySocket() { b.lateSince, b.shedCount = time.Time{}, 0 }

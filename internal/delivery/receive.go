@@ -1,5 +1,8 @@
 package delivery
 
+// ReadBufferBytes is the usual size of a Receiver's buffer, and so the input of one turn.
+const ReadBufferBytes = 32 << 10
+
 // Receiver consumes the input of a Conn.
 type Receiver interface {
 	// AcquireBuffer returns non-empty memory for the next read.

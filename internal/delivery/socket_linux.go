@@ -18,8 +18,10 @@ const (
 	// maxUnsentBytes limits what waits in the kernel behind a slow reader, where it would age. The
 	// rest of a pipeline is labeled only when the socket has room for it.
 	maxUnsentBytes = 128 << 10
-	// endCheckDelay bounds the time until receive notices an end of stream that arrived with data.
-	endCheckDelay = 250 * time.Millisecond
+	// These bound the time until receive notices an end of stream that arrived with data. The delay
+	// doubles while a connection lives, because with thousands of them the checks rival the requests.
+	minEndCheckDelay = 250 * time.Millisecond
+	maxEndCheckDelay = 8 * time.Second
 )
 
 // socket makes the system calls that package net does not offer.
@@ -85,11 +87,11 @@ func (s *socket) tryWrite(data []byte) (int, error) {
 // shared its edge with data raises none; a read deadline finds that one.
 func (s *socket) receive(receiver Receiver) error {
 	var result error
-	hasDeadline := false
+	hasDeadline, endCheckDelay := false, minEndCheckDelay
 	readAvailable := func(fd uintptr) (isDone bool) {
 		buffer := receiver.AcquireBuffer()
 		byteCount, errno := transferBytes(unix.SYS_RECVFROM, fd, buffer, 0)
-		if result = receiver.ConsumeInput(byteCount, s.backlog.isShedding); byteCount < len(buffer) {
+		if result = receiver.ConsumeInput(byteCount, s.backlog.shedCount > 0); byteCount < len(buffer) {
 			s.backlog.recordEmptySocket()
 		}
 		switch {
@@ -99,7 +101,7 @@ func (s *socket) receive(receiver Receiver) error {
 		case byteCount == 0:
 			result = io.EOF
 		case byteCount == len(buffer):
-			s.endTurn(fd, byteCount)
+			s.finishFullRead(fd)
 			return true // The next RawConn.Read reads at once.
 		case !hasDeadline:
 			hasDeadline = true
@@ -109,7 +111,7 @@ func (s *socket) receive(receiver Receiver) error {
 	}
 	for result == nil {
 		if err := s.raw.Read(readAvailable); errors.Is(err, os.ErrDeadlineExceeded) {
-			hasDeadline = false
+			hasDeadline, endCheckDelay = false, min(2*endCheckDelay, maxEndCheckDelay)
 			_ = s.tcp.SetReadDeadline(time.Time{})
 		} else if err != nil {
 			return err
@@ -118,16 +120,12 @@ func (s *socket) receive(receiver Receiver) error {
 	return result
 }
 
-// endTurn lets other goroutines run, the change stream among them, before more input is read.
-func (s *socket) endTurn(fd uintptr, byteCount int) {
-	countUnreadBytes := func() int {
-		unreadBytes, _ := unix.IoctlGetUint32(int(fd), unix.SIOCINQ)
-		return int(unreadBytes)
-	}
-	if s.backlog.recordFullRead(byteCount, countUnreadBytes) {
-		startedAt := time.Now()
+// finishFullRead lets other goroutines run, the change stream among them, before more input is answered.
+func (s *socket) finishFullRead(fd uintptr) {
+	unreadBytes, _ := unix.IoctlGetUint32(int(fd), unix.SIOCINQ)
+	if now := time.Now(); s.backlog.recordFullRead(int(unreadBytes/ReadBufferBytes), now) {
 		runtime.Gosched()
-		s.backlog.recordWait(startedAt, time.Now())
+		s.backlog.recordWait(time.Since(now))
 	}
 }
 

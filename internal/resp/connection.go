@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	inputBufferBytes = 32 << 10
+	inputBufferBytes = delivery.ReadBufferBytes
 	// maxLargeInputBytes bounds the memory of all incomplete large commands of a Server.
 	maxLargeInputBytes = 1 << 30
 	// maxPooledElements bounds the length of a slice that a pool keeps for reuse.

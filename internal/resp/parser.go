@@ -17,6 +17,12 @@ const (
 	maxLengthDigits  = 10
 )
 
+const (
+	// crlf is in little-endian order.
+	crlf                = '\r' | '\n'<<8
+	keySizedHeaderBytes = len("$24\r\n")
+)
+
 // The results of parseLength that are not an offset.
 const (
 	lengthIncomplete = 0
@@ -44,17 +50,14 @@ func (p *parser) parseCommand(input []byte, arguments [][]byte) ([][]byte, int, 
 			return arguments, 0, describeLengthError(offset, "argument count", remainingCount, maxArgumentCount)
 		}
 	}
-	if !isResumed {
-		for ; remainingCount > 0; remainingCount-- {
-			start, end := findShortArgument(input[offset:])
-			if end == 0 {
+	for ; remainingCount > 0 && offset < len(input); remainingCount-- {
+		if !isResumed && len(input)-offset >= 8 && input[offset+3] == '\r' {
+			keyCount := len(arguments)
+			arguments, offset = appendKeySized(input, offset, remainingCount, arguments)
+			if remainingCount -= len(arguments) - keyCount; remainingCount == 0 || offset == len(input) {
 				break
 			}
-			arguments = append(arguments, input[offset+start:offset+end:offset+end])
-			offset += end + 2
 		}
-	}
-	for ; remainingCount > 0 && offset < len(input); remainingCount-- {
 		if input[offset] != '$' {
 			return arguments, 0, fmt.Errorf("expected '$', got %q", input[offset])
 		}
@@ -88,44 +91,45 @@ func (p *parser) parseCommand(input []byte, arguments [][]byte) ([][]byte, int, 
 	return arguments, offset, nil
 }
 
-// findShortArgument returns the bounds of a complete argument of under 100 bytes at the start of input.
-// end is zero for any other input.
-func findShortArgument(input []byte) (start, end int) {
-	if len(input) < 6 {
-		return 0, 0
+// findKeySizedEnd returns the offset of the CRLF that ends the argument whose first bytes are word, if
+// its length has two digits, as that of most keys does. For any other argument it returns a huge offset.
+func findKeySizedEnd(word uint64) int {
+	digits := int(word>>8)&0xffff ^ 0x3030
+	// Adding 0x76 sets the top bit of a byte above 9.
+	if word&0xffff0000ff != '$'|crlf<<24 || (digits|(digits+0x7676))&0x8080 != 0 {
+		return maxCommandBytes * 2
 	}
-	if first, second := int(input[1]-'0'), int(input[2]-'0'); input[0] != '$' || first > 9 {
-		return 0, 0
-	} else if start, end = 4, 4+first; second <= 9 {
-		start, end = 5, 5+10*first+second
-	}
-	if end+2 > len(input) || !hasCRLF(input, start-2) || !hasCRLF(input, end) {
-		return 0, 0
-	}
-	return start, end
+	return keySizedHeaderBytes + digits&0xff*10 + digits>>8
 }
 
-func hasCRLF(input []byte, offset int) bool {
-	return binary.LittleEndian.Uint16(input[offset:]) == '\r'|'\n'<<8
+// appendKeySized appends up to maxCount complete arguments from offset on whose length has two digits,
+// and returns the offset after them.
+func appendKeySized(input []byte, offset, maxCount int, arguments [][]byte) ([][]byte, int) {
+	for ; maxCount > 0 && offset+8 <= len(input); maxCount-- {
+		end := offset + findKeySizedEnd(binary.LittleEndian.Uint64(input[offset:offset+8]))
+		if end+2 > len(input) || binary.LittleEndian.Uint16(input[end:end+2]) != crlf {
+			break
+		}
+		arguments, offset = append(arguments, input[offset+keySizedHeaderBytes:end:end]), end+2
+	}
+	return arguments, offset
 }
 
 // parseGets appends the keys of the GET commands at the start of input, up to maxBatchedKeys, and
 // returns the length of those commands. It leaves an unusual or incomplete one to parseCommand.
-func (p *parser) parseGets(input []byte, keys [][]byte) ([][]byte, int) {
-	const header, lowerCase = "*2\r\n$3\r\n", 0x202020
-	rest := input
-	for p.resumeOffset == 0 && len(keys) < maxBatchedKeys && len(rest) > len(header+"get\r\n") && string(rest[:len(header)]) == header {
-		if binary.LittleEndian.Uint32(rest[len(header):])|lowerCase != 'g'|'e'<<8|'t'<<16|'\r'<<24 || rest[len(header+"get\r")] != '\n' {
+func (p *parser) parseGets(input []byte, keys [][]byte) (_ [][]byte, length int) {
+	const header, keyOffset, lowerCase = "*2\r\n$3\r\n", len("*2\r\n$3\r\nget\r\n"), 0x202020
+	for p.resumeOffset == 0 && len(keys) < maxBatchedKeys && length+keyOffset+8 <= len(input) {
+		command := (*[keyOffset + 8]byte)(input[length:])
+		name := binary.LittleEndian.Uint64(command[len(header):]) & (1<<40 - 1)
+		end := length + keyOffset + findKeySizedEnd(binary.LittleEndian.Uint64(command[keyOffset:]))
+		if string(command[:len(header)]) != header || name|lowerCase != 'g'|'e'<<8|'t'<<16|crlf<<24 ||
+			end+2 > len(input) || binary.LittleEndian.Uint16(input[end:end+2]) != crlf {
 			break
 		}
-		argument := rest[len(header+"get\r\n"):]
-		start, end := findShortArgument(argument)
-		if end == 0 {
-			break
-		}
-		keys, rest = append(keys, argument[start:end:end]), argument[end+2:]
+		keys, length = append(keys, input[length+keyOffset+keySizedHeaderBytes:end:end]), end+2
 	}
-	return keys, len(input) - len(rest)
+	return keys, length
 }
 
 // parseLength reads decimal digits and CRLF at offset, and returns the offset that follows them.

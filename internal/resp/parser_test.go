@@ -73,6 +73,7 @@ func TestMalformedInputNamesItsCause(t *testing.T) {
 
 func FuzzParseFragmented(f *testing.F) {
 	f.Add(encodeCommand("GET", "price:a")+encodeCommand("SET", "", "\r\n")+"*0\r\n", uint8(0))
+	f.Add(encodeCommand("MGET", "price:sku881", "price:sku8", "a", "price:sku8")+"*1\r\n$10\r\n0123456789x\r\n", uint8(0))
 	f.Add("SET a \"b\\x00\" 'c'\r\nPING\n*2\r\n$1\r\na\r\n$-1\r\n", uint8(2))
 	f.Fuzz(func(t *testing.T, input string, fragmentLength uint8) {
 		expected, expectedErr := parseFragments(input, len(input))
@@ -84,8 +85,9 @@ func FuzzParseFragmented(f *testing.F) {
 
 // FuzzParseGets compares parseGets with parseCommand.
 func FuzzParseGets(f *testing.F) {
-	f.Add(encodeCommand("GET", "price:a") + encodeCommand("get", "") + encodeCommand("gEt", strings.Repeat("k", 99)) + encodeCommand("GET", strings.Repeat("k", 100)))
-	f.Add(encodeCommand("GET", "price:a") + encodeCommand("DEL", "price:a") + "*2\r\n$3\r\nGET\r\n$1\r\nab\r\n")
+	f.Add(encodeCommand("GET", "price:sku881") + encodeCommand("get", "price:sku8") + encodeCommand("gEt", strings.Repeat("k", 99)) + encodeCommand("GET", strings.Repeat("k", 100)))
+	f.Add(encodeCommand("GET", "price:sku881") + encodeCommand("DEL", "price:sku881"))
+	f.Add("*2\r\n$3\r\nGET\r\n$1:\r\n01234567890123456789\r\n")
 	f.Fuzz(func(t *testing.T, input string) {
 		keys, length := new(parser).parseGets([]byte(input), nil)
 		// Single bytes take the general path through each command first.

@@ -124,7 +124,7 @@ func TestRandomPipelineMatchesSerialExecution(t *testing.T) {
 				GetReadDelay:   func(string) time.Duration { return drawDelay() },
 				GetCommitDelay: func(*commit.Request) time.Duration { return drawDelay() },
 			})
-			drawKey := func() string { return fmt.Sprint([]string{"price:", "rec:"}[random.IntN(2)], random.IntN(4)) }
+			drawKey := func() string { return fmt.Sprint([]string{"price:sku88", "rec:"}[random.IntN(2)], random.IntN(4)) }
 			model := map[string]string{}
 			getValue := func(key string) string { return map[bool]string{true: model[key], false: "nil"}[model[key] != ""] }
 			var input string

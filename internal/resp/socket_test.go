@@ -2,7 +2,6 @@ package resp
 
 import (
 	"io"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -63,7 +62,7 @@ func TestHalfClosedClientGetsAllReplies(t *testing.T) {
 	f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(10 * time.Millisecond)})
 	c := f.dialClient()
 	c.sendCommands("SET price:a 1", "GET price:a")
-	require.NoError(t, c.socket.(*net.TCPConn).CloseWrite())
+	require.NoError(t, c.socket.(interface{ CloseWrite() error }).CloseWrite())
 	require.Equal(t, []string{"OK", "1"}, c.readReplies(2))
 	c.requireClosed()
 }
