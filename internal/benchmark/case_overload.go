@@ -27,15 +27,14 @@ const (
 	maxWriteRequests = 64
 	// overloadWarmup covers the time for which a cache tolerates a backlog before it refuses.
 	overloadWarmup = 2500 * time.Millisecond
-	// capacityDepth is the number of requests in flight on each connection while the capacity is measured.
-	capacityDepth = 16
 )
 
 type overloadCase struct {
 	datasetFlags
-	Connections int       `default:"64" help:"Connections. Each sends on schedule, without waiting for replies."`
-	Modes       []string  `default:"mget,fmget,http" enum:"mget,fmget,http" help:"Kinds of read, of 32 keys each."`
-	Factors     []float64 `default:"0.5,2" help:"Offered loads, as multiples of the closed-loop capacity with deep pipelines."`
+	Connections int      `default:"64" help:"Connections. Each sends on schedule, without waiting for replies."`
+	Modes       []string `default:"mget,fmget,http" enum:"mget,fmget,http" help:"Kinds of read, of 32 keys each."`
+	Depths      []int    `default:"1,16" help:"Requests in flight on each connection in the closed loop that defines the capacity."`
+	Factor      float64  `default:"2" help:"Offered load, as a multiple of the capacity."`
 }
 
 // Run implements Case.
@@ -51,14 +50,17 @@ func (c *overloadCase) Run(ctx context.Context, h *Harness) error {
 	if err := loadServers(ctx, servers, d); err != nil {
 		return err
 	}
-	h.printHeader("Latency counts from the scheduled time; median (range)", "read", "offered load", "capacity, thousand requests/s",
+	h.printHeader(fmt.Sprintf("%v times the capacity; latency counts from the scheduled time; median (range)", c.Factor), "read", "depth", "capacity, thousand requests/s",
 		"fresh replies, % of capacity", "refused, % of capacity", "p99 of fresh replies, ms", "p99 of refusals, ms", "highest stream age, ms")
 	keyTrace := newTrace("zipf", c.Keys)
 	for _, name := range c.Modes {
 		selected := map[string]mode{"mget": modeMGet, "fmget": modeFMGet, "http": modeHTTPBatch}[name]
 		load := readLoad{mode: selected, batchKeys: 32, connectionCount: c.Connections, trace: keyTrace, writeRate: c.WriteRate}
-		for _, factor := range c.Factors {
-			if err := h.reportOfferedLoad(ctx, servers[0], load, factor); err != nil {
+		for _, depth := range c.Depths {
+			if depth > 1 && selected.isHTTP {
+				continue
+			}
+			if err := h.reportOfferedLoad(ctx, servers[0], load, depth, c.Factor); err != nil {
 				return err
 			}
 		}
@@ -67,10 +69,11 @@ func (c *overloadCase) Run(ctx context.Context, h *Harness) error {
 }
 
 // reportOfferedLoad measures the capacity again before each run, because the machine's speed varies.
-func (h *Harness) reportOfferedLoad(ctx context.Context, cache *server, load readLoad, factor float64) error {
+func (h *Harness) reportOfferedLoad(ctx context.Context, cache *server, load readLoad, depth int, factor float64) error {
 	var capacities, fresh, refused, freshLatencies, refusedLatencies, ages series
 	for range h.Runs {
 		closedLoop := newPipelinedRun(load, 0)
+		closedLoop.depth = depth
 		if err := closedLoop.measure(ctx, cache, h.Warmup, h.Duration); err != nil {
 			return err
 		}
@@ -84,14 +87,15 @@ func (h *Harness) reportOfferedLoad(ctx context.Context, cache *server, load rea
 		freshLatencies = append(freshLatencies, float64(run.fresh.ValueAtPercentile(99)))
 		refusedLatencies = append(refusedLatencies, float64(run.refused.ValueAtPercentile(99)))
 	}
-	h.printRow(load.describe(), fmt.Sprint(factor, "x"), capacities.format(1000, 0), fresh.format(1, 0), refused.format(1, 0),
+	h.printRow(load.describe(), fmt.Sprint(depth), capacities.format(1000, 0), fresh.format(1, 0), refused.format(1, 0),
 		freshLatencies.format(1000, 1), refusedLatencies.format(1000, 1), ages.format(1, 0))
 	return nil
 }
 
-// pipelinedRun sends requests at a rate or, if that is zero, keeps capacityDepth in flight on each connection.
+// pipelinedRun sends requests at a rate or, if that is zero, keeps depth of them in flight on each connection.
 type pipelinedRun struct {
 	load               readLoad
+	depth              int
 	requestsPerSecond  float64
 	isMeasuring        atomic.Bool
 	maxAgeMilliseconds float64
@@ -137,7 +141,7 @@ func (r *pipelinedRun) measure(ctx context.Context, cache *server, warmup, durat
 func (r *pipelinedRun) runClosedLoop(c *connection, isStopped *atomic.Bool) error {
 	var output []byte
 	return r.verifyReplies(c, func(yield func(scheduledRequest) bool) {
-		var requests [capacityDepth]scheduledRequest
+		requests := make([]scheduledRequest, r.depth)
 		for !isStopped.Load() {
 			output = output[:0]
 			for i := range requests {

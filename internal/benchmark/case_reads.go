@@ -66,7 +66,7 @@ func (c *readsCase) Run(ctx context.Context, h *Harness) error {
 		for _, name := range c.Modes {
 			row := rows[name]
 			load := readLoad{mode: row.mode, batchKeys: row.batchKeys, connectionCount: c.Connections, trace: keyTrace, writeRate: c.WriteRate}
-			if err := h.compareReads(ctx, servers, load.describe(), load, row.target); err != nil {
+			if err := h.compareReads(ctx, servers, load, row.target); err != nil {
 				return err
 			}
 		}
@@ -138,7 +138,7 @@ func (h *Harness) printComparisonHeader(conditions string, servers []*server) {
 }
 
 // compareReads prints one row. memcached gets a multi-get, and the other peers MGET in place of FMGET.
-func (h *Harness) compareReads(ctx context.Context, servers []*server, name string, load readLoad, target float64) error {
+func (h *Harness) compareReads(ctx context.Context, servers []*server, load readLoad, target float64) error {
 	results, err := h.runAlternately(len(servers), func(i int) (float64, error) {
 		result, err := h.measureReads(ctx, servers[i], load)
 		return result.perCPUSecond, err
@@ -146,7 +146,7 @@ func (h *Harness) compareReads(ctx context.Context, servers []*server, name stri
 	if err != nil {
 		return err
 	}
-	cells := []string{name}
+	cells := []string{load.describe()}
 	for _, result := range results {
 		cells = append(cells, result.format(1000, max(0, 2-int(math.Log10(result.computeMedian()/1000+1)))))
 	}

@@ -60,8 +60,8 @@ func (c *shapesCase) Run(ctx context.Context, h *Harness) error {
 			}
 			keyTrace = newTrace("zipf", loaded.keyCount)
 		}
-		load := readLoad{mode: row.mode, batchKeys: row.batchKeys, connectionCount: row.connectionCount, trace: keyTrace, writeRate: shapeWriteBytes / row.valueBytes}
-		if err := h.compareReads(ctx, servers, row.name, load, 0); err != nil {
+		load := readLoad{name: row.name, mode: row.mode, batchKeys: row.batchKeys, connectionCount: row.connectionCount, trace: keyTrace, writeRate: shapeWriteBytes / row.valueBytes}
+		if err := h.compareReads(ctx, servers, load, 0); err != nil {
 			return err
 		}
 	}

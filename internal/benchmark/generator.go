@@ -26,12 +26,14 @@ type readLoad struct {
 	mode                       mode
 	batchKeys, connectionCount int
 	trace                      trace
+	// name, if it is set, replaces the description.
+	name string
 	// writeRate is the number of keys that are rewritten each second meanwhile.
 	writeRate int
 }
 
 func (l readLoad) describe() string {
-	return fmt.Sprintf("%s %d, %s", l.mode.name, l.batchKeys, l.trace.name)
+	return cmp.Or(l.name, fmt.Sprintf("%s %d, %s", l.mode.name, l.batchKeys, l.trace.name))
 }
 
 // throughput is the outcome of one run. The units are those that the run counts, such as keys.
