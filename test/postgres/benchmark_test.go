@@ -60,8 +60,8 @@ func BenchmarkSources(b *testing.B) {
 	executable, catalog := buildBinary(b), workload.NewCatalog(200_000, 20)
 	sources := []*source{startPostgresSource(b, executable, catalog), startEmbeddedSource(b, executable, catalog)}
 	for range *roundCount {
-		for _, s := range sources {
-			b.Run(s.name, s.measure)
+		for i, s := range sources {
+			b.Run(s.name, func(b *testing.B) { s.measure(b, sources[1-i]) })
 		}
 	}
 }
@@ -82,7 +82,7 @@ func (s *source) connect(b *testing.B, cluster *localcluster.Cluster, options wo
 }
 
 func startPostgresSource(b *testing.B, executable string, catalog workload.Catalog) *source {
-	settings := []string{"fsync = on", "shared_buffers = 1GB", "max_wal_size = 8GB", "max_connections = 200"}
+	settings := []string{"fsync = on", "shared_buffers = 1GB", "max_wal_size = 8GB", "max_connections = 300"}
 	var servers []*pgtest.Server
 	if *hasStandbys {
 		servers = pgtest.StartReplicatedServers(b, settings...)
@@ -116,7 +116,7 @@ func startPostgresSource(b *testing.B, executable string, catalog workload.Catal
 		WHERE id = ANY (ARRAY(SELECT format('{s%%s}%%ssku%%s', :store::integer, chr(58), i) FROM generate_series(:item::integer, :item::integer + %d) AS i));`,
 		catalog.StoreCount-1, catalog.ItemCount-*rowsPerTransaction, database.Name, *rowsPerTransaction-1)
 	s.changeRows = func(duration time.Duration) float64 {
-		command := exec.Command("pgbench", "--no-vacuum", "--protocol=prepared", "--client=64", "--jobs=4", "--file=-",
+		command := exec.Command("pgbench", "--no-vacuum", "--protocol=prepared", "--client=160", "--jobs=4", "--file=-",
 			fmt.Sprintf("--rate=%d", *rowRate / *rowsPerTransaction), fmt.Sprintf("--time=%.0f", duration.Seconds()), url+"&options=-cplan_cache_mode%3Dforce_generic_plan")
 		command.Stdin = strings.NewReader(script)
 		output, err := command.CombinedOutput()
@@ -189,7 +189,8 @@ func (s *source) measureProbe(b *testing.B, hasFloor bool) time.Duration {
 	return time.Since(acknowledgedAt)
 }
 
-func (s *source) measure(b *testing.B) {
+// measure keeps the writers of other running too, so that both sources' reads share the machine with the same load.
+func (s *source) measure(b *testing.B, other *source) {
 	var achievedRate float64
 	var reads workload.Series
 	var mutex sync.Mutex
@@ -198,6 +199,7 @@ func (s *source) measure(b *testing.B) {
 		var writer sync.WaitGroup
 		defer writer.Wait()
 		writer.Go(func() { achievedRate = s.changeRows(warmUp + *duration) })
+		writer.Go(func() { other.changeRows(warmUp + *duration) })
 		time.Sleep(warmUp)
 		window := s.driver.OpenWindow()
 		runAtInterval(*duration, probeInterval, func(i int) {
