@@ -16,6 +16,7 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/watch"
 )
 
 const (
@@ -116,21 +117,34 @@ func (h *Harness) startEtcd(ctx context.Context, cores coreSet) (addresses []str
 
 var etcdRatePattern = regexp.MustCompile(`Requests/sec:\s*([0-9.]+)`)
 
-// measureEtcd writes to the leader, which is etcd's fastest mode. The first, short run awaits the election.
+// waitForEtcdLeader returns the one of addresses whose member leads.
+func waitForEtcdLeader(ctx context.Context, addresses []string) (string, error) {
+	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline) && watch.Sleep(ctx, 100*time.Millisecond); {
+		for _, address := range addresses {
+			member := server{httpAddress: address}
+			if page, err := member.fetchDocument(ctx, "/metrics"); err == nil && strings.Contains(string(page), "\netcd_server_is_leader 1") {
+				return address, nil
+			}
+		}
+	}
+	return "", fmt.Errorf("etcd at addresses=%v has no leader after %v", addresses, startTimeout)
+}
+
+// measureEtcd writes to the leader, which saves etcd a hop.
 func (c *writesCase) measureEtcd(ctx context.Context, h *Harness, plan corePlan) (float64, error) {
 	addresses, err := h.startEtcd(ctx, plan.server)
 	if err != nil {
 		return 0, err
 	}
-	var output []byte
-	for _, arguments := range [][]string{{"--total", "1"}, {
-		"--total", strconv.Itoa(c.Writes), "--target-leader", "--conns", strconv.Itoa(etcdConnectionCount), "--clients", strconv.Itoa(c.Writers),
-		"--key-size", "12", "--key-space-size", strconv.Itoa(c.Keys), "--val-size", strconv.Itoa(c.ValueBytes),
-	}} {
-		command := exec.CommandContext(ctx, c.EtcdBenchmark, append([]string{"put", "--endpoints", strings.Join(addresses, ",")}, arguments...)...)
-		if output, err = command.Output(); err != nil {
-			return 0, fmt.Errorf("run %s: %w: %s", c.EtcdBenchmark, err, output)
-		}
+	leader, err := waitForEtcdLeader(ctx, addresses)
+	if err != nil {
+		return 0, err
+	}
+	output, err := exec.CommandContext(ctx, c.EtcdBenchmark, "put", "--endpoints", leader, "--total", strconv.Itoa(c.Writes),
+		"--conns", strconv.Itoa(etcdConnectionCount), "--clients", strconv.Itoa(c.Writers),
+		"--key-size", "12", "--key-space-size", strconv.Itoa(c.Keys), "--val-size", strconv.Itoa(c.ValueBytes)).CombinedOutput()
+	if err != nil {
+		return 0, fmt.Errorf("run %s: %w: %s", c.EtcdBenchmark, err, output)
 	}
 	match := etcdRatePattern.FindSubmatch(output)
 	if match == nil || strings.Contains(string(output), "Error distribution") {
