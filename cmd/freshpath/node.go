@@ -123,7 +123,7 @@ func (c *nodeCommand) Run(ctx context.Context) (err error) {
 		}()
 	}
 	options.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	go node.TuneGarbageCollector(ctx, self.Role)
+	go node.TuneGarbageCollector(ctx, self.Role, cmp.Or(options.Config, config.Default()).Cache.MaxMemory)
 	// Once the file has been replaced, the path that the kernel reports can be that of the old one.
 	executable, err := exec.LookPath(os.Args[0])
 	options.AllowsRestart = err == nil

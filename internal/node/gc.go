@@ -24,7 +24,7 @@ const (
 //
 // Go's default lets garbage grow as large as the live heap. That collects a small heap many times a
 // second under load, and doubles the memory of a cache or a view builder, whose heap is large but cheap to mark.
-func TuneGarbageCollector(ctx context.Context, role topology.Role) {
+func TuneGarbageCollector(ctx context.Context, role topology.Role, cacheMemoryBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -32,7 +32,7 @@ func TuneGarbageCollector(ctx context.Context, role topology.Role) {
 	var allocatedBytes uint64
 	for appliedPercent := 0; watch.Sleep(ctx, gcTuningInterval); allocatedBytes = samples[1].Value.Uint64() {
 		metrics.Read(samples)
-		if percent := computeGCPercent(role, samples[0].Value.Uint64(), samples[1].Value.Uint64()-allocatedBytes); percent != appliedPercent {
+		if percent := computeGCPercent(role, uint64(cacheMemoryBytes), samples[0].Value.Uint64(), samples[1].Value.Uint64()-allocatedBytes); percent != appliedPercent {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
 		}
@@ -40,12 +40,13 @@ func TuneGarbageCollector(ctx context.Context, role topology.Role) {
 }
 
 // computeGCPercent takes in recentBytes what was allocated during the last gcTuningInterval.
-func computeGCPercent(role topology.Role, liveBytes, recentBytes uint64) int {
+func computeGCPercent(role topology.Role, cacheMemoryBytes, liveBytes, recentBytes uint64) int {
 	minPercent, garbageBytes := 100, uint64(minGarbageBytes)
 	switch role {
 	case topology.RoleCache:
 		// A cache that only serves hits allocates little, and returns the memory that its fills needed.
-		minPercent, garbageBytes = 10, min(minGarbageBytes, max(minCacheGarbageBytes, 2*recentBytes))
+		// A small one gets little garbage, so that its resident memory stays near max_memory.
+		minPercent, garbageBytes = 10, min(minGarbageBytes, minCacheGarbageBytes+min(2*recentBytes, cacheMemoryBytes/8))
 	case topology.RoleView:
 		minPercent = 25
 	}
