@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
@@ -102,5 +103,21 @@ func TestOverloadIsRefusedAtOnceAndEnds(t *testing.T) {
 
 		freshCount, _ = offerLoad(time.Millisecond, time.Second)
 		require.Equal(t, int64(1000), freshCount)
+	})
+}
+
+func TestFixedSetOfCallersWaitsAndIsNotRefused(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.update(func() { cluster.readCost = 400 * time.Microsecond })
+		var callers sync.WaitGroup
+		for range 1200 {
+			callers.Go(func() {
+				for range 8 {
+					_, err := client.NewSession().Get(t.Context(), "stock:1")
+					assert.NoError(t, err)
+				}
+			})
+		}
+		callers.Wait()
 	})
 }

@@ -27,6 +27,16 @@ type Reader interface {
 	ReadPending(ctx context.Context, batch *Batch)
 }
 
+// Filler is a Reader that can fetch the plain misses of many reads as one batch, which costs far less
+// than a ReadPending for each.
+type Filler interface {
+	Reader
+	// FillMissing follows ReadResident. It answers the pending keys that one quick fetch settles, and
+	// leaves the others for ReadPending. It may call onProgress when it has answered some.
+	// Neither it nor ReadPending may use the key of an item that is not pending.
+	FillMissing(ctx context.Context, batch *Batch, onProgress func())
+}
+
 // Read answers or refuses every key of batch.
 func Read(ctx context.Context, reader Reader, batch *Batch) {
 	if !reader.ReadResident(batch) {

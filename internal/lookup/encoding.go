@@ -56,6 +56,10 @@ func readRequestHeader(decoder *codec.Decoder) (header requestHeader, keyCount i
 	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))
 }
 
+func (b *Batch) getHeader() requestHeader {
+	return requestHeader{budget: b.Budget, reserve: b.Reserve, requiresFresh: b.RequiresFresh, isForwarded: b.IsForwarded, definition: b.Definition}
+}
+
 func (b *Batch) setHeader(header requestHeader) {
 	b.Budget, b.Reserve, b.RequiresFresh, b.IsForwarded = header.budget, header.reserve, header.requiresFresh, header.isForwarded
 	b.Definition = header.definition

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,18 +16,21 @@ const (
 	// maxPendingCalls bounds the calls of one connection that wait for an upstream or a disk.
 	maxPendingCalls = 4096
 	// maxIdleWorkers bounds the goroutines that a connection keeps, with their grown stacks.
-	maxIdleWorkers = 256
+	maxIdleWorkers = 64
 	// maxGroupKeys bounds a batch of several calls, so that it stays in the processor's cache.
-	maxGroupKeys = 128
+	maxGroupKeys = 256
 )
 
 // ServeReads serves the calls of conn until it closes: wire.MethodRead from reader, unless that is nil,
 // and every other through handleOther. Reads that arrive together share one ReadResident, which overlaps
-// their memory accesses. One that stays pending continues on its own and delays no other.
+// their memory accesses, and one FillMissing. One that is still pending then continues on its own.
 func ServeReads(ctx context.Context, conn *wire.Conn, nodeClock clock.Clock, reader Reader, handleOther func(wire.Call)) {
-	r := &responder{ctx: ctx, clock: nodeClock, reader: reader, pendingCalls: make(chan *pendingCall)}
+	r := &responder{clock: nodeClock, reader: reader, pendingGroups: make(chan *callGroup)}
+	r.filler, _ = reader.(Filler)
 	defer r.workers.Wait()
-	defer close(r.pendingCalls)
+	var cancel context.CancelFunc
+	r.ctx, cancel = context.WithCancel(ctx)
+	defer cancel()
 	wire.ServeCallGroups(conn, func(call wire.Call) {
 		if call.Method == wire.MethodRead && reader != nil {
 			r.addCall(call)
@@ -41,86 +45,103 @@ type responder struct {
 	ctx    context.Context
 	clock  clock.Clock
 	reader Reader
+	filler Filler
+	// group gathers calls. It is nil without any.
+	group *callGroup
 
-	// group holds the keys of calls, which all have header. It is nil without calls.
-	group  *Batch
-	header requestHeader
-	calls  []groupedCall
-
-	// pendingCalls reaches only a worker that is idle.
-	pendingCalls                  chan *pendingCall
+	// pendingGroups reaches only a worker that is idle.
+	pendingGroups                 chan *callGroup
 	pendingCount, idleWorkerCount atomic.Int32
 	workers                       sync.WaitGroup
 }
 
+// callGroup holds unanswered calls that have the same options.
+type callGroup struct {
+	batch      Batch
+	calls      []groupedCall
+	receivedAt clock.Time
+	// needsFill selects FillMissing. Otherwise a pending group has one call, for ReadPending.
+	needsFill bool
+}
+
+// groupedCall is a call whose keys are those of the batch from start up to end.
 type groupedCall struct {
 	wire.Call
-	keyCount int
+	start, end int
 }
 
-// pendingCall is a read that has to wait.
-type pendingCall struct {
-	call       wire.Call
-	batch      Batch
-	receivedAt clock.Time
+var callGroupPool = sync.Pool{New: func() any { return new(callGroup) }}
+
+func newCallGroup(header requestHeader) *callGroup {
+	g := callGroupPool.Get().(*callGroup)
+	g.batch.Reset()
+	g.batch.setHeader(header)
+	return g
 }
 
-var (
-	groupPool       = sync.Pool{New: func() any { return new(Batch) }}
-	pendingCallPool = sync.Pool{New: func() any { return new(pendingCall) }}
-)
+func (g *callGroup) release() {
+	clear(g.calls)
+	g.calls, g.needsFill = g.calls[:0], false
+	callGroupPool.Put(g)
+}
 
 func (r *responder) addCall(call wire.Call) {
 	decoder := codec.NewDecoder(call.Payload)
 	header, keyCount := readRequestHeader(&decoder)
-	if r.group != nil && (header != r.header || len(r.group.Items)+keyCount > maxGroupKeys) {
+	if r.group != nil && (header != r.group.batch.getHeader() || len(r.group.batch.Items)+keyCount > maxGroupKeys) {
 		r.answerGroup()
 	}
 	if r.group == nil {
-		r.group, r.header = groupPool.Get().(*Batch), header
-		r.group.Reset()
-		r.group.setHeader(header)
+		r.group = newCallGroup(header)
 	}
-	start := len(r.group.Items)
-	if err := r.group.readKeys(&decoder, keyCount); err != nil {
-		r.group.Items = r.group.Items[:start]
+	batch := &r.group.batch
+	start := len(batch.Items)
+	if err := batch.readKeys(&decoder, keyCount); err != nil {
+		batch.Items = batch.Items[:start]
 		call.Fail(err)
 		return
 	}
-	r.calls = append(r.calls, groupedCall{Call: call, keyCount: keyCount})
+	r.group.calls = append(r.group.calls, groupedCall{Call: call, start: start, end: len(batch.Items)})
 }
 
 func (r *responder) answerGroup() {
-	if r.group == nil {
+	g := r.group
+	if r.group = nil; g == nil {
 		return
 	}
-	isGroupComplete := r.reader.ReadResident(r.group)
-	if r.reopenOversizeItems() {
-		isGroupComplete = false
+	if isComplete := r.reader.ReadResident(&g.batch); (g.reopenOversizeItems() || !isComplete) && r.pendingCount.Load() >= maxPendingCalls {
+		g.batch.RefusePending("overloaded: too many reads of this connection are waiting")
 	}
-	now, remaining := r.clock.Now(), r.group.Items
-	for i := range r.calls {
-		call := &r.calls[i]
-		items := remaining[:call.keyCount]
-		remaining = remaining[call.keyCount:]
-		if isGroupComplete || !hasPendingItem(items) || !r.admitPendingCall(items) {
-			call.ReplyInline(func(buffer []byte) []byte { return appendAnswers(buffer, items, now, 0) })
-		} else {
-			r.startPendingCall(call.Call, items, now)
+	g.receivedAt = r.clock.Now()
+	if g.replyToCompleteCalls(g.receivedAt, true); len(g.calls) == 0 {
+		g.release()
+		return
+	}
+	r.pendingCount.Add(int32(len(g.calls)))
+	if g.needsFill = r.filler != nil && len(g.calls) > 1; !g.needsFill {
+		r.splitGroup(g)
+		return
+	}
+	for _, call := range g.calls {
+		for i := call.start; i < call.end; i++ {
+			if item := &g.batch.Items[i]; item.State == StatePending {
+				item.Key = g.batch.CopyBytes(item.Key)
+			} else {
+				// The key aliases the connection's buffer, and no Reader needs that of a finished item.
+				item.Key = nil
+			}
 		}
 	}
-	groupPool.Put(r.group)
-	clear(r.calls)
-	r.group, r.calls = nil, r.calls[:0]
+	r.startWorker(g)
 }
 
 // reopenOversizeItems makes refused items pending again if the group, and perhaps none of its calls,
 // has reached keyspace.MaxReadBytes.
-func (r *responder) reopenOversizeItems() (isOversize bool) {
+func (g *callGroup) reopenOversizeItems() (isOversize bool) {
 	valueBytes := 0
-	for i := range r.group.Items {
-		item := &r.group.Items[i]
-		if item.State == StateRefused && len(r.calls) > 1 && valueBytes > keyspace.MaxReadBytes-keyspace.MaxValueBytes {
+	for i := 0; i < len(g.batch.Items) && len(g.calls) > 1; i++ {
+		item := &g.batch.Items[i]
+		if item.State == StateRefused && valueBytes > keyspace.MaxReadBytes-keyspace.MaxValueBytes {
 			item.Answer, isOversize = Answer{}, true
 		}
 		valueBytes += len(item.Value)
@@ -137,51 +158,69 @@ func hasPendingItem(items []Item) bool {
 	return false
 }
 
-// admitPendingCall counts a call, or refuses its pending items.
-func (r *responder) admitPendingCall(items []Item) bool {
-	if r.pendingCount.Load() < maxPendingCalls {
-		r.pendingCount.Add(1)
-		return true
-	}
-	(&Batch{Items: items}).RefusePending("overloaded: too many reads of this connection are waiting")
-	return false
-}
-
-func (r *responder) startPendingCall(call wire.Call, items []Item, now clock.Time) {
-	pending := pendingCallPool.Get().(*pendingCall)
-	pending.call, pending.receivedAt = call, now
-	batch := &pending.batch
-	batch.Reset()
-	batch.setHeader(r.header)
-	batch.Items = append(batch.Items, items...)
-	batch.RetainKeys()
-	for i := range batch.Items {
-		if item := &batch.Items[i]; item.Found {
-			item.Value = batch.CopyBytes(item.Value)
+// replyToCompleteCalls answers and removes the calls without a pending item, and returns their number.
+func (g *callGroup) replyToCompleteCalls(now clock.Time, isInline bool) (replyCount int32) {
+	g.calls = slices.DeleteFunc(g.calls, func(call groupedCall) bool {
+		items := g.batch.Items[call.start:call.end]
+		if hasPendingItem(items) {
+			return false
 		}
+		encode := func(buffer []byte) []byte { return appendAnswers(buffer, items, now, now.Sub(g.receivedAt)) }
+		if replyCount++; isInline {
+			call.ReplyInline(encode)
+		} else {
+			call.Reply(encode)
+		}
+		return true
+	})
+	return replyCount
+}
+
+// splitGroup gives each call of g a batch and a worker of its own, and releases g.
+func (r *responder) splitGroup(g *callGroup) {
+	for _, call := range g.calls {
+		single := newCallGroup(g.batch.getHeader())
+		single.receivedAt, single.calls = g.receivedAt, append(single.calls, groupedCall{Call: call.Call, end: call.end - call.start})
+		batch := &single.batch
+		batch.Items = append(batch.Items, g.batch.Items[call.start:call.end]...)
+		batch.RetainKeys()
+		for i := range batch.Items {
+			if item := &batch.Items[i]; item.Found {
+				item.Value = batch.CopyBytes(item.Value)
+			}
+		}
+		r.startWorker(single)
 	}
+	g.release()
+}
+
+func (r *responder) startWorker(g *callGroup) {
 	select {
-	case r.pendingCalls <- pending:
+	case r.pendingGroups <- g:
 	default:
-		r.workers.Go(func() { r.runWorker(pending) })
+		r.workers.Go(func() { r.runWorker(g) })
 	}
 }
 
-func (r *responder) runWorker(pending *pendingCall) {
-	// Reads derive contexts from this one, and would contend for its lock if all workers shared it.
+func (r *responder) runWorker(g *callGroup) {
+	// Reads wait on this context, and would contend for its lock if all workers shared it.
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	for pending != nil {
-		r.reader.ReadPending(ctx, &pending.batch)
-		now := r.clock.Now()
-		pending.call.Reply(func(buffer []byte) []byte {
-			return pending.batch.AppendResponse(buffer, now, now.Sub(pending.receivedAt))
-		})
-		pending.call = wire.Call{}
-		pendingCallPool.Put(pending)
-		r.pendingCount.Add(-1)
-		if pending = nil; r.idleWorkerCount.Add(1) <= maxIdleWorkers {
-			pending = <-r.pendingCalls
+	reply := func() { r.pendingCount.Add(-g.replyToCompleteCalls(r.clock.Now(), false)) }
+	for g != nil {
+		if g.needsFill {
+			r.filler.FillMissing(ctx, &g.batch, reply)
+			r.splitGroup(g)
+		} else {
+			r.reader.ReadPending(ctx, &g.batch)
+			reply()
+			g.release()
+		}
+		if g = nil; r.idleWorkerCount.Add(1) <= maxIdleWorkers {
+			select {
+			case g = <-r.pendingGroups:
+			case <-ctx.Done():
+			}
 		}
 		r.idleWorkerCount.Add(-1)
 	}

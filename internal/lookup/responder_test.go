@@ -17,7 +17,8 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-// echoReader answers each key with itself and the batch's budget. Keys that start with "slow" take a second.
+// echoReader answers each key with itself and the batch's budget. Keys that start with "slow" take a second,
+// and those that start with "miss" need FillMissing.
 type echoReader struct{ residentCallCount atomic.Int64 }
 
 func answerWithKey(batch *Batch, item *Item) {
@@ -28,11 +29,21 @@ func answerWithKey(batch *Batch, item *Item) {
 func (r *echoReader) ReadResident(batch *Batch) bool {
 	r.residentCallCount.Add(1)
 	for i := range batch.Items {
-		if !strings.HasPrefix(string(batch.Items[i].Key), "slow") {
+		if key := string(batch.Items[i].Key); !strings.HasPrefix(key, "slow") && !strings.HasPrefix(key, "miss") {
 			answerWithKey(batch, &batch.Items[i])
 		}
 	}
 	return !hasPendingItem(batch.Items)
+}
+
+func (*echoReader) FillMissing(_ context.Context, batch *Batch, onProgress func()) {
+	time.Sleep(time.Millisecond)
+	for i := range batch.Items {
+		if item := &batch.Items[i]; item.State == StatePending && strings.HasPrefix(string(item.Key), "miss") {
+			answerWithKey(batch, item)
+		}
+	}
+	onProgress()
 }
 
 func (*echoReader) ReadPending(_ context.Context, batch *Batch) {
@@ -70,7 +81,8 @@ func TestGroupedReadsKeepTheirOwnKeysOptionsAndLatency(t *testing.T) {
 			keys                    []string
 			budget, expectedLatency time.Duration
 		}{
-			{[]string{"a", "b"}, 0, 0}, {[]string{"c", "slow-d"}, 0, time.Second}, {nil, 0, 0}, {[]string{"e"}, 0, 0}, {[]string{"f"}, time.Minute, 0},
+			{[]string{"a", "b"}, 0, 0}, {[]string{"c", "slow-d"}, 0, time.Second}, {nil, 0, 0},
+			{[]string{"g", "miss-h"}, 0, 0}, {[]string{"miss-i", "slow-j"}, 0, time.Second}, {[]string{"e"}, 0, 0}, {[]string{"f"}, time.Minute, 0},
 		} {
 			batch := Batch{Budget: request.budget}
 			for _, key := range request.keys {

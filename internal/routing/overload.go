@@ -16,6 +16,10 @@ const (
 	overloadDelay     = 50 * time.Millisecond
 	overloadDuration  = 400 * time.Millisecond
 	overloadPingCount = 2
+	// A fixed set of callers slows down by itself, and is better served by waiting. So an overload also
+	// needs minOverloadReads open reads, whose number grows or whose delay has reached severeDelay.
+	minOverloadReads = 1024
+	severeDelay      = time.Second
 	// The limit of open reads then follows targetDelay, until none has been refused for overloadDuration.
 	targetDelay  = 15 * time.Millisecond
 	minReadLimit = 64
@@ -61,12 +65,16 @@ func (p *Peer) measureDelay(ctx context.Context, caller *wire.Caller) (delay tim
 }
 
 func (p *Peer) detectOverload(ctx context.Context, caller *wire.Caller) bool {
+	firstCount, _ := caller.LimitReads(0)
+	var delay time.Duration
 	for startedAt, pingCount := time.Now(), 0; pingCount < overloadPingCount || time.Since(startedAt) < overloadDuration; pingCount++ {
-		if delay, ok := p.measureDelay(ctx, caller); !ok || delay < overloadDelay {
+		var ok bool
+		if delay, ok = p.measureDelay(ctx, caller); !ok || delay < overloadDelay {
 			return false
 		}
 	}
-	return true
+	openCount, _ := caller.LimitReads(0)
+	return openCount >= minOverloadReads && (openCount > firstCount+firstCount/4 || delay >= severeDelay)
 }
 
 func (p *Peer) limitReads(ctx context.Context, caller *wire.Caller, limit int) {
