@@ -3,6 +3,7 @@ package clock
 import (
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -26,10 +27,12 @@ func (linuxSources) readSuspendedDuration() time.Duration {
 	return bootTime - readKernelClock(unix.CLOCK_MONOTONIC)
 }
 
-func readKernelClock(clockID int32) time.Duration {
+// readKernelClock does not tell the scheduler of its system call. The scheduler's monitor would now and
+// then take the processor away, and each time return to polling every 20 µs (journal/hit-path.md).
+func readKernelClock(clockID uintptr) time.Duration {
 	var reading unix.Timespec
-	if err := unix.ClockGettime(clockID, &reading); err != nil {
-		panic(fmt.Sprintf("clock_gettime(%d): %v", clockID, err))
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, clockID, uintptr(unsafe.Pointer(&reading)), 0); errno != 0 {
+		panic(fmt.Sprintf("clock_gettime(%d): %v", clockID, errno))
 	}
 	return time.Duration(reading.Nano())
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/wire"
 )
 
 // stallTimeout is how long a write may make no progress, whatever its expiry.
@@ -33,7 +34,7 @@ type Conn struct {
 // NewConn takes over conn, to which nothing has been written. onExpired is called at most once, on
 // any goroutine, when an expired reply resets the connection.
 func NewConn(conn net.Conn, nodeClock clock.Clock, onExpired func()) *Conn {
-	return &Conn{Conn: conn, clock: nodeClock, onExpired: onExpired, socket: newSocket(conn), expiresAt: NoExpiry}
+	return &Conn{Conn: wire.AccelerateSocket(conn), clock: nodeClock, onExpired: onExpired, socket: newSocket(conn), expiresAt: NoExpiry}
 }
 
 // SetExpiry sets the expiry of the following writes.
@@ -116,7 +117,7 @@ func (c *Conn) discardOutput() bool {
 	if c.isAborted.Swap(true) {
 		return false
 	}
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+	if tcp, ok := c.Conn.(interface{ SetLinger(int) error }); ok {
 		_ = tcp.SetLinger(0)
 	}
 	c.guard.stop()

@@ -24,7 +24,8 @@ const (
 	maxEndCheckDelay = 8 * time.Second
 )
 
-// socket makes the system calls that package net does not offer.
+// socket makes the system calls that package net does not offer. None blocks, so the frequent ones do
+// not tell the scheduler, whose monitor would otherwise take the processor away now and then.
 type socket struct {
 	tcp *net.TCPConn
 	raw syscall.RawConn
@@ -56,7 +57,7 @@ func newSocket(conn net.Conn) *socket {
 	return s
 }
 
-// transferBytes calls sendto or recvfrom on a non-blocking socket, so the scheduler need not be told.
+// transferBytes calls sendto or recvfrom.
 func transferBytes(trap, fd uintptr, data []byte, flags uintptr) (int, syscall.Errno) {
 	for {
 		byteCount, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags, 0, 0)
@@ -122,7 +123,8 @@ func (s *socket) receive(receiver Receiver) error {
 
 // finishFullRead lets other goroutines run, the change stream among them, before more input is answered.
 func (s *socket) finishFullRead(fd uintptr) {
-	unreadBytes, _ := unix.IoctlGetUint32(int(fd), unix.SIOCINQ)
+	var unreadBytes int32
+	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&unreadBytes)))
 	if now := time.Now(); s.backlog.recordFullRead(int(unreadBytes/ReadBufferBytes), now) {
 		runtime.Gosched()
 		s.backlog.recordWait(time.Since(now))
@@ -132,11 +134,14 @@ func (s *socket) finishFullRead(fd uintptr) {
 // readProgress returns how much of the stream was transmitted and acknowledged. writtenBytes is a
 // lower bound of what the kernel has accepted.
 func (s *socket) readProgress(writtenBytes uint64) (sentBytes, acknowledgedBytes uint64) {
-	var info *unix.TCPInfo
-	var infoErr error
-	err := s.raw.Control(func(fd uintptr) { info, infoErr = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	var info unix.TCPInfo
+	var errno syscall.Errno
+	err := s.raw.Control(func(fd uintptr) {
+		infoBytes := uint32(unsafe.Sizeof(info))
+		_, _, errno = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&infoBytes)), 0)
+	})
 	switch {
-	case err != nil || infoErr != nil || info.State == unix.BPF_TCP_CLOSE:
+	case err != nil || errno != 0 || info.State == unix.BPF_TCP_CLOSE:
 		return math.MaxUint64, math.MaxUint64 // Nothing more will be sent.
 	case info.Unacked == 0 && info.Notsent_bytes == 0:
 		return writtenBytes, writtenBytes
