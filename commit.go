@@ -15,18 +15,18 @@ type Operation func(*commit.Request)
 
 // Set writes value to key. Of several writes to one key, the last one counts.
 func Set(key string, value []byte) Operation {
-	return func(r *commit.Request) { r.Writes = append(r.Writes, commit.Write{Key: []byte(key), Value: value}) }
+	return func(r *commit.Request) { r.Writes = append(r.Writes, commit.Write{Key: viewBytes(key), Value: value}) }
 }
 
 // Delete removes key, whether or not it exists.
 func Delete(key string) Operation {
-	return func(r *commit.Request) { r.Writes = append(r.Writes, commit.Write{Key: []byte(key), IsDelete: true}) }
+	return func(r *commit.Request) { r.Writes = append(r.Writes, commit.Write{Key: viewBytes(key), IsDelete: true}) }
 }
 
 // IfVersion makes the transaction fail with ErrConflict unless key has version. Zero requires its absence.
 func IfVersion(key string, version uint64) Operation {
 	return func(r *commit.Request) {
-		r.Conditions = append(r.Conditions, commit.Condition{Key: []byte(key), Version: freshness.CommitIndex(version)})
+		r.Conditions = append(r.Conditions, commit.Condition{Key: viewBytes(key), Version: freshness.CommitIndex(version)})
 	}
 }
 
@@ -42,14 +42,21 @@ func RequestID(id string) Operation {
 //
 // Only ErrUnknownOutcome leaves it open whether the transaction commits.
 func (s *Session) Commit(ctx context.Context, operations ...Operation) (uint64, error) {
-	var request commit.Request
+	// One allocation holds the whole request of a single write.
+	var memory struct {
+		request commit.Request
+		writes  [1]commit.Write
+		id      [requestIDPrefixBytes + binary.MaxVarintLen64]byte
+	}
+	request := &memory.request
+	request.Writes = memory.writes[:0]
 	for _, operation := range operations {
-		operation(&request)
+		operation(request)
 	}
 	if err := request.ValidateLimits(); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	var affectedPaths []string
+	affectedPaths := make([]string, 0, 8)
 	for _, write := range request.Writes {
 		table, err := s.client.resolveTable(ctx, write.Key)
 		if err != nil {
@@ -58,10 +65,10 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (uint64, 
 		affectedPaths = appendMissing(affectedPaths, table.AffectedPaths)
 	}
 	if len(request.ID) == 0 {
-		request.ID = binary.AppendUvarint(slices.Clone(s.client.requestIDPrefix[:]), s.client.requestCount.Add(1))
+		request.ID = binary.AppendUvarint(append(memory.id[:0], s.client.requestIDPrefix[:]...), s.client.requestCount.Add(1))
 		request.IsFirstAttempt = true
 	}
-	result, cause := s.client.sendCommit(ctx, &request)
+	result, cause := s.client.sendCommit(ctx, request)
 	switch result.Outcome {
 	case commit.OutcomeCommitted:
 		s.raiseFloors(affectedPaths, result.Index)
