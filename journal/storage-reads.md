@@ -36,3 +36,10 @@ test guards fills. With the test disabled, `TestReadsAreAtomic` fails.
 The cost: a miss is about 20% slower than a raw `Get`, and the cache takes up to 256 MiB of Go heap per store.
 It pays above a hit rate of about 20%. The hit rate under the Betterfield mix is not measured; a replica sees
 only what its caches miss, so expect about the share of its rows that fits.
+
+## The row cache on the caches' table
+At peak the first row cache (a map and a ring under 32 locks) was mostly cold, because it admitted only rows that
+had been read: replicas spent 1.4 cores in Pebble's `Get` and 0.4 in the cache itself. It is now an `entrytable`,
+with lock-free and prefetched lookups outside the Go heap. It admits written rows of up to 1 KiB while it has unused
+memory, and a fill whose keys are all cached is answered on the connection's goroutine. `Get` then took 0.7 cores
+at 700 k keys/s, for large values and for first reads of absent keys. These were separate runs on a busy machine.

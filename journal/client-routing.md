@@ -1,0 +1,23 @@
+# Failover, hot slots and overload in the Go client
+
+## A region that is cut off
+Its caches still answer, so nothing failed. A refused key went to one more cache, which was in the same region,
+and order status was refused for about 3 s. Now two local attempts are followed by the nearest other region, and
+a retry after a refusal is outside the hedge budget. To keep a fleet-wide outage from tripling the load, a cache on
+which such a retry has failed gets one in 100 ms. At first a refusal without a token was retried too: another
+region sometimes had one, which kept the retries open and gave refusals a p99 of 139 ms. It is final now.
+
+Consecutive losses never ejected a cache whose hits succeed and whose misses hang, so losses are a score.
+
+## Hot slots
+Spreading every key over its group would halve the effective memory. The client samples one read in eight and
+spreads only a slot above a quarter of a cache's mean load. It uses shares, not rates, so many small clients
+reach the same decision as one large one.
+
+## Overload
+- **Read latency as the signal** cannot tell a queue from escalations, which take 200 ms by nature. A ping passes
+  the same queue and no upstream, so the client uses its delay.
+- **Halving the limit at each ping** gave no timely answer at twice the capacity in the test on virtual time:
+  each ping waits behind the whole backlog. The first limit now comes from the measured reply rate.
+- **Delay alone** refused 256 closed-loop callers on a starved machine, who would have been served by waiting.
+  The number of open reads must also grow past 1,024.
