@@ -32,7 +32,17 @@ Virtual time, three regions 60 ms apart: `go test -v -run 'CapHolds|FollowDemand
 | One of 12 caches asks for half of a cap of 6,000; three are cut off with their standing grants | 2,994 of 3,000 keys/s |
 | It asks for three times the cap | 5,527 keys/s, and a light path on another cache gets 100 of 100 |
 
+## Changes of the members
+Shares follow each member's own copy of the topology. A member that was cut off while the others removed it kept its third, and they
+took a half each: 762 arrivals in one second under a cap of 600. The settings are data in the source, so a member's age bounds how old its copy is.
+
+| option | outcome |
+| --- | --- |
+| Grow a share when every old member has acknowledged | Rejected by reasoning: a member is usually removed because it does not answer. |
+| **A member over 3 s old voids its tokens, and a share grows 3.8 s after a change, and then cools** | `TestCapHoldsWhileMemberMissesChange`: no window above the cap. |
+
+The cost is that a member without a quorum no longer serves escalations of loose paths after 3 s. Its replicas hold the same data.
+
 ## Limits
 - A member that is down takes its share with it.
-- When the membership or `max_rate` changes, added tokens cool for a second, and a member whose share fell closes its connections
-  within 50 ms. The cap holds across the change only if all members learn of it at about the same time.
+- No member grants a token in its first second.

@@ -4,7 +4,7 @@
 // in place, so one watermark renews them all. ReadResident answers hits without a lock. ReadPending takes
 // each other key through the steps of selectStep: a fill, a wait for its floor, other upstreams, the
 // inputs of a view row, and last the source. While the base stream lags, a bypass window extends the
-// validity of a path's entries.
+// validity of a path's entries. docs/cache.md has the steps and their limits.
 //
 // Invariants, each with the test that checks it:
 //
@@ -16,6 +16,8 @@
 //     has IsSuperseded (TestBypassKeepsLaggingPathFresh, TestTruncatedBypassProvesNothing).
 //   - A healthy cluster escalates nothing (TestFloorsCauseNoEscalation), and an outage sends no read to
 //     replicas that cannot answer it (TestSourceOutageAppliesPolicyAndRecoversWithoutRefill).
+//   - One session's floor does not spread to others (TestFetchForFloorDoesNotRaiseOtherFloors).
+//   - Every read ends within lookup.MaxDuration (TestSilentReplicasBoundEveryRead).
 //   - A hit allocates nothing (TestHitDoesNotAllocate).
 //
 // Lock order: store.mutex, then Cache.goroutineMutex. Neither is held while waiting.
