@@ -143,18 +143,34 @@ func (c *cluster) listRole(roles ...topology.Role) []*machine {
 	return c.selectMachines(func(m *machine) bool { return slices.Contains(roles, m.node.Role) })
 }
 
-// allowDataLoss reports whether m may lose data now, and if so counts it as lost. A source member may
-// while the members that have not recovered remain a minority.
+// canSpare reports whether a majority of the source members remains without m and those that have not
+// recovered. A member that was removed counts among them, because it may not vote yet. It needs the mutex.
+func (c *cluster) canSpare(m *machine) bool {
+	lostSources := c.selectMachines(func(other *machine) bool {
+		return other.node.Role == topology.RoleSource && (other == m || other.lossNumber.Load() != 0 || other.wasRemoved)
+	})
+	return m.node.Role != topology.RoleSource || 2*len(lostSources) < c.plan.shape.Sources
+}
+
+// allowDataLoss reports whether m may lose data now, and if so counts it as lost.
 func (c *cluster) allowDataLoss(m *machine) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	lostSources := c.selectMachines(func(other *machine) bool {
-		return other.node.Role == topology.RoleSource && (other == m || other.lossNumber.Load() != 0)
-	})
-	if m.node.Role == topology.RoleSource && 2*len(lostSources) >= c.plan.shape.Sources {
+	if m.wasRemoved || !c.canSpare(m) {
 		return false
 	}
 	m.lossNumber.Store(c.lossCount.Add(1))
+	return true
+}
+
+// allowRemoval reports whether m may leave the topology now, and if so counts it as removed.
+func (c *cluster) allowRemoval(m *machine) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if m.wasRemoved || m.lossNumber.Load() != 0 || !c.canSpare(m) {
+		return false
+	}
+	m.wasRemoved = true
 	return true
 }
 

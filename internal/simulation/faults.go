@@ -44,6 +44,7 @@ var faultKinds = []faultKind{
 	{"slow-disk", (*injection).injectSlowDisk},
 	{"reconfigure", (*injection).injectConfigChange},
 	{"drain", (*injection).injectDrain},
+	{"remove-source", (*injection).injectSourceRemoval},
 }
 
 // injection is one fault in progress. Faults overlap freely.

@@ -31,6 +31,8 @@ type machine struct {
 
 	// lossNumber is nonzero from a loss of data until the node has recovered. Each loss has its own.
 	lossNumber atomic.Int64
+	// wasRemoved, which the cluster's mutex guards, marks a source member that has left the topology once.
+	wasRemoved bool
 	diskErrno  atomic.Uintptr
 	// extraSyncLatency is a time.Duration.
 	extraSyncLatency atomic.Int64

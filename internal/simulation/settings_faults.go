@@ -41,3 +41,15 @@ func (i *injection) injectDrain() {
 		}
 	}
 }
+
+// injectSourceRemoval removes a source member from the topology and adds it again.
+func (i *injection) injectSourceRemoval() {
+	m := pickOne(i.random, i.findLeader(), pickOne(i.random, i.listRole(topology.RoleSource)...))
+	if !i.allowRemoval(m) || !i.submitChange(settings.Change{Remove: []string{m.node.Name}}) {
+		return
+	}
+	i.holdFault(500*time.Millisecond, "node", m.node.Name)
+	if !i.submitChange(settings.Change{Join: &m.node}) {
+		i.addFailure("node=%s cannot be added again", m.node.Name)
+	}
+}
