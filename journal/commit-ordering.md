@@ -28,7 +28,11 @@ answers `UNKNOWN` to its resend; the batch still applies once.
 
 ## `UNAVAILABLE` with a request ID
 The cache cannot know what an earlier attempt on another cache did, so "nothing written" could be false. A request
-with an ID gets `UNKNOWN` instead, unless its sender marks it as the first attempt.
+with an ID gets `UNKNOWN` instead, unless its sender accounts for the other attempts itself.
+
+The Go client at first marked only its first attempt so, and with every source member dead nearly all its commits ended
+unknown, for two reasons. Its hedged attempts counted as possible retries, and its last attempt was always open at the
+deadline. It now marks every attempt until one is unknown, and starts none that a refusal could not end in time.
 
 ## Expiry without clocks in the state machine
 Wall-clock stamps in the log fail when a clock steps. Summing the leader's elapsed time counts from the proposal,

@@ -38,8 +38,9 @@ Keeping votes at the live candidate, which fix 1 justifies, made it tractable.
 
 ## Checked without violation (members, terms, entries, restarts)
 3,2,1,1 and 3,1,1,2 in every test run (0.6 to 0.8 M states). Once: 3,2,2,1 (20.5 M), 3,2,1,2 (18.4 M),
-3,1,2,2 (14.0 M), 3,3,1,1 (9.0 M). 5,1,1,1 did not finish in 280 s, so 5 members are covered only by
-`TestRandomFaults` (600 seeds, half of them with 5).
+3,1,2,2 (14.0 M), 3,3,1,1 (9.0 M). 5,1,1,1 did not finish in 280 s: after a reboot of every member, the
+five concurrent rounds of reports multiply. With one round at a time, 5,1,1,1 (2.4 M states, 21 s) and 5,1,1,2 (33.4 M,
+354 s) finish. Overlapping rounds, and a second term, are covered for 5 members only by `TestRandomFaults` and the simulation.
 
 ## Evidence
 A term and an index do not tell two copies of one origin apart. The evidence is the checksum of the last
