@@ -73,7 +73,8 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(c.generateLoad(ctx, historyFile), historyFile.Close())
+	output := workload.NewHistoryFile(historyFile)
+	err = errors.Join(c.generateLoad(ctx, output), output.Close())
 	if err == nil && c.Check {
 		fmt.Println()
 		options := history.Options{ReturnDelay: history.DefaultReturnDelay, AllowsNoSamples: c.Dir == "" && len(c.SourceAddress) == 0}

@@ -22,10 +22,11 @@ type totals struct {
 }
 
 func (r *run) runTraffic() (err error) {
-	historyFile, err := os.Create(r.getPath(historyFileName))
+	created, err := os.Create(r.getPath(historyFileName))
 	if err != nil {
 		return err
 	}
+	historyFile := workload.NewHistoryFile(created)
 	defer func() { err = errors.Join(err, historyFile.Close()) }()
 	timeline, err := workload.CreateTimelineFile(cmp.Or(r.options.TimelineFile, r.getPath(timelineFileName)))
 	if err != nil {
@@ -82,6 +83,9 @@ func (r *run) runScript() {
 		r.cacheAside.SetEnabled(true)
 		defer r.cacheAside.SetEnabled(false)
 	}
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	go r.stalls.run(ctx)
 	r.startedAt.Store(new(time.Now()))
 	r.totals.summary = r.driver.RunDuring(r.ctx, func(context.Context) { r.scenario.script(r) })
 	r.profiles.Wait()
@@ -99,6 +103,9 @@ func (r *run) observeSecond(interval *workload.Interval) {
 	line := fmt.Sprintf("%s  source %.1f cores", interval.FormatLine(), load.sourceCoreCount)
 	if load.bypassBytes > 0 {
 		line += fmt.Sprintf("  bypass %s/s", formatBytes(load.bypassBytes))
+	}
+	if stall := r.stalls.takeLongest(); stall >= minPrintedStall {
+		line += "  generator stalled " + workload.FormatDuration(stall)
 	}
 	r.printLine("%s", line)
 	if t := &r.totals; interval.End > warmUpDuration+time.Second {
