@@ -69,11 +69,22 @@ func PublishState(directory string, state *State) error {
 	if err != nil {
 		return err
 	}
-	err = atomicfile.WriteJSON(vfs.Default, filepath.Join(directory, stateFileName), stateFile{FormatVersion: formatVersion, State: state})
-	if err == nil {
+	if err = writeState(filepath.Join(directory, stateFileName), state); err == nil {
 		generation.Add(1)
 	}
 	return errors.Join(err, unix.Munmap(memory))
+}
+
+// writeState does not sync. No State outlives its cluster, and a sync would delay those of the nodes.
+func writeState(fileName string, state *State) error {
+	content, err := json.Marshal(stateFile{FormatVersion: formatVersion, State: state})
+	if err == nil {
+		err = os.WriteFile(fileName+atomicfile.TemporarySuffix, content, 0o644)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(fileName+atomicfile.TemporarySuffix, fileName)
 }
 
 // FileSource is the Source of a State that another process publishes. Watch costs two atomic loads.
