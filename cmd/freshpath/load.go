@@ -184,7 +184,7 @@ func (c *loadCommand) runPhases(ctx context.Context, driver *workload.Driver, ca
 }
 
 func (c *loadCommand) runProfiled(ctx context.Context, driver *workload.Driver) (*workload.Interval, error) {
-	defer workload.RelaxGarbageCollector()()
+	defer workload.PrepareHeap(workload.Rates{Reads: c.ReadRate, Writes: c.WriteRate})()
 	if c.Profile != "" {
 		profile, err := os.Create(c.Profile)
 		if err != nil {

@@ -78,7 +78,7 @@ func (r *run) runPhases(catalog workload.Catalog) error {
 }
 
 func (r *run) runScript() {
-	defer workload.RelaxGarbageCollector()()
+	defer workload.PrepareHeap(r.options.computeRates())()
 	if r.cacheAside != nil {
 		r.cacheAside.SetEnabled(true)
 		defer r.cacheAside.SetEnabled(false)

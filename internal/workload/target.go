@@ -3,8 +3,6 @@ package workload
 import (
 	"context"
 	"net/http"
-	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -56,12 +54,3 @@ func (t Target) Connect(ctx context.Context, options *Options, commitTimeout tim
 	}, nil
 }
 
-// RelaxGarbageCollector tunes this process for generating load, unless GOGC is set. The live heap is
-// small and every answer is garbage, so the default collects several times a second.
-func RelaxGarbageCollector() (restore func()) {
-	if os.Getenv("GOGC") != "" {
-		return func() {}
-	}
-	previous := debug.SetGCPercent(400)
-	return func() { debug.SetGCPercent(previous) }
-}
