@@ -57,7 +57,10 @@ type Follower struct {
 	upstream atomic.Pointer[topology.Node]
 	// receivedPosition is the position that the Sink will have once the queue is empty.
 	receivedPosition freshness.CommitIndex
-	failures         map[string]failure
+	// sharedPosition is receivedPosition for other goroutines, and advancedAt the clock.Time of its last rise.
+	sharedPosition atomic.Uint64
+	advancedAt     atomic.Int64
+	failures       map[string]failure
 	// lastReturnAt is when the Follower last left a healthy upstream for a preferred one, after lastReturnDelay.
 	lastReturnAt    time.Time
 	lastReturnDelay time.Duration
@@ -72,10 +75,13 @@ type failure struct {
 
 // NewFollower returns a Follower that is idle until Run.
 func NewFollower(env *environment.Environment, options FollowerOptions) *Follower {
-	return &Follower{
+	f := &Follower{
 		FollowerOptions: options, env: env, queue: newEventQueue(env.InjectedLag),
 		receivedPosition: options.Tracker.Load().Position, failures: map[string]failure{},
 	}
+	f.sharedPosition.Store(uint64(f.receivedPosition))
+	f.advancedAt.Store(int64(env.Clock.Now()))
+	return f
 }
 
 // GetUpstream returns the node of the current subscription, or nil.

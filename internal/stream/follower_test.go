@@ -241,3 +241,36 @@ func TestStarvedBypassIsNoWorseThanLaggingUpstream(t *testing.T) {
 		}
 	})
 }
+
+func TestFollowerStaysWithLocalUpstreamThatCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.second.env.Self.Region = "r2"
+		r := c.startRelay("local", c.first, c.second)
+		c.first.env.InjectedLag.Store(20 * time.Second)
+		c.second.env.InjectedLag.Store(20 * time.Second)
+		time.Sleep(25 * time.Second)
+		for lag := 20 * time.Second; lag > 0; lag -= 500 * time.Millisecond {
+			c.first.env.InjectedLag.Store(lag - 500*time.Millisecond)
+			c.second.env.InjectedLag.Store(max(0, 2*lag-21*time.Second))
+			time.Sleep(100 * time.Millisecond)
+			require.Equal(t, "first", r.follower.GetUpstream().Name)
+		}
+	})
+}
+
+func TestLastChangesSpreadWhileSourceIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		r := c.newRelay("storing", c.first.tracker.Load().Position)
+		testenv.Serve(t, r.env, c.newFollower(r, stream.ResetToSnapshot, c.first, c.second).Run)
+		time.Sleep(time.Second)
+		c.source.stop()
+		time.Sleep(100 * time.Millisecond)
+		position := c.second.tracker.Load().Position
+		c.second.Append(change.Segment{From: position, Through: position + 1})
+		c.second.tracker.Advance(position+1, freshness.Watermark{})
+		time.Sleep(time.Second)
+		require.Equal(t, position+1, r.tracker.Load().Position)
+	})
+}

@@ -38,6 +38,10 @@ const (
 	busyGrace = 300 * time.Millisecond
 	// A bypass stream is compared with the other candidates above starvationFactor times the ejection threshold.
 	starvationFactor = 4
+	// strandedDuration is how long a position must stand still before any higher one is worth a switch.
+	strandedDuration = 500 * time.Millisecond
+	// An upstream is catching up for catchUpDuration after its age fell by the ejection threshold.
+	catchUpDuration = time.Second
 	// minImprovement is how much younger a healthy candidate must be than an unhealthy upstream.
 	minImprovement = 50 * time.Millisecond
 )
@@ -63,7 +67,7 @@ func ComputeIdleInterval(budget time.Duration) time.Duration {
 type measurement struct {
 	candidate Candidate
 	rank      int
-	moment    freshness.Moment
+	Status
 }
 
 // selectCandidate returns the best reachable candidate, or nil.
@@ -107,13 +111,13 @@ func (f *Follower) measureCandidates(ctx context.Context, candidates []Candidate
 				continue
 			}
 			now := f.env.Clock.Now()
-			if result.moment.ComputeAge(now) <= threshold {
+			if result.Moment.ComputeAge(now) <= threshold {
 				return result
 			}
 			if best == nil {
 				best, graceEnded = result, time.After(pollGrace)
 			} else {
-				best = selectLessStale(best, result, now, threshold)
+				best = f.selectLessStale(best, result, now, threshold)
 			}
 		}
 	}
@@ -126,19 +130,27 @@ func (f *Follower) measureCandidate(ctx context.Context, result measurement, res
 		results <- nil
 		return
 	}
-	result.moment = status.Moment
+	result.Status = status
 	results <- &result
 }
 
-// selectLessStale returns the preferred of two lagging candidates unless the other is clearly younger.
-func selectLessStale(a, b *measurement, now clock.Time, threshold time.Duration) *measurement {
+// selectLessStale returns the preferred of two lagging candidates unless the other is clearly younger,
+// or has changes that a stranded Follower lacks.
+func (f *Follower) selectLessStale(a, b *measurement, now clock.Time, threshold time.Duration) *measurement {
 	if b.rank < a.rank {
 		a, b = b, a
 	}
-	if isClearlyYounger(b.moment.ComputeAge(now), a.moment.ComputeAge(now), threshold) {
+	if isClearlyYounger(b.Moment.ComputeAge(now), a.Moment.ComputeAge(now), threshold) || b.Position > a.Position && f.isStrandedBelow(b.Position) {
 		return b
 	}
 	return a
+}
+
+// isStrandedBelow reports whether a Follower that stores every row has stood still below position. When
+// the source fails, its last changes have reached only some nodes, and sessions hold floors on them.
+func (f *Follower) isStrandedBelow(position freshness.CommitIndex) bool {
+	return f.Request.Reset == ResetToSnapshot && uint64(position) > f.sharedPosition.Load() &&
+		f.env.Clock.Now().Sub(clock.Time(f.advancedAt.Load())) > strandedDuration
 }
 
 // isClearlyYounger is the hysteresis that keeps a Follower from flapping when every candidate lags.
@@ -172,7 +184,10 @@ func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, 
 				return better, nil
 			}
 			watch.Sleep(ctx, pollInterval/2)
-		case rank > 0 && time.Now().After(nextReturnPoll):
+		case rank == 0:
+			s.peakAge = 0
+		case time.Now().After(nextReturnPoll):
+			s.peakAge = 0
 			preferred := s.findPreferredCandidate(ctx, candidates[:rank], threshold*4/5)
 			switch nextReturnPoll = time.Now().Add(returnPollInterval); {
 			case preferred == nil:
@@ -198,7 +213,7 @@ func (s *subscription) findUnthrottledCandidate(ctx context.Context, candidates 
 	ctx, cancel := context.WithTimeout(ctx, threshold)
 	defer cancel()
 	best := s.measureCandidates(ctx, slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.AcquireTicket != nil }), threshold)
-	if best == nil || !isClearlyYounger(best.moment.ComputeAge(s.env.Clock.Now()), age, threshold) {
+	if best == nil || !isClearlyYounger(best.Moment.ComputeAge(s.env.Clock.Now()), age, threshold) {
 		return nil
 	}
 	return &best.candidate
@@ -218,7 +233,7 @@ func (s *subscription) findPreferredCandidate(ctx context.Context, candidates []
 	ctx, cancel := context.WithTimeout(ctx, maxAge)
 	defer cancel()
 	best := s.measureCandidates(ctx, excludeLastResorts(candidates), maxAge)
-	if best == nil || best.moment.ComputeAge(s.env.Clock.Now()) > maxAge && !s.candidate.IsLastResort {
+	if best == nil || best.Moment.ComputeAge(s.env.Clock.Now()) > maxAge && !s.candidate.IsLastResort {
 		return nil
 	}
 	return &best.candidate
@@ -228,17 +243,30 @@ func (s *subscription) computeUpstreamAge(now clock.Time) time.Duration {
 	return freshness.Moment(s.upstreamMoment.Load()).ComputeAge(now)
 }
 
+// isCatchingUp samples the upstream's age, and reports whether it has recently fallen by threshold.
+func (s *subscription) isCatchingUp(now clock.Time, threshold time.Duration) bool {
+	age := s.computeUpstreamAge(now)
+	if age == freshness.UnknownAge {
+		return false
+	}
+	if s.peakAge = max(s.peakAge, age); age < s.peakAge-threshold {
+		s.peakAge, s.catchUpEndsAt = age, time.Now().Add(catchUpDuration)
+	}
+	return time.Now().Before(s.catchUpEndsAt)
+}
+
 func (s *subscription) findYoungerCandidate(ctx context.Context, others []Candidate, threshold time.Duration) *Candidate {
 	if !s.candidate.IsLastResort {
 		others = excludeLastResorts(others)
 	}
 	best := s.measureCandidates(ctx, others, threshold)
-	if best == nil {
+	now := s.env.Clock.Now()
+	// After a fleet-wide lag, the first node to catch up would otherwise draw every region's streams and reads.
+	if isCatchingUp := s.isCatchingUp(now, threshold); best == nil || isCatchingUp && best.candidate.Node.Region != s.env.Self.Region && s.candidate.Node.Region == s.env.Self.Region {
 		return nil
 	}
-	now := s.env.Clock.Now()
-	age, upstreamAge := best.moment.ComputeAge(now), s.computeUpstreamAge(now)
-	if age <= threshold && age < upstreamAge-minImprovement || isClearlyYounger(age, upstreamAge, threshold) {
+	age, upstreamAge := best.Moment.ComputeAge(now), s.computeUpstreamAge(now)
+	if age <= threshold && age < upstreamAge-minImprovement || isClearlyYounger(age, upstreamAge, threshold) || s.isStrandedBelow(best.Position) {
 		return &best.candidate
 	}
 	return nil

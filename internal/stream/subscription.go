@@ -31,6 +31,10 @@ type subscription struct {
 	// resetIndex is the index of the reset in progress, or zero.
 	resetIndex freshness.CommitIndex
 
+	// peakAge and catchUpEndsAt belong to waitForBetterCandidate. peakAge is zero while the upstream is healthy.
+	peakAge       time.Duration
+	catchUpEndsAt time.Time
+
 	isResetting atomic.Bool
 	// upstreamMoment is upstream's newest watermark, whether or not it is applied here yet.
 	upstreamMoment atomic.Uint64
@@ -124,7 +128,11 @@ func (s *subscription) receiveFrames() error {
 		}
 		s.queue.push(next)
 		s.isResetting.Store(s.resetIndex != 0)
-		s.receivedPosition = max(s.receivedPosition, next.segment.Through)
+		if next.segment.Through > s.receivedPosition {
+			s.receivedPosition = next.segment.Through
+			s.sharedPosition.Store(uint64(s.receivedPosition))
+			s.advancedAt.Store(int64(now))
+		}
 		for s.queue.isFull() {
 			select {
 			case <-s.queue.popped:
