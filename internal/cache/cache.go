@@ -19,6 +19,9 @@ import (
 // monitorInterval separates two checks of the streams' ages.
 const monitorInterval = 50 * time.Millisecond
 
+// maxFrozenDuration is how long into a source outage a full cache keeps its entries instead of admitting new ones.
+const maxFrozenDuration = 5 * time.Minute
+
 // sourceClient is the part of escalation.Client that a Cache uses.
 type sourceClient interface {
 	Run(ctx context.Context) error
@@ -107,7 +110,10 @@ func (c *Cache) monitorStreams(current *layout) {
 			c.source.Prepare()
 		}
 	}
-	c.sourceHealth.Store(int32(c.source.GetHealth()))
+	health, baseAge := c.source.GetHealth(), base.tracker.Load().ComputeAge(now)
+	c.sourceHealth.Store(int32(health))
+	current.store.isFrozen.Store(health != escalation.HealthCurrent && baseAge > base.getBudget() && baseAge < maxFrozenDuration &&
+		current.store.table.GetStatistics().EvictionCount > 0)
 	c.updateWindows(current, now)
 }
 

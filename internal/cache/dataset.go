@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,9 +19,15 @@ import (
 // is 5 ms behind a stream of 100,000 changes a second shares a bucket with one of them in 1.5% of cases.
 const changeBucketCount = 1 << 15
 
+// catchUpChunkCount bounds the changes that a catch-up applies, or discards from a window, under one lock.
+const catchUpChunkCount = 256
+
 // store is the entry table with the lock of its writers.
 type store struct {
 	table *entrytable.Table
+	// isFrozen stops new entries during a source outage. Only loose paths are filled then, and they would
+	// evict the entries of the tight paths, which the first watermark renews.
+	isFrozen atomic.Bool
 
 	_ [cacheLineBytes]byte
 	// mutex also guards the leases, windows and positions of the store's datasets.
@@ -132,7 +139,14 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 	d.decoded.decodeBatch(segment.Changes)
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
+	appliedCount, hasWindows := 0, len(*d.windows.Load()) > 0
 	for hash, committed := range d.decoded.iteratePrefetched(d.store.table) {
+		// Windows keep the paths fresh during a catch-up, so fills go first. Entries may be ahead of position.
+		if appliedCount++; hasWindows && appliedCount%catchUpChunkCount == 0 {
+			d.store.mutex.Unlock()
+			runtime.Gosched()
+			d.store.mutex.Lock()
+		}
 		if committed.Kind == change.KindKeyHash {
 			return errors.New("received a key hash on a stream of values")
 		}

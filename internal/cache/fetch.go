@@ -27,10 +27,11 @@ func (d *dataset) fetchItems(call *fetchCall, batch *lookup.Batch) {
 	switch call.kind {
 	case fetchFill:
 		batch.Definition = d.request.Definition
-		c.readFromUpstreams(batch, d.orderPeers(), fillTimeout, anyKnownAge)
+		// A window renews any fill, so a younger replica, which may be remote, gains nothing.
+		c.readFromUpstreams(batch, d.orderPeers(len(*d.windows.Load()) == 0), fillTimeout, anyKnownAge)
 	case fetchRefill:
 		batch.Definition = d.request.Definition
-		c.readFromUpstreams(batch, d.orderPeers(), refillTimeout, call.maxAge)
+		c.readFromUpstreams(batch, d.orderPeers(true), refillTimeout, call.maxAge)
 	case fetchInputs:
 		d.computeRows(batch, func(inputs *lookup.Batch) {
 			c.readFromUpstreams(inputs, c.layout.Load().selectInputPeers(inputs), refillTimeout, call.maxAge)
@@ -79,7 +80,7 @@ func (c *Cache) readFromOwner(call *fetchCall, batch *lookup.Batch) {
 // selectInputPeers returns the replicas that hold every key of inputs.
 func (l *layout) selectInputPeers(inputs *lookup.Batch) []*routing.Peer {
 	if !slices.ContainsFunc(inputs.Items, func(item lookup.Item) bool { return !l.holdsKey(item.Key) }) {
-		return l.getBaseDataset().orderPeers()
+		return l.getBaseDataset().orderPeers(true)
 	}
 	peers := make([]*routing.Peer, len(l.heads))
 	for i, head := range l.heads {

@@ -49,7 +49,8 @@ func (d *dataset) storeEntry(pending *lease, entry entrytable.Entry, kind fetchK
 		return
 	}
 	var resident entrytable.Entry
-	if d.peekEntry(pending.hash, pending.key, &resident) && resident.GetKnownIndex() > entry.GetKnownIndex() {
+	if isResident := d.peekEntry(pending.hash, pending.key, &resident); isResident && resident.GetKnownIndex() > entry.GetKnownIndex() ||
+		!isResident && d.store.isFrozen.Load() {
 		return
 	}
 	if kind == fetchFill && entry.Moment < pending.coverage.progress.Newest.Moment+minStampAdvantage {

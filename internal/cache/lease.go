@@ -18,7 +18,7 @@ const (
 	// kinds are sent at once, so that one read's floor or token does not delay another read's refusal.
 	maxBatchDelay = time.Millisecond
 	// At most maxFillCalls fills are in flight. The other kinds can wait for a floor or a slow link.
-	maxFillCalls  = 32
+	maxFillCalls  = 128
 	maxOtherCalls = 512
 	// With every worker busy, a queue refuses new keys while it holds maxQueuedCalls or its oldest call
 	// has waited maxQueueDelay. It drops a call that has waited maxCallDelay.

@@ -71,6 +71,7 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 	// A fill is useful if its own age is acceptable, or if a stream that is on target will renew it.
 	isFillUseful := upstreams.isWithin(r.now, max(state.limits.Budget, state.limits.MaxStale)) ||
 		leadingAge <= state.targetAge && (state.window != nil || upstreams.isReachable())
+	needsValue := !task.hasValue && (item.State != lookup.StateAnswered || leadingAge <= state.targetAge)
 	switch {
 	case task.isOverloaded:
 		return stepFinish
@@ -81,7 +82,7 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 	case mayWait && task.canTake(stepWaitBriefly):
 		return stepWaitBriefly
 	case task.canTake(step(fetchRefill)) && upstreams.isReachable() &&
-		(!task.hasValue && isFillUseful && !isBelowFloor || upstreams.canImprove(state, item)):
+		(needsValue && isFillUseful && !isBelowFloor || upstreams.canImprove(state, item)):
 		return step(fetchRefill)
 	case d.view != nil && d.view.CanEscalate && task.canTake(step(fetchInputs)) && r.layout.getBaseDataset().loadSurvey(r.now).canImprove(state, item):
 		return step(fetchInputs)

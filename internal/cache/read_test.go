@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
@@ -224,5 +225,26 @@ func TestViewRowIsComputedFromInputsWhileBuildersAreSilent(t *testing.T) {
 		require.Less(t, c.requireFresh(0, "card:a", c.model.commitWrite("price:a", "1")).latency, 4*tickInterval)
 		readers.Wait()
 		require.Zero(t, c.source.keyCount.Load())
+	})
+}
+
+func TestLoosePathsEvictNothingDuringOutage(t *testing.T) {
+	runWithCluster(t, "cache: {max_memory: 64KiB}\n", 1, func(t *testing.T, c *testCluster) {
+		for i := range 2000 {
+			c.requireFresh(0, fmt.Sprint("order:", i), 0)
+		}
+		c.model.setDown(true)
+		c.source.health.Store(int32(escalation.HealthUnreachable))
+		time.Sleep(4 * time.Second)
+		readCount := c.countReplicaReads()
+		for i := range 2000 {
+			require.Equal(t, freshness.StatusDegraded, c.readKey(0, fmt.Sprint("stock:", i), 0).status)
+		}
+		c.model.setDown(false)
+		time.Sleep(settleDelay)
+		for i := range 50 {
+			c.requireFresh(0, fmt.Sprint("order:", 1999-i), 0)
+		}
+		require.Equal(t, readCount+2000, c.countReplicaReads())
 	})
 }

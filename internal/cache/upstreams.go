@@ -62,8 +62,8 @@ func (d *dataset) listCandidates() []stream.Candidate {
 }
 
 // orderPeers puts the stream's upstream first, because it is the nearest that is known to keep up and
-// is never behind the stream. Only a candidate that was measured to be clearly younger precedes it.
-func (d *dataset) orderPeers() []*routing.Peer {
+// is never behind the stream. If prefersYoungest, a candidate that was measured to be clearly younger precedes it.
+func (d *dataset) orderPeers(prefersYoungest bool) []*routing.Peer {
 	upstreams, current, measured := *d.upstreams.Load(), d.follower.GetUpstream(), d.survey.Load()
 	peers := make([]*routing.Peer, 0, len(upstreams))
 	for _, candidate := range upstreams {
@@ -73,7 +73,7 @@ func (d *dataset) orderPeers() []*routing.Peer {
 			peers = append(peers, candidate.peer)
 		}
 	}
-	if measured != nil && measured.moment > d.tracker.Load().Newest.Moment+freshness.Moment(maxAgeToWait) {
+	if prefersYoungest && measured != nil && measured.moment > d.tracker.Load().Newest.Moment+freshness.Moment(maxAgeToWait) {
 		if position := slices.Index(peers, measured.youngest); position > 0 {
 			peers = slices.Insert(slices.Delete(peers, position, position+1), 0, measured.youngest)
 		}

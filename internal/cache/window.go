@@ -102,7 +102,7 @@ func (w *window) ApplySegment(segment change.Segment) error {
 	if w.isClosed.Load() {
 		return errWindowClosed
 	}
-	if w.discardAppliedChanges(); len(w.changes) > w.maxChangeCount {
+	if w.discardAppliedChanges(len(w.decoded.changes) + catchUpChunkCount); len(w.changes) > w.maxChangeCount {
 		return fmt.Errorf("%w: path=%s changes=%d limit=%d", errWindowFull, w.path, len(w.changes), w.maxChangeCount)
 	}
 	w.tail.Append(segment)
@@ -121,9 +121,9 @@ func (w *window) ApplySegment(segment change.Segment) error {
 	return nil
 }
 
-// discardAppliedChanges forgets the changes that the stream has applied meanwhile.
-func (w *window) discardAppliedChanges() {
-	for len(w.changes) > 0 && w.changes[0].index <= w.dataset.position {
+// discardAppliedChanges forgets up to maxCount changes that the stream has applied meanwhile.
+func (w *window) discardAppliedChanges(maxCount int) {
+	for ; maxCount > 0 && len(w.changes) > 0 && w.changes[0].index <= w.dataset.position; maxCount-- {
 		if oldest := w.changes[0]; w.lastChanges[oldest.hash] == oldest.index {
 			delete(w.lastChanges, oldest.hash)
 		}
