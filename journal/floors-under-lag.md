@@ -29,3 +29,9 @@ The stream looks the same in both cases: stalled.
 
 Opening every window at the ejection threshold was the simpler alternative to demand. It would send recommendations, the largest values, through
 every lag even where no session reads its own.
+
+## During a source outage
+| problem | change | test |
+| --- | --- | --- |
+| Stock and recommendations kept filling while orders and prices were refused, and evicted them. At half of peak, 32.5% of the keys were filled after a 20 s outage against 25.4% before. | A full cache stores no new keys. Filling the refused paths in the background would also keep the mix, but sends reads to replicas that cannot answer them. | `TestLoosePathsEvictNothingDuringOutage` |
+| The last acknowledged writes had reached only some replicas. Their ages were almost equal, so no stream switched, and 0.2% of the stock reads were refused for their floor. | A replica or builder that has stood still for 500 ms follows any higher position. | `TestLastChangesSpreadWhileSourceIsDown` |

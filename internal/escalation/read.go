@@ -165,7 +165,7 @@ func (c *Client) sendRead(cfg *config.Config, batch *lookup.Batch, reads []pathR
 	c.mutex.Unlock()
 	refuseItems(batch, noMemberIndexes, reasonNoMember)
 	if len(noTokenIndexes) > 0 {
-		refuseItems(batch, noTokenIndexes, fmt.Sprintf("cannot escalate: no token is left under max_rate=%d", cfg.Escalation.MaxRate))
+		refuseItems(batch, noTokenIndexes, fmt.Sprintf("cannot escalate: %s under max_rate=%d", lookup.NoTokenReason, cfg.Escalation.MaxRate))
 	}
 	c.sentCount.Add(float64(len(sent.itemIndexes)))
 	c.noTokenCount.Add(float64(len(noTokenIndexes)))

@@ -1,0 +1,35 @@
+# Bypass with values or with hashes
+
+## Problem
+When every replica lags, a cache can subscribe to the source for the changes themselves, or only for proof of which keys changed.
+
+## Measurements
+`freshpath scenario NAME --scale 0.1 --duration 8s`: replicas 8 s behind, `max_rate` 2.5% of the keys read, whole requests, one run each,
+side by side on one machine.
+
+| form | order status | prices | stock | `best_sellers` | order status p99 | escalations/s | bypass MiB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| off | 12.5% | 26.8% | 97.3% | 95.2% | | 2,179 | 0 |
+| hashes | 23.3% | 70.8% | 98.4% | 100% | 86 ms | 2,124 | 1.6 |
+| **values** | 100% | 100% | 100% | 100% | 11 ms | 5 | 2.4 |
+
+docs/cache.md has the figures at peak. A simulation of single keys had predicted 84-99.8% for hashes. Here a request has 10 keys and the hot keys are also
+written, so nearly every request has a changed key. Each change of a hot key costs a token in each region, and an escalated value soon falls below
+the floors. Hashes save only a third of the bytes, because view builders need values either way.
+
+So `auto` starts with values and leaves them late.
+
+## What failed
+| attempt | result | replaced by |
+| --- | --- | --- |
+| Keep the window's values in its change log, 32 MiB | By arithmetic, 60 s of orders at peak are about 66 MB, so older changes would escalate. A lookup also scanned a whole frame under the writer lock. | An entry table with the last value of each key (`TestWindowKeepsLastValueOfEachKey`). With 60 s of lag at peak: 4 escalations/s. |
+| Stamp answers from a window of hashes on every path | Stock was 53.6% fresh, worse than the 98.5% without any bypass: the stamps raised every session's floor past the replicas. | The stream's stamp while that is within the budget: 98.4%. |
+| Switch to hashes as soon as a window is 500 ms old and not improving | A short backlog, or a slow processor, then costs 5 s at the figures for hashes. | Half of the path's budget, and older than a second earlier (`TestAutoFormKeepsValuesThroughShortBacklog`). |
+| Count consecutive checks that found the window older | Behind a narrow link a frame takes longer than a check, and the age is unknown until the backlog is through. The budget ran out first. | A deadline for the first watermark. |
+| Rank a bypass stream by its tables | A view with a budget of 10 minutes over `order` ranked with order status. | The request carries the subscriber's budget. |
+
+## Catching up
+When a lag of 60 s ended at peak, half of the reads of the next 10 s were refused. The profile of that run was not kept. At 10% of peak the read p99 of that
+second was 70 ms, a round trip to another region: streams and fills moved to whichever replica caught up first. Four changes followed, measured only together:
+a stream stays with a local upstream that is catching up, fills under a window go to the stream's upstream, 128 fills may be in flight instead of 32, and the
+catch-up releases the writer lock every 256 changes.
