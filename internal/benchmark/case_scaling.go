@@ -20,6 +20,7 @@ type scalingCase struct {
 	datasetFlags
 	Cores              int      `default:"8" help:"Cores of the cache. Give the generator twice as many with --generator-cores."`
 	ConnectionsPerCore int      `default:"64" help:"Connections for each core of the cache."`
+	BatchKeys          int      `default:"32" help:"Keys of one MGET."`
 	Distributions      []string `default:"zipf,uniform,hot" enum:"zipf,uniform,hot" help:"Distributions of keys; in hot, one key takes half of the reads and writes."`
 }
 
@@ -40,10 +41,10 @@ func (c *scalingCase) Run(ctx context.Context, h *Harness) error {
 	if err := cache.loadDataset(ctx, d); err != nil {
 		return err
 	}
-	h.printHeader("Thousand keys per second, median (range)", "read", "1 core", fmt.Sprint(c.Cores, " cores"), "cores busy", "ratio", "target")
+	h.printHeader("Thousand keys per second, median (range)", "read", "1 core", fmt.Sprint(c.Cores, " cores"), "cores busy", "generator cores busy", "ratio", "target")
 	for _, distribution := range c.Distributions {
-		load := readLoad{mode: modeMGet, batchKeys: 32, trace: newTrace(distribution, c.Keys), writeRate: c.WriteRate}
-		var busyCores series
+		load := readLoad{mode: modeMGet, batchKeys: c.BatchKeys, trace: newTrace(distribution, c.Keys), writeRate: c.WriteRate}
+		var busyCores, generatorCores series
 		results, err := h.runAlternately(2, func(i int) (float64, error) {
 			cores := []coreSet{plan.server[:1], plan.server}[i]
 			if err := cache.moveToCores(ctx, cores); err != nil {
@@ -52,7 +53,7 @@ func (c *scalingCase) Run(ctx context.Context, h *Harness) error {
 			load.connectionCount = c.ConnectionsPerCore * len(cores)
 			result, err := h.measureReads(ctx, cache, load)
 			if i == 1 {
-				busyCores = append(busyCores, result.perSecond/result.perCPUSecond)
+				busyCores, generatorCores = append(busyCores, result.perSecond/result.perCPUSecond), append(generatorCores, result.generatorCores)
 			}
 			return result.perSecond, err
 		})
@@ -60,7 +61,8 @@ func (c *scalingCase) Run(ctx context.Context, h *Harness) error {
 			return err
 		}
 		ratios := results[1].divideBy(results[0])
-		h.printRow(load.describe(), results[0].format(1000, 0), results[1].format(1000, 0), busyCores.format(1, 1), ratios.format(1, 2), formatTarget(ratios, scalingTarget*float64(c.Cores)))
+		h.printRow(load.describe(), results[0].format(1000, 0), results[1].format(1000, 0), busyCores.format(1, 1), generatorCores.format(1, 1),
+			ratios.format(1, 2), formatTarget(ratios, scalingTarget*float64(c.Cores)))
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,11 @@ func (l readLoad) describe() string {
 }
 
 // throughput is the outcome of one run. The units are those that the run counts, such as keys.
-type throughput struct{ perSecond, perCPUSecond float64 }
+type throughput struct {
+	perSecond, perCPUSecond float64
+	// generatorCores is the number of cores that this process kept busy.
+	generatorCores float64
+}
 
 // selectMode returns the closest equivalent of a freshpath read on s.
 func (s *server) selectMode(requested mode) mode {
@@ -139,10 +144,13 @@ func (h *Harness) measureThroughput(ctx context.Context, s *server, runName stri
 	var profile errgroup.Group
 	profile.Go(func() error { return h.saveProfile(ctx, s, runName) })
 	startUsage, startErr := readUsage(s.pid)
+	ownStartUsage, _ := readUsage(os.Getpid())
 	startCount, startedAt := getCount(), time.Now()
 	watch.Sleep(ctx, h.Duration)
 	count, elapsed := float64(getCount()-startCount), time.Since(startedAt)
 	endUsage, endErr := readUsage(s.pid)
 	result := throughput{perSecond: count / elapsed.Seconds(), perCPUSecond: count / (endUsage.cpuSeconds - startUsage.cpuSeconds)}
-	return result, cmp.Or(ctx.Err(), startErr, endErr, profile.Wait())
+	ownEndUsage, ownErr := readUsage(os.Getpid())
+	result.generatorCores = (ownEndUsage.cpuSeconds - ownStartUsage.cpuSeconds) / elapsed.Seconds()
+	return result, cmp.Or(ctx.Err(), startErr, endErr, ownErr, profile.Wait())
 }

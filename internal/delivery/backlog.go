@@ -10,6 +10,8 @@ const (
 	backlogTolerance = time.Second
 	// maxShedReads bounds one turn, so that some input is answered at any load.
 	maxShedReads = 16
+	// minContendedWait is the wait between turns from which the node counts as busy.
+	minContendedWait = time.Millisecond
 )
 
 // backlog detects that a connection's input arrives faster than its share of the processors can
@@ -44,6 +46,15 @@ func (b *backlog) recordFullRead(unreadBuffers int, now time.Time) bool {
 
 func (b *backlog) recordWait(wait time.Duration) {
 	b.turnWaits = [2]time.Duration{b.turnWaits[1], wait}
+}
+
+// countVisibleBuffers returns how much input the socket must be able to hold for a backlog to be seen.
+// Any more waits in the client.
+func (b *backlog) countVisibleBuffers() int {
+	if wait := min(b.turnWaits[0], b.turnWaits[1]); wait >= minContendedWait {
+		return int(3*maxInputWait/wait) + 4
+	}
+	return 0
 }
 
 func (b *backlog) recordEmptySocket() { b.lateSince, b.shedCount = time.Time{}, 0 }

@@ -159,3 +159,20 @@ func TestReceiveFindsEndThatArrivedWithData(t *testing.T) {
 	require.ErrorIs(t, p.server.Receive(receiver), io.EOF)
 	require.Equal(t, "last", string(receiver.data))
 }
+
+func TestReceiveBufferGrowsWithoutALowWaterMark(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listener.Close()) }()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, conn.Close()) }()
+	s := newSocket(conn)
+	require.NoError(t, s.raw.Control(func(fd uintptr) {
+		s.growReceiveBuffer(fd, 1<<20)
+		bufferBytes, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
+		lowWaterMark, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)
+		require.GreaterOrEqual(t, bufferBytes, 1<<20)
+		require.Equal(t, 1, lowWaterMark)
+	}))
+}

@@ -29,8 +29,9 @@ const (
 type socket struct {
 	tcp *net.TCPConn
 	raw syscall.RawConn
-	// backlog belongs to the goroutine of receive.
-	backlog backlog
+	// backlog and receiveBufferBytes belong to the goroutine of receive.
+	backlog            backlog
+	receiveBufferBytes int
 
 	// These fields pass the argument and results of writeOnce without allocating a closure.
 	writeOnce   func(fd uintptr) bool
@@ -128,6 +129,17 @@ func (s *socket) finishFullRead(fd uintptr) {
 	if now := time.Now(); s.backlog.recordFullRead(int(unreadBytes/ReadBufferBytes), now) {
 		runtime.Gosched()
 		s.backlog.recordWait(time.Since(now))
+		s.growReceiveBuffer(fd, s.backlog.countVisibleBuffers()*ReadBufferBytes)
+	}
+}
+
+// growReceiveBuffer relies on tcp_set_rcvlowat, which makes room for the low-water mark and keeps that
+// room when the mark is lowered. SO_RCVBUF is usually limited to 208 KiB, and ends the kernel's own tuning.
+func (s *socket) growReceiveBuffer(fd uintptr, byteCount int) {
+	if byteCount > s.receiveBufferBytes+s.receiveBufferBytes/2 {
+		s.receiveBufferBytes = byteCount
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
 	}
 }
 
