@@ -73,3 +73,6 @@ within 60 s, and in the other 14 reads returned over 100 ms after their ages wer
 The first benchmark ran each source's writers only during its own turn. Reads on PostgreSQL were then 10-13% slower at
 p50 and 21-26% at p99, with three PostgreSQL servers and pgbench on the same cores. With one row per transaction, 64
 pgbench clients reached only 21,000-22,200 commits/s. Both sets of writers now always run, and pgbench has 160 clients.
+That closed the gap at p50 (0-6%), but not at p99 (22-57%, on a busy machine). The cause of the tail is not known. One
+guess is that changes arrive in bursts, one for each heartbeat, so that more reads wait for their floor. On a quiet machine
+the first benchmark measured 29,848-30,160 rows/s and a commit-to-visible p99 of 9-19 ms (13-49 ms with one row per transaction).
