@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -41,6 +42,10 @@ type Options struct {
 	// then up to a whole budget old, not about 100 ms. Turn it on for hot keys on paths with long
 	// budgets, read by sessions that are new or pause between reads (journal/client-local-cache.md).
 	LocalCacheBytes int64
+	// TLSConfig is required by a secured cluster. Its RootCAs hold the cluster's ca.crt.
+	TLSConfig *tls.Config
+	// Token is that of a credential. It needs TLSConfig.
+	Token string
 	// DialContext opens connections. The default is TCP.
 	DialContext func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -85,11 +90,14 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if options.LocalCacheBytes < 0 {
 		return nil, fmt.Errorf("%w: LocalCacheBytes=%d must not be negative", ErrInvalid, options.LocalCacheBytes)
 	}
+	if options.Token != "" && options.TLSConfig == nil {
+		return nil, fmt.Errorf("%w: Options.Token needs Options.TLSConfig, because a token is sent only over TLS", ErrInvalid)
+	}
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)
 	options.CommitTimeout = cmp.Or(options.CommitTimeout, defaultCommitTimeout)
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
 	c := &Client{
-		options: options, clock: clock.FromContext(ctx), endpoint: &wire.Endpoint{Network: wire.TCP{}},
+		options: options, clock: clock.FromContext(ctx), endpoint: &wire.Endpoint{Network: wire.TCP{}, TLSConfig: options.TLSConfig, Token: options.Token},
 		refreshLock: make(chan struct{}, 1), seedAddresses: map[string]string{},
 	}
 	if options.DialContext != nil {

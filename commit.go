@@ -76,7 +76,7 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (uint64, 
 	case commit.OutcomeConflict:
 		return 0, s.recordConflict(ctx, &result)
 	case commit.OutcomeInvalid:
-		return 0, fmt.Errorf("%w: %s", ErrInvalid, result.Reason)
+		return 0, newRejection(result.Reason)
 	case commit.OutcomeUnavailable:
 		return 0, fmt.Errorf("%w: %w", ErrUnavailable, cause)
 	default:

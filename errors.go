@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"github.com/betterfield/freshpath/internal/wire"
 )
 
 // Match these errors with errors.Is.
@@ -18,6 +20,9 @@ var (
 	ErrUnknownOutcome = errors.New("freshpath: commit outcome unknown")
 	// ErrInvalid reports a malformed request, such as a key of an unknown table. Nothing was written.
 	ErrInvalid = errors.New("freshpath: invalid request")
+	// ErrUnauthorized reports a missing, revoked or insufficient credential. Nothing was read or written,
+	// unless the error matches ErrUnknownOutcome too.
+	ErrUnauthorized = wire.ErrUnauthorized
 	// ErrForeignSession reports a session token that another cluster issued.
 	ErrForeignSession = errors.New("freshpath: session belongs to another cluster")
 )
@@ -51,3 +56,16 @@ func (e *refusalError) Error() string {
 	return fmt.Sprintf("%v: key=%q: %s", ErrStale, e.key, e.reason)
 }
 func (e *refusalError) Unwrap() error { return ErrStale }
+
+// Is matches a key that no cache was asked for, because the handshake was refused.
+func (e *refusalError) Is(target error) bool {
+	return target == ErrUnauthorized && strings.Contains(e.reason, ": "+wire.UnauthorizedCode+" ")
+}
+
+// newRejection returns the error of a request that a cache has rejected for reason.
+func newRejection(reason string) error {
+	if detail, isUnauthorized := strings.CutPrefix(reason, wire.UnauthorizedCode); isUnauthorized {
+		return fmt.Errorf("freshpath: %w%s", ErrUnauthorized, detail)
+	}
+	return fmt.Errorf("%w: %s", ErrInvalid, reason)
+}

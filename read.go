@@ -135,7 +135,7 @@ func (s *Session) readKeys(ctx context.Context, state *readState, keys []string,
 	for i := range state.batch.Items {
 		switch item := &state.batch.Items[i]; {
 		case item.State == lookup.StateInvalid:
-			return fmt.Errorf("%w: %s", ErrInvalid, item.Reason)
+			return newRejection(item.Reason)
 		case item.State != lookup.StateAnswered && ctx.Err() != nil:
 			return ctx.Err()
 		}

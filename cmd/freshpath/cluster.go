@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/localcluster"
 	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 )
@@ -28,6 +30,7 @@ type clusterUpCommand struct {
 	Config   string `help:"Configuration file; it replaces the one that D has stored." placeholder:"FILE"`
 	BasePort int    `default:"7001" help:"First port; 0 finds free ones."`
 	Faults   bool   `help:"Allow 'freshpath fault'."`
+	Secure   bool   `help:"Require TLS and credentials, with the files in D/security. D then stays secured."`
 	shapeFlags
 	postgresFlag
 	RoundTrips   []time.Duration `help:"Round-trip times to add between the regions r1-r2, r1-r3, r2-r3, ..., such as 30ms,60ms,80ms." placeholder:"DURATION"`
@@ -35,11 +38,11 @@ type clusterUpCommand struct {
 	diagnosticFlags
 }
 
-func (c *clusterUpCommand) Run(ctx context.Context) error {
+func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	startedAt := time.Now()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Directory: c.Dir, Shape: c.getShape(), BasePort: c.BasePort, ConfigFile: c.Config,
-		AllowsFaults: c.Faults, RoundTrips: c.RoundTrips, ReadyTimeout: c.ReadyTimeout,
+		IsSecure: c.Secure, IdentityDirectory: access.IdentityDir, AllowsFaults: c.Faults, RoundTrips: c.RoundTrips, ReadyTimeout: c.ReadyTimeout,
 		NodeArguments: c.formatArguments(), NodeEnvironment: c.formatEnvironment(), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})
 	if ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
@@ -52,7 +55,12 @@ func (c *clusterUpCommand) Run(ctx context.Context) error {
 	cache := manifest.SelectNodes(topology.RoleCache, "")[0]
 	fmt.Printf("%d nodes are ready after %.1fs. Ctrl-C stops them.\n", len(manifest.Nodes), time.Since(startedAt).Seconds())
 	fmt.Printf("  Redis protocol  %s\n", cache.RESPAddress)
-	fmt.Printf("  HTTP            http://%s\n", cache.HTTPAddress)
+	if manifest.IdentityDirectory == "" {
+		fmt.Printf("  HTTP            http://%s\n", cache.HTTPAddress)
+	} else {
+		fmt.Printf("  HTTP            https://%s\n", cache.HTTPAddress)
+		fmt.Printf("  TLS and token   %s and %s in %s\n", security.AuthorityFileName, security.AdminTokenFileName, filepath.Dir(manifest.IdentityDirectory))
+	}
 	fmt.Printf("  all addresses   %s\n", filepath.Join(c.Dir, localcluster.ManifestFileName))
 	fmt.Printf("  logs            %s\n", filepath.Dir(cache.LogFile))
 	<-ctx.Done()
@@ -64,24 +72,24 @@ type clusterHostCommand struct {
 	Topology      string `required:"" help:"Topology file, the same on every machine." placeholder:"FILE"`
 	Host          string `help:"Run the nodes whose node_address has this host (default: the host name)."`
 	Config        string `help:"Configuration file of a new cluster." placeholder:"FILE"`
-	ListenHost    string `help:"Listen on this host, such as 0.0.0.0. Required unless the addresses are on loopback." placeholder:"HOST"`
+	ListenHost    string `help:"Listen on this host, such as 0.0.0.0, in place of those of the nodes' addresses. Beyond loopback they need --identity-dir." placeholder:"HOST"`
 	ForceTopology bool   `help:"Let the topology file replace a stored topology of a lower version."`
 	Faults        bool   `help:"Allow 'freshpath fault', which acts on this machine's nodes."`
 	diagnosticFlags
 }
 
-func (c *clusterHostCommand) Run(ctx context.Context) (err error) {
+func (c *clusterHostCommand) Run(ctx context.Context, access *accessFlags) (err error) {
 	host := &localcluster.Host{TopologyFile: c.Topology, Name: c.Host}
 	if host.Name == "" {
 		if host.Name, err = os.Hostname(); err != nil {
 			return err
 		}
 	}
-	if err := node.CheckLoopback(net.JoinHostPort(host.Name, "*")); err != nil && c.ListenHost == "" {
+	if err := node.CheckLoopback(net.JoinHostPort(cmp.Or(c.ListenHost, host.Name), "*")); err != nil && access.IdentityDir == "" {
 		return err
 	}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		Directory: c.Dir, Host: host, ConfigFile: c.Config, AllowsFaults: c.Faults, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
+		Directory: c.Dir, Host: host, ConfigFile: c.Config, IdentityDirectory: access.IdentityDir, AllowsFaults: c.Faults, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 		NodeArguments: append(c.formatArguments(), "--listen-host="+c.ListenHost, fmt.Sprintf("--force-topology=%t", c.ForceTopology)),
 	})
 	if err != nil {

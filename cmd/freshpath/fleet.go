@@ -28,7 +28,7 @@ type fleetFlags struct {
 
 func trimSchemes(addresses []string) (trimmed []string) {
 	for _, address := range addresses {
-		trimmed = append(trimmed, strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/"))
+		trimmed = append(trimmed, strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(address, "https://"), "http://"), "/"))
 	}
 	return trimmed
 }

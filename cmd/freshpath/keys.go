@@ -37,7 +37,7 @@ func (f sessionFlags) runSession(ctx context.Context, use func(*freshpath.Sessio
 	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	client, err := freshpath.Dial(ctx, freshpath.Options{Addresses: addresses, Region: f.Region})
+	client, err := dialClient(ctx, freshpath.Options{Addresses: addresses, Region: f.Region})
 	if err != nil {
 		return trimmedError{err}
 	}

@@ -30,22 +30,25 @@ const (
 )
 
 type commands struct {
-	Demo     demoCommand     `cmd:"" help:"Start a small cluster, run traffic through a source outage, and check every answer."`
-	Cluster  clusterCommand  `cmd:"" help:"Run a cluster, or its part on this machine, and restart a fleet."`
-	Node     nodeCommand     `cmd:"" help:"Run one node, from a topology file or a seed address."`
-	Status   statusCommand   `cmd:"" help:"Show every node's position, age and readiness."`
-	Get      getCommand      `cmd:"" help:"Read keys, with their age."`
-	Set      setCommand      `cmd:"" help:"Write a key."`
-	Delete   deleteCommand   `cmd:"" aliases:"del" help:"Delete keys in one transaction."`
-	Fault    faultCommand    `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
-	Load     loadCommand     `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
-	Check    checkCommand    `cmd:"" help:"Check the five promises on recorded histories."`
-	Scenario scenarioCommand `cmd:"" help:"Run the Betterfield mix through a scripted failure on a cluster of its own, and compare it with the targets."`
-	Source   sourceCommand   `cmd:"" help:"Operate the source."`
-	Config   configCommand   `cmd:"" help:"Check, show and apply the configuration."`
-	Topology topologyCommand `cmd:"" help:"Generate, show and change the list of nodes."`
-	Postgres postgresCommand `cmd:"" help:"Prepare a PostgreSQL database as the source."`
-	Version  versionCommand  `cmd:"" help:"Print the version."`
+	accessFlags
+	Demo       demoCommand       `cmd:"" help:"Start a small cluster, run traffic through a source outage, and check every answer."`
+	Cluster    clusterCommand    `cmd:"" help:"Run a cluster, or its part on this machine, and restart a fleet."`
+	Node       nodeCommand       `cmd:"" help:"Run one node, from a topology file or a seed address."`
+	Status     statusCommand     `cmd:"" help:"Show every node's position, age and readiness."`
+	Get        getCommand        `cmd:"" help:"Read keys, with their age."`
+	Set        setCommand        `cmd:"" help:"Write a key."`
+	Delete     deleteCommand     `cmd:"" aliases:"del" help:"Delete keys in one transaction."`
+	Fault      faultCommand      `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
+	Load       loadCommand       `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
+	Check      checkCommand      `cmd:"" help:"Check the five promises on recorded histories."`
+	Scenario   scenarioCommand   `cmd:"" help:"Run the Betterfield mix through a scripted failure on a cluster of its own, and compare it with the targets."`
+	Source     sourceCommand     `cmd:"" help:"Operate the source."`
+	Config     configCommand     `cmd:"" help:"Check, show and apply the configuration."`
+	Topology   topologyCommand   `cmd:"" help:"Generate, show and change the list of nodes."`
+	Security   securityCommand   `cmd:"" help:"Make the certificates that secure a cluster."`
+	Credential credentialCommand `cmd:"" help:"Add, revoke and list the credentials of a secured cluster."`
+	Postgres   postgresCommand   `cmd:"" help:"Prepare a PostgreSQL database as the source."`
+	Version    versionCommand    `cmd:"" help:"Print the version."`
 }
 
 // exitError is an error with its own exit code.
@@ -59,7 +62,8 @@ func main() { os.Exit(runCommand(os.Args[1:])) }
 func runCommand(arguments []string) (exitCode int) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	parser := kong.Must(&commands{},
+	var root commands
+	parser := kong.Must(&root,
 		kong.Name("freshpath"),
 		kong.Description("A read path whose every answer is within its freshness budget, labeled with its age, or refused."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
@@ -74,7 +78,10 @@ func runCommand(arguments []string) (exitCode int) {
 		fmt.Fprintf(os.Stderr, "freshpath: %v (--help shows the usage)\n", err)
 		return exitUsage
 	}
-	if err = parsed.Run(); err == nil {
+	if err = root.bindAccess(ctx, parsed); err == nil {
+		err = parsed.Run()
+	}
+	if err == nil {
 		return 0
 	}
 	fmt.Fprintf(os.Stderr, "freshpath: %v\n", err)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/fault"
 	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/volatile"
@@ -30,9 +32,9 @@ import (
 type diagnosticFlags struct {
 	LogLevel  slog.Level `default:"info" help:"Lowest level that nodes log: debug, info, warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"Format of the nodes' logs: text or json."`
-	// Profiles find where CPU and memory go. They are off because the HTTP address has no
-	// authentication; turn them on while measuring (journal/node-process.md).
-	Pprof bool `help:"Serve Go profiles at /debug/pprof/ on each HTTP address."`
+	// Profiles find where CPU and memory go. Without security they are off, because anyone
+	// could read them; turn them on while measuring (journal/node-process.md).
+	Pprof bool `help:"Serve Go profiles at /debug/pprof/ on each HTTP address. A secured node always serves them to admins."`
 }
 
 func (f diagnosticFlags) formatArguments() []string {
@@ -63,7 +65,7 @@ type nodeCommand struct {
 	Name       string `help:"Name of this node. With --seed, the cluster can choose one."`
 	Topology   string `help:"Topology file, used until the node has the cluster's stored topology." placeholder:"FILE"`
 	Config     string `help:"Configuration file, used until the node has the cluster's stored configuration." placeholder:"FILE"`
-	ListenHost string `help:"Listen on this host, such as 0.0.0.0. Required unless the node's addresses are on loopback." placeholder:"HOST"`
+	ListenHost string `help:"Listen on this host, such as 0.0.0.0, in place of those of the node's addresses. Beyond loopback a node needs --identity-dir." placeholder:"HOST"`
 	// ForceTopology moves a stopped cluster to new addresses. It is off because it skips the checks of
 	// `topology apply`; turn it on, on every node, only for that move (journal/control-plane.md).
 	ForceTopology bool `help:"Let the topology file replace a stored topology of a lower version."`
@@ -93,12 +95,17 @@ func (c *nodeCommand) Validate() error {
 	return nil
 }
 
-func (c *nodeCommand) Run(ctx context.Context) (err error) {
+func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	options := node.Options{
-		Name: c.Name, ListenHost: c.ListenHost, RequiresLoopback: c.ListenHost == "", ForcesTopology: c.ForceTopology,
+		Name: c.Name, ListenHost: c.ListenHost, RequiresLoopback: access.IdentityDir == "", ForcesTopology: c.ForceTopology,
 		PostgresURL: c.Postgres, ServesProfiles: c.Pprof, Logger: c.newLogger(), Metrics: prometheus.NewRegistry(),
+	}
+	if access.IdentityDir != "" {
+		if options.Identity, err = security.LoadIdentity(access.IdentityDir); err != nil {
+			return err
+		}
 	}
 	self, err := c.loadFiles(&options)
 	if err != nil {
@@ -155,8 +162,10 @@ func (c *nodeCommand) loadFiles(options *node.Options) (self topology.Node, err 
 	} else if options.Topology, err = config.LoadTopology(c.Topology); err == nil {
 		self, err = settings.FindNode(options.Topology, c.Name)
 	}
-	if err != nil || c.ListenHost != "" {
+	if err != nil || !options.RequiresLoopback {
 		return self, err
+	} else if c.ListenHost != "" {
+		return self, node.CheckLoopback(net.JoinHostPort(c.ListenHost, "*"))
 	}
 	return self, cmp.Or(node.CheckLoopback(self.NodeAddress), node.CheckLoopback(self.HTTPAddress), node.CheckLoopback(self.RESPAddress))
 }

@@ -4,12 +4,14 @@ package clientapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/betterfield/freshpath/internal/commit"
 	"github.com/betterfield/freshpath/internal/discovery"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
@@ -23,16 +25,18 @@ type service struct {
 // NewServer returns a server that offers only wire.ServiceClient.
 func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer) *wire.Server {
 	server := wire.NewServer(env.Endpoint)
+	server.Guard = env.Server.Guard
 	server.Handle(wire.ServiceClient, (&service{env: env, reader: reader, committer: committer}).serveConnection)
 	return server
 }
 
 func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
 	var request commit.Request
-	lookup.ServeReads(ctx, conn, s.env.Clock, s.reader, func(call wire.Call) {
+	principal := s.env.Guard.GetPrincipal(ctx)
+	lookup.ServeReads(ctx, conn, s.env.Clock, restrictReader(s.reader, principal, s.env.Config), func(call wire.Call) {
 		switch call.Method {
 		case wire.MethodCommit:
-			s.serveCommit(call, &request)
+			s.serveCommit(call, principal, &request)
 		case discovery.MethodDescribe:
 			s.serveDescribe(call)
 		default:
@@ -42,12 +46,20 @@ func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
 }
 
 // serveCommit gives each commit its own Sequence, because a connection carries unrelated sessions.
-func (s *service) serveCommit(call wire.Call, request *commit.Request) {
+func (s *service) serveCommit(call wire.Call, principal *security.Principal, request *commit.Request) {
 	if err := request.Decode(call.Payload); err != nil {
 		call.Fail(err)
 		return
 	}
-	s.committer.NewSequence().Submit(request, func(result commit.Result) { call.Reply(result.AppendTo) })
+	switch err := principal.AuthorizeCommit(s.env.Config.Load(), request); {
+	case err == nil:
+		s.committer.NewSequence().Submit(request, func(result commit.Result) { call.Reply(result.AppendTo) })
+	case errors.Is(err, security.ErrInvalidToken):
+		// No outcome is promised, because an attempt from before the revocation may commit.
+		call.Fail(err)
+	default:
+		call.Reply((&commit.Result{Outcome: commit.OutcomeInvalid, Reason: err.Error()}).AppendTo)
+	}
 }
 
 func (s *service) serveDescribe(call wire.Call) {

@@ -51,6 +51,8 @@ type Table struct {
 	// AffectedPaths are Path and the paths of all views over this table, direct or not. A commit
 	// that writes the table raises the session's floor on each.
 	AffectedPaths []*Path
+	// ExposedPaths are Path and, for a view, the paths of all its inputs, direct or not.
+	ExposedPaths []*Path
 }
 
 // BypassForm selects what a cache's bypass stream carries.

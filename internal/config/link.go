@@ -110,7 +110,13 @@ func (b *builder) computeAffectedPaths() {
 		table.AffectedPaths = []*Path{table.Path}
 	}
 	for _, table := range b.config.Tables {
-		b.addAffectedPath(table, table.Path, map[*Table]bool{})
+		visited := map[*Table]bool{}
+		b.addAffectedPath(table, table.Path, visited)
+		for _, input := range b.config.Tables {
+			if visited[input] && !slices.Contains(table.ExposedPaths, input.Path) {
+				table.ExposedPaths = append(table.ExposedPaths, input.Path)
+			}
+		}
 	}
 }
 

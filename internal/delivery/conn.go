@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/tlsconn"
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
@@ -25,25 +26,41 @@ type Conn struct {
 	// socket is nil unless the connection is a Linux TCP socket.
 	socket *socket
 	guard  guard
+	// encryption is nil without TLS. With it, the embedded Conn carries ciphertext.
+	encryption *encryption
 
 	expiresAt    clock.Time
 	writtenBytes atomic.Uint64
 	isAborted    atomic.Bool
 }
 
-// NewConn takes over conn, to which nothing has been written. onExpired is called at most once, on
-// any goroutine, when an expired reply resets the connection.
+// NewConn takes over conn, to which at most a TLS handshake has been written. onExpired is called
+// at most once, on any goroutine, when an expired reply resets the connection.
 func NewConn(conn net.Conn, nodeClock clock.Clock, onExpired func()) *Conn {
-	return &Conn{Conn: wire.AccelerateSocket(conn), clock: nodeClock, onExpired: onExpired, socket: newSocket(conn), expiresAt: NoExpiry}
+	c := &Conn{Conn: conn, clock: nodeClock, onExpired: onExpired, expiresAt: NoExpiry}
+	if session, isEncrypted := conn.(*tlsconn.Conn); isEncrypted {
+		c.Conn, c.encryption = session.Conn, &encryption{session: session}
+		c.writtenBytes.Store(uint64(session.CountHandshakeBytes()))
+	}
+	c.Conn, c.socket = wire.AccelerateSocket(c.Conn), newSocket(c.Conn)
+	return c
 }
 
 // SetExpiry sets the expiry of the following writes.
 func (c *Conn) SetExpiry(expiresAt clock.Time) { c.expiresAt = expiresAt }
 
 // TryWrite writes the part of data that fits the socket buffer. Without a Linux TCP socket it is Write.
+// The next write must start with the rest.
 func (c *Conn) TryWrite(data []byte) (int, error) {
+	if c.encryption != nil {
+		return c.encryption.writeEncrypted(data, c.tryWriteSocket)
+	}
+	return c.tryWriteSocket(data)
+}
+
+func (c *Conn) tryWriteSocket(data []byte) (int, error) {
 	if c.socket == nil {
-		return c.Write(data)
+		return c.writeSocket(data)
 	}
 	if _, err := c.beginWrite(len(data)); err != nil {
 		return 0, err
@@ -56,10 +73,17 @@ func (c *Conn) TryWrite(data []byte) (int, error) {
 }
 
 // Write writes all of data, or resets the connection at the expiry or after stallTimeout.
-func (c *Conn) Write(data []byte) (totalCount int, err error) {
+func (c *Conn) Write(data []byte) (int, error) {
+	if c.encryption != nil {
+		return c.encryption.writeEncrypted(data, c.writeSocket)
+	}
+	return c.writeSocket(data)
+}
+
+func (c *Conn) writeSocket(data []byte) (totalCount int, err error) {
 	// Most writes fit at once, and need no deadline.
 	if c.socket != nil {
-		if totalCount, err = c.TryWrite(data); err != nil || totalCount == len(data) {
+		if totalCount, err = c.tryWriteSocket(data); err != nil || totalCount == len(data) {
 			return totalCount, err
 		}
 	}
@@ -128,6 +152,12 @@ func (c *Conn) discardOutput() bool {
 
 // CloseWrite sends the end of the stream, if the connection supports that.
 func (c *Conn) CloseWrite() error {
+	if c.encryption != nil && c.encryption.unwritten == nil {
+		if record, err := c.encryption.session.AppendCloseNotify(nil); err == nil {
+			c.SetExpiry(NoExpiry)
+			_, _ = c.tryWriteSocket(record)
+		}
+	}
 	if closer, ok := c.Conn.(interface{ CloseWrite() error }); ok {
 		return closer.CloseWrite()
 	}

@@ -16,6 +16,14 @@ type Receiver interface {
 // Receive passes the input to receiver until either fails, and returns that error, or io.EOF. On a
 // Linux TCP socket it holds no buffer while it waits. It sets the read deadline as it needs.
 func (c *Conn) Receive(receiver Receiver) error {
+	if c.encryption != nil {
+		decrypting := &decryptingReceiver{session: c.encryption.session, next: receiver}
+		// Earlier reads of the session can have left records in it.
+		if err := decrypting.consumeRecords(false); err != nil {
+			return err
+		}
+		receiver = decrypting
+	}
 	if c.socket != nil {
 		return c.socket.receive(receiver)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
@@ -26,6 +27,8 @@ type Environment struct {
 	Endpoint *wire.Endpoint
 	// Server accepts other nodes on Self.NodeAddress. A role registers its services in its constructor.
 	Server *wire.Server
+	// Guard is nil on a node without security.
+	Guard *security.Guard
 
 	FileSystem    vfs.FS
 	DataDirectory string

@@ -94,7 +94,7 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 		return err
 	}
 	f.Document = document
-	f.printLine("stored configuration version %d and topology version %d", document.ConfigVersion, document.Topology.Version)
+	f.printLine("stored %s", document.GetVersions().Describe())
 	stragglers, nodeCount := WaitForConfirmation(ctx, document, f.Timeout), len(document.Topology.ListAllNodes())
 	f.printLine("%d of %d nodes have confirmed", nodeCount-len(stragglers), nodeCount)
 	if len(stragglers) > 0 {

@@ -103,7 +103,7 @@ func WaitForConfirmation(ctx context.Context, document *settings.Document, timeo
 		case status.SettingsError != "":
 			return status.SettingsError
 		}
-		return fmt.Sprintf("it has configuration version %d and topology version %d", status.Config, status.Topology)
+		return "it has " + status.Describe()
 	})
 }
 

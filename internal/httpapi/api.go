@@ -7,7 +7,7 @@
 //   - A floor is part of the URL, so a cache cannot answer below it, and a misspelled one is an error
 //     (TestReadParameters).
 //   - An expired reply is not sent (TestClientThatDoesNotReadIsDropped).
-//   - A request that a web page made cannot write (TestBrowserCannotWrite).
+//   - Behind security.Guard.WrapHandler, a request that a web page made cannot write (TestBrowserCannotWrite).
 package httpapi
 
 import (
@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -27,6 +28,8 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/security"
+	"github.com/betterfield/freshpath/internal/wire"
 )
 
 const (
@@ -35,6 +38,8 @@ const (
 	maxJSONBytes = 2 * keyspace.MaxTransactionBytes
 	// maxInitialBodyBytes bounds the memory that a Content-Length reserves before the body arrives.
 	maxInitialBodyBytes = 64 << 10
+	// maxLargeBodyBytes bounds the sum of the larger bodies that are arriving.
+	maxLargeBodyBytes = 1 << 30
 	// bodyTimeout bounds the time in which a client may send a request's body.
 	bodyTimeout = 30 * time.Second
 )
@@ -49,10 +54,11 @@ const (
 )
 
 type api struct {
-	env       *environment.Environment
-	reader    lookup.Reader
-	committer commit.Committer
-	keyCounts *prometheus.CounterVec
+	env            *environment.Environment
+	reader         lookup.Reader
+	committer      commit.Committer
+	keyCounts      *prometheus.CounterVec
+	largeBodyBytes atomic.Int64
 }
 
 // RegisterKeyRoutes adds the key, batch read and commit routes to mux. The server of mux must also
@@ -63,10 +69,10 @@ func RegisterKeyRoutes(mux *http.ServeMux, env *environment.Environment, reader 
 		Name: "freshpath_http_keys_total", Help: "Keys read over HTTP, by the status of their reply.",
 	}, []string{"path", "status"})
 	mux.Handle("GET "+keysPrefix+"{key...}", handler(a.serveGet))
-	mux.Handle("PUT "+keysPrefix+"{key...}", rejectBrowsers(a.servePut))
-	mux.Handle("DELETE "+keysPrefix+"{key...}", rejectBrowsers(a.serveDelete))
+	mux.Handle("PUT "+keysPrefix+"{key...}", handler(a.servePut))
+	mux.Handle("DELETE "+keysPrefix+"{key...}", handler(a.serveDelete))
 	mux.Handle("POST /v1/read", handler(a.serveBatchRead))
-	mux.Handle("POST /v1/commit", rejectBrowsers(a.serveCommit))
+	mux.Handle("POST /v1/commit", handler(a.serveCommit))
 }
 
 // failure is an error reply. Any other error that a handler returns is an invalid request.
@@ -90,24 +96,15 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	reply, ok := errors.AsType[*failure](err)
-	if !ok {
+	if denial, isDenied := errors.AsType[*security.DeniedError](err); isDenied {
+		reply = &failure{status: http.StatusForbidden, Code: wire.UnauthorizedCode, Message: denial.Reason}
+	} else if !ok {
 		reply = &failure{status: http.StatusBadRequest, Code: codeInvalid, Message: err.Error()}
 	}
 	if reply.status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
 	writeJSON(w, reply.status, reply)
-}
-
-// rejectBrowsers refuses every request that a page made. A browser sends Origin with each PUT, POST
-// and DELETE. Comparing it with Host would admit a page whose name was rebound to this address.
-func rejectBrowsers(next handler) handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		if site := r.Header.Get("Sec-Fetch-Site"); len(r.Header.Values("Origin")) > 0 || site != "" && site != "none" {
-			return &failure{status: http.StatusForbidden, Code: codeInvalid, Message: "a web page cannot write: the request has an Origin or Sec-Fetch-Site header"}
-		}
-		return next(w, r)
-	}
 }
 
 func writeJSON(w http.ResponseWriter, status int, document any) {
@@ -122,13 +119,23 @@ func writeBody(w http.ResponseWriter, status int, contentType string, body []byt
 	_, _ = w.Write(body)
 }
 
-func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, error) {
+func (a *api) readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, error) {
 	tooLarge := &failure{status: http.StatusRequestEntityTooLarge, Code: codeInvalid, Message: fmt.Sprintf("the body exceeds the limit of %d bytes", maxBytes)}
 	if r.ContentLength > maxBytes {
 		return nil, tooLarge
 	}
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return nil, &failure{status: http.StatusUnsupportedMediaType, Code: codeInvalid, Message: fmt.Sprintf("Content-Encoding=%.40q is not supported", encoding)}
+	}
+	if length := r.ContentLength; length < 0 || length > maxInitialBodyBytes {
+		if length < 0 {
+			length = maxBytes
+		}
+		defer a.largeBodyBytes.Add(-length)
+		if a.largeBodyBytes.Add(length) > maxLargeBodyBytes {
+			message := fmt.Sprintf("overloaded: incomplete bodies of all clients exceed the limit of %d bytes", maxLargeBodyBytes)
+			return nil, &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: message}
+		}
 	}
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
@@ -144,11 +151,11 @@ func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, e
 }
 
 // readJSONText rejects parameters, because a misplaced floor or condition must not be ignored.
-func readJSONText(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+func (a *api) readJSONText(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	if err := rejectParameters(r); err != nil {
 		return nil, err
 	}
-	body, err := readBody(w, r, maxJSONBytes)
+	body, err := a.readBody(w, r, maxJSONBytes)
 	if err == nil && !utf8.Valid(body) {
 		return nil, errors.New(`the body is not UTF-8: send binary keys and values with "encoding": "base64"`)
 	}

@@ -45,7 +45,7 @@ func newHandlerFixture(t testing.TB) *fixture {
 
 func newFixture(t testing.TB) *fixture {
 	f := newHandlerFixture(t)
-	f.server = httptest.NewUnstartedServer(f.mux)
+	f.server = httptest.NewUnstartedServer(f.env.Guard.WrapHandler(f.mux))
 	f.server.Listener = ConfigureServer(f.env, f.server.Config, f.server.Listener)
 	f.server.Start()
 	t.Cleanup(f.server.Close)

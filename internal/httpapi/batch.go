@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/delivery"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 type readRequest struct {
@@ -48,7 +49,7 @@ func (b *batchRead) release() {
 }
 
 func (a *api) serveBatchRead(w http.ResponseWriter, r *http.Request) error {
-	body, err := readJSONText(w, r)
+	body, err := a.readJSONText(w, r)
 	if err != nil {
 		return err
 	}
@@ -59,7 +60,7 @@ func (a *api) serveBatchRead(w http.ResponseWriter, r *http.Request) error {
 	}
 	read := batchReadPool.Get().(*batchRead)
 	defer read.release()
-	if err := read.addKeys(a.env.Config.Load(), &request, keys); err != nil {
+	if err := read.addKeys(a.env.Config.Load(), a.env.Guard.GetPrincipal(r.Context()), &request, keys); err != nil {
 		return err
 	}
 	a.readBatch(r.Context(), &read.batch)
@@ -93,7 +94,7 @@ func (r *readRequest) decodeKeys(body []byte) (keys [][]byte, err error) {
 	return keys, err
 }
 
-func (b *batchRead) addKeys(cfg *config.Config, request *readRequest, keys [][]byte) (err error) {
+func (b *batchRead) addKeys(cfg *config.Config, principal *security.Principal, request *readRequest, keys [][]byte) (err error) {
 	if len(keys) == 0 {
 		return errors.New("keys is empty: expected at least one key")
 	}
@@ -109,6 +110,9 @@ func (b *batchRead) addKeys(cfg *config.Config, request *readRequest, keys [][]b
 	}
 	for _, key := range keys {
 		table, err := cfg.ResolveKey(key)
+		if err == nil {
+			err = principal.CheckRead(table)
+		}
 		if err != nil {
 			return err
 		}

@@ -34,6 +34,10 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	principal := a.env.Guard.GetPrincipal(r.Context())
+	if err := principal.CheckRead(table); err != nil {
+		return err
+	}
 	batch := lookup.Batch{Reserve: cfg.Cache.DeliveryReserve}
 	batch.AddKey(key, 0)
 	if err := parseReadParameters(r.URL.RawQuery, &batch); err != nil {
@@ -56,7 +60,8 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 		return &failure{status: http.StatusServiceUnavailable, Code: codeStale, Message: message}
 	}
 	setMetadata(w.Header(), answer, age)
-	if seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve); status == freshness.StatusFresh && seconds > 0 {
+	// s-maxage would let a shared cache serve a reply that needed a credential to anyone (RFC 9111, section 3.5).
+	if seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve); status == freshness.StatusFresh && seconds > 0 && principal == nil {
 		// A private cache behind a shared one that ignores Age would start the lifetime again, so it gets none.
 		w.Header().Set("Cache-Control", "max-age=0, s-maxage="+strconv.FormatInt(seconds, 10)+", must-revalidate")
 	}

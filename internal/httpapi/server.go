@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/url"
@@ -20,11 +21,14 @@ import (
 type connContextKey struct{}
 
 // ConfigureServer prepares server, whose Handler is set, for the routes of RegisterKeyRoutes. It
-// returns the listener to serve, whose connections drop expired replies.
+// returns the listener to serve, whose connections drop expired replies. TLS goes on top of it.
 func ConfigureServer(env *environment.Environment, server *http.Server, listener net.Listener) net.Listener {
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { next.ServeHTTP(w, escapeKey(r)) })
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if encrypted, isEncrypted := conn.(*tls.Conn); isEncrypted {
+			conn = encrypted.NetConn()
+		}
 		return context.WithValue(ctx, connContextKey{}, conn)
 	}
 	expiredReplies := promauto.With(env.Metrics).NewCounter(prometheus.CounterOpts{
@@ -66,11 +70,15 @@ var outputPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // replyConn can join the writes of one reply, which net/http splits after 4 KiB.
 type replyConn struct {
 	*delivery.Conn
+	// mutex guards the writes, because crypto/tls also writes while net/http reads in the background.
+	mutex sync.Mutex
 	// output is nil outside writeExpiringReply.
 	output *bytes.Buffer
 }
 
 func (c *replyConn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.output != nil && c.output.Len()+len(data) <= maxJoinedBytes {
 		return c.output.Write(data)
 	}
@@ -94,9 +102,13 @@ func (c *replyConn) flushOutput() (err error) {
 // writeExpiringReply runs write, and drops the connection if its output is not delivered by expiresAt.
 func writeExpiringReply(w http.ResponseWriter, r *http.Request, expiresAt clock.Time, write func()) {
 	if conn, ok := r.Context().Value(connContextKey{}).(*replyConn); ok {
+		conn.mutex.Lock()
 		conn.SetExpiry(expiresAt)
 		conn.output = outputPool.Get().(*bytes.Buffer)
+		conn.mutex.Unlock()
 		defer func() {
+			conn.mutex.Lock()
+			defer conn.mutex.Unlock()
 			_ = conn.flushOutput()
 			outputPool.Put(conn.output)
 			conn.output = nil

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -44,7 +45,7 @@ func (a *api) servePut(w http.ResponseWriter, r *http.Request) error {
 	if r.Header.Get("Content-Range") != "" {
 		return errors.New("a PUT cannot have Content-Range: the body is the whole value")
 	}
-	value, err := readBody(w, r, keyspace.MaxValueBytes)
+	value, err := a.readBody(w, r, keyspace.MaxValueBytes)
 	if err != nil {
 		return err
 	}
@@ -64,7 +65,7 @@ func (a *api) writeKey(w http.ResponseWriter, r *http.Request, write commit.Writ
 		return err
 	}
 	request := &commit.Request{ID: []byte(r.Header.Get(headerIdempotencyKey)), Conditions: conditions, Writes: []commit.Write{write}}
-	reply, err := a.submitRequest(request, http.StatusPreconditionFailed, encodingText)
+	reply, err := a.submitRequest(r.Context(), request, http.StatusPreconditionFailed, encodingText)
 	if err != nil {
 		return err
 	}
@@ -98,7 +99,7 @@ func parseConditions(header http.Header, key []byte) (conditions []commit.Condit
 }
 
 func (a *api) serveCommit(w http.ResponseWriter, r *http.Request) error {
-	body, err := readJSONText(w, r)
+	body, err := a.readJSONText(w, r)
 	if err != nil {
 		return err
 	}
@@ -118,7 +119,7 @@ func (a *api) serveCommit(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	reply, err := a.submitRequest(request, http.StatusConflict, document.Encoding)
+	reply, err := a.submitRequest(r.Context(), request, http.StatusConflict, document.Encoding)
 	if err != nil {
 		return err
 	}
@@ -156,7 +157,10 @@ func (c *commitRequest) buildRequest() (*commit.Request, error) {
 }
 
 // submitRequest waits for the result, which a commit.Sequence gives within 2.5 s.
-func (a *api) submitRequest(request *commit.Request, conflictStatus int, keyEncoding encoding) (*commitReply, error) {
+func (a *api) submitRequest(ctx context.Context, request *commit.Request, conflictStatus int, keyEncoding encoding) (*commitReply, error) {
+	if err := a.env.Guard.GetPrincipal(ctx).AuthorizeCommit(a.env.Config.Load(), request); err != nil {
+		return nil, err
+	}
 	results := make(chan commit.Result, 1)
 	a.committer.NewSequence().Submit(request, func(result commit.Result) { results <- result })
 	switch result := <-results; result.Outcome {

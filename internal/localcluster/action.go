@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/fault"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
@@ -80,6 +81,7 @@ func (a Action) validate() error {
 
 // InjectFault returns, with the names of the affected nodes, once action is in force.
 func (c *Cluster) InjectFault(ctx context.Context, action Action) ([]string, error) {
+	ctx = security.WithAccess(ctx, c.access)
 	if !c.options.AllowsFaults {
 		return nil, ErrFaultsDisabled
 	}

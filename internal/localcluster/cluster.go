@@ -24,6 +24,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/atomicfile"
 	"github.com/betterfield/freshpath/internal/fault"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
@@ -45,6 +46,9 @@ type Options struct {
 	// for a new cluster. If it is empty, a new cluster has the defaults.
 	ConfigFile   string
 	AllowsFaults bool
+	// IdentityDirectory secures the nodes. IsSecure makes one in Directory, which later starts use too.
+	IdentityDirectory string
+	IsSecure          bool
 	// RoundTrips are those between regions, as fault.State.WithRoundTrips takes them.
 	RoundTrips []time.Duration
 	// NodeArguments are further flags of every `freshpath node`.
@@ -65,6 +69,8 @@ type Cluster struct {
 	directory *clusterDirectory
 	launcher  *launcher
 	control   *http.Server
+	// access is that of a node.
+	access security.Access
 	// faultAddress is that of control.
 	faultAddress string
 
@@ -97,7 +103,10 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		processes: map[string]*process{}, formerLeaders: map[ActionKind][]string{},
 		faults: fault.State{}.WithRoundTrips(placement, options.RoundTrips),
 	}
-	if err := c.start(ctx); err != nil {
+	if c.access, err = c.options.prepareSecurity(); err == nil {
+		err = c.start(security.WithAccess(ctx, c.access))
+	}
+	if err != nil {
 		c.Stop()
 		return nil, err
 	}
@@ -180,6 +189,9 @@ func (c *Cluster) startNode(node topology.Node) error {
 	if c.options.Host == nil {
 		arguments = append(arguments, "--force-topology")
 	}
+	if c.options.IdentityDirectory != "" {
+		arguments = append(arguments, "--identity-dir", c.options.IdentityDirectory)
+	}
 	if c.hasInjection() {
 		arguments = append(arguments, "--fault-dir", c.directory.getPrivatePath(""))
 	}
@@ -201,7 +213,7 @@ func (c *Cluster) GetManifest() Manifest {
 func (c *Cluster) buildManifest() Manifest {
 	manifest := Manifest{
 		FormatVersion: manifestFormatVersion, SupervisorPID: os.Getpid(),
-		ConfigFile: c.directory.getPrivatePath(configFileName), FaultAddress: c.faultAddress,
+		ConfigFile: c.directory.getPrivatePath(configFileName), FaultAddress: c.faultAddress, IdentityDirectory: c.options.IdentityDirectory,
 	}
 	for _, node := range c.placement.ListAllNodes() {
 		described := ManifestNode{Name: node.Name, Role: node.Role, Region: node.Region, RESPAddress: node.RESPAddress, HTTPAddress: node.HTTPAddress}

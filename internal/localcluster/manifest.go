@@ -23,6 +23,8 @@ type Manifest struct {
 	SupervisorPID int `json:"supervisor_pid"`
 	// ConfigFile is a copy of the configuration that the cluster started with.
 	ConfigFile string `json:"config_file"`
+	// IdentityDirectory is empty unless the cluster is secured.
+	IdentityDirectory string `json:"identity_directory,omitempty"`
 	// FaultAddress is empty unless the cluster allows faults.
 	FaultAddress string         `json:"fault_address,omitempty"`
 	Nodes        []ManifestNode `json:"nodes"`

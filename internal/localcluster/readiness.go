@@ -163,7 +163,7 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 
 // probeCache commits through cache, and reads a key of each table and view from it.
 func (c *Cluster) probeCache(ctx context.Context, cache topology.Node) error {
-	client := redis.NewClient(&redis.Options{Addr: cache.RESPAddress, Protocol: 2, DisableIdentity: true, MaxRetries: -1, ContextTimeoutEnabled: true})
+	client := redis.NewClient(&redis.Options{Addr: cache.RESPAddress, TLSConfig: c.access.TLSConfig, Protocol: 2, DisableIdentity: true, MaxRetries: -1, ContextTimeoutEnabled: true})
 	defer func() { _ = client.Close() }()
 	keySuffix := findProbeSuffix(cache.Slots)
 	for _, table := range c.directory.config.Tables {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/settings"
 )
 
@@ -21,9 +22,6 @@ const (
 	requestTimeout     = 2 * time.Second
 	maxConcurrentCalls = 128
 )
-
-// httpClient uses no proxy, and keeps no connections, because a fleet has hundreds of nodes.
-var httpClient = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: requestTimeout}
 
 // FetchStatus returns the Status of the node at httpAddress.
 func FetchStatus(ctx context.Context, httpAddress string) (status Status, err error) {
@@ -65,7 +63,9 @@ func callNode(ctx context.Context, method, httpAddress, path string, result any)
 	if err != nil {
 		return err
 	}
-	response, err := httpClient.Do(request)
+	// The client uses no proxy, and keeps no connections, because a fleet has hundreds of nodes.
+	transport := security.GetAccess(ctx).WrapTransport(&http.Transport{DisableKeepAlives: true})
+	response, err := (&http.Client{Transport: transport, Timeout: requestTimeout}).Do(request)
 	if err != nil {
 		return err
 	}

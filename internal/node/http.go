@@ -34,19 +34,21 @@ func (n *node) startHTTP() error {
 		writeText(response, http.StatusServiceUnavailable, "the node is starting")
 	})
 	server := &http.Server{
-		Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		Handler: n.env.Guard.WrapHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			if started := n.started.Load(); started != nil {
 				started.routes.ServeHTTP(response, request)
 			} else {
 				startingRoutes.ServeHTTP(response, request)
 			}
-		}),
+		})),
 		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(n.env.Logger.Handler(), slog.LevelWarn),
 	}
 	if n.env.Self.Role == topology.RoleCache {
 		listener = httpapi.ConfigureServer(n.env, server, listener)
 	}
+	httpapi.LimitConnections(server, httpapi.MaxConnections)
+	listener = n.env.Guard.WrapListener(listener)
 	n.startTask(func(ctx context.Context) {
 		<-ctx.Done()
 		_ = server.Close()
@@ -80,10 +82,14 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 	routes.HandleFunc("GET /v1/topology", func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, n.env.Topology.Load())
 	})
-	routes.HandleFunc("GET /v1/settings", func(response http.ResponseWriter, _ *http.Request) {
-		writeJSON(response, n.settings.GetDocument())
+	routes.HandleFunc("GET /v1/settings", func(response http.ResponseWriter, request *http.Request) {
+		document := *n.settings.GetDocument()
+		if document.Credentials = document.GetCredentials(n.env.Guard); n.env.Guard.GetPrincipal(request.Context()).CheckAdmin() != nil {
+			document.Credentials = nil
+		}
+		writeJSON(response, &document)
 	})
-	if n.options.ServesProfiles {
+	if n.options.ServesProfiles || n.env.Guard != nil {
 		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

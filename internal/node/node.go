@@ -27,6 +27,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/fault"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
@@ -48,6 +49,8 @@ type Options struct {
 	Join           *Join
 	// AllowsRestart lets an operator end Run with ErrRestartRequested.
 	AllowsRestart bool
+	// Identity turns on TLS and authentication on every address.
+	Identity *security.Identity
 	// RequiresLoopback refuses to listen on any other address.
 	RequiresLoopback bool
 	// Config defaults to config.Default.
@@ -58,7 +61,7 @@ type Options struct {
 	VolatileDirectory string
 	// ListenHost replaces the host of the node's own addresses when it listens.
 	ListenHost string
-	// ServesProfiles adds /debug/pprof/ to the HTTP server.
+	// ServesProfiles adds /debug/pprof/ to the HTTP server. With Identity, admins always have it.
 	ServesProfiles bool
 	// Faults is nil in a node without fault injection.
 	Faults fault.Source
@@ -108,6 +111,7 @@ type node struct {
 // file and listener is closed.
 func Run(ctx context.Context, options Options) error {
 	options.applyDefaults()
+	ctx = security.WithAccess(ctx, options.Identity.GetAccess())
 	directory, err := openDataDirectory(options.FileSystem, options.DataDirectory)
 	if err != nil {
 		return err
@@ -155,9 +159,13 @@ func newNode(ctx context.Context, options Options, directory *dataDirectory) (*n
 }
 
 func newEnvironment(options Options, self topology.Node) *environment.Environment {
-	endpoint := &wire.Endpoint{Network: options.Network, Self: self}
+	endpoint := &wire.Endpoint{Network: options.Network, Self: self, TLSConfig: options.Identity.GetAccess().TLSConfig}
+	server, guard := wire.NewServer(endpoint), security.NewGuard(options.Identity, options.Metrics)
+	if guard != nil {
+		server.Guard = guard
+	}
 	return &environment.Environment{
-		Self: self, Clock: options.Clock, Endpoint: endpoint, Server: wire.NewServer(endpoint),
+		Self: self, Clock: options.Clock, Endpoint: endpoint, Server: server, Guard: guard,
 		FileSystem: options.FileSystem, DataDirectory: options.DataDirectory,
 		VolatileFileSystem: options.VolatileFileSystem, VolatileDirectory: options.VolatileDirectory,
 		Config: watch.NewValue(options.Config), Topology: watch.NewValue(options.Topology),
@@ -193,7 +201,7 @@ func (n *node) start() error {
 	}
 	n.startTask(func(ctx context.Context) { env.Server.Serve(ctx, listener) })
 	env.Logger.Info("started", "role", env.Self.Role, "region", env.Self.Region, "slots", env.Self.Slots.String(),
-		"http_address", env.Self.HTTPAddress, "has_faults", n.options.Faults != nil, "version", GetVersion())
+		"http_address", env.Self.HTTPAddress, "is_secured", env.Guard != nil, "has_faults", n.options.Faults != nil, "version", GetVersion())
 	return nil
 }
 
@@ -225,7 +233,7 @@ func (n *node) listen(field, address string) (net.Listener, error) {
 // CheckLoopback refuses an address that other machines can reach.
 func CheckLoopback(address string) error {
 	if host, _, err := net.SplitHostPort(address); err == nil && host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return fmt.Errorf("address %s is not on loopback, and nodes do not authenticate their peers; on a trusted network, pass --listen-host 0.0.0.0", address)
+		return fmt.Errorf("address %s is not on loopback, so the node needs authentication: run `freshpath security init --dir S`, and pass --identity-dir S/node", address)
 	}
 	return nil
 }

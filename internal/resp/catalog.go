@@ -38,6 +38,7 @@ type tableEntry struct {
 	keyPrefix keyspace.TablePrefix
 	keyRoute
 	affectedPaths []pathID
+	definition    *config.Table
 }
 
 // loadCatalog returns the catalog of the current configuration.
@@ -65,7 +66,7 @@ func newCatalog(cfg *config.Config, previous *catalog, keyCounters *prometheus.C
 		c.pathNames, c.keyCounters = append(c.pathNames, path.Name), append(c.keyCounters, counters)
 	}
 	for _, table := range cfg.Tables {
-		entry := tableEntry{keyPrefix: keyspace.NewTablePrefix(table.Name + ":"), keyRoute: keyRoute{path: c.getPathID(table.Path), isView: table.View != nil}}
+		entry := tableEntry{definition: table, keyPrefix: keyspace.NewTablePrefix(table.Name + ":"), keyRoute: keyRoute{path: c.getPathID(table.Path), isView: table.View != nil}}
 		for _, path := range table.AffectedPaths {
 			entry.affectedPaths = append(entry.affectedPaths, c.getPathID(path))
 		}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // redisVersion is the Redis release whose replies these commands follow. Clients select features by it.
@@ -51,6 +53,7 @@ func executeQuit(c *connection, _ [][]byte) error {
 
 func executeReset(c *connection, _ [][]byte) error {
 	c.settings = settings{}
+	c.setPrincipal(c.server.env.Guard.GetPrincipal(c.ctx))
 	c.addLiteral("+RESET\r\n")
 	return nil
 }
@@ -58,16 +61,6 @@ func executeReset(c *connection, _ [][]byte) error {
 func executeSelect(c *connection, arguments [][]byte) error {
 	if string(arguments[1]) != "0" {
 		return fmt.Errorf("DB index=%.20q is out of range: only database 0 exists", arguments[1])
-	}
-	c.addLiteral(replyOK)
-	return nil
-}
-
-// executeAuth accepts any credentials, because the node has none configured. A client that still has
-// the password of its previous Redis server can connect.
-func executeAuth(c *connection, arguments [][]byte) error {
-	if len(arguments) > 3 {
-		return newArityError("auth")
 	}
 	c.addLiteral(replyOK)
 	return nil
@@ -87,6 +80,9 @@ func executeHello(c *connection, arguments [][]byte) error {
 	for options := arguments[min(2, len(arguments)):]; len(options) > 0; {
 		switch {
 		case isKeyword(options[0], "AUTH") && len(options) >= 3:
+			if err := c.authenticate(options[1], options[2]); err != nil {
+				return err
+			}
 			options = options[3:]
 		case isKeyword(options[0], "SETNAME") && len(options) >= 2:
 			if err := updated.setClientName(options[1]); err != nil {
@@ -96,6 +92,9 @@ func executeHello(c *connection, arguments [][]byte) error {
 		default:
 			return fmt.Errorf("syntax error in HELLO option %.40q", options[0])
 		}
+	}
+	if c.principal.IsAnonymous() {
+		return security.ErrUnauthenticated
 	}
 	c.settings = updated
 	c.addValue(keyValues{

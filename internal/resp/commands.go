@@ -130,6 +130,11 @@ func (c *connection) executeCommand(arguments [][]byte) {
 }
 
 func (c *connection) runCommand(spec *commandSpec, arguments [][]byte) error {
+	if c.principal.IsAnonymous() {
+		if err := c.admitAnonymousCommand(spec); err != nil {
+			return err
+		}
+	}
 	switch {
 	case spec == nil:
 		return c.rejectUnknownCommand(arguments[0])
@@ -143,10 +148,10 @@ func (c *connection) runCommand(spec *commandSpec, arguments [][]byte) error {
 		return nil
 	case spec.class == classWrite:
 		w, err := spec.parseWrite(arguments)
-		if err == nil {
-			c.addWrite(w)
+		if err != nil {
+			return err
 		}
-		return err
+		return c.addWrite(w)
 	default:
 		return spec.execute(c, arguments)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/commit"
 	"github.com/betterfield/freshpath/internal/delivery"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 const (
@@ -62,6 +63,7 @@ type connection struct {
 	nextSequence uint64
 	hazards      hazards
 	settings
+	authentication
 
 	sequence   commit.Sequence
 	queue      queue
@@ -83,16 +85,15 @@ type settings struct {
 func newConnection(ctx context.Context, server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, id: server.lastConnectionID.Add(1)}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.socket = delivery.NewConn(socket, server.env.Clock, func() {
-		server.countDrop("expired_reply")
-		c.cancel()
-	})
+	c.socket = delivery.NewConn(socket, server.env.Clock, func() { c.disconnect("expired_reply") })
 	c.writer = replyWriter{server: server, socket: c.socket}
 	return c
 }
 
 func (c *connection) serve(firstByte byte) {
 	defer c.cancel()
+	c.setPrincipal(c.server.env.Guard.GetPrincipal(c.ctx))
+	defer c.stopWatchingPrincipal()
 	stopAborting := context.AfterFunc(c.ctx, c.socket.Abort)
 	c.AcquireBuffer()[0] = firstByte
 	err := c.ConsumeInput(1, false)
@@ -129,7 +130,7 @@ func (c *connection) ConsumeInput(byteCount int, isShedding bool) error {
 	unparsed := input.data
 	for len(unparsed) > 0 && c.inputErr == nil {
 		// Runs of GET skip the command table, unless a transaction or tracking changes their replies.
-		if c.transaction == nil && c.tracking == trackingOff {
+		if c.transaction == nil && c.tracking == trackingOff && !c.principal.IsAnonymous() {
 			var length int
 			if input.arguments, length = c.parser.parseGets(unparsed, input.arguments[:0]); length > 0 {
 				c.addGets(input.arguments)
@@ -160,6 +161,9 @@ func (c *connection) ConsumeInput(byteCount int, isShedding bool) error {
 func (c *connection) retainInput(unparsed []byte) {
 	data := c.input.data
 	switch {
+	case len(unparsed) == cap(data) && c.principal.IsAnonymous():
+		c.failInput("unauthenticated", security.ErrUnauthenticated)
+		c.dispatchJob()
 	case len(unparsed) == cap(data):
 		c.input.data = slices.Grow(data, min(len(data), maxCommandBytes+inputBufferBytes-len(data)))
 		if c.server.largeInputBytes.Add(countLargeBytes(c.input.data)-countLargeBytes(data)) > maxLargeInputBytes {
@@ -189,7 +193,7 @@ func (c *connection) releaseInput() {
 
 func (c *connection) failInput(reason string, err error) {
 	c.server.countDrop(reason)
-	c.addFinalReply(string(appendError(nil, "ERR", err.Error())))
+	c.addFinalReply(formatError(err))
 }
 
 func (c *connection) addFinalReply(reply string) {
@@ -232,7 +236,7 @@ func (c *connection) finishLiteral(start int) {
 
 func (c *connection) addValue(value any) { c.addLiteral(string(appendValue(nil, value, c.isRESP3))) }
 
-func (c *connection) addError(err error) { c.addLiteral(string(appendError(nil, "ERR", err.Error()))) }
+func (c *connection) addError(err error) { c.addLiteral(formatError(err)) }
 
 // dispatchJob starts the collected commands and writes the replies that need no waiting.
 func (c *connection) dispatchJob() {

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // maxPooledBytes bounds the size of a byte buffer that a pool keeps for reuse.
@@ -47,11 +48,13 @@ type command struct {
 
 // job is a run of consecutive commands whose reads share one batch.
 type job struct {
-	catalog  *catalog
-	commands []command
-	literals []byte
-	writes   []*write
-	batch    lookup.Batch
+	catalog *catalog
+	// principal is the caller of the latest read.
+	principal *security.Principal
+	commands  []command
+	literals  []byte
+	writes    []*write
+	batch     lookup.Batch
 	// routes has an element for each batch item.
 	routes []keyRoute
 	// firstSequence numbers commands[0] among all commands of the connection.

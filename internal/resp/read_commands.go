@@ -102,7 +102,7 @@ func (c *connection) openReadJob(keyCount int, budget time.Duration, requiresFre
 		c.dispatchJob()
 		j = c.openJob()
 	}
-	j.batch.Budget, j.batch.RequiresFresh = budget, requiresFresh
+	j.batch.Budget, j.batch.RequiresFresh, j.principal = budget, requiresFresh, c.principal
 	return j
 }
 
@@ -148,6 +148,9 @@ func (j *job) addKeys(keys [][]byte, after freshness.CommitIndex, floors pathFlo
 	for i, key := range keys {
 		if table == nil || !table.keyPrefix.HasKey(key) {
 			if table, err = j.catalog.findTable(key); err != nil {
+				return err
+			}
+			if err := j.principal.CheckRead(table.definition); err != nil {
 				return err
 			}
 			floor = max(after, floors.getFloor(table.path))

@@ -3,7 +3,6 @@ package resp
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"sync/atomic"
 	"time"
@@ -83,28 +82,21 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	defer s.connectionCount.Add(-1)
 	if s.connectionCount.Add(1) > s.maxConnections {
-		s.refuseSocket(socket)
+		s.refuseSocket(socket, "connection_limit", fmt.Errorf("max number of clients reached: limit=%d", s.maxConnections))
 		return
 	}
-	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	firstByte := make([]byte, 1)
-	_, err := io.ReadFull(socket, firstByte)
-	switch {
-	case !stopClosing() || err != nil:
-		_ = socket.Close()
-	case firstByte[0] == wire.MagicByte:
-		s.serveWire(ctx, &prefixedConn{Conn: wire.AccelerateSocket(socket), prefix: firstByte})
+	switch ctx, socket, firstByte, err := s.negotiateProtocol(ctx, socket); {
+	case err != nil:
+	case firstByte == wire.MagicByte:
+		s.serveWire(ctx, &prefixedConn{Conn: wire.AccelerateSocket(socket), prefix: []byte{firstByte}})
 	default:
-		newConnection(ctx, s, socket).serve(firstByte[0])
+		newConnection(ctx, s, socket).serve(firstByte)
 	}
 }
 
-func (s *Server) refuseSocket(socket net.Conn) {
-	s.countDrop("connection_limit")
-	_ = socket.SetDeadline(time.Now().Add(lingerTimeout))
-	_, _ = socket.Write(appendError(nil, "ERR", fmt.Sprintf("max number of clients reached: limit=%d", s.maxConnections)))
-	_, _ = socket.Read(make([]byte, 1<<10))
-	_ = socket.Close()
+func (s *Server) refuseSocket(socket net.Conn, reason string, err error) {
+	s.countDrop(reason)
+	wire.RefuseSocket(socket, formatError(err))
 }
 
 func (s *Server) countDrop(reason string) { s.metrics.droppedConnections.WithLabelValues(reason).Inc() }

@@ -71,7 +71,7 @@ func executeExec(c *connection, _ [][]byte) error {
 	case t.failure != nil:
 		c.addLiteral(string(appendError(nil, "EXECABORT", "Transaction discarded because of previous errors: "+t.failure.Error())))
 	case t.merged != nil:
-		c.addWrite(t.merged)
+		return c.addWrite(t.merged)
 	default:
 		c.addLiteral(string(appendNumber(nil, '*', uint64(len(t.reads)))))
 		for _, read := range t.reads {

@@ -42,8 +42,11 @@ type write struct {
 }
 
 // addWrite adds a transaction. commit.Sequence reports an invalid one.
-func (c *connection) addWrite(w *write) {
+func (c *connection) addWrite(w *write) error {
 	j := c.openJob()
+	if err := c.principal.AuthorizeCommit(j.catalog.config, &w.request); err != nil {
+		return err
+	}
 	for i := range w.request.Writes {
 		w.writtenPaths = j.catalog.addAffectedPaths(w.writtenPaths, w.request.Writes[i].Key)
 	}
@@ -53,6 +56,7 @@ func (c *connection) addWrite(w *write) {
 	index := int32(len(j.writes))
 	j.writes = append(j.writes, w)
 	j.commands = append(j.commands, command{kind: kindWrite, isRESP3: c.isRESP3, start: index, end: index + 1})
+	return nil
 }
 
 // addAffectedPaths returns the union of paths and those that a write of key affects.

@@ -86,6 +86,13 @@ func (a *Authority) applyChange(ctx context.Context, change *Change) error {
 	}
 	voters, _ := a.database.GetDetails()["voters"].([]string)
 	next, err := change.applyTo(current, voters)
+	if guard := a.store.env.Guard; err == nil && !change.isEmpty() {
+		// The row has been read, so this sees every revocation.
+		caller := guard.GetPrincipal(ctx)
+		if err = caller.CheckAdmin(); err == nil {
+			next, err = change.applyCredentials(next, guard, caller)
+		}
+	}
 	if err != nil || change.isEmpty() && a.stored.Covers(next.GetVersions()) {
 		return err
 	}

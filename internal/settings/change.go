@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/yamlfile"
 )
@@ -28,7 +29,10 @@ type Change struct {
 	Activate []string `json:"activate,omitempty"`
 	Drain    []string `json:"drain,omitempty"`
 	// Remove may name nodes that are already absent.
-	Remove []string `json:"remove,omitempty"`
+	Remove        []string             `json:"remove,omitempty"`
+	AddCredential *security.Credential `json:"add_credential,omitempty"`
+	// RevokeCredential may name one that is already absent.
+	RevokeCredential string `json:"revoke_credential,omitempty"`
 	// IsForced accepts a configuration that breaks clients or sessions, and a topology that interrupts
 	// views or leaves a region without caches. It never accepts a risk to the source.
 	IsForced bool `json:"is_forced,omitempty"`

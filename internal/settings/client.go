@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
@@ -24,13 +25,13 @@ const (
 var ErrRefused = errors.New("the change is refused")
 
 // SubmitChange sends change to the source members of placement until their leader has stored or
-// refused it, or ctx ends. It returns the stored Document.
+// refused it, or ctx ends. It returns the stored Document. It presents the security.Access of ctx.
 func SubmitChange(ctx context.Context, network wire.Network, placement *topology.Map, change Change) (*Document, error) {
 	request, err := json.Marshal(change)
 	if err != nil {
 		return nil, err
 	}
-	endpoint := &wire.Endpoint{Network: network}
+	endpoint := security.GetAccess(ctx).NewEndpoint(network)
 	var failures []error
 	for {
 		var roundFailures []error
@@ -47,6 +48,11 @@ func SubmitChange(ctx context.Context, network wire.Network, placement *topology
 			}
 			roundFailures = append(roundFailures, fmt.Errorf("%s: %w", member.Name, err))
 		}
+		for _, failure := range roundFailures {
+			if errors.Is(failure, wire.ErrUnauthorized) {
+				return nil, failure
+			}
+		}
 		if ctx.Err() == nil || failures == nil {
 			failures = roundFailures
 		}
@@ -59,7 +65,7 @@ func SubmitChange(ctx context.Context, network wire.Network, placement *topology
 // RequestRestart asks node to stop and to start its executable again. A node can stop before it
 // replies, so only its status shows whether it has restarted.
 func RequestRestart(ctx context.Context, network wire.Network, node topology.Node) error {
-	caller, err := dialNode(ctx, &wire.Endpoint{Network: network}, node)
+	caller, err := dialNode(ctx, security.GetAccess(ctx).NewEndpoint(network), node)
 	if err != nil {
 		return err
 	}

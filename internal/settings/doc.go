@@ -1,12 +1,12 @@
-// Package settings is the control plane: one Document with the configuration and the topology, which
-// the source stores as a row, and which every node keeps on its disk.
+// Package settings is the control plane: one Document with the configuration, the topology and the
+// credentials, which the source stores as a row, and which every node keeps on its disk.
 //
 // The leader applies each Change with a version condition. Source members read the row, head replicas
 // watch a source member, and all other nodes watch a head, so the source's load does not grow with
 // the fleet. A node whose upstreams are stale or unreachable also asks nodes at random.
 //
 // Invariants:
-//   - Neither part of a node's stored Document ever returns to a lower version (TestStoreKeepsNewerParts).
+//   - No part of a node's stored Document ever returns to a lower version (TestStoreKeepsNewerParts).
 //   - A node uses a Document only once it is on its disk, so a restart needs no other node
 //     (TestRestartedNodeUsesStoredSettings in package node).
 //   - No Change leaves the source without half of its voters (TestRefusesUnsafeTopologyChanges).

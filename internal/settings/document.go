@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
@@ -17,7 +18,7 @@ const (
 	MaxDocumentBytes = 32 << 20
 )
 
-// Document is the settings of a cluster. Its two parts have separate versions. It is immutable.
+// Document is the settings of a cluster. Its three parts have separate versions. It is immutable.
 type Document struct {
 	FormatVersion int `json:"format_version"`
 	// ConfigVersion is zero in a provisional Document, which a node has built from its own files.
@@ -25,17 +26,29 @@ type Document struct {
 	// ConfigText is the content of a configuration file.
 	ConfigText string        `json:"config_text"`
 	Topology   *topology.Map `json:"topology"`
+	// CredentialsVersion is zero until a credential is added or revoked; see GetCredentials.
+	CredentialsVersion uint64                `json:"credentials_version,omitempty"`
+	Credentials        []security.Credential `json:"credentials,omitempty"`
 }
 
 // Versions identify the parts of a Document.
 type Versions struct {
-	Config   uint64 `json:"config_version"`
-	Topology uint64 `json:"topology_version"`
+	Config      uint64 `json:"config_version"`
+	Topology    uint64 `json:"topology_version"`
+	Credentials uint64 `json:"credentials_version"`
 }
 
-// Covers reports whether neither part of v is older than that of other.
+// Covers reports whether no part of v is older than that of other.
 func (v Versions) Covers(other Versions) bool {
-	return v.Config >= other.Config && v.Topology >= other.Topology
+	return v.Config >= other.Config && v.Topology >= other.Topology && v.Credentials >= other.Credentials
+}
+
+// Describe omits the version of credentials that have never changed.
+func (v Versions) Describe() string {
+	if v.Credentials > 0 {
+		return fmt.Sprintf("configuration version %d, topology version %d and credentials version %d", v.Config, v.Topology, v.Credentials)
+	}
+	return fmt.Sprintf("configuration version %d and topology version %d", v.Config, v.Topology)
 }
 
 // NewProvisional returns the Document of a node's own files.
@@ -51,7 +64,7 @@ func (d *Document) GetVersions() Versions {
 	if d.IsProvisional() {
 		return Versions{}
 	}
-	return Versions{Config: d.ConfigVersion, Topology: d.Topology.Version}
+	return Versions{Config: d.ConfigVersion, Topology: d.Topology.Version, Credentials: d.CredentialsVersion}
 }
 
 // mergeNewer returns d with each part that is newer in other, or d itself if there is none.
@@ -66,6 +79,9 @@ func (d *Document) mergeNewer(other *Document) *Document {
 	}
 	if offered.Topology > own.Topology {
 		merged.Topology = other.Topology
+	}
+	if offered.Credentials > own.Credentials {
+		merged.CredentialsVersion, merged.Credentials = other.CredentialsVersion, other.Credentials
 	}
 	return &merged
 }

@@ -112,7 +112,7 @@ func (s *Store) callWatch(ctx context.Context, caller *wire.Caller, waits bool) 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	known := s.GetDocument().GetVersions()
-	request := codec.AppendBool(codec.AppendUint(codec.AppendUint(nil, known.Config), known.Topology), waits)
+	request := codec.AppendBool(codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, known.Config), known.Topology), known.Credentials), waits)
 	reply, err := caller.Call(ctx, methodWatch, wire.EncodeBytes(request))
 	if err != nil {
 		return false
@@ -134,5 +134,5 @@ func (s *Store) adoptCompressed(compressed []byte) error {
 func dialNode(ctx context.Context, endpoint *wire.Endpoint, node topology.Node) (*wire.Caller, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return endpoint.DialCaller(ctx, node.NodeAddress, serviceName)
+	return endpoint.DialCaller(ctx, node.NodeAddress, wire.ServiceSettings)
 }

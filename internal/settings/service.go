@@ -12,9 +12,6 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-// serviceName is offered on the node address of every node.
-const serviceName wire.Service = "settings"
-
 const (
 	// methodWatch carries the caller's Versions and whether it waits. The reply says whether the node's
 	// data is current, followed by a compressed Document if that has a newer part. With waiting, a reply
@@ -42,7 +39,7 @@ type Service struct {
 
 // Register offers the Service on the server of the Store's environment.
 func (s *Service) Register() {
-	s.Store.env.Server.Handle(serviceName, func(ctx context.Context, conn *wire.Conn) {
+	s.Store.env.Server.Handle(wire.ServiceSettings, func(ctx context.Context, conn *wire.Conn) {
 		// A caller has one call open, so waiting for the previous one bounds the goroutines.
 		var worker sync.WaitGroup
 		defer worker.Wait()
@@ -70,12 +67,12 @@ func (s *Service) serveCall(ctx context.Context, call wire.Call) ([]byte, error)
 		s.Restart()
 		return nil, nil
 	}
-	return nil, fmt.Errorf("method=%d is not offered by service=%s of node=%s", call.Method, serviceName, s.Store.env.Self.Name)
+	return nil, fmt.Errorf("method=%d is not offered by service=%s of node=%s", call.Method, wire.ServiceSettings, s.Store.env.Self.Name)
 }
 
 func (s *Service) serveWatch(ctx context.Context, payload []byte) ([]byte, error) {
 	decoder := codec.NewDecoder(payload)
-	known, waits := Versions{Config: decoder.ReadUint(), Topology: decoder.ReadUint()}, decoder.ReadBool()
+	known, waits := Versions{Config: decoder.ReadUint(), Topology: decoder.ReadUint(), Credentials: decoder.ReadUint()}, decoder.ReadBool()
 	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}

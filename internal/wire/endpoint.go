@@ -1,13 +1,17 @@
 package wire
 
 import (
+	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/tlsconn"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
@@ -20,10 +24,17 @@ const (
 	kindHello        Kind = 0
 	maxHelloBytes         = 8 << 10
 	handshakeTimeout      = 10 * time.Second
+	refusalPrefix         = "-ERR "
 )
 
 // ErrClusterMismatch reports a peer that belongs to another cluster.
 var ErrClusterMismatch = errors.New("cluster ID mismatch")
+
+// UnauthorizedCode starts the text of every refusal for a missing, invalid or insufficient credential.
+const UnauthorizedCode = "NOAUTH"
+
+// ErrUnauthorized reports a handshake that the acceptor refused for its credential.
+var ErrUnauthorized = errors.New(UnauthorizedCode)
 
 // Service names what a connection is for.
 type Service string
@@ -40,6 +51,8 @@ const (
 	ServiceEscalation Service = "escalation"
 	// ServiceConsensus connects source members. It alone works before the cluster has an ID.
 	ServiceConsensus Service = "consensus"
+	// ServiceSettings carries the settings to nodes, and changes from admins.
+	ServiceSettings Service = "settings"
 	// ServiceClient connects the Go client to a cache.
 	ServiceClient Service = "client"
 )
@@ -52,6 +65,8 @@ type Hello struct {
 	Name      string        `json:"name,omitempty"`
 	Role      topology.Role `json:"role,omitempty"`
 	Region    string        `json:"region,omitempty"`
+	// Token is the dialer's secret. It is never left in Conn.Peer.
+	Token string `json:"token,omitempty"`
 	// Error is why the acceptor rejects the connection.
 	Error string `json:"error,omitempty"`
 }
@@ -59,6 +74,9 @@ type Hello struct {
 // Endpoint is one process's identity on a Network.
 type Endpoint struct {
 	Network Network
+	// TLSConfig, if set, encrypts the connections that the Endpoint dials. Token is sent only on those.
+	TLSConfig *tls.Config
+	Token     string
 	// Self supplies the name, role and region of the handshake. It is zero for a client.
 	Self topology.Node
 	// SaveClusterID, if set, persists the cluster ID before the Endpoint adopts it.
@@ -107,10 +125,19 @@ func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*
 	if err != nil {
 		return nil, err
 	}
+	var token string
+	if e.TLSConfig != nil {
+		if socket, err = tlsconn.Connect(ctx, socket, address, e.TLSConfig); err != nil {
+			return nil, fmt.Errorf("address=%s: %w", address, err)
+		}
+		token = e.Token
+	}
 	conn := newConn(socket)
 	stop := context.AfterFunc(ctx, func() { conn.CloseWithCause(ctx.Err()) })
 	conn.output = append(conn.output, MagicByte)
-	err = e.sendHello(conn, service, nil)
+	if err = e.sendHello(conn, service, token, nil); err == nil {
+		err = readRefusalLine(conn)
+	}
 	if err == nil {
 		err = e.receiveHello(conn)
 	}
@@ -127,10 +154,19 @@ func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*
 	return conn, nil
 }
 
-func (e *Endpoint) sendHello(conn *Conn, service Service, rejection error) error {
+// readRefusalLine returns the Redis error with which an acceptor at its connection limit answers, if any.
+func readRefusalLine(conn *Conn) error {
+	if prefix, _ := conn.reader.Peek(len(refusalPrefix)); string(prefix) != refusalPrefix {
+		return nil
+	}
+	line, _ := conn.reader.ReadSlice('\r')
+	return fmt.Errorf("rejected: %.200s", bytes.TrimSpace(line[len(refusalPrefix):]))
+}
+
+func (e *Endpoint) sendHello(conn *Conn, service Service, token string, rejection error) error {
 	hello := Hello{
 		Version: ProtocolVersion, Service: service, ClusterID: e.GetClusterID(),
-		Name: e.Self.Name, Role: e.Self.Role, Region: e.Self.Region,
+		Name: e.Self.Name, Role: e.Self.Role, Region: e.Self.Region, Token: token,
 	}
 	if rejection != nil {
 		hello.Error = rejection.Error()
@@ -156,7 +192,9 @@ func (e *Endpoint) receiveHello(conn *Conn) error {
 	if err := checkClusterID(e.GetClusterID(), conn.Peer.ClusterID); err != nil {
 		return err
 	}
-	if conn.Peer.Error != "" {
+	if reason, isUnauthorized := strings.CutPrefix(conn.Peer.Error, UnauthorizedCode); isUnauthorized {
+		return fmt.Errorf("%w%s", ErrUnauthorized, reason)
+	} else if conn.Peer.Error != "" {
 		return fmt.Errorf("rejected: %s", conn.Peer.Error)
 	}
 	conn.payloadLimit = MaxPayloadBytes

@@ -4,26 +4,50 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// acceptRetryDelay follows a failed accept, such as one at the file descriptor limit.
-const acceptRetryDelay = 50 * time.Millisecond
+const (
+	// acceptRetryDelay follows a failed accept, such as one at the file descriptor limit.
+	acceptRetryDelay = 50 * time.Millisecond
+	// defaultMaxConnections leaves several for each node of the largest topology.
+	defaultMaxConnections = 30_000
+	// maxClientPayloadBytes holds a read of the most and longest keys, or the largest transaction.
+	maxClientPayloadBytes = 48 << 20
+	// refusalTimeout is how long a refused connection is kept. Closing a socket that has unread input
+	// resets it, and the peer would lose the error.
+	refusalTimeout = time.Second
+)
+
+// Guard authenticates the connections of a Server.
+type Guard interface {
+	// RequireTLS returns serve for the sockets that complete a TLS handshake.
+	RequireTLS(serve func(context.Context, net.Conn)) func(context.Context, net.Conn)
+	// AdmitConnection returns the context of conn's Handler, or why conn.Peer with token is refused.
+	AdmitConnection(ctx context.Context, conn *Conn, token string) (context.Context, error)
+}
 
 // Handler serves one connection until it returns. ctx ends when the connection closes.
 type Handler func(ctx context.Context, conn *Conn)
 
 // Server dispatches accepted connections to the Handler of their Service.
 type Server struct {
-	endpoint *Endpoint
-	handlers map[Service]Handler
+	// Guard is nil on a node without security.
+	Guard Guard
+
+	maxConnections  int64
+	connectionCount atomic.Int64
+	endpoint        *Endpoint
+	handlers        map[Service]Handler
 }
 
 // NewServer returns a Server without services.
 func NewServer(endpoint *Endpoint) *Server {
-	return &Server{endpoint: endpoint, handlers: map[Service]Handler{}}
+	return &Server{maxConnections: defaultMaxConnections, endpoint: endpoint, handlers: map[Service]Handler{}}
 }
 
 // Handle registers handler. It must be called before the Server accepts a connection.
@@ -31,7 +55,26 @@ func (s *Server) Handle(service Service, handler Handler) { s.handlers[service] 
 
 // Serve accepts connections until ctx ends, and returns after their handlers have.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	AcceptConnections(ctx, listener, s.ServeSocket)
+	serve := s.ServeSocket
+	if s.Guard != nil {
+		serve = s.Guard.RequireTLS(serve)
+	}
+	AcceptConnections(ctx, listener, func(ctx context.Context, socket net.Conn) {
+		defer s.connectionCount.Add(-1)
+		if s.connectionCount.Add(1) > s.maxConnections {
+			RefuseSocket(socket, fmt.Sprintf("%smax number of connections reached: limit=%d\r\n", refusalPrefix, s.maxConnections))
+		} else {
+			serve(ctx, socket)
+		}
+	})
+}
+
+// RefuseSocket sends reply, a Redis error, and closes socket.
+func RefuseSocket(socket net.Conn, reply string) {
+	_ = socket.SetDeadline(time.Now().Add(refusalTimeout))
+	_, _ = io.WriteString(socket, reply)
+	_, _ = socket.Read(make([]byte, maxHelloBytes))
+	_ = socket.Close()
 }
 
 // AcceptConnections runs serve on its own goroutine for each connection. When ctx ends it closes
@@ -72,9 +115,17 @@ func (s *Server) ServeSocket(ctx context.Context, socket net.Conn) {
 	if first, err := conn.reader.ReadByte(); err != nil || first != MagicByte {
 		return
 	}
+	handlerCtx := ctx
 	handler, rejection := s.acceptHello(conn)
-	if err := s.endpoint.sendHello(conn, conn.Peer.Service, rejection); err == nil && rejection == nil && timeout.Stop() {
-		handler(ctx, conn)
+	token := conn.Peer.Token
+	if conn.Peer.Token = ""; rejection == nil && s.Guard != nil {
+		handlerCtx, rejection = s.Guard.AdmitConnection(ctx, conn, token)
+	}
+	if conn.Peer.Service == ServiceClient {
+		conn.payloadLimit = maxClientPayloadBytes
+	}
+	if err := s.endpoint.sendHello(conn, conn.Peer.Service, "", rejection); err == nil && rejection == nil && timeout.Stop() {
+		handler(handlerCtx, conn)
 	}
 }
 

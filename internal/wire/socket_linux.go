@@ -8,6 +8,8 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
+
+	"github.com/betterfield/freshpath/internal/tlsconn"
 )
 
 // rawSocket reads and writes a non-blocking socket without telling the Go scheduler of the system call.
@@ -35,6 +37,9 @@ const maxRawWriteBytes = 256 << 10
 
 // AccelerateSocket returns socket, or a faster equivalent of it.
 func AccelerateSocket(socket net.Conn) net.Conn {
+	if encrypted, isEncrypted := socket.(*tlsconn.Conn); isEncrypted {
+		encrypted.Conn = AccelerateSocket(encrypted.Conn)
+	}
 	tcp, isTCP := socket.(*net.TCPConn)
 	if !isTCP {
 		return socket

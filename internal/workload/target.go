@@ -8,6 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
@@ -36,14 +37,15 @@ func NewLocalTarget(manifest localcluster.Manifest) Target {
 // Connect sets the Store and EscalationCounters of options. A commitTimeout of zero is the longest.
 func (t Target) Connect(ctx context.Context, options *Options, commitTimeout time.Duration) (disconnect func(), err error) {
 	regions := slices.Clone(t.Regions)
+	access := security.GetAccess(ctx)
 	for i := range regions {
-		regions[i].CommitTimeout = commitTimeout
+		regions[i].CommitTimeout, regions[i].TLSConfig, regions[i].Token = commitTimeout, access.TLSConfig, access.Token
 	}
 	store, err := DialClients(ctx, regions)
 	if err != nil {
 		return nil, err
 	}
-	client := &http.Client{Transport: &http.Transport{}}
+	client := &http.Client{Transport: access.WrapTransport(&http.Transport{})}
 	options.Store, options.EscalationCounters = store, map[string]Counter{}
 	for _, address := range t.SourceAddresses {
 		options.EscalationCounters[address] = NewHTTPCounter(client, address)

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"crypto/tls"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/security"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+// securedCluster runs each command through --address, so that it has only the access of its token.
+type securedCluster struct {
+	*testCluster
+	cache localcluster.ManifestNode
+	// clientConfig verifies the host of an address, as a stock client does.
+	clientConfig *tls.Config
+	adminToken   string
+	// tokens and outputs hold every token, and everything that a command has printed beside a new one.
+	tokens, outputs []string
+}
+
+func startSecuredCluster(t *testing.T) *securedCluster {
+	shape := localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 2}
+	c := &securedCluster{testCluster: startCluster(t, localcluster.Options{Shape: shape, IsSecure: true, NodeArguments: []string{"--log-level=debug"}})}
+	c.cache = c.GetManifest().SelectNodes(topology.RoleCache, "")[0]
+	var err error
+	c.adminToken, err = security.ReadToken(c.getSecurityPath(security.AdminTokenFileName))
+	require.NoError(t, err)
+	c.tokens, c.clientConfig = []string{c.adminToken}, &tls.Config{RootCAs: c.loadAccess(t, "").TLSConfig.RootCAs}
+	return c
+}
+
+func (c *securedCluster) getSecurityPath(name string) string {
+	return filepath.Join(c.directory, localcluster.SecurityDirectoryName, name)
+}
+
+func (c *securedCluster) loadAccess(t *testing.T, token string) security.Access {
+	access, err := security.LoadAccess(c.getSecurityPath(security.AuthorityFileName), token)
+	require.NoError(t, err)
+	return access
+}
+
+// runWithToken runs the space-separated commandLine against the node at address.
+func (c *securedCluster) runWithToken(t *testing.T, token, address, commandLine string) (standardOutput, allOutput string, err error) {
+	command := newCommand(t, append(strings.Fields(commandLine), "--address", address, "--ca-file", c.getSecurityPath(security.AuthorityFileName))...)
+	var standardError strings.Builder
+	command.Env, command.Stderr = append(os.Environ(), tokenVariable+"="+token), &standardError
+	content, err := command.Output()
+	if c.outputs = append(c.outputs, standardError.String()); !strings.HasPrefix(commandLine, "credential add") {
+		c.outputs = append(c.outputs, string(content))
+	}
+	return string(content), string(content) + standardError.String(), err
+}
+
+func (c *securedCluster) requireAllowed(t *testing.T, token, commandLine string) (standardOutput string) {
+	t.Helper()
+	standardOutput, allOutput, err := c.runWithToken(t, token, c.cache.HTTPAddress, commandLine)
+	require.NoError(t, err, "%s:\n%s", commandLine, allOutput)
+	return standardOutput
+}
+
+func (c *securedCluster) requireRefused(t *testing.T, token, commandLine, expectedText string) {
+	t.Helper()
+	_, allOutput, err := c.runWithToken(t, token, c.cache.HTTPAddress, commandLine)
+	require.Error(t, err, "%s:\n%s", commandLine, allOutput)
+	require.Contains(t, allOutput, expectedText)
+}
+
+func (c *securedCluster) addCredential(t *testing.T, arguments string) (token string) {
+	t.Helper()
+	token = strings.TrimSpace(c.requireAllowed(t, c.adminToken, "credential add --timeout 1m "+arguments))
+	c.tokens = append(c.tokens, token)
+	return token
+}
+
+func (c *securedCluster) dialRedis(t *testing.T, options redis.Options) *redis.Client {
+	options.Addr, options.TLSConfig, options.MaxRetries = c.cache.RESPAddress, c.clientConfig, -1
+	options.DialTimeout, options.ReadTimeout, options.WriteTimeout = waitTimeout, waitTimeout, waitTimeout
+	client := redis.NewClient(&options)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+func (c *securedCluster) dialSession(t *testing.T, token string) *freshpath.Session {
+	client, err := freshpath.Dial(t.Context(), freshpath.Options{
+		Addresses: []string{c.cache.RESPAddress}, TLSConfig: c.clientConfig, Token: token, CommitTimeout: 30 * time.Second,
+	})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client.NewSession()
+}
+
+type httpReply struct {
+	statusCode int
+	header     http.Header
+	body       string
+}
+
+// sendRequest sends line, which is "METHOD target", with alternating header names and values.
+func sendRequest(t *testing.T, access security.Access, address, line, body string, headers ...string) httpReply {
+	t.Helper()
+	method, target, _ := strings.Cut(line, " ")
+	request, err := http.NewRequestWithContext(t.Context(), method, "http://"+address+target, strings.NewReader(body))
+	require.NoError(t, err)
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
+	request.Host = request.Header.Get("Host")
+	response, err := access.WrapTransport(&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	require.NoError(t, err)
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return httpReply{response.StatusCode, response.Header, string(content)}
+}
+
+// retryUntilSuccess repeats a request that a busy machine may refuse as stale or unavailable.
+func retryUntilSuccess(t *testing.T, request func() error) {
+	t.Helper()
+	waitUntil(t, "a request succeeded", func() bool {
+		err := request()
+		if err != nil {
+			require.NotContains(t, err.Error(), "NOAUTH")
+			t.Log(err)
+		}
+		return err == nil
+	})
+}
