@@ -1,0 +1,98 @@
+package routing
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// At most one read in hedgeCost goes to a second live peer, after a burst of maxHedgeDebt/hedgeCost.
+// The burst covers the reads in flight when a node stalls; the ratio keeps hedges from amplifying an
+// overload or an outage that every peer shares.
+const (
+	hedgeCost    = 20
+	maxHedgeDebt = 4096 * hedgeCost
+	// hedgeBackoffFactor lengthens the delay while hedges are denied, so that waiting reads do not
+	// consume the processor during an overload.
+	hedgeBackoffFactor = 8
+	// The nodes of a region often fail together, as when it is cut off.
+	maxLocalAttempts = 2
+)
+
+func (p *Pool) admitHedge() bool {
+	if p.hedgeDebt.Load() > maxHedgeDebt {
+		return false
+	}
+	p.hedgeDebt.Add(hedgeCost)
+	return true
+}
+
+// setTimer calls handleSilence after delay, or at the deadline if that is sooner.
+func (r *HedgedRead) setTimer(delay time.Duration) {
+	delay = min(delay, r.options.Timeout-time.Since(r.startedAt))
+	if r.timer == nil {
+		r.timer = time.NewTimer(delay)
+	} else {
+		r.timer.Reset(delay)
+	}
+}
+
+func (r *HedgedRead) handleSilence() {
+	latest := &r.attempts[len(r.attempts)-1]
+	switch {
+	case time.Since(r.startedAt) >= r.options.Timeout:
+		r.failure = fmt.Sprintf("no reply from address=%s within %v", r.attempts[0].peer.Address, r.options.Timeout)
+		r.isEnded, r.hasTimedOut = true, true
+	case r.replyCount >= r.options.MaxReplies || len(r.attempts) == len(r.options.Peers):
+		r.setTimer(r.options.Timeout)
+	case r.isStrandedOn(latest.peer) || r.pool.admitHedge():
+		r.startAttempt(false)
+	default:
+		r.hedgeDelay *= hedgeBackoffFactor
+		r.setTimer(r.hedgeDelay)
+	}
+}
+
+// isStrandedOn reports whether peer is silent and the next one is not ejected. The read then moves as new
+// reads do, which adds no load.
+func (r *HedgedRead) isStrandedOn(peer *Peer) bool {
+	return peer.IsSilent() && !r.selectPeer(false).IsEjected()
+}
+
+// rankPeers returns the peers in order of preference, in buffer unless the first one is selected anyway.
+func (r *HedgedRead) rankPeers(buffer []*Peer) []*Peer {
+	peers, remoteCount := r.options.Peers, r.options.RemotePeerCount
+	if remoteCount == 0 || len(r.attempts) == 0 && !peers[0].IsEjected() {
+		return peers
+	}
+	localCount := len(peers) - remoteCount
+	ranked := append(buffer, peers...)
+	for _, peer := range ranked[localCount:] {
+		// The first sign of trouble opens the connections that may soon be needed.
+		peer.FindCaller()
+	}
+	// An unknown round trip is zero, and ranks last.
+	slices.SortStableFunc(ranked[localCount:], func(a, b *Peer) int { return cmp.Compare(uint64(a.GetRoundTrip()-1), uint64(b.GetRoundTrip()-1)) })
+	if len(r.attempts) >= maxLocalAttempts {
+		ranked = append(ranked[localCount:], ranked[:localCount]...)
+	}
+	return ranked
+}
+
+// selectPeer returns the best peer that has no attempt, or nil.
+func (r *HedgedRead) selectPeer(isRetry bool) (selected *Peer) {
+	isSelective := isRetry && r.options.RequiresFresh
+	for _, peer := range r.rankPeers(make([]*Peer, 0, 16)) {
+		switch {
+		case slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.peer == peer }):
+		case !peer.IsEjected():
+			if !isSelective || peer.admitRetry() {
+				return peer
+			}
+		case selected == nil && !isSelective:
+			selected = peer
+		}
+	}
+	return selected
+}
