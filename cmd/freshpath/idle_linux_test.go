@@ -82,7 +82,8 @@ func measureRoles(b *testing.B, manifest localcluster.Manifest) (usages []proces
 }
 
 // BenchmarkIdleFleet prints the mean cost of a node of each role without load, and the times in which
-// all nodes confirm a new configuration and recover from a source outage.
+// all nodes confirm a new configuration and recover from a source outage. It needs a quiet machine,
+// with more than 32 cores for the last size. Egress is too low if connections close meanwhile.
 func BenchmarkIdleFleet(b *testing.B) {
 	for _, shape := range []localcluster.Shape{{Shards: 1, Views: 2}, {Shards: 5, Views: 2}, {Shards: 21, Views: 10}} {
 		shape.Sources, shape.Regions, shape.Replicas, shape.Caches = 5, 3, 3, 10
