@@ -27,7 +27,7 @@ var runtimeEdits = []struct{ fileName, original, replacement string }{
 	{"rand.go", "func rand() uint64 {\n", "func rand() uint64 { if gp := getg().m.curg; gp != nil && gp.bubble != nil { return drawSimulatedRandom() }\n"},
 	{"select.go", "cheaprandn(", "randn("},
 	{"time.go", "t.rand = cheaprand()", "t.rand = uint32(drawSimulatedRandom())"},
-	{"proc.go", "cheaprandn(i + 1)", "randn(i + 1)"},
+	{"proc.go", "cheaprandn(i + 1)", "i"},
 	{"proc.go", "const randomizeScheduler = raceenabled", "const randomizeScheduler = true"},
 	{"proc.go", "next && randn(2) == 0", "next && (gp.bubble == nil || drawSimulatedRandom()&1 == 0)"},
 	{"proc.go", "func execute(gp *g, inheritTime bool) {\n", "func execute(gp *g, inheritTime bool) { if gp.bubble != nil { simulation.switchCount++ }\n"},
