@@ -31,8 +31,22 @@ round trip. The gain of that change alone is not known, because the later runs h
 | unlimited | 126,000, 120,000, 110,000 | 2.5, 2.6, 2.8 | 7.3, 7.7, 7.4 |
 
 The target is a p99 within twice the calm one. On loopback the ratio was 1.5, 2.5 and 2.5: the feed adds 3-4 ms, about the
-time to apply one or two of its transactions, and a transaction cannot be split. Real processes with delay between regions were
-not measured.
+time to apply one or two of its transactions, and a transaction cannot be split. 
+
+## Real processes, three regions 30 to 80 ms apart
+`freshpath scenario feed --read-rate 20000`, with 30,000 writes/s and all 18 nodes on one busy machine; one run each.
+
+| data on | duration | feed rows/s | checkout p99, calm and with the feed | ratio |
+| --- | --- | --- | --- | --- |
+| one shared disk | 24 s | 57,300 | 109 ms, 272 ms | 2.5 |
+| tmpfs | 18 s | 94,900 | 102 ms, 218 ms | 2.1 |
+
+The shared disk is most of the missing throughput: the window gives way when syncs slow down, as it should. The leader used 1.1
+cores in a profile at full peak, 0.3 of them for applying. On tmpfs each second's write p99 was 133 to 201 ms, apart from the first two
+seconds and the last ones. After about 15 s both runs had fills refused on the caches, with streams under 300 ms old; that cause was not found.
+
+`TestBulkFeedDoesNotDelayCheckout` was reviewed against the target by a model that did not write it. It runs on virtual time and
+bounds the slowest checkout, which is stricter than a p99. Its calm latency was one unbounded sample, so that now has a limit too.
 
 ## Lag downstream
 Above the lag threshold of the tightest budget, a cache limits bulk to 32 MiB/s, halved for each further quarter of the threshold,

@@ -18,7 +18,9 @@ cheap, hostile and repeatable. `testing/synctest` gives virtual time to unmodifi
 
 The first overlay seeded only the random numbers and turned preemption off, and runs still diverged within 1.5 virtual seconds.
 The scheduler polls its global queue on every 61st switch, and goroutines outside the bubble shifted that count and took the
-`runnext` slot. Both now depend only on the bubble's goroutines; the two changes were made together.
+`runnext` slot. Both now depend only on the bubble's goroutines; the two changes were made together. I then took one pair of
+equal logs for proof, but six runs of another seed gave five different ones: the scheduler shuffled batches of runnable goroutines
+with its thread's generator. That shuffle is now off.
 
 ## Cost of a seed
 | version | CPU seconds, on an overloaded machine |
@@ -34,9 +36,12 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
 | A source or replica that restarts on a full disk hangs at 100% CPU | `pebble.Open` waits for a flush that Pebble retries forever. |
 | A view builder panics when it is stopped during startup | A nil map pointer. |
 | Writes stay down for 7 s after the source has recovered from a power loss | The cache waited on a dead connection to the member that then won the election. The call now repeats every 500 ms. |
+| A store does not open after a power loss during its previous start | Pebble's marker could survive without the manifest that it names. The directory is now synced in between. |
 
 ## What failed
 - Sleeping in a refused `Create`, to slow Pebble's retries. The storage tests on virtual time hung, and the loop in `Open` never calls it.
 - Pebble also retries flushes and table statistics in a busy loop until it is closed. That stops virtual time while the closing
   goroutine sleeps in a simulated sync, so a process's disk has no latency after its first error.
+- The network reset a connection to a rebooted host only at a new write. A writer that was already blocked hung for 15 s, where TCP
+  would retransmit and get a reset. One seed in 3,200 failed on that.
 - Failing a directory sync. Pebble panics, which is a valid exit for one process but ends all the simulated ones.

@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -145,9 +146,11 @@ func (c *conn) Read(data []byte) (int, error) {
 
 func (c *conn) Write(data []byte) (writtenBytes int, err error) {
 	p := c.output
-	if p.receiver.hasRebooted.Load() && !p.link.Load().IsCut {
-		c.reset()
-	}
+	defer func() {
+		if errors.Is(err, syscall.ECONNRESET) {
+			c.reset()
+		}
+	}()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for {
@@ -157,6 +160,8 @@ func (c *conn) Write(data []byte) (writtenBytes int, err error) {
 		case hasExpired(p.writeDeadline):
 			return writtenBytes, os.ErrDeadlineExceeded
 		case p.sender.isPaused.Load():
+		case p.receiver.hasRebooted.Load() && !p.link.Load().IsCut:
+			return writtenBytes, syscall.ECONNRESET
 		case p.isReset || p.isBroken():
 			return writtenBytes, syscall.EPIPE
 		default:

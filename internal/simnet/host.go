@@ -42,7 +42,8 @@ func (h *Host) PowerOff() {
 	})
 }
 
-// Reboot follows PowerOff. A peer's connection is reset at its next write, or after keepAliveTimeout.
+// Reboot follows PowerOff. A peer's connection is reset at its next write or blocked one, as after a
+// retransmission, or else after keepAliveTimeout.
 func (h *Host) Reboot() {
 	h.network.update(func() { h.hasRebooted.Store(true) })
 	time.AfterFunc(keepAliveTimeout, h.ResetConnections)
