@@ -70,7 +70,8 @@ func (s *redisSession) Read(ctx context.Context, answers []history.Answer) (meas
 	results, err := s.clients[rand.IntN(len(s.clients))].Do(ctx, command...).Slice()
 	for i, result := range results {
 		fields, answer := result.([]any), &answers[i]
-		path, age := s.findTable(answer.Key).Path, time.Duration(fields[4].(int64))*time.Millisecond+time.Since(sentAt)
+		ageMilliseconds := fields[4].(int64)
+		path, age := s.findTable(answer.Key).Path, time.Duration(ageMilliseconds)*time.Millisecond+time.Since(sentAt)
 		switch {
 		case fields[0] == "fresh" && age <= path.Limits.Budget:
 			answer.Status = history.StatusFresh
