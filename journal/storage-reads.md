@@ -40,6 +40,12 @@ only what its caches miss, so expect about the share of its rows that fits.
 ## The row cache on the caches' table
 At peak the first row cache (a map and a ring under 32 locks) was mostly cold, because it admitted only rows that
 had been read: replicas spent 1.4 cores in Pebble's `Get` and 0.4 in the cache itself. It is now an `entrytable`,
-with lock-free and prefetched lookups outside the Go heap. It admits written rows of up to 1 KiB while it has unused
+with lock-free and prefetched lookups outside the Go heap. It admits small written rows while it has unused
 memory, and a fill whose keys are all cached is answered on the connection's goroutine. `Get` then took 0.7 cores
 at 700 k keys/s, for large values and for first reads of absent keys. These were separate runs on a busy machine.
+
+That table appends a row whose size changes. A feed of values from 20 B to 4 KB therefore pushed everything else out:
+on 1 M rows, the hit share of uniform reads fell from 93% to 16% within 3 M changes, and the feed scenario refused half
+of its reads after 15 s. Now a change overwrites its record, or removes it, and only rows of up to 256 bytes are
+added back. The share was then 88-90% through 4.8 M changes. Dead records still accumulate, so after a much longer
+feed the cache holds what was read, not everything. Compactions also take at most half of the scheduler's threads.

@@ -42,7 +42,7 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 		L0CompactionThreshold:       8 + int(jitter%5),
 		LBaseMaxBytes:               16 * s.options.MemtableBytes,
 		MaxOpenFiles:                4096,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, runtime.GOMAXPROCS(0)) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, max(1, runtime.GOMAXPROCS(0)/2)) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {

@@ -13,8 +13,9 @@ import (
 // stripeCount makes it unlikely that a read shares a stripe with a segment that is being applied.
 const stripeCount = 1 << 14
 
-// maxAdmittedValueBytes leaves larger rows to their first read, which saves the fewest table lookups per byte.
-const maxAdmittedValueBytes = 1 << 10
+// maxAdmittedValueBytes leaves larger rows to their next read. They save the fewest table lookups per byte,
+// and a feed that changes their sizes would push every other row out.
+const maxAdmittedValueBytes = 256
 
 // rowCache holds rows and absences outside the Go heap. Lookups take no lock. It also tells which keys
 // may have changed since an index, which lets a read of many keys prove that it saw one state.
@@ -70,8 +71,7 @@ func (c *rowCache) fill(hash uint64, key, value []byte, version, position freshn
 	}
 }
 
-// applyChanges updates the keys that are cached. It admits others only into unused memory, so a bulk
-// feed evicts nothing.
+// applyChanges updates the keys that are cached. It admits others only into unused memory.
 func (c *rowCache) applyChanges(changes change.Batch) {
 	var group [entrytable.PrefetchCount]change.Change
 	count := 0
@@ -98,12 +98,12 @@ func (c *rowCache) applyGroup(group []change.Change) {
 		next := &group[i]
 		c.changedAt[hashes[i]%stripeCount].Store(uint64(next.Index))
 		var entry entrytable.Entry
-		if isAdmitted := hasRoom && len(next.Value) <= maxAdmittedValueBytes && !keyspace.IsPrivate(next.Key); !isAdmitted && !c.table.Peek(hashes[i], next.Key, &entry) {
-			continue
-		}
-		if entry = (entrytable.Entry{}); next.Kind != change.KindDelete {
+		if next.Kind != change.KindDelete {
 			entry = entrytable.Entry{Value: next.Value, ValidFrom: next.Index, Found: true}
 		}
-		c.table.Put(hashes[i], next.Key, &entry)
+		wasResident, isStored := c.table.Overwrite(hashes[i], next.Key, &entry)
+		if !isStored && (wasResident || hasRoom) && len(entry.Value) <= maxAdmittedValueBytes && !keyspace.IsPrivate(next.Key) {
+			c.table.Put(hashes[i], next.Key, &entry)
+		}
 	}
 }

@@ -34,6 +34,17 @@ func TestRowCacheAdmitsWritesOnlyIntoUnusedMemory(t *testing.T) {
 	require.Zero(t, cache.table.GetStatistics().EvictionCount)
 }
 
+func TestFeedOfResizedRowsEvictsNothing(t *testing.T) {
+	cache, value := newTestRowCache(t, 4<<20), make([]byte, 4096)
+	cache.applyChanges(change.Batch{}.AppendSet(1, []byte("price:unread"), value[:50]))
+	for i := range 50_000 {
+		cache.applyChanges(change.Batch{}.AppendSet(freshness.CommitIndex(i+2), fmt.Appendf(nil, "rec:%d", i%2000), value[:20<<(i%7)]))
+	}
+	_, isCached := lookUpCachedRow(cache, []byte("price:unread"))
+	require.True(t, isCached)
+	require.Zero(t, cache.table.GetStatistics().EvictionCount)
+}
+
 func TestRowCacheRejectsFillThatRacedWithChange(t *testing.T) {
 	cache, key := newTestRowCache(t, 1<<20), []byte("price:a")
 	cache.admissionBytes = 0
