@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -281,5 +282,23 @@ func TestCapHoldsWhileMemberMissesChange(t *testing.T) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		require.LessOrEqual(t, computeBusiestSecond(c.arrivals), maxRate)
+	})
+}
+
+func TestInputsOfSeveralPathsGetEqualShares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The standing grant is 10 tokens.
+		c := startCluster(t, 40*3, 3)
+		var batch lookup.Batch
+		var itemIndexes []int
+		for i := range 2000 {
+			batch.AddKey([]byte([]string{"price:a", "stock:a"}[i%2]), 0)
+			itemIndexes = append(itemIndexes, i)
+		}
+		c.clients[0].Read(t.Context(), &batch, itemIndexes)
+		require.Equal(t, lookup.StateAnswered, batch.Items[0].State)
+		for row := range slices.Chunk(batch.Items, 2) {
+			require.Equal(t, row[0].State, row[1].State)
+		}
 	})
 }

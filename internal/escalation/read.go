@@ -3,6 +3,7 @@ package escalation
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -144,18 +145,33 @@ func (c *Client) waitForTokens(ctx context.Context, reads []pathRead) {
 	c.exhaustedUntil = now.Add(exhaustionDuration)
 }
 
+// computeCoveredShare returns the share of its keys for which every path has tokens. Keys of several paths
+// are the inputs of view rows, and a row that lacks one input would waste the tokens of the others.
+func (l *link) computeCoveredShare(reads []pathRead) float64 {
+	share := 1.0
+	for _, read := range reads {
+		tokenCount := l.getStock(read.path.Name).count + l.getStock(classStanding).count/len(reads)
+		share = min(share, float64(tokenCount)/float64(len(read.itemIndexes)))
+	}
+	return share
+}
+
 // sendRead sends the items that get tokens to one member and refuses the others.
 func (c *Client) sendRead(cfg *config.Config, batch *lookup.Batch, reads []pathRead) (sent sentRead) {
 	now := time.Now()
 	var noTokenIndexes, noMemberIndexes []int
 	c.mutex.Lock()
-	l, _ := c.selectLink(reads, now)
+	l, isShort := c.selectLink(reads, now)
+	share := 1.0
+	if isShort && len(reads) > 1 {
+		share = l.computeCoveredShare(reads)
+	}
 	for _, read := range reads {
 		if l == nil || !l.canServe(read.maxAge, now) {
 			noMemberIndexes = append(noMemberIndexes, read.itemIndexes...)
 			continue
 		}
-		count := l.takeTokens(read.path.Name, min(len(read.itemIndexes), keyspace.MaxBatchKeys-len(sent.itemIndexes)))
+		count := l.takeTokens(read.path.Name, min(int(math.Round(share*float64(len(read.itemIndexes)))), keyspace.MaxBatchKeys-len(sent.itemIndexes)))
 		sent.itemIndexes, noTokenIndexes = append(sent.itemIndexes, read.itemIndexes[:count]...), append(noTokenIndexes, read.itemIndexes[count:]...)
 	}
 	if len(sent.itemIndexes) > 0 {
