@@ -14,13 +14,15 @@ cheap, hostile and repeatable. `testing/synctest` gives virtual time to unmodifi
 | Rewrite the roles as state machines on one event loop | Exact, but Pebble and the real concurrency would go untested. Not built. |
 | Standard runtime; a pause blocks only network calls | Built, and used by `go test ./...`. A paused leader still steps down by its timer, which is the friendly case. |
 | A watchdog that releases a pause when time stops | It would have to run outside the bubble, from where it may not wake a goroutine. Not built. |
-| **A build overlay of the runtime** | About 15 lines. Two runs of a seed give the same log, byte for byte. It costs a full recompilation, and depends on the Go version. |
+| **A build overlay of the runtime** | About 15 lines. Runs of a seed often give the same log, byte for byte. It costs a full recompilation, and depends on the Go version. |
 
 The first overlay seeded only the random numbers and turned preemption off, and runs still diverged within 1.5 virtual seconds.
 The scheduler polls its global queue on every 61st switch, and goroutines outside the bubble shifted that count and took the
 `runnext` slot. Both now depend only on the bubble's goroutines; the two changes were made together. I then took one pair of
 equal logs for proof, but six runs of another seed gave five different ones: the scheduler shuffled batches of runnable goroutines
-with its thread's generator. That shuffle is now off.
+with its thread's generator. That shuffle is now off, which did not end the divergence: of six seeds run four times each, with
+environments of different sizes, two gave one log and four gave four. With equal environments two of those gave two logs each. The next
+suspect is maps with pointer keys, whose order follows heap addresses.
 
 ## Cost of a seed
 | version | CPU seconds, on an overloaded machine |
@@ -37,6 +39,7 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
 | A view builder panics when it is stopped during startup | A nil map pointer. |
 | Writes stay down for 7 s after the source has recovered from a power loss | The cache waited on a dead connection to the member that then won the election. The call now repeats every 500 ms. |
 | A store does not open after a power loss during its previous start | Pebble's marker could survive without the manifest that it names. The directory is now synced in between. |
+| The source never elects a leader after a voter reboots during a membership change | By the log, a learner held entries that the crashed leader had not synced, and the recovering voter demanded a log as recent. A learner's log no longer raises that floor unless it holds a later membership. |
 
 ## What failed
 - Sleeping in a refused `Create`, to slow Pebble's retries. The storage tests on virtual time hung, and the loop in `Open` never calls it.
@@ -44,4 +47,6 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
   goroutine sleeps in a simulated sync, so a process's disk has no latency after its first error.
 - The network reset a connection to a rebooted host only at a new write. A writer that was already blocked hung for 15 s, where TCP
   would retransmit and get a reset. One seed in 3,200 failed on that.
+- Requiring availability beside a feed on a 256 KiB disk. One feed transaction exceeds its 32 KiB change log, so subscribers need
+  snapshots without any fault. The feed now stops for the final check on that disk only.
 - Failing a directory sync. Pebble panics, which is a valid exit for one process but ends all the simulated ones.

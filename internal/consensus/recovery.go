@@ -142,8 +142,23 @@ func (n *Node) buildReport() report {
 		EvidenceClusterHash: n.recovery.evidence.ClusterHash, EvidenceCommitIndex: n.recovery.evidence.CommitIndex,
 		IsTrusted: n.recovery.phase == phaseTrusted, IsLeader: n.raft.BasicStatus().RaftState == raft.StateLeader,
 		MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
-		SourceNames: listSourceNames(n.env.Topology.Load()),
+		SourceNames: listSourceNames(n.env.Topology.Load()), IsUncounted: n.isUncountedLearner(),
 	}
+}
+
+// isUncountedLearner reports whether a committed membership makes this member a learner, and its log
+// holds no later one. The voters then committed that entry, and all before it, without this member, and
+// a leader counts it only for entries after its promotion.
+func (n *Node) isUncountedLearner() bool {
+	if self, isMember := n.membership.findMember(n.env.Self.Name); !isMember || !self.IsLearner {
+		return false
+	}
+	entry, err := n.log.FindLastConfChange(n.log.GetLastPosition().Index)
+	if err != nil || entry == nil {
+		return err == nil
+	}
+	last, err := decodeMembershipEntry(entry)
+	return err == nil && last.Sequence <= n.membership.Sequence
 }
 
 func (n *Node) receiveReport(name string, answer report) {

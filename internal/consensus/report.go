@@ -31,6 +31,9 @@ type report struct {
 	IsTrusted   bool             `json:"is_trusted"`
 	IsLeader    bool             `json:"is_leader"`
 
+	// IsUncounted says that no entry depends on this member's log for being committed.
+	IsUncounted bool `json:"is_uncounted"`
+
 	// These are traces of committed entries that the log may no longer hold.
 	AppliedIndex        uint64 `json:"applied_index"`
 	HasQuarantine       bool   `json:"has_quarantine"`
@@ -72,7 +75,8 @@ func summarizeReports(reports map[string]report) (summary reportSummary) {
 		summary.clusterID = max(summary.clusterID, answer.ClusterID)
 		summary.term, summary.appliedIndex = max(summary.term, answer.Term), max(summary.appliedIndex, answer.AppliedIndex)
 		summary.hasLeader, summary.hasQuarantine = summary.hasLeader || answer.IsLeader, summary.hasQuarantine || answer.HasQuarantine
-		if summary.floor.IsBefore(answer.Last) {
+		// A learner can hold entries that every voter has lost. No candidate could reach that floor.
+		if !answer.IsUncounted && summary.floor.IsBefore(answer.Last) {
 			summary.floor = answer.Last
 		}
 		if answer.MembershipSequence > summary.newest.MembershipSequence {

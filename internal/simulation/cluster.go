@@ -203,6 +203,10 @@ func (c *cluster) waitUntilReady() error {
 				break
 			}
 			if time.Now().After(deadline) {
+				for _, source := range c.listRole(topology.RoleSource) {
+					sourceStatus, _ := c.fetchStatus(source) // The log of a member that is down says why.
+					c.logger.Info("status", "node", source.node.Name, "details", sourceStatus.Details)
+				}
 				return fmt.Errorf("node=%s is not ready within %v: status=%v error=%v", m.node.Name, recoveryTimeout, status.Details, fmt.Sprint(err))
 			}
 		}
