@@ -42,6 +42,8 @@ type fakeCluster struct {
 	readCounts map[string]int
 	// readCost is how long each key occupies a cache's connection.
 	readCost time.Duration
+	// silentAddress receives nothing that the client sends.
+	silentAddress string
 }
 
 func (c *fakeCluster) update(modify func()) {
@@ -87,6 +89,15 @@ func (c fakeCache) Submit(request *commit.Request, onResult func(commit.Result))
 type delayedSocket struct {
 	net.Conn
 	cluster *fakeCluster
+	address string
+}
+
+func (s delayedSocket) Write(data []byte) (int, error) {
+	var isSilent bool
+	if s.cluster.update(func() { isSilent = s.cluster.silentAddress == s.address }); isSilent {
+		return len(data), nil
+	}
+	return s.Conn.Write(data)
 }
 
 func (s delayedSocket) Read(data []byte) (int, error) {
@@ -120,7 +131,7 @@ func runWithOptions(t *testing.T, options freshpath.Options, test func(*testing.
 		options.Addresses = []string{"unreachable:1", "a:3"}
 		options.DialContext = func(ctx context.Context, address string) (net.Conn, error) {
 			socket, err := cluster.network.Dial(ctx, address)
-			return delayedSocket{socket, cluster}, err
+			return delayedSocket{socket, cluster, address}, err
 		}
 		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), options)
 		require.NoError(t, err)

@@ -20,7 +20,9 @@ func Set(key string, value []byte) Operation {
 
 // Delete removes key, whether or not it exists.
 func Delete(key string) Operation {
-	return func(r *commit.Request) { r.Writes = append(r.Writes, commit.Write{Key: viewBytes(key), IsDelete: true}) }
+	return func(r *commit.Request) {
+		r.Writes = append(r.Writes, commit.Write{Key: viewBytes(key), IsDelete: true})
+	}
 }
 
 // IfVersion makes the transaction fail with ErrConflict unless key has version. Zero requires its absence.

@@ -77,7 +77,9 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commi
 			c.idleAttempts.Put(first)
 			return reply.result, nil
 		}
-		if !errors.Is(reply.cause, wire.ErrOverdue) {
+		if errors.Is(reply.cause, wire.ErrOverdue) {
+			peer.ReportOverdue()
+		} else {
 			first.replies <- reply
 		}
 	case <-ctx.Done():

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/commit"
 )
 
 // takeReadCounts returns the keys that each cache was asked for since the previous call.
@@ -40,6 +41,23 @@ func TestStaleRegionIsReplacedWithoutRefusal(t *testing.T) {
 		require.Equal(t, 6000, readOrders())
 		counts = cluster.takeReadCounts()
 		require.Less(t, counts["a"]+counts["b"]+counts["remote"], 6300, "retries that fail everywhere must stop")
+	})
+}
+
+func TestSilentCacheStopsDelayingCommits(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.update(func() { cluster.results = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 1}} })
+		commitAll := func() time.Duration {
+			startedAt := time.Now()
+			for range 100 {
+				_, err := client.NewSession().Commit(t.Context(), freshpath.Delete("order:1"))
+				require.NoError(t, err)
+			}
+			return time.Since(startedAt)
+		}
+		commitAll()
+		cluster.update(func() { cluster.silentAddress = "b:3" })
+		require.Less(t, commitAll(), 4*time.Second)
 	})
 }
 

@@ -4,7 +4,8 @@
 Its caches still answer, so nothing failed. A refused key went to one more cache, which was in the same region,
 and order status was refused for about 3 s. Now two local attempts are followed by the nearest other region, and
 a retry after a refusal is outside the hedge budget. To keep a fleet-wide outage from tripling the load, a cache on
-which such a retry has failed gets one in 100 ms. At first a refusal without a token was retried too: another
+which such retries keep failing gets one in 100 ms. The first rule reopened a cache after any one success, and in a source
+outage at peak the rare successes kept it open; it now counts successes against failures. At first a refusal without a token was retried too: another
 region sometimes had one, which kept the retries open and gave refusals a p99 of 139 ms. It is final now.
 
 Consecutive losses never ejected a cache whose hits succeed and whose misses hang, so losses are a score.

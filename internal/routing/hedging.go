@@ -87,7 +87,7 @@ func (r *HedgedRead) selectPeer(isRetry bool) (selected *Peer) {
 		switch {
 		case slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.peer == peer }):
 		case !peer.IsEjected():
-			if !isSelective || peer.admitRetry() {
+			if !isSelective || peer.retries.admitRetry() {
 				return peer
 			}
 		case selected == nil && !isSelective:

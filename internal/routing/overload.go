@@ -24,10 +24,12 @@ const (
 	targetDelay  = 15 * time.Millisecond
 	minReadLimit = 64
 	maxReadLimit = 1 << 20
+	// ejectionSilence ejects a peer that sends nothing at all while a ping is open.
+	ejectionSilence = time.Second
 )
 
-// reportOverdue starts a check for an overload, unless one is running.
-func (p *Peer) reportOverdue() {
+// ReportOverdue starts a check for an overload or a dead connection, unless one is running.
+func (p *Peer) ReportOverdue() {
 	if len(p.overdueSignals) == 0 {
 		select {
 		case p.overdueSignals <- struct{}{}:
@@ -59,7 +61,13 @@ func (p *Peer) measureDelay(ctx context.Context, caller *wire.Caller) (delay tim
 	if !watch.Sleep(ctx, overloadPingInterval) {
 		return 0, false
 	}
-	sentAt := time.Now()
+	sentAt, replyCount := time.Now(), caller.CountReplies()
+	// A cache that gets only commits loses no read, so nothing else would eject it.
+	defer time.AfterFunc(ejectionSilence+p.GetRoundTrip(), func() {
+		if caller.CountReplies() == replyCount {
+			p.Eject()
+		}
+	}).Stop()
 	_, err := caller.Call(ctx, wire.MethodPing, nil)
 	return time.Since(sentAt) - p.GetRoundTrip(), err == nil
 }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
 )
@@ -31,8 +30,6 @@ const (
 	minEjection     = 25 * time.Millisecond
 	maxEjection     = 3200 * time.Millisecond
 	probationPeriod = 500 * time.Millisecond
-	// failedRetryInterval separates the retries on a peer whose last one gave no final answer.
-	failedRetryInterval = 100 * time.Millisecond
 )
 
 // Peer is a connection to one node that is redialed while it is in use.
@@ -50,8 +47,7 @@ type Peer struct {
 	overdueSignals          chan struct{}
 	lossScore               atomic.Int32
 	roundTrip               atomic.Int64
-	// retryFailedAt is the clock.Time of the last retry that failed or probed. A useful retry resets it to zero.
-	retryFailedAt atomic.Int64
+	retries                 retryGate
 }
 
 // link is a connection or the cause of its absence. Both are nil until a dial has ended.
@@ -130,12 +126,9 @@ func (p *Peer) Call(ctx context.Context, method wire.Kind, encode wire.Encoder) 
 	return caller.Call(ctx, method, encode)
 }
 
-func (p *Peer) recordWin(isRetry bool) {
+func (p *Peer) recordWin() {
 	if score := p.lossScore.Load(); score > 0 {
 		p.lossScore.CompareAndSwap(score, score-1)
-	}
-	if isRetry {
-		p.retryFailedAt.Store(0)
 	}
 }
 
@@ -143,18 +136,6 @@ func (p *Peer) recordLoss() {
 	if p.lossScore.Add(lossScore) >= maxLossScore {
 		p.Eject()
 	}
-}
-
-func (p *Peer) recordFailedRetry() { p.retryFailedAt.Store(int64(p.pool.clock.Now()) | 1) }
-
-// admitRetry admits every retry while they succeed, and otherwise one in each failedRetryInterval.
-func (p *Peer) admitRetry() bool {
-	failedAt := p.retryFailedAt.Load()
-	if failedAt == 0 {
-		return true
-	}
-	now := p.pool.clock.Now()
-	return now.Sub(clock.Time(failedAt)) >= failedRetryInterval && p.retryFailedAt.CompareAndSwap(failedAt, int64(now)|1)
 }
 
 var errIdle = errors.New("connection is idle")

@@ -29,7 +29,7 @@ type ReadOptions struct {
 	// IsFinal reports whether an answered item needs no other peer. Nil accepts every answer.
 	IsFinal func(item *lookup.Item) bool
 	// RequiresFresh makes only an answer within its own budget final. The retry of any other is not
-	// limited as a hedge is. It skips the peers on which such a retry has just failed.
+	// limited as a hedge is. It skips the peers on which such retries keep failing.
 	RequiresFresh bool
 }
 
@@ -179,7 +179,7 @@ func (r *HedgedRead) handleEvent(event attemptEvent) {
 		r.sendRequest(event.attemptIndex, event.caller)
 		return
 	case event.err != nil && errors.Is(event.err, wire.ErrOverdue):
-		r.attempts[0].peer.reportOverdue()
+		r.attempts[0].peer.ReportOverdue()
 		r.handleSilence()
 		return
 	}
@@ -269,16 +269,15 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 			openIndexes = append(openIndexes, i)
 		}
 	}
-	if r.openIndexes = openIndexes; len(openIndexes) > 0 {
-		if attempt.isRetry {
-			attempt.peer.recordFailedRetry()
-		}
+	r.openIndexes = openIndexes
+	isWin := len(openIndexes) == 0 && !slices.ContainsFunc(attempt.itemIndexes, func(i int) bool { return r.batch.Items[i].State == lookup.StateRefused })
+	if attempt.isRetry {
+		attempt.peer.retries.recordOutcome(isWin)
+	}
+	if !isWin {
 		return nil
 	}
-	if slices.ContainsFunc(attempt.itemIndexes, func(i int) bool { return r.batch.Items[i].State == lookup.StateRefused }) {
-		return nil
-	}
-	attempt.peer.recordWin(attempt.isRetry)
+	attempt.peer.recordWin()
 	// A win by a peer that was slow too is a sign of an overload, which an ejection would make worse.
 	if now.Sub(attempt.sentAt) <= r.options.HedgeDelay+attempt.peer.GetRoundTrip() {
 		for _, loser := range r.attempts[:event.attemptIndex] {
