@@ -49,3 +49,4 @@ All nodes confirmed a change in 0.19-0.20 s at 50 nodes and 0.45-0.47 s at 206, 
 | --- | --- | --- | --- | --- |
 | Beside a whole-machine benchmark of higher priority, which began during the last step | 467,413 | 0 in 18 steps, 2,304 in the rolling restart | 4.7 s | failed: 115 reads returned over 100 ms late in the starved load generator |
 | With the machine's priority | 376,535 | 0 | 138 ms, replacing the leader | 0 violations |
+| Later code, again beside benchmarks of higher priority (read p99 1.5 s before any change) | 736,704 | 39,386 in 4 steps, 32,773 of them in the rolling restart | 4.9 s | 0 violations |
