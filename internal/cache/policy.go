@@ -64,6 +64,10 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 	isBelowFloor := item.State != lookup.StateAnswered && item.Floor > leading.Position
 	mayWait := isBelowFloor && leadingAge <= maxAgeToWait
 	upstreams, mayEscalate := d.loadSurvey(r.now), state.mayEscalate(item)
+	if mayEscalate && leadingAge > maxAgeToWait && escalation.Health(d.cache.sourceHealth.Load()) == escalation.HealthUnreachable {
+		// In an outage most reads are refused, so a refusal must cost no more than a hit.
+		mayEscalate, task.cause = false, escalation.ReasonNoMember
+	}
 	if isBelowFloor && state.window == nil && leadingAge > stream.ComputeEjectionThreshold(r.layout.config)/2 {
 		state.route.windowDemand.record(r.now)
 	}

@@ -248,3 +248,17 @@ func TestLoosePathsEvictNothingDuringOutage(t *testing.T) {
 		require.Equal(t, readCount+2000, c.countReplicaReads())
 	})
 }
+
+func TestOutageRefusesWithoutPendingRead(t *testing.T) {
+	runWithCluster(t, "", 2, func(t *testing.T, c *testCluster) {
+		c.requireFresh(0, "order:resident", 0)
+		c.model.setDown(true)
+		c.source.health.Store(int32(escalation.HealthUnreachable))
+		time.Sleep(6 * time.Second)
+		for _, key := range []string{"order:resident", "order:{a}", "price:missing", "card:missing"} {
+			batch := &lookup.Batch{Items: []lookup.Item{{Key: []byte(key)}}}
+			require.True(t, c.caches[0].ReadResident(batch), key)
+			require.Contains(t, batch.Items[0].Reason, escalation.ReasonNoMember)
+		}
+	})
+}

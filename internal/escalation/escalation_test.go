@@ -130,7 +130,7 @@ func TestRefusalDeadlines(t *testing.T) {
 		require.Less(t, outcome.elapsed, 500*time.Millisecond)
 		time.Sleep(100 * time.Millisecond)
 		outcome = readKeys(c.clients[0], "price", 1)
-		require.Equal(t, reasonNoMember, outcome.last.Reason)
+		require.Equal(t, ReasonNoMember, outcome.last.Reason)
 		require.Zero(t, outcome.elapsed)
 	})
 }
@@ -152,11 +152,11 @@ func TestStaleOrSilentMemberIsAvoided(t *testing.T) {
 		c.members[2].isStalled.Store(true)
 		time.Sleep(2500 * time.Millisecond)
 		arrivalCount := c.countArrivals()
-		require.Equal(t, reasonNoMember, readKeys(c.clients[0], "order", 1).last.Reason)
+		require.Equal(t, ReasonNoMember, readKeys(c.clients[0], "order", 1).last.Reason)
 		require.Equal(t, arrivalCount, c.countArrivals(), "nothing is sent when no member can help")
 		require.Equal(t, 1, readKeys(c.clients[0], "stock", 1).answeredCount, "an old member still serves a looser path")
 		time.Sleep(maxSettingsAge)
-		require.Equal(t, reasonNoMember, readKeys(c.clients[0], "stock", 1).last.Reason, "until it no longer knows its share")
+		require.Equal(t, ReasonNoMember, readKeys(c.clients[0], "stock", 1).last.Reason, "until it no longer knows its share")
 	})
 }
 

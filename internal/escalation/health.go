@@ -3,6 +3,7 @@ package escalation
 import (
 	"time"
 
+	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/source/members"
 )
 
@@ -14,8 +15,10 @@ type Health int32
 
 // The states.
 const (
-	// HealthUnreachable has no current member, and no majority that answers promptly.
-	HealthUnreachable Health = iota
+	// HealthImpaired has a member that could serve a read, but none that is current, and no majority that answers promptly.
+	HealthImpaired Health = iota
+	// HealthUnreachable is HealthImpaired without such a member, so every Read would be refused.
+	HealthUnreachable
 	// HealthRecovering has a majority that answers promptly, but no member that has been current for
 	// recoveryDuration. Every stream is then old because of the source, and is about to resume with it.
 	HealthRecovering
@@ -30,6 +33,9 @@ func (c *Client) GetHealth() Health {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, l := range c.links {
+		if health == HealthUnreachable && l.canServe(freshness.UnknownAge, now) {
+			health = HealthImpaired
+		}
 		if !l.isResponsive(now) {
 			continue
 		}

@@ -21,7 +21,8 @@ const (
 	// exhaustionDuration is how long after a wait in vain reads are refused without waiting.
 	exhaustionDuration = time.Second
 
-	reasonNoMember = "cannot escalate: no source member is reachable and within the budget"
+	// ReasonNoMember refuses a key that no member could answer.
+	ReasonNoMember = "cannot escalate: no source member is reachable and within the budget"
 )
 
 // pathRead is the items of one Read that belong to one path.
@@ -179,7 +180,7 @@ func (c *Client) sendRead(cfg *config.Config, batch *lookup.Batch, reads []pathR
 		sent.pendingCall = l.startCall(kindRead, func(buffer []byte) []byte { return batch.AppendRequest(buffer, sent.itemIndexes) })
 	}
 	c.mutex.Unlock()
-	refuseItems(batch, noMemberIndexes, reasonNoMember)
+	refuseItems(batch, noMemberIndexes, ReasonNoMember)
 	if len(noTokenIndexes) > 0 {
 		refuseItems(batch, noTokenIndexes, fmt.Sprintf("cannot escalate: %s under max_rate=%d", lookup.NoTokenReason, cfg.Escalation.MaxRate))
 	}
