@@ -30,6 +30,8 @@ So `auto` starts with values and leaves them late.
 
 ## Catching up
 When a lag of 60 s ended at peak, half of the reads of the next 10 s were refused. The profile of that run was not kept. At 10% of peak the read p99 of that
-second was 70 ms, a round trip to another region: streams and fills moved to whichever replica caught up first. Four changes followed, measured only together:
+second was 70 ms, a round trip to another region: streams and fills moved to whichever replica caught up first. Four changes followed:
 a stream stays with a local upstream that is catching up, fills under a window go to the stream's upstream, 128 fills may be in flight instead of 32, and the
 catch-up releases the writer lock every 256 changes.
+The run at peak has not been repeated since. Releasing the lock first gave a wrong answer: between two chunks, a miss was filled with the window's value although
+the segment had already replaced it. A window now fills only if the key's hash bucket has no later change (`TestWindowDoesNotFillValueThatCatchUpHasReplaced`).

@@ -43,6 +43,10 @@ took a half each: 762 arrivals in one second under a cap of 600. The settings ar
 
 The cost is that a member without a quorum no longer serves escalations of loose paths after 3 s. Its replicas hold the same data.
 
+## Inputs of view rows
+A card's inputs belong to two paths. When only one had tokens, the row was refused after a round trip to the source. Each path now sends the same
+share of its keys. With bypass off at 15% of peak, the p99 of refusals without a token fell from 84.5 to 72.7 ms (one run each), which is still above 50 ms.
+
 ## Limits
 - A member that is down takes its share with it.
 - No member grants a token in its first second.

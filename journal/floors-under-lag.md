@@ -35,3 +35,6 @@ every lag even where no session reads its own.
 | --- | --- | --- |
 | Stock and recommendations kept filling while orders and prices were refused, and evicted them. At half of peak, 32.5% of the keys were filled after a 20 s outage against 25.4% before. | A full cache stores no new keys. Filling the refused paths in the background would also keep the mix, but sends reads to replicas that cannot answer them. | `TestLoosePathsEvictNothingDuringOutage` |
 | The last acknowledged writes had reached only some replicas. Their ages were almost equal, so no stream switched, and 0.2% of the stock reads were refused for their floor. | A replica or builder that has stood still for 500 ms follows any higher position. | `TestLastChangesSpreadWhileSourceIsDown` |
+| Each refused read took a goroutine, a lease and a call to the owner, only to learn that no member could serve. | It is refused on the connection's goroutine. | `TestOutageRefusesWithoutPendingRead` |
+
+After the first two changes, at 15% of peak: stock was 99.99% fresh during the outage, and 32.1% of the keys were filled after it against 29.8% before.

@@ -161,8 +161,9 @@ func (d *dataset) applyWindow(hash uint64, key []byte, entry *entrytable.Entry) 
 
 // fillFromWindow completes pending if the window has the key's value. The caller holds store.mutex.
 func (d *dataset) fillFromWindow(pending *lease) bool {
-	_, changed, hasValue := d.findChange(pending.hash, pending.key)
-	if hasValue {
+	index, changed, hasValue := d.findChange(pending.hash, pending.key)
+	// In the middle of a segment the stream can be past the window, and may have applied a later change of the key.
+	if hasValue = hasValue && index >= d.lastChanges[pending.hash%changeBucketCount]; hasValue {
 		changed.Value = slices.Clone(changed.Value)
 		d.storeEntry(pending, changed, fetchFill)
 	}
