@@ -238,13 +238,15 @@ func (s *Session) finishRead(state *readState, keys []string, results []Result) 
 		}
 	}
 	s.mutex.Unlock()
+	var refusals []refusalError
 	// measuredAt is read first, so that the ages are upper bounds at that time too.
 	measuredAt := time.Now()
 	now := s.client.clock.Now()
 	for i := range items {
 		answer := &items[i].Answer
 		if status, age := answer.Classify(now, 0); status == freshness.StatusRefused {
-			results[i] = Result{Err: &refusalError{key: keys[i], reason: answer.DescribeRefusal(age)}}
+			refusals = append(slices.Grow(refusals, len(items)-i), refusalError{key: keys[i], reason: answer.DescribeRefusal(age)})
+			results[i] = Result{Err: &refusals[len(refusals)-1]}
 		} else {
 			results[i] = Result{
 				Value: answer.Value, Found: answer.Found, Version: uint64(answer.Version), AsOf: uint64(answer.AsOf),

@@ -79,7 +79,7 @@ func (c *fillsCase) Run(ctx context.Context, h *Harness) error {
 
 // loadPebble returns a database at its best: one level, no compression, and a warm cache of 1 GiB.
 func (h *Harness) loadPebble(d dataset) (*pebble.DB, error) {
-	options := &pebble.Options{CacheSize: 1 << 30, MemTableSize: 64 << 20, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest}
+	options := &pebble.Options{CacheSize: 1 << 30, MemTableSize: 64 << 20, DisableWAL: true, FormatMajorVersion: pebble.FormatNewest, Logger: quietLogger{pebble.DefaultLogger}}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	db, err := pebble.Open(filepath.Join(h.workDirectory, "pebble"), options)
@@ -122,3 +122,8 @@ func measurePebbleGets(db *pebble.DB, expected *contents, keyTrace trace, durati
 	after, usageErr := readUsage(os.Getpid())
 	return float64(keyCount) / (after.cpuSeconds - before.cpuSeconds), cmp.Or(err, usageErr)
 }
+
+// quietLogger keeps Pebble's progress messages out of the report.
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
