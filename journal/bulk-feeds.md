@@ -43,7 +43,8 @@ time to apply one or two of its transactions, and a transaction cannot be split.
 
 The shared disk is most of the missing throughput: the window gives way when syncs slow down, as it should. The leader used 1.1
 cores in a profile at full peak, 0.3 of them for applying. On tmpfs each second's write p99 was 133 to 201 ms, apart from the first two
-seconds and the last ones. After about 15 s both runs had fills refused on the caches, with streams under 300 ms old; that cause was not found.
+seconds and the last ones. After about 15 s both runs had fills refused on the caches, with streams under 300 ms old; resized rows
+were churning the replicas' row cache. These figures are from before that fix.
 
 `TestBulkFeedDoesNotDelayCheckout` was reviewed against the target by a model that did not write it. It runs on virtual time and
 bounds the slowest checkout, which is stricter than a p99. Its calm latency was one unbounded sample, so that now has a limit too.

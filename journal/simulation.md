@@ -39,7 +39,7 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
 | A view builder panics when it is stopped during startup | A nil map pointer. |
 | Writes stay down for 7 s after the source has recovered from a power loss | The cache waited on a dead connection to the member that then won the election. The call now repeats every 500 ms. |
 | A store does not open after a power loss during its previous start | Pebble's marker could survive without the manifest that it names. The directory is now synced in between. |
-| The source never elects a leader after a voter reboots during a membership change | By the log, a learner held entries that the crashed leader had not synced, and the recovering voter demanded a log as recent. A learner's log no longer raises that floor unless it holds a later membership. |
+| The source never elects a leader after a voter reboots during a membership change | By the log, a learner held entries that the crashed leader had not synced, and the recovering voter demanded a log as recent. A learner's log no longer raises that floor unless it holds a later membership. The seed took another path afterwards, so only a unit test confirms this fix. |
 
 ## What failed
 - Sleeping in a refused `Create`, to slow Pebble's retries. The storage tests on virtual time hung, and the loop in `Open` never calls it.
@@ -47,6 +47,6 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
   goroutine sleeps in a simulated sync, so a process's disk has no latency after its first error.
 - The network reset a connection to a rebooted host only at a new write. A writer that was already blocked hung for 15 s, where TCP
   would retransmit and get a reset. One seed in 3,200 failed on that.
-- Requiring availability beside a feed on a 256 KiB disk. One feed transaction exceeds its 32 KiB change log, so subscribers need
-  snapshots without any fault. The feed now stops for the final check on that disk only.
+- Blaming a feed on a 256 KiB disk for a view that was refused after the faults. Stopping the feed for the final check changed
+  nothing, so that was reverted. The builder waits 2 s for a bypass ticket from one source member before it tries anything else.
 - Failing a directory sync. Pebble panics, which is a valid exit for one process but ends all the simulated ones.

@@ -10,8 +10,6 @@ import (
 	"github.com/betterfield/freshpath/internal/workload"
 )
 
-const minDiskBytes = 256 << 10
-
 // plan is what a seed selects before the run starts.
 type plan struct {
 	shape localcluster.Shape
@@ -48,7 +46,7 @@ func drawPlan(random *rand.Rand) plan {
 		},
 		promisesText: drawPromises(random), tuningText: drawTuning(random),
 		regionDelay: time.Duration(pickOne(random, 1, 15, 40)) * time.Millisecond, localDelay: time.Duration(pickOne(random, 0, 100, 2000)) * time.Microsecond,
-		syncLatency: time.Duration(pickOne(random, 100, 1000, 8000)) * time.Microsecond, diskBytes: pickOne[uint64](random, minDiskBytes, 2<<20, 1<<40),
+		syncLatency: time.Duration(pickOne(random, 100, 1000, 8000)) * time.Microsecond, diskBytes: pickOne[uint64](random, 256<<10, 2<<20, 1<<40),
 		catalog:      workload.Catalog{StoreCount: pickOne(random, 1, 2, 4), ItemCount: pickOne(random, 38, 64, 100)},
 		rates:        workload.Rates{Reads: pickOne(random, 100., 150, 250), Writes: pickOne(random, 10., 30, 80), FeedRows: pickOne(random, 0., 0, 0, 250)},
 		sessionCount: pickOne(random, 4, 16, 200), usesRedisClients: random.IntN(3) == 0,

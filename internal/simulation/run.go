@@ -96,13 +96,6 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Ran
 
 // checkAvailability repeats the calm phase if a node exits during it, at damage that it found late.
 func (c *cluster) checkAvailability(ctx context.Context, driver *workload.Driver) error {
-	if rates := c.plan.rates; c.plan.diskBytes == minDiskBytes {
-		// One transaction of the feed exceeds such a disk's whole change log, and forces snapshots like a fault.
-		rates.FeedRows = 0
-		if err := driver.SetRates(rates); err != nil {
-			return err
-		}
-	}
 	processCount := c.processCount.Load()
 	driver.Run(ctx, settleDuration)
 	summary := driver.Run(ctx, calmDuration)
