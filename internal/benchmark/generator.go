@@ -69,7 +69,11 @@ func (s *server) dialConnection(ctx context.Context, address string, bufferBytes
 		_ = socket.(*net.TCPConn).SetLinger(0)
 		_ = socket.Close()
 	})
-	return &connection{Conn: socket, reader: bufio.NewReaderSize(socket, bufferBytes), contents: s.contents}, nil
+	c := &connection{Conn: socket, reader: bufio.NewReaderSize(socket, bufferBytes), contents: s.contents}
+	if s.access.TLSConfig != nil {
+		err = c.authenticate(ctx, s.access)
+	}
+	return c, err
 }
 
 func (s *server) dialConnections(ctx context.Context, load readLoad) (connections []*connection, err error) {

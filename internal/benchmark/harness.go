@@ -62,8 +62,8 @@ type Harness struct {
 	workDirectory string
 	nextPort      int
 	cleanups      []func()
-	// allowsFaults applies to the clusters that are started afterwards.
-	allowsFaults bool
+	// allowsFaults and isSecure apply to the clusters that are started afterwards.
+	allowsFaults, isSecure bool
 }
 
 // NewHarness returns a Harness that reports to output. The caller must close it.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
 )
@@ -32,6 +33,8 @@ type server struct {
 	address, writeAddress string
 	// httpAddress is empty for a peer.
 	httpAddress string
+	// access is the zero value without security.
+	access security.Access
 	// contents is nil until loadDataset has run.
 	contents *contents
 }
@@ -108,7 +111,7 @@ func (h *Harness) startCluster(ctx context.Context, shape localcluster.Shape, co
 	}
 	h.addCleanup(func() { _ = os.RemoveAll(directory) })
 	options := localcluster.Options{
-		Directory: filepath.Join(directory, "data"), Shape: shape, NodeArguments: []string{"--pprof"}, AllowsFaults: h.allowsFaults,
+		Directory: filepath.Join(directory, "data"), Shape: shape, NodeArguments: []string{"--pprof"}, AllowsFaults: h.allowsFaults, IsSecure: h.isSecure,
 		ConfigFile: filepath.Join(directory, "config.yaml"), Executable: filepath.Join(directory, "pin"),
 	}
 	if err := os.Symlink(executable, filepath.Join(directory, "freshpath")); err != nil {
