@@ -30,8 +30,7 @@ type securedCluster struct {
 	tokens, outputs []string
 }
 
-func startSecuredCluster(t *testing.T) *securedCluster {
-	shape := localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 2}
+func startSecuredCluster(t *testing.T, shape localcluster.Shape) *securedCluster {
 	c := &securedCluster{testCluster: startCluster(t, localcluster.Options{Shape: shape, IsSecure: true, NodeArguments: []string{"--log-level=debug"}})}
 	c.cache = c.GetManifest().SelectNodes(topology.RoleCache, "")[0]
 	var err error

@@ -29,7 +29,7 @@ import (
 // TestSecuredCluster shares one cluster among its subtests, in order.
 func TestSecuredCluster(t *testing.T) {
 	t.Parallel()
-	c := startSecuredCluster(t)
+	c := startSecuredCluster(t, localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 2})
 	shopToken := c.addCredential(t, "shop --read prices,order_status --write order_status")
 	monitorToken := c.addCredential(t, "monitor")
 	admin := c.dialSession(t, c.adminToken)
