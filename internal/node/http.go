@@ -72,6 +72,9 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
 		if status := n.getStatus(); status.IsReady {
 			writeText(response, http.StatusOK, "ready")
+		} else if n.env.Guard != nil {
+			// This route needs no credential, and the cause names other hosts.
+			writeText(response, http.StatusServiceUnavailable, "not ready: /v1/status has the cause")
 		} else {
 			writeText(response, http.StatusServiceUnavailable, "not ready: "+status.DescribeWait())
 		}

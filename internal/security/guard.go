@@ -27,7 +27,8 @@ type Guard struct {
 	failures   *prometheus.CounterVec
 }
 
-// NewGuard returns a Guard with the initial credentials of identity, or nil if identity is nil.
+// NewGuard returns nil if identity is nil. Until SetCredentials, the initial credentials of identity can
+// read only status and metrics, because the cluster may have revoked them.
 func NewGuard(identity *Identity, metrics prometheus.Registerer) *Guard {
 	if identity == nil {
 		return nil
@@ -40,7 +41,11 @@ func NewGuard(identity *Identity, metrics prometheus.Registerer) *Guard {
 		Name: "freshpath_security_certificate_expiry_timestamp_seconds", Help: "When the node's certificate, or an earlier one of its chain, expires.",
 	}).Set(float64(identity.expiresAt.Unix()))
 	g.principals.Store(&map[string]*Principal{})
-	g.SetCredentials(identity.initialCredentials)
+	var restricted []Credential
+	for _, credential := range identity.initialCredentials {
+		restricted = append(restricted, Credential{Name: credential.Name, TokenHash: credential.TokenHash})
+	}
+	g.SetCredentials(restricted)
 	return g
 }
 

@@ -114,6 +114,19 @@ func TestInitializeAgainRenewsOnlyTheCertificate(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(directory, IdentityDirectoryName, authorityKeyFileName))
 }
 
+func TestFirstTokenIsRestrictedUntilTheClusterConfirmsIt(t *testing.T) {
+	guard, directory := newTestGuard(t)
+	token, err := ReadToken(filepath.Join(directory, AdminTokenFileName))
+	require.NoError(t, err)
+	principal, err := guard.Authenticate("", token)
+	require.NoError(t, err)
+	require.ErrorContains(t, principal.CheckAdmin(), "no admin access")
+	guard.SetCredentials(guard.GetInitialCredentials())
+	principal, err = guard.Authenticate("", token)
+	require.NoError(t, err)
+	require.NoError(t, principal.CheckAdmin())
+}
+
 func TestTokenFileErrorsHoldNoSecret(t *testing.T) {
 	token := new(Credential).GenerateToken()
 	fileName := filepath.Join(t.TempDir(), "token")

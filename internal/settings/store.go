@@ -125,8 +125,8 @@ func (s *Store) publish(previous, next *Document) (err error) {
 	if next.Topology != previous.Topology {
 		env.Topology.Store(next.Topology)
 	}
-	if env.Guard != nil && next.CredentialsVersion != previous.CredentialsVersion {
-		env.Guard.SetCredentials(next.Credentials)
+	if env.Guard != nil {
+		env.Guard.SetCredentials(next.GetCredentials(env.Guard))
 	}
 	s.current.Store(adopted)
 	env.Logger.Info("settings applied", "config_version", next.ConfigVersion, "topology_version", next.Topology.Version, "credentials_version", next.CredentialsVersion)

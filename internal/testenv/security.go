@@ -22,5 +22,7 @@ func NewGuard(t testing.TB) (*security.Guard, security.Access) {
 	require.NoError(t, err)
 	access, err := security.LoadAccess(filepath.Join(directory, security.AuthorityFileName), token)
 	require.NoError(t, err)
-	return security.NewGuard(identity, prometheus.NewRegistry()), access
+	guard := security.NewGuard(identity, prometheus.NewRegistry())
+	guard.SetCredentials(guard.GetInitialCredentials())
+	return guard, access
 }
