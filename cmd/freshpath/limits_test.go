@@ -91,6 +91,8 @@ func TestEveryFrontEndHasTheSameLimits(t *testing.T) {
 		retryUntilSuccess(t, func() error { return frontEnd.write([]string{longestKey}, largestValue) })
 		retryUntilSuccess(t, func() error { return frontEnd.read(append(listKeys(keyspace.MaxBatchKeys-1), longestKey)) })
 	}
+	reply := sendRequest(t, security.Access{}, c.GetManifest().Nodes[0].HTTPAddress, "GET /healthz", "", "Cookie", strings.Repeat("c", 72<<10))
+	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, reply.statusCode)
 	// The condition shows that no refused transaction has written its first key.
 	waitUntil(t, "the condition was decided", func() bool {
 		output, exitCode := c.runCommand("delete rec:0 --if-version 0")
