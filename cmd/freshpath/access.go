@@ -26,11 +26,13 @@ type accessFlags struct {
 	IdentityDir string `group:"Security" help:"Node identity from 'security init'. It secures a node, and gives any other command admin access." placeholder:"DIRECTORY"`
 }
 
-// loadAccess falls back to the node identity of the cluster that runs in clusterDirectory. A token
-// replaces the identity's certificate.
+// loadAccess prefers --identity-dir, then a token, and then the node identity of the cluster that runs
+// in clusterDirectory.
 func (f *accessFlags) loadAccess(clusterDirectory string) (_ security.Access, err error) {
 	token, identityDirectory := strings.TrimSpace(os.Getenv(tokenVariable)), f.IdentityDir
-	if f.TokenFile != "" {
+	if identityDirectory != "" {
+		token = ""
+	} else if f.TokenFile != "" {
 		if token, err = security.ReadToken(f.TokenFile); err != nil {
 			return security.Access{}, err
 		}

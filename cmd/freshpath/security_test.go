@@ -201,6 +201,9 @@ func checkCommandAccess(t *testing.T, c *securedCluster, shopToken, monitorToken
 	require.Error(t, err)
 	require.Contains(t, output, "NOAUTH credential=shop has no read access")
 
+	// The node identity outranks a token from the environment, which may be the lost one.
+	c.requireAllowed(t, "lost", "credential list --identity-dir "+c.GetManifest().IdentityDirectory)
+
 	// --dir supplies the node identity.
 	output, exitCode := runProcess(t, "load", "--dir", c.directory, "--duration", "1s", "--keys", "1000", "--stores", "2", "--read-rate", "50", "--write-rate", "20")
 	require.Zero(t, exitCode, output)
