@@ -22,3 +22,5 @@ reach the same decision as one large one.
   each ping waits behind the whole backlog. The first limit now comes from the measured reply rate.
 - **Delay alone** refused 256 closed-loop callers on a starved machine, who would have been served by waiting.
   The number of open reads must also grow past 1,024.
+- **400 ms of delay** was too short: a stall of 680 ms under a bulk feed refused 2.6% of that second's reads, which
+  would have been late but fresh. It is 800 ms.

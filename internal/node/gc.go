@@ -46,7 +46,7 @@ func computeGCPercent(role topology.Role, cacheMemoryBytes, liveBytes, recentByt
 	case topology.RoleCache:
 		// A cache that only serves hits allocates little, and returns the memory that its fills needed.
 		// A small one gets little garbage, so that its resident memory stays near max_memory.
-		minPercent, garbageBytes = 10, min(minGarbageBytes, minCacheGarbageBytes+min(2*recentBytes, cacheMemoryBytes/8))
+		minPercent, garbageBytes = 10, min(minGarbageBytes, minCacheGarbageBytes+min(2*recentBytes, max(cacheMemoryBytes/8, 2*minCacheGarbageBytes)))
 	case topology.RoleView:
 		minPercent = 25
 	}

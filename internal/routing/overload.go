@@ -14,16 +14,17 @@ const (
 	overloadPingInterval = 20 * time.Millisecond
 	// An overload is a delay above overloadDelay for overloadDuration. A pause delays only one ping.
 	overloadDelay     = 50 * time.Millisecond
-	overloadDuration  = 400 * time.Millisecond
+	overloadDuration  = 800 * time.Millisecond
 	overloadPingCount = 2
 	// A fixed set of callers slows down by itself, and is better served by waiting. So an overload also
 	// needs minOverloadReads open reads, whose number grows or whose delay has reached severeDelay.
 	minOverloadReads = 1024
 	severeDelay      = time.Second
-	// The limit of open reads then follows targetDelay, until none has been refused for overloadDuration.
-	targetDelay  = 15 * time.Millisecond
-	minReadLimit = 64
-	maxReadLimit = 1 << 20
+	// The limit of open reads then follows targetDelay, until none has been refused for recoveryDuration.
+	targetDelay      = 15 * time.Millisecond
+	recoveryDuration = 400 * time.Millisecond
+	minReadLimit     = 64
+	maxReadLimit     = 1 << 20
 	// ejectionSilence ejects a peer that sends nothing at all while a ping is open.
 	ejectionSilence = time.Second
 )
@@ -93,7 +94,7 @@ func (p *Peer) limitReads(ctx context.Context, caller *wire.Caller, limit int) {
 		if hasRefused {
 			refusedAt = time.Now()
 		}
-		if time.Since(refusedAt) > overloadDuration {
+		if time.Since(refusedAt) > recoveryDuration {
 			return
 		}
 		switch delay, ok := p.measureDelay(ctx, caller); {
