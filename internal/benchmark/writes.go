@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,9 +15,9 @@ import (
 const (
 	loadConnectionCount = 8
 	// loadBatchBytes is about the size of one request while a dataset is loaded.
-	loadBatchBytes     = 128 << 10
-	maxWarmingAttempts = 20
-	warmingRetryDelay  = 250 * time.Millisecond
+	loadBatchBytes    = 128 << 10
+	maxLoadAttempts   = 20
+	warmingRetryDelay = 250 * time.Millisecond
 	// streamedBatchKeys is the size of each transaction of streamWrites, unless the values are large.
 	streamedBatchKeys = 10
 	streamInterval    = 2 * time.Millisecond
@@ -79,7 +80,7 @@ func (s *server) newWarmingRead() func(c *connection, keyIndexes []uint32) error
 				return err
 			}
 		}
-		for range maxWarmingAttempts {
+		for range maxLoadAttempts {
 			if _, err := c.Write(batchMode.appendRequest(nil, keyIndexes)); err != nil {
 				return err
 			}
@@ -92,11 +93,17 @@ func (s *server) newWarmingRead() func(c *connection, keyIndexes []uint32) error
 	}
 }
 
-func (s *server) writeInitialValues(c *connection, keyIndexes []uint32) error {
-	if _, err := c.Write(s.appendWrite(nil, keyIndexes, 0)); err != nil {
-		return err
+// writeInitialValues repeats a write that a busy source did not take.
+func (s *server) writeInitialValues(c *connection, keyIndexes []uint32) (err error) {
+	for range maxLoadAttempts {
+		if _, err := c.Write(s.appendWrite(nil, keyIndexes, 0)); err != nil {
+			return err
+		}
+		if err = c.expectLine(s.getAcknowledgement()); err == nil || !strings.Contains(err.Error(), "-UNAVAILABLE") {
+			break
+		}
 	}
-	return c.expectLine(s.getAcknowledgement())
+	return err
 }
 
 // visitAllKeys deals batches of consecutive keys to loadConnectionCount connections in turn.
