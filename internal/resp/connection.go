@@ -221,13 +221,8 @@ func (c *connection) startJob() {
 // addLiteral adds a command whose reply is already known.
 func (c *connection) addLiteral(reply string) {
 	j := c.openJob()
+	start := len(j.literals)
 	j.literals = append(j.literals, reply...)
-	c.finishLiteral(len(j.literals) - len(reply))
-}
-
-// finishLiteral adds a command whose reply is the current job's literals from start on.
-func (c *connection) finishLiteral(start int) {
-	j := c.job
 	j.commands = append(j.commands, command{kind: kindLiteral, start: int32(start), end: int32(len(j.literals))})
 	if len(j.literals) >= flushBytes {
 		c.dispatchJob()

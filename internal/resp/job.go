@@ -21,6 +21,8 @@ type commandKind uint8
 
 const (
 	kindLiteral commandKind = iota
+	// kindShedResults is a run of results that are refused for overload. end is their number.
+	kindShedResults
 	kindWrite
 	kindFGet
 	kindFMGet

@@ -85,14 +85,12 @@ func (c *connection) shedRead(kind commandKind, keyCount int) {
 		c.addLiteral("-STALE overloaded: reads arrive faster than this node can answer them\r\n")
 		return
 	}
-	start := len(j.literals)
 	if kind == kindFMGet {
-		j.literals = appendNumber(j.literals, '*', uint64(keyCount))
+		var header [maxNumberBytes]byte
+		c.addLiteral(string(header[:writeNumber(header[:], '*', uint64(keyCount))]))
 	}
-	for range keyCount {
-		j.literals = append(j.literals, "*6\r\n$7\r\nrefused\r\n$10\r\noverloaded\r\n:0\r\n:0\r\n:0\r\n:0\r\n"...)
-	}
-	c.finishLiteral(start)
+	j = c.openJob()
+	j.commands = append(j.commands, command{kind: kindShedResults, end: int32(keyCount)})
 }
 
 // openReadJob returns a job whose batch has these options and room for keyCount keys.

@@ -169,6 +169,17 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 	return freshCount
 }
 
+const shedResult = "*6\r\n$7\r\nrefused\r\n$10\r\noverloaded\r\n:0\r\n:0\r\n:0\r\n:0\r\n"
+
+var shedResults = strings.Repeat(shedResult, 64)
+
+func appendShedResults(data []byte, resultCount int) []byte {
+	for byteCount := resultCount * len(shedResult); byteCount > 0; byteCount -= len(shedResults) {
+		data = append(data, shedResults[:min(byteCount, len(shedResults))]...)
+	}
+	return data
+}
+
 func (l *label) encodeStamp(asOf freshness.CommitIndex) {
 	l.asOf = asOf
 	l.stamp = appendNumber(l.stamp[:0], ':', uint64(asOf))

@@ -112,6 +112,8 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 			state = stateFull
 		case c.kind == kindLiteral:
 			output.data = append(output.data, j.literals[c.start:c.end]...)
+		case c.kind == kindShedResults:
+			output.data = appendShedResults(output.data, int(c.end))
 		case c.kind == kindWrite:
 			state = w.encodeWrite(j.writes[c.start], c.isRESP3)
 		case isReading:
