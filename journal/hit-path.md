@@ -1,0 +1,77 @@
+# The hit path
+
+## Problem
+The first whole version served MGET 32 at 1.3 times the fastest peer's keys per CPU second, against a target
+of 2. The profile was half kernel and half user code, the latter spread over thirty small functions.
+
+## Roofline
+A throwaway server read each request and sent a constant reply of 32 values of 100 B, on one core, with 64
+connections. Thousand keys per CPU second, four alternating runs:
+
+| I/O design | runs |
+| --- | --- |
+| a goroutine for each connection, without the read that only returns `EAGAIN` (the product's) | 3047, 2988, 2774, 2754 |
+| the same, yielding between read and write, so that all reads come first | 2882, 2908, 2740, 3612 |
+| the same as the first, with Reno instead of the host's BBR | 2867, 2872, 2548, 3263 |
+| one epoll loop | 2957, 2964, 2852, 3760 |
+| one epoll loop, all reads and then all writes | 3098, 3025, 2922, 3727 |
+| io_uring: multishot receive, provided buffers, one system call for a round | 2958, 2771, 2681, 2111 |
+
+A round trip costs about 11 µs in every design; the fourth run met a quiet moment on the host. The time is
+in TCP and in waking the client, not in entering the kernel. So batching across connections and system calls
+was dropped, against the expectation from the prototypes, whose epoll loop had gained 20%. Their goroutine
+version still made the extra read.
+
+The roofline is therefore 2.9 M keys/s. Twice the fastest peer was expected to be 2 M, which would leave 150 ns
+a key for all user code, including two dependent cache misses.
+
+## Changes
+Timings on the shared machine varied twofold between seconds, so small changes were judged by instructions
+per key, counted with `valgrind --tool=cachegrind` on `BenchmarkHits` and a loop over `ReadResident`. Each
+count includes the benchmark's own work: about 70 instructions in the front end and 200 in the cache.
+
+| change | gain by itself |
+| --- | --- |
+| `Locate` passes each slot's position to the lookup; one loop instead of three calls; a table test of one word; no age arithmetic for each key | cache: 931 to 682 instructions |
+| Prefetch instructions instead of loads whose results are discarded, with the above | `ReadResident` on 2 M keys: 159 to 129 ns a key. Without any prefetch of records: 469. |
+| Runs of GET are parsed and answered in one loop each | pipelined GET: 1,327 to 576 instructions |
+| A label for each path; one pass for checks, floors and counts; numbers from a table or by multiplication | MGET: 665 to 528; FMGET: 953 to 776 |
+| An argument's header is checked in one word | MGET: 528 to 478 |
+| The clock's system calls do not tell the scheduler | The runtime's monitor thread: 13% to 1.5% of the process's CPU time |
+
+The last was measured on the busy machine, which makes it larger. No Go profile shows it, because the monitor is not a goroutine.
+`/proc/PID/task/*/schedstat` did. The clock makes three system calls a millisecond. Whenever the monitor
+caught one it handed the processor to another thread, and then polled every 20 µs before backing off again.
+
+Together, on a quiet machine, in thousand keys per CPU second (median of three alternating runs):
+
+| read, Zipf / uniform | before | after |
+| --- | --- | --- |
+| MGET 32 | 1,533 / 1,527 | 1,657 / 1,711 |
+| GET pipelined by 32 | 1,307 / 1,411 | 1,703 / 1,636 |
+| FMGET 32 | 1,355 / 1,569 | 1,511 / 1,738 |
+| GET | 78 / 74 | 90 / 80 |
+| MGET 1,000 (Zipf) | 4,089 | 6,112 |
+
+The target for MGET was missed by far more than the busy machine had suggested. There the ratio was 1.6 to
+2.1, because Redis reached about 1 M keys/s. On the quiet machine it reached 1.35 to 1.53 M while freshpath
+gained nothing, and twice that is the roofline itself. What is left in freshpath is about 240 ns a key above
+the roofline; the profile puts a third of the user time in memory stalls and spreads the rest evenly.
+
+## What did not work, or was left
+- **A sliding prefetch window.** Prefetching the record 4, 8, 12 or 16 keys ahead took 201, 181, 174 and
+  173 ns a key; all 32 at once took 153. The work on one key is too short to hide a miss.
+- **A cheaper hash.** XXH3 is 48 of about 900 instructions, and change proofs share it. Left.
+- **Writing values straight into the reply.** It would save a copy and the items, an estimated 6% of the
+  whole, for a second implementation of floors and labels. Left.
+- **Huge pages** were already on for the table. The peers get them too in the benchmark.
+
+## Other shapes
+| problem | change |
+| --- | --- |
+| An HTTP batch of 32 spent most of its time in `encoding/json`, and left in two writes. | The reply is appended directly, plain keys are cut from the body, and the writes are joined: 219 to 551 thousand keys per CPU second. Other bodies still take `encoding/json`, and a fuzz test compares the two. |
+| With 10,000 connections nearly every request was followed by a timer and an empty read, which look for an end of stream that arrived with data. | That check backs off from 250 ms to 8 s. Runs of 1 s on new connections cannot show a gain, and showed none (51 and 48 thousand); a longer run was not made. `TCP_INQ` would make it unnecessary, but needs `recvmsg` for every read. |
+
+A single HTTP GET stays at about a quarter of a Redis GET. The rest is net/http, which starts a goroutine and
+makes extra reads for each request. Replacing its parser was not worth a second HTTP implementation.
+Values of 1 MiB are copied twice in user space, a fifth of their time; the rest is the kernel.
