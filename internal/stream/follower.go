@@ -106,14 +106,15 @@ func (f *Follower) receiveEvents(ctx context.Context) error {
 			watch.Sleep(ctx, pollInterval)
 			continue
 		}
-		current, position := *next, f.receivedPosition
-		// A reset costs a snapshot or a cache's content, so every other candidate gets a turn first.
-		mayReset := position == 0 || f.failures[current.Node.Name].truncatedAt == position
-		if mayReset && f.Request.Reset == ResetNever {
+		if f.Request.Reset == ResetNever && f.needsReset(*next) {
 			return change.ErrTruncated
 		}
-		var err error
-		if next, err = f.followCandidate(ctx, current, mayReset); err == nil || ctx.Err() != nil {
+		admitted := f.waitForAdmission(ctx, *next)
+		current, err := admitted.candidate, admitted.err
+		if next = nil; err == nil {
+			next, err = f.followCandidate(ctx, current, admitted.ticket)
+		}
+		if err == nil || ctx.Err() != nil {
 			continue
 		}
 		outcome := failure{at: time.Now()}
@@ -126,6 +127,12 @@ func (f *Follower) receiveEvents(ctx context.Context) error {
 		f.failures[current.Node.Name] = outcome
 	}
 	return nil
+}
+
+// needsReset reports whether candidate is known not to continue from the position. A reset costs a
+// snapshot or a cache's content, so it is requested only then, after every other candidate has had a turn.
+func (f *Follower) needsReset(candidate Candidate) bool {
+	return f.receivedPosition == 0 || f.failures[candidate.Node.Name].truncatedAt == f.receivedPosition
 }
 
 // applyEvents publishes each position and watermark only after the Sink has applied its changes.

@@ -274,3 +274,31 @@ func TestLastChangesSpreadWhileSourceIsDown(t *testing.T) {
 		require.Equal(t, position+1, r.tracker.Load().Position)
 	})
 }
+
+func TestSlowTicketDoesNotDelayOtherCandidates(t *testing.T) {
+	withholdTicket := func(ctx context.Context) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	for name, acquireOtherTicket := range map[string]func(context.Context) ([]byte, error){
+		"replica":      nil,
+		"other member": func(context.Context) ([]byte, error) { return nil, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startTree(t)
+				r := c.newRelay("bypassing", c.first.tracker.Load().Position)
+				follower := c.newFollower(r, stream.ResetNever)
+				follower.ListCandidates = func() []stream.Candidate {
+					return []stream.Candidate{{Node: c.source.env.Self, AcquireTicket: withholdTicket}, {Node: c.first.env.Self, AcquireTicket: acquireOtherTicket}}
+				}
+				testenv.Serve(t, r.env, follower.Run)
+				time.Sleep(300 * time.Millisecond)
+				for range 50 {
+					require.Less(t, r.computeAge(), 300*time.Millisecond)
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		})
+	}
+}

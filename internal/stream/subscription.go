@@ -45,9 +45,9 @@ type subscription struct {
 }
 
 // followCandidate receives from candidate until it fails, or returns a better one to switch to.
-func (f *Follower) followCandidate(ctx context.Context, candidate Candidate, mayReset bool) (*Candidate, error) {
+func (f *Follower) followCandidate(ctx context.Context, candidate Candidate, ticket []byte) (*Candidate, error) {
 	s := &subscription{Follower: f, candidate: candidate}
-	if err := s.connect(ctx, mayReset); err != nil {
+	if err := s.connect(ctx, ticket); err != nil {
 		return nil, err
 	}
 	f.upstream.Store(&candidate.Node)
@@ -72,18 +72,13 @@ func (f *Follower) followCandidate(ctx context.Context, candidate Candidate, may
 	return better, err
 }
 
-func (s *subscription) connect(ctx context.Context, mayReset bool) (err error) {
+func (s *subscription) connect(ctx context.Context, ticket []byte) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	request := s.Request
-	request.From, request.Budget = s.receivedPosition, s.GetBudget()
-	if !mayReset {
+	request.From, request.Budget, request.Ticket = s.receivedPosition, s.GetBudget(), ticket
+	if !s.needsReset(s.candidate) {
 		request.Reset = ResetNever
-	}
-	if s.candidate.AcquireTicket != nil {
-		if request.Ticket, err = s.candidate.AcquireTicket(ctx); err != nil {
-			return fmt.Errorf("acquire bypass ticket: %w", err)
-		}
 	}
 	if s.conn, err = s.env.Endpoint.Dial(ctx, s.candidate.Node.NodeAddress, wire.ServiceStream); err != nil {
 		return err
