@@ -1,0 +1,57 @@
+package freshpath
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/wire"
+)
+
+// serveRequest raises the floor of prices to index and then calls respond. It returns the request's floor.
+func serveRequest(t *testing.T, clusterID string, cookies []*http.Cookie, index uint64, respond func(http.ResponseWriter)) (floor uint64, reply []*http.Cookie) {
+	client := &Client{endpoint: &wire.Endpoint{}}
+	require.NoError(t, client.endpoint.AdoptClusterID(clusterID))
+	request, recorder := httptest.NewRequest(http.MethodGet, "https://shop.test/", nil), httptest.NewRecorder()
+	for _, cookie := range cookies {
+		request.AddCookie(cookie)
+	}
+	client.WrapHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		session := GetSession(request.Context())
+		if floor = session.GetFloor("prices"); index > 0 {
+			session.RaiseFloor("prices", index)
+		}
+		respond(response)
+	}), CookieOptions{}).ServeHTTP(recorder, request)
+	response := recorder.Result()
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, len(response.Cookies()) > 0, response.Header.Get("Cache-Control") == "private")
+	return floor, response.Cookies()
+}
+
+func TestCookieCarriesSession(t *testing.T) {
+	for name, respond := range map[string]func(http.ResponseWriter){
+		"nothing": func(http.ResponseWriter) {},
+		"header":  func(response http.ResponseWriter) { response.WriteHeader(http.StatusSeeOther) },
+		"body":    func(response http.ResponseWriter) { _, _ = response.Write([]byte("page")) },
+		"flush":   func(response http.ResponseWriter) { response.(http.Flusher).Flush() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, cookies := serveRequest(t, "original", nil, 42, respond)
+			require.Len(t, cookies, 1)
+			require.True(t, cookies[0].Secure && cookies[0].HttpOnly)
+
+			floor, unchanged := serveRequest(t, "original", cookies, 41, respond)
+			require.EqualValues(t, 42, floor)
+			require.Empty(t, unchanged)
+
+			floor, _ = serveRequest(t, "restored", cookies, 0, respond)
+			require.Zero(t, floor)
+			cookies[0].Value += "AA"
+			floor, _ = serveRequest(t, "original", cookies, 0, respond)
+			require.Zero(t, floor)
+		})
+	}
+}

@@ -1,0 +1,56 @@
+package rowfile
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+)
+
+func (m *mapping) readJSONLines(input io.Reader, visit func(Row) error) error {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(nil, maxRowBytes)
+	line := 1
+	for ; scanner.Scan(); line++ {
+		if text := strings.TrimSpace(scanner.Text()); text != "" {
+			if err := visit(m.buildJSONRow(line, text)); err != nil {
+				return err
+			}
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return fmt.Errorf("line %d exceeds the limit of %d bytes", line, maxRowBytes)
+	}
+	return scanner.Err()
+}
+
+func (m *mapping) buildJSONRow(line int, text string) Row {
+	switch {
+	case !utf8.ValidString(text):
+		return Row{Line: line, Err: errInvalidUTF8}
+	case text[0] != '{':
+		return Row{Line: line, Err: fmt.Errorf("it starts with %.20q, expected one JSON object a line; `jq -c '.[]'` converts an array", text)}
+	case !json.Valid([]byte(text)):
+		return Row{Line: line, Err: fmt.Errorf("expected one whole JSON object a line: %w", json.Unmarshal([]byte(text), new(any)))}
+	}
+	object := gjson.Parse(text)
+	return m.buildRow(line, func(name string) (column string, isFound bool, err error) {
+		for fieldName, field := range object.ForEach {
+			switch {
+			case normalizeName(fieldName.Str) != name || field.Type == gjson.Null:
+			case isFound:
+				return "", false, fmt.Errorf("field %q appears twice", name)
+			case field.Type == gjson.String:
+				column, isFound = field.Str, true
+			default:
+				column, isFound = field.Raw, true
+			}
+		}
+		return column, isFound, nil
+	})
+}

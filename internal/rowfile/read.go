@@ -1,0 +1,150 @@
+// Package rowfile reads and writes keys and values as CSV and JSON Lines.
+//
+// Invariant: reading what an Encoder wrote gives the same bytes (FuzzRoundTrip).
+package rowfile
+
+import (
+	"bufio"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Format is a file format.
+type Format string
+
+// The formats.
+const (
+	FormatCSV       Format = "csv"
+	FormatJSONLines Format = "jsonl"
+)
+
+const (
+	// maxRowBytes holds the largest value when JSON escapes each of its bytes.
+	maxRowBytes = 32 << 20
+	// base64Suffix names the column that replaces another for bytes that the format cannot hold.
+	base64Suffix = "_base64"
+)
+
+// Options say how to read a file.
+type Options struct {
+	Format Format
+	// Encoding is a WHATWG name, or empty for UTF-8. A byte order mark outranks it.
+	Encoding string
+	// KeyTemplate is a key in which $name or ${name} stands for a column.
+	KeyTemplate string
+	ValueColumn string
+	// Spaces applies to a CSV value that starts or ends with white space.
+	Spaces SpaceRule
+}
+
+// SpaceRule says what white space around a value means. With the zero value it is an error, unless the
+// header has spaces after its separators too.
+type SpaceRule string
+
+// The rules.
+const (
+	SpacesKeep SpaceRule = "keep"
+	SpacesTrim SpaceRule = "trim"
+)
+
+// Row is one row of a file. If Err is set, only Line is.
+type Row struct {
+	// Line is where the row starts, from 1.
+	Line       int
+	Key, Value []byte
+	Err        error
+}
+
+// ReadRows calls visit, which may keep its argument, for each row that is not blank. It returns the
+// first error of visit, or one that makes the rest of the file unreadable.
+func ReadRows(input io.Reader, options Options, visit func(Row) error) error {
+	var decoder transform.Transformer = transform.Nop
+	if options.Encoding != "" {
+		encoding, err := htmlindex.Get(options.Encoding)
+		if err != nil {
+			return fmt.Errorf("encoding=%q is unknown, expected a name such as windows-1252", options.Encoding)
+		}
+		decoder = encoding.NewDecoder()
+	}
+	text := bufio.NewReader(transform.NewReader(input, unicode.BOMOverride(decoder)))
+	m := &mapping{Options: options}
+	os.Expand(options.KeyTemplate, func(name string) string {
+		m.keyColumns = append(m.keyColumns, normalizeName(name))
+		return ""
+	})
+	if m.ValueColumn = normalizeName(m.ValueColumn); len(m.keyColumns) == 0 {
+		return fmt.Errorf("key template %q names no column, expected $name or ${name} in it", options.KeyTemplate)
+	}
+	if options.Format == FormatCSV {
+		return m.readCSV(text, visit)
+	}
+	return m.readJSONLines(text, visit)
+}
+
+func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+
+// mapping turns the columns of a record into a Row.
+type mapping struct {
+	Options
+	keyColumns []string
+}
+
+// record returns the text of the column with a normalized name.
+type record func(name string) (text string, isFound bool, err error)
+
+func (m *mapping) buildRow(line int, getColumn record) Row {
+	var keyErr error
+	key := os.Expand(m.KeyTemplate, func(name string) string {
+		text, err := decodeColumn(getColumn, normalizeName(name), true)
+		if err == nil && text == "" {
+			err = fmt.Errorf("column %q of the key is empty", name)
+		}
+		if keyErr == nil {
+			keyErr = err
+		}
+		return text
+	})
+	if keyErr != nil {
+		return Row{Line: line, Err: keyErr}
+	}
+	value, err := decodeColumn(getColumn, m.ValueColumn, false)
+	if err != nil {
+		return Row{Line: line, Err: err}
+	}
+	return Row{Line: line, Key: []byte(key), Value: []byte(value)}
+}
+
+var errInvalidUTF8 = errors.New("the text is not UTF-8; pass --encoding, such as windows-1252")
+
+func decodeColumn(getColumn record, name string, trimsSpace bool) (string, error) {
+	text, hasText, textErr := getColumn(name)
+	encoded, hasEncoded, encodedErr := getColumn(name + base64Suffix)
+	switch err := errors.Join(textErr, encodedErr); {
+	case err != nil:
+		return "", err
+	case !hasText && !hasEncoded:
+		return "", fmt.Errorf("column %q is missing", name)
+	case text != "" && encoded != "":
+		return "", fmt.Errorf("columns %q and %q are both set, expected one", name, name+base64Suffix)
+	case encoded != "":
+		decoded, err := base64.StdEncoding.DecodeString(strings.TrimSpace(encoded))
+		if err != nil {
+			return "", fmt.Errorf("column %q: %w", name+base64Suffix, err)
+		}
+		return string(decoded), nil
+	case !utf8.ValidString(text):
+		return "", errInvalidUTF8
+	case trimsSpace:
+		return strings.TrimSpace(text), nil
+	}
+	return text, nil
+}
