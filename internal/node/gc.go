@@ -28,11 +28,17 @@ func TuneGarbageCollector(ctx context.Context, role topology.Role, cacheMemoryBy
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	var allocatedBytes uint64
 	for appliedPercent := 0; watch.Sleep(ctx, gcTuningInterval); allocatedBytes = samples[1].Value.Uint64() {
 		metrics.Read(samples)
-		if percent := computeGCPercent(role, uint64(cacheMemoryBytes), samples[0].Value.Uint64(), samples[1].Value.Uint64()-allocatedBytes); percent != appliedPercent {
+		liveBytes := samples[0].Value.Uint64()
+		percent := computeGCPercent(role, uint64(cacheMemoryBytes), liveBytes, samples[1].Value.Uint64()-allocatedBytes)
+		if role == topology.RoleCache {
+			// Waiting reads are costly to mark, so frequent collections would prolong the overload that queued them.
+			percent = max(percent, int(min(100, 100*samples[2].Value.Uint64()/max(liveBytes, runtimeMinHeapBytes))))
+		}
+		if percent != appliedPercent {
 			debug.SetGCPercent(percent)
 			appliedPercent = percent
 		}
