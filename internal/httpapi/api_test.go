@@ -75,6 +75,14 @@ func (f *fixture) requireStatus(expected int, line, body string, headers ...stri
 	return response{reply.Header, string(content)}
 }
 
+// A changed definition can give a view row another value at the same version.
+func TestViewRowIsNeverRevalidated(t *testing.T) {
+	f := newFixture(t)
+	version := f.cache.SetRows("card:a", "{}")
+	found := f.requireStatus(200, "GET /v1/keys/card:a", "", "If-None-Match", formatEntityTag(version))
+	require.Equal(t, []string{"{}", ""}, []string{found.body, found.Get("ETag")})
+}
+
 func TestKeyLifecycle(t *testing.T) {
 	f := newFixture(t)
 	absent := f.requireStatus(404, "GET /v1/keys/rec:a", "")

@@ -59,7 +59,9 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 		}
 		return &failure{status: http.StatusServiceUnavailable, Code: codeStale, Message: message}
 	}
-	setMetadata(w.Header(), answer, age)
+	// A changed definition can give a view row another value at the same version, so it has no validator.
+	isTagged := answer.Found && table.View == nil
+	setMetadata(w.Header(), answer, age, isTagged)
 	// s-maxage would let a shared cache serve a reply that needed a credential to anyone (RFC 9111, section 3.5).
 	if seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve); status == freshness.StatusFresh && seconds > 0 && principal == nil {
 		// A private cache behind a shared one that ignores Age would start the lifetime again, so it gets none.
@@ -70,7 +72,7 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 		case !answer.Found:
 			w.Header().Set("Content-Length", "0")
 			w.WriteHeader(http.StatusNotFound)
-		case status == freshness.StatusFresh && hasEntityTag(r.Header.Get("If-None-Match"), answer.Version):
+		case isTagged && status == freshness.StatusFresh && hasEntityTag(r.Header.Get("If-None-Match"), answer.Version):
 			w.WriteHeader(http.StatusNotModified)
 		default:
 			writeBody(w, http.StatusOK, "application/octet-stream", answer.Value)
@@ -142,7 +144,7 @@ func (a *api) countKeys(path *config.Path, status freshness.Status, keyCount int
 }
 
 // setMetadata assigns the canonical names directly, with one allocation for all of their slices.
-func setMetadata(header http.Header, answer *lookup.Answer, age time.Duration) {
+func setMetadata(header http.Header, answer *lookup.Answer, age time.Duration, isTagged bool) {
 	ageMilliseconds := freshness.RoundUpToMilliseconds(age)
 	entityTag := formatEntityTag(answer.Version)
 	values := []string{
@@ -150,7 +152,7 @@ func setMetadata(header http.Header, answer *lookup.Answer, age time.Duration) {
 		strconv.FormatInt(answer.Limits.ComputeTTL(age).Milliseconds(), 10), strconv.FormatInt((ageMilliseconds+999)/1000, 10), entityTag,
 	}
 	for i, name := range [...]string{headerVersion, headerAsOf, headerAge, headerTTL, "Age", "Etag"} {
-		if name != "Etag" || answer.Found {
+		if name != "Etag" || isTagged {
 			header[name] = values[i : i+1 : i+1]
 		}
 	}
