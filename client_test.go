@@ -214,6 +214,9 @@ func TestCommitRetriesWithOneIDAndReportsWeakestOutcome(t *testing.T) {
 		{[]commit.Result{unknown, conflict}, freshpath.ErrConflict},
 		{[]commit.Result{unavailable}, freshpath.ErrUnavailable},
 		{[]commit.Result{unknown, unavailable}, freshpath.ErrUnknownOutcome},
+		{[]commit.Result{unavailable, {Outcome: commit.OutcomeInvalid}}, freshpath.ErrInvalid},
+		{[]commit.Result{unknown, {Outcome: commit.OutcomeInvalid}}, freshpath.ErrUnknownOutcome},
+		{[]commit.Result{unknown, {Outcome: commit.OutcomeInvalid}, {Outcome: commit.OutcomeCommitted, Index: 7}}, nil},
 	} {
 		runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 			cluster.update(func() { cluster.results = test.results })

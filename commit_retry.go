@@ -114,6 +114,8 @@ type commitRetrier struct {
 	nextPeerIndex int
 	// mayCommit says that an attempt which has ended can still commit.
 	mayCommit bool
+	// hasUnknownAttempt says so of one of this retrier's own attempts.
+	hasUnknownAttempt bool
 	// refusalDuration is the longest that an attempt took to end without having written anything.
 	refusalDuration time.Duration
 }
@@ -212,7 +214,12 @@ func (r *commitRetrier) watchAttempt(ctx context.Context, peer *routing.Peer, st
 // recordReply reports whether reply is final.
 func (r *commitRetrier) recordReply(reply *peerReply) bool {
 	r.openPeers = slices.DeleteFunc(r.openPeers, func(peer *routing.Peer) bool { return peer == reply.peer })
-	r.mayCommit = r.mayCommit || reply.result.Outcome == commit.OutcomeUnknown
+	r.hasUnknownAttempt = r.hasUnknownAttempt || reply.result.Outcome == commit.OutcomeUnknown
+	r.mayCommit = r.mayCommit || r.hasUnknownAttempt
+	// While the configuration changes, one cache can reject a transaction that another has forwarded.
+	if reply.result.Outcome == commit.OutcomeInvalid && (r.hasUnknownAttempt || len(r.openPeers) > 0) {
+		reply.cause = errors.New(reply.result.Reason)
+	}
 	if reply.result.Outcome == commit.OutcomeUnavailable {
 		r.refusalDuration = max(r.refusalDuration, reply.duration)
 	}
