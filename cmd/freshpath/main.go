@@ -38,6 +38,10 @@ type commands struct {
 	Get        getCommand        `cmd:"" help:"Read keys, with their age."`
 	Set        setCommand        `cmd:"" help:"Write a key."`
 	Delete     deleteCommand     `cmd:"" aliases:"del" help:"Delete keys in one transaction."`
+	Import     importCommand     `cmd:"" help:"Write the rows of a CSV or JSON Lines file."`
+	Export     exportCommand     `cmd:"" help:"Save base tables, at one commit index, as CSV or JSON Lines."`
+	Backup     backupCommand     `cmd:"" help:"Save every row and the configuration, at one commit index."`
+	Restore    restoreCommand    `cmd:"" help:"Load a backup into a new cluster."`
 	Fault      faultCommand      `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
 	Load       loadCommand       `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
 	Check      checkCommand      `cmd:"" help:"Check the five promises on recorded histories."`

@@ -94,28 +94,19 @@ func (s *shop) newHandler() http.Handler {
 			}
 		})
 	}
-	return http.NewCrossOriginProtection().Handler(routes)
+	return http.NewCrossOriginProtection().Handler(s.client.WrapHandler(routes, freshpath.CookieOptions{}))
 }
 
 func (s *shop) startVisit(response http.ResponseWriter, request *http.Request) *visit {
-	v := &visit{shop: s, response: response, request: request, session: s.client.NewSession(), shopper: rand.Text()}
+	v := &visit{shop: s, response: response, request: request, session: freshpath.GetSession(request.Context()), shopper: rand.Text()}
 	if cookie, err := request.Cookie("shopper"); err == nil && validID.MatchString(cookie.Value) {
 		v.shopper = cookie.Value
-	}
-	// A damaged token, or one of another cluster, starts a new session.
-	if cookie, err := request.Cookie("session"); err == nil {
-		if resumed, err := s.client.ResumeSession(cookie.Value); err == nil {
-			v.session = resumed
-		}
 	}
 	return v
 }
 
-// writePage also stores the session, so that no later page is older than this one, on any server.
 func (v *visit) writePage(status int, name string, data any) {
-	for cookie, value := range map[string]string{"shopper": v.shopper, "session": v.session.EncodeToken()} {
-		http.SetCookie(v.response, &http.Cookie{Name: cookie, Value: value, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode})
-	}
+	http.SetCookie(v.response, &http.Cookie{Name: "shopper", Value: v.shopper, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode})
 	v.response.Header().Set("Content-Type", "text/html; charset=utf-8")
 	v.response.Header().Set("Cache-Control", "no-store")
 	v.response.WriteHeader(status)

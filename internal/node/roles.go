@@ -56,6 +56,7 @@ func (n *node) startRole() (err error) {
 			}
 		})
 	}
+	n.registerBackupRoutes(started)
 	n.started.Store(started)
 	return err
 }

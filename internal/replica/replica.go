@@ -54,7 +54,7 @@ func New(env *environment.Environment) (*Replica, error) {
 	r := &Replica{env: env, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), shards: watch.NewValue[[]*shard](nil)}
 	r.registerMetrics()
 	reader := &serving.Reader{Clock: env.Clock, FindDataset: r.findDataset, FloorTimeout: floorTimeout}
-	serving.RegisterReadService(env, stream.NewPublisher(env, r.findFeed), reader)
+	serving.RegisterReadService(env, stream.NewPublisher(env, r.FindFeed), reader)
 	return r, nil
 }
 
@@ -164,7 +164,8 @@ func (r *Replica) findDataset(key []byte) (serving.Dataset, error) {
 	return r.findStore(keyspace.SlotRange{Start: slot, End: slot + 1})
 }
 
-func (r *Replica) findFeed(request *stream.Request) (stream.Feed, error) {
+// FindFeed is stream.Publisher.FindFeed.
+func (r *Replica) FindFeed(request *stream.Request) (stream.Feed, error) {
 	if request.Dataset != stream.BaseDataset {
 		return nil, fmt.Errorf("dataset=%q is a view, which only view builders hold", request.Dataset)
 	}

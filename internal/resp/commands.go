@@ -69,6 +69,7 @@ func init() {
 		{name: "client", arity: -2, execute: executeClient},
 		{name: "command", arity: -1, execute: executeCommandQuery},
 		{name: "info", arity: -1, execute: executeInfo},
+		{name: "fdescribe", arity: 1, execute: executeFDescribe},
 		{name: "config", arity: -2, execute: executeConfig},
 		{name: "cluster", arity: -2, execute: executeCluster},
 		{name: "readonly", arity: 1, execute: executeNoOperation},

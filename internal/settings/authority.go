@@ -140,16 +140,21 @@ func (a *Authority) writeRow(ctx context.Context, document *Document) error {
 	if len(value) > keyspace.MaxValueBytes {
 		return fmt.Errorf("the compressed settings have %d bytes, more than the limit of %d", len(value), keyspace.MaxValueBytes)
 	}
-	request := commit.Request{
+	return CommitSystemRows(ctx, a.database, &commit.Request{
 		Conditions: []commit.Condition{{Key: []byte(Key), Version: a.rowVersion}},
 		Writes:     []commit.Write{{Key: []byte(Key), Value: value}},
-	}
+	})
+}
+
+// CommitSystemRows commits request on the leader, without the checks of a client's keys. It returns nil
+// once database has applied it.
+func CommitSystemRows(ctx context.Context, database Database, request *commit.Request) error {
 	batch := forwarding.Batch{
-		Session: rand.Uint64(), Number: 1, FirstPending: 1, KnownIndex: a.database.GetPosition(),
+		Session: rand.Uint64(), Number: 1, FirstPending: 1, KnownIndex: database.GetPosition(),
 		Requests: codec.AppendBytes(nil, request.AppendTo(nil)),
 	}
 	results := make(chan commit.Result, 1)
-	a.database.CommitBatch(batch.AppendTo(nil), func(reply forwarding.Reply) {
+	database.CommitBatch(batch.AppendTo(nil), func(reply forwarding.Reply) {
 		var result commit.Result
 		for encoded := range forwarding.SplitList(reply.Results) {
 			if result.Decode(encoded) != nil {
@@ -164,12 +169,12 @@ func (a *Authority) writeRow(ctx context.Context, document *Document) error {
 	case result := <-results:
 		switch result.Outcome {
 		case commit.OutcomeCommitted:
-			if !a.database.GetTracker().WaitForPosition(ctx, result.Index) {
+			if !database.GetTracker().WaitForPosition(ctx, result.Index) {
 				return errRetryable
 			}
 			return nil
 		case commit.OutcomeInvalid:
-			return fmt.Errorf("the source rejects the settings row: %s", result.Reason)
+			return fmt.Errorf("the source rejects a system row: %s", result.Reason)
 		}
 	case <-ctx.Done():
 	}

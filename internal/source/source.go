@@ -51,7 +51,7 @@ func New(env *environment.Environment) (*Source, error) {
 func NewWithDatabase(env *environment.Environment, database Database) *Source {
 	s := &Source{database: database}
 	s.escalations = escalation.NewServer(env, s.findDataset)
-	publisher := stream.NewPublisher(env, s.findFeed)
+	publisher := stream.NewPublisher(env, s.FindFeed)
 	publisher.Admit = s.escalations.AdmitSubscription
 	serving.RegisterReadService(env, publisher, nil)
 	forwarding.RegisterService(env.Server, database)
@@ -65,7 +65,8 @@ func (s *Source) findDataset() (serving.Dataset, error) {
 	return s.database, nil
 }
 
-func (s *Source) findFeed(request *stream.Request) (stream.Feed, error) {
+// FindFeed is stream.Publisher.FindFeed.
+func (s *Source) FindFeed(request *stream.Request) (stream.Feed, error) {
 	if request.Dataset != stream.BaseDataset {
 		return nil, fmt.Errorf("dataset=%q is not on the source, which holds only base tables", request.Dataset)
 	}

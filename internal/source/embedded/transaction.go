@@ -42,7 +42,7 @@ func (b *segmentBuilder) getVersion(key []byte) (freshness.CommitIndex, error) {
 
 // executeRequest gives request the next commit index, and writes it unless a condition fails.
 func (b *segmentBuilder) executeRequest(request *commit.Request) (commit.Result, error) {
-	b.segment.Through++
+	b.segment.Through = max(b.segment.Through+1, getFirstIndex(request))
 	result := commit.Result{Outcome: commit.OutcomeCommitted, Index: b.segment.Through}
 	for _, condition := range request.Conditions {
 		version, err := b.getVersion(condition.Key)

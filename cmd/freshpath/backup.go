@@ -1,0 +1,148 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/backup"
+	"github.com/betterfield/freshpath/internal/bulk"
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/fleet"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/settings"
+)
+
+type backupCommand struct {
+	File string `arg:"" help:"The backup file; - for standard output."`
+	snapshotFlags
+}
+
+// visitBackup returns nil only if all of input is intact.
+func visitBackup(input io.Reader, visit func(change.Change) error) (backup.Header, error) {
+	reader, err := backup.NewReader(input)
+	if err != nil {
+		return backup.Header{}, err
+	}
+	return reader.Header, reader.VisitRows(visit)
+}
+
+func (c *backupCommand) Run(ctx context.Context) error {
+	document, err := c.fetchDocument(ctx)
+	if err != nil {
+		return err
+	}
+	if cfg, err := document.ParseConfig(); err != nil {
+		return err
+	} else if cfg.Postgres != nil {
+		return errors.New("the cluster's source is PostgreSQL; back up that database with its own tools")
+	}
+	snapshot, err := c.fetchSnapshot(ctx, document.Topology, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = snapshot.Close() }()
+	var header backup.Header
+	saved := progress{verb: "saved"}
+	if err := writeOutput(c.File, func(output io.Writer) (err error) {
+		header, err = visitBackup(io.TeeReader(snapshot, output), func(change.Change) error {
+			saved.addRows(1)
+			return nil
+		})
+		return err
+	}); err != nil {
+		return err
+	}
+	printSnapshotSummary(&saved, header)
+	return nil
+}
+
+type restoreCommand struct {
+	File string `arg:"" help:"The backup file; - for standard input."`
+	fleetFlags
+	rateFlag
+	DryRun     bool          `help:"Verify the file, without a cluster."`
+	KeepConfig bool          `help:"Keep the new cluster's configuration, which must have the backup's tables."`
+	FirstIndex uint64        `help:"A commit index above all that the original cluster has given (default: the microseconds since 1970)." placeholder:"N"`
+	Timeout    time.Duration `default:"30s" help:"How long to wait for the source, and for the nodes to confirm the configuration."`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	input, err := openInput(ctx, c.File)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = input.Close() }()
+	reader, err := backup.NewReader(input.newReader())
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.File, err)
+	}
+	var cluster *fleet.Fleet
+	if !c.DryRun {
+		if cluster, err = c.connect(ctx, c.Timeout); err != nil {
+			return err
+		}
+	}
+	configText := reader.Header.ConfigText
+	if c.KeepConfig && cluster != nil {
+		configText = cluster.Document.ConfigText
+	}
+	cfg, err := config.Parse("(configuration of the restore)", []byte(configText))
+	if err != nil {
+		return err
+	}
+	verified := progress{verb: "verified"}
+	if err := reader.VisitRows(func(row change.Change) error {
+		verified.addRows(1)
+		return cmp.Or(context.Cause(ctx), (&commit.Request{Writes: []commit.Write{{Key: row.Key, Value: row.Value}}}).Validate(cfg))
+	}); err != nil {
+		return fmt.Errorf("nothing was restored from %s: %w", c.File, err)
+	}
+	if printSnapshotSummary(&verified, reader.Header); c.DryRun {
+		return nil
+	}
+	state := backup.RestoreState{
+		ClusterID: reader.Header.ClusterID, AsOf: reader.Header.AsOf,
+		FirstIndex: freshness.CommitIndex(cmp.Or(c.FirstIndex, uint64(time.Now().UnixMicro()))),
+	}
+	if err := backup.StoreRestoreState(ctx, listSourceMembers(cluster.Document.Topology), state, c.Timeout); err != nil {
+		return fmt.Errorf("nothing was restored from %s: %w", c.File, err)
+	}
+	restored := progress{verb: "restored", totalCount: verified.rowCount}
+	if configText != cluster.Document.ConfigText {
+		err = cluster.Apply(ctx, settings.Change{ConfigText: &configText, IsForced: true})
+	}
+	if err == nil {
+		err = c.writeRows(ctx, cluster, input, &restored)
+	}
+	if state.IsComplete = true; err == nil {
+		err = backup.StoreRestoreState(ctx, listSourceMembers(cluster.Document.Topology), state, c.Timeout)
+	}
+	if err != nil {
+		return fmt.Errorf("the restore has stopped after %d of %d rows; keep clients away, and run it again: %w", restored.rowCount, restored.totalCount, trimmedError{err})
+	}
+	_, err = fmt.Printf("restored %d rows; commit indexes continue above %d\n", restored.rowCount, state.FirstIndex)
+	return err
+}
+
+// writeRows overwrites no key, so it can be repeated, and it loses no write of a client that came early.
+func (c *restoreCommand) writeRows(ctx context.Context, cluster *fleet.Fleet, input inputFile, restored *progress) error {
+	client, err := dialCaches(ctx, cluster.Document.Topology)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = client.Close() }()
+	writer := bulk.NewWriter(client.NewSession(), bulk.Options{RowsPerSecond: int(c.Rate), KeepsExisting: true, OnCommit: func(rowCount int) error {
+		restored.addRows(rowCount)
+		return nil
+	}})
+	if _, err := visitBackup(input.newReader(), func(row change.Change) error { return writer.AddRow(ctx, row.Key, row.Value) }); err != nil {
+		return err
+	}
+	return writer.Flush(ctx)
+}

@@ -1,0 +1,191 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/rowfile"
+)
+
+// dataConfig has budgets that a slow machine keeps, and a table that the default configuration lacks.
+const dataConfig = `
+paths:
+  prices: {tables: [price, card], budget: 1m, policy: escalate}
+  stock_levels: {tables: [stock, shelf], budget: 1m, policy: escalate}
+`
+
+func startDataCluster(t *testing.T, sourceCount int, configFile string) (*testCluster, *freshpath.Client) {
+	shape := localcluster.Shape{Sources: sourceCount, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}
+	c := startCluster(t, localcluster.Options{Shape: shape, ConfigFile: configFile})
+	client, err := freshpath.Dial(t.Context(), freshpath.Options{Addresses: c.GetManifest().ListRESPAddresses(""), CommitTimeout: 30 * time.Second})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return c, client
+}
+
+func (c *testCluster) exportRows(format rowfile.Format, flags string) map[string]string {
+	c.t.Helper()
+	fileName := filepath.Join(c.t.TempDir(), "export."+string(format))
+	c.requireSuccess("export --timeout 1m " + fileName + " " + flags)
+	content, err := os.ReadFile(fileName)
+	require.NoError(c.t, err)
+	rows := map[string]string{}
+	require.NoError(c.t, rowfile.ReadRows(strings.NewReader(string(content)), rowfile.Options{Format: format, KeyTemplate: "$key", ValueColumn: "value"}, func(row rowfile.Row) error {
+		rows[string(row.Key)] = string(row.Value)
+		return row.Err
+	}))
+	return rows
+}
+
+// killAfterProgress runs commandLine until it has printed a line that starts with verb.
+func (c *testCluster) killAfterProgress(commandLine, verb string) {
+	command := newCommand(c.t, append(strings.Fields(commandLine), "--dir", c.directory)...)
+	output, err := command.StderrPipe()
+	require.NoError(c.t, err)
+	require.NoError(c.t, command.Start())
+	lines := bufio.NewScanner(output)
+	for !strings.HasPrefix(lines.Text(), verb) {
+		previous := lines.Text()
+		require.True(c.t, lines.Scan(), "the command ended with: %s", previous)
+	}
+	require.NoError(c.t, command.Process.Kill())
+	require.Error(c.t, command.Wait())
+}
+
+// writeShelves returns a CSV file of rowCount rows, and the rows.
+func writeShelves(t *testing.T, rowCount int) (fileName string, rows map[string]string) {
+	var content strings.Builder
+	rows = map[string]string{}
+	content.WriteString("Shelves\r\nID;Count\r\n")
+	for i := range rowCount {
+		rows[fmt.Sprint("shelf:", i)] = fmt.Sprint(i * 7)
+		fmt.Fprintf(&content, "%d;%d\r\n", i, i*7)
+	}
+	return writeFile(t, content.String()) + " --format csv --key shelf:$id --value count --checkpoint-dir " + t.TempDir(), rows
+}
+
+func TestImportAndExport(t *testing.T) {
+	c, client := startDataCluster(t, 1, writeFile(t, dataConfig))
+	output := c.requireFailure("import --format csv "+writeFile(t, "key,value\nprice:a,1\nprize:b,2\ncard:c,3\n"), "nothing was imported")
+	require.Regexp(t, `line 3: .*unknown table "prize".*\nline 4: .*view`, output)
+	require.Empty(t, c.exportRows(rowfile.FormatCSV, ""))
+
+	arguments, expected := writeShelves(t, 5000)
+	c.killAfterProgress("import --rate 20 "+arguments, "imported")
+	_, err := client.NewSession().Commit(t.Context(), freshpath.Set("shelf:0", []byte("\xff\r\n")))
+	require.NoError(t, err)
+	expected["shelf:0"] = "\xff\r\n"
+	require.Regexp(t, `imported 4\d{3} rows, skipped [1-9]`, c.requireSuccess("import --resume "+arguments))
+	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
+	c.requireFailure("export --table card --format csv -", "unknown or a view")
+
+	// The two keys are first and last in key order, and every transaction gives them one value.
+	commitPair := func(number int) error {
+		value := fmt.Append(nil, number)
+		_, err := client.NewSession().Commit(t.Context(), freshpath.Set("price:a", value), freshpath.Set("stock:z", value))
+		return err
+	}
+	require.NoError(t, commitPair(0))
+	stop, stopped := make(chan struct{}, 1), make(chan error, 1)
+	go func() {
+		var err error
+		for number := 1; len(stop) == 0 && err == nil; number++ {
+			err = commitPair(number)
+		}
+		stopped <- err
+	}()
+	for range 5 {
+		rows := c.exportRows(rowfile.FormatJSONLines, "")
+		require.Len(t, rows, len(expected)+2)
+		require.Equal(t, rows["price:a"], rows["stock:z"])
+	}
+	stop <- struct{}{}
+	require.NoError(t, <-stopped)
+
+	c.requireSuccess("fault lag replica 500ms")
+	require.NoError(t, commitPair(-1))
+	require.Equal(t, map[string]string{"price:a": "-1"}, c.exportRows(rowfile.FormatJSONLines, "--table price"))
+}
+
+func TestBackupAndRestore(t *testing.T) {
+	original, originalClient := startDataCluster(t, 1, writeFile(t, dataConfig))
+	arguments, expected := writeShelves(t, 3000)
+	original.requireSuccess("import " + arguments)
+	originalSession, fileName := originalClient.NewSession(), filepath.Join(t.TempDir(), "backup")
+	savedVersion, err := originalSession.Commit(t.Context(), freshpath.Set("price:a", []byte("199")))
+	require.NoError(t, err)
+	expected["price:a"] = "199"
+	require.Contains(t, original.requireSuccess("backup --timeout 1m "+fileName), "saved 3001 rows")
+	original.requireFailure("restore "+fileName, "the backup is of this cluster")
+	lostVersion, err := originalSession.Commit(t.Context(), freshpath.Set("price:a", []byte("249")))
+	require.NoError(t, err)
+
+	require.Equal(t, "249", original.exportRows(rowfile.FormatCSV, "")["price:a"])
+	original.requireSuccess("fault kill source")
+	original.requireFailure("backup --timeout 0s "+fileName, "--allow-stale")
+	require.Len(t, original.exportRows(rowfile.FormatCSV, "--allow-stale"), len(expected))
+
+	restored, client := startDataCluster(t, 3, "")
+	content, err := os.ReadFile(fileName)
+	require.NoError(t, err)
+	restored.requireFailure("restore "+writeFile(t, string(content[:len(content)-9])), "truncated")
+	restored.requireFailure("restore --keep-config "+fileName, `unknown table "shelf"`)
+	restored.requireFailure("restore --first-index 1 "+fileName, "must be above")
+	retryUntilSuccess(t, func() error {
+		_, err := client.NewSession().Commit(t.Context(), freshpath.Set("price:other", nil))
+		return err
+	})
+	restored.requireFailure("restore "+fileName, "not empty")
+	_, err = client.NewSession().Commit(t.Context(), freshpath.Delete("price:other"))
+	require.NoError(t, err)
+
+	restored.killAfterProgress("restore --rate 20 "+fileName, "restored")
+	restored.requireSuccess("fault restart leader --wipe")
+	_, err = client.NewSession().Commit(t.Context(), freshpath.Set("shelf:999", []byte("early")))
+	require.NoError(t, err)
+	expected["shelf:999"] = "early"
+	require.Contains(t, restored.requireSuccess("restore --timeout 1m "+fileName), "restored 3001 rows")
+	restored.requireFailure("restore "+fileName, "already been restored")
+	require.Equal(t, expected, restored.exportRows(rowfile.FormatJSONLines, ""))
+
+	_, err = client.ResumeSession(originalSession.EncodeToken())
+	require.ErrorIs(t, err, freshpath.ErrForeignSession)
+	session := client.NewSession()
+	for _, version := range []uint64{savedVersion, lostVersion} {
+		_, err = session.Commit(t.Context(), freshpath.IfVersion("price:a", version), freshpath.Set("price:a", nil))
+		require.ErrorIs(t, err, freshpath.ErrConflict)
+	}
+	var card freshpath.Result
+	retryUntilSuccess(t, func() (err error) {
+		card, err = session.Get(t.Context(), "card:a")
+		return err
+	})
+	require.Regexp(t, `"price": ?199, ?"price_version": ?\d{16}`, string(card.Value))
+}
+
+func TestDataCommandsOnSecuredCluster(t *testing.T) {
+	c := startSecuredCluster(t, smallShape)
+	feedToken, checkpointFlag := c.addCredential(t, "feed --write prices"), " --format csv --checkpoint-dir "+t.TempDir()
+	c.requireAllowed(t, feedToken, "import "+writeFile(t, "key,value\nprice:a,1\n")+checkpointFlag)
+	c.requireRefused(t, feedToken, "import --rate 1 "+writeFile(t, "key,value\nprice:a,2\nstock:a,2\n")+checkpointFlag, "no write access to path=stock_levels")
+	fileName := filepath.Join(t.TempDir(), "backup")
+	c.requireRefused(t, feedToken, "export --format csv -", "no admin access")
+	c.requireRefused(t, feedToken, "backup "+fileName, "no admin access")
+	require.NoFileExists(t, fileName)
+	c.requireAllowed(t, c.adminToken, "backup --timeout 1m "+fileName)
+	c.requireRefused(t, feedToken, "restore "+fileName, "no admin access")
+	c.Stop()
+
+	restored := startSecuredCluster(t, smallShape)
+	restored.requireAllowed(t, restored.adminToken, "restore "+fileName)
+	require.Regexp(t, `^\{"key":"price:a","value":"1","version":\d{16}\}\n$`, restored.requireAllowed(t, restored.adminToken, "export --timeout 1m --format jsonl -"))
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/backup"
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/rowfile"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+// snapshotFlags are those of export and backup.
+type snapshotFlags struct {
+	fleetFlags
+	// AllowStale saves the data of a cluster whose source is down or lost. It is off because the result
+	// can lack acknowledged writes; turn it on only then (journal/backup.md).
+	AllowStale bool          `help:"Take the most recent data that a head replica or source member has, without the source's confirmation."`
+	Timeout    time.Duration `default:"10s" help:"How long to look for a node that is current."`
+}
+
+// listSnapshotNodes puts head replicas first, to spare the source. For AllowStale, the highest index is first.
+func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topology.Map) []topology.Node {
+	nodes := append(placement.SelectNodes(func(member *topology.Node) bool { return member.IsHead }), listSourceMembers(placement)...)
+	var addresses []string
+	for _, member := range nodes {
+		addresses = append(addresses, member.HTTPAddress)
+	}
+	statuses, _ := node.FetchStatuses(ctx, addresses)
+	ranks := map[string]uint64{}
+	for i, status := range statuses {
+		if f.AllowStale {
+			ranks[nodes[i].Name] = status.AppliedIndex
+		} else if status.AgeMilliseconds != nil && *status.AgeMilliseconds < time.Second.Milliseconds() {
+			ranks[nodes[i].Name] = 1
+		}
+	}
+	slices.SortStableFunc(nodes, func(a, b topology.Node) int { return cmp.Compare(ranks[b.Name], ranks[a.Name]) })
+	return nodes
+}
+
+func (f snapshotFlags) fetchSnapshot(ctx context.Context, placement *topology.Map, tables []string) (io.ReadCloser, error) {
+	snapshot, err := backup.FetchSnapshot(ctx, f.listSnapshotNodes(ctx, placement), tables, f.AllowStale, f.Timeout)
+	if errors.Is(err, backup.ErrUnavailable) && !f.AllowStale {
+		return nil, fmt.Errorf("%w\nif the source is down, --allow-stale takes what a replica has", err)
+	}
+	return snapshot, err
+}
+
+// printSnapshotSummary uses standard error, because the file can be standard output.
+func printSnapshotSummary(saved *progress, header backup.Header) {
+	age := "unknown"
+	if header.AgeMilliseconds != nil {
+		age = (time.Duration(*header.AgeMilliseconds) * time.Millisecond).String()
+	}
+	fmt.Fprintf(os.Stderr, "%s %d rows: cluster_id=%s as_of=%d created_at=%s age=%s\n",
+		saved.verb, saved.rowCount, header.ClusterID, header.AsOf, header.CreatedAt.Format(time.RFC3339), age)
+}
+
+type exportCommand struct {
+	File string `arg:"" help:"CSV or JSON Lines; - for standard output."`
+	snapshotFlags
+	formatFlag
+	Table []string `help:"Export only these base tables."`
+}
+
+func (c *exportCommand) Run(ctx context.Context) error {
+	format, err := c.getFormat(c.File)
+	if err != nil {
+		return err
+	}
+	document, err := c.fetchDocument(ctx)
+	if err != nil {
+		return err
+	}
+	snapshot, err := c.fetchSnapshot(ctx, document.Topology, c.Table)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = snapshot.Close() }()
+	reader, err := backup.NewReader(snapshot)
+	if err != nil {
+		return err
+	}
+	exported := progress{verb: "exported"}
+	if err := writeOutput(c.File, func(output io.Writer) error {
+		encoder, err := rowfile.NewEncoder(output, format)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(reader.VisitRows(func(row change.Change) error {
+			exported.addRows(1)
+			return encoder.WriteRow(row.Key, row.Value, uint64(row.Index))
+		}), encoder.Flush())
+	}); err != nil {
+		return err
+	}
+	printSnapshotSummary(&exported, reader.Header)
+	return nil
+}
