@@ -59,17 +59,12 @@ func (c *localCache) storeAnswer(key string, table *discovery.Table, answer look
 	}
 }
 
-// updateLocalCache stores the answers that came from caches. It reports whether every answer from the
-// local cache is still fresh after the wait for them.
-func (c *Client) updateLocalCache(state *readState, keys []string) (isStillFresh bool) {
+// updateLocalCache stores the answers that came from caches.
+func (c *Client) updateLocalCache(state *readState, keys []string) {
 	items, now := state.batch.Items, c.clock.Now()
 	for _, group := range state.groups {
 		for _, i := range group.itemIndexes {
 			c.localCache.storeAnswer(keys[i], state.tables[i], items[i].Answer, now)
 		}
 	}
-	return !slices.ContainsFunc(state.localIndexes, func(i int) bool {
-		status, _ := items[i].Classify(now, requestedReserve/2)
-		return status != freshness.StatusFresh
-	})
 }

@@ -122,15 +122,20 @@ func (s *Session) readKeys(ctx context.Context, state *readState, keys []string,
 	}
 	c := s.client
 	c.hotSlots.sampleRead(keys, len(c.routes.Load().routes))
-	// A second pass follows if an answer of the local cache expired during the wait for the other keys.
-	for usesLocalCache := c.localCache != nil; ; usesLocalCache = false {
-		if err := s.prepareRead(ctx, state, keys, options, usesLocalCache); err != nil {
-			return err
-		}
-		c.readGroups(ctx, state)
-		if !usesLocalCache || len(state.groups) == 0 || c.updateLocalCache(state, keys) {
-			break
-		}
+	err := s.readOnce(ctx, state, keys, results, options, c.localCache != nil)
+	// An answer of the local cache can expire during the wait for the other keys. A cache has a younger one.
+	if err == nil && slices.ContainsFunc(state.localIndexes, func(i int) bool { return results[i].Err != nil || results[i].Degraded }) {
+		return s.readOnce(ctx, state, keys, results, options, false)
+	}
+	return err
+}
+
+func (s *Session) readOnce(ctx context.Context, state *readState, keys []string, results []Result, options []ReadOption, usesLocalCache bool) error {
+	if err := s.prepareRead(ctx, state, keys, options, usesLocalCache); err != nil {
+		return err
+	}
+	if s.client.readGroups(ctx, state); usesLocalCache && len(state.groups) > 0 {
+		s.client.updateLocalCache(state, keys)
 	}
 	for i := range state.batch.Items {
 		switch item := &state.batch.Items[i]; {
