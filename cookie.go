@@ -3,12 +3,16 @@ package freshpath
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 )
 
 // CookieOptions configure Client.WrapHandler. The zero value suits one site.
 type CookieOptions struct {
-	// Name defaults to freshpath_session.
+	// Name starts the name of each cookie. The default is freshpath_session.
 	Name string
 	// Domain shares the session among the subdomains of a site.
 	Domain string
@@ -27,20 +31,28 @@ func GetSession(ctx context.Context) *Session {
 // WrapHandler is net/http middleware that carries a Session in a cookie; next finds it with GetSession.
 // A damaged cookie, or one of another cluster, starts a new session.
 //
+// A cookie is named after its content, so that the responses to overlapping requests do not replace each
+// other's floors. The next request merges all that it carries into one.
+//
 // The cookie is set, if the session has changed, when next writes the header. It therefore covers only
 // the reads and commits before that. Such a response is marked private unless next sets Cache-Control.
 func (c *Client) WrapHandler(next http.Handler, options CookieOptions) http.Handler {
-	name := cmp.Or(options.Name, "freshpath_session")
+	prefix := cmp.Or(options.Name, "freshpath_session") + "."
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		writer := &cookieWriter{ResponseWriter: response, session: c.NewSession(), cookie: http.Cookie{
-			Name: name, Domain: options.Domain, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: options.Secure || request.TLS != nil,
+			Name: prefix, Domain: options.Domain, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: options.Secure || request.TLS != nil,
 		}}
-		if cookie, err := request.Cookie(name); err == nil {
-			if session, err := c.ResumeSession(cookie.Value); err == nil {
-				writer.session = session
+		for _, cookie := range request.Cookies() {
+			if !strings.HasPrefix(cookie.Name, prefix) {
+				continue
+			}
+			writer.receivedNames = append(writer.receivedNames, cookie.Name)
+			if received, err := c.ResumeSession(cookie.Value); err == nil {
+				for _, floor := range received.floors {
+					writer.session.raiseFloorLocked(floor.path, floor.index)
+				}
 			}
 		}
-		writer.cookie.Value = writer.session.EncodeToken()
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), sessionKey{}, writer.session)))
 		writer.setCookie()
 	})
@@ -50,23 +62,41 @@ func (c *Client) WrapHandler(next http.Handler, options CookieOptions) http.Hand
 type cookieWriter struct {
 	http.ResponseWriter
 	session *Session
-	// cookie has the token that the session started with.
-	cookie       http.Cookie
-	isHeaderSent bool
+	// cookie has the attributes, and the prefix of the name.
+	cookie        http.Cookie
+	receivedNames []string
+	isHeaderSent  bool
 }
 
-// setCookie omits an unchanged token, which could replace the later one of a concurrent request.
+// setCookie replaces the received cookies by one with the session's floors.
 func (w *cookieWriter) setCookie() {
 	if w.isHeaderSent {
 		return
 	}
 	w.isHeaderSent = true
-	if token := w.session.EncodeToken(); token != w.cookie.Value {
-		w.cookie.Value = token
-		http.SetCookie(w.ResponseWriter, &w.cookie)
-		if w.Header().Get("Cache-Control") == "" {
-			w.Header().Set("Cache-Control", "private")
+	// Equal floors must have one name. Otherwise two responses could each expire the other's cookie.
+	w.session.mutex.Lock()
+	w.session.floors = slices.DeleteFunc(w.session.floors, func(floor pathFloor) bool { return floor.index == 0 })
+	slices.SortFunc(w.session.floors, func(a, b pathFloor) int { return strings.Compare(a.path, b.path) })
+	hasFloors := len(w.session.floors) > 0
+	w.session.mutex.Unlock()
+
+	current, expired := w.cookie, w.cookie
+	current.Value, expired.MaxAge = w.session.EncodeToken(), -1
+	current.Name += fmt.Sprintf("%.6x", sha256.Sum256([]byte(current.Value)))
+	if hasFloors && !slices.Contains(w.receivedNames, current.Name) {
+		w.addCookie(&current)
+	}
+	for _, name := range w.receivedNames {
+		if expired.Name = name; name != current.Name {
+			w.addCookie(&expired)
 		}
+	}
+}
+
+func (w *cookieWriter) addCookie(cookie *http.Cookie) {
+	if http.SetCookie(w.ResponseWriter, cookie); w.Header().Get("Cache-Control") == "" {
+		w.Header().Set("Cache-Control", "private")
 	}
 }
 

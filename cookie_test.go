@@ -2,7 +2,9 @@ package freshpath
 
 import (
 	"net/http"
+	"net/http/cookiejar"
 	"net/http/httptest"
+	"net/url"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -53,5 +55,23 @@ func TestCookieCarriesSession(t *testing.T) {
 			floor, _ = serveRequest(t, "original", cookies, 0, respond)
 			require.Zero(t, floor)
 		})
+	}
+}
+
+func TestOverlappingRequestsKeepEveryFloor(t *testing.T) {
+	jar, err := cookiejar.New(nil)
+	require.NoError(t, err)
+	site, respond := &url.URL{Scheme: "https", Host: "shop.test"}, func(http.ResponseWriter) {}
+	_, first := serveRequest(t, "original", nil, 5, respond)
+	_, checkout := serveRequest(t, "original", first, 42, respond)
+	_, slowRead := serveRequest(t, "original", first, 10, respond)
+	for _, cookies := range [][]*http.Cookie{first, checkout, slowRead} {
+		jar.SetCookies(site, cookies)
+	}
+	for range 2 {
+		floor, cookies := serveRequest(t, "original", jar.Cookies(site), 0, respond)
+		require.EqualValues(t, 42, floor)
+		jar.SetCookies(site, cookies)
+		require.Len(t, jar.Cookies(site), 1)
 	}
 }
