@@ -25,21 +25,6 @@ type csvHeader struct {
 	names    []string
 }
 
-// rowLimiter fails once a row has taken maxRowBytes, as one with an unclosed quote does.
-type rowLimiter struct {
-	input     io.Reader
-	byteCount int
-}
-
-func (l *rowLimiter) Read(buffer []byte) (int, error) {
-	if l.byteCount > maxRowBytes {
-		return 0, fmt.Errorf("the row exceeds the limit of %d bytes; is a quote unclosed?", maxRowBytes)
-	}
-	count, err := l.input.Read(buffer)
-	l.byteCount += count
-	return count, err
-}
-
 func (m *mapping) parseHeader(text string, separator rune) (header csvHeader, isHeader bool) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.TrimLeadingSpace = separator, separator != '\t'

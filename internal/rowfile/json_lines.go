@@ -13,20 +13,23 @@ import (
 )
 
 func (m *mapping) readJSONLines(input io.Reader, visit func(Row) error) error {
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(nil, maxRowBytes)
-	line := 1
-	for ; scanner.Scan(); line++ {
-		if text := strings.TrimSpace(scanner.Text()); text != "" {
+	limiter := &rowLimiter{input: input}
+	lines := bufio.NewReader(limiter)
+	for line := 1; ; line++ {
+		limiter.byteCount = 0
+		text, readErr := lines.ReadString('\n')
+		if readErr != nil && !errors.Is(readErr, io.EOF) {
+			return fmt.Errorf("line %d: %w", line, readErr)
+		}
+		if text = strings.TrimSpace(text); text != "" {
 			if err := visit(m.buildJSONRow(line, text)); err != nil {
 				return err
 			}
 		}
+		if readErr != nil {
+			return nil
+		}
 	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return fmt.Errorf("line %d exceeds the limit of %d bytes", line, maxRowBytes)
-	}
-	return scanner.Err()
 }
 
 func (m *mapping) buildJSONRow(line int, text string) Row {

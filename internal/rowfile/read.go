@@ -148,3 +148,18 @@ func decodeColumn(getColumn record, name string, trimsSpace bool) (string, error
 	}
 	return text, nil
 }
+
+// rowLimiter fails once a row has taken maxRowBytes, as one with an unclosed quote does.
+type rowLimiter struct {
+	input     io.Reader
+	byteCount int
+}
+
+func (l *rowLimiter) Read(buffer []byte) (int, error) {
+	if l.byteCount > maxRowBytes {
+		return 0, fmt.Errorf("the row exceeds the limit of %d bytes", maxRowBytes)
+	}
+	count, err := l.input.Read(buffer)
+	l.byteCount += count
+	return count, err
+}

@@ -76,8 +76,8 @@ func TestUnreadableFilesAreRefused(t *testing.T) {
 	require.ErrorContains(t, err, `starts with "id,cents"`)
 	_, err = describeRows("key,value\na,\""+strings.Repeat(strings.Repeat("x", 1<<10)+"\n", maxRowBytes>>10), Options{})
 	require.ErrorContains(t, err, "after line 1: the row exceeds the limit")
-	_, err = describeRows("\n"+strings.Repeat("x", maxRowBytes+1), Options{Format: FormatJSONLines})
-	require.ErrorContains(t, err, "line 2 exceeds the limit")
+	_, err = describeRows("\n"+strings.Repeat("x", maxRowBytes+1<<16), Options{Format: FormatJSONLines})
+	require.ErrorContains(t, err, "line 2: the row exceeds the limit")
 }
 
 func FuzzRoundTrip(f *testing.F) {
