@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"context"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -13,6 +15,8 @@ const (
 	maxWriteTicks           = 80
 	nonceRetryTicks         = 40
 	membershipIntervalTicks = 10
+	// maxHandOverDuration is the time after which raft gives up a transfer of the leadership.
+	maxHandOverDuration = checkQuorumTicks * tickInterval
 )
 
 // leadershipState is what a leader tracks during one term.
@@ -101,6 +105,33 @@ func (n *Node) transferLeadership(names []string) bool {
 		n.raft.TransferLeader(successor)
 	}
 	return successor != raft.None
+}
+
+// HandOver transfers the leadership, if this member has it, before a planned stop. It returns once
+// another member leads, no healthy voter can take over, ctx ends, or maxHandOverDuration has passed.
+func (n *Node) HandOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxHandOverDuration)
+	defer cancel()
+	var hasSuccessor bool
+	_ = n.callLoop(func() error {
+		state := n.raft.BasicStatus()
+		hasSuccessor = state.RaftState == raft.StateLeader &&
+			(state.LeadTransferee != raft.None || n.transferLeadership(listSourceNames(n.env.Topology.Load())))
+		return nil
+	})
+	// The successor may need this member's vote.
+	for hasSuccessor && ctx.Err() == nil {
+		status, changed := n.status.Watch()
+		if status.Leader != "" && status.Leader != n.env.Self.Name {
+			return
+		}
+		select {
+		case <-changed:
+		case <-n.loopEnded:
+			return
+		case <-ctx.Done():
+		}
+	}
 }
 
 // proposeRestartNonce answers a recovering member's poll. It repeats a committed nonce, because a

@@ -157,8 +157,32 @@ func (n *Node) applyMembershipEntry(entry *raftpb.Entry) error {
 		}
 	}
 	n.membership = next
+	n.writes.pending.needsSync = true // learnerState follows the commit index on the disk.
 	n.env.Logger.Info("raft membership applied", "voters", next.listNames(false), "learners", next.listNames(true))
 	return n.adoptClusterID(next)
+}
+
+// learnerState says whether the member is a learner as of the commit index on its disk. A leader counts
+// a learner as soon as the promotion is committed, but the learner cannot campaign until it knows that.
+// So it stays out of commit quorums until then (restrictOutgoing), and a recovery can ignore its log.
+type learnerState struct {
+	isLearner   bool
+	commitIndex uint64
+}
+
+// updateLearnerState follows each change of the durable log, before that change is acknowledged.
+func (n *Node) updateLearnerState() error {
+	commitIndex := n.log.GetHardState().Commit
+	if n.log.MayChangeMembership(n.learner.commitIndex, commitIndex) {
+		state, err := n.readAppliedState(commitIndex)
+		if err != nil {
+			return err
+		}
+		self, _ := state.membership.findMember(n.env.Self.Name)
+		n.learner.isLearner = self.IsLearner
+	}
+	n.learner.commitIndex = commitIndex
+	return nil
 }
 
 // reconcileMembership moves the membership one step toward the source nodes of the topology.

@@ -25,6 +25,7 @@ const (
 
 	stepRecoverByNonce = "recover by the nonce"
 	stepAdoptFloor     = "adopt the floor"
+	stepLearnPromotion = "learn of the promotion"
 )
 
 // listViolations returns the safety properties that s violates.
@@ -133,17 +134,20 @@ func (c *modelChecker) formatPath() string {
 
 func checkModel(bounds model, target string) *modelChecker {
 	c := &modelChecker{model: bounds, target: target, visited: map[uint64]struct{}{}, actionCounts: map[string]int{}}
-	c.visitSuccessors(&modelState{}, c.visitState)
+	initial := &modelState{}
+	initial.members[0].isJoining = bounds.hasLearner
+	c.visitSuccessors(initial, c.visitState)
 	return c
 }
 
 // TestModelRestartRuleIsSafe explores every state within the bounds. FRESHPATH_MODEL_BOUNDS replaces
-// them by a space-separated list of members,terms,entries,restarts,collectors.
+// them by a space-separated list of members,terms,entries,restarts,collectors, each with the suffix
+// ",learner" if one member starts as a learner.
 func TestModelRestartRuleIsSafe(t *testing.T) {
-	for _, text := range strings.Fields(cmp.Or(os.Getenv("FRESHPATH_MODEL_BOUNDS"), "3,2,1,1,0 3,1,1,2,0")) {
+	for _, text := range strings.Fields(cmp.Or(os.Getenv("FRESHPATH_MODEL_BOUNDS"), "3,2,1,1,0 3,1,1,2,0 3,1,2,1,0,learner")) {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()
-			var bounds model
+			bounds := model{hasLearner: strings.HasSuffix(text, ",learner")}
 			_, err := fmt.Sscanf(text, "%d,%d,%d,%d,%d", &bounds.memberCount, &bounds.maxTerm, &bounds.maxEntries, &bounds.maxRestarts, &bounds.maxCollectors)
 			require.NoError(t, err)
 			require.LessOrEqual(t, bounds.memberCount, modelMaxMembers)
@@ -154,6 +158,7 @@ func TestModelRestartRuleIsSafe(t *testing.T) {
 			for _, action := range []string{"commit", "roll back", "reboot every member", stepRecoverByNonce, stepAdoptFloor} {
 				require.Positive(t, checker.actionCounts[action], "action=%q never happened", action)
 			}
+			require.Equal(t, bounds.hasLearner, checker.actionCounts[stepLearnPromotion] > 0)
 		})
 	}
 }
@@ -175,10 +180,14 @@ func TestModelFindsEachDefect(t *testing.T) {
 		{"a majority of reports is not enough", hearOnlyMajority, violationLostEntry},
 		{"reports must include unsynced entries", reportOnlySyncedEntries, violationLostEntry},
 		{"reports need a second round", hearOnlyOnce, violationLostEntry},
+		{"a learner must know of its promotion before it counts", acknowledgeAsLearner, violationLostEntry},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			bounds := model{memberCount: 3, maxTerm: 2, maxEntries: 1, maxRestarts: 1, defect: test.defect}
+			if test.defect == acknowledgeAsLearner {
+				bounds.hasLearner, bounds.maxEntries = true, 2
+			}
 			checker := checkModel(bounds, test.expected)
 			require.Equal(t, test.expected, checker.violation)
 			t.Log("\n" + checker.formatPath())

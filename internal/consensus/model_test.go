@@ -9,7 +9,8 @@ import "math/bits"
 //
 // Every prefix that a leader has sent, every term, vote and acknowledgement stays deliverable forever,
 // also after its sender has lost its disk. That covers delay, loss, duplication and reordering.
-// Membership changes and snapshots are not modeled.
+// Snapshots are not modeled. The only membership change is a promotion: with model.hasLearner, one member
+// starts as a learner, and the entry at index 1 of every log makes it a voter.
 
 const (
 	modelMaxMembers = 5
@@ -42,6 +43,9 @@ type modelMember struct {
 	// The disk. vote is a set of members: empty, one candidate, or modelAbstention.
 	term, vote uint8
 	log        modelPosition
+	// isJoining marks the member that starts as a learner. knowsPromotion says that this member's commit
+	// index includes the promotion.
+	isJoining, knowsPromotion bool
 
 	// The process.
 	phase    recoveryPhase
@@ -86,6 +90,8 @@ const (
 	reportOnlySyncedEntries
 	// hearOnlyOnce accepts the report of a member that restarted while the others were reporting.
 	hearOnlyOnce
+	// acknowledgeAsLearner lets a leader count a learner that does not know of its promotion yet.
+	acknowledgeAsLearner
 )
 
 type model struct {
@@ -93,6 +99,7 @@ type model struct {
 	maxTerm, maxEntries, maxRestarts uint8
 	// maxCollectors, unless it is zero, bounds the members that collect reports at the same time.
 	maxCollectors int
+	hasLearner    bool
 	defect        modelDefect
 }
 
@@ -156,11 +163,42 @@ func (m *model) countMembers(s *modelState, isCounted func(*modelMember) bool) (
 
 func (m *model) isMajority(count int) bool { return count > m.memberCount/2 }
 
+func (m *modelMember) isLearner() bool { return m.isJoining && !m.knowsPromotion }
+
+// isQuorum reports whether isCounted holds for a majority of the voters that observer knows.
+func (m *model) isQuorum(s *modelState, observer *modelMember, isCounted func(i int) bool) bool {
+	voterCount, count := 0, 0
+	for i := range m.memberCount {
+		if !s.members[i].isJoining || observer.knowsPromotion {
+			if voterCount++; isCounted(i) {
+				count++
+			}
+		}
+	}
+	return count > voterCount/2
+}
+
+// visitPromotion lets member i learn, at any time after the commit, that its first entry is committed.
+func (m *model) visitPromotion(s, next *modelState, i int, visit modelVisitor) {
+	current := &s.members[i]
+	if !m.hasLearner || current.knowsPromotion {
+		return
+	}
+	for term := uint8(1); term <= current.term; term++ {
+		if s.terms[term].commitIndex > 0 && s.containsEntry(current.log, s.getPosition(modelPosition{term: term}, 1)) {
+			*next = *s
+			next.members[i].knowsPromotion = true
+			visit(modelStep{stepLearnPromotion, i, term, 1}, next)
+		}
+	}
+}
+
 func (m *model) visitSuccessors(s *modelState, visit modelVisitor) {
 	next := new(modelState)
 	for i := range m.memberCount {
 		m.visitElectionSteps(s, next, i, visit)
 		m.visitLeaderSteps(s, next, i, visit)
+		m.visitPromotion(s, next, i, visit)
 		m.visitReplicationSteps(s, next, i, visit)
 		m.visitRecoverySteps(s, next, i, visit)
 		m.visitRestarts(s, next, i, visit)
@@ -180,13 +218,13 @@ func (m *model) visitElectionSteps(s, next *modelState, i int, visit modelVisito
 	if s.hasUnsyncedEntries(current) { // A new term is synced after them.
 		return
 	}
-	if term := current.term + 1; current.phase == phaseTrusted && term <= m.maxTerm {
+	if term := current.term + 1; current.phase == phaseTrusted && !current.isLearner() && term <= m.maxTerm {
 		*next = *s
 		changed.advanceTerm(term)
 		changed.vote, changed.voters, next.highestTerm = bit, bit, max(s.highestTerm, term)
 		visit(modelStep{"campaign", i, term, 0}, next)
 	}
-	if term := current.term; m.isMajority(bits.OnesCount8(current.voters)) {
+	if term := current.term; m.isQuorum(s, current, func(j int) bool { return current.voters&(1<<j) != 0 }) {
 		*next = *s
 		changed.voters, changed.isLeader = 0, true
 		next.terms[term] = modelTerm{hasLeader: true, inherited: current.log, length: current.log.index}
@@ -229,7 +267,7 @@ func (m *model) visitLeaderSteps(s, next *modelState, i int, visit modelVisitor)
 		visit(modelStep{"append", i, term, next.terms[term].length}, next)
 	}
 	for index := max(s.terms[term].commitIndex, s.terms[term].inherited.index) + 1; index <= s.terms[term].length; index++ {
-		if m.isMajority(m.countMembers(s, func(other *modelMember) bool { return other.acknowledged[term] >= index })) {
+		if m.isQuorum(s, &s.members[i], func(j int) bool { return s.members[j].acknowledged[term] >= index }) {
 			*next = *s
 			next.terms[term].commitIndex = index
 			visit(modelStep{"commit", i, term, index}, next)
@@ -242,6 +280,7 @@ func (m *model) visitReplicationSteps(s, next *modelState, i int, visit modelVis
 	current, changed := &s.members[i], &next.members[i]
 	term := current.term
 	isCounted := current.phase != phaseUntrusted || m.defect == countUntrustedAcknowledgements || m.defect == catchUpThenVote
+	isCounted = isCounted && (!current.isLearner() || m.defect == acknowledgeAsLearner)
 	hasLiveLeader := m.countMembers(s, func(other *modelMember) bool { return other.isLeader && other.term == term }) > 0
 	for index := uint8(0); s.terms[term].hasLeader && index <= s.terms[term].length; index++ {
 		*next = *s
@@ -272,6 +311,13 @@ func (m *modelMember) finishAtFloor() {
 	}
 }
 
+func (m *modelMember) getReportedLog() modelPosition {
+	if m.isLearner() {
+		return modelPosition{}
+	}
+	return m.log
+}
+
 func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisitor) {
 	current, changed := &s.members[i], &next.members[i]
 	if current.phase == phaseTrusted {
@@ -285,7 +331,7 @@ func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisito
 		if j != i && current.reporters&(1<<j) == 0 && (!s.hasUnsyncedEntries(other) || m.defect == reportOnlySyncedEntries) {
 			*next = *s
 			changed.reporters |= 1 << j
-			changed.reportedTerm, changed.reportedLog = max(current.reportedTerm, other.term), findLaterPosition(current.reportedLog, other.log)
+			changed.reportedTerm, changed.reportedLog = max(current.reportedTerm, other.term), findLaterPosition(current.reportedLog, other.getReportedLog())
 			visit(modelStep{"hear the member at index", i, 0, uint8(j)}, next)
 		}
 	}
@@ -293,7 +339,7 @@ func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisito
 		*next = *s
 		changed.clearReports()
 		// Below the floor, a later set of reports can lower it.
-		if floor := findLaterPosition(current.reportedLog, current.log); m.defect != skipLogFloor && (current.phase == phaseUntrusted || floor.isBefore(current.floor)) {
+		if floor := findLaterPosition(current.reportedLog, current.getReportedLog()); m.defect != skipLogFloor && (current.phase == phaseUntrusted || floor.isBefore(current.floor)) {
 			changed.floor = floor
 		}
 		if current.phase == phaseUntrusted && m.defect != skipAbstention {
@@ -322,7 +368,7 @@ func (m *model) visitRestarts(s, next *modelState, i int, visit modelVisitor) {
 		return
 	}
 	// The old copy has any earlier term, no vote, and any log that a leader up to that term has sent.
-	changed.hasLostData, changed.vote = true, 0
+	changed.hasLostData, changed.vote, changed.knowsPromotion = true, 0, false
 	for term := range current.term + 1 {
 		for logTerm := range term + 1 {
 			for index := s.terms[logTerm].inherited.index + min(logTerm, 1); index <= s.terms[logTerm].length; index++ {
@@ -347,6 +393,8 @@ func (m *model) restartMember(s *modelState, i int) {
 	restarted := &s.members[i]
 	restarted.voters, restarted.isLeader, restarted.floor = 0, false, modelPosition{}
 	restarted.clearReports()
+	// Only the joining member waits for its disk before it acts on the promotion.
+	restarted.knowsPromotion = restarted.knowsPromotion && restarted.isJoining
 	if m.defect != trustOldDisk {
 		restarted.phase = phaseUntrusted
 		for term := range s.terms {

@@ -87,6 +87,7 @@ type Node struct {
 	membership *membership
 	// applied is the last entry that the state machine has finished.
 	applied        appliedState
+	learner        learnerState
 	writes         writeQueue
 	applies        applyQueue
 	truncation     truncationState

@@ -216,3 +216,35 @@ func TestUnlistedLeaderHandsOverBeforeItsRemoval(t *testing.T) {
 		require.Len(c.t, leader.getStatus().Voters, 3)
 	})
 }
+
+// waitUntilHealthy waits until the leader no longer counts any member as recovering.
+func (c *testCluster) waitUntilHealthy() {
+	c.waitForConvergence(c.members...)
+	time.Sleep(responsiveTicks * tickInterval)
+}
+
+func TestHandOverCostsNoElectionTimeout(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		for range 6 {
+			c.waitUntilHealthy()
+			leader, startedAt := c.findLeader(), time.Now()
+			leader.process.Load().HandOver(c.t.Context())
+			require.Less(c.t, time.Since(startedAt), 300*time.Millisecond)
+			c.kill(leader)
+			require.NotNil(c.t, c.findLeader())
+			c.start(leader)
+		}
+	})
+}
+
+func TestHandOverWithoutSuccessorReturns(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitUntilHealthy()
+		leader, startedAt := c.findLeader(), time.Now()
+		c.listOthers(leader)[0].process.Load().HandOver(c.t.Context())
+		require.Zero(c.t, time.Since(startedAt), "a follower has nothing to hand over")
+		c.partition(leader)
+		leader.process.Load().HandOver(c.t.Context())
+		require.Equal(c.t, maxHandOverDuration, time.Since(startedAt))
+	})
+}

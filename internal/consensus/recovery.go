@@ -92,10 +92,10 @@ func (n *Node) restrictIncoming(message *raftpb.Message) bool {
 	return true
 }
 
-// restrictOutgoing keeps an untrusted member out of commit quorums: it acknowledges only entries that
-// are committed already.
+// restrictOutgoing keeps an untrusted member and a learner out of commit quorums: they acknowledge only
+// entries that are committed already.
 func (n *Node) restrictOutgoing(message *raftpb.Message) {
-	if n.recovery.phase == phaseUntrusted && message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
+	if (n.recovery.phase == phaseUntrusted || n.learner.isLearner) && message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
 		message.Index = new(min(message.GetIndex(), n.writes.hardState.Commit))
 	}
 }
@@ -142,23 +142,8 @@ func (n *Node) buildReport() report {
 		EvidenceClusterHash: n.recovery.evidence.ClusterHash, EvidenceCommitIndex: n.recovery.evidence.CommitIndex,
 		IsTrusted: n.recovery.phase == phaseTrusted, IsLeader: n.raft.BasicStatus().RaftState == raft.StateLeader,
 		MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
-		SourceNames: listSourceNames(n.env.Topology.Load()), IsUncounted: n.isUncountedLearner(),
+		SourceNames: listSourceNames(n.env.Topology.Load()), IsLearner: n.learner.isLearner,
 	}
-}
-
-// isUncountedLearner reports whether a committed membership makes this member a learner, and its log
-// holds no later one. The voters then committed that entry, and all before it, without this member, and
-// a leader counts it only for entries after its promotion.
-func (n *Node) isUncountedLearner() bool {
-	if self, isMember := n.membership.findMember(n.env.Self.Name); !isMember || !self.IsLearner {
-		return false
-	}
-	entry, err := n.log.FindLastConfChange(n.log.GetLastPosition().Index)
-	if err != nil || entry == nil {
-		return err == nil
-	}
-	last, err := decodeMembershipEntry(entry)
-	return err == nil && last.Sequence <= n.membership.Sequence
 }
 
 func (n *Node) receiveReport(name string, answer report) {

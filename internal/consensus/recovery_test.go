@@ -257,3 +257,35 @@ func TestMemberWithoutStateRecovers(t *testing.T) {
 		c.waitForConvergence(c.members...)
 	})
 }
+
+// The leader sends the promotion and later entries to the learner, and loses them before its own fsync.
+func TestLearnerWithUncommittedPromotionDoesNotBlockRecovery(t *testing.T) {
+	runCluster(t, 1, 2, func(c *testCluster) {
+		leader, learner := c.members[0], c.members[1]
+		c.commit("first")
+		c.setSources(leader, learner)
+		c.waitUntil("a learner", func() bool { return len(leader.getStatus().Learners) == 1 })
+		c.start(learner)
+		c.waitUntil("the learner has recovered", func() bool {
+			return len(learner.getStatus().Learners) == 1 && !learner.getStatus().IsRecovering
+		})
+		syncedDisk := leader.copyDisk()
+		leader.syncDelay.Store(int64(30 * time.Second))
+		process := learner.process.Load()
+		c.waitUntil("the promotion is in the learner's log", func() bool {
+			var last *membership
+			require.NoError(c.t, process.callLoop(func() error {
+				state, err := process.readAppliedState(process.log.GetLastPosition().Index)
+				last = state.membership
+				return err
+			}))
+			return last.countVoters() == 2
+		})
+		require.Len(c.t, leader.getStatus().Voters, 1)
+		c.cutPower(leader)
+		leader.disk = syncedDisk
+		leader.syncDelay.Store(int64(5 * time.Millisecond))
+		c.start(leader)
+		c.waitForConvergence(c.members...)
+	})
+}

@@ -31,8 +31,8 @@ type report struct {
 	IsTrusted   bool             `json:"is_trusted"`
 	IsLeader    bool             `json:"is_leader"`
 
-	// IsUncounted says that no entry depends on this member's log for being committed.
-	IsUncounted bool `json:"is_uncounted"`
+	// IsLearner says that no entry depends on this member's log for being committed (learnerState).
+	IsLearner bool `json:"is_learner"`
 
 	// These are traces of committed entries that the log may no longer hold.
 	AppliedIndex        uint64 `json:"applied_index"`
@@ -76,7 +76,7 @@ func summarizeReports(reports map[string]report) (summary reportSummary) {
 		summary.term, summary.appliedIndex = max(summary.term, answer.Term), max(summary.appliedIndex, answer.AppliedIndex)
 		summary.hasLeader, summary.hasQuarantine = summary.hasLeader || answer.IsLeader, summary.hasQuarantine || answer.HasQuarantine
 		// A learner can hold entries that every voter has lost. No candidate could reach that floor.
-		if !answer.IsUncounted && summary.floor.IsBefore(answer.Last) {
+		if !answer.IsLearner && summary.floor.IsBefore(answer.Last) {
 			summary.floor = answer.Last
 		}
 		if answer.MembershipSequence > summary.newest.MembershipSequence {
@@ -106,7 +106,8 @@ func decideRecovery(ownName string, reports map[string]report, lostNames []strin
 	decision.hasWorkingQuorum = summary.hasLeader && len(trustedVoters) > len(summary.newest.Voters)/2
 
 	switch {
-	case decision.hasWorkingQuorum && missing != "":
+	// A learner's applied index can exceed the floor while a leader commits between two reports.
+	case decision.hasWorkingQuorum && (missing != "" || max(summary.appliedIndex, summary.commitIndex) > summary.floor.Index):
 		decision.waitingFor = "the leader to send the log through this member's restart nonce"
 	case missing != "" && isEmpty:
 		decision.waitingFor = fmt.Sprintf("reports from members=%s: a new cluster starts only when every member is empty", missing)

@@ -14,7 +14,7 @@ func TestFloorIgnoresUncountedLearner(t *testing.T) {
 		reports := map[string]report{}
 		for name, lastIndex := range map[string]uint64{"a": 8, "b": 7, "c": 9} {
 			reports[name] = report{
-				Term: 2, Last: raftlog.Position{Term: 2, Index: lastIndex}, IsUncounted: name == "c" && isUncounted,
+				Term: 2, Last: raftlog.Position{Term: 2, Index: lastIndex}, IsLearner: name == "c" && isUncounted,
 				MembershipSequence: 3, Voters: []string{"a", "b"}, Learners: []string{"c"}, SourceNames: []string{"a", "b", "c"},
 			}
 		}

@@ -65,7 +65,7 @@ func (n *Node) openStorage(machine StateMachine) error {
 		return err
 	}
 	n.membership = n.applied.membership
-	if err := n.adoptClusterID(n.membership); err != nil {
+	if err := errors.Join(n.updateLearnerState(), n.adoptClusterID(n.membership)); err != nil {
 		return err
 	}
 	if negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
@@ -187,6 +187,9 @@ func (n *Node) runWriter() {
 			n.postEvent(func() {
 				n.writes.isBusy = false
 				n.log.Add(&batch.record, location)
+				if err := n.updateLearnerState(); err != nil {
+					panic(storageFailure{err})
+				}
 				n.releaseBatch(batch)
 			})
 		case <-n.lifetime.Done():

@@ -93,6 +93,14 @@ func (s *Source) GetStatus() environment.Status {
 	return environment.Status{AppliedIndex: progress.Position, Moment: progress.Newest.Moment, IsReady: waitingFor == "", Details: details}
 }
 
+// HandOver precedes a planned stop. A leader passes its leadership on, so that writes wait for no
+// election timeout. It takes at most a second, and needs Run and the node's server to be running.
+func (s *Source) HandOver(ctx context.Context) {
+	if group, ok := s.database.(interface{ HandOver(context.Context) }); ok {
+		group.HandOver(ctx)
+	}
+}
+
 // DeclareLost is the operator's statement that the named member is gone for good, so that this
 // member's recovery stops waiting for it.
 func (s *Source) DeclareLost(name string) error {

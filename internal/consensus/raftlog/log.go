@@ -193,6 +193,20 @@ func (l *Log) FindLastConfChange(index uint64) (*raftpb.Entry, error) {
 	return nil, nil
 }
 
+// MayChangeMembership reports whether an entry in (after, through] is a membership change or is no
+// longer in the log.
+func (l *Log) MayChangeMembership(after, through uint64) bool {
+	if after < l.base.Index {
+		return true
+	}
+	for index := after + 1; index <= through; index++ {
+		if l.slots[index-l.firstIndex].isConfChange {
+			return true
+		}
+	}
+	return false
+}
+
 // FindTruncationIndex returns the highest index that at least retainedBytes of entries follow, or the
 // index of the base.
 func (l *Log) FindTruncationIndex(retainedBytes int64) uint64 {

@@ -82,6 +82,9 @@ func (d *Database) Run(ctx context.Context) error {
 	return d.Close()
 }
 
+// HandOver passes the leadership to another member, if this one has it.
+func (d *Database) HandOver(ctx context.Context) { d.node.HandOver(ctx) }
+
 // WatchLeadership implements forwarding.Database.
 func (d *Database) WatchLeadership() (forwarding.Leadership, <-chan struct{}) {
 	status, changed := d.node.WatchStatus()
