@@ -35,3 +35,8 @@ From then on the history determines everything: 130 of 13 M answers were not det
 ## Unknown outcomes
 A request ID chosen by the generator would make every commit in an outage unknown, since the source cannot tell a first attempt. So the
 client's own retries run for 30 s, and the checker resolves the rest from reads. In an overloaded run, reads resolved 232 of 274.
+
+## Late returns on a starved machine
+Option 3 rejected a correct run on a busy machine: 127 of 132,928 reads ended over 100 ms after their ages were measured, all far inside their
+budgets. A late read now counts against the limit only if, 100 ms before its end, a fresh answer was past its budget or a degraded one past its
+label. The check at the measured moment is unchanged.

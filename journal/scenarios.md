@@ -1,0 +1,45 @@
+# Failure scenarios on real processes
+
+## Problem
+Each target for a failure needs one repeatable command. Shell scripts around `cluster up`, `load` and `fault` cannot measure a window that
+starts at an event ("1 s after the first new watermark"), and their clients sit outside every partition.
+
+## Design
+A scenario is a Go function that injects faults and opens measurement windows while the load runs. Windows overlap freely and are kept by region.
+
+- **Arrivals by region.** With one pool of workers, the writes of a cut-off region hang for 30 s and would take every worker, so the other regions
+  would show refusals that are the generator's. Each region now has its own arrivals and workers.
+- **Clients inside regions.** Their connections pass through the fault injector. Otherwise a read that fails over to another region would cost no round trip,
+  and a cut-off cache would still be reachable.
+- **Refills.** Caches that hold a quarter of the data always fill, so the figure is the fills above the calm share. The first run gave 36% of the resident
+  entries: during the outage the refused paths' entries were evicted by the other paths' fills.
+- **Silent stale reads.** The checker's true age counts a write to any key, which would call nearly every Valkey hit stale. The comparison counts only a
+  read in which the key itself had been overwritten more than its budget before.
+
+## Getting calm to hold at peak
+All figures are `scenario calm` at 100,000 reads and 30,000 writes a second, on a 32-core virtual machine that other jobs shared.
+
+| Change | Fresh, worst path | Read p99 | Runs |
+| --- | --- | --- | --- |
+| First version, full load on cold caches | 30% | 5.3 s | 1 |
+| Load rises over 3 s; the client drops its timer per request (not measured apart) | 98% | 1.8 s | 1 |
+| History written in the background, with further changes in the client | 99.0% | 313 ms | 1 |
+| The same, and the generator's heap is touched before the load | 100% | 199 ms | 1, next to the previous |
+| Later: a small cache keeps less garbage | 77%, 80% | 1.9 s, 1.5 s | 2 |
+| The same, and a cache's garbage may reach its scannable heap | 100%, 99.996% | 38 ms, 412 ms | 2, alternating with the previous |
+
+The last pair was the largest gain. Waiting reads grow a cache's live heap, the collector's percentage then fell to 10, and collection took 29% of
+the cache, which queued more reads. The wrong guess before that profile was that the machine simply lacked the cores; nodes and generator need 22.
+
+The generator's collections stalled it for up to 125 ms, and each burst faulted in new pages. The timeline now names such a stall, so that it is
+not blamed on the nodes.
+
+## Random faults
+The first long run found a panic after 125 s: a cache chose a slot's owner as the next step, the owner was ejected, and the fetch got a nil peer.
+
+That run, and several small ones, also failed on "a read took over 10 s" while jobs of higher priority froze their processes for up to a minute. Excusing
+reads that overlap a stall of the generator was rejected: a client that blocks its own process would pass. Such a run has to be repeated on a quieter machine.
+
+## Checker memory
+Keys now alias the history's blocks, and a transaction's mutations are allocated once: 1,424 to 1,253 MiB for 1.4 M written rows. Most of that is
+per key, not per row. A two-minute feed with about 8.5 M written rows on 500,000 keys took 3.5 GiB and 181 s of CPU, so nothing more was done.
