@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -100,15 +101,18 @@ type node struct {
 	startID string
 	// isFirstStart says that the data directory was empty.
 	isFirstStart bool
-	// ctx ends when the caller's does or a task fails.
+	// ctx ends after the caller's does, or when a task fails.
 	ctx   context.Context
 	tasks *errgroup.Group
 	// started is nil until the role is constructed.
 	started atomic.Pointer[startedRole]
 }
 
-// Run serves until ctx ends, and then returns nil, or until the node fails. It returns after every
-// file and listener is closed.
+// ErrAborted is the cause of Run's context that stops a source leader without a handover.
+var ErrAborted = errors.New("the node was aborted")
+
+// Run serves until ctx ends, and then returns nil, or until the node fails. A source leader first hands
+// over. It returns after every file and listener is closed.
 func Run(ctx context.Context, options Options) error {
 	options.applyDefaults()
 	ctx = security.WithAccess(ctx, options.Identity.GetAccess())
@@ -123,7 +127,15 @@ func Run(ctx context.Context, options Options) error {
 	} else if err != nil {
 		return err
 	}
-	n.tasks, n.ctx = errgroup.WithContext(ctx)
+	taskCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	n.tasks, n.ctx = errgroup.WithContext(taskCtx)
+	defer context.AfterFunc(ctx, func() {
+		if !errors.Is(context.Cause(ctx), ErrAborted) {
+			n.handOver()
+		}
+		cancel()
+	})()
 	n.tasks.Go(n.start)
 	if err := n.tasks.Wait(); err != nil && ctx.Err() == nil {
 		return err

@@ -61,6 +61,15 @@ func (n *node) startRole() (err error) {
 	return err
 }
 
+// handOver precedes a planned stop, while every task still runs.
+func (n *node) handOver() {
+	if started := n.started.Load(); started != nil {
+		if member, isSource := started.role.(*source.Source); isSource {
+			member.HandOver(n.ctx)
+		}
+	}
+}
+
 // startFrontEnds serves the Redis protocol, the Go client and the HTTP key routes of a cache.
 func (n *node) startFrontEnds(reader *cache.Cache, routes *http.ServeMux) error {
 	listener, err := n.listen("resp_address", n.env.Self.RESPAddress)

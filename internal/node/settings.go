@@ -108,7 +108,12 @@ func (n *node) startSettings() {
 		n.startTask(service.Authority.Run)
 	}
 	if n.options.AllowsRestart {
-		service.Restart = func() { n.tasks.Go(func() error { return ErrRestartRequested }) }
+		service.Restart = func() {
+			n.tasks.Go(func() error {
+				n.handOver()
+				return ErrRestartRequested
+			})
+		}
 	}
 	service.Register()
 	n.startTask(service.Follow)
