@@ -40,6 +40,8 @@ func (c *clientOverloadCase) Run(ctx context.Context, h *Harness) error {
 	for _, factor := range c.Factors {
 		var capacities, fresh, refused, freshLatencies, refusedLatencies series
 		for range h.Runs {
+			// The client's limit from the previous overload must end first.
+			watch.Sleep(ctx, time.Second)
 			closedLoop, _, err := h.measureCalls(ctx, client, cache, load, 128)
 			if err != nil {
 				return err
