@@ -33,6 +33,7 @@ All nodes confirmed a change in 0.19-0.20 s at 50 nodes and 0.45-0.47 s at 206, 
   bootstrap with an old ID.
 - **Generated names hold the topology version.** The lowest free number, the first design, reused the name of a removed node that was still running.
 - **A starting node asks three heads first,** for at most 500 ms, so a wiped cache does not serve with the looser budget of its file.
+  That alone failed behind a slow link ([audit](audit.md)), so a cache also refuses reads until some node has vouched for its settings.
 
 ## What went wrong
 

@@ -38,6 +38,8 @@ type Cache struct {
 	source  sourceClient
 	metrics *metrics
 	layout  atomic.Pointer[layout]
+	// awaitsSettings follows that of env, and is cleared only after layout has the cluster's settings.
+	awaitsSettings atomic.Bool
 	// readStates holds *readState values, and pendingReads holds *pendingRead values.
 	readStates, pendingReads sync.Pool
 	// sourceHealth is an escalation.Health, at most monitorInterval old.
@@ -61,6 +63,7 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 	c.metrics = newMetrics(c)
 	c.readStates.New = func() any { return &readState{stripeIndex: c.metrics.assignStripe()} }
 	c.pendingReads.New = func() any { return &pendingRead{cache: c} }
+	c.awaitsSettings.Store(env.AwaitsSettings.Load())
 	first, err := c.buildLayout(&layout{}, env.Config.Load(), env.Topology.Load())
 	if err != nil {
 		return nil, err
@@ -78,11 +81,13 @@ func (c *Cache) Run(ctx context.Context) error {
 	timer := time.NewTimer(monitorInterval)
 	defer timer.Stop()
 	for {
+		awaitsSettings := c.env.AwaitsSettings.Load()
 		configuration, configurationChanged := c.env.Config.Watch()
 		placement, placementChanged := c.env.Topology.Watch()
 		if err := c.updateLayout(configuration, placement); err != nil {
 			return err
 		}
+		c.awaitsSettings.CompareAndSwap(true, awaitsSettings)
 		select {
 		case <-ctx.Done():
 			return nil

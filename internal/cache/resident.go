@@ -10,6 +10,8 @@ import (
 	"github.com/betterfield/freshpath/internal/lookup"
 )
 
+const awaitedSettingsReason = "settings not confirmed: this cache has not reached the cluster since it started"
+
 var oversizeReason = fmt.Sprintf("the values of one read exceed the limit of %d bytes", keyspace.MaxReadBytes)
 
 // readState is the reusable state of one read.
@@ -81,6 +83,10 @@ func (r *readState) readEntry(state *tableState, item *lookup.Item, hash uint64)
 
 // ReadResident implements lookup.Reader.
 func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
+	if c.awaitsSettings.Load() {
+		batch.RefusePending(awaitedSettingsReason)
+		return true
+	}
 	r := c.beginRead(batch)
 	isComplete = true
 	for items := range slices.Chunk(batch.Items, len(r.cursors)) {

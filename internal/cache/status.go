@@ -42,6 +42,9 @@ func (c *Cache) GetStatus() environment.Status {
 	status.Details = map[string]any{
 		"streams": streams, "bypass_windows": windows, "entry_count": statistics.EntryCount, "resident_bytes": statistics.ResidentBytes,
 	}
+	if c.awaitsSettings.Load() {
+		status.IsReady, status.Details["waiting_for"] = false, "the cluster's settings"
+	}
 	return status
 }
 

@@ -5,6 +5,7 @@ package environment
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +40,9 @@ type Environment struct {
 
 	Config   *watch.Value[*config.Config]
 	Topology *watch.Value[*topology.Map]
+	// AwaitsSettings says that Config and Topology come from the node's own files, which can be old
+	// copies. It is cleared after they have been brought up to date from the cluster.
+	AwaitsSettings atomic.Bool
 	// InjectedLag delays every change and watermark that the node receives. It is zero without faults.
 	InjectedLag *watch.Value[time.Duration]
 

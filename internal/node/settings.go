@@ -106,6 +106,8 @@ func (n *node) startSettings() {
 	if member, isSource := n.started.Load().role.(*source.Source); isSource {
 		service.Authority = settings.NewAuthority(n.settings, member.GetDatabase())
 		n.startTask(service.Authority.Run)
+	} else {
+		n.startTask(n.settings.Verify)
 	}
 	if n.options.AllowsRestart {
 		service.Restart = func() {

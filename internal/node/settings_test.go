@@ -105,6 +105,30 @@ func TestEmptyNodeNeverServesWithTheBudgetOfItsFile(t *testing.T) {
 	})
 }
 
+func TestEmptyCacheRefusesUntilItHasTheSettings(t *testing.T) {
+	for outage := time.Second; outage < 2*time.Second; outage += 250 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			c := startTestCluster(t)
+			c.waitForVersions(c.applyChange(newBudgetChange("1s")), "source", "head", "cache")
+			c.stopNodes("source", "head", "cache")
+			require.NoError(t, c.disks["cache"].Remove("/data/settings.json.gz"))
+			require.NoError(t, c.disks["head"].Remove("/data/settings.json.gz"))
+			c.startNodes("cache", "head")
+			time.Sleep(outage)
+			session := c.dialSession("cache")
+			c.startNodes("source")
+			for deadline := time.Now().Add(5 * time.Second); ; time.Sleep(time.Millisecond) {
+				result, err := session.Get(t.Context(), "price:a")
+				if err == nil {
+					require.LessOrEqual(t, result.Age+result.TTL, time.Second)
+					return
+				}
+				require.True(t, time.Now().Before(deadline), "still refused: %v", err)
+			}
+		})
+	}
+}
+
 func TestDamagedSettingsAreFetchedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t)

@@ -71,8 +71,13 @@ func (a *Authority) applyChange(ctx context.Context, change *Change) error {
 	if ctx.Err() != nil || a.database.GetWaitingFor() != "" {
 		return errRetryable
 	}
+	// A watermark is confirmed after the member's start, so the row then has every change from before it.
+	hasWatermark := a.database.GetTracker().Load().Newest.Moment != freshness.UnknownMoment
 	if err := a.readRow(); err != nil {
 		return err
+	}
+	if hasWatermark {
+		a.store.env.AwaitsSettings.Store(false)
 	}
 	if leadership, _ := a.database.WatchLeadership(); !leadership.IsLeader {
 		return errRetryable

@@ -7,7 +7,10 @@
 //
 // Invariants:
 //   - No part of a node's stored Document ever returns to a lower version (TestStoreKeepsNewerParts).
-//   - A node uses a Document only once it is on its disk, so a restart needs no other node
+//   - A node uses a Document only once it is on its disk, so a restart needs no source member
 //     (TestRestartedNodeUsesStoredSettings in package node).
+//   - A node awaits its settings from its start until it has those of the row, or of a node that no
+//     longer awaits them. A cache refuses reads meanwhile, so an old disk never brings back an old budget
+//     (TestEmptyCacheRefusesUntilItHasTheSettings in package node).
 //   - No Change leaves the source without half of its voters (TestRefusesUnsafeTopologyChanges).
 package settings

@@ -21,8 +21,10 @@ const (
 	// A starting node asks startupUpstreamCount upstreams at once, for at most startupTimeout.
 	startupUpstreamCount = 3
 	startupTimeout       = 500 * time.Millisecond
-	minRetryDelay        = 50 * time.Millisecond
-	maxRetryDelay        = time.Second
+	// verifyInterval separates two requests of a node that awaits its settings.
+	verifyInterval = 100 * time.Millisecond
+	minRetryDelay  = 50 * time.Millisecond
+	maxRetryDelay  = time.Second
 )
 
 // listUpstreams returns the source members for a member or a head, and otherwise the heads.
@@ -44,7 +46,7 @@ func (s *Store) listUpstreams() []topology.Node {
 }
 
 // Refresh adopts the Document of the first upstream that answers, so that a node with an old disk or
-// an old file does not begin to serve with old budgets. It returns within startupTimeout.
+// an old file usually starts its role with the current one. It returns within startupTimeout.
 func (s *Store) Refresh(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
 	defer cancel()
@@ -57,6 +59,24 @@ func (s *Store) Refresh(ctx context.Context) {
 				cancel()
 			}
 		})
+	}
+}
+
+// Verify asks the upstreams and random nodes in turn, without waiting for their replies, until one
+// that does not await its settings has answered. A source member needs none: its Authority reads the row.
+func (s *Store) Verify(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for attempt := 0; s.env.AwaitsSettings.Load(); attempt++ {
+		nodes := s.GetDocument().Topology.Nodes
+		next := nodes[rand.IntN(len(nodes))]
+		if upstreams := s.listUpstreams(); len(upstreams) > 0 && attempt%2 == 0 {
+			next = upstreams[attempt/2%len(upstreams)]
+		}
+		calls.Go(func() { s.fetchOnce(ctx, next) })
+		if !watch.Sleep(ctx, verifyInterval) {
+			return
+		}
 	}
 }
 
@@ -118,8 +138,14 @@ func (s *Store) callWatch(ctx context.Context, caller *wire.Caller, waits bool) 
 		return false
 	}
 	decoder := codec.NewDecoder(reply)
-	isCurrent, compressed := decoder.ReadBool(), decoder.ReadRemaining()
-	return (len(compressed) == 0 || s.adoptCompressed(compressed) == nil) && isCurrent
+	isCurrent, awaitsSettings, compressed := decoder.ReadBool(), decoder.ReadBool(), decoder.ReadRemaining()
+	if decoder.IsMalformed() || len(compressed) > 0 && s.adoptCompressed(compressed) != nil {
+		return false
+	}
+	if !awaitsSettings {
+		s.env.AwaitsSettings.Store(false)
+	}
+	return isCurrent
 }
 
 func (s *Store) adoptCompressed(compressed []byte) error {

@@ -14,8 +14,8 @@ import (
 
 const (
 	// methodWatch carries the caller's Versions and whether it waits. The reply says whether the node's
-	// data is current, followed by a compressed Document if that has a newer part. With waiting, a reply
-	// without a Document takes watchDuration.
+	// data is current and whether it awaits settings itself, followed by a compressed Document if that has
+	// a newer part. With waiting, a reply without a Document takes watchDuration.
 	methodWatch = wire.FirstServiceMethod + iota
 	// methodChange carries a Change in JSON, and returns the resulting compressed Document. The reply is
 	// empty if the node is not a leader that has caught up.
@@ -79,12 +79,14 @@ func (s *Service) serveWatch(ctx context.Context, payload []byte) ([]byte, error
 	ctx, cancel := context.WithTimeout(ctx, watchDuration)
 	defer cancel()
 	for {
+		// The flag is loaded first, so that it never vouches for an earlier Document.
+		header := codec.AppendBool(codec.AppendBool(nil, s.IsCurrent()), s.Store.env.AwaitsSettings.Load())
 		current, changed := s.Store.current.Watch()
 		if !known.Covers(current.GetVersions()) {
-			return append(codec.AppendBool(nil, s.IsCurrent()), current.getCompressed()...), nil
+			return append(header, current.getCompressed()...), nil
 		}
 		if !waits || ctx.Err() != nil {
-			return codec.AppendBool(nil, s.IsCurrent()), nil
+			return header, nil
 		}
 		select {
 		case <-changed:

@@ -68,6 +68,7 @@ func newRevision(document *Document) *revision {
 
 // NewStore returns a Store whose Document is provisional, with the values of env.
 func NewStore(env *environment.Environment, forcedTopology *topology.Map) *Store {
+	env.AwaitsSettings.Store(true)
 	first := newRevision(NewProvisional(env.Config.Load().Text, env.Topology.Load()))
 	return &Store{env: env, forcedTopology: forcedTopology, current: watch.NewValue(first), failure: watch.NewValue("")}
 }
