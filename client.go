@@ -57,6 +57,8 @@ type Client struct {
 	endpoint *wire.Endpoint
 	pool     *routing.Pool
 	routes   atomic.Pointer[routeTable]
+	// describedAt is the clock.Time of the last request that confirmed routes.
+	describedAt atomic.Int64
 	// localCache is nil without Options.LocalCacheBytes.
 	localCache *localCache
 	hotSlots   hotSlots

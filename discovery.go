@@ -8,7 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/discovery"
+	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/routing"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
@@ -16,6 +18,10 @@ import (
 
 const (
 	refreshInterval = 2 * time.Second
+	// localCacheLease is how long after a cache described the budgets the local cache may serve. A client
+	// that has one refreshes every localCacheRefreshInterval.
+	localCacheLease           = 2 * time.Second
+	localCacheRefreshInterval = 500 * time.Millisecond
 	// minRefreshInterval limits the refreshes that keys of unknown tables cause.
 	minRefreshInterval = 100 * time.Millisecond
 	describeTimeout    = 3 * time.Second
@@ -24,7 +30,11 @@ const (
 )
 
 func (c *Client) refreshPeriodically(ctx context.Context) {
-	for watch.Sleep(ctx, refreshInterval) {
+	interval := refreshInterval
+	if c.localCache != nil {
+		interval = localCacheRefreshInterval
+	}
+	for watch.Sleep(ctx, interval) {
 		// The previous routes stay in use if no cache answers.
 		_ = c.refreshRoutes(ctx, minRefreshInterval)
 	}
@@ -49,11 +59,24 @@ func (c *Client) refreshRoutes(ctx context.Context, maxAge time.Duration) error 
 	if time.Since(c.refreshedAt) < maxAge {
 		return nil
 	}
+	requestedAt := c.clock.Now()
 	reply, err := c.fetchDescription(ctx)
 	c.refreshedAt = time.Now()
-	if err != nil || len(reply.payload) == 0 && c.routes.Load() != nil {
-		return err
+	if err == nil && (len(reply.payload) > 0 || c.routes.Load() == nil) {
+		err = c.adoptDescription(&reply)
 	}
+	if err == nil {
+		c.describedAt.Store(int64(requestedAt))
+	}
+	return err
+}
+
+// holdsLocalCacheLease reports whether the routes that are loaded afterwards have recent budgets.
+func (c *Client) holdsLocalCacheLease(now clock.Time) bool {
+	return freshness.NewMoment(clock.Time(c.describedAt.Load())).ComputeAge(now) <= localCacheLease
+}
+
+func (c *Client) adoptDescription(reply *describeReply) error {
 	var description discovery.Description
 	if err := json.Unmarshal(reply.payload, &description); err != nil {
 		return fmt.Errorf("%w: description from address=%s: %w", ErrUnavailable, reply.address, err)

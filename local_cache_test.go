@@ -78,3 +78,21 @@ func TestLocalEntryThatExpiresDuringReadIsReadAgain(t *testing.T) {
 		require.Less(t, results[0].Age, time.Second)
 	})
 }
+
+func TestLocalCacheStopsWithoutConfirmedBudgets(t *testing.T) {
+	runWithOptions(t, localCacheOptions, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		session := client.NewSession()
+		readAndLocate(t, cluster, session, "rec:1")
+		for range 50 {
+			time.Sleep(100 * time.Millisecond)
+			_, isLocal := readAndLocate(t, cluster, session, "rec:1")
+			require.True(t, isLocal)
+		}
+		for _, stop := range cluster.stops {
+			stop()
+		}
+		time.Sleep(2 * time.Second)
+		_, err := session.Get(t.Context(), "rec:1")
+		require.ErrorIs(t, err, freshpath.ErrStale, "the budget may have been tightened meanwhile")
+	})
+}

@@ -160,6 +160,7 @@ func (s *Session) prepareRead(ctx context.Context, state *readState, keys []stri
 	var now clock.Time
 	if usesLocalCache {
 		now = c.clock.Now()
+		usesLocalCache = c.holdsLocalCacheLease(now)
 	}
 	routes, spillChoice := c.routes.Load(), rand.Uint32()
 	var table *discovery.Table

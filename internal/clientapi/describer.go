@@ -14,19 +14,23 @@ import (
 
 // describer encodes the discovery.Description once for each configuration and topology.
 type describer struct {
-	mutex         sync.Mutex
-	configuration *config.Config
-	placement     *topology.Map
-	tag           string
-	encoded       []byte
+	mutex          sync.Mutex
+	configuration  *config.Config
+	placement      *topology.Map
+	awaitsSettings bool
+	tag            string
+	encoded        []byte
 }
 
 // encodeDescription returns the current description, or nothing if knownTag is current.
-func (d *describer) encodeDescription(configuration *config.Config, placement *topology.Map, knownTag string) ([]byte, error) {
+func (d *describer) encodeDescription(awaitsSettings bool, configuration *config.Config, placement *topology.Map, knownTag string) ([]byte, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.configuration != configuration || d.placement != placement {
+	if d.configuration != configuration || d.placement != placement || d.awaitsSettings != awaitsSettings {
 		description := buildDescription(configuration, placement)
+		for i := 0; awaitsSettings && i < len(description.Tables); i++ {
+			description.Tables[i].Budget = 0
+		}
 		untagged, err := json.Marshal(description)
 		if err != nil {
 			return nil, err
@@ -35,7 +39,7 @@ func (d *describer) encodeDescription(configuration *config.Config, placement *t
 		if d.encoded, err = json.Marshal(description); err != nil {
 			return nil, err
 		}
-		d.configuration, d.placement, d.tag = configuration, placement, description.Tag
+		d.configuration, d.placement, d.awaitsSettings, d.tag = configuration, placement, awaitsSettings, description.Tag
 	}
 	if knownTag == d.tag {
 		return nil, nil

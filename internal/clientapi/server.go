@@ -63,7 +63,7 @@ func (s *service) serveCommit(call wire.Call, principal *security.Principal, req
 }
 
 func (s *service) serveDescribe(call wire.Call) {
-	encoded, err := s.describer.encodeDescription(s.env.Config.Load(), s.env.Topology.Load(), string(call.Payload))
+	encoded, err := s.describer.encodeDescription(s.env.AwaitsSettings.Load(), s.env.Config.Load(), s.env.Topology.Load(), string(call.Payload))
 	if err != nil {
 		call.Fail(err)
 		return

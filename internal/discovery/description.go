@@ -25,7 +25,7 @@ type Table struct {
 	Name string `json:"name"`
 	Path string `json:"path"`
 	// Budget is that of the path, and Definition the fingerprint of a view. A change of either applies
-	// to the answers that a client has kept.
+	// to the answers that a client has kept. Budget is zero while the cache awaits its settings.
 	Budget     time.Duration `json:"budget_ns"`
 	Definition string        `json:"definition,omitempty"`
 	// AffectedPaths are the paths whose floors a write to the table raises.
