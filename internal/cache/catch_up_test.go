@@ -25,7 +25,9 @@ func (s *fillScript) fillDuringSegment(segment change.Segment) (isInterleaved bo
 		}
 		s.store.mutex.Unlock()
 	}
-	<-applied
+	if err := <-applied; err != nil {
+		panic(err)
+	}
 	return isInterleaved
 }
 
