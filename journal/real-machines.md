@@ -30,5 +30,5 @@ No violation in 25.7 M answers and 744,676 commits. All 300,104 keys were read b
 | Power loss on all 20 machines | All fresh 7 s after the restart. |
 
 ## What it showed that one machine had not
-Replicas do not sync every change, so after a power loss one came back about 50,000 indexes (20 s of writes) behind. Its catch-up
-is most of the 7 s, and reads that waited for it took up to 5 s.
+After the power loss on all machines, a cache's stream stood about 96,000 indexes (40 s of writes) behind for two seconds. The likely cause
+is that replicas do not sync every change and so came back that far behind. Reads that waited for the catch-up took up to 5 s.
