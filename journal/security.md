@@ -39,3 +39,15 @@ replies. With one on top of the guard, a partial write would break the session, 
 and counts the handshake's bytes in its offsets. Input is fed to the session, which keeps a partial record when its transport reports a timeout.
 A batch still takes one read and one write call. HTTP puts a plain `tls.Conn` on top of the guard, since its writes block anyway, and offers
 no HTTP/2, because a reset would end every stream of the connection.
+
+## Cost
+
+A secured cache serves about three quarters of the keys per CPU second ([figures](../docs/security.md#the-cost-of-tls)). TLS and the
+permission check were not measured apart. In a profile on a busy machine, system calls took half of the time, reading records 9% and
+encrypting 5%; the permission check was not among the first 25 functions. Kernel TLS was not tried, because crypto/tls does not support it.
+
+Without security, the hit path gains a few comparisons with nil for each read, write and change of table. In the same runs
+(`--baseline`), the binary from before the change had 1.04, 1.05, 1.01 and 0.98 times the throughput in the four rows, with single pairs from 0.81 to
+1.32. The new binary always ran first, straight after the secured one, which may explain the two batch rows. `BenchmarkHits` in `internal/resp`,
+ten alternating runs on a busy machine, shows no difference in its medians: 2,301 ns before and 2,295 ns after for pipelined `GET`, and 1,909 and 1,940
+for `MGET`. A cost of a few percent is below what either measurement resolves.
