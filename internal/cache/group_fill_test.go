@@ -2,6 +2,7 @@ package cache
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ func TestFillMissingAnswersPlainMissesAndLeavesTheRest(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		c.model.commitWrite("price:a", "1")
 		time.Sleep(time.Second)
+		synctest.Wait()
 		for _, builder := range c.builders {
 			builder.replyDelay.Store(int64(50 * time.Millisecond))
 		}
