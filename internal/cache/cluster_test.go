@@ -219,7 +219,10 @@ type fakeSource struct {
 	node      topology.Node
 	hasTokens atomic.Bool
 	keyCount  atomic.Int64
-	health    atomic.Int32
+	callCount atomic.Int64
+	// extraDelay is a time.Duration that is added to each answer.
+	extraDelay atomic.Int64
+	health     atomic.Int32
 }
 
 func (*fakeSource) Run(ctx context.Context) error {
@@ -236,8 +239,8 @@ func (s *fakeSource) ListBypassCandidates() []stream.Candidate {
 }
 
 func (s *fakeSource) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int) {
-	if !s.hasTokens.Load() {
-		batch.RefusePending("no escalation token")
+	if s.callCount.Add(1); !s.hasTokens.Load() {
+		batch.RefusePending(escalation.DescribeNoToken(config.Default()))
 		return
 	}
 	s.keyCount.Add(int64(len(itemIndexes)))
@@ -248,7 +251,7 @@ func (s *fakeSource) Read(ctx context.Context, batch *lookup.Batch, itemIndexes 
 			State: lookup.StateAnswered, Found: row.index != 0, Value: []byte(row.value), Version: row.index, AsOf: watermark.Index, Moment: watermark.Moment,
 		}
 	}
-	watch.Sleep(ctx, 2*time.Millisecond)
+	watch.Sleep(ctx, 2*time.Millisecond+time.Duration(s.extraDelay.Load()))
 }
 
 // testCluster is caches over two replicas, two view builders and a source that all serve one model.

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -36,6 +37,7 @@ type tableRoute struct {
 	dataset      *dataset
 	counters     *pathCounters
 	windowDemand *windowDemand
+	shortage     *atomic.Pointer[tokenShortage]
 }
 
 func (l *layout) getBaseDataset() *dataset { return l.datasets[0] }
@@ -89,7 +91,7 @@ func (c *Cache) buildLayout(previous *layout, configuration *config.Config, plac
 	for _, table := range configuration.Tables {
 		route := tableRoute{
 			Table: table, keyPrefix: table.Name + ":", name: []byte(table.Name), dataset: base,
-			counters: c.metrics.getPathCounters(table.Path.Name), windowDemand: new(windowDemand),
+			counters: c.metrics.getPathCounters(table.Path.Name), windowDemand: new(windowDemand), shortage: new(atomic.Pointer[tokenShortage]),
 		}
 		if table.View != nil {
 			route.dataset = c.addDataset(previous, next, table.View, table.Path.Limits.Budget)

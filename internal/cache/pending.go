@@ -38,16 +38,22 @@ func (c *Cache) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	p.readState, p.ctx, p.startedAt = c.beginRead(batch), ctx, time.Now()
 	defer p.release()
 	var foreignItems []*lookup.Item
+	var keyWithoutToken []byte
 	holdsAllSlots := p.layout.self.Slots == keyspace.AllSlots
 	for i := range batch.Items {
 		switch item := &batch.Items[i]; {
 		case item.State != lookup.StatePending:
-			p.valueBytes += len(item.Value)
+			if p.valueBytes += len(item.Value); item.State == lookup.StateRefused && isNoTokenRefusal(item.Reason) {
+				keyWithoutToken = item.Key
+			}
 		case holdsAllSlots || p.layout.holdsKey(item.Key):
 			p.tasks = append(p.tasks, keyTask{item: item, hash: entrytable.ComputeHash(item.Key)})
 		default:
 			foreignItems = append(foreignItems, item)
 		}
+	}
+	if keyWithoutToken != nil {
+		p.skipEscalations(p.tasks, keyWithoutToken)
 	}
 	waitForForwarded := p.forwardItems(ctx, foreignItems)
 	for open := range slices.Chunk(p.tasks, maxTaskCount) {
@@ -93,21 +99,39 @@ func (p *pendingRead) runRound(tasks *[]keyTask) bool {
 	for i := range p.waits {
 		p.waits[i].waitForPosition(p.ctx, p.startedAt)
 	}
+	if refused := p.waitForLeases(false); refused != nil {
+		p.reactToRefusal(open, refused)
+	}
+	p.waitForLeases(true)
+	clear(p.requests)
+	clear(p.waits)
+	p.requests, p.waits, p.hasWaited = p.requests[:0], p.waits[:0], true
+	return true
+}
+
+// waitForLeases waits for the read's own leases or for those that it has joined. It returns a task
+// whose escalation failed, or nil.
+func (p *pendingRead) waitForLeases(isJoined bool) (refused *keyTask) {
 	var completed *fetchCall
 	for i := range p.requests {
-		if task := p.requests[i].task; task.lease.call != nil && task.lease.call != completed {
+		task := p.requests[i].task
+		if task.isJoined != isJoined || task.lease == nil || task.lease.call == nil {
+			continue
+		}
+		if task.lease.call != completed {
 			select {
 			case <-task.lease.call.done:
 				completed = task.lease.call
 			case <-p.ctx.Done():
 				task.lease = nil
+				continue
 			}
 		}
+		if task.lease.failure != "" && completed.isEscalation() {
+			refused = task
+		}
 	}
-	clear(p.requests)
-	clear(p.waits)
-	p.requests, p.waits, p.hasWaited = p.requests[:0], p.waits[:0], true
-	return true
+	return refused
 }
 
 // planStep improves the task's answer from the last step's outcome, and reports whether it has a next step.

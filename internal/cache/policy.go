@@ -92,6 +92,13 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 		return step(fetchInputs)
 	case mayWait && task.canTake(stepWaitLonger):
 		return stepWaitLonger
+	}
+	if shortage := state.route.findShortage(r.now); shortage != nil && mayEscalate && task.canTake(step(fetchFromSource)) {
+		// Past the cap most reads are refused, so this too must cost no more than a hit.
+		task.takenSteps, task.cause = task.takenSteps|escalationSteps, shortage.cause
+		state.route.counters.add(r.stripeIndex, counterEscalations, 1)
+	}
+	switch {
 	case mayEscalate && task.canTake(step(fetchFromOwner)) && task.canTake(step(fetchFromSource)) && r.selectOwner(task):
 		return step(fetchFromOwner)
 	case mayEscalate && task.canTake(step(fetchFromSource)):

@@ -126,7 +126,7 @@ func TestEscalationIsSharedByTheGroupAndCachedForTheBudget(t *testing.T) {
 		c.source.hasTokens.Store(false)
 		for i := range 3 {
 			refused := c.readKey(i, "order:b", c.model.commitWrite("order:b", "1"))
-			require.Regexp(t, `^session floor not reached: path=order_status [^:]* floor=\d+: no escalation token$`, refused.Reason)
+			require.Regexp(t, `^session floor not reached: path=order_status [^:]* floor=\d+: cannot escalate: no token is left under max_rate=50000$`, refused.Reason)
 			require.Zero(t, refused.latency)
 		}
 	})

@@ -30,8 +30,11 @@ type Client struct {
 	links       []*link
 	demands     map[string]pathDemand
 	activeUntil time.Time
-	// exhaustedUntil is set when a read waited for a grant in vain. Until then no read waits.
+	// exhaustedUntil is set when a read gets too few tokens. Until then no read waits for a grant.
 	exhaustedUntil time.Time
+	// coveredAt is when a read last lacked no token. Without a recent one, the members' max_rate may be
+	// lower than this node knows, and too low for any whole read.
+	coveredAt time.Time
 	// granted is closed and replaced when tokens arrive.
 	granted chan struct{}
 	// clientCount is the number of nodes in placement that hold standing grants.

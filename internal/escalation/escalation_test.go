@@ -302,3 +302,17 @@ func TestInputsOfSeveralPathsGetEqualShares(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallReadGetsAllTokensOrNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 900, 1)
+		counts := map[int]int{}
+		for range 2000 {
+			counts[readKeys(c.clients[0], "price", 23).answeredCount]++
+			time.Sleep(time.Millisecond)
+		}
+		require.Len(t, counts, 2)
+		require.Positive(t, counts[0])
+		require.Equal(t, 23*counts[23], c.countArrivals())
+	})
+}

@@ -18,8 +18,11 @@ const (
 	readTimeout = 460 * time.Millisecond
 	// grantTimeout is how long a read that lacks tokens waits for a nearby member to grant them.
 	grantTimeout = 20 * time.Millisecond
-	// exhaustionDuration is how long after a wait in vain reads are refused without waiting.
+	// exhaustionDuration is how long after a refusal for lack of a token reads are refused without waiting.
 	exhaustionDuration = time.Second
+	// A read of at most a standing grant / wholeReadDivisor keys gets tokens for all of them or for none. For
+	// larger reads, the tokens that every node would hold until it has enough are too much of max_rate.
+	wholeReadDivisor = 8
 
 	// ReasonNoMember refuses a key that no member could answer.
 	ReasonNoMember = "cannot escalate: no source member is reachable and within the budget"
@@ -143,7 +146,6 @@ func (c *Client) waitForTokens(ctx context.Context, reads []pathRead) {
 			return
 		}
 	}
-	c.exhaustedUntil = now.Add(exhaustionDuration)
 }
 
 // computeCoveredShare returns the share of its keys for which every path has tokens. Keys of several paths
@@ -157,6 +159,18 @@ func (l *link) computeCoveredShare(reads []pathRead) float64 {
 	return share
 }
 
+// DescribeNoToken returns the reason that refuses a key without a token.
+func DescribeNoToken(cfg *config.Config) string {
+	return fmt.Sprintf("cannot escalate: %s under max_rate=%d", lookup.NoTokenReason, cfg.Escalation.MaxRate)
+}
+
+func countKeys(reads []pathRead) (keyCount int) {
+	for _, read := range reads {
+		keyCount += len(read.itemIndexes)
+	}
+	return keyCount
+}
+
 // sendRead sends the items that get tokens to one member and refuses the others.
 func (c *Client) sendRead(cfg *config.Config, batch *lookup.Batch, reads []pathRead) (sent sentRead) {
 	now := time.Now()
@@ -164,7 +178,13 @@ func (c *Client) sendRead(cfg *config.Config, batch *lookup.Batch, reads []pathR
 	c.mutex.Lock()
 	l, isShort := c.selectLink(reads, now)
 	share := 1.0
-	if isShort && len(reads) > 1 {
+	switch {
+	case !isShort:
+		c.coveredAt = now
+	case countKeys(reads) <= c.computeStandingCount(cfg)/wholeReadDivisor && now.Sub(c.coveredAt) < exhaustionDuration:
+		// A request is fresh only if all of its keys are, and a partial read would delay its refusal.
+		share = 0
+	case len(reads) > 1:
 		share = l.computeCoveredShare(reads)
 	}
 	for _, read := range reads {
@@ -179,10 +199,13 @@ func (c *Client) sendRead(cfg *config.Config, batch *lookup.Batch, reads []pathR
 		sent.sentAt = c.env.Clock.Now()
 		sent.pendingCall = l.startCall(kindRead, func(buffer []byte) []byte { return batch.AppendRequest(buffer, sent.itemIndexes) })
 	}
+	if len(noTokenIndexes) > 0 {
+		c.exhaustedUntil = now.Add(exhaustionDuration)
+	}
 	c.mutex.Unlock()
 	refuseItems(batch, noMemberIndexes, ReasonNoMember)
 	if len(noTokenIndexes) > 0 {
-		refuseItems(batch, noTokenIndexes, fmt.Sprintf("cannot escalate: %s under max_rate=%d", lookup.NoTokenReason, cfg.Escalation.MaxRate))
+		refuseItems(batch, noTokenIndexes, DescribeNoToken(cfg))
 	}
 	c.sentCount.Add(float64(len(sent.itemIndexes)))
 	c.noTokenCount.Add(float64(len(noTokenIndexes)))
