@@ -91,6 +91,30 @@ func (c *Cache) updateWindows(current *layout, now clock.Time) {
 	}
 }
 
+// isBypassSufficient reports whether there are windows, each has values and half of its budget left, and
+// each path without one has as much left on the stream.
+func (l *layout) isBypassSufficient(now clock.Time) bool {
+	base := l.getBaseDataset()
+	if len(*base.windows.Load()) == 0 {
+		return false
+	}
+	for _, path := range l.config.Paths {
+		tables, tracker := listBaseTables(path), base.tracker
+		if len(tables) == 0 {
+			continue
+		}
+		if w := base.findWindow([]byte(tables[0])); w != nil {
+			if tracker = w.tracker; w.isHashesOnly.Load() {
+				return false
+			}
+		}
+		if tracker.Load().ComputeAge(now) > path.Limits.Budget/2 {
+			return false
+		}
+	}
+	return true
+}
+
 // computeWindowThreshold returns the age of the base stream above which path needs a window. A loose
 // path needs one early only if sessions have floors that the stream cannot reach.
 func (l *layout) computeWindowThreshold(path *config.Path, now clock.Time) time.Duration {

@@ -143,3 +143,16 @@ func TestAutoFormKeepsValuesThroughShortBacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamCanWaitOnlyWhileWindowsAreCurrent(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		base := c.caches[0].layout.Load().getBaseDataset()
+		require.False(t, base.isBypassed.Load())
+		setLag(c.replicas, time.Minute)
+		time.Sleep(20 * time.Second)
+		require.True(t, base.isBypassed.Load())
+		c.model.setDown(true)
+		time.Sleep(1200 * time.Millisecond)
+		require.False(t, base.isBypassed.Load())
+	})
+}

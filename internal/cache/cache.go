@@ -108,6 +108,7 @@ func (c *Cache) monitorStreams(current *layout) {
 	base := current.getBaseDataset()
 	hasNearInputs := base.hasNearUpstream() && base.tracker.Load().ComputeAge(now) <= threshold
 	for _, d := range current.datasets {
+		d.connectStandbys()
 		d.surveyUpstreams(threshold, now)
 		d.prefersInputs.Store(d.view != nil && d.view.CanEscalate && hasNearInputs && !d.hasNearUpstream())
 		// Half the threshold leaves time to learn the source's health and get tokens before they are needed.
@@ -120,6 +121,7 @@ func (c *Cache) monitorStreams(current *layout) {
 	current.store.isFrozen.Store(health != escalation.HealthCurrent && baseAge > base.getBudget() && baseAge < maxFrozenDuration &&
 		current.store.table.GetStatistics().EvictionCount > 0)
 	c.updateWindows(current, now)
+	base.isBypassed.Store(current.isBypassSufficient(now))
 }
 
 // startGoroutine runs work, which must end with c.ctx, and reports false once Run has ended.

@@ -68,6 +68,8 @@ type dataset struct {
 	budget atomic.Int64
 	// prefersInputs says that a replica has the inputs of the view's rows sooner than a builder has the rows.
 	prefersInputs atomic.Bool
+	// isBypassed says that windows keep every path fresh that the stream's lag would not.
+	isBypassed atomic.Bool
 
 	// These belong to the goroutine of Cache.Run.
 	isStarted                   bool
@@ -101,7 +103,7 @@ func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *
 	}
 	d.queues[fetchFill].maxWorkerCount = maxFillCalls
 	d.follower = stream.NewFollower(c.env, stream.FollowerOptions{
-		Request: request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Pool: c.pool, Sink: d, Tracker: d.tracker,
+		Request: request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, CanWait: d.isBypassed.Load, Pool: c.pool, Sink: d, Tracker: d.tracker,
 	})
 	d.startGeneration(0)
 	return d

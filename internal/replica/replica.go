@@ -43,6 +43,7 @@ type Replica struct {
 	// storeSizes holds the size options of each store.
 	storeSizes storage.Options
 	pool       *routing.Pool
+	publisher  *stream.Publisher
 	metrics    metrics
 	// shards ends with the shard of the assigned slots. Shards of earlier assignments precede it, and
 	// serve until it has caught up.
@@ -54,7 +55,8 @@ func New(env *environment.Environment) (*Replica, error) {
 	r := &Replica{env: env, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), shards: watch.NewValue[[]*shard](nil)}
 	r.registerMetrics()
 	reader := &serving.Reader{Clock: env.Clock, FindDataset: r.findDataset, FloorTimeout: floorTimeout}
-	serving.RegisterReadService(env, stream.NewPublisher(env, r.FindFeed), reader)
+	r.publisher = stream.NewPublisher(env, r.FindFeed)
+	serving.RegisterReadService(env, r.publisher, reader)
 	return r, nil
 }
 

@@ -139,6 +139,7 @@ func (s *shard) followUpstream(ctx context.Context, store *storage.Store) error 
 		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: change.Filter{Slots: s.slots}, Reset: stream.ResetToSnapshot, IdleInterval: idleInterval},
 		ListCandidates: s.listCandidates,
 		GetBudget:      r.getTightestBudget,
+		CanWait:        r.publisher.CanSubscribersWait,
 		Pool:           r.pool,
 		Sink:           store,
 		Tracker:        store.GetTracker(),

@@ -42,6 +42,9 @@ type FollowerOptions struct {
 	ListCandidates func() []Candidate
 	// GetBudget returns the tightest budget that depends on the stream.
 	GetBudget func() time.Duration
+	// CanWait, if set, reports whether bypass streams serve every read that the stream's lag would fail. A
+	// catch-up is then paced, here and upstream.
+	CanWait func() bool
 	// Pool, for wire.ServiceRead, measures the candidates.
 	Pool *routing.Pool
 	Sink Sink
@@ -60,6 +63,7 @@ type Follower struct {
 	// sharedPosition is receivedPosition for other goroutines, and advancedAt the clock.Time of its last rise.
 	sharedPosition atomic.Uint64
 	advancedAt     atomic.Int64
+	pacer          pacer
 	failures       map[string]failure
 	// lastReturnAt is when the Follower last left a healthy upstream for a preferred one, after lastReturnDelay.
 	lastReturnAt    time.Time
@@ -149,10 +153,12 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 			return nil
 		}
 		var err error
+		var appliedCount freshness.CommitIndex
+		startedAt := time.Now()
 		switch next := &events[0]; next.kind {
 		case eventUpdate:
 			if segment := mergeSegments(events); segment.Through > segment.From {
-				err = f.Sink.ApplySegment(segment)
+				appliedCount, err = segment.Through-segment.From, f.Sink.ApplySegment(segment)
 			}
 		case eventResetBegin:
 			restore, err = f.Sink.BeginReset(next.resetIndex)
@@ -171,5 +177,8 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 			f.Tracker.Advance(events[len(events)-1].segment.Through, events[i].watermark)
 		}
 		clear(events)
+		if appliedCount > 0 && f.canWait() {
+			watch.Sleep(ctx, f.pacer.computePause(appliedCount, time.Since(startedAt)))
+		}
 	}
 }

@@ -35,6 +35,7 @@ type relay struct {
 	env                                 *environment.Environment
 	tracker                             *stream.Tracker
 	follower                            *stream.Follower
+	publisher                           *stream.Publisher
 	stop                                func()
 	resetIndex                          freshness.CommitIndex
 	resetCount, changeCount, applyDelay atomic.Int64
@@ -75,6 +76,8 @@ type tree struct {
 	network                     *simnet.Network
 	placement                   topology.Map
 	source, first, second, leaf *relay
+	// valueBytes is the size of each change of the source.
+	valueBytes atomic.Int64
 }
 
 func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
@@ -92,6 +95,7 @@ func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
 		}, nil
 	}
 	serving.RegisterReadService(r.env, publisher, nil)
+	r.publisher = publisher
 	return r
 }
 
@@ -123,7 +127,7 @@ func startTree(t *testing.T) *tree {
 	c.source = c.newRelay("source", 1)
 	c.source.stop = testenv.Serve(t, c.source.env, func(ctx context.Context) error {
 		for index := freshness.CommitIndex(2); watch.Sleep(ctx, 20*time.Millisecond); index++ {
-			c.source.Append(change.Segment{From: index - 1, Through: index, Changes: change.Batch(nil).AppendDelete(index, []byte("a:b"))})
+			c.source.Append(change.Segment{From: index - 1, Through: index, Changes: change.Batch(nil).AppendSet(index, []byte("a:b"), make([]byte, c.valueBytes.Load()))})
 			c.source.tracker.Advance(index, freshness.Watermark{Index: index, Moment: freshness.NewMoment(c.source.env.Clock.Now()), ID: rand.Uint64()})
 		}
 		return nil

@@ -57,26 +57,29 @@ type Publisher struct {
 	// Admit, if set, can reject a subscription or limit its bandwidth. ctx ends with the subscription.
 	Admit func(ctx context.Context, peer wire.Hello, request *Request) (Throttle, error)
 
-	clock           clock.Clock
-	nodeName        string
-	bulkLimiter     *rate.Limiter
-	subscriberCount prometheus.Gauge
-	sentBytes       prometheus.Counter
-	snapshotCount   prometheus.Counter
+	clock         clock.Clock
+	nodeName      string
+	bulkLimiter   *rate.Limiter
+	sentBytes     prometheus.Counter
+	snapshotCount prometheus.Counter
+	// waitingCount is how many subscribers reported FollowerOptions.CanWait in their last probe.
+	subscriberCount, waitingCount atomic.Int64
 }
 
 // NewPublisher returns a Publisher and registers it for wire.ServiceStream.
 func NewPublisher(env *environment.Environment, findFeed func(*Request) (Feed, error)) *Publisher {
 	metrics := promauto.With(env.Metrics)
 	p := &Publisher{
-		FindFeed:        findFeed,
-		clock:           env.Clock,
-		nodeName:        env.Self.Name,
-		bulkLimiter:     rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
-		subscriberCount: metrics.NewGauge(prometheus.GaugeOpts{Name: "freshpath_stream_subscribers", Help: "Open subscriptions to this node."}),
-		sentBytes:       metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_sent_bytes_total", Help: "Bytes of changes, watermarks and snapshots sent to subscribers."}),
-		snapshotCount:   metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_snapshots_sent_total", Help: "Snapshots that subscribers started to fetch."}),
+		FindFeed:      findFeed,
+		clock:         env.Clock,
+		nodeName:      env.Self.Name,
+		bulkLimiter:   rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
+		sentBytes:     metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_sent_bytes_total", Help: "Bytes of changes, watermarks and snapshots sent to subscribers."}),
+		snapshotCount: metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_snapshots_sent_total", Help: "Snapshots that subscribers started to fetch."}),
 	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_stream_subscribers", Help: "Open subscriptions to this node."}, func() float64 {
+		return float64(p.subscriberCount.Load())
+	})
 	env.Server.Handle(wire.ServiceStream, p.serveConnection)
 	return p
 }
@@ -90,8 +93,8 @@ func (p *Publisher) findReadyFeed(request *Request) (Feed, error) {
 }
 
 func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
-	p.subscriberCount.Inc()
-	defer p.subscriberCount.Dec()
+	p.subscriberCount.Add(1)
+	defer p.subscriberCount.Add(-1)
 	s := publication{Publisher: p, conn: conn, acceptedAt: p.clock.Now()}
 	err := s.run(ctx)
 	kind := kindFailure
@@ -152,6 +155,9 @@ func (s *publication) run(ctx context.Context) error {
 
 func (s *publication) receiveProbes(watchdog *time.Timer) {
 	defer watchdog.Stop()
+	// waitingCount is this subscription's part of the Publisher's.
+	var waitingCount int64
+	defer func() { s.waitingCount.Add(-waitingCount) }()
 	for {
 		_, payload, err := s.conn.ReadFrame()
 		if err != nil {
@@ -159,6 +165,11 @@ func (s *publication) receiveProbes(watchdog *time.Timer) {
 		}
 		decoder := codec.NewDecoder(payload)
 		probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: s.clock.Now()}
+		previousCount := waitingCount
+		if waitingCount = 0; decoder.ReadBool() {
+			waitingCount = 1
+		}
+		s.waitingCount.Add(waitingCount - previousCount)
 		if err := decoder.Finish(); err != nil {
 			s.conn.CloseWithCause(err)
 			return

@@ -99,7 +99,10 @@ func (s *subscription) sendProbes() {
 		case <-s.conn.Closed():
 			return
 		case <-timer.C:
-			if s.conn.Write(kindProbe, func(buffer []byte) []byte { return codec.AppendUint(buffer, s.env.Clock.Now()) }) != nil {
+			canWait := s.canWait()
+			if s.conn.Write(kindProbe, func(buffer []byte) []byte {
+				return codec.AppendBool(codec.AppendUint(buffer, s.env.Clock.Now()), canWait)
+			}) != nil {
 				return
 			}
 		}
@@ -182,6 +185,7 @@ func (s *subscription) decodeUpdateEvent(payload []byte, now clock.Time) (event,
 	frame.segment.Changes = slices.Clone(frame.segment.Changes)
 	moment := s.convertEcho(frame.echo, now)
 	s.upstreamMoment.Store(max(s.upstreamMoment.Load(), uint64(moment)))
+	s.pacer.recordUpstreamIndex(frame.watermarkIndex)
 	watermark := freshness.Watermark{Index: frame.watermarkIndex, Moment: moment, ID: frame.watermarkID}
 	return event{kind: eventUpdate, segment: frame.segment, watermark: watermark}, nil
 }
