@@ -47,3 +47,22 @@ A term and an index do not tell two copies of one origin apart. The evidence is 
 synced record, seeded by a random salt per segment. It is written after the fsync and before the
 acknowledgement, and cleared on an untrusted start. The leader's `Match` is reset by a new term, only when
 a member rejects an index that it had acknowledged, so a reboot with an intact disk costs no election.
+
+## Learners
+The simulation found that a learner can hold entries that the crashed leader never synced. They raised the floor, no voter could
+reach it, and a learner cannot campaign, so the source stayed down.
+
+| Rule | Result |
+| --- | --- |
+| Every log raises the floor | Safe. Stalls whenever a learner's log is the longest. |
+| A learner's log raises it only if it holds a later membership | Safe by argument: a leader counts a learner only for entries after its promotion. Still stalls if the longest log holds the uncommitted promotion. |
+| A learner's log never raises it | The model loses an entry: the leader commits with the promoted member, which does not know of the promotion yet, and is rolled back. |
+| Let a learner campaign on an uncommitted promotion | The library applies a membership only once it is committed. Not built. |
+| **Never, and a learner acknowledges only committed entries** | No violation. |
+
+"Learner" has to follow the commit index on the disk. The applied membership falls back in a restart, and a member would then
+report that it is a learner after it has been counted. A removed member is not treated as a learner, because its own
+acknowledgement can be part of the majority that removed it.
+
+In the model the entry at index 1 is the promotion, and each member learns of its commit at any later time. 3,1,2,1 with a learner
+runs in every test run.

@@ -44,6 +44,7 @@ type cluster struct {
 	hostNames, regions []string
 	arrivals           *arrivalLog
 	httpClient         *http.Client
+	maxStall           *watch.Value[time.Duration]
 
 	supervisors             sync.WaitGroup
 	processCount, lossCount atomic.Int64
@@ -58,6 +59,7 @@ type cluster struct {
 
 func startCluster(p plan, logger *slog.Logger) (*cluster, error) {
 	c := &cluster{plan: p, logger: logger, network: simnet.New(), faults: watch.NewValue(&fault.State{}), arrivals: &arrivalLog{}}
+	c.maxStall = watch.NewValue(time.Duration(0))
 	var err error
 	if c.config, err = config.Parse("simulation.yaml", []byte(p.promisesText+p.tuningText)); err != nil {
 		return nil, err

@@ -71,6 +71,13 @@ func (c *cluster) injectFaults(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+// injectStalls preempts goroutines at their unlocks until ctx ends.
+func (c *cluster) injectStalls(ctx context.Context) {
+	c.maxStall.Store(c.plan.maxStall)
+	<-ctx.Done()
+	c.maxStall.Store(0)
+}
+
 func (i *injection) logEvent(attributes ...any) { i.logger.Info("FAULT "+i.name, attributes...) }
 
 // holdFault logs the fault and waits for a random duration of at least minimum.

@@ -69,7 +69,7 @@ func (m *machine) start() {
 // corrupted disk the documented remedy is an empty one.
 func (m *machine) supervise(p *process) {
 	<-p.exited
-	if p.isTerminated.Load() {
+	if p.ctx.Err() != nil {
 		return
 	}
 	p.terminate(false)

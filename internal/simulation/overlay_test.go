@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,92 +13,90 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// runtimeEdits replace text in the toolchain's src/runtime, for one build only (go build -overlay).
-// They assume GOMAXPROCS=1. journal/simulation.md has the alternatives.
-var runtimeEdits = []struct{ fileName, original, replacement string }{
+// sourceEdit replaces each occurrence of original in the files that match pattern, which is relative
+// to the toolchain's src directory or, if it starts with "..", to this package.
+type sourceEdit struct{ pattern, original, replacement string }
+
+// sourceEdits apply to one build only (go build -overlay), and assume GOMAXPROCS=1. They call the
+// functions in testdata/overlay. journal/simulation.md has the alternatives.
+var sourceEdits = []sourceEdit{
 	// A goroutine that waits for a mutex lets virtual time advance, so its holder may sleep or be paused.
-	{"runtime2.go", "\twaitReasonSyncCondWait:          true,\n",
+	{"runtime/runtime2.go", "\twaitReasonSyncCondWait:          true,\n",
 		"waitReasonSyncCondWait: true, waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,\n"},
 	// A goroutine inherits its process, and is not made runnable while that is paused.
-	{"runtime2.go", "\tbubble  *synctestBubble\n", "bubble *synctestBubble; simulatedProcess int\n"},
-	{"proc.go", "\tnewg.parentGoid = callergp.goid\n", "newg.parentGoid = callergp.goid; newg.simulatedProcess = callergp.simulatedProcess\n"},
-	{"proc.go", "func ready(gp *g, traceskip int, next bool) {\n", "func ready(gp *g, traceskip int, next bool) { if holdIfPaused(gp) { return }\n"},
+	{"runtime/runtime2.go", "\tbubble  *synctestBubble\n", "bubble *synctestBubble; simulatedProcess int\n"},
+	{"runtime/proc.go", "\tnewg.parentGoid = callergp.goid\n", "newg.parentGoid = callergp.goid; newg.simulatedProcess = callergp.simulatedProcess\n"},
+	{"runtime/proc.go", "func ready(gp *g, traceskip int, next bool) {\n", "func ready(gp *g, traceskip int, next bool) { if holdIfPaused(gp) { return }\n"},
 	// Every random choice in a bubble follows the seed, and so does the order of runnable goroutines.
-	{"rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
-	{"rand.go", "func rand() uint64 {\n", "func rand() uint64 { if gp := getg().m.curg; gp != nil && gp.bubble != nil { return drawSimulatedRandom() }\n"},
-	{"select.go", "cheaprandn(", "randn("},
-	{"time.go", "t.rand = cheaprand()", "t.rand = uint32(drawSimulatedRandom())"},
-	{"proc.go", "cheaprandn(i + 1)", "i"},
-	{"proc.go", "const randomizeScheduler = raceenabled", "const randomizeScheduler = true"},
-	{"proc.go", "next && randn(2) == 0", "next && (gp.bubble == nil || drawSimulatedRandom()&1 == 0)"},
-	{"proc.go", "func execute(gp *g, inheritTime bool) {\n", "func execute(gp *g, inheritTime bool) { if gp.bubble != nil { simulation.switchCount++ }\n"},
-	{"proc.go", "pp.schedtick%61 == 0", "simulation.switchCount%61 == 0"},
+	{"runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
+	{"runtime/rand.go", "func rand() uint64 {\n", "func rand() uint64 { if gp := getg().m.curg; gp != nil && gp.bubble != nil { return drawSimulatedRandom() }\n"},
+	{"runtime/select.go", "cheaprandn(", "randn("},
+	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = uint32(drawSimulatedRandom())"},
+	{"runtime/proc.go", "cheaprandn(i + 1)", "i"},
+	{"runtime/proc.go", "const randomizeScheduler = raceenabled", "const randomizeScheduler = true"},
+	{"runtime/proc.go", "next && randn(2) == 0", "next && (gp.bubble == nil || drawSimulatedRandom()&1 == 0)"},
+	{"runtime/proc.go", "func execute(gp *g, inheritTime bool) {\n", "func execute(gp *g, inheritTime bool) { if gp.bubble != nil { simulation.switchCount++ }\n"},
+	{"runtime/proc.go", "pp.schedtick%61 == 0", "simulation.switchCount%61 == 0"},
 	// Real time decides neither preemption nor the starvation mode of a mutex.
-	{"proc.go", "func retake(now int64) uint32 {\n", "func retake(now int64) uint32 { if gomaxprocs == 1 { return 0 }\n"},
-	{"sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1"},
+	{"runtime/proc.go", "func retake(now int64) uint32 {\n", "func retake(now int64) uint32 { if gomaxprocs == 1 { return 0 }\n"},
+	{"runtime/sema.go", "func internal_sync_nanotime() int64 {\n\treturn nanotime()", "func internal_sync_nanotime() int64 {\n\treturn 1"},
+	// The order of a map with pointer keys, such as the children of a context, does not follow heap addresses.
+	{"internal/runtime/maps/map.go", "typ.Hasher(", "hashSimulatedKey(typ, "},
+	{"internal/runtime/maps/runtime*.go", "typ.Hasher(", "hashSimulatedKey(typ, "},
+	{"internal/runtime/maps/table.go", "typ.Hasher(", "hashSimulatedKey(typ, "},
+	// A goroutine can be preempted whenever it releases a lock.
+	{"sync/mutex.go", "\tm.mu.Unlock()\n", "m.mu.Unlock(); preemptSimulated()\n"},
+	{"sync/rwmutex.go", "\t\trw.rUnlockSlow(r)\n\t}\n", "rw.rUnlockSlow(r)\n}; preemptSimulated()\n"},
+	// Without garbage collection every allocation touches new memory, so huge pages save most page faults.
+	{"runtime/mem_linux.go", "\tif debug.disablethp != 0 {\n", "sysHugePageOS(v, n); if debug.disablethp != 0 {\n"},
+	// The simulated load is too small to fill the batches after which a role releases its lock.
+	{"../cache/dataset.go", "const catchUpChunkCount = ", "const catchUpChunkCount = 2 + 0*"},
+	{"../view/dataset.go", "\tmaxLockedChangeCount = ", "maxLockedChangeCount = 2 + 0*"},
 }
 
-const runtimeAdditions = `package runtime
+// addedFiles maps each file in testdata/overlay to the package of the toolchain that receives it.
+var addedFiles = map[string]string{"runtime.go": "runtime", "maps.go": "internal/runtime/maps", "sync.go": "sync"}
 
-var simulation struct {
-	randomState uint64
-	switchCount uint64
-	isPaused    [1 << 12]bool
-	held        [1 << 12]gQueue
-}
-
-func SeedSimulation(seed uint64) { simulation.randomState, simulation.switchCount = seed, 0 }
-
-// drawSimulatedRandom is SplitMix64.
-//
-//go:nosplit
-func drawSimulatedRandom() uint64 {
-	simulation.randomState += 0x9e3779b97f4a7c15
-	z := simulation.randomState
-	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
-	z = (z ^ z>>27) * 0x94d049bb133111eb
-	return z ^ z>>31
-}
-
-func JoinSimulatedProcess(id int) { getg().simulatedProcess = id }
-
-func PauseSimulatedProcess(id int, isPaused bool) {
-	simulation.isPaused[id] = isPaused
-	for !isPaused && !simulation.held[id].empty() {
-		goready(simulation.held[id].pop(), 0)
+// editSources returns the content of each edited or added file, by absolute path.
+func editSources(t *testing.T) map[string]string {
+	output, err := exec.Command("go", "env", "GOROOT").Output()
+	require.NoError(t, err)
+	toolchainDirectory := filepath.Join(strings.TrimSpace(string(output)), "src")
+	packageDirectory, err := os.Getwd()
+	require.NoError(t, err)
+	readFile := func(path string) string {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return string(content)
 	}
-}
-
-func holdIfPaused(gp *g) bool {
-	if gp.bubble == nil || !simulation.isPaused[gp.simulatedProcess] || !gp.waitreason.isIdleInSynctest() {
-		return false
+	contents := map[string]string{}
+	for fileName, packagePath := range addedFiles {
+		contents[filepath.Join(toolchainDirectory, packagePath, "simulation.go")] = readFile(filepath.Join("testdata", "overlay", fileName))
 	}
-	simulation.held[gp.simulatedProcess].pushBack(gp)
-	return true
+	for _, edit := range sourceEdits {
+		directory := toolchainDirectory
+		if strings.HasPrefix(edit.pattern, "..") {
+			directory = packageDirectory
+		}
+		paths, _ := filepath.Glob(filepath.Join(directory, edit.pattern))
+		require.NotEmpty(t, paths, "no file matches pattern=%s: update sourceEdits", edit.pattern)
+		for _, path := range paths {
+			content := cmp.Or(contents[path], readFile(path))
+			if !strings.Contains(content, edit.original) {
+				t.Fatalf("file=%s lacks text=%q: update sourceEdits", path, edit.original)
+			}
+			contents[path] = strings.ReplaceAll(content, edit.original, edit.replacement)
+		}
+	}
+	return contents
 }
-`
 
 // writeOverlay returns the path of a file for go build -overlay.
 func writeOverlay(t *testing.T) string {
-	output, err := exec.Command("go", "env", "GOROOT").Output()
-	require.NoError(t, err)
-	runtimeDirectory, outputDirectory := filepath.Join(strings.TrimSpace(string(output)), "src", "runtime"), t.TempDir()
-	contents := map[string]string{"simulation.go": runtimeAdditions}
-	for _, edit := range runtimeEdits {
-		if contents[edit.fileName] == "" {
-			content, err := os.ReadFile(filepath.Join(runtimeDirectory, edit.fileName))
-			require.NoError(t, err)
-			contents[edit.fileName] = string(content)
-		}
-		if !strings.Contains(contents[edit.fileName], edit.original) {
-			t.Fatalf("runtime/%s of this Go version lacks text=%q: update runtimeEdits", edit.fileName, edit.original)
-		}
-		contents[edit.fileName] = strings.ReplaceAll(contents[edit.fileName], edit.original, edit.replacement)
-	}
-	replacements := map[string]string{}
-	for fileName, content := range contents {
-		replacements[filepath.Join(runtimeDirectory, fileName)] = filepath.Join(outputDirectory, fileName)
-		require.NoError(t, os.WriteFile(filepath.Join(outputDirectory, fileName), []byte(content), 0o600))
+	outputDirectory, replacements := t.TempDir(), map[string]string{}
+	for path, content := range editSources(t) {
+		replacements[path] = filepath.Join(outputDirectory, fmt.Sprint(len(replacements), ".go"))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(content), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)

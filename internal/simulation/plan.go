@@ -29,6 +29,8 @@ type plan struct {
 	faultDuration, meanFaultGap time.Duration
 	// faultKinds is a subset of all kinds, so that some seeds concentrate on a few.
 	faultKinds []faultKind
+	// maxStall is the longest that a goroutine is preempted at an unlock during the faults.
+	maxStall time.Duration
 }
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
@@ -99,6 +101,6 @@ func (p *plan) String() string {
 	for _, kind := range p.faultKinds {
 		kindNames = append(kindNames, kind.name)
 	}
-	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d uses_redis_clients=%v commit_timeout=%v faults=%v\n%s",
-		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.usesRedisClients, p.commitTimeout, kindNames, p.promisesText+p.tuningText)
+	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d uses_redis_clients=%v commit_timeout=%v max_stall=%v faults=%v\n%s",
+		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.usesRedisClients, p.commitTimeout, p.maxStall, kindNames, p.promisesText+p.tuningText)
 }

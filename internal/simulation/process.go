@@ -47,7 +47,7 @@ type process struct {
 	// origin makes the readings of different processes incomparable.
 	origin time.Duration
 	ctx    context.Context
-	cancel context.CancelFunc
+	cancel context.CancelCauseFunc
 	// exitErr is valid once exited is closed.
 	exited  chan struct{}
 	exitErr error
@@ -66,7 +66,7 @@ func startProcess(m *machine) *process {
 		Runtime: clock.NewRuntime(), id: int(c.processCount.Add(1)), machine: m, host: c.network.NewHost(m.node.Name),
 		origin: rand.N(1000 * time.Hour), exited: make(chan struct{}),
 	}
-	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.diskCtx, p.failDisk = context.WithCancel(context.Background())
 	registry := prometheus.NewRegistry()
 	var network wire.Network = p.host
@@ -78,12 +78,28 @@ func startProcess(m *machine) *process {
 		Faults: c.faults, Clock: p, Network: network, Logger: slog.New(processHandler{c.logger.Handler(), p}), Metrics: registry,
 		FileSystem: disk{FS: m.fileSystem, process: p}, VolatileFileSystem: disk{FS: m.volatileFileSystem, process: p, isVolatile: true},
 	}
+	if m.node.Role != topology.RoleSource { // arrivalLog relies on a source that computes in no time.
+		c.supervisors.Go(p.followStalls)
+	}
 	go func() {
 		defer close(p.exited)
 		joinProcess(p.id)
 		p.exitErr = node.Run(p.ctx, options)
 	}()
 	return p
+}
+
+// followStalls applies the cluster's maxStall to the process until it is terminated.
+func (p *process) followStalls() {
+	defer setMaxStall(p.id, 0)
+	for p.ctx.Err() == nil {
+		maxStall, changed := p.machine.cluster.maxStall.Watch()
+		setMaxStall(p.id, maxStall)
+		select {
+		case <-changed:
+		case <-p.ctx.Done():
+		}
+	}
 }
 
 // Now implements clock.Clock. A pause can strike before the reading or between it and its use.
@@ -141,7 +157,7 @@ func (p *process) terminate(isPowerLoss bool) {
 	p.isTerminated.Store(true)
 	setProcessPaused(p.id, false)
 	p.failDisk()
-	p.cancel()
+	p.cancel(node.ErrAborted)
 }
 
 // processHandler drops what a terminated process logs while it unwinds.

@@ -65,8 +65,19 @@ func (i *injection) restartMachine(m *machine, isPowerLoss bool, minDowntime tim
 	}
 }
 
+// injectKill sometimes requests a graceful stop first, as a service manager does.
 func (i *injection) injectKill() {
-	i.runOnClaimed(i.pickMachines(), func(i *injection, m *machine) { i.restartMachine(m, false, 10*time.Millisecond, func() {}) })
+	i.runOnClaimed(i.pickMachines(), func(i *injection, m *machine) {
+		if rand.IntN(3) == 0 {
+			i.logEvent("node", m.node.Name, "event", "graceful stop")
+			m.process.cancel(nil)
+			select {
+			case <-m.process.exited:
+			case <-time.After(rand.N(time.Second)):
+			}
+		}
+		i.restartMachine(m, false, 10*time.Millisecond, func() {})
+	})
 }
 
 func (i *injection) injectPowerLoss() {

@@ -29,6 +29,7 @@ func Run(ctx context.Context, seed uint64, output io.Writer) error {
 	seedRuntime(seed)
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(random)
+	p.maxStall = time.Duration(pickOne(rand.New(rand.NewPCG(seed, 1)), 0, 3, 10, 30)) * time.Millisecond
 	_, _ = fmt.Fprintf(output, "seed=%d %v", seed, &p)
 	c, err := startCluster(p, newLogger(output))
 	if err != nil {
@@ -83,6 +84,7 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Ran
 	defer cancel()
 	var load sync.WaitGroup
 	load.Go(func() { driver.Run(ctx, c.plan.faultDuration+time.Second) })
+	load.Go(func() { c.injectStalls(faultCtx) })
 	c.injectFaults(faultCtx, random)
 	c.logger.Info("the faults have ended")
 	err = c.waitUntilReady()

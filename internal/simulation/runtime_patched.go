@@ -22,5 +22,10 @@ func setProcessPaused(processID int, isPaused bool) {
 	runtime.PauseSimulatedProcess(processID, isPaused)
 }
 
+// setMaxStall lets each goroutine of a process sleep for up to maxStall after it releases a lock.
+func setMaxStall(processID int, maxStall time.Duration) {
+	runtime.StallSimulatedProcess(processID, int64(maxStall))
+}
+
 // waitWhilePaused blocks the calling goroutine once, so that a pause of its process holds it.
 func waitWhilePaused() { time.Sleep(time.Nanosecond) }

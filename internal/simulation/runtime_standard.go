@@ -2,6 +2,8 @@
 
 package simulation
 
+import "time"
+
 // hasPatchedRuntime is false: the Go runtime schedules at random and cannot hold a group of goroutines,
 // so a seed does not replay exactly and a paused process's timers still fire.
 const hasPatchedRuntime = false
@@ -11,5 +13,7 @@ func seedRuntime(uint64) {}
 func joinProcess(int) {}
 
 func setProcessPaused(int, bool) {}
+
+func setMaxStall(int, time.Duration) {}
 
 func waitWhilePaused() {}
