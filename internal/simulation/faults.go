@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -127,6 +128,15 @@ func (i *injection) holdLag(machines []*machine, minimum time.Duration) {
 	names, lag := listNames(machines), drawDuration(i.random, minimum, 10*time.Second)
 	i.updateFaults(func(state *fault.State) *fault.State { return state.WithLag(names, lag) })
 	i.holdFault(2*time.Second, "nodes", names, "lag", lag)
+	if rand.IntN(2) == 0 {
+		// The bypass streams fall behind, so the catch-up overtakes them.
+		defer i.addLinkRule(func(from, to string, link *simnet.Link) {
+			link.IsCut = link.IsCut || strings.HasPrefix(from, "source") && strings.HasPrefix(to, "cache")
+		})()
+		i.logEvent("event", "cut from the sources to the caches")
+		watch.Sleep(i.ctx, 100*time.Millisecond+rand.N(time.Second))
+		defer watch.Sleep(i.ctx, time.Second)
+	}
 	i.updateFaults(func(state *fault.State) *fault.State { return state.WithLag(names, 0) })
 }
 

@@ -52,6 +52,8 @@ var sourceEdits = []sourceEdit{
 	// The simulated load is too small to fill the batches after which a role releases its lock.
 	{"../cache/dataset.go", "const catchUpChunkCount = ", "const catchUpChunkCount = 2 + 0*"},
 	{"../view/dataset.go", "\tmaxLockedChangeCount = ", "maxLockedChangeCount = 2 + 0*"},
+	// A cache's catch-up takes time, so that reads arrive between any two of its batches.
+	{"../cache/dataset.go", "runtime.Gosched()", "runtime.Gosched(); time.Sleep(time.Millisecond)"},
 }
 
 // addedFiles maps each file in testdata/overlay to the package of the toolchain that receives it.
