@@ -129,6 +129,8 @@ func TestDegradedReadIsLabeled(t *testing.T) {
 	f := newFixture(t)
 	f.cache.SetRows("price:a", "1", "stock:a", "2")
 	require.Regexp(t, `^max-age=0, s-maxage=2\d, must-revalidate$`, f.requireStatus(200, "GET /v1/keys/stock:a", "").Get("Cache-Control"))
+	f.cache.SetBehavior(fakecache.Behavior{Age: 28 * time.Second})
+	require.Equal(t, "no-store", f.requireStatus(200, "GET /v1/keys/stock:a", "", "If-None-Match", `"2"`).Get("Cache-Control"))
 	f.cache.SetBehavior(fakecache.Behavior{Age: time.Minute})
 	degraded := f.requireStatus(200, "GET /v1/keys/stock:a", "", "If-None-Match", `"2"`)
 	require.Equal(t, []string{"2", "degraded", "0", "no-store"}, []string{degraded.body, degraded.Get(headerStatus), degraded.Get(headerTTL), degraded.Get("Cache-Control")})

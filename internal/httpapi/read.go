@@ -62,8 +62,11 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 	// A changed definition can give a view row another value at the same version, so it has no validator.
 	isTagged := answer.Found && table.View == nil
 	setMetadata(w.Header(), answer, age, isTagged)
+	seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve)
+	// After a 304 without a lifetime, nginx serves its stored reply for that reply's whole lifetime again.
+	hasLifetime := status == freshness.StatusFresh && seconds > 0
 	// s-maxage would let a shared cache serve a reply that needed a credential to anyone (RFC 9111, section 3.5).
-	if seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve); status == freshness.StatusFresh && seconds > 0 && principal == nil {
+	if hasLifetime && principal == nil {
 		// A private cache behind a shared one that ignores Age would start the lifetime again, so it gets none.
 		w.Header().Set("Cache-Control", "max-age=0, s-maxage="+strconv.FormatInt(seconds, 10)+", must-revalidate")
 	}
@@ -72,7 +75,7 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 		case !answer.Found:
 			w.Header().Set("Content-Length", "0")
 			w.WriteHeader(http.StatusNotFound)
-		case isTagged && status == freshness.StatusFresh && hasEntityTag(r.Header.Get("If-None-Match"), answer.Version):
+		case isTagged && hasLifetime && hasEntityTag(r.Header.Get("If-None-Match"), answer.Version):
 			w.WriteHeader(http.StatusNotModified)
 		default:
 			writeBody(w, http.StatusOK, "application/octet-stream", answer.Value)
