@@ -31,5 +31,4 @@ back to back on a shared machine:
 | shared context | 270,000 | 29% | 5,100 |
 | context per worker | 965,000 | 97% | 28,700 |
 
-A 15 s run with a recorded history reached 836,000 keys/s and 84% fresh, so that load is still past a limit, which is not yet located.
-[scenarios.md](scenarios.md) locates it.
+A 15 s run with a recorded history reached 836,000 keys/s and 84% fresh, so that load is still past a limit, which [scenarios.md](scenarios.md) locates.
