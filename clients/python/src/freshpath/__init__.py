@@ -1,0 +1,26 @@
+"""Sessions and the last age check for freshpath, over redis-py."""
+
+from ._client import Client
+from ._errors import (
+    ConflictError,
+    ForeignSessionError,
+    FreshpathError,
+    InvalidError,
+    StaleError,
+    UnauthorizedError,
+    UnknownOutcomeError,
+)
+from ._session import Result, Session
+
+__all__ = [
+    "Client",
+    "ConflictError",
+    "ForeignSessionError",
+    "FreshpathError",
+    "InvalidError",
+    "Result",
+    "Session",
+    "StaleError",
+    "UnauthorizedError",
+    "UnknownOutcomeError",
+]

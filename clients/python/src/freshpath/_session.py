@@ -1,0 +1,162 @@
+import math
+import re
+import secrets
+import threading
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import redis
+
+from ._connection import Connection, Description, Table
+from ._errors import ConflictError, ForeignSessionError, FreshpathError, InvalidError, StaleError, UnknownOutcomeError
+from ._token import encode_token
+
+COMMIT_TIMEOUT_SECONDS = 5.0
+RETRY_DELAY_SECONDS = 0.1
+# One key of a CONFLICT error, which may be quoted, and its version.
+CONFLICT_PATTERN = re.compile(r' (?:"(?:[^"\\]|\\.)*"|\S+) (\d+)')
+
+
+@dataclass(frozen=True)
+class Result:
+    """The answer for one key. age_ms and ttl_ms include the round trip."""
+
+    value: bytes | None
+    """None if the key is absent."""
+    version: int
+    as_of: int
+    age_ms: int
+    ttl_ms: int
+    is_degraded: bool
+    """Past the budget. Only a degrade path gives such an answer."""
+
+
+def _check_age(key: str, table: Table, reply: list[Any], elapsed_ms: int) -> Result | StaleError:
+    status, value, version, as_of, age_ms, ttl_ms = reply
+    if status == b"refused":
+        return StaleError(f"key={key!r}: {value.decode(errors='replace')}")
+    age_ms += elapsed_ms
+    is_fresh = status == b"fresh" and elapsed_ms <= ttl_ms
+    if not is_fresh and age_ms > table.max_stale_ms:
+        return StaleError(f"key={key!r}: the answer expired in transit: age_ms={age_ms} round_trip_ms={elapsed_ms}")
+    return Result(value, version, as_of, age_ms, max(0, ttl_ms - elapsed_ms), is_degraded=not is_fresh)
+
+
+def _list_keys(name: str, keys: Iterable[str]) -> list[str]:
+    if isinstance(keys, str):
+        raise InvalidError(f"{name}={keys[:80]!r} is one string, expected a list of keys")
+    return list(keys)
+
+
+class Session:
+    """One user's view: on each path its reads never go backwards, and they see its own commits.
+
+    Get one from a Client. Threads can share it; calls that overlap in time are not ordered.
+    """
+
+    def __init__(self, connection: Connection, cluster_id: str, floors: dict[str, int]) -> None:
+        self._connection = connection
+        self._cluster_id = cluster_id
+        self._floors = floors
+        self._lock = threading.Lock()
+
+    def encode_token(self) -> str:
+        """Return text for a cookie, which Client.resume_session and the other languages' clients accept."""
+        with self._lock:
+            return encode_token(self._cluster_id, self._floors)
+
+    def get_floor(self, path: str) -> int:
+        """Return the lowest as-of that the session accepts on path."""
+        return self._floors.get(path, 0)
+
+    def raise_floor(self, path: str, index: int) -> None:
+        """Make later reads on path reflect at least index, such as another writer's commit index."""
+        with self._lock:
+            self._floors[path] = max(self.get_floor(path), index)
+
+    def get(self, key: str, *, budget_ms: int | None = None) -> Result:
+        """Read key, or raise StaleError. budget_ms can only tighten the path's budget."""
+        (result,) = self.get_many([key], budget_ms=budget_ms)
+        if isinstance(result, StaleError):
+            raise result
+        return result
+
+    def get_many(self, keys: Sequence[str], *, budget_ms: int | None = None) -> list[Result | StaleError]:
+        """Return a Result, or the refusal, for each key in order."""
+        if not (keys := _list_keys("keys", keys)):
+            return []
+        description = self._load_description(keys)
+        tables = [description.get_table(key) for key in keys]
+        options: list[str | int] = [] if budget_ms is None else ["BUDGET", budget_ms]
+        for path in {table.path for table in tables}:
+            options += ["FLOOR", path, self.get_floor(path)]
+        monotonic_start, wall_start = time.monotonic(), time.time()
+        replies = self._connection.call_command("FMGET", len(keys), *keys, *options)
+        for table, reply in zip(tables, replies, strict=True):
+            self.raise_floor(table.path, reply[3])
+        # The monotonic clock stops while the machine is suspended, and the wall clock can step back.
+        elapsed_seconds = max(time.monotonic() - monotonic_start, time.time() - wall_start)
+        elapsed_ms = math.ceil(1000 * elapsed_seconds / (1 - description.max_drift))
+        return [_check_age(*answer, elapsed_ms) for answer in zip(keys, tables, replies, strict=True)]
+
+    def commit(
+        self,
+        *,
+        sets: Mapping[str, bytes | str] | None = None,
+        deletes: Sequence[str] = (),
+        if_versions: Mapping[str, int] | None = None,
+        request_id: str | None = None,
+    ) -> int:
+        """Apply sets and then deletes atomically, and return the commit index once they are saved.
+
+        Each key of if_versions must have that version, or be absent for 0. Retries share one request_id.
+        """
+        sets, deletes, if_versions = sets or {}, _list_keys("deletes", deletes), if_versions or {}
+        description = self._load_description([*sets, *deletes, *if_versions])
+        written_tables = [description.get_table(key) for key in [*sets, *deletes]]
+        guarded_tables = [description.get_table(key) for key in if_versions]
+        operations: list[str | bytes | int] = []
+        for key, version in if_versions.items():
+            operations += ["IFVERSION", key, version]
+        for key, value in sets.items():
+            operations += ["SET", key, value]
+        for key in deletes:
+            operations += ["DEL", key]
+        try:
+            index = self._send_commit(request_id or secrets.token_urlsafe(), operations)
+        except ConflictError as conflict:
+            self._raise_floors(guarded_tables, max(map(int, CONFLICT_PATTERN.findall(str(conflict))), default=0))
+            raise
+        self._raise_floors(written_tables, index)
+        return index
+
+    def _send_commit(self, request_id: str, operations: list[str | bytes | int]) -> int:
+        deadline, is_retry = time.monotonic() + COMMIT_TIMEOUT_SECONDS, False
+        while True:
+            try:
+                return int(self._connection.call_command("FCOMMIT", "ID", request_id, *operations))
+            except redis.DataError as error:
+                raise InvalidError(str(error)) from error
+            except FreshpathError as error:
+                if is_retry:
+                    raise UnknownOutcomeError(str(error), request_id) from error
+                raise
+            except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
+                if str(error).startswith("CONFLICT "):
+                    raise ConflictError(str(error)) from error
+                if time.monotonic() > deadline:
+                    raise UnknownOutcomeError(str(error), request_id) from error
+            is_retry = True
+            time.sleep(RETRY_DELAY_SECONDS)
+
+    def _raise_floors(self, tables: list[Table], index: int) -> None:
+        for path in {path for table in tables for path in table.affected_paths}:
+            self.raise_floor(path, index)
+
+    def _load_description(self, keys: list[str]) -> Description:
+        description = self._connection.load_description(keys)
+        if description.cluster_id != self._cluster_id:
+            raise ForeignSessionError(f"cluster_id={self._cluster_id!r}, expected {description.cluster_id!r}")
+        return description

@@ -1,0 +1,155 @@
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { getTable, type Argument, type Connection, type Description, type Table } from "./connection.js";
+import { ConflictError, ForeignSessionError, FreshpathError, InvalidError, StaleError, UnknownOutcomeError } from "./errors.js";
+import { encodeToken, type SessionState } from "./token.js";
+
+const commitTimeoutMs = 5000;
+const retryDelayMs = 100;
+// One key of a CONFLICT error, which may be quoted, and its version.
+const conflictPattern = / (?:"(?:[^"\\]|\\.)*"|\S+) (\d+)/g;
+
+/** The answer for one key. ageMs and ttlMs include the round trip. */
+export interface Result {
+  /** Null if the key is absent. */
+  value: Buffer | null;
+  version: number;
+  asOf: number;
+  ageMs: number;
+  ttlMs: number;
+  /** Past the budget. Only a degrade path gives such an answer. */
+  isDegraded: boolean;
+}
+
+export interface ReadOptions {
+  /** Tightens the budget of the keys' paths. */
+  budgetMs?: number;
+}
+
+export interface Transaction {
+  sets?: Record<string, string | Buffer>;
+  /** Applied after sets. */
+  deletes?: readonly string[];
+  /** Each key must have this version, or be absent for 0. */
+  ifVersions?: Record<string, number>;
+  /** Shared by all retries. The default is random. */
+  requestId?: string;
+}
+
+// The integers are strings under the ioredis option stringNumbers.
+type Reply = [status: Buffer, value: Buffer | null, ...integers: (number | string)[]];
+
+export function checkClusterId({ clusterId }: SessionState, description: Description): void {
+  if (clusterId !== description.cluster_id) {
+    throw new ForeignSessionError(`clusterId=${JSON.stringify(clusterId.slice(0, 80))}, expected "${description.cluster_id}"`);
+  }
+}
+
+function checkAge(key: string, table: Table, [status, value, ...integers]: Reply, elapsedMs: number): Result | StaleError {
+  if (String(status) === "refused") return new StaleError(`key=${JSON.stringify(key)}: ${String(value)}`);
+  const [version, asOf, reportedAgeMs, ttlMs] = integers.map(Number);
+  const ageMs = reportedAgeMs + elapsedMs;
+  const isFresh = String(status) === "fresh" && elapsedMs <= ttlMs;
+  if (!isFresh && ageMs > table.max_stale_ms) {
+    return new StaleError(`key=${JSON.stringify(key)}: the answer expired in transit: ageMs=${ageMs} roundTripMs=${elapsedMs}`);
+  }
+  return { value, version, asOf, ageMs, ttlMs: Math.max(0, ttlMs - elapsedMs), isDegraded: !isFresh };
+}
+
+/**
+ * One user's view: on each path its reads never go backwards, and they see its own commits.
+ * Calls that overlap in time are not ordered.
+ */
+export class Session {
+  constructor(
+    private readonly connection: Connection,
+    private readonly state: SessionState,
+  ) {}
+
+  /** Returns text for a cookie, which Client.resumeSession and the other languages' clients accept. */
+  encodeToken(): string {
+    return encodeToken(this.state);
+  }
+
+  /** Returns the lowest as-of that the session accepts on path. */
+  getFloor(path: string): number {
+    return this.state.floors.get(path) ?? 0;
+  }
+
+  /** Makes later reads on path reflect at least index, such as another writer's commit index. */
+  raiseFloor(path: string, index: number): void {
+    if (!Number.isSafeInteger(index)) throw new RangeError(`index=${index} is not an integer below 2^53`);
+    this.state.floors.set(path, Math.max(this.getFloor(path), index));
+  }
+
+  /** Reads key, or rejects with StaleError. */
+  async get(key: string, options: ReadOptions = {}): Promise<Result> {
+    const [result] = await this.getMany([key], options);
+    if (result instanceof StaleError) throw result;
+    return result;
+  }
+
+  /** Returns a Result, or the refusal, for each key in order. */
+  async getMany(keys: readonly string[], { budgetMs }: ReadOptions = {}): Promise<(Result | StaleError)[]> {
+    if (keys.length === 0) return [];
+    const description = await this.#loadDescription(keys);
+    const tables = keys.map((key) => getTable(description, key));
+    const floors = [...new Set(tables.map(({ path }) => path))].flatMap((path) => ["FLOOR", path, this.getFloor(path)]);
+    const budget = budgetMs === undefined ? [] : ["BUDGET", budgetMs];
+    const [monotonicStart, wallStart] = [performance.now(), Date.now()];
+    const replies = (await this.connection.callCommand("FMGET", [keys.length, ...keys, ...floors, ...budget])) as Reply[];
+    replies.forEach((reply, i) => this.raiseFloor(tables[i].path, Number(reply[3])));
+    // The monotonic clock stops while the machine is suspended, and the wall clock can step back.
+    const elapsedMs = Math.ceil(Math.max(performance.now() - monotonicStart, Date.now() - wallStart) / (1 - description.max_drift));
+    return replies.map((reply, i) => checkAge(keys[i], tables[i], reply, elapsedMs));
+  }
+
+  /** Applies a transaction atomically, and returns the commit index once it is saved. */
+  async commit({ sets = {}, deletes = [], ifVersions = {}, requestId }: Transaction): Promise<number> {
+    for (const [key, value] of Object.entries(sets)) {
+      // ioredis would store any other value as its String().
+      if (typeof value !== "string" && !Buffer.isBuffer(value)) {
+        throw new InvalidError(`the value of key=${JSON.stringify(key)} has type=${typeof value}, expected a string or a Buffer`);
+      }
+    }
+    const [writtenKeys, guardedKeys] = [[...Object.keys(sets), ...deletes], Object.keys(ifVersions)];
+    const description = await this.#loadDescription([...writtenKeys, ...guardedKeys]);
+    const listPaths = (keys: string[]): string[] => keys.flatMap((key) => getTable(description, key).affected_paths);
+    const [writtenPaths, guardedPaths] = [listPaths(writtenKeys), listPaths(guardedKeys)];
+    try {
+      const index = await this.#sendCommit(requestId || randomUUID(), [
+        ...Object.entries(ifVersions).flatMap((condition) => ["IFVERSION", ...condition]),
+        ...Object.entries(sets).flatMap((write) => ["SET", ...write]),
+        ...deletes.flatMap((key) => ["DEL", key]),
+      ]);
+      writtenPaths.forEach((path) => this.raiseFloor(path, index));
+      return index;
+    } catch (error) {
+      if (error instanceof ConflictError) {
+        const index = Math.max(0, ...[...error.message.matchAll(conflictPattern)].map((match) => Number(match[1])));
+        guardedPaths.forEach((path) => this.raiseFloor(path, index));
+      }
+      throw error;
+    }
+  }
+
+  async #sendCommit(requestId: string, operations: Argument[]): Promise<number> {
+    const deadline = performance.now() + commitTimeoutMs;
+    for (let isRetry = false; ; isRetry = true) {
+      try {
+        return Number(await this.connection.callCommand("FCOMMIT", ["ID", requestId, ...operations]));
+      } catch (error) {
+        if (error instanceof ConflictError || (error instanceof FreshpathError && !isRetry)) throw error;
+        if (error instanceof FreshpathError || performance.now() > deadline) throw new UnknownOutcomeError(requestId, error);
+      }
+      await sleep(retryDelayMs);
+    }
+  }
+
+  async #loadDescription(keys: readonly string[]): Promise<Description> {
+    const description = await this.connection.loadDescription(keys);
+    checkClusterId(this.state, description);
+    return description;
+  }
+}

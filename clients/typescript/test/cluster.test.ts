@@ -1,0 +1,115 @@
+// TestClientLibraries in test/e2e runs these against a cluster whose replicas lag.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test, type TestContext } from "node:test";
+
+import { Cluster, Redis } from "ioredis";
+
+import { Client, ForeignSessionError, FreshpathError, InvalidError, StaleError } from "../src/index.js";
+
+const { FRESHPATH_TEST_ADDRESS: address = "", FRESHPATH_TEST_SESSION: goToken = "", FRESHPATH_CA_FILE: caFile } = process.env;
+assert.ok(address, "FRESHPATH_TEST_ADDRESS is not set");
+const seed = { host: address.split(":")[0], port: Number(address.split(":")[1]) };
+const redisOptions = caFile ? { tls: { ca: readFileSync(caFile) }, password: process.env.FRESHPATH_TOKEN } : {};
+const connectors = {
+  standalone: () => new Redis({ ...seed, ...redisOptions }),
+  cluster: () => new Cluster([seed], { redisOptions }),
+};
+
+/** Repeats a read that a busy machine refuses. */
+async function retryWhileStale<Value>(read: () => Promise<Value>): Promise<Value> {
+  for (const deadline = Date.now() + 60_000; ; ) {
+    try {
+      return await read();
+    } catch (error) {
+      if (!(error instanceof StaleError) || Date.now() > deadline) throw error;
+    }
+  }
+}
+
+for (const [mode, connectRedis] of Object.entries(connectors)) {
+  const setUp = async (context: TestContext) => {
+    const redis = connectRedis();
+    context.after(() => redis.disconnect());
+    const client = new Client(redis);
+    const [price, stock, card] = ["price", "stock", "card"].map((table) => `${table}:${context.name} 7`);
+    const callBuffer = redis.callBuffer.bind(redis) as (name: string, commandArguments: unknown[]) => Promise<unknown>;
+    const interceptReplies = (name: string, intercept: (reply: unknown) => void) =>
+      context.mock.method(redis, "callBuffer", async (calledName: string, commandArguments: unknown[]) => {
+        const reply = await callBuffer(calledName, commandArguments);
+        if (calledName === name) intercept(reply);
+        return reply;
+      });
+    return { redis, client, session: await client.createSession(), price, stock, card, interceptReplies };
+  };
+
+  await test(`${mode}: unmodified library`, async (context) => {
+    const { redis, price } = await setUp(context);
+    for (const value of "01234567") {
+      assert.equal(await redis.set(price + value, value), "OK");
+      assert.equal(await redis.get(price + value), value);
+    }
+    assert.deepEqual(await redis.multi().set(price, 1).del(price + "0").exec(), [[null, "OK"], [null, 1]]);
+    await assert.rejects(redis.set(price, 1, "EX", 60), /do not expire/);
+    await assert.rejects(redis.hset(price, "field", "value"), /hset/i);
+  });
+
+  await test(`${mode}: a resumed session reads its writes`, async (context) => {
+    const { client, session, price, stock, card } = await setUp(context);
+    const index = await session.commit({ sets: { [price]: "199", [stock]: Buffer.of(0xff) } });
+    const resumed = await client.resumeSession(session.encodeToken());
+    const { value, version, isDegraded } = await retryWhileStale(() => resumed.get(stock));
+    assert.deepEqual([value, version, isDegraded], [Buffer.of(0xff), index, false]);
+    assert.match(String((await retryWhileStale(() => resumed.get(card))).value), new RegExp(`"price_version":${index}`));
+    await resumed.commit({ deletes: [price] });
+    assert.equal((await retryWhileStale(() => resumed.get(price))).value, null);
+  });
+
+  await test(`${mode}: a conflict raises the floor`, async (context) => {
+    const { client, session, price, stock } = await setUp(context);
+    const index = await (await client.createSession()).commit({ sets: { [price]: "249" } });
+    await assert.rejects(session.commit({ ifVersions: { [price]: 0 }, sets: { [stock]: "1" } }), { name: "ConflictError" });
+    assert.equal(session.getFloor("prices"), index);
+  });
+
+  await test(`${mode}: a lost reply commits once`, async (context) => {
+    const { session, price, interceptReplies } = await setUp(context);
+    const indexes: unknown[] = [];
+    interceptReplies("FCOMMIT", (reply) => {
+      if (indexes.push(reply) === 1) throw new Error("reset");
+    });
+    const index = await session.commit({ ifVersions: { [price]: 0 }, sets: { [price]: "1" } });
+    assert.deepEqual(indexes, [index, index]);
+  });
+
+  await test(`${mode}: a late reply is not fresh`, async (context) => {
+    const { session, price, stock, interceptReplies } = await setUp(context);
+    await retryWhileStale(() => Promise.all([session.get(price), session.get(stock)]));
+    const readMonotonic = performance.now.bind(performance);
+    interceptReplies("FMGET", () => context.mock.method(performance, "now", () => readMonotonic() + 61_000));
+    const [refusal, degraded] = await session.getMany([price, stock]);
+    assert.ok(refusal instanceof StaleError && !(degraded instanceof StaleError));
+    assert.match(refusal.message, /expired in transit/);
+    assert.deepEqual([degraded.isDegraded, degraded.ttlMs, degraded.ageMs > 61_000], [true, 0, true]);
+  });
+
+  await test(`${mode}: invalid requests`, async (context) => {
+    const { session, price, card } = await setUp(context);
+    await assert.rejects(session.get("constructor:a"), /InvalidError.*no known table/);
+    await assert.rejects(session.commit({ sets: { [card]: "1" } }), /InvalidError.*view/);
+    await assert.rejects(session.commit({ sets: { [price]: {} as string } }), /InvalidError.*type=object/);
+    if (caFile) await assert.rejects(session.commit({ sets: { "order:a": "1" } }), /UnauthorizedError.*no write access/);
+  });
+
+  await test(`${mode}: tokens`, async (context) => {
+    const { client } = await setUp(context);
+    const resumed = await client.resumeSession(goToken);
+    assert.deepEqual([resumed.getFloor("prices"), resumed.encodeToken()], [1_799_000_000_000_001, goToken]);
+    await assert.rejects(client.resumeSession("AQF4AA"), ForeignSessionError);
+    for (let length = 1; length < goToken.length; length++) {
+      await assert.rejects(client.resumeSession(goToken.slice(0, length)), InvalidError);
+      await assert.rejects(client.resumeSession(goToken.slice(0, length) + "_".repeat(300)), FreshpathError);
+    }
+  });
+}
