@@ -1,0 +1,155 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// requestTimeout ends a request to a cache that is paused for long.
+const requestTimeout = 8 * time.Second
+
+// lastID numbers the transactions and the connections.
+var lastID atomic.Int64
+
+// shopper generates the requests of one session at a time, and tracks its floors.
+type shopper struct {
+	*record
+	random *rand.Rand
+	caches []node
+	floors map[string]uint64
+	// seen is the last version that was read of a base key.
+	seen condition
+	// recentKey is the last key that was written.
+	recentKey string
+}
+
+// pickSkewed returns a number below count, and 0 most often.
+func (s *shopper) pickSkewed(count int) int {
+	return int(math.Pow(s.random.Float64(), 3) * float64(count))
+}
+
+func (s *shopper) isDrawn(probability float64) bool { return s.random.Float64() < probability }
+
+func (s *shopper) pickKey(tables ...string) string {
+	table := pick(s.random, tables...)
+	prefix := fmt.Sprintf("%s:{s%d}:", table, s.pickSkewed(storeCount))
+	switch table {
+	case "order":
+		return fmt.Sprintf("%su%d:o%d", prefix, s.pickSkewed(shopperCount), s.pickSkewed(orderCount))
+	case "open_orders":
+		return fmt.Sprintf("%su%d", prefix, s.pickSkewed(shopperCount))
+	case "aisle_stock":
+		return fmt.Sprintf("%sa%d", prefix, s.pickSkewed(aisleCount))
+	default:
+		return fmt.Sprintf("%sk%d", prefix, s.pickSkewed(skuCount))
+	}
+}
+
+// makeReads returns the keys of one request, with the session's floors.
+func (s *shopper) makeReads(interfaceName, nodeName string, keyCount int) []read {
+	reads, tables := make([]read, keyCount), []string{"order", "price", "card", "stock", "open_orders", "aisle_stock"}
+	if s.isDrawn(0.5) {
+		tables = findPath(pick(s.random, tables...)).tables
+	}
+	var budget time.Duration
+	if interfaceName != interfacePlain && s.isDrawn(0.2) {
+		budget = pickDuration(s.random, 40*time.Millisecond, 4*time.Second)
+	}
+	for i := range reads {
+		key := s.pickKey(tables...)
+		if s.recentKey != "" && s.isDrawn(0.1) {
+			key = s.recentKey
+		}
+		reads[i] = read{interfaceName: interfaceName, node: nodeName, key: key, floor: s.floors[findPath(key).name], budget: budget, status: statusRefused}
+	}
+	return reads
+}
+
+// recordReads completes and records the reads of a request that was sent at start and has just ended.
+func (s *shopper) recordReads(reads []read, start instant) {
+	end := readClock()
+	for i := range reads {
+		answer := &reads[i]
+		answer.interval, answer.measuredAfter = interval{start, end}, max(start, answer.measuredAfter)
+		answer.deliveredAfter = max(answer.measuredAfter, answer.deliveredAfter)
+		s.raiseFloor(findPath(answer.key).name, answer.asOf)
+		if answer.asOf != 0 && !isViewKey(answer.key) {
+			s.seen = condition{answer.key, answer.version}
+		}
+	}
+	appendLocked(s.record, &s.reads, reads...)
+}
+
+func (s *shopper) raiseFloor(pathName string, index uint64) {
+	s.floors[pathName] = max(s.floors[pathName], index)
+}
+
+// makeTransaction returns one that writes its marker and keyCount other keys, which can repeat.
+func (s *shopper) makeTransaction(keyCount int, isPlain bool) *transaction {
+	t := &transaction{marker: fmt.Sprintf("marker:%d", lastID.Add(1)), hasGeneratedID: isPlain}
+	for i := range keyCount {
+		s.recentKey = s.pickKey("order", "price", "stock")
+		value := encodeJSON(row{
+			Writer: fmt.Sprintf("%s/%d", t.marker, i), Status: pick(s.random, "placed", "picking", "delivered"), SKU: fmt.Sprintf("k%d", s.random.IntN(skuCount)),
+			Quantity: s.random.IntN(20), Aisle: s.random.IntN(aisleCount), Padding: strings.Repeat("x", s.pickSkewed(1000)),
+		})
+		if !isPlain && s.isDrawn(0.15) {
+			value = ""
+		}
+		t.writes = append(t.writes, write{s.recentKey, value})
+	}
+	t.writes = append(t.writes, write{t.marker, "1"})
+	if !isPlain && s.seen.key != "" && s.isDrawn(0.3) {
+		t.conditions = []condition{s.seen}
+	}
+	appendLocked(s.record, &s.transactions, t)
+	return t
+}
+
+func (s *shopper) recordAttempt(t *transaction, start instant, result outcome, index uint64) {
+	t.attempts = append(t.attempts, attempt{interval{start, readClock()}, result, index})
+	for _, name := range listAffectedPaths(t.writes) {
+		s.raiseFloor(name, index)
+	}
+}
+
+// needsRetry reports whether to send t again: usually after an unknown outcome, and sometimes after a final one.
+func (s *shopper) needsRetry(t *transaction) bool {
+	last := t.attempts[len(t.attempts)-1]
+	return !t.hasGeneratedID && len(t.attempts) < 3 && readClock()-t.attempts[0].start < 20*time.Second &&
+		(s.isDrawn(0.1) || last.outcome == outcomeUnknown && s.isDrawn(0.7))
+}
+
+func (s *shopper) reportMalformed(format string, arguments ...any) {
+	appendLocked(s.record, &s.malformedReplies, fmt.Sprintf("at=%v ", readClock())+fmt.Sprintf(format, arguments...))
+}
+
+// client is one interface to the cluster.
+type client interface {
+	startSession()
+	sendRead(keyCount int)
+	sendCommit(t *transaction)
+}
+
+// runSessions sends a client's requests until ctx ends. writeShare is the probability of a commit.
+func (s *shopper) runSessions(ctx context.Context, c client, writeShare float64) {
+	for ctx.Err() == nil {
+		clear(s.floors)
+		c.startSession()
+		for count := pick(s.random, 1, 3, 30, 300); count > 0 && ctx.Err() == nil; count-- {
+			if time.Sleep(pickDuration(s.random, 0, 2**pauseFlag)); !s.isDrawn(writeShare) {
+				c.sendRead(pick(s.random, 1, 1, 4, 12))
+				continue
+			}
+			t := s.makeTransaction(pick(s.random, 1, 1, 1, 2, 2, 4, 4, 60), false)
+			for c.sendCommit(t); s.needsRetry(t) && ctx.Err() == nil; {
+				c.sendCommit(t)
+			}
+		}
+	}
+}
