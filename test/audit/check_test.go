@@ -181,11 +181,6 @@ func (c *checker) findBudget(answer *read) time.Duration {
 	appliedAt := answer.start
 	if answer.interfaceName == interfaceGoLocal {
 		appliedAt -= localCacheDelay
-		for _, stall := range slices.Backward(c.stalls) {
-			if stall.overlaps(interval{appliedAt, answer.start}) {
-				appliedAt -= stall.end - stall.start
-			}
-		}
 	}
 	isTight := false
 	for _, change := range c.settingsChanges {

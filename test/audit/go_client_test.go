@@ -3,6 +3,8 @@ package audit
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"net"
 	"time"
 
 	"github.com/betterfield/freshpath"
@@ -109,10 +111,36 @@ func (g *goClient) sendCommit(t *transaction) {
 	g.recordAttempt(t, start, result, index)
 }
 
+// delayedSocket sometimes holds a reply that the cache has already sent.
+type delayedSocket struct {
+	net.Conn
+	random *rand.Rand
+}
+
+func (s delayedSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	if err == nil && s.random.IntN(300) == 0 {
+		time.Sleep(pickDuration(s.random, 0, 1500*time.Millisecond))
+	}
+	return byteCount, err
+}
+
+func dialDelayedSocket(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return delayedSocket{socket, rand.New(rand.NewPCG(uint64(lastID.Add(1)), 0))}, nil
+}
+
+// dialClients returns a client in the first region, and one with delayed sockets in the last.
 func (c *cluster) dialClients(localCacheBytes int64) (clients []*freshpath.Client) {
-	for _, cache := range []node{c.caches[0], c.caches[len(c.caches)-1]} {
+	for _, options := range []freshpath.Options{
+		{Addresses: []string{c.caches[0].RESPAddress}, LocalCacheBytes: localCacheBytes},
+		{Addresses: []string{c.caches[len(c.caches)-1].RESPAddress}, LocalCacheBytes: localCacheBytes, DialContext: dialDelayedSocket},
+	} {
 		waitUntil(c.t, "a Go client connected", func() bool {
-			connected, err := freshpath.Dial(c.t.Context(), freshpath.Options{Addresses: []string{cache.RESPAddress}, LocalCacheBytes: localCacheBytes})
+			connected, err := freshpath.Dial(c.t.Context(), options)
 			if err == nil {
 				clients = append(clients, connected)
 				c.t.Cleanup(func() { _ = connected.Close() })

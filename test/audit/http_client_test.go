@@ -103,9 +103,9 @@ func (w webClient) readBatch(cache node, reads []read) {
 			Status, Value string
 			Found         bool
 			Version       uint64
-			AsOf          uint64        `json:"as_of"`
-			Age           time.Duration `json:"age_ms"`
-			TTL           time.Duration `json:"ttl_ms"`
+			AsOf          uint64 `json:"as_of"`
+			Age           int64  `json:"age_ms"`
+			TTL           int64  `json:"ttl_ms"`
 		}
 	}
 	if json.Unmarshal(reply.body, &document) != nil || len(document.Results) != len(reads) {
@@ -115,7 +115,7 @@ func (w webClient) readBatch(cache node, reads []read) {
 	for i, result := range document.Results {
 		answer := &reads[i]
 		answer.status, answer.version, answer.asOf = result.Status, result.Version, result.AsOf
-		if answer.age, answer.ttl = result.Age*time.Millisecond, result.TTL*time.Millisecond; result.Found {
+		if answer.age, answer.ttl = time.Duration(result.Age)*time.Millisecond, time.Duration(result.TTL)*time.Millisecond; result.Found {
 			answer.digest = computeDigest(answer.key, result.Value)
 		}
 	}
