@@ -26,7 +26,7 @@ var (
 	durationFlag  = flag.Duration("duration", time.Second, "time after which a seed starts no further episode of faults")
 	pauseFlag     = flag.Duration("pause", 10*time.Millisecond, "mean pause between the requests of each of the 26 sessions")
 	directoryFlag = flag.String("dir", "", "directory in which each seed's cluster and logs are kept")
-	buildTagsFlag = flag.String("build-tags", "", "build tags of the binary, such as negativecontrol")
+	binaryFlag    = flag.String("binary", "", "absolute path of the executable to check; the default builds it")
 )
 
 var interfaceNames = []string{interfaceGo, interfaceGoLocal, interfaceFGet, interfaceSlow, interfacePlain, interfaceHTTP}

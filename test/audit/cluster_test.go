@@ -46,8 +46,11 @@ type cluster struct {
 }
 
 func buildBinary(t *testing.T) string {
+	if *binaryFlag != "" {
+		return *binaryFlag
+	}
 	binary := filepath.Join(t.TempDir(), "freshpath")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-tags", *buildTagsFlag, "-o", binary, "../../cmd/freshpath").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "../../cmd/freshpath").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return binary
 }

@@ -13,5 +13,7 @@
 // about delivery time skip and count a reply that overlaps a pause of its cache or a stall of the recorder.
 //
 //	go test ./test/audit
-//	go test ./test/audit -run TestPromises -v -seed 1 -seed-count 5 -duration 1m
+//	go test ./test/audit -run TestPromises -v -seed 1 -seed-count 5 -duration 1m -timeout 30m
+//
+// With -binary, an executable built with the tag negativecontrol shows that the checks can fail.
 package audit
