@@ -123,8 +123,10 @@ func (s *schedule) listFaults() []fault {
 			hold()
 		},
 		func(random *rand.Rand, hold func()) {
-			s.injectFault("clock %s --offset=%s --drift-ppm=%d --slew-ppm=%d", s.pickSelector(random),
-				pick(random, "1h", "-1h", "300ms", "-300ms"), pick(random, -1000, 1000), pick(random, 0, -100000, 100000))
+			for _, role := range []string{"source", "replica", "view", "cache"} {
+				s.injectFault("clock %s --offset=%s --drift-ppm=%d --slew-ppm=%d", pick(random, role, pick(random, s.selectNodes(role)...).Name),
+					pick(random, "1h", "-1h", "300ms", "-300ms"), pick(random, -1000, 1000), pick(random, 0, -100000, 100000))
+			}
 			hold()
 		},
 		func(random *rand.Rand, hold func()) {
