@@ -34,7 +34,8 @@ type commands struct {
 	Demo       demoCommand       `cmd:"" help:"Start a small cluster, run traffic through a source outage, and check every answer."`
 	Cluster    clusterCommand    `cmd:"" help:"Run a cluster, or its part on this machine, and restart a fleet."`
 	Node       nodeCommand       `cmd:"" help:"Run one node, from a topology file or a seed address."`
-	Status     statusCommand     `cmd:"" help:"Show every node's position, age and readiness."`
+	Status     statusCommand     `cmd:"" help:"Show the fleet by path, region and role, and the cause of any staleness."`
+	Explain    explainCommand    `cmd:"" help:"Show a key's route, the age that each layer added, and why it is refused or degraded."`
 	Get        getCommand        `cmd:"" help:"Read keys, with their age."`
 	Set        setCommand        `cmd:"" help:"Write a key."`
 	Delete     deleteCommand     `cmd:"" aliases:"del" help:"Delete keys in one transaction."`

@@ -4,18 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"text/tabwriter"
-	"time"
 
-	"github.com/betterfield/freshpath/internal/fleet"
+	"github.com/betterfield/freshpath/internal/diagnosis"
 	"github.com/betterfield/freshpath/internal/node"
+)
+
+// Without --all, a fleet above maxListedNodeCount lists at most maxUnhealthyNodeCount nodes.
+const (
+	maxListedNodeCount    = 30
+	maxUnhealthyNodeCount = 10
 )
 
 type statusCommand struct {
 	fleetFlags
-	JSON bool `name:"json" help:"Print every node's whole status document."`
+	All  bool `help:"List every node of a fleet of over 30, not only the first 10 that are not current."`
+	JSON bool `name:"json" help:"Print the findings, the paths, and every node's whole status document."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -23,50 +30,93 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var addresses []string
-	for _, member := range nodes {
-		addresses = append(addresses, member.HTTPAddress)
+	document, err := c.fetchDocument(ctx)
+	if err != nil {
+		return fmt.Errorf("no node answers, of %d: %w", len(nodes), err)
 	}
-	statuses, failures := node.FetchStatuses(ctx, addresses)
-	for i, member := range nodes {
-		if failures[i] != nil {
-			statuses[i] = node.Status{Name: member.Name, Role: member.Role, Region: member.Region, Details: map[string]any{"error": fleet.DescribeFailure(failures[i])}}
-		}
+	configuration, err := document.ParseConfig()
+	if err != nil {
+		return err
 	}
+	fleet, statuses := node.SurveyFleet(ctx, configuration, nodes)
 	if c.JSON {
-		err = printJSON(map[string]any{"nodes": statuses})
+		err = printJSON(map[string]any{"findings": append([]diagnosis.Finding{}, fleet.Findings...), "paths": fleet.ListPathStates(), "rates": fleet.Rates, "nodes": statuses})
 	} else {
-		err = printStatuses(statuses, failures)
+		err = printFleet(os.Stdout, fleet, statuses, c.All)
 	}
-	if err == nil && !slices.Contains(failures, nil) {
+	if err == nil && !slices.ContainsFunc(fleet.Nodes, func(member *diagnosis.Node) bool { return member.Failure == "" }) {
 		return errors.New("no node answers")
 	}
 	return err
 }
 
-func printStatuses(statuses []node.Status, failures []error) error {
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintln(table, "NAME\tROLE\tREGION\tSLOTS\tINDEX\tAGE\tSTATE")
+// textTable aligns the tab-separated columns of each run of lines.
+type textTable struct{ *tabwriter.Writer }
+
+func newTextTable(output io.Writer) textTable {
+	return textTable{tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)}
+}
+
+// printLine leaves an error to Flush.
+func (t textTable) printLine(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(t, format+"\n", arguments...)
+}
+
+func (t textTable) printFindings(findings []diagnosis.Finding) {
+	for _, finding := range findings {
+		t.printLine("Cause: %s: %s", finding.Cause, finding.Detail)
+	}
+}
+
+// printFleet ends with the findings, which therefore stay on the screen. statuses are indexed as fleet.Nodes.
+func printFleet(output io.Writer, fleet *diagnosis.Fleet, statuses []node.Status, listsAllNodes bool) error {
+	table := newTextTable(output)
+	printNodes(table, fleet, statuses, listsAllNodes || len(statuses) <= maxListedNodeCount)
+	table.printLine("REGION\tROLE\tNODES\tCURRENT\tLAGGING\tSILENT\tOLDEST")
+	for _, group := range fleet.ListGroups() {
+		table.printLine("%s\t%s\t%d\t%d\t%d\t%d\t%s", group.Region, group.Role, group.NodeCount, group.CurrentCount, group.LaggingCount, group.SilentCount, group.OldestAge)
+	}
+	table.printLine("\nPATH\tREGION\tPOLICY\tBUDGET\tAGE\tSTATE")
+	for _, state := range fleet.ListPathStates() {
+		table.printLine("%s\t%s\t%s\t%v\t%s\t%s", state.Path, state.Region, state.Policy, state.Budget, state.Age, state.Describe())
+	}
 	readyCount := 0
-	for i, status := range statuses {
-		progress := fmt.Sprintf("%s\t%d\t%s\t%s", status.Slots, status.AppliedIndex, formatAge(status.AgeMilliseconds), describeState(status))
-		if failures[i] != nil {
-			progress = "-\t-\t-\t" + fleet.DescribeFailure(failures[i])
-		}
-		_, _ = fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", status.Name, status.Role, status.Region, progress)
+	for _, status := range statuses {
 		if status.IsReady {
 			readyCount++
 		}
 	}
-	_, _ = fmt.Fprintf(table, "\n%d of %d nodes are ready.\n", readyCount, len(statuses))
+	table.printLine("\n%d of %d nodes are ready. Escalations: %.0f/s of %d. Refused keys: %.0f/s.",
+		readyCount, len(statuses), fleet.Rates.Escalations, fleet.Config.Escalation.MaxRate, fleet.Rates.RefusedKeys)
+	table.printFindings(fleet.Findings)
 	return table.Flush()
 }
 
-func formatAge(milliseconds *int64) string {
-	if milliseconds == nil {
-		return "unknown"
+func printNodes(table textTable, fleet *diagnosis.Fleet, statuses []node.Status, listsAllNodes bool) {
+	var rows []string
+	for i, status := range statuses {
+		member := fleet.Nodes[i]
+		progress := fmt.Sprintf("%s\t%d\t%s\t%s", status.Slots, status.AppliedIndex, member.GetAge(), describeState(status))
+		if member.Failure != "" {
+			progress = "-\t-\t-\t" + member.Failure
+		}
+		if listsAllNodes || !fleet.IsCurrent(member) || status.State != node.StateActive || status.SettingsError != "" {
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s", member.Name, member.Role, member.Region, progress))
+		}
 	}
-	return (time.Duration(*milliseconds) * time.Millisecond).String()
+	if !listsAllNodes {
+		rows = rows[:min(len(rows), maxUnhealthyNodeCount)]
+	}
+	if len(rows) > 0 {
+		table.printLine("NAME\tROLE\tREGION\tSLOTS\tINDEX\tAGE\tSTATE")
+	}
+	for _, row := range rows {
+		table.printLine("%s", row)
+	}
+	if len(rows) < len(statuses) {
+		table.printLine("--all lists %d more nodes.", len(statuses)-len(rows))
+	}
+	table.printLine("")
 }
 
 func describeState(status node.Status) string {

@@ -22,6 +22,7 @@ import (
 	"github.com/betterfield/freshpath/internal/localcluster"
 	"github.com/betterfield/freshpath/internal/source/postgres"
 	"github.com/betterfield/freshpath/internal/source/postgres/sqlstore"
+	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/volatile"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/workload"
@@ -88,6 +89,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer cluster.Stop()
+	view.printLine("Live status page: http://%s/", cluster.GetManifest().SelectNodes(topology.RoleCache, "")[0].HTTPAddress)
 	var recorded bytes.Buffer
 	if err := runTraffic(ctx, cluster, database, view, options.Outage, &recorded); err != nil {
 		return err
@@ -100,7 +102,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	view.printText(report.String())
 	if options.KeepsCluster {
 		view.printLine("\nThe cluster stays up until Ctrl-C. Try:\n  freshpath get --dir %[1]s 'card:{s12}:sku7'\n"+
-			"  freshpath fault --dir %[1]s lag replica 8s\n  freshpath status --dir %[1]s", directory)
+			"  freshpath fault --dir %[1]s lag replica 8s\n  freshpath status --dir %[1]s\n  freshpath explain --dir %[1]s 'card:{s12}:sku7'", directory)
 		<-ctx.Done()
 	}
 	return report.Err()

@@ -68,7 +68,7 @@ func runDemo(ctx context.Context, t *testing.T, outage time.Duration, output *ob
 func TestDemoPassesAndLeavesNothing(t *testing.T) {
 	var output observedOutput
 	require.NoError(t, runDemo(t.Context(), t, 4*time.Second, &output), output.String())
-	require.Regexp(t, `(?s)killed every source node.*s \| +- +- 100 +- \|.*restarted the source nodes.*verdict: PASS`, output.String())
+	require.Regexp(t, `(?s)Live status page: http://127.0.0.1:\d+/.*killed every source node.*s \| +- +- 100 +- \|.*restarted the source nodes.*verdict: PASS`, output.String())
 	require.NotContains(t, output.String(), "\x1b")
 }
 

@@ -12,7 +12,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/betterfield/freshpath/internal/diagnosis"
 	"github.com/betterfield/freshpath/internal/httpapi"
+	"github.com/betterfield/freshpath/internal/statuspage"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
@@ -79,12 +81,24 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 			writeText(response, http.StatusServiceUnavailable, "not ready: "+status.DescribeWait())
 		}
 	})
-	routes.HandleFunc("GET /v1/status", func(response http.ResponseWriter, _ *http.Request) {
-		writeJSON(response, n.getStatus())
+	routes.HandleFunc("GET /v1/status", func(response http.ResponseWriter, request *http.Request) {
+		status := n.getStatus()
+		if request.URL.Query().Has(countersParameter) {
+			status.Counters = n.readCounters()
+		}
+		writeJSON(response, status)
 	})
-	routes.HandleFunc("GET /v1/topology", func(response http.ResponseWriter, _ *http.Request) {
-		writeJSON(response, n.env.Topology.Load())
+	routes.HandleFunc("GET /v1/topology", func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("format") == "prometheus" {
+			writeJSON(response, listScrapeTargets(n.env.Topology.Load()))
+		} else {
+			writeJSON(response, n.env.Topology.Load())
+		}
 	})
+	routes.Handle("GET /{$}", statuspage.NewHandler(n.env.Self.Name, func() *diagnosis.Fleet {
+		fleet, _ := SurveyFleet(n.ctx, n.env.Config.Load(), n.env.Topology.Load().ListAllNodes())
+		return fleet
+	}))
 	routes.HandleFunc("GET /v1/settings", func(response http.ResponseWriter, request *http.Request) {
 		document := *n.settings.GetDocument()
 		if document.Credentials = document.GetCredentials(n.env.Guard); n.env.Guard.GetPrincipal(request.Context()).CheckAdmin() != nil {

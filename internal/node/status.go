@@ -46,6 +46,8 @@ type Status struct {
 	// WallTime is the node's calendar clock. No age derives from it.
 	WallTime      time.Time `json:"wall_time"`
 	UptimeSeconds int64     `json:"uptime_s"`
+	// Counters are present on GET /v1/status?counters.
+	Counters *Counters `json:"counters,omitempty"`
 	// Details are the role's own fields, at the top level of the document.
 	Details map[string]any `json:"-"`
 }
@@ -141,6 +143,9 @@ func (n *node) registerMetrics() {
 		}
 		return 0
 	})
+	register("wall_time_seconds", "The node's calendar clock, in Unix time. No age derives from it.",
+		func(status Status) float64 { return float64(status.WallTime.UnixMilli()) / 1000 })
+	n.env.Metrics.MustRegister(budgetCollector{n})
 	n.env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_node_info", Help: "Always 1. The labels identify the node.",
 		ConstLabels: prometheus.Labels{"name": n.env.Self.Name, "role": string(n.env.Self.Role), "region": n.env.Self.Region, "version": GetVersion()},

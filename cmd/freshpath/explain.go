@@ -1,0 +1,163 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/diagnosis"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/security"
+	"github.com/betterfield/freshpath/internal/topology"
+)
+
+// explainReadTimeout exceeds the 3 s within which a running cache answers.
+const explainReadTimeout = 5 * time.Second
+
+type explainCommand struct {
+	Key string `arg:"" help:"Such as 'price:{s12}:sku881'."`
+	fleetFlags
+	Region string        `help:"Read in this region (default: that of --address, or of the first cache)."`
+	Budget time.Duration `help:"Tighten the budget of the key's path."`
+	After  uint64        `help:"The session's floor: an as_of or a commit index." placeholder:"N"`
+}
+
+func (c *explainCommand) Validate() error {
+	if c.Budget != 0 && c.Budget < time.Millisecond {
+		return fmt.Errorf("--budget=%v must be at least 1ms", c.Budget)
+	}
+	return nil
+}
+
+func (c *explainCommand) Run(ctx context.Context) error {
+	document, err := c.fetchDocument(ctx)
+	if err != nil {
+		return err
+	}
+	configuration, err := document.ParseConfig()
+	if err != nil {
+		return err
+	}
+	table, err := configuration.ResolveKey([]byte(c.Key))
+	if err != nil {
+		return err
+	}
+	slot, region := keyspace.ComputeSlot([]byte(c.Key)), c.selectRegion(document.Topology)
+	assignments := document.Topology.ListAssignments(region)
+	index := slices.IndexFunc(assignments, func(assignment topology.Assignment) bool { return assignment.Slots.Contains(slot) })
+	if index < 0 {
+		return fmt.Errorf("region=%q has no cache for slot=%d", region, slot)
+	}
+	fleet, _ := node.SurveyFleet(ctx, configuration, document.Topology.Nodes)
+	output, limits := newTextTable(os.Stdout), table.Path.Limits
+	if c.Budget > 0 {
+		limits = limits.TightenBudget(c.Budget)
+	}
+	output.printLine("%s: path %s, budget %v, policy %s, slot %d, region %s\n", formatValue(true, []byte(c.Key)), table.Path.Name, limits.Budget, table.Path.Policy, slot, region)
+	// Clients try the slot's owner first, and then the rest of its group.
+	for _, member := range assignments[index].Caches {
+		if cache := fleet.FindNode(member.Name); cache.Failure != "" {
+			output.printLine("Skipped %s: %s\n", cache.Name, cache.Failure)
+		} else {
+			return cmp.Or(c.explainRead(ctx, output, fleet, cache, table, limits.Budget), output.Flush())
+		}
+	}
+	output.printFindings(fleet.Findings)
+	return cmp.Or(output.Flush(), fmt.Errorf("no cache of region=%s answers for slot=%d: --region selects another", region, slot))
+}
+
+func (c *explainCommand) selectRegion(placement *topology.Map) string {
+	address := trimSchemes([]string{c.Address})[0]
+	candidates := slices.Concat(
+		placement.SelectNodes(func(member *topology.Node) bool { return member.HTTPAddress == address }),
+		placement.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleCache }), placement.Nodes)
+	return cmp.Or(c.Region, candidates[0].Region)
+}
+
+func (c *explainCommand) explainRead(ctx context.Context, output textTable, fleet *diagnosis.Fleet, cache *diagnosis.Node, table *config.Table, budget time.Duration) error {
+	route := fleet.TraceRoute(cache, table)
+	printRoute(output, route, budget)
+	result, err := c.readKey(ctx, cache.HTTPAddress)
+	streamAge := route[len(route)-1].Age
+	age, ttl := time.Duration(result.AgeMilliseconds)*time.Millisecond, time.Duration(result.TTLMilliseconds)*time.Millisecond
+	switch {
+	case err != nil:
+		err = fmt.Errorf("read the key from %s: %w", cache.Name, err)
+	case result.Status == freshness.StatusRefused.String():
+		output.printLine("Read: refused: %s", result.Reason)
+	default:
+		output.printLine("Read: %s, age %v, budget left %v, found=%t version=%d as_of=%d", result.Status, age, ttl, result.Found, result.Version, result.AsOf)
+		if result.Status == freshness.StatusDegraded.String() {
+			output.printLine("No layer has a value within budget=%v less the delivery reserve, so policy degrade labels it, up to max_stale=%v.", budget, table.Path.Limits.MaxStale)
+		} else if streamAge > diagnosis.Age(budget) {
+			output.printLine("The stream is past the budget, so the cache fetched the key from a younger node or from the source.")
+		}
+	}
+	if result.Status != freshness.StatusFresh.String() || streamAge > fleet.LagThreshold {
+		output.printFindings(fleet.SelectFindings(cache.Region, table))
+	}
+	return err
+}
+
+func printRoute(output textTable, route []diagnosis.Hop, budget time.Duration) {
+	output.printLine("NODE\tROLE\tREGION\tAGE\tADDED\tBUDGET LEFT\tNOTE")
+	for i, hop := range route {
+		budgetLeft, note := max(0, diagnosis.Age(budget)-hop.Age), ""
+		switch {
+		case !hop.Node.IsReady:
+			note = hop.Node.DescribeCondition()
+		case i == 0 && hop.Node.Role != topology.RoleSource:
+			note = "has no upstream"
+		case hop.IsBypass:
+			note = "on a bypass stream"
+		case hop.Node.IsLeader:
+			note = "leader"
+		}
+		output.printLine("%s\t%s\t%s\t%s\t%s\t%s\t%s", hop.Node.Name, hop.Node.Role, hop.Node.Region, hop.Age, hop.AddedAge, budgetLeft, note)
+	}
+	output.printLine("")
+}
+
+// readKey reads over HTTP, because the Go client could hedge to a cache with another route.
+func (c *explainCommand) readKey(ctx context.Context, httpAddress string) (readOutput, error) {
+	body, err := json.Marshal(struct {
+		Keys               [][]byte `json:"keys"`
+		Encoding           string   `json:"encoding"`
+		After              uint64   `json:"after,omitempty"`
+		BudgetMilliseconds int64    `json:"budget_ms,omitempty"`
+	}{[][]byte{[]byte(c.Key)}, "base64", c.After, c.Budget.Milliseconds()})
+	if err != nil {
+		return readOutput{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, explainReadTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+httpAddress+"/v1/read", bytes.NewReader(body))
+	if err != nil {
+		return readOutput{}, err
+	}
+	response, err := security.GetAccess(ctx).WrapTransport(&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return readOutput{}, err
+	}
+	defer func() { _ = response.Body.Close() }()
+	var reply struct {
+		Results     []readOutput
+		Code, Error string
+	}
+	if err := json.NewDecoder(response.Body).Decode(&reply); err != nil {
+		return readOutput{}, fmt.Errorf("decode the reply with status=%q: %w", response.Status, err)
+	}
+	if len(reply.Results) != 1 {
+		return readOutput{}, fmt.Errorf("%s %s", reply.Code, reply.Error)
+	}
+	return reply.Results[0], nil
+}

@@ -1,0 +1,239 @@
+package e2e
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+)
+
+var runsAlertTest = flag.Bool("alerts", false, "run TestFailuresFireAlerts, which takes about 2 minutes")
+
+// monitoringConfig has no bypass streams and a low cap, so that lag makes paths stale and a few reads reach the cap.
+const monitoringConfig = `
+paths:
+  prices:       {tables: [price, card], budget: 2s, policy: escalate}
+  stock_levels: {tables: [stock], budget: 2s, policy: degrade}
+escalation: {max_rate: 30, max_bypass_bandwidth: 0}
+`
+
+// failureCase is a fault, with what the commands print and the alerts that fire while it lasts.
+type failureCase struct {
+	name            string
+	faults, repairs []string
+	// sendRequest, if set, is called in a loop on each of 16 sessions.
+	sendRequest func(context.Context, *freshpath.Session)
+	// expectedOutputs maps a command line to a regular expression.
+	expectedOutputs map[string]string
+	// absentAlerts must not fire together with expectedAlerts. Both omit the prefix "Freshpath".
+	expectedAlerts, absentAlerts []string
+}
+
+var failureCases = []failureCase{
+	{
+		name: "fleet-wide lag", faults: []string{"lag replica 1m"}, repairs: []string{"heal"}, sendRequest: readManyKeys,
+		expectedOutputs: map[string]string{
+			"status":          `prices +r1 .*stale: lagging replicas, cap reached`,
+			"explain stock:a": `(?s)source-.*replica-.*cache-r1-0.*Read: degraded.*Cause: lagging replicas`,
+		},
+		expectedAlerts: []string{"ReplicasLagging", "CapReached", "PathStale", "ReadsRefused"},
+		absentAlerts:   []string{"ViewBuilderStalled", "RegionCutOff", "SourceOutage", "NoLeader", "CacheLagging"},
+	},
+	{
+		name: "stalled view builders", faults: []string{"lag view 1m"}, repairs: []string{"heal"},
+		expectedOutputs: map[string]string{
+			"status":         `(?s)prices +r1 [^\n]*stale: stalled view builder\n.*stock_levels +r1 [^\n]*fresh`,
+			"explain card:a": `(?s)view-r\d-0 +view.*Cause: stalled view builder`,
+		},
+		expectedAlerts: []string{"ViewBuilderStalled"}, absentAlerts: []string{"ReplicasLagging"},
+	},
+	{
+		name: "cut-off region", faults: []string{"partition r3"}, repairs: []string{"heal"},
+		expectedOutputs: map[string]string{
+			"status":                      `prices +r2 .*fresh\nprices +r3 .*stale: cut-off region\n`,
+			"explain price:a --region r3": `(?s)Read: refused: freshness budget exceeded.*Cause: cut-off region`,
+		},
+		expectedAlerts: []string{"RegionCutOff"}, absentAlerts: []string{"ReplicasLagging", "ViewBuilderStalled", "NoLeader"},
+	},
+	{
+		name: "no leader", faults: []string{"delay source source 5s"}, repairs: []string{"heal"},
+		expectedOutputs: map[string]string{"status": `prices +r1 .*stale: no leader\n`},
+		expectedAlerts:  []string{"NoLeader"}, absentAlerts: []string{"SourceOutage", "ReplicasLagging"},
+	},
+	{
+		name: "source outage", faults: []string{"kill source"}, sendRequest: writeKey,
+		expectedOutputs: map[string]string{
+			"status":          `prices +r1 .*stale: source outage\n`,
+			"explain price:a": `(?s)Read: refused.*Cause: source outage: 0 of 3`,
+		},
+		expectedAlerts: []string{"SourceOutage", "NodeDown", "PathStale", "WritesFailing"}, absentAlerts: []string{"NoLeader", "ReplicasLagging", "RegionCutOff"},
+	},
+	{
+		// It starts in the preceding outage.
+		name: "member on an empty disk", faults: []string{"restart source-r1-0 --wipe"}, repairs: []string{"restart source-r2-0,source-r3-0"},
+		expectedOutputs: map[string]string{"explain stock:a": `(?s)Read: degraded.*Cause: member waiting to recover: source-r1-0 waits for reports from`},
+		expectedAlerts:  []string{"MemberRecovering"},
+	},
+	{name: "leader killed", faults: []string{"restart leader"}, expectedAlerts: []string{"LeaderChanged", "NodeRestarted"}},
+	{name: "member cut off", faults: []string{"partition source-r2-0"}, repairs: []string{"heal"}, expectedAlerts: []string{"MemberLagging"}},
+	{name: "cache paused", faults: []string{"pause cache-r2-0"}, repairs: []string{"resume cache-r2-0"}, expectedAlerts: []string{"NodeDown"}},
+	{name: "cache cut off", faults: []string{"partition cache-r2-0"}, repairs: []string{"heal"}, expectedAlerts: []string{"CacheLagging"}},
+	{name: "clock step", faults: []string{"clock r2 --offset=-1h"}, repairs: []string{"heal"}, expectedAlerts: []string{"ClockOffset"}, absentAlerts: []string{"PathStale"}},
+	{name: "full disk", faults: []string{"full-disk replica-r2-0"}, repairs: []string{"heal"}, sendRequest: writeKey, expectedAlerts: []string{"DiskFailure"}},
+	{name: "feed past capacity", faults: []string{"delay source source 100ms"}, repairs: []string{"heal"}, sendRequest: writeFeedBatch, expectedAlerts: []string{"WriteBackPressure"}},
+}
+
+func readManyKeys(ctx context.Context, session *freshpath.Session) {
+	_, _ = session.Get(ctx, fmt.Sprint("price:", time.Now().UnixNano()))
+}
+
+func writeKey(ctx context.Context, session *freshpath.Session) {
+	_, _ = session.Commit(ctx, freshpath.Set("stock:b", make([]byte, 4096)))
+}
+
+func writeFeedBatch(ctx context.Context, session *freshpath.Session) {
+	var operations []freshpath.Operation
+	for i := range 500 {
+		operations = append(operations, freshpath.Set(fmt.Sprint("stock:feed", i), make([]byte, 512)))
+	}
+	_, _ = session.Commit(ctx, operations...)
+}
+
+func startMonitoredCluster(t *testing.T) *cluster {
+	c := startCluster(t, t.TempDir(), "--faults", "--replicas", "1", "--caches", "1", "--config", writeFile(t, "config.yaml", monitoringConfig))
+	session := c.dialSession()
+	_, err := session.Commit(t.Context(), freshpath.Set("price:a", []byte("1")), freshpath.Set("stock:a", []byte("2")))
+	require.NoError(t, err)
+	waitForValue(t, session, "stock:a", "2")
+	return c
+}
+
+// runFailureCase calls check while the faults and the load of failure are in force.
+func runFailureCase(t *testing.T, c *cluster, failure failureCase, check func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var senders sync.WaitGroup
+	defer func() {
+		cancel()
+		senders.Wait()
+		for _, repair := range failure.repairs {
+			c.injectFault(repair)
+		}
+	}()
+	for _, fault := range failure.faults {
+		c.injectFault(fault)
+	}
+	for i := 0; i < 16 && failure.sendRequest != nil; i++ {
+		session := c.dialSession()
+		senders.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(pollPeriod) {
+				failure.sendRequest(ctx, session)
+			}
+		})
+	}
+	check()
+}
+
+func waitForOutput(t *testing.T, c *cluster, commandLine, pattern string) {
+	t.Helper()
+	var output string
+	defer func() { t.Logf("freshpath %s\n%s", commandLine, output) }()
+	arguments := strings.Fields(commandLine)
+	waitUntil(t, commandLine+" printed "+pattern, func() bool {
+		output, _ = c.runCommand(arguments[0], arguments[1:]...)
+		return regexp.MustCompile(pattern).MatchString(output)
+	})
+}
+
+func TestStatusAndExplainNameEachCause(t *testing.T) {
+	c := startMonitoredCluster(t)
+	waitForOutput(t, c, "explain card:a", `(?s)source-.*replica-.*view-.*cache-r1-0.*Read: fresh.*found=true`)
+	for commandLine, expectedError := range map[string]string{"prize:a": "unknown table", "price:a --region r9": `region="r9" has no cache`} {
+		output, exitCode := c.runCommand("explain", strings.Fields(commandLine)...)
+		require.Equal(t, 1, exitCode)
+		require.Contains(t, output, expectedError)
+	}
+	for _, failure := range failureCases {
+		if failure.expectedOutputs != nil {
+			runFailureCase(t, c, failure, func() {
+				for commandLine, pattern := range failure.expectedOutputs {
+					waitForOutput(t, c, commandLine, pattern)
+				}
+			})
+		}
+	}
+	waitForOutput(t, c, "status", `12 of 12 nodes are ready[^\n]*\n$`)
+}
+
+func TestFailuresFireAlerts(t *testing.T) {
+	if !*runsAlertTest {
+		t.Skip("it needs -alerts")
+	}
+	requireProgram(t, "prometheus")
+	c := startMonitoredCluster(t)
+	server := startPrometheus(t, c)
+	waitUntil(t, "no alert was pending or firing", func() bool { return server.countSeries(t, "ALERTS") == 0 })
+	for _, failure := range failureCases {
+		hasStates := func(alertNames []string, isFiring bool) bool {
+			for _, name := range alertNames {
+				if server.isFiring(t, name) != isFiring {
+					return false
+				}
+			}
+			return true
+		}
+		waitUntil(t, fmt.Sprintf("alerts=%v were resolved", failure.expectedAlerts), func() bool { return hasStates(failure.expectedAlerts, false) })
+		startedAt := time.Now()
+		runFailureCase(t, c, failure, func() {
+			waitUntil(t, fmt.Sprintf("%s fired alerts=%v without alerts=%v", failure.name, failure.expectedAlerts, failure.absentAlerts), func() bool {
+				return hasStates(failure.expectedAlerts, true) && hasStates(failure.absentAlerts, false)
+			})
+			t.Logf("%s fired %v after %.1fs", failure.name, failure.expectedAlerts, time.Since(startedAt).Seconds())
+		})
+	}
+	server.checkDashboardQueries(t)
+	require.Zero(t, server.countSeries(t, `ALERTS{alertname="FreshpathSourceOutage"}`))
+	require.NotContains(t, fetchURL(t.Context(), "http://"+string(server)+"/api/v1/rules").body, `"health":"err"`)
+}
+
+// renderPage returns the DOM of target in Chromium.
+func renderPage(t *testing.T, target string) string {
+	arguments := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--dump-dom", target,
+	}
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	content, err := exec.CommandContext(ctx, "chromium", arguments...).Output()
+	require.NoError(t, err)
+	return string(content)
+}
+
+func TestStatusPageInBrowser(t *testing.T) {
+	requireProgram(t, "chromium")
+	c := startCluster(t, t.TempDir(), "--faults", "--regions", "1", "--sources", "1", "--caches", "1")
+	waitForPage := func(pattern string) {
+		var page string
+		defer func() { t.Log(page) }()
+		waitUntil(t, "the page matched "+pattern, func() bool {
+			page = renderPage(t, "http://"+c.listNodes("cache")[0].HTTPAddress+"/")
+			return regexp.MustCompile(pattern).MatchString(page)
+		})
+	}
+	c.injectFault("lag replica-r1-0 1m")
+	waitForPage(`(?s)<title>freshpath: lagging replicas.*<td>order_status.*title="replica-r1-1 adds.* of 50000/s.*<li>replica-r1-0: age`)
+	c.injectFault("kill source")
+	waitForPage(`(?s)<title>freshpath: source outage.*class="failed">stale: source outage`)
+}
