@@ -55,4 +55,3 @@ func (t Target) Connect(ctx context.Context, options *Options, commitTimeout tim
 		_ = store.Close() // No request is in flight, so nothing can be lost.
 	}, nil
 }
-
