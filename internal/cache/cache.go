@@ -108,7 +108,6 @@ func (c *Cache) monitorStreams(current *layout) {
 	base := current.getBaseDataset()
 	hasNearInputs := base.hasNearUpstream() && base.tracker.Load().ComputeAge(now) <= threshold
 	for _, d := range current.datasets {
-		d.connectStandbys()
 		d.surveyUpstreams(threshold, now)
 		d.prefersInputs.Store(d.view != nil && d.view.CanEscalate && hasNearInputs && !d.hasNearUpstream())
 		// Half the threshold leaves time to learn the source's health and get tokens before they are needed.

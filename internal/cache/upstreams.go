@@ -24,7 +24,6 @@ const (
 	statusTimeout    = time.Second
 	// maxSurveyAge discards a survey that this process was too slow to renew, as after a pause.
 	maxSurveyAge = 300 * time.Millisecond
-	standbyCount = 3
 )
 
 // upstream is a replica or a view builder that holds the slots of a dataset.
@@ -80,14 +79,6 @@ func (d *dataset) orderPeers(prefersYoungest bool) []*routing.Peer {
 		}
 	}
 	return peers
-}
-
-// connectStandbys keeps the first upstreams connected, so that a hedge to another region costs one round trip.
-func (d *dataset) connectStandbys() {
-	upstreams := *d.upstreams.Load()
-	for _, candidate := range upstreams[:min(len(upstreams), standbyCount)] {
-		candidate.peer.FindCaller()
-	}
 }
 
 // hasNearUpstream reports whether the stream comes from a node of this region that answers reads.
