@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/freshness"
 )
 
 // At most one read in hedgeCost goes to a second live peer, after a burst of maxHedgeDebt/hedgeCost.
@@ -18,6 +21,8 @@ const (
 	hedgeBackoffFactor = 8
 	// The nodes of a region often fail together, as when it is cut off.
 	maxLocalAttempts = 2
+	// atCapDuration is how long after a refusal for lack of a token a peer is neither hedged nor ejected for a loss.
+	atCapDuration = 30 * time.Millisecond
 )
 
 func (p *Pool) admitHedge() bool {
@@ -46,12 +51,20 @@ func (r *HedgedRead) handleSilence() {
 		r.isEnded, r.hasTimedOut = true, true
 	case r.replyCount >= r.options.MaxReplies || len(r.attempts) == len(r.options.Peers):
 		r.setTimer(r.options.Timeout)
+	case latest.peer.isAtCap(r.pool.clock.Now()):
+		r.setTimer(r.hedgeDelay)
 	case r.isStrandedOn(latest.peer) || r.pool.admitHedge():
 		r.startAttempt(false)
 	default:
 		r.hedgeDelay *= hedgeBackoffFactor
 		r.setTimer(r.hedgeDelay)
 	}
+}
+
+// isAtCap reports whether the peer has just refused a key for lack of a token. It is alive then, and the
+// shortage is the whole cluster's. A hedge would waste tokens, and an ejection would only delay the refusals.
+func (p *Peer) isAtCap(now clock.Time) bool {
+	return freshness.Moment(p.noTokenAt.Load()).ComputeAge(now) < atCapDuration
 }
 
 // isStrandedOn reports whether peer is silent and the next one is not ejected. The read then moves as new

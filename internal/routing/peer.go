@@ -48,6 +48,8 @@ type Peer struct {
 	lossScore               atomic.Int32
 	roundTrip               atomic.Int64
 	retries                 retryGate
+	// noTokenAt is the freshness.Moment of the last refusal for lack of an escalation token.
+	noTokenAt atomic.Uint64
 }
 
 // link is a connection or the cause of its absence. Both are nil until a dial has ended.

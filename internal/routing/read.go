@@ -275,13 +275,18 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 		attempt.peer.retries.recordOutcome(isWin)
 	}
 	if !isWin {
+		if slices.ContainsFunc(attempt.itemIndexes, func(i int) bool { return lacksToken(&r.batch.Items[i]) }) {
+			attempt.peer.noTokenAt.Store(uint64(freshness.NewMoment(now)))
+		}
 		return nil
 	}
 	attempt.peer.recordWin()
 	// A win by a peer that was slow too is a sign of an overload, which an ejection would make worse.
 	if now.Sub(attempt.sentAt) <= r.options.HedgeDelay+attempt.peer.GetRoundTrip() {
 		for _, loser := range r.attempts[:event.attemptIndex] {
-			loser.peer.recordLoss()
+			if !loser.peer.isAtCap(now) {
+				loser.peer.recordLoss()
+			}
 		}
 	}
 	return nil
@@ -290,7 +295,7 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 func (r *HedgedRead) isFinal(item *lookup.Item, now clock.Time) bool {
 	if item.State != lookup.StateAnswered {
 		// The tokens are one pool for the whole cluster, so no other cache is likelier to have one.
-		return item.State == lookup.StateInvalid || r.options.RequiresFresh && strings.Contains(item.Reason, lookup.NoTokenReason)
+		return item.State == lookup.StateInvalid || r.options.RequiresFresh && lacksToken(item)
 	}
 	if r.options.RequiresFresh {
 		status, _ := item.Classify(now, 0)
@@ -298,6 +303,8 @@ func (r *HedgedRead) isFinal(item *lookup.Item, now clock.Time) bool {
 	}
 	return r.options.IsFinal == nil || r.options.IsFinal(item)
 }
+
+func lacksToken(item *lookup.Item) bool { return strings.Contains(item.Reason, lookup.NoTokenReason) }
 
 // mergeAnswer keeps the better of the item's answer and candidate.
 func mergeAnswer(item *lookup.Item, candidate *lookup.Answer) {

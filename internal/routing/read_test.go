@@ -21,7 +21,11 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-const hedgeDelay = 10 * time.Millisecond
+const (
+	hedgeDelay = 10 * time.Millisecond
+	// floorWithoutToken makes a fakeNode refuse at once for lack of a token.
+	floorWithoutToken = 1000
+)
 
 // fakeNode answers every key with its own name at asOf, after delay.
 type fakeNode struct {
@@ -33,7 +37,10 @@ type fakeNode struct {
 func (*fakeNode) ReadResident(*lookup.Batch) bool { return false }
 
 func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
-	n.readCount.Add(1)
+	if n.readCount.Add(1); batch.Items[0].Floor == floorWithoutToken {
+		batch.RefusePending(lookup.NoTokenReason)
+		return
+	}
 	watch.Sleep(ctx, time.Duration(n.delay.Load()))
 	for i := range batch.Items {
 		batch.Items[i].Answer = lookup.Answer{State: lookup.StateAnswered, Found: true, Value: []byte(n.name), Version: 1, AsOf: freshness.CommitIndex(n.asOf.Load())}
@@ -126,5 +133,31 @@ func TestHedgesAreBoundedWhenEveryPeerRefuses(t *testing.T) {
 			readKey(11)
 		}
 		require.InDelta(t, 50, second.readCount.Load()-before, 2)
+	})
+}
+
+func TestPeerWithoutTokensIsNeitherHedgedNorEjected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		ctx, stopRefusals := context.WithCancel(t.Context())
+		go func() {
+			for watch.Sleep(ctx, 3*time.Millisecond) {
+				readKey(floorWithoutToken)
+			}
+		}()
+		time.Sleep(time.Second)
+		second.asOf.Store(11)
+		for range 20 {
+			answer, _ := readKey(11)
+			require.Equal(t, "second", string(answer.Value))
+		}
+		first.delay.Store(int64(80 * time.Millisecond))
+		answer, _ := readKey(0)
+		require.Equal(t, "first", string(answer.Value))
+
+		stopRefusals()
+		answer, latency := readKey(0)
+		require.Equal(t, "second", string(answer.Value))
+		require.LessOrEqual(t, latency, 4*hedgeDelay)
 	})
 }
