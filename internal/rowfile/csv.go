@@ -33,6 +33,9 @@ func (m *mapping) parseHeader(text string, separator rune) (header csvHeader, is
 		return header, false
 	}
 	header = csvHeader{separator: separator, isPadded: strings.Contains(text, string(separator)+" ")}
+	for len(fields) > 0 && !hasText(fields[len(fields)-1]) {
+		fields = fields[:len(fields)-1]
+	}
 	for _, field := range fields {
 		header.names = append(header.names, normalizeName(field))
 	}
@@ -105,11 +108,9 @@ func hasText(field string) bool { return strings.TrimSpace(field) != "" }
 
 func (m *mapping) buildCSVRow(line int, header *csvHeader, fields []string) Row {
 	// Text outside the named columns is the rest of a field whose separator was not quoted.
-	for i, field := range fields {
-		if i >= len(header.names) || header.names[i] == "" && !slices.ContainsFunc(header.names[i:], hasText) {
-			if hasText(field) {
-				return Row{Line: line, Err: fmt.Errorf("field %d, %.40q, has no column in the header; put a field that contains %q in quotes", i+1, field, header.separator)}
-			}
+	for i := len(header.names); i < len(fields); i++ {
+		if hasText(fields[i]) {
+			return Row{Line: line, Err: fmt.Errorf("field %d, %.40q, has no column in the header; put a field that contains %q in quotes", i+1, fields[i], header.separator)}
 		}
 	}
 	return m.buildRow(line, func(name string) (string, bool, error) {
