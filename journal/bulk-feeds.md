@@ -46,6 +46,23 @@ cores in a profile at full peak, 0.3 of them for applying. On tmpfs each second'
 seconds and the last ones. After about 15 s both runs had fills refused on the caches, with streams under 300 ms old; resized rows
 were churning the replicas' row cache. These figures are from before that fix.
 
+### What the disk does
+The same command for 30 to 36 s, with `/proc/diskstats` and `/proc/meminfo` sampled each second. One run each, while other work
+loaded the machine, so small differences mean nothing.
+
+| stores | feed rows/s | checkout p99 / calm | worst second, rows/s | disk writes, MiB/s |
+| --- | --- | --- | --- | --- |
+| 16 MiB memtables | 53,000 | 6.7 | 4,000 | 850-1,700 |
+| 64 MiB memtables | 80,000 | 2.2 | 39,700 | 650-1,200 |
+| 64 MiB, and the change log synced every 4 MiB | 73,500 | 2.7 | 23,700 | 700-1,550 |
+| the same, and an L0 threshold of 14-18 | 53,700 | 2.25 | 29,500 | 500-900 |
+
+Two things limit the feed. Twelve stores flush and compact about 1 GiB/s onto the one disk, and the Raft log's syncs wait behind
+that: 3.6 ms on average, and 5% above 12.8 ms. And nothing syncs a replica's change log, so dirty pages grow by about 150 MiB/s until the
+kernel's background threshold, 11 GiB here. It then writes them all at once, which took 6 s in the first run, with checkout p99 up to 946 ms. The
+second run stopped short of that threshold, so its ratio flatters it. With regular syncs the dirty pages stay level. The last run
+wrote less and was still slower, so the disk is not the only limit; I did not find the other.
+
 `TestBulkFeedDoesNotDelayCheckout` was reviewed against the target by a model that did not write it. It runs on virtual time and
 bounds the slowest checkout, which is stricter than a p99. Its calm latency was one unbounded sample, so that now has a limit too.
 

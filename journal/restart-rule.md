@@ -65,4 +65,4 @@ report that it is a learner after it has been counted. A removed member is not t
 acknowledgement can be part of the majority that removed it.
 
 In the model the entry at index 1 is the promotion, and each member learns of its commit at any later time. 3,1,2,1 with a learner
-runs in every test run.
+runs in every test run (0.6 to 0.8 M states). Once: 3,2,2,1 with a learner (36.8 M).

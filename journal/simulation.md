@@ -21,8 +21,16 @@ The scheduler polls its global queue on every 61st switch, and goroutines outsid
 `runnext` slot. Both now depend only on the bubble's goroutines; the two changes were made together. I then took one pair of
 equal logs for proof, but six runs of another seed gave five different ones: the scheduler shuffled batches of runnable goroutines
 with its thread's generator. That shuffle is now off, which did not end the divergence: of six seeds run four times each, with
-environments of different sizes, two gave one log and four gave four. With equal environments two of those gave two logs each. The next
-suspect is maps with pointer keys, whose order follows heap addresses.
+environments of different sizes, two gave one log and four gave four. With equal environments two of those gave two logs each. The cause
+was maps with pointer keys, such as the children of a context, whose order follows heap addresses. The overlay now hashes a pointer by
+the order in which it first became a key. Four seeds, run three times each with environments of different sizes, then gave one log each.
+
+## Preemption
+A cache filled a key from a bypass window while `ApplySegment` had released its lock, and no seed found it. Yielding was not what was
+missing, since that code yields. No segment had the 256 changes after which it does, and no virtual time passed, so no read could arrive.
+The build now reduces that constant to 2 and charges 1 ms a batch, and an unlock can stall its goroutine. A fixed probability would
+spend all stalls on the hottest locks, so each call site has a budget of 1% of the time instead. Half of the lags also end with the
+bypass streams cut, so that the catch-up overtakes them.
 
 ## Cost of a seed
 | version | CPU seconds, on an overloaded machine |
@@ -39,12 +47,14 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
 | A view builder panics when it is stopped during startup | A nil map pointer. |
 | Writes stay down for 7 s after the source has recovered from a power loss | The cache waited on a dead connection to the member that then won the election. The call now repeats every 500 ms. |
 | A store does not open after a power loss during its previous start | Pebble's marker could survive without the manifest that it names. The directory is now synced in between. |
-| The source never elects a leader after a voter reboots during a membership change | By the log, a learner held entries that the crashed leader had not synced, and the recovering voter demanded a log as recent. A learner's log no longer raises that floor unless it holds a later membership. The seed took another path afterwards, so only a unit test confirms this fix. |
+| The source never elects a leader after a voter reboots during a membership change | By the log, a learner held entries that the crashed leader had not synced, and the recovering voter demanded a log as recent. A learner's log no longer raises that floor (restart-rule.md). |
 
 ## What failed
 - Sleeping in a refused `Create`, to slow Pebble's retries. The storage tests on virtual time hung, and the loop in `Open` never calls it.
 - Pebble also retries flushes and table statistics in a busy loop until it is closed. That stops virtual time while the closing
   goroutine sleeps in a simulated sync, so a process's disk has no latency after its first error.
+- Stalls brought that busy loop back: the goroutine that closes Pebble slept in a stall, and 2 seeds of about 130 hung. A disk
+  operation after a disk error now takes 100 µs.
 - The network reset a connection to a rebooted host only at a new write. A writer that was already blocked hung for 15 s, where TCP
   would retransmit and get a reset. One seed in 3,200 failed on that.
 - Blaming a feed on a 256 KiB disk for a view that was refused after the faults. Stopping the feed for the final check changed
