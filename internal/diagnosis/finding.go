@@ -109,10 +109,14 @@ func (f *Fleet) diagnoseReadPath() (findings []Finding) {
 			findings = append(findings, Finding{cause, describeNodes(nodes), listRegions(nodes)})
 		}
 	}
-	// Subscribers fall back to other regions, so replicas and builders can affect every region.
+	// Subscribers fall back to other regions, so builders can affect every region, and replicas only the
+	// caches for which none is current.
+	listUnservedRegions := func([]*Node) []string {
+		return listRegionsOf(selectNodes(connected, func(node *Node) bool { return node.Role == topology.RoleCache && !hasCurrentReplica(node) }))
+	}
 	listAllRegions := func([]*Node) []string { return f.listRegions() }
 	addFinding(CauseLaggingMember, topology.RoleSource, func(node *Node) bool { return hasAnswered(node) && !isRecovering(node) }, func([]*Node) []string { return nil })
-	addFinding(CauseLaggingReplicas, topology.RoleReplica, func(node *Node) bool { return hasAnswered(node) || !hasCurrentReplica(node) }, listAllRegions)
+	addFinding(CauseLaggingReplicas, topology.RoleReplica, func(node *Node) bool { return hasAnswered(node) || !hasCurrentReplica(node) }, listUnservedRegions)
 	addFinding(CauseStalledView, topology.RoleView, func(node *Node) bool { return !hasAnswered(node) || hasCurrentReplica(node) }, listAllRegions)
 	addFinding(CauseLaggingCache, topology.RoleCache, func(node *Node) bool {
 		return hasAnswered(node) && node.Streams[baseDataset].GetAge() > f.LagThreshold && hasCurrentReplica(node)
