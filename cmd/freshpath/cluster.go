@@ -56,9 +56,9 @@ func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	fmt.Printf("%d nodes are ready after %.1fs. Ctrl-C stops them.\n", len(manifest.Nodes), time.Since(startedAt).Seconds())
 	fmt.Printf("  Redis protocol  %s\n", cache.RESPAddress)
 	if manifest.IdentityDirectory == "" {
-		fmt.Printf("  HTTP            http://%s\n", cache.HTTPAddress)
+		fmt.Printf("  status page     http://%s/ (also the HTTP API)\n", cache.HTTPAddress)
 	} else {
-		fmt.Printf("  HTTP            https://%s\n", cache.HTTPAddress)
+		fmt.Printf("  status page     https://%s/ (also the HTTP API)\n", cache.HTTPAddress)
 		fmt.Printf("  TLS and token   %s and %s in %s\n", security.AuthorityFileName, security.AdminTokenFileName, filepath.Dir(manifest.IdentityDirectory))
 	}
 	fmt.Printf("  all addresses   %s\n", filepath.Join(c.Dir, localcluster.ManifestFileName))

@@ -2,13 +2,10 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/node"
@@ -29,17 +26,6 @@ func formatStragglers(stragglers []Straggler) string {
 		lines = append(lines, fmt.Sprintf("  %s: %s", straggler.Name, straggler.Reason))
 	}
 	return strings.Join(lines, "\n")
-}
-
-// DescribeFailure explains an error of node.FetchStatus.
-func DescribeFailure(err error) string {
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		return "down: connection refused"
-	}
-	if failure, isNetwork := errors.AsType[net.Error](err); isNetwork && failure.Timeout() {
-		return "unresponsive: the status request timed out"
-	}
-	return "unreachable: " + err.Error()
 }
 
 // statusCheck returns why a node's status is not as expected, or "". Calls do not overlap.
@@ -63,7 +49,7 @@ func waitForStatuses(ctx context.Context, nodes []topology.Node, timeout time.Du
 		defer mutex.Unlock()
 		switch {
 		case err != nil:
-			reasons[i] = DescribeFailure(err)
+			reasons[i] = node.DescribeFailure(err)
 		case status.Name != nodes[i].Name:
 			reasons[i] = fmt.Sprintf("node %s answers at its address", status.Name)
 		default:

@@ -65,7 +65,9 @@ func callNode(ctx context.Context, method, httpAddress, path string, result any)
 	}
 	// The client uses no proxy, and keeps no connections, because a fleet has hundreds of nodes.
 	transport := security.GetAccess(ctx).WrapTransport(&http.Transport{DisableKeepAlives: true})
-	response, err := (&http.Client{Transport: transport, Timeout: requestTimeout}).Do(request)
+	// It follows no redirect, so it contacts only httpAddress.
+	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	response, err := (&http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: refuseRedirect}).Do(request)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ var (
 	// publicRoutes need no credential, so that load balancers and Kubernetes can probe them.
 	publicRoutes = []string{"/healthz", "/readyz"}
 	// credentialRoutes need any credential. The key routes among them check each key. All others need admin access.
-	credentialRoutes = []string{"/metrics", "/v1/status", "/v1/topology", "/v1/settings", "/v1/read", "/v1/commit"}
+	credentialRoutes = []string{"/", "/metrics", "/v1/status", "/v1/topology", "/v1/settings", "/v1/read", "/v1/commit"}
 )
 
 const keyRoutePrefix = "/v1/keys/"
