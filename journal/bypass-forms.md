@@ -35,3 +35,26 @@ a stream stays with a local upstream that is catching up, fills under a window g
 catch-up releases the writer lock every 256 changes.
 The run at peak has not been repeated since. Releasing the lock first gave a wrong answer: between two chunks, a miss was filled with the window's value although
 the segment had already replaced it. A window now fills only if the key's hash bucket has no later change (`TestWindowDoesNotFillValueThatCatchUpHasReplaced`).
+
+## Pacing the catch-up
+Replicas caught up at about 13 times the commit rate, although windows already served every read. `freshpath scenario lag --scale 0.7 --duration 20s`,
+one run each, both 100% fresh:
+
+| | worst second's read p99 | its write p99 | until bypass ends |
+| --- | --- | --- | --- |
+| full speed | 222 ms | 324 ms | 4 s |
+| **3 times the commit rate** | 36 ms | 213 ms | 9 s |
+
+At peak the 18 nodes overload one 32-core machine even when calm (63% fresh in the paced run), so that run says nothing about pacing.
+
+| signal for pacing | outcome |
+| --- | --- |
+| Bypass is enabled | Rejected by reasoning: with a failed window, reads would be refused for longer. |
+| **Every subscriber reports current windows with values, in its probes** | Chosen. A replica without subscribers, as after a restart, is not paced. |
+| Measure the rate from the applied watermarks | Rejected by reasoning: a backlog carries only the upstream's newest watermark. |
+| Sample the rate in the applier | It read zero while a full queue kept the receiver from reading. The receiver samples it now. |
+
+## A member without tokens
+A member is current within a second of its start, but has no tokens for up to 5 s. In simulation seed 3 a view builder waited 2 s for its
+ticket, twice, beside healthy replicas. After 150 ms a follower now considers the other candidates (`TestSlowTicketDoesNotDelayOtherCandidates`).
+A shorter timeout was rejected by reasoning: a small cap or a slow link needs the long one.

@@ -50,3 +50,22 @@ share of its keys. With bypass off at 15% of peak, the p99 of refusals without a
 ## Limits
 - A member that is down takes its share with it.
 - No member grants a token in its first second.
+
+## Refusals past the cap
+`freshpath scenario lag-no-bypass --scale 0.5 --duration 8s` refuses 30,000 requests a second. One run for each row, which includes the rows above.
+The last two runs had a busier machine (calm read p99 13-17 ms against 6-8 ms), and their catch-up was 88% fresh against 94-96%.
+
+| change | p99 without a token | in its last 6 s | other refusals | orders fresh |
+| --- | --- | --- | --- | --- |
+| Before. The caches overloaded when prices passed their budget. | 934 ms | | 1.06 s | 12.1% |
+| For 5 ms after a refusal, a table's keys are refused on the connection's goroutine. Small reads get all tokens or none, and a read without one does not wait for shared leases. These were not measured apart. | 72 ms | 27-29 ms | 95 ms | 13.2% |
+| No wait for a grant while refusals continue | 63 ms | 23 ms | 86 ms | 13.6% |
+| The client does not hedge a cache that is at the cap. The hedge's refusal had ended reads that held tokens. | 76 ms | 15-19 ms | 108 ms | 15.4% |
+| Nor does it eject that cache | 72 ms | 10-14 ms | 97 ms | 15.6% |
+
+The target of 50 ms is missed in the first 11 s. The last two changes were aimed at that period, and the guess was wrong: there it is the fills that
+go to another region (recommendations have a p50 of 34 ms, and orders, which are not filled, 2.6 ms). The likely cause is that the replicas stall at
+different positions, so a remote one wins the refills for floors, and the cache ejects its local ones for up to 3.2 s.
+
+All or nothing for every read up to a standing grant failed: the tokens that each cache held while it collected enough lowered the use of a cap of 3,000
+from 2,713 to 2,083 a second. It also starved a cache that had not yet learned of a lower cap, so it needs a recent read that was covered.

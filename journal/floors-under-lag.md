@@ -38,3 +38,12 @@ every lag even where no session reads its own.
 | Each refused read took a goroutine, a lease and a call to the owner, only to learn that no member could serve. | It is refused on the connection's goroutine. | `TestOutageRefusesWithoutPendingRead` |
 
 After the first two changes, at 15% of peak: stock was 99.99% fresh during the outage, and 32.1% of the keys were filled after it against 29.8% before.
+
+At half of peak, the fetches above the calm share were 6.2% of the resident entries. Sampling the caches each second showed that none was a refill of an
+expired entry: no stream was reset, and the entry count stayed at 610,000. In the second of the first watermark, 7.6% of the keys were counted as fetches from the
+source, of which 24 arrived; the others were refused locally. Another 2.2% were cards computed from their inputs. In the next second the miss ratio was 5 points
+higher on every path, probably because clients retry refused reads on the other cache. With the local refusals of [escalation-tokens.md](escalation-tokens.md),
+the figure was 1.8% (tokens only) and 1.4% (members too), one run each.
+
+Keeping a connection to three upstreams of each stream was tried for the loss of a view builder, and removed: the read p99.9 was 54, 54 and 93 ms with it, and 54, 54 and
+84 ms without.
