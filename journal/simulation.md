@@ -53,8 +53,8 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
 - Sleeping in a refused `Create`, to slow Pebble's retries. The storage tests on virtual time hung, and the loop in `Open` never calls it.
 - Pebble also retries flushes and table statistics in a busy loop until it is closed. That stops virtual time while the closing
   goroutine sleeps in a simulated sync, so a process's disk has no latency after its first error.
-- Stalls brought that busy loop back: the goroutine that closes Pebble slept in a stall, and 2 seeds of about 130 hung. A disk
-  operation after a disk error now takes 100 µs.
+- Stalls brought that busy loop back: the goroutine that closes Pebble slept in a stall, and 2 seeds of about 130 hung. Delaying the simulated
+  disk did not help, because a failed store refuses the call itself. The build now makes each of Pebble's background errors take 1 ms.
 - The network reset a connection to a rebooted host only at a new write. A writer that was already blocked hung for 15 s, where TCP
   would retransmit and get a reset. One seed in 3,200 failed on that.
 - Blaming a feed on a 256 KiB disk for a view that was refused after the faults. Stopping the feed for the final check changed

@@ -6,14 +6,11 @@ import (
 	"math/rand/v2"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/betterfield/freshpath/internal/watch"
 )
-
-const retryDelay = 100 * time.Microsecond
 
 // disk is one process's access to a file system of its machine. It injects that machine's disk faults,
 // and refuses every change once the process has been terminated.
@@ -36,16 +33,7 @@ func (d disk) checkChange(operation, name string, needsSpace bool) error {
 	}
 	d.process.hasSeenDiskError.Store(true)
 	d.process.failDisk()
-	d.delayRetry()
 	return &fs.PathError{Op: operation, Path: name, Err: errno}
-}
-
-// delayRetry lets virtual time advance while Pebble retries after a disk error, which it does without
-// any delay until it is closed. The goroutine that closes it may be in a stall.
-func (d disk) delayRetry() {
-	if hasPatchedRuntime && d.process.diskCtx.Err() != nil {
-		time.Sleep(retryDelay)
-	}
 }
 
 func (d disk) wrapFile(name string, opened vfs.File, err error) (vfs.File, error) {
@@ -64,7 +52,6 @@ func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, err
 }
 
 func (d disk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	d.delayRetry()
 	opened, err := d.FS.Open(name, options...)
 	return d.wrapFile(name, opened, err)
 }
@@ -158,11 +145,6 @@ func (f *file) Write(data []byte) (int, error) {
 		writtenBytes, _ = f.File.Write(data[:rand.IntN(len(data))])
 	}
 	return writtenBytes, err
-}
-
-func (f *file) ReadAt(data []byte, offset int64) (int, error) {
-	f.disk.delayRetry()
-	return f.File.ReadAt(data, offset)
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {

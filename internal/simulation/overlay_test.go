@@ -52,6 +52,10 @@ var sourceEdits = []sourceEdit{
 	// The simulated load is too small to fill the batches after which a role releases its lock.
 	{"../cache/dataset.go", "const catchUpChunkCount = ", "const catchUpChunkCount = 2 + 0*"},
 	{"../view/dataset.go", "\tmaxLockedChangeCount = ", "maxLockedChangeCount = 2 + 0*"},
+	// Pebble retries after an error in a busy loop until it is closed, which would stop virtual time while
+	// the goroutine that closes it is stalled.
+	{"../storage/engine.go", "import (\n", "import (simulatedtime \"time\"\n"},
+	{"../storage/engine.go", "BackgroundError: func(err error) {", "BackgroundError: func(err error) { defer simulatedtime.Sleep(simulatedtime.Millisecond)"},
 	// A cache's catch-up takes time, so that reads arrive between any two of its batches.
 	{"../cache/dataset.go", "runtime.Gosched()", "runtime.Gosched(); time.Sleep(time.Millisecond)"},
 }
