@@ -75,7 +75,7 @@ func TestErrorsOmitThePassword(t *testing.T) {
 }
 
 func FuzzDecodeCheckpoint(f *testing.F) {
-	f.Add((&checkpoint{offset: offsetStep, mapping: "m", last: commitID{lsn: 7, xid: 8, microseconds: 9}}).appendTo(nil))
+	f.Add((&checkpoint{offset: minOffsetStep, mapping: "m", last: commitID{lsn: 7, xid: 8, microseconds: 9}}).appendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeCheckpoint(encoded); err == nil {
 			again, err := decodeCheckpoint(decoded.appendTo(nil))

@@ -171,7 +171,9 @@ func (s *session) connect(ctx context.Context) (err error) {
 	if err := s.checkTimeline(s.checkpoint.Load()); err != nil {
 		return err
 	}
-	return s.commitWithQuorum(ctx, "SELECT pg_logical_emit_message(true, $1, ''::text)", []any{s.cfg.Name}, nil)
+	var batch pgx.Batch
+	batch.Queue("SELECT pg_logical_emit_message(true, $1, ''::text)", s.cfg.Name)
+	return s.commitWithQuorum(ctx, &batch)
 }
 
 // connectStream requires that both connections reach the same run of the same server: behind one

@@ -41,6 +41,9 @@ type Connector struct {
 	checkpoint atomic.Pointer[checkpoint]
 	// isServing says that a watermark has confirmed the content of the Store since it was opened or replaced.
 	isServing atomic.Bool
+	// hasServed says that this process has issued a watermark. Before that, checkpoint may be older than
+	// what the node has published, because the disk may be old and the Store is synced after publication.
+	hasServed atomic.Bool
 	// streaming is the session that streams, or nil.
 	streaming *watch.Value[*session]
 	activity  atomic.Pointer[string]

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pglogrepl"
 
@@ -22,6 +23,8 @@ type decoder struct {
 	// acknowledged is the LSN of the message of the last acknowledged heartbeat.
 	acknowledged      *watch.Value[pglogrepl.LSN]
 	heartbeatRequests chan struct{}
+	// hasWatermark says that the stream has reached a heartbeat of this session, and so every expected commit.
+	hasWatermark atomic.Bool
 
 	// resumedAt is the last commit that the Store held when the stream started.
 	resumedAt commitID
@@ -127,6 +130,8 @@ func (d *decoder) commitTransaction(ctx context.Context, end pglogrepl.LSN) erro
 	if err := d.applyPending(ctx); err != nil {
 		return err
 	}
+	d.hasWatermark.Store(true)
+	d.hasServed.Store(true)
 	d.GetTracker().Advance(index, freshness.Watermark{Index: index, Moment: t.moment, ID: rand.Uint64()})
 	d.isServing.Store(true)
 	return nil
@@ -154,6 +159,11 @@ func (d *decoder) applyPending(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
+	// Until the stream has shown the peers' commits, a subscriber may be on a branch that these changes are not part of.
+	isInDoubt := !d.isVerified && len(d.expected) > 0
+	if isInDoubt {
+		d.isServing.Store(false)
+	}
 	state, index := d.state, d.state.computeIndex(d.pendingEnd)
 	segment := change.Segment{From: d.GetPosition(), Through: index, Changes: d.pending.AppendSet(index, checkpointKey, state.appendTo(nil))}
 	if err := d.ApplySegment(segment); err != nil {
@@ -161,6 +171,8 @@ func (d *decoder) applyPending(ctx context.Context) error {
 	}
 	d.pending, d.pendingEnd = nil, 0
 	d.checkpoint.Store(&state)
-	d.GetTracker().Advance(index, freshness.Watermark{})
+	if !isInDoubt {
+		d.GetTracker().Advance(index, freshness.Watermark{})
+	}
 	return nil
 }

@@ -13,6 +13,9 @@
 //   - A watermark's moment is read before its heartbeat is sent (TestFaults).
 //   - A stream resumes only if it repeats the last applied commit, and contains those of the other
 //     connectors (TestRestoredDatabaseIsDetected, TestLaggingConnectorDetectsDivergence).
+//   - After a restart or a change of the server, every connector must report its last commit, or a new
+//     snapshot follows (TestLaggingConnectorDetectsDivergence, TestPromotionOfTheWrongStandbyIsDetected).
+//   - A floor taken after DDL is reached only by a snapshot in the new shape (TestFloorAfterDDLIsNotAnsweredInTheOldShape).
 //   - Connectors agree on every version, also after one has lost its disk or its slot
 //     (TestConnectorsAgreeOnVersions).
 //   - No read reaches PostgreSQL (TestConnectorServesDuringOutage).

@@ -1,8 +1,12 @@
 package postgres
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +45,8 @@ type runningConnector struct {
 	*Connector
 	f    *fixture
 	stop func()
+	// isCutOff makes new connections to the database fail. The peers still reach the connector.
+	isCutOff atomic.Bool
 }
 
 func parseConfig(t *testing.T, section string) *config.Config {
@@ -79,7 +85,18 @@ func (f *fixture) startConnector(name string) *runningConnector {
 	env.FileSystem = f.disks[name]
 	connector, err := Open(env, f.cfg.Postgres, f.url)
 	require.NoError(f.t, err)
-	return &runningConnector{Connector: connector, f: f, stop: testenv.Serve(f.t, env, connector.Run)}
+	c := &runningConnector{Connector: connector, f: f}
+	for _, host := range connector.hosts {
+		dial := host.DialFunc
+		host.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if c.isCutOff.Load() {
+				return nil, errors.New("the connector is cut off")
+			}
+			return dial(ctx, network, address)
+		}
+	}
+	c.stop = testenv.Serve(f.t, env, connector.Run)
+	return c
 }
 
 func (c *runningConnector) waitUntil(description string, isDone func() bool) {

@@ -16,6 +16,7 @@ import (
 func TestConnectorServesDuringOutage(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, priceTable, priceMapping)
+	f.placement.Nodes = f.placement.Nodes[:1]
 	c := f.startConnector("a").waitUntilFresh()
 	f.server.Execute("INSERT INTO prices VALUES ('s1', 'b', 1)", "UPDATE prices SET sku = 'c' WHERE sku = 'b'")
 	values, versions := c.waitUntilFresh().listRows()
@@ -91,6 +92,7 @@ func TestNothingIsPublishedWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	servers := pgtest.StartReplicatedServers(t)
 	f := newFixture(t, priceTable, priceMapping, servers...)
+	f.placement.Nodes = f.placement.Nodes[:1]
 	c := f.startConnector("a").waitUntilFresh()
 	f.server.WaitForSlots(servers[1])
 	f.server.WaitForSlots(servers[2])
@@ -114,83 +116,6 @@ func TestNothingIsPublishedWithoutQuorum(t *testing.T) {
 	pgtest.FailOver(servers[1], servers[2]).Execute("UPDATE prices SET cents = cents + 1")
 	c.requireRows("price:{s1}:a", `{"cents":102}`)
 	require.Equal(t, 1, c.countLoads("database"))
-}
-
-// requireReset requires the rows of the surviving history, at indexes that make every subscriber reset.
-func requireReset(c *runningConnector, published freshness.CommitIndex, expected string) {
-	c.requireRows("price:{s1}:a", expected)
-	require.Greater(c.f.t, c.GetPosition(), published)
-	require.ErrorIs(c.f.t, c.resumeFrom(published), change.ErrTruncated)
-}
-
-// startDivergence backs the database up. After diverge it holds another history, with more WAL if isLonger.
-func (f *fixture) startDivergence() (diverge func(isLonger bool)) {
-	f.server.Stop()
-	restore := f.server.Backup()
-	f.server.Start()
-	f.server.Execute("UPDATE prices SET cents = 666")
-	return func(isLonger bool) {
-		f.server.Crash()
-		restore()
-		f.server.Start()
-		if isLonger {
-			f.server.Execute("UPDATE prices SET cents = 100", "SELECT pg_switch_wal()", "CREATE TABLE filler ()")
-		}
-	}
-}
-
-func TestRestoredDatabaseIsDetected(t *testing.T) {
-	t.Parallel()
-	for _, isLonger := range []bool{false, true} {
-		f := newFixture(t, priceTable, priceMapping)
-		c := f.startConnector("a").waitUntilFresh()
-		diverge := f.startDivergence()
-		f.server.Execute("CREATE TABLE filler AS SELECT generate_series(1, 10000)")
-		c.requireRows("price:{s1}:a", `{"cents":666}`)
-		c.stop()
-		diverge(isLonger)
-		requireReset(f.startConnector("a"), c.GetPosition(), `{"cents":100}`)
-	}
-}
-
-func TestLaggingConnectorDetectsDivergence(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, priceTable, priceMapping)
-	a, b := f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()
-	b.stop()
-	diverge := f.startDivergence()
-	a.requireRows("price:{s1}:a", `{"cents":666}`)
-	a.stop()
-	diverge(true)
-
-	// Connector a cannot reach the database, and b's own position is in both histories.
-	url := f.url
-	f.url += "&dbname=absent"
-	a = f.startConnector("a")
-	require.NoError(t, a.env.Endpoint.AdoptClusterID(b.env.Endpoint.GetClusterID()))
-	f.url = url
-	requireReset(f.startConnector("b"), a.GetPosition(), `{"cents":100}`)
-}
-
-func TestAsynchronousFailoverReloadsAndDeposedPrimaryIsRefused(t *testing.T) {
-	t.Parallel()
-	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
-	standby := primary.StartStandby("standby")
-	f := newFixture(t, priceTable, priceMapping, primary, standby)
-	c := f.startConnector("a").waitUntilFresh()
-	standby.WaitUntil("SELECT is_loaded FROM freshpath.state")
-	standby.Disconnect()
-	primary.Execute("UPDATE prices SET cents = 666")
-	c.requireRows("price:{s1}:a", `{"cents":666}`)
-	primary.Crash()
-	c.waitForFailure("connection refused")
-	published := c.GetPosition()
-	standby.Promote()
-	requireReset(c, published, `{"cents":100}`)
-
-	standby.Crash()
-	primary.Start()
-	c.waitForFailure("it is a deposed primary")
 }
 
 func TestSnapshotIsConsistentUnderWrites(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
@@ -122,6 +123,27 @@ func TestSchemaChangesReloadTheSnapshot(t *testing.T) {
 	droppedAt := freshness.NewMoment(c.env.Clock.Now())
 	c.waitForFailure("table prices does not exist")
 	require.Less(t, c.GetTracker().Load().Newest.Moment, droppedAt)
+}
+
+func TestFloorAfterDDLIsNotAnsweredInTheOldShape(t *testing.T) {
+	t.Parallel()
+	// The function holds a heartbeat between its snapshot and its WAL record while advisory lock 1 is taken.
+	f := newFixture(t, priceTable+`; ALTER DATABASE postgres SET search_path = public, pg_catalog;
+		CREATE FUNCTION public.pg_logical_emit_message(boolean, text, bytea) RETURNS pg_lsn LANGUAGE plpgsql AS
+		'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN pg_catalog.pg_logical_emit_message($1, $2, $3); END'`, priceMapping)
+	c := f.startConnector("a").waitUntilFresh()
+	conn, err := pgx.Connect(t.Context(), f.url)
+	require.NoError(t, err)
+	_, err = conn.Exec(t.Context(), "SELECT pg_advisory_lock(1)")
+	require.NoError(t, err)
+	f.server.WaitUntil("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'advisory')")
+	f.server.Execute("ALTER TABLE prices ALTER cents TYPE integer USING cents * 2")
+	floor := freshness.CommitIndex(pgtest.Query[int64](f.server, "SELECT freshpath.get_floor()"))
+	require.NoError(t, conn.Close(t.Context()))
+
+	require.True(t, c.GetTracker().WaitForPosition(t.Context(), floor))
+	values, _ := c.listRows()
+	require.Equal(t, map[string]string{"price:{s1}:a": `{"cents":200}`}, values)
 }
 
 func TestMappingChangesByRollingRestart(t *testing.T) {

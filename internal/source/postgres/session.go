@@ -13,12 +13,8 @@ import (
 	"github.com/betterfield/freshpath/internal/source/postgres/catalog"
 )
 
-const (
-	// queryTimeout bounds each statement of the control connection, with its wait for the standbys.
-	queryTimeout = 3 * time.Second
-	// offsetStep is 1 TiB of WAL. Indexes stay below 2^53, which JSON parsers keep exact, for 8,000 snapshots.
-	offsetStep = 1 << 40
-)
+// queryTimeout bounds each statement of the control connection, with its wait for the standbys.
+const queryTimeout = 3 * time.Second
 
 // session is two connections to one run of one primary. Any error ends it.
 type session struct {
@@ -38,27 +34,17 @@ type session struct {
 	catalog  *catalog.Catalog
 	systemID string
 	timeline uint64
+	// serverStart is the time at which the server started, in microseconds. It identifies the run.
+	serverStart int64
 
 	// offset and isLoaded are from the state table, and walEnd is the server's position at that time.
-	offset   uint64
-	isLoaded bool
-	walEnd   pglogrepl.LSN
+	// isVerified says that this run is known to have every commit that was published with offset.
+	offset               uint64
+	isLoaded, isVerified bool
+	walEnd               pglogrepl.LSN
 	// known holds the checkpoints of this connector and its reachable peers when the session began.
 	known          []*checkpoint
 	streamingSince time.Time
-}
-
-// invalidation says why no connector may continue from the snapshot with offset.
-type invalidation struct {
-	offset     uint64
-	reason     string
-	isDiverged bool
-}
-
-func (i *invalidation) Error() string { return i.reason + "; every row is loaded again" }
-
-func (s *session) newDivergence(format string, arguments ...any) *invalidation {
-	return &invalidation{offset: s.offset, reason: "the database's history has diverged: " + fmt.Sprintf(format, arguments...), isDiverged: true}
 }
 
 func (s *session) close() {
@@ -88,26 +74,8 @@ func (s *session) run(ctx context.Context) error {
 // prepareStore returns once the Store holds a state from which the session's slot continues, and the
 // session holds the shared lock.
 func (s *session) prepareStore(ctx context.Context) error {
-	// The peers are asked first, so that none can report a commit above walEnd.
-	for _, peer := range s.fetchPeers(ctx) {
-		s.known = append(s.known, peer.checkpoint)
-	}
-	if own := s.checkpoint.Load(); own != nil {
-		s.known = append(s.known, own)
-	}
-	if err := s.readState(ctx); err != nil {
+	if err := s.verifyHistory(ctx); err != nil {
 		return err
-	}
-	if s.invalidation != nil {
-		if err := s.raiseOffset(ctx, s.invalidation.offset); err != nil {
-			return err
-		}
-		s.invalidation = nil
-	}
-	for _, known := range s.known {
-		if err := s.checkHistory(known); err != nil {
-			return err
-		}
 	}
 	reason, err := s.findReasonToLoad(ctx)
 	if err == nil && reason != "" {
@@ -137,11 +105,13 @@ func (s *session) execute(ctx context.Context, sql string, arguments ...any) err
 	return err
 }
 
-// commitWithQuorum is query for a statement that writes WAL. If it succeeds, the synchronous standbys
-// have flushed all WAL up to its commit. A cancelled wait for them is only a warning to PostgreSQL.
-func (s *session) commitWithQuorum(ctx context.Context, sql string, arguments []any, results ...any) error {
+// commitWithQuorum sends batch, which must commit a transaction that writes WAL. If it succeeds, the synchronous
+// standbys have flushed all WAL up to that commit. A cancelled wait for them is only a warning to PostgreSQL.
+func (s *session) commitWithQuorum(ctx context.Context, batch *pgx.Batch) error {
+	queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
 	s.warning = ""
-	switch err := s.query(ctx, sql, arguments, results...); {
+	switch err := s.control.SendBatch(queryCtx, batch).Close(); {
 	case pgconn.Timeout(err) && ctx.Err() == nil:
 		return fmt.Errorf("a heartbeat was not acknowledged within %v; the server or its synchronous standbys are unreachable", queryTimeout)
 	case err == nil && s.warning != "":
@@ -159,8 +129,9 @@ func (s *session) callLockFunction(ctx context.Context, function string) (hasSuc
 func (s *session) readState(ctx context.Context) error {
 	var version int
 	var clusterID string
-	sql := "SELECT format_version, cluster_id, index_offset, is_loaded, pg_current_wal_insert_lsn() FROM " + s.schema + ".state"
-	if err := s.query(ctx, sql, nil, &version, &clusterID, &s.offset, &s.isLoaded, &s.walEnd); err != nil {
+	sql := `SELECT format_version, cluster_id, index_offset, is_loaded, verified_start = pg_postmaster_start_time(),
+		(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint, pg_current_wal_insert_lsn() FROM ` + s.schema + ".state"
+	if err := s.query(ctx, sql, nil, &version, &clusterID, &s.offset, &s.isLoaded, &s.isVerified, &s.serverStart, &s.walEnd); err != nil {
 		return fmt.Errorf("read table %s.state: %w", s.schema, err)
 	}
 	if version != catalog.FormatVersion {
@@ -168,40 +139,6 @@ func (s *session) readState(ctx context.Context) error {
 	}
 	if err := s.env.Endpoint.AdoptClusterID(clusterID); err != nil {
 		return fmt.Errorf("the data directory belongs to another database: %w", err)
-	}
-	return nil
-}
-
-// raiseOffset ends the snapshot with the offset expected, on every connector. The new indexes exceed
-// every known one, even if the database was restored to an earlier state.
-func (s *session) raiseOffset(ctx context.Context, expected uint64) error {
-	offset := expected
-	for _, known := range s.known {
-		offset = max(offset, known.offset+uint64(known.last.lsn-min(known.last.lsn, s.walEnd)))
-	}
-	if err := s.execute(ctx, "UPDATE "+s.schema+".state SET index_offset = $1, is_loaded = false WHERE index_offset = $2", offset+offsetStep, expected); err != nil {
-		return err
-	}
-	return s.readState(ctx)
-}
-
-// checkHistory compares the database with what a connector has published. The stream checks the commit itself.
-func (s *session) checkHistory(known *checkpoint) error {
-	switch err := s.checkTimeline(known); {
-	case err != nil:
-		return err
-	case known.offset < s.offset || known.last.xid == 0:
-		return nil
-	case known.offset > s.offset || !s.isLoaded:
-		return s.newDivergence("it has lost the snapshot with index_offset=%d", known.offset)
-	case known.systemID != s.systemID:
-		return s.newDivergence("its system identifier has changed from %s to %s", known.systemID, s.systemID)
-	case known.last.lsn >= s.walEnd:
-		return s.newDivergence("its WAL ends at %s, before the published commit at %s", s.walEnd, known.last.lsn)
-	case known.timeline < s.timeline && !known.hasQuorum:
-		return s.newDivergence("timeline=%d had no synchronous standby, so the failover may have lost published commits", known.timeline)
-	case known.mapping == computeMappingHash(s.cfg) && known.fingerprint != s.catalog.Fingerprint:
-		return &invalidation{offset: s.offset, reason: "the definition of a mapped table or of the publication has changed"}
 	}
 	return nil
 }

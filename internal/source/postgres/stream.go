@@ -56,30 +56,50 @@ func (s *session) followStream(ctx context.Context) error {
 	return group.Wait()
 }
 
-// sendHeartbeats commits one heartbeat at a time. Each also reads what could make the stream
-// incomplete, so no watermark follows an acknowledged DDL statement or another connector's snapshot.
+// commitHeartbeat returns the LSN of the heartbeat's message. It reads what could make the stream
+// incomplete after the commit, in the same round trip. That read sees every DDL statement that was
+// acknowledged before the heartbeat's moment, or before a floor that the heartbeat's index reaches.
+func (s *session) commitHeartbeat(ctx context.Context) (lsn pglogrepl.LSN, err error) {
+	// The clock is read first: a write acknowledged before this reading precedes the heartbeat in the WAL.
+	content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.nonce), uint64(freshness.NewMoment(s.env.Clock.Now())))
+	var offset uint64
+	var standbyNames, fingerprint string
+	var batch pgx.Batch
+	batch.Queue("BEGIN")
+	batch.Queue("SELECT pg_logical_emit_message(true, $1::text, $2::bytea), current_setting('synchronous_standby_names')", s.cfg.Name, content).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&lsn, &standbyNames) })
+	batch.Queue("COMMIT")
+	batch.Queue("SELECT index_offset, "+catalog.FingerprintSQL+" FROM "+s.schema+".state", s.catalog.FingerprintArguments...).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&offset, &fingerprint) })
+	switch err := s.commitWithQuorum(ctx, &batch); {
+	case err != nil:
+		return 0, err
+	case offset != s.offset:
+		return 0, errors.New("another connector has started a new snapshot")
+	case standbyNames != s.catalog.StandbyNames:
+		return 0, fmt.Errorf("synchronous_standby_names has changed from %q to %q", s.catalog.StandbyNames, standbyNames)
+	case fingerprint != s.catalog.Fingerprint:
+		return 0, errSchemaChanged
+	}
+	return lsn, nil
+}
+
+// sendHeartbeats commits one heartbeat at a time.
 func (s *session) sendHeartbeats(ctx context.Context, d *decoder) error {
-	sql := "SELECT pg_logical_emit_message(true, $1::text, $6::bytea), (SELECT index_offset FROM " + s.schema + ".state), " +
-		"current_setting('synchronous_standby_names'), " + catalog.FingerprintSQL
-	var measuredAt time.Time
+	var measuredAt, recordedAt time.Time
 	for {
 		sentAt := time.Now()
-		// The clock is read first: a write acknowledged before this reading precedes the heartbeat in the WAL.
-		content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.nonce), uint64(freshness.NewMoment(s.env.Clock.Now())))
-		var lsn pglogrepl.LSN
-		var offset uint64
-		var standbyNames, fingerprint string
-		switch err := s.commitWithQuorum(ctx, sql, append(s.catalog.FingerprintArguments[:5:5], content), &lsn, &offset, &standbyNames, &fingerprint); {
-		case err != nil:
+		lsn, err := s.commitHeartbeat(ctx)
+		if err != nil {
 			return err
-		case offset != s.offset:
-			return errors.New("another connector has started a new snapshot")
-		case standbyNames != s.catalog.StandbyNames:
-			return fmt.Errorf("synchronous_standby_names has changed from %q to %q", s.catalog.StandbyNames, standbyNames)
-		case fingerprint != s.catalog.Fingerprint:
-			return errSchemaChanged
 		}
 		d.acknowledged.Store(lsn)
+		if d.hasWatermark.Load() && time.Since(recordedAt) >= ceilingInterval {
+			if err := s.recordVerification(ctx); err != nil {
+				return err
+			}
+			recordedAt = time.Now()
+		}
 		if time.Since(measuredAt) >= confirmInterval {
 			if err := s.measureSlots(ctx); err != nil {
 				return err

@@ -15,16 +15,21 @@ const (
 	minServerVersion = 170000
 	// FormatVersion is that of the objects in the connector's schema.
 	FormatVersion = 1
-	reloadSQL     = "\nSELECT pg_reload_conf();"
+	// CeilingMargin is how far the ceiling stays above the index, for clocks that differ between servers.
+	// A reload adds about as much to the index, which stays below 2^53, where JSON is exact, for 8,000 reloads.
+	CeilingMargin int64 = 1 << 40
+	reloadSQL           = "\nSELECT pg_reload_conf();"
 )
 
-// installationSQL takes the schema and the format version.
+// installationSQL takes the schema, the format version and CeilingMargin. get_floor adds 1, so that a
+// connector reaches the floor only through a heartbeat that commits after the call, and checks for DDL then.
 const installationSQL = `CREATE SCHEMA IF NOT EXISTS %[1]s;
-CREATE TABLE %[1]s.state (format_version integer PRIMARY KEY, cluster_id text NOT NULL, index_offset bigint NOT NULL, is_loaded boolean NOT NULL);
-INSERT INTO %[1]s.state VALUES (%[2]d, gen_random_uuid(), 0, false);
+CREATE TABLE %[1]s.state (format_version integer PRIMARY KEY, cluster_id text NOT NULL, index_offset bigint NOT NULL, is_loaded boolean NOT NULL,
+  verified_start timestamptz NOT NULL, ceiling_index bigint NOT NULL, ceiling_time timestamptz NOT NULL);
+INSERT INTO %[1]s.state VALUES (%[2]d, gen_random_uuid(), 0, false, pg_postmaster_start_time(), pg_current_wal_insert_lsn() - '0/0' + %[3]d, now());
 CREATE TABLE %[1]s.system_rows (name text PRIMARY KEY, value bytea NOT NULL);
 CREATE FUNCTION %[1]s.get_floor() RETURNS bigint LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog
-  RETURN (SELECT index_offset FROM %[1]s.state) + (pg_current_wal_insert_lsn() - '0/0')::bigint;
+  RETURN (SELECT index_offset FROM %[1]s.state) + (pg_current_wal_insert_lsn() - '0/0')::bigint + 1;
 GRANT USAGE ON SCHEMA %[1]s TO PUBLIC;`
 
 var (
@@ -97,7 +102,7 @@ func (c *Catalog) checkInstallation(ctx context.Context, tx pgx.Tx) (isInstalled
 		return false, err
 	}
 	if mayWrite == nil {
-		c.addError(fmt.Sprintf(installationSQL, c.schema, FormatVersion), "schema %s has no state table", c.schema)
+		c.addError(fmt.Sprintf(installationSQL, c.schema, FormatVersion, CeilingMargin), "schema %s has no state table", c.schema)
 	}
 	if mayWrite == nil || !*mayWrite {
 		c.addError(fmt.Sprintf("GRANT SELECT, INSERT, UPDATE ON %[1]s.state, %[1]s.system_rows TO %[2]s;", c.schema, c.role),
