@@ -20,8 +20,8 @@ const heartbeatBytes = 16
 // before any standby has it, so the decoder holds each one until a later heartbeat is acknowledged.
 type decoder struct {
 	*session
-	// acknowledged is the LSN of the message of the last acknowledged heartbeat.
-	acknowledged      *watch.Value[pglogrepl.LSN]
+	// acknowledged describes the last acknowledged heartbeat.
+	acknowledged      *watch.Value[*acknowledgement]
 	heartbeatRequests chan struct{}
 	// hasWatermark says that the stream has reached a heartbeat of this session, and so every expected commit.
 	hasWatermark atomic.Bool
@@ -37,14 +37,30 @@ type decoder struct {
 	pending    change.Batch
 	pendingEnd pglogrepl.LSN
 	state      checkpoint
-	// requiredLSN is what acknowledged must reach before pending is applied.
+	// Before pending is applied, acknowledged must reach requiredLSN and see the transactions pendingXIDs.
 	requiredLSN pglogrepl.LSN
+	pendingXIDs []uint32
+}
+
+// acknowledgement describes a heartbeat that the synchronous standbys have, and after which no DDL was found.
+type acknowledgement struct {
+	// lsn is that of the heartbeat's message.
+	lsn pglogrepl.LSN
+	// xmax and runningXIDs are the snapshot in which no DDL was found.
+	xmax        uint32
+	runningXIDs []uint32
+}
+
+// isHidden reports whether the snapshot misses the transaction xid, and so any DDL in it. A commit is
+// decoded before it is visible.
+func (a *acknowledgement) isHidden(xid uint32) bool {
+	return int32(xid-a.xmax) >= 0 || slices.Contains(a.runningXIDs, xid)
 }
 
 func (s *session) newDecoder() *decoder {
 	own := s.checkpoint.Load()
 	d := &decoder{
-		session: s, acknowledged: watch.NewValue[pglogrepl.LSN](0), heartbeatRequests: make(chan struct{}, 1),
+		session: s, acknowledged: watch.NewValue(&acknowledgement{}), heartbeatRequests: make(chan struct{}, 1),
 		resumedAt: own.last, relations: map[uint32][]boundTable{}, state: *s.newCheckpoint(own.last),
 	}
 	for _, known := range append(slices.Clone(s.known), own) {
@@ -117,6 +133,7 @@ func (d *decoder) commitTransaction(ctx context.Context, end pglogrepl.LSN) erro
 	}
 	d.state.last, d.pendingEnd, d.requiredLSN = t.id, end, end
 	if len(t.values) > 0 {
+		d.pendingXIDs = append(d.pendingXIDs, t.id.xid)
 		d.metrics.changeCount.Add(float64(len(t.values)))
 		d.requestHeartbeat()
 	}
@@ -144,13 +161,15 @@ func (d *decoder) requestHeartbeat() {
 	}
 }
 
-// applyPending waits until the synchronous standbys have the pending commits, and publishes them.
-func (d *decoder) applyPending(ctx context.Context) error {
-	if d.pendingEnd == 0 {
-		return nil
-	}
-	for acknowledged, changed := d.acknowledged.Watch(); acknowledged < d.requiredLSN; acknowledged, changed = d.acknowledged.Watch() {
-		if d.requiredLSN == d.pendingEnd {
+// waitForAcknowledgement returns once the synchronous standbys have the pending commits, and they hold no DDL.
+func (d *decoder) waitForAcknowledgement(ctx context.Context) error {
+	for {
+		acknowledged, changed := d.acknowledged.Watch()
+		hasQuorum := acknowledged.lsn >= d.requiredLSN
+		if hasQuorum && !slices.ContainsFunc(d.pendingXIDs, acknowledged.isHidden) {
+			return nil
+		}
+		if hasQuorum || d.requiredLSN == d.pendingEnd {
 			d.requestHeartbeat()
 		}
 		select {
@@ -158,6 +177,16 @@ func (d *decoder) applyPending(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// applyPending publishes the pending commits once they are acknowledged.
+func (d *decoder) applyPending(ctx context.Context) error {
+	if d.pendingEnd == 0 {
+		return nil
+	}
+	if err := d.waitForAcknowledgement(ctx); err != nil {
+		return err
 	}
 	// Until the stream has shown the peers' commits, a subscriber may be on a branch that these changes are not part of.
 	isInDoubt := !d.isVerified && len(d.expected) > 0
@@ -169,7 +198,7 @@ func (d *decoder) applyPending(ctx context.Context) error {
 	if err := d.ApplySegment(segment); err != nil {
 		return err
 	}
-	d.pending, d.pendingEnd = nil, 0
+	d.pending, d.pendingEnd, d.pendingXIDs = nil, 0, d.pendingXIDs[:0]
 	d.checkpoint.Store(&state)
 	if !isInDoubt {
 		d.GetTracker().Advance(index, freshness.Watermark{})

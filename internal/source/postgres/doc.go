@@ -16,6 +16,7 @@
 //   - After a restart or a change of the server, every connector must report its last commit, or a new
 //     snapshot follows (TestLaggingConnectorDetectsDivergence, TestPromotionOfTheWrongStandbyIsDetected).
 //   - A floor taken after DDL is reached only by a snapshot in the new shape (TestFloorAfterDDLIsNotAnsweredInTheOldShape).
+//   - No change is published before its transaction is visible (TestChangeInDDLTransactionWaitsUntilTheDDLIsVisible).
 //   - Connectors agree on every version, also after one has lost its disk or its slot
 //     (TestConnectorsAgreeOnVersions).
 //   - No read reaches PostgreSQL (TestConnectorServesDuringOutage).

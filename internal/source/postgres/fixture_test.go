@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
@@ -73,6 +74,16 @@ func (f *fixture) completeSetup() {
 	findings, err := Check(f.t.Context(), f.url, f.cfg.Postgres, len(f.placement.Nodes))
 	require.NoError(f.t, err)
 	f.server.RunScript(catalog.FormatScript(findings))
+}
+
+// connect returns a connection to the database that has run sql, and closes when the test ends.
+func (f *fixture) connect(sql string) *pgx.Conn {
+	conn, err := pgx.Connect(f.t.Context(), f.url)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = conn.PgConn().Conn().Close() })
+	_, err = conn.Exec(f.t.Context(), sql)
+	require.NoError(f.t, err)
+	return conn
 }
 
 func (f *fixture) startConnector(name string) *runningConnector {

@@ -143,7 +143,7 @@ func (s *session) raiseOffset(ctx context.Context, expected uint64) error {
 // recordVerification stores that this run of the server has every published commit, and lowers the
 // ceiling to at most catalog.CeilingMargin above the current index. The session must have had a watermark.
 func (s *session) recordVerification(ctx context.Context) error {
-	index := s.schema + ".get_floor()"
+	const index = "(index_offset + (pg_current_wal_insert_lsn() - '0/0')::bigint)"
 	return s.execute(ctx, "UPDATE "+s.schema+".state SET ceiling_index = greatest("+index+", least("+index+" + $2, "+ceilingSQL+")),"+
 		" ceiling_time = now(), verified_start = pg_postmaster_start_time() WHERE index_offset = $1", s.offset, catalog.CeilingMargin)
 }

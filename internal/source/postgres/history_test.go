@@ -3,6 +3,7 @@ package postgres
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -48,7 +49,14 @@ func TestRestoredDatabaseIsDetected(t *testing.T) {
 		c.isCutOff.Store(true)
 		diverge(isLonger)
 		published := c.GetPosition()
-		c.isCutOff.Store(false)
+		// A floor from before the reload would be below the lost commits, which caches still hold.
+		time.AfterFunc(200*time.Millisecond, func() { c.isCutOff.Store(false) })
+		var floor freshness.CommitIndex
+		if err := f.connect("SELECT").QueryRow(t.Context(), "SELECT freshpath.get_floor()").Scan(&floor); err != nil {
+			require.ErrorContains(t, err, "no freshpath connector has verified")
+		} else {
+			require.Greater(t, floor, published)
+		}
 		requireReset(c, published, `{"cents":100}`)
 	}
 }
@@ -79,6 +87,10 @@ func TestLaggingConnectorDetectsDivergence(t *testing.T) {
 			published := a.GetPosition()
 			if name != "the peer is reachable" {
 				a.stop()
+			}
+			if name == "the peer is down" {
+				_, err := f.connect("SELECT").Exec(t.Context(), "SELECT freshpath.get_floor()")
+				require.ErrorContains(t, err, "no freshpath connector has verified")
 			}
 			if name == "the peer has an old disk" {
 				f.disks["a"], f.url = oldDisk, f.url+"&dbname=absent"

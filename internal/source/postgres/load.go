@@ -142,6 +142,9 @@ func (s *session) takeSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.lockTables(ctx); err != nil {
+		return err
+	}
 	for _, table := range s.catalog.Tables {
 		s.setActivity("the snapshot of table %s", table.From)
 		if err := s.readTable(ctx, table, sorter); err != nil {
@@ -172,6 +175,23 @@ func (s *session) takeSnapshot(ctx context.Context) error {
 		}
 		return versioned, err
 	})
+}
+
+// lockTables keeps every table from being rewritten until the snapshot's transaction ends. It fails if one
+// was rewritten since the transaction began, because that table then looks empty.
+func (s *session) lockTables(ctx context.Context) error {
+	for _, table := range s.catalog.Tables {
+		s.setActivity("a shared lock on table %s", table.From)
+		results, err := s.stream.Exec(ctx, fmt.Sprintf("SELECT FROM ONLY %s LIMIT 0; SELECT FROM pg_class WHERE oid = %d AND relfilenode = pg_relation_filenode(oid)",
+			table.From, table.OID)).ReadAll()
+		if err != nil {
+			return fmt.Errorf("lock table %s: %w", table.From, err)
+		}
+		if results[len(results)-1].CommandTag.RowsAffected() == 0 {
+			return fmt.Errorf("table %s was rewritten while the snapshot began", table.From)
+		}
+	}
+	return nil
 }
 
 func (s *session) readTable(ctx context.Context, table *catalog.Table, sorter *storage.Store) error {

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
@@ -98,52 +97,6 @@ func TestUnchangedToastValuesAreKept(t *testing.T) {
 		require.Equal(t, 1, c.countLoads("database"), name)
 		c.stop()
 	}
-}
-
-func TestSchemaChangesReloadTheSnapshot(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, `CREATE TYPE unit AS ENUM ('kg'); CREATE TABLE prices (id text PRIMARY KEY, cents integer, unit unit); INSERT INTO prices VALUES ('a', 100, 'kg')`,
-		`tables: [{from: prices, key: "price:id"}]`)
-	c := f.startConnector("a").waitUntilFresh()
-	for _, step := range [][2]string{
-		{"ALTER TABLE prices ADD COLUMN tax integer DEFAULT 7", `{"id":"a","cents":100,"unit":"kg","tax":7}`},
-		{"ALTER TABLE prices ALTER cents TYPE integer USING cents * 2", `{"id":"a","cents":200,"unit":"kg","tax":7}`},
-		{"ALTER TYPE unit RENAME VALUE 'kg' TO 'g'", `{"id":"a","cents":200,"unit":"g","tax":7}`},
-		{"ALTER TABLE prices RENAME tax TO vat; ALTER TABLE prices DROP unit; UPDATE prices SET vat = 8", `{"id":"a","cents":200,"vat":8}`},
-		{"ALTER PUBLICATION freshpath DROP TABLE prices; UPDATE prices SET vat = 9; ALTER PUBLICATION freshpath ADD TABLE prices", `{"id":"a","cents":200,"vat":9}`},
-		{"ALTER TABLE prices RENAME TO old; CREATE TABLE prices (id text PRIMARY KEY); INSERT INTO prices VALUES ('a'); ALTER PUBLICATION freshpath ADD TABLE prices", `{"id":"a"}`},
-	} {
-		before := c.GetPosition()
-		f.server.Execute(step[0])
-		c.requireRows("price:a", step[1])
-		require.ErrorIs(t, c.resumeFrom(before), change.ErrTruncated, "subscribers must reset after %s", step[0])
-	}
-
-	f.server.Execute("DROP TABLE prices")
-	droppedAt := freshness.NewMoment(c.env.Clock.Now())
-	c.waitForFailure("table prices does not exist")
-	require.Less(t, c.GetTracker().Load().Newest.Moment, droppedAt)
-}
-
-func TestFloorAfterDDLIsNotAnsweredInTheOldShape(t *testing.T) {
-	t.Parallel()
-	// The function holds a heartbeat between its snapshot and its WAL record while advisory lock 1 is taken.
-	f := newFixture(t, priceTable+`; ALTER DATABASE postgres SET search_path = public, pg_catalog;
-		CREATE FUNCTION public.pg_logical_emit_message(boolean, text, bytea) RETURNS pg_lsn LANGUAGE plpgsql AS
-		'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN pg_catalog.pg_logical_emit_message($1, $2, $3); END'`, priceMapping)
-	c := f.startConnector("a").waitUntilFresh()
-	conn, err := pgx.Connect(t.Context(), f.url)
-	require.NoError(t, err)
-	_, err = conn.Exec(t.Context(), "SELECT pg_advisory_lock(1)")
-	require.NoError(t, err)
-	f.server.WaitUntil("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'advisory')")
-	f.server.Execute("ALTER TABLE prices ALTER cents TYPE integer USING cents * 2")
-	floor := freshness.CommitIndex(pgtest.Query[int64](f.server, "SELECT freshpath.get_floor()"))
-	require.NoError(t, conn.Close(t.Context()))
-
-	require.True(t, c.GetTracker().WaitForPosition(t.Context(), floor))
-	values, _ := c.listRows()
-	require.Equal(t, map[string]string{"price:{s1}:a": `{"cents":200}`}, values)
 }
 
 func TestMappingChangesByRollingRestart(t *testing.T) {

@@ -56,32 +56,34 @@ func (s *session) followStream(ctx context.Context) error {
 	return group.Wait()
 }
 
-// commitHeartbeat returns the LSN of the heartbeat's message. It reads what could make the stream
-// incomplete after the commit, in the same round trip. That read sees every DDL statement that was
-// acknowledged before the heartbeat's moment, or before a floor that the heartbeat's index reaches.
-func (s *session) commitHeartbeat(ctx context.Context) (lsn pglogrepl.LSN, err error) {
+// commitHeartbeat commits a heartbeat, and then, in the same round trip, reads what could make the stream
+// incomplete. That read sees every DDL statement that was acknowledged before the heartbeat's moment, or
+// before a floor that the heartbeat's index reaches.
+func (s *session) commitHeartbeat(ctx context.Context) (*acknowledgement, error) {
 	// The clock is read first: a write acknowledged before this reading precedes the heartbeat in the WAL.
 	content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.nonce), uint64(freshness.NewMoment(s.env.Clock.Now())))
+	var result acknowledgement
 	var offset uint64
 	var standbyNames, fingerprint string
 	var batch pgx.Batch
 	batch.Queue("BEGIN")
 	batch.Queue("SELECT pg_logical_emit_message(true, $1::text, $2::bytea), current_setting('synchronous_standby_names')", s.cfg.Name, content).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&lsn, &standbyNames) })
+		QueryRow(func(row pgx.Row) error { return row.Scan(&result.lsn, &standbyNames) })
 	batch.Queue("COMMIT")
-	batch.Queue("SELECT index_offset, "+catalog.FingerprintSQL+" FROM "+s.schema+".state", s.catalog.FingerprintArguments...).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&offset, &fingerprint) })
+	batch.Queue("SELECT pg_snapshot_xmax(snapshot)::xid, ARRAY(SELECT pg_snapshot_xip(snapshot)::xid), index_offset, "+catalog.FingerprintSQL+
+		" FROM "+s.schema+".state, pg_current_snapshot() AS snapshot", s.catalog.FingerprintArguments...).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&result.xmax, &result.runningXIDs, &offset, &fingerprint) })
 	switch err := s.commitWithQuorum(ctx, &batch); {
 	case err != nil:
-		return 0, err
+		return nil, err
 	case offset != s.offset:
-		return 0, errors.New("another connector has started a new snapshot")
+		return nil, errors.New("another connector has started a new snapshot")
 	case standbyNames != s.catalog.StandbyNames:
-		return 0, fmt.Errorf("synchronous_standby_names has changed from %q to %q", s.catalog.StandbyNames, standbyNames)
+		return nil, fmt.Errorf("synchronous_standby_names has changed from %q to %q", s.catalog.StandbyNames, standbyNames)
 	case fingerprint != s.catalog.Fingerprint:
-		return 0, errSchemaChanged
+		return nil, errSchemaChanged
 	}
-	return lsn, nil
+	return &result, nil
 }
 
 // sendHeartbeats commits one heartbeat at a time.
@@ -89,11 +91,11 @@ func (s *session) sendHeartbeats(ctx context.Context, d *decoder) error {
 	var measuredAt, recordedAt time.Time
 	for {
 		sentAt := time.Now()
-		lsn, err := s.commitHeartbeat(ctx)
+		acknowledged, err := s.commitHeartbeat(ctx)
 		if err != nil {
 			return err
 		}
-		d.acknowledged.Store(lsn)
+		d.acknowledged.Store(acknowledged)
 		if d.hasWatermark.Load() && time.Since(recordedAt) >= ceilingInterval {
 			if err := s.recordVerification(ctx); err != nil {
 				return err

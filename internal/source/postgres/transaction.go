@@ -18,6 +18,8 @@ const (
 	changeOverheadBytes = 20
 	// maxReusedKeyCount keeps one large transaction from making each later reset slow.
 	maxReusedKeyCount = 64
+	// identityColumnFlag marks a column of the replica identity in a relation message.
+	identityColumnFlag = 1
 )
 
 // transaction is the net effect of the transaction that is being decoded.
@@ -55,12 +57,15 @@ func (d *decoder) bindRelation(message *pglogrepl.RelationMessage) error {
 			continue
 		}
 		next := boundTable{Table: table, row: make([]catalog.Field, len(table.Columns))}
-		for _, column := range table.Columns {
+		for columnIndex, column := range table.Columns {
 			index := slices.IndexFunc(message.Columns, func(sent *pglogrepl.RelationMessageColumn) bool {
 				return sent.Name == column.Name && sent.DataType == column.TypeOID
 			})
 			if index < 0 {
 				return &invalidation{offset: d.offset, reason: fmt.Sprintf("column %q of table %s was dropped, renamed or given another type", column.Name, table.From)}
+			}
+			if table.IsKeyColumn(columnIndex) && message.Columns[index].Flags&identityColumnFlag == 0 {
+				return &invalidation{offset: d.offset, reason: fmt.Sprintf("the replica identity of table %s omitted key column %q", table.From, column.Name)}
 			}
 			next.tupleIndexes = append(next.tupleIndexes, index)
 		}

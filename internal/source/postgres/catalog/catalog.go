@@ -60,6 +60,7 @@ const FingerprintSQL = `(SELECT CASE WHEN bool_and(to_regclass(t.name) IS NOT DI
 	encode(sha256(convert_to(string_agg(concat_ws(' ', t.id,
 		(SELECT concat(relpersistence, relreplident, relhassubclass) FROM pg_class WHERE oid = t.id),
 		(SELECT string_agg(indkey::text, ',' ORDER BY indkey::text) FROM pg_index WHERE indrelid = t.id AND (indisprimary OR indisreplident)),
+		(SELECT oid FROM pg_constraint WHERE conrelid = t.id AND contypid = 0 AND contype = 'p'),
 		(SELECT concat_ws(':', p.xmin, r.oid, r.xmin) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid WHERE p.pubname = $1 AND r.prrelid = t.id),
 		(SELECT string_agg(concat_ws(':', attnum, xmin), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = t.id AND attnum > 0
 			AND (t.id::text = ANY ($4::text[]) OR concat(t.id, ' ', attname) = ANY ($4::text[])))), ';' ORDER BY t.id)

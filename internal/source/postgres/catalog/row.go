@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -48,6 +49,9 @@ type Table struct {
 	isSingleValue            bool
 	types                    *pgtype.Map
 }
+
+// IsKeyColumn reports whether the key uses Columns[index].
+func (t *Table) IsKeyColumn(index int) bool { return slices.Contains(t.keyIndexes, index) }
 
 // AppendKey appends the key of row. In each column but the last, "%" and the separator that follows
 // are percent-encoded, so that two rows never share a key.

@@ -22,14 +22,25 @@ const (
 )
 
 // installationSQL takes the schema, the format version and CeilingMargin. get_floor adds 1, so that a
-// connector reaches the floor only through a heartbeat that commits after the call, and checks for DDL then.
+// connector reaches the floor only through a heartbeat that commits after the call, and checks for DDL then. It waits
+// for the verification of a new run, because after a restore the old offset gives floors that lost commits satisfy.
 const installationSQL = `CREATE SCHEMA IF NOT EXISTS %[1]s;
 CREATE TABLE %[1]s.state (format_version integer PRIMARY KEY, cluster_id text NOT NULL, index_offset bigint NOT NULL, is_loaded boolean NOT NULL,
   verified_start timestamptz NOT NULL, ceiling_index bigint NOT NULL, ceiling_time timestamptz NOT NULL);
 INSERT INTO %[1]s.state VALUES (%[2]d, gen_random_uuid(), 0, false, pg_postmaster_start_time(), pg_current_wal_insert_lsn() - '0/0' + %[3]d, now());
 CREATE TABLE %[1]s.system_rows (name text PRIMARY KEY, value bytea NOT NULL);
-CREATE FUNCTION %[1]s.get_floor() RETURNS bigint LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog
-  RETURN (SELECT index_offset FROM %[1]s.state) + (pg_current_wal_insert_lsn() - '0/0')::bigint + 1;
+CREATE FUNCTION %[1]s.get_floor() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+DECLARE
+  next_lsn bigint := pg_current_wal_insert_lsn() - '0/0' + 1;
+  verified_offset bigint;
+BEGIN
+  FOR attempt IN 1..250 LOOP
+    SELECT index_offset INTO verified_offset FROM %[1]s.state WHERE verified_start = pg_postmaster_start_time();
+    IF FOUND THEN RETURN verified_offset + next_lsn; END IF;
+    PERFORM pg_sleep(0.02);
+  END LOOP;
+  RAISE 'no freshpath connector has verified the history of this server since it started; waited for 5 s';
+END $$;
 GRANT USAGE ON SCHEMA %[1]s TO PUBLIC;`
 
 var (
