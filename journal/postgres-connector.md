@@ -39,18 +39,48 @@ but only at its last assertion: it cancelled the wait before the doomed rows wer
   that commit. Disabling the comparison failed `TestLaggingConnectorDetectsDivergence`.
 
 A connector that lags can be on both histories while a peer has published the lost one, so it also expects its
-peers' last commits. The complete answer is to carry fork points in every stream, so that each layer rejects a
-position inside a lost range. That touches every role, and is not built; docs/postgresql.md states the remaining case.
+peers' last commits. At first it expected only those of the reachable peers. Four tests on real servers then
+resumed on the wrong history: a restore with the peer down, the same after two lost reloads, a peer with an old
+disk, and the promotion of the wrong standby.
 
-Recovery reuses what subscribers already do for a truncated log. Each new snapshot adds 2^40 to an offset in the
-database, so its index is above everything published, even after a restore. Putting an epoch into the top bits
-would do the same, but would pass 2^53 at once, and `price_version` is a JSON number.
+| option | outcome |
+| --- | --- |
+| fork points in every stream | Touches every role, and a file copy keeps the timeline, so there is no fork point to send. Not built. |
+| the connector checks each subscriber's index | A cache that is ahead of its replica never reaches a connector. Not built. |
+| wait for every connector | The loss of a region with the primary and one connector would need an operator. Rejected. |
+| **on each new run of a server, every connector reports, or a reload follows** | Chosen. A restart with all connectors up recovers in 260 ms, as before. One with a connector down costs 4 s and a reload. |
+
+A report counts only from a process that has issued a watermark, since the Store is synced after publication, and
+that no longer streams from the earlier run. The verified start time is in the database: a restore rolls it back,
+but also changes the start time, so it never matches wrongly. Until the stream has shown the peers' commits, the
+connector serves nothing that it applies. `get_floor` waits for the verification: after a restore it returned
+24,924,673, which the lost commit at 25,681,224 satisfied.
+
+Recovery reuses what subscribers already do for a truncated log, so a new snapshot's index must exceed everything
+published. Adding 2^40 to the stored offset does not ensure that: the restore rolls the offset back, and the lost branch
+may have added the same step. Epochs that are unique to a connector are not ordered. An index derived from the
+time alone passes 2^53 in about a year at a rate that bounds the WAL, and `price_version` is a JSON number. The stored
+ceiling grows at that rate only while no connector lowers it. No branch raises it faster than the clock does, so the
+ceiling of a restored row is above that of every branch that started from it.
 
 ## DDL
 
 Relation messages arrive only with the next row, and never for a rewrite, an enum rename or a table swap. An event
 trigger needs a superuser. Each heartbeat instead hashes the `xmin` of the catalog rows that matter, which also
 catches a change that was undone. `relfilenode` is left out, or `TRUNCATE` and `VACUUM FULL` would reload.
+
+A review found five wrong answers here. Each had a failing test before its fix, but for the primary key.
+
+| wrong answer | fix |
+| --- | --- |
+| A heartbeat hashed the catalog in a snapshot from before a DDL commit, and committed after it, which satisfied a later floor. | The hash follows the commit, in the same round trip, and `get_floor` adds 1. |
+| The rows of a DDL transaction were published while it still waited for its standby, invisible to the hash. | Changes wait for a heartbeat whose snapshot sees their transaction. Waiting only after a relation message was tried first; it misses rows that precede the DDL. |
+| A rewrite for an unmapped column, just after the slot's snapshot, left the table empty for good. | The snapshot locks every table first, and compares `relfilenode`. |
+| A replica identity that was changed and restored hid a key update. | Relation messages must flag every key column. |
+| A primary key that was dropped and added again let two rows share a key. | The hash includes the constraint's OID. |
+
+With these fixes, commit to visible went from 5.5-6.3 to 7.0-7.2 ms at p50, and a read of one's own write from 6.6-7.3 to
+8.1-8.7 ms, in three runs each. They were not timed one by one.
 
 ## The mapping is not live
 
@@ -73,6 +103,10 @@ within 60 s, and in the other 14 reads returned over 100 ms after their ages wer
 The first benchmark ran each source's writers only during its own turn. Reads on PostgreSQL were then 10-13% slower at
 p50 and 21-26% at p99, with three PostgreSQL servers and pgbench on the same cores. With one row per transaction, 64
 pgbench clients reached only 21,000-22,200 commits/s. Both sets of writers now always run, and pgbench has 160 clients.
-That closed the gap at p50 (0-6%), but not at p99 (22-57%, on a busy machine). The cause of the tail is not known. One
-guess is that changes arrive in bursts, one for each heartbeat, so that more reads wait for their floor. On a quiet machine
-the first benchmark measured 29,848-30,160 rows/s and a commit-to-visible p99 of 9-19 ms (13-49 ms with one row per transaction).
+That closed the gap at p50 (0-6%), but not at p99 (22-57%, on a busy machine). On a quiet machine
+the gap at p99 was 9-69% before the fixes above and 17-19% after. The guess that changes arrive in bursts, one for each heartbeat,
+does not explain it: at 300 changed rows/s it is still 17-21%. Its cause is not known.
+
+Commit to visible had a p99 of 38-119 ms before those fixes, and 109-171 ms and 36-47 ms in two series after them. The guess
+was that the Store's sync blocks the stream. A trace of every step above 45 ms showed no sync and no apply, but
+heartbeats of 120-170 ms on all three connectors at once, so the delay is in PostgreSQL's commit. It also occurred with the sync disabled.
