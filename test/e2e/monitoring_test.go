@@ -31,6 +31,8 @@ escalation: {max_rate: 30, max_bypass_bandwidth: 0}
 type failureCase struct {
 	name            string
 	faults, repairs []string
+	// continuesPrecedingFault says that the preceding case has no repairs.
+	continuesPrecedingFault bool
 	// sendRequest, if set, is called in a loop on each of 16 sessions.
 	sendRequest func(context.Context, *freshpath.Session)
 	// expectedOutputs maps a command line to a regular expression.
@@ -79,7 +81,8 @@ var failureCases = []failureCase{
 		expectedAlerts: []string{"SourceOutage", "NodeDown", "PathStale", "WritesFailing"}, absentAlerts: []string{"NoLeader", "ReplicasLagging", "RegionCutOff"},
 	},
 	{
-		// It starts in the preceding outage.
+		continuesPrecedingFault: true,
+
 		name: "member on an empty disk", faults: []string{"restart source-r1-0 --wipe"}, repairs: []string{"restart source-r2-0,source-r3-0"},
 		expectedOutputs: map[string]string{"explain stock:a": `(?s)Read: degraded.*Cause: member waiting to recover: source-r1-0 waits for reports from`},
 		expectedAlerts:  []string{"MemberRecovering"},
@@ -191,6 +194,10 @@ func TestFailuresFireAlerts(t *testing.T) {
 			}
 			return true
 		}
+		// A restart is a change between two samples, so Prometheus needs one of each repaired node first.
+		waitUntil(t, "every node was current before "+failure.name, func() bool {
+			return failure.continuesPrecedingFault || server.countSeries(t, "freshpath:node_current == 1") == len(c.listNodes(""))
+		})
 		waitUntil(t, fmt.Sprintf("alerts=%v were resolved", failure.expectedAlerts), func() bool { return hasStates(failure.expectedAlerts, false) })
 		startedAt := time.Now()
 		runFailureCase(t, c, failure, func() {
