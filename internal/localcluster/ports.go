@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 )
 
 // The search stays below Linux's ephemeral ports, which any outgoing connection can take.
@@ -11,17 +12,45 @@ const (
 	firstSearchedPort = 20000
 	lastSearchedPort  = 32767
 	maxSearchAttempts = 100
+	portsPerBlock     = 16
 )
 
-// FindFreePorts returns the first of portCount consecutive loopback ports that are free now.
+// reservations keeps the sockets of reservePorts open until the process exits.
+var reservations sync.Map
+
+// FindFreePorts returns the first of portCount consecutive loopback ports that are free now. Until this
+// process exits, no other call of it, in any process, returns one of them.
 func FindFreePorts(portCount int) (basePort int, err error) {
 	for range maxSearchAttempts {
-		basePort = firstSearchedPort + rand.IntN(max(1, lastSearchedPort-firstSearchedPort-portCount))
-		if err = checkPorts(basePort, portCount); err == nil {
+		basePort = firstSearchedPort + portsPerBlock*rand.IntN(max(1, (lastSearchedPort-firstSearchedPort-portCount)/portsPerBlock))
+		if err = reservePorts(basePort, portCount); err == nil {
 			return basePort, nil
 		}
 	}
 	return 0, fmt.Errorf("found no %d consecutive free ports: %w", portCount, err)
+}
+
+// reservePorts binds the first UDP port of each block. The TCP ports alone cannot show that a cluster owns
+// them, because they are unbound before a node starts and while it is killed.
+func reservePorts(basePort, portCount int) (err error) {
+	var sockets []net.PacketConn
+	for port := basePort; port < basePort+portCount && err == nil; port += portsPerBlock {
+		var socket net.PacketConn
+		if socket, err = net.ListenPacket("udp", formatAddress(port)); err == nil {
+			sockets = append(sockets, socket)
+		}
+	}
+	if err == nil {
+		err = checkPorts(basePort, portCount)
+	}
+	if err == nil {
+		reservations.Store(basePort, sockets)
+		return nil
+	}
+	for _, socket := range sockets {
+		_ = socket.Close()
+	}
+	return err
 }
 
 func checkPorts(basePort, portCount int) error {
