@@ -32,6 +32,10 @@ The build now reduces that constant to 2 and charges 1 ms a batch, and an unlock
 spend all stalls on the hottest locks, so each call site has a budget of 1% of the time instead. Half of the lags also end with the
 bypass streams cut, so that the catch-up overtakes them.
 
+That is still not enough: with the guard removed, none of about 120 seeds with lag and many writes failed. Instrumented runs show fills
+from windows and a segment that overtakes its window, but no fill of a key that such a segment had changed again. Only
+`TestWindowDoesNotFillValueThatCatchUpHasReplaced` covers it. Reads of recently written keys that are not resident would be the next step.
+
 ## Cost of a seed
 | version | CPU seconds, on an overloaded machine |
 | --- | --- |
