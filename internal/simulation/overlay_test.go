@@ -56,6 +56,16 @@ var sourceEdits = []sourceEdit{
 	// the goroutine that closes it is stalled.
 	{"../storage/engine.go", "import (\n", "import (simulatedtime \"time\"\n"},
 	{"../storage/engine.go", "BackgroundError: func(err error) {", "BackgroundError: func(err error) { defer simulatedtime.Sleep(simulatedtime.Millisecond)"},
+	// No goroutine may be preempted in the network's locks, or park on them: a pause would hold it there,
+	// and with it every other process.
+	{"../simnet/conn.go", "sync.Mutex", "spinLock"},
+	{"../simnet/network.go", "sync.Mutex", "spinLock"},
+	{"../simnet/network.go", "\t\"sync\"\n", "\"runtime\"\n"},
+	{"../simnet/network.go", "type address string\n", `type address string
+type spinLock struct{ isLocked atomic.Bool }
+func (l *spinLock) Lock() { for l.isLocked.Swap(true) { runtime.Gosched() } }
+func (l *spinLock) Unlock() { l.isLocked.Store(false) }
+`},
 	// A cache's catch-up takes time, so that reads arrive between any two of its batches.
 	{"../cache/dataset.go", "runtime.Gosched()", "runtime.Gosched(); time.Sleep(time.Millisecond)"},
 }
