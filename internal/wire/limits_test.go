@@ -78,7 +78,7 @@ func (n replayingNetwork) Dial(context.Context, string) (net.Conn, error) {
 
 // FuzzDialCaller covers the dialer's side of the handshake and of replies.
 func FuzzDialCaller(f *testing.F) {
-	hello := `{"version":1,"cluster_id":"cluster"}`
+	hello := `{"version":2,"cluster_id":"cluster"}`
 	f.Add(slices.Concat([]byte{byte(len(hello)), 0, 0, 0, 0}, []byte(hello), []byte{2, 0, 0, 0, byte(kindReply), 1, 'x'}))
 	f.Add([]byte("-ERR max number of clients reached\r\n"))
 	f.Fuzz(func(t *testing.T, input []byte) {

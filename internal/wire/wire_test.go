@@ -118,7 +118,7 @@ func (replayedSocket) Write(data []byte) (int, error)  { return len(data), nil }
 func (replayedSocket) Close() error                    { return nil }
 
 func FuzzServeSocket(f *testing.F) {
-	hello := `{"version":1,"service":"read"}`
+	hello := `{"version":2,"service":"read"}`
 	f.Add(slices.Concat([]byte{MagicByte, byte(len(hello)), 0, 0, 0, 0}, []byte(hello), []byte{2, 0, 0, 0, byte(methodEcho), 1, 'x'}))
 	f.Add([]byte{MagicByte, 0xFF, 0xFF, 0xFF, 0xFF, 0})
 	server := NewServer(&Endpoint{clusterID: "cluster"})
