@@ -64,3 +64,7 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
 - Blaming a feed on a 256 KiB disk for a view that was refused after the faults. Stopping the feed for the final check changed
   nothing, so that was reverted. The builder waits 2 s for a bypass ticket from one source member before it tries anything else.
 - Failing a directory sync. Pebble panics, which is a valid exit for one process but ends all the simulated ones.
+
+## A disk error reported as a refusal
+Seeds 589, 1299 and 1362 failed because a source member that could not save its copy of the settings answered "the change is refused",
+although the change could already be committed and another member could confirm it. That error is now retryable. Those seeds are its regression test.

@@ -134,7 +134,8 @@ func (a *Authority) readRow() error {
 		return err
 	}
 	if err := a.store.Adopt(document); err != nil {
-		return err
+		// This member's disk has failed. That refuses no Change, which may even be in the row already.
+		return fmt.Errorf("%w: %w", errRetryable, err)
 	}
 	a.rowVersion, a.stored = rowVersion, document.GetVersions()
 	return nil
