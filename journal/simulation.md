@@ -68,3 +68,14 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
 ## A disk error reported as a refusal
 Seeds 589, 1299 and 1362 failed because a source member that could not save its copy of the settings answered "the change is refused",
 although the change could already be committed and another member could confirm it. That error is now retryable. Those seeds are its regression test.
+
+## Open failures of seeds 1 to 5,000, at commit 4a3648d
+Replay depends on the binary, so check out that commit. Adding a `println` changed the schedule; tracepoints in delve did not.
+
+**Seed 2700 gives a wrong answer.** A replica answered a cache's refill with version 186 of `stock:{s0}:sku7` at as-of 199, where
+the source had version 187. Tracing showed that the cache only passed the answer on, and that segments of every store covered index 187.
+Indexes 186 and 200 were feed transactions larger than the 32 KiB memtable, so the replica was probably applying 200 during the read.
+Reading the row cache, the reply's encoding and the merging of hedged replies found no fault. The remaining suspect is the iterator
+in `Store.ReadRows`.
+
+Seeds 2426, 3341 and 4341 fail on recovery or availability, and are not diagnosed.
