@@ -74,8 +74,9 @@ Replay depends on the binary, so check out that commit. Adding a `println` chang
 
 **Seed 2700 gives a wrong answer.** A replica answered a cache's refill with version 186 of `stock:{s0}:sku7` at as-of 199, where
 the source had version 187. Tracing showed that the cache only passed the answer on, and that segments of every store covered index 187.
-Indexes 186 and 200 were feed transactions larger than the 32 KiB memtable, so the replica was probably applying 200 during the read.
-Reading the row cache, the reply's encoding and the merging of hedged replies found no fault. The remaining suspect is the iterator
-in `Store.ReadRows`.
+Index 187 did write that key. Index 186 was a feed transaction larger than the 32 KiB memtable, and the replicas applied 187 to 199 in a
+burst while reads of the key were going through the iterator of `Store.ReadRows`. That iterator, opened during the burst, is the suspect.
+Reading the row cache, the reply's encoding and the merging of hedged replies found no fault, and a single-threaded test of large
+transactions and random seeks did not reproduce it.
 
 Seeds 2426, 3341 and 4341 fail on recovery or availability, and are not diagnosed.
