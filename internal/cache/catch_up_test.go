@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/cache/entrytable"
 	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/entrytable"
 )
 
 // fillDuringSegment applies segment, and fills the key from the window while ApplySegment has released

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/cache/entrytable"
 	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/entrytable"
 )
 
 // decodedChanges holds the changes of one segment with their hashes. A sink fills it before it takes

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/cache/entrytable"
+	"github.com/betterfield/freshpath/internal/entrytable"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
 )

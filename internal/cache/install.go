@@ -3,7 +3,7 @@ package cache
 import (
 	"time"
 
-	"github.com/betterfield/freshpath/internal/cache/entrytable"
+	"github.com/betterfield/freshpath/internal/entrytable"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"

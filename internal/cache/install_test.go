@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/cache/entrytable"
 	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/entrytable"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/lookup"
 	"github.com/betterfield/freshpath/internal/simnet"

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/betterfield/freshpath/internal/cache/entrytable"
 	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/entrytable"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/lookup"
 )
