@@ -262,6 +262,11 @@ func (s *publication) extendSegment(segment *change.Segment, target freshness.Co
 	if err == nil && segment.Through == start {
 		return fmt.Errorf("change log ends at index=%d, below position=%d", start, target)
 	}
+	// A power loss can leave a gap inside the log. The subscriber must reach it, because only a
+	// subscription that starts at the gap gets a reset.
+	if segment.Through > start && errors.Is(err, change.ErrTruncated) {
+		return nil
+	}
 	return err
 }
 
