@@ -29,10 +29,21 @@ truncates at every offset, and drops and swaps frames.
 | option | result |
 | --- | --- |
 | Write the members' stores offline | Fastest, and never visible in part. Not built: Raft would start at log index 1 on a state that no log entry made, so a member that was not seeded, or that joins later and replays the log, would diverge silently. |
-| Commit them to a new, running cluster (chosen) | Consensus sees ordinary transactions, any topology works, and the ID is new by construction. The cost is that a partial restore can be read. |
+| Commit them to a new, running cluster (chosen) | Consensus sees ordinary transactions, any topology works, and the ID is new by construction. The partial states must be hidden (below). |
 
-Each row is guarded by `IFVERSION 0`. A second run then needs no checkpoint, and a client that came early loses no write. A system
+Each row is guarded by `IFVERSION 0`. A second run then needs no checkpoint, and a delayed transaction of the first has no effect. A system
 row names the backup, so that a cluster with other rows, another backup or a finished restore is refused.
+
+## Hiding a partial restore
+
+At first the manual told operators to keep clients away. A key that was not restored yet read as fresh and absent, and an early
+delete was acknowledged and then undone.
+
+| option | result |
+| --- | --- |
+| Withhold watermarks | Ages only start to grow. A path with a budget of 10 minutes would serve the partial state for that long. |
+| Stream the system row to the caches | Every filter, snapshot and bypass stream would need an exception for it, and a cache starts without a snapshot. |
+| A flag in the settings, confirmed by every node before the first row (chosen) | Survives restarts as the configuration does. Settings can overtake a lagging stream, so the flag is replaced by a floor for all reads, not just cleared. |
 
 ## Which indexes
 

@@ -110,34 +110,38 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		ClusterID: reader.Header.ClusterID, AsOf: reader.Header.AsOf,
 		FirstIndex: freshness.CommitIndex(cmp.Or(c.FirstIndex, uint64(time.Now().UnixMicro()))),
 	}
-	if err := backup.StoreRestoreState(ctx, listSourceMembers(cluster.Document.Topology), state, c.Timeout); err != nil {
+	if _, err := backup.StoreRestoreState(ctx, listSourceMembers(cluster.Document.Topology), state, c.Timeout); err != nil {
 		return fmt.Errorf("nothing was restored from %s: %w", c.File, err)
 	}
 	restored := progress{verb: "restored", totalCount: verified.rowCount}
-	if configText != cluster.Document.ConfigText {
-		err = cluster.Apply(ctx, settings.Change{ConfigText: &configText, IsForced: true})
-	}
-	if err == nil {
+	// No row is written before every node has confirmed that it refuses clients.
+	if err = cluster.Apply(ctx, settings.Change{ConfigText: &configText, Restore: &config.Restore{IsRunning: true}, IsForced: true}); err == nil {
 		err = c.writeRows(ctx, cluster, input, &restored)
 	}
+	var finished config.Restore
 	if state.IsComplete = true; err == nil {
-		err = backup.StoreRestoreState(ctx, listSourceMembers(cluster.Document.Topology), state, c.Timeout)
+		finished.Floor, err = backup.StoreRestoreState(ctx, listSourceMembers(cluster.Document.Topology), state, c.Timeout)
+	}
+	if err == nil {
+		if err = cluster.Apply(ctx, settings.Change{Restore: &finished}); errors.Is(err, fleet.ErrUnconfirmed) {
+			return fmt.Errorf("all %d rows are restored, but %w", restored.rowCount, err)
+		}
 	}
 	if err != nil {
-		return fmt.Errorf("the restore has stopped after %d of %d rows; keep clients away, and run it again: %w", restored.rowCount, restored.totalCount, trimmedError{err})
+		return fmt.Errorf("the restore has stopped after %d of %d rows; run it again: %w", restored.rowCount, restored.totalCount, trimmedError{err})
 	}
 	_, err = fmt.Printf("restored %d rows; commit indexes continue above %d\n", restored.rowCount, state.FirstIndex)
 	return err
 }
 
-// writeRows overwrites no key, so it can be repeated, and it loses no write of a client that came early.
+// writeRows overwrites no key, so it can be repeated, and a delayed transaction of an earlier run has no effect.
 func (c *restoreCommand) writeRows(ctx context.Context, cluster *fleet.Fleet, input inputFile, restored *progress) error {
 	client, err := dialCaches(ctx, cluster.Document.Topology)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = client.Close() }()
-	writer := bulk.NewWriter(client.NewSession(), bulk.Options{RowsPerSecond: int(c.Rate), KeepsExisting: true, OnCommit: func(rowCount int) error {
+	writer := bulk.NewWriter(client.NewSession(), bulk.Options{RowsPerSecond: int(c.Rate), IsRestore: true, OnCommit: func(rowCount int) error {
 		restored.addRows(rowCount)
 		return nil
 	}})

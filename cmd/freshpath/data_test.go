@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/localcluster"
 	"github.com/betterfield/freshpath/internal/rowfile"
 )
@@ -150,9 +151,15 @@ func TestBackupAndRestore(t *testing.T) {
 
 	restored.killAfterProgress("restore --rate 20 "+fileName, "restored")
 	restored.requireSuccess("fault restart leader --wipe")
-	_, err = client.NewSession().Commit(t.Context(), freshpath.Set("shelf:999", []byte("early")))
-	require.NoError(t, err)
-	expected["shelf:999"] = "early"
+	for _, key := range []string{"shelf:999", "card:a"} {
+		_, err = client.NewSession().Get(t.Context(), key)
+		require.ErrorContains(t, err, config.RestoringReason)
+	}
+	_, err = client.NewSession().Commit(t.Context(), freshpath.Delete("shelf:999"))
+	require.ErrorIs(t, err, freshpath.ErrUnavailable)
+	require.ErrorContains(t, err, config.RestoringReason)
+	restored.requireSuccess("config apply " + writeFile(t, dataConfig+"# An edit does not end the restore.\n"))
+	restored.requireFailure("backup --timeout 0s --allow-stale "+fileName, config.RestoringReason)
 	require.Contains(t, restored.requireSuccess("restore --timeout 1m "+fileName), "restored 3001 rows")
 	restored.requireFailure("restore "+fileName, "already been restored")
 	require.Equal(t, expected, restored.exportRows(rowfile.FormatJSONLines, ""))

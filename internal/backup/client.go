@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
@@ -33,18 +34,20 @@ func FetchSnapshot(ctx context.Context, nodes []topology.Node, tables []string, 
 	return callNodes(ctx, nodes, timeout, http.MethodGet, snapshotRoute+"?"+query.Encode(), nil)
 }
 
-// StoreRestoreState sends state to the leader among members. It is refused unless the cluster is empty
-// or has received a part of the same backup.
-func StoreRestoreState(ctx context.Context, members []topology.Node, state RestoreState, timeout time.Duration) error {
+// StoreRestoreState sends state to the leader among members, and returns an index that includes every
+// earlier commit. It is refused unless the cluster is empty or has received a part of the same backup.
+func StoreRestoreState(ctx context.Context, members []topology.Node, state RestoreState, timeout time.Duration) (freshness.CommitIndex, error) {
 	body, err := json.Marshal(state)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	reply, err := callNodes(ctx, members, timeout, http.MethodPut, restoreRoute, body)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return reply.Close()
+	var index freshness.CommitIndex
+	err = json.NewDecoder(reply).Decode(&index)
+	return index, errors.Join(err, reply.Close())
 }
 
 // callNodes tries nodes in order, and starts another round until timeout has passed.

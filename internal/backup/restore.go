@@ -55,6 +55,8 @@ func RegisterRestoreRoute(routes *http.ServeMux, env *environment.Environment, d
 			http.Error(response, err.Error(), http.StatusConflict)
 		} else if err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			_ = json.NewEncoder(response).Encode(database.GetTracker().Load().Position)
 		}
 	})
 }
@@ -84,7 +86,7 @@ func storeState(ctx context.Context, env *environment.Environment, database sett
 	if stateVersion == 0 {
 		err = checkEmpty(database)
 	} else {
-		err = checkTransition(encodedState, next)
+		err = checkTransition(encodedState, next, env.Config.Load().Restore.IsRunning)
 	}
 	if err != nil {
 		return err
@@ -101,14 +103,14 @@ func storeState(ctx context.Context, env *environment.Environment, database sett
 	})
 }
 
-func checkTransition(encodedState []byte, next RestoreState) error {
+func checkTransition(encodedState []byte, next RestoreState, isRunning bool) error {
 	var current RestoreState
 	switch err := json.Unmarshal(encodedState, &current); {
 	case err != nil:
 		return newRefusal("decode the stored restore state: %w", err)
 	case current.ClusterID != next.ClusterID || current.AsOf != next.AsOf:
 		return newRefusal("the cluster has received another backup, with cluster_id=%s as_of=%d; restore into a new cluster", current.ClusterID, current.AsOf)
-	case current.IsComplete && !next.IsComplete:
+	case current.IsComplete && !next.IsComplete && !isRunning:
 		return newRefusal("the cluster has already been restored from this backup")
 	}
 	return nil

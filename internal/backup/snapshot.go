@@ -87,6 +87,10 @@ func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.R
 		http.Error(response, "the node has no data yet", http.StatusServiceUnavailable)
 		return
 	}
+	if restore := s.env.Config.Load().Restore; restore.IsRunning || snapshot.GetIndex() < restore.Floor {
+		http.Error(response, config.RestoringReason, http.StatusServiceUnavailable)
+		return
+	}
 	header := Header{ClusterID: s.env.Endpoint.GetClusterID(), AsOf: snapshot.GetIndex(), CreatedAt: s.env.Clock.ReadWallTime().UTC(), ConfigText: cfg.Text}
 	if moment := progress.Newest.Moment; moment != freshness.UnknownMoment {
 		header.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(moment.ComputeAge(s.env.Clock.Now())))

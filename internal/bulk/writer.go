@@ -3,12 +3,14 @@ package bulk
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/commit"
 	"github.com/betterfield/freshpath/internal/watch"
 )
 
@@ -26,8 +28,8 @@ const (
 type Options struct {
 	// RowsPerSecond is zero for no limit.
 	RowsPerSecond int
-	// KeepsExisting skips the rows whose keys exist.
-	KeepsExisting bool
+	// IsRestore commits while the cluster refuses other clients, and skips the rows whose keys exist.
+	IsRestore bool
 	// OnCommit receives the number of rows that a transaction has written or skipped.
 	OnCommit func(rowCount int) error
 }
@@ -90,12 +92,15 @@ func (w *Writer) commitRows(ctx context.Context) error {
 			if existingKeys[row.key] {
 				continue
 			}
-			if operations = append(operations, freshpath.Set(row.key, row.value)); w.options.KeepsExisting {
+			if operations = append(operations, freshpath.Set(row.key, row.value)); w.options.IsRestore {
 				operations = append(operations, freshpath.IfVersion(row.key, 0))
 			}
 		}
 		if len(operations) == 0 {
 			return nil
+		}
+		if w.options.IsRestore {
+			operations = append(operations, setRestoreID)
 		}
 		index, err := w.session.Commit(ctx, operations...)
 		if conflictError, isConflict := errors.AsType[*freshpath.ConflictError](err); isConflict {
@@ -107,4 +112,8 @@ func (w *Writer) commitRows(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+func setRestoreID(request *commit.Request) {
+	request.ID, request.IsFirstAttempt = []byte(commit.RestoreIDPrefix+rand.Text()), true
 }

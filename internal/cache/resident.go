@@ -88,6 +88,7 @@ func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
 		return true
 	}
 	r := c.beginRead(batch)
+	hidePartialRestore(r.layout.config.Restore, batch)
 	isComplete = true
 	for items := range slices.Chunk(batch.Items, len(r.cursors)) {
 		isComplete = r.readResidentItems(items) && isComplete

@@ -3,6 +3,8 @@
 package commit
 
 import (
+	"bytes"
+
 	"github.com/betterfield/freshpath/internal/freshness"
 )
 
@@ -19,6 +21,9 @@ type Write struct {
 	IsDelete bool
 }
 
+// RestoreIDPrefix starts the ID of each Request of a restore, during which all others are refused.
+const RestoreIDPrefix = "_system:restore:"
+
 // Request is one atomic transaction.
 type Request struct {
 	// ID makes retries idempotent for at least a minute. It may be empty.
@@ -29,6 +34,9 @@ type Request struct {
 	Conditions     []Condition
 	Writes         []Write
 }
+
+// IsRestore reports whether the ID has RestoreIDPrefix.
+func (r *Request) IsRestore() bool { return bytes.HasPrefix(r.ID, []byte(RestoreIDPrefix)) }
 
 // Outcome says whether a Request took effect.
 type Outcome uint8

@@ -24,6 +24,7 @@ type Config struct {
 	Storage    Storage
 	// Postgres is nil on the embedded source.
 	Postgres *Postgres
+	Restore  Restore
 	// Text is the content that Parse was given, in UTF-8.
 	Text string
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/routing"
@@ -129,9 +130,13 @@ func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result))
 		onResult(commit.Result{Outcome: commit.OutcomeInvalid, Reason: err.Error()})
 		return
 	}
+	entry := submission{sequence: s, onResult: onResult, mayBeRetry: len(request.ID) > 0 && !request.IsFirstAttempt}
+	if f.env.Config.Load().Restore.IsRunning && !request.IsRestore() {
+		f.reportFailure(entry, false, config.RestoringReason)
+		return
+	}
 	buffer := bufferPool.Get().(*[]byte)
 	*buffer = request.AppendTo((*buffer)[:0])
-	entry := submission{sequence: s, onResult: onResult, mayBeRetry: len(request.ID) > 0 && !request.IsFirstAttempt}
 	refusal := f.enqueueRequest(request, *buffer, entry)
 	if cap(*buffer) <= maxPooledBufferBytes {
 		bufferPool.Put(buffer)

@@ -102,7 +102,7 @@ func (p *Principal) checkRead(table *config.Table) error {
 
 // AuthorizeCommit checks the keys of request. A condition needs read access, because a conflict reports
 // the key's version. It then scopes request.ID to the credential, since a repeated ID returns the first
-// request's result and writes nothing.
+// request's result and writes nothing. So only an admin's ID can mark a restore.
 func (p *Principal) AuthorizeCommit(cfg *config.Config, request *commit.Request) error {
 	if p == nil {
 		return nil
@@ -125,7 +125,7 @@ func (p *Principal) AuthorizeCommit(cfg *config.Config, request *commit.Request)
 			return &DeniedError{fmt.Sprintf("credential=%s has no write access to path=%s", p.credential.Name, table.Path.Name)}
 		}
 	}
-	if len(request.ID) > 0 {
+	if len(request.ID) > 0 && (!p.credential.IsAdmin || !request.IsRestore()) {
 		scopedID := sha256.Sum256(slices.Concat([]byte(p.credential.Name), []byte{0}, request.ID))
 		request.ID = scopedID[:]
 	}

@@ -18,6 +18,8 @@ import (
 type Change struct {
 	// ConfigText replaces the configuration.
 	ConfigText *string `json:"config_text,omitempty"`
+	// Restore starts or finishes the only restore of a cluster.
+	Restore *config.Restore `json:"restore,omitempty"`
 	// Topology replaces the topology. Its Version is the one that it was derived from, or zero for any.
 	Topology *topology.Map `json:"topology,omitempty"`
 	// Join adds a node; see topology.Map.CompleteNode. All but source members start in StateJoining.
@@ -62,6 +64,12 @@ func (c *Change) applyTo(current *Document, voters []string) (*Document, error) 
 		if err := c.checkConfig(current, &next); err != nil {
 			return nil, err
 		}
+	}
+	if c.Restore != nil && *c.Restore != current.Restore {
+		if current.Restore.Floor != 0 {
+			return nil, errors.New("the cluster has already been restored")
+		}
+		next.ConfigVersion, next.Restore = current.ConfigVersion+1, *c.Restore
 	}
 	return &next, nil
 }

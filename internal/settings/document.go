@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/topology"
 )
@@ -24,8 +25,10 @@ type Document struct {
 	// ConfigVersion is zero in a provisional Document, which a node has built from its own files.
 	ConfigVersion uint64 `json:"config_version"`
 	// ConfigText is the content of a configuration file.
-	ConfigText string        `json:"config_text"`
-	Topology   *topology.Map `json:"topology"`
+	ConfigText string `json:"config_text"`
+	// Restore shares ConfigVersion.
+	Restore  config.Restore `json:"restore,omitzero"`
+	Topology *topology.Map  `json:"topology"`
 	// CredentialsVersion is zero until a credential is added or revoked; see GetCredentials.
 	CredentialsVersion uint64                `json:"credentials_version,omitempty"`
 	Credentials        []security.Credential `json:"credentials,omitempty"`
@@ -75,7 +78,7 @@ func (d *Document) mergeNewer(other *Document) *Document {
 	}
 	merged := *d
 	if offered.Config > own.Config {
-		merged.ConfigVersion, merged.ConfigText = other.ConfigVersion, other.ConfigText
+		merged.ConfigVersion, merged.ConfigText, merged.Restore = other.ConfigVersion, other.ConfigText, other.Restore
 	}
 	if offered.Topology > own.Topology {
 		merged.Topology = other.Topology

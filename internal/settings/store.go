@@ -41,7 +41,11 @@ func ReadFile(fileSystem vfs.FS, dataDirectory string) (*Document, error) {
 
 // ParseConfig returns the configuration of d.
 func (d *Document) ParseConfig() (*config.Config, error) {
-	return config.Parse(storedConfigName, []byte(d.ConfigText))
+	parsed, err := config.Parse(storedConfigName, []byte(d.ConfigText))
+	if err == nil {
+		parsed.Restore = d.Restore
+	}
+	return parsed, err
 }
 
 // Store holds a node's Document, and keeps its disk and its environment equal to it.
@@ -105,7 +109,7 @@ func (s *Store) Adopt(offered *Document) error {
 func (s *Store) publish(previous, next *Document) (err error) {
 	env := s.env
 	configuration := env.Config.Load()
-	if next.ConfigText != previous.ConfigText {
+	if next.ConfigText != previous.ConfigText || next.Restore != configuration.Restore {
 		if configuration, err = next.ParseConfig(); err != nil {
 			return err
 		}
