@@ -27,13 +27,16 @@ import (
 
 // fakeCluster is caches that answer every key with itself, and the link to them.
 type fakeCluster struct {
-	network *simnet.Network
-	stops   []func()
+	network      *simnet.Network
+	stops        []func()
+	environments []*environment.Environment
 
 	mutex      sync.Mutex
 	asOf       freshness.CommitIndex
 	age        time.Duration
 	replyDelay time.Duration
+	// reachesFloors raises the as-of of each answer to its floor.
+	reachesFloors bool
 	// results are returned by successive commits; the last one repeats.
 	results    []commit.Result
 	requestIDs []string
@@ -69,6 +72,9 @@ func (c fakeCache) ReadResident(batch *lookup.Batch) bool {
 			item.Answer = lookup.Answer{
 				State: lookup.StateAnswered, Found: true, Value: item.Key, Version: 1, AsOf: c.asOf,
 				Moment: freshness.NewMoment(c.env.Clock.Now().Add(-cmp.Or(c.ages[c.env.Self.Name], c.age))), Limits: table.Path.Limits.TightenBudget(batch.Budget),
+			}
+			if c.reachesFloors {
+				item.AsOf = max(item.AsOf, item.Floor)
 			}
 		}
 	})
@@ -126,6 +132,7 @@ func runWithOptions(t *testing.T, options freshpath.Options, test func(*testing.
 		for _, node := range placement.Nodes {
 			cache := fakeCache{cluster, testenv.New(t, cluster.network, placement, node.Name, config.Default())}
 			cache.env.Server, cache.env.Self.NodeAddress = clientapi.NewServer(cache.env, cache, cache), node.RESPAddress
+			cluster.environments = append(cluster.environments, cache.env)
 			cluster.stops = append(cluster.stops, testenv.Serve(t, cache.env))
 		}
 		options.Addresses = []string{"unreachable:1", "a:3"}

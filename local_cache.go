@@ -42,6 +42,10 @@ func (c *localCache) answerItem(item *lookup.Item, key string, table *discovery.
 	if !isFound || table.Budget == 0 || entry.answer.AsOf < item.Floor || entry.definition != table.Definition {
 		return false
 	}
+	// Only a cache knows which of the written tables the view reads.
+	if table.Definition != "" && slices.ContainsFunc(batch.WriteFloors, func(floor lookup.WriteFloor) bool { return entry.answer.AsOf < floor.Index }) {
+		return false
+	}
 	answer := entry.answer
 	answer.Limits = answer.Limits.TightenBudget(table.Budget).TightenBudget(batch.Budget)
 	if status, _ := answer.Classify(now, batch.Reserve); status != freshness.StatusFresh {

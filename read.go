@@ -164,7 +164,7 @@ func (s *Session) prepareRead(ctx context.Context, state *readState, keys []stri
 	}
 	routes, spillChoice := c.routes.Load(), rand.Uint32()
 	var table *discovery.Table
-	var floor freshness.CommitIndex
+	floor, lowestViewFloor := freshness.CommitIndex(0), freshness.MaxCommitIndex
 	for i, text := range keys {
 		key := viewBytes(text)
 		if table == nil || !isValidKeyOf(table, text) {
@@ -172,7 +172,9 @@ func (s *Session) prepareRead(ctx context.Context, state *readState, keys []stri
 			if table, err = c.resolveTable(ctx, key); err != nil {
 				return err
 			}
-			floor = freshness.CommitIndex(s.GetFloor(table.Path))
+			if floor = freshness.CommitIndex(s.GetFloor(table.Path)); table.Definition != "" && floor < lowestViewFloor {
+				batch.WriteFloors, lowestViewFloor = s.appendWriteFloors(batch.WriteFloors[:0], floor), floor
+			}
 		}
 		state.tables = append(state.tables, table)
 		batch.AddKey(key, floor)

@@ -45,6 +45,11 @@ func (c *Client) buildRouteTable(description *discovery.Description) (*routeTabl
 		}
 	}
 	table := &routeTable{tag: description.Tag, tables: description.Tables}
+	for i := range table.tables {
+		// A commit raises the table's write floor too.
+		described := &table.tables[i]
+		described.AffectedPaths = append(described.AffectedPaths, writeFloorPrefix+described.Name)
+	}
 	ownedIndexes := map[string]int{}
 	for i, assignment := range local {
 		ownedIndexes[assignment.Caches[0].Name] = i

@@ -3,15 +3,20 @@ package freshpath
 import (
 	"encoding/base64"
 	"fmt"
+	"strings"
 	"sync"
 
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/lookup"
 )
 
 const (
 	tokenVersion  = 1
-	maxTokenBytes = 16 << 10
+	maxTokenBytes = 32 << 10
+	// writeFloorPrefix and a table's name stand for a path in the floor of that table's last commit.
+	// No path's name starts with it.
+	writeFloorPrefix = "_"
 )
 
 // Session is one user's view of the cluster: on each path its reads never go backwards, and they see
@@ -24,7 +29,7 @@ type Session struct {
 	floors []pathFloor
 }
 
-// pathFloor is the largest as-of that a session has seen on a path.
+// pathFloor is the largest as-of that a session has seen on a path, or a write floor.
 type pathFloor struct {
 	path  string
 	index freshness.CommitIndex
@@ -76,7 +81,7 @@ func (s *Session) decodeToken(token string) (clusterID string, err error) {
 		return "", fmt.Errorf("version=%d, expected %d", version, tokenVersion)
 	}
 	clusterID = decoder.ReadString()
-	for range decoder.ReadCount() {
+	for range decoder.ReadBoundedUint(lookup.MaxWriteFloors) {
 		s.raiseFloorLocked(decoder.ReadString(), freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex))))
 	}
 	return clusterID, decoder.Finish()
@@ -109,4 +114,16 @@ func (s *Session) raiseFloorLocked(path string, index freshness.CommitIndex) {
 		}
 	}
 	s.floors = append(s.floors, pathFloor{path: path, index: index})
+}
+
+// appendWriteFloors appends the session's write floors that exceed minIndex.
+func (s *Session) appendWriteFloors(floors []lookup.WriteFloor, minIndex freshness.CommitIndex) []lookup.WriteFloor {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, floor := range s.floors {
+		if table, isWrite := strings.CutPrefix(floor.path, writeFloorPrefix); isWrite && floor.index > minIndex {
+			floors = append(floors, lookup.WriteFloor{Table: table, Index: floor.index})
+		}
+	}
+	return floors
 }

@@ -6,10 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/betterfield/freshpath/internal/commit"
 	"github.com/betterfield/freshpath/internal/discovery"
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/wire"
@@ -33,7 +36,7 @@ func NewServer(env *environment.Environment, reader lookup.Reader, committer com
 func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
 	var request commit.Request
 	principal := s.env.Guard.GetPrincipal(ctx)
-	lookup.ServeReads(ctx, conn, s.env.Clock, restrictReader(s.reader, principal, s.env.Config), func(call wire.Call) {
+	lookup.ServeSessionReads(ctx, conn, s.env.Clock, restrictReader(s.reader, principal, s.env.Config), s.raiseFloors, func(call wire.Call) {
 		switch call.Method {
 		case wire.MethodCommit:
 			s.serveCommit(call, principal, &request)
@@ -43,6 +46,17 @@ func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
 			call.Fail(fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceClient))
 		}
 	})
+}
+
+// raiseFloors is a lookup.FloorRaiser. A session can outlive a table, so an unknown one is ignored.
+func (s *service) raiseFloors(items []lookup.Item, tableName []byte, index freshness.CommitIndex) {
+	cfg := s.env.Config.Load()
+	written := cfg.FindTable(tableName)
+	for i := 0; written != nil && i < len(items); i++ {
+		if table := cfg.FindTable(keyspace.GetTable(items[i].Key)); table != nil && slices.Contains(written.AffectedPaths, table.Path) {
+			items[i].Floor = max(items[i].Floor, index)
+		}
+	}
 }
 
 // serveCommit gives each commit its own Sequence, because a connection carries unrelated sessions.

@@ -23,6 +23,7 @@ type readRequest struct {
 	Keys               boundedList[string]              `json:"keys"`
 	After              freshness.CommitIndex            `json:"after"`
 	Floors             map[string]freshness.CommitIndex `json:"floors"`
+	WriteFloors        map[string]freshness.CommitIndex `json:"wrote"`
 	BudgetMilliseconds *uint64                          `json:"budget_ms"`
 	Encoding           encoding                         `json:"encoding"`
 }
@@ -94,6 +95,23 @@ func (r *readRequest) decodeKeys(body []byte) (keys [][]byte, err error) {
 	return keys, err
 }
 
+// applyWriteFloors raises r.Floors on the paths that each written table affects. It ignores an unknown
+// table, because a session can outlive one.
+func (r *readRequest) applyWriteFloors(cfg *config.Config) {
+	for name, index := range r.WriteFloors {
+		table := cfg.FindTable([]byte(name))
+		if table == nil {
+			continue
+		}
+		if r.Floors == nil {
+			r.Floors = map[string]freshness.CommitIndex{}
+		}
+		for _, path := range table.AffectedPaths {
+			r.Floors[path.Name] = max(r.Floors[path.Name], index)
+		}
+	}
+}
+
 func (b *batchRead) addKeys(cfg *config.Config, principal *security.Principal, request *readRequest, keys [][]byte) (err error) {
 	if len(keys) == 0 {
 		return errors.New("keys is empty: expected at least one key")
@@ -103,6 +121,7 @@ func (b *batchRead) addKeys(cfg *config.Config, principal *security.Principal, r
 			return fmt.Errorf("floors names the unknown path %.80q", name)
 		}
 	}
+	request.applyWriteFloors(cfg)
 	if b.batch.Reserve = cfg.Cache.DeliveryReserve; request.BudgetMilliseconds != nil {
 		if b.batch.Budget, err = convertBudget(*request.BudgetMilliseconds); err != nil {
 			return err

@@ -65,12 +65,16 @@ type Batch struct {
 	IsForwarded bool
 	// Definition, in a read from a view builder, is the fingerprint that the keys' view must have there.
 	Definition string
+	// WriteFloors go from the Go client to a cache with the keys of views.
+	WriteFloors []WriteFloor
 	// Storage is scratch memory for the bytes of Items. Reset reuses it.
 	Storage []byte
 }
 
 // Reset empties b and keeps its memory. It invalidates the values of all earlier answers.
-func (b *Batch) Reset() { *b = Batch{Items: b.Items[:0], Storage: b.Storage[:0]} }
+func (b *Batch) Reset() {
+	*b = Batch{Items: b.Items[:0], WriteFloors: b.WriteFloors[:0], Storage: b.Storage[:0]}
+}
 
 // AddKey adds a pending item that aliases key.
 func (b *Batch) AddKey(key []byte, floor freshness.CommitIndex) {

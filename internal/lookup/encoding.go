@@ -66,13 +66,12 @@ func (b *Batch) setHeader(header requestHeader) {
 }
 
 // readKeys adds the keys that follow a requestHeader. They alias the decoder's input.
-func (b *Batch) readKeys(decoder *codec.Decoder, keyCount int) error {
+func (b *Batch) readKeys(decoder *codec.Decoder, keyCount int) {
 	var floor freshness.CommitIndex
 	for i := 0; i < keyCount && !decoder.IsMalformed(); i++ {
 		floor ^= readIndex(decoder)
 		b.AddKey(decoder.ReadBytes(), floor)
 	}
-	return decoder.Finish()
 }
 
 // DecodeRequest replaces the content of b. Its keys alias payload.
@@ -81,7 +80,8 @@ func (b *Batch) DecodeRequest(payload []byte) error {
 	decoder := codec.NewDecoder(payload)
 	header, keyCount := readRequestHeader(&decoder)
 	b.setHeader(header)
-	return b.readKeys(&decoder, keyCount)
+	b.readKeys(&decoder, keyCount)
+	return decoder.Finish()
 }
 
 // RetainKeys copies the keys into Storage, so that b outlives the memory that they aliased.

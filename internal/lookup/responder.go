@@ -25,7 +25,12 @@ const (
 // and every other through handleOther. Reads that arrive together share one ReadResident, which overlaps
 // their memory accesses, and one FillMissing. One that is still pending then continues on its own.
 func ServeReads(ctx context.Context, conn *wire.Conn, nodeClock clock.Clock, reader Reader, handleOther func(wire.Call)) {
-	r := &responder{clock: nodeClock, reader: reader, pendingGroups: make(chan *callGroup)}
+	ServeSessionReads(ctx, conn, nodeClock, reader, nil, handleOther)
+}
+
+// ServeSessionReads is ServeReads for requests that may carry write floors, unless raiseFloors is nil.
+func ServeSessionReads(ctx context.Context, conn *wire.Conn, nodeClock clock.Clock, reader Reader, raiseFloors FloorRaiser, handleOther func(wire.Call)) {
+	r := &responder{clock: nodeClock, reader: reader, raiseFloors: raiseFloors, pendingGroups: make(chan *callGroup)}
 	r.filler, _ = reader.(Filler)
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
@@ -42,10 +47,11 @@ func ServeReads(ctx context.Context, conn *wire.Conn, nodeClock clock.Clock, rea
 
 // responder answers the reads of one connection.
 type responder struct {
-	ctx    context.Context
-	clock  clock.Clock
-	reader Reader
-	filler Filler
+	ctx         context.Context
+	clock       clock.Clock
+	reader      Reader
+	filler      Filler
+	raiseFloors FloorRaiser
 	// group gathers calls. It is nil without any.
 	group *callGroup
 
@@ -96,7 +102,10 @@ func (r *responder) addCall(call wire.Call) {
 	}
 	batch := &r.group.batch
 	start := len(batch.Items)
-	if err := batch.readKeys(&decoder, keyCount); err != nil {
+	if batch.readKeys(&decoder, keyCount); r.raiseFloors != nil {
+		readWriteFloors(&decoder, batch.Items[start:], r.raiseFloors)
+	}
+	if err := decoder.Finish(); err != nil {
 		batch.Items = batch.Items[:start]
 		call.Fail(err)
 		return

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,10 @@ type catalog struct {
 	// pathNames and keyCounters are indexed by pathID. A later catalog only appends to them.
 	pathNames   []string
 	keyCounters [][statusCount]prometheus.Counter
+	// revision counts the catalogs of the Server. inputRevisions holds, for each path, the last revision
+	// at which the writes of one more table began to affect it.
+	revision       int
+	inputRevisions map[pathID]int
 }
 
 // keyRoute is what a reply needs to know of a key's table.
@@ -55,6 +60,8 @@ func (s *Server) loadCatalog() *catalog {
 
 func newCatalog(cfg *config.Config, previous *catalog, keyCounters *prometheus.CounterVec) *catalog {
 	c := &catalog{config: cfg, pathNames: slices.Clone(previous.pathNames), keyCounters: slices.Clone(previous.keyCounters)}
+	c.revision, c.inputRevisions = previous.revision+1, map[pathID]int{}
+	maps.Copy(c.inputRevisions, previous.inputRevisions)
 	for _, path := range cfg.Paths {
 		if slices.Contains(c.pathNames, path.Name) {
 			continue
@@ -69,10 +76,19 @@ func newCatalog(cfg *config.Config, previous *catalog, keyCounters *prometheus.C
 		entry := tableEntry{definition: table, keyPrefix: keyspace.NewTablePrefix(table.Name + ":"), keyRoute: keyRoute{path: c.getPathID(table.Path), isView: table.View != nil}}
 		for _, path := range table.AffectedPaths {
 			entry.affectedPaths = append(entry.affectedPaths, c.getPathID(path))
+			if !previous.affectsPath(table.Name, c.getPathID(path)) {
+				c.inputRevisions[c.getPathID(path)] = c.revision
+			}
 		}
 		c.tables = append(c.tables, entry)
 	}
 	return c
+}
+
+func (c *catalog) affectsPath(tableName string, path pathID) bool {
+	return slices.ContainsFunc(c.tables, func(table tableEntry) bool {
+		return table.definition.Name == tableName && slices.Contains(table.affectedPaths, path)
+	})
 }
 
 func (c *catalog) getPathID(path *config.Path) pathID {

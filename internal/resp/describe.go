@@ -10,6 +10,7 @@ import (
 type describedTable struct {
 	Path                 string   `json:"path"`
 	AffectedPaths        []string `json:"affected_paths"`
+	IsView               bool     `json:"is_view"`
 	MaxStaleMilliseconds int64    `json:"max_stale_ms"`
 }
 
@@ -17,7 +18,7 @@ type describedTable struct {
 func executeFDescribe(c *connection, _ [][]byte) error {
 	tables := map[string]describedTable{}
 	for _, table := range c.server.env.Config.Load().Tables {
-		described := describedTable{Path: table.Path.Name, MaxStaleMilliseconds: table.Path.Limits.MaxStale.Milliseconds()}
+		described := describedTable{Path: table.Path.Name, IsView: table.View != nil, MaxStaleMilliseconds: table.Path.Limits.MaxStale.Milliseconds()}
 		for _, path := range table.AffectedPaths {
 			described.AffectedPaths = append(described.AffectedPaths, path.Name)
 		}

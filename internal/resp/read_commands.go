@@ -173,13 +173,18 @@ func (o *readOptions) parseArguments(current *catalog, arguments [][]byte) error
 				return err
 			}
 			arguments = arguments[3:]
+		case isKeyword(name, "WROTE") && len(arguments) >= 3:
+			if err := o.parseWriteFloor(current, arguments[1], arguments[2]); err != nil {
+				return err
+			}
+			arguments = arguments[3:]
 		case isKeyword(name, "BUDGET") && len(arguments) >= 2:
 			if err := o.parseBudget(arguments[1]); err != nil {
 				return err
 			}
 			arguments = arguments[2:]
 		default:
-			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, FLOOR path as_of or BUDGET ms", name)
+			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, FLOOR path as_of, WROTE table index or BUDGET ms", name)
 		}
 	}
 	return nil
@@ -192,6 +197,17 @@ func (o *readOptions) parseFloor(current *catalog, pathName, argument []byte) er
 	}
 	floor, err := parseIndex("FLOOR", argument)
 	o.floors.raiseFloor(current.getPathID(path), floor)
+	return err
+}
+
+// parseWriteFloor ignores an unknown table, because a session can outlive one.
+func (o *readOptions) parseWriteFloor(current *catalog, tableName, argument []byte) error {
+	floor, err := parseIndex("WROTE", argument)
+	if table := current.config.FindTable(tableName); table != nil {
+		for _, path := range current.tables[table.Index].affectedPaths {
+			o.floors.raiseFloor(path, floor)
+		}
+	}
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/delivery"
+	"github.com/betterfield/freshpath/internal/freshness"
 )
 
 // flushBytes is the output after which a write is made. Later replies get a later clock reading.
@@ -42,6 +43,19 @@ type replyWriter struct {
 	socket *delivery.Conn
 	floors pathFloors
 	output *outputBuffer
+	// lastWriteIndex is the largest index of a write's result, and catalogRevision that of the latest job.
+	lastWriteIndex  freshness.CommitIndex
+	catalogRevision int
+}
+
+// adoptCatalog extends the session's earlier writes to the paths that have got a new view or input since.
+func (w *replyWriter) adoptCatalog(current *catalog) {
+	for path, revision := range current.inputRevisions {
+		if revision > w.catalogRevision {
+			w.floors.raiseFloor(path, w.lastWriteIndex)
+		}
+	}
+	w.catalogRevision = current.revision
 }
 
 func (w *replyWriter) hasOutput() bool { return w.output != nil }
@@ -97,6 +111,9 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 		w.output = outputPool.Get().(*outputBuffer)
 		w.output.data, w.output.writtenCount, w.output.expiresAt = w.output.data[:0], 0, delivery.NoExpiry
 	}
+	if j.catalog.revision > w.catalogRevision {
+		w.adoptCatalog(j.catalog)
+	}
 	output := w.output
 	pathCount := len(j.catalog.pathNames)
 	w.floors.raiseFloor(pathID(pathCount-1), 0)
@@ -142,6 +159,7 @@ func (w *replyWriter) encodeWrite(pending *write, isRESP3 bool) encodeState {
 	if !pending.raiseFloors(&w.floors) {
 		return stateWaiting
 	}
+	w.lastWriteIndex = max(w.lastWriteIndex, pending.result.Load().Index)
 	w.output.data = pending.appendReply(w.output.data, isRESP3)
 	return stateEncoded
 }

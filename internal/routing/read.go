@@ -237,7 +237,12 @@ func (r *HedgedRead) sendRequest(attemptIndex int, caller *wire.Caller) {
 		callback, alarmTime = r.buildCallback(attemptIndex), time.Time{}
 	}
 	var err error
-	encode := func(buffer []byte) []byte { return r.batch.AppendRequest(buffer, attempt.itemIndexes) }
+	encode := func(buffer []byte) []byte {
+		if buffer = r.batch.AppendRequest(buffer, attempt.itemIndexes); caller.Peer.Revision >= wire.RevisionWriteFloors {
+			buffer = lookup.AppendWriteFloors(buffer, r.batch.WriteFloors)
+		}
+		return buffer
+	}
 	if attempt.callID, err = caller.StartCallWithAlarm(wire.MethodRead, encode, callback, alarmTime); err != nil {
 		r.events <- attemptEvent{attemptIndex: attemptIndex, err: err}
 	}

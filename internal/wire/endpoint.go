@@ -18,6 +18,11 @@ import (
 const (
 	// ProtocolVersion is the version of the handshake and of every service's frames.
 	ProtocolVersion = 2
+	// RevisionWriteFloors is the first Hello.Revision at which a read of ServiceClient may carry write floors.
+	RevisionWriteFloors = 1
+	// RevisionStreamDemand is the first Hello.Revision at which a subscriber may demand a position.
+	RevisionStreamDemand = 1
+	protocolRevision     = RevisionWriteFloors
 	// MagicByte is the first byte that a dialer sends. No Redis command starts with it.
 	MagicByte = 0xF7
 
@@ -65,6 +70,8 @@ type Hello struct {
 	Name      string        `json:"name,omitempty"`
 	Role      topology.Role `json:"role,omitempty"`
 	Region    string        `json:"region,omitempty"`
+	// Revision counts the additions to Version, which a peer with a lower Revision is never sent.
+	Revision int `json:"revision,omitempty"`
 	// Token is the dialer's secret. It is never left in Conn.Peer.
 	Token string `json:"token,omitempty"`
 	// Error is why the acceptor rejects the connection.
@@ -165,7 +172,7 @@ func readRefusalLine(conn *Conn) error {
 
 func (e *Endpoint) sendHello(conn *Conn, service Service, token string, rejection error) error {
 	hello := Hello{
-		Version: ProtocolVersion, Service: service, ClusterID: e.GetClusterID(),
+		Version: ProtocolVersion, Revision: protocolRevision, Service: service, ClusterID: e.GetClusterID(),
 		Name: e.Self.Name, Role: e.Self.Role, Region: e.Self.Region, Token: token,
 	}
 	if rejection != nil {

@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import time
 import unittest
 from collections.abc import Callable
@@ -65,6 +66,19 @@ class StandaloneTest(unittest.TestCase):
             self.assertIn(b'"price_version":%d' % index, card.value or b"")
             resumed.commit(deletes=[self.price])
             self.assertIsNone(retry_while_stale(lambda: resumed.get(self.price)).value)
+
+    def test_view_reflects_write_despite_outdated_description(self) -> None:
+        execute_command = self.redis.execute_command
+
+        def remove_affected_paths(*arguments: Any, **options: Any) -> Any:
+            reply = execute_command(*arguments, **options)
+            return re.sub(rb'(?<="affected_paths":\[)[^]]*', b"", reply) if arguments[0] == "FDESCRIBE" else reply
+
+        with mock.patch.object(self.redis, "execute_command", remove_affected_paths):
+            session = freshpath.Client(self.redis).create_session()
+            index = session.commit(sets={self.stock: "1"})
+            self.assertEqual(session.get_floor("prices"), 0)
+            self.assertGreaterEqual(retry_while_stale(lambda: session.get(self.card)).as_of, index)
 
     def test_conflict_raises_the_floor(self) -> None:
         index = self.client.create_session().commit(sets={self.price: "249"})

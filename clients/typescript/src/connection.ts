@@ -18,6 +18,8 @@ export interface Table {
   path: string;
   affected_paths: string[];
   max_stale_ms: number;
+  /** Missing from a cache that predates the option WROTE. */
+  is_view?: boolean;
 }
 
 /** The reply to FDESCRIBE. */
@@ -27,8 +29,12 @@ export interface Description {
   tables: Record<string, Table>;
 }
 
+export function getTableName(key: string): string {
+  return key.substring(0, key.indexOf(":"));
+}
+
 function findTable(description: Description, key: string): Table | undefined {
-  const name = key.substring(0, key.indexOf(":"));
+  const name = getTableName(key);
   return Object.hasOwn(description.tables, name) ? description.tables[name] : undefined;
 }
 

@@ -1,12 +1,14 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { getTable, type Argument, type Connection, type Description, type Table } from "./connection.js";
+import { getTable, getTableName, type Argument, type Connection, type Description, type Table } from "./connection.js";
 import { ConflictError, ForeignSessionError, FreshpathError, InvalidError, StaleError, UnknownOutcomeError } from "./errors.js";
 import { encodeToken, type SessionState } from "./token.js";
 
 const commitTimeoutMs = 5000;
 const retryDelayMs = 100;
+// With a table's name, it names the floor of the last commit to that table. No path starts with it.
+const writeFloorPrefix = "_";
 // One key of a CONFLICT error, which may be quoted, and its version.
 const conflictPattern = / (?:"(?:[^"\\]|\\.)*"|\S+) (\d+)/g;
 
@@ -96,6 +98,7 @@ export class Session {
     const description = await this.#loadDescription(keys);
     const tables = keys.map((key) => getTable(description, key));
     const floors = [...new Set(tables.map(({ path }) => path))].flatMap((path) => ["FLOOR", path, this.getFloor(path)]);
+    if (tables.some((table) => table.is_view)) floors.push(...this.#listWriteFloorOptions());
     const budget = budgetMs === undefined ? [] : ["BUDGET", budgetMs];
     const [monotonicStart, wallStart] = [performance.now(), Date.now()];
     const replies = (await this.connection.callCommand("FMGET", [keys.length, ...keys, ...floors, ...budget])) as Reply[];
@@ -115,7 +118,8 @@ export class Session {
     }
     const [writtenKeys, guardedKeys] = [[...Object.keys(sets), ...deletes], Object.keys(ifVersions)];
     const description = await this.#loadDescription([...writtenKeys, ...guardedKeys]);
-    const listPaths = (keys: string[]): string[] => keys.flatMap((key) => getTable(description, key).affected_paths);
+    const listPaths = (keys: string[]): string[] =>
+      keys.flatMap((key) => [...getTable(description, key).affected_paths, writeFloorPrefix + getTableName(key)]);
     const [writtenPaths, guardedPaths] = [listPaths(writtenKeys), listPaths(guardedKeys)];
     try {
       const index = await this.#sendCommit(requestId || randomUUID(), [
@@ -132,6 +136,13 @@ export class Session {
       }
       throw error;
     }
+  }
+
+  /** Lets the cache derive the floors of views, because the description can lack a new view or input. */
+  #listWriteFloorOptions(): (string | number)[] {
+    return [...this.state.floors]
+      .filter(([name]) => name.startsWith(writeFloorPrefix))
+      .flatMap(([name, index]) => ["WROTE", name.slice(writeFloorPrefix.length), index]);
   }
 
   async #sendCommit(requestId: string, operations: Argument[]): Promise<number> {

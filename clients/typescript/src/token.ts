@@ -3,7 +3,7 @@
 import { InvalidError } from "./errors.js";
 
 const tokenVersion = 1;
-const maxTokenLength = 16 << 10;
+const maxTokenLength = 32 << 10;
 
 export interface SessionState {
   clusterId: string;

@@ -66,6 +66,18 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     assert.equal((await retryWhileStale(() => resumed.get(price))).value, null);
   });
 
+  await test(`${mode}: a view reflects a write despite an outdated description`, async (context) => {
+    const { redis, stock, card, interceptReplies } = await setUp(context);
+    interceptReplies("FDESCRIBE", (reply) => {
+      const description = reply as Buffer;
+      description.write(String(description).replace(/(?<="affected_paths":\[)[^\]]*/g, (paths) => " ".repeat(paths.length)));
+    });
+    const session = await new Client(redis).createSession();
+    const index = await session.commit({ sets: { [stock]: "1" } });
+    assert.equal(session.getFloor("prices"), 0);
+    assert.ok((await retryWhileStale(() => session.get(card))).asOf >= index);
+  });
+
   await test(`${mode}: a conflict raises the floor`, async (context) => {
     const { client, session, price, stock } = await setUp(context);
     const index = await (await client.createSession()).commit({ sets: { [price]: "249" } });

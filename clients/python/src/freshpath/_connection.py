@@ -16,9 +16,12 @@ MIN_REFRESH_INTERVAL_SECONDS = 0.1
 
 @dataclass(frozen=True)
 class Table:
+    name: str
     path: str
     affected_paths: list[str]
     max_stale_ms: int
+    is_view: bool
+    """False from a cache that predates the option WROTE."""
 
 
 @dataclass(frozen=True)
@@ -68,7 +71,9 @@ class Connection:
         if not reply["cluster_id"]:
             raise redis.BusyLoadingError("the cache has not joined its cluster yet")
         tables = {
-            name: Table(table["path"], table["affected_paths"], table["max_stale_ms"])
+            name: Table(
+                name, table["path"], table["affected_paths"], table["max_stale_ms"], table.get("is_view", False)
+            )
             for name, table in reply["tables"].items()
         }
         self._description = Description(reply["cluster_id"], reply["max_drift"], tables, time.monotonic())

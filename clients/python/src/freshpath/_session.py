@@ -15,6 +15,8 @@ from ._token import encode_token
 
 COMMIT_TIMEOUT_SECONDS = 5.0
 RETRY_DELAY_SECONDS = 0.1
+# With a table's name, it names the floor of the last commit to that table. No path starts with it.
+WRITE_FLOOR_PREFIX = "_"
 # One key of a CONFLICT error, which may be quoted, and its version.
 CONFLICT_PATTERN = re.compile(r' (?:"(?:[^"\\]|\\.)*"|\S+) (\d+)')
 
@@ -92,6 +94,8 @@ class Session:
         options: list[str | int] = [] if budget_ms is None else ["BUDGET", budget_ms]
         for path in {table.path for table in tables}:
             options += ["FLOOR", path, self.get_floor(path)]
+        if any(table.is_view for table in tables):
+            options += self._list_write_floor_options()
         monotonic_start, wall_start = time.monotonic(), time.time()
         replies = self._connection.call_command("FMGET", len(keys), *keys, *options)
         for table, reply in zip(tables, replies, strict=True):
@@ -152,8 +156,17 @@ class Session:
             time.sleep(RETRY_DELAY_SECONDS)
 
     def _raise_floors(self, tables: list[Table], index: int) -> None:
-        for path in {path for table in tables for path in table.affected_paths}:
+        for path in {path for table in tables for path in (*table.affected_paths, WRITE_FLOOR_PREFIX + table.name)}:
             self.raise_floor(path, index)
+
+    def _list_write_floor_options(self) -> list[str | int]:
+        """Let the cache derive the floors of views, because the description can lack a new view or input."""
+        options: list[str | int] = []
+        with self._lock:
+            for name, index in self._floors.items():
+                if name.startswith(WRITE_FLOOR_PREFIX):
+                    options += ["WROTE", name.removeprefix(WRITE_FLOOR_PREFIX), index]
+        return options
 
     def _load_description(self, keys: list[str]) -> Description:
         description = self._connection.load_description(keys)

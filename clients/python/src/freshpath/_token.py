@@ -6,7 +6,7 @@ import io
 from ._errors import InvalidError
 
 TOKEN_VERSION = 1
-MAX_TOKEN_LENGTH = 16 << 10
+MAX_TOKEN_LENGTH = 32 << 10
 
 
 def _encode_varint(number: int) -> bytes:

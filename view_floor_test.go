@@ -1,0 +1,57 @@
+package freshpath_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/testenv"
+)
+
+// setViewInput defines the view "copy" over table on every cache.
+func (c *fakeCluster) setViewInput(t *testing.T, table string) {
+	for _, env := range c.environments {
+		env.Config.Store(testenv.NewConfigWithView(t, table))
+	}
+}
+
+func TestSessionReadsItsWriteInViewThatClientDidNotKnow(t *testing.T) {
+	for name, isRedefined := range map[string]bool{"new view": false, "new input": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithOptions(t, freshpath.Options{LocalCacheBytes: 1 << 20}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+				cluster.update(func() {
+					cluster.results, cluster.reachesFloors = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 20}}, true
+				})
+				readAsOf := func(token string) uint64 {
+					time.Sleep(110 * time.Millisecond)
+					session, err := client.ResumeSession(token)
+					require.NoError(t, err)
+					result, err := session.Get(t.Context(), "copy:1")
+					require.NoError(t, err)
+					return result.AsOf
+				}
+				commitKey := func(key string) (token string) {
+					session := client.NewSession()
+					_, err := session.Commit(t.Context(), freshpath.Set(key, nil))
+					require.NoError(t, err)
+					return session.EncodeToken()
+				}
+				if isRedefined {
+					cluster.setViewInput(t, "rec")
+					require.EqualValues(t, 10, readAsOf(""))
+				}
+				cluster.setViewInput(t, "order")
+				unrelatedToken, inputToken := commitKey("rec:1"), commitKey("order:1")
+				require.EqualValues(t, 10, readAsOf(""))
+				require.EqualValues(t, 20, readAsOf(inputToken))
+				if !isRedefined {
+					time.Sleep(time.Minute)
+					require.EqualValues(t, 10, readAsOf(unrelatedToken))
+				}
+			})
+		})
+	}
+}
