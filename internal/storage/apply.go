@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -94,7 +95,10 @@ func (g *generation) commitRows(segment change.Segment) error {
 		_ = operation.Finish()
 	}
 	_ = batch.Set(positionKey, appendRow(versionBuffer[:0], segment.Through, nil), nil)
-	return batch.Commit(pebble.NoSync)
+	// Pebble can flush and compact a batch before it publishes the batch's sequence number. Without a
+	// snapshot, that drops the versions that readers still see (journal/simulation.md).
+	snapshot := g.db.NewSnapshot()
+	return errors.Join(batch.Commit(pebble.NoSync), snapshot.Close())
 }
 
 // waitForCapacity blocks while flushes or compactions are too far behind, until the Store fails.
