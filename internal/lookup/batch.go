@@ -129,7 +129,9 @@ const (
 type Answer struct {
 	State State
 	Found bool
-	Value []byte
+	// LacksToken marks a refusal for lack of an escalation token.
+	LacksToken bool
+	Value      []byte
 	// Version is zero for an absent key.
 	Version freshness.CommitIndex
 	AsOf    freshness.CommitIndex

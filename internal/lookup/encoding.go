@@ -27,6 +27,8 @@ const (
 	// flagFound says that a version and a value follow.
 	flagFound = 32
 	allFlags  = 63
+	// flagLacksToken is the only flag of a refusal.
+	flagLacksToken = 4
 )
 
 // AppendRequest encodes the options of b and the items at itemIndexes.
@@ -104,6 +106,9 @@ func appendAnswers(buffer []byte, items []Item, now clock.Time, held time.Durati
 		answer, flagsIndex := &items[i].Answer, len(buffer)
 		buffer = append(buffer, byte(answer.State))
 		if answer.State != StateAnswered {
+			if answer.LacksToken {
+				buffer[flagsIndex] |= flagLacksToken
+			}
 			buffer = codec.AppendBytes(buffer, answer.Reason)
 			continue
 		}
@@ -148,7 +153,7 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 			if decoder.IsMalformed() || state == StatePending {
 				return codec.ErrMalformed
 			}
-			visit(position, Answer{State: state, Reason: reason})
+			visit(position, Answer{State: state, LacksToken: flags&flagLacksToken != 0, Reason: reason})
 			continue
 		}
 		answer.readFields(&decoder, flags, sentAt, held)
