@@ -50,11 +50,34 @@ disk, and the promotion of the wrong standby.
 | wait for every connector | The loss of a region with the primary and one connector would need an operator. Rejected. |
 | **on each new run of a server, every connector reports, or a reload follows** | Chosen. A restart with all connectors up recovers in 260 ms, as before. One with a connector down costs 4 s and a reload. |
 
-A report counts only from a process that has issued a watermark, since the Store is synced after publication, and
-that no longer streams from the earlier run. The verified start time is in the database: a restore rolls it back,
-but also changes the start time, so it never matches wrongly. Until the stream has shown the peers' commits, the
+A report counts only from a node that has issued a watermark since it booted, since the Store is synced after publication, and
+that no longer streams. The verified start time is in the database: a restore of files rolls it back,
+but also changes the start time. Until the stream has shown the peers' commits, the
 connector serves nothing that it applies. `get_floor` waits for the verification: after a restore it returned
 24,924,673, which the lost commit at 25,681,224 satisfied.
+
+### Rollback to a memory snapshot
+
+The start time was the wrong evidence: a virtual machine's memory snapshot restores it together with the stored
+copy. With the publisher down, a lagging connector resumed on the new branch at the old offset
+(`TestMemoryRollbackIsDetected`, which restores the files and then sets the stored start time). No value on the server
+can help, so every new session now distrusts it.
+
+| option | outcome |
+| --- | --- |
+| every session needs every report | One connector's restart during another's outage would reload the fleet. Rejected. |
+| trust the advisory lock of a streaming peer | The snapshot restores the peer's backend and its lock. Rejected. |
+| ask a streaming peer over the network | It may not have noticed the rollback yet, and a connector that is cut off from its peers could not resume. Rejected. |
+| **a challenge in the state row, which any verified session answers** | Chosen. It needs no new column, and blocks `get_floor` too. |
+
+The evidence is an unbroken TCP connection. That survives a rollback only if it was silent since the snapshot, so a
+session ends after 7 s without contact. The first load raises the offset as well, since a rollback can reach back before it.
+
+The price is a reload when all connectors lose their connections while one is down, which a cut-off primary did not
+cause before. A restart of all connectors would have reloaded too, so each writes its last commit to the volatile
+directory before it publishes. That also spares the reload when a connector restarts during a database outage.
+
+### Recovery
 
 Recovery reuses what subscribers already do for a truncated log, so a new snapshot's index must exceed everything
 published. Adding 2^40 to the stored offset does not ensure that: the restore rolls the offset back, and the lost branch

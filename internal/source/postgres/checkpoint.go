@@ -45,6 +45,10 @@ func (p *checkpoint) computeIndex(lsn pglogrepl.LSN) freshness.CommitIndex {
 	return freshness.CommitIndex(p.offset + uint64(lsn))
 }
 
+func (p *checkpoint) isAfter(other *checkpoint) bool {
+	return p.computeIndex(p.last.lsn) > other.computeIndex(other.last.lsn)
+}
+
 func (p *checkpoint) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, checkpointFormatVersion), p.offset)
 	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, p.mapping), p.fingerprint), p.systemID)

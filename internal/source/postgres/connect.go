@@ -171,6 +171,7 @@ func (s *session) connect(ctx context.Context) (err error) {
 	if err := s.checkTimeline(s.checkpoint.Load()); err != nil {
 		return err
 	}
+	s.contactedAt = s.env.Clock.Now()
 	var batch pgx.Batch
 	batch.Queue("SELECT pg_logical_emit_message(true, $1, ''::text)", s.cfg.Name)
 	return s.commitWithQuorum(ctx, &batch)

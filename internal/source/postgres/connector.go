@@ -41,9 +41,9 @@ type Connector struct {
 	checkpoint atomic.Pointer[checkpoint]
 	// isServing says that a watermark has confirmed the content of the Store since it was opened or replaced.
 	isServing atomic.Bool
-	// hasServed says that this process has issued a watermark. Before that, checkpoint may be older than
-	// what the node has published, because the disk may be old and the Store is synced after publication.
-	hasServed atomic.Bool
+	// published is at or after every commit that this node has published. checkpoint can be behind it, because
+	// the disk may be old and the Store is synced after publication. It is nil until the first watermark after a reboot.
+	published atomic.Pointer[checkpoint]
 	// streaming is the session that streams, or nil.
 	streaming *watch.Value[*session]
 	activity  atomic.Pointer[string]
@@ -75,7 +75,7 @@ func Open(env *environment.Environment, cfg *config.Postgres, url string) (*Conn
 	}); err != nil {
 		return nil, err
 	}
-	if err := c.loadCheckpoint(); err != nil {
+	if err := errors.Join(c.loadCheckpoint(), c.loadPublished()); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	factory := promauto.With(env.Metrics)

@@ -49,6 +49,8 @@ type acknowledgement struct {
 	// xmax and runningXIDs are the snapshot in which no DDL was found.
 	xmax        uint32
 	runningXIDs []uint32
+	// hasChallenge says that the state table holds a challenge without an answer.
+	hasChallenge bool
 }
 
 // isHidden reports whether the snapshot misses the transaction xid, and so any DDL in it. A commit is
@@ -147,8 +149,11 @@ func (d *decoder) commitTransaction(ctx context.Context, end pglogrepl.LSN) erro
 	if err := d.applyPending(ctx); err != nil {
 		return err
 	}
-	d.hasWatermark.Store(true)
-	d.hasServed.Store(true)
+	if !d.hasWatermark.Swap(true) {
+		if err := d.advancePublished(d.checkpoint.Load()); err != nil {
+			return err
+		}
+	}
 	d.GetTracker().Advance(index, freshness.Watermark{Index: index, Moment: t.moment, ID: rand.Uint64()})
 	d.isServing.Store(true)
 	return nil
@@ -195,6 +200,11 @@ func (d *decoder) applyPending(ctx context.Context) error {
 	}
 	state, index := d.state, d.state.computeIndex(d.pendingEnd)
 	segment := change.Segment{From: d.GetPosition(), Through: index, Changes: d.pending.AppendSet(index, checkpointKey, state.appendTo(nil))}
+	if d.published.Load() != nil {
+		if err := d.advancePublished(&state); err != nil {
+			return err
+		}
+	}
 	if err := d.ApplySegment(segment); err != nil {
 		return err
 	}

@@ -3,7 +3,7 @@
 // escalations. docs/postgresql.md describes its operation.
 //
 // A commit index is the end LSN of the commit record plus an offset that the database stores. Each
-// snapshot after the first raises the offset, so its index exceeds all that were published before.
+// snapshot raises the offset, so its index exceeds all that were published before.
 // Only one connector takes a snapshot, and the others copy it, so versions agree too.
 //
 // Invariants, each with the test that checks it:
@@ -13,8 +13,9 @@
 //   - A watermark's moment is read before its heartbeat is sent (TestFaults).
 //   - A stream resumes only if it repeats the last applied commit, and contains those of the other
 //     connectors (TestRestoredDatabaseIsDetected, TestLaggingConnectorDetectsDivergence).
-//   - After a restart or a change of the server, every connector must report its last commit, or a new
-//     snapshot follows (TestLaggingConnectorDetectsDivergence, TestPromotionOfTheWrongStandbyIsDetected).
+//   - A new session needs the answer of a connector that has stayed connected, or the last commit of every
+//     connector, or a new snapshot (TestLaggingConnectorDetectsDivergence, TestMemoryRollbackIsDetected,
+//     TestPromotionOfTheWrongStandbyIsDetected).
 //   - A floor taken after DDL is reached only by a snapshot in the new shape (TestFloorAfterDDLIsNotAnsweredInTheOldShape).
 //   - No change is published before its transaction is visible (TestChangeInDDLTransactionWaitsUntilTheDDLIsVisible).
 //   - Connectors agree on every version, also after one has lost its disk or its slot

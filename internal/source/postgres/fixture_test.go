@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/simnet"
@@ -40,6 +42,8 @@ type fixture struct {
 	network   *simnet.Network
 	placement *topology.Map
 	disks     map[string]vfs.FS
+	// volatileDisks holds the volatile file system for the next start of a connector. Without one its host has rebooted.
+	volatileDisks map[string]vfs.FS
 }
 
 type runningConnector struct {
@@ -49,6 +53,14 @@ type runningConnector struct {
 	// isCutOff makes new connections to the database fail. The peers still reach the connector.
 	isCutOff atomic.Bool
 }
+
+// offsetClock jumps forward when offset grows, as the clock of a paused process does.
+type offsetClock struct {
+	clock.Clock
+	offset atomic.Int64
+}
+
+func (c *offsetClock) Now() clock.Time { return c.Clock.Now().Add(time.Duration(c.offset.Load())) }
 
 func parseConfig(t *testing.T, section string) *config.Config {
 	cfg, err := config.Parse("test.yaml", []byte("paths: {prices: {tables: [price], budget: 5s}}\npostgres: {"+section+"}"))
@@ -62,7 +74,8 @@ func newFixture(t *testing.T, schema, section string, servers ...*pgtest.Server)
 		servers = append(servers, pgtest.StartServer(t, pgtest.ConnectorSettings...))
 	}
 	f := &fixture{
-		t: t, server: servers[0], url: pgtest.FormatURL(servers...), cfg: parseConfig(t, section), network: simnet.New(), disks: map[string]vfs.FS{},
+		t: t, server: servers[0], url: pgtest.FormatURL(servers...), cfg: parseConfig(t, section), network: simnet.New(),
+		disks: map[string]vfs.FS{}, volatileDisks: map[string]vfs.FS{},
 		placement: &topology.Map{Nodes: []topology.Node{testenv.NewNode("a", topology.RoleSource), testenv.NewNode("b", topology.RoleSource)}},
 	}
 	f.server.Execute(schema)
@@ -94,6 +107,8 @@ func (f *fixture) startConnector(name string) *runningConnector {
 		f.disks[name] = env.FileSystem
 	}
 	env.FileSystem = f.disks[name]
+	env.VolatileFileSystem = cmp.Or(f.volatileDisks[name], env.VolatileFileSystem)
+	env.Clock = &offsetClock{Clock: env.Clock}
 	connector, err := Open(env, f.cfg.Postgres, f.url)
 	require.NoError(f.t, err)
 	c := &runningConnector{Connector: connector, f: f}

@@ -3,18 +3,12 @@ package postgres
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/source/members"
 	"github.com/betterfield/freshpath/internal/source/postgres/catalog"
-	"github.com/betterfield/freshpath/internal/topology"
-	"github.com/betterfield/freshpath/internal/watch"
 )
 
 const (
-	// reportTimeout lets a peer notice the loss of the previous primary, which takes it up to queryTimeout.
-	reportTimeout = queryTimeout + time.Second
 	// minOffsetStep covers the length of a commit record, of which a checkpoint holds only the start.
 	minOffsetStep = 1 << 20
 
@@ -37,70 +31,6 @@ func (i *invalidation) Error() string { return i.reason + "; every row is loaded
 
 func (s *session) newDivergence(format string, arguments ...any) *invalidation {
 	return &invalidation{offset: s.offset, reason: "the database's history has diverged: " + fmt.Sprintf(format, arguments...), isDiverged: true}
-}
-
-// verifyHistory returns nil if the server has every commit that was published with its offset, or if
-// s.known bounds all of them, so that the stream will tell. Any new run of a server may be a restore or
-// a standby that lacks commits, and only the connector that published a lost commit knows of it.
-func (s *session) verifyHistory(ctx context.Context) error {
-	for startedAt := time.Now(); ; {
-		// The peers are asked first, so that none can report a commit above walEnd.
-		peers := s.fetchPeers(ctx)
-		s.known = nil
-		for _, peer := range peers {
-			s.known = append(s.known, peer.checkpoint)
-		}
-		if own := s.checkpoint.Load(); own != nil {
-			s.known = append(s.known, own)
-		}
-		if err := s.readState(ctx); err != nil {
-			return err
-		}
-		if s.invalidation != nil {
-			if err := s.raiseOffset(ctx, s.invalidation.offset); err != nil {
-				return err
-			}
-			s.invalidation = nil
-		}
-		for _, known := range s.known {
-			if err := s.checkHistory(known); err != nil {
-				return err
-			}
-		}
-		missing := s.findMissingReport(peers)
-		switch {
-		case s.isVerified || s.isLoaded && missing == "":
-			return nil
-		case !s.isLoaded:
-			// A lost branch may have loaded and published this offset.
-			return &invalidation{offset: s.offset, reason: "the server has restarted or changed before a snapshot was complete"}
-		case missing == s.env.Self.Name || time.Since(startedAt) > reportTimeout:
-			return &invalidation{offset: s.offset, reason: "the server has restarted or changed, and connector " + missing + " cannot report its last published commit"}
-		}
-		s.setActivity("connector %s to report its last published commit", missing)
-		if !watch.Sleep(ctx, loadPollInterval) {
-			return ctx.Err()
-		}
-	}
-}
-
-// findMissingReport returns the name of a connector that may have published, or may still publish, a
-// commit of another run of a server after its reported checkpoint. It returns "" if there is none.
-func (s *session) findMissingReport(peers []peer) string {
-	if !s.hasServed.Load() {
-		return s.env.Self.Name
-	}
-	hasReported := func(node topology.Node) bool {
-		return slices.ContainsFunc(peers, func(p peer) bool {
-			return p.node.Name == node.Name && p.hasServed && (p.serverStart == 0 || p.serverStart == s.serverStart)
-		})
-	}
-	for _, node := range members.List(s.env.Topology.Load()) {
-		if node.Name != s.env.Self.Name && !hasReported(node) {
-			return node.Name
-		}
-	}
-	return ""
 }
 
 // checkHistory compares the database with what a connector has published. The stream checks the commit itself.
@@ -126,24 +56,27 @@ func (s *session) checkHistory(known *checkpoint) error {
 
 // raiseOffset ends the snapshot with the offset expected, on every connector. The new indexes start at
 // the ceiling, so they exceed every published one, even if the database was restored to an earlier state.
+// Nothing was published with the new offset, so the session that sets it is verified.
 func (s *session) raiseOffset(ctx context.Context, expected uint64) error {
 	offset := expected
 	for _, known := range s.known {
 		offset = max(offset, known.offset+uint64(known.last.lsn-min(known.last.lsn, s.walEnd)))
 	}
 	index := "greatest($2::bigint + $3::bigint, " + ceilingSQL + ")"
-	sql := "UPDATE " + s.schema + ".state SET index_offset = " + index + " - $3, ceiling_index = " + index +
-		", ceiling_time = now(), is_loaded = false, verified_start = pg_postmaster_start_time() WHERE index_offset = $1"
-	if err := s.execute(ctx, sql, expected, offset+minOffsetStep, uint64(s.walEnd)); err != nil {
+	sql := "WITH raised AS (UPDATE " + s.schema + ".state SET index_offset = " + index + " - $3, ceiling_index = " + index +
+		", ceiling_time = now(), is_loaded = false WHERE index_offset = $1 RETURNING " + witnessLockSQL + ") SELECT count(*) > 0 FROM raised"
+	var isRaised bool
+	if err := s.query(ctx, sql, []any{expected, offset + minOffsetStep, uint64(s.walEnd)}, &isRaised); err != nil {
 		return err
 	}
+	s.isVerified = s.isVerified || isRaised
 	return s.readState(ctx)
 }
 
-// recordVerification stores that this run of the server has every published commit, and lowers the
-// ceiling to at most catalog.CeilingMargin above the current index. The session must have had a watermark.
-func (s *session) recordVerification(ctx context.Context) error {
+// lowerCeiling moves the ceiling to at most catalog.CeilingMargin above the current index. The session
+// must have had a watermark.
+func (s *session) lowerCeiling(ctx context.Context) error {
 	const index = "(index_offset + (pg_current_wal_insert_lsn() - '0/0')::bigint)"
 	return s.execute(ctx, "UPDATE "+s.schema+".state SET ceiling_index = greatest("+index+", least("+index+" + $2, "+ceilingSQL+")),"+
-		" ceiling_time = now(), verified_start = pg_postmaster_start_time() WHERE index_offset = $1", s.offset, catalog.CeilingMargin)
+		" ceiling_time = now() WHERE index_offset = $1", s.offset, catalog.CeilingMargin)
 }

@@ -111,7 +111,7 @@ func TestPromotionOfTheWrongStandbyIsDetected(t *testing.T) {
 	b.isCutOff.Store(true)
 	f.server.Execute("SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE starts_with(application_name, '" + formatSlotName("freshpath", "b") + "')")
 	b.waitForFailure("cut off")
-	servers[1].WaitUntil(fmt.Sprintf("SELECT pg_last_wal_replay_lsn() - '0/0' >= %d", b.GetPosition()))
+	servers[1].WaitUntil(fmt.Sprintf("SELECT pg_last_wal_replay_lsn() - '0/0' + index_offset >= %d FROM freshpath.state", b.GetPosition()))
 	servers[1].Disconnect()
 	f.server.Execute("UPDATE prices SET cents = 666")
 	a.requireRows("price:{s1}:a", `{"cents":666}`)
@@ -133,11 +133,9 @@ func TestRestartWithReachableConnectorsDoesNotReload(t *testing.T) {
 	f.server.Start()
 	a.waitUntilFresh()
 	f.server.WaitUntil("SELECT verified_start = pg_postmaster_start_time() FROM freshpath.state")
-	// The verification holds for every connector, so b now resumes without a.
-	a.stop()
 	b.isCutOff.Store(false)
 	b.waitUntilFresh()
-	require.Zero(t, pgtest.Query[int64](f.server, "SELECT index_offset FROM freshpath.state"))
+	require.Equal(t, 1, a.countLoads("database")+b.countLoads("database"))
 }
 
 func TestAsynchronousFailoverReloadsAndDeposedPrimaryIsRefused(t *testing.T) {

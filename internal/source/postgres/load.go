@@ -36,6 +36,11 @@ func (s *session) loadRows(ctx context.Context) error {
 		if err := s.readState(ctx); err != nil {
 			return err
 		}
+		if s.isVerified {
+			if err := s.answerChallenge(ctx); err != nil {
+				return err
+			}
+		}
 		peers := s.fetchPeers(ctx)
 		if index := slices.IndexFunc(peers, func(p peer) bool { return p.serverStart == s.serverStart && s.isCurrent(p.checkpoint) }); index >= 0 {
 			return s.runWithKeepAlive(ctx, func(ctx context.Context) error { return s.copyFromPeer(ctx, peers[index].node) })
@@ -87,13 +92,18 @@ func (s *session) replaceSnapshot(ctx context.Context) error {
 	return err
 }
 
-// runWithKeepAlive keeps the control connection and its lock while run, which must not use it, works.
+// runWithKeepAlive keeps the control connection and its locks, and answers challenges, while run works.
+// run must not use that connection.
 func (s *session) runWithKeepAlive(ctx context.Context, run func(context.Context) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	runningCtx, finish := context.WithCancel(groupCtx)
 	group.Go(func() error {
-		for watch.Sleep(runningCtx, time.Second) {
-			if err := s.measureSlots(ctx); err != nil {
+		for ; runningCtx.Err() == nil; watch.Sleep(runningCtx, loadPollInterval) {
+			err := s.measureSlots(ctx)
+			if err == nil && s.isVerified {
+				err = s.answerChallenge(ctx)
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -40,20 +40,21 @@ const (
 
 // peer is another connector that holds rows.
 type peer struct {
-	node       topology.Node
+	node topology.Node
+	// checkpoint and isComplete are the results of its getReport.
 	checkpoint *checkpoint
-	hasServed  bool
+	isComplete bool
 	// serverStart is that of the session that streams, or 0 without one.
 	serverStart int64
 }
 
 func (c *Connector) servePeer(ctx context.Context, conn *wire.Conn) {
 	// The checkpoint is read last, so that it covers everything that an ended session has published.
-	hasServed, serverStart := c.hasServed.Load(), int64(0)
+	var serverStart int64
 	if s := c.streaming.Load(); s != nil {
 		serverStart = s.serverStart
 	}
-	own := c.checkpoint.Load()
+	own, isComplete := c.getReport()
 	if own == nil {
 		return
 	}
@@ -63,7 +64,7 @@ func (c *Connector) servePeer(ctx context.Context, conn *wire.Conn) {
 		watchdog.Reset(copyTimeout)
 		return conn.Write(kind, wire.EncodeBytes(payload)) == nil
 	}
-	send(kindState, own.appendTo(codec.AppendUint(codec.AppendBool(nil, hasServed), serverStart)))
+	send(kindState, own.appendTo(codec.AppendUint(codec.AppendBool(nil, isComplete), serverStart)))
 	kind, payload, err := conn.ReadFrame()
 	decoder := codec.NewDecoder(payload)
 	minIndex := freshness.CommitIndex(decoder.ReadUint())
@@ -96,7 +97,7 @@ func (c *Connector) dialPeer(ctx context.Context, node topology.Node) (*wire.Con
 		return nil, peer{}, err
 	}
 	decoder := codec.NewDecoder(payload)
-	state := peer{node: node, hasServed: decoder.ReadBool(), serverStart: int64(decoder.ReadUint())}
+	state := peer{node: node, isComplete: decoder.ReadBool(), serverStart: int64(decoder.ReadUint())}
 	state.checkpoint, err = decodeCheckpoint(decoder.ReadRemaining())
 	return conn, state, err
 }

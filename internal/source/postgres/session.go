@@ -10,11 +10,17 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/source/postgres/catalog"
 )
 
-// queryTimeout bounds each statement of the control connection, with its wait for the standbys.
-const queryTimeout = 3 * time.Second
+const (
+	// queryTimeout bounds each statement of the control connection, with its wait for the standbys.
+	queryTimeout = 3 * time.Second
+	// contactTimeout bounds two consecutive statements and the longest heartbeat interval between them. A
+	// connection can survive a rollback of the server only if it was silent from the snapshot until the rollback.
+	contactTimeout = 2*queryTimeout + time.Second
+)
 
 // session is two connections to one run of one primary. Any error ends it.
 type session struct {
@@ -30,18 +36,22 @@ type session struct {
 	control *pgx.Conn
 	warning string
 	stream  *pgconn.PgConn
+	// contactedAt is the start of the last statement of control.
+	contactedAt clock.Time
 
 	catalog  *catalog.Catalog
 	systemID string
 	timeline uint64
-	// serverStart is the time at which the server started, in microseconds. It identifies the run.
+	// serverStart is the time at which the server started, in microseconds.
 	serverStart int64
 
 	// offset and isLoaded are from the state table, and walEnd is the server's position at that time.
-	// isVerified says that this run is known to have every commit that was published with offset.
-	offset               uint64
-	isLoaded, isVerified bool
-	walEnd               pglogrepl.LSN
+	offset   uint64
+	isLoaded bool
+	walEnd   pglogrepl.LSN
+	// isVerified says that the server is known to have every commit that was published with offset. It does
+	// not change while the session streams; a watermark then proves the same.
+	isVerified bool
 	// known holds the checkpoints of this connector and its reachable peers when the session began.
 	known          []*checkpoint
 	streamingSince time.Time
@@ -91,27 +101,38 @@ func (s *session) prepareStore(ctx context.Context) error {
 	return errors.New("another connector is taking a snapshot")
 }
 
-// query runs a statement that returns one row on the control connection.
-func (s *session) query(ctx context.Context, sql string, arguments []any, results ...any) error {
+// runStatement bounds run, which uses the control connection, by queryTimeout and contactTimeout.
+func (s *session) runStatement(ctx context.Context, run func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	return s.control.QueryRow(ctx, sql, arguments...).Scan(results...)
+	previousStart := s.contactedAt
+	s.contactedAt = s.env.Clock.Now()
+	if err := run(ctx); err != nil {
+		return err
+	}
+	if s.env.Clock.Now().Sub(previousStart) > contactTimeout {
+		return fmt.Errorf("the connector had no contact with the server for over %v, in which that may have been rolled back", contactTimeout)
+	}
+	return nil
+}
+
+// query runs a statement that returns one row on the control connection.
+func (s *session) query(ctx context.Context, sql string, arguments []any, results ...any) error {
+	return s.runStatement(ctx, func(ctx context.Context) error { return s.control.QueryRow(ctx, sql, arguments...).Scan(results...) })
 }
 
 func (s *session) execute(ctx context.Context, sql string, arguments ...any) error {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
-	_, err := s.control.Exec(ctx, sql, arguments...)
-	return err
+	return s.runStatement(ctx, func(ctx context.Context) error {
+		_, err := s.control.Exec(ctx, sql, arguments...)
+		return err
+	})
 }
 
 // commitWithQuorum sends batch, which must commit a transaction that writes WAL. If it succeeds, the synchronous
 // standbys have flushed all WAL up to that commit. A cancelled wait for them is only a warning to PostgreSQL.
 func (s *session) commitWithQuorum(ctx context.Context, batch *pgx.Batch) error {
-	queryCtx, cancel := context.WithTimeout(ctx, queryTimeout)
-	defer cancel()
 	s.warning = ""
-	switch err := s.control.SendBatch(queryCtx, batch).Close(); {
+	switch err := s.runStatement(ctx, func(ctx context.Context) error { return s.control.SendBatch(ctx, batch).Close() }); {
 	case pgconn.Timeout(err) && ctx.Err() == nil:
 		return fmt.Errorf("a heartbeat was not acknowledged within %v; the server or its synchronous standbys are unreachable", queryTimeout)
 	case err == nil && s.warning != "":
@@ -129,9 +150,9 @@ func (s *session) callLockFunction(ctx context.Context, function string) (hasSuc
 func (s *session) readState(ctx context.Context) error {
 	var version int
 	var clusterID string
-	sql := `SELECT format_version, cluster_id, index_offset, is_loaded, verified_start = pg_postmaster_start_time(),
+	sql := `SELECT format_version, cluster_id, index_offset, is_loaded,
 		(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint, pg_current_wal_insert_lsn() FROM ` + s.schema + ".state"
-	if err := s.query(ctx, sql, nil, &version, &clusterID, &s.offset, &s.isLoaded, &s.isVerified, &s.serverStart, &s.walEnd); err != nil {
+	if err := s.query(ctx, sql, nil, &version, &clusterID, &s.offset, &s.isLoaded, &s.serverStart, &s.walEnd); err != nil {
 		return fmt.Errorf("read table %s.state: %w", s.schema, err)
 	}
 	if version != catalog.FormatVersion {

@@ -70,9 +70,11 @@ func (s *session) commitHeartbeat(ctx context.Context) (*acknowledgement, error)
 	batch.Queue("SELECT pg_logical_emit_message(true, $1::text, $2::bytea), current_setting('synchronous_standby_names')", s.cfg.Name, content).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&result.lsn, &standbyNames) })
 	batch.Queue("COMMIT")
-	batch.Queue("SELECT pg_snapshot_xmax(snapshot)::xid, ARRAY(SELECT pg_snapshot_xip(snapshot)::xid), index_offset, "+catalog.FingerprintSQL+
-		" FROM "+s.schema+".state, pg_current_snapshot() AS snapshot", s.catalog.FingerprintArguments...).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&result.xmax, &result.runningXIDs, &offset, &fingerprint) })
+	batch.Queue("SELECT pg_snapshot_xmax(snapshot)::xid, ARRAY(SELECT pg_snapshot_xip(snapshot)::xid), index_offset, verified_start <> pg_postmaster_start_time(), "+
+		catalog.FingerprintSQL+" FROM "+s.schema+".state, pg_current_snapshot() AS snapshot", s.catalog.FingerprintArguments...).
+		QueryRow(func(row pgx.Row) error {
+			return row.Scan(&result.xmax, &result.runningXIDs, &offset, &result.hasChallenge, &fingerprint)
+		})
 	switch err := s.commitWithQuorum(ctx, &batch); {
 	case err != nil:
 		return nil, err
@@ -88,7 +90,7 @@ func (s *session) commitHeartbeat(ctx context.Context) (*acknowledgement, error)
 
 // sendHeartbeats commits one heartbeat at a time.
 func (s *session) sendHeartbeats(ctx context.Context, d *decoder) error {
-	var measuredAt, recordedAt time.Time
+	var measuredAt, loweredAt time.Time
 	for {
 		sentAt := time.Now()
 		acknowledged, err := s.commitHeartbeat(ctx)
@@ -96,11 +98,16 @@ func (s *session) sendHeartbeats(ctx context.Context, d *decoder) error {
 			return err
 		}
 		d.acknowledged.Store(acknowledged)
-		if d.hasWatermark.Load() && time.Since(recordedAt) >= ceilingInterval {
-			if err := s.recordVerification(ctx); err != nil {
+		if acknowledged.hasChallenge && (s.isVerified || d.hasWatermark.Load()) {
+			if err := s.answerChallenge(ctx); err != nil {
 				return err
 			}
-			recordedAt = time.Now()
+		}
+		if d.hasWatermark.Load() && time.Since(loweredAt) >= ceilingInterval {
+			if err := s.lowerCeiling(ctx); err != nil {
+				return err
+			}
+			loweredAt = time.Now()
 		}
 		if time.Since(measuredAt) >= confirmInterval {
 			if err := s.measureSlots(ctx); err != nil {

@@ -2,7 +2,7 @@ package sqlstore
 
 import (
 	"context"
-	"strconv"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,15 +20,15 @@ const (
 	confirmInterval = 500 * time.Millisecond
 )
 
-// commitLog gives the history checker the commit LSN of each write, which SQL does not return. It reads
-// a slot of its own, so the checker does not depend on the connector that it judges. The LSN is the commit
-// index as long as the first snapshot holds; after a second, the checker would reject the new versions anyway.
+// commitLog gives the history checker the commit index of each write, which SQL does not return. It reads
+// a slot of its own, so the checker does not depend on the connector that it judges. Each write emits a
+// message with its ID and the index offset.
 type commitLog struct {
 	mutex sync.Mutex
 	// indexes is by write ID, and writeIDs by index.
 	indexes, writeIDs map[uint64]uint64
 	changed           chan struct{}
-	// acknowledgedIndex is on the standbys, so the slot may advance to it.
+	// acknowledgedIndex is on the standbys, so the slot may advance to its LSN.
 	acknowledgedIndex atomic.Uint64
 }
 
@@ -63,12 +63,12 @@ func (l *commitLog) readSlot(ctx context.Context, host *pgx.ConnConfig, slot str
 	if err := pglogrepl.StartReplication(ctx, conn, slot, 0, pglogrepl.StartReplicationOptions{Mode: pglogrepl.LogicalReplication, PluginArgs: arguments}); err != nil {
 		return err
 	}
-	var writeID uint64
+	var writeID, offset uint64
 	for confirmedAt := time.Now(); ; {
 		received, err := conn.ReceiveMessage(ctx)
-		if err == nil && time.Since(confirmedAt) > confirmInterval {
+		if index := l.acknowledgedIndex.Load(); err == nil && offset != 0 && index > offset && time.Since(confirmedAt) > confirmInterval {
 			confirmedAt = time.Now()
-			err = pglogrepl.SendStandbyStatusUpdate(ctx, conn, pglogrepl.StandbyStatusUpdate{WALWritePosition: pglogrepl.LSN(l.acknowledgedIndex.Load())})
+			err = pglogrepl.SendStandbyStatusUpdate(ctx, conn, pglogrepl.StandbyStatusUpdate{WALWritePosition: pglogrepl.LSN(index - offset)})
 		}
 		data, isData := received.(*pgproto3.CopyData)
 		if err != nil || !isData {
@@ -85,10 +85,12 @@ func (l *commitLog) readSlot(ctx context.Context, host *pgx.ConnConfig, slot str
 		switch message := parsed.(type) {
 		case *pglogrepl.LogicalDecodingMessage:
 			if message.Prefix == slot {
-				writeID, _ = strconv.ParseUint(string(message.Content), 10, 64)
+				if _, err := fmt.Sscan(string(message.Content), &writeID, &offset); err != nil {
+					return err
+				}
 			}
 		case *pglogrepl.CommitMessage:
-			l.addCommit(writeID, uint64(message.TransactionEndLSN))
+			l.addCommit(writeID, offset+uint64(message.TransactionEndLSN))
 			writeID = 0
 		}
 	}

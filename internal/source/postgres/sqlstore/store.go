@@ -102,7 +102,7 @@ func (d *Database) runTransaction(ctx context.Context, writeID uint64, write *hi
 			batch.Queue("INSERT INTO "+d.formatTable(name)+" VALUES ($1, $2, $3) ON CONFLICT (id) DO UPDATE SET value = $2, write_id = $3", id, mutation.Value, writeID)
 		}
 	}
-	batch.Queue("SELECT pg_logical_emit_message(true, $1, $2::text)", d.getSlotName(), strconv.FormatUint(writeID, 10))
+	batch.Queue("SELECT pg_logical_emit_message(true, $1, concat($2::text, ' ', index_offset)) FROM "+d.Name+".state", d.getSlotName(), strconv.FormatUint(writeID, 10))
 	batch.Queue("COMMIT")
 	batch.Queue("SELECT " + d.Name + ".get_floor()").QueryRow(func(row pgx.Row) error { return row.Scan(&floor) })
 	write.Outcome = history.OutcomeUnknown
