@@ -72,6 +72,7 @@ can help, so every new session now distrusts it.
 
 The evidence is an unbroken TCP connection. That survives a rollback only if it was silent since the snapshot, so a
 session ends after 7 s without contact. The first load raises the offset as well, since a rollback can reach back before it.
+The snapshot also restores the clock on which the ceiling depends, so a reload uses the connector's if that is later.
 
 The price is a reload when all connectors lose their connections while one is down, which a cut-off primary did not
 cause before. A restart of all connectors would have reloaded too, so each writes its last commit to the volatile

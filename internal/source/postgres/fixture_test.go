@@ -62,6 +62,10 @@ type offsetClock struct {
 
 func (c *offsetClock) Now() clock.Time { return c.Clock.Now().Add(time.Duration(c.offset.Load())) }
 
+func (c *offsetClock) ReadWallTime() time.Time {
+	return c.Clock.ReadWallTime().Add(time.Duration(c.offset.Load()))
+}
+
 func parseConfig(t *testing.T, section string) *config.Config {
 	cfg, err := config.Parse("test.yaml", []byte("paths: {prices: {tables: [price], budget: 5s}}\npostgres: {"+section+"}"))
 	require.NoError(t, err)

@@ -11,14 +11,18 @@ import (
 const (
 	// minOffsetStep covers the length of a commit record, of which a checkpoint holds only the start.
 	minOffsetStep = 1 << 20
-
-	// ceilingSQL is above every index that was published on any branch of the history that starts at this
-	// row of the state table, including the branch's reloads. A restore rolls the row back, but not the time.
-	// It assumes that connectors decode at most 256 MB of WAL a second, averaged since the row was written.
-	ceilingSQL = "(ceiling_index + (256e6 * greatest(0, extract(epoch FROM now() - ceiling_time)))::bigint)"
+	// maxClockLead limits how far a connector's wrong wall clock can move the index in one reload.
+	maxClockLead = 7 * 24 * time.Hour
 	// ceilingInterval separates two updates of the row, which keep the ceiling from outgrowing the index.
 	ceilingInterval = time.Minute
 )
+
+// formatCeilingSQL returns an expression above every index that was published before timeSQL on any branch of the
+// history that starts at this row of the state table, including the branch's reloads. A restore rolls the row back, but
+// not the time. It assumes that connectors decode at most 256 MB of WAL a second, averaged since the row was written.
+func formatCeilingSQL(timeSQL string) string {
+	return "(ceiling_index + (256e6 * greatest(0, extract(epoch FROM " + timeSQL + " - ceiling_time)))::bigint)"
+}
 
 // invalidation says why no connector may continue from the snapshot with offset.
 type invalidation struct {
@@ -62,11 +66,13 @@ func (s *session) raiseOffset(ctx context.Context, expected uint64) error {
 	for _, known := range s.known {
 		offset = max(offset, known.offset+uint64(known.last.lsn-min(known.last.lsn, s.walEnd)))
 	}
-	index := "greatest($2::bigint + $3::bigint, " + ceilingSQL + ")"
+	// $4 is the connector's time, because a memory snapshot restores the server's clock too.
+	const timeSQL = "greatest(ceiling_time, now(), least($4::timestamptz, now() + $5::interval))"
+	index := "greatest($2::bigint + $3::bigint, " + formatCeilingSQL(timeSQL) + ")"
 	sql := "WITH raised AS (UPDATE " + s.schema + ".state SET index_offset = " + index + " - $3, ceiling_index = " + index +
-		", ceiling_time = now(), is_loaded = false WHERE index_offset = $1 RETURNING " + witnessLockSQL + ") SELECT count(*) > 0 FROM raised"
+		", ceiling_time = " + timeSQL + ", is_loaded = false WHERE index_offset = $1 RETURNING " + witnessLockSQL + ") SELECT count(*) > 0 FROM raised"
 	var isRaised bool
-	if err := s.query(ctx, sql, []any{expected, offset + minOffsetStep, uint64(s.walEnd)}, &isRaised); err != nil {
+	if err := s.query(ctx, sql, []any{expected, offset + minOffsetStep, uint64(s.walEnd), s.env.Clock.ReadWallTime(), maxClockLead}, &isRaised); err != nil {
 		return err
 	}
 	s.isVerified = s.isVerified || isRaised
@@ -77,6 +83,6 @@ func (s *session) raiseOffset(ctx context.Context, expected uint64) error {
 // must have had a watermark.
 func (s *session) lowerCeiling(ctx context.Context) error {
 	const index = "(index_offset + (pg_current_wal_insert_lsn() - '0/0')::bigint)"
-	return s.execute(ctx, "UPDATE "+s.schema+".state SET ceiling_index = greatest("+index+", least("+index+" + $2, "+ceilingSQL+")),"+
-		" ceiling_time = now() WHERE index_offset = $1", s.offset, catalog.CeilingMargin)
+	return s.execute(ctx, "UPDATE "+s.schema+".state SET ceiling_index = greatest("+index+", least("+index+" + $2, "+formatCeilingSQL("now()")+")),"+
+		" ceiling_time = greatest(ceiling_time, now()) WHERE index_offset = $1", s.offset, catalog.CeilingMargin)
 }

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,22 @@ func TestMemoryRollbackBeforeFirstSnapshotIsDetected(t *testing.T) {
 	diverge(false)
 	f.server.Execute(restoreVerificationSQL)
 	requireReset(f.startConnector("b"), a.GetPosition(), `{"cents":100}`)
+}
+
+// A memory snapshot restores the server's clock too. Here everything else moves an hour ahead instead.
+func TestReloadAfterMemoryRollbackExceedsLostReload(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	diverge := f.startDivergence()
+	a := f.startConnector("a").waitUntilFresh()
+	a.stop()
+	diverge(false)
+	f.server.Execute(restoreVerificationSQL + ", ceiling_time = ceiling_time + '1 hour'")
+	f.server.Stop()
+	b := f.startConnector("b")
+	b.env.Clock.(*offsetClock).offset.Add(int64(time.Hour))
+	f.server.Start()
+	requireReset(b, a.GetPosition(), `{"cents":100}`)
 }
 
 // The connections of a paused connector can survive a rollback, so it must not rely on them.
