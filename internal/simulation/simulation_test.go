@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -56,13 +57,19 @@ func TestChild(t *testing.T) {
 	})
 }
 
+func buildChildCommand(ctx context.Context, binary string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, binary, arguments...)
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOTRACEBACK=all", "GOMEMLIMIT=2GiB")
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
+	return command
+}
+
 // runSeed gives a seed its own process, so that a panic or a hang ends only that seed.
 func runSeed(ctx context.Context, binary string, seed uint64, environment ...string) (output string, cpuTime time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, binary, "-test.run=^TestChild$", fmt.Sprint("-child-seed=", seed))
-	command.Env = append(append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOTRACEBACK=all", "GOMEMLIMIT=2GiB"), environment...)
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }
+	command := buildChildCommand(ctx, binary, "-test.run=^TestChild$", fmt.Sprint("-child-seed=", seed))
+	command.Env = append(command.Env, environment...)
 	var combined strings.Builder
 	command.Stdout, command.Stderr = &combined, &combined
 	if err := command.Start(); err != nil {
@@ -118,6 +125,8 @@ func TestSeeds(t *testing.T) {
 	if *seedsFlag != "" {
 		first, last = parseSeeds(t, *seedsFlag)
 		binary = buildPatchedBinary(t)
+		output, err := buildChildCommand(t.Context(), binary, "-test.run=^TestStoreReadsDuringStalls$").CombinedOutput()
+		assert.NoError(t, err, "%s", output)
 	}
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
