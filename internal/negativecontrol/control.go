@@ -14,4 +14,5 @@ const (
 	UnguardedFills     Control = "unguarded-fills"
 	NoEscalationCap    Control = "no-escalation-cap"
 	TrustOldDisk       Control = "trust-old-disk"
+	StaleWindowFills   Control = "stale-window-fills"
 )

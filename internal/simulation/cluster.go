@@ -20,6 +20,7 @@ import (
 	"github.com/betterfield/freshpath/internal/simnet"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/workload"
 )
 
 const (
@@ -45,10 +46,12 @@ type cluster struct {
 	arrivals           *arrivalLog
 	httpClient         *http.Client
 	maxStall           *watch.Value[time.Duration]
+	// driver is set before the first fault.
+	driver *workload.Driver
 
-	supervisors             sync.WaitGroup
-	processCount, lossCount atomic.Int64
-	isStopping              atomic.Bool
+	supervisors                    sync.WaitGroup
+	processCount, lossCount        atomic.Int64
+	isStopping, hasOvertakenBypass atomic.Bool
 
 	// mutex guards the fields below and the replacement of faults, which holds lags and clock faults.
 	mutex     sync.Mutex

@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/simnet"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
+	"github.com/betterfield/freshpath/internal/workload"
 )
 
 const (
@@ -29,6 +30,7 @@ type faultKind struct {
 var faultKinds = []faultKind{
 	{"lag", (*injection).injectLag},
 	{"fleet-lag", (*injection).injectFleetLag},
+	{"overtaken-bypass", (*injection).injectOvertakenBypass},
 	{"delay", (*injection).injectDelay},
 	{"partition", (*injection).injectPartition},
 	{"cut-links", (*injection).injectCutLinks},
@@ -124,20 +126,28 @@ func (i *injection) pickHosts() []string {
 	return listNames(machines)
 }
 
+func (i *injection) setLag(names []string, lag time.Duration) {
+	i.updateFaults(func(state *fault.State) *fault.State { return state.WithLag(names, lag) })
+}
+
+// cutBypassStreams makes the caches' bypass streams fall behind, so that a catch-up overtakes them.
+func (i *injection) cutBypassStreams() (heal func()) {
+	i.logEvent("event", "cut from the sources to the caches")
+	return i.addLinkRule(func(from, to string, link *simnet.Link) {
+		link.IsCut = link.IsCut || strings.HasPrefix(from, "source") && strings.HasPrefix(to, "cache")
+	})
+}
+
 func (i *injection) holdLag(machines []*machine, minimum time.Duration) {
 	names, lag := listNames(machines), drawDuration(i.random, minimum, 10*time.Second)
-	i.updateFaults(func(state *fault.State) *fault.State { return state.WithLag(names, lag) })
+	i.setLag(names, lag)
 	i.holdFault(2*time.Second, "nodes", names, "lag", lag)
 	if rand.IntN(2) == 0 {
-		// The bypass streams fall behind, so the catch-up overtakes them.
-		defer i.addLinkRule(func(from, to string, link *simnet.Link) {
-			link.IsCut = link.IsCut || strings.HasPrefix(from, "source") && strings.HasPrefix(to, "cache")
-		})()
-		i.logEvent("event", "cut from the sources to the caches")
+		defer i.cutBypassStreams()()
 		watch.Sleep(i.ctx, 100*time.Millisecond+rand.N(time.Second))
 		defer watch.Sleep(i.ctx, time.Second)
 	}
-	i.updateFaults(func(state *fault.State) *fault.State { return state.WithLag(names, 0) })
+	i.setLag(names, 0)
 }
 
 func (i *injection) injectLag() {
@@ -147,6 +157,36 @@ func (i *injection) injectLag() {
 }
 
 func (i *injection) injectFleetLag() { i.holdLag(i.listRole(topology.RoleReplica), time.Second) }
+
+// injectOvertakenBypass makes reads miss in the middle of a catch-up. The caches restart during a lag and get
+// no reads, so they stay empty. Writes before and after a cut of the bypass streams then share one
+// segment, which a feed lengthens.
+func (i *injection) injectOvertakenBypass() {
+	if i.hasOvertakenBypass.Swap(true) {
+		return // A repetition would leave too much of the seed without reads.
+	}
+	holdRates := func(rates workload.Rates, duration time.Duration) {
+		_ = i.driver.SetRates(rates) // All are in range.
+		watch.Sleep(i.ctx, duration)
+	}
+	names := listNames(i.listRole(topology.RoleReplica))
+	i.logEvent("nodes", names)
+	i.setLag(names, maxFaultDuration)
+	holdRates(workload.Rates{Writes: 100}, 0)
+	i.runOnClaimed(i.listRole(topology.RoleCache), func(_ *injection, m *machine) {
+		m.process.terminate(false)
+		m.waitForExit()
+		m.start()
+	})
+	watch.Sleep(i.ctx, 1200*time.Millisecond)
+	defer i.cutBypassStreams()()
+	holdRates(workload.Rates{Writes: 300}, 150*time.Millisecond)
+	holdRates(workload.Rates{FeedRows: 10_000}, 50*time.Millisecond)
+	holdRates(workload.Rates{}, 4*i.plan.regionDelay+20*time.Millisecond)
+	i.setLag(names, 0)
+	watch.Sleep(i.ctx, drawDuration(i.random, 50*time.Millisecond, 200*time.Millisecond))
+	holdRates(i.plan.rates, time.Second)
+}
 
 func (i *injection) injectDelay() {
 	senders, receivers := i.pickHosts(), pickOne(i.random, i.hostNames, i.pickHosts())

@@ -73,6 +73,7 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Ran
 		return errors.Join(err, clients.Close())
 	}
 	defer func() { err = errors.Join(err, driver.Close(), clients.Close()) }()
+	c.driver = driver
 	if err := driver.LoadCatalog(ctx); err != nil {
 		return err
 	}
