@@ -4,7 +4,10 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"flag"
+	"fmt"
 	"log"
 	"net/http"
 	"os"
@@ -19,8 +22,14 @@ import (
 func main() {
 	listenAddress := flag.String("listen", "127.0.0.1:8080", "address of the shop")
 	caches := flag.String("caches", "127.0.0.1:7001", "comma-separated resp_address of any caches")
+	caFile := flag.String("ca-file", "", "ca.crt of a secured cluster")
+	tokenFile := flag.String("token-file", "", "file with the token of the shop's credential")
 	flag.Parse()
-	handler, closeShop, err := openShop(context.Background(), strings.Split(*caches, ","), os.Getenv("FRESHPATH_POSTGRES_URL"))
+	options, err := loadOptions(strings.Split(*caches, ","), *caFile, *tokenFile)
+	if err != nil {
+		log.Fatal(err)
+	}
+	handler, closeShop, err := openShop(context.Background(), options, os.Getenv("FRESHPATH_POSTGRES_URL"))
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -30,9 +39,30 @@ func main() {
 	log.Fatal(err)
 }
 
+// loadOptions returns the options for a secured cluster, unless caFile and tokenFile are both empty.
+func loadOptions(caches []string, caFile, tokenFile string) (freshpath.Options, error) {
+	options := freshpath.Options{Addresses: caches}
+	if caFile == "" && tokenFile == "" {
+		return options, nil
+	}
+	certificate, err := os.ReadFile(caFile)
+	if err != nil {
+		return options, fmt.Errorf("--ca-file: %w", err)
+	}
+	token, err := os.ReadFile(tokenFile)
+	if err != nil {
+		return options, fmt.Errorf("--token-file: %w", err)
+	}
+	options.TLSConfig, options.Token = &tls.Config{RootCAs: x509.NewCertPool()}, strings.TrimSpace(string(token))
+	if !options.TLSConfig.RootCAs.AppendCertsFromPEM(certificate) {
+		return options, fmt.Errorf("--ca-file=%s has no PEM certificate", caFile)
+	}
+	return options, nil
+}
+
 // openShop writes through freshpath if postgresURL is empty, and otherwise with SQL. Reads are the same.
-func openShop(ctx context.Context, caches []string, postgresURL string) (_ http.Handler, closeShop func(), err error) {
-	client, err := freshpath.Dial(ctx, freshpath.Options{Addresses: caches})
+func openShop(ctx context.Context, options freshpath.Options, postgresURL string) (_ http.Handler, closeShop func(), err error) {
+	client, err := freshpath.Dial(ctx, options)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -37,12 +37,13 @@ type browser struct {
 	client  *http.Client
 	shopURL string
 	cluster *localcluster.Cluster
-	caches  []string
+	options freshpath.Options
 }
 
-func startShop(t *testing.T, executable, configFile, postgresURL string) *browser {
+func startShop(t *testing.T, executable, configFile, postgresURL string, isSecure bool) *browser {
+	directory := t.TempDir()
 	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
-		Directory: t.TempDir(), Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1},
+		Directory: directory, IsSecure: isSecure, Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1},
 		ConfigFile: configFile, AllowsFaults: true, Executable: executable, NodeEnvironment: []string{"FRESHPATH_POSTGRES_URL=" + postgresURL},
 	})
 	require.NoError(t, err)
@@ -52,8 +53,17 @@ func startShop(t *testing.T, executable, configFile, postgresURL string) *browse
 			require.NoError(t, store.Remove(cluster.GetManifest().SelectNodes("source", "")[0].DataDirectory))
 		}
 	})
-	b := &browser{t: t, cluster: cluster, caches: cluster.GetManifest().ListRESPAddresses("")}
-	handler, closeShop, err := openShop(t.Context(), b.caches, postgresURL)
+	var caFile, tokenFile string
+	if isSecure {
+		caFile, tokenFile = filepath.Join(directory, "security", "ca.crt"), filepath.Join(directory, "shop.token")
+		token, err := exec.CommandContext(t.Context(), executable, "credential", "add", "shop", "--dir", directory, "--read", "*", "--write", "*").Output()
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(tokenFile, token, 0o600))
+	}
+	b := &browser{t: t, cluster: cluster}
+	b.options, err = loadOptions(cluster.GetManifest().ListRESPAddresses(""), caFile, tokenFile)
+	require.NoError(t, err)
+	handler, closeShop, err := openShop(t.Context(), b.options, postgresURL)
 	require.NoError(t, err)
 	t.Cleanup(closeShop)
 	server := httptest.NewServer(handler)
@@ -134,8 +144,14 @@ func (b *browser) checkCheckout(changePrice func(cents string)) {
 }
 
 func TestCheckoutOnEmbeddedSource(t *testing.T) {
-	b := startShop(t, buildBinary(t), "", "")
-	retailer, err := freshpath.Dial(t.Context(), freshpath.Options{Addresses: b.caches})
+	executable := buildBinary(t)
+	t.Run("plaintext", func(t *testing.T) { checkEmbeddedCheckout(t, executable, false) })
+	t.Run("secured", func(t *testing.T) { checkEmbeddedCheckout(t, executable, true) })
+}
+
+func checkEmbeddedCheckout(t *testing.T, executable string, isSecure bool) {
+	b := startShop(t, executable, "", "", isSecure)
+	retailer, err := freshpath.Dial(t.Context(), b.options)
 	require.NoError(t, err)
 	defer func() { _ = retailer.Close() }()
 	b.checkCheckout(func(cents string) {
@@ -162,13 +178,13 @@ func TestCheckoutOnPostgres(t *testing.T) {
 	script, err = runCheck()
 	require.NoError(t, err, script)
 
-	b := startShop(t, executable, "postgres.yaml", postgresURL)
+	b := startShop(t, executable, "postgres.yaml", postgresURL, false)
 	b.checkCheckout(func(cents string) {
 		server.Execute("UPDATE storefront.products SET cents = " + cents + " WHERE sku = 'apples'")
 	})
 	require.Equal(t, 1, pgtest.Query[int](server, "SELECT count(*) FROM storefront.orders"))
 
-	_, _, err = openShop(t.Context(), b.caches, "")
+	_, _, err = openShop(t.Context(), b.options, "")
 	require.ErrorIs(t, err, freshpath.ErrInvalid)
 	require.ErrorContains(t, err, "the source is PostgreSQL; write with SQL")
 	for _, node := range b.cluster.GetManifest().Nodes {
