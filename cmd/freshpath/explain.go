@@ -102,7 +102,7 @@ func (c *explainCommand) explainRead(ctx context.Context, output textTable, flee
 			output.printLine("The stream is past the budget, so the cache fetched the key from a younger node or from the source.")
 		}
 	}
-	if result.Status != freshness.StatusFresh.String() || streamAge > fleet.LagThreshold {
+	if result.Status != freshness.StatusFresh.String() || streamAge > fleet.LagThreshold || diagnosis.HasBypass(route) {
 		output.printFindings(fleet.SelectFindings(cache.Region, table))
 	}
 	return err

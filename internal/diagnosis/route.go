@@ -25,6 +25,11 @@ type Hop struct {
 	IsBypass bool
 }
 
+// HasBypass reports whether any hop of route is on a bypass stream.
+func HasBypass(route []Hop) bool {
+	return slices.ContainsFunc(route, func(hop Hop) bool { return hop.IsBypass })
+}
+
 // findStream returns the youngest stream on which node receives table.
 func findStream(role topology.Role, report *Report, table *config.Table) (found Stream, isBypass bool) {
 	switch {
@@ -134,7 +139,7 @@ func (s PathState) Describe() string {
 		return "stale: " + joinLimited(s.Causes)
 	case s.IsStale:
 		return "stale"
-	case slices.ContainsFunc(s.Route, func(hop Hop) bool { return hop.IsBypass }):
+	case HasBypass(s.Route):
 		return "fresh, on a bypass stream"
 	default:
 		return "fresh"

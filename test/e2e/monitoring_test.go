@@ -88,11 +88,23 @@ var failureCases = []failureCase{
 		expectedAlerts:  []string{"MemberRecovering"},
 	},
 	{name: "leader killed", faults: []string{"restart leader"}, expectedAlerts: []string{"LeaderChanged", "NodeRestarted"}},
-	{name: "member cut off", faults: []string{"partition source-r2-0"}, repairs: []string{"heal"}, expectedAlerts: []string{"MemberLagging"}},
-	{name: "cache paused", faults: []string{"pause cache-r2-0"}, repairs: []string{"resume cache-r2-0"}, expectedAlerts: []string{"NodeDown"}},
-	{name: "cache cut off", faults: []string{"partition cache-r2-0"}, repairs: []string{"heal"}, expectedAlerts: []string{"CacheLagging"}},
+	{
+		name: "member cut off", faults: []string{"partition source-r2-0"}, repairs: []string{"heal"}, expectedAlerts: []string{"MemberLagging"},
+		expectedOutputs: map[string]string{"status": `Cause: lagging source member: source-r2-0`},
+	},
+	{
+		name: "cache paused", faults: []string{"pause cache-r2-0"}, repairs: []string{"resume cache-r2-0"}, expectedAlerts: []string{"NodeDown"},
+		expectedOutputs: map[string]string{"status": `Cause: node down: cache-r2-0`},
+	},
+	{
+		name: "cache cut off", faults: []string{"partition cache-r2-0"}, repairs: []string{"heal"}, expectedAlerts: []string{"CacheLagging"},
+		expectedOutputs: map[string]string{"explain price:a --region r2": `Cause: lagging cache: cache-r2-0`},
+	},
 	{name: "clock step", faults: []string{"clock r2 --offset=-1h"}, repairs: []string{"heal"}, expectedAlerts: []string{"ClockOffset"}, absentAlerts: []string{"PathStale"}},
-	{name: "full disk", faults: []string{"full-disk replica-r2-0"}, repairs: []string{"heal"}, sendRequest: writeKey, expectedAlerts: []string{"DiskFailure"}},
+	{
+		name: "full disk", faults: []string{"full-disk replica-r2-0"}, repairs: []string{"heal"}, sendRequest: writeKey, expectedAlerts: []string{"DiskFailure"},
+		expectedOutputs: map[string]string{"status": `Cause: lagging replicas: replica-r2-0 .*no space left`},
+	},
 	{name: "feed past capacity", faults: []string{"delay source source 100ms"}, repairs: []string{"heal"}, sendRequest: writeFeedBatch, expectedAlerts: []string{"WriteBackPressure"}},
 }
 
@@ -175,6 +187,12 @@ func TestStatusAndExplainNameEachCause(t *testing.T) {
 		}
 	}
 	waitForOutput(t, c, "status", `12 of 12 nodes are ready[^\n]*\n$`)
+}
+
+func TestExplainNamesCauseOfBypass(t *testing.T) {
+	c := startCluster(t, t.TempDir(), "--faults", "--regions", "1", "--sources", "1", "--replicas", "1", "--caches", "1")
+	c.injectFault("lag replica 1m")
+	waitForOutput(t, c, "explain order:a", `(?s)on a bypass stream.*Read: fresh.*Cause: lagging replicas`)
 }
 
 func TestFailuresFireAlerts(t *testing.T) {
