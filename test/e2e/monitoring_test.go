@@ -177,8 +177,12 @@ func TestStatusAndExplainNameEachCause(t *testing.T) {
 		require.Equal(t, 1, exitCode)
 		require.Contains(t, output, expectedError)
 	}
+	const healthyOutput = `12 of 12 nodes are ready[^\n]*\n$`
 	for _, failure := range failureCases {
 		if failure.expectedOutputs != nil {
+			if !failure.continuesPrecedingFault {
+				waitForOutput(t, c, "status", healthyOutput)
+			}
 			runFailureCase(t, c, failure, func() {
 				for commandLine, pattern := range failure.expectedOutputs {
 					waitForOutput(t, c, commandLine, pattern)
@@ -186,7 +190,7 @@ func TestStatusAndExplainNameEachCause(t *testing.T) {
 			})
 		}
 	}
-	waitForOutput(t, c, "status", `12 of 12 nodes are ready[^\n]*\n$`)
+	waitForOutput(t, c, "status", healthyOutput)
 }
 
 func TestExplainNamesCauseOfBypass(t *testing.T) {
