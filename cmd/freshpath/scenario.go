@@ -15,6 +15,7 @@ type scenarioCommand struct {
 	ReadRate  float64       `help:"Read requests per second, in place of the scaled peak."`
 	WriteRate float64       `help:"Transactions per second, in place of the scaled peak."`
 	Keys      int           `help:"Keys in the catalog, in place of the scaled peak."`
+	MaxRate   int           `help:"escalation.max_rate, in place of the scenario's share of the keys read."`
 	Duration  time.Duration `help:"Length of the main phase. In the lag scenarios it is the only lag."`
 	Seed      uint64        `default:"1" help:"Seed of the arrivals, keys and random faults."`
 	Delay     bool          `default:"true" negatable:"" help:"Put the regions 30, 60 and 80 ms apart."`
@@ -23,6 +24,7 @@ type scenarioCommand struct {
 	Timeline  string        `placeholder:"F" help:"Write each second's figures to this .csv or .jsonl file."`
 	Profile   bool          `help:"Write CPU profiles of the main phase to --dir."`
 	Valkey    string        `placeholder:"EXECUTABLE" help:"Compare: read through cache-aside on this valkey-server, with TTL = budget, over the same replicas."`
+	Faketime  string        `type:"existingfile" placeholder:"LIBRARY" help:"With --valkey: step its wall clocks through this libfaketime.so.1."`
 	BasePort  int           `help:"First port (default: free ones)."`
 }
 
@@ -38,6 +40,6 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 	return scenario.Run(ctx, scenario.Options{
 		Name: c.Name, Scale: c.Scale, ReadRate: c.ReadRate, WriteRate: c.WriteRate, KeyCount: c.Keys, Duration: c.Duration, Seed: c.Seed,
 		OmitsRegionDelay: !c.Delay, SkipsCheck: !c.Check, Directory: c.Dir, TimelineFile: c.Timeline, TakesProfiles: c.Profile,
-		ValkeyExecutable: c.Valkey, BasePort: c.BasePort, Output: os.Stdout,
+		MaxRate: c.MaxRate, ValkeyExecutable: c.Valkey, FaketimeLibrary: c.Faketime, BasePort: c.BasePort, Output: os.Stdout,
 	})
 }

@@ -49,8 +49,11 @@ func (d *dataset) storeEntry(pending *lease, entry entrytable.Entry, kind fetchK
 		return
 	}
 	var resident entrytable.Entry
-	if isResident := d.peekEntry(pending.hash, pending.key, &resident); isResident && resident.GetKnownIndex() > entry.GetKnownIndex() ||
-		!isResident && d.store.isFrozen.Load() {
+	hasEntry := d.store.table.Peek(pending.hash, pending.key, &resident)
+	if hasEntry {
+		d.cache.metrics.refilledEntries.Inc()
+	}
+	if hasEntry && resident.Generation == d.generation.Load() && resident.GetKnownIndex() > entry.GetKnownIndex() || !hasEntry && d.store.isFrozen.Load() {
 		return
 	}
 	if kind == fetchFill && entry.Moment < pending.coverage.progress.Newest.Moment+minStampAdvantage {

@@ -50,9 +50,9 @@ type metrics struct {
 	paths       map[string]*pathCounters
 	stripeCount int
 
-	fetchedKeys, fetchCalls [fetchKindCount]prometheus.Counter
-	uncoveredFills          prometheus.Counter
-	resets, windowFailures  *prometheus.CounterVec
+	fetchedKeys, fetchCalls         [fetchKindCount]prometheus.Counter
+	uncoveredFills, refilledEntries prometheus.Counter
+	resets, windowFailures          *prometheus.CounterVec
 
 	pathCounts                                 [counterCount]*prometheus.Desc
 	entries, residentBytes, evictions          *prometheus.Desc
@@ -70,9 +70,10 @@ func newMetrics(c *Cache) *metrics {
 	}
 	m := &metrics{
 		cache: c, paths: map[string]*pathCounters{},
-		uncoveredFills: newCounters("uncovered_fills_total", "Fetched keys that were not stored, because they may have changed since.").WithLabelValues(),
-		resets:         newCounters("stream_resets_total", "Starts of a stream and gaps in it. Each invalidates the dataset's entries.", "dataset"),
-		windowFailures: newCounters("bypass_failures_total", "Bypass windows that were truncated or overflowed.", "path"),
+		uncoveredFills:  newCounters("uncovered_fills_total", "Fetched keys that were not stored, because they may have changed since.").WithLabelValues(),
+		refilledEntries: newCounters("refilled_entries_total", "Fetched keys that already had an entry, valid or not.").WithLabelValues(),
+		resets:          newCounters("stream_resets_total", "Starts of a stream and gaps in it. Each invalidates the dataset's entries.", "dataset"),
+		windowFailures:  newCounters("bypass_failures_total", "Bypass windows that were truncated or overflowed.", "path"),
 		pathCounts: [counterCount]*prometheus.Desc{
 			describe("hits_total", "Keys answered fresh from a resident entry, without waiting.", "path"),
 			describe("misses_total", "Keys that were not resident, too old, below their floor, or of another shard.", "path"),

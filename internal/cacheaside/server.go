@@ -2,8 +2,10 @@ package cacheaside
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/fault"
 	"github.com/betterfield/freshpath/internal/localcluster"
 	"github.com/betterfield/freshpath/internal/node"
 	"github.com/betterfield/freshpath/internal/routing"
@@ -27,7 +30,7 @@ const (
 	baseMemoryBytes = 8 << 20
 )
 
-// Options configure Start. All are required.
+// Options configure Start. All but FaketimeLibrary are required.
 type Options struct {
 	// Executable is valkey-server or redis-server.
 	Executable string
@@ -38,6 +41,10 @@ type Options struct {
 	Database workload.Store
 	// RegionBytes is the memory of one region's servers together.
 	RegionBytes int64
+	// FaketimeLibrary is libfaketime.so.1, through which clock offsets reach the servers.
+	FaketimeLibrary string
+	// Directory takes the files that libfaketime reads.
+	Directory string
 }
 
 // Start returns a Store that is not yet enabled, once its servers answer.
@@ -50,29 +57,43 @@ func Start(ctx context.Context, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	endpoint := &wire.Endpoint{Network: wire.TCP{}}
-	if err := endpoint.AdoptClusterID(status.ClusterID); err != nil {
-		return nil, err
-	}
-	s := &Store{database: options.Database, config: options.Config, pool: routing.NewPool(endpoint, wire.ServiceRead, clock.NewRuntime())}
+	s := &Store{database: options.Database, config: options.Config, faults: watch.NewValue(&fault.State{})}
 	var regionNames []string
 	for _, cache := range options.Manifest.SelectNodes(topology.RoleCache, "") {
 		if !slices.Contains(regionNames, cache.Region) {
-			regionNames = append(regionNames, cache.Region)
-			s.regions = append(s.regions, region{replicas: s.listPeers(document.Topology, topology.RoleReplica, cache.Region), builders: s.listPeers(document.Topology, topology.RoleView, cache.Region)})
+			regionNames, s.regions = append(regionNames, cache.Region), append(s.regions, nil)
 		}
-		started, err := startServer(ctx, options.Executable, options.RegionBytes/int64(len(options.Manifest.SelectNodes(topology.RoleCache, cache.Region))))
+		started, err := startServer(ctx, &options, cache)
+		if err == nil {
+			regionIndex := slices.Index(regionNames, cache.Region)
+			s.regions[regionIndex] = append(s.regions[regionIndex], started)
+			endpoint := &wire.Endpoint{Network: fault.NewInjector(cache.Name, s.faults, clock.NewRuntime()).WrapNetwork(wire.TCP{}, watch.NewValue(document.Topology))}
+			started.pool = routing.NewPool(endpoint, wire.ServiceRead, clock.NewRuntime())
+			started.replicas, started.builders = started.listPeers(document.Topology, topology.RoleReplica, cache.Region), started.listPeers(document.Topology, topology.RoleView, cache.Region)
+			err = endpoint.AdoptClusterID(status.ClusterID)
+		}
 		if err != nil {
 			s.Stop()
 			return nil, fmt.Errorf("start %s: %w", options.Executable, err)
 		}
-		owner := &s.regions[slices.Index(regionNames, cache.Region)]
-		owner.servers = append(owner.servers, started)
 	}
 	return s, nil
 }
 
-func (s *Store) listPeers(placement *topology.Map, role topology.Role, regionName string) (peers []*routing.Peer) {
+// SetFaults gives each server the clock offset of the cache that it replaces, and its fills that cache's links.
+func (s *Store) SetFaults(state *fault.State) (err error) {
+	s.faults.Store(state)
+	for _, running := range slices.Concat(s.regions...) {
+		if offset := state.Clocks[running.cacheName].Offset; running.offsetFile != "" {
+			err = errors.Join(err, writeClockOffset(running.offsetFile, offset))
+		} else if offset != 0 {
+			return fmt.Errorf("clock offset=%v reaches Valkey only with --faketime", offset)
+		}
+	}
+	return err
+}
+
+func (s *server) listPeers(placement *topology.Map, role topology.Role, regionName string) (peers []*routing.Peer) {
 	for _, member := range placement.SelectNodes(func(n *topology.Node) bool { return n.Role == role && n.Region == regionName }) {
 		peers = append(peers, s.pool.GetPeer(member.NodeAddress))
 	}
@@ -81,27 +102,38 @@ func (s *Store) listPeers(placement *topology.Map, role topology.Role, regionNam
 
 // Stop returns after every server has exited.
 func (s *Store) Stop() {
-	s.pool.Close()
-	for _, r := range s.regions {
-		for _, running := range r.servers {
-			running.client.Close()
-			running.kill()
-		}
+	for _, running := range slices.Concat(s.regions...) {
+		running.pool.Close()
+		running.client.Close()
+		running.kill()
 	}
 }
 
+// server is a Valkey process in place of one cache, with the connections that fill it.
 type server struct {
-	command *exec.Cmd
-	client  rueidis.Client
+	// offsetFile is empty without libfaketime.
+	cacheName, offsetFile string
+	command               *exec.Cmd
+	client                rueidis.Client
+	pool                  *routing.Pool
+	replicas, builders    []*routing.Peer
 }
 
-func startServer(ctx context.Context, executable string, memoryBytes int64) (*server, error) {
+func startServer(ctx context.Context, options *Options, cache localcluster.ManifestNode) (*server, error) {
 	port, err := localcluster.FindFreePorts(1)
 	if err != nil {
 		return nil, err
 	}
-	s := &server{command: exec.Command(executable, "--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--save", "",
+	memoryBytes := options.RegionBytes / int64(len(options.Manifest.SelectNodes(topology.RoleCache, cache.Region)))
+	s := &server{cacheName: cache.Name, command: exec.Command(options.Executable, "--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--save", "",
 		"--maxmemory", strconv.FormatInt(baseMemoryBytes+memoryBytes, 10), "--maxmemory-policy", "allkeys-lfu")}
+	if options.FaketimeLibrary != "" {
+		s.offsetFile = filepath.Join(options.Directory, cache.Name+".faketime")
+		s.command.Env = listClockVariables(options.FaketimeLibrary, s.offsetFile)
+		if err := writeClockOffset(s.offsetFile, 0); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.command.Start(); err != nil {
 		return nil, err
 	}

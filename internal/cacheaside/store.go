@@ -17,10 +17,12 @@ import (
 	"github.com/redis/rueidis"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/fault"
 	"github.com/betterfield/freshpath/internal/history"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
 	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/workload"
 )
 
@@ -29,17 +31,13 @@ const stampBytes = 16
 
 // Store is a workload.Store. Writes go to the database and do not touch Valkey.
 type Store struct {
-	database  workload.Store
-	config    *config.Config
-	pool      *routing.Pool
-	regions   []region
+	database workload.Store
+	config   *config.Config
+	faults   *watch.Value[*fault.State]
+	// regions holds the servers of each region.
+	regions   [][]*server
 	isEnabled atomic.Bool
 	missCount atomic.Int64
-}
-
-type region struct {
-	servers            []*server
-	replicas, builders []*routing.Peer
 }
 
 // SetEnabled switches the reads between Valkey and the database, which loads and reads back the catalog.
@@ -53,17 +51,17 @@ func (s *Store) CountRegions() int { return len(s.regions) }
 
 // NewSession implements workload.Store.
 func (s *Store) NewSession(regionIndex int) workload.Session {
-	return &session{Session: s.database.NewSession(regionIndex), store: s, region: &s.regions[regionIndex]}
+	return &session{Session: s.database.NewSession(regionIndex), store: s, servers: s.regions[regionIndex]}
 }
 
 type session struct {
 	workload.Session
-	store  *Store
-	region *region
+	store   *Store
+	servers []*server
 }
 
 func (s *session) MoveTo(regionIndex int) error {
-	s.region = &s.store.regions[regionIndex]
+	s.servers = s.store.regions[regionIndex]
 	return s.Session.MoveTo(regionIndex)
 }
 
@@ -77,7 +75,8 @@ func (s *session) Read(ctx context.Context, answers []history.Answer) (time.Time
 		keys[i], answers[i].Status = answers[i].Key, history.StatusRefused
 	}
 	slot := int(keyspace.ComputeSlot([]byte(keys[0])))
-	client := s.region.servers[slot%len(s.region.servers)].client
+	owner := s.servers[slot%len(s.servers)]
+	client := owner.client
 	// A context without cancellation spares the client a goroutine per call. Its connections have timeouts.
 	replies, err := client.Do(context.WithoutCancel(ctx), client.B().Mget().Key(keys...).Build()).ToArray()
 	if err != nil {
@@ -94,7 +93,7 @@ func (s *session) Read(ctx context.Context, answers []history.Answer) (time.Time
 	if len(misses) == 0 {
 		return time.Time{}, nil
 	}
-	return time.Time{}, s.fill(ctx, client, slot, misses)
+	return time.Time{}, s.fill(ctx, owner, slot, misses)
 }
 
 func decodeEntry(entry []byte, answer *history.Answer) {
@@ -103,23 +102,23 @@ func decodeEntry(entry []byte, answer *history.Answer) {
 }
 
 // fill also caches absences.
-func (s *session) fill(ctx context.Context, client rueidis.Client, slot int, misses []*history.Answer) (err error) {
+func (s *session) fill(ctx context.Context, owner *server, slot int, misses []*history.Answer) (err error) {
 	table, err := s.store.config.ResolveKey([]byte(misses[0].Key))
 	if err != nil {
 		return err
 	}
 	s.store.missCount.Add(int64(len(misses)))
 	var batch lookup.Batch
-	peers, itemIndexes := s.region.replicas, make([]int, len(misses))
+	peers, itemIndexes := owner.replicas, make([]int, len(misses))
 	if table.View != nil {
-		peers, batch.Definition = s.region.builders, table.View.Fingerprint
+		peers, batch.Definition = owner.builders, table.View.Fingerprint
 	}
 	for i, miss := range misses {
 		batch.AddKey([]byte(miss.Key), 0)
 		itemIndexes[i] = i
 	}
-	first := slot / len(s.region.servers) % len(peers)
-	s.store.pool.Read(ctx, &batch, itemIndexes, &routing.ReadOptions{
+	first := slot / len(s.servers) % len(peers)
+	owner.pool.Read(ctx, &batch, itemIndexes, &routing.ReadOptions{
 		Peers: slices.Concat(peers[first:], peers[:first]), HedgeDelay: 100 * time.Millisecond, Timeout: lookup.MaxDuration, MaxReplies: len(peers),
 	})
 	var commands rueidis.Commands
@@ -131,9 +130,9 @@ func (s *session) fill(ctx context.Context, client rueidis.Client, slot int, mis
 		entry := binary.LittleEndian.AppendUint64(make([]byte, 0, stampBytes+len(item.Value)), uint64(item.AsOf))
 		entry = append(binary.LittleEndian.AppendUint64(entry, uint64(item.Version)), item.Value...)
 		decodeEntry(entry, misses[i])
-		commands = append(commands, client.B().Set().Key(misses[i].Key).Value(rueidis.BinaryString(entry)).Px(table.Path.Limits.Budget).Build())
+		commands = append(commands, owner.client.B().Set().Key(misses[i].Key).Value(rueidis.BinaryString(entry)).Px(table.Path.Limits.Budget).Build())
 	}
 	// A failed SET only causes another miss.
-	client.DoMulti(context.WithoutCancel(ctx), commands...)
+	owner.client.DoMulti(context.WithoutCancel(ctx), commands...)
 	return err
 }

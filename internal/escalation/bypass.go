@@ -70,6 +70,7 @@ func (s *Server) redeemTicket(code []byte) bool {
 		return false
 	}
 	s.arrivals.WithLabelValues(labelBypass).Inc()
+	s.peak.recordArrivals(1, s.env.Clock.Now())
 	if ok {
 		s.ledger.closeAccount(issued.account, s.env.Clock.Now())
 		delete(s.tickets, string(code))

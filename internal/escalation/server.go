@@ -56,6 +56,7 @@ type Server struct {
 	// mutex guards the fields below and those of every holder.
 	mutex     sync.Mutex
 	ledger    ledger
+	peak      peakMeter
 	holders   map[*account]*holder
 	tickets   map[string]ticket
 	isHealthy bool
@@ -86,6 +87,11 @@ func NewServer(env *environment.Environment, findDataset func() (serving.Dataset
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return float64(s.ledger.getFreeCount())
+	})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_source_peak_escalations", Help: "The most escalations that arrived within any one second since this member started."}, func() float64 {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return float64(s.peak.peakCount)
 	})
 	env.Server.Handle(wire.ServiceEscalation, s.serveConnection)
 	return s
@@ -270,6 +276,7 @@ func (s *Server) startRead(ctx context.Context, h *holder, payload []byte, reads
 	s.countArrivals(batch)
 	receivedAt := s.env.Clock.Now()
 	s.mutex.Lock()
+	s.peak.recordArrivals(len(batch.Items), receivedAt)
 	hasTokens := s.ledger.spendTokens(&h.account, len(batch.Items), receivedAt)
 	s.mutex.Unlock()
 	if !hasTokens && !negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {

@@ -198,3 +198,10 @@ func (c *Cluster) startNodes(names []string) (err error) {
 	}
 	return cmp.Or(err, c.writeManifest())
 }
+
+// GetFaults returns the faults that are in force.
+func (c *Cluster) GetFaults() *fault.State {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.faults
+}

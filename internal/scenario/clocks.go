@@ -46,8 +46,7 @@ func runClockSteps(r *run) {
 	r.reportValue("skewed: oldest label", float64(skewed.Reads.MaxAge), formatLatency)
 }
 
-// runClockOutage compares the labels at the end of an outage with its length. The checker verifies
-// that none is below the true age.
+// runClockOutage compares the labels at the end of an outage with its length.
 func runClockOutage(r *run) {
 	r.measureCalm()
 	r.skewClocks(time.Hour, maxDriftPPM, maxSlewPPM)
@@ -66,6 +65,21 @@ func runClockOutage(r *run) {
 	r.expectWithin("oldest label minus the length", stock.MaxAge-length, length/50+500*time.Millisecond)
 	r.endOutage()
 	r.sleep(2 * time.Second)
+}
+
+// runClockPartition keeps writes flowing in two regions, so that the degraded answers of the third
+// have a true age against which the checker verifies their labels.
+func runClockPartition(r *run) {
+	r.measureCalm()
+	r.skewClocks(time.Hour, maxDriftPPM, maxSlewPPM)
+	regionIndex := r.findFollowerRegionIndex()
+	r.isolate(regions[regionIndex], regions[regionIndex])
+	r.sleep(r.getDuration(longOutageDuration))
+	stock := r.measureFor(time.Second).window.Summarize(regionIndex).FindSeries(pathStock)
+	r.expectAtLeast("cut-off region: degraded reads of stock in the last second", float64(stock.DegradedCount), 1, formatCount)
+	r.reportValue("cut-off region: oldest label", float64(stock.MaxAge), formatLatency)
+	r.heal()
+	r.waitUntilCurrent(regions[regionIndex])
 }
 
 // runSlowFills makes one replica of each region slow, and then the other, so that fills arrive behind

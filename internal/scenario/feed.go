@@ -1,9 +1,14 @@
 package scenario
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/workload"
 )
 
@@ -12,8 +17,8 @@ const overloadFactor = 10
 
 // runFeed offers rateFactor times the peak's feed. It compares the memory and the disk of each role in
 // the last third with those in the second, because the first fills the bounded buffers.
-func runFeed(r *run, rateFactor float64, defaultDuration time.Duration) {
-	calm, rates, duration := r.measureCalm(), r.options.computeRates(), r.getDuration(defaultDuration)
+func runFeed(r *run, calm *phase, rateFactor float64, defaultDuration time.Duration) {
+	rates, duration := r.options.computeRates(), r.getDuration(defaultDuration)
 	rates.FeedRows = rateFactor * peakFeedRate * r.options.Scale
 	var thirds [3]footprint
 	feeding := r.measure(func() {
@@ -47,6 +52,29 @@ func runFeed(r *run, rateFactor float64, defaultDuration time.Duration) {
 		reportGrowth("disk", func(f footprint) float64 { return f.diskBytes[string(role)] })
 	}
 	r.sleep(3 * time.Second)
+}
+
+// runFeedWithSlowSubscribers lets two subscribers run for only 2% of each second, which keeps their
+// connections open, and pauses a third for the whole feed.
+func runFeedWithSlowSubscribers(r *run) {
+	const slowNodes, pausedCache, runDuration = "replica-r3-1,view-r2-0", "cache-r1-1", 20 * time.Millisecond
+	calm := r.measureCalm()
+	r.apply(localcluster.ActionPause, slowNodes, pausedCache)
+	ctx, cancel := context.WithCancel(r.ctx)
+	var throttle sync.WaitGroup
+	throttle.Go(func() {
+		for watch.Sleep(ctx, time.Second-runDuration) {
+			_, resumeErr := r.cluster.InjectFault(r.ctx, localcluster.Action{Kind: localcluster.ActionResume, Nodes: slowNodes})
+			r.sleep(runDuration)
+			_, pauseErr := r.cluster.InjectFault(r.ctx, localcluster.Action{Kind: localcluster.ActionPause, Nodes: slowNodes})
+			r.require(errors.Join(resumeErr, pauseErr))
+		}
+	})
+	runFeed(r, calm, 1, 90*time.Second)
+	cancel()
+	throttle.Wait()
+	r.apply(localcluster.ActionResume, slowNodes, pausedCache)
+	r.reportValue("end of the feed until the subscribers have caught up", float64(r.waitUntilCurrent(regions...)), formatLatency)
 }
 
 // footprint has the largest use by one node, for each role.

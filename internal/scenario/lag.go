@@ -14,9 +14,9 @@ const (
 	// lagHoldDuration is how long a lag is measured once the replicas are that far behind.
 	lagHoldDuration     = 10 * time.Second
 	lagRecoveryDuration = 10 * time.Second
-	// sourceLinkDelay is each way, so a round trip exceeds the timeout of an escalation.
-	sourceLinkDelay = 3 * time.Second
-	readPathRoles   = "replica,view,cache"
+	// The delays of the links to the source are each way. Only the shorter leaves an escalation within its timeout.
+	shortLinkDelay, longLinkDelay = 150 * time.Millisecond, 3 * time.Second
+	readPathRoles                 = "replica,view,cache"
 )
 
 // measureLag measures from the start of a lag until the replicas have been that far behind for a while.
@@ -88,15 +88,18 @@ func runLagWithoutBypass(r *run) {
 func runLagWithDelayedLinks(r *run) {
 	r.measureCalm()
 	lag := r.getDuration(shortLag)
-	r.measureLag(lag, 0)
-	delayed := r.measure(func() {
-		r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: readPathRoles, To: string(topology.RoleSource), Duration: sourceLinkDelay})
-		r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: string(topology.RoleSource), To: readPathRoles, Duration: sourceLinkDelay})
-		r.sleep(shortLag + lagHoldDuration)
-	})
-	r.expectFresh("delayed", delayed.Interval)
-	r.expectQuickRefusals("delayed", delayed)
-	r.reportSourceLoad("delayed", delayed)
+	r.inject(localcluster.Action{Kind: localcluster.ActionLag, Nodes: string(topology.RoleReplica), Duration: lag})
+	r.sleep(lag)
+	for _, delay := range []time.Duration{shortLinkDelay, longLinkDelay} {
+		label, delayed := fmt.Sprintf("delay %v", delay), r.measure(func() {
+			r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: readPathRoles, To: roleSource, Duration: delay})
+			r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: roleSource, To: readPathRoles, Duration: delay})
+			r.sleep(lagHoldDuration)
+		})
+		r.expectFresh(label, delayed.Interval)
+		r.expectQuickRefusals(label, delayed)
+		r.reportSourceLoad(label, delayed)
+	}
 	r.expectFresh("catch-up", r.measureRecovery())
 }
 

@@ -17,21 +17,23 @@ import (
 
 // The metrics of the nodes that figures use.
 const (
-	metricStartTime      = "process_start_time_seconds"
-	metricCPU            = "process_cpu_seconds_total"
-	metricMemory         = "process_resident_memory_bytes"
-	metricBypassBytes    = "freshpath_source_bypass_bytes_total"
-	metricHits           = "freshpath_cache_hits_total"
-	metricMisses         = "freshpath_cache_misses_total"
-	metricFetchedKeys    = "freshpath_cache_fetched_keys_total"
-	metricEntries        = "freshpath_cache_entries"
-	metricEvictions      = "freshpath_cache_evictions_total"
-	metricUncoveredFills = "freshpath_cache_uncovered_fills_total"
+	metricStartTime       = "process_start_time_seconds"
+	metricCPU             = "process_cpu_seconds_total"
+	metricMemory          = "process_resident_memory_bytes"
+	metricBypassBytes     = "freshpath_source_bypass_bytes_total"
+	metricPeakEscalations = "freshpath_source_peak_escalations"
+	metricRefilledEntries = "freshpath_cache_refilled_entries_total"
+	metricHits            = "freshpath_cache_hits_total"
+	metricMisses          = "freshpath_cache_misses_total"
+	metricFetchedKeys     = "freshpath_cache_fetched_keys_total"
+	metricEntries         = "freshpath_cache_entries"
+	metricEvictions       = "freshpath_cache_evictions_total"
+	metricUncoveredFills  = "freshpath_cache_uncovered_fills_total"
 )
 
 var (
-	counterNames = []string{metricCPU, metricBypassBytes, metricHits, metricMisses, metricFetchedKeys, metricEvictions, metricUncoveredFills}
-	scrapedNames = append([]string{metricStartTime, metricMemory, metricEntries}, counterNames...)
+	counterNames = []string{metricCPU, metricBypassBytes, metricHits, metricMisses, metricFetchedKeys, metricEvictions, metricUncoveredFills, metricRefilledEntries}
+	scrapedNames = append([]string{metricStartTime, metricMemory, metricEntries, metricPeakEscalations}, counterNames...)
 )
 
 const (
@@ -140,6 +142,7 @@ func (m *monitor) scrapeNode(ctx context.Context, nodeIndex int) {
 	for _, name := range counterNames {
 		values[name] += m.nodes[nodeIndex].values[name] - previous[name]
 	}
+	values[metricPeakEscalations] = max(values[metricPeakEscalations], m.nodes[nodeIndex].values[metricPeakEscalations])
 	m.nodes[nodeIndex].values, m.nodes[nodeIndex].time, m.scrapes[nodeIndex] = values, startedAt, scrape
 }
 

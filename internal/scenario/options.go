@@ -42,9 +42,9 @@ type Options struct {
 	Name string
 	// Scale multiplies the peak's rates and keys.
 	Scale float64
-	// ReadRate, WriteRate and KeyCount replace the scaled values unless they are zero.
+	// ReadRate, WriteRate, KeyCount and MaxRate replace the scaled values unless they are zero.
 	ReadRate, WriteRate float64
-	KeyCount            int
+	KeyCount, MaxRate   int
 	// Duration replaces that of the scenario's main phase unless it is zero.
 	Duration time.Duration
 	Seed     uint64
@@ -59,6 +59,8 @@ type Options struct {
 	SkipsCheck bool
 	// ValkeyExecutable, if set, has Valkey cache-aside serve the reads in place of the caches.
 	ValkeyExecutable string
+	// FaketimeLibrary is the libfaketime.so.1 that steps the wall clocks of Valkey.
+	FaketimeLibrary string
 	// BasePort is the first port. Zero finds free ones.
 	BasePort int
 	// Executable is the freshpath binary. The default is the running one.
@@ -70,8 +72,10 @@ func (o *Options) validate() error {
 	switch {
 	case !(o.Scale > 0):
 		return fmt.Errorf("--scale=%v must be positive", o.Scale)
-	case o.Duration < 0 || o.KeyCount < 0:
-		return fmt.Errorf("--duration=%v and --keys=%d must not be negative", o.Duration, o.KeyCount)
+	case o.Duration < 0 || o.KeyCount < 0 || o.MaxRate < 0:
+		return fmt.Errorf("--duration=%v, --keys=%d and --max-rate=%d must not be negative", o.Duration, o.KeyCount, o.MaxRate)
+	case o.FaketimeLibrary != "" && o.ValkeyExecutable == "":
+		return errors.New("--faketime needs --valkey")
 	case o.TakesProfiles && o.Directory == "":
 		return errors.New("--profile needs --dir")
 	}
@@ -110,7 +114,7 @@ func (s setup) formatConfig(options *Options) string {
 	// Each source member needs a token for each of the caches.
 	maxRate := max(100, int(options.computeRates().Reads*keysPerRequest*cmp.Or(s.capShare, defaultCapShare)))
 	return fmt.Sprintf("escalation: {max_rate: %d, max_bypass_bandwidth: %d, bypass_form: %s}\ncache: {max_memory: %d}\n",
-		maxRate, escalation.MaxBypassBandwidth, cmp.Or(s.bypassForm, escalation.BypassForm), computeRegionCacheBytes(options)/int64(s.computeShape().Caches))
+		cmp.Or(options.MaxRate, maxRate), escalation.MaxBypassBandwidth, cmp.Or(s.bypassForm, escalation.BypassForm), computeRegionCacheBytes(options)/int64(s.computeShape().Caches))
 }
 
 // computeRegionCacheBytes returns the memory that holds cachedShare of the base rows and cards.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/localcluster"
 	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/workload"
 )
 
 const (
@@ -27,7 +28,13 @@ func (r *run) endOutage() {
 func runOutage(r *run, readFactor float64) {
 	calm := r.measureCalm()
 	r.apply(localcluster.ActionKill, roleSource)
-	outage := r.measureFor(r.getDuration(outageDuration))
+	var expired *phase
+	outage := r.measure(func() {
+		// Until the tightest budget has ended, every path is read and evicts as in calm.
+		servedDuration := r.config.Paths[0].Limits.Budget
+		r.sleep(servedDuration)
+		expired = r.measureFor(r.getDuration(outageDuration) - servedDuration)
+	})
 	residentCount := outage.after.sumMetric(metricEntries, roleCache)
 	r.expectAtLeast("resident entries, all caches", residentCount, peakResidentCount*r.options.Scale, formatCount)
 	r.expectFresh("outage", outage.Interval)
@@ -38,14 +45,21 @@ func runOutage(r *run, readFactor float64) {
 	}
 	r.startProfiles(calmDuration)
 	var secondSecond *phase
+	var recovered *workload.Window
 	recovery := r.measure(func() {
 		r.sleep(time.Second)
+		recovered = r.driver.OpenWindow()
 		secondSecond = r.measureFor(time.Second)
 		r.sleep(3 * time.Second)
 	})
 	r.expectAllFresh("1-2 s after the watermark", secondSecond.Interval)
-	r.expectAllFresh("5-10 s after the watermark", r.measureFor(calmDuration).Interval)
-	// Caches that hold a quarter of the data always fill. A refill is a fill beyond the calm share.
+	r.sleep(calmDuration)
+	recovered.Close()
+	r.expectAllFresh("1-10 s after the watermark", recovered.Summarize())
+	r.reportValue("1-10 s after the watermark: read p99", float64(recovered.Summarize().Reads.P99), formatLatency)
+	// An entry is refilled if it is fetched again, or if the outage has evicted it.
+	r.expectAtMost("refills / resident entries", (recovery.computeGrowth(metricRefilledEntries, roleCache)+expired.computeGrowth(metricEvictions, roleCache))/residentCount, 0.01, formatShare)
+	// Caches that hold a quarter of the data always fill. Reads that move to another cache add to these fills too.
 	calmFillShare := calm.computeGrowth(metricFetchedKeys, roleCache) / calm.countCacheLookups()
 	fillCount := recovery.computeGrowth(metricFetchedKeys, roleCache)
 	r.reportValue("fills per key read: calm", calmFillShare, formatShare)
@@ -90,6 +104,7 @@ func runRestartInOutage(r *run) {
 	r.sleep(2 * time.Second)
 	alone := r.measureFor(r.getDuration(outageDuration) / 2)
 	r.expectFresh("only restarted nodes in r1", alone.window.Summarize(0), pathStock, "recommendations")
+	r.expectWithin("only restarted nodes in r1: stock p99, below a round trip to another region", alone.window.Summarize(0).FindSeries(pathStock).P99, slices.Min(roundTrips))
 	r.expectAtLeast("hits of the restarted cache", alone.computeGrowth(metricHits, "cache-r1-0"), 1, formatCount)
 	r.apply(localcluster.ActionRestart, "cache-r1-1", "replica-r1-1")
 	r.endOutage()

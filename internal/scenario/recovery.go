@@ -81,7 +81,7 @@ func (r *run) dependOn(n localcluster.ManifestNode) {
 // runPowerLoss restarts every node at once without its volatile state, and one member on an old copy.
 func runPowerLoss(r *run) {
 	r.measureCalm()
-	follower := r.selectNodes(roleSource)[(slices.Index(regions, r.findLeader().Region)+1)%len(regions)]
+	follower := r.selectNodes(roleSource)[r.findFollowerRegionIndex()]
 	r.copyDisk(follower)
 	r.sleep(copyAge)
 	r.apply(localcluster.ActionKill, regions...)

@@ -52,6 +52,9 @@ func (r *run) inject(action localcluster.Action) []string {
 		r.fail(fmt.Errorf("%s: %w", describeAction(action), err))
 		return nil
 	}
+	if r.cacheAside != nil {
+		r.require(r.cacheAside.SetFaults(r.cluster.GetFaults()))
+	}
 	if action.Nodes == "leader" {
 		action.Nodes += " " + strings.Join(names, ",")
 	}
@@ -139,6 +142,11 @@ func (r *run) findLeader() localcluster.ManifestNode {
 		return leaderIndex >= 0
 	})
 	return sources[max(0, leaderIndex)]
+}
+
+// findFollowerRegionIndex returns the index of a region that does not have the leader.
+func (r *run) findFollowerRegionIndex() int {
+	return (slices.Index(regions, r.findLeader().Region) + 1) % len(regions)
 }
 
 // isCurrent reports whether a node is ready and has a watermark of the last second.

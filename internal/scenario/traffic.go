@@ -49,7 +49,7 @@ func (r *run) runTraffic() (err error) {
 	if r.options.ValkeyExecutable != "" {
 		r.cacheAside, err = cacheaside.Start(r.ctx, cacheaside.Options{
 			Executable: r.options.ValkeyExecutable, Manifest: r.cluster.GetManifest(), Config: r.config, Database: options.Store,
-			RegionBytes: computeRegionCacheBytes(&r.options),
+			RegionBytes: computeRegionCacheBytes(&r.options), FaketimeLibrary: r.options.FaketimeLibrary, Directory: r.directory,
 		})
 		if err != nil {
 			return err
@@ -89,9 +89,18 @@ func (r *run) runScript() {
 	r.startedAt.Store(new(time.Now()))
 	r.totals.summary = r.driver.RunDuring(r.ctx, func(context.Context) { r.scenario.script(r) })
 	r.profiles.Wait()
+	r.expectCapInEveryWindow()
 	if r.cacheAside != nil {
 		// The targets assume labels and the caches' metrics, and Valkey has neither.
 		r.figures = nil
+	}
+}
+
+// expectCapInEveryWindow adds up the members' own peaks, which bounds every one-second window of the cluster.
+func (r *run) expectCapInEveryWindow() {
+	peakCount, maxRate := r.monitor.takeSnapshot(r.ctx, monitorPeriod).sumMetric(metricPeakEscalations, roleSource), r.config.Escalation.MaxRate
+	if r.expectAtMost("escalations in any second, upper bound", peakCount, float64(maxRate), formatCount); peakCount > float64(maxRate) {
+		r.fail(fmt.Errorf("the source members' peaks of escalations add up to %.0f, above max_rate=%d", peakCount, maxRate))
 	}
 }
 
