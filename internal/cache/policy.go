@@ -141,6 +141,7 @@ type refusal struct {
 	// floor is zero unless the key is refused for its floor.
 	floor         freshness.CommitIndex
 	cause, reason string
+	lacksToken    bool
 }
 
 // applyPolicy keeps the task's answer if it is fresh or may be labeled, and refuses it otherwise.
@@ -150,17 +151,18 @@ func (r *readState) applyPolicy(state *tableState, task *keyTask) {
 	if status == freshness.StatusFresh || status == freshness.StatusDegraded && !r.batch.RequiresFresh {
 		return
 	}
-	next := refusal{moment: item.Moment, cause: task.cause, reason: state.refusal.reason}
+	next := refusal{moment: item.Moment, cause: task.cause, reason: state.refusal.reason, lacksToken: state.refusal.lacksToken}
 	if leading := state.getLeadingProgress(); item.State != lookup.StateAnswered {
 		if next.moment = leading.Newest.Moment; item.Floor > leading.Position {
 			next.floor = item.Floor
 		}
 	}
 	if next != state.refusal || next.reason == "" {
-		next.reason = state.describeRefusal(next)
+		next.reason, next.lacksToken = state.describeRefusal(next), isNoTokenRefusal(next.cause)
 		state.refusal = next
 	}
 	item.Refuse(next.reason)
+	item.LacksToken = state.refusal.lacksToken
 	state.route.counters.add(r.stripeIndex, counterRefusals, 1)
 }
 
