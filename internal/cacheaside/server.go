@@ -36,11 +36,10 @@ type Options struct {
 	Executable string
 	// Manifest is that of a local cluster with one shard. Valkey gets as many servers as it has caches.
 	Manifest localcluster.Manifest
-	Config   *config.Config
+	// Config gives the budgets, and each server the memory of a cache.
+	Config *config.Config
 	// Database takes the writes. Its regions are in the order of the manifest's caches.
 	Database workload.Store
-	// RegionBytes is the memory of one region's servers together.
-	RegionBytes int64
 	// FaketimeLibrary is libfaketime.so.1, through which clock offsets reach the servers.
 	FaketimeLibrary string
 	// Directory takes the files that libfaketime reads.
@@ -63,7 +62,7 @@ func Start(ctx context.Context, options Options) (*Store, error) {
 		if !slices.Contains(regionNames, cache.Region) {
 			regionNames, s.regions = append(regionNames, cache.Region), append(s.regions, nil)
 		}
-		started, err := startServer(ctx, &options, cache)
+		started, err := startServer(ctx, &options, cache.Name)
 		if err == nil {
 			regionIndex := slices.Index(regionNames, cache.Region)
 			s.regions[regionIndex] = append(s.regions[regionIndex], started)
@@ -119,16 +118,15 @@ type server struct {
 	replicas, builders    []*routing.Peer
 }
 
-func startServer(ctx context.Context, options *Options, cache localcluster.ManifestNode) (*server, error) {
+func startServer(ctx context.Context, options *Options, cacheName string) (*server, error) {
 	port, err := localcluster.FindFreePorts(1)
 	if err != nil {
 		return nil, err
 	}
-	memoryBytes := options.RegionBytes / int64(len(options.Manifest.SelectNodes(topology.RoleCache, cache.Region)))
-	s := &server{cacheName: cache.Name, command: exec.Command(options.Executable, "--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--save", "",
-		"--maxmemory", strconv.FormatInt(baseMemoryBytes+memoryBytes, 10), "--maxmemory-policy", "allkeys-lfu")}
+	s := &server{cacheName: cacheName, command: exec.Command(options.Executable, "--bind", "127.0.0.1", "--port", strconv.Itoa(port), "--save", "",
+		"--maxmemory", strconv.FormatInt(baseMemoryBytes+options.Config.Cache.MaxMemory, 10), "--maxmemory-policy", "allkeys-lfu")}
 	if options.FaketimeLibrary != "" {
-		s.offsetFile = filepath.Join(options.Directory, cache.Name+".faketime")
+		s.offsetFile = filepath.Join(options.Directory, cacheName+".faketime")
 		s.command.Env = listClockVariables(options.FaketimeLibrary, s.offsetFile)
 		if err := writeClockOffset(s.offsetFile, 0); err != nil {
 			return nil, err

@@ -87,6 +87,8 @@ func TestInvalidOptionsNameTheCause(t *testing.T) {
 		"--duration=-1s":        {Name: "calm", Scale: 1, Duration: -time.Second},
 		"reads=-1":              {Name: "calm", Scale: 1, ReadRate: -1},
 		"--profile needs --dir": {Name: "calm", Scale: 1, TakesProfiles: true},
+		"--max-rate=-1":         {Name: "calm", Scale: 1, MaxRate: -1},
+		"needs --valkey":        {Name: "calm", Scale: 1, FaketimeLibrary: "library"},
 		"is not empty":          {Name: "calm", Scale: 1, Directory: occupied},
 	} {
 		require.ErrorContains(t, Run(t.Context(), options), expected)

@@ -49,7 +49,7 @@ func (r *run) runTraffic() (err error) {
 	if r.options.ValkeyExecutable != "" {
 		r.cacheAside, err = cacheaside.Start(r.ctx, cacheaside.Options{
 			Executable: r.options.ValkeyExecutable, Manifest: r.cluster.GetManifest(), Config: r.config, Database: options.Store,
-			RegionBytes: computeRegionCacheBytes(&r.options), FaketimeLibrary: r.options.FaketimeLibrary, Directory: r.directory,
+			FaketimeLibrary: r.options.FaketimeLibrary, Directory: r.directory,
 		})
 		if err != nil {
 			return err
