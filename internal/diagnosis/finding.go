@@ -131,7 +131,7 @@ func (f *Fleet) diagnoseReadPath() (findings []Finding) {
 // isCutOff reports whether no stream reaches nodes, which are one region's, though a replica elsewhere is current.
 func (f *Fleet) isCutOff(nodes []*Node) bool {
 	return slices.ContainsFunc(f.listActive(topology.RoleReplica, ""), f.IsCurrent) && !slices.ContainsFunc(nodes, func(node *Node) bool {
-		return f.IsCurrent(node) || node.Streams[baseDataset].GetAge() <= f.LagThreshold
+		return f.IsCurrent(node) && !isBuilderWithoutViews(node) || node.Streams[baseDataset].GetAge() <= f.LagThreshold
 	})
 }
 
@@ -156,6 +156,8 @@ func (n *Node) DescribeCondition() string {
 		return n.Failure
 	case !n.IsReady:
 		return "not ready: " + cmp.Or(n.WaitingFor, "catching up")
+	case n.WaitingFor != "":
+		return "age " + n.GetAge().String() + ", waits for " + n.WaitingFor
 	default:
 		return "age " + n.GetAge().String()
 	}

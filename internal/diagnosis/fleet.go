@@ -107,8 +107,14 @@ func NewFleet(configuration *config.Config, nodes []*Node) *Fleet {
 // FindNode returns the node called name, or nil.
 func (f *Fleet) FindNode(name string) *Node { return f.nodesByName[name] }
 
-// IsCurrent reports whether node answers, is ready, and is within LagThreshold.
-func (f *Fleet) IsCurrent(node *Node) bool { return node.IsReady && node.GetAge() <= f.LagThreshold }
+// IsCurrent reports whether node answers, is ready, and is within LagThreshold or has nothing to follow.
+func (f *Fleet) IsCurrent(node *Node) bool {
+	return node.IsReady && (node.GetAge() <= f.LagThreshold || isBuilderWithoutViews(node))
+}
+
+func isBuilderWithoutViews(node *Node) bool {
+	return node.Role == topology.RoleView && len(node.Views) == 0 && node.GetAge() == UnknownAge
+}
 
 // ListEjectedReplicas returns the active replicas that subscribers leave whenever another is current.
 func (f *Fleet) ListEjectedReplicas() []*Node {
