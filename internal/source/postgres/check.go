@@ -55,6 +55,11 @@ func checkHost(ctx context.Context, host *pgx.ConnConfig, cfg *config.Postgres, 
 	if findings, err = catalog.CheckSlotCapacity(ctx, conn, FormatSlotPrefix(cfg.Name), connectorCount); err != nil {
 		return nil, true, err
 	}
+	nameFindings, err := catalog.CheckSlotNames(ctx, conn, FormatSlotPrefix(cfg.Name))
+	if err != nil {
+		return nil, true, err
+	}
+	findings = append(findings, nameFindings...)
 	stream, err := ConnectForReplication(ctx, host)
 	if err == nil {
 		return append(findings, inspected.Findings...), true, stream.Close(ctx)

@@ -13,7 +13,7 @@ import (
 func TestPrintedSQLCompletesTheSetup(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartServer(t, "max_replication_slots = 1")
-	server.Execute(`CREATE ROLE reader LOGIN; CREATE SCHEMA "Shop"; GRANT USAGE ON SCHEMA "Shop" TO reader;
+	server.Execute(`CREATE ROLE reader LOGIN; CREATE SCHEMA "Shop";
 		CREATE UNLOGGED TABLE "Shop".prices (id serial PRIMARY KEY, sku text, cents integer); ALTER TABLE "Shop".prices ENABLE ROW LEVEL SECURITY;
 		INSERT INTO "Shop".prices (sku, cents) VALUES ('a', 1)`)
 	f := newFixture(t, "SELECT", `name: other, tables: [{from: absent, key: "price:id"}]`, server)
@@ -53,6 +53,8 @@ func TestUnsupportedSetupsAreRefusedByName(t *testing.T) {
 	requireFinding(`from: odd, key: "price:regin"`, `did you mean "region"?`)
 	requireFinding(`from: odd, key: "price:region"`, "two rows could share a key")
 	requireFinding(`from: odd, key: "price:region:id"`, "REPLICA IDENTITY FULL")
+	server.RunScript("CREATE DATABASE other;\n\\connect other\nSELECT pg_create_logical_replication_slot('freshpath__a', 'pgoutput');")
+	requireFinding(`from: odd, key: "price:id"`, `database "other" of this server has the slots freshpath__a`)
 	server.Execute("CREATE TABLE keyless (id integer)")
 	for key, expected := range map[string]string{"id": `(?s)REPLICA IDENTITY USING INDEX.*ADD TABLE public.keyless`, "di": `has no column "di"[^\n]*\n$`} {
 		findings, err := Check(t.Context(), pgtest.FormatURL(server), parseConfig(t, `tables: [{from: keyless, key: "price:`+key+`"}]`).Postgres, 1)

@@ -139,6 +139,18 @@ func CheckStandby(ctx context.Context, conn *pgx.Conn, address string) ([]Findin
 	})
 }
 
+// CheckSlotNames returns a finding for each other database that has slots with slotPrefix. The names of
+// slots are unique in the whole server.
+func CheckSlotNames(ctx context.Context, conn *pgx.Conn, slotPrefix string) ([]Finding, error) {
+	rows, _ := conn.Query(ctx, `SELECT database::text, string_agg(slot_name, ', ' ORDER BY slot_name) FROM pg_replication_slots
+		WHERE starts_with(slot_name, $1) AND database <> current_database() GROUP BY 1 ORDER BY 1`, slotPrefix)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (Finding, error) {
+		var database, slots string
+		err := row.Scan(&database, &slots)
+		return Finding{Problem: fmt.Sprintf("database %q of this server has the slots %s; choose another postgres.name, or drop them if they are unused", database, slots)}, err
+	})
+}
+
 // CheckSlotCapacity returns a finding unless connectorCount connectors can each have a slot and a sender.
 // slotPrefix selects the slots that they already have.
 func CheckSlotCapacity(ctx context.Context, conn *pgx.Conn, slotPrefix string, connectorCount int) ([]Finding, error) {

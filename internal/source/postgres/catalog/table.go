@@ -14,13 +14,15 @@ import (
 	"github.com/betterfield/freshpath/internal/yamlfile"
 )
 
-// relationSQL selects the columns of the replica identity's index, or else of the primary key.
+// relationSQL selects the columns of the replica identity's index, or else of the primary key. It resolves
+// a qualified name itself, because to_regclass fails on a schema that the role may not use.
 const relationSQL = `SELECT c.oid, format('%I.%I', nspname, relname), relkind = 'r' AND NOT relhassubclass, relpersistence = 'p', relreplident::text,
-	row_security_active(c.oid), has_table_privilege(c.oid, 'SELECT'),
+	row_security_active(c.oid), has_table_privilege(c.oid, 'SELECT'), quote_ident(nspname), has_schema_privilege(n.oid, 'USAGE'),
 	(SELECT prqual IS NULL AND prattrs IS NULL FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = $2 AND prrelid = c.oid),
 	ARRAY(SELECT attname::text FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
 		WHERE indrelid = c.oid AND indimmediate AND CASE relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END ORDER BY attnum)
-	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid = to_regclass($1)`
+	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, parse_ident($1, false) AS parts
+	WHERE CASE cardinality(parts) WHEN 2 THEN (nspname, relname) = (parts[1]::name, parts[2]::name) ELSE c.oid = (SELECT to_regclass($1)) END`
 
 // columnSQL follows domains and array elements down to a base type.
 const columnSQL = `WITH RECURSIVE resolved (attnum, type_id, array_depth, depth) AS (
@@ -32,9 +34,9 @@ const columnSQL = `WITH RECURSIVE resolved (attnum, type_id, array_depth, depth)
 	FROM resolved JOIN pg_attribute USING (attnum) JOIN pg_type ON pg_type.oid = type_id WHERE attrelid = $1 ORDER BY attnum, depth DESC`
 
 type relation struct {
-	oid                                           uint32
-	name, identity                                string
-	isPlain, isLogged, hasRowSecurity, isReadable bool
+	oid                                                           uint32
+	name, schema, identity                                        string
+	isPlain, isLogged, hasRowSecurity, isReadable, isSchemaUsable bool
 	// isPublishedWhole is nil if the publication lacks the table.
 	isPublishedWhole *bool
 	identityColumns  []string
@@ -49,7 +51,8 @@ type inspectedColumn struct {
 func (c *Catalog) inspectTable(ctx context.Context, tx pgx.Tx, mapping *config.PostgresTable) error {
 	var r relation
 	err := tx.QueryRow(ctx, relationSQL, mapping.From, c.name).Scan(
-		&r.oid, &r.name, &r.isPlain, &r.isLogged, &r.identity, &r.hasRowSecurity, &r.isReadable, &r.isPublishedWhole, &r.identityColumns)
+		&r.oid, &r.name, &r.isPlain, &r.isLogged, &r.identity, &r.hasRowSecurity, &r.isReadable,
+		&r.schema, &r.isSchemaUsable, &r.isPublishedWhole, &r.identityColumns)
 	if errors.Is(err, pgx.ErrNoRows) {
 		c.addError("", "table %s does not exist", mapping.From)
 		return nil
@@ -85,6 +88,9 @@ func (c *Catalog) addPublicationFinding(tableName string) {
 func (c *Catalog) checkAccess(r *relation) {
 	if !r.isLogged {
 		c.addError("ALTER TABLE "+r.name+" SET LOGGED;", "table %s writes no WAL", r.name)
+	}
+	if !r.isSchemaUsable {
+		c.addError(fmt.Sprintf("GRANT USAGE ON SCHEMA %s TO %s;", r.schema, c.role), "role %s may not use schema %s", c.role, r.schema)
 	}
 	if !r.isReadable {
 		c.addError(fmt.Sprintf("GRANT SELECT ON %s TO %s;", r.name, c.role), "role %s may not read table %s", c.role, r.name)
