@@ -45,9 +45,10 @@ const (
 
 // source is a cluster with a loaded catalog, and the writers of its kind of source.
 type source struct {
-	name   string
-	driver *workload.Driver
-	client *freshpath.Client
+	name    string
+	cluster *localcluster.Cluster
+	driver  *workload.Driver
+	client  *freshpath.Client
 	// writePrice commits one price, and raises the floor of session unless that is nil.
 	writePrice func(session *freshpath.Session, id string, value []byte) error
 	// changeRows offers rowRate until the duration has passed, and returns the achieved rate.
@@ -66,12 +67,44 @@ func BenchmarkSources(b *testing.B) {
 	}
 }
 
+// BenchmarkConnector tells the database's limit from the connectors'. It alternates pgbench with the whole
+// read path, and pgbench with the connectors killed. Run it with -benchtime 1x.
+func BenchmarkConnector(b *testing.B) {
+	defer workload.RelaxGarbageCollector()()
+	s := startPostgresSource(b, buildBinary(b), workload.NewCatalog(200_000, 20))
+	for range *roundCount {
+		b.Run("streaming", func(b *testing.B) { s.measure(b) })
+		b.Run("killed", s.measureCatchUp)
+	}
+}
+
+// measureCatchUp reports the writers' rate without source nodes, and the rate at which that backlog
+// reaches a cache, counted from their restart.
+func (s *source) measureCatchUp(b *testing.B) {
+	injectFault := func(kind localcluster.ActionKind) {
+		_, err := s.cluster.InjectFault(b.Context(), localcluster.Action{Kind: kind, Nodes: "source"})
+		require.NoError(b, err)
+	}
+	injectFault(localcluster.ActionKill)
+	achievedRate := s.changeRows(warmUp + *duration)
+	restartedAt := time.Now()
+	injectFault(localcluster.ActionRestart)
+	s.measureProbe(b, false)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(achievedRate, "rows/s")
+	b.ReportMetric(achievedRate*(warmUp+*duration).Seconds()/time.Since(restartedAt).Seconds(), "catch-up-rows/s")
+	for _, connector := range s.cluster.GetManifest().SelectNodes("source", "") {
+		waitUntilReady(b, connector.HTTPAddress)
+	}
+}
+
 var benchmarkShape = localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 2, Views: 1, Caches: 2}
 
 func (s *source) connect(b *testing.B, cluster *localcluster.Cluster, options workload.Options, wrapStore func(workload.Store) workload.Store) {
 	disconnect, err := workload.NewLocalTarget(cluster.GetManifest()).Connect(b.Context(), &options, 0)
 	require.NoError(b, err)
 	b.Cleanup(disconnect)
+	s.cluster = cluster
 	options.Store, options.Rates = wrapStore(options.Store), workload.Rates{Reads: *readRate}
 	s.driver, err = workload.New(options)
 	require.NoError(b, err)
@@ -168,15 +201,16 @@ func runAtInterval(duration, interval time.Duration, run func(callIndex int)) {
 	}
 }
 
-// measureProbe returns the time from a commit's acknowledgement until a read returns its row, whose absence
-// is cached. Without a floor it polls each millisecond. With one, the first answer must hold the row.
-func (s *source) measureProbe(b *testing.B, hasFloor bool) time.Duration {
+// measureProbe returns a commit's latency, and the time from its acknowledgement until a read returns its row, whose
+// absence is cached. Without a floor it polls each millisecond. With one, the first answer must hold the row.
+func (s *source) measureProbe(b *testing.B, hasFloor bool) (commitLatency, visibleLatency time.Duration) {
 	id, reader := fmt.Sprintf("{s%d}:probe", rand.Uint64()), s.client.NewSession()
 	_, _ = reader.Get(b.Context(), "price:"+id)
 	writer := reader
 	if !hasFloor {
 		writer = nil
 	}
+	sentAt := time.Now()
 	err := s.writePrice(writer, id, []byte(`{"cents":1}`))
 	acknowledgedAt := time.Now()
 	for ; assert.NoError(b, err) && time.Since(acknowledgedAt) < pgtest.WaitTimeout; time.Sleep(time.Millisecond) {
@@ -186,31 +220,34 @@ func (s *source) measureProbe(b *testing.B, hasFloor bool) time.Duration {
 		}
 		assert.False(b, hasFloor && err == nil, "a session missed its own write of id=%s", id)
 	}
-	return time.Since(acknowledgedAt)
+	return acknowledgedAt.Sub(sentAt), time.Since(acknowledgedAt)
 }
 
-// measure keeps the writers of other running too, so that both sources' reads share the machine with the same load.
-func (s *source) measure(b *testing.B, other *source) {
+// measure keeps the writers of others running too, so that both sources' reads share the machine with the same load.
+func (s *source) measure(b *testing.B, others ...*source) {
 	var achievedRate float64
 	var reads workload.Series
 	var mutex sync.Mutex
-	latencies := map[bool][]time.Duration{}
+	latencies := map[string][]time.Duration{}
 	s.driver.RunDuring(b.Context(), func(context.Context) {
 		var writer sync.WaitGroup
 		defer writer.Wait()
 		writer.Go(func() { achievedRate = s.changeRows(warmUp + *duration) })
-		writer.Go(func() { other.changeRows(warmUp + *duration) })
+		for _, other := range others {
+			writer.Go(func() { other.changeRows(warmUp + *duration) })
+		}
 		time.Sleep(warmUp)
-		window := s.driver.OpenWindow()
+		before, window := s.sampleSources(b), s.driver.OpenWindow()
 		runAtInterval(*duration, probeInterval, func(i int) {
-			hasFloor := i%2 == 1
-			latency := s.measureProbe(b, hasFloor)
+			name := []string{"visible", "own-write"}[i%2]
+			commitLatency, visibleLatency := s.measureProbe(b, name == "own-write")
 			mutex.Lock()
 			defer mutex.Unlock()
-			latencies[hasFloor] = append(latencies[hasFloor], latency)
+			latencies["commit"], latencies[name] = append(latencies["commit"], commitLatency), append(latencies[name], visibleLatency)
 		})
 		window.Close()
 		reads = window.Summarize().Reads
+		s.sampleSources(b).reportSince(b, before)
 	})
 	reportMilliseconds := func(name string, latency time.Duration) { b.ReportMetric(latency.Seconds()*1000, name+"-ms") }
 	b.ReportMetric(0, "ns/op")
@@ -218,8 +255,8 @@ func (s *source) measure(b *testing.B, other *source) {
 	b.ReportMetric(100*reads.ComputeShare(reads.FreshCount), "fresh-%")
 	reportMilliseconds("read-p50", reads.P50)
 	reportMilliseconds("read-p99", reads.P99)
-	for hasFloor, name := range map[bool]string{false: "visible", true: "own-write"} {
-		sorted := slices.Sorted(slices.Values(latencies[hasFloor]))
+	for name, unsorted := range latencies {
+		sorted := slices.Sorted(slices.Values(unsorted))
 		reportMilliseconds(name+"-p50", sorted[len(sorted)/2])
 		reportMilliseconds(name+"-p99", sorted[len(sorted)*99/100])
 	}

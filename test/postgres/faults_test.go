@@ -11,7 +11,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/history"
 	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/node"
 	"github.com/betterfield/freshpath/internal/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/source/postgres/sqlstore"
 	"github.com/betterfield/freshpath/internal/workload"
@@ -66,6 +65,7 @@ func runFaults(t *testing.T, crashesPrimary bool) {
 	summary := r.driver.RunDuring(t.Context(), func(context.Context) {
 		r.waitForRecovery("the start")
 		r.killConnectors()
+		r.lagReplicas()
 		r.stopDatabase()
 		r.cutOffPrimary()
 		r.failOver(crashesPrimary)
@@ -121,11 +121,19 @@ func (r *faultRun) killConnectors() {
 		r.t.Logf("without %s: fresh=%d of %d reads, max_age=%v", source.Name, observed.Reads.FreshCount, observed.Reads.CountRequests(), observed.Reads.MaxAge)
 		r.waitForRecovery("the kill of " + source.Name)
 		r.injectFault(localcluster.Action{Kind: localcluster.ActionRestart, Nodes: source.Name, Wipe: i == 0})
-		require.Eventually(r.t, func() bool {
-			status, err := node.FetchStatus(r.t.Context(), source.HTTPAddress)
-			return err == nil && status.IsReady
-		}, pgtest.WaitTimeout, 20*time.Millisecond, "%s is not ready", source.Name)
+		waitUntilReady(r.t, source.HTTPAddress)
 	}
+}
+
+// lagReplicas requires that the connectors' bypass streams keep the tightest path fresh past its budget.
+func (r *faultRun) lagReplicas() {
+	r.injectFault(localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica", Duration: 2 * r.outage})
+	time.Sleep(r.outage)
+	series := r.observe(500 * time.Millisecond).FindSeries(tightestPath)
+	r.t.Logf("with lagging replicas: fresh=%d of %d reads of %s", series.FreshCount, series.CountRequests(), tightestPath)
+	require.Positive(r.t, series.FreshCount)
+	r.injectFault(localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica"})
+	r.waitForRecovery("the end of the replicas' lag")
 }
 
 func (r *faultRun) stopDatabase() {

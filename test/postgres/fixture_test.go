@@ -5,12 +5,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/node"
 	"github.com/betterfield/freshpath/internal/source/postgres"
+	"github.com/betterfield/freshpath/internal/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/volatile"
 )
 
@@ -25,6 +28,13 @@ func writeConfig(t testing.TB, text string) string {
 	file := filepath.Join(t.TempDir(), "config.yaml")
 	require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
 	return file
+}
+
+func waitUntilReady(t testing.TB, httpAddress string) {
+	require.Eventually(t, func() bool {
+		status, err := node.FetchStatus(t.Context(), httpAddress)
+		return err == nil && status.IsReady
+	}, pgtest.WaitTimeout, 20*time.Millisecond, "the node at address=%s is not ready", httpAddress)
 }
 
 // startCluster uses the embedded source if url is empty.

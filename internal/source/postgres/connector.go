@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/forwarding"
+	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/storage"
 	"github.com/betterfield/freshpath/internal/watch"
 )
@@ -58,6 +59,8 @@ type metrics struct {
 	loadCount     *prometheus.CounterVec
 	changeCount   prometheus.Counter
 	failureCount  prometheus.Counter
+	// heartbeatSeconds runs from a heartbeat's moment to the end of each stage.
+	heartbeatSeconds *prometheus.HistogramVec
 }
 
 // Open opens the connector in env.DataDirectory and registers its service. url may list several hosts.
@@ -84,6 +87,10 @@ func Open(env *environment.Environment, cfg *config.Postgres, url string) (*Conn
 		loadCount:     factory.NewCounterVec(prometheus.CounterOpts{Name: "freshpath_postgres_loads_total", Help: "Complete loads of the rows, from the database or from a peer."}, []string{"origin"}),
 		changeCount:   factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_changes_total", Help: "Changed keys decoded from the stream."}),
 		failureCount:  factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_session_failures_total", Help: "Sessions with the primary that ended in an error."}),
+		heartbeatSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "freshpath_postgres_heartbeat_seconds", Help: "Time from sending a heartbeat until it is acknowledged, decoded and published.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+		}, []string{"stage"}),
 	}
 	c.setActivity("a connection to PostgreSQL")
 	env.Server.Handle(serviceConnector, c.servePeer)
@@ -141,6 +148,10 @@ func (c *Connector) CheckConfig(previous, next *config.Config, isForced bool) er
 		}
 	}
 	return nil
+}
+
+func (c *Connector) observeHeartbeat(stage string, sentAt freshness.Moment) {
+	c.metrics.heartbeatSeconds.WithLabelValues(stage).Observe(time.Duration(freshness.NewMoment(c.env.Clock.Now()) - sentAt).Seconds())
 }
 
 // setActivity states what the connector waits for, and logs it if it is new.

@@ -145,6 +145,7 @@ func (d *decoder) commitTransaction(ctx context.Context, end pglogrepl.LSN) erro
 		}
 		return d.applyPending(ctx)
 	}
+	d.observeHeartbeat("decoded", t.moment)
 	d.requiredLSN = t.heartbeatLSN
 	if err := d.applyPending(ctx); err != nil {
 		return err
@@ -156,6 +157,7 @@ func (d *decoder) commitTransaction(ctx context.Context, end pglogrepl.LSN) erro
 	}
 	d.GetTracker().Advance(index, freshness.Watermark{Index: index, Moment: t.moment, ID: rand.Uint64()})
 	d.isServing.Store(true)
+	d.observeHeartbeat("published", t.moment)
 	return nil
 }
 

@@ -61,7 +61,8 @@ func (s *session) followStream(ctx context.Context) error {
 // before a floor that the heartbeat's index reaches.
 func (s *session) commitHeartbeat(ctx context.Context) (*acknowledgement, error) {
 	// The clock is read first: a write acknowledged before this reading precedes the heartbeat in the WAL.
-	content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.nonce), uint64(freshness.NewMoment(s.env.Clock.Now())))
+	moment := freshness.NewMoment(s.env.Clock.Now())
+	content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.nonce), uint64(moment))
 	var result acknowledgement
 	var offset uint64
 	var standbyNames, fingerprint string
@@ -85,6 +86,7 @@ func (s *session) commitHeartbeat(ctx context.Context) (*acknowledgement, error)
 	case fingerprint != s.catalog.Fingerprint:
 		return nil, errSchemaChanged
 	}
+	s.observeHeartbeat("acknowledged", moment)
 	return &result, nil
 }
 
