@@ -35,11 +35,11 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if c.ClockUncertainty != nil {
 		options.ClockUncertainty = *c.ClockUncertainty
 	}
-	return printVerdict(ctx, options, c.Histories...)
+	return printVerdict(history.CheckFiles(ctx, options, c.Histories...))
 }
 
-func printVerdict(ctx context.Context, options history.Options, fileNames ...string) error {
-	report, err := history.CheckFiles(ctx, options, fileNames...)
+// printVerdict takes the results of a check.
+func printVerdict(report *history.Report, err error) error {
 	if err != nil {
 		return err
 	}

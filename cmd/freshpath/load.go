@@ -2,13 +2,11 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"net"
 	"os"
 	"path/filepath"
-	"runtime/pprof"
 	"time"
 
 	"github.com/betterfield/freshpath"
@@ -22,9 +20,11 @@ import (
 type loadCommand struct {
 	clusterFlags
 	SourceAddress []string `placeholder:"HOST:PORT" help:"With --address: the http_address of every source node, for checking P5."`
+	Region        string   `help:"With --address: the region of the clients, under which a timeline also lists their reads."`
 	Config        string   `placeholder:"F" help:"With --address: the cluster's configuration file (default: the one that the source nodes store)."`
 
 	Duration      time.Duration       `default:"30s" help:"How long to offer load."`
+	StartAt       time.Time           `placeholder:"TIME" help:"Offer no load before this time, such as 2030-01-31T12:00:00Z, to align it with scheduled faults."`
 	ReadRate      float64             `default:"2000" help:"Read requests per second, of 10 keys on average."`
 	WriteRate     float64             `default:"500" help:"Transactions per second."`
 	FeedRate      float64             `help:"Rows per second of a bulk feed into prices, stock and recommendations."`
@@ -43,6 +43,25 @@ type loadCommand struct {
 	Timeline string `placeholder:"F" help:"Write each second's figures to this .csv or .jsonl file."`
 	Summary  string `placeholder:"F" help:"Write the totals to this file as JSON."`
 	Profile  string `placeholder:"F" help:"Write a CPU profile of the load generator to this file."`
+
+	generatorFlags `group:"Several machines"`
+}
+
+// generatorFlags make a load command one of several that share a run.
+type generatorFlags struct {
+	Generators     []string      `placeholder:"HOST:PORT" help:"The address of every generator, in the same order on each. Rates, keys and stores are then totals."`
+	GeneratorIndex int           `help:"This generator's index in --generators. Generator 0 reports the whole run."`
+	StoreGroups    int           `default:"1" help:"Split the stores into this many groups, dealt to the generators in turn. Each generator's checker holds the rows of one group."`
+	GroupBySlot    bool          `help:"Give each group the stores of adjacent slots, so that a generator uses few caches."`
+	ListenHost     string        `placeholder:"HOST" help:"Listen on this host, such as 0.0.0.0, in place of that of the address. Beyond loopback it needs --identity-dir."`
+	PeerTimeout    time.Duration `default:"2m" help:"How long another generator may be unreachable before and after the load."`
+}
+
+func (f *generatorFlags) getShare() workload.Share {
+	if len(f.Generators) == 0 {
+		return workload.Share{}
+	}
+	return workload.Share{Index: f.GeneratorIndex, GeneratorCount: len(f.Generators), GroupCount: f.StoreGroups, GroupsBySlot: f.GroupBySlot}
 }
 
 func checkTimelineName(name string) error {
@@ -59,26 +78,35 @@ func (c *loadCommand) Validate() error {
 	if c.Duration < 0 {
 		return fmt.Errorf("--duration=%v must not be negative", c.Duration)
 	}
-	if c.Dir != "" && (c.Config != "" || len(c.SourceAddress) > 0) {
-		return errors.New("--dir supplies the configuration and the source addresses; omit --config and --source-address")
+	if c.Dir != "" && (c.Config != "" || len(c.SourceAddress) > 0 || c.Region != "") {
+		return errors.New("--dir supplies the configuration, the source addresses and the regions; omit --config, --source-address and --region")
+	}
+	if len(c.Generators) == 0 && (c.GeneratorIndex != 0 || c.StoreGroups != 1 || c.ListenHost != "") {
+		return errors.New("--generator-index, --store-groups and --listen-host need --generators")
+	}
+	for _, address := range c.Generators {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("--generators: %w", err)
+		}
 	}
 	return nil
 }
 
-func (c *loadCommand) Run(ctx context.Context) error {
+func (c *loadCommand) Run(ctx context.Context) (err error) {
+	run := &generatorRun{loadCommand: c}
+	defer func() { err = run.leaveGroup(ctx, err) }()
 	if !c.Check && c.History == "" {
-		return c.generateLoad(ctx, nil)
+		return run.generateLoad(ctx, nil)
 	}
 	historyFile, err := c.createHistoryFile()
 	if err != nil {
 		return err
 	}
 	output := workload.NewHistoryFile(historyFile)
-	err = errors.Join(c.generateLoad(ctx, output), output.Close())
+	err = errors.Join(run.generateLoad(ctx, output), output.Close())
 	if err == nil && c.Check {
 		fmt.Println()
-		options := history.Options{ReturnDelay: history.DefaultReturnDelay, AllowsNoSamples: c.Dir == "" && len(c.SourceAddress) == 0}
-		if err = printVerdict(ctx, options, historyFile.Name()); errors.Is(err, history.ErrRejected) {
+		if err = printVerdict(run.checkHistory(ctx, historyFile.Name())); errors.Is(err, history.ErrRejected) {
 			return fmt.Errorf("%w: file=%s", err, historyFile.Name())
 		}
 	}
@@ -109,7 +137,7 @@ func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, c
 			return target, nil, err
 		}
 		for _, address := range addresses {
-			target.Regions = append(target.Regions, freshpath.Options{Addresses: []string{address}})
+			target.Regions = append(target.Regions, freshpath.Options{Addresses: []string{address}, Region: c.Region})
 		}
 		target.SourceAddresses = c.SourceAddress
 	}
@@ -123,78 +151,4 @@ func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, c
 	}
 	cfg, err = document.ParseConfig()
 	return target, cfg, err
-}
-
-func (c *loadCommand) generateLoad(ctx context.Context, historyOutput io.Writer) (err error) {
-	target, cfg, err := c.findTarget(ctx)
-	if err != nil {
-		return err
-	}
-	timeline, err := workload.CreateTimelineFile(c.Timeline)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, timeline.Close()) }()
-	options := workload.Options{
-		Config: cfg, Catalog: workload.NewCatalog(c.Keys, c.Stores), Seed: c.Seed, SessionCount: c.Sessions, HotStoreShare: c.HotStoreShare,
-		Rates: workload.Rates{Reads: c.ReadRate, Writes: c.WriteRate, FeedRows: c.FeedRate}, Steps: c.Step,
-		History: historyOutput, SamplePeriod: c.SamplePeriod,
-		OnInterval: func(interval *workload.Interval) {
-			if !interval.IsPartial() {
-				fmt.Println(interval.FormatLine())
-			}
-			timeline.WriteInterval(interval)
-		},
-	}
-	options.Catalog.FirstStore = c.FirstStore
-	disconnect, err := target.Connect(ctx, &options, 0)
-	if err != nil {
-		return err
-	}
-	defer disconnect()
-	driver, err := workload.New(options)
-	if err != nil {
-		return err
-	}
-	return errors.Join(c.runPhases(ctx, driver, options.Catalog), driver.Close())
-}
-
-func (c *loadCommand) runPhases(ctx context.Context, driver *workload.Driver, catalog workload.Catalog) error {
-	if start := time.Now(); c.Catalog {
-		if err := driver.LoadCatalog(ctx); err != nil {
-			return err
-		}
-		fmt.Printf("loaded %d keys in %s\n", catalog.CountKeys(), workload.FormatDuration(time.Since(start)))
-	}
-	summary, err := c.runProfiled(ctx, driver)
-	if err != nil {
-		return err
-	}
-	fmt.Print("\n", summary.FormatTable())
-	if c.Summary != "" {
-		content, err := json.Marshal(summary)
-		if err = errors.Join(err, os.WriteFile(c.Summary, append(content, '\n'), 0o666)); err != nil {
-			return err
-		}
-	}
-	if ctx.Err() != nil || !c.Check && c.History == "" {
-		return context.Cause(ctx)
-	}
-	return driver.ReadBack(ctx)
-}
-
-func (c *loadCommand) runProfiled(ctx context.Context, driver *workload.Driver) (*workload.Interval, error) {
-	defer workload.PrepareHeap(workload.Rates{Reads: c.ReadRate, Writes: c.WriteRate})()
-	if c.Profile != "" {
-		profile, err := os.Create(c.Profile)
-		if err != nil {
-			return nil, err
-		}
-		defer func() { _ = profile.Close() }()
-		if err := pprof.StartCPUProfile(profile); err != nil {
-			return nil, err
-		}
-		defer pprof.StopCPUProfile()
-	}
-	return driver.Run(ctx, c.Duration), nil
 }

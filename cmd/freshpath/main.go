@@ -46,6 +46,7 @@ type commands struct {
 	Fault      faultCommand      `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
 	Load       loadCommand       `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
 	Check      checkCommand      `cmd:"" help:"Check the five promises on recorded histories."`
+	Timeline   timelineCommand   `cmd:"" help:"Summarize and plot the phases of a timeline that load recorded."`
 	Scenario   scenarioCommand   `cmd:"" help:"Run the Betterfield mix through a scripted failure on a cluster of its own, and compare it with the targets."`
 	Source     sourceCommand     `cmd:"" help:"Operate the source."`
 	Config     configCommand     `cmd:"" help:"Check, show and apply the configuration."`

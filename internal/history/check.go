@@ -49,19 +49,35 @@ type checker struct {
 	report  reportBuilder
 	order   *commitOrder
 	state   *stateIndex
+	// knownFrom is that of stateIndex.
+	knownFrom uint64
 }
 
 // Check verifies the promises on the union of inputs, which must include every writer of the keys
 // that they read. The error is for an unreadable history; Report.Err is the verdict.
 func Check(ctx context.Context, options Options, inputs ...Input) (*Report, error) {
+	return checkHistories(ctx, options, inputs, nil)
+}
+
+// CheckWithPeers verifies the reads and writes of one generator's history against the writes of all
+// generators. Together, the reports of all generators cover the run: see MergeReports.
+func CheckWithPeers(ctx context.Context, options Options, input Input, peers []Peer) (*Report, error) {
+	return checkHistories(ctx, options, []Input{input}, peers)
+}
+
+func checkHistories(ctx context.Context, options Options, inputs []Input, peers []Peer) (*Report, error) {
 	options.MaxReadDuration = cmp.Or(options.MaxReadDuration, DefaultMaxReadDuration)
 	options.MinAnswerCount = cmp.Or(options.MinAnswerCount, DefaultMinAnswerCount)
 	files, err := openFiles(inputs)
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{options: options, header: &files[0].header, files: files}
+	c := &checker{options: options, header: &files[0].header, files: files, knownFrom: noIndex}
 	c.report.Options, c.report.MaxEscalationRate = options, c.header.MaxEscalationRate
+	peerLogs, err := c.readPeerLogs(ctx, peers)
+	if err != nil {
+		return nil, err
+	}
 	var transactions []*transaction
 	for _, f := range files {
 		fileTransactions, err := f.readTransactions(ctx)
@@ -69,14 +85,19 @@ func Check(ctx context.Context, options Options, inputs ...Input) (*Report, erro
 			return nil, err
 		}
 		transactions = append(transactions, fileTransactions...)
-		if err := c.checkEscalations(f); err != nil {
+		c.declareKnownState(f.footer.KnownStateIndex)
+		if err := c.checkEscalations(f, peerLogs); err != nil {
 			return nil, err
 		}
 		if count := f.footer.UnfinishedCount; count > 0 {
 			c.report.addViolation(RuleExplicit, "%d requests ended with neither an answer nor an error", count)
 		}
 	}
-	c.order = newCommitOrder(transactions, options.ClockUncertainty)
+	marks := [][]commitMark{listCommitMarks(transactions)}
+	for _, peer := range peerLogs {
+		transactions, marks = append(transactions, peer.transactions...), append(marks, peer.marks)
+	}
+	c.order = newCommitOrder(slices.Concat(marks...), options.ClockUncertainty)
 	if err := c.resolveUnknownWrites(ctx, transactions); err != nil {
 		return nil, err
 	}
@@ -102,9 +123,7 @@ func openFiles(inputs []Input) ([]*file, error) {
 		if files[i], err = openFile(input); err != nil {
 			return nil, fmt.Errorf("history %d of %d: %w", i+1, len(inputs), err)
 		}
-		promised := files[i].header
-		promised.Origin = files[0].header.Origin
-		if !reflect.DeepEqual(promised, files[0].header) {
+		if !hasSamePromises(files[i].header, files[0].header) {
 			return nil, fmt.Errorf("history %d was recorded under another configuration than history 1", i+1)
 		}
 	}
@@ -115,6 +134,11 @@ func openFiles(inputs []Input) ([]*file, error) {
 		}
 	}
 	return files, nil
+}
+
+func hasSamePromises(a, b Header) bool {
+	a.Origin = b.Origin
+	return reflect.DeepEqual(a, b)
 }
 
 // forEachLane calls run in parallel for every lane of every file.

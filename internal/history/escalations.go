@@ -5,12 +5,19 @@ import (
 	"time"
 )
 
-// checkEscalations checks P5 on the samples of one file. Windows of 2, 4, ... seconds expose a
-// sustained excess that is smaller than what one second's sampling gaps hide.
-func (c *checker) checkEscalations(f *file) error {
+// checkEscalations checks P5 on the samples of one file and its peers. Windows of 2, 4, ... seconds
+// expose a sustained excess that is smaller than what one second's sampling gaps hide.
+func (c *checker) checkEscalations(f *file, peers []peerLog) error {
 	byNode, err := f.readSamples()
 	if err != nil {
 		return err
+	}
+	for _, peer := range peers {
+		for node, samples := range peer.samples {
+			if len(samples) > len(byNode[node]) {
+				byNode[node] = samples
+			}
+		}
 	}
 	var first, last time.Duration = noTime, 0
 	for _, samples := range byNode {

@@ -36,6 +36,7 @@ type file struct {
 	sessionLanes [laneCount][]block
 	writeBlocks  []block
 	sampleBlocks []block
+	commitBlocks []block
 }
 
 func openFile(input Input) (*file, error) {
@@ -91,6 +92,8 @@ func (f *file) addBlock(kind blockKind, laneIndex int, b block) error {
 		f.writeBlocks = append(f.writeBlocks, b)
 	case blockSamples:
 		f.sampleBlocks = append(f.sampleBlocks, b)
+	case blockCommits:
+		f.commitBlocks = append(f.commitBlocks, b)
 	default:
 		return fmt.Errorf("%w: unknown block kind=%d at byte %d", ErrMalformed, kind, b.position)
 	}

@@ -30,6 +30,8 @@ const (
 	blockSamples
 	// blockFooter is last and holds a footer as JSON.
 	blockFooter
+	// blockCommits holds the index and times of committed writes, without their rows. Only a log has it.
+	blockCommits
 )
 
 type footer struct {

@@ -24,8 +24,24 @@ type commitOrder struct {
 	lastStarts []time.Duration
 }
 
-func newCommitOrder(transactions []*transaction, uncertainty time.Duration) *commitOrder {
-	acknowledged := selectInCommitOrder(transactions, func(t *transaction) bool { return t.outcome == OutcomeCommitted })
+// commitMark is an acknowledged write without its rows.
+type commitMark struct {
+	index      uint64
+	start, end time.Duration
+}
+
+func listCommitMarks(transactions []*transaction) (marks []commitMark) {
+	for _, t := range transactions {
+		if t.outcome == OutcomeCommitted {
+			marks = append(marks, commitMark{t.index, t.start, t.end})
+		}
+	}
+	return marks
+}
+
+// newCommitOrder sorts acknowledged.
+func newCommitOrder(acknowledged []commitMark, uncertainty time.Duration) *commitOrder {
+	slices.SortFunc(acknowledged, func(a, b commitMark) int { return cmp.Compare(a.index, b.index) })
 	count := len(acknowledged)
 	o := &commitOrder{make([]uint64, count), make([]time.Duration, count), make([]time.Duration, count)}
 	lastStart, firstAcknowledgement := -noTime, noTime
@@ -38,12 +54,6 @@ func newCommitOrder(transactions []*transaction, uncertainty time.Duration) *com
 		o.firstAcknowledgements[i] = firstAcknowledgement
 	}
 	return o
-}
-
-func selectInCommitOrder(transactions []*transaction, isSelected func(*transaction) bool) []*transaction {
-	selected := slices.DeleteFunc(slices.Clone(transactions), func(t *transaction) bool { return !isSelected(t) })
-	slices.SortFunc(selected, func(a, b *transaction) int { return cmp.Compare(a.index, b.index) })
-	return selected
 }
 
 // findValidity returns the interval in which asOf was the newest state, as far as the writes tell:

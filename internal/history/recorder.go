@@ -2,7 +2,6 @@ package history
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"io"
 	"slices"
@@ -27,11 +26,9 @@ type Recorder struct {
 	lanes        [laneCount]lane
 
 	// mutex is taken after a lane's.
-	mutex   sync.Mutex
-	output  io.Writer
+	mutex sync.Mutex
+	blockWriter
 	samples []byte
-	footer  footer
-	err     error
 }
 
 type lane struct {
@@ -47,15 +44,14 @@ func NewRecorder(output io.Writer, header Header) (*Recorder, error) {
 	if err := header.validate(); err != nil {
 		return nil, fmt.Errorf("invalid history header: %w", err)
 	}
-	r := &Recorder{header: header, origin: time.Now(), output: output}
+	r := &Recorder{header: header, origin: time.Now()}
 	r.header.Origin = r.origin.UTC()
 	for _, table := range header.Tables {
 		r.isViewInput = append(r.isViewInput, slices.ContainsFunc(header.Tables, func(view Table) bool {
 			return view.IsDefaultView && slices.Contains(view.Inputs, table.Name)
 		}))
 	}
-	_, r.err = output.Write(append([]byte(magic), formatVersion))
-	r.writeJSONBlock(blockHeader, r.header)
+	r.blockWriter = newBlockWriter(output, r.header)
 	return r, r.err
 }
 
@@ -117,25 +113,6 @@ func (r *Recorder) flushLane(laneIndex, minBytes int) {
 	}
 	flush(blockSessions, &l.sessions)
 	flush(blockWrites, &l.writes)
-}
-
-func (r *Recorder) writeJSONBlock(kind blockKind, value any) {
-	payload, err := json.Marshal(value)
-	if err != nil && r.err == nil {
-		r.err = err
-	}
-	r.writeBlock(kind, 0, payload)
-}
-
-func (r *Recorder) writeBlock(kind blockKind, laneIndex int, payload []byte) {
-	prefix := binary.LittleEndian.AppendUint32([]byte{byte(kind), byte(laneIndex)}, uint32(len(payload)))
-	prefix = binary.LittleEndian.AppendUint32(prefix, computeChecksum(payload))
-	for _, part := range [][]byte{prefix, payload} {
-		if r.err == nil {
-			_, r.err = r.output.Write(part)
-		}
-	}
-	r.footer.BlockCount++
 }
 
 // findTable returns the index of the table of key. An unknown table fails the recording.

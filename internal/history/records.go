@@ -137,6 +137,8 @@ func appendMutation(buffer []byte, m *Mutation, keepsValue bool) []byte {
 type transaction struct {
 	start, end time.Duration
 	outcome    Outcome
+	// isFromPeer marks a write of another generator, which checks its outcome and reads it back.
+	isFromPeer bool
 	// index is also set for an unknown outcome that a read has resolved.
 	index      uint64
 	conditions []Condition

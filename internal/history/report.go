@@ -78,6 +78,37 @@ type Report struct {
 	PeakEscalationCount uint64
 	MaxEscalationRate   int
 	Options             Options
+	// PeerClocks is zero without peers.
+	PeerClocks Uncertainty
+}
+
+// MergeReports returns the verdict on a run from that of each of its generators, of which there must be
+// at least one. A key counts once for each generator that wrote it.
+func MergeReports(reports []*Report) *Report {
+	merged := &reportBuilder{Report: Report{MaxEscalationRate: reports[0].MaxEscalationRate, Options: reports[0].Options}}
+	for _, path := range reports[0].Paths {
+		merged.Paths = append(merged.Paths, PathSummary{Name: path.Name})
+	}
+	for _, r := range reports {
+		merged.addReadTotals(r)
+		for rule, violations := range r.Violations {
+			sum := &merged.Violations[rule]
+			sum.Count += violations.Count
+			sum.Examples = append(sum.Examples, violations.Examples[:min(len(violations.Examples), maxExampleCount-len(sum.Examples))]...)
+		}
+		merged.CommittedCount += r.CommittedCount
+		merged.ConflictCount += r.ConflictCount
+		merged.RejectedCount += r.RejectedCount
+		merged.UnknownCount += r.UnknownCount
+		merged.ResolvedCount += r.ResolvedCount
+		merged.WrittenKeyCount += r.WrittenKeyCount
+		merged.ReadBackKeyCount += r.ReadBackKeyCount
+		merged.LinearizedKeyCount += r.LinearizedKeyCount
+		// Every generator checks the same samples.
+		merged.SampleCount, merged.PeakEscalationCount = max(merged.SampleCount, r.SampleCount), max(merged.PeakEscalationCount, r.PeakEscalationCount)
+		merged.PeerClocks.add(r.PeerClocks)
+	}
+	return &merged.Report
 }
 
 // Err returns nil for an accepted history, and otherwise an error that wraps ErrRejected.
@@ -112,8 +143,8 @@ func (r *Report) String() string {
 		RuleState: fmt.Sprintf("%d answers match the recorded writes, %d are not determined by them", r.VerifiedCount, r.UnverifiedCount),
 		RuleDurable: fmt.Sprintf("%d commits, %d of %d keys read back, %d keys linearized",
 			r.CommittedCount, r.ReadBackKeyCount, r.WrittenKeyCount, r.LinearizedKeyCount),
-		RuleBounded: fmt.Sprintf("%d reads, %d expired in a return delay over %v, clock uncertainty %v",
-			r.ReadCount, r.SuspendedReadCount, r.Options.ReturnDelay, r.Options.ClockUncertainty),
+		RuleBounded: fmt.Sprintf("%d reads, %d expired in a return delay over %v, clock uncertainty %s",
+			r.ReadCount, r.SuspendedReadCount, r.Options.ReturnDelay, r.describeUncertainty()),
 		RuleMonotonic: fmt.Sprintf("%d answers", answerCount),
 		RuleExplicit:  fmt.Sprintf("%d keys degraded or refused", labelledCount),
 		RuleCapped:    fmt.Sprintf("%d samples, peak %d escalations in one second, cap %d", r.SampleCount, r.PeakEscalationCount, r.MaxEscalationRate),
@@ -132,6 +163,13 @@ func (r *Report) String() string {
 		return text.String() + "verdict: FAIL\n"
 	}
 	return text.String() + "verdict: PASS, 0 violations\n"
+}
+
+func (r *Report) describeUncertainty() string {
+	if r.PeerClocks.Count == 0 {
+		return r.Options.ClockUncertainty.String()
+	}
+	return fmt.Sprintf("%.1fms on average and %.1fms at most", 1000*r.PeerClocks.SumSeconds/float64(r.PeerClocks.Count), 1000*r.PeerClocks.Max.Seconds())
 }
 
 func (r *Report) describeVerdict(rule Rule) string {

@@ -1,8 +1,10 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -32,7 +34,9 @@ type timeline struct {
 	// An unresolved write can have changed the key from uncertainFrom on, and can have deleted it from
 	// deletableFrom on. Both are noIndex otherwise.
 	uncertainFrom, deletableFrom uint64
-	isReadBack                   atomic.Bool
+	// needsReadBack is false for a key that only peers have written.
+	needsReadBack bool
+	isReadBack    atomic.Bool
 }
 
 // countRevisions returns the number of revisions at or before asOf.
@@ -92,14 +96,17 @@ type stateIndex struct {
 	inherited sync.Map
 }
 
-func (c *checker) buildStateIndex(ctx context.Context, transactions []*transaction) (*stateIndex, error) {
-	s := &stateIndex{header: c.header, knownFrom: noIndex, firstIndex: noIndex, failedValues: map[valueID]bool{}}
-	for _, f := range c.files {
-		if declared := f.footer.KnownStateIndex; declared != nil && (s.knownFrom == noIndex || *declared > s.knownFrom) {
-			s.knownFrom = *declared
-		}
+// declareKnownState keeps the largest index of Recorder.DeclareKnownState. It ignores a nil index.
+func (c *checker) declareKnownState(index *uint64) {
+	if index != nil && (c.knownFrom == noIndex || *index > c.knownFrom) {
+		c.knownFrom = *index
 	}
-	applied := selectInCommitOrder(transactions, (*transaction).isApplied)
+}
+
+func (c *checker) buildStateIndex(ctx context.Context, transactions []*transaction) (*stateIndex, error) {
+	s := &stateIndex{header: c.header, knownFrom: c.knownFrom, firstIndex: noIndex, failedValues: map[valueID]bool{}}
+	applied := slices.DeleteFunc(slices.Clone(transactions), func(t *transaction) bool { return !t.isApplied() })
+	slices.SortFunc(applied, func(a, b *transaction) int { return cmp.Compare(a.index, b.index) })
 	if len(applied) > 0 {
 		s.firstIndex = applied[0].index
 	}
@@ -136,7 +143,9 @@ func buildBaseTable(name string, applied []*transaction, unresolved []unresolved
 	for _, t := range applied {
 		for i := range t.mutations {
 			if m := &t.mutations[i]; hasTable(m.key, name) {
-				table.findOrCreate(m.key).appendRevision(revision{t.index, m.checksum, !m.isDelete, true})
+				line := table.findOrCreate(m.key)
+				line.appendRevision(revision{t.index, m.checksum, !m.isDelete, true})
+				line.needsReadBack = line.needsReadBack || !t.isFromPeer
 			}
 		}
 	}
@@ -257,10 +266,10 @@ func (s *stateIndex) countReadBacks() (writtenCount, readBackCount int) {
 			continue
 		}
 		for _, line := range table {
-			if len(line.revisions) > 0 {
+			if line.needsReadBack {
 				writtenCount++
 			}
-			if line.isReadBack.Load() {
+			if line.needsReadBack && line.isReadBack.Load() {
 				readBackCount++
 			}
 		}

@@ -12,6 +12,9 @@ func (c *checker) checkWrites(transactions []*transaction) {
 		}
 	}
 	for _, t := range transactions {
+		if t.isFromPeer {
+			continue
+		}
 		switch t.outcome {
 		case OutcomeCommitted:
 			report.CommittedCount++

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 )
 
@@ -41,10 +42,35 @@ var orderStatuses = [...]string{"placed", "picking", "delivering", "delivered", 
 
 // Catalog is the size of the data. Each store has ItemCount keys in each of the four base tables.
 type Catalog struct {
-	// FirstStore is the number of the first store. Load machines can share stores or take their own.
+	// FirstStore is the number of the first store.
 	FirstStore int
 	StoreCount int
 	ItemCount  int
+	// selectedStores, if set, has the ascending numbers of the stores, which are otherwise consecutive.
+	selectedStores []int
+}
+
+// getStore returns the number of the store at storeIndex.
+func (c *Catalog) getStore(storeIndex int) int {
+	if c.selectedStores != nil {
+		return c.selectedStores[storeIndex]
+	}
+	return c.FirstStore + storeIndex
+}
+
+func (c *Catalog) findStoreIndex(store int) int {
+	if storeIndex, isSelected := slices.BinarySearch(c.selectedStores, store); isSelected {
+		return storeIndex
+	}
+	return store - c.FirstStore
+}
+
+func (c *Catalog) listStores() []int {
+	stores := make([]int, c.StoreCount)
+	for i := range stores {
+		stores[i] = c.getStore(i)
+	}
+	return stores
 }
 
 // NewCatalog returns a Catalog of about keyCount keys.
@@ -75,11 +101,11 @@ type row struct {
 // findRow returns the row at ordinal, which counts the base rows store by store.
 func (c Catalog) findRow(ordinal int) row {
 	run := ordinal / c.ItemCount
-	return row{table: table(run % int(baseTableCount)), store: c.FirstStore + run/int(baseTableCount), item: ordinal % c.ItemCount}
+	return row{table: table(run % int(baseTableCount)), store: c.getStore(run / int(baseTableCount)), item: ordinal % c.ItemCount}
 }
 
 func (c Catalog) findOrdinal(r row) int {
-	return ((r.store-c.FirstStore)*int(baseTableCount)+int(r.table))*c.ItemCount + r.item
+	return (c.findStoreIndex(r.store)*int(baseTableCount)+int(r.table))*c.ItemCount + r.item
 }
 
 func appendNumber(buffer []byte, prefix string, number int) []byte {

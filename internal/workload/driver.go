@@ -43,17 +43,23 @@ type Options struct {
 	// EscalationCounters are by source node. They are read every SamplePeriod during Run.
 	EscalationCounters map[string]Counter
 	SamplePeriod       time.Duration
+	// Share is this generator's part of a run by several. Catalog, Rates and Steps are then those of the whole run.
+	Share Share
+	// KeepsHistograms fills Series.Histogram, which IntervalSum needs.
+	KeepsHistograms bool
 	// OnInterval is called once a second during Run, from one goroutine.
 	OnInterval func(*Interval)
 }
 
 // Driver generates the load of one run.
 type Driver struct {
-	options  Options
-	recorder *history.Recorder
-	items    zipfSampler
-	runID    uint64
-	rates    atomic.Pointer[Rates]
+	options Options
+	// ownCatalog is the part of options.Catalog that LoadCatalog writes.
+	ownCatalog Catalog
+	recorder   *history.Recorder
+	items      zipfSampler
+	runID      uint64
+	rates      atomic.Pointer[Rates]
 	// runCount makes the arrivals of successive calls of Run differ.
 	runCount uint64
 	// arrivalsEndAt is the time at which the current Run stops offering load.
@@ -75,7 +81,7 @@ type Driver struct {
 
 // New starts a history and returns a Driver that has sent nothing.
 func New(options Options) (*Driver, error) {
-	if err := errors.Join(options.Catalog.validate(), options.Rates.Validate()); err != nil {
+	if err := errors.Join(options.Catalog.validate(), options.Rates.Validate(), options.Share.validate(options.Catalog, options.HotStoreShare)); err != nil {
 		return nil, err
 	}
 	if options.SessionCount < 0 || options.SamplePeriod < 0 || !(options.HotStoreShare >= 0 && options.HotStoreShare <= 1) {
@@ -87,10 +93,11 @@ func New(options Options) (*Driver, error) {
 	if options.History == nil {
 		options.History = io.Discard
 	}
+	ownCatalog := options.applyShare()
 	d := &Driver{
-		options: options, items: newZipfSampler(options.Catalog.ItemCount, zipfExponent), runID: rand.Uint64(),
+		options: options, ownCatalog: ownCatalog, items: newZipfSampler(options.Catalog.ItemCount, zipfExponent), runID: rand.Uint64(),
 		shoppers: make([]shopper, options.SessionCount), isWritten: make([]atomic.Bool, options.Catalog.CountKeys()),
-		collector: newCollector(options.Config, options.Store.CountRegions()), extraKeys: listBarrierKeys(options.Catalog),
+		collector: newCollector(options.Config, options.Store.CountRegions()), extraKeys: listBarrierKeys(ownCatalog),
 	}
 	if err := d.resolveTables(); err != nil {
 		return nil, err
@@ -219,3 +226,6 @@ func (d *Driver) reportIntervals(ctx context.Context, open *Window) *Window {
 
 // Close completes the history. It closes neither Options.History nor the Store.
 func (d *Driver) Close() error { return d.recorder.Close() }
+
+// Now returns the time of the history.
+func (d *Driver) Now() time.Duration { return d.recorder.Now() }

@@ -65,7 +65,7 @@ func (w *worker) drawStore() int {
 	if w.random.Float64() < w.options.HotStoreShare {
 		return catalog.FirstStore
 	}
-	return catalog.FirstStore + w.random.IntN(catalog.StoreCount)
+	return catalog.getStore(w.random.IntN(catalog.StoreCount))
 }
 
 // fillRows adds distinct rows of one table and store until w.rows has rowCount.
@@ -198,7 +198,7 @@ func (w *worker) executeFeed(ctx context.Context) {
 	w.resetWrite()
 	for position := end - feedRowCount; position < end; position++ {
 		next := catalog.findRow(position % storeRowCount)
-		next.store += position / storeRowCount % catalog.StoreCount
+		next.store = catalog.getStore(position / storeRowCount % catalog.StoreCount)
 		w.addNewValue(next)
 	}
 	w.measureWrite(ctx, w.own)

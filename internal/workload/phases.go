@@ -30,7 +30,7 @@ func (d *Driver) LoadCatalog(ctx context.Context) error {
 	if err := w.deleteSurplusKeys(ctx); err != nil {
 		return fmt.Errorf("replace the earlier catalog: %w", err)
 	}
-	catalog := d.options.Catalog
+	catalog := d.ownCatalog
 	err := d.runInBatches(ctx, catalog.CountKeys(), nil, func(ctx context.Context, w *worker, start, end int) error {
 		// A retry has new values, because the checker recognizes a write by them.
 		w.beginRequest(arrival{seed: uint64(start)})
@@ -47,10 +47,16 @@ func (d *Driver) LoadCatalog(ctx context.Context) error {
 		return fmt.Errorf("load the catalog: %w", err)
 	}
 	d.recorder.DeclareKnownState(w.write.Index)
-	if err := w.waitForRegions(ctx); err != nil {
-		return fmt.Errorf("wait for the catalog to reach every region: %w", err)
+	return w.waitForRegions(ctx, catalog)
+}
+
+// WaitForCatalog waits until every region answers with what the other generators have loaded.
+func (d *Driver) WaitForCatalog(ctx context.Context) error {
+	w := d.newWorker(0, 0)
+	if err := w.commitBarrier(ctx); err != nil {
+		return err
 	}
-	return nil
+	return w.waitForRegions(ctx, d.options.Catalog)
 }
 
 // deleteSurplusKeys keeps, in a marker key of each store, the largest item count that it has had.
@@ -58,10 +64,10 @@ func (w *worker) deleteSurplusKeys(ctx context.Context) error {
 	if err := w.commitBarrier(ctx); err != nil {
 		return err
 	}
-	catalog := w.options.Catalog
+	catalog := w.ownCatalog
 	var markers []history.Mutation
 	var surplusKeys []string
-	for store := catalog.FirstStore; store < catalog.FirstStore+catalog.StoreCount; store++ {
+	for _, store := range catalog.listStores() {
 		markers = append(markers, history.Mutation{Key: fmt.Sprintf("rec:{s%d}:catalog", store)})
 	}
 	for batchIndex, batch := range slices.Collect(slices.Chunk(markers, bulkRowCount)) {
@@ -77,7 +83,7 @@ func (w *worker) deleteSurplusKeys(ctx context.Context) error {
 			batch[i].Value = strconv.AppendInt(nil, int64(max(itemCount, catalog.ItemCount)), 10)
 			for item := catalog.ItemCount; item < itemCount; item++ {
 				for t := range baseTableCount {
-					surplusKeys = append(surplusKeys, row{table: t, store: catalog.FirstStore + batchIndex*bulkRowCount + i, item: item}.formatKey())
+					surplusKeys = append(surplusKeys, row{table: t, store: catalog.getStore(batchIndex*bulkRowCount + i), item: item}.formatKey())
 				}
 			}
 		}
@@ -93,10 +99,9 @@ func (w *worker) deleteSurplusKeys(ctx context.Context) error {
 }
 
 // waitForRegions reads every table of every store in every region, at the session's floor.
-func (w *worker) waitForRegions(ctx context.Context) error {
-	catalog := w.options.Catalog
+func (w *worker) waitForRegions(ctx context.Context, catalog Catalog) error {
 	var keys []string
-	for store := catalog.FirstStore; store < catalog.FirstStore+catalog.StoreCount; store++ {
+	for _, store := range catalog.listStores() {
 		for t := range tableCount {
 			if w.isConfigured[t] {
 				keys = append(keys, row{table: t, store: store}.formatKey())
@@ -109,7 +114,7 @@ func (w *worker) waitForRegions(ctx context.Context) error {
 		}
 		for batch := range slices.Chunk(keys, bulkRowCount) {
 			if err := w.readWithRetries(ctx, batch); err != nil {
-				return err
+				return fmt.Errorf("wait for the catalog to reach every region: %w", err)
 			}
 		}
 	}
@@ -136,7 +141,7 @@ func (d *Driver) ReadBack(ctx context.Context) error {
 		w := d.newWorker(0, 0)
 		w.read.IsReadBack = true
 		if err = w.commitBarrier(ctx); err == nil {
-			err = w.readWithRetries(ctx, listBarrierKeys(d.options.Catalog))
+			err = w.readWithRetries(ctx, listBarrierKeys(d.ownCatalog))
 		}
 	}
 	if err != nil {
@@ -151,7 +156,7 @@ func (d *Driver) runInBatches(ctx context.Context, count int, prepare func(*work
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var claimedCount atomic.Int64
-	for workerIndex := range min(bulkWorkerCount, (count+bulkRowCount-1)/bulkRowCount) {
+	for workerIndex := range min(d.options.Share.countBulkWorkers(), (count+bulkRowCount-1)/bulkRowCount) {
 		group.Go(func() (err error) {
 			w := d.newWorker(workerIndex, workerIndex%d.options.Store.CountRegions())
 			if prepare != nil {
@@ -180,7 +185,7 @@ func listBarrierKeys(catalog Catalog) (keys []string) {
 
 // commitBarrier raises the floors of the worker's session above every acknowledged write.
 func (w *worker) commitBarrier(ctx context.Context) error {
-	return w.commitWithRetries(ctx, func() { w.addDeletes(listBarrierKeys(w.options.Catalog)) })
+	return w.commitWithRetries(ctx, func() { w.addDeletes(listBarrierKeys(w.ownCatalog)) })
 }
 
 func (w *worker) addDeletes(keys []string) {

@@ -61,6 +61,16 @@ func (s *RateStep) UnmarshalText(text []byte) error {
 	return rates.Validate()
 }
 
+// ComputePeakRates returns the largest value of each rate that this generator's steps reach.
+func (d *Driver) ComputePeakRates() Rates {
+	peak := d.options.Rates
+	for _, step := range d.options.Steps {
+		rate := peak.findRate(step.name)
+		*rate = max(*rate, step.rate)
+	}
+	return peak
+}
+
 func (d *Driver) applySteps(ctx context.Context, start time.Duration) {
 	for _, step := range slices.SortedStableFunc(slices.Values(d.options.Steps), func(a, b RateStep) int { return cmp.Compare(a.time, b.time) }) {
 		if !watch.Sleep(ctx, start+step.time-d.recorder.Now()) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -24,6 +25,8 @@ const (
 	// SeriesCheckout has the conditional commits, timed from the read of the cart.
 	SeriesCheckout = "write:checkout"
 	SeriesFeed     = "write:feed"
+	// RegionSeriesPrefix starts the name of a series that repeats Interval.Reads for one region's generators.
+	RegionSeriesPrefix = "region:"
 )
 
 var extraSeriesNames = []string{SeriesOwnRead, SeriesNoToken, SeriesOtherRefusal, SeriesWrite, SeriesCheckout, SeriesFeed}
@@ -55,6 +58,9 @@ type Series struct {
 	MaxCommitGap time.Duration `json:"max_commit_gap_ns,omitempty"`
 	// Refusal is the error of one refused request.
 	Refusal string `json:"refusal,omitempty"`
+	// Histogram has two numbers for each occupied latency bucket: its distance from the previous one in
+	// microseconds, and its count. It is nil without Options.KeepsHistograms.
+	Histogram []int64 `json:"histogram,omitempty"`
 }
 
 // CountRequests returns the number of requests of every outcome.
@@ -63,11 +69,26 @@ func (s *Series) CountRequests() int64 {
 }
 
 // isRepetition reports whether the requests of s also count in another series.
-func (s *Series) isRepetition() bool { return s.Name == SeriesNoToken || s.Name == SeriesOtherRefusal }
+func (s *Series) isRepetition() bool {
+	return s.Name == SeriesNoToken || s.Name == SeriesOtherRefusal || strings.HasPrefix(s.Name, RegionSeriesPrefix)
+}
 
 // ComputeShare returns count as a share of the requests, or 0 if there were none.
 func (s *Series) ComputeShare(count int64) float64 {
 	return float64(count) / float64(max(1, s.CountRequests()))
+}
+
+// addCounts adds all but the latency percentiles of other.
+func (s *Series) addCounts(other *Series) {
+	s.FreshCount += other.FreshCount
+	s.DegradedCount += other.DegradedCount
+	s.ConflictCount += other.ConflictCount
+	s.RefusedCount += other.RefusedCount
+	s.DroppedCount += other.DroppedCount
+	s.KeyCount += other.KeyCount
+	s.MaxAge, s.MaxLatency = max(s.MaxAge, other.MaxAge), max(s.MaxLatency, other.MaxLatency)
+	s.Refusal = cmp.Or(s.Refusal, other.Refusal)
+	s.MaxCommitGap = max(s.MaxCommitGap, other.MaxCommitGap)
 }
 
 // Interval measures one second of a run, all of it, or a Window.
@@ -97,6 +118,9 @@ func (i *Interval) FindSeries(name string) *Series {
 func (i *Interval) ComputeRate(count int64) float64 {
 	return float64(count) / max(i.Duration, time.Millisecond).Seconds()
 }
+
+// FindMiddle returns the time halfway through the interval.
+func (i *Interval) FindMiddle() time.Duration { return i.End - i.Duration/2 }
 
 // IsPartial reports whether the interval is too short for its rates to mean much, as is the one that
 // holds only the requests in flight at the end of a run.
@@ -162,15 +186,7 @@ func (a *accumulator) merge(other *accumulator) {
 	if other.CountRequests() == 0 {
 		return
 	}
-	a.FreshCount += other.FreshCount
-	a.DegradedCount += other.DegradedCount
-	a.ConflictCount += other.ConflictCount
-	a.RefusedCount += other.RefusedCount
-	a.DroppedCount += other.DroppedCount
-	a.KeyCount += other.KeyCount
-	a.MaxAge, a.MaxLatency = max(a.MaxAge, other.MaxAge), max(a.MaxLatency, other.MaxLatency)
-	a.Refusal = cmp.Or(a.Refusal, other.Refusal)
-	a.MaxCommitGap = max(a.MaxCommitGap, other.MaxCommitGap)
+	a.addCounts(&other.Series)
 	a.getLatencies().Merge(other.getLatencies())
 }
 
@@ -181,7 +197,7 @@ func (a *accumulator) reset() {
 	}
 }
 
-func (a *accumulator) buildSeries(name string, isWrite bool) Series {
+func (a *accumulator) buildSeries(name string, isWrite, keepsHistogram bool) Series {
 	series := a.Series
 	series.Name, series.IsWrite = name, isWrite
 	if a.latencies == nil {
@@ -191,5 +207,8 @@ func (a *accumulator) buildSeries(name string, isWrite bool) Series {
 		return min(a.MaxLatency, time.Duration(a.latencies.ValueAtQuantile(percentile))*time.Microsecond)
 	}
 	series.P50, series.P99, series.P999 = findPercentile(50), findPercentile(99), findPercentile(99.9)
+	if keepsHistogram {
+		series.Histogram = a.encodeHistogram()
+	}
 	return series
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -53,6 +54,25 @@ func (f *TimelineFile) Close() error {
 		return nil
 	}
 	return errors.Join(f.err, f.file.Close())
+}
+
+// ReadTimelineFile returns the intervals of a file with lines of JSON.
+func ReadTimelineFile(name string) ([]*Interval, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+	var intervals []*Interval
+	for decoder := json.NewDecoder(file); ; {
+		interval := new(Interval)
+		if err := decoder.Decode(interval); errors.Is(err, io.EOF) && len(intervals) > 0 {
+			return intervals, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: interval %d is not that of a .jsonl timeline: %w", name, len(intervals)+1, err)
+		}
+		intervals = append(intervals, interval)
+	}
 }
 
 func (i *Interval) listRecords() (records [][]string) {

@@ -137,7 +137,7 @@ func (d *Driver) replaceWindow(previous *Window, opensNext bool) (next *Window) 
 
 // Summarize returns the figures of a closed window, for the clients of regionIndexes or else for all.
 func (w *Window) Summarize(regionIndexes ...int) *Interval {
-	c := w.driver.collector
+	c, keepsHistograms := w.driver.collector, w.driver.options.KeepsHistograms
 	interval := &Interval{End: w.end - w.runStart, Duration: w.end - w.start, EscalationCount: w.escalationCount}
 	var reads, writes accumulator
 	for i, name := range c.names {
@@ -147,13 +147,13 @@ func (w *Window) Summarize(regionIndexes ...int) *Interval {
 				sum.merge(&w.regions[regionIndex][i])
 			}
 		}
-		interval.Series = append(interval.Series, sum.buildSeries(name, i >= c.findSeries(SeriesWrite)))
+		interval.Series = append(interval.Series, sum.buildSeries(name, i >= c.findSeries(SeriesWrite), keepsHistograms))
 		if i < c.pathCount {
 			reads.merge(&sum)
 		} else if name == SeriesWrite || name == SeriesCheckout {
 			writes.merge(&sum)
 		}
 	}
-	interval.Reads, interval.Writes = reads.buildSeries("read:all", false), writes.buildSeries("write:all", true)
+	interval.Reads, interval.Writes = reads.buildSeries("read:all", false, keepsHistograms), writes.buildSeries("write:all", true, keepsHistograms)
 	return interval
 }
