@@ -30,6 +30,7 @@ type loadCommand struct {
 	FeedRate      float64             `help:"Rows per second of a bulk feed into prices, stock and recommendations."`
 	Step          []workload.RateStep `placeholder:"TIME:NAME=RATE" help:"Change a rate during the run, such as 20s:read-rate=4000."`
 	Keys          int                 `default:"100000" help:"Keys in the catalog."`
+	CatalogRate   uint                `help:"Rows per second at which the catalog is written (default: as fast as the source commits)."`
 	Stores        int                 `default:"100" help:"Stores in the catalog."`
 	FirstStore    int                 `help:"Number of the first store."`
 	HotStoreShare float64             `help:"Share of the requests, from 0 to 1, that goes to the first store."`

@@ -38,7 +38,7 @@ func (r *generatorRun) generateLoad(ctx context.Context, historyOutput io.Writer
 	options := workload.Options{
 		Config: cfg, Catalog: workload.NewCatalog(r.Keys, r.Stores), Seed: r.Seed, SessionCount: r.Sessions, HotStoreShare: r.HotStoreShare,
 		Rates: workload.Rates{Reads: r.ReadRate, Writes: r.WriteRate, FeedRows: r.FeedRate}, Steps: r.Step, Share: r.getShare(),
-		History: historyOutput, SamplePeriod: r.SamplePeriod, KeepsHistograms: true, OnInterval: r.reportInterval,
+		CatalogRowRate: r.CatalogRate, History: historyOutput, SamplePeriod: r.SamplePeriod, KeepsHistograms: true, OnInterval: r.reportInterval,
 	}
 	options.Catalog.FirstStore = r.FirstStore
 	disconnect, err := target.Connect(ctx, &options, 0)

@@ -144,9 +144,9 @@ func TestClockBoundsContainTheTrueTime(t *testing.T) {
 		local, remote := time.Duration(0), time.Duration(rapid.Int64Range(0, 1e15).Draw(t, "offset"))
 		moments := map[time.Duration]time.Duration{}
 		advance := func() {
-			milliseconds := time.Duration(rapid.Int64Range(0, 20_000).Draw(t, "milliseconds"))
-			local += milliseconds * time.Millisecond
-			remote += milliseconds * (time.Millisecond + time.Duration(rapid.Int64Range(-2000, 2000).Draw(t, "ppm")))
+			milliseconds := rapid.Int64Range(0, 20_000).Draw(t, "milliseconds")
+			local += time.Duration(milliseconds) * time.Millisecond
+			remote += time.Duration(milliseconds * (1e6 + rapid.Int64Range(-2000, 2000).Draw(t, "ppm")))
 			moments[remote] = local
 		}
 		probes := make([]ClockProbe, rapid.IntRange(1, 10).Draw(t, "probe_count"))

@@ -32,6 +32,8 @@ type Options struct {
 	Rates   Rates
 	// Steps change Rates at their times, counted from the start of each Run.
 	Steps []RateStep
+	// CatalogRowRate limits the rows per second of LoadCatalog. Zero means no limit.
+	CatalogRowRate uint
 	// Seed determines the arrivals, keys and value sizes.
 	Seed uint64
 	// SessionCount is the number of shoppers. Zero means the default.
@@ -43,7 +45,7 @@ type Options struct {
 	// EscalationCounters are by source node. They are read every SamplePeriod during Run.
 	EscalationCounters map[string]Counter
 	SamplePeriod       time.Duration
-	// Share is this generator's part of a run by several. Catalog, Rates and Steps are then those of the whole run.
+	// Share is this generator's part of a run by several. The catalog and all rates are then those of the whole run.
 	Share Share
 	// KeepsHistograms fills Series.Histogram, which IntervalSum needs.
 	KeepsHistograms bool

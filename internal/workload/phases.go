@@ -31,7 +31,11 @@ func (d *Driver) LoadCatalog(ctx context.Context) error {
 		return fmt.Errorf("replace the earlier catalog: %w", err)
 	}
 	catalog := d.ownCatalog
+	startedAt, rowRate := time.Now(), float64(d.options.CatalogRowRate)/float64(max(1, d.options.Share.GeneratorCount))
 	err := d.runInBatches(ctx, catalog.CountKeys(), nil, func(ctx context.Context, w *worker, start, end int) error {
+		if rowRate > 0 && !watch.Sleep(ctx, time.Duration(float64(start)/rowRate*float64(time.Second))-time.Since(startedAt)) {
+			return context.Cause(ctx)
+		}
 		// A retry has new values, because the checker recognizes a write by them.
 		w.beginRequest(arrival{seed: uint64(start)})
 		return w.commitWithRetries(ctx, func() {

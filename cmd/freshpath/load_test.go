@@ -1,0 +1,59 @@
+package main
+
+import (
+	"encoding/xml"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/localcluster"
+)
+
+func TestLoadFromSeveralGenerators(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 2, Views: 1}})
+	port, err := localcluster.FindFreePorts(4)
+	require.NoError(t, err)
+	directory := t.TempDir()
+	var outputs [4]string
+	var exitCodes [4]int
+	var generators sync.WaitGroup
+	for index := range outputs {
+		generators.Go(func() {
+			outputs[index], exitCodes[index] = cluster.runCommand(fmt.Sprintf("load --duration 2s --read-rate 400 --write-rate 100 --keys 6400 --stores 8 --catalog-rate 50000 "+
+				"--generators 127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d --generator-index %d --store-groups 2 --group-by-slot --timeline %s/%[5]d.jsonl",
+				port, port+1, port+2, port+3, index, directory))
+		})
+	}
+	generators.Wait()
+	require.Zero(t, exitCodes, "%s", outputs)
+	// Each generator loads and reads back 1,600 keys.
+	require.Regexp(t, `(?s) 6\d{3} of 6\d{3} keys read back.*at most.*verdict: PASS`, outputs[0])
+	require.Regexp(t, ` 1\d{3} of 1\d{3} keys read back`, outputs[3])
+
+	timelineFile, plotFile := filepath.Join(directory, "0.jsonl"), filepath.Join(directory, "plot.svg")
+	output, exitCode := runProcess(t, "timeline", timelineFile, "--phase", "0s-1m:<calm>", "--svg", plotFile)
+	require.Zero(t, exitCode, output)
+	require.Contains(t, output, "read:all")
+	content, err := os.ReadFile(plotFile)
+	require.NoError(t, err)
+	var image struct {
+		Texts []string `xml:"text"`
+	}
+	require.NoError(t, xml.Unmarshal(content, &image))
+	require.Subset(t, image.Texts, []string{"<calm>", "p99", "order_status"})
+
+	for expected, arguments := range map[string][]string{
+		"no interval from 1h":   {timelineFile, "--phase", "1h-2h:late"},
+		"START before END":      {timelineFile, "--phase", "2s-1s:reversed"},
+		`no series "carts"`:     {timelineFile, "--series", "carts", "--svg", plotFile},
+		"of a .jsonl timeline:": {plotFile},
+	} {
+		output, exitCode := runProcess(t, append([]string{"timeline"}, arguments...)...)
+		require.NotZero(t, exitCode)
+		require.Contains(t, output, expected)
+	}
+}
