@@ -69,6 +69,12 @@ func (b Batch) All() iter.Seq[Change] {
 	}
 }
 
+// CutFirst returns the first change of b, which must be valid and not empty, and the others.
+func (b Batch) CutFirst() (first Change, remaining Batch) {
+	decoder := codec.NewDecoder(b)
+	return decodeChange(&decoder), decoder.GetRemaining()
+}
+
 // Validate checks the encoding of a Batch from a socket or a disk.
 func (b Batch) Validate() error {
 	decoder := codec.NewDecoder(b)

@@ -22,25 +22,32 @@ const (
 	indexBlockBytes    = 256 << 10
 	maxCompactionCount = 4
 	// neverStall disables Pebble's write stalls, which cannot be interrupted and so never end on a
-	// full disk. waitForCapacity replaces them.
+	// full disk. waitForCompactions replaces them.
 	neverStall = 1 << 20
+	// unusedMemtableBytes is the size of Pebble's own memtable. Every row arrives in an ingested table.
+	unusedMemtableBytes = 16 << 10
+	jitterRange         = 256
 )
+
+// computeJitter returns a number below jitterRange. The replicas of a shard apply the same changes, so
+// with equal options they would all flush and compact at once.
+func (s *Store) computeJitter() int64 {
+	return int64(change.ComputeKeyHash([]byte(s.options.Directory)) % jitterRange)
+}
 
 // buildEngineOptions returns Pebble's options. journal/storage-engine.md has the measurements.
 func (s *Store) buildEngineOptions() *pebble.Options {
-	// The replicas of a shard apply the same changes. With equal options they would all compact at once.
-	jitter := int64(change.ComputeKeyHash([]byte(s.options.Directory)) % 256)
 	options := &pebble.Options{
 		FS:                          guardedFileSystem{FS: s.options.FileSystem, failure: &s.failure},
 		Logger:                      pebbleLogger{failure: &s.failure},
 		Cache:                       s.blockCache,
 		FormatMajorVersion:          pebbleFormat,
 		DisableWAL:                  true,
-		MemTableSize:                uint64(s.options.MemtableBytes - s.options.MemtableBytes/4*jitter/256),
+		MemTableSize:                unusedMemtableBytes,
 		MemTableStopWritesThreshold: neverStall,
 		L0StopWritesThreshold:       neverStall,
-		L0CompactionThreshold:       8 + int(jitter%5),
-		LBaseMaxBytes:               16 * s.options.MemtableBytes,
+		L0CompactionThreshold:       8 + int(s.computeJitter()%5),
+		LBaseMaxBytes:               8 * s.options.MemtableBytes,
 		MaxOpenFiles:                4096,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, max(1, runtime.GOMAXPROCS(0)/2)) },
 		EventListener: &pebble.EventListener{
@@ -54,7 +61,7 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 			},
 		},
 	}
-	options.TargetFileSizes[0] = s.options.MemtableBytes / 2
+	options.TargetFileSizes[0] = s.options.MemtableBytes / 8
 	options.Experimental.FileCacheShards = min(4, runtime.GOMAXPROCS(0))
 	options.Experimental.L0CompactionConcurrency = 4
 	options.Levels[0].IndexBlockSize = indexBlockBytes

@@ -1,11 +1,14 @@
 package storage
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/freshness"
@@ -28,10 +31,16 @@ type generation struct {
 	tail      *change.Tail
 	rowCache  *rowCache
 
-	// position is stored after a segment's changes are readable.
-	position atomic.Uint64
-	// uncheckedBytes counts the changes since waitForCapacity last looked. It belongs to the writer.
-	uncheckedBytes int64
+	writerOptions sstable.WriterOptions
+	state         atomic.Pointer[readState]
+	// flushedPosition is the index of the state in Pebble's tables.
+	flushedPosition atomic.Uint64
+	// flushBytes is the size at which a memtable is flushed.
+	flushBytes int64
+	// unsyncedBytes counts the changes since the last background sync began. It belongs to the writer.
+	unsyncedBytes int
+	// Each semaphore holds a value while its background work runs.
+	flushSemaphore, syncSemaphore chan struct{}
 
 	userCount atomic.Int64
 	// drained is closed when the last user of a closing generation has left.
@@ -45,11 +54,16 @@ type generation struct {
 // openGeneration opens the generation with that number. ingestedPaths are the tables of a new one.
 func (s *Store) openGeneration(number uint64, isNew bool, ingestedPaths []string) (*generation, error) {
 	fileSystem := s.options.FileSystem
-	g := &generation{directory: s.getGenerationDirectory(number), options: &s.options, failure: &s.failure, drained: make(chan struct{})}
+	g := &generation{
+		directory: s.getGenerationDirectory(number), options: &s.options, failure: &s.failure, drained: make(chan struct{}),
+		flushBytes:     s.options.MemtableBytes - s.options.MemtableBytes/4*s.computeJitter()/jitterRange,
+		flushSemaphore: make(chan struct{}, 1), syncSemaphore: make(chan struct{}, 1),
+	}
 	var err error
 	if g.db, err = s.openEngine(fileSystem.PathJoin(g.directory, rowsDirectoryName), isNew); err != nil {
 		return nil, err
 	}
+	g.writerOptions = s.buildEngineOptions().MakeWriterOptions(0, g.db.TableFormat())
 	if err := g.load(ingestedPaths); err != nil {
 		return nil, errors.Join(markCorruption(err), g.db.Close())
 	}
@@ -57,7 +71,13 @@ func (s *Store) openGeneration(number uint64, isNew bool, ingestedPaths []string
 }
 
 func (g *generation) load(ingestedPaths []string) error {
-	if err := g.ingestTables(ingestedPaths); err != nil {
+	fileSystem := g.options.FileSystem
+	if len(ingestedPaths) > 0 {
+		if err := g.db.Ingest(context.Background(), ingestedPaths); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.RemoveAll(fileSystem.PathJoin(g.directory, ingestDirectoryName)); err != nil {
 		return err
 	}
 	flushedPosition, err := g.readFlushedPosition()
@@ -67,18 +87,32 @@ func (g *generation) load(ingestedPaths []string) error {
 	if g.rowCache, err = newRowCache(g.options.RowCacheBytes); err != nil {
 		return err
 	}
-	g.log, err = openChangeLog(g.options, g.options.FileSystem.PathJoin(g.directory, logDirectoryName), flushedPosition, g.replaySegment)
+	active := newMemtable(flushedPosition)
+	g.log, err = openChangeLog(g.options, fileSystem.PathJoin(g.directory, logDirectoryName), flushedPosition, func(segment change.Segment) error {
+		if err := validateSegment(segment, segment.From); err != nil {
+			return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		active.addSegment(segment)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	g.position.Store(uint64(g.log.position))
+	g.flushedPosition.Store(uint64(flushedPosition))
 	g.tail = change.NewTail(g.log.position, int(g.options.TailBytes))
+	g.publishState(active)
 	return nil
 }
 
-func (g *generation) getPosition() freshness.CommitIndex {
-	return freshness.CommitIndex(g.position.Load())
+// readFlushedPosition returns the index of the state in Pebble's tables.
+func (g *generation) readFlushedPosition() (freshness.CommitIndex, error) {
+	_, position, err := appendStoredValue(g.db, nil, positionKey)
+	return position, err
 }
+
+func (g *generation) getActiveMemtable() *memtable { return g.state.Load().memtables[0] }
+
+func (g *generation) getPosition() freshness.CommitIndex { return g.getActiveMemtable().getPosition() }
 
 // acquire reports whether g is open. If so, it stays open until release.
 func (g *generation) acquire() bool {
@@ -110,6 +144,7 @@ func (g *generation) close() error {
 			_ = g.closeSnapshotIterator(iterator.(*pebble.Iterator))
 			return true
 		})
+		g.state.Load().release()
 		g.rowCache.close()
 		g.closeErr = errors.Join(g.log.close(), g.db.Close())
 	})

@@ -10,11 +10,13 @@ import (
 
 // The defaults of Options. Each is a limit, not an allocation: an idle Store uses about 1 MiB.
 const (
-	DefaultCacheBytes    = 384 << 20
-	DefaultMemtableBytes = 16 << 20
-	DefaultTailBytes     = 16 << 20
+	DefaultCacheBytes = 384 << 20
+	DefaultTailBytes  = 16 << 20
 	// DefaultLogRetentionBytes holds 60 s of 130,000 changes per second, at 170 bytes per change.
 	DefaultLogRetentionBytes = 1280 << 20
+
+	minDefaultMemtableBytes = 8 << 20
+	maxDefaultMemtableBytes = 128 << 20
 )
 
 // Options configure a Store. A size of zero selects its default.
@@ -30,7 +32,7 @@ type Options struct {
 	RowCacheBytes int64
 	// BlockCacheBytes limits the cache of table blocks.
 	BlockCacheBytes int64
-	// MemtableBytes is the size of one write buffer. Under load there are two, and at most maxMemtableCount.
+	// MemtableBytes is the size at which changes are written to tables. It defaults to a sixth of CacheBytes.
 	MemtableBytes int64
 	// TailBytes limits the newest part of the change log, which is served from memory.
 	TailBytes int64
@@ -48,7 +50,7 @@ func (o Options) fillDefaults() Options {
 	if usage, err := o.FileSystem.GetDiskUsage(o.FileSystem.PathDir(o.Directory)); err == nil && usage.TotalBytes > 0 {
 		diskBytes = int64(min(usage.TotalBytes, math.MaxInt64))
 	}
-	o.MemtableBytes = cmp.Or(o.MemtableBytes, min(DefaultMemtableBytes, diskBytes/8))
+	o.MemtableBytes = cmp.Or(o.MemtableBytes, min(max(o.CacheBytes/6, minDefaultMemtableBytes), maxDefaultMemtableBytes, diskBytes/8))
 	o.TailBytes = min(cmp.Or(o.TailBytes, DefaultTailBytes), diskBytes/16)
 	o.LogRetentionBytes = cmp.Or(o.LogRetentionBytes, min(DefaultLogRetentionBytes, diskBytes/8))
 	return o

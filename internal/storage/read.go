@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/freshness"
 )
@@ -19,6 +17,7 @@ func (s *Store) ScanPrefix(prefix []byte, visit func(key, value []byte, version 
 
 // ScanRange passes the rows with start <= key < end to visit, in ascending order and at one index,
 // until it returns false. A nil end is unbounded. key and value are valid during the call.
+// Each call reads all changes that are not flushed yet, so it does not suit frequent use.
 func (s *Store) ScanRange(start, end []byte, visit func(key, value []byte, version freshness.CommitIndex) bool) error {
 	g, err := s.acquireGeneration()
 	if err != nil {
@@ -31,18 +30,19 @@ func (s *Store) ScanRange(start, end []byte, visit func(key, value []byte, versi
 	if end != nil && bytes.Compare(start, end) >= 0 {
 		return nil
 	}
-	iterator, err := g.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	rows, err := g.openCursor(start, end, selectEveryChange)
 	if err != nil {
 		return s.failure.record(err)
 	}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		var value []byte
-		var version freshness.CommitIndex
-		if value, version, err = decodeCurrentRow(iterator); err != nil || !visit(iterator.Key(), value, version) {
+	rows.changes.sortAllRuns()
+	for needsMore := true; needsMore && err == nil; {
+		key, isInMemtable := rows.peekKey()
+		if key == nil {
 			break
 		}
+		err = rows.visitRow(isInMemtable, func(key, value []byte, version freshness.CommitIndex) { needsMore = visit(key, value, version) })
 	}
-	return s.failure.record(errors.Join(err, iterator.Close()))
+	return s.failure.record(errors.Join(err, rows.iterator.Close()))
 }
 
 // computePrefixEnd returns the lowest key above all that start with prefix, or nil if there is none.
@@ -79,37 +79,4 @@ func (s *Store) ReadChanges(after freshness.CommitIndex, visit func(change.Segme
 		}
 	}
 	return nil
-}
-
-// openIterator returns an unpositioned iterator, and the index of the state that it sees.
-func (g *generation) openIterator() (*pebble.Iterator, freshness.CommitIndex, error) {
-	position := g.getPosition()
-	iterator, err := g.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return nil, 0, err
-	}
-	// Pebble holds every change through position, but does not learn of segments without changes.
-	_, storedPosition, err := seekRow(iterator, positionKey)
-	if err != nil {
-		return nil, 0, errors.Join(err, iterator.Close())
-	}
-	return iterator, max(position, storedPosition), nil
-}
-
-// readFlushedPosition returns the index of the state in Pebble's durable tables.
-func (g *generation) readFlushedPosition() (freshness.CommitIndex, error) {
-	iterator, err := g.db.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
-	if err != nil {
-		return 0, err
-	}
-	_, position, err := seekRow(iterator, positionKey)
-	return position, errors.Join(err, iterator.Close())
-}
-
-func decodeCurrentRow(iterator *pebble.Iterator) (value []byte, version freshness.CommitIndex, err error) {
-	stored, err := iterator.ValueAndErr()
-	if err != nil {
-		return nil, 0, err
-	}
-	return decodeRow(stored)
 }

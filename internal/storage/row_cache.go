@@ -21,9 +21,8 @@ const maxAdmittedValueBytes = 256
 // may have changed since an index, which lets a read of many keys prove that it saw one state.
 // journal/storage-reads.md has the measurements.
 //
-// The writer calls applyChanges before the changes reach Pebble or the position. So for a position
-// that was loaded before a lookup, in the cache or in Pebble, the result is the state at that position
-// unless mayHaveChanged is true afterwards.
+// The writer calls applyChanges before the position advances. So for a position that was loaded before
+// a lookup, the result is the state at that position unless mayHaveChanged is true afterwards.
 type rowCache struct {
 	table *entrytable.Table
 	// admissionBytes is the size up to which rows that were only written are admitted.
@@ -62,7 +61,13 @@ func (c *rowCache) appendValue(output []byte, hash uint64, key []byte) (_ []byte
 	return extended, entry.ValidFrom, true
 }
 
-// fill caches a row that was read from Pebble after position was loaded, unless a change raced with it.
+// appendValueAt is appendValue for the state at position, which was loaded before the call.
+func (c *rowCache) appendValueAt(output []byte, hash uint64, key []byte, position freshness.CommitIndex) (_ []byte, version freshness.CommitIndex, isCached bool) {
+	output, version, isCached = c.appendValue(output, hash, key)
+	return output, version, isCached && version <= position && (version != 0 || !c.mayHaveChanged(hash, position))
+}
+
+// fill caches the row at position, unless it may have changed since.
 func (c *rowCache) fill(hash uint64, key, value []byte, version, position freshness.CommitIndex) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

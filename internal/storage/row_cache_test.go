@@ -99,7 +99,7 @@ func TestCachedReadsFollowChanges(t *testing.T) {
 
 func TestReadLargerThanBuffer(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store *Store, _ *model) {
-		value := bytes.Repeat([]byte("v"), maxBufferedBytes/2)
+		value := bytes.Repeat([]byte("v"), maxPooledValueBytes/2)
 		var keys [][]byte
 		var changes change.Batch
 		for i := range 8 {

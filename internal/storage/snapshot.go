@@ -5,8 +5,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
@@ -16,11 +14,10 @@ import (
 // like a silent upstream.
 const maxScannedRowCount = 1 << 17
 
-// snapshot is a change.Snapshot. Its iterator pins the tables of its index until Close.
+// snapshot is a change.Snapshot.
 type snapshot struct {
+	cursor
 	generation *generation
-	iterator   *pebble.Iterator
-	index      freshness.CommitIndex
 	filter     change.Filter
 }
 
@@ -32,16 +29,15 @@ func (s *Store) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
 		return nil, err
 	}
 	defer g.release()
-	iterator, index, err := g.openIterator()
+	rows, err := g.openCursor(firstKey, nil, func(next change.Change) bool { return filter.Matches(&next) })
 	if err != nil {
 		return nil, s.failure.record(err)
 	}
-	g.snapshotIterators.Store(iterator, nil)
-	iterator.SeekGE(firstKey)
-	return &snapshot{generation: g, iterator: iterator, index: index, filter: filter}, nil
+	g.snapshotIterators.Store(rows.iterator, nil)
+	return &snapshot{cursor: rows, generation: g, filter: filter}, nil
 }
 
-func (s *snapshot) GetIndex() freshness.CommitIndex { return s.index }
+func (s *snapshot) GetIndex() freshness.CommitIndex { return s.changes.index }
 
 func (s *snapshot) ReadRows(maxBytes int) (change.Batch, error) {
 	g := s.generation
@@ -49,11 +45,14 @@ func (s *snapshot) ReadRows(maxBytes int) (change.Batch, error) {
 		return nil, cmp.Or(g.failure.getCause(), ErrClosed)
 	}
 	defer g.release()
+	if s.changes.sortNextRun() {
+		return nil, nil
+	}
 	rows, err := s.scanRows(max(maxBytes, 1))
 	if err := g.failure.record(cmp.Or(err, s.iterator.Error())); err != nil {
 		return nil, err
 	}
-	if len(rows) == 0 && !s.iterator.Valid() {
+	if key, _ := s.peekKey(); len(rows) == 0 && key == nil {
 		return nil, io.EOF
 	}
 	if s.filter.HashesOnly {
@@ -63,23 +62,24 @@ func (s *snapshot) ReadRows(maxBytes int) (change.Batch, error) {
 }
 
 func (s *snapshot) scanRows(maxBytes int) (rows change.Batch, err error) {
-	for scannedCount := 0; s.iterator.Valid() && len(rows) < maxBytes && scannedCount < maxScannedRowCount; scannedCount++ {
-		row := change.Change{Key: s.iterator.Key()}
-		row.Slot = keyspace.ComputeSlot(row.Key)
-		if !s.filter.Matches(&row) {
-			s.skipRow(row.Key)
+	for scannedCount := 0; err == nil && len(rows) < maxBytes && scannedCount < maxScannedRowCount; scannedCount++ {
+		key, isInMemtable := s.peekKey()
+		if key == nil {
+			break
+		}
+		slot := keyspace.ComputeSlot(key)
+		if !isInMemtable && !s.filter.Matches(&change.Change{Key: key, Slot: slot}) {
+			s.skipRow(key)
 			continue
 		}
-		if row.Value, row.Index, err = decodeCurrentRow(s.iterator); err != nil {
-			return nil, err
-		}
-		rows = rows.Append(row)
-		s.iterator.Next()
+		err = s.visitRow(isInMemtable, func(key, value []byte, version freshness.CommitIndex) {
+			rows = rows.Append(change.Change{Index: version, Slot: slot, Key: key, Value: value})
+		})
 	}
-	return rows, nil
+	return rows, err
 }
 
-// skipRow moves past key, and past its neighbors too if the filter excludes them all.
+// skipRow moves the iterator past key, and past its neighbors too if the filter excludes them all.
 func (s *snapshot) skipRow(key []byte) {
 	switch table := keyspace.GetTable(key); {
 	case keyspace.IsPrivate(key):

@@ -40,10 +40,9 @@ func Open(options Options) (*Store, error) {
 	options = options.fillDefaults()
 	options.Logger = options.Logger.With("store", options.Directory)
 	s := &Store{
-		options: options,
-		failure: failure{logger: options.Logger, done: make(chan struct{})},
-		// Pebble takes the memory of its write buffers out of the block cache.
-		blockCache: pebble.NewCache(options.BlockCacheBytes + 2*options.MemtableBytes),
+		options:    options,
+		failure:    failure{logger: options.Logger, done: make(chan struct{})},
+		blockCache: pebble.NewCache(options.BlockCacheBytes),
 		closing:    make(chan struct{}),
 	}
 	if err := s.openDirectory(); err != nil {
@@ -181,10 +180,7 @@ func (s *Store) Close() error {
 		return nil
 	}
 	if g, err := s.acquireGeneration(); err == nil {
-		// The flush spares the next Open a replay.
-		if s.failure.record(g.log.sync()) == nil {
-			_ = s.failure.record(g.flush())
-		}
+		_ = s.failure.record(g.log.sync())
 		g.release()
 	}
 	close(s.closing)

@@ -242,7 +242,7 @@ func TestFailedOrAbortedRestoreKeepsContent(t *testing.T) {
 		require.Error(t, restore.Commit())
 		history.requireState(t, store)
 		for _, path := range listFilePaths(t, store.options.FileSystem, testDirectory) {
-			require.NotContains(t, path, "restore-")
+			require.NotContains(t, path, ingestDirectoryName)
 		}
 	})
 }

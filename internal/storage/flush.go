@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/freshness"
+)
+
+const (
+	// maxMemtableGrowth is the factor by which a memtable may pass its size while the previous one is flushed.
+	maxMemtableGrowth = 2
+	// A flush waits while level 0 has more than maxSublevelCount sorted runs.
+	maxSublevelCount     = 16
+	capacityPollInterval = 10 * time.Millisecond
+	// logSyncBytes bounds the dirty pages of the change log. The kernel would otherwise write gigabytes
+	// at once, in front of the Raft log's syncs (journal/bulk-feeds.md).
+	logSyncBytes = 4 << 20
+)
+
+// startBackgroundWork starts what is due after a segment. It blocks while the memtables are at their limit.
+func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete bool) (err error) {
+	if g.unsyncedBytes += segmentBytes; g.unsyncedBytes >= logSyncBytes && len(g.syncSemaphore) == 0 {
+		g.unsyncedBytes = 0
+		g.syncSemaphore <- struct{}{}
+		g.runInBackground(g.syncSemaphore, g.log.sync)
+	}
+	isLogFull := false
+	if isLogFileComplete {
+		if isLogFull, err = g.log.trim(freshness.CommitIndex(g.flushedPosition.Load())); err != nil {
+			return err
+		}
+	}
+	active := g.getActiveMemtable()
+	if isDue := isLogFull || active.byteCount >= g.flushBytes; isDue && len(g.flushSemaphore) == 0 || active.byteCount >= maxMemtableGrowth*g.flushBytes {
+		return g.startFlush(active)
+	}
+	return nil
+}
+
+// runInBackground calls work, whose error fails the Store, and then releases semaphore. The caller has acquired g.
+func (g *generation) runInBackground(semaphore chan struct{}, work func() error) {
+	g.userCount.Add(1)
+	go func() {
+		defer g.release()
+		_ = g.failure.record(work())
+		<-semaphore
+	}()
+}
+
+// startFlush waits for the previous flush, and replaces the active memtable.
+func (g *generation) startFlush(frozen *memtable) error {
+	g.flushSemaphore <- struct{}{}
+	// After an interrupted flush, the state still needs that flush's memtable.
+	if g.isEnding() {
+		<-g.flushSemaphore
+		return g.failure.getCause()
+	}
+	next := frozen.newSuccessor()
+	g.publishState(next, frozen)
+	g.runInBackground(g.flushSemaphore, func() error {
+		paths, err := g.writeTables(frozen)
+		if err == nil && g.waitForCompactions() {
+			if err = g.db.Ingest(context.Background(), paths); err == nil && g.failure.getCause() == nil {
+				g.flushedPosition.Store(uint64(frozen.getPosition()))
+				g.publishState(next)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("flush the rows through index=%d: %w", frozen.getPosition(), err)
+		}
+		return nil
+	})
+	return nil
+}
+
+// isEnding reports whether g has failed or is closing. That interrupts a flush, which the log makes unnecessary.
+func (g *generation) isEnding() bool {
+	return g.userCount.Load()&closingBit != 0 || g.failure.getCause() != nil
+}
+
+// writeTables writes the position of frozen and the last change of each of its keys.
+func (g *generation) writeTables(frozen *memtable) (paths []string, err error) {
+	changes := newSortedChanges([]*memtable{frozen}, frozen.getPosition(), selectEveryChange)
+	changes.sortAllRuns()
+	writer := g.newTableWriter(g.directory)
+	err = writer.writeChange(&change.Change{Key: positionKey, Index: frozen.getPosition()})
+	for err == nil && changes.peekKey() != nil {
+		err = writer.writeChange(new(changes.popChange()))
+	}
+	return writer.paths, errors.Join(err, writer.finishTable())
+}
+
+// waitForCompactions blocks while level 0 is too deep. It returns false if g is ending.
+func (g *generation) waitForCompactions() bool {
+	for ; !g.isEnding(); time.Sleep(capacityPollInterval) {
+		// With no compaction in progress, waiting would not end.
+		if metrics := g.db.Metrics(); metrics.Levels[0].Sublevels <= maxSublevelCount || metrics.Compact.NumInProgress == 0 {
+			return true
+		}
+	}
+	return false
+}
