@@ -62,17 +62,14 @@ func (g *generation) startFlush(frozen *memtable) error {
 	next := frozen.newSuccessor()
 	g.publishState(next, frozen)
 	g.runInBackground(g.flushSemaphore, func() error {
-		paths, err := g.writeTables(frozen)
-		if err == nil && g.waitForCompactions() {
-			if err = g.db.Ingest(context.Background(), paths); err == nil && g.failure.getCause() == nil {
-				g.flushedPosition.Store(uint64(frozen.getPosition()))
-				g.publishState(next)
-			}
+		if !g.waitForCompactions() {
+			return nil
 		}
-		if err != nil {
-			return fmt.Errorf("flush the rows through index=%d: %w", frozen.getPosition(), err)
+		err := g.flushMemtables(frozen)
+		if err == nil {
+			g.publishState(next)
 		}
-		return nil
+		return err
 	})
 	return nil
 }
@@ -82,16 +79,28 @@ func (g *generation) isEnding() bool {
 	return g.userCount.Load()&closingBit != 0 || g.failure.getCause() != nil
 }
 
-// writeTables writes the position of frozen and the last change of each of its keys.
-func (g *generation) writeTables(frozen *memtable) (paths []string, err error) {
-	changes := newSortedChanges([]*memtable{frozen}, frozen.getPosition(), selectEveryChange)
+// flushMemtables gives Pebble the position of memtables, which are newest first, and the last change of
+// each of their keys. Any error is a failure of the Store.
+func (g *generation) flushMemtables(memtables ...*memtable) error {
+	position := memtables[0].getPosition()
+	changes := newSortedChanges(memtables, position, selectEveryChange)
 	changes.sortAllRuns()
 	writer := g.newTableWriter(g.directory)
-	err = writer.writeChange(&change.Change{Key: positionKey, Index: frozen.getPosition()})
+	err := writer.writeChange(&change.Change{Key: positionKey, Index: position})
 	for err == nil && changes.peekKey() != nil {
 		err = writer.writeChange(new(changes.popChange()))
 	}
-	return writer.paths, errors.Join(err, writer.finishTable())
+	if err = errors.Join(err, writer.finishTable()); err == nil {
+		err = g.db.Ingest(context.Background(), writer.paths)
+	}
+	if err != nil {
+		err = fmt.Errorf("flush the rows through index=%d: %w", position, err)
+	}
+	// Ingest returns no error after Fatalf, so the Store can have failed regardless.
+	if err = g.failure.record(err); err == nil {
+		g.flushedPosition.Store(uint64(position))
+	}
+	return err
 }
 
 // waitForCompactions blocks while level 0 is too deep. It returns false if g is ending.

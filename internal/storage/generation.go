@@ -134,7 +134,8 @@ func (g *generation) release() {
 }
 
 // close waits for the calls in progress, invalidates the open snapshots and closes the files.
-func (g *generation) close() error {
+// needsFlush spares the next Open a replay.
+func (g *generation) close(needsFlush bool) error {
 	if g.userCount.Or(closingBit) == 0 {
 		close(g.drained)
 	}
@@ -144,6 +145,9 @@ func (g *generation) close() error {
 			_ = g.closeSnapshotIterator(iterator.(*pebble.Iterator))
 			return true
 		})
+		if needsFlush && g.failure.getCause() == nil && uint64(g.getPosition()) > g.flushedPosition.Load() {
+			_ = g.flushMemtables(g.state.Load().memtables...) // It records the error as the Store's failure.
+		}
 		g.state.Load().release()
 		g.rowCache.close()
 		g.closeErr = errors.Join(g.log.close(), g.db.Close())

@@ -101,11 +101,11 @@ func (s *Store) switchGeneration(number uint64, tablePaths []string) error {
 		return s.failure.record(err)
 	}
 	if err := s.marker.Move(formatMarker(number)); err != nil {
-		return errors.Join(s.failure.record(err), g.close())
+		return errors.Join(s.failure.record(err), g.close(false))
 	}
 	if previous := s.current.Swap(g); previous != nil {
 		s.background.Go(func() {
-			_ = previous.close()
+			_ = previous.close(false)
 			s.removeGeneration(previous.directory)
 		})
 	}
@@ -125,7 +125,7 @@ func (s *Store) closeEngineOnFailure() {
 		s.switchMutex.Lock()
 		g := s.current.Load()
 		s.switchMutex.Unlock()
-		_ = g.close()
+		_ = g.close(false)
 	case <-s.closing:
 	}
 }
@@ -184,7 +184,7 @@ func (s *Store) Close() error {
 		g.release()
 	}
 	close(s.closing)
-	closeErr := s.current.Load().close()
+	closeErr := s.current.Load().close(true)
 	s.background.Wait()
 	return errors.Join(s.failure.getCause(), closeErr, s.releaseDirectory())
 }
