@@ -29,6 +29,8 @@ type group struct {
 	// output is the view's row. It is empty if that is absent.
 	output      []byte
 	memberCount int
+	// id stands for the output key in groupSet.entries. It is not zero.
+	id uint64
 	// summary holds an aggregate's sums. For other kinds it is the last entry in output if that has
 	// reached its limit: a change after this boundary leaves output as it is.
 	summary []byte
@@ -36,16 +38,17 @@ type group struct {
 
 func decodeGroup(encoded []byte) group {
 	decoder := codec.NewDecoder(encoded)
-	return group{output: decoder.ReadBytes(), memberCount: int(decoder.ReadUint()), summary: decoder.ReadRemaining()}
+	return group{output: decoder.ReadBytes(), memberCount: int(decoder.ReadUint()), id: decoder.ReadUint(), summary: decoder.ReadRemaining()}
 }
 
 // groupSet combines the contributions that share an output key.
 type groupSet struct {
 	stage *stage
-	// entries orders the terms of each top-k, min and max. A key is a length-prefixed output key, the
+	// entries orders the terms of each top-k, min and max. A key is the group's id, the
 	// term's number, its rank and its `from` key. A value is JSON text.
 	entries sortedmap.Map
 	deltas  []delta
+	lastID  uint64
 
 	sums                               []viewdef.Decimal
 	term                               viewdef.Decimal
@@ -92,6 +95,10 @@ func (g *groupSet) updateGroup(index freshness.CommitIndex, deltas []delta) {
 	row := s.outputs.Get(outputKey)
 	previous := decodeGroup(row.Value)
 	current := previous
+	if row.Version == 0 {
+		g.lastID++
+		current.id = g.lastID
+	}
 	for i := range deltas {
 		current.memberCount += deltas[i].getSign()
 		if s.view.Kind == viewdef.KindProjection && !deltas[i].isRetraction && current.memberCount > 1 {
@@ -117,8 +124,9 @@ func (g *groupSet) updateGroup(index freshness.CommitIndex, deltas []delta) {
 	if current.memberCount == 0 {
 		s.outputs.Delete(outputKey)
 	} else if hasChanged || current.memberCount != previous.memberCount || !bytes.Equal(current.summary, previous.summary) {
-		g.encoded = append(codec.AppendUint(codec.AppendBytes(resetSlice(g.encoded), current.output), current.memberCount), current.summary...)
-		current = decodeGroup(s.outputs.Put(rowtable.Row{Key: outputKey, Value: g.encoded, Version: row.Version}).Value)
+		g.encoded = codec.AppendUint(codec.AppendBytes(resetSlice(g.encoded), current.output), current.memberCount)
+		g.encoded = append(codec.AppendUint(g.encoded, current.id), current.summary...)
+		current = decodeGroup(s.outputs.Put(rowtable.Row{Key: outputKey, Value: g.encoded, Version: row.Version}))
 	}
 	if hasChanged && len(current.output) == 0 {
 		s.emit(change.Change{Index: index, Kind: change.KindDelete, Key: outputKey})
@@ -144,7 +152,7 @@ func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 				g.term.DecodeBinary(rank)
 				sum.Add(&g.term, deltas[i].isRetraction)
 			default:
-				g.updateEntry(&deltas[i], number, rank, value)
+				g.updateEntry(current.id, &deltas[i], number, rank, value)
 			}
 		}
 		switch aggregate.Function {
@@ -155,7 +163,7 @@ func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 			g.encoded = sum.AppendBinary(g.encoded[:0])
 			g.summary = codec.AppendBytes(g.summary, g.encoded)
 		case viewdef.FunctionMin, viewdef.FunctionMax:
-			if g.appendEntries(deltas[0].outputKey, number, 1) == nil {
+			if g.appendEntries(current.id, number, 1) == nil {
 				g.output = append(g.output, "null"...)
 			}
 		}
@@ -169,7 +177,7 @@ func (g *groupSet) updateList(current *group, deltas []delta) {
 	isAffected := len(current.summary) == 0
 	for i := range deltas {
 		rank, value := deltas[i].terms.ReadNext()
-		g.updateEntry(&deltas[i], 0, rank, value)
+		g.updateEntry(current.id, &deltas[i], 0, rank, value)
 		isAffected = isAffected || bytes.Compare(g.entryKey, current.summary) <= 0
 	}
 	if !isAffected {
@@ -179,7 +187,7 @@ func (g *groupSet) updateList(current *group, deltas []delta) {
 	if view.Kind == viewdef.KindTop {
 		g.output = append(g.output, '[')
 	}
-	g.summary = append(g.summary[:0], g.appendEntries(deltas[0].outputKey, 0, view.Limit)...)
+	g.summary = append(g.summary[:0], g.appendEntries(current.id, 0, view.Limit)...)
 	if view.Kind == viewdef.KindTop {
 		g.output = append(g.output, ']')
 	}
@@ -187,8 +195,8 @@ func (g *groupSet) updateList(current *group, deltas []delta) {
 }
 
 // updateEntry leaves the entry's key in g.entryKey.
-func (g *groupSet) updateEntry(d *delta, termNumber int, rank, value []byte) {
-	g.entryKey = append(append(appendEntryPrefix(g.entryKey[:0], d.outputKey, termNumber), rank...), d.fromKey...)
+func (g *groupSet) updateEntry(groupID uint64, d *delta, termNumber int, rank, value []byte) {
+	g.entryKey = append(append(appendEntryPrefix(g.entryKey[:0], groupID, termNumber), rank...), d.fromKey...)
 	if d.isRetraction {
 		g.entries.Delete(g.entryKey)
 	} else {
@@ -196,14 +204,14 @@ func (g *groupSet) updateEntry(d *delta, termNumber int, rank, value []byte) {
 	}
 }
 
-func appendEntryPrefix(buffer, outputKey []byte, termNumber int) []byte {
-	return codec.AppendUint(codec.AppendBytes(buffer, outputKey), termNumber)
+func appendEntryPrefix(buffer []byte, groupID uint64, termNumber int) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, groupID), termNumber)
 }
 
 // appendEntries appends the first values of a term to g.output, with commas between them. It returns
 // the key of the last one if it stopped at limit or past MaxRowBytes, and nil if the entries ran out.
-func (g *groupSet) appendEntries(outputKey []byte, termNumber, limit int) (lastKey []byte) {
-	g.entryKey = appendEntryPrefix(g.entryKey[:0], outputKey, termNumber)
+func (g *groupSet) appendEntries(groupID uint64, termNumber, limit int) (lastKey []byte) {
+	g.entryKey = appendEntryPrefix(g.entryKey[:0], groupID, termNumber)
 	count := 0
 	for key, value := range g.entries.ListPrefix(g.entryKey) {
 		if count++; count > 1 {

@@ -26,7 +26,6 @@ type joinedEvaluation struct {
 // applyJoinedChanges evaluates each affected row before and after the writes. That costs less than
 // storing contributions beside the rows, which for a card would double the memory.
 func (s *stage) applyJoinedChanges(index freshness.CommitIndex) {
-	s.scratch = resetSlice(s.scratch)
 	// A checkpoint of a view that is computed on read has nothing to derive.
 	if p := s.pipeline; !p.isLoading || !p.isRestoring || s.groups != nil || s.dependents != nil || s != p.getLastStage() {
 		s.collectAffectedRows()

@@ -119,10 +119,10 @@ func (p *Pipeline) loadBatch(rows change.Batch, isState bool) {
 	canFanOut := slices.ContainsFunc(p.stages, func(s *stage) bool { return s.dependents != nil })
 	for row := range rows.All() {
 		if p.routeChange(row); canFanOut {
-			p.applyTransaction(p.Index)
+			p.applyPending(p.Index)
 		}
 	}
-	p.applyTransaction(p.Index)
+	p.applyPending(p.Index)
 }
 
 // ApplyChanges applies whole transactions of the view's base tables.
@@ -135,15 +135,17 @@ func (p *Pipeline) applyBatch(changes []change.Change, isState bool) Result {
 	p.isLoading, p.isRestoring = false, isState
 	p.result = Result{Output: resetSlice(p.result.Output), StateChanges: resetSlice(p.result.StateChanges)}
 	p.prefetchInputs(changes)
+	// Without joins the stages form a chain. Each then takes all transactions at once, and overlaps their cache misses.
+	hasJoins := slices.ContainsFunc(p.stages, func(s *stage) bool { return len(s.view.Joins) > 0 })
 	var index freshness.CommitIndex
 	for _, input := range changes {
-		if input.Index != index {
-			p.applyTransaction(index)
-			index = input.Index
+		if input.Index != index && hasJoins {
+			p.applyPending(index)
 		}
+		index = input.Index
 		p.routeChange(input)
 	}
-	p.applyTransaction(index)
+	p.applyPending(index)
 	return p.result
 }
 
@@ -158,11 +160,14 @@ func (p *Pipeline) routeChange(input change.Change) {
 	}
 }
 
-func (p *Pipeline) applyTransaction(index freshness.CommitIndex) {
+func (p *Pipeline) applyPending(index freshness.CommitIndex) {
 	for _, s := range p.stages {
 		if len(s.pending) > 0 {
 			s.applyPending(index)
 		}
+	}
+	for _, s := range p.stages {
+		s.scratch = resetSlice(s.scratch)
 	}
 }
 

@@ -3,7 +3,11 @@ package dataflow
 import (
 	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/view/rowtable"
+	"github.com/betterfield/freshpath/internal/viewdef"
 )
+
+// prefetchLength is how many changes are prefetched together. Their rows fit in the processor's cache.
+const prefetchLength = 128
 
 // prefetcher loads the stored rows that a batch of changes or reads will look up. It changes no result.
 type prefetcher struct {
@@ -23,10 +27,6 @@ func (p *prefetcher) addFromRow(tables *stageTables, fromKey []byte) {
 }
 
 func (p *prefetcher) addInput(s *stage, key []byte) {
-	if len(s.view.Joins) == 0 {
-		p.AddKey(s.rows, key)
-		return
-	}
 	if s.evaluator.MatchKey(key) {
 		p.addFromRow(&s.stageTables, key)
 		return
@@ -42,10 +42,32 @@ func (p *prefetcher) addInput(s *stage, key []byte) {
 	}
 }
 
+// loadContributions loads the rows that pending changes of a stage without joins replace, and then the
+// groups that those leave or enter.
+func (p *prefetcher) loadContributions(s *stage, pending []change.Change) {
+	for i := range pending {
+		p.AddKey(s.rows, pending[i].Key)
+		p.addGroup(s, pending[i].Value)
+	}
+	p.Flush()
+	for i := 0; i < len(pending) && s.outputs != nil; i++ {
+		p.addGroup(s, s.rows.Get(pending[i].Key).Value)
+	}
+	p.Flush()
+}
+
+func (p *prefetcher) addGroup(s *stage, contribution viewdef.Contribution) {
+	if len(contribution) > 0 && s.outputs != nil {
+		outputKey, _ := contribution.Split()
+		p.AddKey(s.outputs, outputKey)
+	}
+}
+
+// prefetchInputs covers the stages with joins.
 func (p *Pipeline) prefetchInputs(changes []change.Change) {
 	for _, s := range p.stages {
 		for i := range changes {
-			if s.readsBaseTable(changes[i].Key) {
+			if len(s.view.Joins) > 0 && s.readsBaseTable(changes[i].Key) {
 				p.prefetcher.addInput(s, changes[i].Key)
 			}
 		}

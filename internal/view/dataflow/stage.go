@@ -20,16 +20,18 @@ type stage struct {
 	evaluator *viewdef.Evaluator
 	// isNeeded selects the output keys. It is nil if all are needed.
 	isNeeded func(outputKey []byte) bool
-	// emit receives each output change, whose bytes stay valid until the next transaction.
+	// emit receives each output change. Its value stays valid until the next transaction, and its key
+	// until every stage has applied its pending changes.
 	emit func(change.Change)
 	// dependents is nil if every joined key maps to its `from` key.
 	dependents *dependentIndex
 	// groups is nil if every output key maps to its `from` key.
 	groups *groupSet
 
-	// pending holds the current transaction's changes, with values as they are stored.
+	// pending holds the changes to apply, with values as they are stored. They are of one transaction,
+	// unless no stage has joins.
 	pending []change.Change
-	// scratch backs the contributions and keys of the current transaction.
+	// scratch backs the contributions and keys of the pending changes.
 	scratch   []byte
 	affected  []affectedRow
 	mappedKey []byte
@@ -90,9 +92,6 @@ func (s *stage) receiveChange(input change.Change) {
 	if input.Kind == change.KindSet {
 		input.Value = viewdef.ConvertToJSON(input.Value)
 	}
-	if len(s.pending) == 0 {
-		s.scratch = resetSlice(s.scratch)
-	}
 	if input.Kind == change.KindSet && len(s.view.Joins) == 0 {
 		var rowError *viewdef.RowError
 		input.Value, rowError = s.evaluateRow(input.Key, viewdef.Input{Value: input.Value, Version: input.Index}, nil)
@@ -123,24 +122,42 @@ func (s *stage) reportError(key []byte, rowError *viewdef.RowError) {
 	}
 }
 
-// applyPending applies the current transaction, and emits at most one change for each output key.
+// applyPending applies the pending transactions, of which the last has index. It emits at most one
+// change for each transaction and output key.
 func (s *stage) applyPending(index freshness.CommitIndex) {
 	if len(s.view.Joins) > 0 {
 		s.applyJoinedChanges(index)
+		s.applyDeltas(index)
 	} else {
-		for i := range s.pending {
-			input := &s.pending[i]
-			if previous := s.rows.Get(input.Key); !bytes.Equal(previous.Value, input.Value) {
-				s.writeRow(input)
-				s.replaceContribution(index, input.Key, previous.Value, input.Value)
-			}
-		}
-	}
-	if s.groups != nil {
-		s.groups.applyDeltas(index)
+		s.applyContributions(index)
 	}
 	clear(s.pending)
 	s.pending = resetSlice(s.pending)
+}
+
+func (s *stage) applyContributions(index freshness.CommitIndex) {
+	for i := range s.pending {
+		if i%prefetchLength == 0 {
+			s.pipeline.prefetcher.loadContributions(s, s.pending[i:min(i+prefetchLength, len(s.pending))])
+		}
+		input := &s.pending[i]
+		if input.Index != index && !s.pipeline.isLoading {
+			s.applyDeltas(index)
+			index = input.Index
+		}
+		if stored := s.rows.Get(input.Key).Value; !bytes.Equal(stored, input.Value) {
+			s.scratch = append(s.scratch, stored...)
+			s.writeRow(input)
+			s.replaceContribution(index, input.Key, s.scratch[len(s.scratch)-len(stored):], input.Value)
+		}
+	}
+	s.applyDeltas(index)
+}
+
+func (s *stage) applyDeltas(index freshness.CommitIndex) {
+	if s.groups != nil {
+		s.groups.applyDeltas(index)
+	}
 }
 
 func (s *stage) writeRow(input *change.Change) {

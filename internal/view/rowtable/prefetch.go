@@ -48,7 +48,7 @@ func (p *Prefetcher) Flush() {
 		mask := uint64(len(index) - 1)
 		for position := target.tag & mask; index[position] != 0; position = (position + 1) & mask {
 			if index[position]&tagMask == target.tag {
-				rows[rowCount] = target.shard.arena[index[position]>>tagBitCount-1:]
+				rows[rowCount] = target.shard.arena[getOffset(index[position]):]
 				rowCount++
 				break
 			}

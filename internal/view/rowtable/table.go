@@ -1,13 +1,14 @@
 // Package rowtable is an in-memory hash table of versioned rows for view state.
 //
-// Rows live in append-only byte arrays that hold no pointers, so the garbage collector does not scan
-// them, a lookup costs two cache misses at any size, and a returned value never changes. The table is
-// split into shards that grow and compact separately, so no write moves more than a small part of it.
+// Rows live in byte arrays that hold no pointers, so the garbage collector does not scan them, and a
+// lookup costs two cache misses at any size. A write reuses its row's memory unless a clone can read it.
+// The table is split into shards that grow and compact separately, so no write moves more than a small part of it.
 // TestTableMatchesMap checks it, and its clones, against a map.
 package rowtable
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -26,11 +27,14 @@ const (
 
 	minIndexLength = 8
 	minSpareBytes  = 1 << 10
-	// maxRowOverheadBytes covers the two lengths and the version of an encoded row.
-	maxRowOverheadBytes = 20
+	// A row that outgrows its capacity gets an eighth of its size, and minGrowthBytes, to spare.
+	minGrowthBytes = 4
+	// maxUnusedBytes is how much of its capacity a row may leave unused, or else as much as it uses.
+	maxUnusedBytes = 256
 )
 
-// Row is a stored row. Version is zero for an absent one. Key and Value must not be modified.
+// Row is a stored row. Version is zero for an absent one. Key and Value must not be modified, and
+// Value is valid until the next Put of that key.
 type Row struct {
 	Key, Value []byte
 	Version    freshness.CommitIndex
@@ -40,14 +44,19 @@ type Row struct {
 type Table struct {
 	seed   uint64
 	shards [shardCount]shard
+	// encoded is the scratch memory of Put.
+	encoded []byte
 }
 
 type shard struct {
 	// index uses linear probing. Its length is zero or a power of two.
-	index     []uint64
-	arena     []byte
-	rowCount  int
-	liveBytes int
+	index []uint64
+	// arena holds each row as a length-prefixed string of its key, version, value and unused bytes.
+	arena []byte
+	// sharedBytes is the length of the part of arena that a clone can read.
+	sharedBytes int
+	rowCount    int
+	liveBytes   int
 	// isIndexShared says that a clone reads index, so it must be copied before a write.
 	isIndexShared bool
 }
@@ -67,20 +76,39 @@ func (t *Table) Get(key []byte) Row {
 	return row
 }
 
-// Put stores a copy of row, whose Version must not be zero, and returns that copy.
-func (t *Table) Put(row Row) Row {
+// Put stores a copy of row, whose Version must not be zero, and returns the copy of its value.
+func (t *Table) Put(row Row) []byte {
 	s, tag := t.locateKey(row.Key)
-	s.reserveSpace(len(row.Key)+len(row.Value)+maxRowOverheadBytes, tag)
-	position, _, previousBytes := s.findRow(row.Key, tag)
-	if previousBytes == 0 {
+	t.encoded = codec.AppendUint(codec.AppendUint(codec.AppendBytes(t.encoded[:0], row.Key), row.Version), len(row.Value))
+	usedBytes := len(t.encoded) + len(row.Value)
+	body := s.allocateBody(row.Key, tag, usedBytes)
+	value := body[copy(body, t.encoded):usedBytes:usedBytes]
+	copy(value, row.Value)
+	return value
+}
+
+// allocateBody returns at least usedBytes of memory for the row at key: that which it has, or else new.
+func (s *shard) allocateBody(key []byte, tag uint64, usedBytes int) []byte {
+	position, _, previousBytes := s.findRow(key, tag)
+	capacity := usedBytes
+	if previousBytes > 0 {
+		body, _ := s.getBody(s.index[position])
+		if len(body) < usedBytes {
+			capacity += usedBytes/8 + minGrowthBytes
+		} else if getOffset(s.index[position]) >= s.sharedBytes && len(body)-usedBytes <= max(maxUnusedBytes, usedBytes) {
+			return body
+		}
+	}
+	s.reserveSpace(binary.MaxVarintLen32+capacity, tag)
+	if position, _, _ = s.findRow(key, tag); previousBytes == 0 {
 		s.rowCount++
 	}
 	offset := len(s.arena)
-	s.arena = codec.AppendBytes(codec.AppendUint(codec.AppendBytes(s.arena, row.Key), row.Version), row.Value)
+	s.arena = codec.AppendUint(s.arena, capacity)
+	s.arena = s.arena[:len(s.arena)+capacity]
 	s.index[position] = uint64(offset+1)<<tagBitCount | tag
-	stored, byteCount := s.decodeRow(s.index[position])
-	s.liveBytes += byteCount - previousBytes
-	return stored
+	s.liveBytes += len(s.arena) - offset - previousBytes
+	return s.arena[len(s.arena)-capacity:]
 }
 
 // Delete removes the row at key, if there is one.
@@ -109,7 +137,7 @@ func (t *Table) Delete(key []byte) {
 // Clone returns a read-only copy in constant time. It may be read while t is written.
 func (t *Table) Clone() *Table {
 	for i := range t.shards {
-		t.shards[i].isIndexShared = true
+		t.shards[i].isIndexShared, t.shards[i].sharedBytes = true, len(t.shards[i].arena)
 	}
 	clone := *t
 	return &clone
@@ -158,11 +186,20 @@ func (s *shard) findRow(key []byte, tag uint64) (position uint64, row Row, byteC
 	return position, Row{}, 0
 }
 
-func (s *shard) decodeRow(entry uint64) (row Row, byteCount int) {
-	encoded := s.arena[entry>>tagBitCount-1:]
+func getOffset(entry uint64) int { return int(entry>>tagBitCount) - 1 }
+
+// getBody also returns the size of the body with its length prefix.
+func (s *shard) getBody(entry uint64) (body []byte, byteCount int) {
+	encoded := s.arena[getOffset(entry):]
 	decoder := codec.NewDecoder(encoded)
-	row = Row{Key: decoder.ReadBytes(), Version: freshness.CommitIndex(decoder.ReadUint()), Value: decoder.ReadBytes()}
-	return row, len(encoded) - len(decoder.GetRemaining())
+	body = decoder.ReadBytes()
+	return body, len(encoded) - len(decoder.GetRemaining())
+}
+
+func (s *shard) decodeRow(entry uint64) (row Row, byteCount int) {
+	body, byteCount := s.getBody(entry)
+	decoder := codec.NewDecoder(body)
+	return Row{Key: decoder.ReadBytes(), Version: freshness.CommitIndex(decoder.ReadUint()), Value: decoder.ReadBytes()}, byteCount
 }
 
 func (s *shard) unshareIndex() {
@@ -202,6 +239,7 @@ func (s *shard) growIndex() {
 // compactArena moves the live rows to a new array. Clones and returned rows keep the previous one.
 func (s *shard) compactArena(capacity int) {
 	arena := make([]byte, 0, capacity)
+	s.sharedBytes = 0
 	if s.liveBytes == len(s.arena) {
 		s.arena = append(arena, s.arena...)
 		return
@@ -211,9 +249,9 @@ func (s *shard) compactArena(capacity int) {
 		if entry == 0 {
 			continue
 		}
-		_, byteCount := s.decodeRow(entry)
+		_, byteCount := s.getBody(entry)
 		s.index[position] = uint64(len(arena)+1)<<tagBitCount | entry&tagMask
-		arena = append(arena, s.arena[entry>>tagBitCount-1:][:byteCount]...)
+		arena = append(arena, s.arena[getOffset(entry):][:byteCount]...)
 	}
 	s.arena = arena
 }

@@ -37,7 +37,7 @@ func TestTableMatchesMap(t *testing.T) {
 			} else {
 				row := Row{Key: key, Value: []byte(strings.Repeat("v", random.IntN(300))), Version: version}
 				expected[string(key)] = formatRow(row)
-				require.Equal(t, formatRow(row), formatRow(table.Put(row)))
+				require.Equal(t, string(row.Value), string(table.Put(row)))
 			}
 		}
 		require.Equal(t, expected, collectRows(table))

@@ -7,7 +7,9 @@ package sortedmap
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
+	"runtime"
 	"slices"
 	"unsafe"
 
@@ -22,38 +24,70 @@ const (
 	minLeafBytes = maxLeafBytes / 4
 	// spareLeafBytes is the capacity that a leaf gets beyond its entries.
 	spareLeafBytes = maxLeafBytes / 8
+	cacheLineBytes = 64
 )
 
 // Map is used by one goroutine, also for reads. The zero value is empty.
 type Map struct {
-	// leaves maps each leaf's lowerBound to it. That of the first is empty.
-	leaves btree.Map[string, *leaf]
+	// leaves holds the lower bound of each leaf. That of the first is empty.
+	leaves *btree.BTreeG[separator]
 	// recent is the last leaf found, which the next call often needs too.
-	recent  *leaf
-	encoded []byte
+	recent      *leaf
+	recentBound separator
+	encoded     []byte
 }
 
-// leaf holds the keys from lowerBound up to, but not including, that of next.
+// leaf holds the keys from its separator up to, but not including, upperBound.
 type leaf struct {
-	lowerBound string
-	next       *leaf
+	// upperBound is the separator of the next leaf, or zero.
+	upperBound separator
 	// entries are length-prefixed keys and values, in ascending key order.
 	entries []byte
 }
 
+// separator is a key with its first 16 bytes inline, so that most comparisons follow no pointer.
+type separator struct {
+	high, low uint64
+	key       string
+	leaf      *leaf
+}
+
+func newSeparator(key string, l *leaf) separator {
+	var prefix [16]byte
+	copy(prefix[:], key)
+	return separator{high: binary.BigEndian.Uint64(prefix[:]), low: binary.BigEndian.Uint64(prefix[8:]), key: key, leaf: l}
+}
+
+func isBefore(a, b separator) bool {
+	if a.high != b.high {
+		return a.high < b.high
+	}
+	return a.low < b.low || a.low == b.low && a.key < b.key
+}
+
 func (m *Map) findLeaf(key []byte) *leaf {
 	if m.recent == nil {
-		m.recent = &leaf{}
-		m.leaves.Set("", m.recent)
+		m.recent, m.leaves = &leaf{}, btree.NewBTreeGOptions(isBefore, btree.Options{NoLocks: true})
+		m.leaves.Set(newSeparator("", m.recent))
 	}
-	pivot := unsafe.String(unsafe.SliceData(key), len(key))
-	if pivot < m.recent.lowerBound || m.recent.next != nil && pivot >= m.recent.next.lowerBound {
-		m.leaves.Descend(pivot, func(_ string, found *leaf) bool {
-			m.recent = found
+	pivot := newSeparator(unsafe.String(unsafe.SliceData(key), len(key)), nil)
+	if isBefore(pivot, m.recentBound) || m.recent.upperBound.leaf != nil && !isBefore(pivot, m.recent.upperBound) {
+		m.leaves.Descend(pivot, func(found separator) bool {
+			m.recent, m.recentBound = found.leaf, found
 			return false
 		})
+		m.recent.prefetchEntries()
 	}
 	return m.recent
+}
+
+// prefetchEntries overlaps the cache misses that a scan would take one after another.
+func (l *leaf) prefetchEntries() {
+	var checksum byte
+	for offset := 0; offset < len(l.entries); offset += cacheLineBytes {
+		checksum += l.entries[offset]
+	}
+	runtime.KeepAlive(checksum)
 }
 
 func (l *leaf) decodeEntry(offset int) (key, value []byte, end int) {
@@ -110,9 +144,9 @@ func (m *Map) splitLeaf(l *leaf) {
 		return
 	}
 	key, _, _ := l.decodeEntry(boundary)
-	upper := &leaf{lowerBound: string(key), next: l.next, entries: copyEntries(l.entries[boundary:], 0)}
-	l.next, l.entries = upper, copyEntries(l.entries[:boundary], 0)
-	m.leaves.Set(upper.lowerBound, upper)
+	upper := &leaf{upperBound: l.upperBound, entries: copyEntries(l.entries[boundary:], 0)}
+	l.upperBound, l.entries = newSeparator(string(key), upper), copyEntries(l.entries[:boundary], 0)
+	m.leaves.Set(l.upperBound)
 	m.splitLeaf(l)
 	m.splitLeaf(upper)
 }
@@ -122,13 +156,13 @@ func (m *Map) Delete(key []byte) {
 	l := m.findLeaf(key)
 	start, end := l.findEntry(key)
 	l.entries = slices.Delete(l.entries, start, end)
-	switch next := l.next; {
+	switch bound, next := l.upperBound, l.upperBound.leaf; {
 	case next != nil && len(l.entries) == 0:
-		l.next, l.entries = next.next, next.entries
-		m.leaves.Delete(next.lowerBound)
+		l.upperBound, l.entries = next.upperBound, next.entries
+		m.leaves.Delete(bound)
 	case next != nil && len(l.entries) < minLeafBytes && len(l.entries)+len(next.entries) <= maxLeafBytes:
-		l.next, l.entries = next.next, append(copyEntries(l.entries, len(next.entries)), next.entries...)
-		m.leaves.Delete(next.lowerBound)
+		l.upperBound, l.entries = next.upperBound, append(copyEntries(l.entries, len(next.entries)), next.entries...)
+		m.leaves.Delete(bound)
 	case cap(l.entries) > 2*(len(l.entries)+maxLeafBytes):
 		l.entries = copyEntries(l.entries, 0)
 	}
@@ -139,7 +173,7 @@ func (m *Map) Delete(key []byte) {
 func (m *Map) ListPrefix(prefix []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		l := m.findLeaf(prefix)
-		for offset, _ := l.findEntry(prefix); l != nil; l, offset = l.next, 0 {
+		for offset, _ := l.findEntry(prefix); l != nil; l, offset = l.upperBound.leaf, 0 {
 			for offset < len(l.entries) {
 				var key, value []byte
 				if key, value, offset = l.decodeEntry(offset); !bytes.HasPrefix(key, prefix) || !yield(key, value) {

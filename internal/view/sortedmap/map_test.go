@@ -42,8 +42,8 @@ func TestMapMatchesSortedSlice(t *testing.T) {
 			require.Equal(t, expectedEntries, actualEntries, "prefix=%q", prefix)
 		}
 		capacity := 0
-		for _, l := range actual.leaves.Values() {
-			capacity, liveBytes = capacity+cap(l.entries), liveBytes+len(l.entries)
+		for _, bound := range actual.leaves.Items() {
+			capacity, liveBytes = capacity+cap(bound.leaf.entries), liveBytes+len(bound.leaf.entries)
 		}
 		require.LessOrEqual(t, capacity, 5*(liveBytes+2*maxLeafBytes), "memory must follow the live entries")
 	}
