@@ -61,8 +61,9 @@ func (b Batch) AppendDelete(index freshness.CommitIndex, key []byte) Batch {
 // All yields the changes, which alias b. It stops at a malformed one; Validate reports that.
 func (b Batch) All() iter.Seq[Change] {
 	return func(yield func(Change) bool) {
-		for decoder := codec.NewDecoder(b); len(decoder.GetRemaining()) > 0; {
-			if change := decodeChange(&decoder); decoder.IsMalformed() || !yield(change) {
+		var change Change
+		for offset := 0; offset < len(b); {
+			if offset = change.decodeAt(b, offset); offset > len(b) || !yield(change) {
 				return
 			}
 		}
@@ -71,33 +72,49 @@ func (b Batch) All() iter.Seq[Change] {
 
 // CutFirst returns the first change of b, which must be valid and not empty, and the others.
 func (b Batch) CutFirst() (first Change, remaining Batch) {
-	decoder := codec.NewDecoder(b)
-	return decodeChange(&decoder), decoder.GetRemaining()
+	end := first.decodeAt(b, 0)
+	return first, b[end:]
 }
 
 // Validate checks the encoding of a Batch from a socket or a disk.
 func (b Batch) Validate() error {
-	decoder := codec.NewDecoder(b)
-	for len(decoder.GetRemaining()) > 0 {
-		decodeChange(&decoder)
+	var change Change
+	for offset := 0; offset < len(b); {
+		if offset = change.decodeAt(b, offset); offset > len(b) {
+			return codec.ErrMalformed
+		}
 	}
-	return decoder.Finish()
+	return nil
 }
 
-func decodeChange(decoder *codec.Decoder) Change {
-	index := decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex))
-	slotAndKind := decoder.ReadBoundedUint(keyspace.SlotCount<<kindBitCount - 1)
-	change := Change{
-		Index: freshness.CommitIndex(index),
-		Slot:  keyspace.Slot(slotAndKind >> kindBitCount),
-		Kind:  Kind(slotAndKind & (1<<kindBitCount - 1)),
-		Key:   decoder.ReadBytes(),
-		Value: decoder.ReadBytes(),
+// decodeAt sets c to the change at offset and returns its end, which exceeds len(b) if it is malformed.
+// Every node decodes every change several times, and a codec.Decoder takes twice as long.
+func (c *Change) decodeAt(b Batch, offset int) int {
+	index, offset := decodeUint(b, offset)
+	slotAndKind, offset := decodeUint(b, offset)
+	keyLength, keyStart := decodeUint(b, offset)
+	keyEnd := keyStart + int(min(keyLength, uint64(len(b))))
+	valueLength, valueStart := decodeUint(b, keyEnd)
+	end := valueStart + int(min(valueLength, uint64(len(b))))
+	c.Index, c.Slot, c.Kind = freshness.CommitIndex(index), keyspace.Slot(slotAndKind>>kindBitCount), Kind(slotAndKind&(1<<kindBitCount-1))
+	if end > len(b) || c.Index > freshness.MaxCommitIndex || slotAndKind >= keyspace.SlotCount<<kindBitCount ||
+		c.Kind > KindKeyHash || c.Kind == KindKeyHash && keyLength != keyHashBytes {
+		return len(b) + 1
 	}
-	if change.Kind > KindKeyHash || change.Kind == KindKeyHash && len(change.Key) != keyHashBytes {
-		decoder.MarkMalformed()
+	c.Key, c.Value = b[keyStart:keyEnd:keyEnd], b[valueStart:end:end]
+	return end
+}
+
+// decodeUint returns the varint at offset and its end, which exceeds len(b) if there is none.
+func decodeUint(b Batch, offset int) (value uint64, end int) {
+	for shift := 0; offset < len(b) && shift < 63; shift += 7 {
+		next := b[offset]
+		offset++
+		if value |= uint64(next&0x7f) << (shift & 63); next < 0x80 {
+			return value, offset
+		}
 	}
-	return change
+	return 0, len(b) + 1
 }
 
 // Segment holds every change with From < Index <= Through that passes its stream's Filter, as whole
@@ -112,15 +129,17 @@ func (s Segment) Validate() error {
 	if s.Through < s.From {
 		return fmt.Errorf("%w: segment from=%d through=%d", codec.ErrMalformed, s.From, s.Through)
 	}
-	decoder := codec.NewDecoder(s.Changes)
-	for lowestIndex := s.From + 1; len(decoder.GetRemaining()) > 0; {
-		change := decodeChange(&decoder)
+	var change Change
+	for offset, lowestIndex := 0, s.From+1; offset < len(s.Changes); {
+		if offset = change.decodeAt(s.Changes, offset); offset > len(s.Changes) {
+			return codec.ErrMalformed
+		}
 		if change.Index < lowestIndex || change.Index > s.Through {
 			return fmt.Errorf("%w: change index=%d, expected %d to %d", codec.ErrMalformed, change.Index, lowestIndex, s.Through)
 		}
 		lowestIndex = change.Index
 	}
-	return decoder.Finish()
+	return nil
 }
 
 // Snapshot iterates over the rows that pass a Filter, all at one index.

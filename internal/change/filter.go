@@ -67,15 +67,22 @@ func (f *Filter) Matches(change *Change) bool {
 // AppendMatches appends to output the changes of input that f selects and whose Index exceeds after.
 func (f *Filter) AppendMatches(output, input Batch, after freshness.CommitIndex) Batch {
 	var hash [keyHashBytes]byte
-	for change := range input.All() {
-		if change.Index <= after || !f.Matches(&change) {
+	var change Change
+	// input[runStart:start] is selected and not copied yet.
+	runStart, start := 0, 0
+	for end := 0; start < len(input); start = end {
+		if end = change.decodeAt(input, start); end > len(input) {
+			break
+		}
+		isSelected := change.Index > after && f.Matches(&change)
+		if isSelected && !f.HashesOnly {
 			continue
 		}
-		if f.HashesOnly {
+		output, runStart = append(output, input[runStart:start]...), end
+		if isSelected {
 			binary.LittleEndian.PutUint64(hash[:], change.GetKeyHash())
-			change.Kind, change.Key, change.Value = KindKeyHash, hash[:], nil
+			output = output.Append(Change{Index: change.Index, Slot: change.Slot, Kind: KindKeyHash, Key: hash[:]})
 		}
-		output = output.Append(change)
 	}
-	return output
+	return append(output, input[runStart:start]...)
 }
