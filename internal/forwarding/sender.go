@@ -56,7 +56,10 @@ func (f *Forwarder) runSender(ctx context.Context) {
 		f.mutex.Lock()
 		f.isStopped = isStopped
 		failures := f.expireBatches(now)
-		f.sendBatches(now, streamAge)
+		previousNumber, pause := f.lastNumber, time.Duration(0)
+		if f.sendBatches(now, streamAge); f.lastNumber != previousNumber {
+			pause = f.computeSendPause()
+		}
 		if len(f.inFlight)+len(f.interactive.batches)+len(f.bulk.batches) > 0 {
 			timer.Reset(f.computeWait(now))
 		}
@@ -66,6 +69,7 @@ func (f *Forwarder) runSender(ctx context.Context) {
 				f.reportFailure(entry, failed.mayCommit, failed.reason)
 			}
 		}
+		time.Sleep(pause)
 	}
 }
 
@@ -161,6 +165,11 @@ func (f *Forwarder) selectBatch(now time.Time, streamAge time.Duration) *pending
 	if len(f.interactive.batches) > 0 {
 		return f.interactive.popBatch()
 	}
+	lagThreshold := stream.ComputeLagThreshold(f.env.Config.Load().Paths[0].Limits.Budget)
+	// A pause that a lag caused ends with the lag.
+	if latest := now.Add(f.window.getBaseLatency()); streamAge <= lagThreshold && f.nextBulkAt.After(latest) {
+		f.nextBulkAt = latest
+	}
 	if len(f.bulk.batches) == 0 || now.Before(f.nextBulkAt) || f.inFlightBulkCost >= f.window.limit {
 		return nil
 	}
@@ -168,8 +177,8 @@ func (f *Forwarder) selectBatch(now time.Time, streamAge time.Duration) *pending
 	if earliest := now.Add(-maxPacingCredit); f.nextBulkAt.Before(earliest) {
 		f.nextBulkAt = earliest
 	}
-	lagThreshold := stream.ComputeLagThreshold(f.env.Config.Load().Paths[0].Limits.Budget)
-	f.nextBulkAt = f.nextBulkAt.Add(max(f.window.computePacingDelay(batch.cost), computeLagDelay(batch.cost, streamAge, lagThreshold)))
+	lagDelay := computeLagDelay(batch.cost, len(f.env.Topology.Load().Nodes), streamAge, lagThreshold)
+	f.nextBulkAt = f.nextBulkAt.Add(max(f.window.computePacingDelay(batch.cost), lagDelay))
 	return batch
 }
 

@@ -18,6 +18,8 @@ const (
 	// each further quarter of the threshold, down to minBulkRate.
 	laggingBulkRate = 32 << 20
 	minBulkRate     = 2 << 20
+	// Past smallFleetNodeCount the floor shrinks, so that the sum over all caches stays the same.
+	smallFleetNodeCount = 18
 )
 
 // bulkWindow limits the cost of unanswered bulk batches to what the source commits within the target
@@ -66,11 +68,11 @@ func (w *bulkWindow) recordReply(sentAt, now time.Time, queueing time.Duration, 
 }
 
 // computeLagDelay returns the pause after a bulk batch of cost while the streams are streamAge old.
-func computeLagDelay(cost int, streamAge, lagThreshold time.Duration) time.Duration {
+func computeLagDelay(cost, nodeCount int, streamAge, lagThreshold time.Duration) time.Duration {
 	if streamAge <= lagThreshold {
 		return 0
 	}
 	halvingCount := 4 * float64(streamAge-lagThreshold) / float64(lagThreshold)
-	rate := max(minBulkRate, laggingBulkRate*math.Exp2(-halvingCount))
+	rate := max(minBulkRate*smallFleetNodeCount/float64(max(nodeCount, smallFleetNodeCount)), laggingBulkRate*math.Exp2(-halvingCount))
 	return time.Duration(float64(cost) / rate * float64(time.Second))
 }

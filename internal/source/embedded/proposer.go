@@ -129,7 +129,8 @@ func (q *proposalQueue) abandonProposals(isStopped bool) {
 	}
 }
 
-// proposeEntries is the group commit: batches that arrive during one Propose share the next entry.
+// proposeEntries is the group commit: batches that arrive during one Propose, or the pause after it,
+// share the next entry.
 func (d *Database) proposeEntries(ctx context.Context) error {
 	// An entry from before a restart must not answer a new proposal. Zero is the ID of empty entries.
 	proposalID := rand.Uint64()>>1 + 1
@@ -148,6 +149,7 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 		for d.proposeEntry(proposalID, leadership.Term) {
 			proposalID++
 		}
+		time.Sleep(forwarding.ComputeGroupingDelay(time.Duration(d.latencies.quorumLatency.Load())))
 	}
 	return nil
 }

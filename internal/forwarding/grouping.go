@@ -1,0 +1,34 @@
+package forwarding
+
+import "time"
+
+const (
+	groupingDivisor = 16
+	// The runtime's timers cannot keep a pause below minGroupingDelay short.
+	minGroupingDelay = 500 * time.Microsecond
+	maxGroupingDelay = 2 * time.Millisecond
+	// batchIntervalPerNode keeps a whole fleet below 30,000 batches a second.
+	batchIntervalPerNode = time.Second / 30_000
+)
+
+// ComputeGroupingDelay returns how long to pause after sending transactions whose commit takes at least
+// baseLatency. Those that arrive meanwhile share one message, one fsync and one segment, which halves the
+// source's CPU time between regions (journal/write-cost.md). On a local network it is zero.
+func ComputeGroupingDelay(baseLatency time.Duration) time.Duration {
+	if baseLatency < groupingDivisor*minGroupingDelay {
+		return 0
+	}
+	return min(baseLatency/groupingDivisor, maxGroupingDelay)
+}
+
+// computeSendPause returns the sender's pause after a batch. In a large fleet it is longer, because the
+// leader pays for each message. It stays below the base latency, so a caller that waits for each result
+// is not delayed, and it is short during a feed, which needs fine pacing.
+func (f *Forwarder) computeSendPause() time.Duration {
+	baseLatency := f.window.getBaseLatency()
+	pause := ComputeGroupingDelay(baseLatency)
+	if pause == 0 || f.bulk.cost+f.inFlightBulkCost > 0 {
+		return pause
+	}
+	return max(pause, min(baseLatency/2, time.Duration(len(f.env.Topology.Load().Nodes))*batchIntervalPerNode))
+}
