@@ -8,7 +8,8 @@ import (
 )
 
 // floorWaitLimits end a wait for a floor. maxSilence detects a stalled upstream, which sends a frame
-// every few milliseconds while it is healthy and writes flow. maxDuration counts from the read's start.
+// every few milliseconds while it is healthy, writes flow and a read waits.
+// maxDuration counts from the read's start.
 type floorWaitLimits struct {
 	maxSilence, maxDuration time.Duration
 	// needsWatermark extends the wait until the stream's age is on target too.
@@ -37,16 +38,18 @@ func (w *floorWait) waitForPosition(ctx context.Context, startedAt time.Time) {
 	defer timer.Stop()
 	d := w.route.dataset
 	for silenceEndsAt := time.Now().Add(w.limits.maxSilence); ; {
-		progress, changed := d.tracker.Watch()
+		tracker := d.tracker
+		progress, changed := tracker.Watch()
 		if open := d.findWindow(w.route.name); open != nil {
 			if windowProgress, windowChanged := open.tracker.Watch(); windowProgress.Newest.Moment > progress.Newest.Moment {
-				progress, changed = windowProgress, windowChanged
+				tracker, progress, changed = open.tracker, windowProgress, windowChanged
 			}
 		}
 		remaining := min(w.limits.maxDuration-time.Since(startedAt), time.Until(silenceEndsAt))
 		if remaining <= 0 || progress.Position >= w.floor && (!w.limits.needsWatermark || progress.ComputeAge(d.cache.env.Clock.Now()) <= w.maxAge) {
 			return
 		}
+		tracker.RequestPosition(w.floor)
 		timer.Reset(min(remaining, windowPollInterval))
 		select {
 		case <-changed:

@@ -73,6 +73,8 @@ type Follower struct {
 // failure is why the last subscription to a candidate ended.
 type failure struct {
 	at time.Time
+	// backoff is how long the candidate is excluded.
+	backoff time.Duration
 	// truncatedAt is the position that the candidate's log did not reach, or zero.
 	truncatedAt freshness.CommitIndex
 }
@@ -107,7 +109,7 @@ func (f *Follower) receiveEvents(ctx context.Context) error {
 			next = f.selectCandidate(ctx)
 		}
 		if next == nil {
-			watch.Sleep(ctx, pollInterval)
+			watch.Sleep(ctx, min(f.GetIntervals().minPoll, failureBackoff))
 			continue
 		}
 		if f.Request.Reset == ResetNever && f.needsReset(*next) {
@@ -121,12 +123,15 @@ func (f *Follower) receiveEvents(ctx context.Context) error {
 		if err == nil || ctx.Err() != nil {
 			continue
 		}
-		outcome := failure{at: time.Now()}
+		outcome := failure{at: time.Now(), backoff: failureBackoff}
 		if errors.Is(err, change.ErrTruncated) {
 			outcome.truncatedAt = f.receivedPosition
 		}
-		if time.Since(f.failures[current.Node.Name].at) > failureLogInterval {
+		if previous := f.failures[current.Node.Name]; time.Since(previous.at) > repeatedFailureInterval {
 			f.env.Logger.Info("subscription ended", "dataset", f.Request.Dataset, "upstream", current.Node.Name, "error", err)
+		} else {
+			factor := ComputeIntervalFactor(f.env.Topology.Load())
+			outcome.backoff = min(2*previous.backoff, (factor * factor).Multiply(failureBackoff))
 		}
 		f.failures[current.Node.Name] = outcome
 	}

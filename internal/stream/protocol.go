@@ -11,8 +11,8 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-// The frames of wire.ServiceStream. The subscriber sends a request and then probes; the publisher
-// sends the others.
+// The frames of wire.ServiceStream. The subscriber sends a request and then probes and demands; the
+// publisher sends the others.
 const (
 	kindRequest wire.Kind = iota + 1
 	kindProbe
@@ -22,6 +22,8 @@ const (
 	kindResetEnd
 	kindTruncated
 	kindFailure
+	// kindDemand is a probe that also carries the index of a demand.
+	kindDemand
 )
 
 // BaseDataset names the base tables. Each view is a dataset under its own name.
@@ -49,7 +51,7 @@ type Request struct {
 	// From is the subscriber's position. Zero asks for a reset.
 	From  freshness.CommitIndex
 	Reset ResetMode
-	// IdleInterval is the time between frames while the position stands still.
+	// IdleInterval is the time between frames without changes. A Follower lengthens it in a large cluster.
 	IdleInterval time.Duration
 	// Budget is the tightest budget that depends on the stream. It is the priority of a bypass stream.
 	Budget time.Duration

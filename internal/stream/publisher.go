@@ -17,17 +17,11 @@ import (
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/negativecontrol"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
 const (
-	// A busy subscription that has caught up gets one frame for each tick, so frames carry many
-	// transactions. Ticks are frameInterval apart, or twice that if the budget is looseBudget or more.
-	frameInterval   = 4 * time.Millisecond
-	looseBudget     = 5 * time.Second
-	minIdleInterval = 10 * time.Millisecond
 	// A frame ends at the first segment boundary after targetFrameBytes of output or maxScanBytes of input.
 	targetFrameBytes = 256 << 10
 	maxScanBytes     = 4 << 20
@@ -95,7 +89,7 @@ func (p *Publisher) findReadyFeed(request *Request) (Feed, error) {
 func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
 	p.subscriberCount.Add(1)
 	defer p.subscriberCount.Add(-1)
-	s := publication{Publisher: p, conn: conn, acceptedAt: p.clock.Now()}
+	s := publication{Publisher: p, conn: conn, acceptedAt: p.clock.Now(), demand: watch.NewValue(demand{})}
 	err := s.run(ctx)
 	kind := kindFailure
 	if errors.Is(err, change.ErrTruncated) {
@@ -116,6 +110,7 @@ type publication struct {
 	feed       Feed
 	throttle   Throttle
 	probe      atomic.Pointer[receivedProbe]
+	demand     *watch.Value[demand]
 	buffer     []byte
 }
 
@@ -159,7 +154,7 @@ func (s *publication) receiveProbes(watchdog *time.Timer) {
 	var waitingCount int64
 	defer func() { s.waitingCount.Add(-waitingCount) }()
 	for {
-		_, payload, err := s.conn.ReadFrame()
+		kind, payload, err := s.conn.ReadFrame()
 		if err != nil {
 			return
 		}
@@ -170,6 +165,9 @@ func (s *publication) receiveProbes(watchdog *time.Timer) {
 			waitingCount = 1
 		}
 		s.waitingCount.Add(waitingCount - previousCount)
+		if kind == kindDemand {
+			s.demand.Store(demand{index: readIndex(&decoder), recordedAt: time.Now()})
+		}
 		if err := decoder.Finish(); err != nil {
 			s.conn.CloseWithCause(err)
 			return
@@ -205,86 +203,6 @@ func (s *publication) sendReset(ctx context.Context) (freshness.CommitIndex, err
 		}
 	}
 	return 0, err
-}
-
-func (s *publication) sendUpdates(ctx context.Context, position freshness.CommitIndex) error {
-	idleInterval, tickInterval := max(s.request.IdleInterval, minIdleInterval), frameInterval
-	if s.request.Budget >= looseBudget {
-		tickInterval *= 2
-	}
-	tracker := s.feed.GetTracker()
-	idleTimer := time.NewTimer(idleInterval)
-	defer idleTimer.Stop()
-	pending := change.Segment{From: position, Through: position}
-	for idleAt := (time.Time{}); ctx.Err() == nil; {
-		// A feed that was replaced or withdrawn stops being served.
-		if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != tracker {
-			return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
-		}
-		target, advanced := tracker.position.Watch()
-		if err := s.extendSegment(&pending, target); err != nil {
-			return err
-		}
-		hasAdvanced, isBehind := pending.Through > pending.From, pending.Through < target
-		if idleDelay := time.Until(idleAt); !hasAdvanced && idleDelay > 0 {
-			idleTimer.Reset(idleDelay)
-			select {
-			case <-ctx.Done():
-			case <-idleTimer.C:
-			case <-advanced:
-			}
-			continue
-		}
-		if err := s.sendUpdate(ctx, pending, isBehind); err != nil {
-			return err
-		}
-		pending = change.Segment{From: pending.Through, Through: pending.Through, Changes: pending.Changes[:0]}
-		idleAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, idleInterval))
-		if hasAdvanced && !isBehind {
-			time.Sleep(watch.ComputeTickDelay(s.nodeName, tickInterval))
-		}
-	}
-	return ctx.Err()
-}
-
-// extendSegment adds the selected changes that follow segment, up to about target.
-func (s *publication) extendSegment(segment *change.Segment, target freshness.CommitIndex) error {
-	if segment.Through >= target {
-		return nil
-	}
-	scannedBytes, start := 0, segment.Through
-	err := s.feed.ReadChanges(start, func(stored change.Segment) bool {
-		segment.Changes = s.request.Filter.AppendMatches(segment.Changes, stored.Changes, segment.Through)
-		segment.Through = stored.Through
-		scannedBytes += len(stored.Changes)
-		return stored.Through < target && len(segment.Changes) < targetFrameBytes && scannedBytes < maxScanBytes
-	})
-	if err == nil && segment.Through == start {
-		return fmt.Errorf("change log ends at index=%d, below position=%d", start, target)
-	}
-	// A power loss can leave a gap inside the log. The subscriber must reach it, because only a
-	// subscription that starts at the gap gets a reset.
-	if segment.Through > start && errors.Is(err, change.ErrTruncated) {
-		return nil
-	}
-	return err
-}
-
-func (s *publication) sendUpdate(ctx context.Context, segment change.Segment, isBulk bool) error {
-	// The probe and the watermark are loaded before the one clock reading that measures both.
-	probe, watermark := s.probe.Load(), s.feed.GetTracker().Load().Newest
-	now := s.clock.Now()
-	frame := update{segment: segment, watermarkIndex: watermark.Index, watermarkID: watermark.ID, echo: freshness.Echo{
-		ProbeSentAt: probe.sentAt,
-		Held:        max(0, now.Sub(probe.receivedAt)),
-		Age:         watermark.Moment.ComputeAge(now),
-		Elapsed:     max(0, now.Sub(s.acceptedAt)),
-	}}
-	if negativecontrol.IsEnabled(negativecontrol.AgeFromWallClock) {
-		frame.echo.ProbeSentAt = clock.Time(s.clock.ReadWallTime().UnixNano())
-	}
-	s.buffer = frame.appendTo(s.buffer[:0])
-	return s.sendFrame(ctx, kindUpdate, s.buffer, isBulk)
 }
 
 func (s *publication) sendFrame(ctx context.Context, kind wire.Kind, payload []byte, isBulk bool) error {

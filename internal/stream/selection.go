@@ -8,13 +8,12 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/watch"
 )
 
 const (
-	// pollInterval separates two measurements of the candidates while the upstream is unhealthy.
+	// pollInterval is the time between two measurements of the candidates in a small cluster.
 	pollInterval = 100 * time.Millisecond
 	// pollStagger is how long a candidate may be silent before the next one is asked too.
 	pollStagger = 15 * time.Millisecond
@@ -27,11 +26,10 @@ const (
 	minReturnDelay     = 150 * time.Millisecond
 	maxReturnDelay     = 5 * time.Second
 	flapDuration       = 10 * time.Second
-	// failureBackoff excludes a candidate whose subscription has just failed.
-	failureBackoff     = 250 * time.Millisecond
-	failureLogInterval = 10 * time.Second
-	// An upstream counts as stalled after stallMargin plus three idle intervals without a frame.
-	stallMargin = 80 * time.Millisecond
+	// failureBackoff excludes a candidate whose subscription has just failed. In a large cluster it doubles
+	// while failures follow within repeatedFailureInterval.
+	failureBackoff          = 250 * time.Millisecond
+	repeatedFailureInterval = 10 * time.Second
 	// silenceTimeout ends a subscription even if no other candidate is younger.
 	silenceTimeout = 3 * time.Second
 	// busyGrace is how long after a connect, a reset or a full queue an upstream's age is not judged.
@@ -46,23 +44,6 @@ const (
 	minImprovement = 50 * time.Millisecond
 )
 
-// ComputeLagThreshold returns the age above which a stream with this budget is lagging. It leaves
-// time to switch before the budget runs out, and lies above the age that three regions cause.
-func ComputeLagThreshold(budget time.Duration) time.Duration {
-	return min(max(budget/4, 400*time.Millisecond), 10*time.Second)
-}
-
-// ComputeEjectionThreshold returns the age above which any stream looks for a younger upstream. It is
-// that of the tightest path, because a session that has just written needs a recent index on every path.
-func ComputeEjectionThreshold(configuration *config.Config) time.Duration {
-	return ComputeLagThreshold(configuration.Paths[0].Limits.Budget)
-}
-
-// ComputeIdleInterval returns the Request.IdleInterval for a stream with this budget.
-func ComputeIdleInterval(budget time.Duration) time.Duration {
-	return min(max(budget/100, minIdleInterval), 100*time.Millisecond)
-}
-
 // measurement is a reachable candidate with its age.
 type measurement struct {
 	candidate Candidate
@@ -72,7 +53,7 @@ type measurement struct {
 
 // selectCandidate returns the best reachable candidate, or nil.
 func (f *Follower) selectCandidate(ctx context.Context) *Candidate {
-	threshold := ComputeEjectionThreshold(f.env.Config.Load())
+	threshold := f.GetIntervals().EjectionAge
 	candidates := f.ListCandidates()
 	for _, isLastResort := range []bool{false, true} {
 		tier := slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool { return c.IsLastResort != isLastResort })
@@ -87,7 +68,7 @@ func (f *Follower) selectCandidate(ctx context.Context) *Candidate {
 // order; otherwise the least bad one, or nil if none is reachable.
 func (f *Follower) measureCandidates(ctx context.Context, candidates []Candidate, threshold time.Duration) *measurement {
 	candidates = slices.DeleteFunc(slices.Clone(candidates), func(c Candidate) bool {
-		return time.Since(f.failures[c.Node.Name].at) < failureBackoff
+		return time.Since(f.failures[c.Node.Name].at) < f.failures[c.Node.Name].backoff
 	})
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
@@ -161,15 +142,16 @@ func isClearlyYounger(age, otherAge, threshold time.Duration) bool {
 // waitForBetterCandidate returns a candidate to switch to, an error if the upstream must be left
 // without one, or neither when ctx ends.
 func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, error) {
-	var healthySince time.Time
+	var healthySince, nextPoll time.Time
 	nextReturnPoll, returnDelay := time.Now().Add(returnPollInterval), s.computeReturnDelay()
-	for watch.Sleep(ctx, watch.ComputeTickDelay(s.env.Self.Name, pollInterval/2)) {
+	for watch.Sleep(ctx, watch.ComputeTickDelay(s.env.Self.Name, s.getIntervals().check)) {
 		candidates := s.ListCandidates()
 		rank := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Node.Name == s.candidate.Node.Name })
 		if rank < 0 {
 			return nil, errors.New("the upstream is no longer a candidate")
 		}
-		threshold := ComputeEjectionThreshold(s.env.Config.Load())
+		intervals := s.getIntervals()
+		threshold := intervals.EjectionAge
 		if unthrottled := s.findUnthrottledCandidate(ctx, candidates, threshold); unthrottled != nil {
 			return unthrottled, nil
 		}
@@ -179,19 +161,23 @@ func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, 
 		case silence > silenceTimeout:
 			return nil, fmt.Errorf("no frame for %v", silence.Round(time.Millisecond))
 		case now.Sub(clock.Time(s.busyAt.Load())) < busyGrace || s.isResetting.Load():
-		case silence > stallMargin+3*s.Request.IdleInterval || s.computeUpstreamAge(now) > threshold:
+		case silence > intervals.stallTimeout || s.computeUpstreamAge(now) > threshold:
+			if time.Now().Before(nextPoll) {
+				continue
+			}
 			if better := s.findYoungerCandidate(ctx, slices.Delete(slices.Clone(candidates), rank, rank+1), threshold); better != nil {
 				return better, nil
 			}
-			watch.Sleep(ctx, pollInterval/2)
+			nextPoll = time.Now().Add(intervals.ComputePollDelay(s.computeUpstreamAge(now)) - intervals.check)
 		case rank == 0:
-			s.peakAge = 0
+			s.peakAge, s.pollCount, nextPoll = 0, 0, time.Time{}
 		case time.Now().After(nextReturnPoll):
 			s.peakAge = 0
 			preferred := s.findPreferredCandidate(ctx, candidates[:rank], threshold*4/5)
-			switch nextReturnPoll = time.Now().Add(returnPollInterval); {
+			switch nextReturnPoll = time.Now().Add(max(returnPollInterval, intervals.minPoll)); {
 			case preferred == nil:
 				healthySince = time.Time{}
+				s.pollCount++
 			case healthySince.IsZero():
 				healthySince = time.Now()
 			case time.Since(healthySince) >= returnDelay:
@@ -232,7 +218,7 @@ func (s *subscription) findPreferredCandidate(ctx context.Context, candidates []
 	// A silent candidate must not keep the caller from noticing a stall of the upstream.
 	ctx, cancel := context.WithTimeout(ctx, maxAge)
 	defer cancel()
-	best := s.measureCandidates(ctx, excludeLastResorts(candidates), maxAge)
+	best := s.measureCandidates(ctx, s.sampleCandidates(excludeLastResorts(candidates)), maxAge)
 	if best == nil || best.Moment.ComputeAge(s.env.Clock.Now()) > maxAge && !s.candidate.IsLastResort {
 		return nil
 	}
@@ -259,14 +245,15 @@ func (s *subscription) findYoungerCandidate(ctx context.Context, others []Candid
 	if !s.candidate.IsLastResort {
 		others = excludeLastResorts(others)
 	}
-	best := s.measureCandidates(ctx, others, threshold)
+	best := s.measureCandidates(ctx, s.sampleCandidates(others), threshold)
+	s.pollCount++
 	now := s.env.Clock.Now()
 	// After a fleet-wide lag, the first node to catch up would otherwise draw every region's streams and reads.
 	if isCatchingUp := s.isCatchingUp(now, threshold); best == nil || isCatchingUp && best.candidate.Node.Region != s.env.Self.Region && s.candidate.Node.Region == s.env.Self.Region {
 		return nil
 	}
 	age, upstreamAge := best.Moment.ComputeAge(now), s.computeUpstreamAge(now)
-	if age <= threshold && age < upstreamAge-minImprovement || isClearlyYounger(age, upstreamAge, threshold) || s.isStrandedBelow(best.Position) {
+	if age <= threshold && age < upstreamAge-minImprovement-(s.getIntervals().Idle-s.Request.IdleInterval) || isClearlyYounger(age, upstreamAge, threshold) || s.isStrandedBelow(best.Position) {
 		return &best.candidate
 	}
 	return nil

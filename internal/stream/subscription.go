@@ -25,15 +25,17 @@ const (
 // subscription is one connection, seen from downstream. Its receiver owns Follower.receivedPosition.
 type subscription struct {
 	*Follower
-	candidate Candidate
-	conn      *wire.Conn
-	link      freshness.Link
+	candidate      Candidate
+	conn           *wire.Conn
+	link           freshness.Link
+	intervalFactor IntervalFactor
 	// resetIndex is the index of the reset in progress, or zero.
 	resetIndex freshness.CommitIndex
 
-	// peakAge and catchUpEndsAt belong to waitForBetterCandidate. peakAge is zero while the upstream is healthy.
+	// These belong to waitForBetterCandidate. peakAge is zero while the upstream is healthy.
 	peakAge       time.Duration
 	catchUpEndsAt time.Time
+	pollCount     int
 
 	isResetting atomic.Bool
 	// upstreamMoment is upstream's newest watermark, whether or not it is applied here yet.
@@ -46,7 +48,7 @@ type subscription struct {
 
 // followCandidate receives from candidate until it fails, or returns a better one to switch to.
 func (f *Follower) followCandidate(ctx context.Context, candidate Candidate, ticket []byte) (*Candidate, error) {
-	s := &subscription{Follower: f, candidate: candidate}
+	s := &subscription{Follower: f, candidate: candidate, intervalFactor: ComputeIntervalFactor(f.env.Topology.Load())}
 	if err := s.connect(ctx, ticket); err != nil {
 		return nil, err
 	}
@@ -77,6 +79,7 @@ func (s *subscription) connect(ctx context.Context, ticket []byte) (err error) {
 	defer cancel()
 	request := s.Request
 	request.From, request.Budget, request.Ticket = s.receivedPosition, s.GetBudget(), ticket
+	request.IdleInterval = s.getIntervals().Idle
 	if !s.needsReset(s.candidate) {
 		request.Reset = ResetNever
 	}
@@ -89,23 +92,41 @@ func (s *subscription) connect(ctx context.Context, ticket []byte) (err error) {
 	return s.conn.Write(kindRequest, func(buffer []byte) []byte { return request.appendTo(buffer, now) })
 }
 
+// sendProbes also sends the Tracker's demands. A probe that was delayed makes every age too high until the
+// next one, so a stream that seems old is probed more often.
 func (s *subscription) sendProbes() {
-	interval := max(probeInterval, s.Request.IdleInterval)
-	timer := time.NewTimer(interval)
+	timer := time.NewTimer(watch.ComputeTickDelay(s.env.Self.Name, probeInterval))
 	defer timer.Stop()
+	var sent demand
+	var skippedDuration time.Duration
 	for {
-		timer.Reset(watch.ComputeTickDelay(s.env.Self.Name, interval))
+		requested, demandChanged := s.Tracker.demand.Watch()
+		if requested != sent && requested.isOpenAt(freshness.CommitIndex(s.sharedPosition.Load())) && s.conn.Peer.Revision >= wire.RevisionStreamDemand {
+			sent = requested
+			s.sendProbe(kindDemand, codec.AppendUint(nil, requested.index))
+			time.Sleep(minDemandInterval)
+		}
 		select {
 		case <-s.conn.Closed():
 			return
+		case <-demandChanged:
 		case <-timer.C:
-			canWait := s.canWait()
-			if s.conn.Write(kindProbe, func(buffer []byte) []byte {
-				return codec.AppendBool(codec.AppendUint(buffer, s.env.Clock.Now()), canWait)
-			}) != nil {
-				return
+			intervals, age := s.getIntervals(), s.computeUpstreamAge(s.env.Clock.Now())
+			if skippedDuration += probeInterval; skippedDuration >= intervals.probe || age > intervals.WarningAge && skippedDuration >= intervals.ComputePollDelay(age)/2 {
+				skippedDuration = 0
+				s.sendProbe(kindProbe, nil)
 			}
+			timer.Reset(watch.ComputeTickDelay(s.env.Self.Name, probeInterval))
 		}
+	}
+}
+
+func (s *subscription) sendProbe(kind wire.Kind, suffix []byte) {
+	canWait := s.canWait()
+	if err := s.conn.Write(kind, func(buffer []byte) []byte {
+		return append(codec.AppendBool(codec.AppendUint(buffer, s.env.Clock.Now()), canWait), suffix...)
+	}); err != nil {
+		s.conn.CloseWithCause(err)
 	}
 }
 

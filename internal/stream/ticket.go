@@ -66,7 +66,7 @@ func acquireTicket(ctx context.Context, candidate Candidate, results chan<- admi
 func (f *Follower) findAlternative(ctx context.Context, askedNames []string) *Candidate {
 	ctx, cancel := context.WithTimeout(ctx, ticketHedgeDelay)
 	defer cancel()
-	threshold := ComputeEjectionThreshold(f.env.Config.Load())
+	threshold := f.GetIntervals().EjectionAge
 	best := f.measureCandidates(ctx, slices.DeleteFunc(slices.Clone(f.ListCandidates()), func(c Candidate) bool {
 		return slices.Contains(askedNames, c.Node.Name) || f.Request.Reset == ResetNever && f.needsReset(c)
 	}), threshold)

@@ -20,11 +20,12 @@ type Tracker struct {
 	history  freshness.History
 	progress *watch.Value[*freshness.Progress]
 	position *watch.Value[freshness.CommitIndex]
+	demand   *watch.Value[demand]
 }
 
 // NewTracker returns a Tracker at position, with an unknown age.
 func NewTracker(position freshness.CommitIndex) *Tracker {
-	t := &Tracker{progress: watch.NewValue(&freshness.Progress{}), position: watch.NewValue(freshness.CommitIndex(0))}
+	t := &Tracker{progress: watch.NewValue(&freshness.Progress{}), position: watch.NewValue(freshness.CommitIndex(0)), demand: watch.NewValue(demand{})}
 	t.Advance(position, freshness.Watermark{})
 	return t
 }
@@ -58,6 +59,7 @@ func (t *Tracker) WaitForPosition(ctx context.Context, index freshness.CommitInd
 		if position >= index {
 			return true
 		}
+		t.RequestPosition(index)
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -1,0 +1,137 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/negativecontrol"
+	"github.com/betterfield/freshpath/internal/watch"
+)
+
+const (
+	// A busy subscription that has caught up gets one frame for each tick, so frames carry many
+	// transactions. A tick lasts one frameInterval for each subscribersPerInterval subscribers of the node
+	// or each budgetPerInterval of the stream's budget, up to maxTickInterval (journal/stream-pacing.md).
+	frameInterval          = 4 * time.Millisecond
+	subscribersPerInterval = 20
+	budgetPerInterval      = 2500 * time.Millisecond
+	maxTickInterval        = 12 * frameInterval
+	minIdleInterval        = 10 * time.Millisecond
+)
+
+func computeTickInterval(subscriberCount int64, budget time.Duration) time.Duration {
+	intervalCount := max(1+subscriberCount/subscribersPerInterval, int64(budget/budgetPerInterval))
+	return min(time.Duration(intervalCount)*frameInterval, maxTickInterval)
+}
+
+// sendUpdates sends a frame for selected changes, for a demanded position, for the first watermark of
+// each idle interval, and otherwise only to show that the connection works.
+func (s *publication) sendUpdates(ctx context.Context, position freshness.CommitIndex) error {
+	idleInterval, tracker := max(s.request.IdleInterval, minIdleInterval), s.feed.GetTracker()
+	timer := time.NewTimer(idleInterval)
+	defer timer.Stop()
+	pending := change.Segment{From: position, Through: position}
+	var keepAliveAt time.Time
+	var sentPeriod freshness.Moment
+	for ctx.Err() == nil {
+		// A feed that was replaced or withdrawn stops being served.
+		if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != tracker {
+			return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
+		}
+		progress, progressChanged := tracker.Watch()
+		hasAdvanced := progress.Position > pending.Through
+		if err := s.extendSegment(&pending, progress.Position); err != nil {
+			return err
+		}
+		isBehind, hasChanges := pending.Through < progress.Position, len(pending.Changes) > 0
+		requested, demandChanged := s.demand.Watch()
+		isDemanded := requested.isOpenAt(pending.From)
+		if isDemanded {
+			tracker.RequestPosition(requested.index)
+		}
+		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
+		period := progress.Newest.Moment / freshness.Moment(idleInterval)
+		switch {
+		case isBehind || hasChanges || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
+			if err := s.sendUpdate(ctx, pending, progress.Newest, isBehind); err != nil {
+				return err
+			}
+			pending = change.Segment{From: pending.Through, Through: pending.Through, Changes: pending.Changes[:0]}
+			sentPeriod, keepAliveAt = period, time.Now().Add(idleInterval).Add(idleInterval/4)
+		case !hasAdvanced:
+			timer.Reset(time.Until(keepAliveAt))
+			select {
+			case <-ctx.Done():
+			case <-timer.C:
+			case <-progressChanged:
+			case <-demandChanged:
+			}
+		}
+		if hasAdvanced && !isBehind {
+			s.waitForTick(timer, pending.From, hasChanges)
+		}
+	}
+	return ctx.Err()
+}
+
+// waitForTick waits for the next frameInterval and, after changes, for the rest of the tick or a demand.
+func (s *publication) waitForTick(timer *time.Timer, sentPosition freshness.CommitIndex, hasSentChanges bool) {
+	tickEndsAt := time.Now().Add(watch.ComputeTickDelay(s.nodeName, computeTickInterval(s.subscriberCount.Load(), s.request.Budget)))
+	time.Sleep(watch.ComputeTickDelay(s.nodeName, frameInterval))
+	for hasSentChanges && time.Now().Before(tickEndsAt) {
+		requested, demandChanged := s.demand.Watch()
+		if requested.isOpenAt(sentPosition) {
+			return
+		}
+		timer.Reset(time.Until(tickEndsAt))
+		select {
+		case <-timer.C:
+		case <-demandChanged:
+		}
+	}
+}
+
+// extendSegment adds the selected changes that follow segment, up to about target.
+func (s *publication) extendSegment(segment *change.Segment, target freshness.CommitIndex) error {
+	if segment.Through >= target {
+		return nil
+	}
+	scannedBytes, start := 0, segment.Through
+	err := s.feed.ReadChanges(start, func(stored change.Segment) bool {
+		segment.Changes = s.request.Filter.AppendMatches(segment.Changes, stored.Changes, segment.Through)
+		segment.Through = stored.Through
+		scannedBytes += len(stored.Changes)
+		return stored.Through < target && len(segment.Changes) < targetFrameBytes && scannedBytes < maxScanBytes
+	})
+	if err == nil && segment.Through == start {
+		return fmt.Errorf("change log ends at index=%d, below position=%d", start, target)
+	}
+	// A power loss can leave a gap inside the log. The subscriber must reach it, because only a
+	// subscription that starts at the gap gets a reset.
+	if segment.Through > start && errors.Is(err, change.ErrTruncated) {
+		return nil
+	}
+	return err
+}
+
+func (s *publication) sendUpdate(ctx context.Context, segment change.Segment, watermark freshness.Watermark, isBulk bool) error {
+	// The probe and the watermark are loaded before the one clock reading that measures both.
+	probe := s.probe.Load()
+	now := s.clock.Now()
+	frame := update{segment: segment, watermarkIndex: watermark.Index, watermarkID: watermark.ID, echo: freshness.Echo{
+		ProbeSentAt: probe.sentAt,
+		Held:        max(0, now.Sub(probe.receivedAt)),
+		Age:         watermark.Moment.ComputeAge(now),
+		Elapsed:     max(0, now.Sub(s.acceptedAt)),
+	}}
+	if negativecontrol.IsEnabled(negativecontrol.AgeFromWallClock) {
+		frame.echo.ProbeSentAt = clock.Time(s.clock.ReadWallTime().UnixNano())
+	}
+	s.buffer = frame.appendTo(s.buffer[:0])
+	return s.sendFrame(ctx, kindUpdate, s.buffer, isBulk)
+}
