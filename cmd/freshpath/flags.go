@@ -35,10 +35,12 @@ type countFlags struct {
 	Replicas int `default:"2" help:"Replicas per shard per region."`
 	Views    int `default:"1" help:"View builders per region."`
 	Caches   int `default:"2" help:"Caches per shard per region."`
+
+	ExtraReplicas int `help:"Further replicas, dealt to the regions and their shards in turn."`
 }
 
 func (f countFlags) buildShape(regionCount int) localcluster.Shape {
-	return localcluster.Shape{Sources: f.Sources, Regions: regionCount, Shards: f.Shards, Replicas: f.Replicas, Views: f.Views, Caches: f.Caches}
+	return localcluster.Shape{Sources: f.Sources, Regions: regionCount, Shards: f.Shards, Replicas: f.Replicas, Views: f.Views, Caches: f.Caches, ExtraReplicas: f.ExtraReplicas}
 }
 
 // shapeFlags count the nodes of a local cluster.

@@ -32,7 +32,7 @@ const (
 
 // loadRun offers the Betterfield mix, and measures it step by step.
 type loadRun struct {
-	t           *testing.T
+	t           testing.TB
 	driver      *workload.Driver
 	historyFile *os.File
 	stop        func()
@@ -41,20 +41,20 @@ type loadRun struct {
 	intervals []*workload.Interval
 }
 
-func startLoad(t *testing.T, cluster *testCluster) *loadRun {
+func startLoad(t testing.TB, manifest localcluster.Manifest, rates workload.Rates) *loadRun {
 	historyFile, err := os.Create(filepath.Join(t.TempDir(), "history"))
 	require.NoError(t, err)
 	run := &loadRun{t: t, historyFile: historyFile}
 	options := workload.Options{
 		Config: config.Default(), Catalog: workload.NewCatalog(100_000, 100), Seed: 1, History: historyFile,
-		Rates: workload.Rates{Reads: 5000, Writes: 1000},
+		Rates: rates,
 		OnInterval: func(interval *workload.Interval) {
 			run.mutex.Lock()
 			defer run.mutex.Unlock()
 			run.intervals = append(run.intervals, interval)
 		},
 	}
-	disconnect, err := workload.NewLocalTarget(cluster.GetManifest()).Connect(t.Context(), &options, 0)
+	disconnect, err := workload.NewLocalTarget(manifest).Connect(t.Context(), &options, 0)
 	require.NoError(t, err)
 	t.Cleanup(disconnect)
 	run.driver, err = workload.New(options)
@@ -122,7 +122,7 @@ func TestMembershipUnderLoad(t *testing.T) {
 		t.Skipf("set %s=1 to run it", membershipVariable)
 	}
 	cluster := startCluster(t, localcluster.Options{Shape: localcluster.Shape{Sources: 3, Regions: 2, Shards: 1, Replicas: 4, Views: 1, Caches: 2}})
-	run := startLoad(t, cluster)
+	run := startLoad(t, cluster.GetManifest(), workload.Rates{Reads: 5000, Writes: 1000})
 	run.runStep("no change", func() { time.Sleep(settleDelay) })
 
 	for _, role := range rolesInStreamOrder {

@@ -23,6 +23,8 @@ type Shape struct {
 	Replicas, Caches int
 	// Views counts view builders per region.
 	Views int
+	// ExtraReplicas are dealt to the regions in turn, and there to the shards, those of the heads first.
+	ExtraReplicas int
 }
 
 // DefaultShape returns the shape of `cluster up` without flags.
@@ -30,9 +32,14 @@ func DefaultShape() Shape {
 	return Shape{Sources: 3, Regions: 3, Shards: 1, Replicas: 2, Caches: 2, Views: 1}
 }
 
+// FleetShape returns the shape of Betterfield's 835 nodes.
+func FleetShape() Shape {
+	return Shape{Sources: 5, Regions: 3, Shards: 20, Replicas: 3, ExtraReplicas: 20, Caches: 10, Views: 10}
+}
+
 // CountNodes returns the number of processes.
 func (s Shape) CountNodes() int {
-	return s.Sources + s.Regions*(s.Shards*(s.Replicas+s.Caches)+s.Views)
+	return s.Sources + s.ExtraReplicas + s.Regions*(s.Shards*(s.Replicas+s.Caches)+s.Views)
 }
 
 // CountPorts returns how many ports the cluster uses: two a node, a third for each cache, and the
@@ -50,6 +57,7 @@ func (s Shape) Validate() error {
 	err := errors.Join(
 		checkCount("sources", s.Sources, 1, 15), checkCount("regions", s.Regions, 1, 32), checkCount("shards", s.Shards, 1, 256),
 		checkCount("replicas", s.Replicas, 1, 256), checkCount("caches", s.Caches, 1, 1000), checkCount("views", s.Views, 0, 256),
+		checkCount("extra-replicas", s.ExtraReplicas, 0, config.MaxNodeCount),
 	)
 	switch {
 	case err != nil:
@@ -86,6 +94,10 @@ func planNodes(shape Shape, regions []string) []topology.Node {
 	p.addToEachRegion(topology.RoleCache, shape.Shards*shape.Caches, p.getShard)
 	p.addToEachRegion(topology.RoleView, shape.Views, p.getBuilderSlots)
 	p.addToEachRegion(topology.RoleReplica, shape.Shards*shape.Replicas, p.getShard)
+	for i := range shape.ExtraReplicas {
+		nodeIndex := shape.Shards*shape.Replicas + i/shape.Regions
+		p.addNode(topology.RoleReplica, i%shape.Regions, nodeIndex, p.getShard(nodeIndex))
+	}
 	for i := range shape.Sources {
 		p.addNode(topology.RoleSource, i%shape.Regions, i/shape.Regions, keyspace.AllSlots)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"strconv"
@@ -17,15 +18,17 @@ import (
 	"github.com/betterfield/freshpath/internal/node"
 	"github.com/betterfield/freshpath/internal/settings"
 	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/workload"
 )
 
 const (
-	idleWarmup     = 5 * time.Second
-	idleDuration   = 10 * time.Second
-	outageDuration = 10 * time.Second
+	phaseWarmup   = 4 * time.Second
+	phaseDuration = 8 * time.Second
 	// clockTicksPerSecond is the unit of the times in /proc/PID/stat.
 	clockTicksPerSecond = 100
 )
+
+var fleetWriteRate = flag.Float64("fleet-write-rate", 2000, "transactions per second in BenchmarkFleetCost")
 
 // processUsage is a sum over processes. cpuSeconds and sentBytes count from their starts.
 type processUsage struct{ processCount, cpuSeconds, sentBytes, anonymousBytes, socketCount float64 }
@@ -70,6 +73,9 @@ func readSentBytes(b *testing.B, pid int, descriptorName string) float64 {
 	require.NoError(b, err)
 	defer func() { _ = unix.Close(socket) }()
 	information, err := unix.GetsockoptTCPInfo(socket, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if errors.Is(err, unix.ENOTSOCK) {
+		return 0
+	}
 	require.NoError(b, err)
 	return float64(information.Bytes_sent)
 }
@@ -81,34 +87,59 @@ func measureRoles(b *testing.B, manifest localcluster.Manifest) (usages []proces
 	return usages, measuredAt
 }
 
-// BenchmarkIdleFleet prints the mean cost of a node of each role without load, and the times in which
-// all nodes confirm a new configuration and recover from a source outage. It needs a quiet machine,
-// with more than 32 cores for the last size. Egress is too low if connections close meanwhile.
-func BenchmarkIdleFleet(b *testing.B) {
-	for _, shape := range []localcluster.Shape{{Shards: 1, Views: 2}, {Shards: 5, Views: 2}, {Shards: 21, Views: 10}} {
+// BenchmarkFleetCost prints the mean cost of a node of each role: idle, under a load that is the same for
+// each size, and under that load with bypass streams. It also prints the times in which all nodes confirm a
+// new configuration and recover from a source outage. It needs a quiet machine, with about 24 cores for the
+// last size. Egress is too low if connections close meanwhile.
+func BenchmarkFleetCost(b *testing.B) {
+	shapes := []localcluster.Shape{{Shards: 1, Views: 2}, {Shards: 4, Views: 6, ExtraReplicas: 21}, localcluster.FleetShape()}
+	for _, shape := range shapes {
 		shape.Sources, shape.Regions, shape.Replicas, shape.Caches = 5, 3, 3, 10
 		b.Run(fmt.Sprint(shape.CountNodes(), "_nodes"), func(b *testing.B) {
 			startedAt := time.Now()
-			cluster, err := localcluster.Start(b.Context(), localcluster.Options{Directory: b.TempDir(), Shape: shape, ReadyTimeout: time.Minute, AllowsFaults: true})
+			cluster, err := localcluster.Start(b.Context(), localcluster.Options{
+				Directory: b.TempDir(), Shape: shape, ReadyTimeout: time.Minute, AllowsFaults: true,
+				RoundTrips: []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 80 * time.Millisecond},
+			})
 			require.NoError(b, err)
 			defer cluster.Stop()
 			fmt.Printf("\n%d nodes are ready after %.1fs\n", shape.CountNodes(), time.Since(startedAt).Seconds())
-			time.Sleep(idleWarmup)
 			manifest := cluster.GetManifest()
-			before, beforeTimes := measureRoles(b, manifest)
-			time.Sleep(idleDuration)
-			after, afterTimes := measureRoles(b, manifest)
-			for i, role := range rolesInStreamOrder {
-				count := after[i].processCount
-				processSeconds := count * afterTimes[i].Sub(beforeTimes[i]).Seconds()
-				fmt.Printf("%-8s count=%-4.0f cpu=%5.2f%% memory=%5.1fMiB sockets=%-6.1f egress=%.1fKiB/s\n", role, count,
-					100*(after[i].cpuSeconds-before[i].cpuSeconds)/processSeconds, after[i].anonymousBytes/count/(1<<20),
-					after[i].socketCount/count, (after[i].sentBytes-before[i].sentBytes)/processSeconds/1024)
-			}
+			printCosts(b, "idle", manifest)
 			measureConfirmation(b, manifest)
 			measureRecovery(b, cluster)
+			load := startLoad(b, manifest, workload.Rates{Reads: 2000, Writes: *fleetWriteRate})
+			defer load.stop()
+			printLoadedCosts(b, "load", manifest, load.driver)
+			_, err = cluster.InjectFault(b.Context(), localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica", Duration: time.Minute})
+			require.NoError(b, err)
+			printLoadedCosts(b, "bypass", manifest, load.driver)
 		})
 	}
+}
+
+func printLoadedCosts(b *testing.B, label string, manifest localcluster.Manifest, driver *workload.Driver) {
+	window := driver.OpenWindow()
+	printCosts(b, label, manifest)
+	window.Close()
+	fmt.Printf("%-7s %s\n", label, window.Summarize().FormatLine())
+}
+
+func printCosts(b *testing.B, label string, manifest localcluster.Manifest) {
+	time.Sleep(phaseWarmup)
+	before, beforeTimes := measureRoles(b, manifest)
+	time.Sleep(phaseDuration)
+	after, afterTimes := measureRoles(b, manifest)
+	var coreCount float64
+	for i, role := range rolesInStreamOrder {
+		count := after[i].processCount
+		processSeconds := count * afterTimes[i].Sub(beforeTimes[i]).Seconds()
+		cpuShare := (after[i].cpuSeconds - before[i].cpuSeconds) / processSeconds
+		coreCount += count * cpuShare
+		fmt.Printf("%-7s %-8s count=%-4.0f cpu=%5.2f%% memory=%5.1fMiB sockets=%-6.1f egress=%.1fKiB/s\n", label, role, count, 100*cpuShare,
+			after[i].anonymousBytes/count/(1<<20), after[i].socketCount/count, (after[i].sentBytes-before[i].sentBytes)/processSeconds/1024)
+	}
+	fmt.Printf("%-7s all      cores=%.1f\n", label, coreCount)
 }
 
 func measureConfirmation(b *testing.B, manifest localcluster.Manifest) {
@@ -126,11 +157,9 @@ func measureRecovery(b *testing.B, cluster *localcluster.Cluster) {
 		require.NoError(b, err)
 	}
 	caches := cluster.GetManifest().SelectNodes(topology.RoleCache, "")
-	before, startedAt := measureUsage(b, caches), time.Now()
 	injectFault(localcluster.ActionKill)
-	time.Sleep(outageDuration)
-	fmt.Printf("a cache without the source has cpu=%.2f%%\n", 100*(measureUsage(b, caches).cpuSeconds-before.cpuSeconds)/before.processCount/time.Since(startedAt).Seconds())
-	startedAt = time.Now()
+	printCosts(b, "outage", cluster.GetManifest())
+	startedAt := time.Now()
 	injectFault(localcluster.ActionRestart)
 	for len(caches) > 0 {
 		require.Less(b, time.Since(startedAt), 30*time.Second, "%d caches have not recovered", len(caches))
