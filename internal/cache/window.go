@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/entrytable"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/negativecontrol"
 	"github.com/betterfield/freshpath/internal/stream"
 )
 
@@ -163,7 +164,7 @@ func (d *dataset) applyWindow(hash uint64, key []byte, entry *entrytable.Entry) 
 func (d *dataset) fillFromWindow(pending *lease) bool {
 	index, changed, hasValue := d.findChange(pending.hash, pending.key)
 	// In the middle of a segment the stream can be past the window, and may have applied a later change of the key.
-	if hasValue = hasValue && index >= d.lastChanges[pending.hash%changeBucketCount]; hasValue {
+	if hasValue = hasValue && (index >= d.lastChanges[pending.hash%changeBucketCount] || negativecontrol.IsEnabled(negativecontrol.StaleWindowFills)); hasValue {
 		changed.Value = slices.Clone(changed.Value)
 		d.storeEntry(pending, changed, fetchFill)
 	}
