@@ -75,3 +75,13 @@ func TestHashesRaiseNoFloorWhileStreamIsWithinBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestFloorBeyondEveryReplicaCausesNoFill(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		setLag(c.replicas, time.Minute)
+		time.Sleep(time.Second)
+		require.True(t, c.readKey(0, "price:missing", c.model.commitWrite("price:a", "1")).LacksToken)
+		require.Zero(t, c.countReplicaReads())
+	})
+}

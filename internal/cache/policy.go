@@ -81,7 +81,7 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 		return stepFinish
 	case d.prefersInputs.Load() && task.canTake(step(fetchInputs)):
 		return step(fetchInputs)
-	case !task.hasValue && isFillUseful && task.canTake(step(fetchFill)):
+	case !task.hasValue && isFillUseful && (!isBelowFloor || mayWait || upstreams.canImprove(state, item)) && task.canTake(step(fetchFill)):
 		return step(fetchFill)
 	case mayWait && task.canTake(stepWaitBriefly):
 		return stepWaitBriefly
