@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/entrytable"
+	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/topology"
@@ -25,6 +26,8 @@ const (
 	maxRelayCount = 3
 	// recoveryDelay is how long the stream must keep up before a window closes.
 	recoveryDelay = time.Second
+	// maxDeferralDuration is how long a source that returns may take to become current before windows open again.
+	maxDeferralDuration = 5 * time.Second
 	// demandDuration is how long a floor that the stream had not reached counts as a need for a window.
 	demandDuration = 2 * time.Second
 	// A window that was truncated, or that overflowed and would fetch the same changes again, is retried after these.
@@ -65,6 +68,7 @@ func (c *Cache) updateWindows(current *layout, now clock.Time) {
 		base.lastLaggingAt = time.Now()
 	}
 	hasRecovered := time.Since(base.lastLaggingAt) > recoveryDelay
+	isDeferred := c.deferWindows(base)
 	for _, w := range *base.windows.Load() {
 		path := current.config.FindPath(w.path)
 		if failure := w.failure.Load(); failure != nil {
@@ -74,12 +78,12 @@ func (c *Cache) updateWindows(current *layout, now clock.Time) {
 				base.windowRetryTimes[w.path] = time.Now().Add(overflowRetryDelay)
 			}
 			base.removeWindow(w)
-		} else if !isEnabled || path == nil || !slices.Equal(w.tables, listBaseTables(path)) || hasRecovered {
+		} else if !isEnabled || path == nil || !slices.Equal(w.tables, listBaseTables(path)) || hasRecovered || isDeferred {
 			c.env.Logger.Info("bypass window closed", "path", w.path)
 			base.removeWindow(w)
 		}
 	}
-	if !isEnabled || progress.Position == 0 || hasRecovered {
+	if !isEnabled || progress.Position == 0 || hasRecovered || isDeferred {
 		return
 	}
 	for _, path := range current.config.Paths {
@@ -89,6 +93,22 @@ func (c *Cache) updateWindows(current *layout, now clock.Time) {
 			c.openWindow(current, path, tables)
 		}
 	}
+}
+
+// deferWindows reports whether the source is returning from an outage in which no window got ahead of
+// the stream. The replicas resume as soon as a window would, so it would only deliver the backlog of
+// writes a second time.
+func (c *Cache) deferWindows(base *dataset) bool {
+	windows, moment := *base.windows.Load(), base.tracker.Load().Newest.Moment
+	switch health := escalation.Health(c.sourceHealth.Load()); {
+	case slices.ContainsFunc(windows, func(w *window) bool { return w.tracker.Load().Newest.Moment > moment }):
+		c.deferralEndsAt = time.Time{}
+	case health == escalation.HealthUnreachable && len(windows) > 0:
+		c.deferralEndsAt = time.Now().Add(maxDeferralDuration)
+	case health == escalation.HealthRecovering:
+		return time.Now().Before(c.deferralEndsAt)
+	}
+	return false
 }
 
 // isBypassSufficient reports whether there are windows, each has values and half of its budget left, and

@@ -44,6 +44,8 @@ type Cache struct {
 	readStates, pendingReads sync.Pool
 	// sourceHealth is an escalation.Health, at most monitorInterval old.
 	sourceHealth atomic.Int32
+	// deferralEndsAt belongs to deferWindows.
+	deferralEndsAt time.Time
 
 	// ctx ends when Run does. Fetches run under it, because they outlive the read that started them.
 	ctx            context.Context
