@@ -16,7 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-// monitorInterval separates two checks of the streams' ages.
+// monitorInterval separates two checks of the streams' ages. A large cluster doubles it.
 const monitorInterval = 50 * time.Millisecond
 
 // maxFrozenDuration is how long into a source outage a full cache keeps its entries instead of admitting new ones.
@@ -99,7 +99,7 @@ func (c *Cache) Run(ctx context.Context) error {
 		case <-placementChanged:
 		case <-timer.C:
 			c.monitorStreams(c.layout.Load())
-			timer.Reset(watch.ComputeTickDelay(c.env.Self.Name, monitorInterval))
+			timer.Reset(watch.ComputeTickDelay(c.env.Self.Name, min(2, stream.ComputeIntervalFactor(placement)).Multiply(monitorInterval)))
 		}
 	}
 }
@@ -110,10 +110,11 @@ func (c *Cache) monitorStreams(current *layout) {
 	base := current.getBaseDataset()
 	hasNearInputs := base.hasNearUpstream() && base.tracker.Load().ComputeAge(now) <= threshold
 	for _, d := range current.datasets {
-		d.surveyUpstreams(threshold, now)
+		intervals := d.follower.GetIntervals()
+		d.surveyUpstreams(intervals, now)
 		d.prefersInputs.Store(d.view != nil && d.view.CanEscalate && hasNearInputs && !d.hasNearUpstream())
-		// Half the threshold leaves time to learn the source's health and get tokens before they are needed.
-		if d.tracker.Load().ComputeAge(now) > threshold/2 && len(*d.upstreams.Load()) > 0 {
+		// WarningAge leaves time to learn the source's health and get tokens before they are needed.
+		if d.tracker.Load().ComputeAge(now) > intervals.WarningAge && d.canEscalate() && len(*d.upstreams.Load()) > 0 {
 			c.source.Prepare()
 		}
 	}

@@ -18,9 +18,8 @@ import (
 
 const (
 	// While a stream lags, its upstream and the first maxSurveyedCount candidates are asked for their
-	// status every statusInterval.
+	// status. A large cluster asks half as many.
 	maxSurveyedCount = 6
-	statusInterval   = 100 * time.Millisecond
 	statusTimeout    = time.Second
 	// maxSurveyAge discards a survey that this process was too slow to renew, as after a pause.
 	maxSurveyAge = 300 * time.Millisecond
@@ -128,8 +127,9 @@ func (s *survey) canImprove(state *tableState, item *lookup.Item) bool {
 }
 
 // surveyUpstreams renews the dataset's survey from the statuses that have arrived, and asks for new ones.
-func (d *dataset) surveyUpstreams(lagThreshold time.Duration, now clock.Time) {
-	if d.tracker.Load().ComputeAge(now) <= lagThreshold {
+func (d *dataset) surveyUpstreams(intervals stream.Intervals, now clock.Time) {
+	age := d.tracker.Load().ComputeAge(now)
+	if age <= intervals.EjectionAge {
 		if d.survey.Load() != nil {
 			d.survey.Store(nil)
 		}
@@ -138,15 +138,16 @@ func (d *dataset) surveyUpstreams(lagThreshold time.Duration, now clock.Time) {
 	isRestart := time.Since(d.lastSurveyAt) > maxSurveyAge
 	d.lastSurveyAt = time.Now()
 	current := cmp.Or(d.follower.GetUpstream(), &topology.Node{})
-	next := &survey{takenAt: now, lagThreshold: lagThreshold}
+	next := &survey{takenAt: now, lagThreshold: intervals.EjectionAge}
+	surveyedCount := maxSurveyedCount / int(min(2, stream.ComputeIntervalFactor(d.cache.env.Topology.Load())))
 	for rank, candidate := range *d.upstreams.Load() {
-		if rank >= maxSurveyedCount && candidate.node.Name != current.Name {
+		if rank >= surveyedCount && candidate.node.Name != current.Name {
 			continue
 		}
 		if isRestart {
 			candidate.status.Store(nil)
 		}
-		d.startMeasurement(candidate)
+		d.startMeasurement(candidate, intervals.ComputePollDelay(age))
 		status := candidate.status.Load()
 		if status == nil || next == nil {
 			next = nil
@@ -160,7 +161,7 @@ func (d *dataset) surveyUpstreams(lagThreshold time.Duration, now clock.Time) {
 }
 
 // startMeasurement asks candidate for its status, unless it was asked within statusInterval or has yet to reply.
-func (d *dataset) startMeasurement(candidate *upstream) {
+func (d *dataset) startMeasurement(candidate *upstream, statusInterval time.Duration) {
 	if time.Since(candidate.measuredAt) < statusInterval && candidate.status.Load() != nil || candidate.isMeasuring.Swap(true) {
 		return
 	}

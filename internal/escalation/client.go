@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/source/members"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/watch"
 )
 
 // Client holds one node's escalation tokens. It is safe for concurrent use.
@@ -73,7 +74,7 @@ func (c *Client) Run(ctx context.Context) error {
 			interval = activeUpdateInterval
 		}
 		c.mutex.Unlock()
-		timer.Reset(interval)
+		timer.Reset(watch.ComputeTickDelay(c.env.Self.Name, interval))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/topology"
 )
 
@@ -20,7 +21,7 @@ const (
 
 	activeUpdateInterval = 50 * time.Millisecond
 	idleUpdateInterval   = 500 * time.Millisecond
-	// A demand is repeated, as a probe, after one of these intervals.
+	// A demand is repeated, as a probe, after one of these intervals. A large cluster lengthens the first.
 	activeProbeInterval = 100 * time.Millisecond
 	keepAliveInterval   = 5 * time.Second
 
@@ -102,7 +103,8 @@ func (c *Client) updateDemands(now time.Time) {
 	if isActive {
 		standingLinkCount = 2
 	}
-	for _, l := range c.links {
+	factor := stream.ComputeIntervalFactor(c.env.Topology.Load())
+	for rank, l := range c.links {
 		if l.computeSilence(now) > silenceTimeout {
 			l.conn.CloseWithCause(errSilentMember)
 			continue
@@ -119,10 +121,13 @@ func (c *Client) updateDemands(now time.Time) {
 			}
 		}
 		probeInterval := keepAliveInterval
-		if isActive {
-			probeInterval = activeProbeInterval
-		} else if l.isImpaired(now) {
-			probeInterval = idleUpdateInterval
+		switch {
+		case isActive && rank < 2:
+			probeInterval = factor.Multiply(activeProbeInterval)
+		case isActive:
+			probeInterval = (factor * factor).Multiply(activeProbeInterval)
+		case l.isImpaired(now):
+			probeInterval = factor.Multiply(idleUpdateInterval)
 		}
 		if demand := l.computeDemand(targets); l.isRecalled || demand.returnedCount > 0 || len(demand.limits) > 0 || now.Sub(l.lastDemandAt) >= probeInterval {
 			demand.sentAt = c.env.Clock.Now()

@@ -26,7 +26,7 @@ const (
 	HealthCurrent
 )
 
-// GetHealth returns the state of the source. It is at most 100 ms old while Prepare is being called.
+// GetHealth returns the state of the source. It is at most one probe interval old while Prepare is being called.
 func (c *Client) GetHealth() Health {
 	now, health, responsiveCount := time.Now(), HealthUnreachable, 0
 	memberCount := len(members.List(c.env.Topology.Load()))

@@ -147,7 +147,8 @@ func (s *FileSource) Poll(ctx context.Context) {
 		state, replaced := s.Watch()
 		interval := pollInterval
 		if len(state.Sides) > 0 {
-			interval = partitionedPollInterval
+			// A large side means a large cluster, whose polling would take the whole machine.
+			interval = min(pollInterval, partitionedPollInterval*time.Duration(1+len(state.Sides)/8))
 		}
 		select {
 		case <-time.After(interval):
