@@ -85,3 +85,18 @@ func TestFloorBeyondEveryReplicaCausesNoFill(t *testing.T) {
 		require.Zero(t, c.countReplicaReads())
 	})
 }
+
+func TestRefillStartsWithReplicaThatHasTheFloor(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		c.replicas[0].lag.Store(int64(time.Minute))
+		time.Sleep(2 * tickInterval)
+		batch := &lookup.Batch{}
+		batch.AddKey([]byte("price:a"), c.model.commitWrite("price:a", "1"))
+		time.Sleep(2 * tickInterval)
+		setLag(c.replicas, time.Minute)
+		time.Sleep(time.Second)
+		base := c.caches[0].layout.Load().getBaseDataset()
+		require.Contains(t, base.orderPeers(true)[0].Address, "replica-0")
+		require.Contains(t, base.orderRefillPeers(batch)[0].Address, "replica-1")
+	})
+}

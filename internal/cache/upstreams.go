@@ -73,11 +73,35 @@ func (d *dataset) orderPeers(prefersYoungest bool) []*routing.Peer {
 		}
 	}
 	if prefersYoungest && measured != nil && measured.moment > d.tracker.Load().Newest.Moment+freshness.Moment(maxAgeToWait) {
-		if position := slices.Index(peers, measured.youngest); position > 0 {
-			peers = slices.Insert(slices.Delete(peers, position, position+1), 0, measured.youngest)
-		}
+		moveToFront(peers, measured.youngest)
 	}
 	return peers
+}
+
+// orderRefillPeers starts with the nearest upstream that was measured at every floor of batch, if the
+// preferred one was not. That one would hold the call for its floor, and only a few are asked.
+func (d *dataset) orderRefillPeers(batch *lookup.Batch) []*routing.Peer {
+	peers := d.orderPeers(true)
+	if d.survey.Load() == nil || len(peers) == 0 {
+		return peers
+	}
+	var sufficient []*routing.Peer
+	for _, candidate := range *d.upstreams.Load() {
+		if status := candidate.status.Load(); status != nil && !slices.ContainsFunc(batch.Items, func(item lookup.Item) bool { return item.Floor > status.Position }) {
+			sufficient = append(sufficient, candidate.peer)
+		}
+	}
+	if len(sufficient) > 0 && !slices.Contains(sufficient, peers[0]) {
+		moveToFront(peers, sufficient[0])
+	}
+	return peers
+}
+
+func moveToFront(peers []*routing.Peer, peer *routing.Peer) {
+	if index := slices.Index(peers, peer); index > 0 {
+		copy(peers[1:], peers[:index])
+		peers[0] = peer
+	}
 }
 
 // hasNearUpstream reports whether the stream comes from a node of this region that answers reads.
