@@ -21,6 +21,7 @@ const (
 	defaultReadTimeout   = 2500 * time.Millisecond
 	defaultCommitTimeout = 5 * time.Second
 	defaultHedgeDelay    = 20 * time.Millisecond
+	maxBatchDelay        = 50 * time.Millisecond
 	requestIDPrefixBytes = 12
 )
 
@@ -37,6 +38,10 @@ type Options struct {
 	// HedgeDelay, plus the round trip, is how long a cache may be silent before a read goes to another
 	// one too. The default is 20 ms.
 	HedgeDelay time.Duration
+	// BatchDelay, if positive, is the least time between two writes to one cache, so that more requests
+	// share a packet. It is off by default because it adds up to that much latency. Turn it on where
+	// packets are costly, as on small virtual machines (journal/client-read-path.md).
+	BatchDelay time.Duration
 	// LocalCacheBytes, if positive, keeps that much of fresh answers in this process, each for the rest of
 	// its budget. That saves the round trip of a repeated read. It is off by default because answers are
 	// then up to a whole budget old, not about 100 ms. Turn it on for hot keys on paths with long
@@ -75,6 +80,8 @@ type Client struct {
 
 	requestIDPrefix [requestIDPrefixBytes]byte
 	requestCount    atomic.Uint64
+	// commitSlot selects the cache of the current run of commits.
+	commitCount, commitSlot atomic.Uint32
 
 	stopRefresh context.CancelFunc
 	refresher   sync.WaitGroup
@@ -89,8 +96,11 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, fmt.Errorf("%w: ReadTimeout=%v CommitTimeout=%v HedgeDelay=%v: expected no negative duration and CommitTimeout <= %v",
 			ErrInvalid, options.ReadTimeout, options.CommitTimeout, options.HedgeDelay, maxCommitTimeout)
 	}
-	if options.LocalCacheBytes < 0 {
-		return nil, fmt.Errorf("%w: LocalCacheBytes=%d must not be negative", ErrInvalid, options.LocalCacheBytes)
+	if options.LocalCacheBytes < 0 || options.BatchDelay < 0 {
+		return nil, fmt.Errorf("%w: LocalCacheBytes=%d and BatchDelay=%v must not be negative", ErrInvalid, options.LocalCacheBytes, options.BatchDelay)
+	}
+	if options.BatchDelay > maxBatchDelay {
+		return nil, fmt.Errorf("%w: BatchDelay=%v exceeds the limit of %v", ErrInvalid, options.BatchDelay, maxBatchDelay)
 	}
 	if options.Token != "" && options.TLSConfig == nil {
 		return nil, fmt.Errorf("%w: Options.Token needs Options.TLSConfig, because a token is sent only over TLS", ErrInvalid)
@@ -99,7 +109,8 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	options.CommitTimeout = cmp.Or(options.CommitTimeout, defaultCommitTimeout)
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
 	c := &Client{
-		options: options, clock: clock.FromContext(ctx), endpoint: &wire.Endpoint{Network: wire.TCP{}, TLSConfig: options.TLSConfig, Token: options.Token},
+		options: options, clock: clock.FromContext(ctx),
+		endpoint:    &wire.Endpoint{Network: wire.TCP{}, TLSConfig: options.TLSConfig, Token: options.Token, BatchDelay: options.BatchDelay},
 		refreshLock: make(chan struct{}, 1), seedAddresses: map[string]string{},
 	}
 	if options.DialContext != nil {

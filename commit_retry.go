@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/routing"
 	"github.com/betterfield/freshpath/internal/wire"
 )
@@ -16,6 +17,9 @@ const (
 	maxCommitTimeout = 30 * time.Second
 	// commitHedgeDelay is how long a cache that is not silent may hold a commit before another gets it too.
 	commitHedgeDelay = time.Second
+	// maxLiveAttempts bounds the open attempts on caches that are not silent. When two hold a commit, the source is likely down.
+	maxLiveAttempts = 2
+	commitRunLength = 64
 	// commitRetryDelay follows an attempt that failed.
 	commitRetryDelay    = 10 * time.Millisecond
 	maxCommitRetryDelay = 320 * time.Millisecond
@@ -54,11 +58,20 @@ func newFirstAttempt() *firstAttempt {
 	return &firstAttempt{replies: replies, callback: func(payload []byte, err error) { replies <- decodeCommitReply(payload, err) }}
 }
 
+// selectCommitRoute sends a run of commits to the owner of the run's first key, which forwards them in few batches.
+func (c *Client) selectCommitRoute(request *commit.Request) *route {
+	if c.commitCount.Add(1)%commitRunLength == 1 && len(request.Writes) > 0 {
+		c.commitSlot.Store(uint32(keyspace.ComputeSlot(request.Writes[0].Key)))
+	}
+	routes := c.routes.Load()
+	return &routes.routes[routes.routeIndexes[c.commitSlot.Load()]]
+}
+
 // sendCommit returns a final outcome, or else an unavailable or unknown one with its cause. A commit
 // that its first cache answers in time uses no timer and no goroutine.
 func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commit.Result, error) {
 	retrier := commitRetrier{
-		request: request, peers: c.routes.Load().selectAnyRoute().readOptions.Peers, mayCommit: !request.IsFirstAttempt, startedAt: time.Now(),
+		request: request, peers: c.selectCommitRoute(request).readOptions.Peers, mayCommit: !request.IsFirstAttempt, startedAt: time.Now(),
 	}
 	peer := retrier.selectPeer()
 	caller := peer.FindCaller()
@@ -149,20 +162,25 @@ func (r *commitRetrier) run(ctx context.Context, options *Options, firstPeer *ro
 			timer.Reset(retryDelay)
 			retryDelay = min(2*retryDelay, maxCommitRetryDelay)
 		case <-timer.C:
-			if time.Since(attemptedAt) >= commitHedgeDelay || r.isStalled() {
+			if liveCount := r.countLiveAttempts(); liveCount == 0 || liveCount < maxLiveAttempts && time.Since(attemptedAt) >= commitHedgeDelay {
 				r.startAttempt(ctx)
 				attemptedAt = time.Now()
 			}
-			timer.Reset(max(options.HedgeDelay, time.Since(attemptedAt)/2))
+			timer.Reset(max(options.HedgeDelay, min(time.Since(r.startedAt)/4, commitHedgeDelay/2)))
 		case <-ctx.Done():
 			return r.drainReplies(), errors.Join(ctx.Err(), cause)
 		}
 	}
 }
 
-// isStalled reports whether no open attempt is on a cache that seems to work.
-func (r *commitRetrier) isStalled() bool {
-	return !slices.ContainsFunc(r.openPeers, func(peer *routing.Peer) bool { return !peer.IsSilent() })
+// countLiveAttempts returns the number of open attempts on caches that seem to work.
+func (r *commitRetrier) countLiveAttempts() (count int) {
+	for _, peer := range r.openPeers {
+		if !peer.IsSilent() {
+			count++
+		}
+	}
+	return count
 }
 
 // peerFilters are tried in order. A cache that was just readmitted may still be cut off from the source.

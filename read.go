@@ -45,6 +45,11 @@ type Result struct {
 	Err error
 }
 
+func (r *Result) setAnswer(answer *lookup.Answer, status freshness.Status, age time.Duration, measuredAt time.Time) {
+	r.Value, r.Found, r.Version, r.AsOf = answer.Value, answer.Found, uint64(answer.Version), uint64(answer.AsOf)
+	r.Age, r.TTL, r.MeasuredAt, r.Degraded, r.Err = age, answer.Limits.ComputeTTL(age), measuredAt, status == freshness.StatusDegraded, nil
+}
+
 // ReadOption changes one read.
 type ReadOption struct{ budget time.Duration }
 
@@ -54,7 +59,7 @@ func WithBudget(budget time.Duration) ReadOption { return ReadOption{budget: max
 // Get reads one key. A refusal is an error that matches ErrStale; an absent key is not an error.
 func (s *Session) Get(ctx context.Context, key string, options ...ReadOption) (Result, error) {
 	var results [1]Result
-	if err := s.readWithPooledState(ctx, []string{key}, results[:], options); err != nil {
+	if err := s.readKeys(ctx, nil, []string{key}, results[:], options); err != nil {
 		return Result{Err: err}, err
 	}
 	return results[0], results[0].Err
@@ -64,7 +69,7 @@ func (s *Session) Get(ctx context.Context, key string, options ...ReadOption) (R
 // that result's Err. The error is for the whole call: an invalid key, or the end of ctx.
 func (s *Session) GetMany(ctx context.Context, keys []string, options ...ReadOption) ([]Result, error) {
 	results := make([]Result, min(len(keys), keyspace.MaxBatchKeys))
-	if err := s.readWithPooledState(ctx, keys, results, options); err != nil {
+	if err := s.readKeys(ctx, nil, keys, results, options); err != nil {
 		return nil, err
 	}
 	return results, nil
@@ -72,15 +77,17 @@ func (s *Session) GetMany(ctx context.Context, keys []string, options ...ReadOpt
 
 // Buffer is the memory of GetManyInto. The zero value is ready, and one call at a time may use it.
 type Buffer struct {
-	state   readState
 	results []Result
+	// reply is that of a directRead.
+	reply []byte
+	state readState
 }
 
 // GetManyInto is GetMany without allocation. The results and their values are valid until the next use of buffer.
 func (s *Session) GetManyInto(ctx context.Context, buffer *Buffer, keys []string, options ...ReadOption) ([]Result, error) {
 	count := min(len(keys), keyspace.MaxBatchKeys)
-	buffer.results, buffer.state.ownsValues = slices.Grow(buffer.results[:0], count)[:count], true
-	if err := s.readKeys(ctx, &buffer.state, keys, buffer.results, options); err != nil {
+	buffer.results = slices.Grow(buffer.results[:0], count)[:count]
+	if err := s.readKeys(ctx, buffer, keys, buffer.results, options); err != nil {
 		return nil, err
 	}
 	return buffer.results, nil
@@ -107,13 +114,14 @@ type routeGroup struct {
 
 var readStatePool = sync.Pool{New: func() any { return new(readState) }}
 
-func (s *Session) readWithPooledState(ctx context.Context, keys []string, results []Result, options []ReadOption) error {
-	state := readStatePool.Get().(*readState)
-	defer readStatePool.Put(state)
-	return s.readKeys(ctx, state, keys, results, options)
+func (state *readState) reset(budget time.Duration) {
+	state.batch.Reset()
+	state.batch.Budget, state.batch.Reserve = budget, requestedReserve
+	state.tables, state.groups, state.localIndexes = state.tables[:0], state.groups[:0], state.localIndexes[:0]
 }
 
-func (s *Session) readKeys(ctx context.Context, state *readState, keys []string, results []Result, options []ReadOption) error {
+// readKeys gives the values memory of their own if buffer is nil.
+func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, results []Result, options []ReadOption) error {
 	if len(keys) > keyspace.MaxBatchKeys {
 		return fmt.Errorf("%w: key count=%d exceeds the limit of %d", ErrInvalid, len(keys), keyspace.MaxBatchKeys)
 	}
@@ -122,41 +130,44 @@ func (s *Session) readKeys(ctx context.Context, state *readState, keys []string,
 	}
 	c := s.client
 	c.hotSlots.sampleRead(keys, len(c.routes.Load().routes))
-	err := s.readOnce(ctx, state, keys, results, options, c.localCache != nil)
+	var budget time.Duration
+	for _, option := range options {
+		budget = option.budget
+	}
+	var state *readState
+	var replyBuffer *[]byte
+	if buffer != nil {
+		state, replyBuffer = &buffer.state, &buffer.reply
+	}
+	if isDone, err := s.readDirectly(ctx, keys, results, budget, replyBuffer); isDone {
+		return err
+	}
+	if buffer == nil {
+		state = readStatePool.Get().(*readState)
+		defer readStatePool.Put(state)
+	}
+	state.ownsValues = buffer != nil
+	err := s.readOnce(ctx, state, keys, results, budget, c.localCache != nil)
 	// An answer of the local cache can expire during the wait for the other keys. A cache has a younger one.
 	if err == nil && slices.ContainsFunc(state.localIndexes, func(i int) bool { return results[i].Err != nil || results[i].Degraded }) {
-		return s.readOnce(ctx, state, keys, results, options, false)
+		return s.readOnce(ctx, state, keys, results, budget, false)
 	}
 	return err
 }
 
-func (s *Session) readOnce(ctx context.Context, state *readState, keys []string, results []Result, options []ReadOption, usesLocalCache bool) error {
-	if err := s.prepareRead(ctx, state, keys, options, usesLocalCache); err != nil {
+func (s *Session) readOnce(ctx context.Context, state *readState, keys []string, results []Result, budget time.Duration, usesLocalCache bool) error {
+	state.reset(budget)
+	if err := s.prepareRead(ctx, state, keys, usesLocalCache); err != nil {
 		return err
 	}
 	if s.client.readGroups(ctx, state); usesLocalCache && len(state.groups) > 0 {
 		s.client.updateLocalCache(state, keys)
 	}
-	for i := range state.batch.Items {
-		switch item := &state.batch.Items[i]; {
-		case item.State == lookup.StateInvalid:
-			return newRejection(item.Reason)
-		case item.State != lookup.StateAnswered && ctx.Err() != nil:
-			return ctx.Err()
-		}
-	}
-	s.finishRead(state, keys, results)
-	return nil
+	return s.finishRead(ctx, state, keys, results)
 }
 
-func (s *Session) prepareRead(ctx context.Context, state *readState, keys []string, options []ReadOption, usesLocalCache bool) error {
+func (s *Session) prepareRead(ctx context.Context, state *readState, keys []string, usesLocalCache bool) error {
 	c, batch := s.client, &state.batch
-	batch.Reset()
-	state.tables, state.groups, state.localIndexes = state.tables[:0], state.groups[:0], state.localIndexes[:0]
-	batch.Reserve = requestedReserve
-	for _, option := range options {
-		batch.Budget = option.budget
-	}
 	var now clock.Time
 	if usesLocalCache {
 		now = c.clock.Now()
@@ -234,8 +245,16 @@ func (c *Client) readGroups(ctx context.Context, state *readState) {
 }
 
 // finishRead raises the floors and then labels the answers, so that the age check is the last step.
-func (s *Session) finishRead(state *readState, keys []string, results []Result) {
+func (s *Session) finishRead(ctx context.Context, state *readState, keys []string, results []Result) error {
 	items := state.batch.Items
+	for i := range items {
+		switch item := &items[i]; {
+		case item.State == lookup.StateInvalid:
+			return newRejection(item.Reason)
+		case item.State != lookup.StateAnswered && ctx.Err() != nil:
+			return ctx.Err()
+		}
+	}
 	s.mutex.Lock()
 	var asOf freshness.CommitIndex
 	for i := range items {
@@ -247,20 +266,22 @@ func (s *Session) finishRead(state *readState, keys []string, results []Result) 
 	}
 	s.mutex.Unlock()
 	var refusals []refusalError
-	// measuredAt is read first, so that the ages are upper bounds at that time too.
-	measuredAt := time.Now()
-	now := s.client.clock.Now()
+	measuredAt, now := s.client.readClocks()
 	for i := range items {
 		answer := &items[i].Answer
 		if status, age := answer.Classify(now, 0); status == freshness.StatusRefused {
 			refusals = append(slices.Grow(refusals, len(items)-i), refusalError{key: keys[i], reason: answer.DescribeRefusal(age)})
 			results[i] = Result{Err: &refusals[len(refusals)-1]}
 		} else {
-			results[i] = Result{
-				Value: answer.Value, Found: answer.Found, Version: uint64(answer.Version), AsOf: uint64(answer.AsOf),
-				Age: age, TTL: answer.Limits.ComputeTTL(age), MeasuredAt: measuredAt, Degraded: status == freshness.StatusDegraded,
-			}
+			results[i].setAnswer(answer, status, age, measuredAt)
 		}
 		answer.Value = nil
 	}
+	return nil
+}
+
+// readClocks reads measuredAt first, so that the ages at now are upper bounds at that time too.
+func (c *Client) readClocks() (measuredAt time.Time, now clock.Time) {
+	measuredAt = time.Now()
+	return measuredAt, c.clock.Now()
 }

@@ -33,9 +33,7 @@ const (
 
 // AppendRequest encodes the options of b and the items at itemIndexes.
 func (b *Batch) AppendRequest(buffer []byte, itemIndexes []int) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, b.Budget), b.Reserve)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, b.RequiresFresh), b.IsForwarded)
-	buffer = codec.AppendUint(codec.AppendBytes(buffer, b.Definition), len(itemIndexes))
+	buffer = b.getHeader().appendTo(buffer, len(itemIndexes))
 	var floor freshness.CommitIndex
 	for _, i := range itemIndexes {
 		// The exclusive or with the previous floor is one byte for the keys of one path.
@@ -45,11 +43,26 @@ func (b *Batch) AppendRequest(buffer []byte, itemIndexes []int) []byte {
 	return buffer
 }
 
+// AppendUniformRequest is Batch.AppendRequest for keys that have one floor.
+func AppendUniformRequest(buffer []byte, keys []string, floor freshness.CommitIndex, budget, reserve time.Duration) []byte {
+	buffer = requestHeader{budget: budget, reserve: reserve}.appendTo(buffer, len(keys))
+	for _, key := range keys {
+		buffer, floor = codec.AppendBytes(codec.AppendUint(buffer, floor), key), 0
+	}
+	return buffer
+}
+
 // requestHeader is what a request says before its keys.
 type requestHeader struct {
 	budget, reserve            time.Duration
 	requiresFresh, isForwarded bool
 	definition                 string
+}
+
+func (h requestHeader) appendTo(buffer []byte, keyCount int) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, h.budget), h.reserve)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, h.requiresFresh), h.isForwarded)
+	return codec.AppendUint(codec.AppendBytes(buffer, h.definition), keyCount)
 }
 
 func readRequestHeader(decoder *codec.Decoder) (header requestHeader, keyCount int) {

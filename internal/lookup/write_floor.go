@@ -3,6 +3,7 @@ package lookup
 import (
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/wire"
 )
 
 // WriteFloor is the index of a session's last commit to a base table. The cache converts it into floors
@@ -18,8 +19,11 @@ type FloorRaiser func(items []Item, table []byte, index freshness.CommitIndex)
 // MaxWriteFloors bounds the write floors of one request.
 const MaxWriteFloors = 1024
 
-// AppendWriteFloors extends an encoded request. The peer must have wire.RevisionWriteFloors.
-func AppendWriteFloors(buffer []byte, floors []WriteFloor) []byte {
+// AppendWriteFloors extends an encoded request, unless peer predates write floors.
+func AppendWriteFloors(buffer []byte, floors []WriteFloor, peer *wire.Hello) []byte {
+	if peer.Revision < wire.RevisionWriteFloors {
+		return buffer
+	}
 	for _, floor := range floors {
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, floor.Table), floor.Index)
 	}

@@ -33,6 +33,16 @@ func (p *Pool) admitHedge() bool {
 	return true
 }
 
+// computeHedgeDelays returns when a first attempt on peer is hedged, and when at the latest if peer is backlogged.
+func (p *Pool) computeHedgeDelays(options *ReadOptions, peer *Peer) (delay, maxDelay time.Duration) {
+	delay = options.HedgeDelay + peer.GetRoundTrip()
+	maxDelay = max(1, min(delay*hedgeBackoffFactor, options.Timeout))
+	if p.hedgeDebt.Load() > maxHedgeDebt-hedgeCost {
+		return maxDelay, maxDelay
+	}
+	return max(1, min(delay, maxDelay)), maxDelay
+}
+
 // setTimer calls handleSilence after delay, or at the deadline if that is sooner.
 func (r *HedgedRead) setTimer(delay time.Duration) {
 	delay = min(delay, r.options.Timeout-time.Since(r.startedAt))

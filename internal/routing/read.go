@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
@@ -13,6 +12,8 @@ import (
 	"github.com/betterfield/freshpath/internal/lookup"
 	"github.com/betterfield/freshpath/internal/wire"
 )
+
+const maxPooledRequestBytes = 64 << 10
 
 // ReadOptions control one Read.
 type ReadOptions struct {
@@ -43,21 +44,41 @@ func (p *Pool) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int,
 // StartRead sends the first request of a Read. The caller must call Finish. If replyBuffer is not nil,
 // values can alias it, and it keeps the memory for the next read.
 func (p *Pool) StartRead(ctx context.Context, batch *lookup.Batch, itemIndexes []int, options *ReadOptions, replyBuffer *[]byte) *HedgedRead {
+	r := p.acquireRead(options)
+	if replyBuffer != nil {
+		r.lentMemory = (*replyBuffer)[:0]
+	}
+	r.beginProgress(ctx, batch, itemIndexes, options, replyBuffer)
+	r.isEnded = !r.startAttempt(false)
+	return r
+}
+
+func (p *Pool) acquireRead(options *ReadOptions) *HedgedRead {
 	if p.hedgeDebt.Load() > 0 {
 		p.hedgeDebt.Add(-1)
 	}
 	r, _ := p.idleReads.Get().(*HedgedRead)
 	if r == nil || cap(r.events) <= len(options.Peers) {
 		r = &HedgedRead{pool: p, events: make(chan attemptEvent, len(options.Peers)+1)}
-		r.firstCallback = r.receiveFirstReply
+		r.firstRequest.Callback = r.receiveFirstReply
 	}
-	r.readProgress = readProgress{ctx: ctx, batch: batch, options: *options, openIndexes: itemIndexes, failure: "no node holds the key"}
-	if r.replyBuffer = replyBuffer; replyBuffer != nil {
-		// The memory returns only with the reply, because a late one can still be copied into it.
-		r.lentMemory, *replyBuffer = (*replyBuffer)[:0], nil
-	}
-	r.isEnded = !r.startAttempt(false)
 	return r
+}
+
+func (r *HedgedRead) release() {
+	if r.lentMemory = nil; cap(r.firstRequest.Payload) <= maxPooledRequestBytes {
+		r.pool.idleReads.Put(r)
+	}
+}
+
+func (r *HedgedRead) beginProgress(ctx context.Context, batch *lookup.Batch, itemIndexes []int, options *ReadOptions, replyBuffer *[]byte) {
+	r.readProgress = readProgress{
+		ctx: ctx, batch: batch, options: *options, replyBuffer: replyBuffer, openIndexes: itemIndexes, startedAt: time.Now(), failure: "no node holds the key",
+	}
+	if replyBuffer != nil {
+		// The memory returns only with the reply, because a late one can still be copied into it.
+		*replyBuffer = nil
+	}
 }
 
 // HedgedRead is a Read in progress. One that its first peer answers in time uses no timer and no
@@ -65,9 +86,11 @@ func (p *Pool) StartRead(ctx context.Context, batch *lookup.Batch, itemIndexes [
 type HedgedRead struct {
 	pool *Pool
 	// events has room for the first attempt's alarm and for one other event from each attempt.
-	events        chan attemptEvent
-	firstCallback wire.Callback
-	attempts      []attempt
+	events       chan attemptEvent
+	firstRequest wire.ReadRequest
+	// lentMemory receives the first attempt's reply.
+	lentMemory []byte
+	attempts   []attempt
 	readProgress
 }
 
@@ -76,7 +99,6 @@ type readProgress struct {
 	batch       *lookup.Batch
 	options     ReadOptions
 	replyBuffer *[]byte
-	lentMemory  []byte
 	// openIndexes are the items without a final answer. The slice is replaced, never modified.
 	openIndexes []int
 	// timer is nil while the first attempt's alarm stands in for it.
@@ -92,7 +114,7 @@ type readProgress struct {
 type attempt struct {
 	peer        *Peer
 	caller      *wire.Caller
-	callID      wire.CallID
+	request     *wire.ReadRequest
 	sentAt      clock.Time
 	itemIndexes []int
 	// isRetry says that an earlier peer had replied when the attempt began.
@@ -151,7 +173,7 @@ func (r *HedgedRead) Finish() {
 	isReusable := true
 	for i := range r.attempts {
 		if attempt := &r.attempts[i]; !attempt.isDone {
-			isAbandoned := attempt.caller != nil && attempt.caller.AbandonCall(attempt.callID)
+			isAbandoned := attempt.caller != nil && attempt.caller.AbandonRead(attempt.request)
 			isReusable = isReusable && isAbandoned
 			if r.hasTimedOut {
 				attempt.peer.recordLoss()
@@ -169,7 +191,7 @@ func (r *HedgedRead) Finish() {
 	if isReusable && len(r.events) == 0 {
 		clear(r.attempts)
 		r.attempts, r.readProgress = r.attempts[:0], readProgress{}
-		r.pool.idleReads.Put(r)
+		r.release()
 	}
 }
 
@@ -210,9 +232,8 @@ func (r *HedgedRead) startAttempt(isRetry bool) (isStarted bool) {
 	r.attempts = append(r.attempts, attempt{peer: peer, isRetry: isRetry})
 	r.hedgeDelay = r.options.HedgeDelay + peer.GetRoundTrip()
 	if attemptIndex == 0 {
-		if r.startedAt = time.Now(); r.pool.hedgeDebt.Load() > maxHedgeDebt-hedgeCost {
-			r.hedgeDelay *= hedgeBackoffFactor
-		}
+		r.hedgeDelay, r.firstRequest.MaxAlarmDelay = r.pool.computeHedgeDelays(&r.options, peer)
+		r.firstRequest.AlarmDelay = r.hedgeDelay
 	}
 	if attemptIndex > 0 || caller == nil {
 		r.setTimer(r.hedgeDelay)
@@ -232,20 +253,13 @@ func (r *HedgedRead) startAttempt(isRetry bool) (isStarted bool) {
 func (r *HedgedRead) sendRequest(attemptIndex int, caller *wire.Caller) {
 	attempt := &r.attempts[attemptIndex]
 	attempt.caller, attempt.itemIndexes, attempt.sentAt = caller, r.openIndexes, r.pool.clock.Now()
-	callback, alarmTime := r.firstCallback, r.startedAt.Add(min(r.hedgeDelay, r.options.Timeout))
+	request := &r.firstRequest
 	if r.timer != nil {
-		callback, alarmTime = r.buildCallback(attemptIndex), time.Time{}
+		request = &wire.ReadRequest{Callback: r.buildCallback(attemptIndex)}
 	}
-	var err error
-	encode := func(buffer []byte) []byte {
-		if buffer = r.batch.AppendRequest(buffer, attempt.itemIndexes); caller.Peer.Revision >= wire.RevisionWriteFloors {
-			buffer = lookup.AppendWriteFloors(buffer, r.batch.WriteFloors)
-		}
-		return buffer
-	}
-	if attempt.callID, err = caller.StartCallWithAlarm(wire.MethodRead, encode, callback, alarmTime); err != nil {
-		r.events <- attemptEvent{attemptIndex: attemptIndex, err: err}
-	}
+	request.Payload = lookup.AppendWriteFloors(r.batch.AppendRequest(request.Payload[:0], attempt.itemIndexes), r.batch.WriteFloors, &caller.Peer)
+	attempt.request = request
+	caller.QueueRead(request)
 }
 
 func (r *HedgedRead) handleReply(event *attemptEvent) error {
@@ -280,7 +294,7 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 		attempt.peer.retries.recordOutcome(isWin)
 	}
 	if !isWin {
-		if slices.ContainsFunc(attempt.itemIndexes, func(i int) bool { return lacksToken(&r.batch.Items[i]) }) {
+		if slices.ContainsFunc(attempt.itemIndexes, func(i int) bool { return r.batch.Items[i].LacksToken }) {
 			attempt.peer.noTokenAt.Store(uint64(freshness.NewMoment(now)))
 		}
 		return nil
@@ -289,7 +303,7 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 	// A win by a peer that was slow too is a sign of an overload, which an ejection would make worse.
 	if now.Sub(attempt.sentAt) <= r.options.HedgeDelay+attempt.peer.GetRoundTrip() {
 		for _, loser := range r.attempts[:event.attemptIndex] {
-			if !loser.peer.isAtCap(now) {
+			if !loser.peer.isAtCap(now) && (loser.isDone || loser.caller == nil || !loser.caller.IsBacklogged()) {
 				loser.peer.recordLoss()
 			}
 		}
@@ -300,7 +314,7 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 func (r *HedgedRead) isFinal(item *lookup.Item, now clock.Time) bool {
 	if item.State != lookup.StateAnswered {
 		// The tokens are one pool for the whole cluster, so no other cache is likelier to have one.
-		return item.State == lookup.StateInvalid || r.options.RequiresFresh && lacksToken(item)
+		return item.State == lookup.StateInvalid || r.options.RequiresFresh && item.LacksToken
 	}
 	if r.options.RequiresFresh {
 		status, _ := item.Classify(now, 0)
@@ -308,8 +322,6 @@ func (r *HedgedRead) isFinal(item *lookup.Item, now clock.Time) bool {
 	}
 	return r.options.IsFinal == nil || r.options.IsFinal(item)
 }
-
-func lacksToken(item *lookup.Item) bool { return strings.Contains(item.Reason, lookup.NoTokenReason) }
 
 // mergeAnswer keeps the better of the item's answer and candidate.
 func mergeAnswer(item *lookup.Item, candidate *lookup.Answer) {

@@ -22,16 +22,20 @@ type callTable struct {
 
 type callSlot struct {
 	id CallID
-	// callback is nil in a free slot.
+	openCall
+}
+
+// openCall is zero in a free slot. Its times count from Caller.origin.
+type openCall struct {
 	callback Callback
-	// alarmAt is zero if the call has no alarm, or has had it.
-	alarmAt time.Duration
-	isRead  bool
+	// alarmAt is zero if the call has no alarm, or has had it. The alarm may be postponed until latestAlarmAt.
+	alarmAt, latestAlarmAt time.Duration
+	isRead, isOverdue      bool
 }
 
 func (t *callTable) countOpen() int { return len(t.slots) - len(t.freeIndexes) }
 
-func (t *callTable) add(method Kind, callback Callback, alarmAt time.Duration) (CallID, error) {
+func (t *callTable) add(call openCall) (CallID, error) {
 	if len(t.freeIndexes) == 0 {
 		if len(t.slots) == maxOpenCalls {
 			return noCallID, ErrBacklogged
@@ -45,24 +49,32 @@ func (t *callTable) add(method Kind, callback Callback, alarmAt time.Duration) (
 	if slot.id += maxOpenCalls; slot.id == noCallID {
 		slot.id = maxOpenCalls
 	}
-	if slot.callback, slot.alarmAt, slot.isRead = callback, alarmAt, method == MethodRead; slot.isRead {
+	if slot.openCall = call; slot.isRead {
 		t.readCount++
 	}
 	return slot.id, nil
 }
 
-// remove returns the callback of id, or nil if that call is not open.
-func (t *callTable) remove(id CallID) Callback {
+// find returns the call of id, or nil if it is not open.
+func (t *callTable) find(id CallID) *openCall {
 	index := int(id % maxOpenCalls)
 	if index >= len(t.slots) || t.slots[index].id != id || t.slots[index].callback == nil {
 		return nil
 	}
-	slot := &t.slots[index]
-	callback := slot.callback
-	if slot.callback, slot.alarmAt = nil, 0; slot.isRead {
+	return &t.slots[index].openCall
+}
+
+// remove returns the callback of id, or nil if that call is not open.
+func (t *callTable) remove(id CallID) (callback Callback) {
+	call := t.find(id)
+	if call == nil {
+		return nil
+	}
+	if call.isRead {
 		t.readCount--
 	}
-	t.freeIndexes = append(t.freeIndexes, uint32(index))
+	callback, *call = call.callback, openCall{}
+	t.freeIndexes = append(t.freeIndexes, uint32(id%maxOpenCalls))
 	return callback
 }
 
@@ -73,19 +85,4 @@ func (t *callTable) removeAll() (callbacks []Callback) {
 		}
 	}
 	return callbacks
-}
-
-// raiseAlarms signals the calls that are due at now. It returns the time of the next alarm, or zero.
-func (t *callTable) raiseAlarms(now time.Duration) (nextAlarmAt time.Duration) {
-	for i := range t.slots {
-		switch slot := &t.slots[i]; {
-		case slot.alarmAt == 0:
-		case slot.alarmAt <= now:
-			slot.alarmAt = 0
-			slot.callback(nil, ErrOverdue)
-		case nextAlarmAt == 0 || slot.alarmAt < nextAlarmAt:
-			nextAlarmAt = slot.alarmAt
-		}
-	}
-	return nextAlarmAt
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 )
@@ -12,14 +11,8 @@ import (
 // ErrNotSent marks the failure of a call that the peer has certainly not received.
 var ErrNotSent = errors.New("request was not sent")
 
-// ErrOverloaded refuses a read beyond the limit of LimitReads.
-var ErrOverloaded = fmt.Errorf("overloaded: too many reads are waiting for the node: %w", ErrNotSent)
-
-// ErrOverdue is the alarm of a call. The call is still open.
-var ErrOverdue = errors.New("call is overdue")
-
-// minAlarmInterval bounds how often the open calls of a slow connection are scanned.
-const minAlarmInterval = time.Millisecond
+// maxGroupedReplies bounds the replies whose callbacks are taken under one lock.
+const maxGroupedReplies = 64
 
 // RemoteError is the peer's rejection of a call.
 type RemoteError string
@@ -34,18 +27,14 @@ type Callback func(payload []byte, err error)
 type Caller struct {
 	*Conn
 
-	origin time.Time
+	origin      time.Time
+	queuedReads readQueue
 	// The fields below are guarded by Conn.mutex, so that starting a call takes one lock.
-	calls callTable
-	// alarmTimer serves every call. It is set for nextAlarmAt, counted from origin, unless that is zero.
-	alarmTimer  *time.Timer
-	nextAlarmAt time.Duration
-	replyCount  uint64
-	// maxReadCount is zero without a limit.
-	maxReadCount            int
-	hasRefusedRead          bool
-	isPaced, isHoldTimerSet bool
-	holdTimer               *time.Timer
+	calls          callTable
+	replyCount     uint64
+	hasRefusedRead bool
+	alarms
+	pacer
 }
 
 // DialCaller connects to a service that carries calls.
@@ -54,7 +43,7 @@ func (e *Endpoint) DialCaller(ctx context.Context, address string, service Servi
 	if err != nil {
 		return nil, err
 	}
-	caller := &Caller{Conn: conn, origin: time.Now(), isPaced: service == ServiceClient}
+	caller := &Caller{Conn: conn, origin: time.Now(), pacer: pacer{isPaced: service == ServiceClient, batchDelay: e.BatchDelay}}
 	go caller.dispatchReplies()
 	return caller, nil
 }
@@ -69,68 +58,34 @@ func (c *Caller) StartCall(method Kind, encode Encoder, callback Callback) (Call
 // first runs with ErrOverdue, under the connection's lock, and the call stays open. That is much
 // cheaper than a timer for each call.
 func (c *Caller) StartCallWithAlarm(method Kind, encode Encoder, callback Callback, alarmTime time.Time) (CallID, error) {
-	var alarmAt time.Duration
+	call := openCall{callback: callback}
 	if !alarmTime.IsZero() {
-		alarmAt = max(1, alarmTime.Sub(c.origin))
+		call.alarmAt = max(1, alarmTime.Sub(c.origin))
 	}
 	c.mutex.Lock()
-	if method == MethodRead && c.maxReadCount > 0 && c.calls.readCount >= c.maxReadCount {
-		c.hasRefusedRead = true
-		c.mutex.Unlock()
-		return noCallID, ErrOverloaded
+	if method == MethodPing {
+		// A ping measures the wait behind every earlier request.
+		c.startQueuedReadsLocked()
+		defer c.unlockAndEndHold()
+	} else {
+		defer c.unlockAndPace()
 	}
-	id, err := c.calls.add(method, callback, alarmAt)
+	return c.startCallLocked(method, encode, call)
+}
+
+func (c *Caller) startCallLocked(method Kind, encode Encoder, call openCall) (CallID, error) {
+	id, err := c.calls.add(call)
 	if err == nil {
 		err = c.appendFrameLocked(method, id, encode)
 	}
 	if err != nil {
 		c.calls.remove(id)
-		c.mutex.Unlock()
 		return noCallID, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	if alarmAt != 0 && (c.nextAlarmAt == 0 || alarmAt < c.nextAlarmAt) {
-		c.setAlarmTimerLocked(alarmAt, time.Until(alarmTime))
-	}
-	if method == MethodPing {
-		c.unlockAndRequestFlush()
-	} else {
-		c.unlockAndPace()
+	if call.alarmAt != 0 && (c.nextAlarmAt == 0 || call.alarmAt < c.nextAlarmAt) {
+		c.setAlarmTimerLocked(call.alarmAt)
 	}
 	return id, nil
-}
-
-// LimitReads makes a MethodRead call fail with ErrOverloaded while maxCount are open. Zero ends the limit.
-// It returns how many are open, and whether any has failed since the previous LimitReads.
-func (c *Caller) LimitReads(maxCount int) (openCount int, hasRefused bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	hasRefused, c.maxReadCount, c.hasRefusedRead = c.hasRefusedRead, maxCount, false
-	return c.calls.readCount, hasRefused
-}
-
-func (c *Caller) setAlarmTimerLocked(alarmAt, delay time.Duration) {
-	if c.nextAlarmAt = alarmAt; c.alarmTimer == nil {
-		c.alarmTimer = time.AfterFunc(delay, c.raiseDueAlarms)
-	} else {
-		c.alarmTimer.Reset(delay)
-	}
-}
-
-func (c *Caller) raiseDueAlarms() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	now := time.Since(c.origin)
-	if c.nextAlarmAt = c.calls.raiseAlarms(now); c.nextAlarmAt != 0 {
-		delay := max(c.nextAlarmAt-now, minAlarmInterval)
-		c.setAlarmTimerLocked(now+delay, delay)
-	}
-}
-
-// RaiseAlarms makes every open call that has an alarm overdue now.
-func (c *Caller) RaiseAlarms() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.calls.raiseAlarms(math.MaxInt64)
 }
 
 // AbandonCall discards a call's callback. It returns false if the callback has run or is about to.
@@ -167,28 +122,57 @@ func (c *Caller) Call(ctx context.Context, method Kind, encode Encoder) ([]byte,
 	}
 }
 
-func (c *Caller) takeCallback(id CallID) Callback {
+// receivedReply is a frame that answers a call.
+type receivedReply struct {
+	kind     Kind
+	id       CallID
+	payload  []byte
+	callback Callback
+}
+
+// readReplies appends one reply and those that arrived with it.
+func (c *Caller) readReplies(replies []receivedReply) ([]receivedReply, error) {
+	for len(replies) == 0 || len(replies) < maxGroupedReplies && c.hasBufferedFrame() {
+		kind, id, payload, err := readCallFrame(c.Conn)
+		if err != nil {
+			return replies, err
+		}
+		replies = append(replies, receivedReply{kind: kind, id: id, payload: payload})
+	}
+	return replies, nil
+}
+
+func (c *Caller) takeCallbacks(replies []receivedReply) {
+	now := time.Since(c.origin)
 	c.mutex.Lock()
-	defer c.unlockAndPace()
-	c.replyCount++
-	return c.calls.remove(id)
+	defer c.mutex.Unlock()
+	c.replyCount += uint64(len(replies))
+	for i := range replies {
+		if call := c.calls.find(replies[i].id); call != nil && call.isRead {
+			c.recordReadReply(call, now)
+		}
+		replies[i].callback = c.calls.remove(replies[i].id)
+	}
 }
 
 func (c *Caller) dispatchReplies() {
-	for {
-		kind, id, payload, err := readCallFrame(c.Conn)
-		if err != nil {
-			c.failCalls(fmt.Errorf("connection to %s lost: %w", c.Peer.Name, err))
-			return
+	var replies []receivedReply
+	var err error
+	for err == nil {
+		replies, err = c.readReplies(replies[:0])
+		c.takeCallbacks(replies)
+		for _, reply := range replies {
+			switch {
+			case reply.callback == nil:
+			case reply.kind == kindReply:
+				reply.callback(reply.payload, nil)
+			default:
+				reply.callback(nil, RemoteError(reply.payload))
+			}
 		}
-		switch callback := c.takeCallback(id); {
-		case callback == nil:
-		case kind == kindReply:
-			callback(payload, nil)
-		default:
-			callback(nil, RemoteError(payload))
-		}
+		clear(replies)
 	}
+	c.failCalls(fmt.Errorf("connection to %s lost: %w", c.Peer.Name, err))
 }
 
 // failCalls runs after the connection has closed, so StartCall adds no further callback.

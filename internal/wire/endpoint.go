@@ -86,6 +86,8 @@ type Endpoint struct {
 	Token     string
 	// Self supplies the name, role and region of the handshake. It is zero for a client.
 	Self topology.Node
+	// BatchDelay is the least time between two flushes of a Caller, unless many requests are waiting.
+	BatchDelay time.Duration
 	// SaveClusterID, if set, persists the cluster ID before the Endpoint adopts it.
 	SaveClusterID func(clusterID string) error
 

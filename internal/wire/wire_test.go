@@ -155,9 +155,9 @@ func TestAlarmFiresOnceAndLeavesCallOpen(t *testing.T) {
 
 func TestReusedSlotIgnoresEarlierCall(t *testing.T) {
 	var table callTable
-	first, _ := table.add(MethodRead, func([]byte, error) {}, 0)
+	first, _ := table.add(openCall{callback: func([]byte, error) {}, isRead: true})
 	require.NotNil(t, table.remove(first))
-	second, _ := table.add(MethodRead, func([]byte, error) {}, 0)
+	second, _ := table.add(openCall{callback: func([]byte, error) {}, isRead: true})
 	require.Len(t, table.slots, 1)
 	require.Nil(t, table.remove(first))
 	require.NotNil(t, table.remove(second))
