@@ -9,8 +9,9 @@ import (
 	"github.com/betterfield/freshpath/internal/lookup"
 )
 
-// maxGroupFillDuration bounds how long one slow upstream delays the reads that share a batch with its keys.
-const maxGroupFillDuration = 10 * time.Millisecond
+// maxGroupFillDuration is added to lookup.MaxDuration at worst. It is far above the delay of a busy
+// upstream, because reads that leave their group cost several times as much and would prolong that delay.
+const maxGroupFillDuration = 250 * time.Millisecond
 
 // FillMissing implements lookup.Filler. It takes only the first step of ReadPending, and only where
 // that is a fill.
@@ -18,24 +19,31 @@ func (c *Cache) FillMissing(ctx context.Context, batch *lookup.Batch, onProgress
 	p := c.pendingReads.Get().(*pendingRead)
 	p.readState = c.beginRead(batch)
 	defer p.release()
-	p.planFills()
+	callEnded := make(chan struct{}, 1)
+	p.planFills(callEnded)
 	defer func() {
+		for i := range p.tasks {
+			p.tasks[i].item.IsFilling = false
+		}
 		clear(p.requests)
 		p.requests = p.requests[:0]
 	}()
 	p.layout.store.acquireLeases(p.requests)
 	timeout := time.NewTimer(maxGroupFillDuration)
 	defer timeout.Stop()
-	// The base tables come first, so a slow view never delays them.
-	for _, isView := range []bool{false, true} {
-		if !p.waitForFills(ctx, isView, timeout.C) {
+	for p.applyEndedFills() {
+		onProgress()
+		select {
+		case <-callEnded:
+		case <-timeout.C:
+			return
+		case <-ctx.Done():
 			return
 		}
-		onProgress()
 	}
 }
 
-func (p *pendingRead) planFills() {
+func (p *pendingRead) planFills(listener chan struct{}) {
 	holdsAllSlots := p.layout.self.Slots == keyspace.AllSlots
 	for i := range p.batch.Items {
 		item := &p.batch.Items[i]
@@ -47,38 +55,39 @@ func (p *pendingRead) planFills() {
 		state, task := p.findTableState(item), keyTask{item: item}
 		if state != nil && item.Floor <= state.progress.Position && state.isOnTarget(state.progress.Newest.Moment) &&
 			(holdsAllSlots || p.layout.holdsKey(item.Key)) && p.selectStep(state, &task) == step(fetchFill) {
-			task.hash = entrytable.ComputeHash(item.Key)
+			task.hash, item.IsFilling = entrytable.ComputeHash(item.Key), true
 			p.tasks = append(p.tasks, task)
 		}
 	}
 	for i := range p.tasks {
 		p.addRequest(p.findTableState(p.tasks[i].item), &p.tasks[i], fetchFill)
+		p.requests[i].listener = listener
 	}
 }
 
-// waitForFills answers the keys of the views or of the base tables, and reports false if it gave up.
-func (p *pendingRead) waitForFills(ctx context.Context, isView bool, timeout <-chan time.Time) bool {
-	var completed *fetchCall
-	for i := range p.requests {
-		task := p.requests[i].task
-		if isView != (p.requests[i].dataset.view != nil) {
+// applyEndedFills answers the keys whose fetch has ended, and reports whether any other is left.
+func (p *pendingRead) applyEndedFills() (hasOpenFill bool) {
+	var call *fetchCall
+	hasEnded := true
+	for i := range p.tasks {
+		task := &p.tasks[i]
+		if task.lease == nil {
 			continue
 		}
-		if call := task.lease.call; call != nil && call != completed {
-			select {
-			case <-call.done:
-				completed = call
-			case <-timeout:
-				return false
-			case <-ctx.Done():
-				return false
-			}
+		if task.lease.call != call {
+			call = task.lease.call
+			hasEnded = call == nil || call.hasEnded()
+		}
+		if !hasEnded {
+			hasOpenFill = true
+			continue
 		}
 		state := p.findTableState(task.item)
 		task.applyLease(state)
 		if p.valueBytes += len(task.item.Value); !state.isComplete(task.item) || p.valueBytes > keyspace.MaxReadBytes {
 			task.item.Answer = lookup.Answer{}
 		}
+		task.item.IsFilling = false
 	}
-	return true
+	return hasOpenFill
 }

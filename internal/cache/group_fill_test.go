@@ -16,7 +16,7 @@ func TestFillMissingAnswersPlainMissesAndLeavesTheRest(t *testing.T) {
 		time.Sleep(time.Second)
 		synctest.Wait()
 		for _, builder := range c.builders {
-			builder.replyDelay.Store(int64(50 * time.Millisecond))
+			builder.replyDelay.Store(int64(2 * maxGroupFillDuration))
 		}
 		var batch lookup.Batch
 		batch.AddKey([]byte("card:a"), 0)
@@ -25,9 +25,13 @@ func TestFillMissingAnswersPlainMissesAndLeavesTheRest(t *testing.T) {
 		batch.AddKey([]byte("order:ahead"), c.model.commitWrite("order:ahead", "2"))
 		cache, startedAt := c.caches[0], time.Now()
 		require.False(t, cache.ReadResident(&batch))
-		var progressTimes []time.Duration
-		cache.FillMissing(t.Context(), &batch, func() { progressTimes = append(progressTimes, time.Since(startedAt)) })
-		require.Equal(t, []time.Duration{0}, progressTimes, "the slow view must not delay the base tables")
+		hasProgressed := false
+		cache.FillMissing(t.Context(), &batch, func() {
+			require.True(t, batch.Items[0].IsFilling && !batch.Items[3].IsFilling)
+			hasProgressed = hasProgressed || time.Since(startedAt) == 0 && batch.Items[1].State == lookup.StateAnswered
+		})
+		require.True(t, hasProgressed, "the slow view must not delay the base tables")
+		require.False(t, batch.Items[0].IsFilling)
 		require.Equal(t, maxGroupFillDuration, time.Since(startedAt))
 		for i, expected := range []lookup.State{lookup.StatePending, lookup.StateAnswered, lookup.StateAnswered, lookup.StatePending} {
 			require.Equal(t, expected, batch.Items[i].State, "key=%s", batch.Items[i].Key)

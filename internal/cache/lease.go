@@ -65,6 +65,27 @@ type fetchCall struct {
 	hasTimedOut bool
 	// done is closed when every lease has its result.
 	done chan struct{}
+	// listeners are signaled after that. They are added under store.mutex.
+	listeners []chan struct{}
+}
+
+func (c *fetchCall) announceEnd() {
+	close(c.done)
+	for _, listener := range c.listeners {
+		select {
+		case listener <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *fetchCall) hasEnded() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // lease is one fetch of one key. Concurrent reads of the key share it.
@@ -109,6 +130,8 @@ type leaseRequest struct {
 	options    fetchOptions
 	// counters, if set, count a new lease as an escalation.
 	counters *pathCounters
+	// listener, if set, is signaled when the lease's call ends.
+	listener chan struct{}
 }
 
 // acquireLeases gives each task a new or shared lease, or marks it overloaded.
@@ -134,6 +157,9 @@ func (s *store) acquireLeases(requests []leaseRequest) {
 		request := &requests[i]
 		queue := &request.dataset.queues[request.options.kind]
 		request.dataset.acquireLease(queue, request, &leases[i], now)
+		if call := request.task.lease.call; request.listener != nil && call != nil && !slices.Contains(call.listeners, request.listener) {
+			call.listeners = append(call.listeners, request.listener)
+		}
 		if i == len(requests)-1 || requests[i+1].dataset != request.dataset || requests[i+1].options.kind != request.options.kind {
 			request.dataset.dispatchCalls(queue, now)
 		}
@@ -232,7 +258,7 @@ func (d *dataset) sendCalls(queue *fetchQueue, call *fetchCall) {
 		d.completeCall(queue, completed, batch)
 		call = queue.takeCall()
 		d.store.mutex.Unlock()
-		close(completed.done)
+		completed.announceEnd()
 		clear(batch.Items)
 	}
 }
@@ -255,7 +281,7 @@ func (q *fetchQueue) failCall(call *fetchCall, cause string) {
 		q.removeLease(pending)
 		pending.failure = cause
 	}
-	close(call.done)
+	call.announceEnd()
 }
 
 // completeCall installs the answers. A failure leaves the key's entry as it is. The caller holds store.mutex.

@@ -31,8 +31,8 @@ type Reader interface {
 // than a ReadPending for each.
 type Filler interface {
 	Reader
-	// FillMissing follows ReadResident. It answers the pending keys that one quick fetch settles, and
-	// leaves the others for ReadPending. It may call onProgress when it has answered some.
+	// FillMissing follows ReadResident. It answers the pending keys that one fetch settles, and leaves the
+	// others for ReadPending. It calls onProgress before each wait, with IsFilling set on the awaited items.
 	// Neither it nor ReadPending may use the key of an item that is not pending.
 	FillMissing(ctx context.Context, batch *Batch, onProgress func())
 }
@@ -131,7 +131,9 @@ type Answer struct {
 	Found bool
 	// LacksToken marks a refusal for lack of an escalation token.
 	LacksToken bool
-	Value      []byte
+	// IsFilling marks a pending item that Filler.FillMissing is fetching.
+	IsFilling bool
+	Value     []byte
 	// Version is zero for an absent key.
 	Version freshness.CommitIndex
 	AsOf    freshness.CommitIndex

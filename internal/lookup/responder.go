@@ -128,7 +128,8 @@ func (r *responder) answerGroup() {
 	}
 	r.pendingCount.Add(int32(len(g.calls)))
 	if g.needsFill = r.filler != nil && len(g.calls) > 1; !g.needsFill {
-		r.splitGroup(g)
+		r.splitCalls(g)
+		g.release()
 		return
 	}
 	for _, call := range g.calls {
@@ -185,22 +186,36 @@ func (g *callGroup) replyToCompleteCalls(now clock.Time, isInline bool) (replyCo
 	return replyCount
 }
 
-// splitGroup gives each call of g a batch and a worker of its own, and releases g.
-func (r *responder) splitGroup(g *callGroup) {
-	for _, call := range g.calls {
+// splitCalls gives each call that waits for more than a fill a batch and a worker of its own, and removes it from g.
+func (r *responder) splitCalls(g *callGroup) {
+	g.calls = slices.DeleteFunc(g.calls, func(call groupedCall) bool {
+		items := g.batch.Items[call.start:call.end]
+		if awaitsOnlyFills(items) {
+			return false
+		}
 		single := newCallGroup(g.batch.getHeader())
-		single.receivedAt, single.calls = g.receivedAt, append(single.calls, groupedCall{Call: call.Call, end: call.end - call.start})
+		single.receivedAt, single.calls = g.receivedAt, append(single.calls, groupedCall{Call: call.Call, end: len(items)})
 		batch := &single.batch
-		batch.Items = append(batch.Items, g.batch.Items[call.start:call.end]...)
+		batch.Items = append(batch.Items, items...)
 		batch.RetainKeys()
 		for i := range batch.Items {
-			if item := &batch.Items[i]; item.Found {
+			item := &batch.Items[i]
+			if item.IsFilling = false; item.Found {
 				item.Value = batch.CopyBytes(item.Value)
 			}
 		}
 		r.startWorker(single)
+		return true
+	})
+}
+
+func awaitsOnlyFills(items []Item) bool {
+	for i := range items {
+		if items[i].State == StatePending && !items[i].IsFilling {
+			return false
+		}
 	}
-	g.release()
+	return true
 }
 
 func (r *responder) startWorker(g *callGroup) {
@@ -216,15 +231,19 @@ func (r *responder) runWorker(g *callGroup) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	reply := func() { r.pendingCount.Add(-g.replyToCompleteCalls(r.clock.Now(), false)) }
+	replyAndSplit := func() {
+		reply()
+		r.splitCalls(g)
+	}
 	for g != nil {
 		if g.needsFill {
-			r.filler.FillMissing(ctx, &g.batch, reply)
-			r.splitGroup(g)
+			r.filler.FillMissing(ctx, &g.batch, replyAndSplit)
+			replyAndSplit()
 		} else {
 			r.reader.ReadPending(ctx, &g.batch)
 			reply()
-			g.release()
 		}
+		g.release()
 		if g = nil; r.idleWorkerCount.Add(1) <= maxIdleWorkers {
 			select {
 			case g = <-r.pendingGroups:

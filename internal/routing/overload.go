@@ -21,7 +21,7 @@ const (
 	minOverloadReads = 1024
 	severeDelay      = time.Second
 	// The limit of open reads then follows targetDelay, until none has been refused for recoveryDuration.
-	targetDelay      = 15 * time.Millisecond
+	targetDelay      = 30 * time.Millisecond
 	recoveryDuration = 400 * time.Millisecond
 	minReadLimit     = 64
 	maxReadLimit     = 1 << 20
