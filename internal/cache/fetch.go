@@ -28,13 +28,13 @@ func (d *dataset) fetchItems(call *fetchCall, batch *lookup.Batch) {
 	case fetchFill:
 		batch.Definition = d.request.Definition
 		// A window renews any fill, so a younger replica, which may be remote, gains nothing.
-		c.readFromUpstreams(batch, d.orderPeers(len(*d.windows.Load()) == 0), fillTimeout, anyKnownAge)
+		c.readFromUpstreams(batch, d.orderPeers(len(*d.windows.Load()) == 0), call.kind, anyKnownAge)
 	case fetchRefill:
 		batch.Definition = d.request.Definition
-		c.readFromUpstreams(batch, d.orderPeers(true), refillTimeout, call.maxAge)
+		c.readFromUpstreams(batch, d.orderPeers(true), call.kind, call.maxAge)
 	case fetchInputs:
 		d.computeRows(batch, func(inputs *lookup.Batch) {
-			c.readFromUpstreams(inputs, c.layout.Load().selectInputPeers(inputs), refillTimeout, call.maxAge)
+			c.readFromUpstreams(inputs, c.layout.Load().selectInputPeers(inputs), call.kind, call.maxAge)
 		})
 	case fetchFromOwner:
 		c.readFromOwner(call, batch)
@@ -57,9 +57,13 @@ func listItemIndexes(batch *lookup.Batch) []int {
 }
 
 // readFromUpstreams asks further peers for the keys whose answer is older than maxAge.
-func (c *Cache) readFromUpstreams(batch *lookup.Batch, peers []*routing.Peer, timeout, maxAge time.Duration) {
+func (c *Cache) readFromUpstreams(batch *lookup.Batch, peers []*routing.Peer, kind fetchKind, maxAge time.Duration) {
+	timeout := refillTimeout
+	if kind == fetchFill {
+		timeout = fillTimeout
+	}
 	c.pool.Read(c.ctx, batch, listItemIndexes(batch), &routing.ReadOptions{
-		Peers: peers, HedgeDelay: hedgeDelay, Timeout: timeout, MaxReplies: maxUpstreamReplies,
+		Peers: peers, HedgeDelay: hedgeDelay, Timeout: timeout, MaxReplies: maxUpstreamReplies, IsSearch: kind != fetchFill,
 		IsFinal: func(item *lookup.Item) bool {
 			return item.Moment.ComputeAge(c.env.Clock.Now()) <= maxAge
 		},

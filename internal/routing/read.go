@@ -32,6 +32,8 @@ type ReadOptions struct {
 	// RequiresFresh makes only an answer within its own budget final. The retry of any other is not
 	// limited as a hedge is. It skips the peers on which such retries keep failing.
 	RequiresFresh bool
+	// IsSearch says that the keys need a floor or an age that few peers may have, so one that loses is not ejected.
+	IsSearch bool
 }
 
 // Read answers or refuses the items of batch at itemIndexes. An item keeps the
@@ -301,7 +303,7 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 	}
 	attempt.peer.recordWin()
 	// A win by a peer that was slow too is a sign of an overload, which an ejection would make worse.
-	if now.Sub(attempt.sentAt) <= r.options.HedgeDelay+attempt.peer.GetRoundTrip() {
+	if !r.options.IsSearch && now.Sub(attempt.sentAt) <= r.options.HedgeDelay+attempt.peer.GetRoundTrip() {
 		for _, loser := range r.attempts[:event.attemptIndex] {
 			if !loser.peer.isAtCap(now) && (loser.isDone || loser.caller == nil || !loser.caller.IsBacklogged()) {
 				loser.peer.recordLoss()
