@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -106,6 +107,14 @@ func (fs guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) 
 		}
 	}
 	return file, nil
+}
+
+func (fs guardedFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err == nil && slices.Contains(options, vfs.SequentialReadsOption) {
+		file = &sequentialFile{File: file}
+	}
+	return file, err
 }
 
 func (fs guardedFileSystem) Remove(name string) error {
