@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -63,6 +64,19 @@ func (c cursor) visitRow(isInMemtable bool, visit func(key, value []byte, versio
 		c.iterator.Next()
 	}
 	return nil
+}
+
+// visitAllRows passes the rows of a new cursor to visit until it returns false, and closes the cursor.
+func (c cursor) visitAllRows(visit func(key, value []byte, version freshness.CommitIndex) bool) (err error) {
+	c.changes.sortAllRuns()
+	for needsMore := true; needsMore && err == nil; {
+		key, isInMemtable := c.peekKey()
+		if key == nil {
+			break
+		}
+		err = c.visitRow(isInMemtable, func(key, value []byte, version freshness.CommitIndex) { needsMore = visit(key, value, version) })
+	}
+	return errors.Join(err, c.iterator.Close())
 }
 
 func decodeCurrentRow(iterator *pebble.Iterator) (value []byte, version freshness.CommitIndex, err error) {

@@ -26,7 +26,7 @@ func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete boo
 	if g.unsyncedBytes += segmentBytes; g.unsyncedBytes >= logSyncBytes && len(g.syncSemaphore) == 0 {
 		g.unsyncedBytes = 0
 		g.syncSemaphore <- struct{}{}
-		g.runInBackground(g.syncSemaphore, g.log.sync)
+		g.runInBackground(g.log.sync, g.syncSemaphore)
 	}
 	isLogFull := false
 	if isLogFileComplete {
@@ -41,13 +41,16 @@ func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete boo
 	return nil
 }
 
-// runInBackground calls work, whose error fails the Store, and then releases semaphore. The caller has acquired g.
-func (g *generation) runInBackground(semaphore chan struct{}, work func() error) {
+// runInBackground calls work, whose error fails the Store, and then releases semaphore, if any.
+// g must not be closed during the call.
+func (g *generation) runInBackground(work func() error, semaphore chan struct{}) {
 	g.userCount.Add(1)
 	go func() {
 		defer g.release()
 		_ = g.failure.record(work())
-		<-semaphore
+		if semaphore != nil {
+			<-semaphore
+		}
 	}()
 }
 
@@ -61,7 +64,7 @@ func (g *generation) startFlush(frozen *memtable) error {
 	}
 	next := frozen.newSuccessor()
 	g.publishState(next, frozen)
-	g.runInBackground(g.flushSemaphore, func() error {
+	g.runInBackground(func() error {
 		if !g.waitForCompactions() {
 			return nil
 		}
@@ -70,7 +73,7 @@ func (g *generation) startFlush(frozen *memtable) error {
 			g.publishState(next)
 		}
 		return err
-	})
+	}, g.flushSemaphore)
 	return nil
 }
 

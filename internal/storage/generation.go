@@ -101,7 +101,7 @@ func (g *generation) load(ingestedPaths []string) error {
 	g.flushedPosition.Store(uint64(flushedPosition))
 	g.tail = change.NewTail(g.log.position, int(g.options.TailBytes))
 	g.publishState(active)
-	return nil
+	return g.startKeyScan()
 }
 
 // readFlushedPosition returns the index of the state in Pebble's tables.

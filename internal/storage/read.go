@@ -34,15 +34,7 @@ func (s *Store) ScanRange(start, end []byte, visit func(key, value []byte, versi
 	if err != nil {
 		return s.failure.record(err)
 	}
-	rows.changes.sortAllRuns()
-	for needsMore := true; needsMore && err == nil; {
-		key, isInMemtable := rows.peekKey()
-		if key == nil {
-			break
-		}
-		err = rows.visitRow(isInMemtable, func(key, value []byte, version freshness.CommitIndex) { needsMore = visit(key, value, version) })
-	}
-	return s.failure.record(errors.Join(err, rows.iterator.Close()))
+	return s.failure.record(rows.visitAllRows(visit))
 }
 
 // computePrefixEnd returns the lowest key above all that start with prefix, or nil if there is none.

@@ -25,6 +25,7 @@ const maxAdmittedValueBytes = 256
 // a lookup, the result is the state at that position unless mayHaveChanged is true afterwards.
 type rowCache struct {
 	table *entrytable.Table
+	keys  keyFilter
 	// admissionBytes is the size up to which rows that were only written are admitted.
 	admissionBytes int64
 	// changedAt holds, for each stripe of key hashes, the index of its latest change.
@@ -34,8 +35,9 @@ type rowCache struct {
 }
 
 func newRowCache(maxBytes int64) (*rowCache, error) {
-	table, err := entrytable.New(maxBytes)
-	return &rowCache{table: table, admissionBytes: maxBytes / 8 * 7}, err
+	filterBytes := maxBytes / keyFilterDivisor
+	table, err := entrytable.New(maxBytes - filterBytes)
+	return &rowCache{table: table, keys: keyFilter{words: make([]atomic.Uint64, 1+filterBytes/wordBytes)}, admissionBytes: (maxBytes - filterBytes) / 8 * 7}, err
 }
 
 func (c *rowCache) close() {
@@ -63,8 +65,10 @@ func (c *rowCache) appendValue(output []byte, hash uint64, key []byte) (_ []byte
 
 // appendValueAt is appendValue for the state at position, which was loaded before the call.
 func (c *rowCache) appendValueAt(output []byte, hash uint64, key []byte, position freshness.CommitIndex) (_ []byte, version freshness.CommitIndex, isCached bool) {
-	output, version, isCached = c.appendValue(output, hash, key)
-	return output, version, isCached && version <= position && (version != 0 || !c.mayHaveChanged(hash, position))
+	if output, version, isCached = c.appendValue(output, hash, key); !isCached {
+		return output, 0, c.keys.excludesKey(hash)
+	}
+	return output, version, version <= position && (version != 0 || !c.mayHaveChanged(hash, position))
 }
 
 // fill caches the row at position, unless it may have changed since.
@@ -95,6 +99,7 @@ func (c *rowCache) applyGroup(group []change.Change) {
 	for i := range group {
 		hashes[i] = entrytable.ComputeHash(group[i].Key)
 	}
+	c.keys.addKeys(hashes[:len(group)]...)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.table.Prefetch(hashes[:len(group)])
