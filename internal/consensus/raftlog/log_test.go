@@ -114,6 +114,27 @@ func TestOpenIgnoresTornRecord(t *testing.T) {
 	}
 }
 
+func TestOpenIgnoresPaddingAndRecordTornWithinIt(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	_, writer, _, err := Open(Options{FileSystem: fileSystem, Directory: "/raft", SegmentBytes: 1 << 20})
+	require.NoError(t, err)
+	var last Location
+	for index := range uint64(500) {
+		last, err = writer.Write(&Record{Entries: buildEntries(1, index+1, 1)})
+		require.NoError(t, err)
+	}
+	content, err := directory{fileSystem, "/raft"}.readSegment(1)
+	require.NoError(t, err)
+	require.Greater(t, len(content), int(last.offset+last.length))
+	for _, expectedIndex := range []uint64{500, 499} {
+		log, hasExpectedChecksum, err := openModifiedCopy(t, fileSystem, 1, content, writer.GetLastChecksum())
+		require.NoError(t, err)
+		require.Equal(t, expectedIndex, log.GetLastPosition().Index)
+		require.Equal(t, expectedIndex == 500, hasExpectedChecksum)
+		clear(content[last.offset+last.length/2:])
+	}
+}
+
 // Damage in the very last record looks like a torn write; only the evidence reveals it.
 func TestOpenDetectsEveryCorruptedByte(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()

@@ -2,7 +2,7 @@
 // files were not rolled back.
 //
 // A segment is a sequence of frames: the segment's random salt, a payload length, a checksum and the
-// payload. The first payload is the segment header; each later one is a Record.
+// payload. The first payload is the segment header; each later one is a Record. Zeros can follow the last.
 //
 // Invariants:
 //   - A frame is synced before the next is written. So only the last frame of a segment can be torn,

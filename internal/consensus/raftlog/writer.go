@@ -9,19 +9,28 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const maxRetainedBufferBytes = 4 << 20
+const (
+	maxRetainedBufferBytes = 4 << 20
+	// A small frame that extends the file is followed by zeros, up to 1/paddingDivisor of a segment. The next
+	// frames overwrite those, so their syncs write no metadata (journal/raft-log-storage.md).
+	paddingDivisor = 64
+	// minFramesPerPadding keeps large frames from writing every block twice.
+	minFramesPerPadding = 8
+)
 
 // Writer appends to the last segment. It is not safe for concurrent use, and unusable after an error.
 type Writer struct {
 	directory    directory
 	segmentBytes int
 
-	file          vfs.File
-	segmentNumber uint64
-	salt          [saltBytes]byte
-	offset        int
-	lastChecksum  uint64
-	buffer        []byte
+	file                vfs.File
+	segmentNumber       uint64
+	salt                [saltBytes]byte
+	offset, paddedBytes int
+	// meanFrameBytes is a moving average.
+	meanFrameBytes int
+	lastChecksum   uint64
+	buffer         []byte
 }
 
 // Write stores record and returns once it is durable.
@@ -55,6 +64,9 @@ func (w *Writer) writeFrame(frame []byte) error {
 	checksum := sealFrame(frame, w.salt[:], w.offset)
 	_, err := w.file.Write(frame)
 	if err == nil {
+		err = w.padFile(len(frame))
+	}
+	if err == nil {
 		err = w.file.SyncData()
 	}
 	if err != nil {
@@ -63,6 +75,19 @@ func (w *Writer) writeFrame(frame []byte) error {
 	w.offset += len(frame)
 	w.lastChecksum = checksum
 	return nil
+}
+
+// padFile follows the write of a frame at offset. The zeros are at most a fifth of the file.
+func (w *Writer) padFile(frameBytes int) error {
+	w.meanFrameBytes += (frameBytes - w.meanFrameBytes) / minFramesPerPadding
+	end := w.offset + frameBytes
+	paddingBytes := min(end/4, w.segmentBytes/paddingDivisor)
+	if end <= w.paddedBytes || paddingBytes < minFramesPerPadding*w.meanFrameBytes {
+		return nil
+	}
+	w.paddedBytes = end + paddingBytes
+	_, err := w.file.WriteAt(make([]byte, paddingBytes), int64(end))
+	return err
 }
 
 // startSegment names the new file only after its header is durable, so a header is never torn.
@@ -76,7 +101,7 @@ func (w *Writer) startSegment() error {
 	if err != nil {
 		return fmt.Errorf("create raft log segment: %w", err)
 	}
-	w.file, w.offset = file, 0
+	w.file, w.offset, w.paddedBytes = file, 0, 0
 	w.segmentNumber++
 	_, _ = rand.Read(w.salt[:]) // It never fails.
 	err = w.writeFrame(appendSegmentHeader(make([]byte, frameHeaderBytes), w.lastChecksum))
