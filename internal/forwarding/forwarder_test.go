@@ -73,7 +73,7 @@ func startForwarders(t testing.TB, database *fakeDatabase, count int, getStreamA
 	}
 	database.leadership = watch.NewValue(Leadership{IsLeader: true, Term: 1})
 	env := testenv.New(t, network, placement, "source", config.Default())
-	RegisterService(env.Server, database)
+	RegisterService(env, database)
 	testenv.Serve(t, env)
 	for _, node := range placement.Nodes[1:] {
 		env := testenv.New(t, network, placement, node.Name, config.Default())

@@ -7,16 +7,13 @@ import (
 	"github.com/betterfield/freshpath/internal/codec"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-const (
-	// watchTimeout ends a connection whose member does not answer a methodWatchLeadership call.
-	watchTimeout   = watchDuration + silenceTimeout
-	reconnectDelay = 50 * time.Millisecond
-)
+const reconnectDelay = 50 * time.Millisecond
 
 // leader is one member's claim to lead, on one connection. It is comparable.
 type leader struct {
@@ -36,12 +33,12 @@ func (f *Forwarder) watchMember(ctx context.Context, peer *routing.Peer, node to
 			caller.CloseWithCause(err)
 			f.recordLeadership(leader{name: node.Name}, false, 0)
 		}
-		watch.Sleep(ctx, reconnectDelay)
+		watch.Sleep(ctx, watch.ComputeTickDelay(f.env.Self.Name, stream.ComputeIntervalFactor(f.env.Topology.Load()).Multiply(reconnectDelay)))
 	}
 }
 
 func (f *Forwarder) fetchLeadership(ctx context.Context, caller *wire.Caller, name string, known Leadership) (Leadership, error) {
-	ctx, cancel := context.WithTimeout(ctx, watchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, computeWatchDuration(f.env)+silenceTimeout)
 	defer cancel()
 	payload, err := caller.Call(ctx, methodWatchLeadership, known.appendTo)
 	if err != nil {

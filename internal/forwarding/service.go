@@ -7,13 +7,20 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/codec"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/watch"
 	"github.com/betterfield/freshpath/internal/wire"
 )
 
-// watchDuration is the longest that a member holds a methodWatchLeadership call. The next call is what
-// reveals a connection that a reboot has broken.
+// watchDuration is the longest that a member of a small cluster holds a methodWatchLeadership call. The
+// next call is what reveals a connection that a reboot has broken.
 const watchDuration = 500 * time.Millisecond
+
+func computeWatchDuration(env *environment.Environment) time.Duration {
+	return stream.ComputeIntervalFactor(env.Topology.Load()).Multiply(watchDuration)
+}
 
 // Database is the source's end of a Forwarder.
 type Database interface {
@@ -31,8 +38,8 @@ type Database interface {
 }
 
 // RegisterService serves wire.ServiceCommit from database.
-func RegisterService(server *wire.Server, database Database) {
-	server.Handle(wire.ServiceCommit, func(ctx context.Context, conn *wire.Conn) {
+func RegisterService(env *environment.Environment, database Database) {
+	env.Server.Handle(wire.ServiceCommit, func(ctx context.Context, conn *wire.Conn) {
 		var watcher sync.WaitGroup
 		defer watcher.Wait()
 		wire.ServeCalls(conn, func(call wire.Call) {
@@ -46,7 +53,9 @@ func RegisterService(server *wire.Server, database Database) {
 				if err = decoder.Finish(); err == nil {
 					// A Forwarder has one such call open, so this bounds the goroutines without blocking it.
 					watcher.Wait()
-					watcher.Go(func() { serveLeadership(ctx, database, call, known) })
+					// The replies to all callers share one wakeup.
+					timeout := watch.ComputeTickDelay(env.Self.Name, computeWatchDuration(env))
+					watcher.Go(func() { serveLeadership(ctx, database, call, known, timeout) })
 				}
 			default:
 				err = fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceCommit)
@@ -70,8 +79,8 @@ func startCommit(database Database, call wire.Call) error {
 	return nil
 }
 
-func serveLeadership(ctx context.Context, database Database, call wire.Call, known Leadership) {
-	ctx, cancel := context.WithTimeout(ctx, watchDuration)
+func serveLeadership(ctx context.Context, database Database, call wire.Call, known Leadership, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	current, changed := database.WatchLeadership()
 	for current == known && ctx.Err() == nil {

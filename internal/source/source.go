@@ -54,7 +54,7 @@ func NewWithDatabase(env *environment.Environment, database Database) *Source {
 	publisher := stream.NewPublisher(env, s.FindFeed)
 	publisher.Admit = s.escalations.AdmitSubscription
 	serving.RegisterReadService(env, publisher, nil)
-	forwarding.RegisterService(env.Server, database)
+	forwarding.RegisterService(env, database)
 	return s
 }
 

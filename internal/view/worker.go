@@ -114,7 +114,7 @@ func (w *worker) listCandidates() []stream.Candidate {
 func (w *worker) isLagging() bool {
 	env := w.builder.env
 	age := w.dataset.tracker.Load().ComputeAge(env.Clock.Now())
-	return age != freshness.UnknownAge && age > stream.ComputeLagThreshold(env.Config.Load().Paths[0].Limits.Budget)*3/4
+	return age != freshness.UnknownAge && age > w.follower.Load().GetIntervals().EjectionAge*3/4
 }
 
 // viewStatus is one view's part of the status document.
