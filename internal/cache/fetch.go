@@ -31,7 +31,7 @@ func (d *dataset) fetchItems(call *fetchCall, batch *lookup.Batch) {
 		c.readFromUpstreams(batch, d.orderPeers(len(*d.windows.Load()) == 0), call.kind, anyKnownAge)
 	case fetchRefill:
 		batch.Definition = d.request.Definition
-		c.readFromUpstreams(batch, d.orderPeers(true), call.kind, call.maxAge)
+		c.readFromUpstreams(batch, d.orderRefillPeers(batch), call.kind, call.maxAge)
 	case fetchInputs:
 		d.computeRows(batch, func(inputs *lookup.Batch) {
 			c.readFromUpstreams(inputs, c.layout.Load().selectInputPeers(inputs), call.kind, call.maxAge)

@@ -69,8 +69,8 @@ func (p *Peer) IsEjected() bool { return p.isEjected.Load() }
 // When that begins, the alarms of its open calls are raised.
 func (p *Peer) IsSilent() bool { return p.isSilent.Load() }
 
-// IsSuspect reports whether the node is ejected, or was within probationPeriod.
-func (p *Peer) IsSuspect() bool { return p.IsEjected() || p.isOnProbation.Load() }
+// IsSuspect reports whether the node is silent, or keeps being ejected within probationPeriod.
+func (p *Peer) IsSuspect() bool { return p.IsSilent() || p.isOnProbation.Load() }
 
 // GetRoundTrip returns the lowest round trip measured on the current connection, or zero before any.
 func (p *Peer) GetRoundTrip() time.Duration { return time.Duration(p.roundTrip.Load()) }
@@ -200,7 +200,7 @@ func (p *Peer) runConnection(ctx context.Context) error {
 			ejection = minEjection
 			p.isOnProbation.Store(false)
 		case <-p.ejections:
-			p.isOnProbation.Store(true)
+			p.isOnProbation.Store(ejection > minEjection)
 			if err := p.pingAndAdmit(ctx, caller, ejection); err != nil {
 				return err
 			}
