@@ -110,6 +110,7 @@ func (r *run) expectQuickRefusals(label string, p *phase) {
 	}{{workload.SeriesNoToken, "refusal without a token", 50 * time.Millisecond}, {workload.SeriesOtherRefusal, "other refusal", 500 * time.Millisecond}} {
 		refusals := p.FindSeries(kind.series)
 		r.expectWithin(fmt.Sprintf("%s: %s p99 (of %d)", label, kind.name, refusals.CountRequests()), refusals.P99, kind.maxLatency)
+		r.reportValue(fmt.Sprintf("%s: %s p99.9", label, kind.name), float64(refusals.P999), formatLatency)
 		r.reportValue(fmt.Sprintf("%s: %s max", label, kind.name), float64(refusals.MaxLatency), formatLatency)
 	}
 	r.expectAtMost(label+": reads dropped by the generator", float64(p.Reads.DroppedCount), 0, formatCount)

@@ -57,8 +57,11 @@ func runOutage(r *run, readFactor float64) {
 	recovered.Close()
 	r.expectAllFresh("1-10 s after the watermark", recovered.Summarize())
 	r.reportValue("1-10 s after the watermark: read p99", float64(recovered.Summarize().Reads.P99), formatLatency)
-	// An entry is refilled if it is fetched again, or if the outage has evicted it.
-	r.expectAtMost("refills / resident entries", (recovery.computeGrowth(metricRefilledEntries, roleCache)+expired.computeGrowth(metricEvictions, roleCache))/residentCount, 0.01, formatShare)
+	refetchedCount, evictedCount := recovery.computeGrowth(metricRefilledEntries, roleCache), expired.computeGrowth(metricEvictions, roleCache)
+	r.reportValue("resident entries fetched again: 5 s of calm", calm.computeGrowth(metricRefilledEntries, roleCache), formatCount)
+	r.reportValue("resident entries fetched again: 0-5 s after the watermark", refetchedCount, formatCount)
+	r.reportValue("entries evicted in the outage", evictedCount, formatCount)
+	r.expectAtMost("refills, the last two / resident entries", (refetchedCount+evictedCount)/residentCount, 0.01, formatShare)
 	// Caches that hold a quarter of the data always fill. Reads that move to another cache add to these fills too.
 	calmFillShare := calm.computeGrowth(metricFetchedKeys, roleCache) / calm.countCacheLookups()
 	fillCount := recovery.computeGrowth(metricFetchedKeys, roleCache)
