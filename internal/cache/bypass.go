@@ -12,7 +12,6 @@ import (
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/entrytable"
-	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/topology"
@@ -26,8 +25,6 @@ const (
 	maxRelayCount = 3
 	// recoveryDelay is how long the stream must keep up before a window closes.
 	recoveryDelay = time.Second
-	// maxDeferralDuration is how long a source that returns may take to become current before windows open again.
-	maxDeferralDuration = 5 * time.Second
 	// demandDuration is how long a floor that the stream had not reached counts as a need for a window.
 	demandDuration = 2 * time.Second
 	// A window that was truncated, or that overflowed and would fetch the same changes again, is retried after these.
@@ -68,7 +65,7 @@ func (c *Cache) updateWindows(current *layout, now clock.Time) {
 		base.lastLaggingAt = time.Now()
 	}
 	hasRecovered := time.Since(base.lastLaggingAt) > recoveryDelay
-	isDeferred := c.deferWindows(base)
+	isDeferred := c.outage.isEnding.Load()
 	for _, w := range *base.windows.Load() {
 		path := current.config.FindPath(w.path)
 		if failure := w.failure.Load(); failure != nil {
@@ -93,22 +90,6 @@ func (c *Cache) updateWindows(current *layout, now clock.Time) {
 			c.openWindow(current, path, tables)
 		}
 	}
-}
-
-// deferWindows reports whether the source is returning from an outage in which no window got ahead of
-// the stream. The replicas resume as soon as a window would, so it would only deliver the backlog of
-// writes a second time.
-func (c *Cache) deferWindows(base *dataset) bool {
-	windows, moment := *base.windows.Load(), base.tracker.Load().Newest.Moment
-	switch health := escalation.Health(c.sourceHealth.Load()); {
-	case slices.ContainsFunc(windows, func(w *window) bool { return w.tracker.Load().Newest.Moment > moment }):
-		c.deferralEndsAt = time.Time{}
-	case health == escalation.HealthUnreachable && len(windows) > 0:
-		c.deferralEndsAt = time.Now().Add(maxDeferralDuration)
-	case health == escalation.HealthRecovering:
-		return time.Now().Before(c.deferralEndsAt)
-	}
-	return false
 }
 
 // isBypassSufficient reports whether there are windows, each has values and half of its budget left, and

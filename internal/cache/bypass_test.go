@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/lookup"
 )
@@ -155,26 +154,5 @@ func TestStreamCanWaitOnlyWhileWindowsAreCurrent(t *testing.T) {
 		c.model.setDown(true)
 		time.Sleep(1200 * time.Millisecond)
 		require.False(t, base.isBypassed.Load())
-	})
-}
-
-func TestReturningSourceSendsNoBypassStreamUnlessReplicasStillLag(t *testing.T) {
-	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
-		setHealth := func(health escalation.Health) {
-			c.source.health.Store(int32(health))
-			time.Sleep(2 * time.Second)
-		}
-		c.model.setDown(true)
-		c.sourceLog.hasOtherDefinition.Store(true) // This refuses subscriptions.
-		setHealth(escalation.HealthUnreachable)
-		c.sourceLog.hasOtherDefinition.Store(false)
-		setHealth(escalation.HealthRecovering)
-		require.Zero(t, c.sourceLog.subscriptionCount.Load())
-
-		setLag(c.replicas, time.Minute)
-		c.model.setDown(false)
-		c.source.hasTokens.Store(false)
-		setHealth(escalation.HealthCurrent)
-		c.requireFresh(0, "order:a", 0)
 	})
 }

@@ -44,8 +44,7 @@ type Cache struct {
 	readStates, pendingReads sync.Pool
 	// sourceHealth is an escalation.Health, at most monitorInterval old.
 	sourceHealth atomic.Int32
-	// deferralEndsAt belongs to deferWindows.
-	deferralEndsAt time.Time
+	outage       outageDetector
 
 	// ctx ends when Run does. Fetches run under it, because they outlive the read that started them.
 	ctx            context.Context
@@ -122,6 +121,7 @@ func (c *Cache) monitorStreams(current *layout) {
 	c.sourceHealth.Store(int32(health))
 	current.store.isFrozen.Store(health != escalation.HealthCurrent && baseAge > base.getBudget() && baseAge < maxFrozenDuration &&
 		current.store.table.GetStatistics().EvictionCount > 0)
+	c.outage.observeSource(health, base, baseAge)
 	c.updateWindows(current, now)
 	base.isBypassed.Store(current.isBypassSufficient(now))
 }

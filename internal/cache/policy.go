@@ -76,8 +76,14 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 	isFillUseful := upstreams.isWithin(r.now, max(state.limits.Budget, state.limits.MaxStale)) ||
 		leadingAge <= state.targetAge && (state.window != nil || upstreams.isReachable())
 	needsValue := !task.hasValue && (item.State != lookup.StateAnswered || leadingAge <= state.targetAge)
+	expectsStream := d.cache.outage.isEnding.Load() && task.canTake(stepWaitForRecovery) && !d.prefersInputs.Load()
 	switch {
 	case task.isOverloaded:
+		return stepFinish
+	case expectsStream && isBelowFloor:
+		return stepWaitForRecovery
+	case expectsStream && task.hasValue && leadingAge > maxAgeToWait:
+		task.cause = returningCause
 		return stepFinish
 	case d.prefersInputs.Load() && task.canTake(step(fetchInputs)):
 		return step(fetchInputs)
