@@ -26,7 +26,7 @@ type datasetFlags struct {
 // peerFlags select the servers beside freshpath.
 type peerFlags struct {
 	Peers    []string `default:"valkey,redis,memcached" enum:"valkey,redis,memcached" help:"Peers to compare with."`
-	Baseline string   `help:"Another freshpath binary to compare with." type:"existingfile"`
+	Baseline []string `help:"Other freshpath binaries to compare with." type:"existingfile"`
 }
 
 type readsCase struct {
@@ -74,7 +74,7 @@ func (c *readsCase) Run(ctx context.Context, h *Harness) error {
 	return h.reportMemory(servers, emptyBytes, c.Keys)
 }
 
-// startServers starts freshpath, which comes first, the baseline and the peers, all on the same single core.
+// startServers starts freshpath, which comes first, the baselines and the peers, all on the same single core.
 func (h *Harness) startServers(ctx context.Context, flags peerFlags) ([]*server, error) {
 	plan, err := h.planCores(1)
 	if err != nil {
@@ -82,9 +82,9 @@ func (h *Harness) startServers(ctx context.Context, flags peerFlags) ([]*server,
 	}
 	cache, err := h.startFreshpath(ctx, ampleMemoryBytes, plan)
 	servers := []*server{cache}
-	if flags.Baseline != "" && err == nil {
+	for i := 0; i < len(flags.Baseline) && err == nil; i++ {
 		executable := h.Executable
-		h.Executable = flags.Baseline
+		h.Executable = flags.Baseline[i]
 		if cache, err = h.startFreshpath(ctx, ampleMemoryBytes, plan); err == nil {
 			cache.name, servers = nameBaseline, append(servers, cache)
 		}

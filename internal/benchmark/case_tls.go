@@ -20,9 +20,9 @@ func init() {
 
 type tlsCase struct {
 	datasetFlags
-	Baseline    string `help:"Another freshpath binary to compare with, without security." type:"existingfile"`
-	Connections int    `default:"64" help:"Connections, each with one batch in flight."`
-	BatchKeys   int    `default:"32" help:"Keys of one batch or pipeline."`
+	Baseline    []string `help:"Other freshpath binaries to compare with, without security." type:"existingfile"`
+	Connections int      `default:"64" help:"Connections, each with one batch in flight."`
+	BatchKeys   int      `default:"32" help:"Keys of one batch or pipeline."`
 }
 
 // Run implements Case.

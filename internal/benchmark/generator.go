@@ -118,10 +118,10 @@ func (s *server) runTasks(ctx context.Context, load readLoad, runConnection func
 // measureReads saturates s, closed loop: each connection has one batch in flight. A refusal fails the run.
 func (h *Harness) measureReads(ctx context.Context, s *server, load readLoad) (result throughput, err error) {
 	load.mode = s.selectMode(load.mode)
-	var keyCount atomic.Int64
+	var keyCount, answeredConnectionCount atomic.Int64
 	runConnection := func(c *connection, isStopped *atomic.Bool) error {
 		var request []byte
-		for !isStopped.Load() {
+		for isFirst := true; !isStopped.Load(); isFirst = false {
 			keyIndexes := load.trace.drawKeys(load.batchKeys)
 			request = load.mode.appendRequest(request[:0], keyIndexes)
 			if _, err := c.Write(request); err != nil {
@@ -130,11 +130,17 @@ func (h *Harness) measureReads(ctx context.Context, s *server, load readLoad) (r
 			if err := load.mode.verifyReply(c, keyIndexes); err != nil {
 				return err
 			}
-			keyCount.Add(int64(len(keyIndexes)))
+			if keyCount.Add(int64(len(keyIndexes))); isFirst {
+				answeredConnectionCount.Add(1)
+			}
 		}
 		return nil
 	}
 	err = s.runTasks(ctx, load, runConnection, func(ctx context.Context) (err error) {
+		// A server may set a connection up when it accepts it or at its first request. Neither is measured.
+		for answeredConnectionCount.Load() < int64(load.connectionCount) && ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
 		result, err = h.measureThroughput(ctx, s, strings.NewReplacer(",", "", " ", "-").Replace(load.describe()), keyCount.Load)
 		return err
 	})

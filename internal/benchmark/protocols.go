@@ -23,6 +23,14 @@ type refusalError string
 func (e refusalError) Error() string { return errRefused.Error() + ": " + string(e) }
 func (e refusalError) Unwrap() error { return errRefused }
 
+// newRefusal does not allocate for overload, which would slow the generator more than the server.
+func newRefusal(reason []byte) error {
+	if bytes.HasPrefix(reason, []byte("overloaded")) {
+		return errRefused
+	}
+	return refusalError(reason)
+}
+
 // mode is one way to read a batch of keys in one round trip.
 type mode struct {
 	name          string
@@ -127,8 +135,8 @@ func (c *connection) readNumber(marker byte) (int, error) {
 			return int(number), nil
 		}
 	}
-	if bytes.HasPrefix(line, []byte("-STALE")) {
-		return 0, refusalError(line)
+	if reason, isRefusal := bytes.CutPrefix(line, []byte("-STALE ")); isRefusal {
+		return 0, newRefusal(reason)
 	}
 	return 0, fmt.Errorf("line=%q, expected %q and an integer", line, marker)
 }
@@ -215,7 +223,7 @@ func (c *connection) verifyResult(keyIndex uint32) error {
 	if isFresh {
 		verdict = c.contents.verifyValue(keyIndex, value)
 	} else {
-		verdict = refusalError(value)
+		verdict = newRefusal(value)
 	}
 	stamp := &c.stamp
 	for i := range stamp {

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/localcluster"
@@ -82,6 +83,10 @@ func (h *Harness) startPeer(ctx context.Context, name string, cores coreSet) (*s
 	}
 	if name == nameMemcached {
 		program, arguments = name, []string{"-l", "127.0.0.1", "-p", port, "-t", threadCount, "-m", "8192", "-c", "15000", "-I", "5m", "-u", "nobody"}
+	}
+	// Valkey's packages install a link named redis-server.
+	if version, _ := exec.CommandContext(ctx, program, "--version").Output(); len(version) > 0 && !strings.HasPrefix(strings.ToLower(string(version)), name) {
+		return nil, fmt.Errorf("%s on PATH reports version=%.60q: expected %s", program, version, name)
 	}
 	s := &server{name: name, address: "127.0.0.1:" + port, writeAddress: "127.0.0.1:" + port}
 	hugePages := []string{"MALLOC_CONF=thp:always", "JE_MALLOC_CONF=thp:always", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"}
