@@ -145,8 +145,7 @@ func (c *Conn) discardOutput() bool {
 		_ = tcp.SetLinger(0)
 	}
 	c.guard.stop()
-	// Close waits for a running Receiver, which may be the caller.
-	go func() { _ = c.Conn.Close() }()
+	_ = c.Conn.Close()
 	return true
 }
 

@@ -21,6 +21,11 @@ type connPair struct {
 }
 
 func newConnPair(t *testing.T) *connPair {
+	return connectPair(t, new(Poller), func(_ *net.TCPConn, accepted net.Conn) net.Conn { return accepted })
+}
+
+// connectPair gives poller the connection that establish returns.
+func connectPair(t *testing.T, poller *Poller, establish func(client *net.TCPConn, accepted net.Conn) net.Conn) *connPair {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
@@ -30,7 +35,7 @@ func newConnPair(t *testing.T) *connPair {
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
 	p := &connPair{client: client.(*net.TCPConn)}
-	p.server = NewConn(accepted, clock.NewRuntime(), func() { p.expiredCount.Add(1) })
+	p.server = poller.NewConn(establish(p.client, accepted), clock.NewRuntime(), func() { p.expiredCount.Add(1) })
 	t.Cleanup(func() {
 		p.server.Abort()
 		_ = client.Close()
@@ -149,6 +154,9 @@ func (r *collectingReceiver) ConsumeInput(byteCount int, _ bool) error {
 	return nil
 }
 
+func (*collectingReceiver) FinishInput() (bool, error) { return false, nil }
+func (*collectingReceiver) WaitForSpace() error        { return nil }
+
 func TestReceiveFindsEndThatArrivedWithData(t *testing.T) {
 	p := newConnPair(t)
 	_, err := p.client.Write([]byte("last"))
@@ -161,15 +169,9 @@ func TestReceiveFindsEndThatArrivedWithData(t *testing.T) {
 }
 
 func TestReceiveBufferGrowsWithoutALowWaterMark(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer func() { require.NoError(t, listener.Close()) }()
-	conn, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
-	defer func() { require.NoError(t, conn.Close()) }()
-	s := newSocket(conn)
+	s := newConnPair(t).server.socket
+	s.growReceiveBuffer(1 << 20)
 	require.NoError(t, s.raw.Control(func(fd uintptr) {
-		s.growReceiveBuffer(fd, 1<<20)
 		bufferBytes, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
 		lowWaterMark, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)
 		require.GreaterOrEqual(t, bufferBytes, 1<<20)

@@ -10,6 +10,8 @@
 //   - The kernel has a timeout of its own, for the time in which the process is stopped
 //     (TestKernelTimeoutFollowsExpiry).
 //   - Input is shed only from a lasting backlog that other connections cause (TestOnlyLastingBacklogIsShed).
+//   - An event loop never blocks and loses no event (TestBlockedConnectionDoesNotDelayItsLoop,
+//     TestNoInputIsLostBetweenLoopAndGoroutine).
 //
 // Without a Linux TCP socket only the first holds, together with a write deadline.
 package delivery

@@ -42,9 +42,17 @@ func (e *encryption) writeEncrypted(plaintext []byte, write func([]byte) (int, e
 
 // decryptingReceiver takes ciphertext and passes its plaintext on.
 type decryptingReceiver struct {
+	Receiver
 	session    *tlsconn.Conn
-	next       Receiver
 	ciphertext *[]byte
+}
+
+// unwrapReceiver returns the Receiver that was passed to Receive.
+func unwrapReceiver(receiver Receiver) Receiver {
+	if decrypting, isDecrypting := receiver.(*decryptingReceiver); isDecrypting {
+		return decrypting.Receiver
+	}
+	return receiver
 }
 
 func (r *decryptingReceiver) AcquireBuffer() []byte {
@@ -63,9 +71,9 @@ func (r *decryptingReceiver) ConsumeInput(byteCount int, isShedding bool) error 
 
 func (r *decryptingReceiver) consumeRecords(isShedding bool) error {
 	for {
-		plaintext := r.next.AcquireBuffer()
+		plaintext := r.Receiver.AcquireBuffer()
 		byteCount, readErr := r.session.ReadFed(plaintext)
-		if err := r.next.ConsumeInput(byteCount, isShedding); err != nil {
+		if err := r.Receiver.ConsumeInput(byteCount, isShedding); err != nil {
 			return err
 		}
 		if readErr != nil || byteCount < len(plaintext) {

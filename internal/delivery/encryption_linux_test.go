@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"io"
+	"net"
 	"syscall"
 	"testing"
 	"time"
@@ -13,19 +14,20 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/testenv"
 )
 
 func newEncryptedPair(t *testing.T) (*connPair, *tls.Conn) {
-	p := newConnPair(t)
 	guard, access := testenv.NewGuard(t)
-	client := tls.Client(p.client, access.TLSConfig)
-	go func() { assert.NoError(t, client.Handshake()) }()
-	_, session, err := guard.AcceptTLS(t.Context(), p.server.socket.tcp, nil)
-	require.NoError(t, err)
-	require.NoError(t, client.Handshake())
-	p.server = NewConn(session, clock.NewRuntime(), func() { p.expiredCount.Add(1) })
+	var client *tls.Conn
+	p := connectPair(t, new(Poller), func(socket *net.TCPConn, accepted net.Conn) net.Conn {
+		client = tls.Client(socket, access.TLSConfig)
+		go func() { assert.NoError(t, client.Handshake()) }()
+		_, session, err := guard.AcceptTLS(t.Context(), accepted, nil)
+		require.NoError(t, err)
+		require.NoError(t, client.Handshake())
+		return session
+	})
 	return p, client
 }
 

@@ -1,8 +1,6 @@
 package delivery
 
 import (
-	"errors"
-	"io"
 	"math"
 	"net"
 	"os"
@@ -14,27 +12,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// maxUnsentBytes limits what waits in the kernel behind a slow reader, where it would age. The
-	// rest of a pipeline is labeled only when the socket has room for it.
-	maxUnsentBytes = 128 << 10
-	// These bound the time until receive notices an end of stream that arrived with data. The delay
-	// doubles while a connection lives, because with thousands of them the checks rival the requests.
-	minEndCheckDelay = 250 * time.Millisecond
-	maxEndCheckDelay = 8 * time.Second
-)
+// maxUnsentBytes limits what waits in the kernel behind a slow reader, where it would age. The
+// rest of a pipeline is labeled only when the socket has room for it.
+const maxUnsentBytes = 128 << 10
 
 // socket makes the system calls that package net does not offer. None blocks, so the frequent ones do
 // not tell the scheduler, whose monitor would otherwise take the processor away now and then.
 type socket struct {
-	tcp *net.TCPConn
-	raw syscall.RawConn
-	// backlog and receiveBufferBytes belong to the goroutine of receive.
+	raw interface{ Control(func(fd uintptr)) error }
+	// backlog and receiveBufferBytes belong to whoever reads the input.
 	backlog            backlog
 	receiveBufferBytes int
 
 	// These fields pass the argument and results of writeOnce without allocating a closure.
-	writeOnce   func(fd uintptr) bool
+	writeOnce   func(fd uintptr)
 	output      []byte
 	outputCount int
 	outputErrno syscall.Errno
@@ -49,10 +40,9 @@ func newSocket(conn net.Conn) *socket {
 	if err != nil {
 		return nil
 	}
-	s := &socket{tcp: tcp, raw: raw}
-	s.writeOnce = func(fd uintptr) bool {
+	s := &socket{raw: raw}
+	s.writeOnce = func(fd uintptr) {
 		s.outputCount, s.outputErrno = transferBytes(unix.SYS_SENDTO, fd, s.output, unix.MSG_NOSIGNAL)
-		return true
 	}
 	s.setOption(unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 	return s
@@ -73,7 +63,7 @@ func transferBytes(trap, fd uintptr, data []byte, flags uintptr) (int, syscall.E
 
 func (s *socket) tryWrite(data []byte) (int, error) {
 	s.output = data
-	err := s.raw.Write(s.writeOnce)
+	err := s.raw.Control(s.writeOnce)
 	s.output = nil
 	if err != nil {
 		return 0, err
@@ -84,62 +74,28 @@ func (s *socket) tryWrite(data []byte) (int, error) {
 	return s.outputCount, nil
 }
 
-// receive stays inside one RawConn.Read. A short read has emptied the socket and new data raises a
-// new edge in the poller, so the read that would only return EAGAIN is omitted. An end of stream that
-// shared its edge with data raises none; a read deadline finds that one.
-func (s *socket) receive(receiver Receiver) error {
-	var result error
-	hasDeadline, endCheckDelay := false, minEndCheckDelay
-	readAvailable := func(fd uintptr) (isDone bool) {
-		buffer := receiver.AcquireBuffer()
-		byteCount, errno := transferBytes(unix.SYS_RECVFROM, fd, buffer, 0)
-		if result = receiver.ConsumeInput(byteCount, s.backlog.shedCount > 0); byteCount < len(buffer) {
-			s.backlog.recordEmptySocket()
-		}
-		switch {
-		case result != nil || errno == unix.EAGAIN:
-		case errno != 0:
-			result = os.NewSyscallError("recvfrom", errno)
-		case byteCount == 0:
-			result = io.EOF
-		case byteCount == len(buffer):
-			s.finishFullRead(fd)
-			return true // The next RawConn.Read reads at once.
-		case !hasDeadline:
-			hasDeadline = true
-			_ = s.tcp.SetReadDeadline(time.Now().Add(endCheckDelay))
-		}
-		return result != nil
-	}
-	for result == nil {
-		if err := s.raw.Read(readAvailable); errors.Is(err, os.ErrDeadlineExceeded) {
-			hasDeadline, endCheckDelay = false, min(2*endCheckDelay, maxEndCheckDelay)
-			_ = s.tcp.SetReadDeadline(time.Time{})
-		} else if err != nil {
-			return err
-		}
-	}
-	return result
-}
-
 // finishFullRead lets other goroutines run, the change stream among them, before more input is answered.
-func (s *socket) finishFullRead(fd uintptr) {
+func (s *socket) finishFullRead() {
 	var unreadBytes int32
-	_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&unreadBytes)))
+	_ = s.raw.Control(func(fd uintptr) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&unreadBytes)))
+	})
 	if now := time.Now(); s.backlog.recordFullRead(int(unreadBytes/ReadBufferBytes), now) {
 		runtime.Gosched()
 		s.backlog.recordWait(time.Since(now))
-		s.growReceiveBuffer(fd, s.backlog.countVisibleBuffers()*ReadBufferBytes)
+		s.growReceiveBuffer(s.backlog.countVisibleBuffers() * ReadBufferBytes)
 	}
 }
 
 // growReceiveBuffer relies on tcp_set_rcvlowat, which makes room for the low-water mark and keeps that
 // room when the mark is lowered. SO_RCVBUF is usually limited to 208 KiB, and ends the kernel's own tuning.
-func (s *socket) growReceiveBuffer(fd uintptr, byteCount int) {
+func (s *socket) growReceiveBuffer(byteCount int) {
 	if byteCount > s.receiveBufferBytes+s.receiveBufferBytes/2 {
 		s.receiveBufferBytes = byteCount
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+		_ = s.raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+		})
 	}
 }
 
@@ -172,6 +128,5 @@ func (s *socket) setOption(option, value int) {
 }
 
 func (s *socket) shutDown() {
-	_ = s.tcp.CloseWrite()
-	_ = s.tcp.CloseRead()
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RDWR) })
 }

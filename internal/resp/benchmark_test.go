@@ -73,6 +73,9 @@ func newHitRunner(t testing.TB, input string) (run func(), socket *countingConn)
 		if err := c.ConsumeInput(copy(c.AcquireBuffer(), input), false); err != nil {
 			t.Fatal(err)
 		}
+		if _, err := c.FinishInput(); err != nil {
+			t.Fatal(err)
+		}
 	}, socket
 }
 

@@ -33,13 +33,15 @@ var (
 
 // inputBuffer is held by a connection only while it has unparsed input.
 type inputBuffer struct {
-	data      []byte
-	arguments [][]byte
+	data []byte
+	// parsedBytes of data are aliased by the connection's job.
+	parsedBytes int
+	arguments   [][]byte
 }
 
 var inputPool = sync.Pool{New: func() any { return &inputBuffer{data: make([]byte, 0, inputBufferBytes)} }}
 
-// connection is one Redis client. Its fields belong to the goroutine that runs serve, except for
+// connection is one Redis client. Its fields belong to serve and the Receiver methods, except for
 // queue, which has its own lock, and writer, which belongs to the draining goroutine while one runs.
 type connection struct {
 	server *Server
@@ -54,6 +56,8 @@ type connection struct {
 	inputErr error
 	// isShedding says that the reads of the current input are refused for overload.
 	isShedding bool
+	// isQueueFull stops the parsing of input until WaitForSpace.
+	isQueueFull bool
 	// job collects the commands of the current socket read.
 	job *job
 	// floorHints are the session's floors as of the start of job. writer has the binding ones.
@@ -85,7 +89,7 @@ type settings struct {
 func newConnection(ctx context.Context, server *Server, socket net.Conn) *connection {
 	c := &connection{server: server, id: server.lastConnectionID.Add(1)}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.socket = delivery.NewConn(socket, server.env.Clock, func() { c.disconnect("expired_reply") })
+	c.socket = server.poller.NewConn(socket, server.env.Clock, func() { c.disconnect("expired_reply") })
 	c.writer = replyWriter{server: server, socket: c.socket}
 	return c
 }
@@ -122,13 +126,13 @@ func (c *connection) AcquireBuffer() []byte {
 	return c.input.data[len(c.input.data):cap(c.input.data)]
 }
 
-// ConsumeInput implements delivery.Receiver. It starts every complete command.
+// ConsumeInput implements delivery.Receiver. It parses the complete commands, and starts all but a small last job.
 func (c *connection) ConsumeInput(byteCount int, isShedding bool) error {
 	c.isShedding = isShedding
 	input := c.input
 	input.data = input.data[:len(input.data)+byteCount]
-	unparsed := input.data
-	for len(unparsed) > 0 && c.inputErr == nil {
+	unparsed := input.data[input.parsedBytes:]
+	for len(unparsed) > 0 && c.inputErr == nil && !c.isQueueFull {
 		// Runs of GET skip the command table, unless a transaction or tracking changes their replies.
 		if c.transaction == nil && c.tracking == trackingOff && !c.principal.IsAnonymous() {
 			var length int
@@ -148,13 +152,40 @@ func (c *connection) ConsumeInput(byteCount int, isShedding bool) error {
 			c.executeCommand(arguments)
 		}
 	}
+	input.parsedBytes = len(input.data) - len(unparsed)
+	if c.job == nil || len(c.job.batch.Items) > maxPostponedKeys || len(input.data) == cap(input.data) || c.inputErr != nil {
+		c.dispatchInput()
+	}
+	return c.inputErr
+}
+
+// FinishInput implements delivery.Receiver.
+func (c *connection) FinishInput() (isFull bool, err error) {
+	if c.job != nil {
+		c.dispatchInput()
+	}
+	return c.isQueueFull, c.inputErr
+}
+
+// WaitForSpace implements delivery.Receiver. It also starts the commands that had to wait.
+func (c *connection) WaitForSpace() error {
+	for c.isQueueFull && c.inputErr == nil {
+		if c.isQueueFull, c.inputErr = false, c.queue.waitForSpace(c.ctx); c.input != nil && c.ConsumeInput(0, c.isShedding) == nil {
+			_, _ = c.FinishInput()
+		}
+	}
+	return c.inputErr
+}
+
+// dispatchInput dispatches the job, and then frees the input that it aliased.
+func (c *connection) dispatchInput() {
 	c.dispatchJob()
-	if len(unparsed) == 0 || c.inputErr != nil {
+	unparsed := c.input.data[c.input.parsedBytes:]
+	if c.input.parsedBytes = 0; len(unparsed) == 0 || c.inputErr != nil {
 		c.releaseInput()
 	} else {
 		c.retainInput(unparsed)
 	}
-	return c.inputErr
 }
 
 // retainInput moves an incomplete command to the start of a buffer that has room for more.
@@ -262,7 +293,5 @@ func (c *connection) dispatchJob() {
 		c.hazards.reset()
 	}
 	c.enqueueJob(j, isComplete)
-	if err := c.queue.waitForSpace(c.ctx); err != nil {
-		c.inputErr = err
-	}
+	c.isQueueFull = c.queue.isFull()
 }

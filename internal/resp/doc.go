@@ -1,8 +1,8 @@
 // Package resp serves the Redis protocol, RESP2 and RESP3, over a lookup.Reader and a commit.Committer.
 //
-// The commands of one socket read form a job with one lookup.Batch. The connection's goroutine reads
+// The commands of one socket read form a job with one lookup.Batch. The event loop reads
 // the batch and writes the replies itself while nothing has to wait. Otherwise the job joins a queue,
-// and a second goroutine, which exists only while the queue does, writes the replies in order.
+// and a goroutine, which exists only while the queue does, writes the replies in order.
 //
 // Reads start at once, before earlier commands have finished. Each is validated when its turn comes,
 // against the session's floors and the clock, and is read again if it fails.

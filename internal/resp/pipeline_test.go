@@ -207,6 +207,8 @@ func TestSheddingRefusesOnlyReads(t *testing.T) {
 		go func() {
 			assert.NoError(t, connection.ConsumeInput(copy(connection.AcquireBuffer(), input), true))
 			assert.NoError(t, connection.ConsumeInput(copy(connection.AcquireBuffer(), encodeCommand("GET", "price:a")), false))
+			_, err := connection.FinishInput()
+			assert.NoError(t, err)
 		}()
 		const stale, refused = "-STALE overloaded: reads arrive faster than this node can answer them", "[refused overloaded 0 0 0 0]"
 		replies := (&client{t: t, reader: bufio.NewReader(clientSide)}).readReplies(8)

@@ -29,8 +29,8 @@ const (
 
 // queue holds the jobs of one connection whose replies are not all made.
 type queue struct {
-	// isDraining says that the draining goroutine owns the connection's writer. Only the connection's
-	// goroutine sets it, and only the draining one clears it.
+	// isDraining says that the draining goroutine owns the connection's writer. Only
+	// enqueueJob sets it, and only that goroutine clears it.
 	isDraining atomic.Bool
 	valueBytes atomic.Int64
 	// progressed wakes the draining goroutine and shrank the connection's. Each holds one signal.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/delivery"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/lookup"
 	"github.com/betterfield/freshpath/internal/wire"
@@ -31,6 +32,7 @@ type Server struct {
 	reader    lookup.Reader
 	committer commit.Committer
 	serveWire func(context.Context, net.Conn)
+	poller    delivery.Poller
 	metrics   metrics
 	startedAt clock.Time
 	catalog   atomic.Pointer[catalog]
@@ -53,6 +55,9 @@ type metrics struct {
 func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer, serveWire func(context.Context, net.Conn)) *Server {
 	s := &Server{env: env, reader: reader, committer: committer, serveWire: serveWire, startedAt: env.Clock.Now(), maxConnections: defaultMaxConnections}
 	s.catalog.Store(&catalog{})
+	if prefetcher, canPrefetch := reader.(keyPrefetcher); canPrefetch {
+		s.poller.PrepareRound = func(receivers []delivery.Receiver) { prefetchRound(prefetcher, receivers) }
+	}
 	factory := promauto.With(env.Metrics)
 	s.metrics = metrics{
 		keys: factory.NewCounterVec(prometheus.CounterOpts{

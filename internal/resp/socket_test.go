@@ -3,6 +3,7 @@ package resp
 import (
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -90,4 +91,22 @@ func TestClientThatDoesNotReadIsDropped(t *testing.T) {
 	require.Error(t, err)
 	require.Less(t, int(byteCount), len(value))
 	require.Equal(t, "PONG", idle.runCommand("PING"))
+}
+
+// The writes fill the queue, so parsing stops and resumes in the middle of socket reads.
+func TestFullQueueLosesNoCommand(t *testing.T) {
+	const pairCount = 20_000
+	f := newTCPFixture(t)
+	f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(20 * time.Millisecond)})
+	c := f.dialClient()
+	var input strings.Builder
+	var expected []string
+	for i := range pairCount {
+		input.WriteString(encodeCommand("SET", "price:a", strconv.Itoa(i)) + encodeCommand("ECHO", strconv.Itoa(i)))
+		expected = append(expected, "OK", strconv.Itoa(i))
+	}
+	c.sendRaw(input.String() + encodeCommand("GET", "price:a"))
+	require.NoError(t, c.socket.(interface{ CloseWrite() error }).CloseWrite())
+	require.Equal(t, append(expected, strconv.Itoa(pairCount-1)), c.readReplies(2*pairCount+1))
+	c.requireClosed()
 }
