@@ -33,7 +33,9 @@ import (
 )
 
 const (
-	keysPrefix = "/v1/keys/"
+	keysPrefix  = "/v1/keys/"
+	readRoute   = "/v1/read"
+	commitRoute = "/v1/commit"
 	// maxJSONBytes leaves room for a transaction of the largest size in base64.
 	maxJSONBytes = 2 * keyspace.MaxTransactionBytes
 	// maxInitialBodyBytes bounds the memory that a Content-Length reserves before the body arrives.
@@ -71,8 +73,8 @@ func RegisterKeyRoutes(mux *http.ServeMux, env *environment.Environment, reader 
 	mux.Handle("GET "+keysPrefix+"{key...}", handler(a.serveGet))
 	mux.Handle("PUT "+keysPrefix+"{key...}", handler(a.servePut))
 	mux.Handle("DELETE "+keysPrefix+"{key...}", handler(a.serveDelete))
-	mux.Handle("POST /v1/read", handler(a.serveBatchRead))
-	mux.Handle("POST /v1/commit", handler(a.serveCommit))
+	mux.Handle("POST "+readRoute, handler(a.serveBatchRead))
+	mux.Handle("POST "+commitRoute, handler(a.serveCommit))
 }
 
 // failure is an error reply. Any other error that a handler returns is an invalid request.
@@ -89,8 +91,7 @@ func (f *failure) Error() string { return f.Message }
 type handler func(http.ResponseWriter, *http.Request) error
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Cache-Control", "no-store")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
+	addHeader(w, "X-Content-Type-Options", "nosniff")
 	err := h(w, r)
 	if err == nil {
 		return
@@ -109,23 +110,40 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func writeJSON(w http.ResponseWriter, status int, document any) {
 	body, _ := json.Marshal(document) // The reply types hold nothing that can fail to encode.
-	writeBody(w, status, "application/json", append(body, '\n'))
+	writeJSONText(w, status, append(body, '\n'))
+}
+
+func writeJSONText(w http.ResponseWriter, status int, body []byte) {
+	addHeader(w, "Cache-Control", "no-store")
+	writeBody(w, status, "application/json", body)
 }
 
 func writeBody(w http.ResponseWriter, status int, contentType string, body []byte) {
-	w.Header().Set("Content-Type", contentType)
+	addHeader(w, "Content-Type", contentType)
+	if direct, isDirect := w.(*directReply); isDirect {
+		direct.status = status
+		direct.appendReply(body)
+		return
+	}
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.WriteHeader(status)
 	_, _ = w.Write(body)
 }
 
+func newSizeFailure(maxBytes int64) error {
+	return &failure{status: http.StatusRequestEntityTooLarge, Code: codeInvalid, Message: fmt.Sprintf("the body exceeds the limit of %d bytes", maxBytes)}
+}
+
+// readBody returns memory that is valid until the handler returns.
 func (a *api) readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, error) {
-	tooLarge := &failure{status: http.StatusRequestEntityTooLarge, Code: codeInvalid, Message: fmt.Sprintf("the body exceeds the limit of %d bytes", maxBytes)}
 	if r.ContentLength > maxBytes {
-		return nil, tooLarge
+		return nil, newSizeFailure(maxBytes)
 	}
 	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
 		return nil, &failure{status: http.StatusUnsupportedMediaType, Code: codeInvalid, Message: fmt.Sprintf("Content-Encoding=%.40q is not supported", encoding)}
+	}
+	if direct, isDirect := r.Body.(*requestBody); isDirect {
+		return direct.Bytes(), nil
 	}
 	if length := r.ContentLength; length < 0 || length > maxInitialBodyBytes {
 		if length < 0 {
@@ -142,7 +160,7 @@ func (a *api) readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) (
 	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxInitialBodyBytes)+bytes.MinRead))
 	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, maxBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, tooLarge
+		return nil, newSizeFailure(maxBytes)
 	} else if err != nil {
 		return nil, fmt.Errorf("reading the body: %w", err)
 	}

@@ -45,11 +45,19 @@ func newHandlerFixture(t testing.TB) *fixture {
 
 func newFixture(t testing.TB) *fixture {
 	f := newHandlerFixture(t)
-	f.server = httptest.NewUnstartedServer(f.env.Guard.WrapHandler(f.mux))
-	f.server.Listener = ConfigureServer(f.env, f.server.Config, f.server.Listener)
-	f.server.Start()
-	t.Cleanup(f.server.Close)
+	f.startServer(time.Minute, time.Hour)
 	return f
+}
+
+func (f *fixture) startServer(headerTimeout, idleTimeout time.Duration, adjustments ...func(*httptest.Server)) {
+	f.server = httptest.NewUnstartedServer(f.env.Guard.WrapHandler(f.mux))
+	f.server.Config.ReadHeaderTimeout, f.server.Config.IdleTimeout = headerTimeout, idleTimeout
+	f.server.Listener = ServeDirectly(f.env, f.server.Config, ConfigureServer(f.env, f.server.Config, f.server.Listener))
+	for _, adjust := range adjustments {
+		adjust(f.server)
+	}
+	f.server.Start()
+	f.t.Cleanup(f.server.Close)
 }
 
 type response struct {

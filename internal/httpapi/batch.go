@@ -1,12 +1,14 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
@@ -15,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/delivery"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/lookup"
 	"github.com/betterfield/freshpath/internal/security"
 )
@@ -37,6 +40,7 @@ type batchRead struct {
 	// paths has an element for each item of batch.
 	paths []*config.Path
 	body  []byte
+	label resultLabel
 }
 
 var batchReadPool = sync.Pool{New: func() any { return new(batchRead) }}
@@ -64,10 +68,10 @@ func (a *api) serveBatchRead(w http.ResponseWriter, r *http.Request) error {
 	if err := read.addKeys(a.env.Config.Load(), a.env.Guard.GetPrincipal(r.Context()), &request, keys); err != nil {
 		return err
 	}
-	a.readBatch(r.Context(), &read.batch)
+	a.readBatch(r.Context(), w, &read.batch)
 	expiresAt, err := a.encodeResults(read, request.Encoding)
 	if err == nil {
-		writeExpiringReply(w, r, expiresAt, func() { writeBody(w, http.StatusOK, "application/json", read.body) })
+		writeExpiringReply(w, r, expiresAt, func() { writeJSONText(w, http.StatusOK, read.body) })
 	}
 	return err
 }
@@ -127,17 +131,20 @@ func (b *batchRead) addKeys(cfg *config.Config, principal *security.Principal, r
 			return err
 		}
 	}
+	var table *config.Table
+	var tablePrefix []byte
+	var floor freshness.CommitIndex
 	for _, key := range keys {
-		table, err := cfg.ResolveKey(key)
-		if err == nil {
-			err = principal.CheckRead(table)
-		}
-		if err != nil {
-			return err
-		}
-		floor := max(request.After, request.Floors[table.Path.Name])
-		if floor > freshness.MaxCommitIndex {
-			return fmt.Errorf("floor=%d: expected at most %d", floor, freshness.MaxCommitIndex)
+		if table == nil || !bytes.HasPrefix(key, tablePrefix) || len(key) > keyspace.MaxKeyBytes {
+			if table, err = cfg.ResolveKey(key); err == nil {
+				err = principal.CheckRead(table)
+			}
+			if err != nil {
+				return err
+			}
+			if tablePrefix, floor = key[:len(table.Name)+len(":")], max(request.After, request.Floors[table.Path.Name]); floor > freshness.MaxCommitIndex {
+				return fmt.Errorf("floor=%d: expected at most %d", floor, freshness.MaxCommitIndex)
+			}
 		}
 		b.batch.AddKey(key, floor)
 		b.paths = append(b.paths, table.Path)
@@ -145,41 +152,70 @@ func (b *batchRead) addKeys(cfg *config.Config, principal *security.Principal, r
 	return nil
 }
 
+// resultLabel is the text that surrounds the value and version of a result. Most results of a batch share theirs.
+type resultLabel struct {
+	path   *config.Path
+	moment freshness.Moment
+	limits freshness.Limits
+	asOf   freshness.CommitIndex
+	status freshness.Status
+	age    time.Duration
+	// keyCount is the number of results with this path and status that are not yet in the metrics.
+	keyCount       int
+	prefix, suffix []byte
+}
+
+func (l *resultLabel) matchesAnswer(path *config.Path, answer *lookup.Answer) bool {
+	return l.keyCount > 0 && answer.State == lookup.StateAnswered && l.status != freshness.StatusRefused &&
+		path == l.path && answer.Moment == l.moment && answer.AsOf == l.asOf && answer.Limits == l.limits
+}
+
+func (l *resultLabel) classifyAnswer(path *config.Path, answer *lookup.Answer, now clock.Time, reserve time.Duration) {
+	l.path, l.moment, l.limits, l.asOf = path, answer.Moment, answer.Limits, answer.AsOf
+	l.status, l.age = answer.Classify(now, reserve)
+	l.prefix = append(append(append(l.prefix[:0], `{"status":"`...), l.status.String()...), `","path":`...)
+	l.prefix = gjson.AppendJSONString(l.prefix, path.Name)
+	if l.status == freshness.StatusRefused {
+		return
+	}
+	l.suffix = strconv.AppendUint(append(l.suffix[:0], `,"as_of":`...), uint64(l.asOf), 10)
+	l.suffix = strconv.AppendInt(append(l.suffix, `,"age_ms":`...), freshness.RoundUpToMilliseconds(l.age), 10)
+	l.suffix = append(strconv.AppendInt(append(l.suffix, `,"ttl_ms":`...), l.limits.ComputeTTL(l.age).Milliseconds(), 10), "},"...)
+}
+
+func (a *api) publishKeyCount(l *resultLabel) {
+	if l.keyCount > 0 {
+		a.countKeys(l.path, l.status, l.keyCount)
+		l.keyCount = 0
+	}
+}
+
 // encodeResults sets read.body, labeled at this moment, and returns its expiry.
 func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time, error) {
-	body, reserve := append(read.body, `{"results":[`...), read.batch.Reserve
+	body, reserve, label := append(read.body, `{"results":[`...), read.batch.Reserve, &read.label
 	now, expiresAt := a.env.Clock.Now(), delivery.NoExpiry
-	// A run of keys with one path and one status is counted at once.
-	var runPath *config.Path
-	var runStatus freshness.Status
-	runLength := 0
+	defer a.publishKeyCount(label)
 	for i, path := range read.paths {
 		answer := &read.batch.Items[i].Answer
 		if answer.State == lookup.StateInvalid {
 			return 0, errors.New(answer.Reason)
 		}
-		status, age := answer.Classify(now, reserve)
-		if i > 0 && (path != runPath || status != runStatus) {
-			a.countKeys(runPath, runStatus, runLength)
-			runLength = 0
+		if !label.matchesAnswer(path, answer) {
+			if status, _ := answer.Classify(now, reserve); path != label.path || status != label.status {
+				a.publishKeyCount(label)
+			}
+			label.classifyAnswer(path, answer, now, reserve)
+			expiresAt = min(expiresAt, delivery.ComputeExpiry(now, label.status, label.age, label.limits, reserve))
 		}
-		runPath, runStatus, runLength = path, status, runLength+1
-		body = append(append(append(body, `{"status":"`...), status.String()...), `","path":`...)
-		body = gjson.AppendJSONString(body, path.Name)
-		if status == freshness.StatusRefused {
-			body = gjson.AppendJSONString(append(body, `,"found":false,"value":null,"reason":`...), answer.DescribeRefusal(age))
+		label.keyCount++
+		if body = append(body, label.prefix...); label.status == freshness.StatusRefused {
+			body = gjson.AppendJSONString(append(body, `,"found":false,"value":null,"reason":`...), answer.DescribeRefusal(label.age))
 			body = append(body, `,"version":0,"as_of":0,"age_ms":0,"ttl_ms":0},`...)
 			continue
 		}
-		body = appendValue(body, answer, valueEncoding)
-		body = strconv.AppendUint(append(body, `,"version":`...), uint64(answer.Version), 10)
-		body = strconv.AppendUint(append(body, `,"as_of":`...), uint64(answer.AsOf), 10)
-		body = strconv.AppendInt(append(body, `,"age_ms":`...), freshness.RoundUpToMilliseconds(age), 10)
-		body = strconv.AppendInt(append(body, `,"ttl_ms":`...), answer.Limits.ComputeTTL(age).Milliseconds(), 10)
-		body = append(body, "},"...)
-		expiresAt = min(expiresAt, delivery.ComputeExpiry(now, status, age, answer.Limits, reserve))
+		body = append(appendValue(body, answer, valueEncoding), `,"version":`...)
+		body = append(strconv.AppendUint(body, uint64(answer.Version), 10), label.suffix...)
 	}
-	a.countKeys(runPath, runStatus, runLength)
 	read.body = append(body[:len(body)-len(",")], "]}\n"...)
 	return expiresAt, nil
 }

@@ -14,7 +14,7 @@ const MaxConnections = 10_000
 type overLimitKey struct{}
 
 // LimitConnections makes server answer a connection past maxCount with one 503. While a tenth more wait
-// for theirs, further ones are closed at once. It must be the last to change server.
+// for theirs, further ones are closed at once. It must follow ConfigureServer.
 func LimitConnections(server *http.Server, maxCount int64) {
 	var count atomic.Int64
 	next, addValues := server.Handler, server.ConnContext

@@ -29,7 +29,10 @@ const (
 
 func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 	cfg := a.env.Config.Load()
-	key := []byte(r.PathValue("key"))
+	read := batchReadPool.Get().(*batchRead)
+	defer read.release()
+	batch := &read.batch
+	key := batch.CopyBytes([]byte(r.PathValue("key")))
 	table, err := cfg.ResolveKey(key)
 	if err != nil {
 		return err
@@ -38,12 +41,12 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 	if err := principal.CheckRead(table); err != nil {
 		return err
 	}
-	batch := lookup.Batch{Reserve: cfg.Cache.DeliveryReserve}
+	batch.Reserve = cfg.Cache.DeliveryReserve
 	batch.AddKey(key, 0)
-	if err := parseReadParameters(r.URL.RawQuery, &batch); err != nil {
+	if err := parseReadParameters(r.URL.RawQuery, batch); err != nil {
 		return err
 	}
-	a.readBatch(r.Context(), &batch)
+	a.readBatch(r.Context(), w, batch)
 
 	answer, now := &batch.Items[0].Answer, a.env.Clock.Now()
 	if answer.State == lookup.StateInvalid {
@@ -51,7 +54,7 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 	}
 	status, age := answer.Classify(now, batch.Reserve)
 	a.countKeys(table.Path, status, 1)
-	w.Header().Set(headerStatus, status.String())
+	addHeader(w, headerStatus, status.String())
 	if status == freshness.StatusRefused {
 		message := answer.DescribeRefusal(age)
 		if !strings.Contains(message, " path=") {
@@ -61,20 +64,21 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 	}
 	// A changed definition can give a view row another value at the same version, so it has no validator.
 	isTagged := answer.Found && table.View == nil
-	setMetadata(w.Header(), answer, age, isTagged)
+	setMetadata(w, answer, age, isTagged)
 	seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve)
 	// After a 304 without a lifetime, nginx serves its stored reply for that reply's whole lifetime again.
 	hasLifetime := status == freshness.StatusFresh && seconds > 0
 	// s-maxage would let a shared cache serve a reply that needed a credential to anyone (RFC 9111, section 3.5).
 	if hasLifetime && principal == nil {
 		// A private cache behind a shared one that ignores Age would start the lifetime again, so it gets none.
-		w.Header().Set("Cache-Control", "max-age=0, s-maxage="+strconv.FormatInt(seconds, 10)+", must-revalidate")
+		addNumberHeader(w, "Cache-Control", "max-age=0, s-maxage=", seconds, ", must-revalidate")
+	} else {
+		addHeader(w, "Cache-Control", "no-store")
 	}
 	writeExpiringReply(w, r, delivery.ComputeExpiry(now, status, age, answer.Limits, batch.Reserve), func() {
 		switch {
 		case !answer.Found:
-			w.Header().Set("Content-Length", "0")
-			w.WriteHeader(http.StatusNotFound)
+			writeBody(w, http.StatusNotFound, "application/octet-stream", nil)
 		case isTagged && hasLifetime && hasEntityTag(r.Header.Get("If-None-Match"), answer.Version):
 			w.WriteHeader(http.StatusNotModified)
 		default:
@@ -85,6 +89,9 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 }
 
 func parseReadParameters(rawQuery string, batch *lookup.Batch) error {
+	if rawQuery == "" {
+		return nil
+	}
 	parameters, err := url.ParseQuery(rawQuery)
 	if err != nil {
 		return fmt.Errorf("invalid query: %w", err)
@@ -115,11 +122,14 @@ func convertBudget(milliseconds uint64) (time.Duration, error) {
 }
 
 // readBatch answers batch. Resident answers that aged while others were fetched are looked up again.
-func (a *api) readBatch(ctx context.Context, batch *lookup.Batch) {
+func (a *api) readBatch(ctx context.Context, w http.ResponseWriter, batch *lookup.Batch) {
 	if a.reader.ReadResident(batch) {
 		return
 	}
 	startedAt := a.env.Clock.Now()
+	if direct, isDirect := w.(*directReply); isDirect {
+		direct.flushOutput() // Earlier answers must not age meanwhile.
+	}
 	a.reader.ReadPending(ctx, batch)
 	now := a.env.Clock.Now()
 	repeated := lookup.Batch{Budget: batch.Budget, Reserve: batch.Reserve}
@@ -146,18 +156,15 @@ func (a *api) countKeys(path *config.Path, status freshness.Status, keyCount int
 	a.keyCounts.WithLabelValues(path.Name, status.String()).Add(float64(keyCount))
 }
 
-// setMetadata assigns the canonical names directly, with one allocation for all of their slices.
-func setMetadata(header http.Header, answer *lookup.Answer, age time.Duration, isTagged bool) {
+func setMetadata(w http.ResponseWriter, answer *lookup.Answer, age time.Duration, isTagged bool) {
 	ageMilliseconds := freshness.RoundUpToMilliseconds(age)
-	entityTag := formatEntityTag(answer.Version)
-	values := []string{
-		entityTag[1 : len(entityTag)-1], formatIndex(answer.AsOf), strconv.FormatInt(ageMilliseconds, 10),
-		strconv.FormatInt(answer.Limits.ComputeTTL(age).Milliseconds(), 10), strconv.FormatInt((ageMilliseconds+999)/1000, 10), entityTag,
-	}
-	for i, name := range [...]string{headerVersion, headerAsOf, headerAge, headerTTL, "Age", "Etag"} {
-		if name != "Etag" || isTagged {
-			header[name] = values[i : i+1 : i+1]
-		}
+	addNumberHeader(w, headerVersion, "", int64(answer.Version), "")
+	addNumberHeader(w, headerAsOf, "", int64(answer.AsOf), "")
+	addNumberHeader(w, headerAge, "", ageMilliseconds, "")
+	addNumberHeader(w, headerTTL, "", answer.Limits.ComputeTTL(age).Milliseconds(), "")
+	addNumberHeader(w, "Age", "", (ageMilliseconds+999)/1000, "")
+	if isTagged {
+		addNumberHeader(w, "Etag", `"`, int64(answer.Version), `"`)
 	}
 }
 

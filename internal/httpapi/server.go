@@ -88,6 +88,12 @@ func (c *replyConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+func (c *replyConn) setExpiry(expiresAt clock.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.SetExpiry(expiresAt)
+}
+
 // flushOutput resets the connection if it fails, because net/http counts the output as written.
 func (c *replyConn) flushOutput() (err error) {
 	if c.output != nil && c.output.Len() > 0 {
@@ -101,6 +107,11 @@ func (c *replyConn) flushOutput() (err error) {
 
 // writeExpiringReply runs write, and drops the connection if its output is not delivered by expiresAt.
 func writeExpiringReply(w http.ResponseWriter, r *http.Request, expiresAt clock.Time, write func()) {
+	if direct, isDirect := w.(*directReply); isDirect {
+		direct.expiresAt = min(direct.expiresAt, expiresAt)
+		write()
+		return
+	}
 	if conn, ok := r.Context().Value(connContextKey{}).(*replyConn); ok {
 		conn.mutex.Lock()
 		conn.SetExpiry(expiresAt)

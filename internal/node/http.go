@@ -51,6 +51,9 @@ func (n *node) startHTTP() error {
 	}
 	httpapi.LimitConnections(server, httpapi.MaxConnections)
 	listener = n.env.Guard.WrapListener(listener)
+	if n.env.Self.Role == topology.RoleCache {
+		listener = httpapi.ServeDirectly(n.env, server, listener)
+	}
 	n.startTask(func(ctx context.Context) {
 		<-ctx.Done()
 		_ = server.Close()
