@@ -204,7 +204,7 @@ func TestRebuildsCorruptStore(t *testing.T) {
 			return content
 		}))
 		head = c.startReplica("head1", disk)
-		head.waitUntilFresh(3 * time.Second)
+		head.waitUntilFresh(minRebuildInterval / 2)
 		require.Equal(t, 1.0, readMetric(t, head.env, "freshpath_replica_rebuilds_total"))
 		require.Equal(t, 2, countSentSnapshots(t, c.source))
 	})

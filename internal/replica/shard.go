@@ -20,8 +20,8 @@ import (
 const (
 	// directoryNameFormat holds the first and last slot, so a store is never taken for other slots.
 	directoryNameFormat = "slots-%d-%d"
-	// rebuildDelay keeps a disk that corrupts everything from fetching snapshots back to back.
-	rebuildDelay = time.Second
+	// minRebuildInterval keeps a disk that corrupts everything from fetching snapshots back to back.
+	minRebuildInterval = time.Second
 	// diskFullRetryDelay separates two attempts to reopen a store on a full disk.
 	diskFullRetryDelay = 2 * time.Second
 )
@@ -85,6 +85,7 @@ func (s *shard) run(ctx context.Context) error {
 	options.FileSystem, options.Logger = env.FileSystem, env.Logger
 	options.CacheBytes = env.Config.Load().Storage.CacheMemory
 	options.Directory = env.FileSystem.PathJoin(env.DataDirectory, formatDirectoryName(s.slots))
+	var nextRebuildAt time.Time
 	for {
 		err := s.serveStore(ctx, options)
 		switch {
@@ -102,9 +103,10 @@ func (s *shard) run(ctx context.Context) error {
 		}
 		env.Logger.Error("discarding the corrupt store to fetch a snapshot", "slots", s.slots, "error", err)
 		s.replica.metrics.rebuildCount.Inc()
-		if err := storage.Remove(options.FileSystem, options.Directory); err != nil || !watch.Sleep(ctx, rebuildDelay) {
+		if err := storage.Remove(options.FileSystem, options.Directory); err != nil || !watch.Sleep(ctx, time.Until(nextRebuildAt)) {
 			return err
 		}
+		nextRebuildAt = time.Now().Add(minRebuildInterval)
 	}
 }
 
