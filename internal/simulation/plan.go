@@ -10,6 +10,9 @@ import (
 	"github.com/betterfield/freshpath/internal/workload"
 )
 
+// unreachableMaxRate is a cap on escalations far above the keys that any plan reads in a second.
+const unreachableMaxRate = 50_000
+
 // plan is what a seed selects before the run starts.
 type plan struct {
 	shape localcluster.Shape
@@ -86,7 +89,7 @@ func drawPromises(random *rand.Rand) string {
 		includeSometimes(", aisle_stock"), pickOne(random, "1500ms", "3s"), pickOne(random, "4s", "1h"),
 		includeSometimes(", sku_sales, best_sellers"), pickOne(random, "3s", "10m"),
 		includeSometimes("  open_orders: {tables: [open_orders], budget: 2s, policy: refuse}\n"),
-		pickOne(random, 0, 10, 60, 60, 400, 50_000))
+		pickOne(random, 0, 10, 60, 60, 400, unreachableMaxRate))
 }
 
 // drawTuning returns the settings on which no promise depends, which may therefore change during a run.

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
@@ -13,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/node"
 	"github.com/betterfield/freshpath/internal/simnet"
+	"github.com/betterfield/freshpath/internal/storage"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/wire"
 )
@@ -52,6 +54,9 @@ type process struct {
 	exited  chan struct{}
 	exitErr error
 
+	// hasCorruptedDisk says that the disk had a flipped bit at the start.
+	hasCorruptedDisk bool
+
 	trap                                     atomic.Pointer[trap]
 	isTerminated, isPaused, hasSeenDiskError atomic.Bool
 	// diskCtx ends at the first disk error or logged error. From then on the disk has no latency, because Pebble retries
@@ -64,7 +69,7 @@ func startProcess(m *machine) *process {
 	c := m.cluster
 	p := &process{
 		Runtime: clock.NewRuntime(), id: int(c.processCount.Add(1)), machine: m, host: c.network.NewHost(m.node.Name),
-		origin: rand.N(1000 * time.Hour), exited: make(chan struct{}),
+		origin: rand.N(1000 * time.Hour), exited: make(chan struct{}), hasCorruptedDisk: m.isCorrupted,
 	}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.diskCtx, p.failDisk = context.WithCancel(context.Background())
@@ -78,7 +83,8 @@ func startProcess(m *machine) *process {
 		Faults: c.faults, Clock: p, Network: network, Logger: slog.New(processHandler{c.logger.Handler(), p}), Metrics: registry,
 		FileSystem: disk{FS: m.fileSystem, process: p}, VolatileFileSystem: disk{FS: m.volatileFileSystem, process: p, isVolatile: true},
 	}
-	if m.node.Role != topology.RoleSource { // arrivalLog relies on a source that computes in no time.
+	// arrivalLog relies on a source that computes in no time, unless the time of an arrival cannot matter.
+	if maxRate := c.config.Escalation.MaxRate; m.node.Role != topology.RoleSource || maxRate == 0 || maxRate == unreachableMaxRate {
 		c.supervisors.Go(p.followStalls)
 	}
 	go func() {
@@ -171,6 +177,19 @@ func (h processHandler) Enabled(ctx context.Context, level slog.Level) bool {
 		h.process.failDisk()
 	}
 	return !h.process.isTerminated.Load() && h.Handler.Enabled(ctx, level)
+}
+
+// Handle counts the reports of a corrupt store, which a replica rebuilds without an exit.
+func (h processHandler) Handle(ctx context.Context, record slog.Record) error {
+	m := h.process.machine
+	for attribute := range record.Attrs {
+		if err, isError := attribute.Value.Any().(error); isError && errors.Is(err, storage.ErrCorrupt) {
+			if m.cluster.corruptionReportCount.Add(1); !h.process.hasCorruptedDisk {
+				m.cluster.addFailure("node=%s reports corruption without a flipped bit: %w", m.node.Name, err)
+			}
+		}
+	}
+	return h.Handler.Handle(ctx, record)
 }
 
 func (h processHandler) WithAttrs(attributes []slog.Attr) slog.Handler {

@@ -97,9 +97,11 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Ran
 	return errors.Join(c.checkAvailability(ctx, driver), driver.ReadBack(ctx))
 }
 
-// checkAvailability repeats the calm phase if a node exits during it, at damage that it found late.
+// checkAvailability repeats the calm phase if a node first finds damage to its disk during it, and so
+// exits or rebuilds its store.
 func (c *cluster) checkAvailability(ctx context.Context, driver *workload.Driver) error {
-	processCount := c.processCount.Load()
+	countRecoveries := func() int64 { return c.processCount.Load() + c.corruptionReportCount.Load() }
+	recoveryCount := countRecoveries()
 	driver.Run(ctx, settleDuration)
 	summary := driver.Run(ctx, calmDuration)
 	var failures []error
@@ -109,7 +111,7 @@ func (c *cluster) checkAvailability(ctx context.Context, driver *workload.Driver
 				series.Name, series.FreshCount, series.DegradedCount, series.RefusedCount, series.Refusal))
 		}
 	}
-	if len(failures) > 0 && c.waitUntilReady() == nil && c.processCount.Load() != processCount {
+	if len(failures) > 0 && c.waitUntilReady() == nil && countRecoveries() != recoveryCount {
 		return c.checkAvailability(ctx, driver)
 	}
 	return errors.Join(failures...)
