@@ -130,7 +130,7 @@ func (f *Follower) receiveEvents(ctx context.Context) error {
 		if previous := f.failures[current.Node.Name]; time.Since(previous.at) > repeatedFailureInterval {
 			f.env.Logger.Info("subscription ended", "dataset", f.Request.Dataset, "upstream", current.Node.Name, "error", err)
 		} else {
-			factor := ComputeIntervalFactor(f.env.Topology.Load())
+			factor := f.getIntervalFactor()
 			outcome.backoff = min(2*previous.backoff, (factor * factor).Multiply(failureBackoff))
 		}
 		f.failures[current.Node.Name] = outcome

@@ -82,9 +82,17 @@ func (i Intervals) ComputePollDelay(age time.Duration) time.Duration {
 	return min(max(age/2, i.minPoll), i.maxPoll)
 }
 
+// getIntervalFactor exempts the heads, which are few, and on which their whole region waits.
+func (f *Follower) getIntervalFactor() IntervalFactor {
+	if f.env.Self.IsHead {
+		return 1
+	}
+	return ComputeIntervalFactor(f.env.Topology.Load())
+}
+
 // GetIntervals returns the Intervals for the current configuration and size of the cluster.
 func (f *Follower) GetIntervals() Intervals {
-	return computeIntervals(f.Request.IdleInterval, ComputeEjectionThreshold(f.env.Config.Load()), ComputeIntervalFactor(f.env.Topology.Load()))
+	return computeIntervals(f.Request.IdleInterval, ComputeEjectionThreshold(f.env.Config.Load()), f.getIntervalFactor())
 }
 
 // getIntervals uses the size of the cluster at the start of the subscription, as its publisher does.

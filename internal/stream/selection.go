@@ -142,15 +142,19 @@ func isClearlyYounger(age, otherAge, threshold time.Duration) bool {
 // waitForBetterCandidate returns a candidate to switch to, an error if the upstream must be left
 // without one, or neither when ctx ends.
 func (s *subscription) waitForBetterCandidate(ctx context.Context) (*Candidate, error) {
-	var healthySince, nextPoll time.Time
+	var healthySince, nextPoll, listedAt time.Time
+	var candidates []Candidate
 	nextReturnPoll, returnDelay := time.Now().Add(returnPollInterval), s.computeReturnDelay()
 	for watch.Sleep(ctx, watch.ComputeTickDelay(s.env.Self.Name, s.getIntervals().check)) {
-		candidates := s.ListCandidates()
+		intervals := s.getIntervals()
+		// Listing scans the topology, which was a tenth of a large cluster's idle CPU time.
+		if s.intervalFactor == 1 || time.Since(listedAt) >= intervals.probe || s.computeUpstreamAge(s.env.Clock.Now()) > intervals.WarningAge {
+			candidates, listedAt = s.ListCandidates(), time.Now()
+		}
 		rank := slices.IndexFunc(candidates, func(c Candidate) bool { return c.Node.Name == s.candidate.Node.Name })
 		if rank < 0 {
 			return nil, errors.New("the upstream is no longer a candidate")
 		}
-		intervals := s.getIntervals()
 		threshold := intervals.EjectionAge
 		if unthrottled := s.findUnthrottledCandidate(ctx, candidates, threshold); unthrottled != nil {
 			return unthrottled, nil

@@ -48,7 +48,7 @@ type subscription struct {
 
 // followCandidate receives from candidate until it fails, or returns a better one to switch to.
 func (f *Follower) followCandidate(ctx context.Context, candidate Candidate, ticket []byte) (*Candidate, error) {
-	s := &subscription{Follower: f, candidate: candidate, intervalFactor: ComputeIntervalFactor(f.env.Topology.Load())}
+	s := &subscription{Follower: f, candidate: candidate, intervalFactor: f.getIntervalFactor()}
 	if err := s.connect(ctx, ticket); err != nil {
 		return nil, err
 	}

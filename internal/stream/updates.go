@@ -36,7 +36,7 @@ func (s *publication) sendUpdates(ctx context.Context, position freshness.Commit
 	timer := time.NewTimer(idleInterval)
 	defer timer.Stop()
 	pending := change.Segment{From: position, Through: position}
-	var keepAliveAt time.Time
+	var keepAliveAt, scanAt, tickAt time.Time
 	var sentPeriod freshness.Moment
 	for ctx.Err() == nil {
 		// A feed that was replaced or withdrawn stops being served.
@@ -45,15 +45,21 @@ func (s *publication) sendUpdates(ctx context.Context, position freshness.Commit
 		}
 		progress, progressChanged := tracker.Watch()
 		hasAdvanced := progress.Position > pending.Through
-		if err := s.extendSegment(&pending, progress.Position); err != nil {
-			return err
-		}
-		isBehind, hasChanges := pending.Through < progress.Position, len(pending.Changes) > 0
 		requested, demandChanged := s.demand.Watch()
 		isDemanded := requested.isOpenAt(pending.From)
 		if isDemanded {
 			tracker.RequestPosition(requested.index)
+			tickAt = scanAt
 		}
+		// Waiting before a frame, and not after one, spares a stream with few changes a wakeup.
+		if hasAdvanced && time.Now().Before(tickAt) {
+			waitForEvent(ctx, timer, tickAt, nil, demandChanged)
+			continue
+		}
+		if err := s.extendSegment(&pending, progress.Position); err != nil {
+			return err
+		}
+		isBehind, hasChanges := pending.Through < progress.Position, len(pending.Changes) > 0
 		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
 		period := progress.Newest.Moment / freshness.Moment(idleInterval)
 		switch {
@@ -64,35 +70,25 @@ func (s *publication) sendUpdates(ctx context.Context, position freshness.Commit
 			pending = change.Segment{From: pending.Through, Through: pending.Through, Changes: pending.Changes[:0]}
 			sentPeriod, keepAliveAt = period, time.Now().Add(idleInterval).Add(idleInterval/4)
 		case !hasAdvanced:
-			timer.Reset(time.Until(keepAliveAt))
-			select {
-			case <-ctx.Done():
-			case <-timer.C:
-			case <-progressChanged:
-			case <-demandChanged:
-			}
+			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
 		}
 		if hasAdvanced && !isBehind {
-			s.waitForTick(timer, pending.From, hasChanges)
+			scanAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, frameInterval))
+			if tickAt = scanAt; hasChanges {
+				tickAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, computeTickInterval(s.subscriberCount.Load(), s.request.Budget)))
+			}
 		}
 	}
 	return ctx.Err()
 }
 
-// waitForTick waits for the next frameInterval and, after changes, for the rest of the tick or a demand.
-func (s *publication) waitForTick(timer *time.Timer, sentPosition freshness.CommitIndex, hasSentChanges bool) {
-	tickEndsAt := time.Now().Add(watch.ComputeTickDelay(s.nodeName, computeTickInterval(s.subscriberCount.Load(), s.request.Budget)))
-	time.Sleep(watch.ComputeTickDelay(s.nodeName, frameInterval))
-	for hasSentChanges && time.Now().Before(tickEndsAt) {
-		requested, demandChanged := s.demand.Watch()
-		if requested.isOpenAt(sentPosition) {
-			return
-		}
-		timer.Reset(time.Until(tickEndsAt))
-		select {
-		case <-timer.C:
-		case <-demandChanged:
-		}
+func waitForEvent(ctx context.Context, timer *time.Timer, deadline time.Time, progressChanged, demandChanged <-chan struct{}) {
+	timer.Reset(time.Until(deadline))
+	select {
+	case <-ctx.Done():
+	case <-timer.C:
+	case <-progressChanged:
+	case <-demandChanged:
 	}
 }
 
