@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"strconv"
@@ -27,8 +26,6 @@ const (
 	// clockTicksPerSecond is the unit of the times in /proc/PID/stat.
 	clockTicksPerSecond = 100
 )
-
-var fleetWriteRate = flag.Float64("fleet-write-rate", 2000, "transactions per second in BenchmarkFleetCost")
 
 // processUsage is a sum over processes. cpuSeconds and sentBytes count from their starts.
 type processUsage struct{ processCount, cpuSeconds, sentBytes, anonymousBytes, socketCount float64 }
@@ -108,7 +105,7 @@ func BenchmarkFleetCost(b *testing.B) {
 			printCosts(b, "idle", manifest)
 			measureConfirmation(b, manifest)
 			measureRecovery(b, cluster)
-			load := startLoad(b, manifest, workload.Rates{Reads: 2000, Writes: *fleetWriteRate})
+			load := startLoad(b, manifest, workload.Rates{Reads: 2000, Writes: 500})
 			defer load.stop()
 			printLoadedCosts(b, "load", manifest, load.driver)
 			_, err = cluster.InjectFault(b.Context(), localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica", Duration: time.Minute})

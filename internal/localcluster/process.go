@@ -23,8 +23,8 @@ const (
 	// percentage to save memory.
 	manyNodes       = 100
 	maxLogTailBytes = 2 << 10
-	// upstreamNiceness is that of shard replicas and view builders.
-	upstreamNiceness, cacheNiceness = 10, 15
+	// crowdedTimerSlack keeps the Go runtime's monitor thread, which sleeps 20 µs at a time, from taking a fifth of the CPU time.
+	crowdedTimerSlack = time.Millisecond
 )
 
 // launcher starts children that end with this process. Each reads a pipe that closes when this
@@ -76,20 +76,6 @@ func (l *launcher) computeThreadCount(node topology.Node) int {
 	return min(coreCount, max(minThreadCount, maxOversubscription*coreCount/l.nodeCount))
 }
 
-// lowerPriority lets the source and the heads of a large cluster run first. A fair scheduler would give
-// each of them the share of one cache, and their lag would then make work for every cache.
-func (l *launcher) lowerPriority(node topology.Node, processGroup int) {
-	if l.nodeCount < manyNodes || node.Role == topology.RoleSource || node.IsHead {
-		return
-	}
-	niceness := upstreamNiceness
-	if node.Role == topology.RoleCache {
-		niceness = cacheNiceness
-	}
-	// It fails only if the supervisor's own priority is lower still, or the node has exited.
-	_ = syscall.Setpriority(syscall.PRIO_PGRP, processGroup, niceness)
-}
-
 // process is one run of a node.
 type process struct {
 	command *exec.Cmd
@@ -110,11 +96,16 @@ func (l *launcher) startProcess(node topology.Node, arguments []string, logFile 
 	command.SysProcAttr = newProcessAttributes()
 	command.Stdin, command.Stdout, command.Stderr = l.pipeReader, output, output
 	started := make(chan error)
-	l.calls <- func() { started <- command.Start() }
+	l.calls <- func() {
+		if l.nodeCount >= manyNodes && node.Role != topology.RoleSource && !node.IsHead {
+			setTimerSlack(crowdedTimerSlack)
+			defer setTimerSlack(0)
+		}
+		started <- command.Start()
+	}
 	if err := <-started; err != nil {
 		return nil, err
 	}
-	l.lowerPriority(node, command.Process.Pid)
 	p := &process{command: command, logFile: logFile, exited: make(chan struct{})}
 	go func() {
 		defer close(p.exited)
