@@ -47,6 +47,7 @@ var faultKinds = []faultKind{
 	{"slow-disk", (*injection).injectSlowDisk},
 	{"reconfigure", (*injection).injectConfigChange},
 	{"drain", (*injection).injectDrain},
+	{"move-slots", (*injection).injectSlotChange},
 	{"remove-source", (*injection).injectSourceRemoval},
 }
 

@@ -28,6 +28,7 @@ func TestNegativeControls(t *testing.T) {
 		negativecontrol.UnguardedFills:     "true as-of",
 		negativecontrol.NoEscalationCap:    "P5 capped",
 		negativecontrol.TrustOldDisk:       "P1 durable",
+		negativecontrol.StaleWindowFills:   "true as-of",
 	} {
 		t.Run(string(control), func(t *testing.T) {
 			t.Parallel()
