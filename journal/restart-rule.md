@@ -66,3 +66,16 @@ acknowledgement can be part of the majority that removed it.
 
 In the model the entry at index 1 is the promotion, and each member learns of its commit at any later time. 3,1,2,1 with a learner
 runs in every test run (0.6 to 0.8 M states). Once: 3,2,2,1 with a learner (36.8 M).
+
+## Removed members
+The simulation found the same stall with a removed member. A leader applies a removal only after its own fsync, and one with a slow
+disk kept sending entries for 2 s. After power losses the removed member had the longest log, and it cannot campaign.
+
+| Rule | Result |
+| --- | --- |
+| Its log never raises the floor | Unsafe by argument: the leader still counts its acknowledgements. Not built. |
+| It acknowledges and reports nothing after its removal | Changes the restart rule, so the model would need removals. Not built. |
+| **The leader that proposes a removal sends that member nothing after it** | Only withholds messages, which Raft tolerates. `TestRemovedMemberDoesNotBlockRecovery` fails 10 of 10 runs without it. |
+
+One case remains. A successor that is elected before it has applied the removal may need that member to commit its first entry, so it
+withholds nothing. If only the removed member then keeps an entry and a voter reboots, the operator has to stop that member and declare it lost.

@@ -28,6 +28,8 @@ type leadershipState struct {
 	previousCommitIndex uint64
 	// membershipIndex is that of the last membership entry that this leader proposed.
 	membershipIndex uint64
+	// removedID is the member that this entry removes, or raft.None.
+	removedID uint64
 }
 
 type followerState struct {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -202,8 +203,27 @@ func (n *Node) reconcileMembership() {
 	next := n.planMembership(placement, caughtUpIndex)
 	if next != nil && n.raft.ProposeConfChange(&raftpb.ConfChange{Context: next.encode()}) == nil {
 		n.processReady()
-		leadership.membershipIndex = n.writes.last.Index
+		leadership.membershipIndex, leadership.removedID = n.writes.last.Index, raft.None
+		for _, current := range n.membership.Members {
+			if _, isMember := next.findMember(current.Name); !isMember {
+				leadership.removedID = current.id
+			}
+		}
 	}
+}
+
+// limitToRemoval withholds from a member the entries after its removal, and reports whether message may
+// still be sent. If only that member kept them, they would raise a recovery's floor above every candidate.
+func (n *Node) limitToRemoval(message *raftpb.Message) bool {
+	removalIndex := n.leadership.membershipIndex
+	if message.GetTo() != n.leadership.removedID || message.GetType() != raftpb.MsgApp || message.GetTerm() != n.leadership.term {
+		return true
+	}
+	if message.GetIndex() > removalIndex {
+		return false
+	}
+	message.Entries = message.Entries[:min(uint64(len(message.Entries)), removalIndex-message.GetIndex())]
+	return true
 }
 
 // planMembership returns the next membership, or nil. It adds a node as a learner, promotes it once it

@@ -289,3 +289,28 @@ func TestLearnerWithUncommittedPromotionDoesNotBlockRecovery(t *testing.T) {
 		c.waitForConvergence(c.members...)
 	})
 }
+
+// The leader applies a removal only after its own fsync, and sends further entries until then.
+func TestRemovedMemberDoesNotBlockRecovery(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		time.Sleep(2 * responsiveTicks * tickInterval)
+		leader := c.findLeader()
+		voter, removed := c.listOthers(leader)[0], c.listOthers(leader)[1]
+		syncedDisk := leader.copyDisk()
+		leader.syncDelay.Store(int64(30 * time.Second))
+		c.setSources(leader, voter)
+		c.waitUntil("the removal", func() bool { return len(removed.getStatus().Voters) == 2 })
+		time.Sleep(100 * time.Millisecond)
+		c.kill(voter)
+		_, err := c.propose("uncommitted")
+		require.NoError(c.t, err)
+		time.Sleep(100 * time.Millisecond)
+		c.cutPower(leader)
+		leader.disk = syncedDisk
+		leader.syncDelay.Store(int64(5 * time.Millisecond))
+		c.setSources(c.members...) // The recovery then needs the removed member's report.
+		c.start(leader, voter)
+		c.waitForConvergence(c.members...)
+	})
+}
