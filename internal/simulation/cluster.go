@@ -58,6 +58,8 @@ type cluster struct {
 	faults    *watch.Value[*fault.State]
 	linkRules []*linkRule
 	failures  []error
+	// slotsVersion is the topology version of the last change of slots.
+	slotsVersion uint64
 }
 
 func startCluster(p plan, logger *slog.Logger) (*cluster, error) {
@@ -198,13 +200,15 @@ func (c *cluster) findLeader() *machine {
 	}))]
 }
 
-// waitUntilReady waits until every node is ready and at most healthyAge old.
+// waitUntilReady waits until every node has its current slots, is ready and is at most healthyAge old. No
+// fault may be in progress.
 func (c *cluster) waitUntilReady() error {
 	deadline := time.Now().Add(recoveryTimeout)
 	for _, m := range c.machines {
 		for ; ; time.Sleep(statusInterval) {
 			status, err := c.fetchStatus(m)
-			if err == nil && status.IsReady && status.AgeMilliseconds != nil && *status.AgeMilliseconds <= healthyAge.Milliseconds() {
+			if err == nil && status.Topology >= c.slotsVersion && status.IsReady &&
+				status.AgeMilliseconds != nil && *status.AgeMilliseconds <= healthyAge.Milliseconds() {
 				break
 			}
 			if time.Now().After(deadline) {

@@ -69,7 +69,11 @@ func (i *injection) injectSlotChange() {
 		next.AddNode(node)
 	}
 	i.logEvent("shards", shards)
-	i.submitChange(settings.Change{Topology: next, IsForced: true})
+	if changed := i.submitChange(settings.Change{Topology: next, IsForced: true}); changed != nil {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		i.slotsVersion = max(i.slotsVersion, changed.Topology.Version)
+	}
 }
 
 // injectSourceRemoval removes a source member from the topology and adds it again.
