@@ -32,9 +32,15 @@ The build now reduces that constant to 2 and charges 1 ms a batch, and an unlock
 spend all stalls on the hottest locks, so each call site has a budget of 1% of the time instead. Half of the lags also end with the
 bypass streams cut, so that the catch-up overtakes them.
 
-That is still not enough: with the guard removed, none of about 120 seeds with lag and many writes failed. Instrumented runs show fills
-from windows and a segment that overtakes its window, but no fill of a key that such a segment had changed again. Only
-`TestWindowDoesNotFillValueThatCatchUpHasReplaced` covers it. Reads of recently written keys that are not resident would be the next step.
+That was not enough, because a key that changes twice within one segment is hot, and so it is resident.
+
+| attempt, with the guard removed | seeds that fail |
+| --- | --- |
+| Lag with many writes | 0 of about 120 |
+| A feed before and after the cut, then 500 reads a second | 0 of 12 with small caches and a bypass with values |
+| **The caches restart and get no reads until the catch-up is under way** (`overtaken-bypass`) | 1 of the same 12; 18 of seeds 1 to 600 |
+
+The defect is now the negative control `stale-window-fills`.
 
 ## Cost of a seed
 | version | CPU seconds, on an overloaded machine |
@@ -42,7 +48,8 @@ from windows and a segment that overtakes its window, but no fill of a key that 
 | Up to 18 nodes, all five views, 18 s of faults | 4.1 |
 | Mostly up to 12 nodes, each aggregate view in one seed of four, 12 s of faults | 1.9 |
 
-The profile is flat. Most of it is 50 watermarks a second on every stream, so the number of streams sets the cost.
+The profile is flat. Most of it is 50 watermarks a second on every stream, so the number of streams sets the cost. A quarter
+is page faults, which is the price of running without garbage collection.
 
 ## What it found
 | fault | cause |
@@ -52,6 +59,10 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
 | Writes stay down for 7 s after the source has recovered from a power loss | The cache waited on a dead connection to the member that then won the election. The call now repeats every 500 ms. |
 | A store does not open after a power loss during its previous start | Pebble's marker could survive without the manifest that it names. The directory is now synced in between. |
 | The source never elects a leader after a voter reboots during a membership change | By the log, a learner held entries that the crashed leader had not synced, and the recovering voter demanded a log as recent. A learner's log no longer raises that floor (restart-rule.md). |
+| The same stall while a member is being removed | The removed member had the longest log (restart-rule.md). |
+| A change of the settings is reported as refused, but may be committed | The member could not save its own copy. That error is now retryable. |
+| Every replica stays at one index forever | A power loss left the source's tables ahead of its unsynced change log, and so a gap inside that log. The publisher discarded the frame that reached the gap, but granted a snapshot only to a subscription that started at it. It now sends the changes before the gap. |
+| A shard's only replica refuses fills for over a second after it finds a flipped bit | The delay between two rebuilds also preceded the first. |
 
 ## What failed
 - Sleeping in a refused `Create`, to slow Pebble's retries. The storage tests on virtual time hung, and the loop in `Open` never calls it.
@@ -65,18 +76,23 @@ The profile is flat. Most of it is 50 watermarks a second on every stream, so th
   nothing, so that was reverted. The builder waits 2 s for a bypass ticket from one source member before it tries anything else.
 - Failing a directory sync. Pebble panics, which is a valid exit for one process but ends all the simulated ones.
 
-## A disk error reported as a refusal
-Seeds 589, 1299 and 1362 failed because a source member that could not save its copy of the settings answered "the change is refused",
-although the change could already be committed and another member could confirm it. That error is now retryable. Those seeds are its regression test.
+## A wrong answer from Pebble's commit
+One seed in 5,000 (2700, at commit 4a3648d) made a replica answer version 186 of a key at as-of 199, where the source had 187. Index 186 was a
+transaction larger than the memtable, so the first guesses were about reading it: a reused iterator's `TrySeekUsingNext`, the order in which
+`NewIter` loads its state, and the row cache. All were wrong. The culprit was the *next* large transaction, which had not been applied yet.
 
-## Open failures of seeds 1 to 5,000, at commit 4a3648d
-Replay depends on the binary, so check out that commit. Adding a `println` changed the schedule; tracepoints in delve did not.
+A `println` changes the schedule, but a conditional breakpoint in delve does not. At the bad read, the writer was stalled at the unlock in
+Pebble's `commitWrite`. The visible sequence number was 1,494, and the only memtable left started at 1,723. Pebble v2.1.7 queues a batch of over half a memtable for
+flushing before it publishes the batch. The flush had dropped version 187 as shadowed by a version that no reader could see yet.
 
-**Seed 2700 gives a wrong answer.** A replica answered a cache's refill with version 186 of `stock:{s0}:sku7` at as-of 199, where
-the source had version 187. Tracing showed that the cache only passed the answer on, and that segments of every store covered index 187.
-Index 187 did write that key. Index 186 was a feed transaction larger than the 32 KiB memtable, and the replicas applied 187 to 199 in a
-burst while reads of the key were going through the iterator of `Store.ReadRows`. That iterator, opened during the burst, is the suspect.
-Reading the row cache, the reply's encoding and the merging of hedged replies found no fault, and a single-threaded test of large
-transactions and random seeks did not reproduce it.
+The store now holds a Pebble snapshot across the commit. `TestStoreReadsDuringStalls` fails without it within 30 segments.
 
-Seeds 2426, 3341 and 4341 fail on recovery or availability, and are not diagnosed.
+## Changes of the checks
+- The calm phase was repeated only if a node exited during it at damage that it found late. A replica rebuilds its store without an exit, and
+  no system serves misses from its only replica meanwhile. That now repeats the phase too. In return, a report of corruption without a flipped bit fails the seed.
+- The first version of `move-slots` started the calm phase when the source had confirmed the change. One builder learned of it 4 s later, after its
+  upstream's watch on a dead connection had timed out, and was rebuilding during that phase. A node now counts as ready only with its current slots.
+
+## Open
+Replay is not perfect. Ten seeds gave one log each in three runs, but seed 4341 at commit 4a3648d alternates between two logs, even in one environment.
+The cause is not known.
