@@ -21,12 +21,15 @@ type pacer struct {
 	flushedAt  time.Time
 	// peakCallCount is the largest number of open calls. It halves whenever a hold times out.
 	peakCallCount int
-	holdTimer     *time.Timer
+	// holdCount is the number of requests that ends the current hold, or zero without one.
+	holdCount int
+	holdTimer *time.Timer
 }
 
 // unlockAndPace requests a flush of the queued requests, now or when the hold timer fires.
 func (c *Caller) unlockAndPace() {
 	queue := &c.queuedReads
+	queue.flushCount.Store(int32(c.holdCount))
 	if c.queuedFrameCount == 0 && queue.newest.Load() == nil {
 		c.mutex.Unlock()
 		return
@@ -41,7 +44,7 @@ func (c *Caller) unlockAndPace() {
 		c.mutex.Unlock()
 		return
 	}
-	flushCount, holdTime := int(queue.flushCount.Load()), time.Duration(0)
+	flushCount, holdTime := c.holdCount, time.Duration(0)
 	if flushCount == 0 {
 		flushCount, holdTime = c.planHold()
 	}
@@ -50,6 +53,7 @@ func (c *Caller) unlockAndPace() {
 		return
 	}
 	if holdTime > 0 {
+		c.holdCount = flushCount
 		if queue.flushCount.Store(int32(flushCount)); c.holdTimer == nil {
 			c.holdTimer = time.AfterFunc(holdTime, c.handleHoldTimeout)
 		} else {
@@ -80,7 +84,8 @@ func (c *Caller) handleHoldTimeout() {
 
 func (c *Caller) unlockAndEndHold() {
 	// flushCount is cleared first, so a read that is queued after the others were taken starts its own hold.
-	if c.queuedReads.flushCount.Swap(0) > 0 {
+	if c.queuedReads.flushCount.Store(0); c.holdCount > 0 {
+		c.holdCount = 0
 		c.holdTimer.Stop()
 	}
 	if c.batchDelay > 0 {

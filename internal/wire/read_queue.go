@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -29,7 +30,7 @@ type readQueue struct {
 	newest atomic.Pointer[ReadRequest]
 	count  atomic.Int32
 	// flushCount is the count from which a new read must call unlockAndPace. It is positive only
-	// while the hold timer is set.
+	// while the hold timer is set, or another read is about to make that call.
 	flushCount atomic.Int32
 	// maxOpenCount is the limit of LimitReads.
 	maxOpenCount atomic.Int32
@@ -47,7 +48,8 @@ func (c *Caller) QueueRead(request *ReadRequest) {
 	for isPushed := false; !isPushed; isPushed = queue.newest.CompareAndSwap(request.next, request) {
 		request.next = queue.newest.Load()
 	}
-	if queue.count.Add(1) >= queue.flushCount.Load() {
+	count := queue.count.Add(1)
+	if flushCount := queue.flushCount.Load(); max(count, 1) >= flushCount && queue.flushCount.Swap(math.MaxInt32) != math.MaxInt32 {
 		c.mutex.Lock()
 		c.unlockAndPace()
 	}
