@@ -256,3 +256,39 @@ func TestGetManyIntoReplacesEarlierResults(t *testing.T) {
 		require.Equal(t, freshpath.Result{Err: results[0].Err}, results[0])
 	})
 }
+
+func TestReadEndsWithItsContext(t *testing.T) {
+	for _, hedgeDelay := range []time.Duration{20 * time.Millisecond, time.Second} {
+		runWithOptions(t, freshpath.Options{HedgeDelay: hedgeDelay}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+			measureRead := func(ctx context.Context, expected error) time.Duration {
+				startedAt := time.Now()
+				_, err := client.NewSession().Get(ctx, "order:1")
+				require.ErrorIs(t, err, expected)
+				return time.Since(startedAt)
+			}
+			measureRead(t.Context(), nil)
+			cluster.update(func() { cluster.replyDelay = time.Second })
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			require.Equal(t, time.Millisecond, measureRead(ctx, context.DeadlineExceeded))
+			ctx, cancel = context.WithCancel(t.Context())
+			time.AfterFunc(time.Millisecond, cancel)
+			require.LessOrEqual(t, measureRead(ctx, context.Canceled), 25*time.Millisecond)
+		})
+	}
+}
+
+func TestSingleTableReadRejectsAnswerBelowFloor(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		session := client.NewSession()
+		for _, asOf := range []freshness.CommitIndex{10, 12} {
+			cluster.update(func() { cluster.asOf = asOf })
+			_, err := session.Get(t.Context(), "order:1")
+			require.NoError(t, err)
+		}
+		cluster.update(func() { cluster.asOf = 11 })
+		result, err := session.Get(t.Context(), "order:1")
+		require.ErrorIs(t, err, freshpath.ErrStale)
+		require.Equal(t, freshpath.Result{Err: err}, result)
+	})
+}

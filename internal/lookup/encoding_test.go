@@ -15,7 +15,7 @@ func buildAnsweredBatch() *Batch {
 	return &Batch{Budget: time.Second, RequiresFresh: true, Items: []Item{
 		{Key: []byte("a:1"), Floor: 3, Answer: Answer{State: StateAnswered, Found: true, Value: []byte{}, Version: 2, AsOf: 5, Moment: freshness.NewMoment(0), Limits: limits}},
 		{Key: []byte("a:2"), Answer: Answer{State: StateAnswered, AsOf: 5}},
-		{Key: []byte("a:3"), Answer: Answer{State: StateRefused, Reason: "too old"}},
+		{Key: []byte("a:3"), Answer: Answer{State: StateRefused, LacksToken: true, Reason: "too old"}},
 	}}
 }
 

@@ -2,6 +2,7 @@ package routing_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -159,5 +160,27 @@ func TestPeerWithoutTokensIsNeitherHedgedNorEjected(t *testing.T) {
 		answer, latency := readKey(0)
 		require.Equal(t, "second", string(answer.Value))
 		require.LessOrEqual(t, latency, 4*hedgeDelay)
+	})
+}
+
+func TestBackloggedPeerKeepsItsReadsUntilItStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		countMovedReads := func() int64 {
+			var reads sync.WaitGroup
+			for range 2000 {
+				reads.Go(func() { readKey(0) })
+				time.Sleep(100 * time.Microsecond)
+			}
+			t.Cleanup(reads.Wait)
+			return second.readCount.Swap(0)
+		}
+		first.delay.Store(int64(hedgeDelay + 2*time.Millisecond))
+		second.delay.Store(int64(hedgeDelay / 2))
+		require.Less(t, countMovedReads(), int64(100))
+		first.delay.Store(int64(5 * hedgeDelay / 2))
+		require.Zero(t, countMovedReads())
+		first.delay.Store(int64(time.Minute))
+		require.Greater(t, countMovedReads(), int64(1800))
 	})
 }

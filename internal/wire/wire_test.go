@@ -26,7 +26,7 @@ const (
 func serveTestCalls(_ context.Context, conn *Conn) {
 	ServeCalls(conn, func(call Call) {
 		switch call.Method {
-		case methodEcho:
+		case methodEcho, MethodRead:
 			call.ReplyInline(EncodeBytes(call.Payload))
 		case methodFail:
 			call.Fail(errors.New("rejected call"))
