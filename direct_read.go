@@ -63,7 +63,11 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 	if !isSent {
 		return false, nil
 	}
-	if !s.decodeFreshReply(&d, results) {
+	if d.IsShed() {
+		for i := range results {
+			results[i] = Result{Err: errShed}
+		}
+	} else if !s.decodeFreshReply(&d, results) {
 		return true, s.resumeRead(ctx, &d, keys, results, budget, replyBuffer)
 	}
 	if replyBuffer != nil {

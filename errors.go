@@ -27,6 +27,9 @@ var (
 	ErrForeignSession = errors.New("freshpath: session belongs to another cluster")
 )
 
+// errShed refuses a key in an overload. It omits the key, so that a refusal allocates nothing.
+var errShed = fmt.Errorf("%w: %w", ErrStale, wire.ErrOverloaded)
+
 // Conflict is a key whose version differs from that of its IfVersion.
 type Conflict struct {
 	Key string

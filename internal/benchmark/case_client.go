@@ -161,13 +161,29 @@ func newClientRead(client *freshpath.Client, expected *contents, renewsSession b
 			return expected.verifyValue(keyIndexes[0], result.Value)
 		}
 		results, err := session.GetMany(ctx, keys)
-		for i := 0; i < len(results) && err == nil; i++ {
-			if err = results[i].Err; err == nil {
-				err = expected.verifyValue(keyIndexes[i], results[i].Value)
-			}
-		}
-		return err
+		return cmp.Or(err, verifyResults(expected, keyIndexes, results))
 	}
+}
+
+// newBufferedRead reads without garbage, so that the generator can offer more than a cache answers.
+func newBufferedRead(client *freshpath.Client, expected *contents) readFunction {
+	session := client.NewSession()
+	var keys []string
+	var buffer freshpath.Buffer
+	return func(ctx context.Context, keyIndexes []uint32) error {
+		keys = formatKeys(keys, keyIndexes)
+		results, err := session.GetManyInto(ctx, &buffer, keys)
+		return cmp.Or(err, verifyResults(expected, keyIndexes, results))
+	}
+}
+
+func verifyResults(expected *contents, keyIndexes []uint32, results []freshpath.Result) (err error) {
+	for i := 0; i < len(results) && err == nil; i++ {
+		if err = results[i].Err; err == nil {
+			err = expected.verifyValue(keyIndexes[i], results[i].Value)
+		}
+	}
+	return err
 }
 
 func newRueidisRead(client rueidis.Client, expected *contents) readFunction {

@@ -30,10 +30,11 @@ func (c *clientOverloadCase) Run(ctx context.Context, h *Harness) error {
 	if err != nil {
 		return err
 	}
-	client, err := h.dialContender(ctx, cache, 0)
+	dialed, err := h.dialClient(ctx, cache, 0)
 	if err != nil {
 		return err
 	}
+	client := contender{nameFreshpath, cache, func() readFunction { return newBufferedRead(dialed, cache.contents) }}
 	h.printHeader("Latency counts from the scheduled time; median (range)", "offered load", "capacity, thousand requests/s",
 		"fresh replies, % of capacity", "refused, % of capacity", "p99 of fresh replies, ms", "p99 of refusals, ms")
 	load := readLoad{mode: mode{name: "GetMany"}, batchKeys: c.BatchKeys, trace: newTrace("zipf", c.Keys), writeRate: c.WriteRate}
@@ -62,14 +63,14 @@ func (c *clientOverloadCase) Run(ctx context.Context, h *Harness) error {
 	return nil
 }
 
-// offerLoad records the requests that are scheduled during duration, which follows overloadWarmup.
+// offerLoad records the requests that end during duration, which follows overloadWarmup.
 func (c *clientOverloadCase) offerLoad(ctx context.Context, client contender, run *pipelinedRun, duration time.Duration) error {
 	measuredFrom := time.Now().Add(overloadWarmup)
 	reads := sync.Pool{New: func() any { return client.newRead() }}
 	var callers errgroup.Group
 	callers.SetLimit(c.Callers)
 	interval := time.Duration(float64(time.Second) / run.requestsPerSecond)
-	for next := time.Now(); next.Sub(measuredFrom) < duration && ctx.Err() == nil; next = next.Add(interval) {
+	for next := time.Now(); time.Since(measuredFrom) < duration && ctx.Err() == nil; next = next.Add(interval) {
 		if time.Until(next) > 0 {
 			watch.Sleep(ctx, sendInterval)
 		}
@@ -81,7 +82,7 @@ func (c *clientOverloadCase) offerLoad(ctx context.Context, client contender, ru
 			if errors.Is(err, freshpath.ErrStale) {
 				err, latencies = nil, run.refused
 			}
-			if err != nil || scheduledAt.Before(measuredFrom) {
+			if elapsed := time.Since(measuredFrom); err != nil || elapsed < 0 || elapsed >= duration {
 				return err
 			}
 			latency := time.Since(scheduledAt)

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
@@ -63,9 +64,14 @@ func (p *Pool) ReadDirectly(ctx context.Context, d *DirectRead, options *ReadOpt
 	return true
 }
 
-// Accept ends a read whose Reply has a final answer for every key.
+// IsShed reports whether the read was refused for an overload, which is final.
+func (d *DirectRead) IsShed() bool { return d.err != nil && errors.Is(d.err, wire.ErrOverloaded) }
+
+// Accept ends a read that was shed, or whose Reply has a final answer for every key.
 func (d *DirectRead) Accept() {
-	d.peer.recordWin()
+	if d.err == nil {
+		d.peer.recordWin()
+	}
 	d.read.release()
 }
 

@@ -17,8 +17,10 @@ const (
 	overloadDuration  = 800 * time.Millisecond
 	overloadPingCount = 2
 	// A fixed set of callers slows down by itself, and is better served by waiting. So an overload also
-	// needs minOverloadReads open reads, whose number grows or whose delay has reached severeDelay.
+	// needs minOverloadReads open reads, whose number grows or has reached severeReadCount, or whose delay
+	// has reached severeDelay. A backlog that has shrunk by a quarter is that of a stall, and ends by itself.
 	minOverloadReads = 1024
+	severeReadCount  = 4096
 	severeDelay      = time.Second
 	// The limit of open reads then follows targetDelay, until none has been refused for recoveryDuration.
 	targetDelay      = 30 * time.Millisecond
@@ -76,14 +78,16 @@ func (p *Peer) measureDelay(ctx context.Context, caller *wire.Caller) (delay tim
 func (p *Peer) detectOverload(ctx context.Context, caller *wire.Caller) bool {
 	firstCount, _ := caller.LimitReads(0)
 	var delay time.Duration
+	openCount, peakCount := firstCount, firstCount
 	for startedAt, pingCount := time.Now(), 0; pingCount < overloadPingCount || time.Since(startedAt) < overloadDuration; pingCount++ {
 		var ok bool
 		if delay, ok = p.measureDelay(ctx, caller); !ok || delay < overloadDelay {
 			return false
 		}
+		openCount, _ = caller.LimitReads(0)
+		peakCount = max(peakCount, openCount)
 	}
-	openCount, _ := caller.LimitReads(0)
-	return openCount >= minOverloadReads && (openCount > firstCount+firstCount/4 || delay >= severeDelay)
+	return openCount >= max(minOverloadReads, peakCount-peakCount/4) && (openCount > min(firstCount+firstCount/4, severeReadCount) || delay >= severeDelay)
 }
 
 func (p *Peer) limitReads(ctx context.Context, caller *wire.Caller, limit int) {
