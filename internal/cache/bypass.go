@@ -13,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/entrytable"
 	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/relay"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/watch"
@@ -171,7 +172,7 @@ func (c *Cache) followWindow(w *window, form *formSelector) error {
 			IdleInterval: stream.ComputeIdleInterval(form.budget),
 		},
 		ListCandidates: func() []stream.Candidate {
-			return append(stream.NewCandidates(c.layout.Load().listRelays()), c.source.ListBypassCandidates()...)
+			return slices.Concat(stream.NewCandidates(c.layout.Load().listRelays()), relay.ListCandidates(c.env), c.source.ListBypassCandidates())
 		},
 		GetBudget: func() time.Duration { return form.budget },
 		Pool:      c.pool, Sink: w, Tracker: w.tracker,
@@ -192,8 +193,11 @@ func (c *Cache) followWindow(w *window, form *formSelector) error {
 	return <-ended
 }
 
-// findRelayFeed serves an open window to a cache whose request it covers exactly.
+// findRelayFeed serves the region's stream, or an open window to a cache whose request it covers exactly.
 func (c *Cache) findRelayFeed(request *stream.Request) (stream.Feed, error) {
+	if c.relay.Covers(request) {
+		return c.relay.FindFeed(request)
+	}
 	current := c.layout.Load()
 	base, filter := current.getBaseDataset(), &request.Filter
 	for _, w := range *base.windows.Load() {

@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/relay"
 	"github.com/betterfield/freshpath/internal/routing"
 	"github.com/betterfield/freshpath/internal/serving"
 	"github.com/betterfield/freshpath/internal/stream"
@@ -36,6 +37,7 @@ type Cache struct {
 	env     *environment.Environment
 	pool    *routing.Pool
 	source  sourceClient
+	relay   *relay.Relay
 	metrics *metrics
 	layout  atomic.Pointer[layout]
 	// awaitsSettings follows that of env, and is cleared only after layout has the cluster's settings.
@@ -61,6 +63,7 @@ func New(env *environment.Environment) (*Cache, error) {
 func newCache(env *environment.Environment, source sourceClient) (*Cache, error) {
 	c := &Cache{env: env, source: source, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.relay = relay.New(env, c.pool, source.ListBypassCandidates)
 	c.metrics = newMetrics(c)
 	c.readStates.New = func() any { return &readState{stripeIndex: c.metrics.assignStripe()} }
 	c.pendingReads.New = func() any { return &pendingRead{cache: c} }
@@ -77,6 +80,7 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 // Run implements environment.Role.
 func (c *Cache) Run(ctx context.Context) error {
 	defer c.stopGoroutines()
+	defer c.relay.Stop()
 	sourceEnded := make(chan error, 1)
 	c.startGoroutine(func() { sourceEnded <- c.source.Run(c.ctx) })
 	timer := time.NewTimer(monitorInterval)
@@ -122,6 +126,7 @@ func (c *Cache) monitorStreams(current *layout) {
 	current.store.isFrozen.Store(health != escalation.HealthCurrent && baseAge > base.getBudget() && baseAge < maxFrozenDuration &&
 		current.store.table.GetStatistics().EvictionCount > 0)
 	c.outage.observeSource(health, base, baseAge)
+	c.relay.Update(base.tracker.Load().Position, health == escalation.HealthCurrent && baseAge > base.follower.GetIntervals().WarningAge)
 	c.updateWindows(current, now)
 	base.isBypassed.Store(current.isBypassSufficient(now))
 }

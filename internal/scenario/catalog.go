@@ -55,6 +55,9 @@ func List() []Scenario {
 		{"view-disk", "a view builder's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleView) }},
 		{"cache-disk", "a cache's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleCache) }},
 		{"power-loss", "every node rebooted at once, and one source member on an old copy", setup{}, runPowerLoss},
+		{"fleet", "835 nodes through each kind of fault", setup{isFleet: true}, runFleet},
+		{"fleet-cold", "835 nodes, whose 600 empty caches get the whole load at once", setup{isFleet: true}, runColdFleet},
+		{"fleet-hot-store", "835 nodes, and one store with 20% of all requests", setup{isFleet: true, hotStoreShare: hotStoreShare}, runHotStore},
 		{"random", "random faults of every kind, for two minutes", setup{}, runRandomFaults},
 	}
 }

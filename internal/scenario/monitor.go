@@ -40,6 +40,9 @@ const (
 	monitorPeriod = time.Second
 	// snapshotTimeout is how long a paused node can hold up a script.
 	snapshotTimeout = 100 * time.Millisecond
+	// A cluster of more than maxScrapedCount nodes is a fleet.
+	maxScrapedCount      = 100
+	fleetSnapshotTimeout = 5 * time.Second
 )
 
 // nodeMetrics are a node's latest gauges, and its counters summed over its restarts.
@@ -101,8 +104,8 @@ func startMonitor(ctx context.Context, manifest localcluster.Manifest) *monitor 
 	ctx, cancel := context.WithCancel(ctx)
 	var scraper sync.WaitGroup
 	scraper.Go(func() {
-		for previous := m.takeSnapshot(ctx, monitorPeriod/2); watch.Sleep(ctx, monitorPeriod-time.Since(previous.time)); {
-			next := m.takeSnapshot(ctx, monitorPeriod/2)
+		for previous := m.scrapeNodes(ctx, monitorPeriod/2, true); watch.Sleep(ctx, monitorPeriod-time.Since(previous.time)); {
+			next := m.scrapeNodes(ctx, monitorPeriod/2, true)
 			m.mutex.Lock()
 			m.latestLoad = upstreamLoad{
 				next.computeRate(previous, metricCPU, topology.RoleSource), next.computeRate(previous, metricBypassBytes, topology.RoleSource),
@@ -147,14 +150,26 @@ func (m *monitor) scrapeNode(ctx context.Context, nodeIndex int) {
 }
 
 func (m *monitor) takeSnapshot(ctx context.Context, timeout time.Duration) snapshot {
+	return m.scrapeNodes(ctx, timeout, false)
+}
+
+func (m *monitor) scrapeNodes(ctx context.Context, timeout time.Duration, isPeriodic bool) snapshot {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
 	taken := snapshot{time: time.Now(), ownCPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	// The scrapes of a fleet are spread over time, and its periodic ones cover only the source.
+	var spacing time.Duration
+	if len(m.nodes) > maxScrapedCount && !isPeriodic {
+		spacing, timeout = time.Millisecond, fleetSnapshotTimeout
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var scrapers sync.WaitGroup
 	for nodeIndex := range m.nodes {
-		scrapers.Go(func() { m.scrapeNode(ctx, nodeIndex) })
+		if len(m.nodes) <= maxScrapedCount || !isPeriodic || m.nodes[nodeIndex].node.Role == topology.RoleSource {
+			scrapers.Go(func() { m.scrapeNode(ctx, nodeIndex) })
+			time.Sleep(spacing)
+		}
 	}
 	scrapers.Wait()
 	m.mutex.Lock()

@@ -26,6 +26,8 @@ const (
 	storeCount     = 100
 	minKeyCount    = 20_000
 	keysPerRequest = 10
+	// A fleet has ten stores for each cache of a region.
+	fleetStoreCount, minFleetKeyCount = 2000, 400_000
 	// defaultCapShare is max_rate as a share of the keys read per second.
 	defaultCapShare = 0.025
 	// cachedShare is the share of the data that the caches of one region hold.
@@ -66,6 +68,8 @@ type Options struct {
 	// Executable is the freshpath binary. The default is the running one.
 	Executable string
 	Output     io.Writer
+
+	isFleet bool
 }
 
 func (o *Options) validate() error {
@@ -87,6 +91,9 @@ func (o *Options) computeRates() workload.Rates {
 }
 
 func (o *Options) computeCatalog() workload.Catalog {
+	if o.isFleet {
+		return workload.NewCatalog(cmp.Or(o.KeyCount, max(minFleetKeyCount, int(peakKeyCount*o.Scale))), fleetStoreCount)
+	}
 	return workload.NewCatalog(cmp.Or(o.KeyCount, max(minKeyCount, int(peakKeyCount*o.Scale))), storeCount)
 }
 
@@ -96,9 +103,15 @@ type setup struct {
 	capShare    float64
 	bypassForm  config.BypassForm
 	hasNoBypass bool
+	// isFleet selects localcluster.FleetShape, with fleetStoreCount stores.
+	isFleet       bool
+	hotStoreShare float64
 }
 
 func (s setup) computeShape() localcluster.Shape {
+	if s.isFleet {
+		return localcluster.FleetShape()
+	}
 	shape := localcluster.DefaultShape()
 	shape.Sources = cmp.Or(s.sourceCount, shape.Sources)
 	return shape

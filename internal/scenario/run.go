@@ -61,6 +61,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if r.scenario, err = findScenario(options.Name); err != nil {
 		return err
 	}
+	r.options.isFleet = r.scenario.setup.isFleet
 	if err := cmp.Or(options.validate(), ctx.Err()); err != nil {
 		return err
 	}
