@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/entrytable"
+	"github.com/betterfield/freshpath/internal/escalation"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/relay"
 	"github.com/betterfield/freshpath/internal/stream"
@@ -81,7 +82,11 @@ func (c *Cache) updateWindows(current *layout, now clock.Time) {
 			base.removeWindow(w)
 		}
 	}
-	if !isEnabled || progress.Position == 0 || hasRecovered || isDeferred {
+	mayOpen, hasFailed := isEnabled && progress.Position > 0 && !hasRecovered && !isDeferred, false
+	for _, retryAt := range base.windowRetryTimes {
+		hasFailed = hasFailed || time.Since(retryAt) < demandDuration
+	}
+	if base.canOpenWindows.Store(mayOpen && !hasFailed && escalation.Health(c.sourceHealth.Load()) == escalation.HealthCurrent); !mayOpen {
 		return
 	}
 	for _, path := range current.config.Paths {
@@ -149,7 +154,7 @@ func (c *Cache) openWindow(current *layout, path *config.Path, tables []string) 
 		current.getBaseDataset().windowRetryTimes[path.Name] = time.Now().Add(overflowRetryDelay)
 		return
 	}
-	w := &window{path: path.Name, tables: tables, values: values, maxChangeCount: int(max(maxMemory/4, minWindowHashBytes) / bytesPerChange)}
+	w := &window{path: path.Name, tables: tables, openedAt: c.env.Clock.Now(), values: values, maxChangeCount: int(max(maxMemory/4, minWindowHashBytes) / bytesPerChange)}
 	w.isHashesOnly.Store(current.config.Escalation.BypassForm == config.BypassHashes)
 	current.getBaseDataset().addWindow(w)
 	c.env.Logger.Info("bypass window opened", "path", path.Name, "position", w.tracker.Load().Position)

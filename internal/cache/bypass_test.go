@@ -156,3 +156,13 @@ func TestStreamCanWaitOnlyWhileWindowsAreCurrent(t *testing.T) {
 		require.False(t, base.isBypassed.Load())
 	})
 }
+
+func TestFirstFloorLateInLagWaitsForItsWindow(t *testing.T) {
+	runWithCluster(t, "  loose: {tables: [loose], budget: 10m, policy: escalate}\n", 2, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		setLag(c.replicas, time.Minute)
+		time.Sleep(5 * time.Second)
+		require.NotContains(t, getWindows(c.caches[1]), "loose")
+		require.Less(t, c.requireFresh(1, "loose:a", c.model.commitWrite("order:a", "1")).latency, bypassStartDuration)
+	})
+}

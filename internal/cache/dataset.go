@@ -70,6 +70,8 @@ type dataset struct {
 	prefersInputs atomic.Bool
 	// isBypassed says that windows keep every path fresh that the stream's lag would not.
 	isBypassed atomic.Bool
+	// canOpenWindows says that the stream lags, the source is current, and no window has failed recently.
+	canOpenWindows atomic.Bool
 
 	// These belong to the goroutine of Cache.Run.
 	isStarted                   bool

@@ -109,7 +109,7 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 		return step(fetchFromOwner)
 	case mayEscalate && task.canTake(step(fetchFromSource)):
 		return step(fetchFromSource)
-	case isBelowFloor && task.canTake(stepWaitForRecovery) && d.cache.expectsRecovery(r.layout.config, leadingAge):
+	case isBelowFloor && task.canTake(stepWaitForRecovery) && (d.cache.expectsRecovery(r.layout.config, leadingAge) || r.expectsWindow(state, leadingAge)):
 		return stepWaitForRecovery
 	default:
 		return stepFinish
@@ -131,6 +131,13 @@ func (c *Cache) expectsRecovery(configuration *config.Config, age time.Duration)
 	health, threshold := escalation.Health(c.sourceHealth.Load()), stream.ComputeEjectionThreshold(configuration)
 	return health == escalation.HealthRecovering ||
 		health == escalation.HealthCurrent && configuration.Escalation.MaxBypassBandwidth > 0 && age > threshold/4 && age <= threshold+bypassStartDuration
+}
+
+// expectsWindow reports whether the window that a floor has asked for is about to open or to catch up.
+// That of a loose path can start long after the lag did.
+func (r *readState) expectsWindow(state *tableState, age time.Duration) bool {
+	return state.route.dataset.canOpenWindows.Load() && age != freshness.UnknownAge &&
+		(state.window == nil || r.now.Sub(state.window.openedAt) <= bypassStartDuration)
 }
 
 // mayEscalate lets a degrade path ask the source only if no layer has a value of known age that the

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/change"
+	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/entrytable"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
@@ -27,10 +28,11 @@ var (
 // IsSuperseded set. Its changes update resident entries as the stream's do, and each fill is checked
 // against it, so a hit costs the same with a window as without one.
 type window struct {
-	dataset *dataset
-	path    string
-	tables  []string
-	tracker *stream.Tracker
+	dataset  *dataset
+	path     string
+	tables   []string
+	openedAt clock.Time
+	tracker  *stream.Tracker
 	// tail holds the newest changes for the caches that this one relays to.
 	tail *change.Tail
 	// values holds the last value of each changed key. One that it has evicted is known only by its hash.
