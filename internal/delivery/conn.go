@@ -96,7 +96,9 @@ func (c *Conn) writeSocket(data []byte) (totalCount int, err error) {
 		byteCount, err := c.Conn.Write(data[totalCount:])
 		_ = c.SetWriteDeadline(time.Time{})
 		totalCount += byteCount
-		c.writtenBytes.Add(uint64(byteCount))
+		if c.writtenBytes.Add(uint64(byteCount)); c.socket != nil {
+			c.socket.recordWrite(byteCount, true)
+		}
 		switch {
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return totalCount, err

@@ -12,10 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxUnsentBytes limits what waits in the kernel behind a slow reader, where it would age. The
-// rest of a pipeline is labeled only when the socket has room for it.
-const maxUnsentBytes = 128 << 10
-
 // socket makes the system calls that package net does not offer. None blocks, so the frequent ones do
 // not tell the scheduler, whose monitor would otherwise take the processor away now and then.
 type socket struct {
@@ -23,6 +19,8 @@ type socket struct {
 	// backlog and receiveBufferBytes belong to whoever reads the input.
 	backlog            backlog
 	receiveBufferBytes int
+	// unsent belongs to whoever writes.
+	unsent unsentLimit
 
 	// These fields pass the argument and results of writeOnce without allocating a closure.
 	writeOnce   func(fd uintptr)
@@ -40,11 +38,11 @@ func newSocket(conn net.Conn) *socket {
 	if err != nil {
 		return nil
 	}
-	s := &socket{raw: raw}
+	s := &socket{raw: raw, unsent: unsentLimit{byteCount: minUnsentBytes, updatedAt: time.Now()}}
 	s.writeOnce = func(fd uintptr) {
 		s.outputCount, s.outputErrno = transferBytes(unix.SYS_SENDTO, fd, s.output, unix.MSG_NOSIGNAL)
 	}
-	s.setOption(unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	s.setOption(unix.TCP_NOTSENT_LOWAT, s.unsent.byteCount)
 	return s
 }
 
@@ -71,7 +69,14 @@ func (s *socket) tryWrite(data []byte) (int, error) {
 	if s.outputErrno != 0 && s.outputErrno != unix.EAGAIN {
 		return 0, os.NewSyscallError("sendto", s.outputErrno)
 	}
+	s.recordWrite(s.outputCount, s.outputCount < len(data))
 	return s.outputCount, nil
+}
+
+func (s *socket) recordWrite(byteCount int, isPartial bool) {
+	if s.unsent.writtenBytes += byteCount; isPartial && s.unsent.updateLimit(time.Now()) {
+		s.setOption(unix.TCP_NOTSENT_LOWAT, s.unsent.byteCount)
+	}
 }
 
 // finishFullRead lets other goroutines run, the change stream among them, before more input is answered.

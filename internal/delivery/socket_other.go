@@ -17,6 +17,7 @@ func (*socket) tryWrite([]byte) (int, error)         { return 0, errors.ErrUnsup
 func (*socket) readProgress(uint64) (uint64, uint64) { return 0, 0 }
 func (*socket) setUserTimeout(time.Duration)         {}
 func (*socket) finishFullRead()                      {}
+func (*socket) recordWrite(int, bool)                {}
 func (*socket) shutDown()                            {}
 
 type eventLoop struct{}
