@@ -48,7 +48,7 @@ func (c *readsCase) Run(ctx context.Context, h *Harness) error {
 	if err != nil {
 		return err
 	}
-	emptyBytes, err := readResidentBytes(servers)
+	emptyUsages, err := readUsages(servers)
 	if err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (c *readsCase) Run(ctx context.Context, h *Harness) error {
 			}
 		}
 	}
-	return h.reportMemory(servers, emptyBytes, c.Keys)
+	return h.reportMemory(servers, emptyUsages, c.Keys)
 }
 
 // startServers starts freshpath, which comes first, the baselines and the peers, all on the same single core.
@@ -106,25 +106,23 @@ func loadServers(ctx context.Context, servers []*server, d dataset) error {
 	return loads.Wait()
 }
 
-func readResidentBytes(servers []*server) (residentBytes []float64, err error) {
-	for _, s := range servers {
-		used, err := readUsage(s.pid)
-		if err != nil {
-			return nil, err
-		}
-		residentBytes = append(residentBytes, float64(used.residentBytes))
+func readUsages(servers []*server) (usages []usage, err error) {
+	usages = make([]usage, len(servers))
+	for i := 0; i < len(servers) && err == nil; i++ {
+		usages[i], err = readUsage(servers[i].pid)
 	}
-	return residentBytes, nil
+	return usages, err
 }
 
-func (h *Harness) reportMemory(servers []*server, emptyBytes []float64, keyCount int) error {
-	loadedBytes, err := readResidentBytes(servers)
+func (h *Harness) reportMemory(servers []*server, empty []usage, keyCount int) error {
+	loaded, err := readUsages(servers)
 	if err != nil {
 		return err
 	}
-	h.printHeader("Resident bytes per key after the runs", "server", "growth from empty", "whole process")
+	formatShare := func(byteCount uint64) string { return fmt.Sprintf("%.0f", float64(int64(byteCount))/float64(keyCount)) }
+	h.printHeader("Resident bytes per key after the runs", "server", "growth from empty", "without the executable", "whole process")
 	for i, s := range servers {
-		h.printRow(s.name, fmt.Sprintf("%.0f", (loadedBytes[i]-emptyBytes[i])/float64(keyCount)), fmt.Sprintf("%.0f", loadedBytes[i]/float64(keyCount)))
+		h.printRow(s.name, formatShare(loaded[i].residentBytes-empty[i].residentBytes), formatShare(loaded[i].anonymousBytes), formatShare(loaded[i].residentBytes))
 	}
 	return nil
 }

@@ -160,8 +160,8 @@ func pinProcess(pid int, cores coreSet) error {
 
 // usage is what a process has consumed. The CPU time includes that in the kernel.
 type usage struct {
-	cpuSeconds                       float64
-	residentBytes, peakResidentBytes uint64
+	cpuSeconds                                       float64
+	residentBytes, peakResidentBytes, anonymousBytes uint64
 }
 
 func readUsage(pid int) (usage, error) {
@@ -174,5 +174,5 @@ func readUsage(pid int) (usage, error) {
 		return usage{}, err
 	}
 	status, err := process.NewStatus()
-	return usage{cpuSeconds: stat.CPUTime(), residentBytes: status.VmRSS, peakResidentBytes: status.VmHWM}, err
+	return usage{cpuSeconds: stat.CPUTime(), residentBytes: status.VmRSS, peakResidentBytes: status.VmHWM, anonymousBytes: status.RssAnon}, err
 }
