@@ -109,7 +109,8 @@ func (c *connection) serve(firstByte byte) {
 		c.cancel()
 	}
 	c.goroutines.Wait()
-	if errors.Is(err, errFinalReply) && c.socket.CloseWrite() == nil {
+	if errors.Is(err, errFinalReply) {
+		_ = c.socket.CloseWrite()
 		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
 		_, _ = io.Copy(io.Discard, c.socket)
 	}
