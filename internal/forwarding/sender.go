@@ -50,7 +50,7 @@ func (f *Forwarder) runSender(ctx context.Context) {
 			isStopped = true
 		}
 		now := time.Now()
-		if f.GetStreamAge != nil && now.Sub(measuredAt) >= expiryInterval {
+		if f.GetStreamAge != nil && now.Sub(measuredAt) >= expiryInterval && f.hasQueuedBulk() {
 			streamAge, measuredAt = f.GetStreamAge(), now
 		}
 		f.mutex.Lock()
@@ -71,6 +71,12 @@ func (f *Forwarder) runSender(ctx context.Context) {
 		}
 		time.Sleep(pause)
 	}
+}
+
+func (f *Forwarder) hasQueuedBulk() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.bulk.batches) > 0
 }
 
 func (f *Forwarder) computeWait(now time.Time) time.Duration {

@@ -46,10 +46,10 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 		MemTableSize:                unusedMemtableBytes,
 		MemTableStopWritesThreshold: neverStall,
 		L0StopWritesThreshold:       neverStall,
-		L0CompactionThreshold:       8 + int(s.computeJitter()%5),
-		LBaseMaxBytes:               8 * s.options.MemtableBytes,
+		L0CompactionThreshold:       12 + int(s.computeJitter()%5),
+		LBaseMaxBytes:               16 * s.options.MemtableBytes,
 		MaxOpenFiles:                4096,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, max(1, runtime.GOMAXPROCS(0)/2)) },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, (runtime.GOMAXPROCS(0)+1)/2) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
@@ -63,7 +63,6 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 	}
 	options.TargetFileSizes[0] = s.options.MemtableBytes / 8
 	options.Experimental.FileCacheShards = min(4, runtime.GOMAXPROCS(0))
-	options.Experimental.L0CompactionConcurrency = 4
 	options.Levels[0].IndexBlockSize = indexBlockBytes
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }

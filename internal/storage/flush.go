@@ -14,7 +14,7 @@ const (
 	// maxMemtableGrowth is the factor by which a memtable may pass its size while the previous one is flushed.
 	maxMemtableGrowth = 2
 	// A flush waits while level 0 has more than maxSublevelCount sorted runs.
-	maxSublevelCount     = 16
+	maxSublevelCount     = 24
 	capacityPollInterval = 10 * time.Millisecond
 	// logSyncBytes bounds the dirty pages of the change log. The kernel would otherwise write gigabytes
 	// at once, in front of the Raft log's syncs (journal/bulk-feeds.md).

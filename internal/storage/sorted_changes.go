@@ -4,14 +4,19 @@ import (
 	"bytes"
 	"cmp"
 	"container/heap"
+	"runtime"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/change"
 	"github.com/betterfield/freshpath/internal/freshness"
 )
 
-// maxRunLength keeps one sort within the processor's cache, and bounds the time of one step.
-const maxRunLength = 1 << 15
+const (
+	// maxRunLength keeps one sort within the processor's cache, and bounds the time of one step.
+	maxRunLength   = 1 << 15
+	prefetchLength = 16
+	cacheLineBytes = 64
+)
 
 // sortedChanges yields the last change of each key in some memtables, in key order. It sorts short runs
 // and merges them. Call sortNextRun until it returns false, and then read.
@@ -42,6 +47,23 @@ func (r *sortedRun) getKey(row runRow) []byte { return r.keys[row.keyStart:row.k
 func (r *sortedRun) appendRow(key []byte, entryNumber uint32) {
 	r.keys = append(r.keys, key...)
 	r.rows = append(r.rows, runRow{keyStart: uint32(len(r.keys) - len(key)), keyEnd: uint32(len(r.keys)), entryNumber: entryNumber})
+}
+
+// prefetchRows loads the next changes of the run, at every prefetchLength rows, with overlapping cache misses.
+func (r *sortedRun) prefetchRows() {
+	if len(r.rows)%prefetchLength != 0 {
+		return
+	}
+	var entries [prefetchLength]memtableEntry
+	for i := range entries {
+		entries[i] = r.list.entries[r.rows[i].entryNumber-1]
+	}
+	var checksum byte
+	for _, entry := range entries {
+		encoded := r.list.batches[entry.batchIndex][entry.offset:]
+		checksum += encoded[0] + encoded[min(cacheLineBytes, len(encoded)-1)]
+	}
+	runtime.KeepAlive(checksum)
 }
 
 // newSortedChanges takes the changes through index of memtables, which are newest first. isSelected must
@@ -131,6 +153,7 @@ func (s *sortedChanges) popChange() change.Change {
 		if s.runs[0].rows = s.runs[0].rows[1:]; len(s.runs[0].rows) == 0 {
 			heap.Pop(&s.runs)
 		} else {
+			s.runs[0].prefetchRows()
 			heap.Fix(&s.runs, 0)
 		}
 	}
