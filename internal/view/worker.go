@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/freshness"
 	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/relay"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/view/checkpoint"
@@ -81,7 +82,7 @@ func (w *worker) stop() {
 
 func (w *worker) getBudget() time.Duration { return w.path.Load().Limits.Budget }
 
-// listCandidates returns the head replicas, the other replicas that hold every slot, and the source.
+// listCandidates returns the head replicas, the other replicas that hold every slot, the relays and the source.
 func (w *worker) listCandidates() []stream.Candidate {
 	env := w.builder.env
 	placement := env.Topology.Load()
@@ -98,15 +99,22 @@ func (w *worker) listCandidates() []stream.Candidate {
 		sources = stream.NewCandidates(stream.OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleSource, keyspace.SlotRange{})))
 	case w.isLagging():
 		w.builder.bypass.Prepare()
-		return append(candidates, sources...)
+		return slices.Concat(candidates, relay.ListCandidates(env), sources)
 	case time.Since(w.startedAt) < lastResortDelay:
 		return candidates
+	case w.isBypassing():
+		candidates = append(candidates, relay.ListCandidates(env)...)
 	}
 	for _, source := range sources {
 		source.IsLastResort = true
 		candidates = append(candidates, source)
 	}
 	return candidates
+}
+
+func (w *worker) isBypassing() bool {
+	upstream := w.follower.Load().GetUpstream()
+	return upstream != nil && upstream.Role != topology.RoleReplica
 }
 
 // isLagging reports whether the view has caught up before and is now near the ejection threshold. That
