@@ -279,6 +279,7 @@ func (c *connection) dispatchJob() {
 		c.server.metrics.shedKeys.Add(float64(j.shedKeyCount))
 	}
 	c.nextSequence += uint64(len(j.commands))
+	j.acquireStorage()
 	isComplete := len(j.batch.Items) == 0 || c.server.reader.ReadResident(&j.batch)
 	j.startedAt = c.server.env.Clock.Now()
 	if !c.queue.isDraining.Load() {

@@ -57,6 +57,8 @@ type job struct {
 	literals  []byte
 	writes    []*write
 	batch     lookup.Batch
+	// pooledStorage takes batch.Storage back to storagePool.
+	pooledStorage *[]byte
 	// routes has an element for each batch item.
 	routes []keyRoute
 	// firstSequence numbers commands[0] among all commands of the connection.
@@ -87,8 +89,24 @@ func newJob(current *catalog, firstSequence uint64) *job {
 	return j
 }
 
+// storagePool is apart from jobPool, so that the jobs of a round take turns with memory that is in the
+// processor's cache.
+var storagePool = sync.Pool{New: func() any { return new([]byte) }}
+
+// acquireStorage precedes the first read of the batch.
+func (j *job) acquireStorage() {
+	j.pooledStorage = storagePool.Get().(*[]byte)
+	j.batch.Storage = (*j.pooledStorage)[:0]
+	*j.pooledStorage = nil
+}
+
 func (j *job) release() {
-	if max(cap(j.commands), cap(j.batch.Items)) > maxPooledElements || max(cap(j.batch.Storage), cap(j.keyStorage), cap(j.literals)) > maxPooledBytes {
+	if j.pooledStorage != nil && cap(j.batch.Storage) <= maxPooledBytes {
+		*j.pooledStorage = j.batch.Storage
+		storagePool.Put(j.pooledStorage)
+	}
+	j.pooledStorage, j.batch.Storage = nil, nil
+	if max(cap(j.commands), cap(j.batch.Items)) > maxPooledElements || max(cap(j.keyStorage), cap(j.literals)) > maxPooledBytes {
 		return
 	}
 	clear(j.writes)
