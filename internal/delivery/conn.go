@@ -66,10 +66,33 @@ func (c *Conn) tryWriteSocket(data []byte) (int, error) {
 		return 0, err
 	}
 	byteCount, err := c.socket.tryWrite(data)
-	if writtenBytes := c.writtenBytes.Add(uint64(byteCount)); byteCount < len(data) {
+	c.endWrite(byteCount, len(data))
+	return byteCount, err
+}
+
+// CanWriteParts reports whether TryWriteParts may be called.
+func (c *Conn) CanWriteParts() bool { return c.socket != nil && c.encryption == nil }
+
+// TryWriteParts is TryWrite of the concatenation of up to 1,024 parts.
+func (c *Conn) TryWriteParts(parts [][]byte) (int, error) {
+	totalCount := 0
+	for _, part := range parts {
+		totalCount += len(part)
+	}
+	if _, err := c.beginWrite(totalCount); err != nil {
+		return 0, err
+	}
+	byteCount, err := c.socket.tryWriteParts(parts)
+	c.endWrite(byteCount, totalCount)
+	return byteCount, err
+}
+
+// endWrite records that the socket took byteCount of the offeredCount bytes of beginWrite.
+func (c *Conn) endWrite(byteCount, offeredCount int) {
+	if writtenBytes := c.writtenBytes.Add(uint64(byteCount)); byteCount < offeredCount {
 		c.guard.truncateMarks(writtenBytes)
 	}
-	return byteCount, err
+	c.socket.recordWrite(byteCount, byteCount < offeredCount)
 }
 
 // Write writes all of data, or resets the connection at the expiry or after stallTimeout.

@@ -69,8 +69,30 @@ func (s *socket) tryWrite(data []byte) (int, error) {
 	if s.outputErrno != 0 && s.outputErrno != unix.EAGAIN {
 		return 0, os.NewSyscallError("sendto", s.outputErrno)
 	}
-	s.recordWrite(s.outputCount, s.outputCount < len(data))
 	return s.outputCount, nil
+}
+
+func (s *socket) tryWriteParts(parts [][]byte) (int, error) {
+	vectors := make([]unix.Iovec, len(parts))
+	for i, part := range parts {
+		vectors[i].Base = unsafe.SliceData(part)
+		vectors[i].SetLen(len(part))
+	}
+	message := &unix.Msghdr{Iov: unsafe.SliceData(vectors)}
+	message.SetIovlen(len(vectors))
+	var byteCount uintptr
+	var errno syscall.Errno
+	err := s.raw.Control(func(fd uintptr) {
+		byteCount, _, errno = unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(message)), unix.MSG_NOSIGNAL)
+	})
+	switch errno {
+	case 0:
+		return int(byteCount), err
+	case unix.EAGAIN, unix.EINTR:
+		return 0, nil
+	default:
+		return 0, os.NewSyscallError("sendmsg", errno)
+	}
 }
 
 func (s *socket) recordWrite(byteCount int, isPartial bool) {

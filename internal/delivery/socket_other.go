@@ -18,6 +18,7 @@ func (*socket) readProgress(uint64) (uint64, uint64) { return 0, 0 }
 func (*socket) setUserTimeout(time.Duration)         {}
 func (*socket) finishFullRead()                      {}
 func (*socket) recordWrite(int, bool)                {}
+func (*socket) tryWriteParts([][]byte) (int, error)  { return 0, errors.ErrUnsupported }
 func (*socket) shutDown()                            {}
 
 type eventLoop struct{}

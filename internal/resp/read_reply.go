@@ -86,7 +86,7 @@ func (w *replyWriter) appendValues(j *job, c *command, checkedFloors pathFloors,
 	data, routes := output.data, j.routes[c.start:c.end]
 	for ; keyCount < len(items); keyCount++ {
 		answer, id := &items[keyCount].Answer, routes[keyCount].path
-		if answer.State != lookup.StateAnswered || isBelowFloor(answer, checkedFloors[id]) || len(data) >= flushBytes && keyCount > 0 && c.kind == kindGet {
+		if answer.State != lookup.StateAnswered || isBelowFloor(answer, checkedFloors[id]) || len(data)+output.referencedBytes >= flushBytes && keyCount > 0 && c.kind == kindGet {
 			break
 		}
 		// An answer that is younger than a fresh one is fresh too, and expires later.
@@ -100,10 +100,12 @@ func (w *replyWriter) appendValues(j *job, c *command, checkedFloors pathFloors,
 		w.floors[id] = max(w.floors[id], getShownIndex(answer))
 		switch {
 		case c.kind > kindMGet:
-		case answer.Found:
+		case !answer.Found:
+			data = appendNull(data, c.isRESP3)
+		case len(answer.Value) < minReferencedBytes:
 			data = appendBulk(data, answer.Value)
 		default:
-			data = appendNull(data, c.isRESP3)
+			data = w.appendLargeBulk(data, answer.Value)
 		}
 	}
 	output.data = data
@@ -155,10 +157,13 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 				freshCount++
 			}
 		}
-		if answer.Found {
-			data = appendBulk(data, answer.Value)
-		} else {
+		switch {
+		case !answer.Found:
 			data = appendNull(data, c.isRESP3)
+		case len(answer.Value) < minReferencedBytes:
+			data = appendBulk(data, answer.Value)
+		default:
+			data = w.appendLargeBulk(data, answer.Value)
 		}
 		if len(path.stamp) == 0 || path.asOf != answer.AsOf {
 			path.encodeStamp(answer.AsOf)
@@ -199,7 +204,7 @@ func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, st
 			floor = w.floors.getFloor(j.routes[i].path)
 		}
 		if j.needsRepeat(c, item, floor, now) {
-			output.data = output.data[:start]
+			output.truncateData(start)
 			return stateRepeat
 		}
 		switch status, age := item.Classify(now, j.batch.Reserve); {
@@ -216,7 +221,8 @@ func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, st
 		}
 	}
 	if failure != nil {
-		output.data = append(output.data[:start], failure...)
+		output.truncateData(start)
+		output.data = append(output.data, failure...)
 	}
 	for i := int(c.start); i < int(c.end); i++ {
 		status := freshness.StatusRefused

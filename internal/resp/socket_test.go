@@ -110,3 +110,17 @@ func TestFullQueueLosesNoCommand(t *testing.T) {
 	require.Equal(t, append(expected, strconv.Itoa(pairCount-1)), c.readReplies(2*pairCount+1))
 	c.requireClosed()
 }
+
+func TestLargeValuesSurvivePartialWritesAndWithdrawnReplies(t *testing.T) {
+	f := newTCPFixture(t)
+	first, second := strings.Repeat("abcdefg", minReferencedBytes), strings.Repeat("12345678901", 90_000)
+	f.cache.SetRows("rec:a", first, "rec:b", second, "rec:c", "small", "order:a", "placed")
+	f.cache.SetBehavior(fakecache.Behavior{Age: 10 * time.Second})
+	c := f.dialClient()
+	replies := c.runCommands("GET rec:c", "MGET rec:a order:a", "MGET rec:a rec:c rec:a", "MGET"+strings.Repeat(" rec:b", 20), "FGET rec:a", "GET rec:b")
+	require.Regexp(t, "^-STALE", replies[1])
+	require.True(t, strings.HasPrefix(replies[4], "[fresh "+first+" "))
+	expected := []string{"small", replies[1], "[" + first + " small " + first + "]", "[" + strings.Repeat(second+" ", 19) + second + "]", replies[4], second}
+	require.True(t, slices.Equal(expected, replies))
+	require.True(t, c.runCommand("MGET"+strings.Repeat(" rec:a", maxReferenceCount+20)) == "["+strings.Repeat(first+" ", maxReferenceCount+19)+first+"]")
+}

@@ -33,6 +33,7 @@ type outputBuffer struct {
 	paths []pathOutput
 	// floors holds those from before the current command.
 	floors pathFloors
+	valueReferences
 }
 
 var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
@@ -43,6 +44,8 @@ type replyWriter struct {
 	socket *delivery.Conn
 	floors pathFloors
 	output *outputBuffer
+	// allowsReferences says that the output is written before its job is released.
+	allowsReferences bool
 	// lastWriteIndex is the largest index of a write's result, and catalogRevision that of the latest job.
 	lastWriteIndex  freshness.CommitIndex
 	catalogRevision int
@@ -64,12 +67,18 @@ func (w *replyWriter) hasOutput() bool { return w.output != nil }
 // It reports whether that was all of them.
 func (w *replyWriter) writeWithoutWaiting(j *job) (isFinished bool, err error) {
 	for now := j.startedAt; ; now = w.server.env.Clock.Now() {
+		w.allowsReferences = w.socket.CanWriteParts()
 		state := w.encodeJob(j, false, now)
-		if !w.hasOutput() {
+		if w.allowsReferences = false; !w.hasOutput() {
 			return state == stateEncoded, nil
 		}
 		w.socket.SetExpiry(w.output.expiresAt)
-		if w.output.writtenCount, err = w.socket.TryWrite(w.output.data); err != nil || w.output.writtenCount < len(w.output.data) {
+		if len(w.output.references) > 0 {
+			err = w.tryWriteReferences()
+		} else {
+			w.output.writtenCount, err = w.socket.TryWrite(w.output.data)
+		}
+		if err != nil || w.output.writtenCount < len(w.output.data) {
 			return false, err
 		}
 		w.releaseOutput()
@@ -125,7 +134,7 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 	}
 	for state == stateEncoded && j.encodedCount < len(j.commands) {
 		switch c := &j.commands[j.encodedCount]; {
-		case len(output.data) >= flushBytes:
+		case len(output.data)+output.referencedBytes >= flushBytes:
 			state = stateFull
 		case c.kind == kindLiteral:
 			output.data = append(output.data, j.literals[c.start:c.end]...)
