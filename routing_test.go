@@ -44,6 +44,20 @@ func TestStaleRegionIsReplacedWithoutRefusal(t *testing.T) {
 	})
 }
 
+func TestFewRefusalsDoNotEjectRegion(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		for _, localAge := range []time.Duration{time.Minute, 0} {
+			cluster.update(func() { cluster.ages["a"], cluster.ages["b"] = localAge, localAge })
+			cluster.takeReadCounts()
+			for range 5 {
+				_, err := client.NewSession().Get(t.Context(), "order:1")
+				require.NoError(t, err)
+			}
+		}
+		require.Zero(t, cluster.takeReadCounts()["remote"])
+	})
+}
+
 func TestSilentCacheStopsDelayingCommits(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 		cluster.update(func() { cluster.results = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 1}} })

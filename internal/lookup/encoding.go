@@ -158,11 +158,14 @@ var noAnswer Answer
 func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit func(position int, answer Answer)) error {
 	decoder := codec.NewDecoder(payload)
 	held := decoder.ReadDuration()
-	answer := Answer{State: StateAnswered}
+	answer, reason := Answer{State: StateAnswered}, ""
 	for position := range answerCount {
 		flags := decoder.ReadBoundedUint(allFlags)
 		if state := State(flags & stateMask); state != StateAnswered {
-			reason := decoder.ReadString()
+			// The keys of a refused read share their reason.
+			if text := decoder.ReadBytes(); string(text) != reason {
+				reason = string(text)
+			}
 			if decoder.IsMalformed() || state == StatePending {
 				return codec.ErrMalformed
 			}

@@ -25,6 +25,9 @@ const (
 	// is ejected after three losses in a row, or if it keeps losing more than one read in nine.
 	lossScore    = 8
 	maxLossScore = 3 * lossScore
+	// A prompt refusal hardly delays its retry, and is often for one path or one session's floor. So it
+	// ejects a cache only if over a third of the reads get one.
+	refusalScore = 2
 	// An ejection lasts minEjection, doubled up to maxEjection while the next one follows within
 	// probationPeriod. The first is short, because the other peers do not hold this one's keys.
 	minEjection     = 25 * time.Millisecond
@@ -134,8 +137,10 @@ func (p *Peer) recordWin() {
 	}
 }
 
-func (p *Peer) recordLoss() {
-	if p.lossScore.Add(lossScore) >= maxLossScore {
+func (p *Peer) recordLoss() { p.addLossScore(lossScore) }
+
+func (p *Peer) addLossScore(score int32) {
+	if p.lossScore.Add(score) >= maxLossScore {
 		p.Eject()
 	}
 }

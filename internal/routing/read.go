@@ -305,7 +305,11 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 	// A win by a peer that was slow too is a sign of an overload, which an ejection would make worse.
 	if !r.options.IsSearch && now.Sub(attempt.sentAt) <= r.options.HedgeDelay+attempt.peer.GetRoundTrip() {
 		for _, loser := range r.attempts[:event.attemptIndex] {
-			if !loser.peer.isAtCap(now) && (loser.isDone || loser.caller == nil || !loser.caller.IsBacklogged()) {
+			switch {
+			case loser.peer.isAtCap(now):
+			case loser.isDone && attempt.isRetry && r.options.RequiresFresh:
+				loser.peer.addLossScore(refusalScore)
+			case loser.isDone || loser.caller == nil || !loser.caller.IsBacklogged():
 				loser.peer.recordLoss()
 			}
 		}
