@@ -75,6 +75,8 @@ type Client struct {
 	// replaces its advertised address.
 	seedAddresses map[string]string
 
+	// clockSamples maps a *routing.Peer to its clockSample.
+	clockSamples sync.Map
 	// idleAttempts holds *firstAttempt values.
 	idleAttempts sync.Pool
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/commit"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/routing"
@@ -71,16 +72,19 @@ func (c *Client) selectCommitRoute(request *commit.Request) *route {
 // that its first cache answers in time uses no timer and no goroutine.
 func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commit.Result, error) {
 	retrier := commitRetrier{
+		client: c, expiresAt: c.clock.Now().Add(c.options.CommitTimeout + expiryMargin),
 		request: request, peers: c.selectCommitRoute(request).readOptions.Peers, mayCommit: !request.IsFirstAttempt, startedAt: time.Now(),
 	}
 	peer := retrier.selectPeer()
 	caller := peer.FindCaller()
 	if caller == nil || peer.IsSilent() || ctx.Err() != nil {
 		retrier.nextPeerIndex = 0
-		return retrier.run(ctx, &c.options, nil, nil)
+		return retrier.run(ctx, nil, nil)
 	}
 	first := c.idleAttempts.Get().(*firstAttempt)
-	id, err := caller.StartCallWithAlarm(wire.MethodCommit, request.AppendTo, first.callback, retrier.startedAt.Add(min(commitHedgeDelay, c.options.CommitTimeout)))
+	call := c.prepareCommitCall(peer, caller, retrier.expiresAt)
+	encode := func(buffer []byte) []byte { return request.AppendTo(call.appendPrefix(buffer)) }
+	id, err := caller.StartCallWithAlarm(call.method, encode, first.callback, retrier.startedAt.Add(min(commitHedgeDelay, c.options.CommitTimeout)))
 	if err != nil {
 		first.callback(nil, err)
 	}
@@ -90,6 +94,10 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commi
 			c.idleAttempts.Put(first)
 			return reply.result, nil
 		}
+		if c.adoptCacheTime(peer, &reply.result) {
+			retrier.nextPeerIndex = 0
+			return retrier.run(ctx, nil, nil)
+		}
 		if errors.Is(reply.cause, wire.ErrOverdue) {
 			peer.ReportOverdue()
 		} else {
@@ -97,7 +105,7 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commi
 		}
 	case <-ctx.Done():
 	}
-	return retrier.run(ctx, &c.options, peer, func(ctx context.Context) commitReply {
+	return retrier.run(ctx, peer, func(ctx context.Context) commitReply {
 		for {
 			select {
 			case reply := <-first.replies:
@@ -118,6 +126,9 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commi
 // commitRetrier sends one transaction to caches until one gives a final outcome. The request ID makes
 // the attempts idempotent.
 type commitRetrier struct {
+	client *Client
+	// expiresAt is when the caches stop accepting its attempts.
+	expiresAt clock.Time
 	request   *commit.Request
 	peers     []*routing.Peer
 	startedAt time.Time
@@ -140,7 +151,8 @@ type peerReply struct {
 }
 
 // run continues the attempt on firstPeer, whose end waitForFirst returns, or else starts the first.
-func (r *commitRetrier) run(ctx context.Context, options *Options, firstPeer *routing.Peer, waitForFirst func(context.Context) commitReply) (commit.Result, error) {
+func (r *commitRetrier) run(ctx context.Context, firstPeer *routing.Peer, waitForFirst func(context.Context) commitReply) (commit.Result, error) {
+	options := &r.client.options
 	ctx, cancel := context.WithDeadline(ctx, r.startedAt.Add(options.CommitTimeout))
 	defer cancel()
 	r.replies = make(chan peerReply, len(r.peers))
@@ -211,13 +223,26 @@ func (r *commitRetrier) startAttempt(ctx context.Context) {
 	// drainReplies accounts for the open attempts, so a cache reports only on its own.
 	r.request.IsFirstAttempt = !r.mayCommit
 	// The attempt can outlive Commit, and the request aliases the caller's values, so it is encoded now.
-	payload := r.request.AppendTo(nil)
+	payload, client, expiresAt := r.request.AppendTo(nil), r.client, r.expiresAt
 	r.watchAttempt(ctx, peer, time.Now(), func(ctx context.Context) commitReply {
-		if err := ctx.Err(); err != nil {
-			return commitReply{result: commit.Result{Outcome: commit.OutcomeUnavailable}, cause: err}
+		reply := client.callCommit(ctx, peer, payload, expiresAt)
+		if client.adoptCacheTime(peer, &reply.result) {
+			return client.callCommit(ctx, peer, payload, expiresAt)
 		}
-		return decodeCommitReply(peer.Call(ctx, wire.MethodCommit, wire.EncodeBytes(payload)))
+		return reply
 	})
+}
+
+func (c *Client) callCommit(ctx context.Context, peer *routing.Peer, encodedRequest []byte, expiresAt clock.Time) commitReply {
+	if err := ctx.Err(); err != nil {
+		return commitReply{result: commit.Result{Outcome: commit.OutcomeUnavailable}, cause: err}
+	}
+	caller, err := peer.GetCaller(ctx)
+	if err != nil {
+		return decodeCommitReply(nil, err)
+	}
+	call := c.prepareCommitCall(peer, caller, expiresAt)
+	return decodeCommitReply(caller.Call(ctx, call.method, func(buffer []byte) []byte { return append(call.appendPrefix(buffer), encodedRequest...) }))
 }
 
 func (r *commitRetrier) watchAttempt(ctx context.Context, peer *routing.Peer, startedAt time.Time, waitForReply func(context.Context) commitReply) {

@@ -38,7 +38,7 @@ func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
 	principal := s.env.Guard.GetPrincipal(ctx)
 	lookup.ServeSessionReads(ctx, conn, s.env.Clock, restrictReader(s.reader, principal, s.env.Config), s.raiseFloors, func(call wire.Call) {
 		switch call.Method {
-		case wire.MethodCommit:
+		case wire.MethodCommit, wire.MethodExpiringCommit:
 			s.serveCommit(call, principal, &request)
 		case discovery.MethodDescribe:
 			s.serveDescribe(call)
@@ -61,6 +61,9 @@ func (s *service) raiseFloors(items []lookup.Item, tableName []byte, index fresh
 
 // serveCommit gives each commit its own Sequence, because a connection carries unrelated sessions.
 func (s *service) serveCommit(call wire.Call, principal *security.Principal, request *commit.Request) {
+	if request.HasExpiry = call.Method == wire.MethodExpiringCommit; request.HasExpiry {
+		request.Expiry, call.Payload = commit.CutCacheTime(call.Payload)
+	}
 	if err := request.Decode(call.Payload); err != nil {
 		call.Fail(err)
 		return

@@ -38,7 +38,10 @@ func (r *Request) Decode(payload []byte) error {
 // AppendTo appends the encoding of r.
 func (r *Result) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.Outcome), r.Index), r.DeletedCount)
-	return codec.AppendBytes(appendConditions(buffer, r.Conflicts), r.Reason)
+	if buffer = codec.AppendBytes(appendConditions(buffer, r.Conflicts), r.Reason); r.CacheTime.ClockID != 0 {
+		return r.CacheTime.AppendTo(buffer)
+	}
+	return buffer
 }
 
 // Decode replaces the content of r, which keeps no reference to payload.
@@ -50,6 +53,11 @@ func (r *Result) Decode(payload []byte) error {
 		DeletedCount: int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys)),
 		Conflicts:    readConditions(&decoder, nil),
 		Reason:       decoder.ReadString(),
+	}
+	if len(decoder.GetRemaining()) > 0 {
+		if r.CacheTime = readCacheTime(&decoder); r.CacheTime.ClockID == 0 {
+			decoder.MarkMalformed()
+		}
 	}
 	for i := range r.Conflicts {
 		r.Conflicts[i].Key = append([]byte{}, r.Conflicts[i].Key...)

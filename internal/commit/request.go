@@ -33,6 +33,9 @@ type Request struct {
 	IsFirstAttempt bool
 	Conditions     []Condition
 	Writes         []Write
+	// Expiry, if HasExpiry, is when the cache begins to refuse the request. Neither is part of the encoding.
+	Expiry    CacheTime
+	HasExpiry bool
 }
 
 // IsRestore reports whether the ID has RestoreIDPrefix.
@@ -67,6 +70,8 @@ type Result struct {
 	Conflicts []Condition
 	// Reason explains an unknown, unavailable or invalid outcome.
 	Reason string
+	// CacheTime is set only if the cache refused Request.Expiry. This attempt then wrote nothing.
+	CacheTime CacheTime
 }
 
 // Sequence commits the requests of one client connection in the order of their submission.

@@ -10,6 +10,8 @@
 //   - A transaction takes effect at most once, and those of one Sequence in the order of their
 //     submission, including those whose outcome is unknown (TestSequencesSurviveRandomFaults).
 //   - OutcomeUnavailable means that no attempt can commit (TestTimeoutOutcomes).
+//   - No attempt reaches the source after its ID is forgotten (TestAttemptDelayedBeforeCacheDoesNotCommitAgain,
+//     TestRetryDelayedBeforeSourceDoesNotCommitAgain, TestRequestWithIDIsRefusedAfterLongPause).
 //   - Every result arrives within 2.5 s (TestTimeoutOutcomes).
 //   - Queues and unanswered batches have byte limits (TestFullQueueRefusesAtOnce).
 //   - Bulk transactions wait on the cache, not in front of interactive ones at the source

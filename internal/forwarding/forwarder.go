@@ -50,7 +50,8 @@ type Forwarder struct {
 	resendCount   prometheus.Counter
 
 	// mutex guards the fields below and those of every sequence. No result is reported under it.
-	mutex             sync.Mutex
+	mutex sync.Mutex
+	localTime
 	isStopped         bool
 	interactive, bulk lane
 	claims            map[string]leader
@@ -73,8 +74,10 @@ type Forwarder struct {
 
 // New returns a Forwarder that connects in Run.
 func New(env *environment.Environment) *Forwarder {
+	now := env.Clock.Now()
 	f := &Forwarder{
-		env: env, session: rand.Uint64(), wakeups: make(chan struct{}, 1), claims: map[string]leader{},
+		localTime: localTime{startedAt: now, observedAt: now, drainedAt: now},
+		env:       env, session: rand.Uint64(), wakeups: make(chan struct{}, 1), claims: map[string]leader{},
 		interactive: lane{timeout: interactiveTimeout}, bulk: lane{isBulk: true, timeout: bulkTimeout}, window: newBulkWindow(),
 	}
 	f.registerMetrics()
@@ -106,6 +109,7 @@ func (f *Forwarder) Run(ctx context.Context) error {
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	sender.Go(func() { f.runSender(ctx) })
+	sender.Go(func() { f.watchClock(ctx) })
 	members.RunForEach(ctx, f.env.Topology, func(ctx context.Context, node topology.Node) {
 		f.watchMember(ctx, pool.GetPeer(node.NodeAddress), node)
 	})
@@ -141,13 +145,14 @@ func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result))
 	if cap(*buffer) <= maxPooledBufferBytes {
 		bufferPool.Put(buffer)
 	}
-	if refusal != "" {
-		f.reportFailure(entry, false, refusal)
+	if refusal.Reason != "" {
+		f.reportRefusal(entry, false, refusal)
 	}
 }
 
-// enqueueRequest returns why the request was not queued, or "".
-func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byte, entry submission) string {
+// enqueueRequest returns why the request was not queued, or a result without a Reason. The batch's
+// timeout starts before the expiry is checked, so that no pause falls between them.
+func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byte, entry submission) (refusal commit.Result) {
 	now := time.Now()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -156,21 +161,27 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 		len(request.Writes) > maxInteractiveWrites || len(encodedRequest) > maxInteractiveBytes {
 		target = &f.bulk
 	}
-	switch {
+	switch refusal = f.checkExpiry(request); {
+	case refusal.Reason != "":
+		return refusal
 	case f.isStopped:
-		return reasonStopped
+		return commit.Result{Reason: reasonStopped}
 	case target.cost >= maxLaneCost:
-		return fmt.Sprintf("overloaded: queued_bytes=%d wait for the source on this cache, the limit is %d", target.cost, maxLaneCost)
+		return commit.Result{Reason: fmt.Sprintf("overloaded: queued_bytes=%d wait for the source on this cache, the limit is %d", target.cost, maxLaneCost)}
 	case len(target.batches) == 0:
 		f.wakeSender()
 	}
 	entry.sequence.pendingCount++
 	target.addRequest(encodedRequest, len(request.Conditions)+len(request.Writes), entry, now)
-	return ""
+	return refusal
 }
 
 func (f *Forwarder) reportFailure(entry submission, mayCommit bool, reason string) {
-	result := commit.Result{Outcome: commit.OutcomeUnknown, Reason: reason}
+	f.reportRefusal(entry, mayCommit, commit.Result{Reason: reason})
+}
+
+// reportRefusal reports result, whose Outcome stays unknown unless no attempt can commit.
+func (f *Forwarder) reportRefusal(entry submission, mayCommit bool, result commit.Result) {
 	switch {
 	case mayCommit:
 	case entry.mayBeRetry:

@@ -58,6 +58,7 @@ func (f *Forwarder) fetchLeadership(ctx context.Context, caller *wire.Caller, na
 func (f *Forwarder) recordLeadership(claim leader, isLeader bool, position freshness.CommitIndex) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.observeClock()
 	f.knownIndex = max(f.knownIndex, position)
 	delete(f.claims, claim.name)
 	if isLeader {

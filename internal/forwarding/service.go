@@ -42,10 +42,16 @@ func RegisterService(env *environment.Environment, database Database) {
 	env.Server.Handle(wire.ServiceCommit, func(ctx context.Context, conn *wire.Conn) {
 		var watcher sync.WaitGroup
 		defer watcher.Wait()
+		transit := newTransitBound(env.Clock)
 		wire.ServeCalls(conn, func(call wire.Call) {
 			var err error
 			switch call.Method {
 			case methodCommitBatch:
+				if transit.isExceeded() {
+					// The Forwarder sends the batch again on a new connection, unless it has timed out.
+					conn.Close()
+					return
+				}
 				err = startCommit(database, call)
 			case methodWatchLeadership:
 				decoder := codec.NewDecoder(call.Payload)
@@ -53,9 +59,10 @@ func RegisterService(env *environment.Environment, database Database) {
 				if err = decoder.Finish(); err == nil {
 					// A Forwarder has one such call open, so this bounds the goroutines without blocking it.
 					watcher.Wait()
+					transit.recordWatchCall()
 					// The replies to all callers share one wakeup.
 					timeout := watch.ComputeTickDelay(env.Self.Name, computeWatchDuration(env))
-					watcher.Go(func() { serveLeadership(ctx, database, call, known, timeout) })
+					watcher.Go(func() { serveLeadership(ctx, database, call, known, timeout, transit) })
 				}
 			default:
 				err = fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceCommit)
@@ -79,7 +86,7 @@ func startCommit(database Database, call wire.Call) error {
 	return nil
 }
 
-func serveLeadership(ctx context.Context, database Database, call wire.Call, known Leadership, timeout time.Duration) {
+func serveLeadership(ctx context.Context, database Database, call wire.Call, known Leadership, timeout time.Duration, transit *transitBound) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	current, changed := database.WatchLeadership()
@@ -91,5 +98,6 @@ func serveLeadership(ctx context.Context, database Database, call wire.Call, kno
 		}
 	}
 	position := database.GetPosition()
+	transit.recordWatchReply()
 	call.Reply(func(buffer []byte) []byte { return codec.AppendUint(current.appendTo(buffer), position) })
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -14,7 +13,10 @@ import (
 	"github.com/betterfield/freshpath/internal/keyspace"
 )
 
-const headerIdempotencyKey = "Idempotency-Key"
+const (
+	headerIdempotencyKey = "Idempotency-Key"
+	headerCommitExpiry   = "Freshpath-Expires"
+)
 
 type conditionJSON struct {
 	Key     string                 `json:"key"`
@@ -65,7 +67,7 @@ func (a *api) writeKey(w http.ResponseWriter, r *http.Request, write commit.Writ
 		return err
 	}
 	request := &commit.Request{ID: []byte(r.Header.Get(headerIdempotencyKey)), Conditions: conditions, Writes: []commit.Write{write}}
-	reply, err := a.submitRequest(r.Context(), request, http.StatusPreconditionFailed, encodingText)
+	reply, err := a.submitRequest(r, request, http.StatusPreconditionFailed, encodingText)
 	if err != nil {
 		return err
 	}
@@ -119,7 +121,7 @@ func (a *api) serveCommit(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	reply, err := a.submitRequest(r.Context(), request, http.StatusConflict, document.Encoding)
+	reply, err := a.submitRequest(r, request, http.StatusConflict, document.Encoding)
 	if err != nil {
 		return err
 	}
@@ -157,8 +159,15 @@ func (c *commitRequest) buildRequest() (*commit.Request, error) {
 }
 
 // submitRequest waits for the result, which a commit.Sequence gives within 2.5 s.
-func (a *api) submitRequest(ctx context.Context, request *commit.Request, conflictStatus int, keyEncoding encoding) (*commitReply, error) {
-	if err := a.env.Guard.GetPrincipal(ctx).AuthorizeCommit(a.env.Config.Load(), request); err != nil {
+func (a *api) submitRequest(r *http.Request, request *commit.Request, conflictStatus int, keyEncoding encoding) (*commitReply, error) {
+	if text := r.Header.Get(headerCommitExpiry); text != "" {
+		expiry, err := commit.ParseCacheTime(text)
+		if err != nil {
+			return nil, err
+		}
+		request.Expiry, request.HasExpiry = expiry, true
+	}
+	if err := a.env.Guard.GetPrincipal(r.Context()).AuthorizeCommit(a.env.Config.Load(), request); err != nil {
 		return nil, err
 	}
 	results := make(chan commit.Result, 1)

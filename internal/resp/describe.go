@@ -24,7 +24,9 @@ func executeFDescribe(c *connection, _ [][]byte) error {
 		}
 		tables[table.Name] = described
 	}
-	reply, err := json.Marshal(map[string]any{"cluster_id": c.server.env.Endpoint.GetClusterID(), "max_drift": freshness.MaxDrift, "tables": tables})
+	reply, err := json.Marshal(map[string]any{
+		"cluster_id": c.server.env.Endpoint.GetClusterID(), "max_drift": freshness.MaxDrift, "accepts_expires": true, "tables": tables,
+	})
 	if err == nil {
 		c.addValue(string(reply))
 	}

@@ -73,8 +73,14 @@ func parseFCommit(arguments [][]byte) (*write, error) {
 				return nil, errors.New("syntax error: expected at most one ID, which is not empty")
 			}
 			request.ID, arguments = arguments[1], arguments[2:]
+		case isKeyword(name, "EXPIRES") && len(arguments) >= 2 && !request.HasExpiry:
+			expiry, err := commit.ParseCacheTime(string(arguments[1]))
+			if err != nil {
+				return nil, err
+			}
+			request.Expiry, request.HasExpiry, arguments = expiry, true, arguments[2:]
 		default:
-			return nil, fmt.Errorf("syntax error at %.40q: expected ID request_id, IFVERSION key version, SET key value or DEL key", name)
+			return nil, fmt.Errorf("syntax error at %.40q: expected ID request_id, one EXPIRES time, IFVERSION key version, SET key value or DEL key", name)
 		}
 	}
 	return w, nil

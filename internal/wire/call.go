@@ -16,6 +16,8 @@ const (
 	MethodStatus
 	// MethodCommit carries a commit.Request.
 	MethodCommit
+	// MethodExpiringCommit carries the request's Expiry, and then the request.
+	MethodExpiringCommit
 	// FirstServiceMethod starts the methods that only one service uses.
 	FirstServiceMethod Kind = 32
 )

@@ -101,6 +101,14 @@ class StandaloneTest(unittest.TestCase):
             index = self.session.commit(if_versions={self.price: 0}, sets={self.price: "1"})
         self.assertEqual(indexes, [index, index])
 
+    def test_attempt_past_its_lifetime_is_refused(self) -> None:
+        with (
+            mock.patch.multiple("freshpath._session", COMMIT_LIFETIME_SECONDS=0, COMMIT_TIMEOUT_SECONDS=0),
+            self.assertRaisesRegex(freshpath.UnknownOutcomeError, "has expired"),
+        ):
+            self.session.commit(sets={self.price: "1"})
+        self.session.commit(if_versions={self.price: 0}, sets={self.price: "2"})
+
     def test_late_reply_is_not_fresh(self) -> None:
         execute_command, read_monotonic, delays = self.redis.execute_command, time.monotonic, []
 

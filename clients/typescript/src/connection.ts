@@ -5,6 +5,7 @@ import { ConflictError, FreshpathError, InvalidError, UnauthorizedError } from "
 const refreshIntervalMs = 2000;
 // Limits the refreshes that keys of unknown tables cause.
 const minRefreshIntervalMs = 100;
+const cacheTimePattern = /^UNKNOWN .*cache_time=([0-9a-f]+):(\d+)/;
 const errorClasses = new Map([
   ["ERR", InvalidError],
   ["NOAUTH", UnauthorizedError],
@@ -26,6 +27,7 @@ export interface Table {
 export interface Description {
   cluster_id: string;
   max_drift: number;
+  accepts_expires?: boolean;
   tables: Record<string, Table>;
 }
 
@@ -47,16 +49,57 @@ export function getTable(description: Description, key: string): Table {
   return table;
 }
 
+/** Returns a function that measures the time since this call. The monotonic clock stops during a suspend, and the wall clock can step back. */
+export function startStopwatch(): () => number {
+  const [monotonicStart, wallStart] = [performance.now(), Date.now()];
+  return () => Math.max(performance.now() - monotonicStart, Date.now() - wallStart);
+}
+
+/** The time of the cache that gets the commits, from before receivedAt. */
+interface ClockSample {
+  node: Redis | Cluster;
+  clockId: string;
+  milliseconds: number;
+  receivedAt: number;
+}
+
 /** An ioredis client with the cluster's description. */
 export class Connection {
   #known?: { description: Description; fetchedAt: number };
   #refresh?: Promise<Description>;
+  #sample?: ClockSample;
 
   constructor(private readonly redis: Redis | Cluster) {}
 
-  async callCommand(name: string, commandArguments: Argument[]): Promise<unknown> {
+  /** Sends one attempt, which a cache refuses once measureRemainingMs is below zero. */
+  async callCommit(commandArguments: Argument[], measureRemainingMs: () => number): Promise<number> {
+    const description = this.#known?.description;
+    if (!description?.accepts_expires) return Number(await this.callCommand("FCOMMIT", commandArguments));
+    let sample = this.#sample ?? { node: this.#selectNode(), clockId: "0", milliseconds: 0, receivedAt: 0 };
+    for (let isSampleNew = false; ; isSampleNew = true) {
+      const remainingMs = performance.now() - sample.receivedAt + measureRemainingMs();
+      const expiryMs = Math.max(0, Math.floor(sample.milliseconds + remainingMs - 2 * description.max_drift * Math.abs(remainingMs)));
+      try {
+        return Number(await this.callCommand("FCOMMIT", ["EXPIRES", `${sample.clockId}:${expiryMs}`, ...commandArguments], sample.node));
+      } catch (error) {
+        const match = error instanceof Error && cacheTimePattern.exec(error.message);
+        if (isSampleNew || !match) {
+          if (!(error instanceof FreshpathError)) this.#sample = undefined;
+          throw error;
+        }
+        sample = this.#sample = { node: sample.node, clockId: match[1], milliseconds: Number(match[2]), receivedAt: performance.now() };
+      }
+    }
+  }
+
+  #selectNode(): Redis | Cluster {
+    const nodes = "nodes" in this.redis ? this.redis.nodes("master") : [];
+    return nodes.at(Math.floor(Math.random() * nodes.length)) ?? this.redis;
+  }
+
+  async callCommand(name: string, commandArguments: Argument[], node = this.redis): Promise<unknown> {
     try {
-      return await this.redis.callBuffer(name, commandArguments);
+      return await node.callBuffer(name, commandArguments);
     } catch (error) {
       const message = error instanceof Error ? error.message : "";
       const errorClass = errorClasses.get(message.split(" ", 1)[0]);

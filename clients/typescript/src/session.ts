@@ -1,11 +1,13 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { getTable, getTableName, type Argument, type Connection, type Description, type Table } from "./connection.js";
+import { getTable, getTableName, startStopwatch, type Argument, type Connection, type Description, type Table } from "./connection.js";
 import { ConflictError, ForeignSessionError, FreshpathError, InvalidError, StaleError, UnknownOutcomeError } from "./errors.js";
 import { encodeToken, type SessionState } from "./token.js";
 
 const commitTimeoutMs = 5000;
+// A cache refuses an attempt that arrives later than this, so none can outlast the memory of its request ID.
+const commitLifetimeMs = 15_000;
 const retryDelayMs = 100;
 // With a table's name, it names the floor of the last commit to that table. No path starts with it.
 const writeFloorPrefix = "_";
@@ -100,11 +102,10 @@ export class Session {
     const floors = [...new Set(tables.map(({ path }) => path))].flatMap((path) => ["FLOOR", path, this.getFloor(path)]);
     if (tables.some((table) => table.is_view)) floors.push(...this.#listWriteFloorOptions());
     const budget = budgetMs === undefined ? [] : ["BUDGET", budgetMs];
-    const [monotonicStart, wallStart] = [performance.now(), Date.now()];
+    const measureMs = startStopwatch();
     const replies = (await this.connection.callCommand("FMGET", [keys.length, ...keys, ...floors, ...budget])) as Reply[];
     replies.forEach((reply, i) => this.raiseFloor(tables[i].path, Number(reply[3])));
-    // The monotonic clock stops while the machine is suspended, and the wall clock can step back.
-    const elapsedMs = Math.ceil(Math.max(performance.now() - monotonicStart, Date.now() - wallStart) / (1 - description.max_drift));
+    const elapsedMs = Math.ceil(measureMs() / (1 - description.max_drift));
     return replies.map((reply, i) => checkAge(keys[i], tables[i], reply, elapsedMs));
   }
 
@@ -146,13 +147,13 @@ export class Session {
   }
 
   async #sendCommit(requestId: string, operations: Argument[]): Promise<number> {
-    const deadline = performance.now() + commitTimeoutMs;
+    const measureMs = startStopwatch();
     for (let isRetry = false; ; isRetry = true) {
       try {
-        return Number(await this.connection.callCommand("FCOMMIT", ["ID", requestId, ...operations]));
+        return await this.connection.callCommit(["ID", requestId, ...operations], () => commitLifetimeMs - measureMs());
       } catch (error) {
         if (error instanceof ConflictError || (error instanceof FreshpathError && !isRetry)) throw error;
-        if (error instanceof FreshpathError || performance.now() > deadline) throw new UnknownOutcomeError(requestId, error);
+        if (error instanceof FreshpathError || measureMs() > commitTimeoutMs) throw new UnknownOutcomeError(requestId, error);
       }
       await sleep(retryDelayMs);
     }

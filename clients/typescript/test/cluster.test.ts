@@ -34,14 +34,18 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     context.after(() => redis.disconnect());
     const client = new Client(redis);
     const [price, stock, card] = ["price", "stock", "card"].map((table) => `${table}:${context.name} 7`);
-    const callBuffer = redis.callBuffer.bind(redis) as (name: string, commandArguments: unknown[]) => Promise<unknown>;
-    const interceptReplies = (name: string, intercept: (reply: unknown) => void) =>
-      context.mock.method(redis, "callBuffer", async (calledName: string, commandArguments: unknown[]) => {
-        const reply = await callBuffer(calledName, commandArguments);
-        if (calledName === name) intercept(reply);
-        return reply;
-      });
-    return { redis, client, session: await client.createSession(), price, stock, card, interceptReplies };
+    const session = await client.createSession();
+    const interceptReplies = (name: string, intercept: (reply: unknown) => void): void => {
+      for (const node of [redis, ...("nodes" in redis ? redis.nodes() : [])]) {
+        const callBuffer = node.callBuffer.bind(node) as (name: string, commandArguments: unknown[]) => Promise<unknown>;
+        context.mock.method(node, "callBuffer", async (calledName: string, commandArguments: unknown[]) => {
+          const reply = await callBuffer(calledName, commandArguments);
+          if (calledName === name) intercept(reply);
+          return reply;
+        });
+      }
+    };
+    return { redis, client, session, price, stock, card, interceptReplies };
   };
 
   await test(`${mode}: unmodified library`, async (context) => {
@@ -93,6 +97,15 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     });
     const index = await session.commit({ ifVersions: { [price]: 0 }, sets: { [price]: "1" } });
     assert.deepEqual(indexes, [index, index]);
+  });
+
+  await test(`${mode}: an attempt past its lifetime is refused`, async (context) => {
+    const { session, price } = await setUp(context);
+    let wallTime = Date.now();
+    const clock = context.mock.method(Date, "now", () => (wallTime += 60_000));
+    await assert.rejects(session.commit({ sets: { [price]: "1" } }), { name: "UnknownOutcomeError" });
+    clock.mock.restore();
+    await session.commit({ ifVersions: { [price]: 0 }, sets: { [price]: "2" } });
   });
 
   await test(`${mode}: a late reply is not fresh`, async (context) => {

@@ -369,3 +369,9 @@ func BenchmarkApply(b *testing.B) {
 		})
 	}
 }
+
+func TestTimelineDoesNotCountPause(t *testing.T) {
+	var history timeline
+	history.addSample(1, 0)
+	require.Zero(t, history.addSample(1, clock.Time(time.Hour)))
+}

@@ -4,13 +4,15 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/clock"
+	"github.com/betterfield/freshpath/internal/commit"
 	"github.com/betterfield/freshpath/internal/freshness"
 )
 
 const (
-	// retention is how long request IDs and idle sessions are kept. It is the promised minute, which
-	// starts at a reply up to 3 s after the commit, plus clock drift and slack.
-	retention      = 70 * time.Second
+	// retention is how long request IDs and idle sessions are kept.
+	retention = commit.IDRetention
+	// maxSampleGap is how much of a pause of this member counts, because a retry can wait in its queue meanwhile.
+	maxSampleGap   = time.Second
 	sampleInterval = 100 * time.Millisecond
 )
 
@@ -26,6 +28,12 @@ type positionSample struct {
 // addSample takes a position that was applied before now, and returns one that was applied at least
 // retention ago, or zero.
 func (t *timeline) addSample(position freshness.CommitIndex, now clock.Time) freshness.CommitIndex {
+	if last := len(t.samples) - 1; last >= 0 && now.Sub(t.samples[last].at) > maxSampleGap {
+		pause := now.Sub(t.samples[last].at) - maxSampleGap
+		for i := range t.samples {
+			t.samples[i].at = t.samples[i].at.Add(pause)
+		}
+	}
 	if len(t.samples) == 0 || now.Sub(t.samples[len(t.samples)-1].at) >= sampleInterval {
 		t.samples = append(t.samples, positionSample{at: now, position: position})
 	}

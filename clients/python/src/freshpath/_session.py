@@ -9,11 +9,13 @@ from typing import Any
 
 import redis
 
-from ._connection import Connection, Description, Table
+from ._connection import Connection, Description, Stopwatch, Table
 from ._errors import ConflictError, ForeignSessionError, FreshpathError, InvalidError, StaleError, UnknownOutcomeError
 from ._token import encode_token
 
 COMMIT_TIMEOUT_SECONDS = 5.0
+# A cache refuses an attempt that arrives later than this, so none can outlast the memory of its request ID.
+COMMIT_LIFETIME_SECONDS = 15.0
 RETRY_DELAY_SECONDS = 0.1
 # With a table's name, it names the floor of the last commit to that table. No path starts with it.
 WRITE_FLOOR_PREFIX = "_"
@@ -96,13 +98,11 @@ class Session:
             options += ["FLOOR", path, self.get_floor(path)]
         if any(table.is_view for table in tables):
             options += self._list_write_floor_options()
-        monotonic_start, wall_start = time.monotonic(), time.time()
+        stopwatch = Stopwatch()
         replies = self._connection.call_command("FMGET", len(keys), *keys, *options)
         for table, reply in zip(tables, replies, strict=True):
             self.raise_floor(table.path, reply[3])
-        # The monotonic clock stops while the machine is suspended, and the wall clock can step back.
-        elapsed_seconds = max(time.monotonic() - monotonic_start, time.time() - wall_start)
-        elapsed_ms = math.ceil(1000 * elapsed_seconds / (1 - description.max_drift))
+        elapsed_ms = math.ceil(1000 * stopwatch.measure_seconds() / (1 - description.max_drift))
         return [_check_age(*answer, elapsed_ms) for answer in zip(keys, tables, replies, strict=True)]
 
     def commit(
@@ -137,10 +137,10 @@ class Session:
         return index
 
     def _send_commit(self, request_id: str, operations: list[str | bytes | int]) -> int:
-        deadline, is_retry = time.monotonic() + COMMIT_TIMEOUT_SECONDS, False
+        stopwatch, is_retry = Stopwatch(), False
         while True:
             try:
-                return int(self._connection.call_command("FCOMMIT", "ID", request_id, *operations))
+                return self._connection.call_commit(["ID", request_id, *operations], stopwatch, COMMIT_LIFETIME_SECONDS)
             except redis.DataError as error:
                 raise InvalidError(str(error)) from error
             except FreshpathError as error:
@@ -150,7 +150,7 @@ class Session:
             except (redis.RedisError, redis.exceptions.RedisClusterException) as error:
                 if str(error).startswith("CONFLICT "):
                     raise ConflictError(str(error)) from error
-                if time.monotonic() > deadline:
+                if stopwatch.measure_seconds() > COMMIT_TIMEOUT_SECONDS:
                     raise UnknownOutcomeError(str(error), request_id) from error
             is_retry = True
             time.sleep(RETRY_DELAY_SECONDS)
