@@ -234,7 +234,7 @@ func TestRequestIDIsRememberedForAMinute(t *testing.T) {
 		time.Sleep(time.Minute - time.Since(start))
 		require.Equal(t, expected, []commit.Result{commitRequest(c.caches[1], write), commitRequest(c.caches[1], conflict)})
 
-		time.Sleep(20 * time.Second)
+		time.Sleep(commit.IDRetention + 10*time.Second - time.Since(start))
 		require.Greater(t, commitRequest(c.caches[0], write).Index, expected[1].Index, "the ID and the idle session have expired")
 	})
 }
