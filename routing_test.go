@@ -58,6 +58,23 @@ func TestFewRefusalsDoNotEjectRegion(t *testing.T) {
 	})
 }
 
+func TestCutOffRegionRefusesLongBeforeTimeout(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.update(func() {
+			cluster.ages["a"], cluster.ages["b"], cluster.silentAddress = time.Minute, time.Minute, "remote:3"
+		})
+		var latencies []time.Duration
+		for range 4 {
+			startedAt := time.Now()
+			_, err := client.NewSession().Get(t.Context(), "order:1")
+			require.ErrorIs(t, err, freshpath.ErrStale)
+			latencies = append(latencies, time.Since(startedAt))
+		}
+		require.Less(t, latencies[0], 600*time.Millisecond)
+		require.Less(t, latencies[3], 10*time.Millisecond, "the silent region must be ejected")
+	})
+}
+
 func TestSilentCacheStopsDelayingCommits(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 		cluster.update(func() { cluster.results = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 1}} })

@@ -21,6 +21,9 @@ const (
 	hedgeBackoffFactor = 8
 	// The nodes of a region often fail together, as when it is cut off.
 	maxLocalAttempts = 2
+	// silentRetryTimeout, plus the round trip, is how long a peer that answers nothing delays a refusal, as
+	// in a region that is cut off. It covers a dial and a handshake over a round trip of 80 ms.
+	silentRetryTimeout = 400 * time.Millisecond
 	// atCapDuration is how long after a refusal for lack of a token a peer is neither hedged nor ejected for a loss.
 	atCapDuration = 30 * time.Millisecond
 )
@@ -45,7 +48,7 @@ func (p *Pool) computeHedgeDelays(options *ReadOptions, peer *Peer) (delay, maxD
 
 // setTimer calls handleSilence after delay, or at the deadline if that is sooner.
 func (r *HedgedRead) setTimer(delay time.Duration) {
-	delay = min(delay, r.options.Timeout-time.Since(r.startedAt))
+	delay, r.isPolling = min(delay, r.options.Timeout-time.Since(r.startedAt)), false
 	if r.timer == nil {
 		r.timer = time.NewTimer(delay)
 	} else {
@@ -55,12 +58,15 @@ func (r *HedgedRead) setTimer(delay time.Duration) {
 
 func (r *HedgedRead) handleSilence() {
 	latest := &r.attempts[len(r.attempts)-1]
+	latest.markOverdue()
 	switch {
 	case time.Since(r.startedAt) >= r.options.Timeout:
 		r.failure = fmt.Sprintf("no reply from address=%s within %v", r.attempts[0].peer.Address, r.options.Timeout)
 		r.isEnded, r.hasTimedOut = true, true
-	case r.replyCount >= r.options.MaxReplies || len(r.attempts) == len(r.options.Peers):
-		r.setTimer(r.options.Timeout)
+	case r.hasRefusal() && !slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.mayReply() }):
+		r.isEnded, r.hasTimedOut = true, true
+	case r.isPolling || r.replyCount >= r.options.MaxReplies || len(r.attempts) == len(r.options.Peers):
+		r.waitForOpenAttempts()
 	case latest.peer.isAtCap(r.pool.clock.Now()):
 		r.setTimer(r.hedgeDelay)
 	case r.isStrandedOn(latest.peer) || r.pool.admitHedge():
@@ -69,6 +75,38 @@ func (r *HedgedRead) handleSilence() {
 		r.hedgeDelay *= hedgeBackoffFactor
 		r.setTimer(r.hedgeDelay)
 	}
+}
+
+// hasRefusal reports whether a client's read could end now, with a cache's refusal or degraded answer.
+func (r *HedgedRead) hasRefusal() bool { return r.options.RequiresFresh && r.replyCount > 0 }
+
+func (r *HedgedRead) waitForOpenAttempts() {
+	if !r.hasRefusal() {
+		r.setTimer(r.options.Timeout)
+		return
+	}
+	r.setTimer(silentRetryTimeout / 4)
+	r.isPolling = true
+}
+
+// markOverdue also causes a ping, which a live peer answers.
+func (a *attempt) markOverdue() {
+	if a.isDone || !a.overdueAt.IsZero() {
+		return
+	}
+	if a.overdueAt = time.Now(); a.caller != nil {
+		a.seenReplyCount = a.caller.CountReplies()
+	}
+	a.peer.ReportOverdue()
+}
+
+func (a *attempt) mayReply() bool {
+	return !a.isDone && (a.overdueAt.IsZero() || a.isPeerAlive() || time.Since(a.overdueAt) < silentRetryTimeout+a.peer.GetRoundTrip())
+}
+
+// isPeerAlive reports whether the peer has answered any call since the attempt became overdue.
+func (a *attempt) isPeerAlive() bool {
+	return !a.overdueAt.IsZero() && a.caller != nil && a.caller.CountReplies() != a.seenReplyCount
 }
 
 // isAtCap reports whether the peer has just refused a key for lack of a token. It is alive then, and the

@@ -25,8 +25,8 @@ const (
 	// is ejected after three losses in a row, or if it keeps losing more than one read in nine.
 	lossScore    = 8
 	maxLossScore = 3 * lossScore
-	// A prompt refusal hardly delays its retry, and is often for one path or one session's floor. So it
-	// ejects a cache only if over a third of the reads get one.
+	// A cache that is alive often refuses or holds only the reads of one path or one session's floor.
+	// That ejects it only if it loses over a third of the reads.
 	refusalScore = 2
 	// An ejection lasts minEjection, doubled up to maxEjection while the next one follows within
 	// probationPeriod. The first is short, because the other peers do not hold this one's keys.

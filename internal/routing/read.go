@@ -111,6 +111,8 @@ type readProgress struct {
 	// failure is the reason to give for items that no peer answered.
 	failure              string
 	isEnded, hasTimedOut bool
+	// isPolling says that timer only checks whether the open attempts' peers are alive.
+	isPolling bool
 }
 
 type attempt struct {
@@ -119,6 +121,9 @@ type attempt struct {
 	request     *wire.ReadRequest
 	sentAt      clock.Time
 	itemIndexes []int
+	// overdueAt is zero until the attempt's hedge delay has passed. seenReplyCount is the caller's count of replies then.
+	overdueAt      time.Time
+	seenReplyCount uint64
 	// isRetry says that an earlier peer had replied when the attempt began.
 	isRetry, isDone bool
 }
@@ -221,7 +226,7 @@ func (r *HedgedRead) handleEvent(event attemptEvent) {
 	}
 	r.isEnded = !slices.ContainsFunc(r.attempts, func(a attempt) bool { return !a.isDone && (r.replyCount == 0 || !a.peer.IsEjected()) })
 	if !r.isEnded {
-		r.setTimer(r.options.Timeout)
+		r.waitForOpenAttempts()
 	}
 }
 
@@ -307,7 +312,7 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 		for _, loser := range r.attempts[:event.attemptIndex] {
 			switch {
 			case loser.peer.isAtCap(now):
-			case loser.isDone && attempt.isRetry && r.options.RequiresFresh:
+			case r.options.RequiresFresh && (loser.isDone && attempt.isRetry || loser.isPeerAlive() && !loser.caller.IsBacklogged()):
 				loser.peer.addLossScore(refusalScore)
 			case loser.isDone || loser.caller == nil || !loser.caller.IsBacklogged():
 				loser.peer.recordLoss()
