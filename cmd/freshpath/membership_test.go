@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,12 +18,14 @@ import (
 	"github.com/betterfield/freshpath/internal/history"
 	"github.com/betterfield/freshpath/internal/keyspace"
 	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/node"
 	"github.com/betterfield/freshpath/internal/topology"
 	"github.com/betterfield/freshpath/internal/workload"
 )
 
 const (
-	// membershipVariable enables TestMembershipUnderLoad, which needs about 8 cores for two minutes.
+	// membershipVariable enables TestMembershipUnderLoad, which needs about 8 cores for two minutes. The value
+	// "fleet" runs it on 835 nodes, with about 24 cores for five minutes.
 	membershipVariable = "FRESHPATH_MEMBERSHIP_TEST"
 	// maxUnfreshShare bounds the reads of any one second that are refused or degraded.
 	maxUnfreshShare = 0.001
@@ -121,8 +124,12 @@ func TestMembershipUnderLoad(t *testing.T) {
 	if os.Getenv(membershipVariable) == "" {
 		t.Skipf("set %s=1 to run it", membershipVariable)
 	}
-	cluster := startCluster(t, localcluster.Options{Shape: localcluster.Shape{Sources: 3, Regions: 2, Shards: 1, Replicas: 4, Views: 1, Caches: 2}})
-	run := startLoad(t, cluster.GetManifest(), workload.Rates{Reads: 5000, Writes: 1000})
+	shape, rates := localcluster.Shape{Sources: 3, Regions: 2, Shards: 1, Replicas: 4, Views: 1, Caches: 2}, workload.Rates{Reads: 5000, Writes: 1000}
+	if os.Getenv(membershipVariable) == "fleet" {
+		shape, rates = localcluster.FleetShape(), workload.Rates{Reads: 2000, Writes: 300}
+	}
+	cluster := startCluster(t, localcluster.Options{Shape: shape})
+	run := startLoad(t, cluster.GetManifest(), rates)
 	run.runStep("no change", func() { time.Sleep(settleDelay) })
 
 	for _, role := range rolesInStreamOrder {
@@ -168,22 +175,29 @@ func TestMembershipUnderLoad(t *testing.T) {
 		require.True(t, joined.IsHead)
 	})
 	run.runStep("split the shard", func() {
-		cluster.requireSuccess("topology split 0-16383 --timeout 1m")
+		shard := keyspace.AllSlots.GetPart(shape.Shards-1, shape.Shards)
+		cluster.requireSuccess(fmt.Sprintf("topology split %s --timeout 1m", shard))
 		for _, role := range []topology.Role{topology.RoleCache, topology.RoleReplica} {
-			require.Equal(t, "[0-8191 8192-16383]", fmt.Sprint(cluster.fetchTopology().ListShards(role, "")))
+			require.Equal(t, []keyspace.SlotRange{shard.GetPart(0, 2), shard.GetPart(1, 2)}, cluster.fetchTopology().ListShards(role, "")[shape.Shards-1:])
 		}
 	})
 	run.runStep("change the cap and the memory", func() {
 		cluster.requireSuccess("config apply " + writeFile(t, "escalation: {max_rate: 20000}\ncache: {max_memory: 256MiB}\n"))
 	})
 	run.runStep("restart every node", func() {
-		startIDs := map[string]string{}
+		var addresses []string
 		for _, member := range cluster.fetchTopology().Nodes {
-			startIDs[member.Name] = cluster.fetchStatus(member.Name).StartID
+			addresses = append(addresses, member.HTTPAddress)
 		}
-		cluster.requireSuccess("cluster restart --pause 500ms")
-		for name, startID := range startIDs {
-			require.NotEqual(t, startID, cluster.fetchStatus(name).StartID, name)
+		fetchStatuses := func() []node.Status {
+			statuses, failures := node.FetchStatuses(t.Context(), addresses)
+			require.NoError(t, errors.Join(failures...))
+			return statuses
+		}
+		before := fetchStatuses()
+		cluster.requireSuccess(fmt.Sprint("cluster restart --pause 500ms --parallel ", shape.Shards))
+		for i, status := range fetchStatuses() {
+			require.NotEqual(t, before[i].StartID, status.StartID, status.Name)
 		}
 	})
 	run.checkHistory()
