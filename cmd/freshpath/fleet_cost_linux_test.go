@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -105,6 +106,7 @@ func BenchmarkFleetCost(b *testing.B) {
 			printCosts(b, "idle", manifest)
 			measureConfirmation(b, manifest)
 			measureRecovery(b, cluster)
+			manifest = cluster.GetManifest()
 			load := startLoad(b, manifest, workload.Rates{Reads: 2000, Writes: 500})
 			defer load.stop()
 			printLoadedCosts(b, "load", manifest, load.driver)
@@ -130,6 +132,9 @@ func printCosts(b *testing.B, label string, manifest localcluster.Manifest) {
 	var coreCount float64
 	for i, role := range rolesInStreamOrder {
 		count := after[i].processCount
+		if count == 0 {
+			continue
+		}
 		processSeconds := count * afterTimes[i].Sub(beforeTimes[i]).Seconds()
 		cpuShare := (after[i].cpuSeconds - before[i].cpuSeconds) / processSeconds
 		coreCount += count * cpuShare
@@ -155,7 +160,9 @@ func measureRecovery(b *testing.B, cluster *localcluster.Cluster) {
 	}
 	caches := cluster.GetManifest().SelectNodes(topology.RoleCache, "")
 	injectFault(localcluster.ActionKill)
-	printCosts(b, "outage", cluster.GetManifest())
+	survivors := cluster.GetManifest()
+	survivors.Nodes = slices.DeleteFunc(survivors.Nodes, func(member localcluster.ManifestNode) bool { return member.Role == topology.RoleSource })
+	printCosts(b, "outage", survivors)
 	startedAt := time.Now()
 	injectFault(localcluster.ActionRestart)
 	for len(caches) > 0 {
