@@ -104,7 +104,10 @@ func (s *subscription) sendProbes() {
 		if requested != sent && requested.isOpenAt(freshness.CommitIndex(s.sharedPosition.Load())) && s.conn.Peer.Revision >= wire.RevisionStreamDemand {
 			sent = requested
 			s.sendProbe(kindDemand, codec.AppendUint(nil, requested.index))
-			time.Sleep(minDemandInterval)
+			select {
+			case <-s.conn.Closed():
+			case <-time.After(minDemandInterval):
+			}
 		}
 		select {
 		case <-s.conn.Closed():
