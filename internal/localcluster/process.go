@@ -32,7 +32,7 @@ const (
 type launcher struct {
 	executable             string
 	environment            []string
-	nodeCount              int
+	nodeCount, coreCount   int
 	logger                 *slog.Logger
 	pipeReader, pipeWriter *os.File
 	// calls run on one thread, because the kernel ties a child to the thread that started it.
@@ -50,7 +50,7 @@ func newLauncher(executable string, nodeCount int, logger *slog.Logger) (*launch
 		environment = append(environment, "GOGC=100")
 	}
 	l := &launcher{
-		executable: executable, environment: append(environment, os.Environ()...), logger: logger, nodeCount: nodeCount,
+		executable: executable, environment: append(environment, os.Environ()...), logger: logger, nodeCount: nodeCount, coreCount: runtime.GOMAXPROCS(0),
 		pipeReader: pipeReader, pipeWriter: pipeWriter, calls: make(chan func()),
 	}
 	go func() {
@@ -69,7 +69,7 @@ func (l *launcher) close() {
 
 // computeThreadCount gives most nodes of a large cluster one scheduler thread, which saves a third of their idle CPU time.
 func (l *launcher) computeThreadCount(node topology.Node) int {
-	coreCount, minThreadCount := runtime.GOMAXPROCS(0), 2
+	coreCount, minThreadCount := l.coreCount, 2
 	if l.nodeCount >= manyNodes && (node.Role == topology.RoleCache || node.Role == topology.RoleReplica && !node.IsHead) {
 		minThreadCount = 1
 	}
