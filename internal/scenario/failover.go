@@ -90,6 +90,7 @@ func runRegionPartition(r *run) {
 	})
 	r.expectAllFresh("other regions", cut.window.Summarize((regionIndex+1)%len(regions), (regionIndex+2)%len(regions)))
 	r.expectFresh("cut-off region", cut.window.Summarize(regionIndex))
+	r.reportValue("cut-off region: "+pathOrders+" p99", float64(cut.window.Summarize(regionIndex).FindSeries(pathOrders).P99), formatLatency)
 	r.heal()
 	r.reportValue("end of the partition until the region has caught up", float64(r.waitUntilCurrent(regions[regionIndex])), formatLatency)
 	r.sleep(calmDuration)

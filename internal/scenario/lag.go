@@ -94,7 +94,10 @@ func runLagWithDelayedLinks(r *run) {
 		label, delayed := fmt.Sprintf("delay %v", delay), r.measure(func() {
 			r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: readPathRoles, To: roleSource, Duration: delay})
 			r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: roleSource, To: readPathRoles, Duration: delay})
-			r.sleep(lagHoldDuration)
+			if r.sleep(lagHoldDuration); delay == longLinkDelay {
+				// The replicas run out of changes only after their lag.
+				r.sleep(shortLag)
+			}
 		})
 		r.expectFresh(label, delayed.Interval)
 		r.expectQuickRefusals(label, delayed)

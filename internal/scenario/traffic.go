@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/cacheaside"
 	"github.com/betterfield/freshpath/internal/history"
 	"github.com/betterfield/freshpath/internal/workload"
 )
+
+const minGeneratorThreadCount, generatorCoreShare = 4, 0.45
 
 // totals are the figures of a whole run by which two systems are compared.
 type totals struct {
@@ -79,6 +82,9 @@ func (r *run) runPhases(catalog workload.Catalog) error {
 }
 
 func (r *run) runScript() {
+	// With a thread for each core, a garbage collection of the generator would take the nodes' cores too.
+	coreCount := runtime.GOMAXPROCS(0)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(min(coreCount, minGeneratorThreadCount), int(generatorCoreShare*float64(coreCount)))))
 	defer workload.PrepareHeap(r.options.computeRates())()
 	if r.cacheAside != nil {
 		r.cacheAside.SetEnabled(true)
