@@ -85,7 +85,10 @@ func (r *run) runScript() {
 	// With a thread for each core, a garbage collection of the generator would take the nodes' cores too.
 	coreCount := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(min(coreCount, minGeneratorThreadCount), int(generatorCoreShare*float64(coreCount)))))
-	defer workload.PrepareHeap(r.options.computeRates())()
+	// A script can double the reads, and refusals make more garbage than answers.
+	peakRates := r.options.computeRates()
+	peakRates.Reads *= 2
+	defer workload.PrepareHeap(peakRates)()
 	if r.cacheAside != nil {
 		r.cacheAside.SetEnabled(true)
 		defer r.cacheAside.SetEnabled(false)
