@@ -22,23 +22,29 @@ const (
 )
 
 // startBackgroundWork starts what is due after a segment. It blocks while the memtables are at their limit.
-func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete bool) (err error) {
+func (g *generation) startBackgroundWork(segmentBytes int, isLogFileComplete bool) error {
 	if g.unsyncedBytes += segmentBytes; g.unsyncedBytes >= logSyncBytes && len(g.syncSemaphore) == 0 {
 		g.unsyncedBytes = 0
 		g.syncSemaphore <- struct{}{}
 		g.runInBackground(g.log.sync, g.syncSemaphore)
 	}
-	isLogFull := false
-	if isLogFileComplete {
-		if isLogFull, err = g.log.trim(freshness.CommitIndex(g.flushedPosition.Load())); err != nil {
-			return err
-		}
-	}
+	isLogFull := isLogFileComplete && g.trimLog()
 	active := g.getActiveMemtable()
 	if isDue := isLogFull || active.byteCount >= g.flushBytes; isDue && len(g.flushSemaphore) == 0 || active.byteCount >= maxMemtableGrowth*g.flushBytes {
 		return g.startFlush(active)
 	}
 	return nil
+}
+
+// trimLog reports whether the retention needs a flush. Files are removed in the background,
+// because that frees their pages and can wait for the disk.
+func (g *generation) trimLog() (needsFlush bool) {
+	removed, needsFlush := g.log.trim(freshness.CommitIndex(g.flushedPosition.Load()))
+	if len(removed) > 0 {
+		g.removalSemaphore <- struct{}{}
+		g.runInBackground(func() error { return g.log.removeFiles(removed) }, g.removalSemaphore)
+	}
+	return needsFlush
 }
 
 // runInBackground calls work, whose error fails the Store, and then releases semaphore, if any.

@@ -40,7 +40,7 @@ type generation struct {
 	// unsyncedBytes counts the changes since the last background sync began. It belongs to the writer.
 	unsyncedBytes int
 	// Each semaphore holds a value while its background work runs.
-	flushSemaphore, syncSemaphore chan struct{}
+	flushSemaphore, syncSemaphore, removalSemaphore chan struct{}
 
 	userCount atomic.Int64
 	// drained is closed when the last user of a closing generation has left.
@@ -57,7 +57,7 @@ func (s *Store) openGeneration(number uint64, isNew bool, ingestedPaths []string
 	g := &generation{
 		directory: s.getGenerationDirectory(number), options: &s.options, failure: &s.failure, drained: make(chan struct{}),
 		flushBytes:     s.options.MemtableBytes - s.options.MemtableBytes/4*s.computeJitter()/jitterRange,
-		flushSemaphore: make(chan struct{}, 1), syncSemaphore: make(chan struct{}, 1),
+		flushSemaphore: make(chan struct{}, 1), syncSemaphore: make(chan struct{}, 1), removalSemaphore: make(chan struct{}, 1),
 	}
 	var err error
 	if g.db, err = s.openEngine(fileSystem.PathJoin(g.directory, rowsDirectoryName), isNew); err != nil {

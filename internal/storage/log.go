@@ -168,10 +168,11 @@ func (l *changeLog) writeSyncedPosition(position freshness.CommitIndex) error {
 	return errors.Join(err, file.Close())
 }
 
-// trim removes the oldest files beyond the retention, except those with changes after flushedPosition,
-// which recovery needs. It reports whether such a file remains.
-func (l *changeLog) trim(flushedPosition freshness.CommitIndex) (needsFlush bool, err error) {
+// trim drops the oldest files beyond the retention, except those with changes after flushedPosition,
+// which recovery needs. It reports whether such a file remains. The caller passes removed to removeFiles.
+func (l *changeLog) trim(flushedPosition freshness.CommitIndex) (removed []*logFile, needsFlush bool) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	var totalBytes int64
 	for _, file := range l.files {
 		totalBytes += file.byteCount
@@ -183,10 +184,9 @@ func (l *changeLog) trim(flushedPosition freshness.CommitIndex) (needsFlush bool
 		}
 		totalBytes -= l.files[removedCount].byteCount
 	}
-	removed := l.files[:removedCount]
+	removed = l.files[:removedCount]
 	l.files = slices.Clone(l.files[removedCount:])
-	l.mutex.Unlock()
-	return needsFlush, l.removeFiles(removed)
+	return removed, needsFlush
 }
 
 func (l *changeLog) removeFiles(files []*logFile) (err error) {
