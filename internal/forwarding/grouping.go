@@ -3,17 +3,17 @@ package forwarding
 import "time"
 
 const (
-	groupingDivisor = 16
+	groupingDivisor = 8
 	// The runtime's timers cannot keep a pause below minGroupingDelay short.
-	minGroupingDelay = 500 * time.Microsecond
-	maxGroupingDelay = 2 * time.Millisecond
+	minGroupingDelay = time.Millisecond
+	maxGroupingDelay = 4 * time.Millisecond
 	// batchIntervalPerNode keeps a whole fleet below 30,000 batches a second.
 	batchIntervalPerNode = time.Second / 30_000
 )
 
 // ComputeGroupingDelay returns how long to pause after sending transactions whose commit takes at least
-// baseLatency. Those that arrive meanwhile share one message, one fsync and one segment, which halves the
-// source's CPU time between regions (journal/write-cost.md). On a local network it is zero.
+// baseLatency. Those that arrive meanwhile share one message, one fsync and one segment
+// (journal/write-cost.md). On a local network it is zero.
 func ComputeGroupingDelay(baseLatency time.Duration) time.Duration {
 	if baseLatency < groupingDivisor*minGroupingDelay {
 		return 0
@@ -26,7 +26,8 @@ func ComputeGroupingDelay(baseLatency time.Duration) time.Duration {
 // is not delayed, and it is short during a feed, which needs fine pacing.
 func (f *Forwarder) computeSendPause() time.Duration {
 	baseLatency := f.window.getBaseLatency()
-	pause := ComputeGroupingDelay(baseLatency)
+	// A batch costs the source less than an entry, so the sender pauses half as long as the leader.
+	pause := ComputeGroupingDelay(baseLatency) / 2
 	if pause == 0 || f.bulk.cost+f.inFlightBulkCost > 0 {
 		return pause
 	}

@@ -16,7 +16,7 @@ const (
 	targetEntryBytes = 256 << 10
 	// maxQueuedBytes bounds the batches that are not proposed yet.
 	maxQueuedBytes = 64 << 20
-	// maxRequestIDCount bounds the memory for request IDs. It is the retention of 950,000 IDs a second.
+	// maxRequestIDCount bounds the memory for request IDs. It is the retention of 670,000 IDs a second.
 	maxRequestIDCount = 64 << 20
 	entryHeaderBytes  = 32
 )
