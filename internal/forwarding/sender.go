@@ -69,8 +69,20 @@ func (f *Forwarder) runSender(ctx context.Context) {
 				f.reportFailure(entry, failed.mayCommit, failed.reason)
 			}
 		}
-		time.Sleep(pause)
+		f.sleepAndRecordDelay(pause)
 	}
+}
+
+// sleepAndRecordDelay tells the window how late the sender woke up.
+func (f *Forwarder) sleepAndRecordDelay(pause time.Duration) {
+	if pause == 0 {
+		return
+	}
+	start := time.Now()
+	time.Sleep(pause)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.window.recordSchedulingDelay(time.Since(start) - pause)
 }
 
 func (f *Forwarder) hasQueuedBulk() bool {

@@ -11,6 +11,10 @@ const (
 	// Bulk aims at a latency of latencyFactor times the base latency, plus latencyMargin.
 	latencyFactor = 1.4
 	latencyMargin = 2 * time.Millisecond
+	// The window shrinks while the cache's goroutines wait longer than maxSchedulingDelay for a processor,
+	// on average over schedulingSampleCount wakeups. Its reads wait as long at every step.
+	maxSchedulingDelay    = 2 * time.Millisecond
+	schedulingSampleCount = 32
 	// baseLatencyPeriod is how soon a slower route becomes the new base latency.
 	baseLatencyPeriod = 5 * time.Second
 
@@ -34,6 +38,7 @@ type bulkWindow struct {
 	// the previous period.
 	baseLatencies   [2]time.Duration
 	periodStartedAt time.Time
+	schedulingDelay time.Duration
 }
 
 func newBulkWindow() bulkWindow { return bulkWindow{limit: minBulkWindow} }
@@ -45,6 +50,10 @@ func (w *bulkWindow) getBaseLatency() time.Duration {
 // computePacingDelay spreads one window over the base latency, so that it never arrives as a burst.
 func (w *bulkWindow) computePacingDelay(cost int) time.Duration {
 	return time.Duration(float64(w.getBaseLatency()) * min(1, float64(cost)/float64(w.limit)) / latencyFactor)
+}
+
+func (w *bulkWindow) recordSchedulingDelay(delay time.Duration) {
+	w.schedulingDelay += (delay - w.schedulingDelay) / schedulingSampleCount
 }
 
 // recordReply takes the reply to a batch that was sent once. bulkCost is zero for an interactive one.
@@ -63,6 +72,7 @@ func (w *bulkWindow) recordReply(sentAt, now time.Time, queueing time.Duration, 
 	}
 	target := latencyFactor*float64(w.getBaseLatency()) + float64(latencyMargin)
 	deliverable := float64(w.roundCost) * target / float64(max(1, now.Sub(w.roundStartedAt)))
+	deliverable *= float64(maxSchedulingDelay) / float64(max(w.schedulingDelay, maxSchedulingDelay))
 	w.limit = max(minBulkWindow, w.limit*3/4, int(min(deliverable, maxBulkWindow)))
 	w.roundStartedAt, w.roundCost = now, 0
 }
