@@ -87,3 +87,23 @@ type Committer interface {
 	// NewSequence is cheap, and a Sequence needs no closing.
 	NewSequence() Sequence
 }
+
+// A transaction past one of these limits is bulk: it gives way to other transactions and to reads.
+const (
+	maxInteractiveWrites = 32
+	maxInteractiveBytes  = 128 << 10
+)
+
+// ComputeBulkBytes returns the size of the keys and values of a bulk transaction, and zero for any other.
+func (r *Request) ComputeBulkBytes() (byteCount int) {
+	for i := range r.Writes {
+		byteCount += len(r.Writes[i].Key) + len(r.Writes[i].Value)
+	}
+	for i := range r.Conditions {
+		byteCount += len(r.Conditions[i].Key)
+	}
+	if len(r.Writes) <= maxInteractiveWrites && byteCount <= maxInteractiveBytes {
+		return 0
+	}
+	return byteCount
+}

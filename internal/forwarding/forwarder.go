@@ -26,10 +26,8 @@ const (
 	interactiveTimeout = 2100 * time.Millisecond
 	bulkTimeout        = 1800 * time.Millisecond
 
-	// A transaction past one of these limits is bulk.
-	maxInteractiveWrites = 32
-	maxInteractiveBytes  = 128 << 10
-	maxInteractiveDepth  = 128
+	// A transaction that follows maxInteractiveDepth unanswered ones is bulk, whatever its size.
+	maxInteractiveDepth = 128
 
 	maxPooledBufferBytes = 1 << 20
 )
@@ -157,8 +155,7 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	target := &f.interactive
-	if s := entry.sequence; s.queuedBulkCount > 0 || s.pendingCount >= maxInteractiveDepth ||
-		len(request.Writes) > maxInteractiveWrites || len(encodedRequest) > maxInteractiveBytes {
+	if s := entry.sequence; s.queuedBulkCount > 0 || s.pendingCount >= maxInteractiveDepth || request.ComputeBulkBytes() > 0 {
 		target = &f.bulk
 	}
 	switch refusal = f.checkExpiry(request); {
