@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/betterfield/freshpath/internal/clock"
 	"github.com/betterfield/freshpath/internal/routing"
 	"github.com/betterfield/freshpath/internal/wire"
@@ -78,7 +80,8 @@ type Client struct {
 	// clockSamples maps a *routing.Peer to its clockSample.
 	clockSamples sync.Map
 	// idleAttempts holds *firstAttempt values.
-	idleAttempts sync.Pool
+	idleAttempts  sync.Pool
+	bulkSemaphore *semaphore.Weighted
 
 	requestIDPrefix [requestIDPrefixBytes]byte
 	requestCount    atomic.Uint64
@@ -118,6 +121,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if options.DialContext != nil {
 		c.endpoint.Network = dialerNetwork(options.DialContext)
 	}
+	c.bulkSemaphore = semaphore.NewWeighted(maxBulkBytesInFlight)
 	c.idleAttempts.New = func() any { return newFirstAttempt() }
 	if options.LocalCacheBytes > 0 {
 		c.localCache = newLocalCache(options.LocalCacheBytes)

@@ -70,7 +70,7 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (uint64, 
 		request.ID = binary.AppendUvarint(append(memory.id[:0], s.client.requestIDPrefix[:]...), s.client.requestCount.Add(1))
 		request.IsFirstAttempt = true
 	}
-	result, cause := s.client.sendCommit(ctx, request)
+	result, cause := s.client.admitAndSendCommit(ctx, request)
 	switch result.Outcome {
 	case commit.OutcomeCommitted:
 		s.raiseFloors(affectedPaths, result.Index)

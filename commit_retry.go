@@ -70,10 +70,11 @@ func (c *Client) selectCommitRoute(request *commit.Request) *route {
 
 // sendCommit returns a final outcome, or else an unavailable or unknown one with its cause. A commit
 // that its first cache answers in time uses no timer and no goroutine.
-func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commit.Result, error) {
+func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeDelay time.Duration) (commit.Result, error) {
 	retrier := commitRetrier{
 		client: c, expiresAt: c.clock.Now().Add(c.options.CommitTimeout + expiryMargin),
 		request: request, peers: c.selectCommitRoute(request).readOptions.Peers, mayCommit: !request.IsFirstAttempt, startedAt: time.Now(),
+		hedgeDelay: hedgeDelay,
 	}
 	peer := retrier.selectPeer()
 	caller := peer.FindCaller()
@@ -84,7 +85,7 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commi
 	first := c.idleAttempts.Get().(*firstAttempt)
 	call := c.prepareCommitCall(peer, caller, retrier.expiresAt)
 	encode := func(buffer []byte) []byte { return request.AppendTo(call.appendPrefix(buffer)) }
-	id, err := caller.StartCallWithAlarm(call.method, encode, first.callback, retrier.startedAt.Add(min(commitHedgeDelay, c.options.CommitTimeout)))
+	id, err := caller.StartCallWithAlarm(call.method, encode, first.callback, retrier.startedAt.Add(min(hedgeDelay, c.options.CommitTimeout)))
 	if err != nil {
 		first.callback(nil, err)
 	}
@@ -128,11 +129,12 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request) (commi
 type commitRetrier struct {
 	client *Client
 	// expiresAt is when the caches stop accepting its attempts.
-	expiresAt clock.Time
-	request   *commit.Request
-	peers     []*routing.Peer
-	startedAt time.Time
-	replies   chan peerReply
+	expiresAt  clock.Time
+	request    *commit.Request
+	peers      []*routing.Peer
+	startedAt  time.Time
+	hedgeDelay time.Duration
+	replies    chan peerReply
 	// openPeers have an attempt without a reply, oldest first.
 	openPeers     []*routing.Peer
 	nextPeerIndex int
@@ -174,7 +176,7 @@ func (r *commitRetrier) run(ctx context.Context, firstPeer *routing.Peer, waitFo
 			timer.Reset(retryDelay)
 			retryDelay = min(2*retryDelay, maxCommitRetryDelay)
 		case <-timer.C:
-			if liveCount := r.countLiveAttempts(); liveCount == 0 || liveCount < maxLiveAttempts && time.Since(attemptedAt) >= commitHedgeDelay {
+			if liveCount := r.countLiveAttempts(); liveCount == 0 || liveCount < maxLiveAttempts && time.Since(attemptedAt) >= r.hedgeDelay {
 				r.startAttempt(ctx)
 				attemptedAt = time.Now()
 			}

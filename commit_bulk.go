@@ -1,0 +1,39 @@
+package freshpath
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/commit"
+)
+
+const (
+	// maxBulkBytesInFlight is a quarter of a second of a feed of 100,000 rows/s. More would only wait in
+	// the connections, in front of reads, and on the caches (journal/bulk-feeds.md).
+	maxBulkBytesInFlight = 8 << 20
+	// bulkHedgeDelay exceeds the time for which a cache holds a transaction back, so a hedge adds no load.
+	bulkHedgeDelay = 2500 * time.Millisecond
+)
+
+// admitAndSendCommit is sendCommit, after a bulk transaction has waited for its share of maxBulkBytesInFlight.
+// That takes at most half of CommitTimeout.
+func (c *Client) admitAndSendCommit(ctx context.Context, request *commit.Request) (commit.Result, error) {
+	weight := int64(min(request.ComputeBulkBytes(), maxBulkBytesInFlight/2))
+	if weight == 0 {
+		return c.sendCommit(ctx, request, commitHedgeDelay)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.CommitTimeout)
+	defer cancel()
+	waitCtx, cancelWait := context.WithTimeout(ctx, c.options.CommitTimeout/2)
+	defer cancelWait()
+	if err := c.bulkSemaphore.Acquire(waitCtx, weight); err != nil {
+		result := commit.Result{Outcome: commit.OutcomeUnknown}
+		if request.IsFirstAttempt {
+			result.Outcome = commit.OutcomeUnavailable
+		}
+		return result, fmt.Errorf("overloaded: the bulk transaction was not sent, because this client has the limit of %d bytes in flight: %w", maxBulkBytesInFlight, err)
+	}
+	defer c.bulkSemaphore.Release(weight)
+	return c.sendCommit(ctx, request, bulkHedgeDelay)
+}
