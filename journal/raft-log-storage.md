@@ -21,4 +21,13 @@ and a record's checksum can serve as restart evidence.
 A change of only the commit index is not synced; the next record carries it. A sole voter therefore refuses
 read indexes until it has applied an entry of its term: raft v3.7.0 skips that check for a single voter.
 
-Not tried: recycling segment files, which would save the metadata update of each `fdatasync`.
+## Padding
+A sync after an append also writes the file's metadata. So up to 256 KiB of zeros now follow a small frame, and the next frames overwrite them. The
+parser already took such a tail for a torn record. Three alternating runs, on ext4 without a journal:
+
+| Entry | append | padded |
+| --- | --- | --- |
+| 1 KiB | 291, 228, 238 µs | 190, 215, 187 µs |
+| 64 KiB, which is not padded | 852, 312, 355 µs | 357, 487, 439 µs |
+
+Not tried: recycling segment files, which would also cover large frames, but only after the first 320 MiB of log.

@@ -49,3 +49,13 @@ on 1 M rows, the hit share of uniform reads fell from 93% to 16% within 3 M chan
 of its reads after 15 s. Now a change overwrites its record, or removes it, and only rows of up to 256 bytes are
 added back. The share was then 88-90% through 4.8 M changes. Dead records still accumulate, so after a much longer
 feed the cache holds what was read, not everything. Compactions also take at most half of the scheduler's threads.
+
+## Reads at a fixed index, and absent keys
+With the hash memtable (storage-engine.md), the second pass and its iterator are gone: a key that changed meanwhile is
+read from its version chain. The stripes remain for fills and for cached absences.
+
+Pebble's `Get` still took 0.9 cores on six replicas at peak. By the mix's arithmetic about 60% of those calls were first reads of absent
+keys, and `Get` does not use the filters of the bottom level. A Bloom filter of all keys in memory now answers them on the
+connection's goroutine. The replicas went from 3.74 to 3.16 cores, in one run each, together with faster decoding of changes.
+The filter has a fixed size and is never cleared. Past about 25 M distinct keys since the start it stops helping, and costs one overlapped
+cache miss for each write.

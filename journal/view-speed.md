@@ -31,11 +31,29 @@ The comparison of 1 M with 10 M rows in docs/views.md is one run on a quiet mach
 Two more runs exceeded their time limit in the restart phase. Without the advice, on a busy machine, `card` gave 234 k
 to 254 k at 1 M rows and 216 k at 10 M.
 
+## Second pass, from a profile at peak
+A builder took 0.54 cores to apply 30 k writes/s. A fifth was fresh arena space and its compaction, a fifth the ordered entries, and an eighth
+the lookup of groups. Four changes went in together:
+- A row is overwritten where it is, unless a snapshot can read it or it has outgrown its capacity.
+- Views without joins apply a whole batch stage by stage. So the upper stage's rows, and all groups, can be prefetched.
+- An ordered entry starts with its group's number instead of its key, and the B-tree holds the first 16 bytes of each separator inline.
+- A leaf's cache lines are loaded together.
+
+Thousands of changes per CPU second at 1 M rows, three alternating runs, the four views at once:
+
+| | `card` | `aisle_stock` | `open_orders` | `best_sellers` |
+| --- | --- | --- | --- | --- |
+| Before | 302, 346, 355 | 252, 289, 312 | 200, 238, 264 | 125, 111, 129 |
+| After | 388, 334, 329 | 306, 328, 348 | 312, 309, 308 | 135, 125, 131 |
+
+At peak the three builders went from 3.0 to 2.4 cores, reads included (one run each; an earlier run of the old code gave 2.75). I had expected
+the apply time to halve. In a cluster even the shards' headers miss, because each batch wakes on a core that ran another process.
+
 ## Memory
 Rows cost 87 to 125 B each in the heap. Go's default would let garbage double that, so a builder's GC percentage is 25.
 The arenas hold no pointers, and the leaves one for each kilobyte, so marking stays cheap.
 
 ## What remains
-`best_sellers` is under 100 k changes/s: an order changes up to two `sku_sales` rows, and each is a delete and an insert
+`best_sellers` is the slowest: an order changes up to two `sku_sales` rows, and each is a delete and an insert
 in the ranking. It reads only orders, about 10 k changes/s at peak. A restart replays a log of up to the state's size
 and rebuilds every group, which is slower than a backfill from a local replica.
