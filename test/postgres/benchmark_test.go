@@ -34,12 +34,15 @@ var (
 	rowsPerTransaction = flag.Int("rows-per-transaction", 10, "rows that each transaction changes")
 	readRate           = flag.Float64("read-rate", 20_000, "read requests per second, of 10 keys on average")
 	hasStandbys        = flag.Bool("standbys", true, "give the primary two synchronous standbys")
+	extraSettings      = flag.String("settings", "", "further server settings, as name=value,name=value")
 
 	pgbenchRate = regexp.MustCompile(`tps = ([0-9.]+)`)
 )
 
 const (
-	warmUp        = 2 * time.Second
+	warmUp = 2 * time.Second
+	// cacheWarmUp lowers the miss ratio from 10% to 3%, so that the rounds are comparable.
+	cacheWarmUp   = 10 * time.Second
 	probeInterval = 10 * time.Millisecond
 )
 
@@ -60,6 +63,11 @@ func BenchmarkSources(b *testing.B) {
 	defer workload.RelaxGarbageCollector()()
 	executable, catalog := buildBinary(b), workload.NewCatalog(200_000, 20)
 	sources := []*source{startPostgresSource(b, executable, catalog), startEmbeddedSource(b, executable, catalog)}
+	var readers sync.WaitGroup
+	for _, s := range sources {
+		readers.Go(func() { s.driver.RunDuring(b.Context(), func(context.Context) { time.Sleep(cacheWarmUp) }) })
+	}
+	readers.Wait()
 	for range *roundCount {
 		for i, s := range sources {
 			b.Run(s.name, func(b *testing.B) { s.measure(b, sources[1-i]) })
@@ -115,7 +123,7 @@ func (s *source) connect(b *testing.B, cluster *localcluster.Cluster, options wo
 }
 
 func startPostgresSource(b *testing.B, executable string, catalog workload.Catalog) *source {
-	settings := []string{"fsync = on", "shared_buffers = 1GB", "max_wal_size = 8GB", "max_connections = 300"}
+	settings := append([]string{"fsync = on", "shared_buffers = 1GB", "max_wal_size = 8GB", "max_connections = 300"}, strings.Split(*extraSettings, ",")...)
 	var servers []*pgtest.Server
 	if *hasStandbys {
 		servers = pgtest.StartReplicatedServers(b, settings...)
