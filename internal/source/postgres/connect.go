@@ -94,6 +94,7 @@ func formatSlotName(name, node string) string {
 func ConnectForReplication(ctx context.Context, host *pgx.ConnConfig) (*pgconn.PgConn, error) {
 	settings := host.Config.Copy()
 	settings.RuntimeParams["replication"], settings.OnNotice = "database", nil
+	settings.DialFunc = wrapWithBatching(settings.DialFunc)
 	return pgconn.ConnectConfig(ctx, settings)
 }
 
