@@ -116,6 +116,9 @@ corrected settings travel in the stream. Source nodes now read the section from 
 It first printed `ALTER PUBLICATION ... ADD TABLE` before the replica identity. Between the two, PostgreSQL
 rejects the application's updates of that table. The order is now reversed, and the script stops at an error.
 
+Following the manual with a new role showed two more faults. `to_regclass` raises an error without `USAGE` on the schema,
+which the test had granted beforehand. And slot names are unique in the server, not in the database.
+
 ## Testing
 
 SQL does not return a commit's LSN, which the history checker needs. Reading it back through freshpath would let
@@ -129,8 +132,35 @@ p50 and 21-26% at p99, with three PostgreSQL servers and pgbench on the same cor
 pgbench clients reached only 21,000-22,200 commits/s. Both sets of writers now always run, and pgbench has 160 clients.
 That closed the gap at p50 (0-6%), but not at p99 (22-57%, on a busy machine). On a quiet machine
 the gap at p99 was 9-69% before the fixes above and 17-19% after. The guess that changes arrive in bursts, one for each heartbeat,
-does not explain it: at 300 changed rows/s it is still 17-21%. Its cause is not known.
+does not explain it: at 300 changed rows/s it was still 17-21%. Paths without writes had the same gap. With
+caches warmed for 10 s (3% misses, not 10%) and runs of 10 s, the ratio was 0.87-1.32 in 15 runs, with a median of 0.99.
+Nine interleaved windows of 1 s gave 1.06 without writers, 1.13 with them, and 1.04 with the probes too. The two highest ratios came in runs
+with a commit stall of 90-115 ms, whose backlog arrives at once. Other layers changed meanwhile, so the warm-up need not be the only cause.
 
 Commit to visible had a p99 of 38-119 ms before those fixes, and 109-171 ms and 36-47 ms in two series after them. The guess
 was that the Store's sync blocks the stream. A trace of every step above 45 ms showed no sync and no apply, but
 heartbeats of 120-170 ms on all three connectors at once, so the delay is in PostgreSQL's commit. It also occurred with the sync disabled.
+
+## Latency by stage
+
+That conclusion was incomplete. A heartbeat is normally decoded after 2.2 ms, acknowledged after 3.5 ms and published
+after 5 ms. The histograms of these stages show two tails:
+
+- The commit stalls for 25-115 ms every 4.3 s, on all connectors. New WAL segments are the likely cause: with
+  `wal_init_zero = off`, no heartbeat took over 32 ms in three runs, against 0-6. The p99 stayed at 96-120 ms.
+- One connector at a time decodes up to 340 ms late, while commits are fast. The connector had no step above 25 ms, and TCP had no
+  timeout or zero window. The WAL sender waited for nothing: its system time rose from 28% to 70%, its time in the run
+  queue from 2% to 16%, and its user time fell. On another machine of the same kind, eight runs gave 18-26 ms.
+
+The guess was that waking the connector for each row is what costs the sender. `batchingConn` therefore polls a busy socket
+each millisecond, with `SO_RCVLOWAT` raised. The guess was wrong, but the polling stays for its CPU time. Three alternating runs each:
+
+| | waiting | polling |
+| --- | --- | --- |
+| cores of one connector | 0.54 | 0.39-0.43 |
+| commit to visible, p50 | 6.3-7.2 ms | 6.8-6.9 ms |
+| commit to visible, p99 | 25, 32, 329 ms | 16, 76, 342 ms |
+
+With one row per transaction, a heartbeat is acknowledged after 8 ms but published after 30 ms, with the connector at 0.4 cores
+and its WAL sender at 0.5. The likely cause is the DDL check: a heartbeat waits until the slowest of about 170 earlier commits is
+visible, and their p99 is 26 ms. With asynchronous writers it is published after 5 ms. These runs preceded the polling.
