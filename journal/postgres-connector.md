@@ -148,7 +148,7 @@ after 5 ms. The histograms of these stages show two tails:
 
 - The commit stalls for 25-115 ms every 4.3 s, on all connectors. New WAL segments are the likely cause: with
   `wal_init_zero = off`, no heartbeat took over 32 ms in three runs, against 0-6. The p99 stayed at 96-120 ms.
-- One connector at a time decodes up to 340 ms late, while commits are fast. The connector had no step above 25 ms, and TCP had no
+- One connector at a time decodes up to 340 ms late, while commits are fast. No apply took over 25 ms, and TCP had no
   timeout or zero window. The WAL sender waited for nothing: its system time rose from 28% to 70%, its time in the run
   queue from 2% to 16%, and its user time fell. On another machine of the same kind, eight runs gave 18-26 ms.
 
@@ -160,6 +160,9 @@ each millisecond, with `SO_RCVLOWAT` raised. The guess was wrong, but the pollin
 | cores of one connector | 0.54 | 0.39-0.43 |
 | commit to visible, p50 | 6.3-7.2 ms | 6.8-6.9 ms |
 | commit to visible, p99 | 25, 32, 329 ms | 16, 76, 342 ms |
+
+Not yet tested: the kernel's congestion control was BBR, which paces packets with timers. The next step is to compare it with
+`cubic`, through `congctl` on the loopback route of a network namespace.
 
 With one row per transaction, a heartbeat is acknowledged after 8 ms but published after 30 ms, with the connector at 0.4 cores
 and its WAL sender at 0.5. The likely cause is the DDL check: a heartbeat waits until the slowest of about 170 earlier commits is
