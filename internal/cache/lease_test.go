@@ -16,7 +16,9 @@ import (
 func TestMissesShareCallsOnlyWhileOneIsInFlight(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		const replyDelay, missCount = 5 * time.Millisecond, 1000
-		c.replicas[0].replyDelay.Store(int64(replyDelay))
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(replyDelay))
+		}
 		require.Equal(t, replyDelay, c.requireFresh(0, "order:first", 0).latency)
 		var readers sync.WaitGroup
 		for i := range missCount {
@@ -28,7 +30,7 @@ func TestMissesShareCallsOnlyWhileOneIsInFlight(t *testing.T) {
 			})
 		}
 		readers.Wait()
-		require.Less(t, c.replicas[0].readCallCount.Load(), int64(missCount/10))
+		require.Less(t, c.replicas[0].readCallCount.Load()+c.replicas[1].readCallCount.Load(), int64(missCount/10))
 	})
 }
 
