@@ -24,3 +24,15 @@ reach the same decision as one large one.
   The number of open reads must also grow past 1,024.
 - **400 ms of delay** was too short: a stall of 680 ms under a bulk feed refused 2.6% of that second's reads, which
   would have been late but fresh. It is 800 ms.
+- **A target delay of 15 ms** refused half of a load that fitted, for seconds after a stall. It is 30 ms, and a backlog that has shrunk by a
+  quarter is not shed at all.
+- **Growth alone** missed 8,192 callers once hedge alarms were postponed, because the check began after their backlog had stopped growing.
+  Any backlog above 4,096 now counts.
+- **The benchmark was wrong.** It counted replies by their scheduled time, so a run that never shed showed 200% of the capacity. It now
+  counts them when they end, and reads into reused buffers, because `GetMany` of 128 keys at twice the capacity makes gigabytes of garbage a second.
+
+## A busy cache is not a lost cache
+A hedge or an ejection moves keys to a node that lacks them, where they cost several times as much. Near capacity that made the other node
+slow too. A silent node and a busy one differ in that the busy one keeps delivering late replies, so the connection counts those, and postpones its alarms
+while they are over a quarter. An abandoned call stays open for this. A hedge delay that follows the measured latency was rejected on paper: one
+slow cache of two makes the median ambiguous, and it would not stop the ejections.

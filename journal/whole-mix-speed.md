@@ -48,12 +48,21 @@ rule that shipped holds requests only while twice as many are in flight.
 - **Wrong guess: Pebble stalls.** None occurred. But all six replicas compacted in the same second, at 4 cores,
   so write buffer size and compaction threshold now differ by directory. That gain was not timed alone.
 
+## The overload that did not end
+Near capacity a stall still lowered the throughput for good: offered 1.7 M keys/s on 27 cores, the cluster answered 1.16 M at a p99 of
+1.7 s. Its profile differed from a healthy one in three places, each of which made a late read cost more than a prompt one.
+
+| loop | evidence | change |
+| --- | --- | --- |
+| A group of reads whose fill took over 10 ms split into one goroutine, batch and set of leases for each read. | `ReadPending` and the split took 23% of the caches' time, and next to none in health. | A read leaves its group only if it needs more than a fill. |
+| Late reads and fills were hedged, and their nodes ejected, to nodes without those keys. | Hits fell from 78% to 73%, and the clients sent traffic to other regions. | Alarms are postponed while a peer is busy ([client-routing.md](client-routing.md)). |
+| Each waiting read of the client held kilobytes of state, which a backlog pushed out of the processor's cache. | About 58 us a request in the generator, against 35. | [client-read-path.md](client-read-path.md) |
+
+With all three, which were not timed apart, the same run answered 1.7 M keys/s, all fresh, at a p99 of 15.9 ms, and recovered from a second at
+70 ms. At 2 M keys/s on a quiet machine of 32 cores, in alternating runs, the p99 was 1.65 s (a collapse), 9.2 and 6.9 ms before, and 7.1, 6.1
+and 5.5 ms after. The collapsed run was the machine's first, and waited most for its host. The CPU time of the healthy runs did not change.
+
 ## Headroom
-- At 2 M keys/s, p99 was 11-13 ms for three seconds. Then a stall began an overload that did not end.
-- One of four runs at peak, the first on a fresh virtual machine, was overloaded from its second second on. In such runs
-  a cache's garbage collector took over a quarter of its time; its tuning has changed since.
-- A single `Get` costs more client time than rueidis when eight cores share one connection. The guess, not
-  profiled, is the connection's lock, which each call takes twice.
-- The memtable's skiplist takes 1.2 cores over nine stores, 4 us a row. Sorted batches of a second's rows would
-  avoid most of its misses, but every read would need an overlay. Not built.
-- Aggregating views take 2 cores.
+- At 2 M keys/s the generator with its clients takes 7.3 cores, and the caches 7.5. System calls and futexes are over a quarter of the caches' time, because
+  a fill passes through five goroutines.
+- `MADV_HUGEPAGE` for the generator's heap: a pointer chase gained nothing consistent, and the first touch cost four times as much. Not built.

@@ -1,0 +1,32 @@
+# The Go client's read path
+
+**Problem.** With 256 callers on eight cores and one connection, a single `Get` cost 14 us of client CPU time against 8.5 us for
+rueidis. The server was half idle, and got requests in small batches.
+
+## The profile
+No arithmetic showed. A caller wakes on another core, and each cache line that it touches then costs about 200 ns. It touched a
+`lookup.Batch`, its items, route groups, the attempt list and a copy of the options, before and after the wait. Starting a call
+held the connection's mutex for six such lines, and took 15% of the time, half of it in the mutex's slow path.
+
+## Changes
+`freshpath-benchmark client --keys 300000 --batch-keys 1 --distributions uniform --duration 1s`, under `perf`. Cells are keys per CPU
+second as a ratio to rueidis with Valkey, median (range) of three alternating runs.
+
+| version | server | client | thousand keys/s |
+| --- | --- | --- | --- |
+| before | 1.22 (1.20-1.32) | 0.62 (0.59-0.70) | 326 |
+| the four changes below, which were not timed apart | 1.97 (1.75-2.02) | 0.98 (0.88-1.01) | 580 |
+| only one of the reads that end a hold takes the mutex | 1.82 (1.78-2.01) | 1.08 (0.82-1.13) | 573 |
+
+- **No batch for the usual read.** One table and one cache go from keys to request and from reply to results. A late or stale reply
+  resumes in the general code, so hedging and retries are written once.
+- **A lock-free queue.** A read pushes itself on a list. Whoever ends the hold starts all of them under one lock.
+- **One lock for up to 64 replies.**
+- **Pacing by the peak of open calls.** The earlier rule used the calls in flight. When the client is the bottleneck, few are, so it
+  sent small batches exactly when it had no time for system calls.
+
+A read does not `select` on its context while its alarm is under 200 ms away. In the mix, `select` had taken 8% of the generator.
+
+## `Options.BatchDelay`
+On small virtual machines a packet costs about 90 us, and a client with many caches has too few open calls on each for pacing to begin.
+The option spaces the writes to one cache. It is off by default, because it delays a caller that has the connection to itself.
