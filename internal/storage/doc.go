@@ -1,9 +1,10 @@
 // Package storage is the durable dataset of source members, replicas and view builders: versioned
-// rows in Pebble, a position, and a change log that is also Pebble's write-ahead log.
+// rows in memtables and in Pebble, a position, and a change log that is also the write-ahead log.
 // docs/storage.md describes the files.
 //
 // Invariants, with the tests that check them:
-//   - A read sees the state at exactly the index that it returns (TestReadsAreAtomic).
+//   - A read sees the state at exactly the index that it returns (TestReadsAreAtomic,
+//     TestReadIgnoresTablesFlushedAfterItsStart).
 //   - After a crash the store opens at an earlier segment boundary, no lower than the position of
 //     the last Sync, and its log never yields a wrong change (TestCrashRecovery).
 //   - A reset is visible, and durable, entirely or not at all (TestCrashRecovery, TestResetUnderReaders).

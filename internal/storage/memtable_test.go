@@ -93,3 +93,24 @@ func TestSlowFlushBlocksWriterButNotReaders(t *testing.T) {
 		require.NoError(t, snapshotErr)
 	})
 }
+
+func TestReadIgnoresTablesFlushedAfterItsStart(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store *Store, _ *model) {
+		rewriteAndFlushRows := func() {
+			segment := change.Segment{From: store.GetPosition(), Through: store.GetPosition() + 1}
+			for _, key := range pairedKeys {
+				segment.Changes = segment.Changes.AppendSet(segment.Through, key, make([]byte, store.options.MemtableBytes))
+			}
+			require.NoError(t, store.ApplySegment(segment))
+			synctest.Wait()
+		}
+		rewriteAndFlushRows()
+		var versions []freshness.CommitIndex
+		index, err := store.ReadRows(pairedKeys, func(_ int, _ []byte, version freshness.CommitIndex) {
+			versions = append(versions, version)
+			rewriteAndFlushRows()
+		})
+		require.NoError(t, err)
+		require.Equal(t, []freshness.CommitIndex{index, index, index}, versions)
+	})
+}

@@ -14,7 +14,7 @@ import (
 type readState struct {
 	// memtables are newest first. Only the first can still grow.
 	memtables []*memtable
-	// tables also keeps Pebble from dropping the versions that an ingestion shadows before it is visible.
+	// tables hides later flushes, whose rows can be above the index of a read in progress.
 	tables         *pebble.Snapshot
 	referenceCount atomic.Int64
 }
