@@ -17,12 +17,17 @@ const (
 	maxPollEvents = 256
 	// maxRoundEvents bounds the input buffers that a loop holds, and the reads that precede a reply.
 	maxRoundEvents = 32
-	// minYieldDuration is the work after which a loop yields. A yield can wake another thread, which would
-	// double the cost of a single request.
-	minYieldDuration = 200 * time.Microsecond
+	// minBusyDuration is the work of one poll after which a loop expects further events. It then only yields,
+	// because processors that park together put threads to sleep and exchange their loops.
+	minBusyDuration = 200 * time.Microsecond
+	// parkingInterval is how often one of the busy loops parks all the same. Only then does the runtime
+	// poll its other sockets, such as the change stream's, sooner than every 10 ms.
+	parkingInterval = time.Millisecond
 
 	endEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 )
+
+var timeOrigin = time.Now()
 
 // eventLoop is an edge-triggered epoll instance with the goroutine that serves it. The instance itself is
 // in the runtime's poller, so an idle loop holds no thread.
@@ -36,7 +41,8 @@ type eventLoop struct {
 	conns       []*polledConn
 	freeIndexes []int32
 
-	// round and receivers belong to the loop's goroutine.
+	// These belong to the loop's goroutine.
+	events    [maxPollEvents]unix.EpollEvent
 	round     []*polledConn
 	receivers []Receiver
 }
@@ -130,32 +136,39 @@ func (p *Poller) startLoop() (*eventLoop, error) {
 	if err != nil {
 		return nil, err
 	}
-	go func() { _ = raw.Read(l.serveEvents) }()
+	go func() {
+		for serveEvents, err := l.serveEvents, error(nil); err == nil; {
+			err = raw.Read(serveEvents)
+		}
+	}()
 	return l, nil
 }
 
-// serveEvents returns once it has taken all events. Any later one raises an edge in the runtime's poller.
-func (l *eventLoop) serveEvents(fd uintptr) (isDone bool) {
-	var events [maxPollEvents]unix.EpollEvent
-	for {
-		eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(unsafe.Pointer(&events)), maxPollEvents, 0, 0, 0)
-		if errno == unix.EINTR {
-			continue
-		} else if errno != 0 {
-			panic(os.NewSyscallError("epoll_pwait", errno))
-		}
-		startedAt := time.Now()
-		for roundEvents := range slices.Chunk(events[:eventCount], maxRoundEvents) {
-			l.runRound(roundEvents)
-		}
-		// A busy loop may find its next edge without ever entering the scheduler.
-		if time.Since(startedAt) >= minYieldDuration {
-			runtime.Gosched()
-		}
-		if eventCount < maxPollEvents {
-			return false
-		}
+// serveEvents polls once, and reports whether the loop continues without parking. It parks only if it has
+// taken all events, because only a later one raises an edge in the runtime's poller.
+func (l *eventLoop) serveEvents(fd uintptr) (isBusy bool) {
+	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(unsafe.Pointer(&l.events)), maxPollEvents, 0, 0, 0)
+	if errno == unix.EINTR {
+		return true
+	} else if errno != 0 {
+		panic(os.NewSyscallError("epoll_pwait", errno))
 	}
+	startedAt := time.Since(timeOrigin)
+	for events := range slices.Chunk(l.events[:eventCount], maxRoundEvents) {
+		l.runRound(events)
+	}
+	now := time.Since(timeOrigin)
+	if eventCount < maxPollEvents && (now-startedAt < minBusyDuration || l.poller.claimParking(now)) {
+		return false
+	}
+	runtime.Gosched()
+	return true
+}
+
+// claimParking reports whether it is the turn of the caller, a busy loop, to park.
+func (p *Poller) claimParking(now time.Duration) bool {
+	parkedAt := p.parkedAt.Load()
+	return now-time.Duration(parkedAt) >= parkingInterval && p.parkedAt.CompareAndSwap(parkedAt, int64(now))
 }
 
 func (l *eventLoop) runRound(events []unix.EpollEvent) {

@@ -3,6 +3,7 @@ package delivery
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/clock"
 )
@@ -17,6 +18,8 @@ type Poller struct {
 	// mutex guards loops, in which one without connections is nil.
 	mutex sync.Mutex
 	loops []*eventLoop
+	// parkedAt is when a busy loop last parked.
+	parkedAt atomic.Int64
 }
 
 // NewConn is the package's NewConn, with a Receive that runs in an event loop if conn is a Linux TCP socket.
