@@ -16,6 +16,9 @@ func init() {
 // scalingTarget is the least share of linear growth: 6.5 times on 8 cores.
 const scalingTarget = 6.5 / 8
 
+// minBusyShare is the share of its single core below which a cache was not the bottleneck.
+const minBusyShare = 0.8
+
 type scalingCase struct {
 	datasetFlags
 	Cores              int      `default:"8" help:"Cores of the cache. Give the generator twice as many with --generator-cores."`
@@ -52,6 +55,9 @@ func (c *scalingCase) Run(ctx context.Context, h *Harness) error {
 			}
 			load.connectionCount = c.ConnectionsPerCore * len(cores)
 			result, err := h.measureReads(ctx, cache, load)
+			if busyShare := result.perSecond / result.perCPUSecond; err == nil && i == 0 && busyShare < minBusyShare {
+				err = fmt.Errorf("the cache used %.0f%% of core %s, which inflates the ratio: stop other work on that core", 100*busyShare, cores)
+			}
 			if i == 1 {
 				busyCores, generatorCores = append(busyCores, result.perSecond/result.perCPUSecond), append(generatorCores, result.generatorCores)
 			}
