@@ -12,7 +12,11 @@ A scenario is a Go function that injects faults and opens measurement windows wh
 - **Clients inside regions.** Their connections pass through the fault injector. Otherwise a read that fails over to another region would cost no round trip,
   and a cut-off cache would still be reachable.
 - **Refills.** Caches that hold a quarter of the data always fill, so the figure is the fills above the calm share. The first run gave 36% of the resident
-  entries: during the outage the refused paths' entries were evicted by the other paths' fills.
+  entries: during the outage the refused paths' entries were evicted by the other paths' fills. That figure is noisy, since 1% of the entries is 0.8% of
+  the fills, and lenient, since calm is still warming up. So caches also count the fetches of keys that have an entry. That count found 2.6% where the first found 0.
+- **The cap.** Samples of a counter give a lower bound of a window's arrivals. Each member therefore keeps its own peak over all one-second windows, and
+  their sum is an upper bound.
+- **Labels.** In an outage nothing is written, so any label passes the checker. `clock-partition` keeps writes flowing behind a partition.
 - **Silent stale reads.** The checker's true age counts a write to any key, which would call nearly every Valkey hit stale. The comparison counts only a
   read in which the key itself had been overwritten more than its budget before.
 
@@ -33,6 +37,17 @@ the cache, which queued more reads. The wrong guess before that profile was that
 
 The generator's collections stalled it for up to 125 ms, and each burst faulted in new pages. The timeline now names such a stall, so that it is
 not blamed on the nodes.
+
+## The generator's heap
+The virtual machine returns freed memory to its host, so the first touch of a page took 3 to 280 µs. One run each of `outage` or `outage-double`:
+
+| heap | result |
+| --- | --- |
+| A ballast and a GC percentage of 400 | 15,000 hanging commits raised the goal fivefold: from 2.2 to 3.9 GB of new pages just as the source returned. |
+| A ballast of 4 GB and a percentage of 33 | No growth, but the runtime zeroed the ballast: 6.3 GB resident. A collection every 12 s stopped the world for up to 37 ms. |
+| The same with 12 threads instead of 27 | 7.2 cores instead of 8.8 at 200,000 reads/s; 95.8% fresh after the outage instead of 72.1%. |
+| A memory limit of 4 GB, touched in advance | One collection in 40 s, which still fell into the outage's end. |
+| **The same, sized for doubled reads: 7.4 GB** | RESULT |
 
 ## Random faults
 The first long run found a panic after 125 s: a cache chose a slot's owner as the next step, the owner was ejected, and the fetch got a nil peer.

@@ -1,0 +1,25 @@
+# Quick refusals under lag
+
+## Problem
+A refusal without a token should take under 50 ms. In `scenario lag-no-bypass --scale 0.5` its p99 was 73 ms, a round trip to another region, and
+only in the first seconds of the lag. The first guess was the client's retries. A trace of each slow read's steps showed plain fills instead.
+
+## Causes
+One run each, before and after. The first three changes were measured only together.
+
+| cause | change | p99 |
+| --- | --- | --- |
+| Frozen replicas stand at slightly different positions. A refill for a floor won on a remote one, that ejected both local ones, and every fill then crossed regions. | A search for a floor ejects nobody. | |
+| The search asked three replicas in order of distance, and each held it for 100 ms. | It starts with one that was measured at the floor (`TestRefillStartsWithReplicaThatHasTheFloor`). | |
+| A missing key was filled although no replica had its floor. | No fill (`TestFloorBeyondEveryReplicaCausesNoFill`). | 73 ms at half of peak; then 8 ms at peak |
+| In `lag-delayed`, three refusals that another region could answer ejected a cache. Every other refusal then came from that region. | A cache that is alive is ejected only if it loses a third of its reads (`TestFewRefusalsDoNotEjectRegion`). | Unchanged at 82 ms; the p50 of the first two seconds fell from 30-38 ms to 1 ms |
+| In a cut-off region, a refused read was retried in another region and waited the whole `ReadTimeout`. | A refusal waits 400 ms for a peer that answers nothing (`TestCutOffRegionRefusesLongBeforeTimeout`). | 2.5 s on separate machines; then 130 ms in `region-partition` |
+| A garbage collection stalled the generator for 100 ms, which is 1% of the refusals. | See [scenarios.md](scenarios.md). | |
+
+A weight of 1 for a live cache's loss, against 8 for a silent one's, sent too many reads to a region that was stale on every path
+(`TestStaleRegionIsReplacedWithoutRefusal`). The weight is 2.
+
+## What remains
+In the first 750 ms of a lag a cache cannot tell it from one replica's stall, so a read below its floor waits and searches before it asks for a token.
+Those refusals take up to 0.8 s, or 1.2 s when a bypass stream is expected too. Cutting the wait was rejected by reasoning: it would refuse reads in every
+failover and at the start of every bypass.
