@@ -91,10 +91,13 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 		return step(fetchFill)
 	case mayWait && task.canTake(stepWaitBriefly):
 		return stepWaitBriefly
+	case mayWait && r.canComputeRow(state, task):
+		// The region's builder has just stalled, and its replicas are nearer than the next builder.
+		return step(fetchInputs)
 	case task.canTake(step(fetchRefill)) && upstreams.isReachable() &&
 		(needsValue && isFillUseful && !isBelowFloor || upstreams.canImprove(state, item)):
 		return step(fetchRefill)
-	case d.view != nil && d.view.CanEscalate && task.canTake(step(fetchInputs)) && r.layout.getBaseDataset().loadSurvey(r.now).canImprove(state, item):
+	case r.canComputeRow(state, task):
 		return step(fetchInputs)
 	case mayWait && task.canTake(stepWaitLonger):
 		return stepWaitLonger
@@ -114,6 +117,12 @@ func (r *readState) selectStep(state *tableState, task *keyTask) step {
 	default:
 		return stepFinish
 	}
+}
+
+// canComputeRow reports whether the task's key is of a view whose row the replicas may have the inputs for.
+func (r *readState) canComputeRow(state *tableState, task *keyTask) bool {
+	view := state.route.dataset.view
+	return view != nil && view.CanEscalate && task.canTake(step(fetchInputs)) && r.layout.getBaseDataset().loadSurvey(r.now).canImprove(state, task.item)
 }
 
 // selectOwner reports whether another cache escalates the task's key. The task keeps that peer, which
