@@ -47,7 +47,7 @@ The virtual machine returns freed memory to its host, so the first touch of a pa
 | A ballast of 4 GB and a percentage of 33 | No growth, but the runtime zeroed the ballast: 6.3 GB resident. A collection every 12 s stopped the world for up to 37 ms. |
 | The same with 12 threads instead of 27 | 7.2 cores instead of 8.8 at 200,000 reads/s; 95.8% fresh after the outage instead of 72.1%. |
 | A memory limit of 4 GB, touched in advance | One collection in 40 s, which still fell into the outage's end. |
-| **The same, sized for doubled reads: 7.4 GB** | RESULT |
+| **The same, sized for doubled reads: 7.4 GB** | 97.9%, 100%, 100% and 100% fresh, with a read p99 of 469, 6, 6 and 15 ms over the next 9 s. The second row, alternating with the first three of these: 53.6%, 100% and 100%, with 2,060, 255 and 25 ms. The client also changed in between. |
 
 ## Random faults
 The first long run found a panic after 125 s: a cache chose a slot's owner as the next step, the owner was ejected, and the fetch got a nil peer.
