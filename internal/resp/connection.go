@@ -295,5 +295,6 @@ func (c *connection) dispatchJob() {
 		c.hazards.reset()
 	}
 	c.enqueueJob(j, isComplete)
-	c.isQueueFull = c.queue.isFull()
+	// Only WaitForSpace clears it, because that also parses the input that was left.
+	c.isQueueFull = c.isQueueFull || c.queue.isFull()
 }
