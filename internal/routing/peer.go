@@ -21,6 +21,10 @@ const (
 	maxSilence = 15 * time.Millisecond
 	// idleTimeout closes the connection of a Peer that nobody uses.
 	idleTimeout = 2 * time.Minute
+	// keepaliveInterval separates the pings on a client's connection that has no other replies. Without
+	// them, the first reads after the cache's host has rebooted would fail on the half-open connection.
+	// Such a connection is replaced within two intervals and redialDelay.
+	keepaliveInterval = 750 * time.Millisecond
 	// A read that another peer wins adds lossScore, and one that this peer wins subtracts one. So a peer
 	// is ejected after three losses in a row, or if it keeps losing more than one read in nine.
 	lossScore    = 8
@@ -189,6 +193,7 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	// A node bounds its own calls to its upstreams. Only a client's callers can be unbounded.
 	if p.pool.service == wire.ServiceClient {
 		p.pool.startGoroutine(func() { p.shedLoad(ctx, caller) })
+		p.pool.startGoroutine(func() { sendKeepalives(caller) })
 	}
 	var probationEnded <-chan time.Time
 	for ejection := minEjection; ; {
@@ -210,6 +215,27 @@ func (p *Peer) runConnection(ctx context.Context) error {
 				return err
 			}
 			ejection, probationEnded = min(2*ejection, maxEjection), time.After(probationPeriod)
+		}
+	}
+}
+
+// sendKeepalives returns when caller is closed. It ignores the replies: a reset closes the connection.
+func sendKeepalives(caller *wire.Caller) {
+	ticker := time.NewTicker(keepaliveInterval)
+	defer ticker.Stop()
+	replied := make(chan struct{}, 1)
+	for {
+		replyCount := caller.CountReplies()
+		select {
+		case <-caller.Closed():
+			return
+		case <-ticker.C:
+		}
+		if caller.CountReplies() != replyCount {
+			continue
+		}
+		if _, err := caller.StartCall(wire.MethodPing, nil, func([]byte, error) { replied <- struct{}{} }); err == nil {
+			<-replied
 		}
 	}
 }
