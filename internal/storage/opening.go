@@ -34,7 +34,7 @@ func (fs *openingFileSystem) Create(name string, category vfs.DiskWriteCategory)
 		_ = fs.failure.record(err)
 		file = vfs.NewMemFile(nil)
 	}
-	return openingFile{File: file, fs: fs}, nil
+	return openingFile{File: file, fs: fs, createErr: err}, nil
 }
 
 func (fs *openingFileSystem) Rename(oldName, newName string) error {
@@ -44,11 +44,20 @@ func (fs *openingFileSystem) Rename(oldName, newName string) error {
 type openingFile struct {
 	vfs.File
 	fs *openingFileSystem
+	// createErr is set if File is only a placeholder, which cannot be written.
+	createErr error
+}
+
+func (f openingFile) applyChange(change func() error) error {
+	if f.createErr != nil {
+		change = func() error { return f.createErr }
+	}
+	return f.fs.applyChange(change)
 }
 
 func (f openingFile) Write(data []byte) (int, error) {
 	byteCount := len(data)
-	err := f.fs.applyChange(func() (err error) {
+	err := f.applyChange(func() (err error) {
 		byteCount, err = f.File.Write(data)
 		return err
 	})
@@ -58,6 +67,6 @@ func (f openingFile) Write(data []byte) (int, error) {
 	return byteCount, err
 }
 
-func (f openingFile) Sync() error { return f.fs.applyChange(f.File.Sync) }
+func (f openingFile) Sync() error { return f.applyChange(f.File.Sync) }
 
-func (f openingFile) SyncData() error { return f.fs.applyChange(f.File.SyncData) }
+func (f openingFile) SyncData() error { return f.applyChange(f.File.SyncData) }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"log/slog"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -30,4 +31,21 @@ func TestOpenReturnsWhenDiskFills(t *testing.T) {
 			require.ErrorIs(t, err, syscall.ENOSPC, "allowed_count=%d", allowedCount)
 		}
 	}
+}
+
+// A compaction that starts during pebble.Open can still be writing its file when Open returns.
+func TestFileThatFailedDuringOpenReturnsErrorsAfterwards(t *testing.T) {
+	opening := &openingFileSystem{
+		FS:      errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.ENOSPC })),
+		failure: &failure{logger: slog.New(slog.DiscardHandler), done: make(chan struct{})},
+	}
+	file, err := opening.Create("/000001.sst", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("discarded"))
+	require.NoError(t, err)
+	opening.isOpen.Store(true)
+	_, err = file.Write([]byte("refused"))
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.ErrorIs(t, file.Sync(), syscall.ENOSPC)
+	require.NoError(t, file.Close())
 }
