@@ -25,6 +25,7 @@ var (
 	seedCountFlag = flag.Uint64("seed-count", 1, "number of consecutive seeds, each with a new cluster")
 	durationFlag  = flag.Duration("duration", time.Second, "time after which a seed starts no further episode of faults")
 	pauseFlag     = flag.Duration("pause", 10*time.Millisecond, "mean pause between the requests of each of the 26 sessions")
+	cachesFlag    = flag.Int("caches", 2, "caches of each shard in each region; a region with 10 has bypass relays")
 	directoryFlag = flag.String("dir", "", "directory in which each seed's cluster and logs are kept")
 	binaryFlag    = flag.String("binary", "", "absolute path of the executable to check; the default builds it")
 )
@@ -66,7 +67,8 @@ func recordRun(c *cluster, random *rand.Rand) *record {
 		clients.Go(func() { r.recordArrivals(ctx, member) })
 	}
 	startShopper := func(run func(*shopper)) {
-		s := &shopper{record: r, random: rand.New(rand.NewPCG(random.Uint64(), 0)), caches: c.caches, floors: map[string]uint64{}}
+		s := &shopper{record: r, random: rand.New(rand.NewPCG(random.Uint64(), 0)), caches: c.caches}
+		s.resetFloors()
 		clients.Go(func() { run(s) })
 	}
 	plainClients, cachingClients := c.dialClients(0), c.dialClients(1<<20)

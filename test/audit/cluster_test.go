@@ -67,7 +67,7 @@ func startCluster(t *testing.T, binary, directory, configuration string, shardCo
 	configFile := filepath.Join(directory, "start.yaml")
 	require.NoError(t, os.WriteFile(configFile, []byte(configuration), 0o600))
 	supervisor := exec.CommandContext(context.Background(), binary, "cluster", "up", "--dir", c.directory, "--config", configFile,
-		"--base-port", "0", "--faults", "--regions", "2", "--shards", strconv.Itoa(shardCount))
+		"--base-port", "0", "--faults", "--regions", "2", "--shards", strconv.Itoa(shardCount), "--caches", strconv.Itoa(*cachesFlag))
 	var output strings.Builder
 	supervisor.Stdout, supervisor.Stderr = &output, &output
 	require.NoError(t, supervisor.Start())

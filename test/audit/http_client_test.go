@@ -90,7 +90,7 @@ func (w webClient) readBatch(cache node, reads []read) {
 	for i := range reads {
 		keys[i] = reads[i].key
 	}
-	request := map[string]any{"keys": keys, "floors": w.floors}
+	request := map[string]any{"keys": keys, "floors": w.readFloors, "wrote": w.writeFloors}
 	if reads[0].budget > 0 {
 		request["budget_ms"] = reads[0].budget.Milliseconds()
 	}

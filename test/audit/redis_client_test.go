@@ -14,6 +14,8 @@ type redisCommand struct {
 	arguments   []string
 	reads       []read
 	transaction *transaction
+	// isExpired says that this attempt must write nothing, whatever its reply.
+	isExpired bool
 }
 
 // runPipelines sends pipelines until ctx ends. The session of FGET and FMGET outlives its connections.
@@ -26,7 +28,7 @@ func (s *shopper) runPipelines(ctx context.Context, writeShare float64, isSlow b
 			continue
 		}
 		if s.isDrawn(0.5) {
-			clear(s.floors)
+			s.resetFloors()
 		}
 		for count := pick(s.random, 3, 30, 200); count > 0 && err == nil && ctx.Err() == nil; count-- {
 			var commands []redisCommand
@@ -49,7 +51,11 @@ func (s *shopper) makeCommand(nodeName string, writeShare float64, isSlow bool) 
 	keyCount := pick(s.random, 1, 1, 4, 12)
 	switch {
 	case isSlow:
-		return makeReadCommand(s.makeReads(interfaceSlow, nodeName, 200))
+		return s.makeReadCommand(s.makeReads(interfaceSlow, nodeName, 200))
+	case s.isDrawn(writeShare / 20):
+		command := makeCommitCommand(s.makeTransaction(1, false))
+		command.arguments, command.isExpired = append(command.arguments, "EXPIRES", "0:0"), true
+		return command
 	case s.isDrawn(writeShare / 2):
 		return makeCommitCommand(s.makeTransaction(min(keyCount, 4), false))
 	case s.isDrawn(writeShare / 2):
@@ -59,18 +65,20 @@ func (s *shopper) makeCommand(nodeName string, writeShare float64, isSlow bool) 
 		}
 		return command
 	default:
-		return makeReadCommand(s.makeReads(pick(s.random, interfaceFGet, interfacePlain), nodeName, keyCount))
+		return s.makeReadCommand(s.makeReads(pick(s.random, interfaceFGet, interfacePlain), nodeName, keyCount))
 	}
 }
 
-func makeReadCommand(reads []read) redisCommand {
+func (s *shopper) makeReadCommand(reads []read) redisCommand {
 	var keys, floors []string
-	hasFloor := map[string]bool{}
 	for _, r := range reads {
 		keys = append(keys, r.key)
-		if name := findPath(r.key).name; !hasFloor[name] {
-			floors, hasFloor[name] = append(floors, "FLOOR", name, fmt.Sprint(r.floor)), true
-		}
+	}
+	for name, index := range s.readFloors {
+		floors = append(floors, "FLOOR", name, fmt.Sprint(index))
+	}
+	for table, index := range s.writeFloors {
+		floors = append(floors, "WROTE", table, fmt.Sprint(index))
 	}
 	var arguments []string
 	switch isPlain := reads[0].interfaceName == interfacePlain; {
@@ -127,6 +135,12 @@ func (s *shopper) exchangeCommands(connection *redisConnection, commands []redis
 		}
 		if err != nil {
 			reply = errorReply("UNKNOWN " + err.Error())
+		}
+		if command.isExpired {
+			if _, isError := reply.(errorReply); !isError {
+				s.reportMalformed("reply=%v to an expired write", reply)
+			}
+			reply = errorReply("UNAVAILABLE")
 		}
 		if t := command.transaction; t != nil {
 			if transactions = append(transactions, t); len(t.attempts) == 0 {

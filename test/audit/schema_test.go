@@ -55,6 +55,8 @@ func formatConfig(isTight bool, bypassForm, bypassBandwidth, maxMemory string) s
 	}
 	fmt.Fprintf(&text, "escalation: {max_rate: %d, bypass_form: %s, max_bypass_bandwidth: %s}\ncache: {max_memory: %s}\n",
 		maxEscalationRate, bypassForm, bypassBandwidth, maxMemory)
+	// This gives the smallest memtables, so that a run flushes them.
+	text.WriteString("storage: {cache_memory: 48MiB}\n")
 	return text.String()
 }
 

@@ -10,8 +10,12 @@ import (
 	"time"
 )
 
-// requestTimeout ends a request to a cache that is paused for long.
-const requestTimeout = 8 * time.Second
+const (
+	// requestTimeout ends a request to a cache that is paused for long.
+	requestTimeout = 8 * time.Second
+	// largePaddingBytes exceeds the size from which a Redis reply sends a value without a copy.
+	largePaddingBytes = 9 << 10
+)
 
 // lastID numbers the transactions and the connections.
 var lastID atomic.Int64
@@ -21,7 +25,9 @@ type shopper struct {
 	*record
 	random *rand.Rand
 	caches []node
-	floors map[string]uint64
+	// floors, by path, is what the checker requires. A batch read sends only readFloors, by path, and
+	// writeFloors, by table, from which the cache must derive it.
+	floors, readFloors, writeFloors map[string]uint64
 	// seen is the last version that was read of a base key.
 	seen condition
 	// recentKey is the last key that was written.
@@ -77,7 +83,8 @@ func (s *shopper) recordReads(reads []read, start instant) {
 		answer := &reads[i]
 		answer.interval, answer.measuredAfter = interval{start, end}, max(start, answer.measuredAfter)
 		answer.deliveredAfter = max(answer.measuredAfter, answer.deliveredAfter)
-		s.raiseFloor(findPath(answer.key).name, answer.asOf)
+		raiseFloor(s.floors, findPath(answer.key).name, answer.asOf)
+		raiseFloor(s.readFloors, findPath(answer.key).name, answer.asOf)
 		if answer.asOf != 0 && !isViewKey(answer.key) {
 			s.seen = condition{answer.key, answer.version}
 		}
@@ -85,8 +92,19 @@ func (s *shopper) recordReads(reads []read, start instant) {
 	appendLocked(s.record, &s.reads, reads...)
 }
 
-func (s *shopper) raiseFloor(pathName string, index uint64) {
-	s.floors[pathName] = max(s.floors[pathName], index)
+func raiseFloor(floors map[string]uint64, name string, index uint64) {
+	floors[name] = max(floors[name], index)
+}
+
+func (s *shopper) resetFloors() {
+	s.floors, s.readFloors, s.writeFloors = map[string]uint64{}, map[string]uint64{}, map[string]uint64{}
+}
+
+func (s *shopper) makePadding() string {
+	if s.isDrawn(0.03) {
+		return strings.Repeat("x", largePaddingBytes)
+	}
+	return strings.Repeat("x", s.pickSkewed(1000))
 }
 
 // makeTransaction returns one that writes its marker and keyCount other keys, which can repeat.
@@ -96,7 +114,7 @@ func (s *shopper) makeTransaction(keyCount int, isPlain bool) *transaction {
 		s.recentKey = s.pickKey("order", "price", "stock")
 		value := encodeJSON(row{
 			Writer: fmt.Sprintf("%s/%d", t.marker, i), Status: pick(s.random, "placed", "picking", "delivered"), SKU: fmt.Sprintf("k%d", s.random.IntN(skuCount)),
-			Quantity: s.random.IntN(20), Aisle: s.random.IntN(aisleCount), Padding: strings.Repeat("x", s.pickSkewed(1000)),
+			Quantity: s.random.IntN(20), Aisle: s.random.IntN(aisleCount), Padding: s.makePadding(),
 		})
 		if !isPlain && s.isDrawn(0.15) {
 			value = ""
@@ -114,7 +132,10 @@ func (s *shopper) makeTransaction(keyCount int, isPlain bool) *transaction {
 func (s *shopper) recordAttempt(t *transaction, start instant, result outcome, index uint64) {
 	t.attempts = append(t.attempts, attempt{interval{start, readClock()}, result, index})
 	for _, name := range listAffectedPaths(t.writes) {
-		s.raiseFloor(name, index)
+		raiseFloor(s.floors, name, index)
+	}
+	for _, w := range t.writes {
+		raiseFloor(s.writeFloors, getTable(w.key), index)
 	}
 }
 
@@ -139,7 +160,7 @@ type client interface {
 // runSessions sends a client's requests until ctx ends. writeShare is the probability of a commit.
 func (s *shopper) runSessions(ctx context.Context, c client, writeShare float64) {
 	for ctx.Err() == nil {
-		clear(s.floors)
+		s.resetFloors()
 		c.startSession()
 		for count := pick(s.random, 1, 3, 30, 300); count > 0 && ctx.Err() == nil; count-- {
 			if time.Sleep(pickDuration(s.random, 0, 2**pauseFlag)); !s.isDrawn(writeShare) {
