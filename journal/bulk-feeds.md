@@ -69,3 +69,34 @@ bounds the slowest checkout, which is stricter than a p99. Its calm latency was 
 ## Lag downstream
 Above the lag threshold of the tightest budget, a cache limits bulk to 32 MiB/s, halved for each further quarter of the threshold,
 down to 2 MiB/s (14,500 rows/s of 60 bytes). The rule has no state, and the floor keeps a feed moving when something else causes the lag.
+
+That floor was for each cache. With 48 caches a load ran at 140,000 rows/s while the head replicas fell 15 s behind, so it now shrinks with the
+number of nodes.
+
+## At full peak
+`freshpath scenario feed --no-check`, with 1 M keys/s and 30,000 writes/s; one run each.
+
+| version | cores | duration | feed rows/s | orders fresh | checkout p99 / calm |
+| --- | --- | --- | --- | --- | --- |
+| Pebble's memtable | 27 | 20 s | 46,800 | 70% | 7.7 |
+| Hash memtables of 64 MiB, the log synced every 4 MiB, grouping | 27 | 24 s | 54,200 | 74% | 11.8 |
+| All of write-cost.md but the longer pause, and a cheaper read path | 27 | 30 s | 99,000 | 100% | 1.58 |
+| With the two limits below, while the host took about one core | 27 | 90 s | 91,900 | 100% | 1.99 |
+| The same (commit bcca930) | 32 | 120 s | 99,600 | 100% | 1.88 |
+
+The limit that the earlier runs did not find was processor time: once the machine is saturated, reads become more expensive and the overload
+stays. So the second row shows no gain, and the third is past that threshold. The stores still write about 1.1 GB/s to the one disk.
+
+## Past capacity
+`freshpath scenario feed-overload --no-check` offers 1 M rows/s. The clients then held 2,000 transactions, 150 MB, in the connections that reads
+share. Each waited longer than the hedge delay and the cache's timeout, so it was encoded and sent several times.
+
+| version | cores | duration | feed rows/s | orders fresh | checkout p99 / calm |
+| --- | --- | --- | --- | --- | --- |
+| no further limit | 27 | 15 s | 126,700 | 80% | 14.6 |
+| the window shrinks when the cache's sender wakes over 2 ms late | 27 | 21 s | 121,800 | 82% | 15.8 |
+| a client keeps 8 MiB of bulk in flight, and hedges it after 2.5 s | 27 | 21 s | 101,600 | 100% | 2.38 |
+| **both** | 27 | 21 s | 93,400 | 100% | 2.03 |
+| both | 32 | 90 s | 110,700 | 100% | 3.96 |
+
+My first guess, that the caches lacked processor time, was wrong: the clients did. The gain of the scheduling rule is within the noise of single runs.

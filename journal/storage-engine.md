@@ -54,6 +54,8 @@ files keep their format. Since every version stays readable, a read takes one in
 | | before | after |
 | --- | --- | --- |
 | `Store.ApplySegment` on a source member, calm peak, cores (one profile each) | 0.20 | 0.04 |
+| `BenchmarkApply`, 8 M writes of 100 B, k rows per CPU second, with the later changes (alternating runs) | 161, 194, 158 | 380, 391, 430 |
+| The same, compaction rewrites per row | 2.7, 1.9, 2.7 | 0.2, 0.5, 0.2 |
 | Three source members and six replicas, calm peak, cores (one run each) | 3.49, 4.53 | 3.17, 3.68 |
 
 Later changes, each with a profile under the feed but not timed alone:

@@ -1,0 +1,42 @@
+# The processor time of a write
+
+**Problem.** With 30 k writes/s and almost no reads, the 18 nodes of the scenarios used 12 cores, or 22 us a write on each node.
+A write is about 100 bytes, and needs a few cache misses on each node: 1 to 2 us. The rest was Pebble's skiplist and compactions, the
+views' dependent cache misses, and a fixed cost for each small batch: system calls, wakeups, and on the source an fsync.
+
+## Result
+`freshpath scenario calm --read-rate 100 --duration 10s --no-check`, commit 6029992 against bcca930, three alternating runs, in cores.
+The later commit also has fewer stream wakeups and a client that sends runs of commits to one cache. Those were not separated.
+
+| | before | after |
+| --- | --- | --- |
+| 3 source members | 4.26, 4.38, 4.45 | 1.90, 1.49, 1.59 |
+| 6 replicas | 2.40, 2.11, 2.61 | 1.29, 1.07, 1.12 |
+| 3 view builders | 2.56, 2.44, 2.45 | 1.97, 1.61, 1.75 |
+| 6 caches | 2.91, 2.94, 2.90 | 2.08, 1.71, 1.86 |
+| all | 12.14, 11.87, 12.42 | 7.23, 5.88, 6.33 |
+| write p50, ms | 65.0, 65.0, 65.3 | 68.6, 67.6, 68.1 |
+
+## Single changes
+One run each at peak, reads included, on 27 cores.
+
+| change | cores before, after |
+| --- | --- |
+| A hash memtable with ingested tables (storage-engine.md) | source 3.49, 3.17; replicas 4.53, 3.68 |
+| Pauses of up to 2 ms on the leader and the caches | source 3.17, 2.56 |
+| The key filter, a padded Raft log and faster decoding, together | source 2.56, 2.28; replicas 3.74, 3.16 |
+| Views (view-speed.md) | builders 3.01, 2.43 |
+
+**Grouping.** Batches used to share an entry only if they arrived during one `Propose`, so each member synced without a break. The
+leader now pauses for an eighth of the quorum's round trip, at most 4 ms, and a cache for half as long. That is the 3 ms of added latency. The
+step from 2 to 4 ms was not timed alone. Below a round trip of 8 ms nothing pauses.
+
+**Decoding.** A replica decodes each change four times, and once more for each subscriber. Decoding by offset, and copying runs of selected
+changes instead of encoding them again, took `BenchmarkAppendMatches` from 91 to 32 ns a change (one run each, busy machine).
+
+## What remains
+That is still 12 us a write on each node, and the profiles are flat. In the last one of a source member, a third was system calls and an eighth the
+scheduler. The views wait for memory and evaluate expressions; a join evaluates each row twice, before and after the change.
+
+Not built: one input stream for each builder instead of one for each view. Publishing is under a tenth of a replica's time, and views
+would then age each other.
