@@ -12,7 +12,8 @@
 
 ## The cost of an idle node
 
-The aim was to run a fleet of 835 nodes on one 32-core machine. `BenchmarkIdleFleet` starts 50, 206 and 854. **854 does not work.**
+The aim was to run a fleet of 835 nodes on one 32-core machine. The benchmark of that time started 50, 206 and 854, and 854 did
+not work. [Stream pacing](stream-pacing.md) continues from here.
 
 At first an idle cache took 5.6% of a core at 206 nodes, so 630 of them need 35 cores. A trace of one cache showed about 310
 wakeups a second: 144 frames on six streams, 118 checks of the upstream, 30 probes and 20 monitor ticks. 43% of the profile was
@@ -33,10 +34,3 @@ the machine saturated. Reducing it changed nothing. The steady cost has to fall 
 
 The source's CPU is flat: 14.8% at 50 nodes and 11.5% at 206. So was its output, 23.8 and 25.0 KiB/s, counted as the bytes of all
 write calls before these changes. Its sockets are not: each cache connects twice to every member.
-
-## Not tried
-
-- Idle frames every fiftieth of the budget in place of every hundredth. It halves the frames, and delays the detection of a stall by 60 ms.
-- One connection for all the view streams between a builder and a cache.
-- Under any write load, every stream gets a frame each 4 or 8 ms, also without a matching change. A fleet on one machine would need
-  longer ticks as well.
