@@ -28,6 +28,9 @@ func requireVersionsEqualIndex(t *testing.T, store *storage.Store, key []byte) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, snapshot.Close()) }()
 	rows, err := snapshot.ReadRows(1 << 20)
+	for err == nil && len(rows) == 0 {
+		rows, err = snapshot.ReadRows(1 << 20)
+	}
 	require.NoError(t, err)
 	for row := range rows.All() {
 		require.Equal(t, snapshot.GetIndex(), row.Index, "version in the snapshot")
