@@ -63,6 +63,8 @@ is page faults, which is the price of running without garbage collection.
 | A change of the settings is reported as refused, but may be committed | The member could not save its own copy. That error is now retryable. |
 | Every replica stays at one index forever | A power loss left the source's tables ahead of its unsynced change log, and so a gap inside that log. The publisher discarded the frame that reached the gap, but granted a snapshot only to a subscription that started at it. It now sends the changes before the gap. |
 | A shard's only replica refuses fills for over a second after it finds a flipped bit | The delay between two rebuilds also preceded the first. |
+| A store panics when its disk fails while it opens | A compaction outlived `pebble.Open`, and then wrote to the placeholder that stands for a file that could not be created. |
+| Reads are refused 5 s after a shard's only cache has rebooted | The client's idle connection was half open. Clients now ping such connections. Retrying the read on a new connection would also do, but changes the hedging code. |
 
 ## What failed
 - Sleeping in a refused `Create`, to slow Pebble's retries. The storage tests on virtual time hung, and the loop in `Open` never calls it.
@@ -85,7 +87,8 @@ A `println` changes the schedule, but a conditional breakpoint in delve does not
 Pebble's `commitWrite`. The visible sequence number was 1,494, and the only memtable left started at 1,723. Pebble v2.1.7 queues a batch of over half a memtable for
 flushing before it publishes the batch. The flush had dropped version 187 as shadowed by a version that no reader could see yet.
 
-The store now holds a Pebble snapshot across the commit. `TestStoreReadsDuringStalls` fails without it within 30 segments.
+A Pebble snapshot across the commit fixed it (commit 6029992), and `TestStoreReadsDuringStalls` failed within 30 segments without that. The store
+has since stopped committing batches: it ingests tables, and a row stays in its own memtable until `Ingest` has returned.
 
 ## Changes of the checks
 - The calm phase was repeated only if a node exited during it at damage that it found late. A replica rebuilds its store without an exit, and
