@@ -120,6 +120,12 @@ func (c *Client) updateDemands(now time.Time) {
 				shortfalls[i] = max(0, shortfalls[i]-l.getStock(path.Name).count)
 			}
 		}
+		// Unmet demand changes every member's limits at every update. In a large cluster only the best
+		// member hears that often, and only while tokens are to be had.
+		isUrgent := l.isRecalled || l.ticketWaiterCount > 0 || rank == 0 && !now.Before(c.exhaustedUntil)
+		if !isUrgent && now.Sub(l.lastDemandAt) < (factor-1).Multiply(activeProbeInterval) {
+			continue
+		}
 		probeInterval := keepAliveInterval
 		switch {
 		case isActive && rank < 2:

@@ -1,0 +1,44 @@
+package escalation
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// countDemands returns the demands that client sends during duration.
+func countDemands(client *Client, duration time.Duration) (demandCount int) {
+	const pollInterval = 5 * time.Millisecond
+	for range duration / pollInterval {
+		time.Sleep(pollInterval)
+		synctest.Wait()
+		client.mutex.Lock()
+		for _, l := range client.links {
+			if time.Since(l.lastDemandAt) < pollInterval {
+				demandCount++
+			}
+		}
+		client.mutex.Unlock()
+	}
+	return demandCount
+}
+
+func TestLargeFleetUsesTheCapWithFewDemands(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const maxRate, seconds = 6000, 3
+		c := startCluster(t, maxRate, 192)
+		for _, client := range c.clients {
+			c.startLoad(client, "price", 5, 37*time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		arrivalCount := c.countArrivals()
+		demandRate := countDemands(c.clients[0], seconds*time.Second) / seconds
+		arrivalRate := (c.countArrivals() - arrivalCount) / seconds
+		t.Logf("demands per second of one cache=%d arrivals per second=%d", demandRate, arrivalRate)
+		require.LessOrEqual(t, demandRate, 7*len(c.members))
+		require.Greater(t, arrivalRate, maxRate*7/10)
+	})
+}
