@@ -13,6 +13,10 @@ func PlotTimeline(intervals []*Interval, seriesNames []string) (*plot.Figure, er
 	if intervals = slices.DeleteFunc(slices.Clone(intervals), (*Interval).IsPartial); len(intervals) == 0 {
 		return nil, errors.New("the timeline has no whole second")
 	}
+	// The last writes can end long after the load.
+	for intervals[0].Reads.CountRequests() > 0 && intervals[len(intervals)-1].Reads.CountRequests() == 0 {
+		intervals = intervals[:len(intervals)-1]
+	}
 	// A negative value leaves the point out.
 	buildLine := func(name string, computeValue func(*Interval) float64) plot.Line {
 		line := plot.Line{Name: name}
