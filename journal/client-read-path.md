@@ -27,6 +27,11 @@ second as a ratio to rueidis with Valkey, median (range) of three alternating ru
 
 A read does not `select` on its context while its alarm is under 200 ms away. In the mix, `select` had taken 8% of the generator.
 
+## What failed
+- **Batches of half the peak**, not a third, for fewer system calls: the throughput fell from 628 to 484 thousand keys/s, and the server's ratio from 1.97 to 1.62.
+- **Twice Valkey per server core is not reached** with single keys. The client still limits the rate, so the cache is half busy, sleeps between batches, and spends 41% of its
+  time in system calls, 12% in waking the client. Decoding and framing each call take another 25%, and the lookup 14%. One frame for many calls was not built.
+
 ## `Options.BatchDelay`
 On small virtual machines a packet costs about 90 us, and a client with many caches has too few open calls on each for pacing to begin.
 The option spaces the writes to one cache. It is off by default, because it delays a caller that has the connection to itself.

@@ -36,3 +36,9 @@ A hedge or an ejection moves keys to a node that lacks them, where they cost sev
 slow too. A silent node and a busy one differ in that the busy one keeps delivering late replies, so the connection counts those, and postpones its alarms
 while they are over a quarter. An abandoned call stays open for this. A hedge delay that follows the measured latency was rejected on paper: one
 slow cache of two makes the median ambiguous, and it would not stop the ejections.
+
+## The loss of a replica ejected both caches
+With a replica paused or cut off at peak, the region's p99.9 over 5 s was 52 and 73 ms. A log of every slow read showed that fills were not the cause. The
+replica was the head that the view builder followed. Card reads after a session's own write then refilled from another region's builder and lost
+their hedges, which ejected both local caches, and all paths crossed regions. Such a row is now computed from its inputs first, and a loss by a cache that
+answers other reads counts a quarter. With both, the p99.9 over 10 s is 14 ms. A cache that returns still refills from another region until it has caught up.
