@@ -20,7 +20,7 @@ connections. Thousand keys per CPU second, four alternating runs:
 A round trip costs about 11 µs in every design; the fourth run met a quiet moment on the host. The time is
 in TCP and in waking the client, not in entering the kernel. So batching across connections and system calls
 was dropped, against the expectation from the prototypes, whose epoll loop had gained 20%. Their goroutine
-version still made the extra read.
+version still made the extra read. event-loop.md has the later attempt, which gained 3 to 7% in user code.
 
 The roofline is therefore 2.9 M keys/s. Twice the fastest peer was expected to be 2 M, which would leave 150 ns
 a key for all user code, including two dependent cache misses.
@@ -72,6 +72,6 @@ the roofline; the profile puts a third of the user time in memory stalls and spr
 | An HTTP batch of 32 spent most of its time in `encoding/json`, and left in two writes. | The reply is appended directly, plain keys are cut from the body, and the writes are joined: 219 to 551 thousand keys per CPU second. Other bodies still take `encoding/json`, and a fuzz test compares the two. |
 | With 10,000 connections nearly every request was followed by a timer and an empty read, which look for an end of stream that arrived with data. | That check backs off from 250 ms to 8 s. Runs of 1 s on new connections cannot show a gain, and showed none (51 and 48 thousand); a longer run was not made. `TCP_INQ` would make it unnecessary, but needs `recvmsg` for every read. |
 
-A single HTTP GET stays at about a quarter of a Redis GET. The rest is net/http, which starts a goroutine and
+A single HTTP GET stayed at about a quarter of a Redis GET. The rest is net/http, which starts a goroutine and
 makes extra reads for each request. Replacing its parser was not worth a second HTTP implementation.
-Values of 1 MiB are copied twice in user space, a fifth of their time; the rest is the kernel.
+Values of 1 MiB were copied twice in user space, a fifth of their time. http-speed.md and event-loop.md revisit both.

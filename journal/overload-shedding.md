@@ -20,18 +20,20 @@ single bulk reader is never shed, however deep its pipeline. At most 16 buffers 
 reads are answered at any load. Writes are never shed.
 
 Without shedding, twice the capacity of deep pipelines ended in reset connections within seconds, in three
-runs of three. The chosen design then needed two more changes:
+runs of three. The chosen design then needed three more changes:
 
 | change | gain by itself, at 200% of the capacity of deep pipelines |
 | --- | --- |
 | The receive buffer of a busy connection grows until 150 ms of input fits. With the default 128 KiB the backlog stayed in the client's 4 MB send buffer, unseen. | MGET: from 87% answered and 9% refused at a p99 of 2 s, to 75% and 125% at 46 ms (on another machine) |
-| Refused FMGET results are expanded when they are written, instead of being stored in each job, where their allocation took over a third of the time | Before it, 9% answered at a p99 of 2 s. Not yet measured on a quiet machine. |
+| Refused FMGET results are expanded when they are written, instead of being stored in each job, where their allocation took over a third of the time | Before it, 9% answered at a p99 of 2 s. After it, 17% at 1.9 s (one run). |
+| The limit of unsent output follows the reader's rate (event-loop.md). At 128 KiB each burst of refusals was a partial write, and the jobs behind it queued and were garbage collected. | FMGET: from that 17% to 48 and 103%, at 52 and 57 ms (two runs) |
 
 90% is out of reach by this definition of capacity. If refusing costs r of an answer, at twice the capacity
 (1 - 2r) / (1 - r) is answered, so r must be under 0.09. Receiving and parsing an MGET is 0.2. A refused
 FMGET also sends 50 B for each key, because its reply keeps the shape of an array of results.
 
 ## HTTP
-HTTP does not shed. net/http spends most of a request's time before the handler runs and after it returns, so
-a 503 costs over half as much as a batch of 32 and nearly as much as a single key. At twice the capacity,
-refusing would leave no time for any answer. Throughput holds instead, and the excess waits in the client.
+With net/http a 503 cost over half as much as a batch of 32, so refusing would have left no time for any answer, and
+the p99 grew past 2.5 s. The connections of http-speed.md take the same turns as Redis connections, and refuse a pipelined
+read with a constant reply before any handler runs. At twice the capacity, 168 to 200% is answered at a p99 of 21 to 346 ms.
+Most HTTP clients do not pipeline. They are never shed, for the reason in the first row above.

@@ -1,0 +1,31 @@
+# The speed of HTTP reads
+
+## Problem
+An HTTP GET reached a quarter of Valkey's GET. net/http starts a goroutine, makes extra reads, moves several
+deadlines and allocates a request and two header maps for each one. An earlier entry (hit-path.md) had judged a
+second HTTP implementation not worth it.
+
+## Options
+| option | outcome |
+| --- | --- |
+| fasthttp | Not built. The handlers, the credential checks and the routes would exist twice, or run behind an adapter that allocates as net/http does. |
+| Hijack the connection after its first request | Not built. The server then neither counts nor closes it, and cannot take it back. |
+| Serve requests inside the first `Read` that net/http makes | Chosen. |
+
+A strict parser fills one reused `http.Request` and calls the server's own handler, so every check exists once. At the
+first request that it does not know exactly, `Read` returns those bytes and net/http has the connection for good. A fuzz
+test compares the two parsers, the end of each request included.
+
+Thousand keys per CPU second, with the ratio to Valkey's GET and MGET, three alternating runs on a quiet machine:
+
+| read | before | after |
+| --- | --- | --- |
+| GET | 23, 28, 23 (0.22-0.29) | 68, 61, 53 (0.56-0.73) |
+| batch of 32 | 556, 722, 576 (0.40-0.51) | 1,287, 1,222, 886 (0.77-0.86) |
+
+The batch also encodes the text around each value once for a run of equal stamps, and resolves a table once for a run
+of its keys. Without these two, one run on a busy machine gave a ratio of 0.61.
+
+## Left
+User code is 40% of a GET, against 20% over the Redis protocol. `ServeMux` takes 8%, mostly to clean and unescape the
+path, and the parser 5%. HTTP keeps a goroutine for each connection, because its handlers may block.
