@@ -31,16 +31,27 @@ func rankCandidates(placement *topology.Map, self topology.Node, slots keyspace.
 	peers := listCandidates(func(node *topology.Node) bool { return node.Role == topology.RoleReplica && !node.IsHead })
 	switch {
 	case self.IsHead && needsBulkTransfer:
-		return slices.Concat(heads, peers, sources)
+		// One connection between regions can be slower than the writes, so a transfer over it may never end.
+		return slices.Concat(splitByRegion(slices.Concat(heads, peers, sources), self.Region))
 	case self.IsHead:
 		return slices.Concat(sources, heads, peers)
 	}
 	for i := range sources {
 		sources[i].IsLastResort = true
 	}
-	localPeerCount := 0
-	for needsBulkTransfer && localPeerCount < len(peers) && peers[localPeerCount].Node.Region == self.Region {
-		localPeerCount++
+	if localPeers, remotePeers := splitByRegion(peers, self.Region); needsBulkTransfer {
+		return slices.Concat(localPeers, heads, remotePeers, sources)
 	}
-	return slices.Concat(peers[:localPeerCount], heads, peers[localPeerCount:], sources)
+	return slices.Concat(heads, peers, sources)
+}
+
+func splitByRegion(candidates []stream.Candidate, region string) (local, remote []stream.Candidate) {
+	for _, candidate := range candidates {
+		if candidate.Node.Region == region {
+			local = append(local, candidate)
+		} else {
+			remote = append(remote, candidate)
+		}
+	}
+	return local, remote
 }

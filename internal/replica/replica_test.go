@@ -277,7 +277,7 @@ func TestRankCandidates(t *testing.T) {
 		expected          []string
 	}{
 		{"r2-head", false, []string{"r2-source", "r1-source", "r1-head"}},
-		{"r2-head", true, []string{"r1-head", "r2-source", "r1-source"}},
+		{"r2-head", true, []string{"r2-source", "r1-head", "r1-source"}},
 		{"r2-a", false, []string{"r2-head", "r1-head", "r2-b", "r1-b", "r1-a", "r2-source", "r1-source"}},
 		{"r2-a", true, []string{"r2-b", "r2-head", "r1-head", "r1-b", "r1-a", "r2-source", "r1-source"}},
 	} {
