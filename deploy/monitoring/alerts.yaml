@@ -157,11 +157,11 @@ groups:
 
       - alert: FreshpathCacheOverloaded
         expr: |-
-          rate(freshpath_resp_shed_keys_total[30s]) > 0
+          rate(freshpath_resp_shed_keys_total[30s]) > 0 or rate(freshpath_http_shed_requests_total[30s]) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} sheds {{ $value | humanize }} keys a second."
+          summary: "{{ $labels.node }} sheds {{ $value | humanize }} keys or HTTP reads a second."
           runbook: docs/runbook.md#freshpathcacheoverloaded
 
       - alert: FreshpathNodeDown
