@@ -48,7 +48,7 @@ rule that shipped holds requests only while twice as many are in flight.
 - **Wrong guess: Pebble stalls.** None occurred. But all six replicas compacted in the same second, at 4 cores,
   so write buffer size and compaction threshold now differ by directory. That gain was not timed alone.
 
-## The overload that did not end
+## Three more feedback loops
 Near capacity a stall still lowered the throughput for good: offered 1.7 M keys/s on 27 cores, the cluster answered 1.16 M at a p99 of
 1.7 s. Its profile differed from a healthy one in three places, each of which made a late read cost more than a prompt one.
 
@@ -63,6 +63,9 @@ With all three, which were not timed apart, the same run answered 1.7 M keys/s, 
 and 5.5 ms after. The collapsed run was the machine's first, and waited most for its host. The CPU time of the healthy runs did not change.
 
 ## Headroom
+- Overload still lowers the throughput. Three of six later runs at 2.0 and 2.6 M keys/s, the three in which the host withheld most CPU time, fell
+  to 1.5-1.9 M keys/s for 10 s or more. The generator then took 8-11 cores, more than in health, and the nodes fewer. Those runs were not profiled. The
+  guess is the generator's goroutine for each waiting request, and the 800 ms before the client sheds.
 - At 2 M keys/s the generator with its clients takes 7.3 cores, and the caches 7.5. System calls and futexes are over a quarter of the caches' time, because
   a fill passes through five goroutines.
 - `MADV_HUGEPAGE` for the generator's heap: a pointer chase gained nothing consistent, and the first touch cost four times as much. Not built.
