@@ -96,6 +96,14 @@ has since stopped committing batches: it ingests tables, and a row stays in its 
 - The first version of `move-slots` started the calm phase when the source had confirmed the change. One builder learned of it 4 s later, after its
   upstream's watch on a dead connection had timed out, and was rebuilding during that phase. A node now counts as ready only with its current slots.
 
+## Long runs
+| commit | seeds | failures |
+| --- | --- | --- |
+| b32d680 | 1 to 10,000 | 3: the panic during `Open` (7091, 7764) and the half-open connection (6804). Both are fixed. |
+| fd0f2fa | 1 to 4,643 | 0. The run ended at its time limit. |
+
 ## Open
+No failure is without a diagnosis, but 10,000 seeds have yet to pass on one commit.
+
 Replay is not perfect. Ten seeds gave one log each in three runs, but seed 4341 at commit 4a3648d alternates between two logs, even in one environment.
 The cause is not known.
