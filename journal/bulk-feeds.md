@@ -83,6 +83,7 @@ number of nodes.
 | All of write-cost.md but the longer pause, and a cheaper read path | 27 | 30 s | 99,000 | 100% | 1.58 |
 | With the two limits below, while the host took about one core | 27 | 90 s | 91,900 | 100% | 1.99 |
 | The same (commit bcca930) | 32 | 120 s | 99,600 | 100% | 1.88 |
+| Commit 6211751, with the history checked: no violation | 32 | 30 s | 91,500 | 100% | 1.94 |
 
 The limit that the earlier runs did not find was processor time: once the machine is saturated, reads become more expensive and the overload
 stays. So the second row shows no gain, and the third is past that threshold. The stores still write about 1.1 GB/s to the one disk.
@@ -98,5 +99,10 @@ share. Each waited longer than the hedge delay and the cache's timeout, so it wa
 | a client keeps 8 MiB of bulk in flight, and hedges it after 2.5 s | 27 | 21 s | 101,600 | 100% | 2.38 |
 | **both** | 27 | 21 s | 93,400 | 100% | 2.03 |
 | both | 32 | 90 s | 110,700 | 100% | 3.96 |
+| both, with the data on tmpfs | 32 | 90 s | 143,400 | 90% | 9.05 |
 
 My first guess, that the caches lacked processor time, was wrong: the clients did. The gain of the scheduling rule is within the noise of single runs.
+
+The miss of 3.96 comes from about seven seconds in which commits took 380 to 610 ms while reads stayed fast, which suggests the shared disk. The run on tmpfs
+was meant to confirm that, and did not: without the disk's limit the feed ran faster, and reads were refused. So the back-pressure does not
+yet protect reads when processors, shared by every node and the clients, are the only bottleneck.
