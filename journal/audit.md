@@ -76,4 +76,22 @@ Peak load, power loss, membership changes, a lowered `max_rate`, RESP3, `MULTI`,
 `trust-old-disk`. HTTP ages count from the request's start, so the recorder does not check the last hop of HTTP. The bound of 3 s for a reply
 has weak evidence, because the recorder stalled so often.
 
-A Go client learns of a new view up to 2 s late. A commit in that time does not raise the floor of the view's path, if the path is new too.
+## Second audit
+
+Another model that wrote none of the product read the changes after 1dd03e4. The recorder now sends `WROTE` and `wrote` in place of floors
+that it derived itself, sends expired attempts and values of 9 KiB, and reaches the bypass relays with `-caches`.
+
+| seeds of 40 to 60 s, on two to five overloaded cores | during the changes: 9101-9103, 9121, 9122, 9131, 9141 (`-race`), 9151, 9152 | at c89aa7b: 9201-9204 |
+| --- | --- | --- |
+| Acknowledged commits | 21,041 | 4,024 |
+| Fresh answers | 1,091,880 | 222,684 |
+| Violations | 0 | 0 |
+| Stalls of the recorder over 50 ms | 1,651 | 530 |
+| Replies after 3 s that a pause or a stall excused | 614 | 169 |
+| Expired deliveries that one excused | 0 | 0 |
+
+At seed 9111, `unguarded-fills` gave 49 violations, `age-from-receive-time` 191 and `no-escalation-cap` 178. A build that ignored
+`WROTE`, `wrote` and `EXPIRES` gave 2,418 answers below their floor and 47 expired attempts that wrote.
+
+Reading found one fault: a Redis connection stopped with complete commands in its buffer if its full queue shrank between two jobs of one
+read (`TestParsingResumesIfFullQueueShrinksBeforeLastJob`). The recorder's pipelines of 12 commands never fill that queue.
