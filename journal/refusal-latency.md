@@ -14,7 +14,9 @@ One run each, before and after. The first three changes were measured only toget
 | A missing key was filled although no replica had its floor. | No fill (`TestFloorBeyondEveryReplicaCausesNoFill`). | 73 ms at half of peak; then 8 ms at peak |
 | In `lag-delayed`, three refusals that another region could answer ejected a cache. Every other refusal then came from that region. | A cache that is alive is ejected only if it loses a third of its reads (`TestFewRefusalsDoNotEjectRegion`). | Unchanged at 82 ms; the p50 of the first two seconds fell from 30-38 ms to 1 ms |
 | In a cut-off region, a refused read was retried in another region and waited the whole `ReadTimeout`. | A refusal waits 400 ms for a peer that answers nothing (`TestCutOffRegionRefusesLongBeforeTimeout`). | 2.5 s on separate machines; then 130 ms in `region-partition` |
-| A garbage collection stalled the generator for 100 ms, which is 1% of the refusals. | See [scenarios.md](scenarios.md). | |
+| A garbage collection stalled the generator for 100 ms, which is 1% of the refusals. | See [scenarios.md](scenarios.md). | 64 ms; then 2.2 ms |
+
+The same ejections sent commits through another region at the start of `lag`: write p99 was 1.57 times calm, and 1.27, 1.04 and 1.14 in three later runs.
 
 A weight of 1 for a live cache's loss, against 8 for a silent one's, sent too many reads to a region that was stale on every path
 (`TestStaleRegionIsReplacedWithoutRefusal`). The weight is 2.

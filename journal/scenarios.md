@@ -58,3 +58,7 @@ reads that overlap a stall of the generator was rejected: a client that blocks i
 ## Checker memory
 Keys now alias the history's blocks, and a transaction's mutations are allocated once: 1,424 to 1,253 MiB for 1.4 M written rows. Most of that is
 per key, not per row. A two-minute feed with about 8.5 M written rows on 500,000 keys took 3.5 GiB and 181 s of CPU, so nothing more was done.
+
+## Checking beside the next run
+To save time, one run's checker overlapped the next run, at the lowest priority. That failed: `clock-steps` and `region-down` overloaded for 4 to 6 s, the
+second before its fault, and both met their targets when repeated.
