@@ -55,6 +55,10 @@ The first long run found a panic after 125 s: a cache chose a slot's owner as th
 That run, and several small ones, also failed on "a read took over 10 s" while jobs of higher priority froze their processes for up to a minute. Excusing
 reads that overlap a stall of the generator was rejected: a client that blocks its own process would pass. Such a run has to be repeated on a quieter machine.
 
+Seed 4101 passed 30 minutes. Seed 4102 first failed in that way, and also because a starved member exited 2.6 s after its full disk, later than the script allowed.
+The script now waits until such a node has exited or has a new watermark, and the seed then passed. The failed run also had 6 s without a commit after a leader
+started a new term for a member that had lost entries. That is not explained.
+
 ## Checker memory
 Keys now alias the history's blocks, and a transaction's mutations are allocated once: 1,424 to 1,253 MiB for 1.4 M written rows. Most of that is
 per key, not per row. A two-minute feed with about 8.5 M written rows on 500,000 keys took 3.5 GiB and 181 s of CPU, so nothing more was done.
