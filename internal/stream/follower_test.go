@@ -82,7 +82,7 @@ type tree struct {
 
 func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
 	c.placement.Nodes = append(c.placement.Nodes, testenv.NewNode(name, topology.RoleReplica))
-	r := &relay{Tail: change.NewTail(position, 1<<20), tracker: stream.NewTracker(position), env: testenv.New(c.t, c.network, &c.placement, name, config.Default())}
+	r := &relay{Tail: change.NewTail(position, 1<<20), tracker: stream.NewTracker(position), env: testenv.New(c.t, c.network, c.placement.Clone(), name, config.Default())}
 	publisher := stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil })
 	// A subscription with a ticket gets no bandwidth.
 	publisher.Admit = func(_ context.Context, _ wire.Hello, request *stream.Request) (stream.Throttle, error) {
