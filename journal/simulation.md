@@ -107,3 +107,12 @@ No failure is without a diagnosis, but 10,000 seeds have yet to pass on one comm
 
 Replay is not perfect. Ten seeds gave one log each in three runs, but seed 4341 at commit 4a3648d alternates between two logs, even in one environment.
 The cause is not known.
+
+## Seed 3591 exceeds the cap by one
+The only failure of seeds 1 to 10,000 at commit a22ea87: 11 arrivals in the second from 4.479 s, with `max_rate` 10 and three members.
+The seed alternates between two schedules, so replay it many times: 6 of 60 concurrent runs of `-child-seed 3591` failed.
+Bypass streams were being opened repeatedly, and the configuration changed inside that second.
+
+Not diagnosed. A first reading of the ledger found no fault. One untested guess is the measurement: `arrivalLog` dates an arrival at the member's next
+read or close of a connection, which for a bypass request need not be at once, and the cooling has only 15 ms of margin. Each member's
+`freshpath_source_peak_escalations` against its share would tell the two apart.
