@@ -159,11 +159,6 @@ func (r *run) fillDisk(n localcluster.ManifestNode) {
 func (r *run) freeDisk(n localcluster.ManifestNode) {
 	r.inject(localcluster.Action{Kind: localcluster.ActionFullDisk, Nodes: n.Name, End: true})
 	r.sleep(exitDelay)
-	isRunning := r.isRunning(n.Name)
-	if r.restartExited(); isRunning {
-		// It may still be stopping. A watermark from after the fault shows that it is not.
-		r.waitUntilExitedOrCurrent(n)
-		r.restartExited()
-	}
+	r.restartExited()
 	r.exits.allowError(n.Name, false)
 }

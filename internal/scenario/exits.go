@@ -11,7 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/localcluster"
 )
 
-// exitDelay is how long a node usually takes from a disk error to its exit, at most.
+// exitDelay is how long a node may take from a disk error to its exit.
 const exitDelay = time.Second
 
 // exitLog receives the supervisor's warnings, of which there is one for each exit that it did not cause.
@@ -48,10 +48,6 @@ func (l *exitLog) getError() error {
 }
 
 func (r *run) isRunning(name string) bool { return syscall.Kill(r.selectNodes(name)[0].PID, 0) == nil }
-
-func (r *run) waitUntilExitedOrCurrent(n localcluster.ManifestNode) {
-	r.waitUntil(n.Name+" exits or catches up", func() bool { return !r.isRunning(n.Name) || r.isCurrent(n) })
-}
 
 // restartExited starts every node that does not run.
 func (r *run) restartExited() {

@@ -54,7 +54,7 @@ func runDiskFaults(r *run, role topology.Role) {
 // recoverFromCorruption wipes a node that exits. One that keeps running has the damage under load first.
 func (r *run) recoverFromCorruption(n localcluster.ManifestNode) {
 	r.restartWithCorruption(n)
-	r.waitUntilExitedOrCurrent(n)
+	r.waitUntil(n.Name+" exits or catches up", func() bool { return !r.isRunning(n.Name) || r.isCurrent(n) })
 	if r.sleep(calmDuration); !r.isRunning(n.Name) {
 		r.restartWiped(n)
 	}
