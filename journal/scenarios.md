@@ -66,3 +66,6 @@ per key, not per row. A two-minute feed with about 8.5 M written rows on 500,000
 ## Checking beside the next run
 To save time, one run's checker overlapped the next run, at the lowest priority. That failed: `clock-steps` and `region-down` overloaded for 4 to 6 s, the
 second before its fault, and both met their targets when repeated.
+
+The longer wait for a node that is still stopping after a full disk was removed again, because it loosened a test that had failed.
+Random seed 4102 passed only with it. The exit that came 2.6 s late is not explained.
