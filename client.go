@@ -14,9 +14,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/betterfield/freshpath/internal/clock"
-	"github.com/betterfield/freshpath/internal/routing"
-	"github.com/betterfield/freshpath/internal/wire"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/commit"
-	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 // Operation is one part of a transaction.

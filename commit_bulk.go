@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
 const (

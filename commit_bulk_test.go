@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
-	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
 func TestBulkCommitsWaitInClientAndOthersDoNot(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/wire"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // serveRequest raises the floor of prices to index and then calls respond. It returns the request's floor.

@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/discovery"
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/keyspace"
-	"github.com/betterfield/freshpath/internal/lookup"
-	"github.com/betterfield/freshpath/internal/routing"
-	"github.com/betterfield/freshpath/internal/wire"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
+	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // directRead is a read of one table from one cache. It goes from the keys to the request, and from the
@@ -56,7 +56,9 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 	}
 	isSent := s.client.pool.ReadDirectly(ctx, &d.DirectRead, &d.route.readOptions, replyMemory, func(buffer []byte, peer *wire.Hello) []byte {
 		if buffer = lookup.AppendUniformRequest(buffer, keys, d.floor, budget, requestedReserve); d.table.Definition != "" {
-			buffer = lookup.AppendWriteFloors(buffer, s.appendWriteFloors(nil, d.floor), peer)
+			if peer.Revision >= wire.RevisionWriteFloors {
+				buffer = lookup.AppendWriteFloors(buffer, s.appendWriteFloors(nil, d.floor))
+			}
 		}
 		return buffer
 	})

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/clock"
-	"github.com/betterfield/freshpath/internal/discovery"
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/routing"
-	"github.com/betterfield/freshpath/internal/watch"
-	"github.com/betterfield/freshpath/internal/wire"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
+	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/betterfield/freshpath/internal/wire"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // Match these errors with errors.Is.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"github.com/betterfield/freshpath/internal/clock"
-	"github.com/betterfield/freshpath/internal/discovery"
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
 )
 
 // localEntryOverheadBytes is the memory of a localEntry and of its node in the cache.

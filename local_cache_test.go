@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
-	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
 var localCacheOptions = freshpath.Options{LocalCacheBytes: 1 << 20, HedgeDelay: time.Second}

@@ -9,12 +9,12 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/betterfield/freshpath/internal/clock"
-	"github.com/betterfield/freshpath/internal/discovery"
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/keyspace"
-	"github.com/betterfield/freshpath/internal/lookup"
-	"github.com/betterfield/freshpath/internal/routing"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
+	"github.com/betterfield/freshpath/internal/transport/routing"
 )
 
 const (

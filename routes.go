@@ -7,10 +7,10 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/discovery"
-	"github.com/betterfield/freshpath/internal/keyspace"
-	"github.com/betterfield/freshpath/internal/routing"
-	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
+	"github.com/betterfield/freshpath/internal/transport/routing"
 )
 
 // routeTable maps keys to caches and paths. It is immutable.

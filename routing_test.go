@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
-	"github.com/betterfield/freshpath/internal/commit"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
 // takeReadCounts returns the keys that each cache was asked for since the previous call.

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/betterfield/freshpath/internal/codec"
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 const (

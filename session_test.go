@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/wire"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 func FuzzResumeSession(f *testing.F) {

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
-	"github.com/betterfield/freshpath/internal/commit"
-	"github.com/betterfield/freshpath/internal/testenv"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
 // setViewInput defines the view "copy" over table on every cache.

@@ -62,7 +62,7 @@ The checker can fail. `TestCheckerReportsEachViolation` alters a valid record in
 
 ## Changed tests since v0.1.0
 
-- **The late-return rule** of `internal/history` now counts a late return only if an answer had by then passed its budget or label. What it
+- **The late-return rule** of `internal/testing/history` now counts a late return only if an answer had by then passed its budget or label. What it
   stopped counting breaks no promise, and the check at `MeasuredAt` is unchanged, so it is as strict about the promises. Both versions
   excuse one such read in 10,000 without evidence that the caller was suspended.
 - **`TestRowCacheKeepsHotRowWithinItsLimit`** lost its lower bound on the cache's use, which is no promise.

@@ -22,7 +22,7 @@ to 41,000-45,000 rows/s. The base is now the time until an entry reaches an idle
 round trip. The gain of that change alone is not known, because the later runs had an idle machine.
 
 ## On real sockets and disks
-`go test -run '^$' -bench CheckoutBesideFeed -benchtime 5000x ./internal/source`, loopback, three runs.
+`go test -run '^$' -bench CheckoutBesideFeed -benchtime 5000x ./internal/role/source`, loopback, three runs.
 
 | feed | feed rows/s | checkout p50, ms | checkout p99, ms |
 | --- | --- | --- | --- |

@@ -9,7 +9,7 @@ while a retry committed, and it reached the source after the ID was forgotten. A
 | The attempt carries a commit index from before the first one, and the state machine compares it with its expired IDs | Exact, but it changes the Raft log's format, and an idle client has no recent index. |
 | The leader rejects a batch whose `KnownIndex` is old | In an idle cluster an old index is also the newest. |
 | A wall-clock deadline | No clocks are compared across machines. |
-| Each hop bounds the delay on the receiver's clock | Chosen. The limits are in `internal/commit/expiry.go`. |
+| Each hop bounds the delay on the receiver's clock | Chosen. The limits are in `internal/protocol/commit/expiry.go`. |
 
 - **Client to cache.** A cache refuses an expiry that is past or is not on its clock, and states its time. So there is no handshake, and a client's first
   commit on a cache costs one more round trip, as does one about every 20 minutes, when the drift allowance has used up the margin.

@@ -45,7 +45,7 @@ largest cost. IDs go into pages of up to 8 KiB, one private row each. Memory map
 confirmed on the page, so a collision costs a read and never a wrong answer. Memory per ID was not measured.
 
 ## Measurements
-`go test -run '^$' -bench DurableWrites/depth=4096 -benchtime 800000x ./internal/source`: three members in one process, loopback,
+`go test -run '^$' -bench DurableWrites/depth=4096 -benchtime 800000x ./internal/role/source`: three members in one process, loopback,
 one shared disk with fsync, 32 cores, single-key transactions with IDs. The runs are too short for IDs to expire.
 
 | machine | writes/s |

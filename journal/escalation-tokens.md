@@ -22,7 +22,7 @@ The rejected options were rejected by reasoning. They were not built or measured
 An idle cache sends one frame to each member every 5 s.
 
 ## Measurements
-Virtual time, three regions 60 ms apart: `go test -v -run 'CapHolds|FollowDemand' ./internal/escalation`.
+Virtual time, three regions 60 ms apart: `go test -v -run 'CapHolds|FollowDemand' ./internal/replication/escalation`.
 
 | case | result |
 | --- | --- |

@@ -21,7 +21,7 @@ Profiles of a cache at 20,000 requests/s over six caches had 41% of the samples 
 | --- | --- |
 | Misses share the next call while one is in flight, for at most 1 ms. Before, up to 32 calls ran side by side, so there was about one call for each request with a miss. | 6,400-11,000 calls/s for 20,800 requests/s. The CPU gain was not measured alone. |
 | One frame for each 4 ms tick (8 ms for budgets of 5 s or more), on ticks that all subscriptions share. Before, each subscription sent every 2 ms on its own timer. | One pair of runs at 20% of peak: caches 6.44 to 6.16 cores, replicas 4.44 to 4.11, builders 2.82 to 2.08. Reads after an own write: p50 2.8 to 3.5 ms. |
-| Decode before the writer lock, prefetch 32 entries at a time, and find leases in a chained array. Map lookups were 6% of a cache's samples under overload. | `go test -bench WriterLock ./internal/cache`, four alternating runs: 413-515 ns before and 296-347 ns after for each key or change, 0.64 times by the medians. The candidate also had the hit path's later changes. |
+| Decode before the writer lock, prefetch 32 entries at a time, and find leases in a chained array. Map lookups were 6% of a cache's samples under overload. | `go test -bench WriterLock ./internal/role/cache`, four alternating runs: 413-515 ns before and 296-347 ns after for each key or change, 0.64 times by the medians. The candidate also had the hit path's later changes. |
 | An applier takes all queued frames at once. | With 100 ms per call and a frame every 20 ms, the age stays under 300 ms (`TestContendedSinkKeepsUp`). One frame per call falls behind by 0.8 s each second. |
 
 ## What failed

@@ -4,7 +4,7 @@
 Every commit waits for one durable append. The log is written once, read rarely and deleted from the front.
 
 ## Options
-`go test -run xxx -bench DurableAppend ./internal/consensus/raftlog`, one synced entry of random bytes,
+`go test -run xxx -bench DurableAppend ./internal/store/consensus/raftlog`, one synced entry of random bytes,
 three alternating runs on a shared 32-core AMD EPYC machine under other load:
 
 | Entry | Segment files | Pebble (16 MiB memtable, otherwise defaults) |

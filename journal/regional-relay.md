@@ -13,7 +13,7 @@ they alone would take an order's change from the source six times. This is from 
 | A head relays | Heads are among the nodes that lag. |
 | Builders relay to each other, as a cache group does | It halves their bytes, and leaves the streams growing with the shards. |
 | A relay that always runs | No start-up race, but bypass traffic in health, which operators alert on. |
-| Two caches of the region relay on demand, the second from the first | Built, in `internal/relay`. |
+| Two caches of the region relay on demand, the second from the first | Built, in `internal/replication/relay`. |
 
 A relay is one more candidate before the source, so it needs no protocol of its own, and its loss is an ordinary switch.
 One stream for several paths loses their priorities under `max_bypass_bandwidth`. So a relay that is 1.5 s old stops for 10 s,

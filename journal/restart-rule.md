@@ -2,7 +2,7 @@
 
 ## Problem
 Raft trusts its disk. With an empty or old one, a member forgets votes and acknowledgements. The model
-(`internal/consensus/model_test.go`) shows four failures of plain Raft with 3 members and one rollback:
+(`internal/store/consensus/model_test.go`) shows four failures of plain Raft with 3 members and one rollback:
 a lost entry, a heartbeat that commits past the log, two leaders in a term, and a stale read index.
 
 ## Options, each run through the checker (3 members, 2 terms, 1 entry, 1 restart)

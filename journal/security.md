@@ -48,6 +48,6 @@ encrypting 5%; the permission check was not among the first 25 functions. Kernel
 
 Without security, the hit path gains a few comparisons with nil for each read, write and change of table. In the same runs
 (`--baseline`), the binary from before the change had 1.04, 1.05, 1.01 and 0.98 times the throughput in the four rows, with single pairs from 0.81 to
-1.32. The new binary always ran first, straight after the secured one, which may explain the two batch rows. `BenchmarkHits` in `internal/resp`,
+1.32. The new binary always ran first, straight after the secured one, which may explain the two batch rows. `BenchmarkHits` in `internal/frontend/resp`,
 ten alternating runs on a busy machine, shows no difference in its medians: 2,301 ns before and 2,295 ns after for pipelined `GET`, and 1,909 and 1,940
 for `MGET`. A cost of a few percent is below what either measurement resolves.

@@ -1,5 +1,5 @@
-// Command freshpath-benchmark compares freshpath with other servers. It is a separate program, so
-// that their client libraries stay out of the freshpath binary. docs/performance.md has its results.
+// Command freshpath-benchmark runs failure scenarios and compares freshpath with other servers. It is a
+// separate program, so that their client libraries stay out of the freshpath binary. docs/performance.md has its results.
 package main
 
 import (
@@ -11,8 +11,10 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/betterfield/freshpath/internal/benchmark"
+	"github.com/betterfield/freshpath/internal/testing/benchmark"
 )
+
+const scenarioHelp = "Run the Betterfield mix through a scripted failure on a cluster of its own, and compare it with the targets."
 
 func main() {
 	if err := runCase(); err != nil {
@@ -24,7 +26,12 @@ func main() {
 func runCase() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	// A scenario has its own --duration and --base-port, so it cannot inherit the flags of the cases.
+	if len(os.Args) > 1 && os.Args[1] == "scenario" {
+		return kong.Parse(&struct{}{}, kong.DynamicCommand("scenario", scenarioHelp, "", &scenarioCommand{}), kong.BindTo(ctx, (*context.Context)(nil))).Run()
+	}
 	parserOptions := []kong.Option{
+		kong.DynamicCommand("scenario", scenarioHelp, "", &struct{}{}),
 		kong.Description("Measure freshpath and its peers in turn, on the cores that this process may use, and verify every answer."),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	}

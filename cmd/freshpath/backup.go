@@ -8,14 +8,14 @@ import (
 	"io"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/backup"
-	"github.com/betterfield/freshpath/internal/bulk"
-	"github.com/betterfield/freshpath/internal/change"
-	"github.com/betterfield/freshpath/internal/commit"
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/fleet"
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/settings"
+	"github.com/betterfield/freshpath/internal/control/backup"
+	"github.com/betterfield/freshpath/internal/control/bulk"
+	"github.com/betterfield/freshpath/internal/control/fleet"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 type backupCommand struct {
@@ -99,7 +99,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	verified := progress{verb: "verified"}
 	if err := reader.VisitRows(func(row change.Change) error {
 		verified.addRows(1)
-		return cmp.Or(context.Cause(ctx), (&commit.Request{Writes: []commit.Write{{Key: row.Key, Value: row.Value}}}).Validate(cfg))
+		return cmp.Or(context.Cause(ctx), cfg.ValidateCommit(&commit.Request{Writes: []commit.Write{{Key: row.Key, Value: row.Value}}}))
 	}); err != nil {
 		return fmt.Errorf("nothing was restored from %s: %w", c.File, err)
 	}

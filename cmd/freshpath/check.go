@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/history"
+	"github.com/betterfield/freshpath/internal/testing/history"
 )
 
 type checkCommand struct {

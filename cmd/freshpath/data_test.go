@@ -13,8 +13,8 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/rowfile"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/rowfile"
 )
 
 // dataConfig has budgets that a slow machine keeps, and a table that the default configuration lacks.

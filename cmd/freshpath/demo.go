@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/demo"
+	"github.com/betterfield/freshpath/internal/testing/demo"
 )
 
 type demoCommand struct {

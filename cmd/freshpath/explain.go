@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/diagnosis"
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/keyspace"
-	"github.com/betterfield/freshpath/internal/node"
-	"github.com/betterfield/freshpath/internal/security"
-	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 // explainReadTimeout exceeds the 3 s within which a running cache answers.

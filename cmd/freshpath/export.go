@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/backup"
-	"github.com/betterfield/freshpath/internal/change"
-	"github.com/betterfield/freshpath/internal/node"
-	"github.com/betterfield/freshpath/internal/rowfile"
-	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/control/backup"
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/rowfile"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 // snapshotFlags are those of export and backup.

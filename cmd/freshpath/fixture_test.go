@@ -15,11 +15,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/fleet"
-	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/node"
-	"github.com/betterfield/freshpath/internal/settings"
-	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/control/fleet"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 const (

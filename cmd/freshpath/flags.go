@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"os"
 
-	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
 )
 
 // defaultCacheAddress is that of the first cache of `cluster up` with the default base port.

@@ -9,10 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/fleet"
-	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/settings"
-	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/control/fleet"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 // defaultHTTPAddress is that of the first cache of `cluster up` with the default base port.

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/betterfield/freshpath/internal/fleet"
-	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/node"
-	"github.com/betterfield/freshpath/internal/settings"
-	"github.com/betterfield/freshpath/internal/topology"
-	"github.com/betterfield/freshpath/internal/workload"
+	"github.com/betterfield/freshpath/internal/control/fleet"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
 const (

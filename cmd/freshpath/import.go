@@ -17,13 +17,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/betterfield/freshpath"
-	"github.com/betterfield/freshpath/internal/atomicfile"
-	"github.com/betterfield/freshpath/internal/bulk"
-	"github.com/betterfield/freshpath/internal/commit"
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/keyspace"
-	"github.com/betterfield/freshpath/internal/rowfile"
-	"github.com/betterfield/freshpath/internal/security"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/bulk"
+	"github.com/betterfield/freshpath/internal/control/rowfile"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
 const (
@@ -96,7 +96,7 @@ func (p *importPlan) checkRows(ctx context.Context, input inputFile, cfg *config
 	hash, checked := sha256.New(), progress{verb: "checked"}
 	err := rowfile.ReadRows(io.TeeReader(input.newReader(), hash), p.options, func(row rowfile.Row) error {
 		if row.Err == nil {
-			row.Err = (&commit.Request{Writes: []commit.Write{{Key: row.Key, Value: row.Value}}}).Validate(cfg)
+			row.Err = cfg.ValidateCommit(&commit.Request{Writes: []commit.Write{{Key: row.Key, Value: row.Value}}})
 		}
 		if row.Err != nil && len(failures) == maxReportedRows {
 			return errors.New("and more")

@@ -17,8 +17,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/betterfield/freshpath"
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 const dialTimeout = 5 * time.Second

@@ -6,15 +6,14 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/fleet"
-	"github.com/betterfield/freshpath/internal/history"
-	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/workload"
+	"github.com/betterfield/freshpath/internal/control/fleet"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/testing/history"
+	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
 type loadCommand struct {
@@ -66,15 +65,8 @@ func (f *generatorFlags) getShare() workload.Share {
 	return workload.Share{Index: f.GeneratorIndex, GeneratorCount: len(f.Generators), GroupCount: f.StoreGroups, GroupsBySlot: f.GroupBySlot}
 }
 
-func checkTimelineName(name string) error {
-	if extension := filepath.Ext(name); name != "" && extension != ".csv" && extension != ".jsonl" {
-		return fmt.Errorf("--timeline=%s must end in .csv or .jsonl", name)
-	}
-	return nil
-}
-
 func (c *loadCommand) Validate() error {
-	if err := checkTimelineName(c.Timeline); err != nil {
+	if err := workload.CheckTimelineName(c.Timeline); err != nil {
 		return err
 	}
 	if c.Duration < 0 {

@@ -10,10 +10,10 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/history"
-	"github.com/betterfield/freshpath/internal/loadgroup"
-	"github.com/betterfield/freshpath/internal/watch"
-	"github.com/betterfield/freshpath/internal/workload"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/testing/history"
+	"github.com/betterfield/freshpath/internal/testing/loadgroup"
+	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
 // generatorRun takes one generator through the phases of a load command.

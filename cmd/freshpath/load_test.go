@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
 )
 
 func TestLoadFromSeveralGenerators(t *testing.T) {

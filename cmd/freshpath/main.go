@@ -12,7 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/control/node"
 )
 
 // The exit codes other than 0.
@@ -47,7 +47,6 @@ type commands struct {
 	Load       loadCommand       `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
 	Check      checkCommand      `cmd:"" help:"Check the five promises on recorded histories."`
 	Timeline   timelineCommand   `cmd:"" help:"Summarize and plot the phases of a timeline that load recorded."`
-	Scenario   scenarioCommand   `cmd:"" help:"Run the Betterfield mix through a scripted failure on a cluster of its own, and compare it with the targets."`
 	Source     sourceCommand     `cmd:"" help:"Operate the source."`
 	Config     configCommand     `cmd:"" help:"Check, show and apply the configuration."`
 	Topology   topologyCommand   `cmd:"" help:"Generate, show and change the list of nodes."`

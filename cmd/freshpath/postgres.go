@@ -7,8 +7,8 @@ import (
 	"os"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/source/postgres"
-	"github.com/betterfield/freshpath/internal/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/role/source/postgres"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
 // postgresFlag locates the database of a configuration that has a postgres section.

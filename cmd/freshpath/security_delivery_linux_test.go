@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
-	"github.com/betterfield/freshpath/internal/localcluster"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
 )
 
 func TestExpiredReplyIsDroppedUnderTLS(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/betterfield/freshpath/internal/node"
-	"github.com/betterfield/freshpath/internal/settings"
-	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 type sourceCommand struct {

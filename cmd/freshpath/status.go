@@ -9,8 +9,8 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"github.com/betterfield/freshpath/internal/diagnosis"
-	"github.com/betterfield/freshpath/internal/node"
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
+	"github.com/betterfield/freshpath/internal/control/node"
 )
 
 // Without --all, a fleet above maxListedNodeCount lists at most maxUnhealthyNodeCount nodes.

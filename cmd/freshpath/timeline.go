@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/plot"
-	"github.com/betterfield/freshpath/internal/workload"
+	"github.com/betterfield/freshpath/internal/testing/plot"
+	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
 type timelineCommand struct {

@@ -15,10 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/betterfield/freshpath"
-	"github.com/betterfield/freshpath/internal/atomicfile"
-	"github.com/betterfield/freshpath/internal/keyspace"
-	"github.com/betterfield/freshpath/internal/rowfile"
-	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/control/rowfile"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/volatile"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/store/volatile"
 )
 
 func startRedis(t *testing.T) *redis.Client {
@@ -54,7 +54,7 @@ func TestMigration(t *testing.T) {
 	require.NoError(t, exporter{client: original}.exportTables(ctx, []string{"price", "stock"}, &rows))
 
 	directory, executable := t.TempDir(), filepath.Join(t.TempDir(), "freshpath")
-	output, err := exec.CommandContext(ctx, "go", "build", "-o", executable, "../../cmd/freshpath").CombinedOutput()
+	output, err := exec.CommandContext(ctx, "go", "build", "-o", executable, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
 		Directory: directory, Executable: executable, Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1},

@@ -17,16 +17,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
-	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/source/postgres/pgtest"
-	"github.com/betterfield/freshpath/internal/volatile"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+	"github.com/betterfield/freshpath/internal/store/volatile"
 )
 
 var formField = regexp.MustCompile(`<input type="\w+" name="(\w+)" value="([^"]*)"`)
 
 func buildBinary(t *testing.T) string {
 	executable := filepath.Join(t.TempDir(), "freshpath")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "../../cmd/freshpath").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return executable
 }

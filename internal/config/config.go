@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 // ErrInvalidKey reports a key that is too long or belongs to no configured table.

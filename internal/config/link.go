@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/betterfield/freshpath/internal/yamlfile"
+	"github.com/betterfield/freshpath/internal/config/yamlfile"
 )
 
 // linkTables turns the declarations into Config.Paths and Config.Tables.

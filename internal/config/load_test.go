@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 const sampleConfiguration = `paths:

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/freshness"
-	"github.com/betterfield/freshpath/internal/yamlfile"
+	"github.com/betterfield/freshpath/internal/config/yamlfile"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/yamlfile"
+	"github.com/betterfield/freshpath/internal/config/yamlfile"
 )
 
 const (

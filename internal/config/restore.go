@@ -1,6 +1,6 @@
 package config
 
-import "github.com/betterfield/freshpath/internal/freshness"
+import "github.com/betterfield/freshpath/internal/protocol/freshness"
 
 // RestoringReason is the reason of every refusal while Restore.IsRunning.
 const RestoringReason = "a restore from a backup has not finished; if `freshpath restore` was interrupted, run it again"

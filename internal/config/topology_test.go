@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/topology"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 const testTopology = `nodes:

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/viewdef"
-	"github.com/betterfield/freshpath/internal/yamlfile"
+	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/config/yamlfile"
 )
 
 const (

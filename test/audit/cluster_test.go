@@ -50,7 +50,7 @@ func buildBinary(t *testing.T) string {
 		return *binaryFlag
 	}
 	binary := filepath.Join(t.TempDir(), "freshpath")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "../../cmd/freshpath").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", binary, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return binary
 }

@@ -1,7 +1,7 @@
 // Package audit records what clients send and receive while the nodes of a local cluster fail, and
 // checks the record against each promise.
 //
-// It is a second implementation beside internal/history and imports nothing from internal/: it uses
+// It is a second implementation beside internal/testing/history and imports nothing from internal/: it uses
 // the binary, the Go client, and its own Redis and HTTP clients.
 //
 // Every transaction also writes a marker key of its own. After the run the whole cluster restarts with

@@ -31,7 +31,7 @@ var (
 	buildDirectory string
 	buildBinary    = sync.OnceValues(func() (string, error) {
 		binary := filepath.Join(buildDirectory, "freshpath")
-		if output, err := exec.CommandContext(context.Background(), "go", "build", "-o", binary, "../../cmd/freshpath").CombinedOutput(); err != nil {
+		if output, err := exec.CommandContext(context.Background(), "go", "build", "-o", binary, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput(); err != nil {
 			return "", fmt.Errorf("go build: %w: %s", err, output)
 		}
 		return binary, nil

@@ -21,10 +21,10 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/source/postgres/pgtest"
-	"github.com/betterfield/freshpath/internal/source/postgres/sqlstore"
-	"github.com/betterfield/freshpath/internal/workload"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+	"github.com/betterfield/freshpath/internal/testing/sqlstore"
+	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
 var (

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/history"
-	"github.com/betterfield/freshpath/internal/localcluster"
-	"github.com/betterfield/freshpath/internal/source/postgres/pgtest"
-	"github.com/betterfield/freshpath/internal/source/postgres/sqlstore"
-	"github.com/betterfield/freshpath/internal/workload"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+	"github.com/betterfield/freshpath/internal/testing/history"
+	"github.com/betterfield/freshpath/internal/testing/sqlstore"
+	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
 var isLong = flag.Bool("long", false, "run TestFaults with 20 s outages, three regions, more load, and both kinds of failover")

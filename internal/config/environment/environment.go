@@ -1,0 +1,70 @@
+// Package environment holds what a role receives from its process, so that the same role code runs
+// on real sockets and disks and in a simulation.
+package environment
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// Environment is a role's only access to time, the network, the disk and its settings.
+type Environment struct {
+	Self  topology.Node
+	Clock clock.Clock
+	// Endpoint dials other nodes and holds the cluster ID.
+	Endpoint *wire.Endpoint
+	// Server accepts other nodes on Self.NodeAddress. A role registers its services in its constructor.
+	Server *wire.Server
+	// Guard is nil on a node without security.
+	Guard *security.Guard
+
+	FileSystem    vfs.FS
+	DataDirectory string
+	// VolatileFileSystem and VolatileDirectory survive a process restart, but not a reboot, and are
+	// never part of a backup. VolatileDirectory is empty where the host has no such storage.
+	VolatileFileSystem vfs.FS
+	VolatileDirectory  string
+
+	Config   *watch.Value[*config.Config]
+	Topology *watch.Value[*topology.Map]
+	// AwaitsSettings says that Config and Topology come from the node's own files, which can be old
+	// copies. It is cleared after they have been brought up to date from the cluster.
+	AwaitsSettings atomic.Bool
+	// InjectedLag delays every change and watermark that the node receives. It is zero without faults.
+	InjectedLag *watch.Value[time.Duration]
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Role is a running source member, replica, view builder or cache.
+type Role interface {
+	// Run works until ctx ends or the role fails. It returns after its goroutines have ended and its
+	// files are closed.
+	Run(ctx context.Context) error
+	GetStatus() Status
+}
+
+// Status is what a role reports about itself.
+type Status struct {
+	AppliedIndex freshness.CommitIndex
+	// Moment is that of the role's oldest dataset.
+	Moment freshness.Moment
+	// IsReady says that the role has caught up and serves.
+	IsReady bool
+	// Details are further fields of the status document, such as is_leader and waiting_for.
+	Details map[string]any
+}

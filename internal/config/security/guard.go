@@ -1,0 +1,161 @@
+package security
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/betterfield/freshpath/internal/transport/tlsconn"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// defaultUserName is what a Redis client sends when it has only a password.
+const defaultUserName = "default"
+
+// Guard authenticates the connections of one node. It is safe for concurrent use.
+type Guard struct {
+	identity *Identity
+	// principals maps Credential.TokenHash. Each map is immutable.
+	principals atomic.Pointer[map[string]*Principal]
+	failures   *prometheus.CounterVec
+}
+
+// NewGuard returns nil if identity is nil. Until SetCredentials, the initial credentials of identity can
+// read only status and metrics, because the cluster may have revoked them.
+func NewGuard(identity *Identity, metrics prometheus.Registerer) *Guard {
+	if identity == nil {
+		return nil
+	}
+	factory := promauto.With(metrics)
+	g := &Guard{identity: identity, failures: factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "freshpath_security_authentication_failures_total", Help: "Refused tokens, and failed handshakes on the Redis and node ports.",
+	}, []string{"reason"})}
+	factory.NewGauge(prometheus.GaugeOpts{
+		Name: "freshpath_security_certificate_expiry_timestamp_seconds", Help: "When the node's certificate, or an earlier one of its chain, expires.",
+	}).Set(float64(identity.expiresAt.Unix()))
+	g.principals.Store(&map[string]*Principal{})
+	var restricted []Credential
+	for _, credential := range identity.initialCredentials {
+		restricted = append(restricted, Credential{Name: credential.Name, TokenHash: credential.TokenHash})
+	}
+	g.SetCredentials(restricted)
+	return g
+}
+
+// GetInitialCredentials returns those that count until the cluster has stored any.
+func (g *Guard) GetInitialCredentials() []Credential { return g.identity.initialCredentials }
+
+// SetCredentials revokes every other credential. Calls must not overlap.
+func (g *Guard) SetCredentials(credentials []Credential) {
+	previous, next := *g.principals.Load(), map[string]*Principal{}
+	for _, credential := range credentials {
+		principal := previous[credential.TokenHash]
+		if principal == nil || !principal.credential.isEqual(&credential) {
+			principal = &Principal{credential: credential}
+			principal.lifetime, principal.revoke = context.WithCancel(context.Background())
+		}
+		next[credential.TokenHash] = principal
+	}
+	g.principals.Store(&next)
+	for hash, principal := range previous {
+		if next[hash] != principal {
+			principal.revoke()
+		}
+	}
+}
+
+// Authenticate returns the owner of token. name is that of its credential, "default" or empty.
+// The lookup is by hash, so its timing reveals nothing of a token.
+func (g *Guard) Authenticate(name, token string) (*Principal, error) {
+	principal := (*g.principals.Load())[hashToken(token)]
+	if principal == nil || !slices.Contains([]string{"", defaultUserName, principal.credential.Name}, name) {
+		g.failures.WithLabelValues("token").Inc()
+		return nil, ErrInvalidToken
+	}
+	return principal, nil
+}
+
+type principalKey struct{}
+
+// GetPrincipal returns the caller of the connection or request of ctx. It is nil only for a nil g.
+func (g *Guard) GetPrincipal(ctx context.Context) *Principal {
+	if g == nil {
+		return nil
+	}
+	if principal, isSet := ctx.Value(principalKey{}).(*Principal); isSet {
+		return principal
+	}
+	return anonymous
+}
+
+func identifyPeer(state *tls.ConnectionState) *Principal {
+	if len(state.VerifiedChains) > 0 && slices.Contains(state.VerifiedChains[0][0].DNSNames, NodeName) {
+		return peerNode
+	}
+	return anonymous
+}
+
+// AcceptTLS performs the handshake of socket, from which prefix was read, and closes it on failure.
+// The returned context is for GetPrincipal.
+func (g *Guard) AcceptTLS(ctx context.Context, socket net.Conn, prefix []byte) (context.Context, *tlsconn.Conn, error) {
+	conn, err := tlsconn.Accept(ctx, socket, prefix, g.identity.serverConfig)
+	if err != nil {
+		g.failures.WithLabelValues("handshake").Inc()
+		return ctx, nil, err
+	}
+	return context.WithValue(ctx, principalKey{}, identifyPeer(new(conn.GetState()))), conn, nil
+}
+
+// RequireTLS implements wire.Guard.
+func (g *Guard) RequireTLS(serve func(context.Context, net.Conn)) func(context.Context, net.Conn) {
+	return func(ctx context.Context, socket net.Conn) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		context.AfterFunc(ctx, func() { _ = socket.Close() })
+		timeout := time.AfterFunc(tlsconn.HandshakeTimeout, cancel)
+		prefix := make([]byte, 1)
+		switch _, err := io.ReadFull(socket, prefix); {
+		case !timeout.Stop() || err != nil:
+		case prefix[0] != tlsconn.FirstByte:
+			g.failures.WithLabelValues("handshake").Inc()
+			wire.RefuseSocket(socket, "-ERR "+ErrPlaintext.Reason+"\r\n")
+		default:
+			if ctx, conn, err := g.AcceptTLS(ctx, socket, prefix); err == nil {
+				serve(ctx, conn)
+			}
+		}
+	}
+}
+
+// AdmitConnection implements wire.Guard. A token opens only the client service and, for an admin, the
+// settings service. Revoking it closes the connection.
+func (g *Guard) AdmitConnection(ctx context.Context, conn *wire.Conn, token string) (context.Context, error) {
+	principal, isEncrypted := ctx.Value(principalKey{}).(*Principal)
+	var err error
+	switch service := conn.Peer.Service; {
+	case !isEncrypted:
+		return nil, ErrPlaintext
+	case token == "" && principal == peerNode:
+		return ctx, nil
+	case service != wire.ServiceClient && service != wire.ServiceSettings:
+		return nil, &DeniedError{"this service requires a node certificate"}
+	case token == "":
+		return nil, ErrUnauthenticated
+	}
+	if principal, err = g.Authenticate("", token); err == nil && conn.Peer.Service == wire.ServiceSettings {
+		err = principal.CheckAdmin()
+	}
+	if err != nil {
+		return nil, err
+	}
+	stop := principal.AfterRevocation(conn.Close)
+	context.AfterFunc(ctx, func() { stop() })
+	return context.WithValue(ctx, principalKey{}, principal), nil
+}

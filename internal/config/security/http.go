@@ -1,0 +1,104 @@
+package security
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+var (
+	// publicRoutes need no credential, so that load balancers and Kubernetes can probe them.
+	publicRoutes = []string{"/healthz", "/readyz"}
+	// credentialRoutes need any credential. The key routes among them check each key. All others need admin access.
+	credentialRoutes = []string{"/", "/metrics", "/v1/status", "/v1/topology", "/v1/settings", "/v1/read", "/v1/commit"}
+)
+
+const keyRoutePrefix = "/v1/keys/"
+
+// WrapListener returns listener with TLS, unless g is nil. It offers no HTTP/2, whose streams could not
+// expire one by one.
+func (g *Guard) WrapListener(listener net.Listener) net.Listener {
+	if g == nil {
+		return listener
+	}
+	return tls.NewListener(listener, g.identity.serverConfig)
+}
+
+// WrapHandler refuses what a web page has sent, and what the request's credential does not allow.
+func (g *Guard) WrapHandler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if err := g.checkBrowser(request); err != nil {
+			writeRefusal(response, http.StatusForbidden, "ERR", err.Error())
+			return
+		}
+		if g == nil || slices.Contains(publicRoutes, request.URL.Path) {
+			next.ServeHTTP(response, request)
+			return
+		}
+		principal, err := g.authenticateRequest(request)
+		if err != nil {
+			response.Header()["Www-Authenticate"] = []string{`Basic realm="freshpath"`, `Bearer realm="freshpath"`}
+			writeRefusal(response, http.StatusUnauthorized, wire.UnauthorizedCode, err.Error())
+			return
+		}
+		if path := request.URL.Path; !slices.Contains(credentialRoutes, path) && !strings.HasPrefix(request.URL.EscapedPath(), keyRoutePrefix) {
+			if err := principal.CheckAdmin(); err != nil {
+				writeRefusal(response, http.StatusForbidden, wire.UnauthorizedCode, err.Error())
+				return
+			}
+		}
+		next.ServeHTTP(response, request.WithContext(context.WithValue(request.Context(), principalKey{}, principal)))
+	})
+}
+
+func (g *Guard) authenticateRequest(request *http.Request) (*Principal, error) {
+	if request.TLS == nil {
+		return nil, ErrPlaintext
+	}
+	if name, token, isBasic := request.BasicAuth(); isBasic {
+		return g.Authenticate(name, token)
+	}
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return g.Authenticate("", strings.TrimSpace(token))
+	}
+	principal := identifyPeer(request.TLS)
+	return principal, principal.checkAuthenticated()
+}
+
+// checkBrowser relies on Origin, which a browser sends with every method but GET and HEAD. Comparing it
+// with Host would admit a page whose name was rebound to this address. Such a page could still read from
+// a node without TLS, so that node refuses every name that public DNS can resolve.
+func (g *Guard) checkBrowser(request *http.Request) error {
+	if request.Method != http.MethodGet && request.Method != http.MethodHead && request.URL.Path != "/v1/read" {
+		if site := request.Header.Get("Sec-Fetch-Site"); len(request.Header.Values("Origin")) > 0 || site != "" && site != "none" {
+			return errors.New("a web page cannot write: the request has an Origin or Sec-Fetch-Site header")
+		}
+	}
+	if g != nil {
+		return nil
+	}
+	host := (&url.URL{Host: request.Host}).Hostname()
+	if strings.Contains(host, ".") && !strings.HasSuffix(host, ".localhost") {
+		if _, err := netip.ParseAddr(host); err != nil {
+			return fmt.Errorf("header Host=%.80q: a node without credentials accepts only an IP address, localhost or a name without dots", host)
+		}
+	}
+	return nil
+}
+
+func writeRefusal(response http.ResponseWriter, statusCode int, code, message string) {
+	response.Header().Set("Cache-Control", "no-store")
+	response.Header().Set("Content-Type", "application/json")
+	response.WriteHeader(statusCode)
+	_ = json.NewEncoder(response).Encode(map[string]string{"code": code, "error": strings.TrimPrefix(message, code+" ")})
+}

@@ -1,0 +1,133 @@
+package security
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// DeniedError refuses a request for its credential. Nothing was read or written.
+type DeniedError struct{ Reason string }
+
+func (e *DeniedError) Error() string { return wire.UnauthorizedCode + " " + e.Reason }
+
+var (
+	// ErrUnauthenticated refuses a request without a credential.
+	ErrUnauthenticated = &DeniedError{"authentication required"}
+	// ErrInvalidToken refuses a token that is unknown or revoked, or that has another name.
+	ErrInvalidToken = &DeniedError{"invalid credential: the token is unknown or revoked, or belongs to another name"}
+	// ErrPlaintext refuses a connection without TLS.
+	ErrPlaintext = &DeniedError{"this address requires TLS"}
+)
+
+// Principal is the caller of a request. A nil one may do everything.
+type Principal struct {
+	credential Credential
+	// lifetime ends when the credential is revoked.
+	lifetime context.Context
+	revoke   context.CancelFunc
+}
+
+var (
+	anonymous = &Principal{lifetime: context.Background()}
+	// peerNode has a name that no credential can have.
+	peerNode = &Principal{credential: Credential{Name: "(node)", IsAdmin: true}, lifetime: context.Background()}
+)
+
+// IsAnonymous reports whether p has yet to authenticate.
+func (p *Principal) IsAnonymous() bool { return p == anonymous }
+
+// GetName returns the name of the credential, or "".
+func (p *Principal) GetName() string {
+	if p == nil {
+		return ""
+	}
+	return p.credential.Name
+}
+
+// AfterRevocation calls disconnect on its own goroutine once the credential is revoked, unless stop was called.
+func (p *Principal) AfterRevocation(disconnect func()) (stop func() bool) {
+	return context.AfterFunc(p.lifetime, disconnect)
+}
+
+func (p *Principal) checkAuthenticated() error {
+	switch {
+	case p == anonymous:
+		return ErrUnauthenticated
+	case p.lifetime.Err() != nil:
+		return ErrInvalidToken
+	}
+	return nil
+}
+
+// CheckAdmin returns a *DeniedError unless p is an admin or a node.
+func (p *Principal) CheckAdmin() error {
+	if p == nil {
+		return nil
+	}
+	if err := p.checkAuthenticated(); err != nil || p.credential.IsAdmin {
+		return err
+	}
+	return &DeniedError{fmt.Sprintf("credential=%s has no admin access", p.credential.Name)}
+}
+
+func hasPath(names []string, path *config.Path) bool {
+	return slices.Contains(names, path.Name) || slices.Contains(names, AllPaths)
+}
+
+// CheckRead returns a *DeniedError unless p may read table and, for a view, all that it is computed from.
+func (p *Principal) CheckRead(table *config.Table) error {
+	if p == nil {
+		return nil
+	}
+	return p.checkRead(table)
+}
+
+func (p *Principal) checkRead(table *config.Table) error {
+	if err := p.checkAuthenticated(); err != nil || p.credential.IsAdmin {
+		return err
+	}
+	for _, path := range table.ExposedPaths {
+		if !hasPath(p.credential.Read, path) {
+			return &DeniedError{fmt.Sprintf("credential=%s has no read access to path=%s, which table=%s exposes", p.credential.Name, path.Name, table.Name)}
+		}
+	}
+	return nil
+}
+
+// AuthorizeCommit checks the keys of request. A condition needs read access, because a conflict reports
+// the key's version. It then scopes request.ID to the credential, since a repeated ID returns the first
+// request's result and writes nothing. So only an admin's ID can mark a restore.
+func (p *Principal) AuthorizeCommit(cfg *config.Config, request *commit.Request) error {
+	if p == nil {
+		return nil
+	}
+	if err := p.checkAuthenticated(); err != nil {
+		return err
+	}
+	if err := cfg.ValidateCommit(request); err != nil {
+		return err
+	}
+	// Validate has resolved every key.
+	for _, condition := range request.Conditions {
+		table, _ := cfg.ResolveKey(condition.Key)
+		if err := p.checkRead(table); err != nil {
+			return err
+		}
+	}
+	for i := range request.Writes {
+		if table, _ := cfg.ResolveKey(request.Writes[i].Key); !p.credential.IsAdmin && !hasPath(p.credential.Write, table.Path) {
+			return &DeniedError{fmt.Sprintf("credential=%s has no write access to path=%s", p.credential.Name, table.Path.Name)}
+		}
+	}
+	if len(request.ID) > 0 && (!p.credential.IsAdmin || !request.IsRestore()) {
+		scopedID := sha256.Sum256(slices.Concat([]byte(p.credential.Name), []byte{0}, request.ID))
+		request.ID = scopedID[:]
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package viewdef
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+// MaxRowBytes bounds an output value. It admits the card of any two 1 MiB inputs, even fully escaped.
+const MaxRowBytes = keyspace.MaxTransactionBytes
+
+// Kind says how the contributions to one output key become its row.
+type Kind uint8
+
+// The kinds.
+const (
+	// KindProjection outputs the contribution of the lowest input key.
+	KindProjection Kind = iota
+	// KindAggregate outputs an object of Definition.Aggregates.
+	KindAggregate
+	// KindTop outputs an array of the first Definition.Limit contributions by rank, then by input key.
+	KindTop
+)
+
+// Function is an aggregate function.
+type Function string
+
+// The aggregate functions. All but FunctionCount skip null arguments.
+const (
+	FunctionCount Function = "count"
+	FunctionSum   Function = "sum"
+	FunctionMin   Function = "min"
+	FunctionMax   Function = "max"
+)
+
+// Aggregate is one field of a KindAggregate row.
+type Aggregate struct {
+	// Prefix is the JSON text that precedes the field's value, such as `{"units":`.
+	Prefix   string
+	Function Function
+	argument *expression
+}
+
+// Join looks up one row for each row of the `from` table.
+type Join struct {
+	Table string
+	// Mapping is set if the joined key and the `from` key determine each other.
+	Mapping *KeyMapping
+	key     *template
+}
+
+// KeyMapping is a bijection between `from` keys and other keys that differ only in their prefix.
+type KeyMapping struct{ fromPrefix, prefix []byte }
+
+// AppendFromKey appends the `from` key that corresponds to key. ok is false if there is none.
+func (m *KeyMapping) AppendFromKey(buffer, key []byte) (result []byte, ok bool) {
+	suffix, ok := bytes.CutPrefix(key, m.prefix)
+	return append(append(buffer, m.fromPrefix...), suffix...), ok
+}
+
+// AppendMappedKey appends the key that corresponds to fromKey, which must have the `from` prefix.
+func (m *KeyMapping) AppendMappedKey(buffer, fromKey []byte) []byte {
+	return append(append(buffer, m.prefix...), fromKey[len(m.fromPrefix):]...)
+}
+
+// Definition is a compiled view. It is immutable and safe for concurrent use.
+type Definition struct {
+	Name      string
+	Kind      Kind
+	FromTable string
+	Joins     []Join
+	// OutputMapping is set for a KindProjection whose output key and `from` key determine each other.
+	// Such a row can be computed on demand.
+	OutputMapping *KeyMapping
+	Aggregates    []Aggregate
+	Limit         int
+	// VersionedTables lists the inputs whose version an expression reads.
+	VersionedTables []string
+	// CanonicalText is equal for two definitions that differ only in YAML layout.
+	CanonicalText string
+
+	from, key    *template
+	where, rank  *expression
+	isDescending bool
+	// columns holds one element without a prefix if the projection is a single expression.
+	columns    []column
+	evaluators sync.Pool
+}
+
+type column struct {
+	prefix string
+	value  *expression
+}
+
+// Input is one input row. Version is zero if the row is absent.
+type Input struct {
+	Value   []byte
+	Version freshness.CommitIndex
+}
+
+// HasKnownInputKeys reports whether an output key determines the keys of all the row's inputs.
+func (d *Definition) HasKnownInputKeys() bool {
+	for _, join := range d.Joins {
+		if !join.key.usesOnlyKeyParts() {
+			return false
+		}
+	}
+	return d.OutputMapping != nil
+}
+
+// PreservesHashTag reports whether a row of the input table that has a hash tag can affect only output
+// rows with that tag.
+func (d *Definition) PreservesHashTag(table string) bool {
+	source := d.key.describeTagSource(d.from)
+	for _, join := range d.Joins {
+		if join.Table == table && join.key.describeTagSource(d.from) != source {
+			return false
+		}
+	}
+	return source != "" && source == d.from.describeTagSource(d.from)
+}
+
+// ListInputKeys returns the `from` key and then the joined keys of outputKey, or nil if no input can
+// produce that row. It requires HasKnownInputKeys.
+func (d *Definition) ListInputKeys(outputKey []byte) [][]byte {
+	evaluator := d.AcquireEvaluator()
+	defer d.ReleaseEvaluator(evaluator)
+	fromKey, ok := d.OutputMapping.AppendFromKey(nil, outputKey)
+	if !ok || len(fromKey) > keyspace.MaxKeyBytes || !evaluator.MatchKey(fromKey) {
+		return nil
+	}
+	keys := [][]byte{fromKey}
+	for _, join := range d.Joins {
+		key, err := join.key.render(nil, evaluator)
+		if err != nil {
+			return nil
+		}
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// ComputeRow returns the row at outputKey from the stored values of its ListInputKeys, all read at
+// one index. It requires HasKnownInputKeys.
+func (d *Definition) ComputeRow(outputKey []byte, inputs []Input) (value []byte, found bool) {
+	fromKey, ok := d.OutputMapping.AppendFromKey(nil, outputKey)
+	if !ok || len(inputs) != 1+len(d.Joins) || inputs[0].Version == 0 {
+		return nil, false
+	}
+	evaluator := d.AcquireEvaluator()
+	defer d.ReleaseEvaluator(evaluator)
+	convert := func(input Input) Input { return Input{Value: ConvertToJSON(input.Value), Version: input.Version} }
+	contribution, _ := evaluator.Evaluate(nil, fromKey, convert(inputs[0]), func(joinIndex int, _ []byte) Input {
+		return convert(inputs[1+joinIndex])
+	})
+	if len(contribution) == 0 {
+		return nil, false
+	}
+	_, terms := Contribution(contribution).Split()
+	_, value = terms.ReadNext()
+	return value, true
+}
+
+// AcquireEvaluator returns an Evaluator for the caller's exclusive use.
+func (d *Definition) AcquireEvaluator() *Evaluator {
+	if evaluator, ok := d.evaluators.Get().(*Evaluator); ok {
+		return evaluator
+	}
+	return newEvaluator(d)
+}
+
+// ReleaseEvaluator lets a later AcquireEvaluator reuse evaluator.
+func (d *Definition) ReleaseEvaluator(evaluator *Evaluator) { d.evaluators.Put(evaluator) }

@@ -1,0 +1,208 @@
+package viewdef
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/expr-lang/expr"
+	"github.com/expr-lang/expr/ast"
+	"github.com/expr-lang/expr/file"
+	"github.com/expr-lang/expr/vm"
+	"github.com/expr-lang/expr/vm/runtime"
+	"github.com/tidwall/gjson"
+
+	"github.com/betterfield/freshpath/internal/config/yamlfile"
+)
+
+const (
+	maxExpressionBytes     = 4 << 10
+	maxExpressionNodeCount = 500
+)
+
+// allowedFunctions are deterministic, and their output is not much larger than their input. That
+// excludes now, date, keys, values, repeat, replace and reduce, among others.
+var allowedFunctions = strings.Fields(`abs all any ceil count filter find findIndex first float floor hasPrefix
+	hasSuffix indexOf int last lastIndexOf len lower map max min none one round split string sum trim trimPrefix
+	trimSuffix type upper`)
+
+type referenceKind uint8
+
+const (
+	referenceKeyPart referenceKind = iota
+	referenceRow
+	referenceVersion
+)
+
+// reference is a key part, a row's version, or a row or one of its nested fields.
+type reference struct {
+	kind referenceKind
+	// index is that of the key part, or of the row: 0 for `from`, then the joins.
+	index int
+	// path is the gjson path of the field. It is empty for the whole row.
+	path string
+}
+
+// variable is a reference under the name by which a program loads it.
+type variable struct {
+	name string
+	reference
+}
+
+// expression is compiled source. Without a program it is its only variable, copied without decoding.
+type expression struct {
+	program   *vm.Program
+	variables []variable
+}
+
+func (e *expression) usesOnlyKeyParts() bool {
+	return !slices.ContainsFunc(e.variables, func(v variable) bool { return v.kind != referenceKeyPart })
+}
+
+// compileExpression compiles source, whose names are those in scope.
+func compileExpression(source string, scope map[string]reference) (*expression, error) {
+	if len(source) > maxExpressionBytes {
+		return nil, fmt.Errorf("expression length=%d exceeds the limit of %d bytes", len(source), maxExpressionBytes)
+	}
+	patcher := &expressionPatcher{scope: scope, references: map[string]reference{}}
+	// The optimizer is off because it changes `in` to a typed lookup that fails on mixed types.
+	options := []expr.Option{
+		expr.Env(map[string]any{}), expr.AllowUndefinedVariables(), expr.Optimize(false),
+		expr.MaxNodes(maxExpressionNodeCount), expr.Patch(patcher),
+	}
+	for operator, function := range checkedOperators {
+		options = append(options, expr.Function(operator, function))
+	}
+	program, err := expr.Compile(source, options...)
+	if patcher.err != nil {
+		return nil, patcher.err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("expression %.80q: %w", source, shortenError(err))
+	}
+	compiled := &expression{program: program}
+	ast.Find(program.Node(), func(node ast.Node) bool {
+		if v, ok := patcher.findVariable(node); ok && !slices.Contains(compiled.variables, v) {
+			compiled.variables = append(compiled.variables, v)
+		}
+		return false
+	})
+	if _, isReference := patcher.findVariable(program.Node()); isReference {
+		compiled.program = nil
+	}
+	return compiled, nil
+}
+
+// shortenError drops the multi-line source excerpt from an error of the expression library.
+func shortenError(err error) error {
+	if located := (*file.Error)(nil); errors.As(err, &located) {
+		return fmt.Errorf("%.200s at column %d", located.Message, located.Column+1)
+	}
+	return err
+}
+
+// expressionPatcher rejects unsupported syntax, and turns each chain of constant member accesses into
+// one variable, so that evaluation extracts single fields and never decodes a whole row.
+type expressionPatcher struct {
+	scope      map[string]reference
+	references map[string]reference
+	err        error
+}
+
+// Visit implements ast.Visitor, which visits children first.
+func (p *expressionPatcher) Visit(node *ast.Node) {
+	switch n := (*node).(type) {
+	case *ast.IdentifierNode:
+		if target, isKnown := p.scope[n.Value]; isKnown {
+			p.replaceByVariable(node, target)
+		} else if n.Value == "null" {
+			ast.Patch(node, &ast.NilNode{})
+		} else {
+			p.fail("unknown name %.80q; %s", n.Value, yamlfile.SuggestName(n.Value, slices.Sorted(maps.Keys(p.scope))))
+		}
+	case *ast.MemberNode:
+		p.patchMember(node, n)
+	case *ast.ChainNode:
+		if _, isVariable := p.findVariable(n.Node); isVariable {
+			*node = n.Node
+		}
+	case *ast.BinaryNode:
+		if checkedOperators[n.Operator] != nil {
+			ast.Patch(node, &ast.CallNode{Callee: &ast.IdentifierNode{Value: n.Operator}, Arguments: []ast.Node{n.Left, n.Right}})
+		} else if _, isLiteral := n.Right.(*ast.StringNode); n.Operator == "matches" && !isLiteral {
+			p.fail("the pattern of `matches` must be a string literal")
+		}
+	case *ast.BuiltinNode:
+		if !slices.Contains(allowedFunctions, n.Name) {
+			p.fail("function %s is not available in views; expected one of %s", n.Name, strings.Join(allowedFunctions, ", "))
+		}
+	case *ast.PredicateNode:
+		if ast.Find(n.Node, func(inner ast.Node) bool { _, isNested := inner.(*ast.PredicateNode); return isNested }) != nil {
+			p.fail("predicates cannot be nested, because their cost would not be bounded")
+		}
+	case *ast.CallNode, *ast.VariableDeclaratorNode, *ast.SequenceNode, *ast.BytesNode:
+		p.fail("method calls, `let`, `;` and byte strings are not available in views")
+	}
+}
+
+func (p *expressionPatcher) patchMember(node *ast.Node, member *ast.MemberNode) {
+	parent, isVariable := p.findVariable(member.Node)
+	if !isVariable || parent.kind != referenceRow {
+		return
+	}
+	var component string
+	switch property := member.Property.(type) {
+	case *ast.StringNode:
+		component = gjson.Escape(property.Value)
+	case *ast.IntegerNode:
+		component = strconv.Itoa(property.Value)
+	}
+	if component != "" {
+		parent.path = strings.TrimPrefix(parent.path+"."+component, ".")
+		p.replaceByVariable(node, parent.reference)
+	}
+}
+
+func (p *expressionPatcher) replaceByVariable(node *ast.Node, target reference) {
+	name := fmt.Sprintf("%d/%d/%s", target.kind, target.index, target.path)
+	p.references[name] = target
+	ast.Patch(node, &ast.IdentifierNode{Value: name})
+}
+
+func (p *expressionPatcher) findVariable(node ast.Node) (variable, bool) {
+	identifier, isIdentifier := node.(*ast.IdentifierNode)
+	if !isIdentifier {
+		return variable{}, false
+	}
+	target, isFound := p.references[identifier.Value]
+	return variable{name: identifier.Value, reference: target}, isFound
+}
+
+func (p *expressionPatcher) fail(format string, arguments ...any) {
+	if p.err == nil {
+		p.err = fmt.Errorf(format, arguments...)
+	}
+}
+
+// checkedOperators replace the library's operators, whose integer results wrap around silently.
+var checkedOperators = map[string]func(operands ...any) (any, error){
+	"+": checkOverflow(runtime.Add, func(a, b, sum int) bool { return (sum > a) != (b > 0) }),
+	"-": checkOverflow(runtime.Subtract, func(a, b, difference int) bool { return (difference < a) != (b > 0) }),
+	"*": checkOverflow(runtime.Multiply, func(a, b, product int) bool { return a != 0 && (product/a != b || a == -1 && b == math.MinInt) }),
+}
+
+func checkOverflow(apply func(a, b any) any, hasOverflowed func(a, b, result int) bool) func(...any) (any, error) {
+	return func(operands ...any) (any, error) {
+		result := apply(operands[0], operands[1])
+		a, isIntegerA := operands[0].(int)
+		b, isIntegerB := operands[1].(int)
+		if integer, isInteger := result.(int); isInteger && isIntegerA && isIntegerB && hasOverflowed(a, b, integer) {
+			return nil, fmt.Errorf("64-bit integer overflow with operands %d and %d", a, b)
+		}
+		return result, nil
+	}
+}

@@ -1,0 +1,134 @@
+package viewdef
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+const maxPlaceholderCount = 16
+
+// errNullKeyPart reports a placeholder that is null. In a join it means that no row matches.
+var errNullKeyPart = errors.New("a key placeholder is null")
+
+// template is a key with <placeholders>. Placeholder i lies between literals i and i+1.
+type template struct {
+	literals     []string
+	placeholders []string
+	// expressions are the compiled placeholders. They are nil in a `from` template.
+	expressions []*expression
+}
+
+func parseTemplate(text string) (*template, error) {
+	t := &template{}
+	for remaining, isOpen := text, true; isOpen; {
+		var literal, placeholder string
+		literal, remaining, isOpen = strings.Cut(remaining, "<")
+		if strings.Contains(literal, ">") {
+			return nil, fmt.Errorf("template %.80q has a > without a <", text)
+		}
+		t.literals = append(t.literals, literal)
+		if !isOpen {
+			break
+		}
+		var isClosed bool
+		placeholder, remaining, isClosed = strings.Cut(remaining, ">")
+		if placeholder = strings.TrimSpace(placeholder); !isClosed || placeholder == "" || strings.Contains(placeholder, "<") {
+			return nil, fmt.Errorf("template %.80q has an empty or unclosed <placeholder>", text)
+		}
+		t.placeholders = append(t.placeholders, placeholder)
+	}
+	switch {
+	case strings.IndexByte(t.literals[0], ':') <= 0:
+		return nil, fmt.Errorf("template %.80q must start with a table name and a colon, such as price:<id>", text)
+	case len(t.placeholders) > maxPlaceholderCount || len(text) > keyspace.MaxKeyBytes:
+		return nil, fmt.Errorf("template %.80q exceeds the limit of %d placeholders or %d bytes", text, maxPlaceholderCount, keyspace.MaxKeyBytes)
+	}
+	return t, nil
+}
+
+func (t *template) getTable() string {
+	table, _, _ := strings.Cut(t.literals[0], ":")
+	return table
+}
+
+// match appends the parts of key. Each part ends at the first occurrence of the literal after it,
+// except the last, which takes the rest of the key up to the final literal.
+func (t *template) match(parts []string, key string) ([]string, bool) {
+	remaining, ok := strings.CutPrefix(key, t.literals[0])
+	if !ok || len(t.placeholders) == 0 {
+		return parts, ok && remaining == ""
+	}
+	lastIndex := len(t.literals) - 1
+	for _, literal := range t.literals[1:lastIndex] {
+		var part string
+		if part, remaining, ok = strings.Cut(remaining, literal); !ok {
+			return parts, false
+		}
+		parts = append(parts, part)
+	}
+	remaining, ok = strings.CutSuffix(remaining, t.literals[lastIndex])
+	return append(parts, remaining), ok
+}
+
+// render appends the key for the rows that are bound in evaluator.
+func (t *template) render(buffer []byte, evaluator *Evaluator) ([]byte, error) {
+	start := len(buffer)
+	buffer = append(buffer, t.literals[0]...)
+	for i, placeholder := range t.expressions {
+		value, err := evaluator.evaluateExpression(placeholder)
+		if err != nil {
+			return buffer, err
+		}
+		switch value.Type {
+		case gjson.String:
+			buffer = append(buffer, value.Str...)
+		case gjson.Number:
+			if err := evaluator.number.parse(value.Raw); err != nil {
+				return buffer, err
+			}
+			buffer = evaluator.number.AppendJSON(buffer)
+		case gjson.True, gjson.False:
+			buffer = append(buffer, value.Raw...)
+		case gjson.Null:
+			return buffer, errNullKeyPart
+		case gjson.JSON:
+			return buffer, fmt.Errorf("placeholder <%s> is an object or an array", t.placeholders[i])
+		}
+		buffer = append(buffer, t.literals[i+1]...)
+	}
+	if length := len(buffer) - start; length > keyspace.MaxKeyBytes {
+		return buffer, fmt.Errorf("key length=%d exceeds the limit of %d bytes", length, keyspace.MaxKeyBytes)
+	}
+	return buffer, nil
+}
+
+func (t *template) usesOnlyKeyParts() bool {
+	return !slices.ContainsFunc(t.expressions, func(e *expression) bool { return !e.usesOnlyKeyParts() })
+}
+
+// findMapping returns the bijection with from, or nil if the two differ in more than their prefix.
+func (t *template) findMapping(from *template) *KeyMapping {
+	if !slices.Equal(t.placeholders, from.placeholders) || !slices.Equal(t.literals[1:], from.literals[1:]) {
+		return nil
+	}
+	return &KeyMapping{fromPrefix: []byte(from.literals[0]), prefix: []byte(t.literals[0])}
+}
+
+// describeTagSource returns what determines the hash tag of the template's keys, or "" if that is not
+// known. Keys of two templates with one description have the same tag, or both have none.
+func (t *template) describeTagSource(from *template) string {
+	switch braceIndex := strings.IndexByte(t.literals[0], '{'); {
+	case braceIndex < 0 && t.findMapping(from) != nil:
+		return "the suffix"
+	case braceIndex == len(t.literals[0])-1 && len(t.placeholders) > 0 && strings.HasPrefix(t.literals[1], "}"):
+		return "placeholder " + t.placeholders[0]
+	default:
+		return ""
+	}
+}

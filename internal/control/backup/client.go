@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+const (
+	connectTimeout = 3 * time.Second
+	// replyTimeout covers watermarkTimeout and one commit.
+	replyTimeout  = 8 * time.Second
+	retryDelay    = 200 * time.Millisecond
+	maxErrorBytes = 1 << 10
+)
+
+// FetchSnapshot returns a file with the rows of tables, or of all base tables, from the first of nodes
+// that can send one within timeout. Unless allowsStale, it has every write acknowledged before the call.
+func FetchSnapshot(ctx context.Context, nodes []topology.Node, tables []string, allowsStale bool, timeout time.Duration) (io.ReadCloser, error) {
+	query := url.Values{"table": tables, "allow_stale": {strconv.FormatBool(allowsStale)}}
+	return callNodes(ctx, nodes, timeout, http.MethodGet, snapshotRoute+"?"+query.Encode(), nil)
+}
+
+// StoreRestoreState sends state to the leader among members, and returns an index that includes every
+// earlier commit. It is refused unless the cluster is empty or has received a part of the same backup.
+func StoreRestoreState(ctx context.Context, members []topology.Node, state RestoreState, timeout time.Duration) (freshness.CommitIndex, error) {
+	body, err := json.Marshal(state)
+	if err != nil {
+		return 0, err
+	}
+	reply, err := callNodes(ctx, members, timeout, http.MethodPut, restoreRoute, body)
+	if err != nil {
+		return 0, err
+	}
+	var index freshness.CommitIndex
+	err = json.NewDecoder(reply).Decode(&index)
+	return index, errors.Join(err, reply.Close())
+}
+
+// callNodes tries nodes in order, and starts another round until timeout has passed.
+func callNodes(ctx context.Context, nodes []topology.Node, timeout time.Duration, method, target string, body []byte) (io.ReadCloser, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		var failures []error
+		for _, node := range nodes {
+			reply, err := callNode(ctx, method, "http://"+node.HTTPAddress+target, body)
+			if err == nil || errors.As(err, new(refusal)) {
+				return reply, err
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", node.Name, err))
+		}
+		if time.Now().After(deadline) || !watch.Sleep(ctx, retryDelay) {
+			return nil, fmt.Errorf("%w within timeout=%v:\n%w", ErrUnavailable, timeout, errors.Join(failures...))
+		}
+	}
+}
+
+// ErrUnavailable reports that every node has failed, in a way that may pass.
+var ErrUnavailable = errors.New("no node could answer")
+
+func callNode(ctx context.Context, method, target string, body []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := security.GetAccess(ctx).WrapTransport(&http.Transport{
+		DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSHandshakeTimeout: connectTimeout, ResponseHeaderTimeout: replyTimeout,
+	}).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode == http.StatusOK {
+		return timedBody{response.Body}, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	if err = errors.New(string(bytes.TrimSpace(message))); response.StatusCode < http.StatusInternalServerError {
+		return nil, refusal{err}
+	}
+	return nil, err
+}
+
+// timedBody fails a read from a node that has stopped sending.
+type timedBody struct{ io.ReadCloser }
+
+func (b timedBody) Read(buffer []byte) (int, error) {
+	timer := time.AfterFunc(transferTimeout, func() { _ = b.Close() })
+	count, err := b.ReadCloser.Read(buffer)
+	if !timer.Stop() {
+		err = fmt.Errorf("the node has sent nothing for timeout=%v", transferTimeout)
+	}
+	return count, err
+}

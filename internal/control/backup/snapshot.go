@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+)
+
+const (
+	snapshotRoute    = "/v1/snapshot"
+	targetFrameBytes = 256 << 10
+	// snapshotBytesPerSecond bounds all snapshots of one node together.
+	snapshotBytesPerSecond = 128 << 20
+	watermarkTimeout       = 3 * time.Second
+	// transferTimeout ends a snapshot that makes no progress, because it pins files of the store.
+	transferTimeout = 2 * time.Minute
+)
+
+// listBaseTables returns requestedNames, or all base tables of cfg if there are none.
+func listBaseTables(cfg *config.Config, requestedNames []string) ([]string, error) {
+	var names []string
+	for _, table := range cfg.Tables {
+		if table.View == nil {
+			names = append(names, table.Name)
+		}
+	}
+	for _, name := range requestedNames {
+		if !slices.Contains(names, name) {
+			return nil, fmt.Errorf("table=%.80q is unknown or a view, expected one of %v", name, names)
+		}
+	}
+	if len(requestedNames) > 0 {
+		return requestedNames, nil
+	}
+	return names, nil
+}
+
+type snapshotServer struct {
+	env      *environment.Environment
+	findFeed func() (stream.Feed, error)
+	limiter  *rate.Limiter
+}
+
+// RegisterSnapshotRoute serves snapshots of the feed that findFeed returns, which must hold every slot.
+func RegisterSnapshotRoute(routes *http.ServeMux, env *environment.Environment, findFeed func() (stream.Feed, error)) {
+	routes.Handle("GET "+snapshotRoute, &snapshotServer{env: env, findFeed: findFeed, limiter: rate.NewLimiter(snapshotBytesPerSecond, targetFrameBytes)})
+}
+
+func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	ctx, query := request.Context(), request.URL.Query()
+	response.Header().Set("Cache-Control", "no-store")
+	feed, err := s.findFeed()
+	if err == nil && query.Get("allow_stale") != "true" {
+		err = waitForAcknowledgedWrites(ctx, s.env, feed.GetTracker())
+	}
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	cfg := s.env.Config.Load()
+	tables, err := listBaseTables(cfg, query["table"])
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusBadRequest)
+		return
+	}
+	progress := feed.GetTracker().Load()
+	snapshot, err := feed.OpenSnapshot(change.Filter{Slots: keyspace.AllSlots, Tables: tables})
+	if err != nil {
+		http.Error(response, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer func() { _ = snapshot.Close() }()
+	if snapshot.GetIndex() == 0 {
+		http.Error(response, "the node has no data yet", http.StatusServiceUnavailable)
+		return
+	}
+	if restore := s.env.Config.Load().Restore; restore.IsRunning || snapshot.GetIndex() < restore.Floor {
+		http.Error(response, config.RestoringReason, http.StatusServiceUnavailable)
+		return
+	}
+	header := Header{ClusterID: s.env.Endpoint.GetClusterID(), AsOf: snapshot.GetIndex(), CreatedAt: s.env.Clock.ReadWallTime().UTC(), ConfigText: cfg.Text}
+	if moment := progress.Newest.Moment; moment != freshness.UnknownMoment {
+		header.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(moment.ComputeAge(s.env.Clock.Now())))
+	}
+	if err := s.sendSnapshot(ctx, response, header, snapshot); err != nil {
+		if ctx.Err() == nil {
+			s.env.Logger.Warn("a snapshot for an export or a backup failed", "error", err)
+		}
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (s *snapshotServer) sendSnapshot(ctx context.Context, response http.ResponseWriter, header Header, snapshot change.Snapshot) error {
+	response.Header().Set("Content-Type", "application/octet-stream")
+	controller := http.NewResponseController(response)
+	writer, err := NewWriter(response, header)
+	if err != nil {
+		return err
+	}
+	for {
+		if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+			return err
+		}
+		rows, err := snapshot.ReadRows(targetFrameBytes)
+		if errors.Is(err, io.EOF) {
+			return writer.Finish()
+		} else if err != nil {
+			return err
+		}
+		for remainingBytes := len(rows); remainingBytes > 0; remainingBytes -= targetFrameBytes {
+			if err := s.limiter.WaitN(ctx, min(remainingBytes, targetFrameBytes)); err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(writer.WriteRows(rows), controller.Flush()); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForAcknowledgedWrites returns nil once tracker covers every write acknowledged before the call.
+func waitForAcknowledgedWrites(ctx context.Context, env *environment.Environment, tracker *freshness.Tracker) error {
+	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
+	defer cancel()
+	for start := time.Now(); ; {
+		progress, changed := tracker.Watch()
+		// The elapsed time is read first, and halved, so that no clock error can overstate it.
+		if elapsed := time.Since(start) / 2; progress.Newest.Moment.ComputeAge(env.Clock.Now()) < elapsed {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return fmt.Errorf("the source has not confirmed within timeout=%v that the node is current", watermarkTimeout)
+		}
+	}
+}

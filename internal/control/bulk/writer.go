@@ -1,0 +1,119 @@
+// Package bulk writes a sequence of rows through the Go client, in throttled transactions.
+package bulk
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+const (
+	maxBatchRows  = 2000
+	maxBatchBytes = 1 << 20
+	// batchesPerSecond is how many transactions share a low rate.
+	batchesPerSecond = 10
+	// unavailableTimeout is how long a transaction is repeated while it is certain that it has not committed.
+	unavailableTimeout = time.Minute
+	retryDelay         = 200 * time.Millisecond
+)
+
+// Options configure a Writer.
+type Options struct {
+	// RowsPerSecond is zero for no limit.
+	RowsPerSecond int
+	// IsRestore commits while the cluster refuses other clients, and skips the rows whose keys exist.
+	IsRestore bool
+	// OnCommit receives the number of rows that a transaction has written or skipped.
+	OnCommit func(rowCount int) error
+}
+
+// Writer commits one transaction at a time, so the last row of a key counts.
+type Writer struct {
+	options   Options
+	session   *freshpath.Session
+	limiter   *rate.Limiter
+	rows      []row
+	byteCount int
+	// LastIndex is the commit index of the latest transaction.
+	LastIndex uint64
+}
+
+type row struct {
+	key   string
+	value []byte
+}
+
+// NewWriter returns a Writer that commits in session.
+func NewWriter(session *freshpath.Session, options Options) *Writer {
+	limiter := rate.NewLimiter(rate.Inf, maxBatchRows)
+	if options.RowsPerSecond > 0 {
+		limiter = rate.NewLimiter(rate.Limit(options.RowsPerSecond), min(max(options.RowsPerSecond/batchesPerSecond, 1), maxBatchRows))
+	}
+	return &Writer{options: options, session: session, limiter: limiter}
+}
+
+// AddRow keeps value, and commits once a transaction is full.
+func (w *Writer) AddRow(ctx context.Context, key, value []byte) error {
+	w.rows, w.byteCount = append(w.rows, row{string(key), value}), w.byteCount+2*len(key)+len(value)
+	if len(w.rows) < w.limiter.Burst() && w.byteCount < maxBatchBytes {
+		return nil
+	}
+	return w.Flush(ctx)
+}
+
+// Flush commits the remaining rows.
+func (w *Writer) Flush(ctx context.Context) error {
+	if len(w.rows) == 0 {
+		return nil
+	}
+	if err := w.limiter.WaitN(ctx, len(w.rows)); err != nil {
+		return err
+	}
+	if err := w.commitRows(ctx); err != nil {
+		return err
+	}
+	rowCount := len(w.rows)
+	w.rows, w.byteCount = w.rows[:0], 0
+	return w.options.OnCommit(rowCount)
+}
+
+func (w *Writer) commitRows(ctx context.Context) error {
+	existingKeys := map[string]bool{}
+	for deadline := time.Now().Add(unavailableTimeout); ; {
+		var operations []freshpath.Operation
+		for _, row := range w.rows {
+			if existingKeys[row.key] {
+				continue
+			}
+			if operations = append(operations, freshpath.Set(row.key, row.value)); w.options.IsRestore {
+				operations = append(operations, freshpath.IfVersion(row.key, 0))
+			}
+		}
+		if len(operations) == 0 {
+			return nil
+		}
+		if w.options.IsRestore {
+			operations = append(operations, setRestoreID)
+		}
+		index, err := w.session.Commit(ctx, operations...)
+		if conflictError, isConflict := errors.AsType[*freshpath.ConflictError](err); isConflict {
+			for _, conflict := range conflictError.Conflicts {
+				existingKeys[conflict.Key] = true
+			}
+		} else if !errors.Is(err, freshpath.ErrUnavailable) || time.Now().After(deadline) || !watch.Sleep(ctx, retryDelay) {
+			w.LastIndex = max(w.LastIndex, index)
+			return err
+		}
+	}
+}
+
+func setRestoreID(request *commit.Request) {
+	request.ID, request.IsFirstAttempt = []byte(commit.RestoreIDPrefix+rand.Text()), true
+}

@@ -1,0 +1,184 @@
+package diagnosis
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+// Cause names a kind of failure.
+type Cause string
+
+// The causes, in the order of Fleet.Findings.
+const (
+	CauseSourceOutage     Cause = "source outage"
+	CauseNoLeader         Cause = "no leader"
+	CauseMemberRecovering Cause = "member waiting to recover"
+	CauseRegionCutOff     Cause = "cut-off region"
+	CauseLaggingMember    Cause = "lagging source member"
+	CauseLaggingReplicas  Cause = "lagging replicas"
+	CauseStalledView      Cause = "stalled view builder"
+	CauseLaggingCache     Cause = "lagging cache"
+	CauseCapReached       Cause = "cap reached"
+	CauseNodeDown         Cause = "node down"
+)
+
+const (
+	// recoveryPrefix starts Report.WaitingFor on a source member that cannot trust its disk.
+	recoveryPrefix = "recovery: "
+	maxListedCount = 5
+)
+
+// Finding is one cause with its evidence.
+type Finding struct {
+	Cause  Cause  `json:"cause"`
+	Detail string `json:"detail"`
+	// Regions are those whose paths it can make stale. It is empty if it makes none stale.
+	Regions []string `json:"regions,omitempty"`
+}
+
+// SelectFindings returns the findings that can make table stale in region.
+func (f *Fleet) SelectFindings(region string, table *config.Table) []Finding {
+	return slices.DeleteFunc(slices.Clone(f.Findings), func(finding Finding) bool {
+		return !slices.Contains(finding.Regions, region) ||
+			finding.Cause == CauseStalledView && table.View == nil ||
+			finding.Cause == CauseCapReached && table.Path.Policy != freshness.PolicyEscalate
+	})
+}
+
+// listFindings reports each failure at the highest layer that shows it. Layers below it are old too, and
+// are not reported.
+func (f *Fleet) listFindings() []Finding {
+	members := f.listActive(topology.RoleSource, "")
+	isSourceCurrent := slices.ContainsFunc(members, f.IsCurrent)
+	var findings []Finding
+	var affectedRegions []string
+	if !isSourceCurrent {
+		affectedRegions = f.listRegions()
+		findings = append(findings, f.diagnoseSource(members))
+	}
+	for _, member := range selectNodes(members, isRecovering) {
+		detail := member.Name + " waits for " + strings.TrimPrefix(member.WaitingFor, recoveryPrefix)
+		findings = append(findings, Finding{CauseMemberRecovering, detail, affectedRegions})
+	}
+	if isSourceCurrent {
+		findings = append(findings, f.diagnoseReadPath()...)
+	}
+	silent := selectNodes(f.listActive("", ""), func(node *Node) bool { return !hasAnswered(node) })
+	if len(silent) > 0 {
+		findings = append(findings, Finding{CauseNodeDown, describeNodes(silent), f.listRegionsWithoutCache()})
+	}
+	return findings
+}
+
+func isRecovering(member *Node) bool { return strings.HasPrefix(member.WaitingFor, recoveryPrefix) }
+
+// diagnoseSource explains why none of members has a recent watermark.
+func (f *Fleet) diagnoseSource(members []*Node) Finding {
+	answeringCount := len(selectNodes(members, hasAnswered))
+	cause, detail := CauseSourceOutage, fmt.Sprintf("%d of %d source members answer, and none has a recent watermark", answeringCount, len(members))
+	if f.Config.Postgres == nil && answeringCount > len(members)/2 {
+		cause = CauseNoLeader
+	}
+	return Finding{cause, detail + ": " + describeNodes(members), f.listRegions()}
+}
+
+// diagnoseReadPath requires a current source member.
+func (f *Fleet) diagnoseReadPath() (findings []Finding) {
+	connected := f.listActive("", "")
+	for _, region := range f.listRegions() {
+		if nodes := f.listActive("", region); f.isCutOff(nodes) {
+			detail := fmt.Sprintf("no node of %s is current, while other regions are: %s", region, describeNodes(nodes))
+			findings = append(findings, Finding{CauseRegionCutOff, detail, []string{region}})
+			connected = selectNodes(connected, func(node *Node) bool { return node.Region != region })
+		}
+	}
+	hasCurrentReplica := func(subscriber *Node) bool {
+		return slices.ContainsFunc(connected, func(node *Node) bool {
+			return node.Role == topology.RoleReplica && node.Slots.Covers(subscriber.Slots) && f.IsCurrent(node)
+		})
+	}
+	addFinding := func(cause Cause, role topology.Role, isAffected func(*Node) bool, listRegions func([]*Node) []string) {
+		nodes := selectNodes(connected, func(node *Node) bool { return node.Role == role && !f.IsCurrent(node) && isAffected(node) })
+		if len(nodes) > 0 {
+			findings = append(findings, Finding{cause, describeNodes(nodes), listRegions(nodes)})
+		}
+	}
+	// Subscribers fall back to other regions, so builders can affect every region, and replicas only the
+	// caches for which none is current.
+	listUnservedRegions := func([]*Node) []string {
+		return listRegionsOf(selectNodes(connected, func(node *Node) bool { return node.Role == topology.RoleCache && !hasCurrentReplica(node) }))
+	}
+	listAllRegions := func([]*Node) []string { return f.listRegions() }
+	addFinding(CauseLaggingMember, topology.RoleSource, func(node *Node) bool { return hasAnswered(node) && !isRecovering(node) }, func([]*Node) []string { return nil })
+	addFinding(CauseLaggingReplicas, topology.RoleReplica, func(node *Node) bool { return hasAnswered(node) || !hasCurrentReplica(node) }, listUnservedRegions)
+	addFinding(CauseStalledView, topology.RoleView, func(node *Node) bool { return !hasAnswered(node) || hasCurrentReplica(node) }, listAllRegions)
+	addFinding(CauseLaggingCache, topology.RoleCache, func(node *Node) bool {
+		return hasAnswered(node) && node.Streams[baseDataset].GetAge() > f.LagThreshold && hasCurrentReplica(node)
+	}, listRegionsOf)
+	if f.Rates.TokenlessKeys > 0 {
+		detail := fmt.Sprintf("%.0f keys/s get no token; the source receives %.0f/s of max_rate=%d", f.Rates.TokenlessKeys, f.Rates.Escalations, f.Config.Escalation.MaxRate)
+		findings = append(findings, Finding{CauseCapReached, detail, listRegionsOf(selectNodes(f.Nodes, func(node *Node) bool { return node.Rates.TokenlessKeys > 0 }))})
+	}
+	return findings
+}
+
+// isCutOff reports whether no stream reaches nodes, which are one region's, though a replica elsewhere is current.
+func (f *Fleet) isCutOff(nodes []*Node) bool {
+	return slices.ContainsFunc(f.listActive(topology.RoleReplica, ""), f.IsCurrent) && !slices.ContainsFunc(nodes, func(node *Node) bool {
+		return f.IsCurrent(node) && !isBuilderWithoutViews(node) || node.Streams[baseDataset].GetAge() <= f.LagThreshold
+	})
+}
+
+func (f *Fleet) listRegionsWithoutCache() []string {
+	return slices.DeleteFunc(f.listRegions(), func(region string) bool {
+		return slices.ContainsFunc(f.listActive(topology.RoleCache, region), hasAnswered)
+	})
+}
+
+func listRegionsOf(nodes []*Node) (regions []string) {
+	for _, node := range nodes {
+		regions = append(regions, node.Region)
+	}
+	slices.Sort(regions)
+	return slices.Compact(regions)
+}
+
+// DescribeCondition returns the node's failure, what it waits for, or its age.
+func (n *Node) DescribeCondition() string {
+	switch {
+	case n.Failure != "":
+		return n.Failure
+	case !n.IsReady:
+		return "not ready: " + cmp.Or(n.WaitingFor, "catching up")
+	case n.WaitingFor != "":
+		return "age " + n.GetAge().String() + ", waits for " + n.WaitingFor
+	default:
+		return "age " + n.GetAge().String()
+	}
+}
+
+func describeNodes(nodes []*Node) string {
+	var descriptions []string
+	for _, node := range nodes {
+		descriptions = append(descriptions, fmt.Sprintf("%s (%s)", node.Name, node.DescribeCondition()))
+	}
+	return joinLimited(descriptions)
+}
+
+// joinLimited joins the first maxListedCount items, and counts the others.
+func joinLimited[T ~string](items []T) string {
+	var listed []string
+	for _, item := range items[:min(len(items), maxListedCount)] {
+		listed = append(listed, string(item))
+	}
+	if len(items) > len(listed) {
+		listed = append(listed, fmt.Sprintf("and %d more", len(items)-len(listed)))
+	}
+	return strings.Join(listed, ", ")
+}

@@ -1,0 +1,206 @@
+package fault
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	transferBytes = 64 << 10
+	// lingerTimeout bounds how long a closed connection keeps bytes that it cannot deliver.
+	lingerTimeout = time.Minute
+)
+
+// errLinkHealed ends the queued part of a connection's input. It never reaches the caller.
+var errLinkHealed = errors.New("link healed")
+
+// WrapNetwork returns inner with the node's delays and partitions. The dialer of a connection
+// applies them in both directions, so listeners and outside clients are untouched.
+func (i *Injector) WrapNetwork(inner wire.Network, placement *watch.Value[*topology.Map]) wire.Network {
+	return &network{Network: inner, injector: i, placement: placement}
+}
+
+type network struct {
+	wire.Network
+	injector  *Injector
+	placement *watch.Value[*topology.Map]
+}
+
+func (n *network) Dial(ctx context.Context, address string) (net.Conn, error) {
+	peers := n.placement.Load().SelectNodes(func(node *topology.Node) bool {
+		return address == node.NodeAddress || address == node.RESPAddress
+	})
+	if len(peers) == 0 {
+		return n.Network.Dial(ctx, address)
+	}
+	if err := n.waitForRoundTrip(ctx, peers[0].Name); err != nil {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	socket, err := n.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return newConn(n.injector, socket, peers[0].Name), nil
+}
+
+// waitForRoundTrip stands for the TCP handshake: it takes one round trip and hangs in a partition.
+func (n *network) waitForRoundTrip(ctx context.Context, peer string) error {
+	startedAt := time.Now()
+	for {
+		applied, replaced := n.injector.watchState()
+		outbound, inbound := applied.state.getLink(n.injector.name, peer), applied.state.getLink(peer, n.injector.name)
+		var due <-chan time.Time
+		if remaining := outbound.Duration + inbound.Duration - time.Since(startedAt); !outbound.isCut {
+			if remaining <= 0 {
+				return nil
+			}
+			due = time.After(remaining)
+		}
+		select {
+		case <-due:
+		case <-replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// conn uses its socket directly while a direction is healthy, and otherwise through a delayQueue
+// with one goroutine. It supports one reader and one writer at a time, and no deadlines.
+type conn struct {
+	net.Conn
+	inbound, outbound *delayQueue
+
+	// userContext ends at Close. socketContext ends later, when the queued output is delivered.
+	userContext, socketContext context.Context
+	closeUser, closeSocket     context.CancelFunc
+
+	// isReceiving says that Read takes its bytes from inbound.
+	isReceiving bool
+	senderOnce  sync.Once
+	// unsentBytes counts queued bytes until the socket has taken them.
+	unsentBytes atomic.Int64
+}
+
+func newConn(injector *Injector, socket net.Conn, peer string) *conn {
+	c := &conn{Conn: socket}
+	c.socketContext, c.closeSocket = context.WithCancel(injector.ctx)
+	c.userContext, c.closeUser = context.WithCancel(c.socketContext)
+	context.AfterFunc(c.socketContext, func() { _ = socket.Close() })
+	c.inbound = newDelayQueue(injector, peer, injector.name, c.userContext.Done())
+	c.outbound = newDelayQueue(injector, injector.name, peer, c.socketContext.Done())
+	return c
+}
+
+func (c *conn) Read(data []byte) (int, error) {
+	if c.userContext.Err() != nil {
+		return 0, net.ErrClosed
+	}
+	if len(data) == 0 {
+		return 0, nil
+	}
+	if !c.isReceiving {
+		// A fault can begin while this call blocks, so the link is checked afterwards.
+		byteCount, err := c.Conn.Read(data)
+		if c.userContext.Err() != nil {
+			return 0, net.ErrClosed
+		}
+		if c.inbound.isHealthy() {
+			return byteCount, err
+		}
+		c.inbound.push(data[:byteCount], err)
+		if c.isReceiving = true; err == nil {
+			go c.receive()
+		}
+	}
+	byteCount, err := c.inbound.pop(data)
+	if errors.Is(err, errLinkHealed) {
+		c.inbound.clear()
+		c.isReceiving = false
+		return c.Read(data)
+	}
+	return byteCount, err
+}
+
+// receive timestamps bytes as they arrive. Once the link is healthy it returns the socket to Read.
+func (c *conn) receive() {
+	buffer := make([]byte, transferBytes)
+	for c.inbound.waitForSpace(c.userContext.Done()) {
+		byteCount, err := c.Conn.Read(buffer)
+		if err == nil && c.inbound.isHealthy() && c.inbound.isEmpty() {
+			err = errLinkHealed
+		}
+		if c.inbound.push(buffer[:byteCount], err); err != nil {
+			return
+		}
+	}
+}
+
+func (c *conn) Write(data []byte) (writtenBytes int, err error) {
+	if c.userContext.Err() != nil {
+		return 0, net.ErrClosed
+	}
+	if c.unsentBytes.Load() == 0 && c.outbound.isHealthy() {
+		return c.Conn.Write(data)
+	}
+	c.startSender()
+	for writtenBytes < len(data) {
+		if !c.outbound.waitForSpace(c.userContext.Done()) {
+			return writtenBytes, net.ErrClosed
+		}
+		part := data[writtenBytes:min(len(data), writtenBytes+minWindowBytes)]
+		c.unsentBytes.Add(int64(len(part)))
+		c.outbound.push(part, nil)
+		writtenBytes += len(part)
+	}
+	return writtenBytes, nil
+}
+
+func (c *conn) startSender() { c.senderOnce.Do(func() { go c.send() }) }
+
+// send delivers due output. After a write error it discards output, and the reader sees the peer's
+// close when that is due.
+func (c *conn) send() {
+	defer c.closeSocket()
+	buffer := make([]byte, transferBytes)
+	for {
+		byteCount, err := c.outbound.pop(buffer)
+		if err != nil {
+			return
+		}
+		_, _ = c.Conn.Write(buffer[:byteCount])
+		c.unsentBytes.Add(-int64(byteCount))
+	}
+}
+
+// Close returns at once. The peer sees the end of the stream after the queued output.
+func (c *conn) Close() error {
+	if c.userContext.Err() != nil {
+		return nil
+	}
+	c.closeUser()
+	if c.unsentBytes.Load() == 0 && c.outbound.isHealthy() {
+		c.closeSocket()
+		return nil
+	}
+	// The deadline interrupts a Read that is blocked on the socket.
+	_ = c.Conn.SetReadDeadline(time.Now())
+	c.outbound.push(nil, io.EOF)
+	c.startSender()
+	linger := time.AfterFunc(lingerTimeout, c.closeSocket)
+	context.AfterFunc(c.socketContext, func() { linger.Stop() })
+	return nil
+}
+
+func (*conn) SetDeadline(time.Time) error      { return errors.ErrUnsupported }
+func (*conn) SetReadDeadline(time.Time) error  { return errors.ErrUnsupported }
+func (*conn) SetWriteDeadline(time.Time) error { return errors.ErrUnsupported }

@@ -1,0 +1,189 @@
+// Package fleet operates a running cluster from outside: it changes the settings, waits for every
+// node to confirm them, splits shards and restarts nodes. It keeps no state, so an operation that was
+// interrupted can be run again.
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	minPollInterval = 50 * time.Millisecond
+	maxPollInterval = 400 * time.Millisecond
+	// clientRefreshDelay exceeds the interval at which the Go client fetches its routes.
+	clientRefreshDelay = 2500 * time.Millisecond
+	maxSeedAttempts    = 16
+)
+
+// ErrUnconfirmed reports settings that are stored, but that some nodes do not serve with yet.
+var ErrUnconfirmed = errors.New("not every node has confirmed")
+
+// Fleet is a connection to a cluster. It is not safe for concurrent use.
+type Fleet struct {
+	// Document is the latest that the Fleet has seen.
+	Document *settings.Document
+	// Timeout bounds each wait: for the source, for confirmations, and for a node to become ready.
+	Timeout time.Duration
+	// Output receives a line for each step.
+	Output io.Writer
+}
+
+// FetchDocument returns the settings of the first node at httpAddresses that answers, or later ones
+// from a source member. It works while the source is down.
+func FetchDocument(ctx context.Context, httpAddresses []string) (document *settings.Document, err error) {
+	for _, address := range httpAddresses[:min(len(httpAddresses), maxSeedAttempts)] {
+		if document, err = node.FetchSettings(ctx, address); err == nil {
+			break
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	members := listSources(document.Topology)
+	documents := make([]*settings.Document, len(members))
+	var calls sync.WaitGroup
+	for i, member := range members {
+		calls.Go(func() { documents[i], _ = node.FetchSettings(ctx, member.HTTPAddress) })
+	}
+	calls.Wait()
+	for _, other := range documents {
+		if other != nil && !document.GetVersions().Covers(other.GetVersions()) {
+			document = other
+		}
+	}
+	return document, nil
+}
+
+func listSources(placement *topology.Map) []topology.Node {
+	return placement.ListHolders(topology.RoleSource, keyspace.AllSlots)
+}
+
+func (f *Fleet) printLine(format string, arguments ...any) {
+	_, _ = fmt.Fprintf(f.Output, format+"\n", arguments...)
+}
+
+// Apply stores change and waits until every node serves with it. After it has returned nil, a node
+// that change has drained or removed can be stopped. Otherwise it names each node that has not confirmed.
+func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
+	previous := f.Document.Topology
+	next, err := change.EditTopology(previous)
+	if err == nil && !change.IsForced {
+		err = checkReadiness(ctx, previous, next)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", settings.ErrRefused, err)
+	}
+	submitCtx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	document, err := settings.SubmitChange(submitCtx, wire.TCP{}, previous, change)
+	if err != nil {
+		return err
+	}
+	f.Document = document
+	f.printLine("stored %s", document.GetVersions().Describe())
+	stragglers, nodeCount := WaitForConfirmation(ctx, document, f.Timeout), len(document.Topology.ListAllNodes())
+	f.printLine("%d of %d nodes have confirmed", nodeCount-len(stragglers), nodeCount)
+	if len(stragglers) > 0 {
+		return fmt.Errorf("%w; these adopt the settings once they reach the cluster:\n%s", ErrUnconfirmed, formatStragglers(stragglers))
+	}
+	return f.waitForDepartures(ctx, listDepartures(previous, document.Topology))
+}
+
+// listDepartures returns the nodes that are active in previous and not in next.
+func listDepartures(previous, next *topology.Map) []topology.Node {
+	return previous.SelectNodes(func(before *topology.Node) bool {
+		after, isFound := next.FindNode(before.Name)
+		return !isFound || after.State != topology.StateActive
+	})
+}
+
+func (f *Fleet) waitForDepartures(ctx context.Context, departures []topology.Node) error {
+	departed := &topology.Map{Nodes: departures}
+	if departed.HasRole(topology.RoleCache) && !watch.Sleep(ctx, clientRefreshDelay) {
+		return context.Cause(ctx)
+	}
+	if departed.HasRole(topology.RoleSource) {
+		// Any member's view will do, because a removal takes effect only once it is committed.
+		members := listSources(f.Document.Topology)
+		stragglers := waitForStatuses(ctx, members, f.Timeout, len(members)-1, func(_ topology.Node, status node.Status) string {
+			voters, _ := status.Details["voters"].([]any)
+			if slices.ContainsFunc(departures, func(member topology.Node) bool { return slices.Contains(voters, any(member.Name)) }) {
+				return fmt.Sprintf("its voters are still %v", voters)
+			}
+			return ""
+		})
+		if len(stragglers) > 0 {
+			return fmt.Errorf("the source has not removed the members yet, so keep them running:\n%s", formatStragglers(stragglers))
+		}
+	}
+	if len(departures) > 0 {
+		f.printLine("no longer in use, and safe to stop: %s", formatNames(departures))
+	}
+	return nil
+}
+
+func formatNames(nodes []topology.Node) string {
+	var names []string
+	for _, member := range nodes {
+		names = append(names, member.Name)
+	}
+	return strings.Join(names, ", ")
+}
+
+// SplitShard halves shard in one region at a time: first among its caches, which any replica of the
+// whole shard still serves, and then among its replicas, which serve from their old store until the
+// new one has caught up.
+func (f *Fleet) SplitShard(ctx context.Context, shard keyspace.SlotRange) error {
+	if err := checkSplit(f.Document.Topology, shard); err != nil {
+		return fmt.Errorf("%w: %w", settings.ErrRefused, err)
+	}
+	for _, role := range []topology.Role{topology.RoleCache, topology.RoleReplica} {
+		for _, region := range f.Document.Topology.ListRegions() {
+			next := f.Document.Topology.Clone()
+			if !next.SplitShard(role, region, shard) {
+				continue
+			}
+			f.printLine("splitting the slots %s among the nodes with role %s of region %s", shard, role, region)
+			if err := f.Apply(ctx, settings.Change{Topology: next}); err != nil {
+				return err
+			}
+			changed := next.SelectNodes(func(member *topology.Node) bool {
+				return member.Role == role && member.Region == region && shard.Covers(member.Slots)
+			})
+			if stragglers := waitForStatuses(ctx, changed, f.Timeout, 0, describeUnready); len(stragglers) > 0 {
+				return fmt.Errorf("the split has stopped; run it again once these nodes are ready:\n%s", formatStragglers(stragglers))
+			}
+		}
+	}
+	return nil
+}
+
+func checkSplit(placement *topology.Map, shard keyspace.SlotRange) error {
+	if shard.End-shard.Start < 2 {
+		return fmt.Errorf("the range %s has a single slot", shard)
+	}
+	shards := placement.ListShards(topology.RoleCache, "")
+	if !slices.Contains(shards, shard) && !slices.Contains(placement.ListShards(topology.RoleReplica, ""), shard) {
+		return fmt.Errorf("no shard has the slots %s; the caches hold %v", shard, shards)
+	}
+	for _, region := range placement.ListRegions() {
+		if len(placement.ListGroup(topology.Node{Role: topology.RoleCache, Region: region, Slots: shard})) == 1 {
+			return fmt.Errorf("region %s has one cache for the slots %s, and each half needs one; add a cache first", region, shard)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package fleet
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+// serveStatus returns a node that answers with status.
+func serveStatus(t *testing.T, role topology.Role, status node.Status) topology.Node {
+	status.AgeMilliseconds = new(int64(10))
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(response).Encode(status)
+	}))
+	t.Cleanup(server.Close)
+	return topology.Node{Name: status.Name, Role: role, Slots: keyspace.AllSlots, HTTPAddress: server.Listener.Addr().String()}
+}
+
+func TestWaitForConfirmationNamesEachStraggler(t *testing.T) {
+	placement := &topology.Map{Version: 2}
+	for _, status := range []node.Status{
+		{Name: "later", Versions: settings.Versions{Config: 4, Topology: 2}},
+		{Name: "earlier", Versions: settings.Versions{Config: 4, Topology: 1}},
+		{Name: "failing", SettingsError: "no space left on device"},
+		{Name: "stranger", Versions: settings.Versions{Config: 3, Topology: 2}},
+	} {
+		placement.AddNode(serveStatus(t, topology.RoleCache, status))
+	}
+	placement.Nodes[3].Name = "absent"
+	stragglers := WaitForConfirmation(t.Context(), &settings.Document{ConfigVersion: 3, Topology: placement}, 100*time.Millisecond)
+	require.Equal(t, "  earlier: it has configuration version 4 and topology version 1\n"+
+		"  failing: no space left on device\n  absent: node stranger answers at its address", formatStragglers(stragglers))
+}
+
+func TestCheckReadinessKeepsAReadyAlternative(t *testing.T) {
+	previous := &topology.Map{}
+	for role, readyCount := range map[topology.Role]int{topology.RoleSource: 2, topology.RoleView: 1} {
+		for i := range readyCount + 1 {
+			previous.AddNode(serveStatus(t, role, node.Status{Name: fmt.Sprint(role, i), IsReady: i > 0}))
+		}
+	}
+	for name, isSafe := range map[string]bool{"source0": true, "source1": false, "view0": true, "view1": false} {
+		next := previous.Clone()
+		next.RemoveNode(name)
+		err := checkReadiness(t.Context(), previous, next)
+		require.Equal(t, isSafe, err == nil, "without node=%s, error=%v", name, err)
+		if name == "view0" {
+			require.ErrorContains(t, checkReadiness(t.Context(), next, previous), "view0: not ready")
+		}
+	}
+}
+
+func TestTakeBatchNeverJoinsAlternatives(t *testing.T) {
+	var nodes []topology.Node
+	for i := range 6 {
+		nodes = append(nodes, topology.Node{Name: fmt.Sprint("cache", i), Role: topology.RoleCache, Slots: keyspace.AllSlots.GetPart(i/2, 3)})
+	}
+	nodes = append(nodes, topology.Node{Name: "replica", Role: topology.RoleReplica, Slots: nodes[0].Slots})
+	var batches []string
+	for len(nodes) > 0 {
+		var batch []topology.Node
+		batch, nodes = takeBatch(nodes, 2)
+		batches = append(batches, formatNames(batch))
+	}
+	require.Equal(t, []string{"cache0, cache2", "cache1, cache3", "cache4", "cache5", "replica"}, batches)
+}

@@ -1,0 +1,92 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// RestartNodes makes each of nodes start its executable again. It restarts up to maxParallel nodes at
+// once that hold disjoint slots, and only while their alternatives are ready. After each batch it waits
+// for readiness and then for pause. It stops at the first node that does not return.
+func (f *Fleet) RestartNodes(ctx context.Context, nodes []topology.Node, maxParallel int, pause time.Duration) error {
+	remaining := orderForRestart(ctx, nodes)
+	for len(remaining) > 0 {
+		var batch []topology.Node
+		batch, remaining = takeBatch(remaining, maxParallel)
+		startedAt := time.Now()
+		if err := f.restartBatch(ctx, batch); err != nil {
+			return fmt.Errorf("the restart has stopped with %d of %d nodes done: %w", len(nodes)-len(remaining)-len(batch), len(nodes), err)
+		}
+		f.printLine("restarted %s in %.1fs (%d of %d)", formatNames(batch), time.Since(startedAt).Seconds(), len(nodes)-len(remaining), len(nodes))
+		if len(remaining) > 0 && !watch.Sleep(ctx, pause) {
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// orderForRestart puts the leader last, so that the source has one election.
+func orderForRestart(ctx context.Context, nodes []topology.Node) []topology.Node {
+	ordered := slices.Clone(nodes)
+	for i, member := range nodes {
+		if member.Role != topology.RoleSource {
+			continue
+		}
+		if status, _ := node.FetchStatus(ctx, member.HTTPAddress); status.IsLeader() {
+			return append(slices.Delete(ordered, i, i+1), member)
+		}
+	}
+	return ordered
+}
+
+// takeBatch selects nodes with the role of the first of which none is an alternative of another.
+func takeBatch(nodes []topology.Node, maxParallel int) (batch, remaining []topology.Node) {
+	for _, candidate := range nodes {
+		if len(batch) == 0 || len(batch) < maxParallel && !slices.ContainsFunc(batch, func(member topology.Node) bool {
+			return member.Role != candidate.Role || member.Slots.Start < candidate.Slots.End && candidate.Slots.Start < member.Slots.End
+		}) {
+			batch = append(batch, candidate)
+		} else {
+			remaining = append(remaining, candidate)
+		}
+	}
+	return batch, remaining
+}
+
+func (f *Fleet) restartBatch(ctx context.Context, batch []topology.Node) error {
+	for _, member := range batch {
+		alternatives, neededCount := listAlternatives(f.Document.Topology, member)
+		if stragglers := waitForStatuses(ctx, alternatives, f.Timeout, max(0, len(alternatives)-neededCount), describeUnready); len(stragglers) > 0 {
+			return fmt.Errorf("too few ready nodes would remain without %s:\n%s", member.Name, formatStragglers(stragglers))
+		}
+	}
+	startIDs := map[string]string{}
+	if stragglers := findStragglers(ctx, batch, func(member topology.Node, status node.Status) string {
+		startIDs[member.Name] = status.StartID
+		return ""
+	}); len(stragglers) > 0 {
+		return fmt.Errorf("only a running node can restart itself:\n%s", formatStragglers(stragglers))
+	}
+	for _, member := range batch {
+		if err := settings.RequestRestart(ctx, wire.TCP{}, member); err != nil {
+			return fmt.Errorf("%s: %w", member.Name, err)
+		}
+	}
+	if stragglers := waitForStatuses(ctx, batch, f.Timeout, 0, func(member topology.Node, status node.Status) string {
+		if status.StartID == startIDs[member.Name] {
+			return "it has not stopped"
+		}
+		return describeUnready(member, status)
+	}); len(stragglers) > 0 {
+		return fmt.Errorf("these nodes are not ready after %v:\n%s", f.Timeout, formatStragglers(stragglers))
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+// Straggler is a node that has not reached an expected state.
+type Straggler struct {
+	topology.Node
+	Reason string
+}
+
+func formatStragglers(stragglers []Straggler) string {
+	var lines []string
+	for _, straggler := range stragglers {
+		lines = append(lines, fmt.Sprintf("  %s: %s", straggler.Name, straggler.Reason))
+	}
+	return strings.Join(lines, "\n")
+}
+
+// statusCheck returns why a node's status is not as expected, or "". Calls do not overlap.
+type statusCheck func(topology.Node, node.Status) string
+
+// findStragglers fetches the status of each of nodes once.
+func findStragglers(ctx context.Context, nodes []topology.Node, check statusCheck) []Straggler {
+	return waitForStatuses(ctx, nodes, 0, 0, check)
+}
+
+// waitForStatuses returns nil once all but toleratedCount of nodes have passed check, and the others at
+// timeout. It polls each node by itself, so a silent one does not hold up the rest.
+func waitForStatuses(ctx context.Context, nodes []topology.Node, timeout time.Duration, toleratedCount int, check statusCheck) []Straggler {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	reasons, pendingCount, deadline := make([]string, len(nodes)), len(nodes), time.Now().Add(timeout)
+	pollNode := func(i int) (hasPassed bool) {
+		status, err := node.FetchStatus(ctx, nodes[i].HTTPAddress)
+		mutex.Lock()
+		defer mutex.Unlock()
+		switch {
+		case err != nil:
+			reasons[i] = node.DescribeFailure(err)
+		case status.Name != nodes[i].Name:
+			reasons[i] = fmt.Sprintf("node %s answers at its address", status.Name)
+		default:
+			reasons[i] = check(nodes[i], status)
+		}
+		if reasons[i] == "" {
+			if pendingCount--; pendingCount <= toleratedCount {
+				cancel()
+			}
+		}
+		return reasons[i] == ""
+	}
+	var pollers sync.WaitGroup
+	for i := range nodes {
+		pollers.Go(func() {
+			for delay := minPollInterval; !pollNode(i) && time.Now().Before(deadline) && watch.Sleep(ctx, delay); {
+				delay = min(2*delay, maxPollInterval)
+			}
+		})
+	}
+	pollers.Wait()
+	var stragglers []Straggler
+	for i, reason := range reasons {
+		if reason != "" && pendingCount > toleratedCount {
+			stragglers = append(stragglers, Straggler{Node: nodes[i], Reason: reason})
+		}
+	}
+	return stragglers
+}
+
+// WaitForConfirmation returns the nodes of document that do not serve with it, or a later one, within timeout.
+func WaitForConfirmation(ctx context.Context, document *settings.Document, timeout time.Duration) []Straggler {
+	return waitForStatuses(ctx, document.Topology.ListAllNodes(), timeout, 0, func(_ topology.Node, status node.Status) string {
+		switch {
+		case status.Covers(document.GetVersions()):
+			return ""
+		case status.SettingsError != "":
+			return status.SettingsError
+		}
+		return "it has " + status.Describe()
+	})
+}
+
+func describeUnready(_ topology.Node, status node.Status) string {
+	switch {
+	case !status.IsReady:
+		return "not ready: " + status.DescribeWait()
+	case status.AgeMilliseconds == nil:
+		return "its age is unknown"
+	case *status.AgeMilliseconds > node.CurrentAge.Milliseconds():
+		return fmt.Sprintf("it lags by %d ms", *status.AgeMilliseconds)
+	}
+	return ""
+}
+
+// checkReadiness refuses to route to a node that is not ready, and to give up a ready node whose
+// alternatives are not.
+func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
+	arrivals := slices.DeleteFunc(listDepartures(next, previous), func(member topology.Node) bool { return member.Role == topology.RoleSource })
+	if stragglers := findStragglers(ctx, arrivals, describeUnready); len(stragglers) > 0 {
+		return fmt.Errorf("these nodes would be used before they are ready; start them first, or pass --force:\n%s", formatStragglers(stragglers))
+	}
+	departures := listDepartures(previous, next)
+	unready := findStragglers(ctx, departures, describeUnready)
+	for _, departure := range departures {
+		if slices.ContainsFunc(unready, func(straggler Straggler) bool { return straggler.Name == departure.Name }) {
+			continue
+		}
+		alternatives, neededCount := listAlternatives(next, departure)
+		if stragglers := findStragglers(ctx, alternatives, describeUnready); len(stragglers) > 0 && len(alternatives)-len(stragglers) < neededCount {
+			return fmt.Errorf("too few ready nodes would remain without %s; repair these first, or pass --force:\n%s", departure.Name, formatStragglers(stragglers))
+		}
+	}
+	return nil
+}
+
+// listAlternatives returns the other active nodes that can do the work of member, and how many of them must be ready.
+func listAlternatives(placement *topology.Map, member topology.Node) (alternatives []topology.Node, neededCount int) {
+	alternatives = placement.SelectNodes(func(other *topology.Node) bool {
+		return other.Name != member.Name && other.Role == member.Role && other.Slots.Covers(member.Slots) && (other.IsHead || !member.IsHead)
+	})
+	if member.Role == topology.RoleSource {
+		return alternatives, len(listSources(placement))/2 + 1
+	}
+	if local := slices.DeleteFunc(slices.Clone(alternatives), func(other topology.Node) bool { return other.Region != member.Region }); len(local) > 0 {
+		alternatives = local
+	}
+	return alternatives, 1
+}

@@ -1,0 +1,84 @@
+package localcluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+const (
+	// ManifestFileName exists in the directory of a cluster from when it is ready until it stops.
+	ManifestFileName      = "cluster.json"
+	manifestFormatVersion = 1
+)
+
+// Manifest is the content of cluster.json.
+type Manifest struct {
+	FormatVersion int `json:"format_version"`
+	SupervisorPID int `json:"supervisor_pid"`
+	// ConfigFile is a copy of the configuration that the cluster started with.
+	ConfigFile string `json:"config_file"`
+	// IdentityDirectory is empty unless the cluster is secured.
+	IdentityDirectory string `json:"identity_directory,omitempty"`
+	// FaultAddress is empty unless the cluster allows faults.
+	FaultAddress string         `json:"fault_address,omitempty"`
+	Nodes        []ManifestNode `json:"nodes"`
+}
+
+// ManifestNode is one process of a cluster.
+type ManifestNode struct {
+	Name   string        `json:"name"`
+	Role   topology.Role `json:"role"`
+	Region string        `json:"region"`
+	// PID is that of the node's latest process, also after it has exited. It is zero for a node of
+	// another machine, which has no DataDirectory or LogFile either.
+	PID           int    `json:"pid"`
+	RESPAddress   string `json:"resp_address,omitempty"`
+	HTTPAddress   string `json:"http_address"`
+	DataDirectory string `json:"data_directory"`
+	LogFile       string `json:"log_file"`
+}
+
+// ReadManifest returns the Manifest of the cluster that runs in directory.
+func ReadManifest(directory string) (Manifest, error) {
+	var manifest Manifest
+	fileName := filepath.Join(directory, ManifestFileName)
+	content, err := os.ReadFile(fileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return manifest, fmt.Errorf("no cluster is ready in %s (`freshpath cluster up --dir %s` starts one): %w", directory, directory, err)
+	} else if err != nil {
+		return manifest, err
+	}
+	if err := json.Unmarshal(content, &manifest); err != nil {
+		return manifest, fmt.Errorf("decode %s: %w", fileName, err)
+	}
+	if manifest.FormatVersion != manifestFormatVersion {
+		return manifest, fmt.Errorf("%s has format_version=%d, expected %d", fileName, manifest.FormatVersion, manifestFormatVersion)
+	}
+	return manifest, nil
+}
+
+// SelectNodes returns the nodes of role in region. An empty role or region matches all.
+func (m Manifest) SelectNodes(role topology.Role, region string) []ManifestNode {
+	var selected []ManifestNode
+	for _, node := range m.Nodes {
+		if (role == "" || node.Role == role) && (region == "" || node.Region == region) {
+			selected = append(selected, node)
+		}
+	}
+	return selected
+}
+
+// ListRESPAddresses returns the addresses of the caches of region, or of all regions if it is empty.
+func (m Manifest) ListRESPAddresses(region string) []string {
+	var addresses []string
+	for _, node := range m.SelectNodes(topology.RoleCache, region) {
+		addresses = append(addresses, node.RESPAddress)
+	}
+	return addresses
+}

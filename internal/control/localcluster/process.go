@@ -1,0 +1,165 @@
+package localcluster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+const (
+	// maxOversubscription bounds the scheduler threads of all nodes, as a multiple of the cores.
+	maxOversubscription = 3
+	// manyNodes is the size from which a cluster starts in stages, and its nodes keep Go's default GC
+	// percentage to save memory.
+	manyNodes       = 100
+	maxLogTailBytes = 2 << 10
+	// crowdedTimerSlack keeps the Go runtime's monitor thread, which sleeps 20 µs at a time, from taking a fifth of the CPU time.
+	crowdedTimerSlack = time.Millisecond
+)
+
+// launcher starts children that end with this process. Each reads a pipe that closes when this
+// process dies, and on Linux the kernel kills them as well, which also reaches a paused one.
+type launcher struct {
+	executable             string
+	environment            []string
+	nodeCount, coreCount   int
+	logger                 *slog.Logger
+	pipeReader, pipeWriter *os.File
+	// calls run on one thread, because the kernel ties a child to the thread that started it.
+	calls chan func()
+}
+
+func newLauncher(executable string, nodeCount int, logger *slog.Logger) (*launcher, error) {
+	pipeReader, pipeWriter, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	// The last value of a variable counts, so the user's own settings win.
+	var environment []string
+	if nodeCount >= manyNodes {
+		environment = append(environment, "GOGC=100")
+	}
+	l := &launcher{
+		executable: executable, environment: append(environment, os.Environ()...), logger: logger, nodeCount: nodeCount, coreCount: runtime.GOMAXPROCS(0),
+		pipeReader: pipeReader, pipeWriter: pipeWriter, calls: make(chan func()),
+	}
+	go func() {
+		runtime.LockOSThread()
+		for call := range l.calls {
+			call()
+		}
+	}()
+	return l, nil
+}
+
+func (l *launcher) close() {
+	close(l.calls)
+	_ = errors.Join(l.pipeReader.Close(), l.pipeWriter.Close())
+}
+
+// computeThreadCount gives most nodes of a large cluster one scheduler thread, which saves a third of their idle CPU time.
+func (l *launcher) computeThreadCount(node topology.Node) int {
+	coreCount, minThreadCount := l.coreCount, 2
+	if l.nodeCount >= manyNodes && (node.Role == topology.RoleCache || node.Role == topology.RoleReplica && !node.IsHead) {
+		minThreadCount = 1
+	}
+	return min(coreCount, max(minThreadCount, maxOversubscription*coreCount/l.nodeCount))
+}
+
+// process is one run of a node.
+type process struct {
+	command *exec.Cmd
+	logFile string
+	// exited is closed once the process is reaped.
+	exited         chan struct{}
+	isExitExpected atomic.Bool
+}
+
+func (l *launcher) startProcess(node topology.Node, arguments []string, logFile string) (*process, error) {
+	output, err := os.OpenFile(logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = output.Close() }()
+	command := exec.Command(l.executable, append(arguments, "--exit-with-stdin")...)
+	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", l.computeThreadCount(node))}, l.environment...)
+	command.SysProcAttr = newProcessAttributes()
+	command.Stdin, command.Stdout, command.Stderr = l.pipeReader, output, output
+	started := make(chan error)
+	l.calls <- func() {
+		if l.nodeCount >= manyNodes && node.Role != topology.RoleSource && !node.IsHead {
+			setTimerSlack(crowdedTimerSlack)
+			defer setTimerSlack(0)
+		}
+		started <- command.Start()
+	}
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	p := &process{command: command, logFile: logFile, exited: make(chan struct{})}
+	go func() {
+		defer close(p.exited)
+		if _ = command.Wait(); !p.isExitExpected.Load() {
+			l.logger.Warn("node exited", "node", node.Name, "status", command.ProcessState.String(), "log_file", logFile)
+		}
+	}()
+	return p, nil
+}
+
+func (p *process) getPID() int { return p.command.Process.Pid }
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
+// sendSignal does nothing to a process that has exited.
+func (p *process) sendSignal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
+
+// stop returns after the process has exited, on signal or else on SIGKILL after stopTimeout.
+func (p *process) stop(signal syscall.Signal) {
+	p.isExitExpected.Store(true)
+	p.sendSignal(signal)
+	p.sendSignal(syscall.SIGCONT)
+	defer time.AfterFunc(stopTimeout, func() { p.sendSignal(syscall.SIGKILL) }).Stop()
+	<-p.exited
+}
+
+// pause returns once every thread of the process has stopped.
+func (p *process) pause() {
+	p.sendSignal(syscall.SIGSTOP)
+	for deadline := time.Now().Add(stopTimeout); !p.hasExited() && hasRunningThread(p.getPID()) && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// describeExit returns the exit status of a process that has exited, and the end of its log.
+func (p *process) describeExit() string {
+	description := fmt.Sprintf("%s; the end of %s:\n", p.command.ProcessState, p.logFile)
+	file, err := os.Open(p.logFile)
+	if err != nil {
+		return description + err.Error()
+	}
+	defer func() { _ = file.Close() }()
+	_, err = file.Seek(-maxLogTailBytes, io.SeekEnd)
+	isCut := err == nil
+	tail, _ := io.ReadAll(file)
+	if isCut {
+		tail = tail[bytes.IndexByte(tail, '\n')+1:]
+	}
+	return description + string(bytes.TrimSpace(tail))
+}

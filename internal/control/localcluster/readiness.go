@@ -1,0 +1,209 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/fleet"
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	readinessPollInterval = 50 * time.Millisecond
+	maxConcurrentProbes   = 32
+	// minProbedBudget excludes the budgets that a healthy but busy machine can miss for good.
+	minProbedBudget = 500 * time.Millisecond
+)
+
+// errFatal marks a failed check that waiting cannot repair.
+var errFatal = errors.New("the cluster cannot start")
+
+// listStages orders the start of a large cluster, whose waiting nodes would otherwise starve the
+// source with their retries.
+func listStages(placement *topology.Map) (stages [][]topology.Node) {
+	if len(placement.Nodes) < manyNodes {
+		return [][]topology.Node{placement.Nodes}
+	}
+	isUpstream := func(member *topology.Node) bool { return member.Role == topology.RoleSource || member.IsHead }
+	return [][]topology.Node{
+		placement.SelectNodes(isUpstream),
+		placement.SelectNodes(func(member *topology.Node) bool { return !isUpstream(member) && member.Role != topology.RoleCache }),
+		placement.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleCache }),
+	}
+}
+
+// startUntilReady starts every node, waits for its own readiness, and then uses every cache as a client would.
+func (c *Cluster) startUntilReady(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.options.ReadyTimeout, fmt.Errorf("the cluster is not ready after %v", c.options.ReadyTimeout))
+	defer cancel()
+	for _, stage := range listStages(c.placement) {
+		if err := c.startEach(ctx, stage); err != nil {
+			return err
+		}
+		if err := c.retryCheck(ctx, c.checkStatuses); err != nil {
+			return err
+		}
+	}
+	if err := c.retryCheck(ctx, c.checkSettings); err != nil {
+		return err
+	}
+	probes, ctx := errgroup.WithContext(ctx)
+	probes.SetLimit(maxConcurrentProbes)
+	for _, cache := range c.placement.Nodes {
+		if cache.Role == topology.RoleCache {
+			probes.Go(func() error {
+				return c.retryCheck(ctx, func(ctx context.Context) error { return c.probeCache(ctx, cache) })
+			})
+		}
+	}
+	return probes.Wait()
+}
+
+// retryCheck repeats check until it passes, it fails for good, a node exits, or ctx ends.
+func (c *Cluster) retryCheck(ctx context.Context, check func(context.Context) error) error {
+	var lastFailure error
+	for {
+		for _, member := range c.placement.Nodes {
+			if running := c.processes[member.Name]; running != nil && running.hasExited() {
+				return fmt.Errorf("%w: node %s ended with %s", errFatal, member.Name, running.describeExit())
+			}
+		}
+		startedAt := time.Now()
+		err := check(ctx)
+		if err == nil || errors.Is(err, errFatal) {
+			return err
+		}
+		if ctx.Err() == nil || lastFailure == nil {
+			lastFailure = err
+		}
+		if !watch.Sleep(ctx, max(readinessPollInterval, min(time.Second, time.Since(startedAt)))) {
+			return fmt.Errorf("%w: %w", context.Cause(ctx), lastFailure)
+		}
+	}
+}
+
+// checkStatuses reports the node that is furthest upstream among the started ones that are not ready.
+func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
+	started := c.placement.SelectNodes(func(member *topology.Node) bool { return c.processes[member.Name] != nil })
+	var addresses []string
+	for _, member := range started {
+		addresses = append(addresses, member.HTTPAddress)
+	}
+	statuses, failures := node.FetchStatuses(ctx, addresses)
+	var joined node.Status
+	for i, member := range started {
+		status := statuses[i]
+		switch {
+		case failures[i] != nil:
+			failure = fmt.Errorf("node %s: %w", member.Name, failures[i])
+		case !status.IsReady:
+			failure = fmt.Errorf("node %s: %s (log: %s)", member.Name, status.DescribeWait(), c.directory.getLogFile(member.Name))
+		}
+		if status.ClusterID == "" {
+			continue
+		}
+		if joined.ClusterID != "" && joined.ClusterID != status.ClusterID {
+			return fmt.Errorf("%w: the data directories belong to different clusters: %s has cluster_id=%s and %s has cluster_id=%s",
+				errFatal, joined.Name, joined.ClusterID, status.Name, status.ClusterID)
+		}
+		joined = status
+	}
+	return failure
+}
+
+// checkSettings applies Options.ConfigFile if the cluster has stored another configuration, and
+// requires that every node serves with the leader's settings.
+func (c *Cluster) checkSettings(ctx context.Context) error {
+	leader, isFound := c.placement.FindNode(c.queryLeader(ctx))
+	if !isFound {
+		return errors.New("the source has no leader")
+	}
+	document, err := node.FetchSettings(ctx, leader.HTTPAddress)
+	if err != nil {
+		return err
+	}
+	// A commit also proves that document is the latest. A new cluster needs neither.
+	if c.directory.isReused {
+		change := settings.Change{IsForced: true}
+		if c.options.ConfigFile != "" {
+			change.ConfigText = &c.directory.config.Text
+		}
+		ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+		defer cancel()
+		stored, err := settings.SubmitChange(ctx, wire.TCP{}, c.placement, change)
+		if err == nil {
+			document = stored
+		} else if !errors.Is(err, settings.ErrRefused) {
+			return err
+		} else if !document.IsProvisional() {
+			return fmt.Errorf("%w: %w", errFatal, err)
+		}
+	}
+	if stragglers := fleet.WaitForConfirmation(ctx, document, electionTimeout); len(stragglers) > 0 {
+		return fmt.Errorf("node %s: %s", stragglers[0].Name, stragglers[0].Reason)
+	}
+	configuration, err := document.ParseConfig()
+	if err != nil {
+		return fmt.Errorf("%w: %w", errFatal, err)
+	}
+	return c.directory.saveConfig(configuration)
+}
+
+// probeCache commits through cache, and reads a key of each table and view from it.
+func (c *Cluster) probeCache(ctx context.Context, cache topology.Node) error {
+	keySuffix := findProbeSuffix(cache.Slots)
+	for _, table := range c.directory.config.Tables {
+		if table.View == nil && c.directory.config.Postgres == nil {
+			// Deleting a key on the condition that it is absent cannot change any row.
+			key := table.Name + keySuffix
+			body := fmt.Sprintf(`{"conditions": [{"key": %q, "version": 0}], "writes": [{"key": %[1]q, "delete": true}]}`, key)
+			err := node.CallNode(ctx, http.MethodPost, cache.HTTPAddress, "/v1/commit", strings.NewReader(body), &struct{}{})
+			if failure, isReply := errors.AsType[*node.HTTPError](err); err != nil && (!isReply || failure.StatusCode != http.StatusConflict) {
+				return fmt.Errorf("write through %s: %w", cache.Name, err)
+			}
+			break
+		}
+	}
+	for _, table := range c.directory.config.Tables {
+		if table.View != nil && c.options.Shape.Views == 0 {
+			continue
+		}
+		if err := probeTable(ctx, cache, table, keySuffix); err != nil {
+			return fmt.Errorf("read of table %s from %s: %w", table.Name, cache.Name, err)
+		}
+	}
+	return nil
+}
+
+func probeTable(ctx context.Context, cache topology.Node, table *config.Table, keySuffix string) error {
+	var reply struct {
+		Results [1]struct{ Status, Reason string }
+	}
+	body := fmt.Sprintf(`{"keys": [%q]}`, table.Name+keySuffix)
+	err := node.CallNode(ctx, http.MethodPost, cache.HTTPAddress, "/v1/read", strings.NewReader(body), &reply)
+	if result := reply.Results[0]; err == nil && result.Status != "fresh" && table.Path.Limits.Budget >= minProbedBudget {
+		return errors.New(strings.TrimSpace(result.Status + " " + result.Reason))
+	}
+	return err
+}
+
+// findProbeSuffix returns the part after the table of a key that is in slots.
+func findProbeSuffix(slots keyspace.SlotRange) string {
+	for i := 0; ; i++ {
+		if suffix := fmt.Sprintf(":{freshpath-readiness-%d}", i); slots.Contains(keyspace.ComputeSlot([]byte(suffix))) {
+			return suffix
+		}
+	}
+}

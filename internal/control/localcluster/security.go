@@ -1,0 +1,32 @@
+package localcluster
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/betterfield/freshpath/internal/config/security"
+)
+
+// SecurityDirectoryName is what security.Initialize fills in the directory of a secured local cluster.
+const SecurityDirectoryName = "security"
+
+// prepareSecurity sets IdentityDirectory for a cluster that is to be secured or once was, and returns the
+// supervisor's access to the nodes.
+func (o *Options) prepareSecurity() (security.Access, error) {
+	directory := filepath.Join(o.Directory, SecurityDirectoryName)
+	if _, err := os.Stat(directory); o.IdentityDirectory == "" && o.Host == nil && (o.IsSecure || err == nil) {
+		if _, err := security.Initialize(directory, nil); err != nil {
+			return security.Access{}, err
+		}
+		o.IdentityDirectory = filepath.Join(directory, security.IdentityDirectoryName)
+	}
+	if o.IdentityDirectory == "" {
+		return security.Access{}, nil
+	}
+	var err error
+	if o.IdentityDirectory, err = filepath.Abs(o.IdentityDirectory); err != nil {
+		return security.Access{}, err
+	}
+	identity, err := security.LoadIdentity(o.IdentityDirectory)
+	return identity.GetAccess(), err
+}

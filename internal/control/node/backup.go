@@ -1,0 +1,27 @@
+package node
+
+import (
+	"github.com/betterfield/freshpath/internal/control/backup"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/role/replica"
+	"github.com/betterfield/freshpath/internal/role/source"
+)
+
+// registerBackupRoutes adds routes that only admins can call on a secured node.
+func (n *node) registerBackupRoutes(started *startedRole) {
+	var findFeed func(*stream.Request) (stream.Feed, error)
+	switch role := started.role.(type) {
+	case *source.Source:
+		findFeed = role.FindFeed
+		backup.RegisterRestoreRoute(started.routes, n.env, role.GetDatabase())
+	case *replica.Replica:
+		findFeed = role.FindFeed
+	default:
+		return
+	}
+	backup.RegisterSnapshotRoute(started.routes, n.env, func() (stream.Feed, error) {
+		return findFeed(&stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}})
+	})
+}

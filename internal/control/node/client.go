@@ -1,0 +1,90 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/settings"
+)
+
+const (
+	// requestTimeout is how long a paused or overloaded node can hold up its caller.
+	requestTimeout     = 2 * time.Second
+	maxConcurrentCalls = 128
+)
+
+// FetchStatus returns the Status of the node at httpAddress.
+func FetchStatus(ctx context.Context, httpAddress string) (status Status, err error) {
+	err = CallNode(ctx, http.MethodGet, httpAddress, "/v1/status", nil, &status)
+	return status, err
+}
+
+// FetchStatuses calls FetchStatus concurrently. Both results are indexed as httpAddresses is.
+func FetchStatuses(ctx context.Context, httpAddresses []string) ([]Status, []error) {
+	statuses, failures := make([]Status, len(httpAddresses)), make([]error, len(httpAddresses))
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentCalls)
+	for i, address := range httpAddresses {
+		calls.Go(func() error {
+			statuses[i], failures[i] = FetchStatus(ctx, address)
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	return statuses, failures
+}
+
+// FetchSettings returns the settings of the node at httpAddress.
+func FetchSettings(ctx context.Context, httpAddress string) (*settings.Document, error) {
+	var content json.RawMessage
+	if err := CallNode(ctx, http.MethodGet, httpAddress, "/v1/settings", nil, &content); err != nil {
+		return nil, err
+	}
+	return settings.ReadDocument(bytes.NewReader(content))
+}
+
+// DeclareLost tells the source member at httpAddress to stop waiting for the member called name.
+func DeclareLost(ctx context.Context, httpAddress, name string) error {
+	return CallNode(ctx, http.MethodPut, httpAddress, lostMembersRoute+url.PathEscape(name), nil, &Status{})
+}
+
+// HTTPError is a reply with a status other than 200.
+type HTTPError struct {
+	error
+	StatusCode int
+}
+
+// CallNode sends body to a node's HTTP interface, and decodes a successful reply into result.
+func CallNode(ctx context.Context, method, httpAddress, path string, body io.Reader, result any) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://"+httpAddress+path, body)
+	if err != nil {
+		return err
+	}
+	// The client uses no proxy, and keeps no connections, because a fleet has hundreds of nodes.
+	transport := security.GetAccess(ctx).WrapTransport(&http.Transport{DisableKeepAlives: true})
+	// It follows no redirect, so it contacts only httpAddress.
+	refuseRedirect := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	response, err := (&http.Client{Transport: transport, Timeout: requestTimeout, CheckRedirect: refuseRedirect}).Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(io.LimitReader(response.Body, settings.MaxDocumentBytes))
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return &HTTPError{StatusCode: response.StatusCode, error: fmt.Errorf("%s %s: %s: %.200s", method, request.URL, response.Status, strings.TrimSpace(string(content)))}
+	}
+	return json.Unmarshal(content, result)
+}

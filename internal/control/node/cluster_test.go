@@ -1,0 +1,158 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+const testConfigText = "paths: {prices: {tables: [price], budget: 5s, policy: refuse}}\ncache: {max_memory: 1MiB}\n"
+
+// testCluster runs nodes on the virtual time of a testing/synctest bubble.
+type testCluster struct {
+	t         *testing.T
+	network   *simnet.Network
+	placement *topology.Map
+	disks     map[string]vfs.FS
+	stops     map[string]func()
+}
+
+// newTestCluster plans a source, a head and a cache, and starts none.
+func newTestCluster(t *testing.T) *testCluster {
+	head := testenv.NewNode("head", topology.RoleReplica)
+	head.IsHead = true
+	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("source", topology.RoleSource), head, testenv.NewNode("cache", topology.RoleCache)}}
+	return &testCluster{t: t, network: simnet.New(), placement: placement, disks: map[string]vfs.FS{}, stops: map[string]func(){}}
+}
+
+func (c *testCluster) newOptions(name string) Options {
+	configuration, err := config.Parse("test.yaml", []byte(testConfigText))
+	require.NoError(c.t, err)
+	c.disks[name] = cmp.Or[vfs.FS](c.disks[name], vfs.NewMem())
+	return Options{
+		Name: name, Topology: c.placement, Config: configuration, DataDirectory: "/data", VolatileDirectory: "/volatile",
+		Clock: clock.NewRuntime(), Network: c.network, FileSystem: c.disks[name], VolatileFileSystem: c.disks[name],
+		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
+	}
+}
+
+func (c *testCluster) startNodes(names ...string) {
+	for _, name := range names {
+		c.startNode(name, c.newOptions(name))
+	}
+}
+
+func (c *testCluster) startNode(name string, options Options) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error, 1)
+	go func() {
+		ended <- Run(ctx, options)
+		close(ended)
+	}()
+	c.stops[name] = func() {
+		cancel()
+		require.NoError(c.t, <-ended, name)
+	}
+	c.t.Cleanup(c.stops[name])
+}
+
+func (c *testCluster) stopNodes(names ...string) {
+	for _, name := range names {
+		c.stops[name]()
+	}
+}
+
+func (c *testCluster) dialAddress(ctx context.Context, _, address string) (net.Conn, error) {
+	return c.network.Dial(ctx, address)
+}
+
+// fetchPage returns the status code zero if the node does not answer.
+func (c *testCluster) fetchPage(name, path string) (statusCode int, body string) {
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, "http://"+name+":2"+path, nil)
+	require.NoError(c.t, err)
+	response, err := (&http.Transport{DialContext: c.dialAddress, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0, ""
+	}
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(response.Body)
+	require.NoError(c.t, err)
+	return response.StatusCode, string(content)
+}
+
+func (c *testCluster) fetchStatus(name string) (status Status) {
+	if statusCode, body := c.fetchPage(name, "/v1/status"); statusCode != 0 {
+		require.NoError(c.t, json.Unmarshal([]byte(body), &status))
+	}
+	return status
+}
+
+// waitForVersions waits until each of names is ready and serves with expected.
+func (c *testCluster) waitForVersions(expected settings.Versions, names ...string) {
+	c.t.Helper()
+	deadline := time.Now().Add(20 * time.Second)
+	for _, name := range names {
+		for status := c.fetchStatus(name); !status.IsReady || status.Versions != expected; status = c.fetchStatus(name) {
+			require.True(c.t, time.Now().Before(deadline), "node=%s has status=%+v, expected versions=%+v", name, status, expected)
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
+func (c *testCluster) submitChange(change settings.Change) (*settings.Document, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	return settings.SubmitChange(ctx, c.network, c.placement, change)
+}
+
+func (c *testCluster) applyChange(change settings.Change) settings.Versions {
+	c.t.Helper()
+	document, err := c.submitChange(change)
+	require.NoError(c.t, err)
+	return document.GetVersions()
+}
+
+func (c *testCluster) dialSession(cacheName string) *freshpath.Session {
+	client, err := freshpath.Dial(clock.WithClock(c.t.Context(), clock.NewRuntime()), freshpath.Options{
+		Addresses:   []string{cacheName + ":3"},
+		DialContext: func(ctx context.Context, address string) (net.Conn, error) { return c.network.Dial(ctx, address) },
+	})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = client.Close() })
+	return client.NewSession()
+}
+
+var firstVersions = settings.Versions{Config: 1, Topology: 1}
+
+func startTestCluster(t *testing.T) *testCluster {
+	c := newTestCluster(t)
+	c.startNodes("source", "head", "cache")
+	c.waitForVersions(firstVersions, "source", "head", "cache")
+	return c
+}
+
+func (c *testCluster) writePrice(session *freshpath.Session) {
+	c.t.Helper()
+	_, err := session.Commit(c.t.Context(), freshpath.Set("price:a", []byte("1")))
+	require.NoError(c.t, err)
+	result, err := session.Get(c.t.Context(), "price:a")
+	require.NoError(c.t, err)
+	require.Equal(c.t, "1", string(result.Value))
+}

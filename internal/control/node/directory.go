@@ -1,0 +1,123 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	identityFileName      = "node.json"
+	identityFormatVersion = 1
+	maxIdentityBytes      = 4 << 10
+	lockFileName          = "node.lock"
+)
+
+// identity says whose data a directory holds.
+type identity struct {
+	FormatVersion int           `json:"format_version"`
+	Name          string        `json:"name"`
+	Role          topology.Role `json:"role"`
+	ClusterID     string        `json:"cluster_id"`
+}
+
+// dataDirectory is a locked directory.
+type dataDirectory struct {
+	fileSystem vfs.FS
+	path       string
+	lock       io.Closer
+	identity   identity
+}
+
+// openDataDirectory leaves the identity zero for an empty directory.
+func openDataDirectory(fileSystem vfs.FS, path string) (*dataDirectory, error) {
+	if err := atomicfile.CreateDirectory(fileSystem, path); err != nil {
+		return nil, fmt.Errorf("create data directory %s: %w", path, err)
+	}
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(path, lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s (is another process using it?): %w", path, err)
+	}
+	d := &dataDirectory{fileSystem: fileSystem, path: path, lock: lock}
+	if err := d.loadIdentity(); err != nil {
+		d.close()
+		return nil, fmt.Errorf("data directory %s: %w", path, err)
+	}
+	return d, nil
+}
+
+func (d *dataDirectory) close() { _ = d.lock.Close() }
+
+func (d *dataDirectory) loadIdentity() error {
+	switch err := d.readIdentity(); {
+	case errors.Is(err, fs.ErrNotExist):
+		return d.checkEmpty()
+	case err != nil:
+		return fmt.Errorf("read %s: %w", identityFileName, err)
+	case d.identity.FormatVersion != identityFormatVersion:
+		return fmt.Errorf("%s has format_version=%d, expected %d", identityFileName, d.identity.FormatVersion, identityFormatVersion)
+	}
+	return nil
+}
+
+// claim gives an empty directory to self, and refuses that of another node.
+func (d *dataDirectory) claim(self topology.Node) error {
+	switch actual := d.identity; {
+	case actual.Name == "":
+		d.identity = identity{FormatVersion: identityFormatVersion, Name: self.Name, Role: self.Role}
+		return d.writeIdentity()
+	case actual.Name != self.Name || actual.Role != self.Role:
+		return fmt.Errorf("data directory %s belongs to node %s with role %s, not to node %s with role %s", d.path, actual.Name, actual.Role, self.Name, self.Role)
+	}
+	return nil
+}
+
+// checkEmpty refuses data of unknown origin, which could otherwise pass for that of this cluster.
+func (d *dataDirectory) checkEmpty() error {
+	names, err := d.fileSystem.List(d.path)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == lockFileName || name == identityFileName+atomicfile.TemporarySuffix || name == "lost+found" || strings.HasPrefix(name, ".")
+	})
+	if len(names) > 0 {
+		return fmt.Errorf("it has no %s but is not empty (it holds %q); use an empty directory", identityFileName, slices.Min(names))
+	}
+	return nil
+}
+
+func (d *dataDirectory) readIdentity() error {
+	file, err := d.fileSystem.Open(d.fileSystem.PathJoin(d.path, identityFileName))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	return json.NewDecoder(io.LimitReader(file, maxIdentityBytes)).Decode(&d.identity)
+}
+
+func (d *dataDirectory) writeIdentity() error {
+	return atomicfile.WriteJSON(d.fileSystem, d.fileSystem.PathJoin(d.path, identityFileName), d.identity)
+}
+
+// bindClusterID gives endpoint the stored cluster ID, or stores the one that it adopts later.
+func (d *dataDirectory) bindClusterID(endpoint *wire.Endpoint) error {
+	if d.identity.ClusterID != "" {
+		return endpoint.AdoptClusterID(d.identity.ClusterID)
+	}
+	endpoint.SaveClusterID = func(clusterID string) error {
+		d.identity.ClusterID = clusterID
+		return d.writeIdentity()
+	}
+	return nil
+}

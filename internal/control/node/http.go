@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
+	"github.com/betterfield/freshpath/internal/control/statuspage"
+	"github.com/betterfield/freshpath/internal/frontend/httpapi"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+const (
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = 2 * time.Minute
+	maxHeaderBytes    = 64 << 10
+)
+
+func (n *node) startHTTP() error {
+	listener, err := n.listen("http_address", n.env.Self.HTTPAddress)
+	if err != nil {
+		return err
+	}
+	n.registerMetrics()
+	startingRoutes := n.newCommonRoutes()
+	startingRoutes.HandleFunc("/", func(response http.ResponseWriter, _ *http.Request) {
+		response.Header().Set("Retry-After", "1")
+		writeText(response, http.StatusServiceUnavailable, "the node is starting")
+	})
+	server := &http.Server{
+		Handler: n.env.Guard.WrapHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if started := n.started.Load(); started != nil {
+				started.routes.ServeHTTP(response, request)
+			} else {
+				startingRoutes.ServeHTTP(response, request)
+			}
+		})),
+		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(n.env.Logger.Handler(), slog.LevelWarn),
+	}
+	if n.env.Self.Role == topology.RoleCache {
+		listener = httpapi.ConfigureServer(n.env, server, listener)
+	}
+	httpapi.LimitConnections(server, httpapi.MaxConnections)
+	listener = n.env.Guard.WrapListener(listener)
+	if n.env.Self.Role == topology.RoleCache {
+		listener = httpapi.ServeDirectly(n.env, server, listener)
+	}
+	n.startTask(func(ctx context.Context) {
+		<-ctx.Done()
+		_ = server.Close()
+	})
+	n.tasks.Go(func() error {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("serve HTTP: %w", err)
+		}
+		return nil
+	})
+	return nil
+}
+
+// newCommonRoutes returns the routes that every role has.
+func (n *node) newCommonRoutes() *http.ServeMux {
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(n.options.Metrics, promhttp.HandlerOpts{}))
+	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
+		writeText(response, http.StatusOK, "ok")
+	})
+	routes.HandleFunc("GET /readyz", func(response http.ResponseWriter, _ *http.Request) {
+		if status := n.getStatus(); status.IsReady {
+			writeText(response, http.StatusOK, "ready")
+		} else if n.env.Guard != nil {
+			// This route needs no credential, and the cause names other hosts.
+			writeText(response, http.StatusServiceUnavailable, "not ready: /v1/status has the cause")
+		} else {
+			writeText(response, http.StatusServiceUnavailable, "not ready: "+status.DescribeWait())
+		}
+	})
+	routes.HandleFunc("GET /v1/status", func(response http.ResponseWriter, request *http.Request) {
+		status := n.getStatus()
+		if request.URL.Query().Has(countersParameter) {
+			status.Counters = n.readCounters()
+		}
+		writeJSON(response, status)
+	})
+	routes.HandleFunc("GET /v1/topology", func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Get("format") == "prometheus" {
+			writeJSON(response, listScrapeTargets(n.env.Topology.Load()))
+		} else {
+			writeJSON(response, n.env.Topology.Load())
+		}
+	})
+	routes.Handle("GET /{$}", statuspage.NewHandler(n.env.Self.Name, func() *diagnosis.Fleet {
+		fleet, _ := SurveyFleet(n.ctx, n.env.Config.Load(), n.env.Topology.Load().ListAllNodes())
+		return fleet
+	}))
+	routes.HandleFunc("GET /v1/settings", func(response http.ResponseWriter, request *http.Request) {
+		document := *n.settings.GetDocument()
+		if document.Credentials = document.GetCredentials(n.env.Guard); n.env.Guard.GetPrincipal(request.Context()).CheckAdmin() != nil {
+			document.Credentials = nil
+		}
+		writeJSON(response, &document)
+	})
+	if n.options.ServesProfiles || n.env.Guard != nil {
+		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
+		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	return routes
+}
+
+func writeText(response http.ResponseWriter, statusCode int, text string) {
+	response.Header().Set("Cache-Control", "no-store")
+	response.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	response.WriteHeader(statusCode)
+	_, _ = fmt.Fprintln(response, text)
+}
+
+func writeJSON(response http.ResponseWriter, value any) {
+	content, err := json.Marshal(value)
+	if err != nil {
+		writeText(response, http.StatusInternalServerError, err.Error())
+		return
+	}
+	response.Header().Set("Cache-Control", "no-store")
+	response.Header().Set("Content-Type", "application/json")
+	_, _ = response.Write(append(content, '\n'))
+}

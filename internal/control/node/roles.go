@@ -1,0 +1,86 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/frontend/clientapi"
+	"github.com/betterfield/freshpath/internal/frontend/httpapi"
+	"github.com/betterfield/freshpath/internal/frontend/resp"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/role/cache"
+	"github.com/betterfield/freshpath/internal/role/replica"
+	"github.com/betterfield/freshpath/internal/role/source"
+	"github.com/betterfield/freshpath/internal/role/view"
+)
+
+const lostMembersRoute = "/v1/source/lost-members/"
+
+// startedRole is a running role with its HTTP routes.
+type startedRole struct {
+	role   environment.Role
+	routes *http.ServeMux
+}
+
+func (n *node) startRole() (err error) {
+	started := &startedRole{routes: n.newCommonRoutes()}
+	switch n.env.Self.Role {
+	case topology.RoleSource:
+		started.role, err = n.newSource()
+	case topology.RoleReplica:
+		started.role, err = replica.New(n.env)
+	case topology.RoleView:
+		started.role, err = view.New(n.env)
+	case topology.RoleCache:
+		started.role, err = cache.New(n.env)
+	default:
+		err = fmt.Errorf("unknown role %q", n.env.Self.Role)
+	}
+	if err != nil {
+		return fmt.Errorf("start role %s: %w", n.env.Self.Role, err)
+	}
+	n.tasks.Go(func() error { return started.role.Run(n.ctx) })
+	switch role := started.role.(type) {
+	case *cache.Cache:
+		err = n.startFrontEnds(role, started.routes)
+	case *source.Source:
+		started.routes.HandleFunc("PUT "+lostMembersRoute+"{name}", func(response http.ResponseWriter, request *http.Request) {
+			if err := role.DeclareLost(request.PathValue("name")); err != nil {
+				writeText(response, http.StatusConflict, err.Error())
+			} else {
+				writeJSON(response, n.getStatus())
+			}
+		})
+	}
+	n.registerBackupRoutes(started)
+	n.started.Store(started)
+	return err
+}
+
+// handOver precedes a planned stop, while every task still runs.
+func (n *node) handOver() {
+	if started := n.started.Load(); started != nil {
+		if member, isSource := started.role.(*source.Source); isSource {
+			member.HandOver(n.ctx)
+		}
+	}
+}
+
+// startFrontEnds serves the Redis protocol, the Go client and the HTTP key routes of a cache.
+func (n *node) startFrontEnds(reader *cache.Cache, routes *http.ServeMux) error {
+	listener, err := n.listen("resp_address", n.env.Self.RESPAddress)
+	if err != nil {
+		return err
+	}
+	forwarder := forwarding.New(n.env)
+	forwarder.GetStreamAge = func() time.Duration { return reader.GetStatus().Moment.ComputeAge(n.env.Clock.Now()) }
+	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })
+	server := resp.NewServer(n.env, reader, forwarder, clientapi.NewServer(n.env, reader, forwarder).ServeSocket)
+	n.startTask(func(ctx context.Context) { server.Serve(ctx, listener) })
+	httpapi.RegisterKeyRoutes(routes, n.env, reader, forwarder)
+	return nil
+}

@@ -1,0 +1,180 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/role/source"
+)
+
+const (
+	// CurrentAge is the age up to which a node has a working path to the source.
+	CurrentAge = 3 * time.Second
+	// joinTimeout bounds one attempt to change the topology, and joinRetryDelay follows it.
+	joinTimeout        = 30 * time.Second
+	joinRetryDelay     = time.Second
+	activationInterval = 100 * time.Millisecond
+)
+
+// ErrRestartRequested ends Run when an operator restarts the node.
+var ErrRestartRequested = errors.New("a restart was requested")
+
+// Join describes a node that a running cluster need not list yet.
+type Join struct {
+	// Seeds are HTTP addresses of nodes of the cluster.
+	Seeds []string
+	// Node has at least a role, a region and addresses.
+	Node topology.Node
+	// Replaced names the node whose slots this one takes, and which it removes once it has caught up.
+	Replaced string
+}
+
+// findSelf returns the node's entry and, unless it starts from its files, the cluster's settings.
+func findSelf(ctx context.Context, options *Options, directory *dataDirectory) (topology.Node, *settings.Document, error) {
+	stored, err := settings.ReadFile(options.FileSystem, options.DataDirectory)
+	if err != nil {
+		options.Logger.Error("ignoring the saved settings, which the cluster will send again", "error", err)
+	}
+	if options.Join == nil {
+		if stored != nil && (!options.ForcesTopology || stored.Topology.Version >= options.Topology.Version) {
+			if self, isFound := stored.Topology.FindNode(options.Name); isFound {
+				return self, stored, nil
+			}
+		}
+		self, err := settings.FindNode(options.Topology, options.Name)
+		return self, stored, err
+	}
+	requested := options.Join.Node
+	if stored == nil {
+		if stored, err = joinCluster(ctx, options); err != nil {
+			return topology.Node{}, nil, err
+		}
+	}
+	self, isFound := settings.FindByAddress(stored.Topology, requested.NodeAddress)
+	switch {
+	case !isFound:
+		err = fmt.Errorf("data directory %s belongs to node %s, which has another address than %s or was removed; use an empty directory to join as a new node",
+			directory.path, directory.identity.Name, requested.NodeAddress)
+	case self.Role != requested.Role || self.Region != requested.Region || self.Name != cmp.Or(requested.Name, self.Name):
+		err = fmt.Errorf("node_address=%s belongs to %s, a %s of region %s", self.NodeAddress, self.Name, self.Role, self.Region)
+	}
+	return self, stored, err
+}
+
+// joinCluster returns settings that list the node's address. It retries until the cluster refuses.
+func joinCluster(ctx context.Context, options *Options) (*settings.Document, error) {
+	join := options.Join
+	for attempt := 0; ; attempt++ {
+		seed := join.Seeds[attempt%len(join.Seeds)]
+		document, err := joinThroughSeed(ctx, options, seed)
+		if err == nil || errors.Is(err, settings.ErrRefused) {
+			return document, err
+		}
+		options.Logger.Warn("cannot join yet; a seed is the http_address of a running node", "seed", seed, "error", err)
+		if !watch.Sleep(ctx, joinRetryDelay) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func joinThroughSeed(ctx context.Context, options *Options, seed string) (*settings.Document, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	document, err := FetchSettings(ctx, seed)
+	if err != nil {
+		return nil, err
+	}
+	// A listed node needs no change, so it starts while the source is down.
+	if _, isListed := settings.FindByAddress(document.Topology, options.Join.Node.NodeAddress); isListed {
+		return document, nil
+	}
+	return settings.SubmitChange(ctx, options.Network, document.Topology, settings.Change{Join: &options.Join.Node, Replaced: options.Join.Replaced})
+}
+
+// startSettings serves and follows the cluster's settings. It runs after startRole.
+func (n *node) startSettings() {
+	service := &settings.Service{Store: n.settings, IsCurrent: func() bool {
+		return n.getRoleStatus().Moment.ComputeAge(n.env.Clock.Now()) <= CurrentAge
+	}}
+	if member, isSource := n.started.Load().role.(*source.Source); isSource {
+		service.Authority = settings.NewAuthority(n.settings, member.GetDatabase())
+		n.startTask(service.Authority.Run)
+	} else {
+		n.startTask(n.settings.Verify)
+	}
+	if n.options.AllowsRestart {
+		service.Restart = func() {
+			n.tasks.Go(func() error {
+				n.handOver()
+				return ErrRestartRequested
+			})
+		}
+	}
+	service.Register()
+	n.startTask(service.Follow)
+	n.startTask(n.completeJoin)
+}
+
+// completeJoin activates the node whenever it is joining and has caught up, and removes the one that it replaces.
+func (n *node) completeJoin(ctx context.Context) {
+	change := settings.Change{Joined: n.env.Self.Name}
+	if n.options.Join != nil && n.options.Join.Replaced != change.Joined {
+		change.Replaced = n.options.Join.Replaced
+	}
+	for ctx.Err() == nil {
+		placement, changed := n.env.Topology.Watch()
+		self, _ := settings.FindByAddress(placement, n.env.Self.NodeAddress)
+		// The name of a replaced node can be reused, so only the first start removes it.
+		if _, isListed := placement.FindNode(change.Replaced); !isListed || !n.isFirstStart && self.State != topology.StateJoining {
+			change.Replaced = ""
+		}
+		var retryDue <-chan time.Time
+		if self.Name == change.Joined && (self.State == topology.StateJoining || self.State == topology.StateActive && change.Replaced != "") {
+			retryDue = time.After(activationInterval)
+			if status := n.getRoleStatus(); status.IsReady && status.Moment.ComputeAge(n.env.Clock.Now()) <= CurrentAge {
+				n.submitJoined(ctx, placement, change)
+			}
+		}
+		select {
+		case <-changed:
+		case <-retryDue:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *node) submitJoined(ctx context.Context, placement *topology.Map, change settings.Change) {
+	attemptCtx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	document, err := settings.SubmitChange(attemptCtx, n.env.Endpoint.Network, placement, change)
+	if err == nil {
+		err = n.settings.Adopt(document)
+	}
+	if err != nil && ctx.Err() == nil {
+		n.env.Logger.Warn("cannot complete the join yet", "error", err)
+	}
+	watch.Sleep(ctx, joinRetryDelay)
+}
+
+// getConfirmedVersions returns those of the settings that the role serves with.
+func (n *node) getConfirmedVersions() settings.Versions {
+	versions := n.settings.GetDocument().GetVersions()
+	configuration, placement := n.env.Config.Load(), n.env.Topology.Load()
+	if started := n.started.Load(); started != nil {
+		if role, hasLayout := started.role.(interface {
+			GetAppliedSettings() (*config.Config, *topology.Map)
+		}); hasLayout {
+			if appliedConfig, appliedPlacement := role.GetAppliedSettings(); appliedConfig != configuration || appliedPlacement != placement {
+				return settings.Versions{}
+			}
+		}
+	}
+	return versions
+}

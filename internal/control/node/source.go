@@ -1,0 +1,25 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/betterfield/freshpath/internal/role/source"
+	"github.com/betterfield/freshpath/internal/role/source/postgres"
+)
+
+// newSource returns a PostgreSQL connector if the configuration has a postgres section, and otherwise a
+// member of the embedded database. For that section the node's own file outranks the stored settings.
+func (n *node) newSource() (*source.Source, error) {
+	stored := n.env.Config.Load().Postgres
+	if stored == nil && (n.options.PostgresURL != "" || n.options.Config.Postgres != nil) {
+		return nil, errors.New("the node has a PostgreSQL URL or mapping, but the cluster's configuration has no postgres section")
+	} else if stored == nil {
+		return source.New(n.env)
+	}
+	connector, err := postgres.Open(n.env, cmp.Or(n.options.Config.Postgres, stored), n.options.PostgresURL)
+	if err != nil {
+		return nil, err
+	}
+	return source.NewWithDatabase(n.env, connector), nil
+}

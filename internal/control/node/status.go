@@ -1,0 +1,163 @@
+package node
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"math"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+// The values of Status.State that are no topology.State.
+const (
+	StateActive   = "active"
+	StateUnlisted = "unlisted"
+)
+
+// Status is the document of GET /v1/status.
+type Status struct {
+	Name         string        `json:"name"`
+	Role         topology.Role `json:"role"`
+	Region       string        `json:"region"`
+	Slots        string        `json:"slots"`
+	AppliedIndex uint64        `json:"applied_index"`
+	// AgeMilliseconds is nil while the age is unknown.
+	AgeMilliseconds *int64 `json:"age_ms"`
+	IsReady         bool   `json:"is_ready"`
+	ClusterID       string `json:"cluster_id"`
+	Version         string `json:"version"`
+	// State is "active", "joining", "drained", or "unlisted" for a node that the topology does not have.
+	State string `json:"state"`
+	// Versions are those of the settings that the node serves with, or zeros while it has none from the
+	// cluster or is switching to new ones. SettingsError is why it has not adopted later ones.
+	settings.Versions
+	SettingsError string `json:"settings_error,omitempty"`
+	// StartID changes when the node restarts.
+	StartID string `json:"start_id"`
+	// WallTime is the node's calendar clock. No age derives from it.
+	WallTime      time.Time `json:"wall_time"`
+	UptimeSeconds int64     `json:"uptime_s"`
+	// Counters are present on GET /v1/status?counters.
+	Counters *Counters `json:"counters,omitempty"`
+	// Details are the role's own fields, at the top level of the document.
+	Details map[string]any `json:"-"`
+}
+
+// statusFields is Status without its JSON methods.
+type statusFields Status
+
+// MarshalJSON implements json.Marshaler.
+func (s Status) MarshalJSON() ([]byte, error) {
+	content, err := json.Marshal(statusFields(s))
+	if err != nil {
+		return nil, err
+	}
+	var common map[string]json.RawMessage
+	if err := json.Unmarshal(content, &common); err != nil {
+		return nil, err
+	}
+	document := map[string]any{}
+	maps.Copy(document, s.Details)
+	for name, value := range common {
+		document[name] = value
+	}
+	return json.Marshal(document)
+}
+
+// UnmarshalJSON implements json.Unmarshaler. Details receives every field.
+func (s *Status) UnmarshalJSON(content []byte) error {
+	if err := json.Unmarshal(content, (*statusFields)(s)); err != nil {
+		return err
+	}
+	return json.Unmarshal(content, &s.Details)
+}
+
+// IsLeader reports whether the node is a source member that believes that it leads.
+func (s Status) IsLeader() bool { return s.Details["is_leader"] == true }
+
+// DescribeWait returns why a node is not ready.
+func (s Status) DescribeWait() string {
+	waitingFor, _ := s.Details["waiting_for"].(string)
+	return cmp.Or(waitingFor, "catching up")
+}
+
+func (n *node) getRoleStatus() environment.Status {
+	if started := n.started.Load(); started != nil {
+		return started.role.GetStatus()
+	}
+	details := map[string]any{"waiting_for": "opening the data directory"}
+	if n.env.Self.Role == topology.RoleSource {
+		details["is_leader"] = false
+	}
+	return environment.Status{Details: details}
+}
+
+func (n *node) getStatus() Status {
+	versions := n.getConfirmedVersions()
+	self, role, state := n.env.Self, n.getRoleStatus(), StateUnlisted
+	if listed, isFound := n.env.Topology.Load().FindNode(self.Name); isFound {
+		self, state = listed, cmp.Or(string(listed.State), StateActive)
+	}
+	status := Status{
+		State: state, Versions: versions, SettingsError: n.settings.GetFailure(), StartID: n.startID,
+		Name: self.Name, Role: self.Role, Region: self.Region, Slots: self.Slots.String(),
+		AppliedIndex: uint64(role.AppliedIndex), IsReady: role.IsReady, Details: role.Details,
+		ClusterID: n.env.Endpoint.GetClusterID(), Version: GetVersion(),
+		WallTime: n.env.Clock.ReadWallTime().UTC(), UptimeSeconds: int64(time.Since(n.startedAt).Seconds()),
+	}
+	if role.Moment != freshness.UnknownMoment {
+		status.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(role.Moment.ComputeAge(n.env.Clock.Now())))
+	}
+	return status
+}
+
+func (n *node) registerMetrics() {
+	register := func(name, help string, read func(Status) float64) {
+		options := prometheus.GaugeOpts{Name: "freshpath_node_" + name, Help: help}
+		n.env.Metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return read(n.getStatus()) }))
+	}
+	register("applied_index", "Commit index through which the node has applied changes.",
+		func(status Status) float64 { return float64(status.AppliedIndex) })
+	register("age_seconds", "Upper bound of the age of the node's oldest dataset; +Inf while it is unknown.", func(status Status) float64 {
+		if status.AgeMilliseconds == nil {
+			return math.Inf(1)
+		}
+		return float64(*status.AgeMilliseconds) / 1000
+	})
+	register("config_version", "Version of the cluster's configuration that the node serves with.",
+		func(status Status) float64 { return float64(status.Config) })
+	register("topology_version", "Version of the cluster's topology that the node serves with.",
+		func(status Status) float64 { return float64(status.Topology) })
+	register("ready", "1 if the node has caught up and serves, otherwise 0.", func(status Status) float64 {
+		if status.IsReady {
+			return 1
+		}
+		return 0
+	})
+	register("wall_time_seconds", "The node's calendar clock, in Unix time. No age derives from it.",
+		func(status Status) float64 { return float64(status.WallTime.UnixMilli()) / 1000 })
+	n.env.Metrics.MustRegister(budgetCollector{n})
+	n.env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "freshpath_node_info", Help: "Always 1. The labels identify the node.",
+		ConstLabels: prometheus.Labels{"name": n.env.Self.Name, "role": string(n.env.Self.Role), "region": n.env.Self.Region, "version": GetVersion()},
+	}, func() float64 { return 1 }))
+}
+
+var readVersion = sync.OnceValue(func() string {
+	if information, isKnown := debug.ReadBuildInfo(); isKnown && information.Main.Version != "" {
+		return information.Main.Version
+	}
+	return "(devel)"
+})
+
+// GetVersion returns the module version that the Go toolchain recorded in the binary.
+func GetVersion() string { return readVersion() }

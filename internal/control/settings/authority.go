@@ -1,0 +1,188 @@
+package settings
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/replication/serving"
+)
+
+const (
+	// Key is that of the row. No table name starts with "_", so a client can neither read nor write it.
+	Key           = "_system:settings"
+	pollInterval  = 200 * time.Millisecond
+	commitTimeout = 3 * time.Second
+)
+
+// errRetryable marks a Change that was not refused, and that this or another member may yet accept.
+var errRetryable = errors.New("the source cannot commit now")
+
+// Database is the part of source.Database that stores the row.
+type Database interface {
+	serving.Dataset
+	forwarding.Database
+	GetWaitingFor() string
+	// GetDetails lists the voting members under "voters", if the Database has any.
+	GetDetails() map[string]any
+}
+
+// Authority connects the Store of a source member to the row.
+type Authority struct {
+	store    *Store
+	database Database
+
+	// mutex orders the reads and writes of the row, and guards the fields below.
+	mutex      sync.Mutex
+	rowVersion freshness.CommitIndex
+	// stored are the Versions of the row at rowVersion.
+	stored Versions
+}
+
+// NewAuthority returns an Authority that is idle until Run.
+func NewAuthority(store *Store, database Database) *Authority {
+	return &Authority{store: store, database: database}
+}
+
+// Run adopts each new version of the row until ctx ends. On the leader it also writes the member's
+// Document while that is newer: in a new cluster, after a forced topology, and after a lost row.
+func (a *Authority) Run(ctx context.Context) {
+	for watch.Sleep(ctx, pollInterval) {
+		// A failure is retried at the next poll, and a follower's always is errRetryable.
+		_ = a.applyChange(ctx, &Change{})
+	}
+}
+
+// applyChange returns nil once the Store and the row hold the result. Applying a Change again has no effect.
+func (a *Authority) applyChange(ctx context.Context, change *Change) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if ctx.Err() != nil || a.database.GetWaitingFor() != "" {
+		return errRetryable
+	}
+	// A watermark is confirmed after the member's start, so the row then has every change from before it.
+	hasWatermark := a.database.GetTracker().Load().Newest.Moment != freshness.UnknownMoment
+	if err := a.readRow(); err != nil {
+		return err
+	}
+	if hasWatermark {
+		a.store.env.AwaitsSettings.Store(false)
+	}
+	if leadership, _ := a.database.WatchLeadership(); !leadership.IsLeader {
+		return errRetryable
+	}
+	current := a.store.GetDocument()
+	if current.IsProvisional() {
+		first := *current
+		first.ConfigVersion, first.Topology = 1, current.Topology.Clone()
+		first.Topology.Version = max(first.Topology.Version, 1)
+		current = &first
+	}
+	voters, _ := a.database.GetDetails()["voters"].([]string)
+	next, err := change.applyTo(current, voters)
+	if guard := a.store.env.Guard; err == nil && !change.isEmpty() {
+		// The row has been read, so this sees every revocation.
+		caller := guard.GetPrincipal(ctx)
+		if err = caller.CheckAdmin(); err == nil {
+			next, err = change.applyCredentials(next, guard, caller)
+		}
+	}
+	if err != nil || change.isEmpty() && a.stored.Covers(next.GetVersions()) {
+		return err
+	}
+	if err := a.checkDatabase(current, next, change.IsForced); err != nil {
+		return err
+	}
+	// A Change without effect is written too, because only a commit proves that this member still leads.
+	if err := a.writeRow(ctx, next); err != nil {
+		return err
+	}
+	return a.readRow()
+}
+
+func (a *Authority) readRow() error {
+	var compressed []byte
+	var rowVersion freshness.CommitIndex
+	if _, err := a.database.ReadRows([][]byte{[]byte(Key)}, func(_ int, value []byte, version freshness.CommitIndex) {
+		if rowVersion = version; version != a.rowVersion {
+			compressed = slices.Clone(value)
+		}
+	}); err != nil {
+		return fmt.Errorf("%w: %w", errRetryable, err)
+	}
+	switch rowVersion {
+	case a.rowVersion:
+		return nil
+	case 0:
+		a.rowVersion, a.stored = 0, Versions{}
+		return nil
+	}
+	document, err := decompressDocument(bytes.NewReader(compressed))
+	if err != nil {
+		a.store.failure.Store(err.Error())
+		return err
+	}
+	if err := a.store.Adopt(document); err != nil {
+		// This member's disk has failed. That refuses no Change, which may even be in the row already.
+		return fmt.Errorf("%w: %w", errRetryable, err)
+	}
+	a.rowVersion, a.stored = rowVersion, document.GetVersions()
+	return nil
+}
+
+func (a *Authority) writeRow(ctx context.Context, document *Document) error {
+	value := document.compress()
+	if len(value) > keyspace.MaxValueBytes {
+		return fmt.Errorf("the compressed settings have %d bytes, more than the limit of %d", len(value), keyspace.MaxValueBytes)
+	}
+	return CommitSystemRows(ctx, a.database, &commit.Request{
+		Conditions: []commit.Condition{{Key: []byte(Key), Version: a.rowVersion}},
+		Writes:     []commit.Write{{Key: []byte(Key), Value: value}},
+	})
+}
+
+// CommitSystemRows commits request on the leader, without the checks of a client's keys. It returns nil
+// once database has applied it.
+func CommitSystemRows(ctx context.Context, database Database, request *commit.Request) error {
+	batch := forwarding.Batch{
+		Session: rand.Uint64(), Number: 1, FirstPending: 1, KnownIndex: database.GetPosition(),
+		Requests: codec.AppendBytes(nil, request.AppendTo(nil)),
+	}
+	results := make(chan commit.Result, 1)
+	database.CommitBatch(batch.AppendTo(nil), func(reply forwarding.Reply) {
+		var result commit.Result
+		for encoded := range forwarding.SplitList(reply.Results) {
+			if result.Decode(encoded) != nil {
+				result = commit.Result{}
+			}
+		}
+		results <- result
+	})
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	select {
+	case result := <-results:
+		switch result.Outcome {
+		case commit.OutcomeCommitted:
+			if !database.GetTracker().WaitForPosition(ctx, result.Index) {
+				return errRetryable
+			}
+			return nil
+		case commit.OutcomeInvalid:
+			return fmt.Errorf("the source rejects a system row: %s", result.Reason)
+		}
+	case <-ctx.Done():
+	}
+	return errRetryable
+}

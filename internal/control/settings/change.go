@@ -1,0 +1,189 @@
+package settings
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/config/yamlfile"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+// Change is one atomic edit of the settings. The leader applies it to the stored Document, so
+// concurrent changes of different nodes do not conflict.
+type Change struct {
+	// ConfigText replaces the configuration.
+	ConfigText *string `json:"config_text,omitempty"`
+	// Restore starts or finishes the only restore of a cluster.
+	Restore *config.Restore `json:"restore,omitempty"`
+	// Topology replaces the topology. Its Version is the one that it was derived from, or zero for any.
+	Topology *topology.Map `json:"topology,omitempty"`
+	// Join adds a node; see topology.Map.CompleteNode. All but source members start in StateJoining.
+	Join *topology.Node `json:"join,omitempty"`
+	// Joined names a node that has caught up. It is activated if it is still joining.
+	Joined string `json:"joined,omitempty"`
+	// Replaced names the node whose slots Join takes, or which Joined removes.
+	Replaced string   `json:"replaced,omitempty"`
+	Activate []string `json:"activate,omitempty"`
+	Drain    []string `json:"drain,omitempty"`
+	// Remove may name nodes that are already absent.
+	Remove        []string             `json:"remove,omitempty"`
+	AddCredential *security.Credential `json:"add_credential,omitempty"`
+	// RevokeCredential may name one that is already absent.
+	RevokeCredential string `json:"revoke_credential,omitempty"`
+	// IsForced accepts a configuration that breaks clients or sessions, and a topology that interrupts
+	// views or leaves a region without caches. It never accepts a risk to the source.
+	IsForced bool `json:"is_forced,omitempty"`
+}
+
+func (c *Change) isEmpty() bool { return reflect.ValueOf(*c).IsZero() }
+
+// applyTo returns the successor of current, which keeps the version of each unchanged part. voters
+// are the source's voting members, or nil if its database has none.
+func (c *Change) applyTo(current *Document, voters []string) (*Document, error) {
+	if c.isEmpty() {
+		return current, nil
+	}
+	next := *current
+	placement, err := c.EditTopology(current.Topology)
+	if err != nil {
+		return nil, err
+	}
+	if !placement.HasSameNodes(current.Topology) {
+		if err := c.checkTopology(current.Topology, placement, voters); err != nil {
+			return nil, err
+		}
+		placement.Version, next.Topology = current.Topology.Version+1, placement
+	}
+	if c.ConfigText != nil && *c.ConfigText != current.ConfigText {
+		next.ConfigVersion, next.ConfigText = current.ConfigVersion+1, *c.ConfigText
+		if err := c.checkConfig(current, &next); err != nil {
+			return nil, err
+		}
+	}
+	if c.Restore != nil && *c.Restore != current.Restore {
+		if current.Restore.Floor != 0 {
+			return nil, errors.New("the cluster has already been restored")
+		}
+		next.ConfigVersion, next.Restore = current.ConfigVersion+1, *c.Restore
+	}
+	return &next, nil
+}
+
+func (c *Change) checkTopology(previous, next *topology.Map, voters []string) error {
+	if c.Topology != nil && c.Topology.Version != 0 && c.Topology.Version != previous.Version {
+		return fmt.Errorf("it derives from topology version %d, but the cluster has version %d; start from `freshpath topology show`", c.Topology.Version, previous.Version)
+	}
+	if err := next.CheckCoverage(); err != nil {
+		return err
+	}
+	if _, err := config.ParseTopology("(resulting topology)", config.FormatTopology(next)); err != nil {
+		return err
+	}
+	if err := errors.Join(checkSourceChange(previous, next, voters), checkNodeChanges(previous, next)); err != nil || c.IsForced {
+		return err
+	}
+	return suggestForce(listTopologyHazards(previous, next))
+}
+
+func (c *Change) checkConfig(previous, next *Document) error {
+	after, err := next.ParseConfig()
+	if err != nil || c.IsForced {
+		return err
+	}
+	before, err := previous.ParseConfig()
+	if err != nil {
+		return err
+	}
+	return suggestForce(listConfigHazards(before, after, next.Topology))
+}
+
+// EditTopology returns the topology that c makes of current, without checking it.
+func (c *Change) EditTopology(current *topology.Map) (*topology.Map, error) {
+	next := cmp.Or(c.Topology, current).Clone()
+	if c.Join != nil {
+		if err := c.addJoiningNode(next); err != nil {
+			return nil, err
+		}
+	}
+	if joined, isFound := next.FindNode(c.Joined); isFound && joined.State != topology.StateDrained && c.Replaced != c.Joined {
+		next.ReplaceNode(c.Replaced, c.Joined)
+	}
+	for _, name := range slices.Concat(c.Activate, c.Drain) {
+		node, err := FindNode(next, name)
+		switch {
+		case err != nil:
+			return nil, err
+		case !slices.Contains(c.Drain, name):
+			next.SetState(name, topology.StateActive)
+		case node.Role == topology.RoleSource:
+			return nil, fmt.Errorf("%s is a source member, which cannot be drained; remove it instead", name)
+		default:
+			next.SetState(name, topology.StateDrained)
+		}
+	}
+	for _, name := range c.Remove {
+		next.RemoveNode(name)
+	}
+	return next, nil
+}
+
+// addJoiningNode accepts a listed node that joins again from its address, as after losing its disk.
+func (c *Change) addJoiningNode(placement *topology.Map) error {
+	node := *c.Join
+	if listed, isFound := FindByAddress(placement, node.NodeAddress); isFound {
+		if listed.Role != node.Role || listed.Region != node.Region || listed.Name != cmp.Or(node.Name, listed.Name) ||
+			listed.HTTPAddress != node.HTTPAddress || listed.RESPAddress != node.RESPAddress {
+			return fmt.Errorf("node_address=%s belongs to %s, a %s of region %s; use other ports or remove that node", node.NodeAddress, listed.Name, listed.Role, listed.Region)
+		}
+		return nil
+	}
+	if listed, isFound := placement.FindNode(node.Name); isFound {
+		return fmt.Errorf("the name %s belongs to the node at %s; use another name with --replaces %s", node.Name, listed.NodeAddress, node.Name)
+	}
+	if c.Replaced != "" {
+		replaced, err := FindNode(placement, c.Replaced)
+		if err != nil {
+			return err
+		}
+		if replaced.Role != node.Role || replaced.Region != node.Region && node.Role != topology.RoleSource {
+			return fmt.Errorf("a %s of region %s cannot replace %s, a %s of region %s", node.Role, node.Region, replaced.Name, replaced.Role, replaced.Region)
+		}
+		node.Slots, node.IsHead = replaced.Slots, replaced.IsHead
+	}
+	node = placement.CompleteNode(node)
+	node.State = topology.StateActive
+	activated := placement.Clone()
+	activated.AddNode(node)
+	if node.Role != topology.RoleSource {
+		node.State = topology.StateJoining
+	}
+	placement.AddNode(node)
+	return activated.CheckCoverage()
+}
+
+// FindNode returns the node called name, or an error that suggests another name.
+func FindNode(placement *topology.Map, name string) (topology.Node, error) {
+	if node, isFound := placement.FindNode(name); isFound {
+		return node, nil
+	}
+	var names []string
+	for _, other := range placement.ListAllNodes() {
+		names = append(names, other.Name)
+	}
+	return topology.Node{}, fmt.Errorf("the topology has no node %q; %s", name, yamlfile.SuggestName(name, names))
+}
+
+// FindByAddress returns the node that has nodeAddress.
+func FindByAddress(placement *topology.Map, nodeAddress string) (topology.Node, bool) {
+	for _, node := range placement.ListAllNodes() {
+		if node.NodeAddress == nodeAddress {
+			return node, true
+		}
+	}
+	return topology.Node{}, false
+}

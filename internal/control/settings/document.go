@@ -1,0 +1,125 @@
+package settings
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+const (
+	formatVersion = 1
+	// MaxDocumentBytes bounds the JSON of a Document or a Change.
+	MaxDocumentBytes = 32 << 20
+)
+
+// Document is the settings of a cluster. Its three parts have separate versions. It is immutable.
+type Document struct {
+	FormatVersion int `json:"format_version"`
+	// ConfigVersion is zero in a provisional Document, which a node has built from its own files.
+	ConfigVersion uint64 `json:"config_version"`
+	// ConfigText is the content of a configuration file.
+	ConfigText string `json:"config_text"`
+	// Restore shares ConfigVersion.
+	Restore  config.Restore `json:"restore,omitzero"`
+	Topology *topology.Map  `json:"topology"`
+	// CredentialsVersion is zero until a credential is added or revoked; see GetCredentials.
+	CredentialsVersion uint64                `json:"credentials_version,omitempty"`
+	Credentials        []security.Credential `json:"credentials,omitempty"`
+}
+
+// Versions identify the parts of a Document.
+type Versions struct {
+	Config      uint64 `json:"config_version"`
+	Topology    uint64 `json:"topology_version"`
+	Credentials uint64 `json:"credentials_version"`
+}
+
+// Covers reports whether no part of v is older than that of other.
+func (v Versions) Covers(other Versions) bool {
+	return v.Config >= other.Config && v.Topology >= other.Topology && v.Credentials >= other.Credentials
+}
+
+// Describe omits the version of credentials that have never changed.
+func (v Versions) Describe() string {
+	if v.Credentials > 0 {
+		return fmt.Sprintf("configuration version %d, topology version %d and credentials version %d", v.Config, v.Topology, v.Credentials)
+	}
+	return fmt.Sprintf("configuration version %d and topology version %d", v.Config, v.Topology)
+}
+
+// NewProvisional returns the Document of a node's own files.
+func NewProvisional(configText string, placement *topology.Map) *Document {
+	return &Document{FormatVersion: formatVersion, ConfigText: configText, Topology: placement}
+}
+
+// IsProvisional reports whether d has never been stored by the source.
+func (d *Document) IsProvisional() bool { return d.ConfigVersion == 0 }
+
+// GetVersions returns zeros for a provisional Document.
+func (d *Document) GetVersions() Versions {
+	if d.IsProvisional() {
+		return Versions{}
+	}
+	return Versions{Config: d.ConfigVersion, Topology: d.Topology.Version, Credentials: d.CredentialsVersion}
+}
+
+// mergeNewer returns d with each part that is newer in other, or d itself if there is none.
+func (d *Document) mergeNewer(other *Document) *Document {
+	own, offered := d.GetVersions(), other.GetVersions()
+	if own.Covers(offered) {
+		return d
+	}
+	merged := *d
+	if offered.Config > own.Config {
+		merged.ConfigVersion, merged.ConfigText, merged.Restore = other.ConfigVersion, other.ConfigText, other.Restore
+	}
+	if offered.Topology > own.Topology {
+		merged.Topology = other.Topology
+	}
+	if offered.Credentials > own.Credentials {
+		merged.CredentialsVersion, merged.Credentials = other.CredentialsVersion, other.Credentials
+	}
+	return &merged
+}
+
+// ReadDocument decodes the JSON of a Document.
+func ReadDocument(input io.Reader) (*Document, error) {
+	content, err := io.ReadAll(io.LimitReader(input, MaxDocumentBytes))
+	document := &Document{}
+	if err == nil {
+		err = json.Unmarshal(content, document)
+	}
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("decode settings: %w", err)
+	case document.FormatVersion != formatVersion:
+		return nil, fmt.Errorf("the settings have format_version=%d, expected %d", document.FormatVersion, formatVersion)
+	case document.Topology == nil || len(document.Topology.Nodes) == 0 || !document.IsProvisional() && document.Topology.Version == 0:
+		return nil, errors.New("the settings have no topology")
+	}
+	return document, nil
+}
+
+// compress returns the form of d in the source's row, between nodes and on disk.
+func (d *Document) compress() []byte {
+	var output bytes.Buffer
+	writer := gzip.NewWriter(&output)
+	// Strings and numbers cannot fail to be written to memory.
+	_ = errors.Join(json.NewEncoder(writer).Encode(d), writer.Close())
+	return output.Bytes()
+}
+
+func decompressDocument(compressed io.Reader) (*Document, error) {
+	reader, err := gzip.NewReader(compressed)
+	if err != nil {
+		return nil, fmt.Errorf("decode settings: %w", err)
+	}
+	return ReadDocument(reader)
+}

@@ -1,0 +1,164 @@
+package settings
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	// callTimeout bounds a dial, and a call beyond the time that its upstream may hold it.
+	callTimeout = 2 * time.Second
+	// A starting node asks startupUpstreamCount upstreams at once, for at most startupTimeout.
+	startupUpstreamCount = 3
+	startupTimeout       = 500 * time.Millisecond
+	// verifyInterval separates two requests of a node that awaits its settings.
+	verifyInterval = 100 * time.Millisecond
+	minRetryDelay  = 50 * time.Millisecond
+	maxRetryDelay  = time.Second
+)
+
+// listUpstreams returns the source members for a member or a head, and otherwise the heads.
+func (s *Store) listUpstreams() []topology.Node {
+	placement, self := s.GetDocument().Topology, s.env.Self
+	if listed, isFound := placement.FindNode(self.Name); isFound {
+		self = listed
+	}
+	// An empty member must learn the cluster ID from Raft alone, and any other dial would adopt one.
+	if self.Role == topology.RoleSource && s.env.Endpoint.GetClusterID() == "" {
+		return nil
+	}
+	return stream.OrderByPreference(placement, self, placement.SelectNodes(func(node *topology.Node) bool {
+		if self.IsHead || self.Role == topology.RoleSource {
+			return node.Role == topology.RoleSource
+		}
+		return node.IsHead
+	}))
+}
+
+// Refresh adopts the Document of the first upstream that answers, so that a node with an old disk or
+// an old file usually starts its role with the current one. It returns within startupTimeout.
+func (s *Store) Refresh(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
+	defer cancel()
+	upstreams := s.listUpstreams()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, upstream := range upstreams[:min(len(upstreams), startupUpstreamCount)] {
+		calls.Go(func() {
+			if s.fetchOnce(ctx, upstream) {
+				cancel()
+			}
+		})
+	}
+}
+
+// Verify asks the upstreams and random nodes in turn, without waiting for their replies, until one
+// that does not await its settings has answered. A source member needs none: its Authority reads the row.
+func (s *Store) Verify(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for attempt := 0; s.env.AwaitsSettings.Load(); attempt++ {
+		nodes := s.GetDocument().Topology.Nodes
+		next := nodes[rand.IntN(len(nodes))]
+		if upstreams := s.listUpstreams(); len(upstreams) > 0 && attempt%2 == 0 {
+			next = upstreams[attempt/2%len(upstreams)]
+		}
+		calls.Go(func() { s.fetchOnce(ctx, next) })
+		if !watch.Sleep(ctx, verifyInterval) {
+			return
+		}
+	}
+}
+
+// Follow keeps the Store up to date from other nodes until ctx ends.
+func (s *Service) Follow(ctx context.Context) {
+	store, retryDelay := s.Store, minRetryDelay
+	for attempt := 0; ctx.Err() == nil; attempt++ {
+		// A source member that is current reads the row itself.
+		if upstreams := store.listUpstreams(); len(upstreams) > 0 && (s.Authority == nil || !s.IsCurrent()) {
+			if s.followUpstream(ctx, upstreams[attempt%len(upstreams)]) {
+				retryDelay = minRetryDelay
+			} else {
+				nodes := store.GetDocument().Topology.Nodes
+				store.fetchOnce(ctx, nodes[rand.IntN(len(nodes))])
+			}
+		}
+		watch.Sleep(ctx, retryDelay)
+		retryDelay = min(2*retryDelay, maxRetryDelay)
+	}
+}
+
+// followUpstream watches upstream while it is current and listed, and reports whether it ever was.
+func (s *Service) followUpstream(ctx context.Context, upstream topology.Node) (wasCurrent bool) {
+	caller, err := dialNode(ctx, s.Store.env.Endpoint, upstream)
+	if err != nil {
+		return false
+	}
+	defer caller.Close()
+	for s.Store.callWatch(ctx, caller, true) {
+		if wasCurrent = true; s.Authority != nil || !slices.Contains(s.Store.listUpstreams(), upstream) {
+			break
+		}
+	}
+	return wasCurrent
+}
+
+// fetchOnce reports whether node answered and is current.
+func (s *Store) fetchOnce(ctx context.Context, node topology.Node) bool {
+	caller, err := dialNode(ctx, s.env.Endpoint, node)
+	if err != nil {
+		return false
+	}
+	defer caller.Close()
+	return s.callWatch(ctx, caller, false)
+}
+
+// callWatch adopts the reply's Document, and reports whether that succeeded and the upstream is current.
+func (s *Store) callWatch(ctx context.Context, caller *wire.Caller, waits bool) bool {
+	timeout := callTimeout
+	if waits {
+		timeout += watchDuration
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	known := s.GetDocument().GetVersions()
+	request := codec.AppendBool(codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, known.Config), known.Topology), known.Credentials), waits)
+	reply, err := caller.Call(ctx, methodWatch, wire.EncodeBytes(request))
+	if err != nil {
+		return false
+	}
+	decoder := codec.NewDecoder(reply)
+	isCurrent, awaitsSettings, compressed := decoder.ReadBool(), decoder.ReadBool(), decoder.ReadRemaining()
+	if decoder.IsMalformed() || len(compressed) > 0 && s.adoptCompressed(compressed) != nil {
+		return false
+	}
+	if !awaitsSettings {
+		s.env.AwaitsSettings.Store(false)
+	}
+	return isCurrent
+}
+
+func (s *Store) adoptCompressed(compressed []byte) error {
+	document, err := decompressDocument(bytes.NewReader(compressed))
+	if err != nil {
+		s.failure.Store(err.Error())
+		return err
+	}
+	return s.Adopt(document)
+}
+
+func dialNode(ctx context.Context, endpoint *wire.Endpoint, node topology.Node) (*wire.Caller, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return endpoint.DialCaller(ctx, node.NodeAddress, wire.ServiceSettings)
+}

@@ -1,0 +1,112 @@
+package settings
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+func suggestForce(hazards []string) error {
+	if len(hazards) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s; --force accepts that", strings.Join(hazards, "; "))
+}
+
+// listConfigHazards names what a running client or session would not survive.
+func listConfigHazards(previous, next *config.Config, placement *topology.Map) (hazards []string) {
+	for _, before := range previous.Tables {
+		var effect string
+		switch after := next.FindTable([]byte(before.Name)); {
+		case after == nil:
+			effect = "is in no path any more, so its keys become invalid"
+		case before.View == nil && after.View != nil:
+			effect = "becomes a view, so its rows are hidden and writes to it fail"
+		case before.View != nil && after.View == nil:
+			effect = "stops being a view, so its rows vanish"
+		case before.Path.Name != after.Path.Name:
+			effect = fmt.Sprintf("moves from path %s to path %s, so existing sessions can read it backwards", before.Path.Name, after.Path.Name)
+		default:
+			continue
+		}
+		hazards = append(hazards, fmt.Sprintf("table %s %s", before.Name, effect))
+	}
+	for _, after := range next.Tables {
+		if after.View != nil && previous.FindTable([]byte(after.Name)) == nil && !placement.HasRole(topology.RoleView) {
+			hazards = append(hazards, fmt.Sprintf("view %s is new, and the topology has no view builder", after.Name))
+		}
+	}
+	return hazards
+}
+
+// checkSourceChange keeps the members that hold the data listed. Caches reach only listed members,
+// and listed members that are all empty would start a new cluster.
+func checkSourceChange(previous, next *topology.Map, voters []string) error {
+	listNames := func(placement *topology.Map) (names []string) {
+		for _, member := range placement.ListHolders(topology.RoleSource, keyspace.AllSlots) {
+			names = append(names, member.Name)
+		}
+		return names
+	}
+	subtractNames := func(names, excluded []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
+	}
+	before, after := listNames(previous), listNames(next)
+	newNames := subtractNames(after, voters)
+	if voters == nil {
+		voters, newNames = before, nil
+	}
+	removedVoters := subtractNames(voters, after)
+	switch {
+	case len(subtractNames(removedVoters, subtractNames(voters, before))) == 0:
+		return nil
+	case 2*len(removedVoters) > len(voters):
+		return fmt.Errorf("it removes the source members %v, more than half of the voters %v; replace members one at a time", removedVoters, voters)
+	case len(newNames) > 0:
+		return fmt.Errorf("it removes the source members %v while %v have not caught up; add members first, and remove others once the new ones vote", removedVoters, newNames)
+	}
+	return nil
+}
+
+// checkNodeChanges refuses what a running process cannot follow.
+func checkNodeChanges(previous, next *topology.Map) (err error) {
+	for _, after := range next.ListAllNodes() {
+		switch before, isFound := previous.FindNode(after.Name); {
+		case !isFound:
+		case before.Role != after.Role || before.Region != after.Region:
+			err = errors.Join(err, fmt.Errorf("node %s changes its role or region; add a node with another name", after.Name))
+		case (before.State == topology.StateActive || after.State == topology.StateActive) &&
+			(before.NodeAddress != after.NodeAddress || before.HTTPAddress != after.HTTPAddress || before.RESPAddress != after.RESPAddress):
+			err = errors.Join(err, fmt.Errorf("node %s changes an address while it is active; drain or replace it", after.Name))
+		}
+	}
+	return err
+}
+
+// listTopologyHazards names what would be unavailable, at least until nodes have rebuilt their data.
+func listTopologyHazards(previous, next *topology.Map) (hazards []string) {
+	hasData := func(after topology.Node) bool {
+		before, isFound := previous.FindNode(after.Name)
+		return isFound && before.Slots == after.Slots
+	}
+	if !slices.ContainsFunc(next.Nodes, func(node topology.Node) bool { return node.IsHead && hasData(node) }) {
+		hazards = append(hazards, "every head replica is new, so none has the data yet")
+	}
+	for _, shard := range next.ListShards(topology.RoleCache, "") {
+		if previous.HasRole(topology.RoleView) && !slices.ContainsFunc(next.ListHolders(topology.RoleView, shard), hasData) {
+			hazards = append(hazards, fmt.Sprintf("no view builder that has built the slots %s remains, so their views are refused", shard))
+			break
+		}
+	}
+	for _, region := range previous.ListRegions() {
+		if previous.ListShards(topology.RoleCache, region) != nil && next.ListShards(topology.RoleCache, region) == nil {
+			hazards = append(hazards, fmt.Sprintf("region %s loses its last cache, so its clients have none to use", region))
+		}
+	}
+	return hazards
+}

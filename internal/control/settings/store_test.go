@@ -1,0 +1,67 @@
+package settings
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+func newVersionedDocument(configVersion, topologyVersion uint64, configText string) *Document {
+	document := newDocument()
+	document.ConfigVersion, document.Topology.Version, document.ConfigText = configVersion, topologyVersion, configText
+	return document
+}
+
+func TestStoreKeepsNewerParts(t *testing.T) {
+	// The version in a node's own file does not count.
+	env := testenv.New(t, simnet.New(), newVersionedDocument(0, 99, "").Topology, "cache-0", config.Default())
+	store := NewStore(env, nil)
+	requireState := func(expected Versions, expectedRate int) {
+		t.Helper()
+		saved, err := ReadFile(env.FileSystem, env.DataDirectory)
+		require.NoError(t, err)
+		require.Equal(t, store.GetDocument(), saved)
+		require.Equal(t, expected, saved.GetVersions())
+		require.Equal(t, expected.Topology, env.Topology.Load().Version)
+		require.Equal(t, expectedRate, env.Config.Load().Escalation.MaxRate)
+	}
+	require.NoError(t, store.Adopt(newVersionedDocument(3, 2, "escalation: {max_rate: 3}")))
+	requireState(Versions{Config: 3, Topology: 2}, 3)
+	configuration := env.Config.Load()
+	require.NoError(t, store.Adopt(newVersionedDocument(2, 5, "escalation: {max_rate: 2}")))
+	require.NoError(t, store.Adopt(newVersionedDocument(0, 9, "")))
+	requireState(Versions{Config: 3, Topology: 5}, 3)
+	require.Same(t, configuration, env.Config.Load())
+
+	// A later release can store a field that this one does not know.
+	require.Error(t, store.Adopt(newVersionedDocument(4, 6, "future: true")))
+	require.Contains(t, store.GetFailure(), "future: unknown field")
+	requireState(Versions{Config: 3, Topology: 5}, 3)
+	require.NoError(t, store.Adopt(newVersionedDocument(5, 4, "escalation: {max_rate: 5}")))
+	require.Empty(t, store.GetFailure())
+	requireState(Versions{Config: 5, Topology: 5}, 5)
+}
+
+func FuzzReadDocument(f *testing.F) {
+	content, err := json.Marshal(newDocument())
+	require.NoError(f, err)
+	f.Add(content)
+	f.Add([]byte(`{"format_version": 1, "topology": {"version": 1, "nodes": []}, "config_version": 1}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		document, err := ReadDocument(bytes.NewReader(content))
+		if err != nil {
+			return
+		}
+		require.NotEmpty(t, document.Topology.Nodes)
+		decoded, err := decompressDocument(bytes.NewReader(document.compress()))
+		require.NoError(t, err)
+		require.Equal(t, document.GetVersions(), decoded.GetVersions())
+		require.True(t, document.Topology.HasSameNodes(decoded.Topology))
+	})
+}

@@ -1,0 +1,58 @@
+package statuspage
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+func fetchPage(t *testing.T, page http.Handler) *httptest.ResponseRecorder {
+	response := httptest.NewRecorder()
+	page.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
+	return response
+}
+
+func TestPageEscapesText(t *testing.T) {
+	const markup = `"><script src=x></script>`
+	var nodes []*diagnosis.Node
+	for _, role := range []topology.Role{topology.RoleSource, topology.RoleReplica, topology.RoleCache} {
+		nodes = append(nodes, &diagnosis.Node{
+			Node:   topology.Node{Name: string(role) + markup, Role: role, Region: markup},
+			Report: diagnosis.Report{WaitingFor: markup, Streams: map[string]diagnosis.Stream{"base": {AgeMilliseconds: new(int64(500))}}},
+		})
+	}
+	response := fetchPage(t, NewHandler(markup, func() *diagnosis.Fleet { return diagnosis.NewFleet(config.Default(), nodes) }))
+	require.Equal(t, http.StatusOK, response.Code)
+	require.Contains(t, response.Body.String(), `style="width: 25.00%" title="cache&#34;&gt;&lt;script`)
+	require.NotContains(t, response.Body.String(), "<script")
+	require.NotContains(t, response.Body.String(), "//")
+	require.Contains(t, response.Header().Get("Content-Security-Policy"), "default-src 'none'")
+}
+
+func TestViewersShareOneSurvey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		surveyCount := 0
+		page := NewHandler("cache", func() *diagnosis.Fleet {
+			surveyCount++
+			return diagnosis.NewFleet(config.Default(), nil)
+		})
+		var viewers sync.WaitGroup
+		for range 20 {
+			viewers.Go(func() { fetchPage(t, page) })
+		}
+		viewers.Wait()
+		require.Equal(t, 1, surveyCount)
+		time.Sleep(minRefreshInterval)
+		require.Contains(t, fetchPage(t, page).Body.String(), `http-equiv="refresh" content="2"`)
+		require.Equal(t, 2, surveyCount)
+	})
+}

@@ -1,0 +1,55 @@
+package clientapi
+
+import (
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+// authorizingReader marks the keys that principal may not read as invalid, so a cache skips them.
+type authorizingReader struct {
+	lookup.Reader
+	principal *security.Principal
+	config    *watch.Value[*config.Config]
+}
+
+// authorizingFiller keeps the lookup.Filler of a reader.
+type authorizingFiller struct {
+	lookup.Filler
+	reader authorizingReader
+}
+
+func (f *authorizingFiller) ReadResident(batch *lookup.Batch) (isComplete bool) {
+	return f.reader.ReadResident(batch)
+}
+
+// restrictReader returns reader for the keys that principal may read.
+func restrictReader(reader lookup.Reader, principal *security.Principal, configuration *watch.Value[*config.Config]) lookup.Reader {
+	if principal == nil {
+		return reader
+	}
+	restricted := authorizingReader{Reader: reader, principal: principal, config: configuration}
+	if filler, isFiller := reader.(lookup.Filler); isFiller {
+		return &authorizingFiller{Filler: filler, reader: restricted}
+	}
+	return &restricted
+}
+
+func (r *authorizingReader) ReadResident(batch *lookup.Batch) (isComplete bool) {
+	cfg := r.config.Load()
+	var allowed *config.Table
+	for i := range batch.Items {
+		item := &batch.Items[i]
+		table, err := cfg.ResolveKey(item.Key)
+		if err == nil && table != allowed {
+			err = r.principal.CheckRead(table)
+		}
+		if err == nil {
+			allowed = table
+		} else {
+			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+		}
+	}
+	return r.Reader.ReadResident(batch)
+}

@@ -1,0 +1,69 @@
+package clientapi
+
+import (
+	"encoding/json"
+	"strconv"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
+)
+
+// describer encodes the discovery.Description once for each configuration and topology.
+type describer struct {
+	mutex          sync.Mutex
+	configuration  *config.Config
+	placement      *topology.Map
+	awaitsSettings bool
+	tag            string
+	encoded        []byte
+}
+
+// encodeDescription returns the current description, or nothing if knownTag is current.
+func (d *describer) encodeDescription(awaitsSettings bool, configuration *config.Config, placement *topology.Map, knownTag string) ([]byte, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.configuration != configuration || d.placement != placement || d.awaitsSettings != awaitsSettings {
+		description := buildDescription(configuration, placement)
+		for i := 0; awaitsSettings && i < len(description.Tables); i++ {
+			description.Tables[i].Budget = 0
+		}
+		untagged, err := json.Marshal(description)
+		if err != nil {
+			return nil, err
+		}
+		description.Tag = strconv.FormatUint(xxh3.Hash(untagged), 16)
+		if d.encoded, err = json.Marshal(description); err != nil {
+			return nil, err
+		}
+		d.configuration, d.placement, d.awaitsSettings, d.tag = configuration, placement, awaitsSettings, description.Tag
+	}
+	if knownTag == d.tag {
+		return nil, nil
+	}
+	return d.encoded, nil
+}
+
+func buildDescription(configuration *config.Config, placement *topology.Map) discovery.Description {
+	var description discovery.Description
+	for _, node := range placement.Nodes {
+		if node.Role == topology.RoleCache {
+			node.NodeAddress = ""
+			description.Caches = append(description.Caches, node)
+		}
+	}
+	for _, table := range configuration.Tables {
+		described := discovery.Table{Name: table.Name, Path: table.Path.Name, Budget: table.Path.Limits.Budget}
+		if table.View != nil {
+			described.Definition = table.View.Fingerprint
+		}
+		for _, path := range table.AffectedPaths {
+			described.AffectedPaths = append(described.AffectedPaths, path.Name)
+		}
+		description.Tables = append(description.Tables, described)
+	}
+	return description
+}

@@ -1,0 +1,90 @@
+// Package clientapi serves the Go client on a cache: reads, commits and discovery over the binary
+// protocol, whose replies need not keep their order.
+package clientapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
+	"github.com/betterfield/freshpath/internal/transport/readserver"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+type service struct {
+	env       *environment.Environment
+	reader    lookup.Reader
+	committer commit.Committer
+	describer describer
+}
+
+// NewServer returns a server that offers only wire.ServiceClient.
+func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer) *wire.Server {
+	server := wire.NewServer(env.Endpoint)
+	server.Guard = env.Server.Guard
+	server.Handle(wire.ServiceClient, (&service{env: env, reader: reader, committer: committer}).serveConnection)
+	return server
+}
+
+func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
+	var request commit.Request
+	principal := s.env.Guard.GetPrincipal(ctx)
+	readserver.ServeSessionReads(ctx, conn, s.env.Clock, restrictReader(s.reader, principal, s.env.Config), s.raiseFloors, func(call wire.Call) {
+		switch call.Method {
+		case wire.MethodCommit, wire.MethodExpiringCommit:
+			s.serveCommit(call, principal, &request)
+		case discovery.MethodDescribe:
+			s.serveDescribe(call)
+		default:
+			call.Fail(fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceClient))
+		}
+	})
+}
+
+// raiseFloors is a lookup.FloorRaiser. A session can outlive a table, so an unknown one is ignored.
+func (s *service) raiseFloors(items []lookup.Item, tableName []byte, index freshness.CommitIndex) {
+	cfg := s.env.Config.Load()
+	written := cfg.FindTable(tableName)
+	for i := 0; written != nil && i < len(items); i++ {
+		if table := cfg.FindTable(keyspace.GetTable(items[i].Key)); table != nil && slices.Contains(written.AffectedPaths, table.Path) {
+			items[i].Floor = max(items[i].Floor, index)
+		}
+	}
+}
+
+// serveCommit gives each commit its own Sequence, because a connection carries unrelated sessions.
+func (s *service) serveCommit(call wire.Call, principal *security.Principal, request *commit.Request) {
+	if request.HasExpiry = call.Method == wire.MethodExpiringCommit; request.HasExpiry {
+		request.Expiry, call.Payload = commit.CutCacheTime(call.Payload)
+	}
+	if err := request.Decode(call.Payload); err != nil {
+		call.Fail(err)
+		return
+	}
+	switch err := principal.AuthorizeCommit(s.env.Config.Load(), request); {
+	case err == nil:
+		s.committer.NewSequence().Submit(request, func(result commit.Result) { call.Reply(result.AppendTo) })
+	case errors.Is(err, security.ErrInvalidToken):
+		// No outcome is promised, because an attempt from before the revocation may commit.
+		call.Fail(err)
+	default:
+		call.Reply((&commit.Result{Outcome: commit.OutcomeInvalid, Reason: err.Error()}).AppendTo)
+	}
+}
+
+func (s *service) serveDescribe(call wire.Call) {
+	encoded, err := s.describer.encodeDescription(s.env.AwaitsSettings.Load(), s.env.Config.Load(), s.env.Topology.Load(), string(call.Payload))
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	call.ReplyInline(wire.EncodeBytes(encoded))
+}

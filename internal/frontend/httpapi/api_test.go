@@ -1,0 +1,278 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/fakecache"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+type fixture struct {
+	t      testing.TB
+	env    *environment.Environment
+	cache  *fakecache.Cache
+	mux    *http.ServeMux
+	server *httptest.Server
+}
+
+func newHandlerFixture(t testing.TB) *fixture {
+	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("cache", topology.RoleCache)}}
+	f := &fixture{t: t, env: testenv.New(t, wire.TCP{}, placement, "cache", config.Default()), mux: http.NewServeMux()}
+	f.cache = fakecache.New(f.env)
+	RegisterKeyRoutes(f.mux, f.env, f.cache, f.cache)
+	return f
+}
+
+func newFixture(t testing.TB) *fixture {
+	f := newHandlerFixture(t)
+	f.startServer(time.Minute, time.Hour)
+	return f
+}
+
+func (f *fixture) startServer(headerTimeout, idleTimeout time.Duration, adjustments ...func(*httptest.Server)) {
+	f.server = httptest.NewUnstartedServer(f.env.Guard.WrapHandler(f.mux))
+	f.server.Config.ReadHeaderTimeout, f.server.Config.IdleTimeout = headerTimeout, idleTimeout
+	f.server.Listener = ServeDirectly(f.env, f.server.Config, ConfigureServer(f.env, f.server.Config, f.server.Listener))
+	for _, adjust := range adjustments {
+		adjust(f.server)
+	}
+	f.server.Start()
+	f.t.Cleanup(f.server.Close)
+}
+
+type response struct {
+	http.Header
+	body string
+}
+
+// requireStatus sends a request, given as "METHOD target", with alternating header names and values.
+func (f *fixture) requireStatus(expected int, line, body string, headers ...string) response {
+	f.t.Helper()
+	method, target, _ := strings.Cut(line, " ")
+	request, err := http.NewRequest(method, f.server.URL+target, strings.NewReader(body))
+	require.NoError(f.t, err)
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Add(headers[i], headers[i+1])
+	}
+	reply, err := f.server.Client().Transport.RoundTrip(request)
+	require.NoError(f.t, err)
+	defer func() { require.NoError(f.t, reply.Body.Close()) }()
+	content, err := io.ReadAll(reply.Body)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected, reply.StatusCode, "%.80s: %.200s", line, content)
+	return response{reply.Header, string(content)}
+}
+
+// A changed definition can give a view row another value at the same version.
+func TestViewRowIsNeverRevalidated(t *testing.T) {
+	f := newFixture(t)
+	version := f.cache.SetRows("card:a", "{}")
+	found := f.requireStatus(200, "GET /v1/keys/card:a", "", "If-None-Match", formatEntityTag(version))
+	require.Equal(t, []string{"{}", ""}, []string{found.body, found.Get("ETag")})
+}
+
+func TestKeyLifecycle(t *testing.T) {
+	f := newFixture(t)
+	absent := f.requireStatus(404, "GET /v1/keys/rec:a", "")
+	require.Equal(t, []string{"fresh", "0", "1", "1", ""}, []string{absent.Get(headerStatus), absent.Get(headerVersion), absent.Get(headerAsOf), absent.Get("Age"), absent.Get("ETag")})
+
+	written := f.requireStatus(200, "PUT /v1/keys/rec:a", "<b>\x00\xff", "If-None-Match", "*")
+	require.JSONEq(t, `{"commit_index":2,"deleted_count":0,"paths":["recommendations"]}`, written.body)
+	found := f.requireStatus(200, "GET /v1/keys/rec:a", "")
+	require.Equal(t, []string{"<b>\x00\xff", `"2"`, "application/octet-stream", "nosniff"}, []string{found.body, found.Get("ETag"), found.Get("Content-Type"), found.Get("X-Content-Type-Options")})
+	require.Equal(t, "2", f.requireStatus(304, "GET /v1/keys/rec:a", "", "If-None-Match", `"1", W/"2"`).Get(headerAsOf))
+	require.Empty(t, f.requireStatus(200, "HEAD /v1/keys/rec:a", "").body)
+
+	require.Contains(t, f.requireStatus(412, "PUT /v1/keys/rec:a", "x", "If-None-Match", "*").body, `"conflicts":[{"key":"rec:a","version":2}]`)
+	f.requireStatus(412, "DELETE /v1/keys/rec:a", "", "If-Match", `"1"`)
+	for range 2 {
+		deleted := f.requireStatus(200, "DELETE /v1/keys/rec:a", "", "If-Match", `"2"`, headerIdempotencyKey, "r1")
+		require.Contains(t, deleted.body, `"commit_index":3,"deleted_count":1`)
+	}
+}
+
+func TestKeysMayHoldAnyBytes(t *testing.T) {
+	f := newFixture(t)
+	for _, key := range []string{"rec:a//b", "rec:a/../rec:b", "rec:a/.", "rec:a/", "rec:{s1}:\xff\x00 %2F?#+"} {
+		f.requireStatus(200, "PUT /v1/keys/"+url.PathEscape(key), key)
+		require.Equal(t, key, f.requireStatus(200, "GET /v1/keys/"+strings.ReplaceAll(url.PathEscape(key), "%2F", "/"), "").body)
+	}
+	f.requireStatus(404, "GET /v1/keys/rec:b", "")
+}
+
+func TestReadParameters(t *testing.T) {
+	f := newFixture(t)
+	f.cache.SetRows("price:a", "1")
+	f.cache.SetBehavior(fakecache.Behavior{Lag: 1, Age: time.Second})
+	f.requireStatus(404, "GET /v1/keys/price:a", "")
+	f.requireStatus(200, "GET /v1/keys/price:a?after=2", "")
+	f.requireStatus(503, "GET /v1/keys/price:a?after=3", "")
+	f.requireStatus(503, "GET /v1/keys/price:a?budget_ms=1000", "")
+	for _, query := range []string{"After=2", "after=-1", "after=1&after=2", "after", "budget_ms=0", "after=1;x"} {
+		f.requireStatus(400, "GET /v1/keys/price:a?"+query, "")
+	}
+}
+
+func TestDegradedReadIsLabeled(t *testing.T) {
+	f := newFixture(t)
+	f.cache.SetRows("price:a", "1", "stock:a", "2")
+	require.Regexp(t, `^max-age=0, s-maxage=2\d, must-revalidate$`, f.requireStatus(200, "GET /v1/keys/stock:a", "").Get("Cache-Control"))
+	f.cache.SetBehavior(fakecache.Behavior{Age: 28 * time.Second})
+	require.Equal(t, "no-store", f.requireStatus(200, "GET /v1/keys/stock:a", "", "If-None-Match", `"2"`).Get("Cache-Control"))
+	f.cache.SetBehavior(fakecache.Behavior{Age: time.Minute})
+	degraded := f.requireStatus(200, "GET /v1/keys/stock:a", "", "If-None-Match", `"2"`)
+	require.Equal(t, []string{"2", "degraded", "0", "no-store"}, []string{degraded.body, degraded.Get(headerStatus), degraded.Get(headerTTL), degraded.Get("Cache-Control")})
+	require.Regexp(t, `^6\d$`, degraded.Get("Age"))
+	refused := f.requireStatus(503, "GET /v1/keys/price:a", "")
+	require.Equal(t, []string{"refused", "1", "no-store"}, []string{refused.Get(headerStatus), refused.Get("Retry-After"), refused.Get("Cache-Control")})
+	require.Contains(t, refused.body, `"code":"STALE"`)
+}
+
+func TestCacheLifetimeStaysInsideBudget(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		limits := freshness.Limits{Budget: time.Duration(rapid.Int64Range(1, 700_000).Draw(t, "budget")) * time.Millisecond}
+		age := time.Duration(rapid.Int64Range(0, int64(limits.Budget)).Draw(t, "age"))
+		reserve := limits.ComputeReserve(250 * time.Millisecond)
+		if seconds := computeCacheSeconds(limits, age, 250*time.Millisecond); seconds > 0 {
+			// The worst cache ignores Age, stores at the start of a second and serves through the last one.
+			require.LessOrEqual(t, age+reserve+time.Duration(seconds+1)*time.Second, limits.Budget)
+		}
+	})
+	require.EqualValues(t, 3, computeCacheSeconds(freshness.Limits{Budget: 5 * time.Second}, 150*time.Millisecond, 250*time.Millisecond))
+}
+
+func TestBatchReadAndCommit(t *testing.T) {
+	f := newFixture(t)
+	committed := f.requireStatus(200, "POST /v1/commit", `{"id":"r1","conditions":[{"key":"rec:a","version":0}],"writes":[{"key":"rec:a","value":""},{"key":"price:a","delete":true}]}`)
+	require.JSONEq(t, `{"commit_index":2,"deleted_count":0,"paths":["recommendations","prices"]}`, committed.body)
+	f.requireStatus(200, "POST /v1/commit", `{"encoding":"base64","writes":[{"key":"c3RvY2s6YQ==","value":"/wA="}]}`)
+	conflict := f.requireStatus(409, "POST /v1/commit", `{"conditions":[{"key":"rec:a","version":1}],"writes":[{"key":"rec:a","value":"x"}]}`)
+	require.Contains(t, conflict.body, `"conflicts":[{"key":"rec:a","version":2}]`)
+
+	f.cache.SetBehavior(fakecache.Behavior{Age: time.Minute, Lag: 2})
+	var reply readReply
+	read := f.requireStatus(200, "POST /v1/read", `{"keys":["rec:a","stock:a","price:a","rec:none"],"after":2,"floors":{"stock_levels":3}}`)
+	require.NoError(t, json.Unmarshal([]byte(read.body), &reply))
+	require.GreaterOrEqual(t, reply.Results[1].AgeMilliseconds, int64(60_000))
+	require.Contains(t, reply.Results[2].Reason, "budget=5s")
+	for i := range reply.Results {
+		reply.Results[i].AgeMilliseconds, reply.Results[i].TTLMilliseconds, reply.Results[i].Reason = 0, 0, ""
+	}
+	require.Equal(t, []resultJSON{
+		{Status: "fresh", Path: "recommendations", Found: true, Value: new(""), Version: 2, AsOf: 2},
+		{Status: "degraded", Path: "stock_levels", Found: true, ValueBase64: []byte{0xff, 0}, Version: 3, AsOf: 3},
+		{Status: "refused", Path: "prices"},
+		{Status: "fresh", Path: "recommendations", AsOf: 2},
+	}, reply.Results)
+	require.Contains(t, f.requireStatus(200, "POST /v1/read", `{"encoding":"base64","keys":["c3RvY2s6YQ=="],"after":3}`).body, `"value":"/wA="`)
+}
+
+func TestHitThatAgedBehindMissIsReadAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newHandlerFixture(t)
+		f.cache.SetBehavior(fakecache.Behavior{GetReadDelay: func(key string) time.Duration {
+			return map[string]time.Duration{"rec:miss": 1900 * time.Millisecond}[key]
+		}})
+		recorder := httptest.NewRecorder()
+		f.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/v1/read", strings.NewReader(`{"keys":["order:hit","rec:miss"]}`)))
+		require.Equal(t, 2, strings.Count(recorder.Body.String(), `"status":"fresh"`), recorder.Body.String())
+	})
+}
+
+func TestInvalidRequestsWriteNothing(t *testing.T) {
+	f := newFixture(t)
+	const write = `"writes":[{"key":"rec:a","value":"1"}]`
+	for _, test := range [][3]string{
+		{"GET /v1/keys/user:a", "", "unknown table"},
+		{"PUT /v1/keys/card:a", "1", "view"},
+		{"PUT /v1/keys/rec:a?b", "1", "takes no parameters"},
+		{"POST /v1/read", `{"keys":[]}`, "keys is empty"},
+		{"POST /v1/read", `{"keys":"rec:a"}`, "expected an array"},
+		{"POST /v1/read", `{"keys":["rec:a"],"floors":{"rec":1}}`, "unknown path"},
+		{"POST /v1/read", `{"keys":["rec:a"],"encoding":"hex"}`, "encoding="},
+		{"POST /v1/read", `{"keys":["rec:a"` + strings.Repeat(`,"rec:a"`, keyspace.MaxBatchKeys) + `]}`, "exceeds the limit"},
+		{"POST /v1/commit", `{"condition":[],` + write + `}`, "unknown field"},
+		{"POST /v1/commit", `{"conditions":[{"key":"rec:a"}],` + write + `}`, "has no version"},
+		{"POST /v1/commit", `{` + write + `} {}`, "text follows"},
+		{"POST /v1/commit", `{"writes":[{"key":"rec:a","value":"1"},{"key":"rec:b"}]}`, "writes[1]"},
+		{"POST /v1/commit", `{"writes":[{"key":"rec:a","value":"1","version":1}]}`, "unknown field"},
+		{"POST /v1/commit", "{\"writes\":[{\"key\":\"rec:a\",\"value\":\"\xff\"}]}", "not UTF-8"},
+	} {
+		require.Contains(t, f.requireStatus(400, test[0], test[1]).body, test[2])
+	}
+	f.requireStatus(400, "PUT /v1/keys/rec:a", "1", "If-Match", "*")
+	f.requireStatus(400, "PUT /v1/keys/rec:a", "1", "If-None-Match", `"1"`)
+	f.requireStatus(415, "PUT /v1/keys/rec:a", "1", "Content-Encoding", "gzip")
+	recorder := httptest.NewRecorder()
+	f.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPut, "/v1/keys/rec:a", io.MultiReader(strings.NewReader(strings.Repeat("v", keyspace.MaxValueBytes+1)))))
+	require.Equal(t, http.StatusRequestEntityTooLarge, recorder.Code)
+	require.EqualValues(t, 1, f.cache.GetIndex())
+}
+
+func TestFailedCommitsHaveTheirStatuses(t *testing.T) {
+	f := newFixture(t)
+	f.cache.SetBehavior(fakecache.Behavior{ForcedResult: &commit.Result{Outcome: commit.OutcomeUnavailable}})
+	require.Equal(t, "1", f.requireStatus(503, "PUT /v1/keys/rec:a", "1").Get("Retry-After"))
+	f.cache.SetBehavior(fakecache.Behavior{ForcedResult: &commit.Result{Outcome: commit.OutcomeUnknown}})
+	require.Contains(t, f.requireStatus(504, "PUT /v1/keys/rec:a", "1").body, `"code":"UNKNOWN"`)
+}
+
+func TestBrowserCannotWrite(t *testing.T) {
+	f := newFixture(t)
+	for _, header := range [][]string{{"Origin", "https://shop.example"}, {"Origin", "null"}, {"Origin", f.server.URL}, {"Sec-Fetch-Site", "cross-site"}} {
+		f.requireStatus(403, "POST /v1/commit", `{"writes":[{"key":"rec:a","value":"1"}]}`, header...)
+		f.requireStatus(403, "PUT /v1/keys/rec:a", "1", header...)
+		f.requireStatus(403, "DELETE /v1/keys/rec:a", "", header...)
+	}
+	require.EqualValues(t, 1, f.cache.GetIndex())
+}
+
+func TestClientThatDoesNotReadIsDropped(t *testing.T) {
+	f := newFixture(t)
+	f.cache.SetRows("order:a", strings.Repeat("v", keyspace.MaxValueBytes))
+	f.cache.SetBehavior(fakecache.Behavior{Age: 1500 * time.Millisecond})
+	socket, err := net.Dial("tcp", f.server.Listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, socket.Close()) }()
+	_, err = fmt.Fprint(socket, "GET /v1/keys/order:a HTTP/1.1\r\nHost: cache\r\nConnection: close\r\n\r\n")
+	require.NoError(t, err)
+	time.Sleep(1500 * time.Millisecond)
+	byteCount, err := io.Copy(io.Discard, socket)
+	require.Error(t, err)
+	require.Less(t, int(byteCount), keyspace.MaxValueBytes)
+}
+
+func FuzzJSONBodies(f *testing.F) {
+	f.Add(`{"keys":["rec:a"],"after":1,"floors":{"prices":1},"budget_ms":5}`)
+	f.Add(`{"id":"r","encoding":"base64","conditions":[{"key":"cmVjOmE=","version":0}],"writes":[{"key":"cmVjOmE=","value":""}]}`)
+	f.Add(`{"keys":null,"writes":null}`)
+	f.Fuzz(func(t *testing.T, body string) {
+		fixture := newHandlerFixture(t)
+		for _, target := range []string{"/v1/read", "/v1/commit"} {
+			recorder := httptest.NewRecorder()
+			fixture.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, target, strings.NewReader(body)))
+			require.True(t, json.Valid(recorder.Body.Bytes()))
+			require.Equal(t, target == "/v1/commit" && recorder.Code == http.StatusOK, fixture.cache.GetIndex() > 1)
+		}
+	})
+}

@@ -1,0 +1,129 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+// encoding says how the keys and values of a JSON request and its reply are written.
+type encoding string
+
+const (
+	encodingText   encoding = "text"
+	encodingBase64 encoding = "base64"
+)
+
+func (e encoding) decodeBytes(field, text string) ([]byte, error) {
+	switch e {
+	case "", encodingText:
+		return []byte(text), nil
+	case encodingBase64:
+		decoded, err := base64.StdEncoding.DecodeString(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s=%.80q: %w", field, text, err)
+		}
+		return decoded, nil
+	default:
+		return nil, fmt.Errorf("encoding=%.40q: expected %q or %q", string(e), encodingText, encodingBase64)
+	}
+}
+
+func (e encoding) encodeBytes(data []byte) string {
+	if e == encodingBase64 {
+		return base64.StdEncoding.EncodeToString(data)
+	}
+	return string(data)
+}
+
+func newStrictDecoder(data []byte) *json.Decoder {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder
+}
+
+// decodeStrictly rejects unknown fields, because a misspelled floor or condition must not be ignored.
+func decodeStrictly(data []byte, document any) error {
+	decoder := newStrictDecoder(data)
+	if err := decoder.Decode(document); err != nil {
+		return fmt.Errorf("invalid JSON body: %w", err)
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("invalid JSON body: text follows the object")
+	}
+	return nil
+}
+
+// isPlainText reports whether text is ASCII that a JSON string holds without escapes. It tests eight
+// bytes at a time: subtracting from a byte sets its top bit if it was smaller.
+func isPlainText(text []byte) bool {
+	const ones, topBits = 0x01010101_01010101, 0x80808080_80808080
+	var flags uint64
+	addWord := func(word uint64) {
+		flags |= word | (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)
+	}
+	for ; len(text) >= 8; text = text[8:] {
+		addWord(binary.LittleEndian.Uint64(text))
+	}
+	for _, character := range text {
+		addWord(uint64(character) * ones)
+	}
+	return flags&topBits == 0
+}
+
+// cutPlainKeys splits a body that starts with the field keys, if all of them are plain text. rest
+// follows the array, and is not checked.
+func cutPlainKeys(body []byte) (keys [][]byte, rest []byte, isPlain bool) {
+	rest = body
+	cutToken := func(token string) (isFound bool) {
+		for len(rest) > 0 && (rest[0] == ' ' || rest[0] == '\n') {
+			rest = rest[1:]
+		}
+		if isFound = len(rest) >= len(token) && string(rest[:len(token)]) == token; isFound {
+			rest = rest[len(token):]
+		}
+		return isFound
+	}
+	if !cutToken("{") || !cutToken(`"keys"`) || !cutToken(":") || !cutToken("[") {
+		return nil, nil, false
+	}
+	keys = make([][]byte, 0, min(bytes.Count(rest, []byte(`"`))/2, keyspace.MaxBatchKeys))
+	for len(keys) < keyspace.MaxBatchKeys && cutToken(`"`) {
+		length := bytes.IndexByte(rest, '"')
+		if length < 0 || !isPlainText(rest[:length]) {
+			break
+		}
+		if keys, rest = append(keys, rest[:length:length]), rest[length+1:]; !cutToken(",") {
+			isPlain = cutToken("]")
+			break
+		}
+	}
+	return keys, rest, isPlain
+}
+
+// boundedList is a JSON array whose length is checked before its elements take memory.
+type boundedList[T any] []T
+
+func (l *boundedList[T]) UnmarshalJSON(data []byte) error {
+	decoder := newStrictDecoder(data)
+	if first, err := decoder.Token(); err != nil || first != json.Delim('[') && first != nil {
+		return fmt.Errorf("expected an array, got %.40q", data)
+	}
+	for decoder.More() {
+		if len(*l) == keyspace.MaxBatchKeys {
+			return fmt.Errorf("an array exceeds the limit of %d elements", keyspace.MaxBatchKeys)
+		}
+		var element T
+		if err := decoder.Decode(&element); err != nil {
+			return err
+		}
+		*l = append(*l, element)
+	}
+	return nil
+}

@@ -1,0 +1,207 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+const (
+	headerIdempotencyKey = "Idempotency-Key"
+	headerCommitExpiry   = "Freshpath-Expires"
+)
+
+type conditionJSON struct {
+	Key     string                 `json:"key"`
+	Version *freshness.CommitIndex `json:"version"`
+}
+
+type writeElement struct {
+	Key      string  `json:"key"`
+	Value    *string `json:"value"`
+	IsDelete bool    `json:"delete"`
+}
+
+type commitRequest struct {
+	ID         string                     `json:"id"`
+	Conditions boundedList[conditionJSON] `json:"conditions"`
+	Writes     boundedList[writeElement]  `json:"writes"`
+	Encoding   encoding                   `json:"encoding"`
+}
+
+type commitReply struct {
+	CommitIndex  freshness.CommitIndex `json:"commit_index"`
+	DeletedCount int                   `json:"deleted_count"`
+	// Paths are those on which the session raises its floor to CommitIndex.
+	Paths []string `json:"paths"`
+}
+
+func (a *api) servePut(w http.ResponseWriter, r *http.Request) error {
+	if r.Header.Get("Content-Range") != "" {
+		return errors.New("a PUT cannot have Content-Range: the body is the whole value")
+	}
+	value, err := a.readBody(w, r, keyspace.MaxValueBytes)
+	if err != nil {
+		return err
+	}
+	return a.writeKey(w, r, commit.Write{Key: []byte(r.PathValue("key")), Value: value})
+}
+
+func (a *api) serveDelete(w http.ResponseWriter, r *http.Request) error {
+	return a.writeKey(w, r, commit.Write{Key: []byte(r.PathValue("key")), IsDelete: true})
+}
+
+func (a *api) writeKey(w http.ResponseWriter, r *http.Request, write commit.Write) error {
+	if err := rejectParameters(r); err != nil {
+		return err
+	}
+	conditions, err := parseConditions(r.Header, write.Key)
+	if err != nil {
+		return err
+	}
+	request := &commit.Request{ID: []byte(r.Header.Get(headerIdempotencyKey)), Conditions: conditions, Writes: []commit.Write{write}}
+	reply, err := a.submitRequest(r, request, http.StatusPreconditionFailed, encodingText)
+	if err != nil {
+		return err
+	}
+	if !write.IsDelete {
+		w.Header().Set("ETag", formatEntityTag(reply.CommitIndex))
+	}
+	writeJSON(w, http.StatusOK, reply)
+	return nil
+}
+
+// parseConditions rejects every precondition that it cannot honor.
+func parseConditions(header http.Header, key []byte) (conditions []commit.Condition, err error) {
+	if values := header.Values("If-Match"); len(values) > 0 {
+		tag := strings.Join(values, ",")
+		version, err := strconv.ParseUint(strings.Trim(tag, `"`), 10, 63)
+		if err != nil {
+			return nil, fmt.Errorf(`invalid If-Match=%.40q: expected one version, such as "42"`, tag)
+		}
+		conditions = append(conditions, commit.Condition{Key: key, Version: freshness.CommitIndex(version)})
+	}
+	if values := header.Values("If-None-Match"); len(values) > 0 {
+		if tag := strings.Join(values, ","); tag != "*" {
+			return nil, fmt.Errorf("invalid If-None-Match=%.40q: a write accepts only *", tag)
+		}
+		conditions = append(conditions, commit.Condition{Key: key})
+	}
+	if header.Get("If-Unmodified-Since") != "" {
+		return nil, errors.New("keys have no modification time for If-Unmodified-Since: use If-Match")
+	}
+	return conditions, nil
+}
+
+func (a *api) serveCommit(w http.ResponseWriter, r *http.Request) error {
+	body, err := a.readJSONText(w, r)
+	if err != nil {
+		return err
+	}
+	var document commitRequest
+	if err := decodeStrictly(body, &document); err != nil {
+		return err
+	}
+	if r.Header.Get("If-Match") != "" || r.Header.Get("If-None-Match") != "" {
+		return errors.New("a commit takes no If-Match or If-None-Match header: use the field conditions")
+	}
+	if id := r.Header.Get(headerIdempotencyKey); document.ID == "" {
+		document.ID = id
+	} else if id != "" && id != document.ID {
+		return fmt.Errorf("id=%.80q differs from %s=%.80q", document.ID, headerIdempotencyKey, id)
+	}
+	request, err := document.buildRequest()
+	if err != nil {
+		return err
+	}
+	reply, err := a.submitRequest(r, request, http.StatusConflict, document.Encoding)
+	if err != nil {
+		return err
+	}
+	writeJSON(w, http.StatusOK, reply)
+	return nil
+}
+
+func (c *commitRequest) buildRequest() (*commit.Request, error) {
+	request := &commit.Request{ID: []byte(c.ID)}
+	for i, condition := range c.Conditions {
+		key, err := c.Encoding.decodeBytes("key", condition.Key)
+		if err != nil {
+			return nil, err
+		}
+		if condition.Version == nil {
+			return nil, fmt.Errorf("conditions[%d] has no version: 0 requires the key's absence", i)
+		}
+		request.Conditions = append(request.Conditions, commit.Condition{Key: key, Version: *condition.Version})
+	}
+	for i, element := range c.Writes {
+		if element.IsDelete == (element.Value != nil) {
+			return nil, fmt.Errorf(`writes[%d]: expected either a value or "delete": true`, i)
+		}
+		write := commit.Write{IsDelete: element.IsDelete}
+		var err error
+		if write.Key, err = c.Encoding.decodeBytes("key", element.Key); err == nil && !write.IsDelete {
+			write.Value, err = c.Encoding.decodeBytes("value", *element.Value)
+		}
+		if err != nil {
+			return nil, err
+		}
+		request.Writes = append(request.Writes, write)
+	}
+	return request, nil
+}
+
+// submitRequest waits for the result, which a commit.Sequence gives within 2.5 s.
+func (a *api) submitRequest(r *http.Request, request *commit.Request, conflictStatus int, keyEncoding encoding) (*commitReply, error) {
+	if text := r.Header.Get(headerCommitExpiry); text != "" {
+		expiry, err := commit.ParseCacheTime(text)
+		if err != nil {
+			return nil, err
+		}
+		request.Expiry, request.HasExpiry = expiry, true
+	}
+	if err := a.env.Guard.GetPrincipal(r.Context()).AuthorizeCommit(a.env.Config.Load(), request); err != nil {
+		return nil, err
+	}
+	results := make(chan commit.Result, 1)
+	a.committer.NewSequence().Submit(request, func(result commit.Result) { results <- result })
+	switch result := <-results; result.Outcome {
+	case commit.OutcomeCommitted:
+		return &commitReply{CommitIndex: result.Index, DeletedCount: result.DeletedCount, Paths: a.listAffectedPaths(request)}, nil
+	case commit.OutcomeConflict:
+		conflict := &failure{status: conflictStatus, Code: codeConflict, Message: "a condition failed and nothing was written"}
+		for _, condition := range result.Conflicts {
+			conflict.Conflicts = append(conflict.Conflicts, conditionJSON{Key: keyEncoding.encodeBytes(condition.Key), Version: &condition.Version})
+		}
+		return nil, conflict
+	case commit.OutcomeInvalid:
+		return nil, errors.New(result.Reason)
+	case commit.OutcomeUnavailable:
+		return nil, &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: result.Reason}
+	default:
+		return nil, &failure{status: http.StatusGatewayTimeout, Code: codeUnknown, Message: result.Reason}
+	}
+}
+
+func (a *api) listAffectedPaths(request *commit.Request) (names []string) {
+	cfg := a.env.Config.Load()
+	for i := range request.Writes {
+		table, err := cfg.ResolveKey(request.Writes[i].Key)
+		if err != nil {
+			continue
+		}
+		for _, path := range table.AffectedPaths {
+			if !slices.Contains(names, path.Name) {
+				names = append(names, path.Name)
+			}
+		}
+	}
+	return names
+}

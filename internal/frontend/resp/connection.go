@@ -1,0 +1,300 @@
+package resp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/transport/delivery"
+)
+
+const (
+	inputBufferBytes = delivery.ReadBufferBytes
+	// maxLargeInputBytes bounds the memory of all incomplete large commands of a Server.
+	maxLargeInputBytes = 1 << 30
+	// maxPooledElements bounds the length of a slice that a pool keeps for reuse.
+	maxPooledElements = 2048
+)
+
+var (
+	// errFinalReply ends the input of a connection. Its replies are still written.
+	errFinalReply = errors.New("the connection ends after its last reply")
+	// errHTTPRequest drops a connection on which a browser may have been made to send commands.
+	errHTTPRequest = errors.New("an HTTP request arrived on the Redis port")
+)
+
+// inputBuffer is held by a connection only while it has unparsed input.
+type inputBuffer struct {
+	data []byte
+	// parsedBytes of data are aliased by the connection's job.
+	parsedBytes int
+	arguments   [][]byte
+}
+
+var inputPool = sync.Pool{New: func() any { return &inputBuffer{data: make([]byte, 0, inputBufferBytes)} }}
+
+// connection is one Redis client. Its fields belong to serve and the Receiver methods, except for
+// queue, which has its own lock, and writer, which belongs to the draining goroutine while one runs.
+type connection struct {
+	server *Server
+	socket *delivery.Conn
+	ctx    context.Context
+	cancel context.CancelFunc
+	id     int64
+
+	input  *inputBuffer
+	parser parser
+	// inputErr, once set, ends the input after the current command.
+	inputErr error
+	// isShedding says that the reads of the current input are refused for overload.
+	isShedding bool
+	// isQueueFull stops the parsing of input until WaitForSpace.
+	isQueueFull bool
+	// job collects the commands of the current socket read.
+	job *job
+	// floorHints are the session's floors as of the start of job. writer has the binding ones.
+	floorHints pathFloors
+	// optionFloors is reused for the FLOOR arguments of each command.
+	optionFloors pathFloors
+	nextSequence uint64
+	hazards      hazards
+	settings
+	authentication
+
+	sequence   commit.Sequence
+	queue      queue
+	writer     replyWriter
+	goroutines sync.WaitGroup
+}
+
+// settings is the state that RESET clears. It leaves the floors, so a session never goes backwards.
+type settings struct {
+	isRESP3    bool
+	clientName string
+	tracking   trackingMode
+	// isCachingRequested is set by CLIENT CACHING, for the next command or transaction.
+	isCachingRequested bool
+	transaction        *transaction
+	isWatchRejected    bool
+}
+
+func newConnection(ctx context.Context, server *Server, socket net.Conn) *connection {
+	c := &connection{server: server, id: server.lastConnectionID.Add(1)}
+	c.ctx, c.cancel = context.WithCancel(ctx)
+	c.socket = server.poller.NewConn(socket, server.env.Clock, func() { c.disconnect("expired_reply") })
+	c.writer = replyWriter{server: server, socket: c.socket}
+	return c
+}
+
+func (c *connection) serve(firstByte byte) {
+	defer c.cancel()
+	c.setPrincipal(c.server.env.Guard.GetPrincipal(c.ctx))
+	defer c.stopWatchingPrincipal()
+	stopAborting := context.AfterFunc(c.ctx, c.socket.Abort)
+	c.AcquireBuffer()[0] = firstByte
+	err := c.ConsumeInput(1, false)
+	if err == nil {
+		err = c.socket.Receive(c)
+	}
+	c.releaseInput()
+	if !errors.Is(err, io.EOF) && !errors.Is(err, errFinalReply) {
+		c.cancel()
+	}
+	c.goroutines.Wait()
+	if errors.Is(err, errFinalReply) {
+		_ = c.socket.CloseWrite()
+		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
+		_, _ = io.Copy(io.Discard, c.socket)
+	}
+	if stopAborting() {
+		_ = c.socket.Close()
+	}
+}
+
+// AcquireBuffer implements delivery.Receiver.
+func (c *connection) AcquireBuffer() []byte {
+	if c.input == nil {
+		c.input = inputPool.Get().(*inputBuffer)
+	}
+	return c.input.data[len(c.input.data):cap(c.input.data)]
+}
+
+// ConsumeInput implements delivery.Receiver. It parses the complete commands, and starts all but a small last job.
+func (c *connection) ConsumeInput(byteCount int, isShedding bool) error {
+	c.isShedding = isShedding
+	input := c.input
+	input.data = input.data[:len(input.data)+byteCount]
+	unparsed := input.data[input.parsedBytes:]
+	for len(unparsed) > 0 && c.inputErr == nil && !c.isQueueFull {
+		// Runs of GET skip the command table, unless a transaction or tracking changes their replies.
+		if c.transaction == nil && c.tracking == trackingOff && !c.principal.IsAnonymous() {
+			var length int
+			if input.arguments, length = c.parser.parseGets(unparsed, input.arguments[:0]); length > 0 {
+				c.addGets(input.arguments)
+				unparsed = unparsed[length:]
+				continue
+			}
+		}
+		arguments, length, err := c.parser.parseCommand(unparsed, input.arguments[:0])
+		input.arguments = arguments
+		if err != nil {
+			c.failInput("protocol_error", fmt.Errorf("Protocol error: %w", err)) //nolint:staticcheck // Clients match Redis's capitalization.
+		} else if length == 0 {
+			break
+		} else if unparsed = unparsed[length:]; len(arguments) > 0 {
+			c.executeCommand(arguments)
+		}
+	}
+	input.parsedBytes = len(input.data) - len(unparsed)
+	if c.job == nil || len(c.job.batch.Items) > maxPostponedKeys || len(input.data) == cap(input.data) || c.inputErr != nil {
+		c.dispatchInput()
+	}
+	return c.inputErr
+}
+
+// FinishInput implements delivery.Receiver.
+func (c *connection) FinishInput() (isFull bool, err error) {
+	if c.job != nil {
+		c.dispatchInput()
+	}
+	return c.isQueueFull, c.inputErr
+}
+
+// WaitForSpace implements delivery.Receiver. It also starts the commands that had to wait.
+func (c *connection) WaitForSpace() error {
+	for c.isQueueFull && c.inputErr == nil {
+		if c.isQueueFull, c.inputErr = false, c.queue.waitForSpace(c.ctx); c.input != nil && c.ConsumeInput(0, c.isShedding) == nil {
+			_, _ = c.FinishInput()
+		}
+	}
+	return c.inputErr
+}
+
+// dispatchInput dispatches the job, and then frees the input that it aliased.
+func (c *connection) dispatchInput() {
+	c.dispatchJob()
+	unparsed := c.input.data[c.input.parsedBytes:]
+	if c.input.parsedBytes = 0; len(unparsed) == 0 || c.inputErr != nil {
+		c.releaseInput()
+	} else {
+		c.retainInput(unparsed)
+	}
+}
+
+// retainInput moves an incomplete command to the start of a buffer that has room for more.
+func (c *connection) retainInput(unparsed []byte) {
+	data := c.input.data
+	switch {
+	case len(unparsed) == cap(data) && c.principal.IsAnonymous():
+		c.failInput("unauthenticated", security.ErrUnauthenticated)
+		c.dispatchJob()
+	case len(unparsed) == cap(data):
+		c.input.data = slices.Grow(data, min(len(data), maxCommandBytes+inputBufferBytes-len(data)))
+		if c.server.largeInputBytes.Add(countLargeBytes(c.input.data)-countLargeBytes(data)) > maxLargeInputBytes {
+			c.failInput("input_memory", fmt.Errorf("overloaded: incomplete commands of all clients exceed the limit of %d bytes", maxLargeInputBytes))
+			c.dispatchJob()
+		}
+	case len(unparsed) < len(data):
+		c.input.data = data[:copy(data, unparsed)]
+	}
+}
+
+func countLargeBytes(data []byte) int64 { return int64(cap(data) - inputBufferBytes) }
+
+func (c *connection) releaseInput() {
+	input := c.input
+	if input == nil {
+		return
+	}
+	c.input = nil
+	if largeBytes := countLargeBytes(input.data); largeBytes > 0 {
+		c.server.largeInputBytes.Add(-largeBytes)
+	} else if cap(input.arguments) <= maxPooledElements {
+		input.data = input.data[:0]
+		inputPool.Put(input)
+	}
+}
+
+func (c *connection) failInput(reason string, err error) {
+	c.server.countDrop(reason)
+	c.addFinalReply(formatError(err))
+}
+
+func (c *connection) addFinalReply(reply string) {
+	c.addLiteral(reply)
+	c.inputErr = cmp.Or(c.inputErr, errFinalReply)
+}
+
+// openJob returns the job that the next command joins.
+func (c *connection) openJob() *job {
+	if c.job == nil {
+		c.startJob()
+	}
+	return c.job
+}
+
+func (c *connection) startJob() {
+	c.job = newJob(c.server.loadCatalog(), c.nextSequence)
+	if c.queue.isDraining.Load() {
+		c.floorHints = c.queue.appendFloors(c.floorHints[:0])
+	} else {
+		c.floorHints = append(c.floorHints[:0], c.writer.floors...)
+	}
+}
+
+// addLiteral adds a command whose reply is already known.
+func (c *connection) addLiteral(reply string) {
+	j := c.openJob()
+	start := len(j.literals)
+	j.literals = append(j.literals, reply...)
+	j.commands = append(j.commands, command{kind: kindLiteral, start: int32(start), end: int32(len(j.literals))})
+	if len(j.literals) >= flushBytes {
+		c.dispatchJob()
+	}
+}
+
+func (c *connection) addValue(value any) { c.addLiteral(string(appendValue(nil, value, c.isRESP3))) }
+
+func (c *connection) addError(err error) { c.addLiteral(formatError(err)) }
+
+// dispatchJob starts the collected commands and writes the replies that need no waiting.
+func (c *connection) dispatchJob() {
+	j := c.job
+	if j == nil {
+		return
+	}
+	c.job = nil
+	if c.inputErr != nil && !errors.Is(c.inputErr, errFinalReply) {
+		return
+	}
+	if j.shedKeyCount > 0 {
+		c.server.metrics.shedKeys.Add(float64(j.shedKeyCount))
+	}
+	c.nextSequence += uint64(len(j.commands))
+	j.acquireStorage()
+	isComplete := len(j.batch.Items) == 0 || c.server.reader.ReadResident(&j.batch)
+	j.startedAt = c.server.env.Clock.Now()
+	if !c.queue.isDraining.Load() {
+		isFinished, err := c.writer.writeWithoutWaiting(j)
+		if err != nil {
+			c.inputErr = err
+			return
+		}
+		if isFinished {
+			j.release()
+			return
+		}
+		c.hazards.reset()
+	}
+	c.enqueueJob(j, isComplete)
+	// Only WaitForSpace clears it, because that also parses the input that was left.
+	c.isQueueFull = c.isQueueFull || c.queue.isFull()
+}

@@ -1,0 +1,34 @@
+package resp
+
+import (
+	"encoding/json"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// describedTable is what a client needs to keep session floors and to check an age again.
+type describedTable struct {
+	Path                 string   `json:"path"`
+	AffectedPaths        []string `json:"affected_paths"`
+	IsView               bool     `json:"is_view"`
+	MaxStaleMilliseconds int64    `json:"max_stale_ms"`
+}
+
+// executeFDescribe replies with JSON, which has the same form in RESP2 and RESP3 and in every library.
+func executeFDescribe(c *connection, _ [][]byte) error {
+	tables := map[string]describedTable{}
+	for _, table := range c.server.env.Config.Load().Tables {
+		described := describedTable{Path: table.Path.Name, IsView: table.View != nil, MaxStaleMilliseconds: table.Path.Limits.MaxStale.Milliseconds()}
+		for _, path := range table.AffectedPaths {
+			described.AffectedPaths = append(described.AffectedPaths, path.Name)
+		}
+		tables[table.Name] = described
+	}
+	reply, err := json.Marshal(map[string]any{
+		"cluster_id": c.server.env.Endpoint.GetClusterID(), "max_drift": freshness.MaxDrift, "accepts_expires": true, "tables": tables,
+	})
+	if err == nil {
+		c.addValue(string(reply))
+	}
+	return err
+}

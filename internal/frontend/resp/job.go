@@ -1,0 +1,175 @@
+package resp
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+)
+
+// maxPooledBytes bounds the size of a byte buffer that a pool keeps for reuse.
+const maxPooledBytes = 2 << 20
+
+// commandKind selects how a command's reply is made.
+type commandKind uint8
+
+const (
+	kindLiteral commandKind = iota
+	// kindShedResults is a run of results that are refused for overload. end is their number.
+	kindShedResults
+	kindWrite
+	kindFGet
+	kindFMGet
+	// The kinds from kindGet on belong to the connection's session.
+	kindGet
+	kindMGet
+	kindExists
+	kindTTL
+	// kindTrackedTTL is a TTL from which a client-side cache takes the lifetime of its entry.
+	kindTrackedTTL
+)
+
+func (k commandKind) isRead() bool        { return k >= kindFGet }
+func (k commandKind) isSessionRead() bool { return k >= kindGet }
+
+// command is one reply to come. It holds no pointer, so that recording it is cheap.
+type command struct {
+	kind    commandKind
+	isRESP3 bool
+	// repeatCount is the number of times that some of its keys were read again.
+	repeatCount uint8
+	// start and end delimit its part of the job's literals, writes or batch items.
+	start, end int32
+}
+
+// job is a run of consecutive commands whose reads share one batch.
+type job struct {
+	catalog *catalog
+	// principal is the caller of the latest read.
+	principal *security.Principal
+	commands  []command
+	literals  []byte
+	writes    []*write
+	batch     lookup.Batch
+	// pooledStorage takes batch.Storage back to storagePool.
+	pooledStorage *[]byte
+	// routes has an element for each batch item.
+	routes []keyRoute
+	// firstSequence numbers commands[0] among all commands of the connection.
+	firstSequence uint64
+	// startedAt is a reading taken after the resident keys were looked up.
+	startedAt clock.Time
+	// encodedCount is the number of commands whose replies are made.
+	encodedCount int
+	// shedKeyCount is the number of keys that literals refuse for overload.
+	shedKeyCount int
+	// sizeCheck caches isOversized for the current answers.
+	sizeCheck struct{ isValid, isOversized bool }
+
+	// The other fields are set only for a job in the queue.
+	deadline   time.Time
+	keyStorage []byte
+	// isReading says that batch belongs to the goroutine that runs ReadPending.
+	isReading                          atomic.Bool
+	queuedBytes, writeCost, valueBytes int
+}
+
+var jobPool = sync.Pool{New: func() any { return new(job) }}
+
+func newJob(current *catalog, firstSequence uint64) *job {
+	j := jobPool.Get().(*job)
+	j.catalog, j.firstSequence = current, firstSequence
+	j.batch.Reserve = current.config.Cache.DeliveryReserve
+	return j
+}
+
+// storagePool is apart from jobPool, so that the jobs of a round take turns with memory that is in the
+// processor's cache.
+var storagePool = sync.Pool{New: func() any { return new([]byte) }}
+
+// acquireStorage precedes the first read of the batch.
+func (j *job) acquireStorage() {
+	j.pooledStorage = storagePool.Get().(*[]byte)
+	j.batch.Storage = (*j.pooledStorage)[:0]
+	*j.pooledStorage = nil
+}
+
+func (j *job) release() {
+	if j.pooledStorage != nil && cap(j.batch.Storage) <= maxPooledBytes {
+		*j.pooledStorage = j.batch.Storage
+		storagePool.Put(j.pooledStorage)
+	}
+	j.pooledStorage, j.batch.Storage = nil, nil
+	if max(cap(j.commands), cap(j.batch.Items)) > maxPooledElements || max(cap(j.keyStorage), cap(j.literals)) > maxPooledBytes {
+		return
+	}
+	clear(j.writes)
+	j.batch.Reset()
+	j.commands, j.literals, j.writes = j.commands[:0], j.literals[:0], j.writes[:0]
+	j.routes, j.keyStorage = j.routes[:0], j.keyStorage[:0]
+	j.encodedCount, j.shedKeyCount, j.valueBytes, j.sizeCheck.isValid = 0, 0, 0, false
+	jobPool.Put(j)
+}
+
+func (j *job) getItems(c *command) []lookup.Item { return j.batch.Items[c.start:c.end] }
+
+// retainKeys copies the keys out of the input buffer. They are kept apart from batch.Storage, so
+// that discardAnswers can free that.
+func (j *job) retainKeys() {
+	keyBytes := 0
+	for i := range j.batch.Items {
+		keyBytes += len(j.batch.Items[i].Key)
+	}
+	j.keyStorage = slices.Grow(j.keyStorage, keyBytes)
+	for i := range j.batch.Items {
+		item := &j.batch.Items[i]
+		start := len(j.keyStorage)
+		j.keyStorage = append(j.keyStorage, item.Key...)
+		item.Key = slices.Clip(j.keyStorage[start:])
+	}
+}
+
+// measureSize sets writeCost, and queuedBytes, which omits the values that j reads.
+func (j *job) measureSize() {
+	j.writeCost = 0
+	for _, w := range j.writes {
+		j.writeCost += computeRequestCost(&w.request)
+	}
+	j.queuedBytes = j.writeCost + len(j.keyStorage) + len(j.literals) +
+		len(j.commands)*int(unsafe.Sizeof(command{})) + len(j.batch.Items)*int(unsafe.Sizeof(lookup.Item{}))
+}
+
+// discardAnswers frees the values of j. Its keys are read again when their turn comes.
+func (j *job) discardAnswers() {
+	for i := range j.batch.Items {
+		j.batch.Items[i].Answer = lookup.Answer{}
+	}
+	j.batch.Storage = nil
+}
+
+// sharesSizeLimit reports whether a refusal may be due to the values of other commands of j.
+func (j *job) sharesSizeLimit() bool {
+	if !j.sizeCheck.isValid {
+		j.sizeCheck.isValid, j.sizeCheck.isOversized = true, len(j.commands) > 1 && isOversized(&j.batch)
+	}
+	return j.sizeCheck.isOversized
+}
+
+// isOversized reports whether batch may have reached keyspace.MaxReadBytes. One view row can be as
+// large as a transaction.
+func isOversized(batch *lookup.Batch) bool {
+	return countValueBytes(batch) > keyspace.MaxReadBytes-keyspace.MaxTransactionBytes
+}
+
+func countValueBytes(batch *lookup.Batch) (byteCount int) {
+	for i := range batch.Items {
+		byteCount += len(batch.Items[i].Value)
+	}
+	return byteCount
+}

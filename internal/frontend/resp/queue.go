@@ -1,0 +1,247 @@
+package resp
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+)
+
+// A connection's input is not read while its queue is past one of the first three limits.
+const (
+	maxQueuedJobs  = 1024
+	maxQueuedBytes = 64 << 20
+	// maxQueuedWriteCost is about 4,096 small writes. It slows a pipelining feed to the pace of the
+	// source before its commits time out in the forwarder's queue.
+	maxQueuedWriteCost = 1 << 20
+	// maxQueuedValueBytes bounds the values that wait for their turn. Further ones are read again then.
+	maxQueuedValueBytes = 16 << 20
+)
+
+const (
+	// commandTimeout keeps every reply within the 3 s that clients are promised.
+	commandTimeout = 2800 * time.Millisecond
+	// minCommitTime is the least time before its deadline at which a held write is still submitted.
+	minCommitTime = 500 * time.Millisecond
+)
+
+// queue holds the jobs of one connection whose replies are not all made.
+type queue struct {
+	// isDraining says that the draining goroutine owns the connection's writer. Only
+	// enqueueJob sets it, and only that goroutine clears it.
+	isDraining atomic.Bool
+	valueBytes atomic.Int64
+	// progressed wakes the draining goroutine and shrank the connection's. Each holds one signal.
+	progressed, shrank chan struct{}
+
+	mutex                sync.Mutex
+	jobs                 []*job
+	byteCount, writeCost int
+	// heldWrites are not submitted yet. The first waits for an earlier read, the others for the first.
+	heldWrites []*write
+	// encodedSequence is the number of the first command whose reply is not made.
+	encodedSequence uint64
+	// floors is a recent copy of the writer's.
+	floors pathFloors
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (q *queue) appendFloors(floors pathFloors) pathFloors {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return append(floors, q.floors...)
+}
+
+func (q *queue) isFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.jobs) >= maxQueuedJobs || q.writeCost >= maxQueuedWriteCost || q.byteCount >= maxQueuedBytes
+}
+
+func (q *queue) waitForSpace(ctx context.Context) error {
+	for q.isFull() {
+		select {
+		case <-q.shrank:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// enqueueJob detaches j from the input buffer, and starts its writes and its pending reads.
+func (c *connection) enqueueJob(j *job, isComplete bool) {
+	q := &c.queue
+	if q.progressed == nil {
+		q.progressed, q.shrank = make(chan struct{}, 1), make(chan struct{}, 1)
+		c.sequence = c.server.committer.NewSequence()
+	}
+	j.deadline = time.Now().Add(commandTimeout)
+	j.retainKeys()
+	j.measureSize()
+	c.hazards.recordJob(j)
+	if isComplete {
+		q.accountValues(j)
+	}
+	j.isReading.Store(!isComplete)
+	// The draining goroutine can do the read itself if it would only wait for it.
+	startsWithRead := !isComplete && j.encodedCount < len(j.commands) && j.commands[j.encodedCount].kind.isRead()
+
+	isFirst := c.appendJob(j)
+	readsInline := isFirst && startsWithRead && !c.writer.hasOutput()
+	if !isComplete && !readsInline {
+		c.goroutines.Go(func() { c.readPending(j) })
+	}
+	if isFirst {
+		c.goroutines.Go(func() {
+			if readsInline {
+				c.readPending(j)
+			}
+			c.drainQueue()
+		})
+	} else {
+		signal(q.progressed)
+	}
+}
+
+// appendJob reports whether the caller must start the draining goroutine.
+func (c *connection) appendJob(j *job) (isFirst bool) {
+	q := &c.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if isFirst = !q.isDraining.Swap(true); isFirst {
+		q.floors = append(q.floors[:0], c.writer.floors...)
+		q.encodedSequence = j.firstSequence + uint64(j.encodedCount)
+	}
+	q.jobs = append(q.jobs, j)
+	q.byteCount += j.queuedBytes
+	q.writeCost += j.writeCost
+	for _, w := range j.writes {
+		w.deadline = j.deadline
+		if len(q.heldWrites) == 0 && w.barrierSequence <= q.encodedSequence {
+			c.submitWrite(w)
+		} else {
+			retainRequest(&w.request)
+			q.heldWrites = append(q.heldWrites, w)
+		}
+	}
+	c.hazards.removeEncoded(q.encodedSequence)
+	return isFirst
+}
+
+func (c *connection) submitWrite(w *write) {
+	c.sequence.Submit(&w.request, func(result commit.Result) {
+		w.result.CompareAndSwap(nil, &result)
+		signal(c.queue.progressed)
+	})
+	w.request = commit.Request{}
+}
+
+func (c *connection) readPending(j *job) {
+	c.server.reader.ReadPending(c.ctx, &j.batch)
+	j.sizeCheck.isValid = false
+	c.queue.accountValues(j)
+	j.isReading.Store(false)
+	signal(c.queue.progressed)
+}
+
+// accountValues counts the values of j, or discards them if the queue holds too many already.
+func (q *queue) accountValues(j *job) {
+	if q.valueBytes.Load() >= maxQueuedValueBytes {
+		j.discardAnswers()
+		return
+	}
+	j.valueBytes = countValueBytes(&j.batch)
+	q.valueBytes.Add(int64(j.valueBytes))
+}
+
+// drainQueue writes replies in order until the queue is empty or the connection fails.
+func (c *connection) drainQueue() {
+	var repeater repeater
+	for c.ctx.Err() == nil {
+		jobs, isDrained := c.advanceQueue()
+		if isDrained {
+			return
+		}
+		if c.writer.hasOutput() {
+			if err := c.writer.flush(); err != nil {
+				c.cancel()
+			}
+			continue
+		}
+		switch state := c.writer.encodeJobs(jobs); {
+		case c.writer.hasOutput():
+		case state == stateRepeat:
+			repeater.repeatReads(c, jobs)
+		case state == stateWaiting:
+			c.waitForProgress(jobs[0])
+		}
+	}
+}
+
+// advanceQueue removes finished jobs, submits the writes that they held, and returns the other
+// jobs. If there are none and no output is left, it hands the writer back.
+func (c *connection) advanceQueue() (jobs []*job, isDrained bool) {
+	q := &c.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.jobs) > 0 {
+		j := q.jobs[0]
+		q.encodedSequence = j.firstSequence + uint64(j.encodedCount)
+		if j.encodedCount < len(j.commands) {
+			break
+		}
+		q.jobs[0], q.jobs = nil, q.jobs[1:]
+		q.byteCount -= j.queuedBytes
+		q.writeCost -= j.writeCost
+		q.valueBytes.Add(-int64(j.valueBytes))
+		j.release()
+		signal(q.shrank)
+	}
+	q.floors = append(q.floors[:0], c.writer.floors...)
+	c.submitHeldWrites()
+	if len(q.jobs) == 0 && !c.writer.hasOutput() {
+		q.jobs = nil
+		q.isDraining.Store(false)
+		return nil, true
+	}
+	return q.jobs, false
+}
+
+func (c *connection) submitHeldWrites() {
+	q := &c.queue
+	for len(q.heldWrites) > 0 && q.heldWrites[0].barrierSequence <= q.encodedSequence {
+		w := q.heldWrites[0]
+		q.heldWrites[0], q.heldWrites = nil, q.heldWrites[1:]
+		if time.Until(w.deadline) >= minCommitTime {
+			c.submitWrite(w)
+		} else {
+			w.result.Store(&commit.Result{Outcome: commit.OutcomeUnavailable, Reason: "the write timed out behind an earlier read of this connection"})
+		}
+	}
+}
+
+// waitForProgress waits until the next reply of head may be ready. A read ends by itself.
+func (c *connection) waitForProgress(head *job) {
+	var timeout <-chan time.Time
+	next := head.commands[head.encodedCount]
+	if next.kind == kindWrite {
+		timer := time.NewTimer(time.Until(head.deadline))
+		defer timer.Stop()
+		timeout = timer.C
+	}
+	select {
+	case <-c.queue.progressed:
+	case <-c.ctx.Done():
+	case <-timeout:
+		head.writes[next.start].result.CompareAndSwap(nil, &commit.Result{Reason: "no result within " + commandTimeout.String()})
+	}
+}

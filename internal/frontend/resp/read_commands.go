@@ -1,0 +1,243 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+// maxBatchedKeys ends a job, so that its items stay in the processor's cache and in the pools.
+const maxBatchedKeys = 1024
+
+// readOptions are the trailing arguments of FGET and FMGET.
+type readOptions struct {
+	after  freshness.CommitIndex
+	floors pathFloors
+	budget time.Duration
+}
+
+func executeGet(c *connection, arguments [][]byte) error {
+	return c.addSessionRead(kindGet, arguments[1:])
+}
+func executeMGet(c *connection, arguments [][]byte) error {
+	return c.addSessionRead(kindMGet, arguments[1:])
+}
+func executeExists(c *connection, arguments [][]byte) error {
+	return c.addSessionRead(kindExists, arguments[1:])
+}
+
+// executeTTL says that keys do not expire, except to a client-side cache.
+func executeTTL(c *connection, arguments [][]byte) error {
+	if c.isTracked() {
+		return c.addSessionRead(kindTrackedTTL, arguments[1:])
+	}
+	return c.addSessionRead(kindTTL, arguments[1:])
+}
+
+func executeFGet(c *connection, arguments [][]byte) error {
+	return c.addLabeledRead(kindFGet, arguments[1:2], arguments[2:])
+}
+
+func executeFMGet(c *connection, arguments [][]byte) error {
+	keyCount, ok := parseUint(arguments[1])
+	if !ok || keyCount == 0 || keyCount > uint64(len(arguments)-2) {
+		return fmt.Errorf("numkeys=%.40q: expected 1 to %d, the number of arguments that follow", arguments[1], len(arguments)-2)
+	}
+	return c.addLabeledRead(kindFMGet, arguments[2:2+keyCount], arguments[2+keyCount:])
+}
+
+func (c *connection) addSessionRead(kind commandKind, keys [][]byte) error {
+	if c.isShedding {
+		c.shedRead(kind, len(keys))
+		return nil
+	}
+	j := c.openReadJob(len(keys), 0, true)
+	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, 0, c.floorHints)
+}
+
+func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) error {
+	if c.isShedding {
+		c.shedRead(kind, len(keys))
+		return nil
+	}
+	var options readOptions
+	if len(arguments) > 0 {
+		options.floors = c.optionFloors[:0]
+		if err := options.parseArguments(c.openJob().catalog, arguments); err != nil {
+			return err
+		}
+		c.optionFloors = options.floors
+	}
+	j := c.openReadJob(len(keys), options.budget, false)
+	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, options.after, options.floors)
+}
+
+// shedRead refuses a read without looking at its keys.
+func (c *connection) shedRead(kind commandKind, keyCount int) {
+	j := c.openJob()
+	j.shedKeyCount += keyCount
+	if kind.isSessionRead() {
+		c.addLiteral("-STALE overloaded: reads arrive faster than this node can answer them\r\n")
+		return
+	}
+	if kind == kindFMGet {
+		var header [maxNumberBytes]byte
+		c.addLiteral(string(header[:writeNumber(header[:], '*', uint64(keyCount))]))
+	}
+	j = c.openJob()
+	j.commands = append(j.commands, command{kind: kindShedResults, end: int32(keyCount)})
+}
+
+// openReadJob returns a job whose batch has these options and room for keyCount keys.
+func (c *connection) openReadJob(keyCount int, budget time.Duration, requiresFresh bool) *job {
+	j := c.openJob()
+	if batch := &j.batch; len(batch.Items) > 0 && (batch.Budget != budget || batch.RequiresFresh != requiresFresh || len(batch.Items)+keyCount > maxBatchedKeys) {
+		c.dispatchJob()
+		j = c.openJob()
+	}
+	j.batch.Budget, j.batch.RequiresFresh, j.principal = budget, requiresFresh, c.principal
+	return j
+}
+
+// addRead adds one command with all of keys, or nothing if a key is invalid.
+func (j *job) addRead(added command, keys [][]byte, after freshness.CommitIndex, floors pathFloors) error {
+	if len(keys) > keyspace.MaxBatchKeys {
+		return fmt.Errorf("key_count=%d exceeds the limit of %d", len(keys), keyspace.MaxBatchKeys)
+	}
+	added.start = int32(len(j.batch.Items))
+	if err := j.addKeys(keys, after, floors); err != nil {
+		return err
+	}
+	added.end = int32(len(j.batch.Items))
+	j.commands = append(j.commands, added)
+	return nil
+}
+
+// addGets adds a GET command for each of keys.
+func (c *connection) addGets(keys [][]byte) {
+	j := c.openReadJob(len(keys), 0, true)
+	start := int32(len(j.batch.Items))
+	if !c.isShedding && j.addKeys(keys, 0, c.floorHints) == nil {
+		for i := range int32(len(keys)) {
+			j.commands = append(j.commands, command{kind: kindGet, isRESP3: c.isRESP3, start: start + i, end: start + i + 1})
+		}
+		return
+	}
+	for i := range keys {
+		if err := c.addSessionRead(kindGet, keys[i:i+1]); err != nil {
+			c.addError(err)
+		}
+	}
+}
+
+// addKeys adds an item for each of keys, or none if one is invalid.
+func (j *job) addKeys(keys [][]byte, after freshness.CommitIndex, floors pathFloors) (err error) {
+	start, end := len(j.batch.Items), len(j.batch.Items)+len(keys)
+	j.batch.Items, j.routes = slices.Grow(j.batch.Items, len(keys)), slices.Grow(j.routes, len(keys))
+	items, routes := j.batch.Items[start:end], j.routes[start:end]
+	clear(items)
+	var table *tableEntry
+	var floor freshness.CommitIndex
+	for i, key := range keys {
+		if table == nil || !table.keyPrefix.HasKey(key) {
+			if table, err = j.catalog.findTable(key); err != nil {
+				return err
+			}
+			if err := j.principal.CheckRead(table.definition); err != nil {
+				return err
+			}
+			floor = max(after, floors.getFloor(table.path))
+		}
+		items[i].Key, items[i].Floor, routes[i] = key, floor, table.keyRoute
+	}
+	j.batch.Items, j.routes = j.batch.Items[:end], j.routes[:end]
+	return nil
+}
+
+func (o *readOptions) parseArguments(current *catalog, arguments [][]byte) error {
+	for len(arguments) > 0 {
+		switch name := arguments[0]; {
+		case isKeyword(name, "AFTER") && len(arguments) >= 2:
+			after, err := parseIndex("AFTER", arguments[1])
+			if err != nil {
+				return err
+			}
+			o.after, arguments = max(o.after, after), arguments[2:]
+		case isKeyword(name, "FLOOR") && len(arguments) >= 3:
+			if err := o.parseFloor(current, arguments[1], arguments[2]); err != nil {
+				return err
+			}
+			arguments = arguments[3:]
+		case isKeyword(name, "WROTE") && len(arguments) >= 3:
+			if err := o.parseWriteFloor(current, arguments[1], arguments[2]); err != nil {
+				return err
+			}
+			arguments = arguments[3:]
+		case isKeyword(name, "BUDGET") && len(arguments) >= 2:
+			if err := o.parseBudget(arguments[1]); err != nil {
+				return err
+			}
+			arguments = arguments[2:]
+		default:
+			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, FLOOR path as_of, WROTE table index or BUDGET ms", name)
+		}
+	}
+	return nil
+}
+
+func (o *readOptions) parseFloor(current *catalog, pathName, argument []byte) error {
+	path := current.config.FindPath(string(pathName))
+	if path == nil {
+		return fmt.Errorf("FLOOR names the unknown path %.80q", pathName)
+	}
+	floor, err := parseIndex("FLOOR", argument)
+	o.floors.raiseFloor(current.getPathID(path), floor)
+	return err
+}
+
+// parseWriteFloor ignores an unknown table, because a session can outlive one.
+func (o *readOptions) parseWriteFloor(current *catalog, tableName, argument []byte) error {
+	floor, err := parseIndex("WROTE", argument)
+	if table := current.config.FindTable(tableName); table != nil {
+		for _, path := range current.tables[table.Index].affectedPaths {
+			o.floors.raiseFloor(path, floor)
+		}
+	}
+	return err
+}
+
+func (o *readOptions) parseBudget(argument []byte) error {
+	milliseconds, ok := parseUint(argument)
+	if !ok || milliseconds == 0 {
+		return fmt.Errorf("BUDGET=%.40q: expected a positive integer of milliseconds", argument)
+	}
+	if o.budget != 0 {
+		return errors.New("syntax error: BUDGET is given twice")
+	}
+	o.budget = time.Duration(min(milliseconds, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+	return nil
+}
+
+func parseIndex(name string, argument []byte) (freshness.CommitIndex, error) {
+	index, ok := parseUint(argument)
+	if !ok {
+		return 0, fmt.Errorf("%s=%.40q: expected an integer from 0 to %d", name, argument, freshness.MaxCommitIndex)
+	}
+	return freshness.CommitIndex(index), nil
+}
+
+// parseUint accepts the decimal integers from 0 to math.MaxInt64.
+func parseUint(argument []byte) (value uint64, ok bool) {
+	for _, character := range argument {
+		if character-'0' > 9 || value > math.MaxInt64/10 {
+			return 0, false
+		}
+		value = value*10 + uint64(character-'0')
+	}
+	return value, len(argument) > 0 && value <= math.MaxInt64
+}

@@ -1,0 +1,235 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/delivery"
+)
+
+// pathOutput is the state of one path while the replies of a job are made.
+type pathOutput struct {
+	label
+	keyCounts [statusCount]int
+}
+
+// label is the classification of a path's previous answer. Most answers of a batch share their
+// watermark and their limits, so it and its encoding are computed once for all of them.
+type label struct {
+	moment freshness.Moment
+	limits freshness.Limits
+	status freshness.Status
+	age    time.Duration
+	// stamp holds the last three integers of a result whose as-of is asOf. It is empty until needed.
+	stamp []byte
+	asOf  freshness.CommitIndex
+}
+
+// updateLabel classifies answer, which is StateAnswered, at now.
+func (o *outputBuffer) updateLabel(l *label, answer *lookup.Answer, now clock.Time, reserve time.Duration) {
+	l.moment, l.limits, l.stamp = answer.Moment, answer.Limits, l.stamp[:0]
+	l.status, l.age = answer.Classify(now, reserve)
+	o.expiresAt = min(o.expiresAt, delivery.ComputeExpiry(now, l.status, l.age, l.limits, reserve))
+}
+
+// encodeGets makes the replies of the next GET commands, as far as they are fresh and at their floor.
+// It returns their number.
+func (w *replyWriter) encodeGets(j *job, now clock.Time) int {
+	commands := j.commands[j.encodedCount:]
+	run := commands[0]
+	for _, c := range commands[1:] {
+		if c.kind != kindGet || c.isRESP3 != run.isRESP3 {
+			break
+		}
+		run.end = c.end
+	}
+	return w.appendValues(j, &run, w.floors, now)
+}
+
+// encodeRead makes the reply of c, or leaves the output unchanged if keys must be read again.
+func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState {
+	output := w.output
+	start, keyCount := len(output.data), int(c.end-c.start)
+	if c.kind == kindMGet || c.kind == kindFMGet {
+		output.data = appendNumber(output.data, '*', uint64(keyCount))
+	}
+	var freshCount int
+	if c.kind.isSessionRead() {
+		// The keys of one command are concurrent, so each is checked against the floors from before it.
+		output.floors = append(output.floors[:0], w.floors...)
+		if freshCount = w.appendValues(j, c, output.floors, now); freshCount < keyCount {
+			copy(w.floors, output.floors)
+		} else if c.kind > kindMGet {
+			output.data = appendSummary(output.data, c.kind, j.getItems(c))
+		}
+	} else {
+		freshCount = w.appendResults(j, c, now)
+	}
+	if freshCount == keyCount {
+		return stateEncoded
+	}
+	for _, route := range j.routes[c.start:][:freshCount] {
+		output.paths[route.path].keyCounts[freshness.StatusFresh]--
+	}
+	return w.finishIrregularRead(j, c, now, start)
+}
+
+// appendValues adds the keys of a session read to the floors and the counts, and appends the values
+// of GET and MGET. It returns the number of keys before the first that is not fresh or is below
+// checkedFloors. A run of GET commands also ends when the output is full.
+func (w *replyWriter) appendValues(j *job, c *command, checkedFloors pathFloors, now clock.Time) (keyCount int) {
+	output, items := w.output, j.getItems(c)
+	data, routes := output.data, j.routes[c.start:c.end]
+	for ; keyCount < len(items); keyCount++ {
+		answer, id := &items[keyCount].Answer, routes[keyCount].path
+		if answer.State != lookup.StateAnswered || isBelowFloor(answer, checkedFloors[id]) || len(data)+output.referencedBytes >= flushBytes && keyCount > 0 && c.kind == kindGet {
+			break
+		}
+		// An answer that is younger than a fresh one is fresh too, and expires later.
+		path := &output.paths[id]
+		if answer.Moment < path.moment || answer.Limits != path.limits || path.status != freshness.StatusFresh {
+			if output.updateLabel(&path.label, answer, now, j.batch.Reserve); path.status != freshness.StatusFresh {
+				break
+			}
+		}
+		path.keyCounts[freshness.StatusFresh]++
+		w.floors[id] = max(w.floors[id], getShownIndex(answer))
+		switch {
+		case c.kind > kindMGet:
+		case !answer.Found:
+			data = appendNull(data, c.isRESP3)
+		case len(answer.Value) < minReferencedBytes:
+			data = appendBulk(data, answer.Value)
+		default:
+			data = w.appendLargeBulk(data, answer.Value)
+		}
+	}
+	output.data = data
+	return keyCount
+}
+
+// appendSummary appends the reply of EXISTS or TTL.
+func appendSummary(data []byte, kind commandKind, items []lookup.Item) []byte {
+	foundCount := 0
+	for i := range items {
+		if items[i].Found {
+			foundCount++
+		}
+	}
+	switch {
+	case kind == kindExists:
+		return appendNumber(data, ':', uint64(foundCount))
+	case kind == kindTrackedTTL:
+		return append(data, ":0\r\n"...)
+	case foundCount > 0:
+		return append(data, ":-1\r\n"...)
+	default:
+		return append(data, ":-2\r\n"...)
+	}
+}
+
+// appendResults appends the results of FGET or FMGET, up to a pending key. It counts and returns the
+// keys before the first that is not fresh.
+func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCount int) {
+	output, items := w.output, j.getItems(c)
+	data, routes := output.data, j.routes[c.start:c.end]
+	for i := range items {
+		answer, path := &items[i].Answer, &output.paths[routes[i].path]
+		if answer.State == lookup.StateAnswered && (answer.Moment != path.moment || answer.Limits != path.limits) {
+			output.updateLabel(&path.label, answer, now, j.batch.Reserve)
+		}
+		switch {
+		case answer.State == lookup.StatePending:
+			return freshCount
+		case answer.State != lookup.StateAnswered || path.status == freshness.StatusRefused:
+			data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), []byte(answer.DescribeRefusal(path.age)))
+			data = append(data, ":0\r\n:0\r\n:0\r\n:0\r\n"...)
+			continue
+		case path.status == freshness.StatusDegraded:
+			data = append(data, "*6\r\n$8\r\ndegraded\r\n"...)
+		default:
+			if data = append(data, "*6\r\n$5\r\nfresh\r\n"...); freshCount == i {
+				path.keyCounts[freshness.StatusFresh]++
+				freshCount++
+			}
+		}
+		switch {
+		case !answer.Found:
+			data = appendNull(data, c.isRESP3)
+		case len(answer.Value) < minReferencedBytes:
+			data = appendBulk(data, answer.Value)
+		default:
+			data = w.appendLargeBulk(data, answer.Value)
+		}
+		if len(path.stamp) == 0 || path.asOf != answer.AsOf {
+			path.encodeStamp(answer.AsOf)
+		}
+		data = append(appendNumber(data, ':', uint64(answer.Version)), path.stamp...)
+	}
+	output.data = data
+	return freshCount
+}
+
+const shedResult = "*6\r\n$7\r\nrefused\r\n$10\r\noverloaded\r\n:0\r\n:0\r\n:0\r\n:0\r\n"
+
+var shedResults = strings.Repeat(shedResult, 64)
+
+func appendShedResults(data []byte, resultCount int) []byte {
+	for byteCount := resultCount * len(shedResult); byteCount > 0; byteCount -= len(shedResults) {
+		data = append(data, shedResults[:min(byteCount, len(shedResults))]...)
+	}
+	return data
+}
+
+func (l *label) encodeStamp(asOf freshness.CommitIndex) {
+	l.asOf = asOf
+	l.stamp = appendNumber(l.stamp[:0], ':', uint64(asOf))
+	l.stamp = appendNumber(l.stamp, ':', uint64(freshness.RoundUpToMilliseconds(l.age)))
+	l.stamp = appendNumber(l.stamp, ':', uint64(l.limits.ComputeTTL(l.age).Milliseconds()))
+}
+
+// finishIrregularRead handles a read with a key that is not fresh or is below the floor. The reply
+// began at start; it is withdrawn, replaced by an error, or for FGET and FMGET kept.
+func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, start int) encodeState {
+	output := w.output
+	var failure []byte
+	for i := int(c.start); i < int(c.end); i++ {
+		item := &j.batch.Items[i]
+		var floor freshness.CommitIndex
+		if c.kind.isSessionRead() {
+			floor = w.floors.getFloor(j.routes[i].path)
+		}
+		if j.needsRepeat(c, item, floor, now) {
+			output.truncateData(start)
+			return stateRepeat
+		}
+		switch status, age := item.Classify(now, j.batch.Reserve); {
+		case failure != nil:
+		case item.State == lookup.StateInvalid:
+			failure = appendError(nil, "ERR", item.Reason)
+		case status != freshness.StatusFresh && c.kind.isSessionRead():
+			reason := item.DescribeRefusal(age)
+			message := fmt.Sprintf("%s key=%.80q", reason, item.Key)
+			if !strings.Contains(reason, " path=") {
+				message += " path=" + j.catalog.pathNames[j.routes[i].path]
+			}
+			failure = appendError(nil, "STALE", message)
+		}
+	}
+	if failure != nil {
+		output.truncateData(start)
+		output.data = append(output.data, failure...)
+	}
+	for i := int(c.start); i < int(c.end); i++ {
+		status := freshness.StatusRefused
+		if failure == nil {
+			status, _ = j.batch.Items[i].Classify(now, j.batch.Reserve)
+		}
+		output.paths[j.routes[i].path].keyCounts[status]++
+	}
+	return stateEncoded
+}

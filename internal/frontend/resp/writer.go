@@ -1,0 +1,190 @@
+package resp
+
+import (
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/transport/delivery"
+)
+
+// flushBytes is the output after which a write is made. Later replies get a later clock reading.
+const flushBytes = 64 << 10
+
+// encodeState says why the encoding of replies stopped.
+type encodeState uint8
+
+const (
+	stateEncoded encodeState = iota
+	// stateWaiting needs a read or a commit to finish.
+	stateWaiting
+	// stateRepeat needs keys to be read again.
+	stateRepeat
+	// stateFull needs a flush.
+	stateFull
+)
+
+// outputBuffer is held by a connection only while it has unwritten replies.
+type outputBuffer struct {
+	data         []byte
+	writtenCount int
+	expiresAt    clock.Time
+	// paths is indexed by pathID.
+	paths []pathOutput
+	// floors holds those from before the current command.
+	floors pathFloors
+	valueReferences
+}
+
+var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
+
+// replyWriter makes the replies of one connection, in order, and holds its session.
+type replyWriter struct {
+	server *Server
+	socket *delivery.Conn
+	floors pathFloors
+	output *outputBuffer
+	// allowsReferences says that the output is written before its job is released.
+	allowsReferences bool
+	// lastWriteIndex is the largest index of a write's result, and catalogRevision that of the latest job.
+	lastWriteIndex  freshness.CommitIndex
+	catalogRevision int
+}
+
+// adoptCatalog extends the session's earlier writes to the paths that have got a new view or input since.
+func (w *replyWriter) adoptCatalog(current *catalog) {
+	for path, revision := range current.inputRevisions {
+		if revision > w.catalogRevision {
+			w.floors.raiseFloor(path, w.lastWriteIndex)
+		}
+	}
+	w.catalogRevision = current.revision
+}
+
+func (w *replyWriter) hasOutput() bool { return w.output != nil }
+
+// writeWithoutWaiting writes the leading replies of j that are ready, as far as the socket has room.
+// It reports whether that was all of them.
+func (w *replyWriter) writeWithoutWaiting(j *job) (isFinished bool, err error) {
+	for now := j.startedAt; ; now = w.server.env.Clock.Now() {
+		w.allowsReferences = w.socket.CanWriteParts()
+		state := w.encodeJob(j, false, now)
+		if w.allowsReferences = false; !w.hasOutput() {
+			return state == stateEncoded, nil
+		}
+		w.socket.SetExpiry(w.output.expiresAt)
+		if len(w.output.references) > 0 {
+			err = w.tryWriteReferences()
+		} else {
+			w.output.writtenCount, err = w.socket.TryWrite(w.output.data)
+		}
+		if err != nil || w.output.writtenCount < len(w.output.data) {
+			return false, err
+		}
+		w.releaseOutput()
+		if state != stateFull {
+			return state == stateEncoded, nil
+		}
+	}
+}
+
+// flush blocks until the output is written.
+func (w *replyWriter) flush() error {
+	w.socket.SetExpiry(w.output.expiresAt)
+	_, err := w.socket.Write(w.output.data[w.output.writtenCount:])
+	w.releaseOutput()
+	return err
+}
+
+func (w *replyWriter) releaseOutput() {
+	if cap(w.output.data) <= maxPooledBytes {
+		outputPool.Put(w.output)
+	}
+	w.output = nil
+}
+
+// encodeJobs makes the leading replies of jobs that are ready.
+func (w *replyWriter) encodeJobs(jobs []*job) encodeState {
+	for _, j := range jobs {
+		// The clock is read after isReading, so after every lookup whose answer is labeled with it.
+		isReading := j.isReading.Load()
+		if state := w.encodeJob(j, isReading, w.server.env.Clock.Now()); state != stateEncoded {
+			return state
+		}
+	}
+	return stateEncoded
+}
+
+func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state encodeState) {
+	if w.output == nil {
+		w.output = outputPool.Get().(*outputBuffer)
+		w.output.data, w.output.writtenCount, w.output.expiresAt = w.output.data[:0], 0, delivery.NoExpiry
+	}
+	if j.catalog.revision > w.catalogRevision {
+		w.adoptCatalog(j.catalog)
+	}
+	output := w.output
+	pathCount := len(j.catalog.pathNames)
+	w.floors.raiseFloor(pathID(pathCount-1), 0)
+	for len(output.paths) < pathCount {
+		output.paths = append(output.paths, pathOutput{})
+	}
+	for i := range output.paths[:pathCount] {
+		output.paths[i].limits.Budget = -1 // No answer matches the label.
+	}
+	for state == stateEncoded && j.encodedCount < len(j.commands) {
+		switch c := &j.commands[j.encodedCount]; {
+		case len(output.data)+output.referencedBytes >= flushBytes:
+			state = stateFull
+		case c.kind == kindLiteral:
+			output.data = append(output.data, j.literals[c.start:c.end]...)
+		case c.kind == kindShedResults:
+			output.data = appendShedResults(output.data, int(c.end))
+		case c.kind == kindWrite:
+			state = w.encodeWrite(j.writes[c.start], c.isRESP3)
+		case isReading:
+			state = stateWaiting
+		default:
+			if c.kind == kindGet {
+				if count := w.encodeGets(j, now); count > 0 {
+					j.encodedCount += count
+					continue
+				}
+			}
+			state = w.encodeRead(j, c, now)
+		}
+		if state == stateEncoded {
+			j.encodedCount++
+		}
+	}
+	output.publishKeyCounts(j.catalog)
+	if len(output.data) == 0 {
+		w.releaseOutput()
+	}
+	return state
+}
+
+func (w *replyWriter) encodeWrite(pending *write, isRESP3 bool) encodeState {
+	if !pending.raiseFloors(&w.floors) {
+		return stateWaiting
+	}
+	w.lastWriteIndex = max(w.lastWriteIndex, pending.result.Load().Index)
+	w.output.data = pending.appendReply(w.output.data, isRESP3)
+	return stateEncoded
+}
+
+// publishKeyCounts touches the shared counters once per job, not once per key.
+func (o *outputBuffer) publishKeyCounts(current *catalog) {
+	for path := range current.keyCounters {
+		counts := &o.paths[path].keyCounts
+		if *counts == [statusCount]int{} {
+			continue
+		}
+		for status, count := range counts {
+			if count > 0 {
+				current.keyCounters[path][status].Add(float64(count))
+			}
+		}
+		*counts = [statusCount]int{}
+	}
+}

@@ -1,0 +1,85 @@
+package commit
+
+import (
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+// AppendTo appends the encoding of r. The Raft log stores it, so a change needs a new entry version.
+func (r *Request) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendBytes(buffer, r.ID), r.IsFirstAttempt)
+	buffer = codec.AppendUint(appendConditions(buffer, r.Conditions), len(r.Writes))
+	for i := range r.Writes {
+		write := &r.Writes[i]
+		buffer = codec.AppendBool(codec.AppendBytes(buffer, write.Key), write.IsDelete)
+		if !write.IsDelete {
+			buffer = codec.AppendBytes(buffer, write.Value)
+		}
+	}
+	return buffer
+}
+
+// Decode replaces the content of r and reuses its slices. The ID, keys and values alias payload.
+func (r *Request) Decode(payload []byte) error {
+	decoder := codec.NewDecoder(payload)
+	r.ID, r.IsFirstAttempt = decoder.ReadBytes(), decoder.ReadBool()
+	r.Conditions, r.Writes = readConditions(&decoder, r.Conditions[:0]), r.Writes[:0]
+	for count := decoder.ReadBoundedUint(keyspace.MaxBatchKeys); count > 0 && !decoder.IsMalformed(); count-- {
+		write := Write{Key: decoder.ReadBytes(), IsDelete: decoder.ReadBool()}
+		if !write.IsDelete {
+			write.Value = decoder.ReadBytes()
+		}
+		r.Writes = append(r.Writes, write)
+	}
+	return decoder.Finish()
+}
+
+// AppendTo appends the encoding of r.
+func (r *Result) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.Outcome), r.Index), r.DeletedCount)
+	if buffer = codec.AppendBytes(appendConditions(buffer, r.Conflicts), r.Reason); r.CacheTime.ClockID != 0 {
+		return r.CacheTime.AppendTo(buffer)
+	}
+	return buffer
+}
+
+// Decode replaces the content of r, which keeps no reference to payload.
+func (r *Result) Decode(payload []byte) error {
+	decoder := codec.NewDecoder(payload)
+	*r = Result{
+		Outcome:      Outcome(decoder.ReadBoundedUint(uint64(OutcomeInvalid))),
+		Index:        readIndex(&decoder),
+		DeletedCount: int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys)),
+		Conflicts:    readConditions(&decoder, nil),
+		Reason:       decoder.ReadString(),
+	}
+	if len(decoder.GetRemaining()) > 0 {
+		if r.CacheTime = readCacheTime(&decoder); r.CacheTime.ClockID == 0 {
+			decoder.MarkMalformed()
+		}
+	}
+	for i := range r.Conflicts {
+		r.Conflicts[i].Key = append([]byte{}, r.Conflicts[i].Key...)
+	}
+	return decoder.Finish()
+}
+
+func appendConditions(buffer []byte, conditions []Condition) []byte {
+	buffer = codec.AppendUint(buffer, len(conditions))
+	for _, condition := range conditions {
+		buffer = codec.AppendUint(codec.AppendBytes(buffer, condition.Key), condition.Version)
+	}
+	return buffer
+}
+
+func readConditions(decoder *codec.Decoder, conditions []Condition) []Condition {
+	for count := decoder.ReadBoundedUint(keyspace.MaxBatchKeys); count > 0 && !decoder.IsMalformed(); count-- {
+		conditions = append(conditions, Condition{Key: decoder.ReadBytes(), Version: readIndex(decoder)})
+	}
+	return conditions
+}
+
+func readIndex(decoder *codec.Decoder) freshness.CommitIndex {
+	return freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex)))
+}

@@ -1,0 +1,109 @@
+// Package commit defines write transactions, their results and their binary encodings. The Go client
+// imports it, so it depends on no server package.
+package commit
+
+import (
+	"bytes"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// Condition requires that Key has Version when the transaction commits. Zero requires its absence.
+type Condition struct {
+	Key     []byte
+	Version freshness.CommitIndex
+}
+
+// Write sets or deletes one key. Of several writes to one key in a Request, the last one counts.
+type Write struct {
+	Key      []byte
+	Value    []byte
+	IsDelete bool
+}
+
+// RestoreIDPrefix starts the ID of each Request of a restore, during which all others are refused.
+const RestoreIDPrefix = "_system:restore:"
+
+// Request is one atomic transaction.
+type Request struct {
+	// ID makes retries idempotent for at least a minute. It may be empty.
+	ID []byte
+	// IsFirstAttempt says that the sender accounts for any other request with this ID itself. Without it,
+	// a request with an ID never gets OutcomeUnavailable, because an earlier attempt may have committed.
+	IsFirstAttempt bool
+	Conditions     []Condition
+	Writes         []Write
+	// Expiry, if HasExpiry, is when the cache begins to refuse the request. Neither is part of the encoding.
+	Expiry    CacheTime
+	HasExpiry bool
+}
+
+// IsRestore reports whether the ID has RestoreIDPrefix.
+func (r *Request) IsRestore() bool { return bytes.HasPrefix(r.ID, []byte(RestoreIDPrefix)) }
+
+// Outcome says whether a Request took effect.
+type Outcome uint8
+
+// The outcomes. The zero value promises nothing.
+const (
+	// OutcomeUnknown means that the transaction may or may not commit.
+	OutcomeUnknown Outcome = iota
+	// OutcomeCommitted means that the transaction is saved on a majority.
+	OutcomeCommitted
+	// OutcomeConflict means that a Condition failed and nothing was written.
+	OutcomeConflict
+	// OutcomeUnavailable means that nothing was or will be written.
+	OutcomeUnavailable
+	// OutcomeInvalid means that the Request is malformed and nothing was written.
+	OutcomeInvalid
+)
+
+// Result is the reply to a Request.
+type Result struct {
+	Outcome Outcome
+	// Index is the commit index of a committed transaction. For a conflict it is an index at which
+	// the Conflicts were current.
+	Index freshness.CommitIndex
+	// DeletedCount is the number of distinct deleted keys that existed.
+	DeletedCount int
+	// Conflicts lists each failed Condition's key with its current version.
+	Conflicts []Condition
+	// Reason explains an unknown, unavailable or invalid outcome.
+	Reason string
+	// CacheTime is set only if the cache refused Request.Expiry. This attempt then wrote nothing.
+	CacheTime CacheTime
+}
+
+// Sequence commits the requests of one client connection in the order of their submission.
+type Sequence interface {
+	// Submit validates request and starts its commit without waiting for earlier ones. It does not
+	// block and does not retain request. onResult is called exactly once, within 2.5 s, on any
+	// goroutine, possibly before Submit returns; it must not block.
+	Submit(request *Request, onResult func(Result))
+}
+
+// Committer is the write side of a cache.
+type Committer interface {
+	// NewSequence is cheap, and a Sequence needs no closing.
+	NewSequence() Sequence
+}
+
+// A transaction past one of these limits is bulk: it gives way to other transactions and to reads.
+const (
+	maxInteractiveWrites = 32
+	maxInteractiveBytes  = 128 << 10
+)
+
+// ComputeBulkBytes returns the size of the keys and values of a bulk transaction, and zero for any other.
+func (r *Request) ComputeBulkBytes() (byteCount int) {
+	for i := range r.Writes {
+		byteCount += len(r.Writes[i].Key) + len(r.Writes[i].Value)
+	}
+	for i := range r.Conditions {
+		byteCount += len(r.Conditions[i].Key)
+	}
+	if len(r.Writes) <= maxInteractiveWrites && byteCount <= maxInteractiveBytes {
+		return 0
+	}
+	return byteCount
+}

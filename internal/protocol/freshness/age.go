@@ -1,0 +1,79 @@
+package freshness
+
+import (
+	"math"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+)
+
+// driftDivisor expresses the tolerated clock rate error, 1/250, in integer arithmetic.
+const driftDivisor = 250
+
+// MaxDrift is the tolerated rate error of a node's elapsed-time clock: 4,000 ppm.
+const MaxDrift = 1.0 / driftDivisor
+
+// UnknownAge is the age of data that no watermark covers. It exceeds every budget.
+const UnknownAge = time.Duration(math.MaxInt64)
+
+// intervalError bounds the error of a difference of two clock readings.
+const intervalError = 2 * clock.MaxReadingError
+
+// maxKnownAge keeps the arithmetic far from overflow; an older age is treated as unknown.
+const maxKnownAge = 50 * 365 * 24 * time.Hour
+
+// CommitIndex orders transactions. Zero precedes every transaction.
+type CommitIndex uint64
+
+// MaxCommitIndex is the largest valid CommitIndex.
+const MaxCommitIndex = CommitIndex(math.MaxInt64)
+
+// Moment is a point on the local clock before which all acknowledged writes are reflected.
+// The zero value is unknown, and a larger Moment is younger.
+type Moment uint64
+
+// UnknownMoment has UnknownAge.
+const UnknownMoment Moment = 0
+
+// momentBias maps signed clock readings to positive moments.
+const momentBias = 1 << 63
+
+// NewMoment returns the Moment of a local clock reading.
+func NewMoment(reading clock.Time) Moment { return Moment(reading) + momentBias }
+
+// ComputeAge returns an upper bound of the true time from m until now.
+func (m Moment) ComputeAge(now clock.Time) time.Duration {
+	if m == UnknownMoment {
+		return UnknownAge
+	}
+	return computeUpperBound(max(0, now.Sub(clock.Time(m-momentBias))))
+}
+
+// ConvertAge returns the local Moment of an age that an upstream node reported. The local node sent
+// a probe or request at sentAt, and upstream had held it for held when it measured upstreamAge.
+// Time in transit counts as age, because the conversion starts from sentAt.
+func ConvertAge(sentAt clock.Time, held, upstreamAge time.Duration) Moment {
+	if upstreamAge < 0 || upstreamAge > maxKnownAge || held < 0 || held > maxKnownAge {
+		return UnknownMoment
+	}
+	ageAtSend := upstreamAge - computeLowerBound(held)
+	// ComputeAge divides by 1 - MaxDrift, and ageAtSend is already in true time.
+	return NewMoment(sentAt.Add(-(ageAtSend - ageAtSend/driftDivisor + 1)))
+}
+
+// computeUpperBound returns the longest true duration that a clock can measure as measured.
+func computeUpperBound(measured time.Duration) time.Duration {
+	measured += intervalError
+	return measured + measured/(driftDivisor-1) + 1
+}
+
+// computeLowerBound returns the shortest true duration that a clock can measure as measured.
+func computeLowerBound(measured time.Duration) time.Duration {
+	measured -= intervalError
+	return max(0, measured-measured/(driftDivisor+1)-1)
+}
+
+// RoundUpToMilliseconds returns a known age in whole milliseconds, never understating it.
+func RoundUpToMilliseconds(age time.Duration) int64 {
+	return int64((age-1)/time.Millisecond) + 1
+}

@@ -1,0 +1,62 @@
+package freshness
+
+import (
+	"context"
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+// Tracker publishes the Progress of one dataset to concurrent readers.
+type Tracker struct {
+	mutex    sync.Mutex
+	history  History
+	progress *watch.Value[*Progress]
+	position *watch.Value[CommitIndex]
+	demand   *watch.Value[Demand]
+}
+
+// NewTracker returns a Tracker at position, with an unknown age.
+func NewTracker(position CommitIndex) *Tracker {
+	t := &Tracker{progress: watch.NewValue(&Progress{}), position: watch.NewValue(CommitIndex(0)), demand: watch.NewValue(Demand{})}
+	t.Advance(position, Watermark{})
+	return t
+}
+
+// Load returns the current Progress without locking. Load it before looking up a key.
+func (t *Tracker) Load() *Progress { return t.progress.Load() }
+
+// Watch returns the current Progress and a channel that is closed when it changes.
+func (t *Tracker) Watch() (*Progress, <-chan struct{}) { return t.progress.Watch() }
+
+// Advance records that every change through position is applied and readable, and adds watermark.
+// Either may be zero. A watermark above the position takes effect when the position reaches it.
+func (t *Tracker) Advance(position CommitIndex, watermark Watermark) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.history.AdvancePosition(position)
+	t.history.AddWatermark(watermark)
+	progress := t.history.GetProgress()
+	if progress != *t.progress.Load() {
+		t.progress.Store(&progress)
+	}
+	if progress.Position != t.position.Load() {
+		t.position.Store(progress.Position)
+	}
+}
+
+// WaitForPosition reports whether the position reached index before ctx ended.
+func (t *Tracker) WaitForPosition(ctx context.Context, index CommitIndex) bool {
+	for {
+		position, changed := t.position.Watch()
+		if position >= index {
+			return true
+		}
+		t.RequestPosition(index)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

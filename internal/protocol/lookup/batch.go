@@ -1,0 +1,171 @@
+// Package lookup is the Read call that every layer offers: its request, its answers and its encoding.
+package lookup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// MaxDuration is the longest that a node works on one read before it refuses the remaining keys.
+const MaxDuration = 2 * time.Second
+
+// NoTokenReason is in the reason of a key that was refused for want of an escalation token.
+const NoTokenReason = "no token is left"
+
+// Reader answers batches. Front ends and the node protocol are all built on it.
+type Reader interface {
+	// ReadResident sets every Answer that needs no waiting and leaves the others pending. It does
+	// not block, and it leaves nothing to release if ReadPending is never called. It reports whether
+	// no item is pending.
+	ReadResident(batch *Batch) (isComplete bool)
+	// ReadPending blocks until it has answered or refused every pending key, within ctx and MaxDuration.
+	ReadPending(ctx context.Context, batch *Batch)
+}
+
+// Filler is a Reader that can fetch the plain misses of many reads as one batch, which costs far less
+// than a ReadPending for each.
+type Filler interface {
+	Reader
+	// FillMissing follows ReadResident. It answers the pending keys that one fetch settles, and leaves the
+	// others for ReadPending. It calls onProgress before each wait, with IsFilling set on the awaited items.
+	// Neither it nor ReadPending may use the key of an item that is not pending.
+	FillMissing(ctx context.Context, batch *Batch, onProgress func())
+}
+
+// Read answers or refuses every key of batch.
+func Read(ctx context.Context, reader Reader, batch *Batch) {
+	if !reader.ReadResident(batch) {
+		reader.ReadPending(ctx, batch)
+	}
+}
+
+// Item is one key of a Batch with its Answer.
+type Item struct {
+	Key []byte
+	// Floor is the lowest as-of that the session accepts.
+	Floor freshness.CommitIndex
+	Answer
+}
+
+// Batch is one read. It is reusable after Reset and belongs to one goroutine at a time.
+type Batch struct {
+	Items []Item
+	// Budget tightens the budget of every key's path. Zero leaves them unchanged.
+	Budget time.Duration
+	// Reserve is the delivery reserve that the caller will pass to Classify.
+	Reserve time.Duration
+	// RequiresFresh says that the caller cannot carry a degraded label.
+	RequiresFresh bool
+	// IsForwarded says that another cache sent the batch, so it must not be forwarded again.
+	IsForwarded bool
+	// Definition, in a read from a view builder, is the fingerprint that the keys' view must have there.
+	Definition string
+	// WriteFloors go from the Go client to a cache with the keys of views.
+	WriteFloors []WriteFloor
+	// Storage is scratch memory for the bytes of Items. Reset reuses it.
+	Storage []byte
+}
+
+// Reset empties b and keeps its memory. It invalidates the values of all earlier answers.
+func (b *Batch) Reset() {
+	*b = Batch{Items: b.Items[:0], WriteFloors: b.WriteFloors[:0], Storage: b.Storage[:0]}
+}
+
+// AddKey adds a pending item that aliases key.
+func (b *Batch) AddKey(key []byte, floor freshness.CommitIndex) {
+	b.Items = slices.Grow(b.Items, 1)[:len(b.Items)+1]
+	item := &b.Items[len(b.Items)-1]
+	*item = Item{}
+	item.Key, item.Floor = key, floor
+}
+
+// RefusePending refuses every item that has no outcome yet.
+func (b *Batch) RefusePending(reason string) {
+	for i := range b.Items {
+		if b.Items[i].State == StatePending {
+			b.Items[i].Refuse(reason)
+		}
+	}
+}
+
+// CopyBytes returns a copy of data that is valid until Reset.
+func (b *Batch) CopyBytes(data []byte) []byte {
+	if len(data) > cap(b.Storage)-len(b.Storage) {
+		// Earlier copies keep the previous array alive, so it need not be moved.
+		b.Storage = make([]byte, 0, max(len(data), min(2*cap(b.Storage), maxStorageGrowth), minStorageBytes))
+	}
+	start := len(b.Storage)
+	b.Storage = append(b.Storage, data...)
+	return slices.Clip(b.Storage[start:])
+}
+
+const (
+	minStorageBytes  = 1 << 10
+	maxStorageGrowth = 1 << 20
+)
+
+// State says how far the read of an Item has got.
+type State uint8
+
+// The states.
+const (
+	// StatePending has no outcome yet.
+	StatePending State = iota
+	// StateAnswered has a value or an absence. Classify can still refuse it for its age.
+	StateAnswered
+	// StateRefused has only a Reason.
+	StateRefused
+	// StateInvalid has only a Reason: the key is malformed or its table is unknown.
+	StateInvalid
+)
+
+// Answer is the outcome for one key. It holds a Moment and no label, so that the label can be
+// computed at the last instant.
+type Answer struct {
+	State State
+	Found bool
+	// LacksToken marks a refusal for lack of an escalation token.
+	LacksToken bool
+	// IsFilling marks a pending item that Filler.FillMissing is fetching.
+	IsFilling bool
+	Value     []byte
+	// Version is zero for an absent key.
+	Version freshness.CommitIndex
+	AsOf    freshness.CommitIndex
+	// ValidThrough, if above AsOf, is a later index at which the value was still the source's state.
+	// It stays inside the node.
+	ValidThrough freshness.CommitIndex
+	Moment       freshness.Moment
+	// Limits are those of the key's path, tightened by Batch.Budget. Only caches set them.
+	Limits freshness.Limits
+	Reason string
+}
+
+// Refuse replaces a with a refusal.
+func (a *Answer) Refuse(reason string) { *a = Answer{State: StateRefused, Reason: reason} }
+
+// Classify returns the label and age of a at now. now must be read after a was looked up.
+func (a *Answer) Classify(now clock.Time, reserve time.Duration) (freshness.Status, time.Duration) {
+	if a.State != StateAnswered {
+		return freshness.StatusRefused, freshness.UnknownAge
+	}
+	age := a.Moment.ComputeAge(now)
+	return a.Limits.ClassifyAge(age, reserve), age
+}
+
+// DescribeRefusal returns why a, whose age is age, is not a fresh answer.
+func (a *Answer) DescribeRefusal(age time.Duration) string {
+	switch {
+	case a.State != StateAnswered:
+		return a.Reason
+	case age == freshness.UnknownAge:
+		return fmt.Sprintf("freshness budget exceeded: age=unknown budget=%v", a.Limits.Budget)
+	default:
+		return fmt.Sprintf("freshness budget exceeded: age=%v budget=%v", age.Round(time.Millisecond), a.Limits.Budget)
+	}
+}

@@ -1,0 +1,34 @@
+package lookup
+
+import (
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// WriteFloor is the index of a session's last commit to a base table. The cache converts it into floors
+// on the views over that table, because the client's description of the views can be out of date.
+type WriteFloor struct {
+	Table string
+	Index freshness.CommitIndex
+}
+
+// FloorRaiser raises to index the Floor of each item whose path a write to table affects.
+type FloorRaiser func(items []Item, table []byte, index freshness.CommitIndex)
+
+// MaxWriteFloors bounds the write floors of one request.
+const MaxWriteFloors = 1024
+
+// AppendWriteFloors extends an encoded request.
+func AppendWriteFloors(buffer []byte, floors []WriteFloor) []byte {
+	for _, floor := range floors {
+		buffer = codec.AppendUint(codec.AppendBytes(buffer, floor.Table), floor.Index)
+	}
+	return buffer
+}
+
+// ReadWriteFloors applies the write floors that follow the keys of a request to its items.
+func ReadWriteFloors(decoder *codec.Decoder, items []Item, raiseFloors FloorRaiser) {
+	for count := 0; count < MaxWriteFloors && len(decoder.GetRemaining()) > 0; count++ {
+		raiseFloors(items, decoder.ReadBytes(), readIndex(decoder))
+	}
+}

@@ -1,0 +1,185 @@
+package escalation
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/control/fault"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+// cluster is three members and some caches, dealt to three regions, on virtual time.
+type cluster struct {
+	t          *testing.T
+	cfg        *config.Config
+	network    *simnet.Network
+	placement  *topology.Map
+	faults     *watch.Value[*fault.State]
+	members    [3]*member
+	clients    []*Client
+	cacheNames []string
+
+	startedAt time.Time
+	mutex     sync.Mutex
+	arrivals  []arrival
+}
+
+// member is a Server with a dataset in which each key's value is the member's name.
+type member struct {
+	serving.Dataset
+	*Server
+	cluster   *cluster
+	tracker   *freshness.Tracker
+	isStalled atomic.Bool
+	stop      func()
+}
+
+func (m *member) GetTracker() *freshness.Tracker { return m.tracker }
+
+func (m *member) ReadRows(keys [][]byte, visit func(int, []byte, freshness.CommitIndex)) (freshness.CommitIndex, error) {
+	m.cluster.mutex.Lock()
+	defer m.cluster.mutex.Unlock()
+	m.cluster.arrivals = append(m.cluster.arrivals, arrival{time.Since(m.cluster.startedAt), len(keys)})
+	for i := range keys {
+		visit(i, []byte(m.env.Self.Name), 1)
+	}
+	return 1, nil
+}
+
+func (m *member) issueWatermarks(ctx context.Context) error {
+	for id := uint64(1); watch.Sleep(ctx, 20*time.Millisecond); id++ {
+		if !m.isStalled.Load() {
+			m.tracker.Advance(1, freshness.Watermark{Index: 1, Moment: freshness.NewMoment(m.env.Clock.Now()), ID: id})
+		}
+	}
+	return nil
+}
+
+func (m *member) sumCounter(name string) (sum int) {
+	families, err := m.env.Metrics.(*prometheus.Registry).Gather()
+	require.NoError(m.cluster.t, err)
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			if family.GetName() == name {
+				sum += int(metric.GetCounter().GetValue())
+			}
+		}
+	}
+	return sum
+}
+
+// startCluster returns once the members' tokens have cooled. Regions are 60 ms apart.
+func startCluster(t *testing.T, maxRate, cacheCount int) *cluster {
+	cfg := *config.Default()
+	cfg.Escalation.MaxRate = maxRate
+	c := &cluster{t: t, cfg: &cfg, network: simnet.New(), placement: &topology.Map{}, startedAt: time.Now()}
+	for role, count := range map[topology.Role]int{topology.RoleSource: len(c.members), topology.RoleCache: cacheCount} {
+		for i := range count {
+			node := testenv.NewNode(fmt.Sprintf("%s-%d", role, i), role)
+			node.Region = fmt.Sprint("r", i%3)
+			c.placement.Nodes = append(c.placement.Nodes, node)
+		}
+	}
+	c.faults = watch.NewValue(fault.State{}.WithRoundTrips(c.placement, []time.Duration{60 * time.Millisecond}))
+	for i := range c.members {
+		c.startMember(i)
+	}
+	for i := range cacheCount {
+		env, runInjector := c.newEnvironment(fmt.Sprint("cache-", i))
+		c.clients, c.cacheNames = append(c.clients, NewClient(env)), append(c.cacheNames, env.Self.Name)
+		testenv.Serve(t, env, runInjector, c.clients[i].Run)
+	}
+	time.Sleep(2 * time.Second)
+	return c
+}
+
+func (c *cluster) newEnvironment(name string) (*environment.Environment, func(context.Context) error) {
+	env := testenv.New(c.t, c.network, c.placement, name, c.cfg)
+	injector := fault.NewInjector(name, c.faults, env.Clock)
+	env.Clock, env.Endpoint.Network = injector, injector.WrapNetwork(c.network, env.Topology)
+	return env, func(ctx context.Context) error {
+		injector.Run(ctx)
+		return nil
+	}
+}
+
+func (c *cluster) startMember(index int) {
+	env, runInjector := c.newEnvironment(fmt.Sprint("source-", index))
+	m := &member{cluster: c, tracker: freshness.NewTracker(1)}
+	m.Server = NewServer(env, func() (serving.Dataset, error) { return m, nil })
+	m.stop = testenv.Serve(c.t, env, runInjector, m.Run, m.issueWatermarks)
+	c.members[index] = m
+}
+
+func (c *cluster) countArrivals() (sum int) {
+	for _, m := range c.members {
+		sum += m.sumCounter("freshpath_source_escalations_total")
+	}
+	return sum
+}
+
+type readOutcome struct {
+	answeredCount int
+	// last is the answer to the last key.
+	last    lookup.Answer
+	elapsed time.Duration
+}
+
+func readKeys(client *Client, table string, keyCount int) (outcome readOutcome) {
+	batch, key := lookup.Batch{}, []byte(table+":a")
+	itemIndexes := make([]int, keyCount)
+	for i := range itemIndexes {
+		batch.AddKey(key, 0)
+		itemIndexes[i] = i
+	}
+	start := time.Now()
+	client.Read(context.Background(), &batch, itemIndexes)
+	for _, item := range batch.Items {
+		if item.State == lookup.StateAnswered {
+			outcome.answeredCount++
+		}
+	}
+	outcome.last, outcome.elapsed = batch.Items[keyCount-1].Answer, time.Since(start)
+	return outcome
+}
+
+// load reads keyCount keys every interval, open loop, until stop.
+type load struct {
+	askedCount, answeredCount atomic.Int64
+	stop                      func()
+}
+
+func (c *cluster) startLoad(client *Client, table string, keyCount int, interval time.Duration) *load {
+	ctx, cancel := context.WithCancel(context.Background())
+	var goroutines sync.WaitGroup
+	l := &load{stop: func() { cancel(); goroutines.Wait() }}
+	c.t.Cleanup(l.stop)
+	goroutines.Go(func() {
+		for watch.Sleep(ctx, interval) {
+			goroutines.Go(func() {
+				outcome := readKeys(client, table, keyCount)
+				l.askedCount.Add(int64(keyCount))
+				l.answeredCount.Add(int64(outcome.answeredCount))
+				if outcome.elapsed >= 500*time.Millisecond || outcome.last.State == lookup.StatePending {
+					c.t.Errorf("a read took %v and ended in state=%d", outcome.elapsed, outcome.last.State)
+				}
+			})
+		}
+	})
+	return l
+}

@@ -1,0 +1,318 @@
+package escalation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/control/fault"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+var sourceNames = []string{"source-0", "source-1", "source-2"}
+
+func TestCapHoldsThroughDelaysAndRestarts(t *testing.T) {
+	for _, maxRate := range []int{1, 2, 10, 3000} {
+		t.Run(fmt.Sprint("maxRate=", maxRate), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, maxRate, 3)
+				c.faults.Store(c.faults.Load().WithClock(sourceNames, fault.ClockSkew{DriftPPM: 1000}))
+				var loads []*load
+				for _, client := range c.clients {
+					loads = append(loads, c.startLoad(client, "price", maxRate/20+1, 25*time.Millisecond))
+				}
+				time.Sleep(5 * time.Second)
+				calmCount := c.countArrivals()
+				t.Logf("calm arrivals per second=%d", calmCount/5)
+				require.GreaterOrEqual(t, calmCount, maxRate*4, "the cap is used")
+				random := rand.New(rand.NewPCG(uint64(maxRate), 0))
+				for range 24 {
+					switch index := random.IntN(3); random.IntN(5) {
+					case 0:
+						c.members[index].stop()
+						c.startMember(index)
+					case 1:
+						c.faults.Store(c.faults.Load().WithPartition([]string{c.cacheNames[index]}))
+					case 2:
+						c.faults.Store(c.faults.Load().WithDelay(c.cacheNames[index:], sourceNames, fault.Delay{Duration: time.Duration(random.IntN(1500)) * time.Millisecond}))
+					default:
+						c.faults.Store(c.faults.Load().WithoutFaults())
+					}
+					time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+				}
+				c.faults.Store(c.faults.Load().WithoutFaults())
+				time.Sleep(4 * time.Second)
+				healedCount := c.countArrivals()
+				time.Sleep(5 * time.Second)
+				require.GreaterOrEqual(t, c.countArrivals()-healedCount, maxRate*4, "no token is lost")
+				for _, running := range loads {
+					running.stop()
+					require.Positive(t, running.answeredCount.Load(), "no cache is starved")
+				}
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				require.LessOrEqual(t, computeBusiestSecond(c.arrivals), maxRate)
+			})
+		})
+	}
+}
+
+func TestFirstEscalationSucceeds(t *testing.T) {
+	for maxRate, keyCount := range map[int]int{1: 1, 10: 2, 50_000: 2000} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, maxRate, 6)
+			time.Sleep(20 * time.Second)
+			outcome := readKeys(c.clients[3], "order", keyCount)
+			require.Equal(t, keyCount, outcome.answeredCount, outcome.last.Reason)
+			require.Equal(t, "source-0", string(outcome.last.Value), "the local member answers")
+			require.Equal(t, keyCount, c.countArrivals())
+		})
+	}
+}
+
+func TestStandingGrantServesDistantCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 50_000, 3)
+		c.members[0].stop()
+		time.Sleep(time.Second)
+		outcome := readKeys(c.clients[0], "price", 100)
+		require.Equal(t, 100, outcome.answeredCount, outcome.last.Reason)
+		require.Equal(t, 60*time.Millisecond, outcome.elapsed)
+	})
+}
+
+func TestTokensFollowDemand(t *testing.T) {
+	for _, share := range []int{50, 300} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, 6000, 12)
+			c.faults.Store(c.faults.Load().WithPartition(c.cacheNames[9:]))
+			busy := c.startLoad(c.clients[0], "price", 6000*share/100/100, 10*time.Millisecond)
+			quiet := c.startLoad(c.clients[1], "order", 1, 50*time.Millisecond)
+			time.Sleep(5 * time.Second)
+			for _, counter := range []*atomic.Int64{&busy.answeredCount, &quiet.askedCount, &quiet.answeredCount} {
+				counter.Store(0)
+			}
+			time.Sleep(5 * time.Second)
+			t.Logf("demand=%d%% of the cap: busy=%d/s quiet=%d of %d", share, busy.answeredCount.Load()/5, quiet.answeredCount.Load(), quiet.askedCount.Load())
+			require.Greater(t, int(busy.answeredCount.Load())/5, 6000*min(share, 95)/100*95/100, "one cache can use the tokens of all members and of idle or cut-off caches")
+			require.Greater(t, quiet.answeredCount.Load(), quiet.askedCount.Load()*95/100, "a path below its share is served")
+		})
+	}
+}
+
+func TestRefusalDeadlines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outcome := readKeys(startCluster(t, 0, 1).clients[0], "price", 1)
+		require.Contains(t, outcome.last.Reason, "max_rate=0")
+		require.Zero(t, outcome.elapsed)
+
+		c := startCluster(t, 300, 1)
+		outcome = readKeys(c.clients[0], "price", 1000)
+		require.Contains(t, outcome.last.Reason, "no token")
+		require.Less(t, outcome.elapsed, 50*time.Millisecond)
+
+		time.Sleep(5 * time.Second)
+		c.faults.Store(c.faults.Load().WithDelay(c.cacheNames, sourceNames, fault.Delay{Duration: time.Second}))
+		outcome = readKeys(c.clients[0], "price", 1)
+		require.Contains(t, outcome.last.Reason, "did not answer")
+		require.Less(t, outcome.elapsed, 500*time.Millisecond)
+		time.Sleep(100 * time.Millisecond)
+		outcome = readKeys(c.clients[0], "price", 1)
+		require.Equal(t, ReasonNoMember, outcome.last.Reason)
+		require.Zero(t, outcome.elapsed)
+	})
+}
+
+func TestStaleOrSilentMemberIsAvoided(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 50_000, 1)
+		c.members[0].isStalled.Store(true)
+		time.Sleep(time.Second)
+		answering := string(readKeys(c.clients[0], "order", 1).last.Value)
+		require.Contains(t, sourceNames[1:], answering)
+
+		c.faults.Store(c.faults.Load().WithPartition([]string{answering}))
+		c.clients[0].Prepare()
+		time.Sleep(500 * time.Millisecond)
+		require.Contains(t, sourceNames[1:], string(readKeys(c.clients[0], "order", 1).last.Value))
+
+		c.members[1].isStalled.Store(true)
+		c.members[2].isStalled.Store(true)
+		time.Sleep(2500 * time.Millisecond)
+		arrivalCount := c.countArrivals()
+		require.Equal(t, ReasonNoMember, readKeys(c.clients[0], "order", 1).last.Reason)
+		require.Equal(t, arrivalCount, c.countArrivals(), "nothing is sent when no member can help")
+		require.Equal(t, 1, readKeys(c.clients[0], "stock", 1).answeredCount, "an old member still serves a looser path")
+		time.Sleep(maxSettingsAge)
+		require.Equal(t, ReasonNoMember, readKeys(c.clients[0], "stock", 1).last.Reason, "until it no longer knows its share")
+	})
+}
+
+func TestTightBudgetWaitsForWatermark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 50_000, 1)
+		time.Sleep(15 * time.Millisecond)
+		batch := lookup.Batch{Budget: 5 * time.Millisecond}
+		batch.AddKey([]byte("price:a"), 0)
+		c.clients[0].Read(t.Context(), &batch, []int{0})
+		require.Less(t, batch.Items[0].Moment.ComputeAge(c.clients[0].env.Clock.Now()), batch.Budget)
+	})
+}
+
+func TestReducedRateVoidsHeldTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 50_000, 3)
+		reduced := *c.cfg
+		reduced.Escalation.MaxRate = 30
+		for _, m := range c.members {
+			m.env.Config.Store(&reduced)
+		}
+		time.Sleep(2 * reviewInterval)
+		running := c.startLoad(c.clients[0], "price", 50, 20*time.Millisecond)
+		time.Sleep(4 * time.Second)
+		running.stop()
+		require.Greater(t, c.countArrivals(), 60)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.LessOrEqual(t, computeBusiestSecond(c.arrivals), 30)
+	})
+}
+
+func TestBypassTickets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 2)
+		local := c.members[1]
+		admit := func(role topology.Role, ticket []byte) error {
+			_, err := local.AdmitSubscription(t.Context(), wire.Hello{Role: role}, &stream.Request{Ticket: ticket})
+			return err
+		}
+		require.NoError(t, admit(topology.RoleReplica, nil))
+		require.ErrorIs(t, admit(topology.RoleCache, nil), errNoTicket)
+		require.ErrorIs(t, admit(topology.RoleView, nil), errNoTicket)
+		candidates := c.clients[1].ListBypassCandidates()
+		require.Len(t, candidates, 3)
+		require.Equal(t, "source-1", candidates[0].Node.Name)
+		ticket, err := candidates[0].AcquireTicket(t.Context())
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		require.Zero(t, c.countArrivals())
+		require.NoError(t, admit(topology.RoleCache, ticket))
+		require.ErrorIs(t, admit(topology.RoleCache, ticket), errNoTicket)
+		require.Equal(t, 1, c.countArrivals())
+
+		redeemedAt := time.Now()
+		unused, err := candidates[0].AcquireTicket(t.Context())
+		require.NoError(t, err)
+		require.Greater(t, time.Since(redeemedAt), time.Second, "the member's only token cools from the subscription's arrival")
+		_, err = candidates[0].AcquireTicket(t.Context())
+		require.NoError(t, err, "an unused ticket gives its token back")
+		require.ErrorIs(t, admit(topology.RoleCache, unused), errNoTicket)
+
+		disabled := *c.cfg
+		disabled.Escalation.MaxBypassBandwidth = 0
+		local.env.Config.Store(&disabled)
+		c.clients[1].env.Config.Store(&disabled)
+		require.Empty(t, c.clients[1].ListBypassCandidates())
+		require.ErrorIs(t, admit(topology.RoleCache, nil), errBypassOff)
+		require.NoError(t, admit(topology.RoleView, nil))
+	})
+}
+
+func TestBandwidthPrefersTightPaths(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 50_000, 1)
+		share := int(c.cfg.Escalation.MaxBypassBandwidth / 3)
+		var streams sync.WaitGroup
+		startStream := func(budget, duration time.Duration) *atomic.Int64 {
+			ticket, err := c.clients[0].ListBypassCandidates()[0].AcquireTicket(t.Context())
+			require.NoError(t, err)
+			throttle, err := c.members[0].AdmitSubscription(t.Context(), wire.Hello{Role: topology.RoleCache}, &stream.Request{Ticket: ticket, Budget: budget})
+			require.NoError(t, err)
+			var byteCount atomic.Int64
+			streams.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), duration)
+				defer cancel()
+				for throttle(ctx, 16<<10) == nil {
+					byteCount.Add(16 << 10)
+				}
+			})
+			return &byteCount
+		}
+		tight := startStream(2*time.Second, time.Second)
+		synctest.Wait()
+		loose := startStream(5*time.Second, 2*time.Second)
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, c.members[0].sumCounter("freshpath_source_bypass_bytes_total"), share)
+		require.Greater(t, int(tight.Load()), share*9/10)
+		require.Zero(t, loose.Load())
+		streams.Wait()
+		require.Greater(t, int(loose.Load()), share*9/10)
+	})
+}
+
+func TestCapHoldsWhileMemberMissesChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxRate = 600
+		c := startCluster(t, maxRate, 3)
+		for _, client := range c.clients {
+			c.startLoad(client, "stock", 50, 20*time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		// source-2 is cut off from the other members, which remove it. It still serves its region.
+		c.members[2].isStalled.Store(true)
+		next := &topology.Map{Version: 2, Nodes: c.placement.SelectNodes(func(node *topology.Node) bool { return node.Name != "source-2" })}
+		c.members[0].env.Topology.Store(next)
+		c.members[1].env.Topology.Store(next)
+		time.Sleep(7 * time.Second)
+		arrivalCount := c.countArrivals()
+		time.Sleep(3 * time.Second)
+		require.Greater(t, c.countArrivals()-arrivalCount, 3*maxRate*3/4, "the others take over its share")
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		require.LessOrEqual(t, computeBusiestSecond(c.arrivals), maxRate)
+	})
+}
+
+func TestInputsOfSeveralPathsGetEqualShares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The standing grant is 10 tokens.
+		c := startCluster(t, 40*3, 3)
+		var batch lookup.Batch
+		var itemIndexes []int
+		for i := range 2000 {
+			batch.AddKey([]byte([]string{"price:a", "stock:a"}[i%2]), 0)
+			itemIndexes = append(itemIndexes, i)
+		}
+		c.clients[0].Read(t.Context(), &batch, itemIndexes)
+		require.Equal(t, lookup.StateAnswered, batch.Items[0].State)
+		for row := range slices.Chunk(batch.Items, 2) {
+			require.Equal(t, row[0].State, row[1].State)
+		}
+	})
+}
+
+func TestSmallReadGetsAllTokensOrNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 900, 1)
+		counts := map[int]int{}
+		for range 2000 {
+			counts[readKeys(c.clients[0], "price", 23).answeredCount]++
+			time.Sleep(time.Millisecond)
+		}
+		require.Len(t, counts, 2)
+		require.Positive(t, counts[0])
+		require.Equal(t, 23*counts[23], c.countArrivals())
+	})
+}

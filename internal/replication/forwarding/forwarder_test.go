@@ -1,0 +1,278 @@
+package forwarding
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+// fakeDatabase is a first-in, first-out server with a fixed time per row, behind a fixed latency.
+type fakeDatabase struct {
+	leadership           *watch.Value[Leadership]
+	latency, timePerRow  time.Duration
+	isSilent, isRejected atomic.Bool
+
+	mutex     sync.Mutex
+	busyUntil time.Time
+}
+
+func (d *fakeDatabase) WatchLeadership() (Leadership, <-chan struct{}) { return d.leadership.Watch() }
+
+func (d *fakeDatabase) GetPosition() freshness.CommitIndex { return 1 }
+
+func (d *fakeDatabase) GetBaseLatency() time.Duration { return d.latency }
+
+func (d *fakeDatabase) CommitBatch(encodedBatch []byte, onReply func(Reply)) {
+	var batch Batch
+	if d.isSilent.Load() {
+		return
+	}
+	if d.isRejected.Load() || batch.Decode(encodedBatch) != nil {
+		onReply(Reply{Verdict: VerdictRejected})
+		return
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.busyUntil.Before(time.Now()) {
+		d.busyUntil = time.Now()
+	}
+	reply, result := Reply{Verdict: VerdictApplied}, commit.Result{Outcome: commit.OutcomeCommitted, Index: freshness.CommitIndex(batch.Number)}
+	var request commit.Request
+	for encoded := range SplitList(batch.Requests) {
+		if request.Decode(encoded) == nil {
+			d.busyUntil = d.busyUntil.Add(d.timePerRow * time.Duration(len(request.Writes)))
+			reply.Results = codec.AppendBytes(reply.Results, result.AppendTo(nil))
+		}
+	}
+	time.AfterFunc(time.Until(d.busyUntil)+d.latency, func() { onReply(reply) })
+}
+
+// startForwarders returns count connected caches of a source that is database.
+func startForwarders(t testing.TB, database *fakeDatabase, count int, getStreamAge func() time.Duration) (forwarders []*Forwarder, stopLast func()) {
+	network := simnet.New()
+	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("source", topology.RoleSource)}}
+	for i := range count {
+		placement.Nodes = append(placement.Nodes, testenv.NewNode(fmt.Sprint("cache-", i), topology.RoleCache))
+	}
+	database.leadership = watch.NewValue(Leadership{IsLeader: true, Term: 1})
+	env := testenv.New(t, network, placement, "source", config.Default())
+	RegisterService(env, database)
+	testenv.Serve(t, env)
+	for _, node := range placement.Nodes[1:] {
+		env := testenv.New(t, network, placement, node.Name, config.Default())
+		forwarder := New(env)
+		forwarder.GetStreamAge = getStreamAge
+		forwarders, stopLast = append(forwarders, forwarder), testenv.Serve(t, env, forwarder.Run)
+	}
+	time.Sleep(10 * time.Millisecond)
+	return forwarders, stopLast
+}
+
+func newRequest(rowCount, valueBytes int) *commit.Request {
+	request, value := &commit.Request{}, make([]byte, valueBytes)
+	for i := range rowCount {
+		request.Writes = append(request.Writes, commit.Write{Key: fmt.Appendf(nil, "price:{s1}:sku%d", i), Value: value})
+	}
+	return request
+}
+
+func submitRequest(sequence commit.Sequence, request *commit.Request) <-chan commit.Result {
+	results := make(chan commit.Result, 1)
+	sequence.Submit(request, func(result commit.Result) { results <- result })
+	return results
+}
+
+func TestTimeoutOutcomes(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		breakDatabase func(*fakeDatabase)
+		expected      commit.Outcome
+	}{
+		"no leader": {func(d *fakeDatabase) { d.leadership.Store(Leadership{Term: 2}) }, commit.OutcomeUnavailable},
+		"rejected":  {func(d *fakeDatabase) { d.isRejected.Store(true) }, commit.OutcomeUnavailable},
+		"no reply":  {func(d *fakeDatabase) { d.isSilent.Store(true) }, commit.OutcomeUnknown},
+		"no reply, then rejected": {func(d *fakeDatabase) {
+			d.isSilent.Store(true)
+			time.AfterFunc(time.Second, func() {
+				d.isRejected.Store(true)
+				d.isSilent.Store(false)
+				d.leadership.Store(Leadership{IsLeader: true, Term: 2})
+			})
+		}, commit.OutcomeUnknown},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				database := &fakeDatabase{}
+				forwarders, _ := startForwarders(t, database, 1, nil)
+				testCase.breakDatabase(database)
+				synctest.Wait()
+				start, sequence, request := time.Now(), forwarders[0].NewSequence(), newRequest(1, 1)
+				withoutID := submitRequest(sequence, request)
+				request.ID = []byte("id")
+				possibleRetry := submitRequest(sequence, request)
+				request.IsFirstAttempt = true
+				require.Equal(t, testCase.expected, (<-submitRequest(sequence, request)).Outcome)
+				require.Equal(t, testCase.expected, (<-withoutID).Outcome)
+				require.Equal(t, commit.OutcomeUnknown, (<-possibleRetry).Outcome)
+				require.LessOrEqual(t, time.Since(start), 2500*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestInvalidRequestAndStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database := &fakeDatabase{}
+		database.isSilent.Store(true)
+		forwarders, stop := startForwarders(t, database, 1, nil)
+		sequence := forwarders[0].NewSequence()
+		require.Equal(t, commit.OutcomeInvalid, (<-submitRequest(sequence, &commit.Request{})).Outcome)
+		sent := submitRequest(sequence, newRequest(1, 1))
+		synctest.Wait()
+		stop()
+		require.Equal(t, commit.OutcomeUnknown, (<-sent).Outcome)
+		require.Equal(t, commit.OutcomeUnavailable, (<-submitRequest(sequence, newRequest(1, 1))).Outcome)
+	})
+}
+
+func TestFullQueueRefusesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		forwarders, _ := startForwarders(t, &fakeDatabase{latency: time.Second}, 1, nil)
+		large, acceptedCount := newRequest(1, keyspace.MaxValueBytes), 0
+		for ; len(submitRequest(forwarders[0].NewSequence(), large)) == 0; acceptedCount++ {
+			require.Less(t, acceptedCount, maxLaneCost/keyspace.MaxValueBytes+1)
+		}
+		require.Contains(t, (<-submitRequest(forwarders[0].NewSequence(), large)).Reason, "overloaded")
+		require.Equal(t, commit.OutcomeCommitted, (<-submitRequest(forwarders[0].NewSequence(), newRequest(1, 1))).Outcome, "the interactive lane has its own limit")
+	})
+}
+
+// runFeed keeps depth transactions of rowCount rows pending until ctx ends, and counts the committed rows.
+func runFeed(ctx context.Context, forwarder *Forwarder, depth, rowCount int, committedRowCount *atomic.Int64) {
+	sequence, request, slots := forwarder.NewSequence(), newRequest(rowCount, 60), make(chan struct{}, depth)
+	for ctx.Err() == nil {
+		slots <- struct{}{}
+		sequence.Submit(request, func(result commit.Result) {
+			if result.Outcome == commit.OutcomeCommitted {
+				committedRowCount.Add(int64(rowCount))
+			}
+			<-slots
+		})
+	}
+}
+
+// The feed alone would queue 300 ms of work at a source that commits 100,000 rows a second.
+func TestBulkFeedDoesNotDelayCheckout(t *testing.T) {
+	for _, latency := range []time.Duration{10 * time.Millisecond, 100 * time.Millisecond} {
+		for _, rowCount := range []int{1, 500} {
+			t.Run(fmt.Sprintf("latency=%v rowCount=%d", latency, rowCount), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					forwarders, _ := startForwarders(t, &fakeDatabase{latency: latency, timePerRow: 10 * time.Microsecond}, 2, nil)
+					measureCheckout := func(forwarder *Forwarder) time.Duration {
+						sentAt := time.Now()
+						require.Equal(t, commit.OutcomeCommitted, (<-submitRequest(forwarder.NewSequence(), newRequest(2, 100))).Outcome)
+						return time.Since(sentAt)
+					}
+					calmLatency := measureCheckout(forwarders[0])
+					require.LessOrEqual(t, calmLatency, latency+time.Millisecond, "a slow calm sample would loosen the limit")
+					ctx, stopFeed := context.WithCancel(t.Context())
+					var committedRowCount atomic.Int64
+					var feed sync.WaitGroup
+					feed.Go(func() { runFeed(ctx, forwarders[0], 30_000/rowCount, rowCount, &committedRowCount) })
+					time.Sleep(1500 * time.Millisecond)
+					committedRowCount.Store(0)
+					var latencies []time.Duration
+					start := time.Now()
+					for i := 0; time.Since(start) < 2*time.Second; i++ {
+						latencies = append(latencies, measureCheckout(forwarders[i%2]))
+						time.Sleep(3 * time.Millisecond)
+					}
+					rate := float64(committedRowCount.Load()) / time.Since(start).Seconds()
+					t.Logf("slowest checkout=%v rows per second=%.0f", slices.Max(latencies), rate)
+					require.LessOrEqual(t, slices.Max(latencies), 2*calmLatency)
+					require.Greater(t, rate, 80_000.0)
+					stopFeed()
+					feed.Wait()
+				})
+			})
+		}
+	}
+}
+
+func TestLagSlowsBulkFeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var streamAge, committedRowCount atomic.Int64
+		database := &fakeDatabase{latency: time.Millisecond, timePerRow: 4 * time.Microsecond}
+		forwarders, _ := startForwarders(t, database, 1, func() time.Duration { return time.Duration(streamAge.Load()) })
+		ctx, stopFeed := context.WithCancel(t.Context())
+		var feed sync.WaitGroup
+		feed.Go(func() { runFeed(ctx, forwarders[0], 8, 400, &committedRowCount) })
+		measureRate := func(age time.Duration) int64 {
+			streamAge.Store(int64(age))
+			time.Sleep(100 * time.Millisecond)
+			committedRowCount.Store(0)
+			time.Sleep(500 * time.Millisecond)
+			start := time.Now()
+			<-submitRequest(forwarders[0].NewSequence(), newRequest(1, 1))
+			require.Less(t, time.Since(start), 10*time.Millisecond)
+			return 2 * committedRowCount.Load()
+		}
+		require.Greater(t, measureRate(100*time.Millisecond), int64(200_000))
+		require.InDelta(t, 58_000, measureRate(750*time.Millisecond), 5000)
+		require.InDelta(t, 14_500, measureRate(time.Minute), 2000)
+		require.InDelta(t, 14_500, measureRate(freshness.UnknownAge), 2000)
+		stopFeed()
+		feed.Wait()
+	})
+}
+
+func TestSequenceKeepsOrderAcrossLanes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		forwarders, _ := startForwarders(t, &fakeDatabase{latency: 10 * time.Millisecond}, 1, nil)
+		sequence := forwarders[0].NewSequence()
+		var results []<-chan commit.Result
+		for _, rowCount := range []int{1, 2000, 2000, 1, 2000, 1} {
+			results = append(results, submitRequest(sequence, newRequest(rowCount, 60)))
+		}
+		other := <-submitRequest(forwarders[0].NewSequence(), newRequest(1, 1))
+		var batchNumbers []freshness.CommitIndex
+		for _, result := range results {
+			batchNumbers = append(batchNumbers, (<-result).Index)
+		}
+		require.IsIncreasing(t, batchNumbers)
+		require.Less(t, other.Index, batchNumbers[2], "another sequence overtakes the bulk lane")
+	})
+}
+
+func FuzzDecode(f *testing.F) {
+	result := commit.Result{Outcome: commit.OutcomeCommitted, Index: 5}
+	f.Add((&Batch{Session: 1, Number: 2, FirstPending: 1, Requests: codec.AppendBytes(nil, newRequest(1, 1).AppendTo(nil))}).AppendTo(nil))
+	f.Add((&Reply{Verdict: VerdictApplied, Results: codec.AppendBytes(nil, result.AppendTo(nil))}).appendTo(nil, 5, time.Second))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		var batch, second Batch
+		if batch.Decode(payload) == nil {
+			require.NoError(t, second.Decode(batch.AppendTo(nil)))
+			require.Equal(t, batch, second)
+		}
+		if reply, err := decodeReply(payload, 1); err == nil {
+			require.Equal(t, reply.verdict == VerdictApplied, len(reply.results) == 1)
+		}
+	})
+}

@@ -1,0 +1,26 @@
+package serving
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/transport/readserver"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// RegisterReadService serves wire.ServiceRead: status calls from publisher and reads from reader.
+// A source member passes a nil reader, because it serves reads only against escalation tokens.
+func RegisterReadService(env *environment.Environment, publisher *stream.Publisher, reader lookup.Reader) {
+	env.Server.Handle(wire.ServiceRead, func(ctx context.Context, conn *wire.Conn) {
+		readserver.ServeReads(ctx, conn, env.Clock, reader, func(call wire.Call) {
+			if call.Method == wire.MethodStatus {
+				publisher.ServeStatus(call)
+			} else {
+				call.Fail(fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceRead))
+			}
+		})
+	})
+}

@@ -1,0 +1,83 @@
+package stream_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+// startInLargeCluster starts a relay with the longest intervals that selects the changes of table.
+func (c *tree) startInLargeCluster(name, table string, upstreams ...*relay) *relay {
+	r := c.newRelay(name, 0)
+	r.env.Topology.Store(&topology.Map{Nodes: slices.Concat(c.placement.Nodes, make([]topology.Node, 1000))})
+	r.follower = c.newFollower(r, stream.ResetToPosition, upstreams...)
+	r.follower.Request.Filter.Tables = []string{table}
+	r.stop = testenv.Serve(c.t, r.env, r.follower.Run)
+	time.Sleep(time.Second)
+	return r
+}
+
+// countAdvances returns how often r's position rises in one second, in which the source's rises 50 times.
+func (r *relay) countAdvances() (count int) {
+	for range 1000 {
+		position := r.tracker.Load().Position
+		if time.Sleep(time.Millisecond); r.tracker.Load().Position > position {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOnlyChangesAreSentAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		require.InDelta(t, 50, c.startInLargeCluster("busy", "a", c.first).countAdvances(), 1)
+		leaf := c.startInLargeCluster("lower", "other", c.startInLargeCluster("upper", "other", c.first))
+		idleInterval := leaf.follower.GetIntervals().Idle
+		require.InDelta(t, int(time.Second/idleInterval), leaf.countAdvances(), 1)
+		for range 1000 {
+			time.Sleep(3 * time.Millisecond)
+			require.Less(t, leaf.computeAge(), idleInterval+50*time.Millisecond, "the second hop must not hold a watermark again")
+		}
+	})
+}
+
+func TestDemandPassesThroughEveryHop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		leaf := c.startInLargeCluster("lower", "other", c.startInLargeCluster("upper", "other", c.first))
+		for range 50 {
+			time.Sleep(33 * time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Millisecond)
+			require.True(t, leaf.tracker.WaitForPosition(ctx, c.source.tracker.Load().Position))
+			cancel()
+		}
+
+		leaf.tracker.RequestPosition(freshness.MaxCommitIndex)
+		require.InDelta(t, 50, leaf.countAdvances(), 2)
+		time.Sleep(time.Second)
+		require.Less(t, leaf.countAdvances(), 10, "a position that the source never reaches must not be demanded for good")
+	})
+}
+
+func TestLargeClusterEjectsWithinHalfTheTightestBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		leaf := c.startInLargeCluster("lower", "other", c.first, c.second)
+		require.Equal(t, "first", leaf.follower.GetUpstream().Name)
+		c.first.env.InjectedLag.Store(time.Minute)
+		for range 300 {
+			time.Sleep(10 * time.Millisecond)
+			require.Less(t, leaf.computeAge(), time.Second)
+		}
+	})
+}

@@ -1,0 +1,7 @@
+// Package stream is the Subscribe call that every layer offers: whole transactions in commit order,
+// with watermarks in band, and snapshots for subscribers that the log no longer reaches.
+//
+// A Publisher serves a Feed. A Follower selects an upstream by its measured age, applies its stream to
+// a Sink, and publishes the result in a Tracker. Each segment names the index range that it covers, so
+// a gap ends the subscription and is never skipped silently.
+package stream

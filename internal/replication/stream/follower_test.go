@@ -1,0 +1,308 @@
+package stream_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// budget is looser than the tightest path of the default configuration, which decides ejection.
+const budget = 4 * time.Second
+
+// relay is a node that keeps its stream in memory and serves it on.
+type relay struct {
+	*change.Tail
+	env                                 *environment.Environment
+	tracker                             *freshness.Tracker
+	follower                            *stream.Follower
+	publisher                           *stream.Publisher
+	stop                                func()
+	resetIndex                          freshness.CommitIndex
+	resetCount, changeCount, applyDelay atomic.Int64
+}
+
+func (r *relay) GetTracker() *freshness.Tracker { return r.tracker }
+
+func (*relay) OpenSnapshot(change.Filter) (change.Snapshot, error) { return nil, errors.ErrUnsupported }
+
+func (r *relay) ApplySegment(segment change.Segment) error {
+	time.Sleep(time.Duration(r.applyDelay.Load()))
+	r.Append(segment)
+	for range segment.Changes.All() {
+		r.changeCount.Add(1)
+	}
+	return nil
+}
+
+func (r *relay) BeginReset(index freshness.CommitIndex) (change.Restore, error) {
+	r.resetIndex = index
+	return r, nil
+}
+
+func (*relay) AddRows(change.Batch) error { return errors.ErrUnsupported }
+func (*relay) Abort()                     {}
+
+func (r *relay) Commit() error {
+	r.Reset(r.resetIndex)
+	r.resetCount.Add(1)
+	return nil
+}
+
+func (r *relay) computeAge() time.Duration { return r.tracker.Load().ComputeAge(r.env.Clock.Now()) }
+
+// tree is a source, two relays that follow it, and a leaf that prefers the first relay.
+type tree struct {
+	t                           *testing.T
+	network                     *simnet.Network
+	placement                   topology.Map
+	source, first, second, leaf *relay
+	// valueBytes is the size of each change of the source.
+	valueBytes atomic.Int64
+}
+
+func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
+	c.placement.Nodes = append(c.placement.Nodes, testenv.NewNode(name, topology.RoleReplica))
+	r := &relay{Tail: change.NewTail(position, 1<<20), tracker: freshness.NewTracker(position), env: testenv.New(c.t, c.network, c.placement.Clone(), name, config.Default())}
+	publisher := stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil })
+	// A subscription with a ticket gets no bandwidth.
+	publisher.Admit = func(_ context.Context, _ wire.Hello, request *stream.Request) (stream.Throttle, error) {
+		if len(request.Ticket) == 0 {
+			return nil, nil
+		}
+		return func(ctx context.Context, _ int) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}, nil
+	}
+	serving.RegisterReadService(r.env, publisher, nil)
+	r.publisher = publisher
+	return r
+}
+
+func (c *tree) newFollower(r *relay, reset stream.ResetMode, upstreams ...*relay) *stream.Follower {
+	var candidates []stream.Candidate
+	for _, upstream := range upstreams {
+		candidates = append(candidates, stream.Candidate{Node: upstream.env.Self, IsLastResort: len(upstreams) > 1 && upstream == c.source})
+	}
+	pool := routing.NewPool(r.env.Endpoint, wire.ServiceRead, r.env.Clock)
+	c.t.Cleanup(pool.Close)
+	return stream.NewFollower(r.env, stream.FollowerOptions{
+		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: reset, IdleInterval: stream.ComputeIdleInterval(budget)},
+		ListCandidates: func() []stream.Candidate { return candidates },
+		GetBudget:      func() time.Duration { return budget },
+		Pool:           pool, Sink: r, Tracker: r.tracker,
+	})
+}
+
+func (c *tree) startRelay(name string, upstreams ...*relay) *relay {
+	r := c.newRelay(name, 0)
+	r.follower = c.newFollower(r, stream.ResetToPosition, upstreams...)
+	r.stop = testenv.Serve(c.t, r.env, r.follower.Run)
+	time.Sleep(time.Second)
+	return r
+}
+
+func startTree(t *testing.T) *tree {
+	c := &tree{t: t, network: simnet.New()}
+	c.source = c.newRelay("source", 1)
+	c.source.stop = testenv.Serve(t, c.source.env, func(ctx context.Context) error {
+		for index := freshness.CommitIndex(2); watch.Sleep(ctx, 20*time.Millisecond); index++ {
+			c.source.Append(change.Segment{From: index - 1, Through: index, Changes: change.Batch(nil).AppendSet(index, []byte("a:b"), make([]byte, c.valueBytes.Load()))})
+			c.source.tracker.Advance(index, freshness.Watermark{Index: index, Moment: freshness.NewMoment(c.source.env.Clock.Now()), ID: rand.Uint64()})
+		}
+		return nil
+	})
+	c.first, c.second = c.startRelay("first", c.source), c.startRelay("second", c.source)
+	c.leaf = c.startRelay("leaf", c.first, c.second, c.source)
+	return c
+}
+
+// requireLeaf waits for duration, and checks the leaf's upstream and that it has missed no change.
+func (c *tree) requireLeaf(duration time.Duration, expectedUpstream string) {
+	c.t.Helper()
+	time.Sleep(duration)
+	synctest.Wait()
+	require.Equal(c.t, expectedUpstream, c.leaf.follower.GetUpstream().Name)
+	require.EqualValues(c.t, 1, c.leaf.resetCount.Load())
+	from, through := c.leaf.GetBounds()
+	require.EqualValues(c.t, through-from, c.leaf.changeCount.Load())
+}
+
+func TestFollowerEjectsLaggingUpstreamAndReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.requireLeaf(0, "first")
+		require.Less(t, c.leaf.computeAge(), 100*time.Millisecond)
+		c.first.env.InjectedLag.Store(8 * time.Second)
+		c.requireLeaf(700*time.Millisecond, "second")
+		require.Less(t, c.leaf.computeAge(), 100*time.Millisecond)
+		c.first.env.InjectedLag.Store(0)
+		c.requireLeaf(500*time.Millisecond, "first")
+
+		for range 5 {
+			c.first.env.InjectedLag.Store(8 * time.Second)
+			c.requireLeaf(700*time.Millisecond, "second")
+			c.first.env.InjectedLag.Store(0)
+			time.Sleep(time.Second)
+		}
+		c.requireLeaf(0, "second")
+		c.requireLeaf(5*time.Second, "first")
+	})
+}
+
+func TestFollowerKeepsUpstreamWhenAllLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.first.env.InjectedLag.Store(8 * time.Second)
+		c.second.env.InjectedLag.Store(7500 * time.Millisecond)
+		for range 100 {
+			c.requireLeaf(200*time.Millisecond, "first")
+		}
+		require.InDelta(t, 8100*time.Millisecond, c.leaf.computeAge(), float64(100*time.Millisecond))
+	})
+}
+
+func TestFollowerUsesLastResortOnlyWithoutOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.first.stop()
+		c.requireLeaf(50*time.Millisecond, "second")
+		c.second.stop()
+		c.requireLeaf(200*time.Millisecond, "source")
+	})
+}
+
+func TestAgeGrowsWhileSourceIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.source.stop()
+		time.Sleep(19 * time.Second)
+		for _, r := range []*relay{c.startRelay("late", c.first), c.leaf} {
+			require.InDelta(t, 20150*time.Millisecond, r.computeAge(), float64(150*time.Millisecond))
+		}
+	})
+}
+
+func TestFollowerTriesEveryLogBeforeGivingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		require.ErrorIs(t, c.newFollower(c.newRelay("behind", 2), stream.ResetNever, c.leaf, c.second).Run(t.Context()), change.ErrTruncated)
+
+		r := c.newRelay("resuming", 2)
+		testenv.Serve(t, r.env, c.newFollower(r, stream.ResetToPosition, c.leaf, c.first).Run)
+		time.Sleep(time.Second)
+		require.Greater(t, r.changeCount.Load(), int64(150))
+		require.Zero(t, r.resetCount.Load())
+	})
+}
+
+func TestContendedSinkKeepsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		// Each call takes as long as five frames take to arrive.
+		c.leaf.applyDelay.Store(int64(100 * time.Millisecond))
+		c.requireLeaf(10*time.Second, "first")
+		require.Less(t, c.leaf.computeAge(), 300*time.Millisecond)
+	})
+}
+
+func TestStarvedBypassIsNoWorseThanLaggingUpstream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		const lag = 3 * time.Second
+		r := c.newRelay("bypassing", 0)
+		follower := c.newFollower(r, stream.ResetToPosition)
+		acquireTicket := func(context.Context) ([]byte, error) { return []byte("ticket"), nil }
+		follower.ListCandidates = func() []stream.Candidate {
+			return []stream.Candidate{{Node: c.first.env.Self}, {Node: c.source.env.Self, AcquireTicket: acquireTicket}, {Node: c.second.env.Self, AcquireTicket: acquireTicket}}
+		}
+		testenv.Serve(t, r.env, follower.Run)
+		time.Sleep(time.Second)
+		c.first.env.InjectedLag.Store(lag)
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			require.Less(t, r.computeAge(), 3*lag/2)
+		}
+	})
+}
+
+func TestFollowerStaysWithLocalUpstreamThatCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.second.env.Self.Region = "r2"
+		r := c.startRelay("local", c.first, c.second)
+		c.first.env.InjectedLag.Store(20 * time.Second)
+		c.second.env.InjectedLag.Store(20 * time.Second)
+		time.Sleep(25 * time.Second)
+		for lag := 20 * time.Second; lag > 0; lag -= 500 * time.Millisecond {
+			c.first.env.InjectedLag.Store(lag - 500*time.Millisecond)
+			c.second.env.InjectedLag.Store(max(0, 2*lag-21*time.Second))
+			time.Sleep(100 * time.Millisecond)
+			require.Equal(t, "first", r.follower.GetUpstream().Name)
+		}
+	})
+}
+
+func TestLastChangesSpreadWhileSourceIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		r := c.newRelay("storing", c.first.tracker.Load().Position)
+		testenv.Serve(t, r.env, c.newFollower(r, stream.ResetToSnapshot, c.first, c.second).Run)
+		time.Sleep(time.Second)
+		c.source.stop()
+		time.Sleep(100 * time.Millisecond)
+		position := c.second.tracker.Load().Position
+		c.second.Append(change.Segment{From: position, Through: position + 1})
+		c.second.tracker.Advance(position+1, freshness.Watermark{})
+		time.Sleep(time.Second)
+		require.Equal(t, position+1, r.tracker.Load().Position)
+	})
+}
+
+func TestSlowTicketDoesNotDelayOtherCandidates(t *testing.T) {
+	withholdTicket := func(ctx context.Context) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	for name, acquireOtherTicket := range map[string]func(context.Context) ([]byte, error){
+		"replica":      nil,
+		"other member": func(context.Context) ([]byte, error) { return nil, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startTree(t)
+				r := c.newRelay("bypassing", c.first.tracker.Load().Position)
+				follower := c.newFollower(r, stream.ResetNever)
+				follower.ListCandidates = func() []stream.Candidate {
+					return []stream.Candidate{{Node: c.source.env.Self, AcquireTicket: withholdTicket}, {Node: c.first.env.Self, AcquireTicket: acquireOtherTicket}}
+				}
+				testenv.Serve(t, r.env, follower.Run)
+				time.Sleep(300 * time.Millisecond)
+				for range 50 {
+					require.Less(t, r.computeAge(), 300*time.Millisecond)
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,135 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// The frames of wire.ServiceStream. The subscriber sends a request and then probes and demands; the
+// publisher sends the others.
+const (
+	kindRequest wire.Kind = iota + 1
+	kindProbe
+	kindUpdate
+	kindResetBegin
+	kindResetRows
+	kindResetEnd
+	kindTruncated
+	kindFailure
+	// kindDemand is a probe that also carries the index of a demand.
+	kindDemand
+)
+
+// BaseDataset names the base tables. Each view is a dataset under its own name.
+const BaseDataset = ""
+
+// ResetMode says what a subscriber accepts when it has no position, or the log no longer reaches it.
+type ResetMode uint8
+
+// The reset modes.
+const (
+	// ResetNever fails with change.ErrTruncated.
+	ResetNever ResetMode = iota
+	// ResetToSnapshot sends every row at one index, and continues from there.
+	ResetToSnapshot
+	// ResetToPosition continues from the publisher's position without sending rows.
+	ResetToPosition
+)
+
+// Request opens a subscription.
+type Request struct {
+	Dataset string
+	// Definition identifies a view's definition, so that rows of two definitions never mix.
+	Definition string
+	Filter     change.Filter
+	// From is the subscriber's position. Zero asks for a reset.
+	From  freshness.CommitIndex
+	Reset ResetMode
+	// IdleInterval is the time between frames without changes. A Follower lengthens it in a large cluster.
+	IdleInterval time.Duration
+	// Budget is the tightest budget that depends on the stream. It is the priority of a bypass stream.
+	Budget time.Duration
+	// Ticket authorizes a bypass stream from the source. It is empty otherwise.
+	Ticket []byte
+}
+
+func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {
+	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(buffer, sentAt), r.Dataset), r.Definition)
+	buffer = appendSelection(buffer, r.Filter.Slots, r.Filter.Tables)
+	buffer = appendSelection(buffer, r.Filter.Partition.Slots, r.Filter.Partition.Tables)
+	buffer = codec.AppendBool(buffer, r.Filter.HashesOnly)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, r.From), r.Reset)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, r.IdleInterval), r.Budget)
+	return codec.AppendBytes(buffer, r.Ticket)
+}
+
+func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err error) {
+	decoder := codec.NewDecoder(payload)
+	sentAt = clock.Time(decoder.ReadUint())
+	request.Dataset, request.Definition = decoder.ReadString(), decoder.ReadString()
+	request.Filter.Slots, request.Filter.Tables = readSelection(&decoder)
+	request.Filter.Partition.Slots, request.Filter.Partition.Tables = readSelection(&decoder)
+	request.Filter.HashesOnly = decoder.ReadBool()
+	request.From = readIndex(&decoder)
+	request.Reset = ResetMode(decoder.ReadBoundedUint(uint64(ResetToPosition)))
+	request.IdleInterval, request.Budget = decoder.ReadDuration(), decoder.ReadDuration()
+	request.Ticket = []byte(decoder.ReadString())
+	return request, sentAt, decoder.Finish()
+}
+
+func appendSelection(buffer []byte, slots keyspace.SlotRange, tables []string) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, slots.Start), slots.End), len(tables))
+	for _, table := range tables {
+		buffer = codec.AppendBytes(buffer, table)
+	}
+	return buffer
+}
+
+func readSelection(decoder *codec.Decoder) (slots keyspace.SlotRange, tables []string) {
+	slots.Start = keyspace.Slot(decoder.ReadBoundedUint(keyspace.SlotCount))
+	slots.End = keyspace.Slot(decoder.ReadBoundedUint(keyspace.SlotCount))
+	for range decoder.ReadCount() {
+		tables = append(tables, decoder.ReadString())
+	}
+	return slots, tables
+}
+
+// update is a segment with the publisher's newest watermark, whose age is in echo.
+type update struct {
+	segment        change.Segment
+	watermarkIndex freshness.CommitIndex
+	watermarkID    uint64
+	echo           freshness.Echo
+}
+
+func (u *update) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, u.segment.From), u.segment.Through)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, u.watermarkIndex), u.watermarkID)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
+	return append(buffer, u.segment.Changes...)
+}
+
+// decodeUpdate returns an update whose changes alias payload.
+func decodeUpdate(payload []byte) (u update, err error) {
+	decoder := codec.NewDecoder(payload)
+	u.segment.From, u.segment.Through = readIndex(&decoder), readIndex(&decoder)
+	u.watermarkIndex, u.watermarkID = readIndex(&decoder), decoder.ReadUint()
+	u.echo.ProbeSentAt, u.echo.Held = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
+	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()
+	u.segment.Changes = decoder.ReadRemaining()
+	if err := decoder.Finish(); err != nil {
+		return u, err
+	}
+	return u, u.segment.Validate()
+}
+
+func readIndex(decoder *codec.Decoder) freshness.CommitIndex {
+	return freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex)))
+}

@@ -1,0 +1,49 @@
+package stream
+
+import (
+	"context"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// Status is what a node reports about one dataset without a subscription.
+type Status struct {
+	Position freshness.CommitIndex
+	Moment   freshness.Moment
+}
+
+// FetchStatus asks peer, on wire.ServiceRead, about the dataset that request would subscribe to.
+func FetchStatus(ctx context.Context, nodeClock clock.Clock, peer *routing.Peer, request *Request) (Status, error) {
+	var sentAt clock.Time
+	payload, err := peer.Call(ctx, wire.MethodStatus, func(buffer []byte) []byte {
+		sentAt = nodeClock.Now()
+		return request.appendTo(buffer, sentAt)
+	})
+	if err != nil {
+		return Status{}, err
+	}
+	decoder := codec.NewDecoder(payload)
+	status := Status{Position: readIndex(&decoder), Moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration())}
+	return status, decoder.Finish()
+}
+
+// ServeStatus answers a wire.MethodStatus call. It must run inside the handler of wire.ServeCalls.
+func (p *Publisher) ServeStatus(call wire.Call) {
+	request, _, err := decodeRequest(call.Payload)
+	var feed Feed
+	if err == nil {
+		feed, err = p.findReadyFeed(&request)
+	}
+	if err != nil {
+		call.Fail(err)
+		return
+	}
+	progress := feed.GetTracker().Load()
+	call.ReplyInline(func(buffer []byte) []byte {
+		return codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.ComputeAge(p.clock.Now()))
+	})
+}

@@ -1,0 +1,41 @@
+package stream
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// FuzzDecodeEvent checks that no frame moves a subscriber backwards, over a gap, or to malformed rows.
+func FuzzDecodeEvent(f *testing.F) {
+	const position, resetIndex = 5, 9
+	rows := change.Batch(nil).AppendSet(6, []byte("a:b"), []byte("value"))
+	f.Add(uint8(kindUpdate), false, (&update{segment: change.Segment{From: position, Through: 6, Changes: rows}}).appendTo(nil))
+	f.Add(uint8(kindResetBegin), false, codec.AppendUint(nil, freshness.CommitIndex(resetIndex)))
+	f.Add(uint8(kindResetRows), true, []byte(rows))
+	f.Add(uint8(kindResetEnd), true, []byte{})
+	f.Fuzz(func(t *testing.T, kind uint8, isResetting bool, payload []byte) {
+		s := &subscription{Follower: &Follower{receivedPosition: position}}
+		if isResetting {
+			s.resetIndex = resetIndex
+		}
+		decoded, err := s.decodeEvent(wire.Kind(kind), payload, 0)
+		if err != nil {
+			return
+		}
+		require.NoError(t, decoded.segment.Changes.Validate())
+		require.Equal(t, isResetting, decoded.kind == eventResetRows || decoded.kind == eventResetCommit)
+		switch decoded.kind {
+		case eventUpdate:
+			require.EqualValues(t, position, decoded.segment.From)
+			require.GreaterOrEqual(t, decoded.segment.Through, decoded.segment.From)
+		case eventResetBegin:
+			require.Greater(t, decoded.resetIndex, freshness.CommitIndex(position))
+		}
+	})
+}

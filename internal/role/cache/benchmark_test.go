@@ -1,0 +1,79 @@
+package cache
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/store/entrytable"
+)
+
+const benchmarkKeyBytes = 24
+
+func appendBenchmarkKey(buffer []byte, number int) []byte {
+	return fmt.Appendf(buffer, "price:{s1}:%013d", number)
+}
+
+// loadCache returns a Cache with keyCount resident values of 100 bytes that stay fresh for an hour.
+func loadCache(t testing.TB, keyCount int) *Cache {
+	s := newFillScript(t)
+	s.tracker.Advance(0, freshness.Watermark{Index: 10, Moment: freshness.NewMoment(s.cache.env.Clock.Now().Add(time.Hour))})
+	entry := entrytable.Entry{Value: make([]byte, 100), ValidFrom: 1, Found: true, Generation: s.generation.Load()}
+	for i := range keyCount {
+		key := appendBenchmarkKey(nil, i)
+		s.store.table.Put(entrytable.ComputeHash(key), key, &entry)
+	}
+	return s.cache
+}
+
+func TestHitDoesNotAllocate(t *testing.T) {
+	c, batch, key := loadCache(t, 1), &lookup.Batch{}, appendBenchmarkKey(nil, 0)
+	require.Zero(t, testing.AllocsPerRun(1000, func() {
+		batch.Reset()
+		batch.AddKey(key, 0)
+		if !c.ReadResident(batch) {
+			t.Fatal("expected a hit")
+		}
+	}))
+}
+
+// BenchmarkHit reads 2 million resident keys. ns/op is for one key. Use -cpu 1,8 for scaling.
+func BenchmarkHit(b *testing.B) {
+	const keyCount, traceLength = 2_000_000, 1 << 21
+	c := loadCache(b, keyCount)
+	for _, hotShare := range []float64{0, 0.5} {
+		var trace []byte
+		random := rand.New(rand.NewPCG(1, 1))
+		for range traceLength {
+			number := random.IntN(keyCount)
+			if random.Float64() < hotShare {
+				number = 0
+			}
+			trace = appendBenchmarkKey(trace, number)
+		}
+		for _, batchSize := range []int{1, 32} {
+			b.Run(fmt.Sprintf("hot_share=%v/batch=%d", hotShare, batchSize), func(b *testing.B) {
+				b.ReportAllocs()
+				b.ReportMetric(float64(c.layout.Load().store.table.GetStatistics().ResidentBytes)/keyCount, "resident-B/key")
+				var workerCount atomic.Int64
+				b.RunParallel(func(iterations *testing.PB) {
+					batch := &lookup.Batch{}
+					for position := int(workerCount.Add(1)) * 100_003; iterations.Next(); position++ {
+						if batch.AddKey(trace[position%traceLength*benchmarkKeyBytes:][:benchmarkKeyBytes], 0); len(batch.Items) == batchSize {
+							if !c.ReadResident(batch) {
+								b.Error("expected only hits")
+							}
+							batch.Reset()
+						}
+					}
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,171 @@
+package cache
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+// fillScript drives the base dataset of a Cache that does not run. Its stream starts at index 10.
+type fillScript struct {
+	*dataset
+	key   []byte
+	lease *lease
+}
+
+func newFillScript(t testing.TB) *fillScript {
+	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("cache", topology.RoleCache)}}
+	c, err := newCache(testenv.New(t, simnet.New(), placement, "cache", parseConfig(t, "")), &fakeSource{})
+	require.NoError(t, err)
+	t.Cleanup(c.stopGoroutines)
+	s := &fillScript{dataset: c.layout.Load().getBaseDataset(), key: []byte("order:a")}
+	s.skipTo(10)
+	return s
+}
+
+func (s *fillScript) publishPosition() {
+	s.tracker.Advance(s.position, freshness.Watermark{Index: s.position, Moment: freshness.NewMoment(s.cache.env.Clock.Now()), ID: uint64(s.position)})
+}
+
+func (s *fillScript) skipTo(position freshness.CommitIndex) {
+	s.startGeneration(position)
+	s.publishPosition()
+}
+
+// streamWrite applies a write of the key, or a delete if value is empty.
+func (s *fillScript) streamWrite(index freshness.CommitIndex, value string) {
+	changes := change.Batch{}.AppendSet(index, s.key, []byte(value))
+	if value == "" {
+		changes = change.Batch{}.AppendDelete(index, s.key)
+	}
+	_ = s.ApplySegment(change.Segment{From: s.position, Through: index, Changes: changes})
+	s.publishPosition()
+}
+
+// beginFill hides the stream from an earlier lease, as from one that does not share the key's fetch.
+func (s *fillScript) beginFill() {
+	if s.lease != nil {
+		s.queues[fetchFill].removeLease(s.lease)
+	}
+	s.lease = &lease{key: s.key, hash: entrytable.ComputeHash(s.key)}
+	s.queues[fetchFill].addLease(s.lease)
+}
+
+// completeFill delivers a value that was read at asOf, or an absence if version is zero.
+func (s *fillScript) completeFill(value string, version, asOf freshness.CommitIndex) {
+	s.deliverAnswer(lookup.Answer{State: lookup.StateAnswered, Found: version != 0, Value: []byte(value), Version: version, AsOf: asOf})
+}
+
+func (s *fillScript) deliverAnswer(answer lookup.Answer) {
+	call := &fetchCall{leases: []*lease{s.lease}}
+	s.completeCall(&s.queues[fetchFill], call, &lookup.Batch{Items: []lookup.Item{{Answer: answer}}})
+}
+
+// evictKey replaces the entry by one that does not fit.
+func (s *fillScript) evictKey() {
+	s.store.table.Put(entrytable.ComputeHash(s.key), s.key, &entrytable.Entry{Value: make([]byte, 4<<20)})
+}
+
+func (s *fillScript) describeResident() string {
+	batch := &lookup.Batch{Items: []lookup.Item{{Key: s.key}}}
+	if !s.cache.ReadResident(batch) {
+		return "miss"
+	}
+	return fmt.Sprintf("%s@%d", batch.Items[0].Value, batch.Items[0].Version)
+}
+
+func TestFillInterleavings(t *testing.T) {
+	for _, test := range []struct {
+		name, expected string
+		run            func(*fillScript)
+	}{
+		{"behind the stream, unchanged", "old@5", func(s *fillScript) {
+			s.position = 20
+			s.beginFill()
+			s.completeFill("old", 5, 12)
+		}},
+		{"write during the fill wins", "new@11", func(s *fillScript) {
+			s.beginFill()
+			s.streamWrite(11, "new")
+			s.completeFill("old", 5, 10)
+		}},
+		{"delete during the fill wins", "@0", func(s *fillScript) {
+			s.beginFill()
+			s.streamWrite(11, "")
+			s.completeFill("old", 5, 10)
+		}},
+		{"insert during the fill of an absent key wins", "new@11", func(s *fillScript) {
+			s.beginFill()
+			s.streamWrite(11, "new")
+			s.completeFill("", 0, 10)
+		}},
+		{"upstream behind a write that preceded the lease", "miss", func(s *fillScript) {
+			s.streamWrite(11, "new")
+			s.beginFill()
+			s.completeFill("old", 5, 10)
+		}},
+		{"ahead of the stream ignores older writes", "newer@15", func(s *fillScript) {
+			s.beginFill()
+			s.streamWrite(11, "new")
+			s.completeFill("newer", 15, 16)
+			s.streamWrite(12, "")
+		}},
+		{"absence ahead of the stream ignores older writes", "@0", func(s *fillScript) {
+			s.beginFill()
+			s.completeFill("", 0, 16)
+			s.streamWrite(12, "deleted later")
+		}},
+		{"ahead of the stream takes later writes", "newest@17", func(s *fillScript) {
+			s.beginFill()
+			s.completeFill("newer", 15, 16)
+			s.streamWrite(17, "newest")
+		}},
+		{"slow fill after a write and an eviction", "miss", func(s *fillScript) {
+			s.beginFill()
+			slow := s.lease
+			s.beginFill()
+			s.completeFill("old", 5, 10)
+			s.streamWrite(11, "new")
+			s.evictKey()
+			s.lease = slow
+			s.completeFill("old", 5, 10)
+		}},
+		{"slow fill keeps a newer entry", "newer@15", func(s *fillScript) {
+			s.beginFill()
+			s.completeFill("newer", 15, 16)
+			s.completeFill("old", 5, 10)
+		}},
+		{"gap during the fill", "miss", func(s *fillScript) {
+			s.beginFill()
+			s.streamWrite(11, "new")
+			s.skipTo(20)
+			s.completeFill("old", 5, 10)
+		}},
+		{"gap after the fill", "miss", func(s *fillScript) {
+			s.beginFill()
+			s.completeFill("old", 5, 10)
+			s.skipTo(20)
+		}},
+		{"upstream error keeps the entry", "old@5", func(s *fillScript) {
+			s.beginFill()
+			s.completeFill("old", 5, 10)
+			s.beginFill()
+			s.deliverAnswer(lookup.Answer{State: lookup.StateRefused, Reason: "disk error"})
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			script := newFillScript(t)
+			test.run(script)
+			require.Equal(t, test.expected, script.describeResident())
+		})
+	}
+}

@@ -1,0 +1,70 @@
+package cache
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+)
+
+func TestMissesShareCallsOnlyWhileOneIsInFlight(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		const replyDelay, missCount = 5 * time.Millisecond, 1000
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(replyDelay))
+		}
+		require.Equal(t, replyDelay, c.requireFresh(0, "order:first", 0).latency)
+		var readers sync.WaitGroup
+		for i := range missCount {
+			time.Sleep(50 * time.Microsecond)
+			readers.Go(func() {
+				actual := c.readKey(0, fmt.Sprint("order:", i), 0)
+				assert.Equal(t, freshness.StatusFresh, actual.status)
+				assert.LessOrEqual(t, actual.latency, replyDelay+maxBatchDelay)
+			})
+		}
+		readers.Wait()
+		require.Less(t, c.replicas[0].readCallCount.Load()+c.replicas[1].readCallCount.Load(), int64(missCount/10))
+	})
+}
+
+func TestSilentReplicasBoundEveryRead(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(time.Hour))
+		}
+		c.source.hasTokens.Store(false)
+		var readers sync.WaitGroup
+		for i := range 3000 {
+			time.Sleep(time.Millisecond)
+			readers.Go(func() {
+				actual := c.readKey(0, fmt.Sprint("order:", i), 0)
+				assert.Equal(t, lookup.StateRefused, actual.State)
+				assert.Regexp(t, `^value not fetched: path=order_status`, actual.Reason)
+				assert.LessOrEqual(t, actual.latency, lookup.MaxDuration)
+			})
+		}
+		readers.Wait()
+		c.replicas[1].replyDelay.Store(0)
+		time.Sleep(5 * time.Second)
+		c.requireFresh(0, "order:0", 0)
+	})
+}
+
+func TestOwnerEjectedAfterItsSelectionIsStillAsked(t *testing.T) {
+	runWithCluster(t, withoutBypass, 2, func(t *testing.T, c *testCluster) {
+		batch := &lookup.Batch{Items: []lookup.Item{{Key: []byte("order:{a}")}}}
+		p := &pendingRead{cache: c.caches[0], readState: c.caches[0].beginRead(batch)}
+		task, owner := &keyTask{item: &batch.Items[0]}, p.layout.findOwner(batch.Items[0].Key)
+		require.True(t, p.selectOwner(task))
+		owner.Eject()
+		p.addRequest(p.findTableState(task.item), task, fetchFromOwner)
+		require.Same(t, owner, p.requests[0].options.owner)
+	})
+}

@@ -1,0 +1,99 @@
+package cache
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+)
+
+var seedCount = flag.Int("seeds", 8, "number of seeds of TestAnswersMatchModelUnderFaults")
+
+func TestAnswersMatchModelUnderFaults(t *testing.T) {
+	bypassSettings := []string{withoutBypass, "escalation: {bypass_form: values}\n", "escalation: {bypass_form: hashes}\n", ""}
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runWithCluster(t, bypassSettings[seed%4]+"cache: {max_memory: 64KiB}\n", 2, func(t *testing.T, c *testCluster) {
+				run := &faultRun{testCluster: c, deadline: time.Now().Add(15 * time.Second)}
+				var workers sync.WaitGroup
+				for i, work := range []func(*rand.Rand){run.injectFaults, run.writeKeys, run.readKeys, run.readKeys, run.readKeys, run.readKeys} {
+					workers.Go(func() { work(rand.New(rand.NewPCG(seed, uint64(i)))) })
+				}
+				workers.Wait()
+				require.Greater(t, run.freshCount.Load(), int64(500))
+			})
+		})
+	}
+}
+
+type faultRun struct {
+	*testCluster
+	deadline              time.Time
+	lastIndex, freshCount atomic.Int64
+}
+
+func drawKey(random *rand.Rand, tables ...string) string {
+	return fmt.Sprint(tables[random.IntN(len(tables))], ":", random.IntN(1+random.IntN(60)))
+}
+
+func (r *faultRun) injectFaults(random *rand.Rand) {
+	upstreams := slices.Concat(r.replicas, r.builders)
+	lags := []time.Duration{0, 0, 30 * time.Millisecond, time.Second, 8 * time.Second}
+	for ; time.Now().Before(r.deadline); time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond) {
+		switch target := upstreams[random.IntN(len(upstreams))]; random.IntN(7) {
+		case 0:
+			target.lag.Store(int64(lags[random.IntN(len(lags))]))
+		case 1, 2:
+			setLag(r.replicas, lags[random.IntN(len(lags))])
+		case 3:
+			target.replyDelay.Store(int64(time.Duration(random.IntN(60)) * time.Millisecond))
+		case 4:
+			isSkipped := random.IntN(3) == 0
+			for _, u := range append(upstreams, r.sourceLog) {
+				u.skipsLog.Store(isSkipped && random.IntN(4) > 0)
+			}
+		case 5:
+			r.source.hasTokens.Store(random.IntN(3) > 0)
+		case 6:
+			r.sourceLog.lag.Store(int64(lags[random.IntN(len(lags)-1)]))
+		}
+	}
+}
+
+func (r *faultRun) writeKeys(random *rand.Rand) {
+	for i := 0; time.Now().Before(r.deadline); i++ {
+		value := fmt.Sprint(i, strings.Repeat("v", random.IntN(900)))
+		if random.IntN(5) == 0 {
+			value = ""
+		}
+		r.lastIndex.Store(int64(r.model.commitWrite(drawKey(random, "order", "price", "stock", "strict"), value)))
+		time.Sleep(time.Duration(random.IntN(6000)) * time.Microsecond)
+	}
+}
+
+func (r *faultRun) readKeys(random *rand.Rand) {
+	var sessionFloor freshness.CommitIndex
+	for ; time.Now().Before(r.deadline); time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond) {
+		batch := &lookup.Batch{Reserve: time.Duration(random.IntN(2)) * 250 * time.Millisecond}
+		floor := []freshness.CommitIndex{0, 0, 0, 0, 0, sessionFloor, sessionFloor, freshness.CommitIndex(r.lastIndex.Load())}[random.IntN(8)]
+		for range 1 + random.IntN(8) {
+			batch.AddKey([]byte(drawKey(random, "order", "price", "stock", "strict", "card")), floor)
+		}
+		for _, actual := range r.readBatch(random.IntN(len(r.caches)), batch) {
+			if sessionFloor = max(sessionFloor, actual.AsOf); actual.status == freshness.StatusFresh {
+				r.freshCount.Add(1)
+			}
+		}
+	}
+}

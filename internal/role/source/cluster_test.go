@@ -1,0 +1,148 @@
+package source_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/control/fault"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/escalation"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/role/source"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+var memberNames = []string{"source-0", "source-1", "source-2"}
+
+// cluster is three members, two caches and a replica on virtual time. Only one goroutine changes it.
+type cluster struct {
+	t         *testing.T
+	network   *simnet.Network
+	placement *topology.Map
+	faults    *watch.Value[*fault.State]
+	members   map[string]*member
+	caches    []*cache
+}
+
+type member struct {
+	*source.Source
+	env  *environment.Environment
+	stop func()
+}
+
+type cache struct {
+	*forwarding.Forwarder
+	env         *environment.Environment
+	escalations *escalation.Client
+}
+
+func startCluster(t *testing.T, roundTrips ...time.Duration) *cluster {
+	c := &cluster{t: t, network: simnet.New(), placement: &topology.Map{}, members: map[string]*member{}}
+	addNode := func(name string, role topology.Role, regionIndex int) {
+		node := testenv.NewNode(name, role)
+		node.Region = fmt.Sprintf("r%d", regionIndex+1)
+		c.placement.Nodes = append(c.placement.Nodes, node)
+	}
+	for i, name := range memberNames {
+		addNode(name, topology.RoleSource, i)
+	}
+	addNode("cache-0", topology.RoleCache, 0)
+	addNode("cache-1", topology.RoleCache, 1)
+	addNode("replica-0", topology.RoleReplica, 0)
+	c.faults = watch.NewValue(fault.State{}.WithRoundTrips(c.placement, append(roundTrips, time.Millisecond)))
+	for _, name := range memberNames {
+		c.startMember(name, vfs.NewCrashableMem(), vfs.NewMem())
+	}
+	for _, name := range []string{"cache-0", "cache-1"} {
+		env, runInjector := c.newEnvironment(name)
+		added := &cache{Forwarder: forwarding.New(env), env: env, escalations: escalation.NewClient(env)}
+		testenv.Serve(t, env, runInjector, added.Run, added.escalations.Run)
+		c.caches = append(c.caches, added)
+	}
+	c.waitUntilReady()
+	return c
+}
+
+func (c *cluster) newEnvironment(name string) (*environment.Environment, func(context.Context) error) {
+	env := testenv.New(c.t, c.network, c.placement, name, config.Default())
+	injector := fault.NewInjector(name, c.faults, clock.NewRuntime())
+	env.Clock, env.Logger = injector, slog.New(slog.DiscardHandler)
+	env.Endpoint = &wire.Endpoint{Network: injector.WrapNetwork(c.network, env.Topology), Self: env.Self}
+	env.Server = wire.NewServer(env.Endpoint)
+	return env, func(ctx context.Context) error {
+		injector.Run(ctx)
+		return nil
+	}
+}
+
+func (c *cluster) startMember(name string, disk, volatile vfs.FS) {
+	env, runInjector := c.newEnvironment(name)
+	env.FileSystem, env.VolatileFileSystem = disk, volatile
+	role, err := source.New(env)
+	require.NoError(c.t, err)
+	c.members[name] = &member{Source: role, env: env, stop: testenv.Serve(c.t, env, runInjector, role.Run)}
+}
+
+func (c *cluster) restartMember(name string, isWiped bool) {
+	previous := c.members[name]
+	previous.stop()
+	if isWiped {
+		previous.env.FileSystem = vfs.NewCrashableMem()
+	}
+	c.startMember(name, previous.env.FileSystem, previous.env.VolatileFileSystem)
+}
+
+func (c *cluster) waitUntil(description string, isDone func() bool) {
+	c.t.Helper()
+	for start := time.Now(); !isDone(); time.Sleep(5 * time.Millisecond) {
+		require.Less(c.t, time.Since(start), 30*time.Second, "timeout: %s", description)
+	}
+}
+
+func (c *cluster) waitUntilReady() {
+	c.t.Helper()
+	for name, running := range c.members {
+		c.waitUntil(name+" is ready", func() bool { return running.GetStatus().IsReady })
+	}
+}
+
+func (c *cluster) waitForLeader() (name string) {
+	c.waitUntil("a leader", func() bool {
+		for _, name = range memberNames {
+			if c.members[name].GetStatus().Details["is_leader"] == true {
+				return true
+			}
+		}
+		return false
+	})
+	return name
+}
+
+func (c *cluster) partitionNodes(names ...string) {
+	c.faults.Store(c.faults.Load().WithPartition(names))
+}
+
+func (c *cluster) healFaults() { c.faults.Store(c.faults.Load().WithoutFaults()) }
+
+func commitRequest(committer commit.Committer, request commit.Request) commit.Result {
+	results := make(chan commit.Result, 1)
+	committer.NewSequence().Submit(&request, func(result commit.Result) { results <- result })
+	return <-results
+}
+
+func newSet(key, value string) commit.Request {
+	return commit.Request{Writes: []commit.Write{{Key: []byte(key), Value: []byte(value)}}}
+}

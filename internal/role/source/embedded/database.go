@@ -1,0 +1,118 @@
+package embedded
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/store/consensus"
+	"github.com/betterfield/freshpath/internal/store/storage"
+)
+
+// tailBytes holds about 5 s of a bulk feed in memory, for bypass streams.
+const tailBytes = 96 << 20
+
+// Database is one member of the embedded source. Its Store serves reads and changes.
+type Database struct {
+	*storage.Store
+	env        *environment.Environment
+	node       *consensus.Node
+	machine    stateMachine
+	proposals  proposalQueue
+	watermarks watermarkQueue
+	// expireThrough is a commit index that this member applied at least retention ago.
+	expireThrough  atomic.Uint64
+	latencies      latencyEstimator
+	rejectionCount prometheus.Counter
+}
+
+// Open opens the member in env.DataDirectory and registers wire.ServiceConsensus.
+func Open(env *environment.Environment) (*Database, error) {
+	directory := env.FileSystem.PathJoin(env.DataDirectory, "rows")
+	store, err := storage.Open(storage.Options{
+		FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes, CacheBytes: env.Config.Load().Storage.CacheMemory,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open directory=%s: %w", directory, err)
+	}
+	d := &Database{
+		Store: store, env: env,
+		proposals:  proposalQueue{wakeups: make(chan struct{}, 1), proposed: map[uint64]*proposal{}},
+		watermarks: watermarkQueue{tracker: store.GetTracker()},
+	}
+	d.machine.store, d.machine.onStarted = store, d.latencies.recordApplyStart
+	d.machine.onApplied = func(appliedIndex uint64, position freshness.CommitIndex, proposals []appliedProposal) {
+		d.watermarks.recordApplied(appliedIndex, position)
+		d.answerProposals(proposals)
+	}
+	if err = d.machine.load(); err == nil {
+		d.node, err = consensus.New(env, &d.machine)
+	}
+	if err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	metrics := promauto.With(env.Metrics)
+	d.rejectionCount = metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_source_rejected_batches_total", Help: "Batches of transactions sent back because this member is overloaded or does not lead."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_source_request_ids", Help: "Request IDs remembered for retries."}, func() float64 {
+		return float64(d.machine.requests.idCount.Load())
+	})
+	return d, nil
+}
+
+// Run works until ctx ends or the disk fails, and closes the Store.
+func (d *Database) Run(ctx context.Context) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, run := range []func(context.Context) error{d.node.Run, d.proposeEntries, d.confirmWatermarks} {
+		group.Go(func() error { return run(groupCtx) })
+	}
+	if err := group.Wait(); err != nil {
+		// Close would only repeat the failure.
+		_ = d.Close()
+		return err
+	}
+	return d.Close()
+}
+
+// HandOver passes the leadership to another member, if this one has it.
+func (d *Database) HandOver(ctx context.Context) { d.node.HandOver(ctx) }
+
+// WatchLeadership implements forwarding.Database.
+func (d *Database) WatchLeadership() (forwarding.Leadership, <-chan struct{}) {
+	status, changed := d.node.WatchStatus()
+	return forwarding.Leadership{IsLeader: status.IsLeader, Term: status.Term}, changed
+}
+
+// GetBaseLatency implements forwarding.Database.
+func (d *Database) GetBaseLatency() time.Duration { return d.latencies.getBaseLatency() }
+
+// GetWaitingFor describes what must happen before the member serves, or returns "".
+func (d *Database) GetWaitingFor() string {
+	switch status := d.node.GetStatus(); {
+	case status.IsRecovering:
+		return "recovery: " + status.WaitingFor
+	case d.GetTracker().Load().Newest.Moment != freshness.UnknownMoment:
+		return ""
+	case status.Leader == "":
+		return "a majority of the members to elect a leader"
+	default:
+		return "the log entries that leader=" + status.Leader + " has committed"
+	}
+}
+
+// GetDetails returns the fields of the status document that describe the group.
+func (d *Database) GetDetails() map[string]any {
+	status := d.node.GetStatus()
+	return map[string]any{"term": status.Term, "leader": status.Leader, "voters": status.Voters, "learners": status.Learners}
+}
+
+// DeclareLost is the operator's statement that the named member is gone for good.
+func (d *Database) DeclareLost(name string) error { return d.node.DeclareLost(name) }

@@ -1,0 +1,236 @@
+package embedded
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/store/consensus"
+	"github.com/betterfield/freshpath/internal/store/storage"
+)
+
+const (
+	// stateKey holds stateVersion, the applied log index and expiredThrough.
+	stateKey = "\x00state"
+	// stateVersion is the format of all private rows.
+	stateVersion = 1
+	// maxSegmentBytes ends a segment at the next entry, which bounds a stream frame during catch-up.
+	maxSegmentBytes = 1 << 20
+)
+
+// appliedProposal holds one reply for each batch of an entry.
+type appliedProposal struct {
+	id      uint64
+	replies []forwarding.Reply
+}
+
+// stateMachine is the consensus.StateMachine.
+type stateMachine struct {
+	store *storage.Store
+	// onStarted, if set, runs before each segment is built.
+	onStarted func()
+	// onApplied runs when the log through appliedIndex is readable, at position.
+	onApplied func(appliedIndex uint64, position freshness.CommitIndex, proposals []appliedProposal)
+
+	appliedIndex   uint64
+	expiredThrough freshness.CommitIndex
+	sessions       sessionTable
+	requests       requestTable
+
+	builder segmentBuilder
+	// request and encodedResult are scratch memory.
+	request       commit.Request
+	encodedResult []byte
+}
+
+// load reads the private rows of the store.
+func (m *stateMachine) load() error {
+	state, version, err := m.store.Get([]byte(stateKey))
+	if err != nil {
+		return err
+	}
+	if version == 0 && m.store.GetPosition() != 0 {
+		return errors.New("the store has rows but no source state: it belongs to another role")
+	}
+	if version != 0 {
+		decoder := codec.NewDecoder(state)
+		if format := decoder.ReadUint(); format != stateVersion {
+			return fmt.Errorf("%w: source state version=%d, expected %d", storage.ErrUnsupportedVersion, format, stateVersion)
+		}
+		m.appliedIndex, m.expiredThrough = decoder.ReadUint(), freshness.CommitIndex(decoder.ReadUint())
+		if err := decoder.Finish(); err != nil {
+			return fmt.Errorf("source state: %w", err)
+		}
+	}
+	if err := errors.Join(m.sessions.load(m.store), m.requests.load(m.store)); err != nil {
+		return err
+	}
+	m.onApplied(m.appliedIndex, m.store.GetPosition(), nil)
+	return nil
+}
+
+// GetAppliedIndex implements consensus.StateMachine.
+func (m *stateMachine) GetAppliedIndex() uint64 { return m.appliedIndex }
+
+// Apply implements consensus.StateMachine.
+func (m *stateMachine) Apply(entries []consensus.Entry) error {
+	for len(entries) > 0 {
+		entryCount, byteCount := 0, 0
+		for ; entryCount < len(entries) && byteCount < maxSegmentBytes; entryCount++ {
+			byteCount += len(entries[entryCount].Data)
+		}
+		if err := m.applySegment(entries[:entryCount], byteCount); err != nil {
+			return err
+		}
+		entries = entries[entryCount:]
+	}
+	return nil
+}
+
+func (m *stateMachine) applySegment(entries []consensus.Entry, byteCount int) error {
+	if m.onStarted != nil {
+		m.onStarted()
+	}
+	position := m.store.GetPosition()
+	segment := &m.builder.segment
+	m.builder = segmentBuilder{store: m.store}
+	*segment = change.Segment{From: position, Through: position, Changes: make(change.Batch, 0, byteCount+byteCount/4+128)}
+	proposals := make([]appliedProposal, 0, len(entries))
+	for _, logEntry := range entries {
+		proposal, err := m.applyEntry(logEntry.Data)
+		if err != nil {
+			return fmt.Errorf("apply log index=%d: %w", logEntry.Index, err)
+		}
+		m.appliedIndex, proposals = logEntry.Index, append(proposals, proposal)
+	}
+	segment.Changes = m.sessions.appendChanges(segment.Changes, segment.Through)
+	segment.Changes = m.requests.appendChanges(segment.Changes, segment.Through, m.expiredThrough)
+	state := codec.AppendUint(codec.AppendUint([]byte{stateVersion}, m.appliedIndex), m.expiredThrough)
+	segment.Changes = segment.Changes.AppendSet(segment.Through, []byte(stateKey), state)
+	if err := m.store.ApplySegment(*segment); err != nil {
+		return err
+	}
+	m.onApplied(m.appliedIndex, segment.Through, proposals)
+	return nil
+}
+
+func (m *stateMachine) applyEntry(data []byte) (appliedProposal, error) {
+	decoded, err := decodeEntry(data)
+	if err != nil {
+		return appliedProposal{}, err
+	}
+	start := m.builder.segment.Through
+	if decoded.expireThrough > m.expiredThrough {
+		m.expiredThrough = decoded.expireThrough
+		m.sessions.expireSessions(m.expiredThrough)
+	}
+	proposal := appliedProposal{id: decoded.proposalID}
+	for encodedBatch := range forwarding.SplitList(decoded.batches) {
+		reply, err := m.applyBatch(encodedBatch)
+		if err != nil {
+			return proposal, err
+		}
+		proposal.replies = append(proposal.replies, reply)
+	}
+	m.builder.segment.Through = max(m.builder.segment.Through, start+1)
+	return proposal, nil
+}
+
+func (m *stateMachine) applyBatch(encodedBatch []byte) (forwarding.Reply, error) {
+	var batch forwarding.Batch
+	if err := batch.Decode(encodedBatch); err != nil {
+		return forwarding.Reply{}, err
+	}
+	decision := m.sessions.classifyBatch(&batch, m.expiredThrough)
+	if decision == admissionRejected {
+		return forwarding.Reply{Verdict: forwarding.VerdictRejected}, nil
+	}
+	reply := forwarding.Reply{Verdict: forwarding.VerdictApplied}
+	if decision == admissionDuplicate {
+		if reply.Results = m.sessions.findResults(&batch); reply.Results != nil {
+			return reply, nil
+		}
+	}
+	for encodedRequest := range forwarding.SplitList(batch.Requests) {
+		encodedResult, err := m.applyRequest(encodedRequest, decision == admissionDuplicate)
+		if err != nil {
+			return reply, err
+		}
+		reply.Results = codec.AppendBytes(reply.Results, encodedResult)
+	}
+	if decision == admissionNext {
+		m.sessions.recordBatch(&batch, reply.Results, m.builder.segment.Through)
+	}
+	return reply, nil
+}
+
+// applyRequest returns an encoded result that is valid until the next call.
+func (m *stateMachine) applyRequest(encodedRequest []byte, isDuplicate bool) ([]byte, error) {
+	request := &m.request
+	if request.Decode(encodedRequest) != nil || hasPrivateKey(request) {
+		return m.encodeResult(commit.Result{Outcome: commit.OutcomeInvalid, Reason: "invalid transaction: malformed encoding or key"}), nil
+	}
+	if len(request.ID) > 0 {
+		if encodedResult, err := m.requests.findResult(request.ID, m.expiredThrough); encodedResult != nil || err != nil {
+			return encodedResult, err
+		}
+	}
+	if isDuplicate {
+		return m.encodeResult(commit.Result{Outcome: commit.OutcomeUnknown, Reason: "the transaction was applied, but its result was lost in a restart of the source"}), nil
+	}
+	result, err := m.builder.executeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	encodedResult := m.encodeResult(result)
+	if len(request.ID) > 0 {
+		m.requests.addResult(request.ID, encodedResult, result.Index)
+	}
+	return encodedResult, nil
+}
+
+func (m *stateMachine) encodeResult(result commit.Result) []byte {
+	m.encodedResult = result.AppendTo(m.encodedResult[:0])
+	return m.encodedResult
+}
+
+// hasPrivateKey repeats one check of the forwarder, because private rows differ between members.
+func hasPrivateKey(request *commit.Request) bool {
+	return slices.ContainsFunc(request.Writes, func(w commit.Write) bool { return len(w.Key) == 0 || keyspace.IsPrivate(w.Key) }) ||
+		slices.ContainsFunc(request.Conditions, func(c commit.Condition) bool { return keyspace.IsPrivate(c.Key) })
+}
+
+// Sync implements consensus.StateMachine.
+func (m *stateMachine) Sync() error { return m.store.Sync() }
+
+// OpenSnapshot implements consensus.StateMachine.
+func (m *stateMachine) OpenSnapshot() (change.Snapshot, error) {
+	return m.store.OpenSnapshot(change.Filter{Slots: keyspace.AllSlots, IncludesPrivate: true})
+}
+
+// BeginRestore implements consensus.StateMachine.
+func (m *stateMachine) BeginRestore(index freshness.CommitIndex) (change.Restore, error) {
+	restore, err := m.store.BeginReset(index)
+	if err != nil {
+		return nil, err
+	}
+	return machineRestore{Restore: restore, machine: m}, nil
+}
+
+type machineRestore struct {
+	change.Restore
+	machine *stateMachine
+}
+
+func (r machineRestore) Commit() error {
+	if err := r.Restore.Commit(); err != nil {
+		return err
+	}
+	return r.machine.load()
+}

@@ -1,0 +1,170 @@
+package embedded
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
+)
+
+const (
+	// targetEntryBytes closes an entry.
+	targetEntryBytes = 256 << 10
+	// maxQueuedBytes bounds the batches that are not proposed yet.
+	maxQueuedBytes = 64 << 20
+	// maxRequestIDCount bounds the memory for request IDs. It is the retention of 670,000 IDs a second.
+	maxRequestIDCount = 64 << 20
+	entryHeaderBytes  = 32
+)
+
+// proposal is the batches of one entry with the calls that wait for them.
+type proposal struct {
+	batches   []byte
+	waiters   []func(forwarding.Reply)
+	createdAt time.Time
+}
+
+func (p *proposal) answerAll(verdict forwarding.Verdict) {
+	for _, onReply := range p.waiters {
+		onReply(forwarding.Reply{Verdict: verdict})
+	}
+}
+
+// proposalQueue holds each batch from its arrival until its reply. No waiter runs under its mutex.
+type proposalQueue struct {
+	wakeups chan struct{}
+
+	mutex       sync.Mutex
+	isStopped   bool
+	queued      []*proposal
+	queuedBytes int
+	proposed    map[uint64]*proposal
+}
+
+// CommitBatch implements forwarding.Database.
+func (d *Database) CommitBatch(encodedBatch []byte, onReply func(forwarding.Reply)) {
+	// Only an entry expires request IDs, so a full table causes empty entries.
+	isFull := d.machine.requests.idCount.Load() >= maxRequestIDCount
+	if isFull {
+		d.proposals.addBatch(nil, nil)
+	}
+	if isFull || !d.proposals.addBatch(encodedBatch, onReply) {
+		d.rejectionCount.Inc()
+		onReply(forwarding.Reply{Verdict: forwarding.VerdictRejected})
+	}
+}
+
+// addBatch reports whether it queued the batch. With a nil onReply it only makes sure that an entry follows.
+func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(forwarding.Reply)) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.isStopped || q.queuedBytes >= maxQueuedBytes {
+		return false
+	}
+	if len(q.queued) == 0 || len(q.queued[len(q.queued)-1].batches) >= targetEntryBytes {
+		q.queued = append(q.queued, &proposal{createdAt: time.Now()})
+		select {
+		case q.wakeups <- struct{}{}:
+		default:
+		}
+	}
+	if onReply != nil {
+		last := q.queued[len(q.queued)-1]
+		last.batches, last.waiters = codec.AppendBytes(last.batches, encodedBatch), append(last.waiters, onReply)
+		q.queuedBytes += len(encodedBatch)
+	}
+	return true
+}
+
+// startProposal moves the oldest queued proposal to the proposed ones, because it can be applied
+// before Propose returns. ok is false if none is queued.
+func (q *proposalQueue) startProposal(id uint64) (batches []byte, ok bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.queued) == 0 {
+		q.queuedBytes = 0
+		return nil, false
+	}
+	next := q.queued[0]
+	q.queued[0] = nil
+	q.queued = q.queued[1:]
+	q.queuedBytes -= len(next.batches)
+	q.proposed[id] = next
+	batches, next.batches = next.batches, nil
+	return batches, true
+}
+
+func (q *proposalQueue) takeProposal(id uint64) *proposal {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	taken := q.proposed[id]
+	delete(q.proposed, id)
+	return taken
+}
+
+func (d *Database) answerProposals(applied []appliedProposal) {
+	defer d.latencies.recordApplyEnd()
+	for _, outcome := range applied {
+		if taken := d.proposals.takeProposal(outcome.id); taken != nil {
+			d.latencies.recordProposal(taken.createdAt)
+			for i, onReply := range taken.waiters {
+				onReply(outcome.replies[i])
+			}
+		}
+	}
+}
+
+// abandonProposals answers the entries in the log, whose fate this member may never learn.
+func (q *proposalQueue) abandonProposals(isStopped bool) {
+	q.mutex.Lock()
+	abandoned := q.proposed
+	q.proposed, q.isStopped = map[uint64]*proposal{}, isStopped
+	q.mutex.Unlock()
+	for _, waiting := range abandoned {
+		waiting.answerAll(forwarding.VerdictIndeterminate)
+	}
+}
+
+// proposeEntries is the group commit: batches that arrive during one Propose, or the pause after it,
+// share the next entry.
+func (d *Database) proposeEntries(ctx context.Context) error {
+	// An entry from before a restart must not answer a new proposal. Zero is the ID of empty entries.
+	proposalID := rand.Uint64()>>1 + 1
+	leadership, changed := d.WatchLeadership()
+	for isStopped := false; !isStopped; {
+		select {
+		case <-d.proposals.wakeups:
+		case <-changed:
+		case <-ctx.Done():
+			isStopped = true
+		}
+		previous := leadership
+		if leadership, changed = d.WatchLeadership(); leadership != previous || isStopped {
+			d.proposals.abandonProposals(isStopped)
+		}
+		for d.proposeEntry(proposalID, leadership.Term) {
+			proposalID++
+		}
+		time.Sleep(forwarding.ComputeGroupingDelay(time.Duration(d.latencies.quorumLatency.Load())))
+	}
+	return nil
+}
+
+// proposeEntry reports whether a proposal was queued.
+func (d *Database) proposeEntry(proposalID, term uint64) bool {
+	batches, ok := d.proposals.startProposal(proposalID)
+	if !ok {
+		return false
+	}
+	next := entry{proposalID: proposalID, expireThrough: freshness.CommitIndex(d.expireThrough.Load()), batches: batches}
+	if _, err := d.node.Propose(term, next.appendTo(make([]byte, 0, entryHeaderBytes+len(batches)))); err != nil {
+		rejected := d.proposals.takeProposal(proposalID)
+		d.rejectionCount.Add(float64(len(rejected.waiters)))
+		rejected.answerAll(forwarding.VerdictRejected)
+	}
+	return true
+}

@@ -1,0 +1,177 @@
+package embedded
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"sync/atomic"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/store/storage"
+)
+
+const (
+	requestPagePrefix = "\x00request:"
+	// targetPageBytes closes a page. It bounds the scan that a retry or a hash collision costs.
+	targetPageBytes = 8 << 10
+	// minDiscardCount is how many expired IDs one Apply discards, besides twice those that it added.
+	minDiscardCount = 2048
+)
+
+// requestTable remembers the result of each request ID. IDs and results are stored in pages, which are
+// private rows, so that a transaction costs no row of its own. Memory holds only a 32-bit hash of each
+// ID with its page; a match is confirmed on the page. Page boundaries and the time at which a page is
+// discarded differ between members, and no result depends on either.
+type requestTable struct {
+	store *storage.Store
+	seed  maphash.Seed
+	// pages are in commit order. The first has the number firstPageNumber, which wraps around.
+	pages           []requestPage
+	firstPageNumber uint32
+	// unsavedPageCount counts the last pages, which are not in the store yet.
+	unsavedPageCount int
+	// oldestPages maps a hash to the oldest page that has it, and laterPages to the others in order.
+	oldestPages map[uint32]uint32
+	laterPages  map[uint32][]uint32
+	// idCount, which the proposer reads, includes expired IDs that are not discarded yet.
+	idCount atomic.Int64
+}
+
+type requestPage struct {
+	lastIndex freshness.CommitIndex
+	hashes    []uint32
+	// records holds pairs of an ID and an encoded commit.Result until the page is saved.
+	records []byte
+}
+
+func (p *requestPage) getKey() []byte {
+	return binary.BigEndian.AppendUint64([]byte(requestPagePrefix), uint64(p.lastIndex))
+}
+
+// load replaces the content of t by the pages in store.
+func (t *requestTable) load(store *storage.Store) error {
+	t.store, t.seed, t.pages, t.unsavedPageCount = store, maphash.MakeSeed(), nil, 0
+	t.oldestPages, t.laterPages = map[uint32]uint32{}, map[uint32][]uint32{}
+	t.idCount.Store(0)
+	var pageErr error
+	err := store.ScanPrefix([]byte(requestPagePrefix), func(key, records []byte, _ freshness.CommitIndex) bool {
+		decoder := codec.NewDecoder(records)
+		if len(key) == len(requestPagePrefix)+8 {
+			t.pages = append(t.pages, requestPage{lastIndex: freshness.CommitIndex(binary.BigEndian.Uint64(key[len(requestPagePrefix):]))})
+		} else {
+			decoder.MarkMalformed()
+		}
+		for len(decoder.GetRemaining()) > 0 {
+			t.indexID(decoder.ReadBytes())
+			decoder.ReadBytes()
+		}
+		if err := decoder.Finish(); err != nil {
+			pageErr = fmt.Errorf("request page key=%q: %w", key, err)
+		}
+		return pageErr == nil
+	})
+	return errors.Join(err, pageErr)
+}
+
+func (t *requestTable) computeHash(id []byte) uint32 { return uint32(maphash.Bytes(t.seed, id)) }
+
+// indexID records that the last page has id.
+func (t *requestTable) indexID(id []byte) {
+	hash, pageNumber := t.computeHash(id), t.firstPageNumber+uint32(len(t.pages)-1)
+	if _, isTaken := t.oldestPages[hash]; isTaken {
+		t.laterPages[hash] = append(t.laterPages[hash], pageNumber)
+	} else {
+		t.oldestPages[hash] = pageNumber
+	}
+	page := &t.pages[len(t.pages)-1]
+	page.hashes = append(page.hashes, hash)
+	t.idCount.Add(1)
+}
+
+// addResult remembers the result of id, whose commit index is the highest so far.
+func (t *requestTable) addResult(id, encodedResult []byte, index freshness.CommitIndex) {
+	if t.unsavedPageCount == 0 || len(t.pages[len(t.pages)-1].records) >= targetPageBytes {
+		t.pages = append(t.pages, requestPage{})
+		t.unsavedPageCount++
+	}
+	page := &t.pages[len(t.pages)-1]
+	page.lastIndex, page.records = index, codec.AppendBytes(codec.AppendBytes(page.records, id), encodedResult)
+	t.indexID(id)
+}
+
+// findResult returns the encoded result of id whose index exceeds expiredThrough, or nil.
+func (t *requestTable) findResult(id []byte, expiredThrough freshness.CommitIndex) ([]byte, error) {
+	hash := t.computeHash(id)
+	oldestPage, ok := t.oldestPages[hash]
+	if !ok {
+		return nil, nil
+	}
+	for _, pageNumber := range append([]uint32{oldestPage}, t.laterPages[hash]...) {
+		if result, err := t.searchPage(&t.pages[pageNumber-t.firstPageNumber], id, expiredThrough); result != nil || err != nil {
+			return result, err
+		}
+	}
+	return nil, nil
+}
+
+func (t *requestTable) searchPage(page *requestPage, id []byte, expiredThrough freshness.CommitIndex) (encodedResult []byte, err error) {
+	records := page.records
+	if records == nil {
+		if records, _, err = t.store.Get(page.getKey()); err != nil {
+			return nil, err
+		}
+		if len(records) == 0 {
+			return nil, fmt.Errorf("%w: request page index=%d is missing", storage.ErrCorrupt, page.lastIndex)
+		}
+	}
+	decoder := codec.NewDecoder(records)
+	for len(decoder.GetRemaining()) > 0 {
+		if recordID, encodedResult := decoder.ReadBytes(), decoder.ReadBytes(); bytes.Equal(recordID, id) {
+			var result commit.Result
+			if err := result.Decode(encodedResult); err != nil || result.Index > expiredThrough {
+				return encodedResult, err
+			}
+		}
+	}
+	return nil, decoder.Finish()
+}
+
+// appendChanges saves the new pages and discards some that have expired, all at index.
+func (t *requestTable) appendChanges(changes change.Batch, index, expiredThrough freshness.CommitIndex) change.Batch {
+	savedPageCount, discardCount := len(t.pages)-t.unsavedPageCount, minDiscardCount
+	for i := savedPageCount; i < len(t.pages); i++ {
+		page := &t.pages[i]
+		changes, page.records = changes.AppendSet(index, page.getKey(), page.records), nil
+		discardCount += 2 * len(page.hashes)
+	}
+	t.unsavedPageCount = 0
+	for ; savedPageCount > 0 && discardCount > 0 && t.pages[0].lastIndex <= expiredThrough; savedPageCount-- {
+		changes = changes.AppendDelete(index, t.pages[0].getKey())
+		discardCount -= len(t.pages[0].hashes)
+		t.discardOldestPage()
+	}
+	return changes
+}
+
+func (t *requestTable) discardOldestPage() {
+	for _, hash := range t.pages[0].hashes {
+		later := t.laterPages[hash]
+		if len(later) == 0 {
+			delete(t.oldestPages, hash)
+			continue
+		}
+		t.oldestPages[hash], t.laterPages[hash] = later[0], later[1:]
+		if len(later) == 1 {
+			delete(t.laterPages, hash)
+		}
+	}
+	t.idCount.Add(-int64(len(t.pages[0].hashes)))
+	t.pages[0] = requestPage{}
+	t.pages = t.pages[1:]
+	t.firstPageNumber++
+}

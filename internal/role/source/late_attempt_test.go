@@ -1,0 +1,116 @@
+package source_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/frontend/clientapi"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const congestionDuration = 3 * time.Minute
+
+// congestedNetwork delays what is written to the addresses that match isCongested, even past Close.
+type congestedNetwork struct {
+	wire.Network
+	isCongested atomic.Pointer[func(address string) bool]
+}
+
+type congestedSocket struct {
+	net.Conn
+	network   *congestedNetwork
+	address   string
+	heldCount atomic.Int64
+}
+
+func (n *congestedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := n.Network.Dial(ctx, address)
+	return &congestedSocket{Conn: socket, network: n, address: address}, err
+}
+
+func (s *congestedSocket) delayAction(action func()) {
+	time.AfterFunc(congestionDuration+time.Duration(s.heldCount.Add(1)), action)
+}
+
+func (s *congestedSocket) Write(data []byte) (int, error) {
+	if isCongested := s.network.isCongested.Load(); isCongested == nil || !(*isCongested)(s.address) {
+		return s.Conn.Write(data)
+	}
+	held := slices.Clone(data)
+	s.delayAction(func() { _, _ = s.Conn.Write(held) })
+	return len(data), nil
+}
+
+func (s *congestedSocket) Close() error {
+	if s.heldCount.Load() == 0 {
+		return s.Conn.Close()
+	}
+	s.delayAction(func() { _ = s.Conn.Close() })
+	return s.SetReadDeadline(time.Now())
+}
+
+// requireLaterWriteSurvives overwrites price:1, and requires that it is unchanged after the congestion.
+func (c *cluster) requireLaterWriteSurvives() {
+	later := commitRequest(c.caches[1], newSet("price:1", "later"))
+	require.Equal(c.t, commit.OutcomeCommitted, later.Outcome)
+	time.Sleep(congestionDuration + 5*time.Second)
+	guarded := newSet("price:2", "")
+	guarded.Conditions = []commit.Condition{{Key: []byte("price:1"), Version: later.Index}}
+	require.Equal(c.t, commit.OutcomeCommitted, commitRequest(c.caches[1], guarded).Outcome)
+}
+
+func TestAttemptDelayedBeforeCacheDoesNotCommitAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		var addresses []string
+		for _, running := range c.caches {
+			env := testenv.New(t, c.network, c.placement, running.env.Self.Name, config.Default())
+			env.Server, env.Self.NodeAddress = clientapi.NewServer(env, nil, running), env.Self.RESPAddress
+			testenv.Serve(t, env)
+			addresses = append(addresses, env.Self.RESPAddress)
+		}
+		network := &congestedNetwork{Network: c.network}
+		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), freshpath.Options{Addresses: addresses[:1], DialContext: network.Dial})
+		require.NoError(t, err)
+		for range 2 {
+			_, err = client.NewSession().Commit(t.Context(), freshpath.Set("price:1", nil))
+			require.NoError(t, err)
+			network.isCongested.Store(new(func(address string) bool { return address == addresses[0] }))
+		}
+		require.NoError(t, client.Close())
+		c.requireLaterWriteSurvives()
+	})
+}
+
+func TestRetryDelayedBeforeSourceDoesNotCommitAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		network := &congestedNetwork{Network: c.network}
+		env, _ := c.newEnvironment("cache-0")
+		env.Endpoint.Network, env.Self.NodeAddress = network, "congested:1"
+		forwarder := forwarding.New(env)
+		stop := testenv.Serve(t, env, forwarder.Run)
+		request := newSet("price:1", "first")
+		request.ID = []byte("id")
+		require.Equal(t, commit.OutcomeCommitted, commitRequest(forwarder, request).Outcome)
+		network.isCongested.Store(new(func(string) bool { return true }))
+		require.Equal(t, commit.OutcomeUnknown, commitRequest(forwarder, request).Outcome)
+		stop()
+		// An earlier write would make the batch's KnownIndex reveal its age.
+		time.Sleep(congestionDuration - 10*time.Second)
+		c.requireLaterWriteSurvives()
+	})
+}

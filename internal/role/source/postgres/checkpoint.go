@@ -1,0 +1,93 @@
+package postgres
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+const checkpointFormatVersion = 1
+
+// checkpointKey sorts before every row.
+var checkpointKey = append([]byte{keyspace.PrivatePrefix}, "postgres"...)
+
+// commitID identifies a commit across histories: two histories can have a commit at the same LSN, but
+// not with the same transaction ID and microsecond.
+type commitID struct {
+	// lsn is the start of the commit record.
+	lsn          pglogrepl.LSN
+	xid          uint32
+	microseconds int64
+}
+
+// checkpoint says which state of which database a Store holds. It is written with every segment.
+type checkpoint struct {
+	// offset is added to an LSN to give a commit index. It identifies the snapshot.
+	offset uint64
+	// mapping and fingerprint identify the configuration and the schema of the snapshot.
+	mapping, fingerprint string
+	systemID             string
+	timeline             uint64
+	// hasQuorum says that the server had synchronous standbys.
+	hasQuorum bool
+	// last is the last applied commit. Right after a snapshot only its lsn is set.
+	last commitID
+}
+
+func (p *checkpoint) computeIndex(lsn pglogrepl.LSN) freshness.CommitIndex {
+	return freshness.CommitIndex(p.offset + uint64(lsn))
+}
+
+func (p *checkpoint) isAfter(other *checkpoint) bool {
+	return p.computeIndex(p.last.lsn) > other.computeIndex(other.last.lsn)
+}
+
+func (p *checkpoint) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, checkpointFormatVersion), p.offset)
+	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, p.mapping), p.fingerprint), p.systemID)
+	buffer = codec.AppendBool(codec.AppendUint(buffer, p.timeline), p.hasQuorum)
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, p.last.lsn), p.last.xid), p.last.microseconds)
+}
+
+func decodeCheckpoint(encoded []byte) (*checkpoint, error) {
+	decoder := codec.NewDecoder(encoded)
+	if version := decoder.ReadUint(); version != checkpointFormatVersion {
+		return nil, fmt.Errorf("the connector's checkpoint has format version=%d, expected %d", version, checkpointFormatVersion)
+	}
+	p := &checkpoint{
+		offset: decoder.ReadBoundedUint(math.MaxInt64), mapping: decoder.ReadString(), fingerprint: decoder.ReadString(),
+		systemID: decoder.ReadString(), timeline: decoder.ReadUint(), hasQuorum: decoder.ReadBool(),
+		last: commitID{
+			lsn: pglogrepl.LSN(decoder.ReadUint()), xid: uint32(decoder.ReadBoundedUint(math.MaxUint32)), microseconds: int64(decoder.ReadUint()),
+		},
+	}
+	return p, decoder.Finish()
+}
+
+func (c *Connector) loadCheckpoint() error {
+	encoded, version, err := c.Get(checkpointKey)
+	if err != nil || version == 0 {
+		return err
+	}
+	stored, err := decodeCheckpoint(encoded)
+	if err == nil {
+		c.checkpoint.Store(stored)
+	}
+	return err
+}
+
+// computeMappingHash identifies the keys and values that cfg derives from a database.
+func computeMappingHash(cfg *config.Postgres) string {
+	hash := sha256.New()
+	for _, table := range cfg.Tables {
+		_, _ = fmt.Fprintf(hash, "%q %q %q %q %q\n", table.From, table.KeyLiterals, table.KeyColumns, table.Columns, table.ValueColumn)
+	}
+	return string(hash.Sum(nil)[:16])
+}

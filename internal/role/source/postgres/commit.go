@@ -1,0 +1,99 @@
+package postgres
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+)
+
+const systemKeyPrefix = catalog.SystemTable + ":"
+
+// CommitBatch implements forwarding.Database. It commits a conditional write of one system row, such
+// as the cluster's settings, and refuses every other transaction by name.
+func (c *Connector) CommitBatch(encodedBatch []byte, onReply func(forwarding.Reply)) {
+	var batch forwarding.Batch
+	_ = batch.Decode(slices.Clone(encodedBatch)) // The caller has checked it.
+	encodedRequests := slices.Collect(forwarding.SplitList(batch.Requests))
+	reply := func(result commit.Result) {
+		results := bytes.Repeat(codec.AppendBytes(nil, result.AppendTo(nil)), len(encodedRequests))
+		onReply(forwarding.Reply{Verdict: forwarding.VerdictApplied, Results: results})
+	}
+	var request commit.Request
+	if len(encodedRequests) != 1 || request.Decode(encodedRequests[0]) != nil || !isSystemWrite(&request) {
+		reply(commit.Result{Outcome: commit.OutcomeInvalid, Reason: config.ErrPostgresSource.Error()})
+		return
+	}
+	s := c.streaming.Load()
+	if s == nil || !c.commitMutex.TryLock() {
+		onReply(forwarding.Reply{Verdict: forwarding.VerdictRejected})
+		return
+	}
+	go func() {
+		result, err := s.writeSystemRow(request.Writes[0], request.Conditions[0].Version)
+		c.commitMutex.Unlock()
+		if err != nil {
+			c.env.Logger.Warn("the write of a system row failed", "error", err)
+			onReply(forwarding.Reply{Verdict: forwarding.VerdictIndeterminate})
+			return
+		}
+		reply(result)
+	}()
+}
+
+func isSystemWrite(request *commit.Request) bool {
+	return len(request.Writes) == 1 && len(request.Conditions) == 1 && !request.Writes[0].IsDelete &&
+		bytes.HasPrefix(request.Writes[0].Key, []byte(systemKeyPrefix)) && bytes.Equal(request.Conditions[0].Key, request.Writes[0].Key)
+}
+
+// writeSystemRow compares the version in the Store, and then that version's value in the database,
+// which knows no versions.
+func (s *session) writeSystemRow(write commit.Write, expected freshness.CommitIndex) (result commit.Result, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
+	defer cancel()
+	conn, err := pgx.ConnectConfig(ctx, s.host)
+	if err != nil {
+		return result, err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	previous, version, err := s.readCurrentRow(ctx, conn, write.Key)
+	if err != nil {
+		return result, err
+	}
+	isWritten := false
+	if version == expected {
+		tag, err := conn.Exec(ctx, "INSERT INTO "+s.schema+".system_rows AS stored VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2 WHERE stored.value = $3",
+			string(write.Key[len(systemKeyPrefix):]), append([]byte{}, write.Value...), previous)
+		if err != nil {
+			return result, err
+		}
+		isWritten = tag.RowsAffected() == 1
+		if _, version, err = s.readCurrentRow(ctx, conn, write.Key); err != nil {
+			return result, err
+		}
+	}
+	if isWritten {
+		return commit.Result{Outcome: commit.OutcomeCommitted, Index: version}, nil
+	}
+	return commit.Result{Outcome: commit.OutcomeConflict, Index: s.GetPosition(), Conflicts: []commit.Condition{{Key: write.Key, Version: version}}}, nil
+}
+
+// readCurrentRow reads key from the Store once that holds everything that the database has committed.
+func (s *session) readCurrentRow(ctx context.Context, conn *pgx.Conn, key []byte) ([]byte, freshness.CommitIndex, error) {
+	var floor uint64
+	if err := conn.QueryRow(ctx, "SELECT "+s.schema+".get_floor()").Scan(&floor); err != nil {
+		return nil, 0, err
+	}
+	if !s.GetTracker().WaitForPosition(ctx, freshness.CommitIndex(floor)) {
+		return nil, 0, ctx.Err()
+	}
+	return s.Get(key)
+}

@@ -1,0 +1,207 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/zeebo/xxh3"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+)
+
+const (
+	// URLVariable is the environment variable that holds the database's URL.
+	URLVariable = "FRESHPATH_POSTGRES_URL"
+
+	connectTimeout = 10 * time.Second
+	reconnectDelay = 250 * time.Millisecond
+	// setupRetryDelay is added while the database lacks something that only an operator can supply.
+	setupRetryDelay = time.Second
+)
+
+// sessionSettings fix the text format of values, and override what a role or a database may have set.
+var sessionSettings = map[string]string{
+	"client_encoding": "UTF8", "DateStyle": "ISO", "IntervalStyle": "postgres", "TimeZone": "UTC", "extra_float_digits": "1", "bytea_output": "hex",
+	"synchronous_commit": "on", "client_min_messages": "warning", "default_transaction_isolation": "read committed", "row_security": "off",
+	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "idle_session_timeout": "0",
+	"wal_sender_timeout": "20s", "plan_cache_mode": "force_generic_plan", "jit": "off",
+}
+
+var (
+	errStandby        = errors.New("it is a standby")
+	invalidSlotLetter = regexp.MustCompile(`[^a-z0-9]`)
+)
+
+// ParseHosts returns one configuration for each host of url. No error contains any part of url, which
+// may hold a password.
+func ParseHosts(url string) ([]*pgx.ConnConfig, error) {
+	if url == "" {
+		return nil, fmt.Errorf("the configuration has a postgres section, so the database's URL is required in %s or --postgres", URLVariable)
+	}
+	parsed, err := pgx.ParseConfig(url)
+	if err != nil {
+		return nil, errors.New("the PostgreSQL URL is invalid, or a file that it names is unreadable; expected postgres://user:password@host:5432,host:5432/database")
+	}
+	// The server matches the names of settings in any letter case.
+	for name := range sessionSettings {
+		maps.DeleteFunc(parsed.RuntimeParams, func(given, _ string) bool { return strings.EqualFold(given, name) })
+	}
+	maps.Copy(parsed.RuntimeParams, sessionSettings)
+	parsed.ValidateConnect = nil
+	var hosts []*pgx.ConnConfig
+	// One host can have two entries, with and without TLS.
+	for _, entry := range append([]*pgconn.FallbackConfig{{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}}, parsed.Fallbacks...) {
+		if index := slices.IndexFunc(hosts, func(host *pgx.ConnConfig) bool { return host.Host == entry.Host && host.Port == entry.Port }); index >= 0 {
+			hosts[index].Fallbacks = append(hosts[index].Fallbacks, entry)
+			continue
+		}
+		host := parsed.Copy()
+		host.Host, host.Port, host.TLSConfig, host.Fallbacks = entry.Host, entry.Port, entry.TLSConfig, nil
+		hosts = append(hosts, host)
+	}
+	return hosts, nil
+}
+
+// FormatAddress returns host:port.
+func FormatAddress(host *pgx.ConnConfig) string {
+	return net.JoinHostPort(host.Host, strconv.Itoa(int(host.Port)))
+}
+
+// FormatSlotPrefix returns the start of the name of every slot that belongs to name.
+func FormatSlotPrefix(name string) string { return name + "__" }
+
+// formatSlotName keeps the slots of two nodes apart even if their names differ only in what it drops.
+func formatSlotName(name, node string) string {
+	readable := invalidSlotLetter.ReplaceAllString(strings.ToLower(node), "_")
+	return fmt.Sprintf("%s%.15s_%08x", FormatSlotPrefix(name), readable, uint32(xxh3.HashString(node)))
+}
+
+// ConnectForReplication opens a connection that accepts replication commands and simple queries.
+func ConnectForReplication(ctx context.Context, host *pgx.ConnConfig) (*pgconn.PgConn, error) {
+	settings := host.Config.Copy()
+	settings.RuntimeParams["replication"], settings.OnNotice = "database", nil
+	settings.DialFunc = wrapWithBatching(settings.DialFunc)
+	return pgconn.ConnectConfig(ctx, settings)
+}
+
+// connectToPrimary tries every host at once, until one has committed a transaction. A primary that is
+// cut off from its standbys cannot, however writable it claims to be.
+func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
+	raceCtx, endRace := context.WithCancel(ctx)
+	defer endRace()
+	var (
+		attempts sync.WaitGroup
+		mutex    sync.Mutex
+		winner   *session
+	)
+	failures, nonce := make([]string, len(c.hosts)), rand.Uint64()
+	for i, host := range c.hosts {
+		attempts.Go(func() {
+			for raceCtx.Err() == nil {
+				s := &session{Connector: c, host: host.Copy(), nonce: nonce, slot: formatSlotName(c.cfg.Name, c.env.Self.Name), schema: catalog.QuoteName(c.cfg.Name)}
+				err := s.connect(raceCtx)
+				mutex.Lock()
+				if err == nil && winner == nil {
+					winner = s
+					endRace()
+				} else if err != nil && raceCtx.Err() == nil {
+					failures[i] = fmt.Sprintf("%s: %v; ", FormatAddress(host), err)
+					if !errors.Is(err, errStandby) || !slices.Contains(failures, "") {
+						c.reportFailure(errors.New(strings.TrimSuffix(strings.Join(failures, ""), "; ")))
+					}
+				}
+				isWinner := winner == s
+				mutex.Unlock()
+				if !isWinner {
+					if s.close(); s.catalog != nil && s.catalog.GetError() != nil {
+						watch.Sleep(raceCtx, setupRetryDelay)
+					}
+					watch.Sleep(raceCtx, reconnectDelay)
+				}
+			}
+		})
+	}
+	if attempts.Wait(); winner == nil {
+		return nil, ctx.Err()
+	}
+	return winner, nil
+}
+
+func (s *session) connect(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	s.host.RuntimeParams["application_name"] = fmt.Sprintf("%s:%08x", s.slot, uint32(s.nonce))
+	settings := s.host.Copy()
+	settings.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { s.warning = notice.Message }
+	// The timeout releases the advisory lock of a connector that is paused or cut off.
+	settings.RuntimeParams["idle_session_timeout"] = "10s"
+	if s.control, err = pgx.ConnectConfig(ctx, settings); err != nil {
+		return err
+	}
+	if s.control.PgConn().ParameterStatus("in_hot_standby") == "on" {
+		return errStandby
+	}
+	// The backends of an earlier session can still hold the slot, or wait for a standby without end.
+	if _, err := s.control.Exec(ctx, `SELECT pg_terminate_backend(pid, 2000) FROM pg_stat_activity WHERE usename = session_user
+		AND datname = current_database() AND starts_with(application_name, $1) AND application_name <> current_setting('application_name')`, s.slot+":"); err != nil {
+		return err
+	}
+	if s.catalog, err = catalog.Inspect(ctx, s.control, s.cfg); err != nil {
+		return err
+	}
+	if err := s.catalog.GetError(); err != nil {
+		return err
+	}
+	if err := s.connectStream(ctx); err != nil {
+		return err
+	}
+	if err := s.checkTimeline(s.checkpoint.Load()); err != nil {
+		return err
+	}
+	s.contactedAt = s.env.Clock.Now()
+	var batch pgx.Batch
+	batch.Queue("SELECT pg_logical_emit_message(true, $1, ''::text)", s.cfg.Name)
+	return s.commitWithQuorum(ctx, &batch)
+}
+
+// connectStream requires that both connections reach the same run of the same server: behind one
+// address, they could reach a new primary and a deposed one. Only then do they share a lock table.
+func (s *session) connectStream(ctx context.Context) (err error) {
+	if s.stream, err = ConnectForReplication(ctx, s.host); err != nil {
+		return err
+	}
+	lockKey := rand.Int64()
+	if err := s.stream.Exec(ctx, fmt.Sprintf("SET transaction_timeout = 0; SELECT pg_advisory_lock(%d)", lockKey)).Close(); err != nil {
+		return err
+	}
+	var isFree bool
+	if err := s.control.QueryRow(ctx, "SELECT pg_try_advisory_lock($1)", lockKey).Scan(&isFree); err != nil {
+		return err
+	} else if isFree {
+		return errors.New("two connections to this address reached different servers")
+	}
+	system, err := pglogrepl.IdentifySystem(ctx, s.stream)
+	s.systemID, s.timeline = system.SystemID, uint64(system.Timeline)
+	return err
+}
+
+func (s *session) checkTimeline(known *checkpoint) error {
+	if known != nil && known.systemID == s.systemID && known.timeline > s.timeline {
+		return fmt.Errorf("it is a deposed primary: its timeline=%d is below timeline=%d, which a connector has followed", s.timeline, known.timeline)
+	}
+	return nil
+}

@@ -1,0 +1,178 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/members"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// serviceConnector connects two connectors. The acceptor sends its state, and then answers a request
+// for a copy, if one comes, with an index, rows and an end.
+const serviceConnector wire.Service = "postgres-connector"
+
+const (
+	kindState wire.Kind = iota + 1
+	// kindCopy carries the lowest index that the copy may have.
+	kindCopy
+	kindIndex
+	kindRows
+	kindEnd
+)
+
+const (
+	// peerTimeout covers three round trips between regions.
+	peerTimeout = 500 * time.Millisecond
+	// copyTimeout bounds the wait for each frame of a copy.
+	copyTimeout = 10 * time.Second
+)
+
+// peer is another connector that holds rows.
+type peer struct {
+	node topology.Node
+	// checkpoint and isComplete are the results of its getReport.
+	checkpoint *checkpoint
+	isComplete bool
+	// serverStart is that of the session that streams, or 0 without one.
+	serverStart int64
+}
+
+func (c *Connector) servePeer(ctx context.Context, conn *wire.Conn) {
+	// The checkpoint is read last, so that it covers everything that an ended session has published.
+	var serverStart int64
+	if s := c.streaming.Load(); s != nil {
+		serverStart = s.serverStart
+	}
+	own, isComplete := c.getReport()
+	if own == nil {
+		return
+	}
+	watchdog := time.AfterFunc(copyTimeout, conn.Close)
+	defer watchdog.Stop()
+	send := func(kind wire.Kind, payload []byte) bool {
+		watchdog.Reset(copyTimeout)
+		return conn.Write(kind, wire.EncodeBytes(payload)) == nil
+	}
+	send(kindState, own.appendTo(codec.AppendUint(codec.AppendBool(nil, isComplete), serverStart)))
+	kind, payload, err := conn.ReadFrame()
+	decoder := codec.NewDecoder(payload)
+	minIndex := freshness.CommitIndex(decoder.ReadUint())
+	if err != nil || kind != kindCopy || !c.GetTracker().WaitForPosition(ctx, minIndex) || !c.isServing.Load() {
+		return
+	}
+	snapshot, err := c.OpenSnapshot(change.Filter{Slots: keyspace.AllSlots, IncludesPrivate: true})
+	if err != nil {
+		return
+	}
+	defer func() { _ = snapshot.Close() }()
+	for isOpen := send(kindIndex, codec.AppendUint(nil, snapshot.GetIndex())); isOpen; {
+		rows, err := snapshot.ReadRows(batchBytes)
+		if errors.Is(err, io.EOF) {
+			send(kindEnd, nil)
+		}
+		isOpen = err == nil && send(kindRows, rows)
+	}
+}
+
+// dialPeer returns a connection that closes when ctx ends.
+func (c *Connector) dialPeer(ctx context.Context, node topology.Node) (*wire.Conn, peer, error) {
+	conn, err := c.env.Endpoint.Dial(ctx, node.NodeAddress, serviceConnector)
+	if err != nil {
+		return nil, peer{}, err
+	}
+	context.AfterFunc(ctx, conn.Close)
+	_, payload, err := conn.ReadFrame()
+	if err != nil {
+		return nil, peer{}, err
+	}
+	decoder := codec.NewDecoder(payload)
+	state := peer{node: node, isComplete: decoder.ReadBool(), serverStart: int64(decoder.ReadUint())}
+	state.checkpoint, err = decodeCheckpoint(decoder.ReadRemaining())
+	return conn, state, err
+}
+
+// fetchPeers returns the peers that answer in time, those of the connector's own region first.
+func (c *Connector) fetchPeers(ctx context.Context) (peers []peer) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var mutex sync.Mutex
+	for _, node := range members.List(c.env.Topology.Load()) {
+		if node.Name == c.env.Self.Name {
+			continue
+		}
+		calls.Go(func() {
+			_, state, err := c.dialPeer(ctx, node)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil && node.Region == c.env.Self.Region {
+				peers = slices.Insert(peers, 0, state)
+			} else if err == nil {
+				peers = append(peers, state)
+			}
+		})
+	}
+	calls.Wait()
+	return peers
+}
+
+// copyFromPeer creates the slot first, so that it reaches back to the last commit of the copy.
+func (s *session) copyFromPeer(ctx context.Context, node topology.Node) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	start, err := s.createSlot(ctx, false)
+	if err != nil {
+		return err
+	}
+	s.setActivity("a copy of the rows from %s", node.Name)
+	watchdog := time.AfterFunc(copyTimeout, cancel)
+	defer watchdog.Stop()
+	conn, _, err := s.dialPeer(ctx, node)
+	if err == nil {
+		// start is the end of a record, so a commit that ends after it also starts at or after it.
+		err = conn.Write(kindCopy, wire.EncodeBytes(codec.AppendUint(nil, s.offset+uint64(start)+1)))
+	}
+	if err == nil {
+		err = s.receiveCopy(ctx, conn, watchdog)
+	}
+	if err != nil {
+		return fmt.Errorf("copy the rows from %s: %w", node.Name, err)
+	}
+	s.metrics.loadCount.WithLabelValues("peer").Inc()
+	if copied := s.checkpoint.Load(); !s.isCurrent(copied) || copied.last.lsn < start {
+		return fmt.Errorf("the copy from %s belongs to another snapshot", node.Name)
+	}
+	return s.checkTimeline(s.checkpoint.Load())
+}
+
+func (s *session) receiveCopy(ctx context.Context, conn *wire.Conn, watchdog *time.Timer) error {
+	_, payload, err := conn.ReadFrame()
+	if err != nil {
+		return err
+	}
+	decoder := codec.NewDecoder(payload)
+	return s.restoreRows(ctx, freshness.CommitIndex(decoder.ReadUint()), func() (change.Batch, error) {
+		watchdog.Reset(copyTimeout)
+		switch kind, rows, err := conn.ReadFrame(); {
+		case err != nil:
+			// The error must not pass for the io.EOF that completes the copy.
+			return nil, errors.New("the connection failed: " + err.Error())
+		case kind == kindEnd:
+			watchdog.Stop()
+			return nil, io.EOF
+		default:
+			return slices.Clone(rows), nil
+		}
+	})
+}

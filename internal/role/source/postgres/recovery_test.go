@@ -1,0 +1,141 @@
+package postgres
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+)
+
+func TestConnectorServesDuringOutage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.Execute("INSERT INTO prices VALUES ('s1', 'b', 1)", "UPDATE prices SET sku = 'c' WHERE sku = 'b'")
+	values, versions := c.waitUntilFresh().listRows()
+
+	f.server.Crash()
+	crashedAt := freshness.NewMoment(c.env.Clock.Now())
+	c.waitForFailure("connection refused")
+	require.Empty(t, c.GetWaitingFor())
+	require.Less(t, c.GetTracker().Load().Newest.Moment, crashedAt)
+	actual, _ := c.listRows()
+	require.Equal(t, values, actual)
+
+	// The crash has moved the slot back, so the server replays what the connector has applied.
+	f.server.Start()
+	_, actualVersions := c.waitUntilFresh().listRows()
+	require.Equal(t, versions, actualVersions)
+	require.Equal(t, 1, c.countLoads("database"))
+}
+
+func TestConnectorsAgreeOnVersions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	a, b := f.startConnector("a"), f.startConnector("b")
+	requireAgreement := func(rowCount int) {
+		t.Helper()
+		values, versions := a.waitUntilFresh().listRows()
+		otherValues, otherVersions := b.waitUntilFresh().listRows()
+		require.Len(t, values, rowCount)
+		require.Equal(t, values, otherValues)
+		require.Equal(t, versions, otherVersions)
+	}
+	requireAgreement(1)
+	require.Equal(t, 1, a.countLoads("database")+b.countLoads("database"))
+
+	for i, damage := range []func(){
+		func() {},
+		func() { delete(f.disks, "b") },
+		func() {
+			f.server.Execute("SELECT pg_drop_replication_slot('" + formatSlotName("freshpath", "b") + "')")
+		},
+		func() {
+			f.server.Execute("SELECT pg_replication_slot_advance('" + formatSlotName("freshpath", "b") + "', pg_current_wal_lsn())")
+		},
+	} {
+		b.stop()
+		f.server.WaitUntil("SELECT count(*) = 1 FROM pg_replication_slots WHERE active")
+		f.server.Execute("INSERT INTO prices VALUES ('s2', gen_random_uuid(), 1)")
+		damage()
+		b = f.startConnector("b")
+		requireAgreement(2 + i)
+		require.Equal(t, min(i, 1), b.countLoads("peer"))
+		require.Zero(t, b.countLoads("database"))
+	}
+}
+
+func TestLostSlotReloadsTheSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping, pgtest.StartServer(t, "wal_level = logical", "max_slot_wal_keep_size = 16MB"))
+	c := f.startConnector("a").waitUntilFresh()
+	before := c.GetPosition()
+	c.stop()
+	for range 4 {
+		f.server.Execute("UPDATE prices SET cents = cents + 1", "SELECT pg_switch_wal()", "CHECKPOINT")
+	}
+	require.Equal(t, "wal_removed", pgtest.Query[string](f.server, "SELECT invalidation_reason FROM pg_replication_slots"))
+
+	c = f.startConnector("a")
+	c.requireRows("price:{s1}:a", `{"cents":104}`)
+	require.ErrorIs(t, c.resumeFrom(before), change.ErrTruncated)
+}
+
+func TestNothingIsPublishedWithoutQuorum(t *testing.T) {
+	t.Parallel()
+	servers := pgtest.StartReplicatedServers(t)
+	f := newFixture(t, priceTable, priceMapping, servers...)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.WaitForSlots(servers[1])
+	f.server.WaitForSlots(servers[2])
+	servers[1].Disconnect()
+	f.server.Execute("UPDATE prices SET cents = 101")
+	c.requireRows("price:{s1}:a", `{"cents":101}`)
+
+	servers[2].Disconnect()
+	cutAt := freshness.NewMoment(c.env.Clock.Now())
+	// The second statement exceeds batchBytes, so it does not wait for the connector's own heartbeat.
+	f.server.Execute("SET synchronous_commit = local", "UPDATE prices SET cents = 666", "INSERT INTO prices SELECT 'lost', generate_series(1, 20000), 1")
+	time.Sleep(500 * time.Millisecond)
+	// A cancelled wait returns success to the connector, with a warning.
+	f.server.WaitUntil("SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+	c.waitForFailure("acknowledged with the warning")
+	values, _ := c.listRows()
+	require.Equal(t, map[string]string{"price:{s1}:a": `{"cents":101}`}, values)
+	require.Less(t, c.GetTracker().Load().Newest.Moment, cutAt)
+
+	// The deposed primary stays up, and comes first in the URL.
+	pgtest.FailOver(servers[1], servers[2]).Execute("UPDATE prices SET cents = cents + 1")
+	c.requireRows("price:{s1}:a", `{"cents":102}`)
+	require.Equal(t, 1, c.countLoads("database"))
+}
+
+func TestSnapshotIsConsistentUnderWrites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE prices (id integer PRIMARY KEY, cents integer); INSERT INTO prices SELECT generate_series(0, 19999), 0",
+		`tables: [{from: prices, key: "price:id", value: cents}]`)
+	conn, err := pgx.Connect(t.Context(), f.url)
+	require.NoError(t, err)
+	ctx, stopWriter := context.WithCancel(t.Context())
+	written := make(chan error)
+	go func() {
+		var err error
+		for i := 0; ctx.Err() == nil && err == nil; i++ {
+			_, err = conn.Exec(t.Context(), "UPDATE prices SET cents = cents + 1 WHERE id = $1", i*7919%20000)
+		}
+		written <- err
+	}()
+	c := f.startConnector("a").waitUntilFresh()
+	stopWriter()
+	require.NoError(t, <-written)
+	values, _ := c.waitUntilFresh().listRows()
+	require.Equal(t, pgtest.Query[map[string]string](f.server, "SELECT jsonb_object_agg('price:' || id, cents::text) FROM prices"), values)
+}

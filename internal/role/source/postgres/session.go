@@ -1,0 +1,199 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+)
+
+const (
+	// queryTimeout bounds each statement of the control connection, with its wait for the standbys.
+	queryTimeout = 3 * time.Second
+	// contactTimeout bounds two consecutive statements and the longest heartbeat interval between them. A
+	// connection can survive a rollback of the server only if it was silent from the snapshot until the rollback.
+	contactTimeout = 2*queryTimeout + time.Second
+)
+
+// session is two connections to one run of one primary. Any error ends it.
+type session struct {
+	*Connector
+	host *pgx.ConnConfig
+	// nonce marks the session's own heartbeats.
+	nonce uint64
+	// schema is quoted.
+	slot, schema string
+
+	// control commits heartbeats and holds the advisory lock of the name: shared while the session
+	// streams, and exclusive while it takes a snapshot. warning is the last one that it received.
+	control *pgx.Conn
+	warning string
+	stream  *pgconn.PgConn
+	// contactedAt is the start of the last statement of control.
+	contactedAt clock.Time
+
+	catalog  *catalog.Catalog
+	systemID string
+	timeline uint64
+	// serverStart is the time at which the server started, in microseconds.
+	serverStart int64
+
+	// offset and isLoaded are from the state table, and walEnd is the server's position at that time.
+	offset   uint64
+	isLoaded bool
+	walEnd   pglogrepl.LSN
+	// isVerified says that the server is known to have every commit that was published with offset. It does
+	// not change while the session streams; a watermark then proves the same.
+	isVerified bool
+	// known holds the checkpoints of this connector and its reachable peers when the session began.
+	known          []*checkpoint
+	streamingSince time.Time
+}
+
+func (s *session) close() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	if s.control != nil {
+		_ = s.control.Close(ctx)
+	}
+	if s.stream != nil {
+		_ = s.stream.Close(ctx)
+	}
+}
+
+func (s *session) run(ctx context.Context) error {
+	err := s.prepareStore(ctx)
+	if err == nil {
+		err = s.followStream(ctx)
+	}
+	if cause, isInvalid := errors.AsType[*invalidation](err); isInvalid {
+		if s.invalidation = cause; cause.isDiverged {
+			s.isServing.Store(false)
+		}
+	}
+	return err
+}
+
+// prepareStore returns once the Store holds a state from which the session's slot continues, and the
+// session holds the shared lock.
+func (s *session) prepareStore(ctx context.Context) error {
+	if err := s.verifyHistory(ctx); err != nil {
+		return err
+	}
+	reason, err := s.findReasonToLoad(ctx)
+	if err == nil && reason != "" {
+		s.env.Logger.Info("the connector loads every row", "reason", reason)
+		err = s.loadRows(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if isLocked, err := s.callLockFunction(ctx, "pg_try_advisory_lock_shared"); err != nil || isLocked {
+		return err
+	}
+	return errors.New("another connector is taking a snapshot")
+}
+
+// runStatement bounds run, which uses the control connection, by queryTimeout and contactTimeout.
+func (s *session) runStatement(ctx context.Context, run func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	previousStart := s.contactedAt
+	s.contactedAt = s.env.Clock.Now()
+	if err := run(ctx); err != nil {
+		return err
+	}
+	if s.env.Clock.Now().Sub(previousStart) > contactTimeout {
+		return fmt.Errorf("the connector had no contact with the server for over %v, in which that may have been rolled back", contactTimeout)
+	}
+	return nil
+}
+
+// query runs a statement that returns one row on the control connection.
+func (s *session) query(ctx context.Context, sql string, arguments []any, results ...any) error {
+	return s.runStatement(ctx, func(ctx context.Context) error { return s.control.QueryRow(ctx, sql, arguments...).Scan(results...) })
+}
+
+func (s *session) execute(ctx context.Context, sql string, arguments ...any) error {
+	return s.runStatement(ctx, func(ctx context.Context) error {
+		_, err := s.control.Exec(ctx, sql, arguments...)
+		return err
+	})
+}
+
+// commitWithQuorum sends batch, which must commit a transaction that writes WAL. If it succeeds, the synchronous
+// standbys have flushed all WAL up to that commit. A cancelled wait for them is only a warning to PostgreSQL.
+func (s *session) commitWithQuorum(ctx context.Context, batch *pgx.Batch) error {
+	s.warning = ""
+	switch err := s.runStatement(ctx, func(ctx context.Context) error { return s.control.SendBatch(ctx, batch).Close() }); {
+	case pgconn.Timeout(err) && ctx.Err() == nil:
+		return fmt.Errorf("a heartbeat was not acknowledged within %v; the server or its synchronous standbys are unreachable", queryTimeout)
+	case err == nil && s.warning != "":
+		return fmt.Errorf("a heartbeat was acknowledged with the warning %q", s.warning)
+	default:
+		return err
+	}
+}
+
+func (s *session) callLockFunction(ctx context.Context, function string) (hasSucceeded bool, err error) {
+	err = s.query(ctx, "SELECT "+function+"(hashtextextended($1, 0))", []any{s.cfg.Name}, &hasSucceeded)
+	return hasSucceeded, err
+}
+
+func (s *session) readState(ctx context.Context) error {
+	var version int
+	var clusterID string
+	sql := `SELECT format_version, cluster_id, index_offset, is_loaded,
+		(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint, pg_current_wal_insert_lsn() FROM ` + s.schema + ".state"
+	if err := s.query(ctx, sql, nil, &version, &clusterID, &s.offset, &s.isLoaded, &s.serverStart, &s.walEnd); err != nil {
+		return fmt.Errorf("read table %s.state: %w", s.schema, err)
+	}
+	if version != catalog.FormatVersion {
+		return fmt.Errorf("table %s.state has format_version=%d, expected %d", s.schema, version, catalog.FormatVersion)
+	}
+	if err := s.env.Endpoint.AdoptClusterID(clusterID); err != nil {
+		return fmt.Errorf("the data directory belongs to another database: %w", err)
+	}
+	return nil
+}
+
+// isCurrent reports whether p belongs to the database's snapshot and to this session's configuration.
+func (s *session) isCurrent(p *checkpoint) bool {
+	return p != nil && s.isLoaded && p.offset == s.offset && p.last.xid != 0 && p.mapping == computeMappingHash(s.cfg) && p.fingerprint == s.catalog.Fingerprint
+}
+
+// findReasonToLoad returns "" if the slot continues the content of the Store. PostgreSQL would
+// silently start after a position that the slot has passed.
+func (s *session) findReasonToLoad(ctx context.Context) (string, error) {
+	own := s.checkpoint.Load()
+	if !s.isCurrent(own) {
+		return "the data directory does not hold the current snapshot and mapping", nil
+	}
+	var confirmed pglogrepl.LSN
+	var invalidationReason string
+	err := s.query(ctx, `SELECT coalesce(confirmed_flush_lsn, 'FFFFFFFF/0'), coalesce(invalidation_reason, '') FROM pg_replication_slots
+		WHERE slot_name = $1 AND database = current_database()`, []any{s.slot}, &confirmed, &invalidationReason)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return "slot " + s.slot + " does not exist", nil
+	case invalidationReason != "":
+		return "slot " + s.slot + " is lost: " + invalidationReason, nil
+	case confirmed > own.last.lsn:
+		return fmt.Sprintf("slot %s is at %s, past the stored position %s", s.slot, confirmed, own.last.lsn), nil
+	}
+	return "", err
+}
+
+func (s *session) newCheckpoint(last commitID) *checkpoint {
+	return &checkpoint{
+		offset: s.offset, mapping: computeMappingHash(s.cfg), fingerprint: s.catalog.Fingerprint,
+		systemID: s.systemID, timeline: s.timeline, hasQuorum: s.catalog.StandbyNames != "", last: last,
+	}
+}

@@ -1,0 +1,165 @@
+// Package view is the view builder role. It keeps the configured views up to date for its slots, and
+// serves each as a dataset of its own.
+//
+// Invariants, with the tests that check them:
+//   - A read returns the rows that an evaluation from scratch gives at its as-of, which is always a
+//     transaction boundary, across crashes, restarts and damaged disks (TestReadsMatchSourceUnderFaults).
+//   - Copies give the same rows at the same index, so a subscriber can resume on another copy or
+//     after a restart (TestSubscriberResumesWithoutReset).
+//   - Views share no stream, lock or file, so one never ages another (TestAddedViewIsRefusedUntilCaughtUp).
+package view
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/replication/escalation"
+	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// bypassClient is the part of escalation.Client that a Builder uses.
+type bypassClient interface {
+	Run(ctx context.Context) error
+	Prepare()
+	ListBypassCandidates() []stream.Candidate
+}
+
+// Builder is the view builder role.
+type Builder struct {
+	env       *environment.Environment
+	directory string
+	pool      *routing.Pool
+	bypass    bypassClient
+	// workers is nil before Run, and is replaced as a whole. Its keys are view names.
+	workers atomic.Pointer[map[string]*worker]
+}
+
+// New returns a Builder and registers its services.
+func New(env *environment.Environment) (*Builder, error) {
+	b := &Builder{
+		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"),
+		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), bypass: escalation.NewClient(env),
+	}
+	serving.RegisterReadService(env, stream.NewPublisher(env, b.findFeed), reader{builder: b})
+	return b, nil
+}
+
+// Run implements environment.Role.
+func (b *Builder) Run(ctx context.Context) error {
+	defer b.pool.Close()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return b.bypass.Run(groupCtx) })
+	group.Go(func() error { return b.runWorkers(groupCtx) })
+	return group.Wait()
+}
+
+func (b *Builder) runWorkers(ctx context.Context) error {
+	workerCtx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for workerCtx.Err() == nil {
+		_, configChanged := b.env.Config.Watch()
+		_, topologyChanged := b.env.Topology.Watch()
+		b.reconcileWorkers(workerCtx, fail)
+		select {
+		case <-configChanged:
+		case <-topologyChanged:
+		case <-workerCtx.Done():
+		}
+	}
+	// There are none if ctx ended before the first iteration.
+	workers := b.getWorkers()
+	b.workers.Store(nil)
+	for _, w := range workers {
+		w.stop()
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(workerCtx)
+}
+
+func (b *Builder) getWorkers() map[string]*worker {
+	if workers := b.workers.Load(); workers != nil {
+		return *workers
+	}
+	return nil
+}
+
+// reconcileWorkers keeps each worker whose definition and slots are unchanged, and replaces the others.
+func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error)) {
+	configuration, slots := b.env.Config.Load(), b.env.Self.Slots
+	if self, isFound := b.env.Topology.Load().FindNode(b.env.Self.Name); isFound {
+		slots = self.Slots
+	}
+	previous, retained := b.getWorkers(), map[string]*worker{}
+	for name, w := range previous {
+		if table := configuration.FindTable([]byte(name)); table != nil && table.View != nil && formatIdentity(table.View, slots) == w.getIdentity() {
+			w.path.Store(table.Path)
+			retained[name] = w
+		}
+	}
+	if previous != nil {
+		b.workers.Store(&retained)
+	}
+	for name, w := range previous {
+		if retained[name] == nil {
+			w.stop()
+		}
+	}
+	current := maps.Clone(retained)
+	var identities []string
+	for _, table := range configuration.Tables {
+		if table.View == nil {
+			continue
+		}
+		identities = append(identities, formatIdentity(table.View, slots))
+		if current[table.Name] == nil {
+			current[table.Name] = b.newWorker(table, slots)
+			current[table.Name].start(ctx, fail)
+		}
+	}
+	b.workers.Store(&current)
+	if err := b.removeObsoleteState(identities); err != nil {
+		b.env.Logger.Warn("cannot remove the state of obsolete views", "error", err)
+	}
+}
+
+func (b *Builder) removeObsoleteState(identities []string) error {
+	names, err := b.env.FileSystem.List(b.directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if !slices.Contains(identities, name) {
+			err = errors.Join(err, b.env.FileSystem.RemoveAll(b.env.FileSystem.PathJoin(b.directory, name)))
+		}
+	}
+	return err
+}
+
+// GetStatus implements environment.Role. The index and the age are those of the oldest view.
+func (b *Builder) GetStatus() environment.Status {
+	workers, views := b.getWorkers(), map[string]viewStatus{}
+	status := environment.Status{IsReady: workers != nil, Details: map[string]any{"views": views}}
+	for name, w := range workers {
+		progress := w.dataset.tracker.Load()
+		if len(views) == 0 {
+			status.AppliedIndex, status.Moment = progress.Position, progress.Newest.Moment
+		}
+		status.AppliedIndex, status.Moment = min(status.AppliedIndex, progress.Position), min(status.Moment, progress.Newest.Moment)
+		status.IsReady = status.IsReady && progress.Newest.Moment != freshness.UnknownMoment
+		views[name] = w.getStatus(progress)
+	}
+	return status
+}

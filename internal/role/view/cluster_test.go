@@ -1,0 +1,317 @@
+package view
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const commitInterval = 50 * time.Millisecond
+
+// testCluster is a fake source and head replica, real builders and a client on a simulated network.
+type testCluster struct {
+	t             *testing.T
+	network       *simnet.Network
+	placement     *topology.Map
+	configuration *config.Config
+	history       *viewtest.History
+	client        *environment.Environment
+	pool          *routing.Pool
+	source, head  *fakeUpstream
+
+	// mutex orders commits and snapshots.
+	mutex    sync.Mutex
+	position freshness.CommitIndex
+	tail     *change.Tail
+}
+
+// fakeUpstream serves the cluster's base tables.
+type fakeUpstream struct {
+	*testCluster
+	env       *environment.Environment
+	tracker   *freshness.Tracker
+	stop      func()
+	isStalled atomic.Bool
+	// snapshotDelay is a time.Duration that each snapshot takes.
+	snapshotDelay, snapshotCount atomic.Int64
+}
+
+func (u *fakeUpstream) GetTracker() *freshness.Tracker { return u.tracker }
+
+func (u *fakeUpstream) ReadChanges(after freshness.CommitIndex, visit func(change.Segment) bool) error {
+	return u.tail.ReadChanges(after, visit)
+}
+
+func (u *fakeUpstream) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
+	u.snapshotCount.Add(1)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	snapshot, state := &fakeSnapshot{index: u.position, delay: time.Duration(u.snapshotDelay.Load())}, u.history.GetState()
+	for _, key := range slices.Sorted(maps.Keys(state)) {
+		row := change.Batch(nil).AppendSet(state[key].Version, []byte(key), []byte(state[key].Value))
+		snapshot.batches = append(snapshot.batches, filter.AppendMatches(nil, row, 0))
+	}
+	return snapshot, nil
+}
+
+type fakeSnapshot struct {
+	index   freshness.CommitIndex
+	batches []change.Batch
+	delay   time.Duration
+}
+
+func (s *fakeSnapshot) GetIndex() freshness.CommitIndex { return s.index }
+func (s *fakeSnapshot) Close() error                    { return nil }
+
+func (s *fakeSnapshot) ReadRows(int) (change.Batch, error) {
+	if s.delay > 0 {
+		s.delay -= time.Second
+		time.Sleep(time.Second)
+		return nil, nil
+	}
+	if len(s.batches) == 0 {
+		return nil, io.EOF
+	}
+	count := min(10, len(s.batches))
+	rows := slices.Concat(s.batches[:count]...)
+	s.batches = s.batches[count:]
+	return rows, nil
+}
+
+// runCluster gives the nodes "a" and "b" all slots, and "upper" the upper half.
+func runCluster(t *testing.T, seed uint64, configYAML string, test func(t *testing.T, c *testCluster)) {
+	t.Parallel()
+	configuration := viewtest.ParseConfig(t, configYAML)
+	synctest.Test(t, func(t *testing.T) {
+		head, upper := testenv.NewNode("head", topology.RoleReplica), testenv.NewNode("upper", topology.RoleView)
+		head.IsHead, upper.Slots = true, keyspace.AllSlots.GetPart(1, 2)
+		c := &testCluster{
+			t: t, network: simnet.New(), configuration: configuration, history: viewtest.NewHistory(), position: 1, tail: change.NewTail(1, 64<<10),
+			placement: &topology.Map{Nodes: []topology.Node{
+				testenv.NewNode("source", topology.RoleSource), head, testenv.NewNode("client", topology.RoleCache),
+				testenv.NewNode("a", topology.RoleView), testenv.NewNode("b", topology.RoleView), upper,
+			}},
+		}
+		c.client = c.newEnvironment("client")
+		c.pool = routing.NewPool(c.client.Endpoint, wire.ServiceRead, c.client.Clock)
+		t.Cleanup(c.pool.Close)
+		c.source, c.head = c.startUpstream("source"), c.startUpstream("head")
+		testenv.Serve(t, c.client, func(ctx context.Context) error {
+			for random := rand.New(rand.NewPCG(seed, 0)); watch.Sleep(ctx, commitInterval); {
+				c.commitTransaction(func(index freshness.CommitIndex) change.Batch { return viewtest.GenerateTransaction(random, index) })
+			}
+			return nil
+		})
+		time.Sleep(2 * time.Second)
+		test(t, c)
+	})
+}
+
+func (c *testCluster) newEnvironment(name string) *environment.Environment {
+	return testenv.New(c.t, c.network, c.placement, name, c.configuration)
+}
+
+func (c *testCluster) startUpstream(name string) *fakeUpstream {
+	u := &fakeUpstream{testCluster: c, env: c.newEnvironment(name), tracker: freshness.NewTracker(1)}
+	serving.RegisterReadService(u.env, stream.NewPublisher(u.env, func(*stream.Request) (stream.Feed, error) { return u, nil }), nil)
+	u.stop = testenv.Serve(c.t, u.env)
+	return u
+}
+
+func (c *testCluster) commitTransaction(buildChanges func(freshness.CommitIndex) change.Batch) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := c.position + 2
+	changes := buildChanges(index)
+	c.history.AddTransaction(index, changes)
+	c.tail.Append(change.Segment{From: c.position, Through: index, Changes: changes})
+	c.position = index
+	for _, u := range []*fakeUpstream{c.source, c.head} {
+		if !u.isStalled.Load() {
+			u.tracker.Advance(index, freshness.Watermark{Index: index, Moment: freshness.NewMoment(u.env.Clock.Now()), ID: uint64(index)})
+		}
+	}
+}
+
+// fakeBypass offers the source without a ticket.
+type fakeBypass struct{ candidates []stream.Candidate }
+
+func (fakeBypass) Run(context.Context) error                  { return nil }
+func (fakeBypass) Prepare()                                   {}
+func (f fakeBypass) ListBypassCandidates() []stream.Candidate { return f.candidates }
+
+// testBuilder is one process of a builder.
+type testBuilder struct {
+	*Builder
+	stop func()
+}
+
+func (c *testCluster) startBuilder(name string, fileSystem vfs.FS, bypassNodes ...topology.Node) *testBuilder {
+	env := c.newEnvironment(name)
+	if fileSystem != nil {
+		env.FileSystem = fileSystem
+	}
+	builder, err := New(env)
+	require.NoError(c.t, err)
+	builder.bypass = fakeBypass{candidates: stream.NewCandidates(bypassNodes)}
+	return &testBuilder{Builder: builder, stop: testenv.Serve(c.t, env, builder.Run)}
+}
+
+func (b *testBuilder) getViewStatus(name string) viewStatus {
+	return b.GetStatus().Details["views"].(map[string]viewStatus)[name]
+}
+
+func (b *testBuilder) computeAge() time.Duration {
+	return b.GetStatus().Moment.ComputeAge(b.env.Clock.Now())
+}
+
+// readKeys reads over the network, as a cache with the builder's configuration does.
+func (c *testCluster) readKeys(b *testBuilder, keys ...string) (items []lookup.Item) {
+	for len(keys) > 0 {
+		name, fingerprint := keyspace.GetTable([]byte(keys[0])), ""
+		if table := b.env.Config.Load().FindTable(name); table != nil && table.View != nil {
+			fingerprint = table.View.Fingerprint
+		}
+		count := 1
+		for count < len(keys) && string(keyspace.GetTable([]byte(keys[count]))) == string(name) {
+			count++
+		}
+		items, keys = append(items, c.readDefinition(b, fingerprint, keys[:count]...)...), keys[count:]
+	}
+	return items
+}
+
+func (c *testCluster) readDefinition(b *testBuilder, fingerprint string, keys ...string) []lookup.Item {
+	batch, itemIndexes := &lookup.Batch{Definition: fingerprint}, []int(nil)
+	for i, key := range keys {
+		batch.AddKey([]byte(key), 0)
+		itemIndexes = append(itemIndexes, i)
+	}
+	c.pool.Read(c.t.Context(), batch, itemIndexes, &routing.ReadOptions{
+		Peers: []*routing.Peer{c.pool.GetPeer(b.env.Self.NodeAddress)}, Timeout: time.Second, HedgeDelay: time.Second, MaxReplies: 1,
+	})
+	return batch.Items
+}
+
+// checkReads reads every key that ever existed, checks each answer and returns their number.
+func (c *testCluster) checkReads(b *testBuilder) (answerCount int) {
+	for _, item := range c.readKeys(b, slices.Sorted(maps.Keys(c.history.GetKeys()))...) {
+		if item.State == lookup.StateAnswered {
+			c.history.CheckRow(c.t, string(item.Key), item.Value, item.Version, item.AsOf)
+			answerCount++
+		}
+	}
+	return answerCount
+}
+
+// subscriber follows one view, as a cache does, and compares its copy with the history at each index.
+type subscriber struct {
+	cluster    *testCluster
+	view       *config.View
+	tracker    *freshness.Tracker
+	rows       map[string]string
+	resetIndex freshness.CommitIndex
+	resetCount atomic.Int64
+}
+
+func (c *testCluster) startSubscriber(viewName string, builderNames ...string) *subscriber {
+	s := &subscriber{cluster: c, view: c.configuration.FindTable([]byte(viewName)).View, tracker: freshness.NewTracker(0)}
+	nodes := c.placement.SelectNodes(func(node *topology.Node) bool { return slices.Contains(builderNames, node.Name) })
+	follower := stream.NewFollower(c.client, stream.FollowerOptions{
+		Request: stream.Request{
+			Dataset: viewName, Definition: s.view.Fingerprint, Filter: change.Filter{Slots: keyspace.AllSlots},
+			Reset: stream.ResetToSnapshot, IdleInterval: 20 * time.Millisecond,
+		},
+		ListCandidates: func() []stream.Candidate { return stream.NewCandidates(nodes) },
+		GetBudget:      func() time.Duration { return 2 * time.Second },
+		Pool:           c.pool, Sink: s, Tracker: s.tracker,
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- follower.Run(ctx) }()
+	c.t.Cleanup(func() {
+		cancel()
+		require.NoError(c.t, <-result)
+	})
+	return s
+}
+
+func (s *subscriber) computeAge() time.Duration {
+	return s.tracker.Load().ComputeAge(s.cluster.client.Clock.Now())
+}
+
+func (s *subscriber) compareRows(index freshness.CommitIndex) error {
+	expected := maps.Clone(s.cluster.history.GetRows(index))
+	maps.DeleteFunc(expected, func(key, _ string) bool { return string(keyspace.GetTable([]byte(key))) != s.view.Name })
+	if !maps.Equal(expected, s.rows) {
+		return fmt.Errorf("view=%s index=%d: actual=%v expected=%v", s.view.Name, index, s.rows, expected)
+	}
+	return nil
+}
+
+func (s *subscriber) ApplySegment(segment change.Segment) error {
+	outputs := slices.Collect(segment.Changes.All())
+	for index := segment.From + 1; index <= segment.Through; index++ {
+		for ; len(outputs) > 0 && outputs[0].Index == index; outputs = outputs[1:] {
+			if s.rows[string(outputs[0].Key)] = string(outputs[0].Value); outputs[0].Kind == change.KindDelete {
+				delete(s.rows, string(outputs[0].Key))
+			}
+		}
+		if err := s.compareRows(index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *subscriber) BeginReset(index freshness.CommitIndex) (change.Restore, error) {
+	s.resetIndex = index
+	return &subscriberRestore{subscriber: s, restoredRows: map[string]string{}}, nil
+}
+
+type subscriberRestore struct {
+	*subscriber
+	restoredRows map[string]string
+}
+
+func (r *subscriberRestore) AddRows(rows change.Batch) error {
+	for row := range rows.All() {
+		r.restoredRows[string(row.Key)] = string(row.Value)
+	}
+	return nil
+}
+
+func (r *subscriberRestore) Commit() error {
+	r.rows = r.restoredRows
+	r.resetCount.Add(1)
+	return r.compareRows(r.resetIndex)
+}
+
+func (r *subscriberRestore) Abort() {}

@@ -1,0 +1,225 @@
+package dataflow
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/role/view/rowtable"
+	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
+)
+
+var errDuplicateKey = errors.New("another input row has the same output key")
+
+// delta adds a contribution to its group, or retracts one.
+type delta struct {
+	outputKey, fromKey []byte
+	terms              viewdef.Terms
+	isRetraction       bool
+}
+
+// group is the value of a row in stageTables.outputs.
+type group struct {
+	// output is the view's row. It is empty if that is absent.
+	output      []byte
+	memberCount int
+	// id stands for the output key in groupSet.entries. It is not zero.
+	id uint64
+	// summary holds an aggregate's sums. For other kinds it is the last entry in output if that has
+	// reached its limit: a change after this boundary leaves output as it is.
+	summary []byte
+}
+
+func decodeGroup(encoded []byte) group {
+	decoder := codec.NewDecoder(encoded)
+	return group{output: decoder.ReadBytes(), memberCount: int(decoder.ReadUint()), id: decoder.ReadUint(), summary: decoder.ReadRemaining()}
+}
+
+// groupSet combines the contributions that share an output key.
+type groupSet struct {
+	stage *stage
+	// entries orders the terms of each top-k, min and max. A key is the group's id, the
+	// term's number, its rank and its `from` key. A value is JSON text.
+	entries sortedmap.Map
+	deltas  []delta
+	lastID  uint64
+
+	sums                               []viewdef.Decimal
+	term                               viewdef.Decimal
+	entryKey, output, summary, encoded []byte
+}
+
+func newGroupSet(s *stage) *groupSet {
+	return &groupSet{stage: s, sums: make([]viewdef.Decimal, len(s.view.Aggregates))}
+}
+
+func (g *groupSet) addDelta(fromKey []byte, contribution viewdef.Contribution, isRetraction bool) {
+	if len(contribution) > 0 {
+		outputKey, terms := contribution.Split()
+		g.deltas = append(g.deltas, delta{outputKey: outputKey, fromKey: fromKey, terms: terms, isRetraction: isRetraction})
+	}
+}
+
+// applyDeltas updates each group once. Retractions come first, since an addition can reuse their entry.
+func (g *groupSet) applyDeltas(index freshness.CommitIndex) {
+	slices.SortFunc(g.deltas, func(a, b delta) int {
+		return cmp.Or(bytes.Compare(a.outputKey, b.outputKey), a.getSign()-b.getSign())
+	})
+	for remaining := g.deltas; len(remaining) > 0; {
+		length := 1
+		for length < len(remaining) && bytes.Equal(remaining[length].outputKey, remaining[0].outputKey) {
+			length++
+		}
+		g.updateGroup(index, remaining[:length])
+		remaining = remaining[length:]
+	}
+	clear(g.deltas)
+	g.deltas = resetSlice(g.deltas)
+}
+
+func (d *delta) getSign() int {
+	if d.isRetraction {
+		return -1
+	}
+	return 1
+}
+
+func (g *groupSet) updateGroup(index freshness.CommitIndex, deltas []delta) {
+	s, outputKey := g.stage, deltas[0].outputKey
+	row := s.outputs.Get(outputKey)
+	previous := decodeGroup(row.Value)
+	current := previous
+	if row.Version == 0 {
+		g.lastID++
+		current.id = g.lastID
+	}
+	for i := range deltas {
+		current.memberCount += deltas[i].getSign()
+		if s.view.Kind == viewdef.KindProjection && !deltas[i].isRetraction && current.memberCount > 1 {
+			s.reportError(deltas[i].fromKey, &viewdef.RowError{Reason: viewdef.ReasonDuplicateKey, Cause: errDuplicateKey})
+		}
+	}
+	if s.view.Kind == viewdef.KindAggregate {
+		g.updateAggregates(&current, deltas)
+	} else {
+		g.updateList(&current, deltas)
+	}
+	if len(current.output) > viewdef.MaxRowBytes {
+		s.reportError(outputKey, &viewdef.RowError{Reason: viewdef.ReasonRowSize, Cause: viewdef.ErrRowSize})
+		current.output, g.output = nil, nil
+	}
+	if current.memberCount == 0 {
+		current.output = nil
+	}
+	hasChanged := !bytes.Equal(previous.output, current.output)
+	if hasChanged || row.Version == 0 {
+		row.Version = index
+	}
+	if current.memberCount == 0 {
+		s.outputs.Delete(outputKey)
+	} else if hasChanged || current.memberCount != previous.memberCount || !bytes.Equal(current.summary, previous.summary) {
+		g.encoded = codec.AppendUint(codec.AppendBytes(resetSlice(g.encoded), current.output), current.memberCount)
+		g.encoded = append(codec.AppendUint(g.encoded, current.id), current.summary...)
+		current = decodeGroup(s.outputs.Put(rowtable.Row{Key: outputKey, Value: g.encoded, Version: row.Version}))
+	}
+	if hasChanged && len(current.output) == 0 {
+		s.emit(change.Change{Index: index, Kind: change.KindDelete, Key: outputKey})
+	} else if hasChanged {
+		s.emit(change.Change{Index: index, Kind: change.KindSet, Key: outputKey, Value: current.output})
+	}
+}
+
+func (g *groupSet) updateAggregates(current *group, deltas []delta) {
+	aggregates := g.stage.view.Aggregates
+	sums := codec.NewDecoder(current.summary)
+	g.output, g.summary = resetSlice(g.output), g.summary[:0]
+	for number, aggregate := range aggregates {
+		g.output = append(g.output, aggregate.Prefix...)
+		sum := &g.sums[number]
+		if aggregate.Function == viewdef.FunctionSum {
+			sum.DecodeBinary(sums.ReadBytes())
+		}
+		for i := range deltas {
+			switch rank, value := deltas[i].terms.ReadNext(); {
+			case len(rank) == 0:
+			case aggregate.Function == viewdef.FunctionSum:
+				g.term.DecodeBinary(rank)
+				sum.Add(&g.term, deltas[i].isRetraction)
+			default:
+				g.updateEntry(current.id, &deltas[i], number, rank, value)
+			}
+		}
+		switch aggregate.Function {
+		case viewdef.FunctionCount:
+			g.output = strconv.AppendInt(g.output, int64(current.memberCount), 10)
+		case viewdef.FunctionSum:
+			g.output = sum.AppendJSON(g.output)
+			g.encoded = sum.AppendBinary(g.encoded[:0])
+			g.summary = codec.AppendBytes(g.summary, g.encoded)
+		case viewdef.FunctionMin, viewdef.FunctionMax:
+			if g.appendEntries(current.id, number, 1) == nil {
+				g.output = append(g.output, "null"...)
+			}
+		}
+	}
+	g.output = append(g.output, '}')
+	current.output, current.summary = g.output, g.summary
+}
+
+func (g *groupSet) updateList(current *group, deltas []delta) {
+	view := g.stage.view
+	isAffected := len(current.summary) == 0
+	for i := range deltas {
+		rank, value := deltas[i].terms.ReadNext()
+		g.updateEntry(current.id, &deltas[i], 0, rank, value)
+		isAffected = isAffected || bytes.Compare(g.entryKey, current.summary) <= 0
+	}
+	if !isAffected {
+		return
+	}
+	g.output = resetSlice(g.output)
+	if view.Kind == viewdef.KindTop {
+		g.output = append(g.output, '[')
+	}
+	g.summary = append(g.summary[:0], g.appendEntries(current.id, 0, view.Limit)...)
+	if view.Kind == viewdef.KindTop {
+		g.output = append(g.output, ']')
+	}
+	current.output, current.summary = g.output, g.summary
+}
+
+// updateEntry leaves the entry's key in g.entryKey.
+func (g *groupSet) updateEntry(groupID uint64, d *delta, termNumber int, rank, value []byte) {
+	g.entryKey = append(append(appendEntryPrefix(g.entryKey[:0], groupID, termNumber), rank...), d.fromKey...)
+	if d.isRetraction {
+		g.entries.Delete(g.entryKey)
+	} else {
+		g.entries.Put(g.entryKey, value)
+	}
+}
+
+func appendEntryPrefix(buffer []byte, groupID uint64, termNumber int) []byte {
+	return codec.AppendUint(codec.AppendUint(buffer, groupID), termNumber)
+}
+
+// appendEntries appends the first values of a term to g.output, with commas between them. It returns
+// the key of the last one if it stopped at limit or past MaxRowBytes, and nil if the entries ran out.
+func (g *groupSet) appendEntries(groupID uint64, termNumber, limit int) (lastKey []byte) {
+	g.entryKey = appendEntryPrefix(g.entryKey[:0], groupID, termNumber)
+	count := 0
+	for key, value := range g.entries.ListPrefix(g.entryKey) {
+		if count++; count > 1 {
+			g.output = append(g.output, ',')
+		}
+		if g.output = append(g.output, value...); count == limit || len(g.output) > viewdef.MaxRowBytes {
+			return key
+		}
+	}
+	return nil
+}

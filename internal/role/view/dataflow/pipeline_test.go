@@ -1,0 +1,253 @@
+package dataflow_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/role/view/dataflow"
+	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+)
+
+// harness is a Pipeline with a subscriber's copy of its rows, and with what it would have on disk.
+type harness struct {
+	*dataflow.Pipeline
+	subscriberRows map[string]string
+	errorCounts    map[viewdef.Reason]int
+
+	checkpoint      *dataflow.Snapshot
+	checkpointIndex freshness.CommitIndex
+	log             change.Batch
+}
+
+func newHarness(view *config.View, slots keyspace.SlotRange) *harness {
+	h := &harness{subscriberRows: map[string]string{}, errorCounts: map[viewdef.Reason]int{}}
+	h.Pipeline = dataflow.New(dataflow.Options{View: view, Slots: slots, Index: 1, ReportError: func(_ []byte, rowError *viewdef.RowError) {
+		h.errorCounts[rowError.Reason]++
+	}})
+	h.takeCheckpoint(1)
+	return h
+}
+
+func (h *harness) resetPipeline(index freshness.CommitIndex) {
+	options := h.Options
+	options.Index = index
+	h.Pipeline = dataflow.New(options)
+}
+
+func (h *harness) takeCheckpoint(index freshness.CommitIndex) {
+	h.checkpoint, h.checkpointIndex, h.log = h.TakeSnapshot(), index, nil
+}
+
+func (h *harness) restart() {
+	h.resetPipeline(h.checkpointIndex)
+	for row := range h.checkpoint.ListState() {
+		h.LoadState(change.Batch(nil).Append(row))
+	}
+	h.ReplayChanges(slices.Collect(h.log.All()))
+}
+
+// selectInputs returns what upstream would send.
+func (h *harness) selectInputs(changes change.Batch) change.Batch {
+	filter := h.BuildInputFilter()
+	return filter.AppendMatches(nil, changes, 0)
+}
+
+func (h *harness) backfill(state viewtest.State, index freshness.CommitIndex) {
+	h.resetPipeline(index)
+	for keys := range slices.Chunk(slices.Sorted(maps.Keys(state)), 7) {
+		var rows change.Batch
+		for _, key := range keys {
+			rows = rows.AppendSet(state[key].Version, []byte(key), []byte(state[key].Value))
+		}
+		h.LoadRows(h.selectInputs(rows))
+	}
+	h.takeCheckpoint(index)
+}
+
+// applyTransaction returns the number of output changes.
+func (h *harness) applyTransaction(t *testing.T, changes change.Batch) int {
+	inputs := slices.Collect(h.selectInputs(changes).All())
+	result := h.ApplyChanges(inputs)
+	h.log = append(h.log, result.StateChanges...)
+	changedKeys := map[string]bool{}
+	for output := range result.Output.All() {
+		key := string(output.Key)
+		require.False(t, changedKeys[key], "key=%q changes twice in one transaction", key)
+		require.Equal(t, inputs[0].Index, output.Index)
+		require.Equal(t, keyspace.ComputeSlot(output.Key), output.Slot)
+		require.NotEqual(t, h.subscriberRows[key], string(output.Value), "the change of key=%q has no effect", key)
+		changedKeys[key], h.subscriberRows[key] = true, string(output.Value)
+		if output.Kind == change.KindDelete {
+			delete(h.subscriberRows, key)
+		}
+	}
+	return len(changedKeys)
+}
+
+func (h *harness) holdsKey(key string) bool {
+	return strings.HasPrefix(key, h.View.Name+":") && h.Slots.Contains(keyspace.ComputeSlot([]byte(key)))
+}
+
+func (h *harness) checkRows(t *testing.T, history *viewtest.History, index freshness.CommitIndex) {
+	expected := maps.Clone(history.GetRows(index))
+	maps.DeleteFunc(expected, func(key, _ string) bool { return !h.holdsKey(key) })
+	require.Equal(t, expected, h.subscriberRows, "index=%d", index)
+	var buffer []byte
+	for key := range history.GetKeys() {
+		if h.holdsKey(key) {
+			value, version := h.ReadRow(&buffer, []byte(key))
+			history.CheckRow(t, key, value, version, index)
+		}
+	}
+}
+
+func TestPipelineMatchesEvaluationFromScratch(t *testing.T) {
+	configuration := viewtest.ParseConfig(t, viewtest.ConfigYAML)
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			random, history := rand.New(rand.NewPCG(seed, 1)), viewtest.NewHistory()
+			var harnesses []*harness
+			for _, table := range configuration.Tables {
+				if table.View != nil {
+					harnesses = append(harnesses, newHarness(table.View, keyspace.AllSlots.GetPart(int(seed%3)/2, 1+min(1, int(seed%3)))))
+				}
+			}
+			outputCount := 0
+			for index := freshness.CommitIndex(2); index < 600; index += 2 {
+				changes := viewtest.GenerateTransaction(random, index)
+				history.AddTransaction(index, changes)
+				for _, h := range harnesses {
+					outputCount += h.applyTransaction(t, changes)
+					switch random.IntN(60) {
+					case 0:
+						h.takeCheckpoint(index)
+					case 1:
+						h.restart()
+					case 2:
+						h.backfill(history.GetState(), index)
+					}
+					h.checkRows(t, history, index)
+				}
+			}
+			require.Greater(t, outputCount, 300)
+		})
+	}
+}
+
+func TestComputeRowMatchesEvaluationFromScratch(t *testing.T) {
+	random, state := rand.New(rand.NewPCG(1, 2)), viewtest.State{}
+	for index := range freshness.CommitIndex(300) {
+		state.ApplyChanges(viewtest.GenerateTransaction(random, index+1))
+	}
+	expected := viewtest.Evaluate(state)
+	var escalated []string
+	for _, table := range viewtest.ParseConfig(t, viewtest.ConfigYAML).Tables {
+		if table.View == nil || !table.View.CanEscalate {
+			continue
+		}
+		escalated = append(escalated, table.Name)
+		for key := range state {
+			_, id, _ := strings.Cut(key, ":")
+			outputKey := []byte(table.Name + ":" + id)
+			var inputs []viewdef.Input
+			for _, inputKey := range table.View.ListInputKeys(outputKey) {
+				inputs = append(inputs, viewdef.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
+			}
+			value, found := table.View.ComputeRow(outputKey, inputs)
+			require.Equal(t, expected[string(outputKey)], string(value), "key=%q", outputKey)
+			require.Equal(t, len(value) > 0, found)
+		}
+	}
+	require.ElementsMatch(t, []string{"card", "sold_out"}, escalated)
+}
+
+func newTestHarness(t *testing.T, viewName string) *harness {
+	return newHarness(viewtest.ParseConfig(t, viewtest.ConfigYAML).FindTable([]byte(viewName)).View, keyspace.AllSlots)
+}
+
+// writeRows commits pairs of a key and a value. An empty value deletes the key.
+func (h *harness) writeRows(t *testing.T, index freshness.CommitIndex, pairs ...string) int {
+	var changes change.Batch
+	for pair := range slices.Chunk(pairs, 2) {
+		if pair[1] == "" {
+			changes = changes.AppendDelete(index, []byte(pair[0]))
+		} else {
+			changes = changes.AppendSet(index, []byte(pair[0]), []byte(pair[1]))
+		}
+	}
+	return h.applyTransaction(t, changes)
+}
+
+func TestDuplicateOutputKeyIsCountedAndLowestInputKeyWins(t *testing.T) {
+	h := newTestHarness(t, "product_price")
+	h.writeRows(t, 2, "price:{s2}:a", `{"cents":2,"product":"p"}`)
+	h.writeRows(t, 3, "price:{s1}:a", `{"cents":1,"product":"p"}`)
+	require.Equal(t, map[string]string{"product_price:p": "1"}, h.subscriberRows)
+	h.writeRows(t, 4, "price:{s1}:a", "")
+	require.Equal(t, map[string]string{"product_price:p": "2"}, h.subscriberRows)
+	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonDuplicateKey: 1}, h.errorCounts)
+}
+
+func TestFailingRowIsCountedAndRetractsItsContribution(t *testing.T) {
+	h := newTestHarness(t, "aisle_stock")
+	h.writeRows(t, 2, "stock:{s}:a", `{"aisle":1,"quantity":2}`, "stock:{s}:b", `{"aisle":1,"quantity":3}`)
+	h.writeRows(t, 3, "stock:{s}:a", `{"aisle":1,"quantity":"two"}`, "stock:{s}:c", `{"quantity":1}`)
+	require.Equal(t, map[string]string{"aisle_stock:{s}:a1": `{"in_stock_count":1,"units":3}`}, h.subscriberRows)
+	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonExpression: 1, viewdef.ReasonKey: 1}, h.errorCounts)
+}
+
+func TestOversizedGroupIsAbsentUntilItShrinks(t *testing.T) {
+	h := newTestHarness(t, "open_orders")
+	order := fmt.Sprintf(`{"status":"placed","sku":%q}`, strings.Repeat("x", viewdef.MaxRowBytes/5))
+	for index := range freshness.CommitIndex(5) {
+		require.Len(t, h.subscriberRows, min(int(index), 1))
+		h.writeRows(t, index+2, fmt.Sprintf("order:{s}:u:%d", index), order)
+	}
+	require.Empty(t, h.subscriberRows)
+	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonRowSize: 1}, h.errorCounts)
+	h.writeRows(t, 10, "order:{s}:u:4", "")
+	require.Len(t, h.subscriberRows, 1)
+}
+
+func TestRowJoinedByFieldFansOutInOneTransaction(t *testing.T) {
+	const storeCount = 10_000
+	h := newTestHarness(t, "listing")
+	var pairs []string
+	for store := range storeCount {
+		pairs = append(pairs, fmt.Sprintf("price:{s%d}:a", store), `{"cents":1,"product":"p"}`)
+	}
+	require.Zero(t, h.writeRows(t, 2, pairs...))
+	require.Equal(t, storeCount, h.writeRows(t, 3, "product:p", `{"brand":"b"}`))
+	require.Equal(t, storeCount, h.writeRows(t, 4, "brand:b", `{"name":"Acme"}`))
+	require.Equal(t, `{"cents":1,"brand":"Acme"}`, h.subscriberRows["listing:{s9999}:a"])
+}
+
+func TestShardStoresOnlyItsOwnInputs(t *testing.T) {
+	for viewName, table := range map[string]string{"card": "stock", "best_sellers": "order"} {
+		h := newHarness(config.Default().FindTable([]byte(viewName)).View, keyspace.SlotRange{End: 1})
+		h.writeRows(t, 2, table+":{s1}:u:o", `{"sku":"a","quantity":1}`)
+		rowCount, _ := h.GetSize()
+		require.Zero(t, rowCount, "view=%s", viewName)
+	}
+}
+
+func TestShardSubscribesOnlyToItsShareOfTablesThatKeepTheirHashTag(t *testing.T) {
+	for viewName, expected := range map[string][]string{
+		"card": {"price", "stock"}, "open_orders": {"order"}, "aisle_stock": {"stock"}, "best_sellers": {"order"},
+		"listing": {"price"}, "cheapest": {"price", "stock"}, "brand_prices": nil, "price_sales": nil, "product_price": nil, "family": nil,
+	} {
+		require.Equal(t, expected, newTestHarness(t, viewName).BuildInputFilter().Partition.Tables, "view=%s", viewName)
+	}
+}

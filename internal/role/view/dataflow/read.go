@@ -1,0 +1,129 @@
+package dataflow
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/role/view/rowtable"
+)
+
+// stageTables is the part of a stage that reads and snapshots need.
+type stageTables struct {
+	view       *config.View
+	number     keyspace.Slot
+	baseTables []string
+	// rows maps input keys to JSON values if the view has joins, and otherwise to contributions.
+	rows *rowtable.Table
+	// outputs maps output keys to groups. It is nil if output rows are derived from rows on each read.
+	outputs *rowtable.Table
+	// A delete leaves no row to carry its index. So every output version is at least minVersion, the
+	// index of the load, and that of a row with an absent input is at least lastDeleteIndex.
+	minVersion, lastDeleteIndex freshness.CommitIndex
+}
+
+func (t *stageTables) readsBaseTable(key []byte) bool {
+	table := keyspace.GetTable(key)
+	return slices.ContainsFunc(t.baseTables, func(name string) bool { return name == string(table) })
+}
+
+func (t *stageTables) listTables() []*rowtable.Table {
+	if t.outputs == nil {
+		return []*rowtable.Table{t.rows}
+	}
+	return []*rowtable.Table{t.rows, t.outputs}
+}
+
+func (t *stageTables) getInput(key []byte) viewdef.Input {
+	row := t.rows.Get(key)
+	return viewdef.Input{Value: row.Value, Version: row.Version}
+}
+
+func (t *stageTables) readRow(buffer *[]byte, outputKey []byte) (value []byte, version freshness.CommitIndex) {
+	var isMapped bool
+	if t.outputs != nil {
+		_, value, version = t.convertRow(buffer, t.outputs.Get(outputKey))
+	} else if *buffer, isMapped = t.view.OutputMapping.AppendFromKey((*buffer)[:0], outputKey); isMapped {
+		_, value, version = t.convertRow(buffer, t.rows.Get(*buffer))
+	}
+	return value, version
+}
+
+// convertRow returns the output row for a row of outputs or, where that is nil, of rows.
+func (t *stageTables) convertRow(buffer *[]byte, row rowtable.Row) (outputKey, value []byte, version freshness.CommitIndex) {
+	version = max(row.Version, t.minVersion)
+	switch {
+	case row.Version == 0:
+	case t.outputs != nil:
+		outputKey, value = row.Key, decodeGroup(row.Value).output
+	case len(t.view.Joins) == 0:
+		outputKey, value = splitProjection(row.Value)
+	default:
+		evaluator := t.view.AcquireEvaluator()
+		defer t.view.ReleaseEvaluator(evaluator)
+		*buffer, _ = evaluator.Evaluate((*buffer)[:0], row.Key, viewdef.Input{Value: row.Value, Version: row.Version}, func(_ int, key []byte) viewdef.Input {
+			joined := t.getInput(key)
+			if version = max(version, joined.Version); joined.Version == 0 {
+				version = max(version, t.lastDeleteIndex)
+			}
+			return joined
+		})
+		outputKey, value = splitProjection(*buffer)
+	}
+	if len(value) == 0 {
+		return nil, nil, 0
+	}
+	return outputKey, value, version
+}
+
+// Snapshot is a Pipeline's content between two transactions. It may be read during later writes.
+type Snapshot struct{ stages []stageTables }
+
+// TakeSnapshot takes constant time. It counts as a write.
+func (p *Pipeline) TakeSnapshot() *Snapshot {
+	snapshot := &Snapshot{}
+	for _, s := range p.stages {
+		tables := s.stageTables
+		if tables.rows = s.rows.Clone(); s.outputs != nil {
+			tables.outputs = s.outputs.Clone()
+		}
+		snapshot.stages = append(snapshot.stages, tables)
+	}
+	return snapshot
+}
+
+// ListState yields the input of LoadState.
+func (s *Snapshot) ListState() iter.Seq[change.Change] {
+	return func(yield func(change.Change) bool) {
+		for _, tables := range s.stages {
+			for row := range tables.rows.All() {
+				if tables.readsBaseTable(row.Key) && !yield(change.Change{Index: row.Version, Slot: tables.number, Key: row.Key, Value: row.Value}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ListKeys yields the keys of the view's rows in no particular order. Each is valid during its iteration.
+func (s *Snapshot) ListKeys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		last := &s.stages[len(s.stages)-1]
+		tables := last.listTables()
+		var buffer []byte
+		for row := range tables[len(tables)-1].All() {
+			if outputKey, _, version := last.convertRow(&buffer, row); version != 0 && !yield(outputKey) {
+				return
+			}
+		}
+	}
+}
+
+// ReadRow is as Pipeline.ReadRow.
+func (s *Snapshot) ReadRow(buffer *[]byte, key []byte) (value []byte, version freshness.CommitIndex) {
+	return s.stages[len(s.stages)-1].readRow(buffer, key)
+}

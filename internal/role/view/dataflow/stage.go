@@ -1,0 +1,195 @@
+package dataflow
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/role/view/rowtable"
+)
+
+// stage evaluates one view definition.
+type stage struct {
+	stageTables
+	pipeline  *Pipeline
+	evaluator *viewdef.Evaluator
+	// isNeeded selects the output keys. It is nil if all are needed.
+	isNeeded func(outputKey []byte) bool
+	// emit receives each output change. Its value stays valid until the next transaction, and its key
+	// until every stage has applied its pending changes.
+	emit func(change.Change)
+	// dependents is nil if every joined key maps to its `from` key.
+	dependents *dependentIndex
+	// groups is nil if every output key maps to its `from` key.
+	groups *groupSet
+
+	// pending holds the changes to apply, with values as they are stored. They are of one transaction,
+	// unless no stage has joins.
+	pending []change.Change
+	// scratch backs the contributions and keys of the pending changes.
+	scratch   []byte
+	affected  []affectedRow
+	mappedKey []byte
+}
+
+func newStage(pipeline *Pipeline, view *config.View, isNeeded func([]byte) bool, emit func(change.Change)) *stage {
+	s := &stage{
+		stageTables: stageTables{view: view, rows: rowtable.New(rand.Uint64()), minVersion: pipeline.Index},
+		pipeline:    pipeline, evaluator: view.AcquireEvaluator(), isNeeded: isNeeded, emit: emit,
+	}
+	for _, table := range view.Inputs {
+		if !slices.ContainsFunc(view.InputViews, func(input *config.View) bool { return input.Name == table }) {
+			s.baseTables = append(s.baseTables, table)
+		}
+	}
+	if slices.ContainsFunc(view.Joins, func(join viewdef.Join) bool { return join.Mapping == nil }) {
+		s.dependents = &dependentIndex{}
+	}
+	if view.OutputMapping == nil {
+		s.outputs = rowtable.New(rand.Uint64())
+		s.groups = newGroupSet(s)
+	}
+	return s
+}
+
+// needsInput reports whether the row at key can affect a needed output row.
+func (s *stage) needsInput(key []byte) bool {
+	if s.needsFromRow(key) {
+		return true
+	}
+	for _, join := range s.view.Joins {
+		if join.Mapping == nil && join.Table == string(keyspace.GetTable(key)) {
+			return true
+		}
+		if join.Mapping != nil {
+			var isMapped bool
+			if s.mappedKey, isMapped = join.Mapping.AppendFromKey(s.mappedKey[:0], key); isMapped && s.needsFromRow(s.mappedKey) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *stage) needsFromRow(key []byte) bool {
+	if isMatch := s.evaluator.MatchKey(key); !isMatch || s.isNeeded == nil {
+		return isMatch
+	}
+	outputKey, isKnown := s.evaluator.PredictOutputKey()
+	return !isKnown || s.isNeeded(outputKey)
+}
+
+// receiveChange converts a change of an input to its stored form, and adds it to the transaction.
+func (s *stage) receiveChange(input change.Change) {
+	if !s.needsInput(input.Key) {
+		return
+	}
+	if input.Kind == change.KindSet {
+		input.Value = viewdef.ConvertToJSON(input.Value)
+	}
+	if input.Kind == change.KindSet && len(s.view.Joins) == 0 {
+		var rowError *viewdef.RowError
+		input.Value, rowError = s.evaluateRow(input.Key, viewdef.Input{Value: input.Value, Version: input.Index}, nil)
+		if s.reportError(input.Key, rowError); len(input.Value) == 0 {
+			input.Kind = change.KindDelete
+		}
+	}
+	s.pending = append(s.pending, input)
+}
+
+// evaluateRow returns the row's contribution, in scratch, or nothing if its output key is not needed.
+func (s *stage) evaluateRow(key []byte, row viewdef.Input, findJoinedRow func(int, []byte) viewdef.Input) (viewdef.Contribution, *viewdef.RowError) {
+	start := len(s.scratch)
+	var rowError *viewdef.RowError
+	s.scratch, rowError = s.evaluator.Evaluate(s.scratch, key, row, findJoinedRow)
+	contribution := viewdef.Contribution(s.scratch[start:])
+	if len(contribution) > 0 && s.isNeeded != nil {
+		if outputKey, _ := contribution.Split(); !s.isNeeded(outputKey) {
+			s.scratch, contribution = s.scratch[:start], nil
+		}
+	}
+	return contribution, rowError
+}
+
+func (s *stage) reportError(key []byte, rowError *viewdef.RowError) {
+	if rowError != nil && !s.pipeline.isRestoring {
+		s.pipeline.ReportError(key, rowError)
+	}
+}
+
+// applyPending applies the pending transactions, of which the last has index. It emits at most one
+// change for each transaction and output key.
+func (s *stage) applyPending(index freshness.CommitIndex) {
+	if len(s.view.Joins) > 0 {
+		s.applyJoinedChanges(index)
+		s.applyDeltas(index)
+	} else {
+		s.applyContributions(index)
+	}
+	clear(s.pending)
+	s.pending = resetSlice(s.pending)
+}
+
+func (s *stage) applyContributions(index freshness.CommitIndex) {
+	for i := range s.pending {
+		if i%prefetchLength == 0 {
+			s.pipeline.prefetcher.loadContributions(s, s.pending[i:min(i+prefetchLength, len(s.pending))])
+		}
+		input := &s.pending[i]
+		if input.Index != index && !s.pipeline.isLoading {
+			s.applyDeltas(index)
+			index = input.Index
+		}
+		if stored := s.rows.Get(input.Key).Value; !bytes.Equal(stored, input.Value) {
+			s.scratch = append(s.scratch, stored...)
+			s.writeRow(input)
+			s.replaceContribution(index, input.Key, s.scratch[len(s.scratch)-len(stored):], input.Value)
+		}
+	}
+	s.applyDeltas(index)
+}
+
+func (s *stage) applyDeltas(index freshness.CommitIndex) {
+	if s.groups != nil {
+		s.groups.applyDeltas(index)
+	}
+}
+
+func (s *stage) writeRow(input *change.Change) {
+	if input.Kind == change.KindSet {
+		s.rows.Put(rowtable.Row{Key: input.Key, Value: input.Value, Version: input.Index})
+	} else {
+		s.rows.Delete(input.Key)
+		s.lastDeleteIndex = input.Index
+	}
+	if p := s.pipeline; !p.isLoading && !p.isRestoring && s.readsBaseTable(input.Key) {
+		input.Slot = s.number
+		p.result.StateChanges = p.result.StateChanges.Append(*input)
+	}
+}
+
+// replaceContribution records that the contribution of the row at fromKey has changed.
+func (s *stage) replaceContribution(index freshness.CommitIndex, fromKey []byte, previous, current viewdef.Contribution) {
+	switch {
+	case s.groups != nil:
+		s.groups.addDelta(fromKey, previous, true)
+		s.groups.addDelta(fromKey, current, false)
+	case len(current) == 0:
+		outputKey, _ := previous.Split()
+		s.emit(change.Change{Index: index, Kind: change.KindDelete, Key: outputKey})
+	default:
+		outputKey, value := splitProjection(current)
+		s.emit(change.Change{Index: index, Kind: change.KindSet, Key: outputKey, Value: value})
+	}
+}
+
+func splitProjection(contribution viewdef.Contribution) (outputKey, value []byte) {
+	outputKey, terms := contribution.Split()
+	_, value = terms.ReadNext()
+	return outputKey, value
+}

@@ -1,0 +1,212 @@
+package view
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/role/view/dataflow"
+)
+
+const (
+	// maxTailBytes bounds the output changes that a subscriber can resume from.
+	maxTailBytes = 64 << 20
+	// maxUnloggedBytes bounds the state changes that wait for the disk. Past it they are dropped, and
+	// the next checkpoint replaces them, so a slow disk never ages the view.
+	maxUnloggedBytes = 64 << 20
+	// maxLockedChangeCount is how many changes are applied, up to a transaction boundary, before
+	// readers get a turn.
+	maxLockedChangeCount = 256
+)
+
+// dataset is one view's rows and change log. It is a stream.Sink and a serving.CachedDataset.
+type dataset struct {
+	view    *config.View
+	slots   keyspace.SlotRange
+	options dataflow.Options
+	metrics *viewMetrics
+	// tracker stays at zero until recovery or the first backfill has ended.
+	tracker *freshness.Tracker
+	tail    *change.Tail
+	// decoded is the scratch memory of splitSegment.
+	decoded []change.Change
+
+	// mutex guards the fields below. A writer holds it for whole transactions.
+	mutex    sync.RWMutex
+	pipeline *dataflow.Pipeline
+	position freshness.CommitIndex
+	// unlogged holds the state changes that the persister has not taken, unless hasLogGap.
+	unlogged change.Segment
+	// hasLogGap says that the log on disk cannot be continued, so a checkpoint is due.
+	hasLogGap bool
+}
+
+func newDataset(view *config.View, slots keyspace.SlotRange, metrics *viewMetrics) *dataset {
+	d := &dataset{view: view, slots: slots, metrics: metrics, tracker: freshness.NewTracker(0), tail: change.NewTail(0, maxTailBytes)}
+	d.options = dataflow.Options{View: view, Slots: slots, ReportError: metrics.reportRowError}
+	d.pipeline = d.newPipeline(0)
+	return d
+}
+
+func (d *dataset) newPipeline(index freshness.CommitIndex) *dataflow.Pipeline {
+	options := d.options
+	options.Index = index
+	return dataflow.New(options)
+}
+
+// ApplySegment implements stream.Sink.
+func (d *dataset) ApplySegment(segment change.Segment) error {
+	d.splitSegment(segment, func(from, through freshness.CommitIndex, changes []change.Change) {
+		d.mutex.Lock()
+		result := d.pipeline.ApplyChanges(changes)
+		d.position, d.unlogged.Through = through, through
+		if d.hasLogGap = d.hasLogGap || len(d.unlogged.Changes)+len(result.StateChanges) > maxUnloggedBytes; d.hasLogGap {
+			d.unlogged.Changes = nil
+		} else {
+			d.unlogged.Changes = append(d.unlogged.Changes, result.StateChanges...)
+		}
+		d.mutex.Unlock()
+		d.publishOutput(from, through, result)
+		d.metrics.inputChanges.Add(float64(len(changes)))
+	})
+	return nil
+}
+
+// splitSegment passes consecutive runs of whole transactions to apply.
+func (d *dataset) splitSegment(segment change.Segment, apply func(from, through freshness.CommitIndex, changes []change.Change)) {
+	from, changes := segment.From, d.decoded[:0]
+	for input := range segment.Changes.All() {
+		if count := len(changes); count >= maxLockedChangeCount && input.Index != changes[count-1].Index {
+			apply(from, changes[count-1].Index, changes)
+			from, changes = changes[count-1].Index, changes[:0]
+		}
+		changes = append(changes, input)
+	}
+	apply(from, segment.Through, changes)
+	d.decoded = changes
+}
+
+// publishOutput appends result to the tail. Output that no frame could carry truncates
+// the tail instead, which makes subscribers start again from the rows.
+func (d *dataset) publishOutput(from, through freshness.CommitIndex, result dataflow.Result) {
+	if result.HasOverflowed {
+		d.tail.Reset(through)
+		return
+	}
+	d.tail.Append(change.Segment{From: from, Through: through, Changes: append(change.Batch(nil), result.Output...)})
+}
+
+// BeginReset implements stream.Sink.
+func (d *dataset) BeginReset(index freshness.CommitIndex) (change.Restore, error) {
+	d.metrics.backfills.Inc()
+	return &backfill{dataset: d, pipeline: d.newPipeline(index)}, nil
+}
+
+// replacePipeline serves pipeline, which is at position, from now on.
+func (d *dataset) replacePipeline(pipeline *dataflow.Pipeline, position freshness.CommitIndex, hasLogGap bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.pipeline, d.position, d.hasLogGap = pipeline, position, hasLogGap
+	d.unlogged = change.Segment{From: position, Through: position}
+}
+
+// backfill builds a new pipeline from a snapshot, one frame at a time.
+type backfill struct {
+	dataset  *dataset
+	pipeline *dataflow.Pipeline
+}
+
+func (b *backfill) AddRows(rows change.Batch) error {
+	b.pipeline.LoadRows(rows)
+	return nil
+}
+
+func (b *backfill) Commit() error {
+	b.dataset.replacePipeline(b.pipeline, b.pipeline.Index, true)
+	b.dataset.tail.Reset(b.pipeline.Index)
+	return nil
+}
+
+func (b *backfill) Abort() {}
+
+// GetTracker implements stream.Feed.
+func (d *dataset) GetTracker() *freshness.Tracker { return d.tracker }
+
+// ReadChanges implements stream.Feed.
+func (d *dataset) ReadChanges(after freshness.CommitIndex, visit func(change.Segment) bool) error {
+	return d.tail.ReadChanges(after, visit)
+}
+
+// ReadRows implements serving.Dataset.
+func (d *dataset) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) (freshness.CommitIndex, error) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	d.visitRows(keys, func(keyIndex int, value []byte, version freshness.CommitIndex) {
+		if version != 0 {
+			visit(keyIndex, value, version)
+		}
+	})
+	return d.position, nil
+}
+
+// ReadCachedRows implements serving.CachedDataset. It visits nothing during a write, because a large
+// transaction would delay the reads of other views on the same connection.
+func (d *dataset) ReadCachedRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) freshness.CommitIndex {
+	if !d.mutex.TryRLock() {
+		return 0
+	}
+	defer d.mutex.RUnlock()
+	d.visitRows(keys, visit)
+	return d.position
+}
+
+// visitRows visits absent rows too. The caller holds the mutex.
+func (d *dataset) visitRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) {
+	var buffer []byte
+	d.pipeline.PrefetchRows(keys)
+	for i, key := range keys {
+		value, version := d.pipeline.ReadRow(&buffer, key)
+		visit(i, value, version)
+	}
+}
+
+// OpenSnapshot implements stream.Feed. It sorts a copy of the selected keys, without blocking writes.
+func (d *dataset) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
+	d.mutex.Lock()
+	snapshot := &outputSnapshot{rows: d.pipeline.TakeSnapshot(), index: d.position}
+	d.mutex.Unlock()
+	for key := range snapshot.rows.ListKeys() {
+		if filter.Matches(&change.Change{Slot: keyspace.ComputeSlot(key), Key: key}) {
+			snapshot.keys = append(snapshot.keys, slices.Clone(key))
+		}
+	}
+	slices.SortFunc(snapshot.keys, bytes.Compare)
+	return snapshot, nil
+}
+
+type outputSnapshot struct {
+	rows  *dataflow.Snapshot
+	index freshness.CommitIndex
+	keys  [][]byte
+}
+
+func (s *outputSnapshot) GetIndex() freshness.CommitIndex { return s.index }
+
+func (s *outputSnapshot) ReadRows(maxBytes int) (rows change.Batch, err error) {
+	if len(s.keys) == 0 {
+		return nil, io.EOF
+	}
+	var buffer []byte
+	for ; len(s.keys) > 0 && len(rows) <= maxBytes; s.keys = s.keys[1:] {
+		value, version := s.rows.ReadRow(&buffer, s.keys[0])
+		rows = rows.AppendSet(version, s.keys[0], value)
+	}
+	return rows, nil
+}
+
+func (s *outputSnapshot) Close() error { return nil }

@@ -1,0 +1,102 @@
+package view
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+const rowErrorLogInterval = time.Minute
+
+// viewMetrics are the metrics of one view. They are registered while it is built.
+type viewMetrics struct {
+	registerer prometheus.Registerer
+	collectors []prometheus.Collector
+
+	inputChanges, backfills, checkpoints, diskErrors prometheus.Counter
+	stateRows, stateBytes                            prometheus.Gauge
+	rowErrors                                        *prometheus.CounterVec
+
+	logger        *slog.Logger
+	rowErrorLog   rate.Sometimes
+	rowErrorCount atomic.Uint64
+	lastRowError  atomic.Pointer[rowErrorRecord]
+}
+
+type rowErrorRecord struct {
+	key string
+	viewdef.RowError
+}
+
+func (r *rowErrorRecord) String() string {
+	return fmt.Sprintf("key=%.200q reason=%s: %v", r.key, r.Reason, r.Cause)
+}
+
+func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewName string) *viewMetrics {
+	m := &viewMetrics{
+		registerer: prometheus.WrapRegistererWith(prometheus.Labels{"view": viewName}, registerer),
+		logger:     logger, rowErrorLog: rate.Sometimes{Interval: rowErrorLogInterval},
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return registerCollector(m, prometheus.NewCounter(prometheus.CounterOpts{Name: name, Help: help}))
+	}
+	newGauge := func(name, help string) prometheus.Gauge {
+		return registerCollector(m, prometheus.NewGauge(prometheus.GaugeOpts{Name: name, Help: help}))
+	}
+	m.inputChanges = newCounter("freshpath_view_input_changes_total", "Changes of base tables that the view has applied.")
+	m.backfills = newCounter("freshpath_view_backfills_total", "Backfills from a snapshot that have started.")
+	m.checkpoints = newCounter("freshpath_view_checkpoints_total", "Checkpoints written.")
+	m.diskErrors = newCounter("freshpath_view_disk_errors_total", "Failures to read or write the view's state on disk.")
+	m.stateRows = newGauge("freshpath_view_state_rows", "Input rows and groups that the view holds in memory.")
+	m.stateBytes = newGauge("freshpath_view_state_bytes", "Encoded size of the view's input rows and groups, without indexes.")
+	m.rowErrors = registerCollector(m, prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "freshpath_view_row_errors_total", Help: "Evaluations that left a row out of the view.",
+	}, []string{"reason"}))
+	for _, reason := range []viewdef.Reason{viewdef.ReasonExpression, viewdef.ReasonKey, viewdef.ReasonRowSize, viewdef.ReasonDuplicateKey} {
+		m.rowErrors.WithLabelValues(string(reason))
+	}
+	return m
+}
+
+func registerCollector[T prometheus.Collector](m *viewMetrics, collector T) T {
+	m.registerer.MustRegister(collector)
+	m.collectors = append(m.collectors, collector)
+	return collector
+}
+
+func (m *viewMetrics) registerProgress(nodeClock clock.Clock, tracker *freshness.Tracker) {
+	registerCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "freshpath_view_applied_index", Help: "Commit index through which the view is built.",
+	}, func() float64 { return float64(tracker.Load().Position) }))
+	registerCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "freshpath_view_age_seconds", Help: "Age of the view, or +Inf until it has caught up.",
+	}, func() float64 {
+		if age := tracker.Load().ComputeAge(nodeClock.Now()); age != freshness.UnknownAge {
+			return age.Seconds()
+		}
+		return math.Inf(1)
+	}))
+}
+
+func (m *viewMetrics) unregisterAll() {
+	for _, collector := range m.collectors {
+		m.registerer.Unregister(collector)
+	}
+}
+
+func (m *viewMetrics) reportRowError(key []byte, rowError *viewdef.RowError) {
+	record := &rowErrorRecord{key: string(key), RowError: *rowError}
+	m.rowErrors.WithLabelValues(string(rowError.Reason)).Inc()
+	m.rowErrorCount.Add(1)
+	m.lastRowError.Store(record)
+	m.rowErrorLog.Do(func() { m.logger.Warn("a row is left out of the view", "error", record.String()) })
+}

@@ -1,0 +1,162 @@
+package view
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/relay"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/role/view/checkpoint"
+)
+
+// lastResortDelay keeps a view that starts together with the replicas from backfilling at the source.
+const lastResortDelay = 3 * time.Second
+
+// worker builds one view with its own stream, state and goroutines.
+type worker struct {
+	builder   *Builder
+	dataset   *dataset
+	persister *persister
+	startedAt time.Time
+	// path is the view's path in the newest configuration that has this view.
+	path atomic.Pointer[config.Path]
+	// follower is nil during recovery.
+	follower atomic.Pointer[stream.Follower]
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// formatIdentity returns a file name that changes whenever stored state would not be valid.
+func formatIdentity(view *config.View, slots keyspace.SlotRange) string {
+	return fmt.Sprintf("%s.%s.%s", view.Name, view.Fingerprint, slots)
+}
+
+func (b *Builder) newWorker(table *config.Table, slots keyspace.SlotRange) *worker {
+	env, identity := b.env, formatIdentity(table.View, slots)
+	logger := env.Logger.With("view", table.Name)
+	w := &worker{builder: b, startedAt: time.Now(), dataset: newDataset(table.View, slots, newViewMetrics(env.Metrics, logger, table.Name))}
+	w.dataset.metrics.registerProgress(env.Clock, w.dataset.tracker)
+	directory := checkpoint.NewDirectory(env.FileSystem, env.FileSystem.PathJoin(b.directory, identity), identity)
+	w.persister = &persister{dataset: w.dataset, directory: directory, logger: logger}
+	w.path.Store(table.Path)
+	return w
+}
+
+func (w *worker) getIdentity() string { return formatIdentity(w.dataset.view, w.dataset.slots) }
+
+// start runs the worker until stop, and passes a fatal error to fail.
+func (w *worker) start(ctx context.Context, fail func(error)) {
+	ctx, w.cancel = context.WithCancel(ctx)
+	w.goroutines.Go(func() {
+		w.persister.recoverState(ctx)
+		w.goroutines.Go(func() { w.persister.run(ctx) })
+		follower := stream.NewFollower(w.builder.env, stream.FollowerOptions{
+			Request: stream.Request{
+				Dataset: stream.BaseDataset, Filter: w.dataset.options.BuildInputFilter(),
+				Reset: stream.ResetToSnapshot, IdleInterval: stream.ComputeIdleInterval(w.getBudget()),
+			},
+			ListCandidates: w.listCandidates, GetBudget: w.getBudget,
+			Pool: w.builder.pool, Sink: w.dataset, Tracker: w.dataset.tracker,
+		})
+		w.follower.Store(follower)
+		if err := follower.Run(ctx); err != nil {
+			fail(fmt.Errorf("view=%s: %w", w.dataset.view.Name, err))
+		}
+	})
+}
+
+func (w *worker) stop() {
+	w.cancel()
+	w.goroutines.Wait()
+	w.dataset.metrics.unregisterAll()
+}
+
+func (w *worker) getBudget() time.Duration { return w.path.Load().Limits.Budget }
+
+// listCandidates returns the head replicas, the other replicas that hold every slot, the relays and the source.
+func (w *worker) listCandidates() []stream.Candidate {
+	env := w.builder.env
+	placement := env.Topology.Load()
+	replicas := placement.ListHolders(topology.RoleReplica, keyspace.AllSlots)
+	var candidates []stream.Candidate
+	for _, isHead := range []bool{true, false} {
+		tier := slices.DeleteFunc(slices.Clone(replicas), func(node topology.Node) bool { return node.IsHead != isHead })
+		candidates = append(candidates, stream.NewCandidates(stream.OrderByPreference(placement, env.Self, tier))...)
+	}
+	// The source admits a builder without a ticket only while bypass streams are off.
+	sources := w.builder.bypass.ListBypassCandidates()
+	switch {
+	case len(sources) == 0:
+		sources = stream.NewCandidates(stream.OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleSource, keyspace.SlotRange{})))
+	case w.isLagging():
+		w.builder.bypass.Prepare()
+		return slices.Concat(candidates, relay.ListCandidates(env), sources)
+	case time.Since(w.startedAt) < lastResortDelay:
+		return candidates
+	case w.isBypassing():
+		candidates = append(candidates, relay.ListCandidates(env)...)
+	}
+	for _, source := range sources {
+		source.IsLastResort = true
+		candidates = append(candidates, source)
+	}
+	return candidates
+}
+
+func (w *worker) isBypassing() bool {
+	upstream := w.follower.Load().GetUpstream()
+	return upstream != nil && upstream.Role != topology.RoleReplica
+}
+
+// isLagging reports whether the view has caught up before and is now near the ejection threshold. That
+// follows the tightest path for every view, because a session's commit raises the floors of them all.
+func (w *worker) isLagging() bool {
+	env := w.builder.env
+	age := w.dataset.tracker.Load().ComputeAge(env.Clock.Now())
+	return age != freshness.UnknownAge && age > w.follower.Load().GetIntervals().EjectionAge*3/4
+}
+
+// viewStatus is one view's part of the status document.
+type viewStatus struct {
+	// State is recovering, backfilling, catching_up or serving.
+	State           string                `json:"state"`
+	Fingerprint     string                `json:"fingerprint"`
+	AppliedIndex    freshness.CommitIndex `json:"applied_index"`
+	AgeMilliseconds *int64                `json:"age_ms"`
+	Upstream        string                `json:"upstream,omitempty"`
+	RowErrorCount   uint64                `json:"row_error_count"`
+	LastRowError    string                `json:"last_row_error,omitempty"`
+}
+
+func (w *worker) getStatus(progress *freshness.Progress) viewStatus {
+	d, follower := w.dataset, w.follower.Load()
+	status := viewStatus{Fingerprint: d.view.Fingerprint, AppliedIndex: progress.Position, RowErrorCount: d.metrics.rowErrorCount.Load()}
+	switch age := progress.ComputeAge(w.builder.env.Clock.Now()); {
+	case follower == nil:
+		status.State = "recovering"
+	case progress.Position == 0:
+		status.State = "backfilling"
+	case age == freshness.UnknownAge:
+		status.State = "catching_up"
+	default:
+		status.State, status.AgeMilliseconds = "serving", new((age + time.Millisecond - 1).Milliseconds())
+	}
+	if follower != nil {
+		if upstream := follower.GetUpstream(); upstream != nil {
+			status.Upstream = upstream.Name
+		}
+	}
+	if record := d.metrics.lastRowError.Load(); record != nil {
+		status.LastRowError = record.String()
+	}
+	return status
+}

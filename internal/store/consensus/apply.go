@@ -1,0 +1,172 @@
+package consensus
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+)
+
+// The first byte of a normal entry that is not empty.
+const (
+	tagData byte = iota
+	// tagRestartNonce precedes the incarnation of a recovering member.
+	tagRestartNonce
+)
+
+func encodeRestartNonce(incarnation uint64) []byte {
+	return binary.LittleEndian.AppendUint64([]byte{tagRestartNonce}, incarnation)
+}
+
+// appliedState is a committed position and the membership as of it.
+type appliedState struct {
+	raftlog.Position
+	membership *membership
+}
+
+func (s appliedState) buildSnapshot() *raftpb.Snapshot {
+	return &raftpb.Snapshot{
+		Data:     s.membership.encode(),
+		Metadata: &raftpb.SnapshotMetadata{Index: new(s.Index), Term: new(s.Term), ConfState: s.membership.buildConfState()},
+	}
+}
+
+func decodeAppliedState(snapshot *raftpb.Snapshot) (appliedState, error) {
+	members, err := decodeMembership(snapshot.GetData())
+	position := raftlog.Position{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
+	return appliedState{Position: position, membership: members}, err
+}
+
+// applier serializes the use of the state machine.
+type applier struct {
+	machine StateMachine
+	batches chan *applyBatch
+	// machineIndex is the machine's applied index. It exceeds state.Index while the log is behind.
+	machineIndex atomic.Uint64
+	// lock guards machine and state. It is a channel because its holder waits for the disk.
+	lock  chan struct{}
+	state appliedState
+}
+
+// applyQueue hands committed entries to the applier. maxApplyBatchBytes bounds it.
+type applyQueue struct {
+	pending applyBatch
+	isBusy  bool
+}
+
+type applyBatch struct {
+	entries   []Entry
+	end       appliedState
+	responses []*raftpb.Message
+	// hasOwnNonce says that an entry carries this process's restart nonce.
+	hasOwnNonce bool
+}
+
+func newApplier(machine StateMachine, state appliedState) *applier {
+	a := &applier{machine: machine, batches: make(chan *applyBatch, 1), lock: make(chan struct{}, 1), state: state}
+	a.machineIndex.Store(machine.GetAppliedIndex())
+	return a
+}
+
+// runExclusively calls use while no other goroutine uses the state machine.
+func (a *applier) runExclusively(ctx context.Context, use func() error) error {
+	select {
+	case a.lock <- struct{}{}:
+		defer func() { <-a.lock }()
+		return use()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// recordState notes that the machine includes state. The caller holds the lock.
+func (a *applier) recordState(state appliedState) {
+	a.machineIndex.Store(max(a.machineIndex.Load(), state.Index))
+	if state.Index > a.state.Index {
+		a.state = state
+	}
+}
+
+func (a *applier) applyEntries(batch *applyBatch) error {
+	entries := batch.entries
+	for len(entries) > 0 && entries[0].Index <= a.machineIndex.Load() {
+		entries = entries[1:]
+	}
+	if len(entries) > 0 {
+		if err := a.machine.Apply(entries); err != nil {
+			return fmt.Errorf("apply entries from index=%d: %w", entries[0].Index, err)
+		}
+	}
+	a.recordState(batch.end)
+	return nil
+}
+
+func (n *Node) runApplier() {
+	for {
+		select {
+		case batch := <-n.applier.batches:
+			if err := n.applier.runExclusively(n.lifetime, func() error { return n.applier.applyEntries(batch) }); err != nil {
+				n.stop(err)
+				return
+			}
+			n.postEvent(func() { n.finishApply(batch) })
+		case <-n.lifetime.Done():
+			return
+		}
+	}
+}
+
+// queueApply adds a MsgStorageApply to the next batch. Membership changes take effect at once.
+func (n *Node) queueApply(message *raftpb.Message) {
+	batch := &n.applies.pending
+	for _, entry := range message.GetEntries() {
+		committed := Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
+		switch data := entry.GetData(); {
+		case entry.GetType() != raftpb.EntryNormal:
+			if err := n.applyMembershipEntry(entry); err != nil {
+				n.stop(err)
+			}
+		case len(data) == 0:
+		case data[0] == tagData:
+			committed.Data = data[1:]
+		case string(data) == string(encodeRestartNonce(n.incarnation)):
+			batch.hasOwnNonce = true
+		}
+		batch.entries = append(batch.entries, committed)
+		batch.end = appliedState{Position: getPosition(entry), membership: n.membership}
+	}
+	batch.responses = append(batch.responses, message.GetResponses()...)
+}
+
+func (n *Node) submitApply() {
+	if n.applies.isBusy || len(n.applies.pending.entries) == 0 || n.lifetime.Err() != nil {
+		return
+	}
+	batch := n.applies.pending
+	if n.recovery.phase == phaseTrusted && batch.end.Index >= n.applier.machineIndex.Load() {
+		if err := n.evidence.SaveCommitIndex(xxh3.HashString(n.membership.ClusterID), n.writes.hardState.Commit); err != nil {
+			n.stop(err)
+			return
+		}
+	}
+	n.applies = applyQueue{isBusy: true}
+	n.applier.batches <- &batch
+}
+
+func (n *Node) finishApply(batch *applyBatch) {
+	n.applies.isBusy = false
+	if batch.end.Index > n.applied.Index {
+		n.applied = batch.end
+	}
+	for _, response := range batch.responses {
+		n.stepRaft(response)
+	}
+	if batch.hasOwnNonce && n.recovery.phase == phaseUntrusted {
+		n.finishRecovery()
+	}
+}

@@ -1,0 +1,323 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/control/fault"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// testLimits make truncation, disk reads and snapshots frequent.
+var testLimits = limits{segmentBytes: 2 << 10, cacheBytes: 2 << 10, retainedBytes: 16 << 10, maxRetainedBytes: 128 << 10, snapshotBytesPerSecond: 1 << 20}
+
+const convergenceTimeout = 20 * time.Second
+
+// testCluster runs members in a synctest bubble, in three regions 30 to 80 ms apart.
+type testCluster struct {
+	t         *testing.T
+	network   *simnet.Network
+	faults    *watch.Value[*fault.State]
+	placement *watch.Value[*topology.Map]
+	// allNodes also lists the members that placement has not added yet or has removed.
+	allNodes *topology.Map
+	members  []*testMember
+	history  *history
+}
+
+type testMember struct {
+	name           string
+	disk, volatile *vfs.MemFS
+	// syncDelay is the maximum duration of an fsync. diskError, if set, fails every write.
+	syncDelay atomic.Int64
+	diskError atomic.Pointer[error]
+	process   atomic.Pointer[testProcess]
+}
+
+type testProcess struct {
+	*Node
+	machine *listMachine
+	// stop ends the process and returns the result of Run.
+	stop  func() error
+	ended chan struct{}
+}
+
+// runCluster starts the first memberCount of nodeCount members and calls test.
+func runCluster(t *testing.T, memberCount, nodeCount int, test func(c *testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{t: t, network: simnet.New(), allNodes: &topology.Map{}, history: &history{}}
+		for i := range nodeCount {
+			node := testenv.NewNode(fmt.Sprintf("source-%d", i), topology.RoleSource)
+			node.Region = fmt.Sprintf("r%d", i%3+1)
+			c.allNodes.Nodes = append(c.allNodes.Nodes, node)
+			c.members = append(c.members, &testMember{name: node.Name, disk: vfs.NewCrashableMem(), volatile: vfs.NewMem()})
+			c.members[i].syncDelay.Store(int64(5 * time.Millisecond))
+		}
+		c.placement = watch.NewValue(&topology.Map{Nodes: c.allNodes.Nodes[:memberCount]})
+		c.faults = watch.NewValue(fault.State{}.WithRoundTrips(c.allNodes, []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 80 * time.Millisecond}))
+		defer func() {
+			c.kill(c.members...)
+			time.Sleep(time.Minute) // Delayed bytes drain.
+		}()
+		c.start(c.members[:memberCount]...)
+		test(c)
+		require.Empty(t, c.history.listViolations())
+	})
+}
+
+func (m *testMember) injectDiskFault(operation errorfs.Op) error {
+	if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+		time.Sleep(rand.N(time.Duration(m.syncDelay.Load()) + 1))
+	}
+	if err := m.diskError.Load(); err != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		return *err
+	}
+	return nil
+}
+
+func (c *testCluster) start(members ...*testMember) {
+	for _, m := range members {
+		require.NoError(c.t, c.tryStart(m))
+	}
+}
+
+func (c *testCluster) tryStart(m *testMember) error {
+	m.diskError.Store(nil)
+	self, _ := c.allNodes.FindNode(m.name)
+	injector := fault.NewInjector(m.name, c.faults, clock.NewRuntime())
+	endpoint := &wire.Endpoint{Network: injector.WrapNetwork(c.network, watch.NewValue(c.allNodes)), Self: self}
+	logger := slog.New(slog.DiscardHandler)
+	if os.Getenv("FRESHPATH_TEST_LOG") != "" {
+		logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", m.name)
+	}
+	env := &environment.Environment{
+		Self: self, Endpoint: endpoint, Server: wire.NewServer(endpoint), Topology: c.placement,
+		FileSystem: errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.injectDiskFault)), DataDirectory: "/",
+		VolatileFileSystem: m.volatile, VolatileDirectory: "/", Logger: logger, Metrics: prometheus.NewRegistry(),
+	}
+	machine, err := openListMachine(m.name, c.history, env.FileSystem)
+	require.NoError(c.t, err)
+	node, err := newNode(env, machine, testLimits)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	listener, err := endpoint.Network.Listen(ctx, self.NodeAddress)
+	require.NoError(c.t, err)
+	var goroutines sync.WaitGroup
+	var runError error
+	process := &testProcess{Node: node, machine: machine, ended: make(chan struct{}), stop: func() error {
+		cancel()
+		goroutines.Wait()
+		return runError
+	}}
+	goroutines.Go(func() { injector.Run(ctx) })
+	goroutines.Go(func() { env.Server.Serve(ctx, listener) })
+	goroutines.Go(func() {
+		defer close(process.ended)
+		defer cancel()
+		runError = node.Run(ctx)
+	})
+	m.process.Store(process)
+	return nil
+}
+
+// kill ends the processes at once, in the middle of their writes. The page cache survives.
+func (c *testCluster) kill(members ...*testMember) {
+	for _, m := range members {
+		m.diskError.Store(new(error(syscall.ECANCELED)))
+		if process := m.process.Load(); process != nil {
+			process.Node.stop(ErrStopped)
+		}
+	}
+	for _, m := range members {
+		if process := m.process.Swap(nil); process != nil {
+			if err := process.stop(); err != nil && !errors.Is(err, syscall.ECANCELED) {
+				c.t.Errorf("member=%s failed: %v", m.name, err)
+			}
+		}
+	}
+}
+
+// cutPower kills the members, clears their evidence, and drops about half of their unsynced writes.
+func (c *testCluster) cutPower(members ...*testMember) {
+	c.kill(members...)
+	for _, m := range members {
+		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+		m.volatile = vfs.NewMem()
+	}
+}
+
+func (c *testCluster) wipe(members ...*testMember) {
+	c.kill(members...)
+	for _, m := range members {
+		m.disk = vfs.NewCrashableMem()
+	}
+}
+
+func (m *testMember) copyDisk() *vfs.MemFS { return m.disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (m *testMember) getStatus() Status {
+	if process := m.process.Load(); process != nil {
+		return process.GetStatus()
+	}
+	return Status{}
+}
+
+func listNames(members ...*testMember) (names []string) {
+	for _, m := range members {
+		names = append(names, m.name)
+	}
+	return names
+}
+
+func (c *testCluster) partition(members ...*testMember) {
+	c.faults.Store(c.faults.Load().WithPartition(listNames(members...)))
+}
+
+func (c *testCluster) heal() { c.faults.Store(c.faults.Load().WithoutFaults()) }
+
+func (c *testCluster) setSources(members ...*testMember) {
+	nodes := c.allNodes.SelectNodes(func(node *topology.Node) bool { return slices.Contains(listNames(members...), node.Name) })
+	c.placement.Store(&topology.Map{Version: c.placement.Load().Version + 1, Nodes: nodes})
+}
+
+func (c *testCluster) listOthers(excluded ...*testMember) []*testMember {
+	return slices.DeleteFunc(slices.Clone(c.members), func(m *testMember) bool { return slices.Contains(excluded, m) })
+}
+
+// waitUntil returns how long it took until condition held.
+func (c *testCluster) waitUntil(description string, condition func() bool) time.Duration {
+	c.t.Helper()
+	start := time.Now()
+	for !condition() {
+		if time.Since(start) > convergenceTimeout {
+			for _, m := range c.members {
+				c.t.Logf("member=%s status=%+v", m.name, m.getStatus())
+			}
+			c.t.Fatalf("timeout=%s expired before %s; violations=%v", convergenceTimeout, description, c.history.listViolations())
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return time.Since(start)
+}
+
+// findLeader returns the member that leads in the highest term, or nil.
+func (c *testCluster) findLeader() (leader *testMember) {
+	var term uint64
+	for _, m := range c.members {
+		if status := m.getStatus(); status.IsLeader && status.Term > term {
+			leader, term = m, status.Term
+		}
+	}
+	return leader
+}
+
+func (c *testCluster) propose(data string) (Entry, error) {
+	if leader := c.findLeader(); leader != nil {
+		if process := leader.process.Load(); process != nil {
+			term := process.GetStatus().Term
+			index, err := process.Propose(term, []byte(data))
+			return Entry{Index: index, Term: term, Data: []byte(data)}, err
+		}
+	}
+	return Entry{}, ErrNotLeader
+}
+
+func (c *testCluster) isCommitted(entry Entry) bool {
+	entries := c.history.listEntries()
+	if entry.Index > uint64(len(entries)) || entries[entry.Index-1].Term != entry.Term {
+		return false
+	}
+	require.Equal(c.t, entry, entries[entry.Index-1])
+	return true
+}
+
+// commit proposes data every 10 ms until one of these entries is committed, and returns the duration.
+func (c *testCluster) commit(data string) time.Duration {
+	c.t.Helper()
+	var proposed []Entry
+	return c.waitUntil("a commit", func() bool {
+		if entry, err := c.propose(data); err == nil {
+			proposed = append(proposed, entry)
+		}
+		return slices.ContainsFunc(proposed, c.isCommitted)
+	})
+}
+
+// commitBeyondRetention commits enough to truncate every running member's log.
+func (c *testCluster) commitBeyondRetention() {
+	for range 10 {
+		for i := range 50 {
+			_, _ = c.propose(fmt.Sprint("filler-", i))
+		}
+		c.commit("filler")
+		time.Sleep(300 * time.Millisecond)
+	}
+}
+
+// waitForConvergence commits an entry and waits until members have recovered and hold all entries.
+func (c *testCluster) waitForConvergence(members ...*testMember) {
+	c.t.Helper()
+	c.commit("barrier")
+	expected := c.history.listEntries()
+	for _, m := range members {
+		process := m.process.Load()
+		c.waitUntil(m.name+" caught up", func() bool {
+			return !process.GetStatus().IsRecovering && process.machine.GetAppliedIndex() >= uint64(len(expected))
+		})
+		require.True(c.t, slices.EqualFunc(expected, process.machine.listEntries()[:len(expected)], func(a, b Entry) bool {
+			return a.Term == b.Term && slices.Equal(a.Data, b.Data)
+		}), "member=%s holds other entries", m.name)
+	}
+}
+
+// confirmRead records a violation if the read index misses an entry that was applied before the call.
+func (c *testCluster) confirmRead(m *testMember) error {
+	process := m.process.Load()
+	if process == nil {
+		return ErrStopped
+	}
+	appliedCount := len(c.history.listEntries())
+	index, err := process.ConfirmReadIndex(context.Background())
+	if err == nil && index < uint64(appliedCount) {
+		c.history.recordViolation("member=%s confirmed read index=%d after index=%d was applied", m.name, index, appliedCount)
+	}
+	return err
+}
+
+// requireNoCommit proposes for five seconds and expects no entry to be applied and no read confirmed.
+func (c *testCluster) requireNoCommit() {
+	c.t.Helper()
+	time.Sleep(time.Second)
+	expectedCount := len(c.history.listEntries())
+	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		_, _ = c.propose("uncommitted")
+		for _, m := range c.members {
+			require.Error(c.t, c.confirmRead(m), "member=%s", m.name)
+		}
+	}
+	require.Len(c.t, c.history.listEntries(), expectedCount)
+}

@@ -1,0 +1,264 @@
+package consensus
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+// abstentionID is the raft ID of no member.
+const abstentionID = 1
+
+// computeMemberID returns a raft ID that differs from abstentionID and from raft's reserved IDs.
+func computeMemberID(name string) uint64 { return xxh3.HashString(name)>>2 | 1<<62 }
+
+type member struct {
+	Name string `json:"name"`
+	// Address is used only while the topology does not list the member.
+	Address   string `json:"address"`
+	IsLearner bool   `json:"is_learner,omitempty"`
+	id        uint64
+}
+
+// membership is immutable. Each membership entry and each snapshot carries a whole one.
+type membership struct {
+	ClusterID string `json:"cluster_id"`
+	// Sequence increases with each change.
+	Sequence uint64 `json:"sequence"`
+	// TopologyVersion keeps a leader with an older topology from undoing a change.
+	TopologyVersion uint64 `json:"topology_version"`
+	// Members are sorted by name.
+	Members []member `json:"members"`
+}
+
+// decodeMembership returns a membership without members for empty input.
+func decodeMembership(encoded []byte) (*membership, error) {
+	decoded := &membership{}
+	if len(encoded) == 0 {
+		return decoded, nil
+	}
+	if err := json.Unmarshal(encoded, decoded); err != nil {
+		return nil, fmt.Errorf("decode membership: %w", err)
+	}
+	for i := range decoded.Members {
+		decoded.Members[i].id = computeMemberID(decoded.Members[i].Name)
+	}
+	return decoded, nil
+}
+
+func decodeMembershipEntry(entry *raftpb.Entry) (*membership, error) {
+	var change raftpb.ConfChange
+	if err := proto.Unmarshal(entry.GetData(), &change); err != nil {
+		return nil, fmt.Errorf("decode membership entry index=%d: %w", entry.GetIndex(), err)
+	}
+	return decodeMembership(change.GetContext())
+}
+
+func (m *membership) encode() []byte {
+	encoded, _ := json.Marshal(m) // Strings and numbers cannot fail.
+	return encoded
+}
+
+func (m *membership) findMember(name string) (member, bool) {
+	if i := slices.IndexFunc(m.Members, func(other member) bool { return other.Name == name }); i >= 0 {
+		return m.Members[i], true
+	}
+	return member{}, false
+}
+
+func (m *membership) listNames(isLearner bool) []string {
+	var names []string
+	for _, other := range m.Members {
+		if other.IsLearner == isLearner {
+			names = append(names, other.Name)
+		}
+	}
+	return names
+}
+
+func (m *membership) listAllNames() []string { return append(m.listNames(false), m.listNames(true)...) }
+
+func (m *membership) countVoters() (voterCount int) {
+	for _, other := range m.Members {
+		if !other.IsLearner {
+			voterCount++
+		}
+	}
+	return voterCount
+}
+
+func (m *membership) buildConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{AutoLeave: new(false)}
+	for _, other := range m.Members {
+		if other.IsLearner {
+			state.Learners = append(state.Learners, other.id)
+		} else {
+			state.Voters = append(state.Voters, other.id)
+		}
+	}
+	return state
+}
+
+// buildSuccessor returns m without the member called removedName and with added.
+func (m *membership) buildSuccessor(topologyVersion uint64, removedName string, added ...member) *membership {
+	members := slices.DeleteFunc(slices.Clone(m.Members), func(other member) bool { return other.Name == removedName })
+	members = append(members, added...)
+	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
+	return &membership{ClusterID: m.ClusterID, Sequence: m.Sequence + 1, TopologyVersion: topologyVersion, Members: members}
+}
+
+func listSources(placement *topology.Map) []topology.Node {
+	return placement.SelectNodes(func(node *topology.Node) bool { return node.Role == topology.RoleSource })
+}
+
+// listSourceNames returns the names in ascending order.
+func listSourceNames(placement *topology.Map) []string {
+	var names []string
+	for _, node := range listSources(placement) {
+		names = append(names, node.Name)
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (n *Node) adoptClusterID(members *membership) error {
+	if members.ClusterID == "" {
+		return nil
+	}
+	return n.env.Endpoint.AdoptClusterID(members.ClusterID)
+}
+
+// applyMembershipEntry tells raft the difference to the current membership: every voter in the first
+// entry of the log, and one member in each later one.
+func (n *Node) applyMembershipEntry(entry *raftpb.Entry) error {
+	next, err := decodeMembershipEntry(entry)
+	if err != nil {
+		return err
+	}
+	for _, added := range next.Members {
+		if current, isMember := n.membership.findMember(added.Name); !isMember || current.IsLearner != added.IsLearner {
+			changeType := raftpb.ConfChangeAddNode
+			if added.IsLearner {
+				changeType = raftpb.ConfChangeAddLearnerNode
+			}
+			n.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &added.id})
+		}
+	}
+	for _, current := range n.membership.Members {
+		if _, isMember := next.findMember(current.Name); !isMember {
+			n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &current.id})
+		}
+	}
+	n.membership = next
+	n.writes.pending.needsSync = true // learnerState follows the commit index on the disk.
+	n.env.Logger.Info("raft membership applied", "voters", next.listNames(false), "learners", next.listNames(true))
+	return n.adoptClusterID(next)
+}
+
+// learnerState says whether the member is a learner as of the commit index on its disk. A leader counts
+// a learner as soon as the promotion is committed, but the learner cannot campaign until it knows that.
+// So it stays out of commit quorums until then (restrictOutgoing), and a recovery can ignore its log.
+type learnerState struct {
+	isLearner   bool
+	commitIndex uint64
+}
+
+// updateLearnerState follows each change of the durable log, before that change is acknowledged.
+func (n *Node) updateLearnerState() error {
+	commitIndex := n.log.GetHardState().Commit
+	if n.log.MayChangeMembership(n.learner.commitIndex, commitIndex) {
+		state, err := n.readAppliedState(commitIndex)
+		if err != nil {
+			return err
+		}
+		self, _ := state.membership.findMember(n.env.Self.Name)
+		n.learner.isLearner = self.IsLearner
+	}
+	n.learner.commitIndex = commitIndex
+	return nil
+}
+
+// reconcileMembership moves the membership one step toward the source nodes of the topology.
+func (n *Node) reconcileMembership() {
+	n.processReady()
+	state, leadership, placement := n.raft.BasicStatus(), n.getLeadership(), n.env.Topology.Load()
+	caughtUpIndex := leadership.previousCommitIndex
+	leadership.previousCommitIndex = state.GetCommit()
+	if n.applied.Term != state.GetTerm() || caughtUpIndex == 0 || placement.Version < n.membership.TopologyVersion ||
+		leadership.membershipIndex > n.applied.Index {
+		return
+	}
+	// Forwarders dial only the listed nodes, so another leader takes no writes.
+	if sourceNames := listSourceNames(placement); !slices.Contains(sourceNames, n.env.Self.Name) && n.transferLeadership(sourceNames) {
+		return
+	}
+	next := n.planMembership(placement, caughtUpIndex)
+	if next != nil && n.raft.ProposeConfChange(&raftpb.ConfChange{Context: next.encode()}) == nil {
+		n.processReady()
+		leadership.membershipIndex, leadership.removedID = n.writes.last.Index, raft.None
+		for _, current := range n.membership.Members {
+			if _, isMember := next.findMember(current.Name); !isMember {
+				leadership.removedID = current.id
+			}
+		}
+	}
+}
+
+// limitToRemoval withholds from a member the entries after its removal, and reports whether message may
+// still be sent. If only that member kept them, they would raise a recovery's floor above every candidate.
+func (n *Node) limitToRemoval(message *raftpb.Message) bool {
+	removalIndex := n.leadership.membershipIndex
+	if message.GetTo() != n.leadership.removedID || message.GetType() != raftpb.MsgApp || message.GetTerm() != n.leadership.term {
+		return true
+	}
+	if message.GetIndex() > removalIndex {
+		return false
+	}
+	message.Entries = message.Entries[:min(uint64(len(message.Entries)), removalIndex-message.GetIndex())]
+	return true
+}
+
+// planMembership returns the next membership, or nil. It adds a node as a learner, promotes it once it
+// has recovered and holds caughtUpIndex, and only then removes voters. A healthy majority must remain.
+// A leader is removed by its successor.
+func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *membership {
+	sourceNames := listSourceNames(placement)
+	for _, node := range listSources(placement) {
+		if _, isMember := n.membership.findMember(node.Name); !isMember {
+			return n.membership.buildSuccessor(placement.Version, "", member{Name: node.Name, Address: node.NodeAddress, IsLearner: true})
+		}
+	}
+	hasLearners := n.membership.countVoters() < len(n.membership.Members)
+	for _, current := range n.membership.Members {
+		var next *membership
+		switch isListed := slices.Contains(sourceNames, current.Name); {
+		case isListed && current.IsLearner && n.isHealthy(current.id) && n.getMatchIndex(current.id) >= caughtUpIndex:
+			current.IsLearner = false
+			next = n.membership.buildSuccessor(placement.Version, current.Name, current)
+		case !isListed && (current.IsLearner || !hasLearners):
+			next = n.membership.buildSuccessor(placement.Version, current.Name)
+		}
+		if next != nil && current.id != n.id && n.hasHealthyMajority(next) {
+			return next
+		}
+	}
+	return nil
+}
+
+func (n *Node) hasHealthyMajority(members *membership) bool {
+	healthyCount := 0
+	for _, voter := range members.Members {
+		if !voter.IsLearner && n.isHealthy(voter.id) {
+			healthyCount++
+		}
+	}
+	return healthyCount > members.countVoters()/2
+}

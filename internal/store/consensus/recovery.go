@@ -1,0 +1,220 @@
+package consensus
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+)
+
+const pollIntervalTicks = 4
+
+// recoveryPhase is how far a member may rely on its disk. model_test.go checks the transitions.
+type recoveryPhase uint8
+
+const (
+	// phaseTrusted is plain Raft.
+	phaseTrusted recoveryPhase = iota
+	// phaseUntrusted follows a start without evidence. The member copies the log but takes no part in
+	// any quorum. It ends when the member applies its restart nonce, or has every member's report.
+	phaseUntrusted
+	// phaseBelowFloor follows the reports. The member acknowledges entries, and votes in higher terms
+	// for logs that reach the floor. It ends when the member's own log does.
+	phaseBelowFloor
+)
+
+type recoveryState struct {
+	phase      recoveryPhase
+	waitingFor string
+	// floor is the most recent log that any member reported.
+	floor raftlog.Position
+	// reports holds each other member's last answer to a poll of this process.
+	reports map[string]report
+	// Only answers to polls from firstValidSequence on count. Those polls were sent after every
+	// reporter's current process had been heard, so all reporters were running at one instant before
+	// their reports. Otherwise a leader could commit with a forgotten acknowledgement between two
+	// reports, and then lose its own copy.
+	pollSequence, firstValidSequence uint64
+	lostNames                        []string
+	evidence                         raftlog.Evidence
+	hasQuarantine                    bool
+}
+
+func (n *Node) startRecovery(evidence raftlog.Evidence, hasQuarantine bool) {
+	n.recovery = recoveryState{
+		phase: phaseUntrusted, waitingFor: "reports from the other members", reports: map[string]report{},
+		evidence: evidence, hasQuarantine: hasQuarantine,
+	}
+	if n.writes.last.Index > 0 || evidence.LogChecksum != 0 {
+		n.env.Logger.Warn("no evidence that the raft log is current; recovering from the other members",
+			"last_index", n.writes.last.Index, "is_rolled_back", evidence.LogChecksum != 0)
+	}
+}
+
+func (n *Node) finishRecovery() {
+	n.recovery = recoveryState{}
+	n.writes.pending.needsSync = true // The next record writes the evidence.
+	n.env.Logger.Info("raft member has recovered", "last_index", n.writes.last.Index)
+}
+
+// finishRecoveryAtFloor runs after processReady, so that the record that first gets evidence also
+// holds the abstention.
+func (n *Node) finishRecoveryAtFloor() {
+	if n.recovery.phase == phaseBelowFloor && !n.log.GetLastPosition().IsBefore(n.recovery.floor) {
+		n.finishRecovery()
+		if n.raft.BasicStatus().Lead == raft.None {
+			n.scheduleFirstCampaign()
+		}
+	}
+}
+
+// restrictIncoming reports whether raft may receive message, which it can modify.
+func (n *Node) restrictIncoming(message *raftpb.Message) bool {
+	if n.recovery.phase == phaseTrusted {
+		return true
+	}
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		// The commit index relies on acknowledgements that this member may have forgotten. Limiting it to
+		// the last index is not enough: an old log can hold other entries there. Without the context, the
+		// answer confirms no read.
+		message.Commit, message.Context = nil, nil
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		candidateLast := raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		return n.recovery.phase == phaseBelowFloor && !candidateLast.IsBefore(n.recovery.floor)
+	case raftpb.MsgTimeoutNow:
+		return false
+	}
+	return true
+}
+
+// restrictOutgoing keeps an untrusted member and a learner out of commit quorums: they acknowledge only
+// entries that are committed already.
+func (n *Node) restrictOutgoing(message *raftpb.Message) {
+	if (n.recovery.phase == phaseUntrusted || n.learner.isLearner) && message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
+		message.Index = new(min(message.GetIndex(), n.writes.hardState.Commit))
+	}
+}
+
+// answerVoteRequest copies the candidate's incarnation from the request to the response, in the Vote
+// field, which raft does not use between members. A candidate that was rolled back can campaign in
+// the same term again, and must not count the votes for its earlier process.
+func (n *Node) answerVoteRequest(request *raftpb.Message) {
+	n.stepRaft(request)
+	n.processReady()
+	for _, response := range n.writes.pending.messages {
+		if response.GetType() == raftpb.MsgVoteResp && response.GetTo() == request.GetFrom() && response.Vote == nil {
+			response.Vote = new(request.GetVote())
+		}
+	}
+}
+
+func (n *Node) tickRecovery() {
+	if n.recovery.phase == phaseTrusted || n.tickCount%pollIntervalTicks != 0 {
+		return
+	}
+	n.recovery.pollSequence++
+	n.transport.broadcastPoll(poll{Incarnation: n.incarnation, Sequence: n.recovery.pollSequence})
+	n.evaluateReports()
+}
+
+// answerPoll reports this member's state once that is durable. It includes the entries that a leader
+// has sent but not yet synced, because the recovering member may have acknowledged them.
+func (n *Node) answerPoll(peer uint64, request poll) {
+	n.proposeRestartNonce(peer, request.Incarnation)
+	if n.writes.isBusy && len(n.writes.pending.callbacks) >= eventQueueLength {
+		return
+	}
+	n.processReady()
+	answer := n.buildReport()
+	answer.Poll, answer.Incarnation = request, n.incarnation
+	n.writes.pending.callbacks = append(n.writes.pending.callbacks, func() { n.transport.sendReport(peer, answer) })
+}
+
+func (n *Node) buildReport() report {
+	return report{
+		ClusterID: n.env.Endpoint.GetClusterID(), Term: n.writes.hardState.Term, Last: n.writes.last,
+		AppliedIndex: n.applier.machineIndex.Load(), HasQuarantine: n.recovery.hasQuarantine,
+		EvidenceClusterHash: n.recovery.evidence.ClusterHash, EvidenceCommitIndex: n.recovery.evidence.CommitIndex,
+		IsTrusted: n.recovery.phase == phaseTrusted, IsLeader: n.raft.BasicStatus().RaftState == raft.StateLeader,
+		MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
+		SourceNames: listSourceNames(n.env.Topology.Load()), IsLearner: n.learner.isLearner,
+	}
+}
+
+func (n *Node) receiveReport(name string, answer report) {
+	if n.recovery.phase != phaseTrusted && answer.Poll.Incarnation == n.incarnation {
+		if previous, isKnown := n.recovery.reports[name]; !isKnown || previous.Incarnation != answer.Incarnation {
+			n.recovery.firstValidSequence = n.recovery.pollSequence + 1
+		}
+		n.recovery.reports[name] = answer
+		n.evaluateReports()
+	}
+}
+
+func (n *Node) evaluateReports() {
+	n.processReady()
+	recovery := &n.recovery
+	validReports := map[string]report{n.env.Self.Name: n.buildReport()}
+	for name, answer := range recovery.reports {
+		if answer.Poll.Sequence >= recovery.firstValidSequence {
+			validReports[name] = answer
+		}
+	}
+	decision := decideRecovery(n.env.Self.Name, validReports, recovery.lostNames)
+	switch {
+	case recovery.phase == phaseBelowFloor:
+		// The floor follows a member that has lost its uncommitted entries since its last report.
+		if decision.hasFloor && decision.floor.IsBefore(recovery.floor) {
+			recovery.floor = decision.floor
+		}
+	case decision.shouldBootstrap:
+		n.bootstrapCluster(decision.clusterID)
+	case decision.hasFloor && !decision.hasWorkingQuorum:
+		n.abstainThrough(decision.term)
+		recovery.phase, recovery.floor = phaseBelowFloor, decision.floor
+	default:
+		recovery.waitingFor = decision.waitingFor
+	}
+	if recovery.phase == phaseBelowFloor {
+		recovery.waitingFor = fmt.Sprintf("a leader to send the log through term=%d index=%d", recovery.floor.Term, recovery.floor.Index)
+	}
+}
+
+// abstainThrough moves raft to term and spends the vote of that term, by a vote request from no
+// member that raft cannot refuse.
+func (n *Node) abstainThrough(term uint64) {
+	_ = n.raft.ForgetLeader()
+	n.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: new(uint64(abstentionID)), Term: &term,
+		LogTerm: new(uint64(math.MaxUint64)), Index: new(uint64(math.MaxUint64)),
+	})
+}
+
+// DeclareLost is the operator's statement that the named member's data is gone for good, so that this
+// member stops waiting for its report. With this member's own name, it accepts that no remaining log
+// holds entries that are known to have been committed. Either can lose acknowledged writes. It has no
+// effect on a member that is not recovering, and it lasts until the process ends.
+func (n *Node) DeclareLost(name string) error {
+	return n.callLoop(func() error {
+		knownNames := append(n.membership.listAllNames(), listSourceNames(n.env.Topology.Load())...)
+		for _, answer := range n.recovery.reports {
+			knownNames = slices.Concat(knownNames, answer.Voters, answer.Learners)
+		}
+		if !slices.Contains(knownNames, name) {
+			slices.Sort(knownNames)
+			return fmt.Errorf("member=%q is unknown, expected one of %v", name, slices.Compact(knownNames))
+		}
+		if n.recovery.phase != phaseTrusted && !slices.Contains(n.recovery.lostNames, name) {
+			n.env.Logger.Warn("the operator declared a member's data lost", "member", name)
+			n.recovery.lostNames = append(n.recovery.lostNames, name)
+			delete(n.recovery.reports, name)
+			n.evaluateReports()
+		}
+		return nil
+	})
+}

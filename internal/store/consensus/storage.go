@@ -1,0 +1,212 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
+	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+)
+
+const (
+	logDirectoryName        = "raft"
+	quarantineDirectoryName = "raft.corrupted"
+)
+
+// writeQueue hands the log's changes to the writer goroutine. Those that arrive during one fsync
+// share the next.
+type writeQueue struct {
+	writer  *raftlog.Writer
+	batches chan *writeBatch
+	pending writeBatch
+	// isBusy says that the writer has had a batch since startTick.
+	isBusy    bool
+	startTick int
+	// hardState and last include the changes that are not durable yet.
+	hardState raftlog.HardState
+	last      raftlog.Position
+}
+
+type writeBatch struct {
+	record raftlog.Record
+	// needsSync is false while only the commit index has changed, which the next record will carry.
+	needsSync bool
+	// isTrusted says that the member has recovered, so the evidence may vouch for the record.
+	isTrusted bool
+	// messages and callbacks wait until the record, and every earlier one, is durable.
+	messages  []*raftpb.Message
+	callbacks []func()
+}
+
+// openStorage loads the log and decides whether the disk is trusted.
+func (n *Node) openStorage(machine StateMachine) error {
+	evidenceFile, evidence, err := raftlog.OpenEvidence(n.env.VolatileFileSystem, n.env.VolatileDirectory)
+	if err != nil {
+		return err
+	}
+	n.evidence = evidenceFile
+	isTrusted, err := n.openLog(evidence.LogChecksum, machine.GetAppliedIndex())
+	if errors.Is(err, raftlog.ErrCorrupted) && len(listSourceNames(n.env.Topology.Load())) > 1 {
+		n.env.Logger.Error("setting the raft log aside to recover from the other members", "error", err)
+		if err = n.quarantineLog(); err == nil {
+			isTrusted, err = n.openLog(0, machine.GetAppliedIndex())
+		}
+	}
+	if err != nil {
+		return err
+	}
+	n.writes.batches = make(chan *writeBatch, 1)
+	n.writes.hardState, n.writes.last = n.log.GetHardState(), n.log.GetLastPosition()
+	// The state machine can be ahead of the log. It then skips the entries that it already has.
+	if n.applied, err = n.readAppliedState(min(machine.GetAppliedIndex(), n.writes.hardState.Commit)); err != nil {
+		return err
+	}
+	n.membership = n.applied.membership
+	if err := errors.Join(n.updateLearnerState(), n.adoptClusterID(n.membership)); err != nil {
+		return err
+	}
+	if negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
+		isTrusted = true
+	}
+	if isTrusted {
+		return n.evidence.SaveLogChecksum(n.writes.writer.GetLastChecksum())
+	}
+	_, err = n.env.FileSystem.Stat(n.getDataPath(quarantineDirectoryName))
+	n.startRecovery(evidence, err == nil)
+	return n.evidence.SaveLogChecksum(0)
+}
+
+func (n *Node) getDataPath(name string) string {
+	return n.env.FileSystem.PathJoin(n.env.DataDirectory, name)
+}
+
+func (n *Node) openLog(expectedChecksum, appliedIndex uint64) (hasExpectedChecksum bool, err error) {
+	n.log, n.writes.writer, hasExpectedChecksum, err = raftlog.Open(raftlog.Options{
+		FileSystem: n.env.FileSystem, Directory: n.getDataPath(logDirectoryName),
+		SegmentBytes: n.limits.segmentBytes, CacheBytes: n.limits.cacheBytes, ExpectedChecksum: expectedChecksum,
+	})
+	if err == nil && appliedIndex < n.log.GetBase().Index {
+		err = fmt.Errorf("%w: the state has applied_index=%d, but the log starts after index=%d", raftlog.ErrCorrupted, appliedIndex, n.log.GetBase().Index)
+		err = errors.Join(err, n.writes.writer.Close())
+	}
+	return hasExpectedChecksum, err
+}
+
+func (n *Node) quarantineLog() error {
+	quarantinePath := n.getDataPath(quarantineDirectoryName)
+	if err := n.env.FileSystem.RemoveAll(quarantinePath); err != nil {
+		return err
+	}
+	return n.env.FileSystem.Rename(n.getDataPath(logDirectoryName), quarantinePath)
+}
+
+func (n *Node) closeStorage() error {
+	err := n.evidence.Close()
+	if n.writes.writer != nil {
+		err = errors.Join(err, n.writes.writer.Close())
+	}
+	return err
+}
+
+// readAppliedState returns the term and the membership as of a committed index of the log.
+func (n *Node) readAppliedState(index uint64) (state appliedState, err error) {
+	state.Index = index
+	if state.Term, err = n.log.Term(index); err != nil {
+		return state, fmt.Errorf("read the term of index=%d: %w", index, err)
+	}
+	entry, err := n.log.FindLastConfChange(index)
+	switch {
+	case err != nil:
+	case entry != nil:
+		state.membership, err = decodeMembershipEntry(entry)
+	default:
+		state.membership, err = decodeMembership(n.log.GetBase().Membership)
+	}
+	return state, err
+}
+
+// queueAppend adds a MsgStorageAppend to the next batch.
+func (n *Node) queueAppend(message *raftpb.Message) {
+	queue, batch := &n.writes, &n.writes.pending
+	if message.GetTerm() != 0 {
+		batch.needsSync = batch.needsSync || message.GetTerm() != queue.hardState.Term || message.GetVote() != queue.hardState.Vote
+		queue.hardState = raftlog.HardState{Term: message.GetTerm(), Vote: message.GetVote(), Commit: message.GetCommit()}
+	}
+	if snapshot := message.GetSnapshot(); snapshot != nil {
+		queue.last = raftlog.Position{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
+		batch.record = raftlog.Record{Base: raftlog.Base{Position: queue.last, Membership: snapshot.GetData()}, IsReset: true}
+		batch.needsSync = true
+	}
+	if entries := message.GetEntries(); len(entries) > 0 {
+		queue.last = getPosition(entries[len(entries)-1])
+		batch.record.AddEntries(entries)
+		batch.needsSync = true
+	}
+	batch.messages = append(batch.messages, message.GetResponses()...)
+}
+
+func getPosition(entry *raftpb.Entry) raftlog.Position {
+	return raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+}
+
+// submitWrite starts the pending batch if the writer is idle. It reports whether it stepped raft.
+func (n *Node) submitWrite() bool {
+	queue := &n.writes
+	if queue.isBusy || !queue.pending.needsSync && len(queue.pending.messages)+len(queue.pending.callbacks) == 0 {
+		return false
+	}
+	batch := queue.pending
+	queue.pending = writeBatch{}
+	if !batch.needsSync {
+		n.releaseBatch(&batch)
+		return true
+	}
+	batch.record.HardState, batch.isTrusted = queue.hardState, n.recovery.phase == phaseTrusted
+	queue.isBusy, queue.startTick = true, n.tickCount
+	queue.batches <- &batch
+	return false
+}
+
+func (n *Node) runWriter() {
+	for {
+		select {
+		case batch := <-n.writes.batches:
+			start := time.Now()
+			location, err := n.writes.writer.Write(&batch.record)
+			if err == nil && batch.isTrusted {
+				err = n.evidence.SaveLogChecksum(n.writes.writer.GetLastChecksum())
+			}
+			if err != nil {
+				n.stop(err)
+				return
+			}
+			n.metrics.syncSeconds.Observe(time.Since(start).Seconds())
+			n.postEvent(func() {
+				n.writes.isBusy = false
+				n.log.Add(&batch.record, location)
+				if err := n.updateLearnerState(); err != nil {
+					panic(storageFailure{err})
+				}
+				n.releaseBatch(batch)
+			})
+		case <-n.lifetime.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) releaseBatch(batch *writeBatch) {
+	for _, message := range batch.messages {
+		if message.GetTo() == n.id {
+			n.stepRaft(message)
+		} else {
+			n.sendMessage(message)
+		}
+	}
+	for _, callback := range batch.callbacks {
+		callback()
+	}
+}

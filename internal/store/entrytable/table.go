@@ -1,0 +1,195 @@
+package entrytable
+
+import (
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+)
+
+const (
+	// MinBytes is the smallest byte limit of a Table.
+	MinBytes = 64 << 10
+	// MaxBytes is the largest byte limit of a Table.
+	MaxBytes = (offsetMask + 1) * recordAlignment
+
+	// A page is at most 1/minPageCount of the limit. A record that exceeds a page is not stored.
+	minPageCount = 128
+	minPageBytes = 4 << 10
+	maxPageBytes = hugePageBytes
+	// smallPageBytes of records do not use huge pages, so that a nearly empty table stays small.
+	smallPageBytes = 4 << 20
+
+	stripeCount    = 4096
+	cacheLineBytes = 64
+)
+
+// ComputeHash returns the hash that the methods of Table take beside a key.
+func ComputeHash(key []byte) uint64 { return change.ComputeKeyHash(key) }
+
+// Table maps keys to entries. Get, GetAt, Locate, Prefetch and GetStatistics are safe at any time. The caller
+// serializes all other methods.
+type Table struct {
+	memory    *mapping
+	records   []byte
+	pageBytes int
+	// multiplier is random, so that a client cannot choose keys with adjacent home positions.
+	multiplier uint64
+	index      atomic.Pointer[index]
+	sequences  *[stripeCount]atomic.Uint32
+	// prefetchStride makes the four addresses of prefetchRecord span a record of the mean size.
+	prefetchStride atomic.Int32
+
+	// The fields below change with every write, so they do not share a cache line with those above.
+	_        [2 * cacheLineBytes]byte
+	maxBytes int
+	pageAllocator
+	entryCount, residentBytes, evictionCount atomic.Int64
+}
+
+// Statistics describe a Table.
+type Statistics struct {
+	EntryCount, ResidentBytes, EvictionCount int64
+}
+
+// New returns an empty Table that only reserves address space. maxBytes is clamped to MinBytes and MaxBytes.
+func New(maxBytes int64) (*Table, error) {
+	t := &Table{maxBytes: int(min(max(maxBytes, MinBytes), MaxBytes)), multiplier: rand.Uint64() | 1, sequences: new([stripeCount]atomic.Uint32)}
+	t.pageBytes = min(max(1<<bits.Len(uint(t.maxBytes/minPageCount))/2, minPageBytes), maxPageBytes)
+	firstIndex, err := newIndex(minIndexBitCount)
+	if err != nil {
+		return nil, err
+	}
+	t.index.Store(firstIndex)
+	if t.memory, err = newMapping(t.maxBytes+headerBytes+maxReadBytes, smallPageBytes); err != nil {
+		return nil, err
+	}
+	t.records = t.memory.bytes
+	t.main.flags = flagMainQueue
+	return t, nil
+}
+
+// Close returns the memory to the kernel. Afterwards every lookup misses and Put stores nothing.
+func (t *Table) Close() {
+	for i := range t.sequences {
+		t.beginWrite(uint64(i))
+	}
+	t.isClosed = true
+	current := t.index.Load()
+	current.memory.releaseRange(0, len(current.memory.bytes))
+	t.memory.releaseRange(0, len(t.records))
+}
+
+// GetStatistics returns the current Statistics.
+func (t *Table) GetStatistics() Statistics {
+	return Statistics{EntryCount: t.entryCount.Load(), ResidentBytes: t.residentBytes.Load(), EvictionCount: t.evictionCount.Load()}
+}
+
+func (t *Table) computeTag(hash uint64) uint64 { return max(1, hash*t.multiplier>>tagShift) }
+
+// beginWrite makes the sequence number of tag odd. The load keeps later plain stores from becoming
+// visible first on processors with weak ordering.
+func (t *Table) beginWrite(tag uint64) {
+	t.sequences[tag%stripeCount].Add(1)
+	t.sequences[tag%stripeCount].Load()
+}
+
+func (t *Table) endWrite(tag uint64) { t.sequences[tag%stripeCount].Add(1) }
+
+// Peek sets entry without counting a read. Its Value aliases the table until the next write.
+func (t *Table) Peek(hash uint64, key []byte, entry *Entry) bool {
+	if t.isClosed {
+		return false
+	}
+	_, slot := t.findEntry(t.index.Load(), t.computeTag(hash), key, entry)
+	return slot != 0
+}
+
+// Put stores entry, whose Value must not alias the table, and reports whether it fitted. In either
+// case the key's previous entry is gone.
+func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
+	if t.isClosed {
+		return false
+	}
+	tag, recordBytes := t.computeTag(hash), computeRecordBytes(key, entry)
+	queue, frequency := &t.small, uint64(0)
+	var previous Entry
+	if position, slot := t.findEntry(t.index.Load(), tag, key, &previous); slot != 0 {
+		h := t.getHeader(getOffset(slot))
+		if capacity := h.layout.getRecordBytes(); recordBytes <= capacity && recordBytes >= capacity/2 {
+			t.beginWrite(tag)
+			t.encodeRecord(getOffset(slot), key, entry)
+			t.endWrite(tag)
+			return true
+		}
+		if frequency = slot & frequencyMask; h.layout&flagMainQueue != 0 {
+			queue = &t.main
+		}
+		t.removeEntry(position, slot)
+	} else if ghost, fingerprint := t.index.Load().getGhost(hash); t.hasEvicted && *ghost == fingerprint {
+		queue, *ghost = &t.main, 0
+	}
+	if recordBytes > t.pageBytes || len(key) > math.MaxUint16 || !t.reserveSlot() || !t.reserveBytes(queue, recordBytes) {
+		return false
+	}
+	current := t.index.Load()
+	position := current.findEmptySlot(tag)
+	if position < 0 {
+		return false
+	}
+	offset := t.appendRecord(queue, recordBytes)
+	t.encodeRecord(offset, key, entry)
+	current.slots[position].Store(replaceOffset(tag<<tagShift|frequency, offset))
+	t.entryCount.Add(1)
+	return true
+}
+
+// MarkSuperseded sets IsSuperseded on each entry whose key has this hash and that isAffected selects.
+func (t *Table) MarkSuperseded(hash uint64, isAffected func(*Entry) bool) {
+	current, tag := t.index.Load(), t.computeTag(hash)
+	for position := current.getHome(tag); !t.isClosed; position = current.getNext(position) {
+		slot := current.slots[position].Load()
+		if slot == 0 {
+			return
+		}
+		if slot>>tagShift != tag {
+			continue
+		}
+		var entry Entry
+		if key := t.getKey(getOffset(slot)); ComputeHash(key) == hash && t.decodeRecord(getOffset(slot), key, &entry) && isAffected(&entry) {
+			t.beginWrite(tag)
+			t.getHeader(getOffset(slot)).layout |= flagSuperseded
+			t.endWrite(tag)
+		}
+	}
+}
+
+func (t *Table) removeEntry(position int, slot uint64) {
+	t.beginWrite(slot >> tagShift)
+	t.index.Load().removeSlot(position)
+	t.getHeader(getOffset(slot)).layout |= flagRemoved
+	t.endWrite(slot >> tagShift)
+	t.entryCount.Add(-1)
+}
+
+// reserveSlot keeps the index at most three quarters full, by doubling it or else by evicting.
+func (t *Table) reserveSlot() bool {
+	current := t.index.Load()
+	maxEntryCount := int64(len(current.slots) / 4 * 3)
+	if t.entryCount.Load() < maxEntryCount {
+		return true
+	}
+	// A larger index pays only if the remaining memory holds more records than there are now.
+	if current.homeShift > 0 && (t.countUsedPages()+sparePageCount+1)*t.pageBytes+2*len(current.memory.bytes) <= t.maxBytes {
+		if larger, err := current.buildLargerIndex(); err == nil {
+			t.index.Store(larger)
+			current.memory.releaseRange(0, len(current.memory.bytes))
+			t.releaseExcessPages()
+			return true
+		}
+	}
+	t.evictPage()
+	return t.entryCount.Load() < maxEntryCount
+}

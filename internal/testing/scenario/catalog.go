@@ -1,0 +1,74 @@
+package scenario
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/yamlfile"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+// regions are in the order of the clients.
+var regions = []string{"r1", "r2", "r3"}
+
+// Scenario is a script with the cluster that it needs.
+type Scenario struct {
+	Name, Summary string
+	setup         setup
+	script        func(*run)
+}
+
+// List returns every scenario. docs/failures.md describes them.
+func List() []Scenario {
+	return []Scenario{
+		{"calm", "no fault", setup{}, runCalm},
+		{"lag", "every replica 8 s behind, then 60 s", setup{}, runLag},
+		{"lag-low-cap", "lag, with a cap of 0.25% of the keys read", setup{capShare: 0.0025}, runLag},
+		{"lag-values", "lag, with bypass streams of values", setup{bypassForm: config.BypassValues}, runLag},
+		{"lag-hashes", "lag, with bypass streams of key hashes", setup{bypassForm: config.BypassHashes}, runLag},
+		{"lag-no-bypass", "lag, with bypass streams off", setup{hasNoBypass: true}, runLagWithoutBypass},
+		{"lag-delayed", "every replica 8 s behind, and the links to the source delayed by 150 ms, then 3 s", setup{}, runLagWithDelayedLinks},
+		{"lag-delayed-no-bypass", "lag-delayed, with bypass streams off", setup{hasNoBypass: true}, runLagWithDelayedLinks},
+		{"outage", "the source down for 20 s", setup{}, func(r *run) { runOutage(r, 1) }},
+		{"outage-double", "outage, and reads double at the first new watermark", setup{}, func(r *run) { runOutage(r, 2) }},
+		{"outage-empty-cache", "outage, and then one region's caches start empty", setup{}, runEmptyCache},
+		{"outage-restart", "outage, during which a cache and a replica restart", setup{}, runRestartInOutage},
+		{"clock-steps", "clock steps of 300 ms and of an hour in both directions, with drift and 10% slew", setup{}, runClockSteps},
+		{"clock-outage", "the source down for 40 s while the clocks are slewed by 10%", setup{}, runClockOutage},
+		{"clock-partition", "a region cut off for 40 s while the clocks are slewed by 10%", setup{}, runClockPartition},
+		{"slow-fills", "fills that race writes, deletes and evictions", setup{}, runSlowFills},
+		{"leader-kill", "the leader killed 20 times", setup{}, func(r *run) { runFailovers(r, localcluster.ActionKill, localcluster.ActionRestart) }},
+		{"leader-pause", "the leader paused 20 times", setup{}, func(r *run) { runFailovers(r, localcluster.ActionPause, localcluster.ActionResume) }},
+		{"region-down", "a region with two of five source members down, and a third member restarts", setup{sourceCount: 5}, runRegionDown},
+		{"leader-partition", "the leader cut off", setup{}, runLeaderPartition},
+		{"region-partition", "the leader's region cut off with its clients", setup{}, runRegionPartition},
+		{"cache-loss", "a cache killed, paused and cut off", setup{}, func(r *run) { runNodeLoss(r, topology.RoleCache) }},
+		{"replica-loss", "a replica killed, paused and cut off", setup{}, func(r *run) { runNodeLoss(r, topology.RoleReplica) }},
+		{"view-loss", "a view builder killed, paused and cut off", setup{}, func(r *run) { runNodeLoss(r, topology.RoleView) }},
+		{"feed", "a feed of 100,000 rows/s for two minutes", setup{}, func(r *run) { runFeed(r, r.measureCalm(), 1, 2*time.Minute) }},
+		{"feed-overload", "a feed of 1,000,000 rows/s for 90 s", setup{}, func(r *run) { runFeed(r, r.measureCalm(), overloadFactor, 90*time.Second) }},
+		{"feed-slow-subscriber", "feed for 90 s, while a replica and a view builder run at 2% of their speed and a cache is paused", setup{}, runFeedWithSlowSubscribers},
+		{"source-disk", "the leader's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleSource) }},
+		{"replica-disk", "a replica's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleReplica) }},
+		{"view-disk", "a view builder's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleView) }},
+		{"cache-disk", "a cache's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleCache) }},
+		{"power-loss", "every node rebooted at once, and one source member on an old copy", setup{}, runPowerLoss},
+		{"fleet", "835 nodes through each kind of fault", setup{isFleet: true}, runFleet},
+		{"fleet-cold", "835 nodes, whose 600 empty caches get the whole load at once", setup{isFleet: true}, runColdFleet},
+		{"fleet-hot-store", "835 nodes, and one store with 20% of all requests", setup{isFleet: true, hotStoreShare: hotStoreShare}, runHotStore},
+		{"random", "random faults of every kind, for two minutes", setup{}, runRandomFaults},
+	}
+}
+
+func findScenario(name string) (*Scenario, error) {
+	var names []string
+	for _, scenario := range List() {
+		if scenario.Name == name {
+			return &scenario, nil
+		}
+		names = append(names, scenario.Name)
+	}
+	return nil, fmt.Errorf("unknown scenario %q; %s", name, yamlfile.SuggestName(name, names))
+}

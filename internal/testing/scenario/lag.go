@@ -1,0 +1,120 @@
+package scenario
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/workload"
+)
+
+const (
+	shortLag, longLag = 8 * time.Second, time.Minute
+	// lagHoldDuration is how long a lag is measured once the replicas are that far behind.
+	lagHoldDuration     = 10 * time.Second
+	lagRecoveryDuration = 10 * time.Second
+	// The delays of the links to the source are each way. Only the shorter leaves an escalation within its timeout.
+	shortLinkDelay, longLinkDelay = 150 * time.Millisecond, 3 * time.Second
+	readPathRoles                 = "replica,view,cache"
+)
+
+// measureLag measures from the start of a lag until the replicas have been that far behind for a while.
+func (r *run) measureLag(lag, previousLag time.Duration) *phase {
+	return r.measure(func() {
+		r.inject(localcluster.Action{Kind: localcluster.ActionLag, Nodes: string(topology.RoleReplica), Duration: lag})
+		r.sleep(lag - previousLag)
+		if previousLag == 0 {
+			r.startProfiles(lagHoldDuration)
+		}
+		r.sleep(lagHoldDuration)
+	})
+}
+
+// listLags returns the two lags, or the one of --duration.
+func (r *run) listLags() []time.Duration {
+	if r.options.Duration != 0 {
+		return []time.Duration{r.options.Duration}
+	}
+	return []time.Duration{shortLag, longLag}
+}
+
+func runLag(r *run) {
+	calm := r.measureCalm()
+	r.reportValue("calm: source cores", calm.computeMetricRate(metricCPU, topology.RoleSource), formatNumber)
+	var previousLag time.Duration
+	for _, lag := range r.listLags() {
+		label, lagging := fmt.Sprintf("lag %.0fs", lag.Seconds()), r.measureLag(lag, previousLag)
+		previousLag = lag
+		r.expectFresh(label, lagging.Interval, pathOrders, pathPrices)
+		for _, path := range []string{pathOrders, pathPrices} {
+			r.expectWithin(label+": "+path+" p99", lagging.FindSeries(path).P99, 250*time.Millisecond)
+		}
+		r.expectRatio(label+": write p50", lagging.Writes.P50, calm.Writes.P50, 1.5)
+		r.expectRatio(label+": write p99", lagging.Writes.P99, calm.Writes.P99, 1.5)
+		r.reportSourceLoad(label, lagging)
+	}
+	r.expectFresh("catch-up", r.measureRecovery(), pathOrders, pathPrices)
+}
+
+func (r *run) measureRecovery() *workload.Interval {
+	return r.measure(func() {
+		r.heal()
+		r.sleep(lagRecoveryDuration)
+	}).Interval
+}
+
+func (r *run) reportSourceLoad(label string, p *phase) {
+	r.reportValue(label+": source cores", p.computeMetricRate(metricCPU, topology.RoleSource), formatNumber)
+	r.reportValue(label+": bypass per second", p.computeMetricRate(metricBypassBytes, topology.RoleSource), formatBytes)
+	r.reportValue(label+": escalations/s", p.ComputeRate(int64(p.EscalationCount)), formatCount)
+}
+
+// runLagWithoutBypass expects only that refusals are quick. The checker verifies the cap.
+func runLagWithoutBypass(r *run) {
+	r.measureCalm()
+	var previousLag time.Duration
+	for _, lag := range r.listLags() {
+		label, lagging := fmt.Sprintf("lag %.0fs", lag.Seconds()), r.measureLag(lag, previousLag)
+		previousLag = lag
+		r.expectFresh(label, lagging.Interval)
+		r.expectQuickRefusals(label, lagging)
+		r.reportSourceLoad(label, lagging)
+	}
+	r.expectFresh("catch-up", r.measureRecovery())
+}
+
+// runLagWithDelayedLinks ends the delay at once, so that the held escalations arrive together.
+func runLagWithDelayedLinks(r *run) {
+	r.measureCalm()
+	lag := r.getDuration(shortLag)
+	r.inject(localcluster.Action{Kind: localcluster.ActionLag, Nodes: string(topology.RoleReplica), Duration: lag})
+	r.sleep(lag)
+	for _, delay := range []time.Duration{shortLinkDelay, longLinkDelay} {
+		label, delayed := fmt.Sprintf("delay %v", delay), r.measure(func() {
+			r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: readPathRoles, To: roleSource, Duration: delay})
+			r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: roleSource, To: readPathRoles, Duration: delay})
+			if r.sleep(lagHoldDuration); delay == longLinkDelay {
+				// The replicas run out of changes only after their lag.
+				r.sleep(shortLag)
+			}
+		})
+		r.expectFresh(label, delayed.Interval)
+		r.expectQuickRefusals(label, delayed)
+		r.reportSourceLoad(label, delayed)
+	}
+	r.expectFresh("catch-up", r.measureRecovery())
+}
+
+func (r *run) expectQuickRefusals(label string, p *phase) {
+	for _, kind := range []struct {
+		series, name string
+		maxLatency   time.Duration
+	}{{workload.SeriesNoToken, "refusal without a token", 50 * time.Millisecond}, {workload.SeriesOtherRefusal, "other refusal", 500 * time.Millisecond}} {
+		refusals := p.FindSeries(kind.series)
+		r.expectWithin(fmt.Sprintf("%s: %s p99 (of %d)", label, kind.name, refusals.CountRequests()), refusals.P99, kind.maxLatency)
+		r.reportValue(fmt.Sprintf("%s: %s p99.9", label, kind.name), float64(refusals.P999), formatLatency)
+		r.reportValue(fmt.Sprintf("%s: %s max", label, kind.name), float64(refusals.MaxLatency), formatLatency)
+	}
+	r.expectAtMost(label+": reads dropped by the generator", float64(p.Reads.DroppedCount), 0, formatCount)
+}

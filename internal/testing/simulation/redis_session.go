@@ -1,0 +1,89 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/history"
+	"github.com/betterfield/freshpath/internal/testing/workload"
+)
+
+const redisTimeout = 3 * time.Second
+
+// newRedisClients returns a stock client for each cache, in that cache's region.
+func (c *cluster) newRedisClients() (clients []*redis.Client) {
+	for _, m := range c.listRole(topology.RoleCache) {
+		host := c.network.NewHost(clientPrefix + m.node.Region)
+		clients = append(clients, redis.NewClient(&redis.Options{
+			Addr: m.node.RESPAddress, Protocol: 2, DisableIdentity: true, PoolSize: 1000, ContextTimeoutEnabled: true,
+			// go-redis cannot probe a simulated socket, so it would keep the dead ones in its pool.
+			ConnMaxIdleTime: time.Second,
+			MaxRetries:      1, DialerRetries: 1, ReadBufferSize: 4 << 10, WriteBufferSize: 4 << 10,
+			Dialer: func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) },
+		}))
+	}
+	return clients
+}
+
+// redisSession reads with FMGET, each time from any cache, and commits through the Go client.
+type redisSession struct {
+	workload.Session
+	config  *config.Config
+	clients []*redis.Client
+	floors  map[*config.Path]uint64
+}
+
+func (s *redisSession) findTable(key string) *config.Table {
+	table, _ := s.config.ResolveKey([]byte(key)) // The workload uses only configured tables.
+	return table
+}
+
+func (s *redisSession) Commit(ctx context.Context, write *history.Write) error {
+	err := s.Session.Commit(ctx, write)
+	for i := 0; err == nil && i < len(write.Mutations); i++ {
+		for _, path := range s.findTable(write.Mutations[i].Key).AffectedPaths {
+			s.floors[path] = max(s.floors[path], write.Index)
+		}
+	}
+	return err
+}
+
+// Read adds the round trip to each age, as a careful caller does, and refuses what has expired by then.
+func (s *redisSession) Read(ctx context.Context, answers []history.Answer) (measuredAt time.Time, err error) {
+	command := []any{"FMGET", len(answers)}
+	for i := range answers {
+		command, answers[i].Status = append(command, answers[i].Key), history.StatusRefused
+	}
+	for _, path := range s.config.Paths {
+		command = append(command, "FLOOR", path.Name, s.floors[path])
+	}
+	ctx, cancel := context.WithTimeout(ctx, redisTimeout)
+	defer cancel()
+	sentAt := time.Now()
+	results, err := s.clients[rand.IntN(len(s.clients))].Do(ctx, command...).Slice()
+	for i, result := range results {
+		fields, answer := result.([]any), &answers[i]
+		ageMilliseconds := fields[4].(int64)
+		path, age := s.findTable(answer.Key).Path, time.Duration(ageMilliseconds)*time.Millisecond+time.Since(sentAt)
+		switch {
+		case fields[0] == "fresh" && age <= path.Limits.Budget:
+			answer.Status = history.StatusFresh
+		case fields[0] == "degraded" && age <= path.Limits.MaxStale:
+			answer.Status = history.StatusDegraded
+		default:
+			err = fmt.Errorf("FMGET key=%s: status=%v age=%v: %.100v", answer.Key, fields[0], age, fields[1])
+			continue
+		}
+		value, isFound := fields[1].(string)
+		answer.Found, answer.Value, answer.Version, answer.AsOf, answer.Age = isFound, []byte(value), uint64(fields[2].(int64)), uint64(fields[3].(int64)), age
+		s.floors[path] = max(s.floors[path], answer.AsOf)
+	}
+	return measuredAt, err
+}

@@ -1,0 +1,149 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/testing/history"
+)
+
+// Store is the system under test.
+type Store interface {
+	// CountRegions returns the number of regions in which clients run.
+	CountRegions() int
+	NewSession(regionIndex int) Session
+}
+
+// Session is one user of a Store. Its methods are called one at a time.
+type Session interface {
+	// Read fills in answers, of which only the keys are set. measuredAt is when their ages were
+	// measured, or zero if that is unknown. The error explains one of the refusals.
+	Read(ctx context.Context, answers []history.Answer) (measuredAt time.Time, err error)
+	// Commit sets the Outcome and Index of write. The error explains any outcome but a commit.
+	Commit(ctx context.Context, write *history.Write) error
+	// MoveTo continues the session in another region.
+	MoveTo(regionIndex int) error
+}
+
+// maxCommitTimeout is the longest that the client allows. It retries under one request ID until then,
+// which resolves the outcome of nearly every write that a failure interrupts.
+const maxCommitTimeout = 30 * time.Second
+
+// ClientStore is a Store with one Go client per region.
+type ClientStore struct{ clients []*freshpath.Client }
+
+// DialClients connects one client for each element of regions. Under testing/synctest, set
+// DialContext and pass a ctx from clock.WithClock.
+func DialClients(ctx context.Context, regions []freshpath.Options) (*ClientStore, error) {
+	if len(regions) == 0 {
+		return nil, errors.New("no cache address to connect to")
+	}
+	store := &ClientStore{}
+	for _, options := range regions {
+		if options.CommitTimeout == 0 {
+			options.CommitTimeout = maxCommitTimeout
+		}
+		client, err := freshpath.Dial(ctx, options)
+		if err != nil {
+			return nil, errors.Join(fmt.Errorf("connect to addresses=%v: %w", options.Addresses, err), store.Close())
+		}
+		store.clients = append(store.clients, client)
+	}
+	return store, nil
+}
+
+// Close closes every client.
+func (s *ClientStore) Close() (err error) {
+	for _, client := range s.clients {
+		err = errors.Join(err, client.Close())
+	}
+	return err
+}
+
+// CountRegions implements Store.
+func (s *ClientStore) CountRegions() int { return len(s.clients) }
+
+// NewSession implements Store.
+func (s *ClientStore) NewSession(regionIndex int) Session {
+	return &clientSession{store: s, session: s.clients[regionIndex].NewSession()}
+}
+
+type clientSession struct {
+	store   *ClientStore
+	session *freshpath.Session
+}
+
+func (s *clientSession) Read(ctx context.Context, answers []history.Answer) (measuredAt time.Time, err error) {
+	return s.readInto(ctx, new(freshpath.Buffer), answers)
+}
+
+// readInto is Read with values that are valid until the next use of buffer.
+func (s *clientSession) readInto(ctx context.Context, buffer *freshpath.Buffer, answers []history.Answer) (measuredAt time.Time, err error) {
+	keys := make([]string, 0, maxRequestKeyCount)
+	for i := range answers {
+		keys = append(keys, answers[i].Key)
+	}
+	results, err := s.session.GetManyInto(ctx, buffer, keys)
+	if err != nil {
+		for i := range answers {
+			answers[i].Status = history.StatusRefused
+		}
+		return measuredAt, err
+	}
+	for i := range min(len(results), len(answers)) {
+		result, answer := &results[i], &answers[i]
+		switch {
+		case result.Err != nil:
+			answer.Status, err = history.StatusRefused, result.Err
+		case result.Degraded:
+			answer.Status = history.StatusDegraded
+		default:
+			answer.Status = history.StatusFresh
+		}
+		if result.Err == nil {
+			measuredAt = result.MeasuredAt
+		}
+		answer.Found, answer.Value, answer.Version, answer.AsOf, answer.Age = result.Found, result.Value, result.Version, result.AsOf, result.Age
+	}
+	return measuredAt, err
+}
+
+func (s *clientSession) Commit(ctx context.Context, write *history.Write) (err error) {
+	operations := make([]freshpath.Operation, 0, len(write.Conditions)+len(write.Mutations))
+	for _, condition := range write.Conditions {
+		operations = append(operations, freshpath.IfVersion(condition.Key, condition.Version))
+	}
+	for _, mutation := range write.Mutations {
+		if mutation.IsDelete {
+			operations = append(operations, freshpath.Delete(mutation.Key))
+		} else {
+			operations = append(operations, freshpath.Set(mutation.Key, mutation.Value))
+		}
+	}
+	write.Index, err = s.session.Commit(ctx, operations...)
+	switch {
+	case err == nil:
+		write.Outcome = history.OutcomeCommitted
+	case errors.Is(err, freshpath.ErrUnknownOutcome):
+		write.Outcome = history.OutcomeUnknown
+	case errors.Is(err, freshpath.ErrConflict):
+		write.Outcome = history.OutcomeConflict
+	default:
+		write.Outcome = history.OutcomeRejected
+	}
+	return err
+}
+
+// RaiseFloor serves a Store that commits by other means, such as SQL.
+func (s *clientSession) RaiseFloor(path string, index uint64) { s.session.RaiseFloor(path, index) }
+
+func (s *clientSession) MoveTo(regionIndex int) error {
+	session, err := s.store.clients[regionIndex].ResumeSession(s.session.EncodeToken())
+	if err == nil {
+		s.session = session
+	}
+	return err
+}

@@ -1,0 +1,57 @@
+package workload
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+// Target locates a cluster of real processes.
+type Target struct {
+	// Regions has the options of each region's client.
+	Regions []freshpath.Options
+	// SourceAddresses are the HTTP addresses of all source nodes.
+	SourceAddresses []string
+}
+
+// NewLocalTarget returns the Target of a local cluster, with a client in every region.
+func NewLocalTarget(manifest localcluster.Manifest) Target {
+	var target Target
+	for _, cache := range manifest.SelectNodes(topology.RoleCache, "") {
+		if !slices.ContainsFunc(target.Regions, func(options freshpath.Options) bool { return options.Region == cache.Region }) {
+			target.Regions = append(target.Regions, freshpath.Options{Region: cache.Region, Addresses: manifest.ListRESPAddresses(cache.Region)})
+		}
+	}
+	for _, source := range manifest.SelectNodes(topology.RoleSource, "") {
+		target.SourceAddresses = append(target.SourceAddresses, source.HTTPAddress)
+	}
+	return target
+}
+
+// Connect sets the Store and EscalationCounters of options. A commitTimeout of zero is the longest.
+func (t Target) Connect(ctx context.Context, options *Options, commitTimeout time.Duration) (disconnect func(), err error) {
+	regions := slices.Clone(t.Regions)
+	access := security.GetAccess(ctx)
+	for i := range regions {
+		regions[i].CommitTimeout, regions[i].TLSConfig, regions[i].Token = commitTimeout, access.TLSConfig, access.Token
+	}
+	store, err := DialClients(ctx, regions)
+	if err != nil {
+		return nil, err
+	}
+	client := &http.Client{Transport: access.WrapTransport(&http.Transport{})}
+	options.Store, options.EscalationCounters = store, map[string]Counter{}
+	for _, address := range t.SourceAddresses {
+		options.EscalationCounters[address] = NewHTTPCounter(client, address)
+	}
+	return func() {
+		client.CloseIdleConnections()
+		_ = store.Close() // No request is in flight, so nothing can be lost.
+	}, nil
+}

@@ -1,0 +1,33 @@
+// Package discovery defines what a cache tells the Go client about its cluster.
+package discovery
+
+import (
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// MethodDescribe is a call of wire.ServiceClient. It takes the Description.Tag that the client has. The
+// reply is empty if that is current, and otherwise a Description in JSON.
+const MethodDescribe = wire.FirstServiceMethod
+
+// Description is what a client needs to route keys and to keep session floors.
+type Description struct {
+	// Tag changes with the other fields.
+	Tag    string          `json:"tag"`
+	Caches []topology.Node `json:"caches"`
+	Tables []Table         `json:"tables"`
+}
+
+// Table is a base table or a view.
+type Table struct {
+	Name string `json:"name"`
+	Path string `json:"path"`
+	// Budget is that of the path, and Definition the fingerprint of a view. A change of either applies
+	// to the answers that a client has kept. Budget is zero while the cache awaits its settings.
+	Budget     time.Duration `json:"budget_ns"`
+	Definition string        `json:"definition,omitempty"`
+	// AffectedPaths are the paths whose floors a write to the table raises.
+	AffectedPaths []string `json:"affected_paths"`
+}

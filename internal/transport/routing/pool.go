@@ -1,0 +1,66 @@
+// Package routing keeps connections to interchangeable nodes, ejects those that fail or stall, and
+// hedges reads across them. Ejection is only a hint: the caller still checks every answer.
+package routing
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// Pool holds one Peer for each address of one service.
+type Pool struct {
+	endpoint *wire.Endpoint
+	service  wire.Service
+	clock    clock.Clock
+
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex sync.Mutex
+	peers map[string]*Peer
+
+	// hedgeDebt rises with each hedge and falls with each read, which bounds the share of hedges.
+	hedgeDebt atomic.Int64
+	// idleReads holds *HedgedRead values.
+	idleReads sync.Pool
+}
+
+// NewPool returns a Pool that connects on demand.
+func NewPool(endpoint *wire.Endpoint, service wire.Service, nodeClock clock.Clock) *Pool {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Pool{endpoint: endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{}}
+}
+
+// GetPeer returns the Peer of address without connecting to it.
+func (p *Pool) GetPeer(address string) *Peer {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	peer := p.peers[address]
+	if peer == nil {
+		peer = newPeer(p, address)
+		p.peers[address] = peer
+	}
+	return peer
+}
+
+// Close closes every connection and waits for the Pool's goroutines.
+func (p *Pool) Close() {
+	p.mutex.Lock()
+	p.cancel()
+	p.mutex.Unlock()
+	p.goroutines.Wait()
+}
+
+// startGoroutine runs work unless the Pool is closed.
+func (p *Pool) startGoroutine(work func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.ctx.Err() == nil {
+		p.goroutines.Go(work)
+	}
+}

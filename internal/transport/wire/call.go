@@ -1,0 +1,102 @@
+package wire
+
+import (
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+)
+
+// The frame kinds of a connection that carries calls. Each payload starts with the call's ID.
+const (
+	kindReply Kind = iota + 1
+	kindError
+	// MethodPing has an empty request and reply. ServeCalls answers it.
+	MethodPing
+	// MethodRead carries a lookup.Batch.
+	MethodRead
+	// MethodStatus asks for the position and age of a dataset.
+	MethodStatus
+	// MethodCommit carries a commit.Request.
+	MethodCommit
+	// MethodExpiringCommit carries the request's Expiry, and then the request.
+	MethodExpiringCommit
+	// FirstServiceMethod starts the methods that only one service uses.
+	FirstServiceMethod Kind = 32
+)
+
+// Call is a received request. It is a small value that may be copied to reply later.
+type Call struct {
+	Method Kind
+	// Payload is valid only until the handler returns.
+	Payload []byte
+
+	conn *Conn
+	id   CallID
+}
+
+// Reply answers the call from any goroutine. It does not block.
+func (c Call) Reply(encode Encoder) { c.sendResponse(kindReply, encode, false) }
+
+// ReplyInline answers the call on the goroutine of ServeCalls. Replies to pipelined calls then share
+// one write call, with no goroutine switch.
+func (c Call) ReplyInline(encode Encoder) { c.sendResponse(kindReply, encode, true) }
+
+// Fail answers the call with a RemoteError, from any goroutine.
+func (c Call) Fail(err error) { c.sendResponse(kindError, EncodeBytes([]byte(err.Error())), false) }
+
+// sendResponse closes the connection if the response cannot be queued, so that no call is lost silently.
+func (c Call) sendResponse(kind Kind, encode Encoder, isInline bool) {
+	c.conn.mutex.Lock()
+	err := c.conn.appendFrameLocked(kind, c.id, encode)
+	if isInline {
+		c.conn.mutex.Unlock()
+	} else {
+		c.conn.unlockAndRequestFlush()
+	}
+	if err != nil {
+		c.conn.CloseWithCause(err)
+	}
+}
+
+// readCallFrame reads a frame and splits off its ID.
+func readCallFrame(conn *Conn) (kind Kind, id CallID, payload []byte, err error) {
+	kind, payload, err = conn.ReadFrame()
+	if err != nil {
+		return 0, 0, nil, err
+	}
+	decoder := codec.NewDecoder(payload)
+	id, payload = CallID(decoder.ReadUint()), decoder.ReadRemaining()
+	if id == noCallID {
+		decoder.MarkMalformed()
+	}
+	if err := decoder.Finish(); err != nil {
+		conn.CloseWithCause(err)
+		return 0, 0, nil, err
+	}
+	return kind, id, payload, nil
+}
+
+// ServeCalls passes each request to handle, in order and on this goroutine, until conn closes.
+// A handle that blocks delays the later requests of conn.
+func ServeCalls(conn *Conn, handle func(Call)) { ServeCallGroups(conn, handle, func() {}) }
+
+// ServeCallGroups is ServeCalls for a handle that gathers the requests that arrived together. Their
+// payloads stay valid until endGroup returns, which runs before the socket is read again.
+func ServeCallGroups(conn *Conn, handle func(Call), endGroup func()) {
+	for {
+		method, id, payload, err := readCallFrame(conn)
+		if err != nil {
+			return
+		}
+		if call := (Call{Method: method, Payload: payload, conn: conn, id: id}); method == MethodPing {
+			call.ReplyInline(nil)
+		} else {
+			handle(call)
+		}
+		isGroupComplete := !conn.hasBufferedFrame()
+		if isGroupComplete {
+			endGroup()
+		}
+		if (isGroupComplete || conn.hasLargeOutput.Load()) && conn.flush() != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,213 @@
+package wire
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/transport/tlsconn"
+)
+
+const (
+	// ProtocolVersion is the version of the handshake and of every service's frames.
+	ProtocolVersion = 2
+	// RevisionWriteFloors is the first Hello.Revision at which a read of ServiceClient may carry write floors.
+	RevisionWriteFloors = 1
+	// RevisionStreamDemand is the first Hello.Revision at which a subscriber may demand a position.
+	RevisionStreamDemand = 1
+	// RevisionCommitExpiry is the first Hello.Revision with MethodExpiringCommit.
+	RevisionCommitExpiry = 1
+	protocolRevision     = RevisionWriteFloors
+	// MagicByte is the first byte that a dialer sends. No Redis command starts with it.
+	MagicByte = 0xF7
+
+	kindHello        Kind = 0
+	maxHelloBytes         = 8 << 10
+	handshakeTimeout      = 10 * time.Second
+	refusalPrefix         = "-ERR "
+)
+
+// ErrClusterMismatch reports a peer that belongs to another cluster.
+var ErrClusterMismatch = errors.New("cluster ID mismatch")
+
+// UnauthorizedCode starts the text of every refusal for a missing, invalid or insufficient credential.
+const UnauthorizedCode = "NOAUTH"
+
+// ErrUnauthorized reports a handshake that the acceptor refused for its credential.
+var ErrUnauthorized = errors.New(UnauthorizedCode)
+
+// Service names what a connection is for.
+type Service string
+
+// The services.
+const (
+	// ServiceRead carries read and status calls.
+	ServiceRead Service = "read"
+	// ServiceStream carries one subscription.
+	ServiceStream Service = "stream"
+	// ServiceCommit carries transactions to a source member.
+	ServiceCommit Service = "commit"
+	// ServiceEscalation carries tokens and escalated reads to a source member.
+	ServiceEscalation Service = "escalation"
+	// ServiceConsensus connects source members. It alone works before the cluster has an ID.
+	ServiceConsensus Service = "consensus"
+	// ServiceSettings carries the settings to nodes, and changes from admins.
+	ServiceSettings Service = "settings"
+	// ServiceClient connects the Go client to a cache.
+	ServiceClient Service = "client"
+)
+
+// Hello is the first frame in each direction.
+type Hello struct {
+	Version   int           `json:"version"`
+	Service   Service       `json:"service"`
+	ClusterID string        `json:"cluster_id,omitempty"`
+	Name      string        `json:"name,omitempty"`
+	Role      topology.Role `json:"role,omitempty"`
+	Region    string        `json:"region,omitempty"`
+	// Revision counts the additions to Version, which a peer with a lower Revision is never sent.
+	Revision int `json:"revision,omitempty"`
+	// Token is the dialer's secret. It is never left in Conn.Peer.
+	Token string `json:"token,omitempty"`
+	// Error is why the acceptor rejects the connection.
+	Error string `json:"error,omitempty"`
+}
+
+// Endpoint is one process's identity on a Network.
+type Endpoint struct {
+	Network Network
+	// TLSConfig, if set, encrypts the connections that the Endpoint dials. Token is sent only on those.
+	TLSConfig *tls.Config
+	Token     string
+	// Self supplies the name, role and region of the handshake. It is zero for a client.
+	Self topology.Node
+	// BatchDelay is the least time between two flushes of a Caller, unless many requests are waiting.
+	BatchDelay time.Duration
+	// SaveClusterID, if set, persists the cluster ID before the Endpoint adopts it.
+	SaveClusterID func(clusterID string) error
+
+	mutex     sync.Mutex
+	clusterID string
+}
+
+// GetClusterID returns the cluster ID, or "" before it is known.
+func (e *Endpoint) GetClusterID() string {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.clusterID
+}
+
+// AdoptClusterID sets the cluster ID once. A different one afterwards is ErrClusterMismatch.
+func (e *Endpoint) AdoptClusterID(clusterID string) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.clusterID != "" {
+		return checkClusterID(e.clusterID, clusterID)
+	}
+	if e.SaveClusterID != nil {
+		if err := e.SaveClusterID(clusterID); err != nil {
+			return fmt.Errorf("save cluster ID: %w", err)
+		}
+	}
+	e.clusterID = clusterID
+	return nil
+}
+
+func checkClusterID(local, remote string) error {
+	if local != "" && remote != "" && local != remote {
+		return fmt.Errorf("%w: local=%s remote=%s", ErrClusterMismatch, local, remote)
+	}
+	return nil
+}
+
+// Dial connects to service at address. Except for ServiceConsensus, an Endpoint without a cluster ID
+// adopts the acceptor's. ctx bounds only the dial and the handshake.
+func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := e.Network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	var token string
+	if e.TLSConfig != nil {
+		if socket, err = tlsconn.Connect(ctx, socket, address, e.TLSConfig); err != nil {
+			return nil, fmt.Errorf("address=%s: %w", address, err)
+		}
+		token = e.Token
+	}
+	conn := newConn(socket)
+	stop := context.AfterFunc(ctx, func() { conn.CloseWithCause(ctx.Err()) })
+	conn.output = append(conn.output, MagicByte)
+	if err = e.sendHello(conn, service, token, nil); err == nil {
+		err = readRefusalLine(conn)
+	}
+	if err == nil {
+		err = e.receiveHello(conn)
+	}
+	if err == nil && service != ServiceConsensus {
+		err = e.AdoptClusterID(conn.Peer.ClusterID)
+	}
+	if !stop() && err == nil {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("handshake with address=%s service=%s: %w", address, service, err)
+	}
+	return conn, nil
+}
+
+// readRefusalLine returns the Redis error with which an acceptor at its connection limit answers, if any.
+func readRefusalLine(conn *Conn) error {
+	if prefix, _ := conn.reader.Peek(len(refusalPrefix)); string(prefix) != refusalPrefix {
+		return nil
+	}
+	line, _ := conn.reader.ReadSlice('\r')
+	return fmt.Errorf("rejected: %.200s", bytes.TrimSpace(line[len(refusalPrefix):]))
+}
+
+func (e *Endpoint) sendHello(conn *Conn, service Service, token string, rejection error) error {
+	hello := Hello{
+		Version: ProtocolVersion, Revision: protocolRevision, Service: service, ClusterID: e.GetClusterID(),
+		Name: e.Self.Name, Role: e.Self.Role, Region: e.Self.Region, Token: token,
+	}
+	if rejection != nil {
+		hello.Error = rejection.Error()
+	}
+	payload, err := json.Marshal(hello)
+	if err != nil {
+		return err
+	}
+	return conn.Write(kindHello, EncodeBytes(payload))
+}
+
+func (e *Endpoint) receiveHello(conn *Conn) error {
+	_, payload, err := conn.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(payload, &conn.Peer); err != nil {
+		return fmt.Errorf("decode handshake: %w", err)
+	}
+	if conn.Peer.Version != ProtocolVersion {
+		return fmt.Errorf("protocol version=%d, expected %d", conn.Peer.Version, ProtocolVersion)
+	}
+	if err := checkClusterID(e.GetClusterID(), conn.Peer.ClusterID); err != nil {
+		return err
+	}
+	if reason, isUnauthorized := strings.CutPrefix(conn.Peer.Error, UnauthorizedCode); isUnauthorized {
+		return fmt.Errorf("%w%s", ErrUnauthorized, reason)
+	} else if conn.Peer.Error != "" {
+		return fmt.Errorf("rejected: %s", conn.Peer.Error)
+	}
+	conn.payloadLimit = MaxPayloadBytes
+	return nil
+}
