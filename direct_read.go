@@ -55,7 +55,7 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 		replyMemory = *replyBuffer
 	}
 	isSent := s.client.pool.ReadDirectly(ctx, &d.DirectRead, &d.route.readOptions, replyMemory, func(buffer []byte, peer *wire.Hello) []byte {
-		if buffer = lookup.AppendUniformRequest(buffer, keys, d.floor, budget, requestedReserve); d.table.Definition != "" {
+		if buffer = lookup.AppendUniformRequest(buffer, lookup.RequestHeader{Budget: budget, Reserve: requestedReserve}, keys, d.floor); d.table.Definition != "" {
 			if peer.Revision >= wire.RevisionWriteFloors {
 				buffer = lookup.AppendWriteFloors(buffer, s.appendWriteFloors(nil, d.floor))
 			}

@@ -4,7 +4,9 @@ package commit
 
 import (
 	"bytes"
+	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
@@ -24,8 +26,15 @@ type Write struct {
 // RestoreIDPrefix starts the ID of each Request of a restore, during which all others are refused.
 const RestoreIDPrefix = "_system:restore:"
 
+// MaxOrderingDelay is the longest time from a write's arrival at a cache's host to its Request.Deadline.
+const MaxOrderingDelay = 2 * time.Second
+
 // Request is one atomic transaction.
 type Request struct {
+	// Deadline is the reading of the cache's clock by which the transaction takes its position in the commit
+	// order, or never does. A front end derives it from the earliest time at which the request can have
+	// reached the host. Zero stands for MaxOrderingDelay after the submission. It is not encoded.
+	Deadline clock.Time
 	// ID makes retries idempotent for at least a minute. It may be empty.
 	ID []byte
 	// IsFirstAttempt says that the sender accounts for any other request with this ID itself. Without it,

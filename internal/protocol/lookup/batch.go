@@ -49,6 +49,8 @@ type Item struct {
 	Key []byte
 	// Floor is the lowest as-of that the session accepts.
 	Floor freshness.CommitIndex
+	// Group is equal for the items that must have one as-of. Whoever resolves the key's table sets it.
+	Group uint16
 	Answer
 }
 
@@ -65,6 +67,16 @@ type Batch struct {
 	IsForwarded bool
 	// Definition, in a read from a view builder, is the fingerprint that the keys' view must have there.
 	Definition string
+	// Timeout is how long the caller still waits. Zero, or a longer one, stands for MaxDuration.
+	Timeout time.Duration
+	Scope   Scope
+	// IsPinned asks for the version that each key had at its Floor, where the cache still has it. Such an
+	// answer can have an unknown age, and any answer is final.
+	IsPinned bool
+	// InputsOf names the view whose budget and policy apply to the keys, which are inputs of its rows.
+	InputsOf string
+	// HasLowPriority marks an escalation that only a tightened Budget made necessary.
+	HasLowPriority bool
 	// WriteFloors go from the Go client to a cache with the keys of views.
 	WriteFloors []WriteFloor
 	// Storage is scratch memory for the bytes of Items. Reset reuses it.
@@ -129,25 +141,29 @@ const (
 type Answer struct {
 	State State
 	Found bool
-	// LacksToken marks a refusal for lack of an escalation token.
-	LacksToken bool
+	// Code is the kind of a refusal.
+	Code Code
 	// IsFilling marks a pending item that Filler.FillMissing is fetching.
 	IsFilling bool
 	Value     []byte
 	// Version is zero for an absent key.
 	Version freshness.CommitIndex
 	AsOf    freshness.CommitIndex
-	// ValidThrough, if above AsOf, is a later index at which the value was still the source's state.
-	// It stays inside the node.
-	ValidThrough freshness.CommitIndex
-	Moment       freshness.Moment
+	// The value or absence was the source's state at every index from ValidFrom through ValidThrough.
+	ValidFrom, ValidThrough freshness.CommitIndex
+	Moment                  freshness.Moment
 	// Limits are those of the key's path, tightened by Batch.Budget. Only caches set them.
 	Limits freshness.Limits
 	Reason string
 }
 
-// Refuse replaces a with a refusal.
-func (a *Answer) Refuse(reason string) { *a = Answer{State: StateRefused, Reason: reason} }
+// Refuse replaces a with a refusal of CodeUnavailable.
+func (a *Answer) Refuse(reason string) { a.RefuseWithCode(CodeUnavailable, reason) }
+
+// RefuseWithCode replaces a with a refusal.
+func (a *Answer) RefuseWithCode(code Code, reason string) {
+	*a = Answer{State: StateRefused, Code: code, Reason: reason}
+}
 
 // Classify returns the label and age of a at now. now must be read after a was looked up.
 func (a *Answer) Classify(now clock.Time, reserve time.Duration) (freshness.Status, time.Duration) {

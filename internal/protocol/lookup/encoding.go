@@ -24,11 +24,12 @@ const (
 	flagNewAsOf   = 4
 	flagNewAge    = 8
 	flagNewLimits = 16
-	// flagFound says that a version and a value follow.
-	flagFound = 32
-	allFlags  = 63
-	// flagLacksToken is the only flag of a refusal.
-	flagLacksToken = 4
+	// flagFound says that a version and a value follow, and not the start of an absence.
+	flagFound      = 32
+	flagNewThrough = 64
+	allFlags       = 127
+	// A refusal has its Code in place of the flags.
+	codeShift = 2
 )
 
 // AppendRequest encodes the options of b and the items at itemIndexes.
@@ -44,43 +45,52 @@ func (b *Batch) AppendRequest(buffer []byte, itemIndexes []int) []byte {
 }
 
 // AppendUniformRequest is Batch.AppendRequest for keys that have one floor.
-func AppendUniformRequest(buffer []byte, keys []string, floor freshness.CommitIndex, budget, reserve time.Duration) []byte {
-	buffer = RequestHeader{budget: budget, reserve: reserve}.appendTo(buffer, len(keys))
+func AppendUniformRequest(buffer []byte, header RequestHeader, keys []string, floor freshness.CommitIndex) []byte {
+	buffer = header.appendTo(buffer, len(keys))
 	for _, key := range keys {
 		buffer, floor = codec.AppendBytes(codec.AppendUint(buffer, floor), key), 0
 	}
 	return buffer
 }
 
-// RequestHeader is what a request says before its keys.
+// RequestHeader is what a request says before its keys. Its fields are those of a Batch.
 type RequestHeader struct {
-	budget, reserve            time.Duration
-	requiresFresh, isForwarded bool
-	definition                 string
+	Budget, Reserve, Timeout                             time.Duration
+	Scope                                                Scope
+	RequiresFresh, IsForwarded, IsPinned, HasLowPriority bool
+	Definition, InputsOf                                 string
 }
 
 func (h RequestHeader) appendTo(buffer []byte, keyCount int) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, h.budget), h.reserve)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, h.requiresFresh), h.isForwarded)
-	return codec.AppendUint(codec.AppendBytes(buffer, h.definition), keyCount)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Budget), h.Reserve)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Timeout), h.Scope)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, h.RequiresFresh), h.IsForwarded)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, h.IsPinned), h.HasLowPriority)
+	return codec.AppendUint(codec.AppendBytes(codec.AppendBytes(buffer, h.Definition), h.InputsOf), keyCount)
 }
 
 // ReadRequestHeader decodes the start of a request.
 func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount int) {
-	header = RequestHeader{budget: decoder.ReadDuration(), reserve: decoder.ReadDuration(), requiresFresh: decoder.ReadBool(), isForwarded: decoder.ReadBool()}
-	header.definition = decoder.ReadString()
+	header = RequestHeader{
+		Budget: decoder.ReadDuration(), Reserve: decoder.ReadDuration(), Timeout: decoder.ReadDuration(), Scope: Scope(decoder.ReadBoundedUint(uint64(ScopeBatch))),
+		RequiresFresh: decoder.ReadBool(), IsForwarded: decoder.ReadBool(), IsPinned: decoder.ReadBool(), HasLowPriority: decoder.ReadBool(),
+		Definition: decoder.ReadString(), InputsOf: decoder.ReadString(),
+	}
 	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))
 }
 
 // GetHeader returns the options of b.
 func (b *Batch) GetHeader() RequestHeader {
-	return RequestHeader{budget: b.Budget, reserve: b.Reserve, requiresFresh: b.RequiresFresh, isForwarded: b.IsForwarded, definition: b.Definition}
+	return RequestHeader{
+		Budget: b.Budget, Reserve: b.Reserve, Timeout: b.Timeout, Scope: b.Scope, RequiresFresh: b.RequiresFresh, IsForwarded: b.IsForwarded,
+		IsPinned: b.IsPinned, HasLowPriority: b.HasLowPriority, Definition: b.Definition, InputsOf: b.InputsOf,
+	}
 }
 
 // SetHeader replaces the options of b.
-func (b *Batch) SetHeader(header RequestHeader) {
-	b.Budget, b.Reserve, b.RequiresFresh, b.IsForwarded = header.budget, header.reserve, header.requiresFresh, header.isForwarded
-	b.Definition = header.definition
+func (b *Batch) SetHeader(h RequestHeader) {
+	b.Budget, b.Reserve, b.Timeout, b.Scope, b.RequiresFresh, b.IsForwarded = h.Budget, h.Reserve, h.Timeout, h.Scope, h.RequiresFresh, h.IsForwarded
+	b.IsPinned, b.HasLowPriority, b.Definition, b.InputsOf = h.IsPinned, h.HasLowPriority, h.Definition, h.InputsOf
 }
 
 // ReadKeys adds the keys that follow a RequestHeader. They alias the decoder's input.
@@ -123,15 +133,17 @@ func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Durati
 		answer, flagsIndex := &items[i].Answer, len(buffer)
 		buffer = append(buffer, byte(answer.State))
 		if answer.State != StateAnswered {
-			if answer.LacksToken {
-				buffer[flagsIndex] |= flagLacksToken
-			}
+			buffer[flagsIndex] |= byte(answer.Code) << codeShift
 			buffer = codec.AppendBytes(buffer, answer.Reason)
 			continue
 		}
 		if answer.AsOf != previous.AsOf {
 			buffer[flagsIndex] |= flagNewAsOf
 			buffer = codec.AppendUint(buffer, answer.AsOf)
+		}
+		if answer.ValidThrough != previous.ValidThrough {
+			buffer[flagsIndex] |= flagNewThrough
+			buffer = codec.AppendUint(buffer, answer.ValidThrough)
 		}
 		if answer.Moment != previous.Moment {
 			ageCode := time.Duration(unknownAgeCode)
@@ -148,6 +160,8 @@ func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Durati
 		if answer.Version != 0 {
 			buffer[flagsIndex] |= flagFound
 			buffer = codec.AppendBytes(codec.AppendUint(buffer, answer.Version), answer.Value)
+		} else {
+			buffer = codec.AppendUint(buffer, answer.ValidFrom)
 		}
 		previous = answer
 	}
@@ -170,17 +184,22 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 			if text := decoder.ReadBytes(); string(text) != reason {
 				reason = string(text)
 			}
-			if decoder.IsMalformed() || state == StatePending {
+			if decoder.IsMalformed() || state == StatePending || Code(flags>>codeShift) >= codeCount {
 				return codec.ErrMalformed
 			}
-			visit(position, Answer{State: state, LacksToken: flags&flagLacksToken != 0, Reason: reason})
+			visit(position, Answer{State: state, Code: Code(flags >> codeShift), Reason: reason})
 			continue
 		}
 		answer.readFields(&decoder, flags, sentAt, held)
-		if decoder.IsMalformed() || answer.Version > answer.AsOf || answer.Found && answer.Version == 0 {
+		if decoder.IsMalformed() || answer.ValidFrom > answer.AsOf || answer.Found && answer.Version == 0 {
 			return codec.ErrMalformed
 		}
-		visit(position, answer)
+		// An answer without an interval is valid at its as-of.
+		bounded := answer
+		if bounded.ValidThrough = max(answer.ValidThrough, answer.AsOf); answer.ValidFrom == 0 {
+			bounded.ValidFrom = answer.AsOf
+		}
+		visit(position, bounded)
 	}
 	return decoder.Finish()
 }
@@ -189,6 +208,9 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 func (a *Answer) readFields(decoder *codec.Decoder, flags uint64, sentAt clock.Time, held time.Duration) {
 	if flags&flagNewAsOf != 0 {
 		a.AsOf = readIndex(decoder)
+	}
+	if flags&flagNewThrough != 0 {
+		a.ValidThrough = readIndex(decoder)
 	}
 	if flags&flagNewAge != 0 {
 		a.Moment = freshness.UnknownMoment
@@ -199,8 +221,9 @@ func (a *Answer) readFields(decoder *codec.Decoder, flags uint64, sentAt clock.T
 	if flags&flagNewLimits != 0 {
 		a.Limits.Budget, a.Limits.MaxStale = readDuration(decoder, limitUnit), readDuration(decoder, limitUnit)
 	}
+	a.ValidFrom = readIndex(decoder)
 	if a.Found, a.Version, a.Value = flags&flagFound != 0, 0, nil; a.Found {
-		a.Version, a.Value = readIndex(decoder), decoder.ReadBytes()
+		a.Version, a.Value = a.ValidFrom, decoder.ReadBytes()
 	}
 }
 

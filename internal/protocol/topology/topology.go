@@ -15,6 +15,7 @@ type Role string
 // The roles.
 const (
 	RoleSource  Role = "source"
+	RoleGateway Role = "gateway"
 	RoleReplica Role = "replica"
 	RoleView    Role = "view"
 	RoleCache   Role = "cache"
@@ -118,6 +119,16 @@ func (m *Map) SelectNodes(isSelected func(*Node) bool) []Node {
 // ListHolders returns the nodes of role that hold all of slots, in map order.
 func (m *Map) ListHolders(role Role, slots keyspace.SlotRange) []Node {
 	return m.SelectNodes(func(node *Node) bool { return node.Role == role && node.Slots.Covers(slots) })
+}
+
+// ListGateways returns the nodes through which the others reach the source, in map order. Without
+// gateways, the source members fill that role.
+func (m *Map) ListGateways() []Node {
+	role := RoleSource
+	if m.HasRole(RoleGateway) {
+		role = RoleGateway
+	}
+	return m.SelectNodes(func(node *Node) bool { return node.Role == role })
 }
 
 // ListGroup returns the nodes with the role, region and slots of member, itself included, in map order.

@@ -3,7 +3,9 @@ package escalation
 import (
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/replication/members"
 )
 
@@ -47,4 +49,12 @@ func (c *Client) GetHealth() Health {
 		}
 	}
 	return health
+}
+
+// FindRefusal returns the refusal that a Read of a key of path would get now, or an empty reason if it may succeed.
+func (c *Client) FindRefusal(*config.Path) (code lookup.Code, reason string) {
+	if c.Prepare(); c.GetHealth() == HealthUnreachable {
+		reason = ReasonNoMember
+	}
+	return lookup.CodeUnavailable, reason
 }

@@ -3,6 +3,8 @@ package stream
 import (
 	"slices"
 
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
@@ -67,4 +69,15 @@ func NewCandidates(nodes []topology.Node) []Candidate {
 		candidates[i].Node = node
 	}
 	return candidates
+}
+
+// ListBaseCandidates returns the upstreams of a cache or a view builder for the base tables of slots: the
+// gateways unless bypass is off, and then the replicas.
+func ListBaseCandidates(env *environment.Environment, slots keyspace.SlotRange) []Candidate {
+	placement := env.Topology.Load()
+	nodes := OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleReplica, slots))
+	if env.Config.Load().Escalation.MaxBypassBandwidth > 0 {
+		nodes = append(OrderByPreference(placement, env.Self, placement.ListGateways()), nodes...)
+	}
+	return NewCandidates(nodes)
 }

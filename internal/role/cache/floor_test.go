@@ -81,7 +81,7 @@ func TestFloorBeyondEveryReplicaCausesNoFill(t *testing.T) {
 		c.source.hasTokens.Store(false)
 		setLag(c.replicas, time.Minute)
 		time.Sleep(time.Second)
-		require.True(t, c.readKey(0, "price:missing", c.model.commitWrite("price:a", "1")).LacksToken)
+		require.True(t, c.readKey(0, "price:missing", c.model.commitWrite("price:a", "1")).Code == lookup.CodeNoToken)
 		require.Zero(t, c.countReplicaReads())
 	})
 }

@@ -43,7 +43,7 @@ func (c *Cache) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	for i := range batch.Items {
 		switch item := &batch.Items[i]; {
 		case item.State != lookup.StatePending:
-			if p.valueBytes += len(item.Value); item.State == lookup.StateRefused && item.LacksToken {
+			if p.valueBytes += len(item.Value); item.State == lookup.StateRefused && item.Code == lookup.CodeNoToken {
 				keyWithoutToken = item.Key
 			}
 		case holdsAllSlots || p.layout.holdsKey(item.Key):

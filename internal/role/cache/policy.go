@@ -184,7 +184,9 @@ func (r *readState) applyPolicy(state *tableState, task *keyTask) {
 		state.refusal = next
 	}
 	item.Refuse(next.reason)
-	item.LacksToken = state.refusal.lacksToken
+	if state.refusal.lacksToken {
+		item.Code = lookup.CodeNoToken
+	}
 	state.route.counters.add(r.stripeIndex, counterRefusals, 1)
 }
 

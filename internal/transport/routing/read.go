@@ -304,7 +304,7 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 		attempt.peer.retries.recordOutcome(isWin)
 	}
 	if !isWin {
-		if slices.ContainsFunc(attempt.itemIndexes, func(i int) bool { return r.batch.Items[i].LacksToken }) {
+		if slices.ContainsFunc(attempt.itemIndexes, func(i int) bool { return r.batch.Items[i].Code == lookup.CodeNoToken }) {
 			attempt.peer.noTokenAt.Store(uint64(freshness.NewMoment(now)))
 		}
 		return nil
@@ -328,7 +328,7 @@ func (r *HedgedRead) handleReply(event *attemptEvent) error {
 func (r *HedgedRead) isFinal(item *lookup.Item, now clock.Time) bool {
 	if item.State != lookup.StateAnswered {
 		// The tokens are one pool for the whole cluster, so no other cache is likelier to have one.
-		return item.State == lookup.StateInvalid || r.options.RequiresFresh && item.LacksToken
+		return item.State == lookup.StateInvalid || r.options.RequiresFresh && item.Code == lookup.CodeNoToken
 	}
 	if r.options.RequiresFresh {
 		status, _ := item.Classify(now, 0)

@@ -39,7 +39,7 @@ func (*fakeNode) ReadResident(*lookup.Batch) bool { return false }
 
 func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	if n.readCount.Add(1); batch.Items[0].Floor == floorWithoutToken {
-		batch.Items[0].Answer = lookup.Answer{State: lookup.StateRefused, LacksToken: true}
+		batch.Items[0].Answer = lookup.Answer{State: lookup.StateRefused, Code: lookup.CodeNoToken}
 		return
 	}
 	watch.Sleep(ctx, time.Duration(n.delay.Load()))

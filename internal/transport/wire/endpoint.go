@@ -17,7 +17,7 @@ import (
 
 const (
 	// ProtocolVersion is the version of the handshake and of every service's frames.
-	ProtocolVersion = 2
+	ProtocolVersion = 3
 	// RevisionWriteFloors is the first Hello.Revision at which a read of ServiceClient may carry write floors.
 	RevisionWriteFloors = 1
 	// RevisionStreamDemand is the first Hello.Revision at which a subscriber may demand a position.

@@ -1,0 +1,56 @@
+package lookup
+
+// Code is the kind of a refusal. Programs act on it; Answer.Reason is only for people.
+type Code uint8
+
+// The codes. Their values are part of the node protocol.
+const (
+	// CodeUnavailable says that a node that has the key could not be asked, or did not answer.
+	CodeUnavailable Code = iota
+	// CodeBudgetExceeded says that no answer within the budget exists on this node.
+	CodeBudgetExceeded
+	// CodeFloorNotReached says that the node is behind the session's floor.
+	CodeFloorNotReached
+	// CodeNoSnapshot says that the keys of a group had no common as-of in time.
+	CodeNoSnapshot
+	// CodeInvalidFloor says that the source had not reached the floor when the read arrived.
+	CodeInvalidFloor
+	// CodeNoToken says that the escalation cap is reached.
+	CodeNoToken
+	// CodeOverloaded says that the node did not admit the read.
+	CodeOverloaded
+	// CodeDeadlineExceeded says that the read's timeout ended first.
+	CodeDeadlineExceeded
+	// CodeRowFailed says that the row has no value until its input is repaired.
+	CodeRowFailed
+	// CodeTooLarge says that the values of the read exceed keyspace.MaxReadBytes.
+	CodeTooLarge
+	codeCount
+)
+
+// IsFinal reports whether another node must not be asked after a refusal with this code.
+func (c Code) IsFinal() bool { return c >= CodeInvalidFloor }
+
+// String returns the name that the client protocols use.
+func (c Code) String() string {
+	return [codeCount]string{
+		"unavailable", "budget_exceeded", "floor_not_reached", "no_snapshot", "invalid_floor",
+		"no_token", "overloaded", "deadline_exceeded", "row_failed", "too_large",
+	}[c]
+}
+
+// rowFailureMarker starts no JSON text.
+const rowFailureMarker = 0
+
+// EncodeRowFailure returns the stored value of a row that cannot be computed or converted. It is valid
+// only in tables whose values are JSON: views, and the tables of a PostgreSQL source. Streams and stores
+// carry it as any other value, and a cache refuses the key with CodeRowFailed.
+func EncodeRowFailure(cause string) []byte { return append([]byte{rowFailureMarker}, cause...) }
+
+// DecodeRowFailure reports whether value, of a table whose values are JSON, is from EncodeRowFailure.
+func DecodeRowFailure(value []byte) (cause string, isFailure bool) {
+	if len(value) == 0 || value[0] != rowFailureMarker {
+		return "", false
+	}
+	return string(value[1:]), true
+}

@@ -1,0 +1,169 @@
+package lookup
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// maxSnapshotRounds bounds the repeated reads of CompleteSnapshots. One suffices unless a cache has lost
+// the version that was asked for, or had to escalate.
+const maxSnapshotRounds = 3
+
+// Scope says which keys of a Batch are answered at one as-of.
+type Scope uint8
+
+// The scopes.
+const (
+	// ScopeTable joins the keys of each table.
+	ScopeTable Scope = iota
+	// ScopeBaseTables also joins all base tables.
+	ScopeBaseTables
+	// ScopeBatch joins every key.
+	ScopeBatch
+)
+
+// SelectGroup returns the Item.Group of the keys of a table.
+func (s Scope) SelectGroup(tableIndex int, isView bool) uint16 {
+	if s == ScopeBatch || s == ScopeBaseTables && !isView {
+		return 0
+	}
+	return uint16(tableIndex) + 1
+}
+
+// Intersection is that of the validity intervals of the answered items of one group.
+type Intersection struct {
+	// From is the highest ValidFrom or Floor, and Through the lowest ValidThrough.
+	From, Through freshness.CommitIndex
+	// HighestAsOf is the lowest index at which every item keeps its Moment.
+	HighestAsOf freshness.CommitIndex
+	// Moment is that of the group at GetAsOf.
+	Moment freshness.Moment
+	group  uint16
+}
+
+func (i *Item) isAnsweredIn(group uint16) bool { return i.State == StateAnswered && i.Group == group }
+
+// ComputeIntersection returns the Intersection of the items of group.
+func ComputeIntersection(items []Item, group uint16) Intersection {
+	common := Intersection{Through: freshness.MaxCommitIndex, group: group}
+	for i := range items {
+		if item := &items[i]; item.isAnsweredIn(group) {
+			common.From, common.Through = max(common.From, item.ValidFrom, item.Floor), min(common.Through, item.ValidThrough)
+			common.HighestAsOf, common.Moment = max(common.HighestAsOf, item.AsOf), max(common.Moment, item.Moment)
+		}
+	}
+	if common.HighestAsOf = max(common.HighestAsOf, common.From); common.HighestAsOf > common.Through {
+		// A Moment holds for every index from its item's as-of on, and for no earlier one.
+		common.Moment = freshness.UnknownMoment
+		for i := range items {
+			if item := &items[i]; item.isAnsweredIn(group) && item.AsOf <= common.Through {
+				common.Moment = max(common.Moment, item.Moment)
+			}
+		}
+	}
+	return common
+}
+
+// IsEmpty reports whether the items have no common as-of.
+func (n *Intersection) IsEmpty() bool { return n.From > n.Through }
+
+// GetAsOf returns the common as-of of an Intersection that is not empty.
+func (n *Intersection) GetAsOf() freshness.CommitIndex { return min(n.HighestAsOf, n.Through) }
+
+// StampItems gives the items of an Intersection that is not empty their common as-of and Moment.
+func (n *Intersection) StampItems(items []Item) {
+	asOf := n.GetAsOf()
+	for i := range items {
+		if item := &items[i]; item.isAnsweredIn(n.group) {
+			item.AsOf, item.Moment = asOf, n.Moment
+		}
+	}
+}
+
+// visitIntersections passes the Intersection of each group that has an answered item to visit.
+func visitIntersections(items []Item, visit func(Intersection)) {
+	visited := make([]uint16, 0, 8)
+	for i := range items {
+		if item := &items[i]; item.State == StateAnswered && !slices.Contains(visited, item.Group) {
+			visited = append(visited, item.Group)
+			visit(ComputeIntersection(items[i:], item.Group))
+		}
+	}
+}
+
+// AlignSnapshots gives each group one as-of where that makes no answer older, and reports whether
+// every group has one.
+func AlignSnapshots(items []Item) (isAligned bool) {
+	if isAligned = true; len(items) > 1 {
+		visitIntersections(items, func(common Intersection) {
+			if common.HighestAsOf <= common.Through {
+				common.StampItems(items)
+			} else {
+				isAligned = false
+			}
+		})
+	}
+	return isAligned
+}
+
+// CompleteSnapshots gives each group of batch one as-of, or refuses it. It passes the keys whose validity
+// ends too early to read, pinned to the as-of of the others, and returns how often it did.
+func CompleteSnapshots(batch *Batch, nodeClock clock.Clock, read func(pinned *Batch)) (roundCount int) {
+	if AlignSnapshots(batch.Items) {
+		return 0
+	}
+	for hasAdvanced := true; hasAdvanced && roundCount < maxSnapshotRounds; roundCount++ {
+		pinned, itemIndexes := buildPinnedBatch(batch, nodeClock.Now())
+		if len(itemIndexes) == 0 {
+			break
+		}
+		read(pinned)
+		for position, i := range itemIndexes {
+			item, answer := &batch.Items[i], pinned.Items[position].Answer
+			if answer.State == StateAnswered || answer.Code == CodeRowFailed {
+				answer.Moment = max(answer.Moment, item.Moment)
+				item.Answer = answer
+			} else {
+				hasAdvanced = false
+			}
+		}
+	}
+	visitIntersections(batch.Items, func(common Intersection) {
+		if !common.IsEmpty() {
+			common.StampItems(batch.Items)
+			return
+		}
+		reason := fmt.Sprintf("no common as-of: some keys are known through index=%d, and others from index=%d", common.Through, common.From)
+		for i := range batch.Items {
+			if item := &batch.Items[i]; item.isAnsweredIn(common.group) {
+				item.RefuseWithCode(CodeNoSnapshot, reason)
+			}
+		}
+	})
+	return roundCount
+}
+
+// buildPinnedBatch returns the keys that must be read again before their group can be fresh at one as-of.
+func buildPinnedBatch(batch *Batch, now clock.Time) (pinned *Batch, itemIndexes []int) {
+	pinned = &Batch{}
+	pinned.SetHeader(batch.GetHeader())
+	pinned.IsPinned = true
+	visitIntersections(batch.Items, func(common Intersection) {
+		age := common.Moment.ComputeAge(now)
+		if !common.IsEmpty() && !slices.ContainsFunc(batch.Items, func(item Item) bool {
+			return item.isAnsweredIn(common.group) && item.Limits.ClassifyAge(age, batch.Reserve) != freshness.StatusFresh
+		}) {
+			return
+		}
+		for i := range batch.Items {
+			if item := &batch.Items[i]; item.isAnsweredIn(common.group) && item.ValidThrough < common.HighestAsOf {
+				pinned.AddKey(item.Key, common.HighestAsOf)
+				itemIndexes = append(itemIndexes, i)
+			}
+		}
+	})
+	return pinned, itemIndexes
+}
