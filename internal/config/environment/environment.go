@@ -17,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -30,6 +31,8 @@ type Environment struct {
 	Server *wire.Server
 	// Guard is nil on a node without security.
 	Guard *security.Guard
+	// Admission decides for the reads of every protocol.
+	Admission admission.Controller
 
 	FileSystem    vfs.FS
 	DataDirectory string
