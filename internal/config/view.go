@@ -29,7 +29,7 @@ type View struct {
 	BaseTables []string
 	// Fingerprint changes whenever the definition of the view, or of a view below it, does.
 	Fingerprint string
-	// CanEscalate says that ListInputKeys and ComputeRow give a row from base tables at the source.
+	// CanEscalate says that AppendInputKey and AppendRow give a row from base tables.
 	CanEscalate bool
 
 	stageCount int
@@ -82,7 +82,7 @@ func (b *builder) linkView(view *View) {
 	if view.stageCount > 0 {
 		return
 	}
-	view.stageCount = 1
+	view.stageCount, view.CanBaseRowsFail = 1, b.postgres.Node != nil
 	text := fmt.Appendf(nil, "%d;%s", viewSemanticsVersion, view.CanonicalText)
 	for _, name := range view.Inputs {
 		input := b.findTable(name).View

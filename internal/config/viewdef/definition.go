@@ -2,6 +2,7 @@ package viewdef
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -80,10 +81,17 @@ type Definition struct {
 	VersionedTables []string
 	// CanonicalText is equal for two definitions that differ only in YAML layout.
 	CanonicalText string
+	// CanBaseRowsFail says that a value of a base table can be from lookup.EncodeRowFailure, as on a
+	// PostgreSQL source. On the embedded source the same bytes are ordinary data.
+	CanBaseRowsFail bool
 
-	from, key    *template
-	where, rank  *expression
-	isDescending bool
+	// fields holds the result of ListFields by table, with duplicates.
+	fields map[string][]string
+	// isConcatenation says that a row consists of whole inputs and their versions, and has no filter.
+	isConcatenation bool
+	from, key       *template
+	where, rank     *expression
+	isDescending    bool
 	// columns holds one element without a prefix if the projection is a single expression.
 	columns    []column
 	evaluators sync.Pool
@@ -98,6 +106,8 @@ type column struct {
 type Input struct {
 	Value   []byte
 	Version freshness.CommitIndex
+	// IsJSON may be set if IsValidJSON(Value) is known to hold. AppendRow then skips that check.
+	IsJSON bool
 }
 
 // HasKnownInputKeys reports whether an output key determines the keys of all the row's inputs.
@@ -122,45 +132,9 @@ func (d *Definition) PreservesHashTag(table string) bool {
 	return source != "" && source == d.from.describeTagSource(d.from)
 }
 
-// ListInputKeys returns the `from` key and then the joined keys of outputKey, or nil if no input can
-// produce that row. It requires HasKnownInputKeys.
-func (d *Definition) ListInputKeys(outputKey []byte) [][]byte {
-	evaluator := d.AcquireEvaluator()
-	defer d.ReleaseEvaluator(evaluator)
-	fromKey, ok := d.OutputMapping.AppendFromKey(nil, outputKey)
-	if !ok || len(fromKey) > keyspace.MaxKeyBytes || !evaluator.MatchKey(fromKey) {
-		return nil
-	}
-	keys := [][]byte{fromKey}
-	for _, join := range d.Joins {
-		key, err := join.key.render(nil, evaluator)
-		if err != nil {
-			return nil
-		}
-		keys = append(keys, key)
-	}
-	return keys
-}
-
-// ComputeRow returns the row at outputKey from the stored values of its ListInputKeys, all read at
-// one index. It requires HasKnownInputKeys.
-func (d *Definition) ComputeRow(outputKey []byte, inputs []Input) (value []byte, found bool) {
-	fromKey, ok := d.OutputMapping.AppendFromKey(nil, outputKey)
-	if !ok || len(inputs) != 1+len(d.Joins) || inputs[0].Version == 0 {
-		return nil, false
-	}
-	evaluator := d.AcquireEvaluator()
-	defer d.ReleaseEvaluator(evaluator)
-	convert := func(input Input) Input { return Input{Value: ConvertToJSON(input.Value), Version: input.Version} }
-	contribution, _ := evaluator.Evaluate(nil, fromKey, convert(inputs[0]), func(joinIndex int, _ []byte) Input {
-		return convert(inputs[1+joinIndex])
-	})
-	if len(contribution) == 0 {
-		return nil, false
-	}
-	_, terms := Contribution(contribution).Split()
-	_, value = terms.ReadNext()
-	return value, true
+// ListFields returns the top-level fields that expressions read by name from rows of table, in ascending order.
+func (d *Definition) ListFields(table string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(d.fields[table])))
 }
 
 // AcquireEvaluator returns an Evaluator for the caller's exclusive use.

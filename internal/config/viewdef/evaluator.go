@@ -62,7 +62,7 @@ type Evaluator struct {
 	variables map[string]any
 	number    Decimal
 	// text backs the result of the last evaluateExpression.
-	text, key, rank, value []byte
+	text, key, fromKey, rank, value []byte
 }
 
 func newEvaluator(definition *Definition) *Evaluator {

@@ -45,6 +45,8 @@ type reference struct {
 	index int
 	// path is the gjson path of the field. It is empty for the whole row.
 	path string
+	// field is the first component of path without escapes, unless that is an array index.
+	field string
 }
 
 // variable is a reference under the name by which a program loads it.
@@ -158,6 +160,9 @@ func (p *expressionPatcher) patchMember(node *ast.Node, member *ast.MemberNode) 
 	switch property := member.Property.(type) {
 	case *ast.StringNode:
 		component = gjson.Escape(property.Value)
+		if parent.path == "" {
+			parent.field = property.Value
+		}
 	case *ast.IntegerNode:
 		component = strconv.Itoa(property.Value)
 	}

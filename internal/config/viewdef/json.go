@@ -22,9 +22,17 @@ const (
 	maxElementCount = 1000
 )
 
+// IsValidJSON reports whether value is one JSON document.
+func IsValidJSON(value []byte) bool {
+	if len(value) <= maxFastValidationBytes {
+		return gjson.ValidBytes(value)
+	}
+	return json.Valid(value)
+}
+
 // ConvertToJSON returns value itself if it is valid JSON, and otherwise value as a JSON string.
 func ConvertToJSON(value []byte) []byte {
-	if len(value) <= maxFastValidationBytes && gjson.ValidBytes(value) || len(value) > maxFastValidationBytes && json.Valid(value) {
+	if IsValidJSON(value) {
 		return value
 	}
 	return appendJSONString(make([]byte, 0, len(value)+2), aliasString(value))

@@ -35,7 +35,7 @@ type definitionParser struct {
 // Parse compiles the view called field.Name. It reports mistakes with Field.Fail, and the result
 // must not be used if there is one.
 func Parse(field yamlfile.Field) *Definition {
-	p := &definitionParser{definition: &Definition{Name: field.Name}, scope: map[string]reference{}}
+	p := &definitionParser{definition: &Definition{Name: field.Name, fields: map[string][]string{}}, scope: map[string]reference{}}
 	fields := field.Require().GetMapping("from", "join", "where", "key", "select", "aggregate", "top")
 	if !field.IsSet() || !p.parseFrom(fields["from"]) {
 		return p.definition
@@ -56,6 +56,7 @@ func Parse(field yamlfile.Field) *Definition {
 		p.parseAggregates(fields["aggregate"])
 	}
 	p.parseKey(fields["key"])
+	p.definition.isConcatenation = p.definition.canConcatenate()
 	p.definition.CanonicalText = p.canonical.String()
 	return p.definition
 }
@@ -170,6 +171,9 @@ func (p *definitionParser) compileSource(field yamlfile.Field, source string) *e
 		return &expression{}
 	}
 	for _, v := range compiled.variables {
+		if v.field != "" {
+			p.definition.fields[p.tables[v.index]] = append(p.definition.fields[p.tables[v.index]], v.field)
+		}
 		if v.kind == referenceVersion && !slices.Contains(p.definition.VersionedTables, p.tables[v.index]) {
 			p.definition.VersionedTables = append(p.definition.VersionedTables, p.tables[v.index])
 		}

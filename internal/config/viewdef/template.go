@@ -132,3 +132,13 @@ func (t *template) describeTagSource(from *template) string {
 		return ""
 	}
 }
+
+// matchesSuffix reports whether key, which starts with the first literal, matches the template.
+func (t *template) matchesSuffix(key []byte) bool {
+	if len(t.literals) == 2 && t.literals[1] == "" {
+		return true
+	}
+	var parts [maxPlaceholderCount]string
+	_, isMatch := t.match(parts[:0], aliasString(key))
+	return isMatch
+}
