@@ -92,7 +92,8 @@ has since stopped committing batches: it ingests tables, and a row stays in its 
 
 ## Changes of the checks
 - The calm phase was repeated only if a node exited during it at damage that it found late. A replica rebuilds its store without an exit, and
-  no system serves misses from its only replica meanwhile. That now repeats the phase too. In return, a report of corruption without a flipped bit fails the seed.
+  no system serves misses from its only replica meanwhile. For a while that repeated the phase too. It made a failing check looser, and is undone.
+  A report of corruption without a flipped bit still fails the seed.
 - The first version of `move-slots` started the calm phase when the source had confirmed the change. One builder learned of it 4 s later, after its
   upstream's watch on a dead connection had timed out, and was rebuilding during that phase. A node now counts as ready only with its current slots.
 
@@ -113,6 +114,12 @@ The only failure of seeds 1 to 10,000 at commit a22ea87: 11 arrivals in the seco
 The seed alternates between two schedules, so replay it many times: 6 of 60 concurrent runs of `-child-seed 3591` failed.
 Bypass streams were being opened repeatedly, and the configuration changed inside that second.
 
-Not diagnosed. A first reading of the ledger found no fault. One untested guess is the measurement: `arrivalLog` dates an arrival at the member's next
-read or close of a connection, which for a bypass request need not be at once, and the cooling has only 15 ms of margin. Each member's
-`freshpath_source_peak_escalations` against its share would tell the two apart.
+It was the measurement. The log dated an arrival at the member's next read or close of a connection. A publisher started its next read before it
+counted a bypass request, so that request got the time of a later read, and the cooling has only 15 ms of margin. Two traces found a true peak of 10.
+
+| way to date an arrival | verdict |
+| --- | --- |
+| Read the counter at each read of a connection | Late whenever the count follows the read. It also forbade stalls of source members wherever the cap could be reached. |
+| Read it at each clock reading, or after `synctest.Wait` | Still a later event: a pause between the count and that event moves the arrival. Not built. |
+| Decode the frames on the simulated link | A second copy of the protocol. Not built. |
+| **Intercept the counter when it is registered** | The increment itself appends the time. Source members now stall in every seed that has stalls. |

@@ -35,6 +35,12 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
+// Registry holds the metrics of a node, as a *prometheus.Registry does.
+type Registry interface {
+	prometheus.Registerer
+	prometheus.Gatherer
+}
+
 // Options configure Run. DataDirectory is required, and so are either Name and Topology, or Join.
 //
 // Topology and Config count only until the node has the settings that the cluster stores. The first
@@ -74,7 +80,7 @@ type Options struct {
 	VolatileFileSystem vfs.FS
 	Logger             *slog.Logger
 	// Metrics defaults to an empty registry.
-	Metrics *prometheus.Registry
+	Metrics Registry
 }
 
 func (o *Options) applyDefaults() {
@@ -88,7 +94,7 @@ func (o *Options) applyDefaults() {
 	o.FileSystem = cmp.Or(o.FileSystem, vfs.Default)
 	o.VolatileFileSystem = cmp.Or(o.VolatileFileSystem, vfs.Default)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
-	o.Metrics = cmp.Or(o.Metrics, prometheus.NewRegistry())
+	o.Metrics = cmp.Or[Registry](o.Metrics, prometheus.NewRegistry())
 }
 
 // node is the state of one Run.

@@ -1,110 +1,69 @@
 package simulation
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"net"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
 
 	"github.com/betterfield/freshpath/internal/testing/workload"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// arrivalLog holds the exact virtual time of every escalation that arrives at any source member. A
-// member counts a request before it reads from that connection again, and computing takes no virtual
-// time, so the member's counter is read before each such read.
+// arrivalLog holds the exact virtual time of every escalation that arrives at any source member. The
+// member's own increment of its counter appends to it, so no arrival is dated by a later event.
 type arrivalLog struct {
 	mutex sync.Mutex
 	times []time.Time
+	// hasCounter says that a member has registered the counter. Without it the log proves nothing.
+	hasCounter atomic.Bool
 }
 
-// sourceNetwork is the wire.Network of one source process.
-type sourceNetwork struct {
-	wire.Network
+// arrivalRegistry connects the escalation counter that is registered with it to an arrivalLog.
+type arrivalRegistry struct {
+	*prometheus.Registry
 	log *arrivalLog
-
-	registry *prometheus.Registry
-	// counter and loggedCount are guarded by the log's mutex.
-	counter     prometheus.Collector
-	loggedCount int
 }
 
-func (l *arrivalLog) watchSource(inner wire.Network, registry *prometheus.Registry) wire.Network {
-	return &sourceNetwork{Network: inner, log: l, registry: registry}
-}
-
-func (n *sourceNetwork) Listen(ctx context.Context, address string) (net.Listener, error) {
-	listener, err := n.Network.Listen(ctx, address)
-	return sourceListener{Listener: listener, network: n}, err
-}
-
-type sourceListener struct {
-	net.Listener
-	network *sourceNetwork
-}
-
-// Accept watches the connections of the roles that escalate.
-func (l sourceListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil && (strings.HasPrefix(conn.RemoteAddr().String(), "cache") || strings.HasPrefix(conn.RemoteAddr().String(), "view")) {
-		return sourceConn{Conn: conn, network: l.network}, nil
+// MustRegister implements prometheus.Registerer.
+func (r arrivalRegistry) MustRegister(collectors ...prometheus.Collector) {
+	for _, collector := range collectors {
+		if vector, isCounter := collector.(*prometheus.CounterVec); isCounter {
+			r.log.interceptCounter(vector)
+		}
 	}
-	return conn, err
+	r.Registry.MustRegister(collectors...)
 }
 
-type sourceConn struct {
-	net.Conn
-	network *sourceNetwork
-}
-
-func (c sourceConn) Read(data []byte) (int, error) {
-	c.network.logArrivals()
-	return c.Conn.Read(data)
-}
-
-func (c sourceConn) Close() error {
-	c.network.logArrivals()
-	return c.Conn.Close()
-}
-
-// findCounter returns the member's own collector, which a registry reveals only to a duplicate.
-// Gathering the whole registry at every read would cost more than the rest of the run.
-func (n *sourceNetwork) findCounter() prometheus.Collector {
-	err := n.registry.Register(prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: workload.EscalationMetric, Help: "Key reads and bypass requests that arrived from the read path, served or not.",
-	}, []string{"path"}))
-	duplicate, isDuplicate := errors.AsType[prometheus.AlreadyRegisteredError](err)
-	if !isDuplicate {
-		panic(fmt.Sprintf("the source has no counter=%s with the expected help and labels: %v", workload.EscalationMetric, err))
+// interceptCounter ignores every vector but that of workload.EscalationMetric.
+func (l *arrivalLog) interceptCounter(vector *prometheus.CounterVec) {
+	descriptions := make(chan *prometheus.Desc, 1)
+	vector.Describe(descriptions)
+	description, original := <-descriptions, *vector
+	if !strings.Contains(description.String(), strconv.Quote(workload.EscalationMetric)) {
+		return
 	}
-	return duplicate.ExistingCollector
+	l.hasCounter.Store(true)
+	vector.MetricVec = prometheus.NewMetricVec(description, func(labelValues ...string) prometheus.Metric {
+		return arrivalCounter{Counter: original.WithLabelValues(labelValues...), log: l}
+	})
 }
 
-func (n *sourceNetwork) logArrivals() {
-	n.log.mutex.Lock()
-	defer n.log.mutex.Unlock()
-	if n.counter == nil {
-		n.counter = n.findCounter()
-	}
-	const maxLabelCount = 16
-	metrics := make(chan prometheus.Metric, maxLabelCount)
-	n.counter.Collect(metrics)
-	close(metrics)
-	total := 0
-	for metric := range metrics {
-		var sample dto.Metric
-		_ = metric.Write(&sample) // A counter cannot fail.
-		total += int(sample.GetCounter().GetValue())
-	}
-	for ; n.loggedCount < total; n.loggedCount++ {
-		n.log.times = append(n.log.times, time.Now())
-	}
+type arrivalCounter struct {
+	prometheus.Counter
+	log *arrivalLog
+}
+
+func (c arrivalCounter) Inc() { c.Add(1) }
+
+func (c arrivalCounter) Add(count float64) {
+	c.Counter.Add(count)
+	c.log.mutex.Lock()
+	defer c.log.mutex.Unlock()
+	c.log.times = append(c.log.times, slices.Repeat([]time.Time{time.Now()}, int(count))...)
 }
 
 // findPeak returns the most arrivals in any half-open window of one second, and when it starts.

@@ -49,9 +49,9 @@ type cluster struct {
 	// driver is set before the first fault.
 	driver *workload.Driver
 
-	supervisors                                    sync.WaitGroup
-	processCount, lossCount, corruptionReportCount atomic.Int64
-	isStopping, hasOvertakenBypass                 atomic.Bool
+	supervisors                    sync.WaitGroup
+	processCount, lossCount        atomic.Int64
+	isStopping, hasOvertakenBypass atomic.Bool
 
 	// mutex guards the fields below and the replacement of faults, which holds lags and clock faults.
 	mutex     sync.Mutex

@@ -13,10 +13,8 @@ import (
 
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/store/storage"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -73,20 +71,13 @@ func startProcess(m *machine) *process {
 	}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.diskCtx, p.failDisk = context.WithCancel(context.Background())
-	registry := prometheus.NewRegistry()
-	var network wire.Network = p.host
-	if m.node.Role == topology.RoleSource {
-		network = c.arrivals.watchSource(p.host, registry)
-	}
 	options := node.Options{
 		Name: m.node.Name, Topology: c.placement, Config: c.config, DataDirectory: dataDirectory, VolatileDirectory: "/volatile",
-		Faults: c.faults, Clock: p, Network: network, Logger: slog.New(processHandler{c.logger.Handler(), p}), Metrics: registry,
+		Faults: c.faults, Clock: p, Network: p.host, Logger: slog.New(processHandler{c.logger.Handler(), p}),
+		Metrics:    arrivalRegistry{prometheus.NewRegistry(), c.arrivals},
 		FileSystem: disk{FS: m.fileSystem, process: p}, VolatileFileSystem: disk{FS: m.volatileFileSystem, process: p, isVolatile: true},
 	}
-	// arrivalLog relies on a source that computes in no time, unless the time of an arrival cannot matter.
-	if maxRate := c.config.Escalation.MaxRate; m.node.Role != topology.RoleSource || maxRate == 0 || maxRate == unreachableMaxRate {
-		c.supervisors.Go(p.followStalls)
-	}
+	c.supervisors.Go(p.followStalls)
 	go func() {
 		defer close(p.exited)
 		joinProcess(p.id)
@@ -179,14 +170,12 @@ func (h processHandler) Enabled(ctx context.Context, level slog.Level) bool {
 	return !h.process.isTerminated.Load() && h.Handler.Enabled(ctx, level)
 }
 
-// Handle counts the reports of a corrupt store, which a replica rebuilds without an exit.
+// Handle fails the run at a false report of a corrupt store, which a replica rebuilds without an exit.
 func (h processHandler) Handle(ctx context.Context, record slog.Record) error {
 	m := h.process.machine
 	for attribute := range record.Attrs {
-		if err, isError := attribute.Value.Any().(error); isError && errors.Is(err, storage.ErrCorrupt) {
-			if m.cluster.corruptionReportCount.Add(1); !h.process.hasCorruptedDisk {
-				m.cluster.addFailure("node=%s reports corruption without a flipped bit: %w", m.node.Name, err)
-			}
+		if err, isError := attribute.Value.Any().(error); isError && errors.Is(err, storage.ErrCorrupt) && !h.process.hasCorruptedDisk {
+			m.cluster.addFailure("node=%s reports corruption without a flipped bit: %w", m.node.Name, err)
 		}
 	}
 	return h.Handler.Handle(ctx, record)

@@ -97,11 +97,9 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Ran
 	return errors.Join(c.checkAvailability(ctx, driver), driver.ReadBack(ctx))
 }
 
-// checkAvailability repeats the calm phase if a node first finds damage to its disk during it, and so
-// exits or rebuilds its store.
+// checkAvailability repeats the calm phase if a node exits during it, at damage that it found late.
 func (c *cluster) checkAvailability(ctx context.Context, driver *workload.Driver) error {
-	countRecoveries := func() int64 { return c.processCount.Load() + c.corruptionReportCount.Load() }
-	recoveryCount := countRecoveries()
+	processCount := c.processCount.Load()
 	driver.Run(ctx, settleDuration)
 	summary := driver.Run(ctx, calmDuration)
 	var failures []error
@@ -111,13 +109,16 @@ func (c *cluster) checkAvailability(ctx context.Context, driver *workload.Driver
 				series.Name, series.FreshCount, series.DegradedCount, series.RefusedCount, series.Refusal))
 		}
 	}
-	if len(failures) > 0 && c.waitUntilReady() == nil && countRecoveries() != recoveryCount {
+	if len(failures) > 0 && c.waitUntilReady() == nil && c.processCount.Load() != processCount {
 		return c.checkAvailability(ctx, driver)
 	}
 	return errors.Join(failures...)
 }
 
 func (c *cluster) checkCap() error {
+	if !c.arrivals.hasCounter.Load() {
+		return fmt.Errorf("no source member has registered counter=%s, so the cap is not checked", workload.EscalationMetric)
+	}
 	peakCount, peakStart := c.arrivals.findPeak()
 	c.logger.Info("escalations", "total", len(c.arrivals.times), "peak", peakCount, "max_rate", c.config.Escalation.MaxRate)
 	if peakCount > c.config.Escalation.MaxRate {
