@@ -6,6 +6,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -13,6 +14,9 @@ import (
 
 // Pool holds one Peer for each address of one service.
 type Pool struct {
+	// RetryBudget is shared by every request to the Pool's peers.
+	RetryBudget RetryBudget
+
 	endpoint *wire.Endpoint
 	service  wire.Service
 	clock    clock.Clock
@@ -33,7 +37,10 @@ type Pool struct {
 // NewPool returns a Pool that connects on demand.
 func NewPool(endpoint *wire.Endpoint, service wire.Service, nodeClock clock.Clock) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{endpoint: endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{}}
+	return &Pool{
+		RetryBudget: RetryBudget{windowStart: time.Now()},
+		endpoint:    endpoint, service: service, clock: nodeClock, ctx: ctx, cancel: cancel, peers: map[string]*Peer{},
+	}
 }
 
 // GetPeer returns the Peer of address without connecting to it.

@@ -1,0 +1,56 @@
+package routing
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A RetryBudget allows minRetryCount retries, plus one for every requestsPerRetry requests, in the last
+	// one to two budgetWindow. So a busy client can hedge all that it had in flight on a node that stalls,
+	// and an idle one saves nothing up.
+	requestsPerRetry = 10
+	minRetryCount    = 10
+	budgetWindow     = time.Second
+)
+
+// RetryBudget bounds the hedges and retries of reads and commits together.
+type RetryBudget struct {
+	requestCount atomic.Int64
+
+	mutex       sync.Mutex
+	windowStart time.Time
+	// expiredCount is the part of requestCount from before windowStart.
+	expiredCount, retryCount int64
+}
+
+// RecordRequest counts a first attempt.
+func (b *RetryBudget) RecordRequest() { b.requestCount.Add(1) }
+
+// GetRequestCount returns the number of calls of RecordRequest.
+func (b *RetryBudget) GetRequestCount() int64 { return b.requestCount.Load() }
+
+// AdmitRetry reports whether a further attempt may start, and counts it if so.
+func (b *RetryBudget) AdmitRetry() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now, totalCount := time.Now(), b.requestCount.Load()
+	if elapsed := now.Sub(b.windowStart); elapsed >= 2*budgetWindow {
+		retainedShare := float64(budgetWindow) / float64(elapsed)
+		b.expiredCount = totalCount - int64(float64(totalCount-b.expiredCount)*retainedShare)
+		b.retryCount, b.windowStart = int64(float64(b.retryCount)*retainedShare), now.Add(-budgetWindow)
+	}
+	if b.retryCount >= minRetryCount+(totalCount-b.expiredCount)/requestsPerRetry {
+		return false
+	}
+	b.retryCount++
+	return true
+}
+
+// refundRetries takes back count calls of AdmitRetry.
+func (b *RetryBudget) refundRetries(count int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.retryCount = max(0, b.retryCount-int64(count))
+}
