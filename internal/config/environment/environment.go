@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/admission"
@@ -31,6 +32,8 @@ type Environment struct {
 	Server *wire.Server
 	// Guard is nil on a node without security.
 	Guard *security.Guard
+	// ReplyMemory is shared by all client protocols.
+	ReplyMemory memory.Budget
 	// Admission decides for the reads of every protocol.
 	Admission admission.Controller
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
 
 // MaxDuration is the longest that a node works on one read before it refuses the remaining keys.
@@ -57,6 +58,8 @@ type Item struct {
 // Batch is one read. It is reusable after Reset and belongs to one goroutine at a time.
 type Batch struct {
 	Items []Item
+	// RequestEnds divides Items among several requests, whose keys need no common as-of.
+	RequestEnds []int
 	// Budget tightens the budget of every key's path. Zero leaves them unchanged.
 	Budget time.Duration
 	// Reserve is the delivery reserve that the caller will pass to Classify.
@@ -81,11 +84,15 @@ type Batch struct {
 	WriteFloors []WriteFloor
 	// Storage is scratch memory for the bytes of Items. Reset reuses it.
 	Storage []byte
+	// Memory is charged by ReserveValue. Whoever sets its Budget must call Reset or ReleaseValues afterwards.
+	Memory     memory.Reservation
+	valueBytes int
 }
 
 // Reset empties b and keeps its memory. It invalidates the values of all earlier answers.
 func (b *Batch) Reset() {
-	*b = Batch{Items: b.Items[:0], WriteFloors: b.WriteFloors[:0], Storage: b.Storage[:0]}
+	b.ReleaseValues()
+	*b = Batch{Items: b.Items[:0], RequestEnds: b.RequestEnds[:0], WriteFloors: b.WriteFloors[:0], Storage: b.Storage[:0]}
 }
 
 // AddKey adds a pending item that aliases key.

@@ -1,0 +1,45 @@
+// Package memory bounds what the unsent replies of all clients hold in one process.
+package memory
+
+import "sync/atomic"
+
+const (
+	// MaxReplyBytes is the size of a Budget.
+	MaxReplyBytes = 256 << 20
+	// UnchargedBytes of each Reservation are free, so an ordinary read is never refused and touches no
+	// shared counter. The connection limits bound their sum.
+	UnchargedBytes = 128 << 10
+)
+
+// Budget counts the bytes of its reservations. Its zero value is ready for use.
+type Budget struct{ usedBytes atomic.Int64 }
+
+// GetUsedBytes returns the sum of all reservations.
+func (b *Budget) GetUsedBytes() int { return int(b.usedBytes.Load()) }
+
+// IsScarce reports whether memory must be taken back from clients that do not read. b may be nil.
+func (b *Budget) IsScarce() bool { return b != nil && b.GetUsedBytes() > MaxReplyBytes/2 }
+
+// Reservation is one owner's part of Budget. With a nil Budget it is unlimited.
+type Reservation struct {
+	Budget       *Budget
+	chargedBytes int
+}
+
+// TryResize is Resize for memory that is not allocated yet. It fails if the other reservations fill the
+// Budget. The largest of several growing reservations therefore always completes.
+func (r *Reservation) TryResize(byteCount int) bool {
+	if r.Budget != nil && byteCount-UnchargedBytes > r.chargedBytes && r.Budget.GetUsedBytes()-r.chargedBytes >= MaxReplyBytes {
+		return false
+	}
+	r.Resize(byteCount)
+	return true
+}
+
+// Resize records that the owner holds byteCount bytes. The owner's last call must pass zero.
+func (r *Reservation) Resize(byteCount int) {
+	if chargedBytes := max(0, byteCount-UnchargedBytes); chargedBytes != r.chargedBytes && r.Budget != nil {
+		r.Budget.usedBytes.Add(int64(chargedBytes - r.chargedBytes))
+		r.chargedBytes = chargedBytes
+	}
+}
