@@ -61,6 +61,9 @@ func (f *Filter) Matches(change *Change) bool {
 	if keyspace.IsPrivate(change.Key) {
 		return f.IncludesPrivate
 	}
+	if table, isStatus := keyspace.CutTableStatusKey(change.Key); isStatus {
+		return len(f.Tables) == 0 || slices.Contains(f.Tables, string(table))
+	}
 	return f.Slots.Contains(change.Slot) && (len(f.Tables) == 0 || containsTableOf(f.Tables, change.Key)) && !f.Partition.excludesChange(change)
 }
 

@@ -39,18 +39,18 @@ func (c Code) String() string {
 	}[c]
 }
 
-// rowFailureMarker starts no JSON text.
-const rowFailureMarker = 0
+// rowFailureMarker starts no JSON text. It is long because the value of a bytea column can start with any byte.
+const rowFailureMarker = "\x00\xffrow_failed\x00"
 
 // EncodeRowFailure returns the stored value of a row that cannot be computed or converted. It is valid
 // only in tables whose values are JSON: views, and the tables of a PostgreSQL source. Streams and stores
 // carry it as any other value, and a cache refuses the key with CodeRowFailed.
-func EncodeRowFailure(cause string) []byte { return append([]byte{rowFailureMarker}, cause...) }
+func EncodeRowFailure(cause string) []byte { return []byte(rowFailureMarker + cause) }
 
 // DecodeRowFailure reports whether value, of a table whose values are JSON, is from EncodeRowFailure.
 func DecodeRowFailure(value []byte) (cause string, isFailure bool) {
-	if len(value) == 0 || value[0] != rowFailureMarker {
+	if len(value) < len(rowFailureMarker) || string(value[:len(rowFailureMarker)]) != rowFailureMarker {
 		return "", false
 	}
-	return string(value[1:]), true
+	return string(value[len(rowFailureMarker):]), true
 }

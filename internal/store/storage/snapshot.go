@@ -81,10 +81,11 @@ func (s *snapshot) scanRows(maxBytes int) (rows change.Batch, err error) {
 
 // skipRow moves the iterator past key, and past its neighbors too if the filter excludes them all.
 func (s *snapshot) skipRow(key []byte) {
+	_, isStatus := keyspace.CutTableStatusKey(key)
 	switch table := keyspace.GetTable(key); {
 	case keyspace.IsPrivate(key):
 		s.iterator.SeekGE(computePrefixEnd(key[:1]))
-	case table != nil && len(s.filter.Tables) > 0 && !slices.Contains(s.filter.Tables, string(table)):
+	case table != nil && !isStatus && len(s.filter.Tables) > 0 && !slices.Contains(s.filter.Tables, string(table)):
 		s.iterator.SeekGE(computePrefixEnd(key[:len(table)+1]))
 	default:
 		s.iterator.Next()
