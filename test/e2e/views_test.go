@@ -100,13 +100,20 @@ func TestViewsOfEveryKindFollowWritesStallsAndRestarts(t *testing.T) {
 	})
 	waitForValues(t, session, map[string]string{
 		"sold_out:{a}:x": `{"quantity":0}`, "sold_out:{b}:x": "", "cheapest:{a}": `["y","x"]`,
-		"listing:{b}:x": `{"cents":0.2,"brand":"acme"}`, "listing:{a}:z": `{"cents":500,"brand":null}`, "listing:{b}:y": "",
-		"brand_prices:acme": `{"n":3,"total":199.3,"low":0.1,"high":199}`,
-		"card:untagged":     fmt.Sprintf(`{"price":"text","price_version":%d,"stock":null,"stock_version":0}`, index),
+		"listing:{b}:x": `{"cents":0.2,"brand":"acme"}`, "listing:{a}:z": `{"cents":500,"brand":null}`,
+		"card:untagged": fmt.Sprintf(`{"price":"text","price_version":%d,"stock":null,"stock_version":0}`, index),
 	})
 	waitUntil(t, "the row error was counted", func() bool {
 		return strings.Contains(fetchMetrics(t, c.listNodes("view")[0]), `freshpath_view_row_errors_total{reason="expression",view="listing"} 1`)
 	})
+	for _, key := range []string{"listing:{b}:y", "brand_prices:acme"} {
+		waitUntil(t, key+" is refused with its cause", func() bool {
+			_, err := session.Get(t.Context(), key)
+			return err != nil && strings.Contains(err.Error(), `key="price:{b}:y": operand "free" is not a number`)
+		})
+	}
+	commitValues(t, session, map[string]string{"price:{b}:y": `{"cents":1}`})
+	waitForValue(t, session, "brand_prices:acme", `{"n":3,"total":199.3,"low":0.1,"high":199}`)
 
 	c.injectFault("pause view")
 	commitValues(t, session, map[string]string{"price:{a}:x": "", "stock:{b}:x": `{"quantity":0}`})

@@ -6,7 +6,6 @@ import (
 	"strconv"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 // AppendInputKey appends the key of one input of the row at outputKey: the `from` key for inputIndex 0,
@@ -70,15 +69,9 @@ func (d *Definition) AppendRow(buffer, outputKey []byte, inputs []Input) (result
 // ConvertBaseValue returns a stored value of a base table as Evaluator.Evaluate takes it.
 func (d *Definition) ConvertBaseValue(value []byte) []byte {
 	if d.CanBaseRowsFail && IsFailure(value) {
-		return value
+		return StripKnownFields(value)
 	}
 	return ConvertToJSON(value)
-}
-
-// IsFailure reports whether value, of a table whose values are JSON, is from lookup.EncodeRowFailure.
-func IsFailure(value []byte) bool {
-	_, isFailure := lookup.DecodeRowFailure(value[:min(1, len(value))])
-	return isFailure
 }
 
 func (d *Definition) canConcatenate() bool {

@@ -13,11 +13,9 @@ import (
 
 const (
 	fractionDigitCount = 18
-	// maxNumberBytes and maxExponent bound the work of parsing. maxNumberBits admits 100 integer
-	// digits, and leaves room for any sum within the 127 bytes that the encoding can hold.
-	maxNumberBytes = 400
-	maxExponent    = 400
-	maxNumberBits  = 400
+	// maxNumberBits admits 100 integer digits, and leaves room for any sum within the 127 bytes that the
+	// encoding can hold.
+	maxNumberBits = 400
 
 	// An encoded number starts with zeroLengthTag plus or minus its length. Strings sort after numbers.
 	zeroLengthTag = 0x80
@@ -39,17 +37,9 @@ func (d *Decimal) parse(text string) error {
 		d.scaled.Mul(d.quotient.SetInt64(integer), decimalScale)
 		return nil
 	}
-	isBounded := len(text) <= maxNumberBytes
-	if index := strings.IndexAny(text, "eE"); index >= 0 {
-		exponent, err := strconv.Atoi(text[index+1:])
-		isBounded = isBounded && err == nil && -maxExponent <= exponent && exponent <= maxExponent
-	}
-	if isBounded {
-		if ratio, ok := new(big.Rat).SetString(text); ok {
-			if d.scaled.Quo(d.quotient.Mul(ratio.Num(), decimalScale), ratio.Denom()).BitLen() <= maxNumberBits {
-				return nil
-			}
-		}
+	ratio, err := parseRatio(text)
+	if err != nil || d.scaled.Quo(d.quotient.Mul(ratio.Num(), decimalScale), ratio.Denom()).BitLen() <= maxNumberBits {
+		return err
 	}
 	return fmt.Errorf("number %.40s is out of range, expected at most 100 integer digits", text)
 }

@@ -1,6 +1,7 @@
 package viewdef
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -11,49 +12,11 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 )
 
-// Reason classifies a RowError. It is a metric label.
-type Reason string
-
-// The reasons.
-const (
-	// ReasonExpression: an expression failed or has the wrong type. The input row is skipped.
-	ReasonExpression Reason = "expression"
-	// ReasonKey: an output key or a joined key cannot be formed. The input row is skipped.
-	ReasonKey Reason = "key"
-	// ReasonRowSize: the output exceeds MaxRowBytes, and is absent.
-	ReasonRowSize Reason = "row_size"
-	// ReasonDuplicateKey: two rows project to one output key. The lowest input key wins.
-	ReasonDuplicateKey Reason = "duplicate_key"
-)
-
-// RowError says why an input row does not appear in the view.
-type RowError struct {
-	Reason Reason
-	Cause  error
-}
-
-// ErrRowSize is the cause of ReasonRowSize.
-var ErrRowSize = fmt.Errorf("the output row exceeds the limit of %d bytes", MaxRowBytes)
-
-// Contribution is what one input row adds to one output row: the output key, and then one term for
-// each aggregate, or a single term in other kinds of view. It is empty if the row adds nothing.
-type Contribution []byte
-
-// Split returns the output key and the terms, which alias c.
-func (c Contribution) Split() (outputKey []byte, terms Terms) {
-	terms.decoder = codec.NewDecoder(c)
-	return terms.decoder.ReadBytes(), terms
-}
-
-// Terms iterates over the terms of a Contribution.
-type Terms struct{ decoder codec.Decoder }
-
-// ReadNext returns the next term. Lower ranks come first in the output, and value is JSON text. For a
-// sum, rank is the Decimal encoding and value is empty. Both are empty for a count or a null argument.
-func (t *Terms) ReadNext() (rank, value []byte) { return t.decoder.ReadBytes(), t.decoder.ReadBytes() }
-
 // Evaluator evaluates one Definition on one goroutine, and reuses its memory between rows.
 type Evaluator struct {
+	// KeepsKnownFields is for output that another view reads. See StripKnownFields.
+	KeepsKnownFields bool
+
 	definition *Definition
 	parts      []string
 	rows       []Input
@@ -89,40 +52,69 @@ func (e *Evaluator) PredictOutputKey() (outputKey []byte, isKnown bool) {
 	return e.key, err == nil
 }
 
-// Evaluate appends to buffer the Contribution of the row at key, which is empty after an error. Every
-// value must come from ConvertToJSON. findJoinedRow's key is valid only during the call.
+// Evaluate appends to buffer the Contribution of the row at key. Every value must be JSON or a failure.
+// findJoinedRow's key is valid only during the call.
 func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(joinIndex int, key []byte) Input) ([]byte, *RowError) {
-	d := e.definition
 	if !e.MatchKey(key) {
 		return buffer, nil
 	}
-	e.rows[0] = row
 	defer clear(e.rows)
-	var err error
-	for i, join := range d.Joins {
-		if e.key, err = join.key.render(e.key[:0], e); err == nil {
-			e.rows[1+i] = findJoinedRow(i, e.key)
-		} else if !errors.Is(err, errNullKeyPart) {
-			return buffer, &RowError{Reason: ReasonKey, Cause: err}
-		}
-	}
-	if isSelected, err := e.evaluateFilter(); err != nil {
-		return buffer, &RowError{Reason: ReasonExpression, Cause: err}
-	} else if !isSelected {
+	rowError := e.bindRows(key, row, findJoinedRow)
+	isSelected, err := e.evaluateFilter()
+	if err == nil && !isSelected {
 		return buffer, nil
 	}
-	if e.key, err = d.key.render(e.key[:0], e); err != nil {
-		return buffer, &RowError{Reason: ReasonKey, Cause: err}
-	}
-	output, err := e.appendTerms(codec.AppendBytes(buffer, e.key))
+	rowError = cmp.Or(rowError, newRowError(ReasonExpression, err))
+	extent := ExtentKey
+	e.key, err = e.definition.key.render(e.key[:0], e)
 	switch {
 	case err == nil:
-		return output, nil
-	case errors.Is(err, ErrRowSize):
-		return buffer, &RowError{Reason: ReasonRowSize, Cause: err}
+	case errors.Is(err, errNullKeyPart):
+		return buffer, newRowError(ReasonKey, err)
+	case isValueUnknown(err):
+		extent = ExtentPrefix
 	default:
-		return buffer, &RowError{Reason: ReasonExpression, Cause: err}
+		extent, rowError = ExtentNoKey, newRowError(ReasonKey, err)
 	}
+	if rowError == nil {
+		output, err := e.appendTerms(codec.AppendBytes(buffer, e.key))
+		if err == nil {
+			return output, nil
+		}
+		rowError = newRowError(ReasonExpression, err)
+	}
+	failure := e.definition.EncodeFailure(key, rowError.Cause)
+	if e.KeepsKnownFields && e.definition.Kind == KindProjection {
+		failure = e.appendKnownFields(failure)
+	}
+	if extent == ExtentNoKey {
+		e.key = e.key[:0]
+	}
+	return appendFailedContribution(buffer, extent, e.key, failure), rowError
+}
+
+// bindRows sets e.rows, and returns the first failure among them.
+func (e *Evaluator) bindRows(key []byte, row Input, findJoinedRow func(joinIndex int, key []byte) Input) (rowError *RowError) {
+	e.rows[0] = row
+	for i, join := range e.definition.Joins {
+		var err error
+		e.key, err = join.key.render(e.key[:0], e)
+		if err == nil {
+			e.rows[1+i] = findJoinedRow(i, e.key)
+		} else if !errors.Is(err, errNullKeyPart) && !errors.Is(err, errKeyLength) {
+			failure := e.definition.EncodeFailure(key, err)
+			if !isValueUnknown(err) {
+				failure = append(append(failure, knownFieldsSeparator...), fieldsInvalid)
+			}
+			e.rows[1+i], rowError = Input{Value: failure, Version: row.Version}, cmp.Or(rowError, newRowError(ReasonKey, err))
+		}
+	}
+	for i := range e.rows {
+		if rowError == nil && IsFailure(e.rows[i].Value) {
+			rowError = newRowError(ReasonInput, decodeFailedRow(e.rows[i].Value))
+		}
+	}
+	return rowError
 }
 
 func (e *Evaluator) evaluateFilter() (bool, error) {
@@ -139,13 +131,13 @@ func (e *Evaluator) evaluateFilter() (bool, error) {
 func (e *Evaluator) appendTerms(buffer []byte) ([]byte, error) {
 	if e.definition.Kind != KindAggregate {
 		err := e.evaluateProjection()
-		return codec.AppendBytes(codec.AppendBytes(buffer, e.rank), e.value), err
+		return appendTerm(buffer, e.rank, e.value), err
 	}
 	for i := range e.definition.Aggregates {
 		if err := e.evaluateAggregate(&e.definition.Aggregates[i]); err != nil {
 			return buffer, err
 		}
-		buffer = codec.AppendBytes(codec.AppendBytes(buffer, e.rank), e.value)
+		buffer = appendTerm(buffer, e.rank, e.value)
 	}
 	return buffer, nil
 }
@@ -182,7 +174,7 @@ func (e *Evaluator) evaluateProjection() error {
 // appendColumn appends the JSON text of column. A whole row is copied byte for byte.
 func (e *Evaluator) appendColumn(buffer []byte, column *expression) ([]byte, error) {
 	if column.program == nil {
-		if v := &column.variables[0]; v.kind == referenceRow && v.path == "" && e.rows[v.index].Version != 0 {
+		if v := &column.variables[0]; v.kind == referenceRow && v.path == "" && e.rows[v.index].Version != 0 && !IsFailure(e.rows[v.index].Value) {
 			return append(buffer, e.rows[v.index].Value...), nil
 		}
 	}
@@ -217,11 +209,15 @@ func (e *Evaluator) evaluateAggregate(aggregate *Aggregate) error {
 // evaluateExpression returns a value that is valid until its next call. Num is not set reliably.
 func (e *Evaluator) evaluateExpression(compiled *expression) (gjson.Result, error) {
 	if compiled.program == nil {
-		return e.resolveReference(&compiled.variables[0].reference), nil
+		return e.resolveReference(&compiled.variables[0].reference)
 	}
 	for i := range compiled.variables {
+		value, err := e.resolveReference(&compiled.variables[i].reference)
+		if err != nil {
+			return value, err
+		}
 		elementCount := 0
-		operand, err := decodeOperand(e.resolveReference(&compiled.variables[i].reference), &elementCount)
+		operand, err := decodeOperand(value, &elementCount)
 		if err != nil {
 			return gjson.Result{}, err
 		}
@@ -236,6 +232,8 @@ func (e *Evaluator) evaluateExpression(compiled *expression) (gjson.Result, erro
 		return gjson.Parse(strconv.FormatBool(typed)), nil
 	case int:
 		return e.formatInteger(int64(typed)), nil
+	case exactNumber:
+		return gjson.Result{Type: gjson.Number, Raw: typed.String()}, nil
 	case string:
 		return gjson.Result{Type: gjson.String, Str: typed}, nil
 	default:
@@ -244,17 +242,19 @@ func (e *Evaluator) evaluateExpression(compiled *expression) (gjson.Result, erro
 	}
 }
 
-func (e *Evaluator) resolveReference(target *reference) gjson.Result {
-	switch target.kind {
-	case referenceKeyPart:
-		return gjson.Result{Type: gjson.String, Str: e.parts[target.index]}
-	case referenceVersion:
-		return e.formatInteger(int64(e.rows[target.index].Version))
+func (e *Evaluator) resolveReference(target *reference) (gjson.Result, error) {
+	if target.kind == referenceKeyPart {
+		return gjson.Result{Type: gjson.String, Str: e.parts[target.index]}, nil
+	}
+	switch row := &e.rows[target.index]; {
+	case IsFailure(row.Value):
+		return decodeFailedRow(row.Value).resolveReference(target)
+	case target.kind == referenceVersion:
+		return e.formatInteger(int64(row.Version)), nil
+	case row.Version == 0:
+		return gjson.Result{}, nil
 	default:
-		if e.rows[target.index].Version == 0 {
-			return gjson.Result{}
-		}
-		return extractField(aliasString(e.rows[target.index].Value), target.path)
+		return extractField(aliasString(row.Value), target.path), nil
 	}
 }
 

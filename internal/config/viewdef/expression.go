@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"github.com/expr-lang/expr/ast"
 	"github.com/expr-lang/expr/file"
 	"github.com/expr-lang/expr/vm"
-	"github.com/expr-lang/expr/vm/runtime"
 	"github.com/tidwall/gjson"
 
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
@@ -22,6 +20,8 @@ import (
 const (
 	maxExpressionBytes     = 4 << 10
 	maxExpressionNodeCount = 500
+	// exactPrefix keeps the names of exactOperators and exactFunctions apart from the library's.
+	exactPrefix = "exact "
 )
 
 // allowedFunctions are deterministic, and their output is not much larger than their input. That
@@ -70,14 +70,17 @@ func compileExpression(source string, scope map[string]reference) (*expression, 
 	if len(source) > maxExpressionBytes {
 		return nil, fmt.Errorf("expression length=%d exceeds the limit of %d bytes", len(source), maxExpressionBytes)
 	}
-	patcher := &expressionPatcher{scope: scope, references: map[string]reference{}}
+	patcher := &expressionPatcher{source: []rune(source), scope: scope, references: map[string]reference{}}
 	// The optimizer is off because it changes `in` to a typed lookup that fails on mixed types.
 	options := []expr.Option{
 		expr.Env(map[string]any{}), expr.AllowUndefinedVariables(), expr.Optimize(false),
 		expr.MaxNodes(maxExpressionNodeCount), expr.Patch(patcher),
 	}
-	for operator, function := range checkedOperators {
-		options = append(options, expr.Function(operator, function))
+	for operator, function := range exactOperators {
+		options = append(options, expr.Function(exactPrefix+operator, function))
+	}
+	for name, function := range exactFunctions {
+		options = append(options, expr.Function(exactPrefix+name, function.call))
 	}
 	program, err := expr.Compile(source, options...)
 	if patcher.err != nil {
@@ -110,6 +113,7 @@ func shortenError(err error) error {
 // expressionPatcher rejects unsupported syntax, and turns each chain of constant member accesses into
 // one variable, so that evaluation extracts single fields and never decodes a whole row.
 type expressionPatcher struct {
+	source     []rune
 	scope      map[string]reference
 	references map[string]reference
 	err        error
@@ -133,21 +137,57 @@ func (p *expressionPatcher) Visit(node *ast.Node) {
 			*node = n.Node
 		}
 	case *ast.BinaryNode:
-		if checkedOperators[n.Operator] != nil {
-			ast.Patch(node, &ast.CallNode{Callee: &ast.IdentifierNode{Value: n.Operator}, Arguments: []ast.Node{n.Left, n.Right}})
+		if exactOperators[n.Operator] != nil {
+			replaceByCall(node, n.Operator, n.Left, n.Right)
 		} else if _, isLiteral := n.Right.(*ast.StringNode); n.Operator == "matches" && !isLiteral {
 			p.fail("the pattern of `matches` must be a string literal")
 		}
-	case *ast.BuiltinNode:
-		if !slices.Contains(allowedFunctions, n.Name) {
-			p.fail("function %s is not available in views; expected one of %s", n.Name, strings.Join(allowedFunctions, ", "))
+	case *ast.UnaryNode:
+		if exactOperators[n.Operator] != nil {
+			replaceByCall(node, n.Operator, &ast.IntegerNode{}, n.Node)
 		}
+	case *ast.FloatNode:
+		p.patchLiteral(node)
+	case *ast.BuiltinNode:
+		p.patchFunction(node, n)
 	case *ast.PredicateNode:
 		if ast.Find(n.Node, func(inner ast.Node) bool { _, isNested := inner.(*ast.PredicateNode); return isNested }) != nil {
 			p.fail("predicates cannot be nested, because their cost would not be bounded")
 		}
 	case *ast.CallNode, *ast.VariableDeclaratorNode, *ast.SequenceNode, *ast.BytesNode:
 		p.fail("method calls, `let`, `;` and byte strings are not available in views")
+	}
+}
+
+func replaceByCall(node *ast.Node, name string, arguments ...ast.Node) {
+	ast.Patch(node, &ast.CallNode{Callee: &ast.IdentifierNode{Value: exactPrefix + name}, Arguments: arguments})
+}
+
+// patchLiteral reads a number from the source again, because the parser has rounded it. The call hides
+// its type from the library's checker.
+func (p *expressionPatcher) patchLiteral(node *ast.Node) {
+	location := (*node).Location()
+	number, err := parseOperand(strings.ReplaceAll(string(p.source[location.From:location.To]), "_", ""))
+	if err != nil {
+		p.fail("%w", err)
+		return
+	}
+	replaceByCall(node, "float", &ast.ConstantNode{Value: number})
+}
+
+func (p *expressionPatcher) patchFunction(node *ast.Node, call *ast.BuiltinNode) {
+	arguments := call.Arguments
+	if call.Name == "sum" && len(arguments) == 2 {
+		arguments = []ast.Node{&ast.BuiltinNode{Name: "map", Arguments: arguments}}
+	}
+	switch function, isReplaced := exactFunctions[call.Name]; {
+	case !slices.Contains(allowedFunctions, call.Name):
+		p.fail("function %s is not available in views; expected one of %s", call.Name, strings.Join(allowedFunctions, ", "))
+	case !isReplaced:
+	case len(arguments) == 0 || len(arguments) > function.maxArgumentCount:
+		p.fail("function %s does not take %d arguments", call.Name, len(arguments))
+	default:
+		replaceByCall(node, call.Name, arguments...)
 	}
 }
 
@@ -190,24 +230,5 @@ func (p *expressionPatcher) findVariable(node ast.Node) (variable, bool) {
 func (p *expressionPatcher) fail(format string, arguments ...any) {
 	if p.err == nil {
 		p.err = fmt.Errorf(format, arguments...)
-	}
-}
-
-// checkedOperators replace the library's operators, whose integer results wrap around silently.
-var checkedOperators = map[string]func(operands ...any) (any, error){
-	"+": checkOverflow(runtime.Add, func(a, b, sum int) bool { return (sum > a) != (b > 0) }),
-	"-": checkOverflow(runtime.Subtract, func(a, b, difference int) bool { return (difference < a) != (b > 0) }),
-	"*": checkOverflow(runtime.Multiply, func(a, b, product int) bool { return a != 0 && (product/a != b || a == -1 && b == math.MinInt) }),
-}
-
-func checkOverflow(apply func(a, b any) any, hasOverflowed func(a, b, result int) bool) func(...any) (any, error) {
-	return func(operands ...any) (any, error) {
-		result := apply(operands[0], operands[1])
-		a, isIntegerA := operands[0].(int)
-		b, isIntegerB := operands[1].(int)
-		if integer, isInteger := result.(int); isInteger && isIntegerA && isIntegerB && hasOverflowed(a, b, integer) {
-			return nil, fmt.Errorf("64-bit integer overflow with operands %d and %d", a, b)
-		}
-		return result, nil
 	}
 }

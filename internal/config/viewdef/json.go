@@ -3,9 +3,7 @@ package viewdef
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"unsafe"
 
@@ -103,14 +101,7 @@ func decodeOperand(value gjson.Result, elementCount *int) (any, error) {
 	case gjson.True, gjson.False:
 		return value.Type == gjson.True, nil
 	case gjson.Number:
-		integer, err := strconv.Atoi(value.Raw)
-		if err == nil {
-			return integer, nil
-		}
-		if errors.Is(err, strconv.ErrRange) && !strings.ContainsAny(value.Raw, ".eE") {
-			return nil, fmt.Errorf("operand %.40s does not fit a 64-bit integer", value.Raw)
-		}
-		return strconv.ParseFloat(value.Raw, 64)
+		return parseOperand(value.Raw)
 	case gjson.JSON:
 		return decodeContainer(value, elementCount)
 	default:

@@ -16,6 +16,9 @@ const maxPlaceholderCount = 16
 // errNullKeyPart reports a placeholder that is null. In a join it means that no row matches.
 var errNullKeyPart = errors.New("a key placeholder is null")
 
+// errKeyLength reports a key that cannot exist. In a join it too means that no row matches.
+var errKeyLength = fmt.Errorf("a key exceeds the limit of %d bytes", keyspace.MaxKeyBytes)
+
 // template is a key with <placeholders>. Placeholder i lies between literals i and i+1.
 type template struct {
 	literals     []string
@@ -76,7 +79,8 @@ func (t *template) match(parts []string, key string) ([]string, bool) {
 	return append(parts, remaining), ok
 }
 
-// render appends the key for the rows that are bound in evaluator.
+// render appends the key for the rows that are bound in evaluator. After an error it has appended the
+// part before the placeholder that failed.
 func (t *template) render(buffer []byte, evaluator *Evaluator) ([]byte, error) {
 	start := len(buffer)
 	buffer = append(buffer, t.literals[0]...)
@@ -103,7 +107,7 @@ func (t *template) render(buffer []byte, evaluator *Evaluator) ([]byte, error) {
 		buffer = append(buffer, t.literals[i+1]...)
 	}
 	if length := len(buffer) - start; length > keyspace.MaxKeyBytes {
-		return buffer, fmt.Errorf("key length=%d exceeds the limit of %d bytes", length, keyspace.MaxKeyBytes)
+		return buffer, fmt.Errorf("%w: length=%d", errKeyLength, length)
 	}
 	return buffer, nil
 }

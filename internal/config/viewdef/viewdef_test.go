@@ -114,10 +114,10 @@ func TestEvaluateReportsRowErrors(t *testing.T) {
 	for body, expected := range map[string]Reason{
 		minimalView + "where: row.s > 1":                                         ReasonExpression,
 		minimalView + "where: row.s":                                             ReasonExpression,
-		minimalView + "select: row.max + 1":                                      ReasonExpression,
-		minimalView + "select: -2 - row.max":                                     ReasonExpression,
-		minimalView + "select: row.max * 2":                                      ReasonExpression,
-		minimalView + "select: row.huge - 1":                                     ReasonExpression,
+		minimalView + "select: row.max ** row.max":                               ReasonExpression,
+		minimalView + "select: row.e + 1":                                        ReasonExpression,
+		minimalView + "select: float('0x1p99999999')":                            ReasonExpression,
+		minimalView + "select: row.huge % 0":                                     ReasonExpression,
 		minimalView + "select: row.max / 0":                                      ReasonExpression,
 		minimalView + "select: len(row.long)":                                    ReasonExpression,
 		minimalView + "select: len(row.many)":                                    ReasonExpression,
@@ -125,15 +125,16 @@ func TestEvaluateReportsRowErrors(t *testing.T) {
 		minimalView + "aggregate: {a: sum(row.s)}":                               ReasonExpression,
 		minimalView + "aggregate: {a: sum(row.e)}":                               ReasonExpression,
 		minimalView + "top: {limit: 1, by: row.missing}":                         ReasonExpression,
-		"from: t:<id>\nkey: v:<row.missing>":                                     ReasonKey,
+		"from: t:<id>\nkey: v:<row.s * 2>":                                       ReasonKey,
 		"from: t:<id>\nkey: v:<row.long>":                                        ReasonKey,
 		minimalView + "join: {j: 'u:<row.o>'}":                                   ReasonKey,
 		minimalView + "select: {a: row, b: row, c: row, d: row, e: row, f: row}": ReasonRowSize,
 	} {
-		outputKey, _, rowError := evaluateRow(mustParse(t, body), "t:1", row)
+		_, output, rowError := evaluateRow(mustParse(t, body), "t:1", row)
 		require.NotNil(t, rowError, body)
 		require.Equal(t, expected, rowError.Reason, body)
-		require.Empty(t, outputKey)
+		require.True(t, IsFailure([]byte(output)), body)
+		require.Contains(t, output, `view=v cannot evaluate key="t:1"`)
 	}
 }
 
@@ -153,7 +154,7 @@ func drawNumber(t *rapid.T) string {
 	return rapid.StringMatching(`-?(0|[1-9][0-9]{0,30})(\.[0-9]{1,12})?([eE][-+]?[0-6])?`).Draw(t, "number")
 }
 
-func parseRatio(t require.TestingT, text string) *big.Rat {
+func mustParseRatio(t require.TestingT, text string) *big.Rat {
 	ratio, ok := new(big.Rat).SetString(text)
 	require.True(t, ok, text)
 	return ratio
@@ -165,7 +166,7 @@ func TestDecimalSumIsExact(t *testing.T) {
 		expected := new(big.Rat)
 		for _, text := range rapid.SliceOf(rapid.Custom(drawNumber)).Draw(t, "terms") {
 			require.NoError(t, term.parse(text))
-			isNegated, ratio := rapid.Bool().Draw(t, "isNegated"), parseRatio(t, text)
+			isNegated, ratio := rapid.Bool().Draw(t, "isNegated"), mustParseRatio(t, text)
 			if isNegated {
 				ratio.Neg(ratio)
 			}
@@ -175,7 +176,7 @@ func TestDecimalSumIsExact(t *testing.T) {
 		}
 		actual := sum.AppendJSON(nil)
 		require.True(t, json.Valid(actual))
-		require.Zero(t, expected.Cmp(parseRatio(t, string(actual))), "expected=%s actual=%s", expected.FloatString(18), actual)
+		require.Zero(t, expected.Cmp(mustParseRatio(t, string(actual))), "expected=%s actual=%s", expected.FloatString(18), actual)
 	})
 }
 
@@ -194,7 +195,7 @@ func TestRankOrderMatchesValueOrder(t *testing.T) {
 		}
 		expected := int(values[0].Type - values[1].Type)
 		if expected == 0 && values[0].Type == gjson.Number {
-			expected = parseRatio(t, values[0].Raw).Cmp(parseRatio(t, values[1].Raw))
+			expected = mustParseRatio(t, values[0].Raw).Cmp(mustParseRatio(t, values[1].Raw))
 		} else if expected == 0 {
 			expected = strings.Compare(values[0].Str, values[1].Str)
 		}
@@ -231,8 +232,8 @@ func FuzzParseAndEvaluate(f *testing.F) {
 		if err != nil {
 			return
 		}
-		outputKey, output, _ := evaluateRow(definition, key, value)
-		require.True(t, output == "" || json.Valid([]byte(output)), "output=%q", output)
+		outputKey, output, rowError := evaluateRow(definition, key, value)
+		require.True(t, output == "" || rowError != nil && IsFailure([]byte(output)) || rowError == nil && json.Valid([]byte(output)), "output=%q", output)
 		require.True(t, outputKey == "" || strings.HasPrefix(outputKey, "v:"))
 		secondKey, secondOutput, _ := evaluateRow(definition, key, value)
 		require.Equal(t, []string{outputKey, output}, []string{secondKey, secondOutput})

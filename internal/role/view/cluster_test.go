@@ -280,7 +280,7 @@ func (s *subscriber) ApplySegment(segment change.Segment) error {
 	outputs := slices.Collect(segment.Changes.All())
 	for index := segment.From + 1; index <= segment.Through; index++ {
 		for ; len(outputs) > 0 && outputs[0].Index == index; outputs = outputs[1:] {
-			if s.rows[string(outputs[0].Key)] = string(outputs[0].Value); outputs[0].Kind == change.KindDelete {
+			if s.rows[string(outputs[0].Key)] = viewtest.NormalizeRow(outputs[0].Value); outputs[0].Kind == change.KindDelete {
 				delete(s.rows, string(outputs[0].Key))
 			}
 		}
@@ -303,7 +303,7 @@ type subscriberRestore struct {
 
 func (r *subscriberRestore) AddRows(rows change.Batch) error {
 	for row := range rows.All() {
-		r.restoredRows[string(row.Key)] = string(row.Value)
+		r.restoredRows[string(row.Key)] = viewtest.NormalizeRow(row.Value)
 	}
 	return nil
 }

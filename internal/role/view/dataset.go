@@ -64,6 +64,7 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 	d.splitSegment(segment, func(from, through freshness.CommitIndex, changes []change.Change) {
 		d.mutex.Lock()
 		result := d.pipeline.ApplyChanges(changes)
+		d.metrics.failedRowCount.Store(int64(d.pipeline.GetFailureCount()))
 		d.position, d.unlogged.Through = through, through
 		if d.hasLogGap = d.hasLogGap || len(d.unlogged.Changes)+len(result.StateChanges) > maxUnloggedBytes; d.hasLogGap {
 			d.unlogged.Changes = nil
@@ -94,7 +95,7 @@ func (d *dataset) splitSegment(segment change.Segment, apply func(from, through 
 // publishOutput appends result to the tail. Output that no frame could carry truncates
 // the tail instead, which makes subscribers start again from the rows.
 func (d *dataset) publishOutput(from, through freshness.CommitIndex, result dataflow.Result) {
-	if result.HasOverflowed {
+	if result.NeedsReset {
 		d.tail.Reset(through)
 		return
 	}
@@ -112,6 +113,7 @@ func (d *dataset) replacePipeline(pipeline *dataflow.Pipeline, position freshnes
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.pipeline, d.position, d.hasLogGap = pipeline, position, hasLogGap
+	d.metrics.failedRowCount.Store(int64(pipeline.GetFailureCount()))
 	d.unlogged = change.Segment{From: position, Through: position}
 }
 

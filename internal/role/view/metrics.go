@@ -29,16 +29,9 @@ type viewMetrics struct {
 	logger        *slog.Logger
 	rowErrorLog   rate.Sometimes
 	rowErrorCount atomic.Uint64
-	lastRowError  atomic.Pointer[rowErrorRecord]
-}
-
-type rowErrorRecord struct {
-	key string
-	viewdef.RowError
-}
-
-func (r *rowErrorRecord) String() string {
-	return fmt.Sprintf("key=%.200q reason=%s: %v", r.key, r.Reason, r.Cause)
+	// lastRowError is only a reason, because any credential may read the status.
+	lastRowError   atomic.Pointer[viewdef.Reason]
+	failedRowCount atomic.Int64
 }
 
 func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewName string) *viewMetrics {
@@ -58,10 +51,13 @@ func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewN
 	m.diskErrors = newCounter("freshpath_view_disk_errors_total", "Failures to read or write the view's state on disk.")
 	m.stateRows = newGauge("freshpath_view_state_rows", "Input rows and groups that the view holds in memory.")
 	m.stateBytes = newGauge("freshpath_view_state_bytes", "Encoded size of the view's input rows and groups, without indexes.")
+	registerCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "freshpath_view_failed_rows", Help: "Input rows and groups that cannot be evaluated at present.",
+	}, func() float64 { return float64(m.failedRowCount.Load()) }))
 	m.rowErrors = registerCollector(m, prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "freshpath_view_row_errors_total", Help: "Evaluations that left a row out of the view.",
+		Name: "freshpath_view_row_errors_total", Help: "Evaluations that gave no value.",
 	}, []string{"reason"}))
-	for _, reason := range []viewdef.Reason{viewdef.ReasonExpression, viewdef.ReasonKey, viewdef.ReasonRowSize, viewdef.ReasonDuplicateKey} {
+	for _, reason := range []viewdef.Reason{viewdef.ReasonExpression, viewdef.ReasonKey, viewdef.ReasonRowSize, viewdef.ReasonInput, viewdef.ReasonDuplicateKey} {
 		m.rowErrors.WithLabelValues(string(reason))
 	}
 	return m
@@ -94,9 +90,10 @@ func (m *viewMetrics) unregisterAll() {
 }
 
 func (m *viewMetrics) reportRowError(key []byte, rowError *viewdef.RowError) {
-	record := &rowErrorRecord{key: string(key), RowError: *rowError}
 	m.rowErrors.WithLabelValues(string(rowError.Reason)).Inc()
 	m.rowErrorCount.Add(1)
-	m.lastRowError.Store(record)
-	m.rowErrorLog.Do(func() { m.logger.Warn("a row is left out of the view", "error", record.String()) })
+	m.lastRowError.Store(&rowError.Reason)
+	m.rowErrorLog.Do(func() {
+		m.logger.Warn("a row cannot be evaluated", "key", fmt.Sprintf("%.200s", key), "reason", rowError.Reason, "error", rowError.Cause)
+	})
 }

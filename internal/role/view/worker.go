@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -133,8 +134,9 @@ type viewStatus struct {
 	AppliedIndex    freshness.CommitIndex `json:"applied_index"`
 	AgeMilliseconds *int64                `json:"age_ms"`
 	Upstream        string                `json:"upstream,omitempty"`
+	FailedRowCount  int64                 `json:"failed_row_count"`
 	RowErrorCount   uint64                `json:"row_error_count"`
-	LastRowError    string                `json:"last_row_error,omitempty"`
+	LastRowError    *viewdef.Reason       `json:"last_row_error,omitempty"`
 }
 
 func (w *worker) getStatus(progress *freshness.Progress) viewStatus {
@@ -155,8 +157,6 @@ func (w *worker) getStatus(progress *freshness.Progress) viewStatus {
 			status.Upstream = upstream.Name
 		}
 	}
-	if record := d.metrics.lastRowError.Load(); record != nil {
-		status.LastRowError = record.String()
-	}
+	status.FailedRowCount, status.LastRowError = d.metrics.failedRowCount.Load(), d.metrics.lastRowError.Load()
 	return status
 }

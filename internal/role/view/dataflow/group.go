@@ -17,16 +17,19 @@ import (
 
 var errDuplicateKey = errors.New("another input row has the same output key")
 
+// failureTermNumber is above that of any aggregate. Its entries are a group's failed members.
+const failureTermNumber = 127
+
 // delta adds a contribution to its group, or retracts one.
 type delta struct {
-	outputKey, fromKey []byte
-	terms              viewdef.Terms
-	isRetraction       bool
+	outputKey, fromKey      []byte
+	terms                   viewdef.Terms
+	isRetraction, isFailure bool
 }
 
 // group is the value of a row in stageTables.outputs.
 type group struct {
-	// output is the view's row. It is empty if that is absent.
+	// output is the view's row, which can be a failure.
 	output      []byte
 	memberCount int
 	// id stands for the output key in groupSet.entries. It is not zero.
@@ -62,7 +65,10 @@ func newGroupSet(s *stage) *groupSet {
 func (g *groupSet) addDelta(fromKey []byte, contribution viewdef.Contribution, isRetraction bool) {
 	if len(contribution) > 0 {
 		outputKey, terms := contribution.Split()
-		g.deltas = append(g.deltas, delta{outputKey: outputKey, fromKey: fromKey, terms: terms, isRetraction: isRetraction})
+		g.deltas = append(g.deltas, delta{
+			outputKey: outputKey, fromKey: fromKey, terms: terms,
+			isRetraction: isRetraction, isFailure: contribution.GetExtent() != viewdef.ExtentNotFailed,
+		})
 	}
 }
 
@@ -105,15 +111,7 @@ func (g *groupSet) updateGroup(index freshness.CommitIndex, deltas []delta) {
 			s.reportError(deltas[i].fromKey, &viewdef.RowError{Reason: viewdef.ReasonDuplicateKey, Cause: errDuplicateKey})
 		}
 	}
-	if s.view.Kind == viewdef.KindAggregate {
-		g.updateAggregates(&current, deltas)
-	} else {
-		g.updateList(&current, deltas)
-	}
-	if len(current.output) > viewdef.MaxRowBytes {
-		s.reportError(outputKey, &viewdef.RowError{Reason: viewdef.ReasonRowSize, Cause: viewdef.ErrRowSize})
-		current.output, g.output = nil, nil
-	}
+	g.updateOutput(&current, deltas)
 	if current.memberCount == 0 {
 		current.output = nil
 	}
@@ -133,6 +131,52 @@ func (g *groupSet) updateGroup(index freshness.CommitIndex, deltas []delta) {
 	} else if hasChanged {
 		s.emit(change.Change{Index: index, Kind: change.KindSet, Key: outputKey, Value: current.output})
 	}
+}
+
+// updateOutput keeps the sums and entries of a failed group up to date, so that its repair needs no scan.
+func (g *groupSet) updateOutput(current *group, deltas []delta) {
+	s, outputKey := g.stage, deltas[0].outputKey
+	canHaveFailure := viewdef.IsFailure(current.output)
+	if canHaveFailure && g.findFailure(current.id) == nil {
+		s.pipeline.failureCount--
+	}
+	for i := range deltas {
+		if deltas[i].isFailure {
+			_, failure := deltas[i].terms.ReadNext()
+			g.updateEntry(current.id, &deltas[i], failureTermNumber, nil, failure)
+			canHaveFailure = true
+		}
+	}
+	var failure []byte
+	if canHaveFailure {
+		failure, deltas = g.findFailure(current.id), slices.DeleteFunc(deltas, func(d delta) bool { return d.isFailure })
+	}
+	if s.view.Kind == viewdef.KindAggregate {
+		g.updateAggregates(current, deltas)
+	} else {
+		g.updateList(current, deltas, failure != nil)
+	}
+	switch {
+	case failure != nil && current.memberCount > 1:
+		current.output = viewdef.StripKnownFields(failure)
+	case failure != nil:
+		current.output = failure
+	case len(current.output) > viewdef.MaxRowBytes:
+		s.reportError(outputKey, &viewdef.RowError{Reason: viewdef.ReasonRowSize, Cause: viewdef.ErrRowSize})
+		current.output, g.output = s.view.EncodeFailure(outputKey, viewdef.ErrRowSize), nil
+	}
+	if failure == nil && viewdef.IsFailure(current.output) {
+		s.pipeline.failureCount++
+	}
+}
+
+// findFailure returns a copy of the failure of the group's lowest failed input key, or nil.
+func (g *groupSet) findFailure(groupID uint64) []byte {
+	g.entryKey = appendEntryPrefix(g.entryKey[:0], groupID, failureTermNumber)
+	for _, failure := range g.entries.ListPrefix(g.entryKey) {
+		return slices.Clone(failure)
+	}
+	return nil
 }
 
 func (g *groupSet) updateAggregates(current *group, deltas []delta) {
@@ -172,7 +216,7 @@ func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 	current.output, current.summary = g.output, g.summary
 }
 
-func (g *groupSet) updateList(current *group, deltas []delta) {
+func (g *groupSet) updateList(current *group, deltas []delta, hasFailedMember bool) {
 	view := g.stage.view
 	isAffected := len(current.summary) == 0
 	for i := range deltas {
@@ -180,7 +224,10 @@ func (g *groupSet) updateList(current *group, deltas []delta) {
 		g.updateEntry(current.id, &deltas[i], 0, rank, value)
 		isAffected = isAffected || bytes.Compare(g.entryKey, current.summary) <= 0
 	}
-	if !isAffected {
+	if hasFailedMember {
+		current.summary = nil
+	}
+	if hasFailedMember || !isAffected {
 		return
 	}
 	g.output = resetSlice(g.output)

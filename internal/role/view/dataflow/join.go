@@ -26,10 +26,7 @@ type joinedEvaluation struct {
 // applyJoinedChanges evaluates each affected row before and after the writes. That costs less than
 // storing contributions beside the rows, which for a card would double the memory.
 func (s *stage) applyJoinedChanges(index freshness.CommitIndex) {
-	// A checkpoint of a view that is computed on read has nothing to derive.
-	if p := s.pipeline; !p.isLoading || !p.isRestoring || s.groups != nil || s.dependents != nil || s != p.getLastStage() {
-		s.collectAffectedRows()
-	}
+	s.collectAffectedRows()
 	for i := range s.affected {
 		s.affected[i].previous = s.evaluateJoinedRow(s.affected[i].key)
 	}

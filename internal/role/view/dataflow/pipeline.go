@@ -52,10 +52,10 @@ func (o *Options) BuildInputFilter() change.Filter {
 
 // Result is the effect of some transactions. Its batches are valid until the Pipeline's next write.
 type Result struct {
-	// Output holds the changes of the view's rows. It is incomplete if HasOverflowed.
+	// Output holds the changes of the view's rows. It is incomplete if NeedsReset.
 	Output change.Batch
-	// HasOverflowed says that Output would exceed MaxOutputBytes.
-	HasOverflowed bool
+	// NeedsReset says that the changed rows cannot be listed, or would exceed MaxOutputBytes.
+	NeedsReset bool
 	// StateChanges is the input of ReplayChanges. The Slot of each change is the number of its stage.
 	StateChanges change.Batch
 }
@@ -64,8 +64,9 @@ type Result struct {
 type Pipeline struct {
 	Options
 	// stages are in evaluation order, so the view itself is the last.
-	stages []*stage
-	result Result
+	stages       []*stage
+	result       Result
+	failureCount int
 	// prefetcher belongs to writes.
 	prefetcher prefetcher
 	// isLoading discards the Result. isRestoring says that the input is state, already evaluated once.
@@ -79,32 +80,34 @@ func New(options Options) *Pipeline {
 	if options.Slots != keyspace.AllSlots {
 		isNeeded = func(outputKey []byte) bool { return options.Slots.Contains(keyspace.ComputeSlot(outputKey)) }
 	}
-	p.addStage(options.View, isNeeded, p.appendOutput)
+	last := p.addStage(options.View, isNeeded, p.appendOutput)
+	last.failedScopes, last.tableStatuses = failedScopes{}, map[string]change.Change{}
 	return p
 }
 
-func (p *Pipeline) addStage(view *config.View, isNeeded func([]byte) bool, emit func(change.Change)) {
+func (p *Pipeline) addStage(view *config.View, isNeeded func([]byte) bool, emit func(change.Change)) *stage {
 	s := newStage(p, view, isNeeded, emit)
+	if isNeeded != nil {
+		isNeeded = s.needsInput
+	}
 	for _, input := range view.InputViews {
-		if isNeeded == nil {
-			p.addStage(input, nil, s.receiveChange)
-		} else {
-			p.addStage(input, s.needsInput, s.receiveChange)
-		}
+		producer := p.addStage(input, isNeeded, s.receiveChange)
+		producer.consumer, producer.evaluator.KeepsKnownFields = s, true
 	}
 	s.number = keyspace.Slot(len(p.stages))
 	p.stages = append(p.stages, s)
+	return s
 }
 
 func (p *Pipeline) getLastStage() *stage { return p.stages[len(p.stages)-1] }
 
 func (p *Pipeline) appendOutput(output change.Change) {
-	if p.isLoading || p.result.HasOverflowed {
+	if p.isLoading || p.result.NeedsReset || p.getLastStage().failedScopes.containsKey(output.Key) {
 		return
 	}
 	output.Slot = keyspace.ComputeSlot(output.Key)
 	p.result.Output = p.result.Output.Append(output)
-	p.result.HasOverflowed = len(p.result.Output) > MaxOutputBytes
+	p.result.NeedsReset = len(p.result.Output) > MaxOutputBytes
 }
 
 // LoadRows adds base table rows from a snapshot at Options.Index.
@@ -136,10 +139,11 @@ func (p *Pipeline) applyBatch(changes []change.Change, isState bool) Result {
 	p.result = Result{Output: resetSlice(p.result.Output), StateChanges: resetSlice(p.result.StateChanges)}
 	p.prefetchInputs(changes)
 	// Without joins the stages form a chain. Each then takes all transactions at once, and overlaps their cache misses.
-	hasJoins := slices.ContainsFunc(p.stages, func(s *stage) bool { return len(s.view.Joins) > 0 })
+	isChain := !slices.ContainsFunc(p.stages, func(s *stage) bool { return len(s.view.Joins) > 0 }) &&
+		!slices.ContainsFunc(changes, func(input change.Change) bool { return isStatusKey(input.Key) })
 	var index freshness.CommitIndex
 	for _, input := range changes {
-		if input.Index != index && hasJoins {
+		if input.Index != index && !isChain {
 			p.applyPending(index)
 		}
 		index = input.Index
@@ -150,6 +154,10 @@ func (p *Pipeline) applyBatch(changes []change.Change, isState bool) Result {
 }
 
 func (p *Pipeline) routeChange(input change.Change) {
+	if isStatusKey(input.Key) {
+		p.copyTableStatus(input)
+		return
+	}
 	for _, s := range p.stages {
 		switch {
 		case p.isRestoring && input.Slot == s.number:

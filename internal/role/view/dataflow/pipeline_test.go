@@ -87,7 +87,7 @@ func (h *harness) applyTransaction(t *testing.T, changes change.Batch) int {
 		require.Equal(t, inputs[0].Index, output.Index)
 		require.Equal(t, keyspace.ComputeSlot(output.Key), output.Slot)
 		require.NotEqual(t, h.subscriberRows[key], string(output.Value), "the change of key=%q has no effect", key)
-		changedKeys[key], h.subscriberRows[key] = true, string(output.Value)
+		changedKeys[key], h.subscriberRows[key] = true, viewtest.NormalizeRow(output.Value)
 		if output.Kind == change.KindDelete {
 			delete(h.subscriberRows, key)
 		}
@@ -162,10 +162,11 @@ func TestComputeRowMatchesEvaluationFromScratch(t *testing.T) {
 			_, id, _ := strings.Cut(key, ":")
 			outputKey := []byte(table.Name + ":" + id)
 			var inputs []viewdef.Input
-			for _, inputKey := range table.View.ListInputKeys(outputKey) {
+			for i := range 1 + len(table.View.Joins) {
+				inputKey, _ := table.View.AppendInputKey(nil, outputKey, i)
 				inputs = append(inputs, viewdef.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
 			}
-			value, found := table.View.ComputeRow(outputKey, inputs)
+			value, found := table.View.AppendRow(nil, outputKey, inputs)
 			require.Equal(t, expected[string(outputKey)], string(value), "key=%q", outputKey)
 			require.Equal(t, len(value) > 0, found)
 		}
@@ -200,25 +201,19 @@ func TestDuplicateOutputKeyIsCountedAndLowestInputKeyWins(t *testing.T) {
 	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonDuplicateKey: 1}, h.errorCounts)
 }
 
-func TestFailingRowIsCountedAndRetractsItsContribution(t *testing.T) {
-	h := newTestHarness(t, "aisle_stock")
-	h.writeRows(t, 2, "stock:{s}:a", `{"aisle":1,"quantity":2}`, "stock:{s}:b", `{"aisle":1,"quantity":3}`)
-	h.writeRows(t, 3, "stock:{s}:a", `{"aisle":1,"quantity":"two"}`, "stock:{s}:c", `{"quantity":1}`)
-	require.Equal(t, map[string]string{"aisle_stock:{s}:a1": `{"in_stock_count":1,"units":3}`}, h.subscriberRows)
-	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonExpression: 1, viewdef.ReasonKey: 1}, h.errorCounts)
-}
-
-func TestOversizedGroupIsAbsentUntilItShrinks(t *testing.T) {
+func TestOversizedGroupFailsUntilItShrinks(t *testing.T) {
 	h := newTestHarness(t, "open_orders")
 	order := fmt.Sprintf(`{"status":"placed","sku":%q}`, strings.Repeat("x", viewdef.MaxRowBytes/5))
 	for index := range freshness.CommitIndex(5) {
 		require.Len(t, h.subscriberRows, min(int(index), 1))
 		h.writeRows(t, index+2, fmt.Sprintf("order:{s}:u:%d", index), order)
 	}
-	require.Empty(t, h.subscriberRows)
+	require.Equal(t, map[string]string{"open_orders:{s}:u": viewtest.FailedRow}, h.subscriberRows)
+	require.Equal(t, 1, h.GetFailureCount())
 	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonRowSize: 1}, h.errorCounts)
 	h.writeRows(t, 10, "order:{s}:u:4", "")
-	require.Len(t, h.subscriberRows, 1)
+	require.Greater(t, len(h.subscriberRows["open_orders:{s}:u"]), viewdef.MaxRowBytes/2)
+	require.Zero(t, h.GetFailureCount())
 }
 
 func TestRowJoinedByFieldFansOutInOneTransaction(t *testing.T) {
@@ -249,5 +244,27 @@ func TestShardSubscribesOnlyToItsShareOfTablesThatKeepTheirHashTag(t *testing.T)
 		"listing": {"price"}, "cheapest": {"price", "stock"}, "brand_prices": nil, "price_sales": nil, "product_price": nil, "family": nil,
 	} {
 		require.Equal(t, expected, newTestHarness(t, viewName).BuildInputFilter().Partition.Tables, "view=%s", viewName)
+	}
+}
+
+func TestTableStatusIsCopiedInCommitOrder(t *testing.T) {
+	h, key := newTestHarness(t, "best_sellers"), keyspace.AppendTableStatusKey(nil, "order")
+	order := []byte(`{"sku":"a","quantity":1}`)
+	result := h.ApplyChanges(slices.Collect(change.Batch(nil).
+		AppendSet(2, []byte("order:{s}:u:1"), order).AppendSet(3, key, []byte("reload")).
+		AppendSet(4, []byte("order:{s}:u:2"), order).AppendSet(5, key, nil).All()))
+	var actual []string
+	for output := range result.Output.All() {
+		actual = append(actual, fmt.Sprintf("%d %s", output.Index, output.Key))
+	}
+	require.Equal(t, []string{"2 best_sellers:{s}", "3 _table:order", "4 best_sellers:{s}", "5 _table:order"}, actual)
+	h.log = append(h.log, result.StateChanges...)
+	for range 2 {
+		h.restart()
+		value, version := h.ReadRow(new([]byte), key)
+		require.Empty(t, value)
+		require.EqualValues(t, 5, version)
+		h.takeCheckpoint(5)
+		require.Contains(t, slices.Collect(h.checkpoint.ListKeys()), key)
 	}
 }

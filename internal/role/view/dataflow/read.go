@@ -2,6 +2,7 @@ package dataflow
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -21,8 +22,12 @@ type stageTables struct {
 	rows *rowtable.Table
 	// outputs maps output keys to groups. It is nil if output rows are derived from rows on each read.
 	outputs *rowtable.Table
+	// failedScopes and tableStatuses are nil below the last stage.
+	failedScopes  failedScopes
+	tableStatuses map[string]change.Change
 	// A delete leaves no row to carry its index. So every output version is at least minVersion, the
-	// index of the load, and that of a row with an absent input is at least lastDeleteIndex.
+	// index of the load or of the last change of failedScopes, and
+	// that of a row with an absent input is at least lastDeleteIndex.
 	minVersion, lastDeleteIndex freshness.CommitIndex
 }
 
@@ -44,6 +49,13 @@ func (t *stageTables) getInput(key []byte) viewdef.Input {
 }
 
 func (t *stageTables) readRow(buffer *[]byte, outputKey []byte) (value []byte, version freshness.CommitIndex) {
+	if isStatusKey(outputKey) {
+		status := t.tableStatuses[string(outputKey)]
+		return status.Value, status.Index
+	}
+	if t.failedScopes.containsKey(outputKey) {
+		return t.encodeScopeFailure(), t.minVersion
+	}
 	var isMapped bool
 	if t.outputs != nil {
 		_, value, version = t.convertRow(buffer, t.outputs.Get(outputKey))
@@ -74,7 +86,7 @@ func (t *stageTables) convertRow(buffer *[]byte, row rowtable.Row) (outputKey, v
 		})
 		outputKey, value = splitProjection(*buffer)
 	}
-	if len(value) == 0 {
+	if len(outputKey) == 0 || len(value) == 0 {
 		return nil, nil, 0
 	}
 	return outputKey, value, version
@@ -88,6 +100,7 @@ func (p *Pipeline) TakeSnapshot() *Snapshot {
 	snapshot := &Snapshot{}
 	for _, s := range p.stages {
 		tables := s.stageTables
+		tables.failedScopes, tables.tableStatuses = maps.Clone(s.failedScopes), maps.Clone(s.tableStatuses)
 		if tables.rows = s.rows.Clone(); s.outputs != nil {
 			tables.outputs = s.outputs.Clone()
 		}
@@ -100,6 +113,11 @@ func (p *Pipeline) TakeSnapshot() *Snapshot {
 func (s *Snapshot) ListState() iter.Seq[change.Change] {
 	return func(yield func(change.Change) bool) {
 		for _, tables := range s.stages {
+			for _, status := range tables.tableStatuses {
+				if !yield(status) {
+					return
+				}
+			}
 			for row := range tables.rows.All() {
 				if tables.readsBaseTable(row.Key) && !yield(change.Change{Index: row.Version, Slot: tables.number, Key: row.Key, Value: row.Value}) {
 					return
@@ -113,6 +131,11 @@ func (s *Snapshot) ListState() iter.Seq[change.Change] {
 func (s *Snapshot) ListKeys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		last := &s.stages[len(s.stages)-1]
+		for _, status := range last.tableStatuses {
+			if !yield(status.Key) {
+				return
+			}
+		}
 		tables := last.listTables()
 		var buffer []byte
 		for row := range tables[len(tables)-1].All() {

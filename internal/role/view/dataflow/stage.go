@@ -18,6 +18,8 @@ type stage struct {
 	stageTables
 	pipeline  *Pipeline
 	evaluator *viewdef.Evaluator
+	// consumer reads this stage's output. It is nil in the last stage.
+	consumer *stage
 	// isNeeded selects the output keys. It is nil if all are needed.
 	isNeeded func(outputKey []byte) bool
 	// emit receives each output change. Its value stays valid until the next transaction, and its key
@@ -89,8 +91,8 @@ func (s *stage) receiveChange(input change.Change) {
 	if !s.needsInput(input.Key) {
 		return
 	}
-	if input.Kind == change.KindSet {
-		input.Value = viewdef.ConvertToJSON(input.Value)
+	if input.Kind == change.KindSet && s.readsBaseTable(input.Key) {
+		input.Value = s.view.ConvertBaseValue(input.Value)
 	}
 	if input.Kind == change.KindSet && len(s.view.Joins) == 0 {
 		var rowError *viewdef.RowError
@@ -175,7 +177,11 @@ func (s *stage) writeRow(input *change.Change) {
 
 // replaceContribution records that the contribution of the row at fromKey has changed.
 func (s *stage) replaceContribution(index freshness.CommitIndex, fromKey []byte, previous, current viewdef.Contribution) {
+	// The addition comes first, so that a scope of both does not end in between.
+	current = s.countFailure(index, current, 1)
+	previous = s.countFailure(index, previous, -1)
 	switch {
+	case len(previous) == 0 && len(current) == 0:
 	case s.groups != nil:
 		s.groups.addDelta(fromKey, previous, true)
 		s.groups.addDelta(fromKey, current, false)

@@ -87,7 +87,7 @@ func (h *History) CheckRow(t testing.TB, key string, value []byte, version, asOf
 		require.Fail(t, "version is above as_of", "key=%q version=%d as_of=%d", key, version, asOf)
 	}
 	for _, entry := range h.entries[h.findEntry(from) : h.findEntry(asOf)+1] {
-		if expected, isFound := entry.getRows()[key]; expected != string(value) || isFound != (version != 0) {
+		if expected, isFound := entry.getRows()[key]; expected != NormalizeRow(value) || isFound != (version != 0) {
 			require.Fail(t, "wrong row", "key=%q version=%d as_of=%d: actual=%s, but at index=%d expected=%s", key, version, asOf, value, entry.index, expected)
 		}
 	}

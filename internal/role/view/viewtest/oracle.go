@@ -10,12 +10,25 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 var (
 	itemKey  = regexp.MustCompile(`(?s)^\w+:\{(.*?)\}:(.*)$`)
 	orderKey = regexp.MustCompile(`(?s)^order:\{(.*?)\}:(.*?):(.*)$`)
 )
+
+// FailedRow stands for a failure with any cause.
+const FailedRow = "failed"
+
+// NormalizeRow returns a view's stored value as Evaluate gives it.
+func NormalizeRow(value []byte) string {
+	if _, isFailure := lookup.DecodeRowFailure(value); isFailure {
+		return FailedRow
+	}
+	return string(value)
+}
 
 // Evaluate returns the exact rows of every view in ConfigYAML, by key.
 func Evaluate(state State) map[string]string {
@@ -45,11 +58,23 @@ type evaluation struct {
 	groups map[string][]member
 }
 
-// member has JSON text in both fields.
+// member has JSON text in both fields, or FailedRow as its value.
 type member struct{ rank, value string }
 
 func (e *evaluation) addMember(key, rank, value string) {
 	e.groups[key] = append(e.groups[key], member{rank: rank, value: value})
+}
+
+func (e *evaluation) addSummand(key, text string) {
+	if isSummable(text) {
+		e.addMember(key, text, "")
+	} else {
+		e.addMember(key, "", FailedRow)
+	}
+}
+
+func hasFailure(members []member) bool {
+	return slices.ContainsFunc(members, func(m member) bool { return m.value == FailedRow })
 }
 
 // findRow returns the row whose key ends with the JSON string id.
@@ -71,14 +96,18 @@ func (e *evaluation) addPrice(id string, price Row) {
 	if productID != "null" {
 		e.addMember("product_price:"+strings.Trim(productID, `"`), "", cents)
 	}
-	if quantity := parseNumber(getField(stock.Value, "quantity")); quantity != nil && quantity.Sign() > 0 && cents != "null" {
+	quantity := getField(stock.Value, "quantity")
+	switch isInStock := parseNumber(quantity) != nil && parseNumber(quantity).Sign() > 0; {
+	case !isSummable(quantity) || isInStock && cents == "null":
+		e.addMember("cheapest:{"+parts[1]+"}", "", FailedRow)
+	case isInStock:
 		e.addMember("cheapest:{"+parts[1]+"}", cents, `"`+parts[2]+`"`)
 	}
 	if product := e.findRow("product:", productID); product.Version != 0 {
 		brand := getField(e.findRow("brand:", getField(product.Value, "brand")).Value, "name")
 		e.rows["listing:"+id] = fmt.Sprintf(`{"cents":%s,"brand":%s}`, cents, brand)
-		if brand != "null" && isSummable(cents) {
-			e.addMember("brand_prices:"+strings.Trim(brand, `"`), cents, "")
+		if brand != "null" {
+			e.addSummand("brand_prices:"+strings.Trim(brand, `"`), cents)
 		}
 	}
 }
@@ -86,11 +115,11 @@ func (e *evaluation) addPrice(id string, price Row) {
 func (e *evaluation) addStock(key, value string) {
 	parts, quantity, aisle := itemKey.FindStringSubmatch(key), getField(value, "quantity"), getField(value, "aisle")
 	switch number := parseNumber(quantity); {
-	case parts == nil || number == nil:
-	case number.Sign() == 0:
+	case parts == nil || quantity == "null":
+	case number != nil && number.Sign() == 0:
 		e.rows["sold_out"+strings.TrimPrefix(key, "stock")] = value
-	case number.Sign() > 0 && aisle != "null":
-		e.addMember(fmt.Sprintf("aisle_stock:{%s}:a%s", parts[1], strings.TrimSuffix(strings.Trim(aisle, `"`), ".0")), quantity, "")
+	case (number == nil || number.Sign() > 0) && aisle != "null":
+		e.addSummand(fmt.Sprintf("aisle_stock:{%s}:a%s", parts[1], strings.TrimSuffix(strings.Trim(aisle, `"`), ".0")), quantity)
 	}
 }
 
@@ -99,13 +128,17 @@ func (e *evaluation) addOrder(key, value string) {
 	if slices.Contains([]string{`"placed"`, `"picking"`, `"delivering"`}, status) {
 		e.addMember(fmt.Sprintf("open_orders:{%s}:%s", parts[1], parts[2]), "0", fmt.Sprintf(`{"order":%q,"sku":%s,"quantity":%s,"status":%s}`, parts[3], sku, quantity, status))
 	}
-	if sku != "null" && status != `"cancelled"` && isSummable(quantity) {
-		e.addMember(fmt.Sprintf("sku_sales:{%s}:%s", parts[1], strings.Trim(sku, `"`)), quantity, "")
+	if sku != "null" && status != `"cancelled"` {
+		e.addSummand(fmt.Sprintf("sku_sales:{%s}:%s", parts[1], strings.Trim(sku, `"`)), quantity)
 	}
 }
 
 func (e *evaluation) addGroups() {
 	for key, members := range e.groups {
+		if hasFailure(members) {
+			e.rows[key] = FailedRow
+			continue
+		}
 		total, low, high := summarizeRanks(members)
 		switch view, _, _ := strings.Cut(key, ":"); view {
 		case "product_price":
@@ -128,6 +161,10 @@ func (e *evaluation) addViewsOverSales() {
 	clear(e.groups)
 	for _, key := range slices.Sorted(maps.Keys(e.rows)) {
 		switch parts := itemKey.FindStringSubmatch(key); {
+		case strings.HasPrefix(key, "sku_sales:") && e.rows[key] == FailedRow:
+			e.addMember("best_sellers:{"+parts[1]+"}", "", FailedRow)
+		case strings.HasPrefix(key, "card:") && e.rows["sku_sales"+strings.TrimPrefix(key, "card")] == FailedRow:
+			e.rows["price_sales:"+parts[2]+":"+parts[1]] = FailedRow
 		case strings.HasPrefix(key, "sku_sales:"):
 			units := getField(e.rows[key], "units")
 			e.addMember("best_sellers:{"+parts[1]+"}", units, fmt.Sprintf(`{"sku":%q,"units":%s}`, parts[2], units))
@@ -196,6 +233,9 @@ func summarizeRanks(members []member) (total, low, high string) {
 
 // formatTop orders numbers before strings if direction is 1, and the other way round if it is -1.
 func formatTop(members []member, limit, direction int) string {
+	if hasFailure(members) {
+		return FailedRow
+	}
 	slices.SortStableFunc(members, func(a, b member) int {
 		switch x, y := parseNumber(a.rank), parseNumber(b.rank); {
 		case x != nil && y != nil:

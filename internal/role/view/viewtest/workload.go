@@ -47,7 +47,7 @@ views:
     from: price:{<store>}:<sku>
     join:
       stock: stock:{<store>}:<sku>
-    where: stock.quantity > 0
+    where: (stock.quantity ?? 0) > 0
     key: cheapest:{<store>}
     top: {limit: 2, by: row.cents, order: ascending}
     select: sku

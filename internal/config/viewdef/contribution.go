@@ -1,0 +1,61 @@
+package viewdef
+
+import "github.com/betterfield/freshpath/internal/protocol/codec"
+
+// Contribution is what one input row adds to one output row: the output key, and then one term for
+// each aggregate, or a single term in other kinds of view. It is empty if the row adds nothing.
+//
+// That of a failed row starts with failedContributionMarker and its Extent, and has a single term, whose
+// value is the failure.
+type Contribution []byte
+
+// failedContributionMarker is the length of no output key.
+const failedContributionMarker = 0
+
+// Extent says which output rows an input row fails.
+type Extent uint8
+
+// The extents.
+const (
+	// ExtentNotFailed: the row has not failed.
+	ExtentNotFailed Extent = iota
+	// ExtentKey: the row at the output key.
+	ExtentKey
+	// ExtentPrefix: the output key depends on a value that is not available, so every row that starts
+	// with its known part.
+	ExtentPrefix
+	// ExtentNoKey: none, because the row's values form no output key.
+	ExtentNoKey
+)
+
+// GetExtent returns the extent of the row's failure.
+func (c Contribution) GetExtent() Extent {
+	if len(c) == 0 || c[0] != failedContributionMarker {
+		return ExtentNotFailed
+	}
+	return Extent(c[1])
+}
+
+// Split returns the output key and the terms, which alias c.
+func (c Contribution) Split() (outputKey []byte, terms Terms) {
+	if c.GetExtent() != ExtentNotFailed {
+		c = c[2:]
+	}
+	terms.decoder = codec.NewDecoder(c)
+	return terms.decoder.ReadBytes(), terms
+}
+
+func appendFailedContribution(buffer []byte, extent Extent, outputKey, failure []byte) []byte {
+	return appendTerm(codec.AppendBytes(append(buffer, failedContributionMarker, byte(extent)), outputKey), nil, failure)
+}
+
+// Terms iterates over the terms of a Contribution.
+type Terms struct{ decoder codec.Decoder }
+
+// ReadNext returns the next term. Lower ranks come first in the output, and value is JSON text. For a
+// sum, rank is the Decimal encoding and value is empty. Both are empty for a count or a null argument.
+func (t *Terms) ReadNext() (rank, value []byte) { return t.decoder.ReadBytes(), t.decoder.ReadBytes() }
+
+func appendTerm(buffer, rank, value []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(buffer, rank), value)
+}

@@ -1,0 +1,160 @@
+package dataflow_test
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+)
+
+var baseFailure = string(lookup.EncodeRowFailure("the row is too large"))
+
+func (h *harness) readRow(key string) string {
+	value, _ := h.ReadRow(new([]byte), []byte(key))
+	return string(value)
+}
+
+func (h *harness) requireFailure(t *testing.T, key, expectedCause string) {
+	t.Helper()
+	cause, isFailure := lookup.DecodeRowFailure([]byte(h.readRow(key)))
+	require.True(t, isFailure, "key=%s value=%s", key, h.readRow(key))
+	require.Contains(t, cause, expectedCause)
+	require.NotContains(t, cause, "\x00")
+}
+
+func parseWithFailingBaseRows(t *testing.T) *config.Config {
+	configuration := viewtest.ParseConfig(t, viewtest.ConfigYAML)
+	for _, table := range configuration.Tables {
+		if table.View != nil {
+			table.View.CanBaseRowsFail = true
+		}
+	}
+	return configuration
+}
+
+func TestFailedRowFailsOnlyItsGroupUntilItIsRepaired(t *testing.T) {
+	h := newTestHarness(t, "aisle_stock")
+	h.writeRows(t, 2, "stock:{s}:a", `{"aisle":1,"quantity":2}`, "stock:{s}:b", `{"aisle":1,"quantity":3}`, "stock:{s}:c", `{"aisle":2,"quantity":1}`)
+	h.writeRows(t, 3, "stock:{s}:a", `{"aisle":1,"quantity":"two"}`, "stock:{s}:d", `{"quantity":1}`, "stock:{s}:e", `{"aisle":[],"quantity":1}`)
+	h.requireFailure(t, "aisle_stock:{s}:a1", `key="stock:{s}:a": operand "two" is not a number`)
+	require.Equal(t, `{"in_stock_count":1,"units":1}`, h.readRow("aisle_stock:{s}:a2"))
+	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonExpression: 1, viewdef.ReasonKey: 2}, h.errorCounts)
+	require.Equal(t, 2, h.GetFailureCount())
+	h.writeRows(t, 4, "stock:{s}:b", `{"aisle":1,"quantity":4}`)
+	h.writeRows(t, 5, "stock:{s}:a", `{"aisle":1,"quantity":2}`, "stock:{s}:e", "")
+	require.Equal(t, `{"in_stock_count":2,"units":6}`, h.subscriberRows["aisle_stock:{s}:a1"])
+	require.Zero(t, h.GetFailureCount())
+}
+
+func TestFailedProjectionFailsOnlyItsGroupInTheViewAbove(t *testing.T) {
+	h := newHarness(viewtest.ParseConfig(t, `
+paths:
+  all: {tables: [price, unit, brand], budget: 2s, policy: refuse}
+views:
+  unit: {from: "price:<id>", key: "unit:<id>", where: row.cents > 0, select: {cents: row.cents / row.grams, brand: row.brand}}
+  brand: {from: "unit:<id>", key: "brand:<row.brand>", aggregate: {n: count()}}
+`).FindTable([]byte("brand")).View, keyspace.AllSlots)
+	h.writeRows(t, 2, "price:1", `{"brand":"a","cents":1,"grams":0}`, "price:2", `{"brand":"b","cents":1,"grams":1}`, "price:3", `{"brand":"c"}`)
+	h.requireFailure(t, "brand:a", `view=unit cannot evaluate key="price:1": division by zero`)
+	h.requireFailure(t, "brand:c", "operand null is not a number")
+	require.Equal(t, `{"n":1}`, h.readRow("brand:b"))
+	require.Empty(t, h.readRow("brand:d"))
+}
+
+func TestFailedBaseRowFailsEveryKeyThatItCanHave(t *testing.T) {
+	for viewName, suffix := range map[string]string{"sku_sales": ":a", "best_sellers": "", "open_orders": ":u"} {
+		h := newHarness(parseWithFailingBaseRows(t).FindTable([]byte(viewName)).View, keyspace.AllSlots)
+		h.writeRows(t, 2, "order:{s1}:u:1", baseFailure, "order:{s2}:u:1", `{"sku":"a","quantity":71,"status":"placed"}`)
+		h.requireFailure(t, viewName+":{s1}"+suffix, "row")
+		require.Contains(t, h.readRow(viewName+":{s2}"+suffix), "71")
+		h.writeRows(t, 3, "order:{s1}:u:1", "")
+		require.Empty(t, h.readRow(viewName+":{s1}"+suffix))
+	}
+}
+
+func TestBaseValueIsFailureOnlyOnPostgres(t *testing.T) {
+	const paths = "paths: {all: {tables: [price, stock, card], budget: 2s, policy: refuse}}\n"
+	for content, expected := range map[string]string{
+		paths: `{"price":1,"price_version":2,"stock":"\u0000\ufffdrow_failed\u0000the row is too large","stock_version":2}`,
+		paths + `postgres: {tables: [{from: shop.prices, key: "price:id"}, {from: shop.stocks, key: "stock:id"}]}`: baseFailure,
+	} {
+		h := newHarness(viewtest.ParseConfig(t, content).FindTable([]byte("card")).View, keyspace.AllSlots)
+		h.writeRows(t, 2, "price:a", "1", "stock:a", baseFailure)
+		require.Equal(t, expected, h.readRow("card:a"))
+		actual, found := h.View.AppendRow(nil, []byte("card:a"), []viewdef.Input{{Value: []byte("1"), Version: 2}, {Value: []byte(baseFailure), Version: 2}})
+		require.True(t, found)
+		require.Equal(t, expected, string(actual))
+	}
+}
+
+// The pipelines get some rows as failures, and the history gets their values.
+func TestAnswersDoNotDependOnFailedBaseRows(t *testing.T) {
+	random, history, received := rand.New(rand.NewPCG(1, 3)), viewtest.NewHistory(), viewtest.State{}
+	var harnesses []*harness
+	for _, table := range parseWithFailingBaseRows(t).Tables {
+		if table.View != nil {
+			harnesses = append(harnesses, newHarness(table.View, keyspace.AllSlots))
+		}
+	}
+	var answerCount, failureCount, resetCount int
+	for index := freshness.CommitIndex(2); index < 300; index++ {
+		changes := viewtest.GenerateTransaction(random, index)
+		history.AddTransaction(index, changes)
+		inputs := slices.Collect(changes.All())
+		for i := range inputs {
+			if inputs[i].Kind == change.KindSet && random.IntN(30) == 0 {
+				inputs[i].Value = []byte(baseFailure)
+			}
+			received.ApplyChanges(change.Batch(nil).Append(inputs[i]))
+		}
+		keys := slices.Collect(maps.Keys(history.GetKeys()))
+		for _, h := range harnesses {
+			result := h.ApplyChanges(inputs)
+			h.log = append(h.log, result.StateChanges...)
+			for output := range result.Output.All() {
+				h.subscriberRows[string(output.Key)] = string(output.Value)
+			}
+			if result.NeedsReset {
+				clear(h.subscriberRows)
+				resetCount++
+			}
+			expectedCount := h.GetFailureCount()
+			switch random.IntN(20) {
+			case 0:
+				h.restart()
+			case 1:
+				h.backfill(received, index)
+			}
+			require.Equal(t, expectedCount, h.GetFailureCount(), "view=%s", h.View.Name)
+			for _, key := range keys {
+				if !h.holdsKey(key) {
+					continue
+				}
+				actual := h.readRow(key)
+				if cached, isCached := h.subscriberRows[key]; isCached {
+					require.Equal(t, cached, actual, "key=%q changed at index=%d without a change or a reset", key, index)
+				}
+				h.subscriberRows[key] = actual
+				if viewdef.IsFailure([]byte(actual)) {
+					failureCount++
+					continue
+				}
+				answerCount++
+				require.Equal(t, history.GetRows(index)[key], actual, "key=%q index=%d", key, index)
+			}
+		}
+	}
+	require.Positive(t, resetCount)
+	require.Positive(t, failureCount)
+	require.Greater(t, answerCount, failureCount)
+}
