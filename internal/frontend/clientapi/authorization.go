@@ -14,13 +14,13 @@ type authorizingReader struct {
 	config    *watch.Value[*config.Config]
 }
 
-// authorizingFiller keeps the lookup.Filler of a reader.
-type authorizingFiller struct {
-	lookup.Filler
+// authorizingAsyncReader keeps the lookup.AsyncReader of a reader.
+type authorizingAsyncReader struct {
+	lookup.AsyncReader
 	reader authorizingReader
 }
 
-func (f *authorizingFiller) ReadResident(batch *lookup.Batch) (isComplete bool) {
+func (f *authorizingAsyncReader) ReadResident(batch *lookup.Batch) (isComplete bool) {
 	return f.reader.ReadResident(batch)
 }
 
@@ -30,8 +30,8 @@ func restrictReader(reader lookup.Reader, principal *security.Principal, configu
 		return reader
 	}
 	restricted := authorizingReader{Reader: reader, principal: principal, config: configuration}
-	if filler, isFiller := reader.(lookup.Filler); isFiller {
-		return &authorizingFiller{Filler: filler, reader: restricted}
+	if asyncReader, isAsync := reader.(lookup.AsyncReader); isAsync {
+		return &authorizingAsyncReader{AsyncReader: asyncReader, reader: restricted}
 	}
 	return &restricted
 }

@@ -49,6 +49,12 @@ func (m Moment) ComputeAge(now clock.Time) time.Duration {
 	return computeUpperBound(max(0, now.Sub(clock.Time(m-momentBias))))
 }
 
+// IsAfter reports whether m is certainly later than a reading of the local clock.
+func (m Moment) IsAfter(reading clock.Time) bool {
+	// A Moment is exact only when it is converted to an age, so the margin covers the drift over a long round trip.
+	return m > NewMoment(reading.Add(intervalError+2*time.Second/driftDivisor))
+}
+
 // ConvertAge returns the local Moment of an age that an upstream node reported. The local node sent
 // a probe or request at sentAt, and upstream had held it for held when it measured upstreamAge.
 // Time in transit counts as age, because the conversion starts from sentAt.

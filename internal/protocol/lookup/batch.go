@@ -2,6 +2,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -24,18 +25,17 @@ type Reader interface {
 	// not block, and it leaves nothing to release if ReadPending is never called. It reports whether
 	// no item is pending.
 	ReadResident(batch *Batch) (isComplete bool)
-	// ReadPending blocks until it has answered or refused every pending key, within ctx and MaxDuration.
+	// ReadPending blocks until it has answered or refused every pending key, within the deadline of ctx and
+	// Batch.Timeout. It needs every key, and can replace earlier answers so that each group has one as-of.
 	ReadPending(ctx context.Context, batch *Batch)
 }
 
-// Filler is a Reader that can fetch the plain misses of many reads as one batch, which costs far less
-// than a ReadPending for each.
-type Filler interface {
+// AsyncReader is a Reader whose pending reads need no goroutine.
+type AsyncReader interface {
 	Reader
-	// FillMissing follows ReadResident. It answers the pending keys that one fetch settles, and leaves the
-	// others for ReadPending. It calls onProgress before each wait, with IsFilling set on the awaited items.
-	// Neither it nor ReadPending may use the key of an item that is not pending.
-	FillMissing(ctx context.Context, batch *Batch, onProgress func())
+	// StartRead is ReadPending without blocking. It calls onDone once, on any goroutine and possibly before it
+	// returns. onDone must not block.
+	StartRead(batch *Batch, onDone func())
 }
 
 // Read answers or refuses every key of batch.
@@ -95,6 +95,9 @@ func (b *Batch) Reset() {
 	*b = Batch{Items: b.Items[:0], RequestEnds: b.RequestEnds[:0], WriteFloors: b.WriteFloors[:0], Storage: b.Storage[:0]}
 }
 
+// GetTimeout returns how long a node may work on b.
+func (b *Batch) GetTimeout() time.Duration { return min(cmp.Or(b.Timeout, MaxDuration), MaxDuration) }
+
 // AddKey adds a pending item that aliases key.
 func (b *Batch) AddKey(key []byte, floor freshness.CommitIndex) {
 	b.Items = slices.Grow(b.Items, 1)[:len(b.Items)+1]
@@ -110,6 +113,16 @@ func (b *Batch) RefusePending(reason string) {
 			b.Items[i].Refuse(reason)
 		}
 	}
+}
+
+// HasPendingItem reports whether any of items has no outcome yet.
+func HasPendingItem(items []Item) bool {
+	for i := range items {
+		if items[i].State == StatePending {
+			return true
+		}
+	}
+	return false
 }
 
 // CopyBytes returns a copy of data that is valid until Reset.
@@ -149,10 +162,8 @@ type Answer struct {
 	State State
 	Found bool
 	// Code is the kind of a refusal.
-	Code Code
-	// IsFilling marks a pending item that Filler.FillMissing is fetching.
-	IsFilling bool
-	Value     []byte
+	Code  Code
+	Value []byte
 	// Version is zero for an absent key.
 	Version freshness.CommitIndex
 	AsOf    freshness.CommitIndex

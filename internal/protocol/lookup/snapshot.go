@@ -41,27 +41,46 @@ type Intersection struct {
 	HighestAsOf freshness.CommitIndex
 	// Moment is that of the group at GetAsOf.
 	Moment freshness.Moment
-	group  uint16
+	// youngest is the Moment at HighestAsOf.
+	youngest freshness.Moment
+	group    uint16
 }
 
 func (i *Item) isAnsweredIn(group uint16) bool { return i.State == StateAnswered && i.Group == group }
 
+// NewIntersection returns that of no items. Pass all items to AddInterval, and then all to AddMoment.
+func NewIntersection() Intersection { return Intersection{Through: freshness.MaxCommitIndex} }
+
+// AddInterval narrows n to the interval of item, if that is answered.
+func (n *Intersection) AddInterval(item *Item) {
+	if item.State == StateAnswered {
+		n.From, n.Through = max(n.From, item.ValidFrom, item.Floor), min(n.Through, item.ValidThrough)
+		n.HighestAsOf, n.youngest = max(n.HighestAsOf, item.AsOf, n.From), max(n.youngest, item.Moment)
+	}
+}
+
+// AddMoment takes the Moment of item, which holds for every index from its as-of on, and for no earlier one.
+func (n *Intersection) AddMoment(item *Item) {
+	if item.State == StateAnswered && item.AsOf <= n.Through {
+		n.Moment = max(n.Moment, item.Moment)
+	}
+}
+
 // ComputeIntersection returns the Intersection of the items of group.
 func ComputeIntersection(items []Item, group uint16) Intersection {
-	common := Intersection{Through: freshness.MaxCommitIndex, group: group}
+	common := NewIntersection()
 	for i := range items {
-		if item := &items[i]; item.isAnsweredIn(group) {
-			common.From, common.Through = max(common.From, item.ValidFrom, item.Floor), min(common.Through, item.ValidThrough)
-			common.HighestAsOf, common.Moment = max(common.HighestAsOf, item.AsOf), max(common.Moment, item.Moment)
+		if items[i].Group == group {
+			common.AddInterval(&items[i])
 		}
 	}
-	if common.HighestAsOf = max(common.HighestAsOf, common.From); common.HighestAsOf > common.Through {
-		// A Moment holds for every index from its item's as-of on, and for no earlier one.
-		common.Moment = freshness.UnknownMoment
-		for i := range items {
-			if item := &items[i]; item.isAnsweredIn(group) && item.AsOf <= common.Through {
-				common.Moment = max(common.Moment, item.Moment)
-			}
+	if common.group = group; common.HighestAsOf <= common.Through {
+		common.Moment = common.youngest
+		return common
+	}
+	for i := range items {
+		if items[i].Group == group {
+			common.AddMoment(&items[i])
 		}
 	}
 	return common
@@ -109,6 +128,19 @@ func AlignSnapshots(items []Item) (isAligned bool) {
 	return isAligned
 }
 
+// AlignOrReopen is AlignSnapshots, but makes every answered item pending if it fails.
+func AlignOrReopen(items []Item) (isAligned bool) {
+	if AlignSnapshots(items) {
+		return true
+	}
+	for i := range items {
+		if items[i].State == StateAnswered {
+			items[i].Answer = Answer{}
+		}
+	}
+	return false
+}
+
 // CompleteSnapshots gives each group of batch one as-of, or refuses it. It passes the keys whose validity
 // ends too early to read, pinned to the as-of of the others, and returns how often it did.
 func CompleteSnapshots(batch *Batch, nodeClock clock.Clock, read func(pinned *Batch)) (roundCount int) {
@@ -146,15 +178,15 @@ func CompleteSnapshots(batch *Batch, nodeClock clock.Clock, read func(pinned *Ba
 	return roundCount
 }
 
-// buildPinnedBatch returns the keys that must be read again before their group can be fresh at one as-of.
+// buildPinnedBatch returns the keys that must be read again before their group has one as-of with the best label.
 func buildPinnedBatch(batch *Batch, now clock.Time) (pinned *Batch, itemIndexes []int) {
 	pinned = &Batch{}
 	pinned.SetHeader(batch.GetHeader())
 	pinned.IsPinned = true
 	visitIntersections(batch.Items, func(common Intersection) {
-		age := common.Moment.ComputeAge(now)
+		age, lowestAge := common.Moment.ComputeAge(now), common.youngest.ComputeAge(now)
 		if !common.IsEmpty() && !slices.ContainsFunc(batch.Items, func(item Item) bool {
-			return item.isAnsweredIn(common.group) && item.Limits.ClassifyAge(age, batch.Reserve) != freshness.StatusFresh
+			return item.isAnsweredIn(common.group) && item.Limits.ClassifyAge(age, batch.Reserve) != item.Limits.ClassifyAge(lowestAge, batch.Reserve)
 		}) {
 			return
 		}

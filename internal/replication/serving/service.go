@@ -13,10 +13,11 @@ import (
 
 // RegisterReadService serves wire.ServiceRead: status calls from publisher and reads from reader.
 // A source member passes a nil reader, because it serves reads only against escalation tokens.
+// A cache passes a nil publisher.
 func RegisterReadService(env *environment.Environment, publisher *stream.Publisher, reader lookup.Reader) {
 	env.Server.Handle(wire.ServiceRead, func(ctx context.Context, conn *wire.Conn) {
 		readserver.ServeReads(ctx, conn, env.Clock, reader, func(call wire.Call) {
-			if call.Method == wire.MethodStatus {
+			if call.Method == wire.MethodStatus && publisher != nil {
 				publisher.ServeStatus(call)
 			} else {
 				call.Fail(fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceRead))

@@ -1,10 +1,13 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,12 +25,10 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/escalation"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -37,6 +38,13 @@ paths:
   prices:       {tables: [price, card], budget: 5s, policy: escalate}
   stock_levels: {tables: [stock], budget: 3s, policy: degrade, max_stale: 30s}
   strict:       {tables: [strict], budget: 2s, policy: refuse}
+  views:        {tables: [copy, label], budget: 5s, policy: escalate}
+`
+	// The rows of copy come only from builders. Those of label can also be computed, from inputs of any slot.
+	testViews = `views:
+  copy:  {from: "order:<id>", key: "copy:<id>", top: {limit: 1}, select: {value: row}}
+  label: {from: "price:<id>", join: {unit: "stock:unit"}, key: "label:<id>", select: {price: row, unit: unit}}
+  card:  {from: "price:<id>", join: {stock: "stock:<id>"}, key: "card:<id>", select: {price: row, price_version: row_version, stock: stock}}
 `
 	withoutBypass = "escalation: {max_bypass_bandwidth: 0}\n"
 	tickInterval  = 5 * time.Millisecond
@@ -50,8 +58,8 @@ type modelRow struct {
 
 // model is the true history: one transaction for each index, starting with an empty one at index 1.
 type model struct {
-	clock clock.Clock
-	card  *config.View
+	clock  clock.Clock
+	config *config.Config
 
 	mutex       sync.Mutex
 	rows        map[string][]modelRow
@@ -61,7 +69,8 @@ type model struct {
 	confirmedUntil *clock.Time
 }
 
-func (m *model) commitWrite(key, value string) freshness.CommitIndex {
+// commitWrite commits one transaction of alternating keys and values.
+func (m *model) commitWrite(keysAndValues ...string) freshness.CommitIndex {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	index := freshness.CommitIndex(len(m.changes))
@@ -73,19 +82,42 @@ func (m *model) commitWrite(key, value string) freshness.CommitIndex {
 			batch = batch.AppendSet(index, []byte(key), []byte(value))
 		}
 	}
-	addWrite(key, value)
-	if table := string(keyspace.GetTable([]byte(key))); table == "price" || table == "stock" {
-		cardKey := []byte("card" + key[len(table):])
-		var inputs []viewdef.Input
-		for _, inputKey := range m.card.ListInputKeys(cardKey) {
-			row := findRow(m.rows[string(inputKey)], index)
-			inputs = append(inputs, viewdef.Input{Value: []byte(row.value), Version: row.index})
+	for write := range slices.Chunk(keysAndValues, 2) {
+		addWrite(write[0], write[1])
+		table, id, _ := strings.Cut(write[0], ":")
+		for _, view := range map[string][]string{"price": {"card", "label"}, "stock": {"card"}}[table] {
+			addWrite(view+":"+id, m.computeRow(view, id, index))
 		}
-		card, _ := m.card.ComputeRow(cardKey, inputs)
-		addWrite(string(cardKey), string(card))
+		if table == "order" {
+			addWrite("copy:"+id, write[1])
+		}
 	}
 	m.changes, m.committedAt = append(m.changes, batch), append(m.committedAt, m.clock.Now())
 	return index
+}
+
+func (m *model) computeRow(name, id string, index freshness.CommitIndex) string {
+	view, key := m.config.FindTable([]byte(name)).View, []byte(name+":"+id)
+	var inputs []viewdef.Input
+	for i := range 1 + len(view.Joins) {
+		inputKey, _ := view.AppendInputKey(nil, key, i)
+		row := findRow(m.rows[string(inputKey)], index)
+		inputs = append(inputs, viewdef.Input{Value: []byte(row.value), Version: row.index})
+	}
+	value, _ := view.AppendRow(nil, key, inputs)
+	return string(value)
+}
+
+// getLastChange returns the index of the key's last write through index, or 1.
+func (m *model) getLastChange(key []byte, index freshness.CommitIndex) freshness.CommitIndex {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, row := range slices.Backward(m.rows[string(key)]) {
+		if row.index <= index {
+			return row.index
+		}
+	}
+	return 1
 }
 
 // findRow returns the zero modelRow if the key is absent at index.
@@ -133,14 +165,14 @@ func (m *model) setDown(isDown bool) {
 // checkAnswer compares an answered item with the history.
 func (m *model) checkAnswer(item *lookup.Item) error {
 	expected, last := m.readRow(item.Key, item.AsOf), m.readRow(item.Key, max(item.AsOf, item.ValidThrough))
-	isView := string(keyspace.GetTable(item.Key)) == "card"
+	first, isView := m.readRow(item.Key, item.ValidFrom), slices.Contains([]string{"card", "label", "copy"}, string(keyspace.GetTable(item.Key)))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	next, now := int(item.AsOf)+1, m.clock.Now()
 	switch {
-	case item.AsOf < item.Floor || item.Version > item.AsOf || next > len(m.changes):
+	case item.AsOf < item.Floor || item.Version > item.AsOf || item.ValidFrom > item.AsOf || item.AsOf > item.ValidThrough || next > len(m.changes):
 		return fmt.Errorf("key=%s version=%d as_of=%d floor=%d", item.Key, item.Version, item.AsOf, item.Floor)
-	case string(item.Value) != expected.value || last.value != expected.value || item.Found != (expected.index != 0) || !isView && item.Version != expected.index:
+	case string(item.Value) != expected.value || last.value != expected.value || first.value != expected.value || item.Found != (expected.index != 0) || !isView && item.Version != expected.index:
 		return fmt.Errorf("key=%s as_of=%d valid_through=%d value=%q version=%d, expected %+v", item.Key, item.AsOf, item.ValidThrough, item.Value, item.Version, expected)
 	case next < len(m.changes) && now.Sub(m.committedAt[next]) > item.Moment.ComputeAge(now):
 		return fmt.Errorf("key=%s as_of=%d age=%v, true age=%v", item.Key, item.AsOf, item.Moment.ComputeAge(now), now.Sub(m.committedAt[next]))
@@ -156,9 +188,7 @@ type fakeUpstream struct {
 	tracker *freshness.Tracker
 	reader  serving.Reader
 
-	lag, replyDelay, readKeyCount, readCallCount, subscriptionCount, bytesPerSecond atomic.Int64
-	// refusalCount is the number of further reads that the node refuses.
-	refusalCount atomic.Int64
+	lag, replyDelay, readKeyCount, readCallCount atomic.Int64
 	// skipsLog makes the node discard its log as it advances.
 	skipsLog, hasOtherDefinition atomic.Bool
 }
@@ -184,10 +214,6 @@ func (*fakeUpstream) ReadResident(*lookup.Batch) bool { return false }
 func (u *fakeUpstream) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	if u.hasOtherDefinition.Load() && batch.Definition != "" {
 		batch.RefusePending("the view has another definition")
-		return
-	}
-	if u.refusalCount.Add(-1) >= 0 {
-		batch.RefusePending("disk error")
 		return
 	}
 	u.readCallCount.Add(1)
@@ -216,13 +242,8 @@ func (u *fakeUpstream) followModel(ctx context.Context) error {
 // fakeSource is a sourceClient that reads the model.
 type fakeSource struct {
 	model     *model
-	node      topology.Node
 	hasTokens atomic.Bool
 	keyCount  atomic.Int64
-	callCount atomic.Int64
-	// extraDelay is a time.Duration that is added to each answer.
-	extraDelay atomic.Int64
-	health     atomic.Int32
 }
 
 func (*fakeSource) Run(ctx context.Context) error {
@@ -230,28 +251,29 @@ func (*fakeSource) Run(ctx context.Context) error {
 	return nil
 }
 
-func (*fakeSource) Prepare() {}
-
-func (s *fakeSource) GetHealth() escalation.Health { return escalation.Health(s.health.Load()) }
-
-func (s *fakeSource) ListBypassCandidates() []stream.Candidate {
-	return []stream.Candidate{{Node: s.node}}
+func (s *fakeSource) FindRefusal(*config.Path) (lookup.Code, string) {
+	s.model.mutex.Lock()
+	defer s.model.mutex.Unlock()
+	switch {
+	case s.model.confirmedUntil != nil:
+		return lookup.CodeUnavailable, "no source member is reachable"
+	case !s.hasTokens.Load():
+		return lookup.CodeNoToken, "no token is left"
+	}
+	return 0, ""
 }
 
 func (s *fakeSource) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int) {
-	if s.callCount.Add(1); !s.hasTokens.Load() {
-		batch.RefusePending(escalation.DescribeNoToken(config.Default()))
-		return
-	}
 	s.keyCount.Add(int64(len(itemIndexes)))
 	watermark := s.model.issueWatermark(0)
 	for _, i := range itemIndexes {
 		row := s.model.readRow(batch.Items[i].Key, watermark.Index)
 		batch.Items[i].Answer = lookup.Answer{
 			State: lookup.StateAnswered, Found: row.index != 0, Value: []byte(row.value), Version: row.index, AsOf: watermark.Index, Moment: watermark.Moment,
+			ValidFrom: s.model.getLastChange(batch.Items[i].Key, watermark.Index), ValidThrough: watermark.Index,
 		}
 	}
-	watch.Sleep(ctx, 2*time.Millisecond+time.Duration(s.extraDelay.Load()))
+	watch.Sleep(ctx, 2*time.Millisecond)
 }
 
 // testCluster is caches over two replicas, two view builders and a source that all serve one model.
@@ -266,7 +288,7 @@ type testCluster struct {
 }
 
 func parseConfig(t testing.TB, settings string) *config.Config {
-	configuration, err := config.Parse("test.yaml", []byte(testPaths+settings))
+	configuration, err := config.Parse("test.yaml", []byte(testPaths+settings+testViews))
 	require.NoError(t, err)
 	return configuration
 }
@@ -275,7 +297,7 @@ func parseConfig(t testing.TB, settings string) *config.Config {
 func startCluster(t *testing.T, settings string, cacheSlots ...keyspace.SlotRange) *testCluster {
 	configuration, network, sharedClock := parseConfig(t, settings), simnet.New(), clock.NewRuntime()
 	c := &testCluster{t: t, model: &model{
-		clock: sharedClock, card: configuration.FindTable([]byte("card")).View,
+		clock: sharedClock, config: configuration,
 		rows: map[string][]modelRow{}, changes: make([]change.Batch, 2), committedAt: make([]clock.Time, 2),
 	}}
 	placement := &topology.Map{Nodes: []topology.Node{
@@ -283,9 +305,8 @@ func startCluster(t *testing.T, settings string, cacheSlots ...keyspace.SlotRang
 		testenv.NewNode("replica-0", topology.RoleReplica), testenv.NewNode("replica-1", topology.RoleReplica),
 		testenv.NewNode("view-0", topology.RoleView), testenv.NewNode("view-1", topology.RoleView),
 	}}
-	c.source = &fakeSource{model: c.model, node: placement.Nodes[0]}
+	c.source = &fakeSource{model: c.model}
 	c.source.hasTokens.Store(true)
-	c.source.health.Store(int32(escalation.HealthCurrent))
 	for i, slots := range cacheSlots {
 		node := testenv.NewNode(fmt.Sprint("cache-", i), topology.RoleCache)
 		node.Slots = slots
@@ -300,7 +321,7 @@ func startCluster(t *testing.T, settings string, cacheSlots ...keyspace.SlotRang
 		case topology.RoleReplica:
 			c.replicas = append(c.replicas, c.startUpstream(env, "order", "price", "stock", "strict"))
 		case topology.RoleView:
-			c.builders = append(c.builders, c.startUpstream(env, "card"))
+			c.builders = append(c.builders, c.startUpstream(env, "copy", "label"))
 		case topology.RoleCache:
 			cache, err := newCache(env, c.source)
 			require.NoError(t, err)
@@ -323,21 +344,9 @@ func (c *testCluster) startUpstream(env *environment.Environment, tables ...stri
 		}
 		return u, nil
 	})
-	publisher.Admit = u.admitSubscription
 	serving.RegisterReadService(env, publisher, u)
 	testenv.Serve(c.t, env, u.followModel)
 	return u
-}
-
-func (u *fakeUpstream) admitSubscription(ctx context.Context, _ wire.Hello, _ *stream.Request) (stream.Throttle, error) {
-	u.subscriptionCount.Add(1)
-	context.AfterFunc(ctx, func() { u.subscriptionCount.Add(-1) })
-	return func(ctx context.Context, byteCount int) error {
-		if rate := u.bytesPerSecond.Load(); rate > 0 {
-			watch.Sleep(ctx, time.Duration(int64(byteCount)*int64(time.Second)/rate))
-		}
-		return nil
-	}, nil
 }
 
 func setLag(upstreams []*fakeUpstream, lag time.Duration) {
@@ -359,7 +368,7 @@ type outcome struct {
 
 // readBatch reads from one cache and checks every answer against the model. It is safe on any goroutine.
 func (c *testCluster) readBatch(cacheIndex int, batch *lookup.Batch) (outcomes []outcome) {
-	startedAt := time.Now()
+	startedAt, asOfs := time.Now(), map[uint16]freshness.CommitIndex{}
 	lookup.Read(c.t.Context(), c.caches[cacheIndex], batch)
 	for i := range batch.Items {
 		item := &batch.Items[i]
@@ -369,6 +378,12 @@ func (c *testCluster) readBatch(cacheIndex int, batch *lookup.Batch) (outcomes [
 		case lookup.StateAnswered:
 			if err := c.model.checkAnswer(item); err != nil {
 				c.t.Error(err)
+			}
+		}
+		if table := c.model.config.FindTable(keyspace.GetTable(item.Key)); table != nil && item.State == lookup.StateAnswered && len(batch.RequestEnds) == 0 {
+			group := batch.Scope.SelectGroup(table.Index, table.View != nil)
+			if asOfs[group] = cmp.Or(asOfs[group], item.AsOf); asOfs[group] != item.AsOf {
+				c.t.Errorf("key=%s as_of=%d, expected %d", item.Key, item.AsOf, asOfs[group])
 			}
 		}
 		status, _ := item.Classify(c.model.clock.Now(), batch.Reserve)

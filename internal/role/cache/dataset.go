@@ -2,8 +2,7 @@ package cache
 
 import (
 	"context"
-	"errors"
-	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,29 +14,20 @@ import (
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 )
 
-// changeBucketCount is the number of hash buckets whose last change a dataset remembers. A fill that
-// is 5 ms behind a stream of 100,000 changes a second shares a bucket with one of them in 1.5% of cases.
-const changeBucketCount = 1 << 15
-
-// catchUpChunkCount bounds the changes that a catch-up applies, or discards from a window, under one lock.
-const catchUpChunkCount = 256
-
 // store is the entry table with the lock of its writers.
 type store struct {
-	table *entrytable.Table
-	// isFrozen stops new entries during a source outage. Only loose paths are filled then, and they would
-	// evict the entries of the tight paths, which the first watermark renews.
-	isFrozen atomic.Bool
+	table          *entrytable.Table
+	maxWindowBytes int
 
 	_ [cacheLineBytes]byte
-	// mutex also guards the leases, windows and positions of the store's datasets.
+	// mutex also guards the windows, fills and floor queues of the store's datasets.
 	mutex          sync.Mutex
 	lastGeneration uint32
 }
 
 func newStore(maxBytes int64) (*store, error) {
 	table, err := entrytable.New(maxBytes)
-	return &store{table: table}, err
+	return &store{table: table, maxWindowBytes: int(max(maxBytes, minWindowBytes))}, err
 }
 
 func (s *store) closeTable() {
@@ -52,68 +42,37 @@ type dataset struct {
 	store   *store
 	request stream.Request
 	// view is nil for the base tables.
-	view     *config.View
-	tracker  *freshness.Tracker
-	follower *stream.Follower
+	view    *config.View
+	tracker *freshness.Tracker
+	// follower is nil until the stream starts.
+	follower atomic.Pointer[stream.Follower]
 	ctx      context.Context
 	cancel   context.CancelFunc
 
 	// generation changes, under store.mutex, before tracker shows a position that follows a gap.
 	generation atomic.Uint32
-	// windows changes under store.mutex. Only the base dataset has any.
-	windows   atomic.Pointer[[]*window]
-	upstreams atomic.Pointer[[]*upstream]
-	// survey is nil unless the stream lags and the upstreams have been measured.
-	survey atomic.Pointer[survey]
-	budget atomic.Int64
-	// prefersInputs says that a replica has the inputs of the view's rows sooner than a builder has the rows.
-	prefersInputs atomic.Bool
-	// isBypassed says that windows keep every path fresh that the stream's lag would not.
-	isBypassed atomic.Bool
-	// canOpenWindows says that the stream lags, the source is current, and no window has failed recently.
-	canOpenWindows atomic.Bool
+	upstreams  atomic.Pointer[upstreamList]
+	budget     atomic.Int64
 
-	// These belong to the goroutine of Cache.Run.
-	isStarted                   bool
-	lastSurveyAt, lastLaggingAt time.Time
-	// windowRetryTimes holds, by path, when a window that failed may be opened again.
-	windowRetryTimes map[string]time.Time
+	// isStarted belongs to the goroutine of Cache.Run, and decoded to ApplySegment.
+	isStarted bool
+	decoded   decodedChanges
 
-	// decoded belongs to ApplySegment.
-	decoded decodedChanges
-
-	// These are guarded by store.mutex.
-	_ [cacheLineBytes]byte
-	// position is the index through which changes are applied. tracker follows it.
-	position freshness.CommitIndex
-	// resetIndex is the position at which the current generation began.
-	resetIndex freshness.CommitIndex
-	// lastChanges holds the index of the last change to any key of each hash bucket.
-	lastChanges *[changeBucketCount]freshness.CommitIndex
-	queues      [fetchKindCount]fetchQueue
+	// These are guarded by store.mutex. tracker follows window.through.
+	_      [cacheLineBytes]byte
+	window window
+	fills  fillQueue
+	floors floorQueue
 }
 
 func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *dataset {
-	d := &dataset{
-		cache: c, store: s, request: request, view: view, tracker: freshness.NewTracker(0),
-		lastChanges: new([changeBucketCount]freshness.CommitIndex), windowRetryTimes: map[string]time.Time{},
-	}
+	d := &dataset{cache: c, store: s, request: request, view: view, tracker: freshness.NewTracker(0), floors: floorQueue{added: make(chan struct{}, 1)}}
 	d.ctx, d.cancel = context.WithCancel(c.ctx)
-	d.windows.Store(new([]*window))
-	for kind := range d.queues {
-		d.queues[kind] = fetchQueue{maxWorkerCount: maxOtherCalls}
-	}
-	d.queues[fetchFill].maxWorkerCount = maxFillCalls
-	d.follower = stream.NewFollower(c.env, stream.FollowerOptions{
-		Request: request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, CanWait: d.isBypassed.Load, Pool: c.pool, Sink: d, Tracker: d.tracker,
-	})
 	d.startGeneration(0)
 	return d
 }
 
 func (d *dataset) getBudget() time.Duration { return time.Duration(d.budget.Load()) }
-
-func (d *dataset) canEscalate() bool { return d.view == nil || d.view.CanEscalate }
 
 // getLabel returns the name of the dataset in metrics and the status document.
 func (d *dataset) getLabel() string {
@@ -123,10 +82,27 @@ func (d *dataset) getLabel() string {
 	return "view:" + d.view.Name
 }
 
+// followStream starts where the fills come from, so that the window covers them even if they lag.
 func (d *dataset) followStream() {
-	if err := d.follower.Run(d.ctx); err != nil {
+	d.cache.startGoroutine(d.serveFloorQueue)
+	position := d.measureUpstreams(startTimeout)
+	d.startGeneration(position)
+	d.tracker.Advance(position, freshness.Watermark{})
+	d.cache.startGoroutine(d.trimWindow)
+	follower := stream.NewFollower(d.cache.env, stream.FollowerOptions{
+		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Pool: d.cache.pool, Sink: d, Tracker: d.tracker,
+	})
+	d.follower.Store(follower)
+	if err := follower.Run(d.ctx); err != nil {
 		d.cache.env.Logger.Error("change stream failed", "dataset", d.getLabel(), "error", err)
 	}
+}
+
+func (d *dataset) listCandidates() []stream.Candidate {
+	if d.view == nil {
+		return stream.ListBaseCandidates(d.cache.env, d.request.Filter.Slots)
+	}
+	return stream.NewCandidates(d.upstreams.Load().nodes)
 }
 
 // startGeneration invalidates every entry of the dataset, and continues from position.
@@ -135,54 +111,60 @@ func (d *dataset) startGeneration(position freshness.CommitIndex) {
 	defer d.store.mutex.Unlock()
 	d.store.lastGeneration++
 	d.generation.Store(d.store.lastGeneration)
-	d.position, d.resetIndex = position, position
+	d.window = newWindow(position)
 }
 
 // ApplySegment implements stream.Sink.
 func (d *dataset) ApplySegment(segment change.Segment) error {
 	d.decoded.decodeBatch(segment.Changes)
+	added := windowSegment{through: segment.Through, versions: make([]keyVersion, 0, len(d.decoded.changes))}
+	added.byteCount = cap(segment.Changes) + cap(added.versions)*versionOverheadBytes
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
-	appliedCount, hasWindows := 0, len(*d.windows.Load()) > 0
 	for hash, committed := range d.decoded.iteratePrefetched(d.store.table) {
-		// Windows keep the paths fresh during a catch-up, so fills go first. Entries may be ahead of position.
-		if appliedCount++; hasWindows && appliedCount%catchUpChunkCount == 0 {
-			d.store.mutex.Unlock()
-			runtime.Gosched()
-			d.store.mutex.Lock()
-		}
-		if committed.Kind == change.KindKeyHash {
-			return errors.New("received a key hash on a stream of values")
-		}
-		d.lastChanges[hash%changeBucketCount] = committed.Index
-		if pending := d.queues[fetchFill].findLease(hash, committed.Key); pending != nil {
-			pending.lastChange = new(d.convertChange(committed))
-		}
-		d.updateEntry(hash, committed)
+		added.versions = append(added.versions, keyVersion{
+			index: committed.Index, hash: hash, key: committed.Key, value: committed.Value, isFound: committed.Kind == change.KindSet,
+		})
+		next := &added.versions[len(added.versions)-1]
+		d.window.addVersion(next)
+		added.byteCount += d.updateEntry(next)
 	}
-	d.position = segment.Through
+	if d.window.addSegment(added, d.store.maxWindowBytes) {
+		d.cache.metrics.windowTruncations.WithLabelValues(d.getLabel()).Inc()
+	}
 	return nil
 }
 
-func (d *dataset) convertChange(committed *change.Change) entrytable.Entry {
-	return entrytable.Entry{Value: committed.Value, ValidFrom: committed.Index, Generation: d.generation.Load(), Found: committed.Kind == change.KindSet}
-}
-
-// updateEntry applies a change from the stream or a window to the key's entry, if it has an older one.
-func (d *dataset) updateEntry(hash uint64, committed *change.Change) {
+// updateEntry applies next to the key's entry, if it has an older one. It keeps the replaced version for
+// pinned reads, and returns the bytes that this adds to the window.
+func (d *dataset) updateEntry(next *keyVersion) (byteCount int) {
 	var resident entrytable.Entry
-	if !d.peekEntry(hash, committed.Key, &resident) || committed.Index <= resident.GetKnownIndex() {
-		return
+	if !d.peekEntry(next.hash, next.key, &resident) || next.index <= resident.GetKnownIndex() {
+		return 0
 	}
-	entry := d.convertChange(committed)
-	if resident.IsSuperseded {
-		d.applyWindow(hash, committed.Key, &entry)
+	if next.previous == nil {
+		next.previous = &keyVersion{index: resident.ValidFrom, key: next.key, value: slices.Clone(resident.Value), isFound: resident.Found}
+		byteCount = len(resident.Value) + versionOverheadBytes
 	}
-	d.store.table.Put(hash, committed.Key, &entry)
+	d.store.table.Put(next.hash, next.key, &entrytable.Entry{Value: next.value, ValidFrom: next.index, Generation: resident.Generation, Found: next.isFound})
+	return byteCount
 }
 
 func (d *dataset) peekEntry(hash uint64, key []byte, entry *entrytable.Entry) bool {
 	return d.store.table.Peek(hash, key, entry) && entry.Generation == d.generation.Load()
+}
+
+// storeEntry stores an entry that is valid through the stream's position, unless the key has a later one.
+// The caller holds store.mutex.
+func (d *dataset) storeEntry(hash uint64, key []byte, entry entrytable.Entry) {
+	entry.Generation = d.generation.Load()
+	var resident entrytable.Entry
+	if d.store.table.Peek(hash, key, &resident) {
+		if d.cache.metrics.refilledEntries.Inc(); resident.Generation == entry.Generation && resident.GetKnownIndex() > entry.GetKnownIndex() {
+			return
+		}
+	}
+	d.store.table.Put(hash, key, &entry)
 }
 
 // BeginReset implements stream.Sink.

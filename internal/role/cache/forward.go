@@ -1,10 +1,8 @@
 package cache
 
 import (
-	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -26,8 +24,6 @@ type cacheRoute struct {
 	// peers omits this node. The first groupPeerCount of them form one group.
 	peers          []*routing.Peer
 	groupPeerCount int
-	// owner is nil unless another cache of this node's region owns the slots.
-	owner *routing.Peer
 }
 
 // buildCacheRoutes returns the routes of the local region, and those of other regions if it lacks slots.
@@ -44,9 +40,7 @@ func (c *Cache) buildCacheRoutes(current *layout) []cacheRoute {
 				route.peers = append(route.peers, c.pool.GetPeer(node.NodeAddress))
 			}
 		}
-		if route.groupPeerCount = len(route.peers); assignment.Caches[0].Name != self.Name {
-			route.owner = route.peers[0]
-		}
+		route.groupPeerCount = len(route.peers)
 		for _, node := range remoteCaches {
 			if node.Slots.Covers(route.slots) && len(route.peers) < route.groupPeerCount+maxRemoteCaches {
 				route.peers = append(route.peers, c.pool.GetPeer(node.NodeAddress))
@@ -76,49 +70,38 @@ func (l *layout) findCacheRoute(key []byte) *cacheRoute {
 	return nil
 }
 
-// findOwner returns the other cache that escalates key for the group, or nil if this one must.
-func (l *layout) findOwner(key []byte) *routing.Peer {
-	if route := l.findCacheRoute(key); route != nil && route.owner != nil && !route.owner.IsEjected() {
-		return route.owner
-	}
-	return nil
-}
-
-// forwardItems starts to read keys of other shards from their caches, and returns a function that waits.
-func (p *pendingRead) forwardItems(ctx context.Context, items []*lookup.Item) (wait func()) {
+// forwardItems starts a part of the read for each other shard that items belong to.
+func (p *pendingRead) forwardItems(items []*lookup.Item) {
 	if len(items) == 0 {
-		return func() {}
+		return
 	}
 	groups := map[*cacheRoute][]*lookup.Item{}
 	for _, item := range items {
-		state, route := p.findTableState(item), p.layout.findCacheRoute(item.Key)
-		switch {
-		case state == nil:
-		case route == nil || p.batch.IsForwarded:
-			item.Refuse(fmt.Sprintf("no cache found for slot=%d: node=%s holds slots=%s", keyspace.ComputeSlot(item.Key), p.layout.self.Name, p.layout.self.Slots))
-		default:
+		if route := p.layout.findCacheRoute(item.Key); route != nil && !p.batch.IsForwarded {
 			groups[route] = append(groups[route], item)
-			state.route.counters.add(p.stripeIndex, counterForwarded, 1)
+		} else {
+			item.Refuse(fmt.Sprintf("no cache found for slot=%d: node=%s holds slots=%s", keyspace.ComputeSlot(item.Key), p.layout.self.Name, p.layout.self.Slots))
 		}
 	}
-	var calls sync.WaitGroup
-	c := p.cache
 	for route, group := range groups {
-		batch := &lookup.Batch{Budget: p.batch.Budget, Reserve: p.batch.Reserve, RequiresFresh: p.batch.RequiresFresh, IsForwarded: true}
-		calls.Go(func() { c.forwardGroup(ctx, route, batch, group) })
+		p.openPartCount.Add(1)
+		p.cache.startWork(func() { p.forwardGroup(route, group) })
 	}
-	return calls.Wait
 }
 
-func (c *Cache) forwardGroup(ctx context.Context, route *cacheRoute, batch *lookup.Batch, items []*lookup.Item) {
+func (p *pendingRead) forwardGroup(route *cacheRoute, items []*lookup.Item) {
+	batch := &lookup.Batch{}
+	batch.SetHeader(p.batch.GetHeader())
+	batch.IsForwarded, batch.Timeout = true, p.computeTimeout()
 	for _, item := range items {
 		batch.AddKey(item.Key, item.Floor)
 	}
 	// After a refusal, a second cache of the group is worth asking; another region would only delay it.
-	c.pool.Read(ctx, batch, listItemIndexes(batch), &routing.ReadOptions{
-		Peers: route.peers, HedgeDelay: forwardHedgeDelay, Timeout: lookup.MaxDuration, MaxReplies: min(max(route.groupPeerCount, 1), 2),
+	p.cache.pool.Read(p.cache.ctx, batch, listItemIndexes(batch), &routing.ReadOptions{
+		Peers: route.peers, HedgeDelay: forwardHedgeDelay, Timeout: batch.Timeout, MaxReplies: min(max(route.groupPeerCount, 1), 2),
 	})
 	for i, item := range items {
 		item.Answer = batch.Items[i].Answer
 	}
+	p.finishPart()
 }

@@ -1,12 +1,13 @@
 package cache
 
 import (
+	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 )
@@ -24,20 +25,54 @@ type layout struct {
 	tables []tableRoute
 	// cacheRoutes lists those of the local region first.
 	cacheRoutes []cacheRoute
-	// heads are the replicas that hold every slot.
-	heads []*upstream
+	// currentAge is the largest age of a healthy stream.
+	currentAge time.Duration
 }
 
 // tableRoute is a table with the dataset that covers it.
 type tableRoute struct {
 	*config.Table
-	// keyPrefix is the name and a colon.
-	keyPrefix    string
-	name         []byte
-	dataset      *dataset
-	counters     *pathCounters
-	windowDemand *windowDemand
-	shortage     *atomic.Pointer[tokenShortage]
+	keyPrefix keyspace.TablePrefix
+	// otherPrefixes are those of the further tables of a view's inputs.
+	otherPrefixes []keyspace.TablePrefix
+	dataset       *dataset
+	counters      *pathCounters
+	// holdsJSON says that a value can be a row failure.
+	holdsJSON bool
+	// inputs is nil unless the table is a view whose input keys follow from its keys. It is the route of those
+	// inputs, under the view's path. isComputed says that every read takes it, so that the view needs no stream.
+	inputs     *tableRoute
+	isComputed bool
+}
+
+func (r *tableRoute) hasKey(key []byte) bool {
+	if r.keyPrefix.HasKey(key) {
+		return true
+	}
+	for i := range r.otherPrefixes {
+		if r.otherPrefixes[i].HasKey(key) {
+			return true
+		}
+	}
+	return false
+}
+
+// findTableRoute returns the route of item's key in batch, or marks the item invalid and returns nil.
+func (l *layout) findTableRoute(batch *lookup.Batch, item *lookup.Item) *tableRoute {
+	table, err := l.config.ResolveKey(item.Key)
+	if err == nil && batch.InputsOf == "" {
+		return &l.tables[table.Index]
+	}
+	if err == nil {
+		if view := l.config.FindTable([]byte(batch.InputsOf)); view != nil {
+			if inputs := l.tables[view.Index].inputs; inputs != nil && inputs.hasKey(item.Key) {
+				return inputs
+			}
+		}
+		err = fmt.Errorf("%w: table=%s is no input of view=%.80q", config.ErrInvalidKey, table.Name, batch.InputsOf)
+	}
+	item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+	return nil
 }
 
 func (l *layout) getBaseDataset() *dataset { return l.datasets[0] }
@@ -90,17 +125,33 @@ func (c *Cache) buildLayout(previous *layout, configuration *config.Config, plac
 	base := c.addDataset(previous, next, nil, baseBudget)
 	for _, table := range configuration.Tables {
 		route := tableRoute{
-			Table: table, keyPrefix: table.Name + ":", name: []byte(table.Name), dataset: base,
-			counters: c.metrics.getPathCounters(table.Path.Name), windowDemand: new(windowDemand), shortage: new(atomic.Pointer[tokenShortage]),
+			Table: table, keyPrefix: keyspace.NewTablePrefix(table.Name + ":"), dataset: base,
+			counters: c.metrics.getPathCounters(table.Path.Name), holdsJSON: table.View != nil || configuration.Postgres != nil,
 		}
-		if table.View != nil {
-			route.dataset = c.addDataset(previous, next, table.View, table.Path.Limits.Budget)
+		if view := table.View; view != nil {
+			if route.inputs, route.isComputed = buildInputRoute(route), view.IsComputedOnRead(); !route.isComputed {
+				route.dataset = c.addDataset(previous, next, view, table.Path.Limits.Budget)
+			}
 		}
 		next.tables = append(next.tables, route)
 	}
 	next.cacheRoutes = c.buildCacheRoutes(next)
-	next.heads = c.listUpstreams(next, topology.RoleReplica, keyspace.AllSlots)
+	next.currentAge = stream.ComputeEjectionThreshold(configuration)
 	return next, nil
+}
+
+// buildInputRoute returns the tableRoute.inputs of a view's route, whose dataset is still the base one.
+func buildInputRoute(route tableRoute) *tableRoute {
+	if !route.View.CanEscalate {
+		return nil
+	}
+	var prefixes []keyspace.TablePrefix
+	for _, name := range route.View.BaseTables {
+		prefixes = append(prefixes, keyspace.NewTablePrefix(name+":"))
+	}
+	// The view decides what a failed input does to a row.
+	route.keyPrefix, route.otherPrefixes, route.holdsJSON = prefixes[0], prefixes[1:], false
+	return &route
 }
 
 // addDataset adds the dataset of view, or of the base tables if view is nil, to next.
@@ -122,8 +173,7 @@ func (c *Cache) addDataset(previous, next *layout, view *config.View, budget tim
 	if selected == nil {
 		selected = newDataset(c, next.store, request, view)
 	}
-	upstreams := c.listUpstreams(next, role, next.self.Slots)
-	selected.upstreams.Store(&upstreams)
+	selected.upstreams.Store(c.listUpstreams(next, role))
 	selected.budget.Store(int64(budget))
 	next.datasets = append(next.datasets, selected)
 	return selected

@@ -1,43 +1,48 @@
 package cache
 
-// leaseBucketCount keeps the chains short even when every queued call is full.
+import (
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// leaseBucketCount keeps the chains short even when the fill queue is full.
 const leaseBucketCount = 1 << 13
 
-// leaseIndex finds the lease of a key. The stream consults it for every change, and with a map each
-// lookup would miss the processor's cache once an overload had grown it. It is guarded by store.mutex.
+// fillLease makes a keyTask the one fetch of its key. Concurrent reads of the key join it.
+type fillLease struct {
+	floor freshness.CommitIndex
+	// deadline is the latest of the readers'.
+	deadline                 clock.Time
+	nextInBucket, nextJoined *keyTask
+}
+
+// leaseIndex finds the lease of a key. With a map each lookup would miss the processor's cache once an
+// overload had grown it.
 type leaseIndex struct {
-	// buckets is nil before the first lease. Each starts a chain through lease.next.
-	buckets *[leaseBucketCount]*lease
+	// buckets is nil before the first lease.
+	buckets *[leaseBucketCount]*keyTask
 }
 
-// findLease returns the lease of key, or nil.
-func (x *leaseIndex) findLease(hash uint64, key []byte) *lease {
+// acquireLease reports whether task has become the lease of its key. Otherwise it has joined that lease.
+func (x *leaseIndex) acquireLease(task *keyTask) bool {
 	if x.buckets == nil {
-		return nil
+		x.buckets = new([leaseBucketCount]*keyTask)
 	}
-	pending := x.buckets[hash%leaseBucketCount]
-	for pending != nil && (pending.hash != hash || string(pending.key) != string(key)) {
-		pending = pending.next
+	head := &x.buckets[task.hash%leaseBucketCount]
+	for lease := *head; lease != nil; lease = lease.nextInBucket {
+		if lease.hash == task.hash && lease.floor >= task.floor && string(lease.item.Key) == string(task.item.Key) {
+			task.nextJoined, lease.nextJoined, lease.deadline = lease.nextJoined, task, max(lease.deadline, task.deadline)
+			return false
+		}
 	}
-	return pending
+	task.nextInBucket, *head = *head, task
+	return true
 }
 
-func (x *leaseIndex) addLease(pending *lease) {
-	if x.buckets == nil {
-		x.buckets = new([leaseBucketCount]*lease)
+func (x *leaseIndex) removeLease(lease *keyTask) {
+	link := &x.buckets[lease.hash%leaseBucketCount]
+	for *link != lease {
+		link = &(*link).nextInBucket
 	}
-	head := &x.buckets[pending.hash%leaseBucketCount]
-	pending.next, *head, pending.isIndexed = *head, pending, true
-}
-
-// removeLease does nothing unless pending was added.
-func (x *leaseIndex) removeLease(pending *lease) {
-	if !pending.isIndexed {
-		return
-	}
-	link := &x.buckets[pending.hash%leaseBucketCount]
-	for *link != pending {
-		link = &(*link).next
-	}
-	*link, pending.next, pending.isIndexed = pending.next, nil, false
+	*link = lease.nextInBucket
 }

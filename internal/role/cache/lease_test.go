@@ -56,15 +56,3 @@ func TestSilentReplicasBoundEveryRead(t *testing.T) {
 		c.requireFresh(0, "order:0", 0)
 	})
 }
-
-func TestOwnerEjectedAfterItsSelectionIsStillAsked(t *testing.T) {
-	runWithCluster(t, withoutBypass, 2, func(t *testing.T, c *testCluster) {
-		batch := &lookup.Batch{Items: []lookup.Item{{Key: []byte("order:{a}")}}}
-		p := &pendingRead{cache: c.caches[0], readState: c.caches[0].beginRead(batch)}
-		task, owner := &keyTask{item: &batch.Items[0]}, p.layout.findOwner(batch.Items[0].Key)
-		require.True(t, p.selectOwner(task))
-		owner.Eject()
-		p.addRequest(p.findTableState(task.item), task, fetchFromOwner)
-		require.Same(t, owner, p.requests[0].options.owner)
-	})
-}

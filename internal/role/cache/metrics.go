@@ -26,6 +26,15 @@ const (
 	counterCount
 )
 
+// The kinds of fetches.
+const (
+	fetchFill = iota
+	// fetchInputs computes rows of a view that lags from their inputs.
+	fetchInputs
+	fetchFromSource
+	fetchKindCount
+)
+
 // pathCounters has one cache line for each stripe, so that reads on different cores rarely share one.
 type pathCounters [counterStripeCount][cacheLineBytes / 8]atomic.Uint64
 
@@ -50,14 +59,14 @@ type metrics struct {
 	paths       map[string]*pathCounters
 	stripeCount int
 
-	fetchedKeys, fetchCalls         [fetchKindCount]prometheus.Counter
-	uncoveredFills, refilledEntries prometheus.Counter
-	resets, windowFailures          *prometheus.CounterVec
+	fetchedKeys, fetchCalls                            [fetchKindCount]prometheus.Counter
+	uncoveredFills, refilledEntries, repeatedSnapshots prometheus.Counter
+	resets, windowTruncations                          *prometheus.CounterVec
 
-	pathCounts                                 [counterCount]*prometheus.Desc
-	entries, residentBytes, evictions          *prometheus.Desc
-	streamAge, streamPosition                  *prometheus.Desc
-	windowAge, windowChanges, windowHashesOnly *prometheus.Desc
+	pathCounts                        [counterCount]*prometheus.Desc
+	entries, residentBytes, evictions *prometheus.Desc
+	streamAge, streamPosition         *prometheus.Desc
+	windowBytes                       *prometheus.Desc
 }
 
 func newMetrics(c *Cache) *metrics {
@@ -70,32 +79,36 @@ func newMetrics(c *Cache) *metrics {
 	}
 	m := &metrics{
 		cache: c, paths: map[string]*pathCounters{},
-		uncoveredFills:  newCounters("uncovered_fills_total", "Fetched keys that were not stored, because they may have changed since.").WithLabelValues(),
-		refilledEntries: newCounters("refilled_entries_total", "Fetched keys that already had an entry, valid or not.").WithLabelValues(),
-		resets:          newCounters("stream_resets_total", "Starts of a stream and gaps in it. Each invalidates the dataset's entries.", "dataset"),
-		windowFailures:  newCounters("bypass_failures_total", "Bypass windows that were truncated or overflowed.", "path"),
+		uncoveredFills:    newCounters("uncovered_fills_total", "Fetched keys that were not stored, because the upstream was behind the window.").WithLabelValues(),
+		refilledEntries:   newCounters("refilled_entries_total", "Fetched keys that already had an entry, valid or not.").WithLabelValues(),
+		resets:            newCounters("stream_resets_total", "Starts of a stream and gaps in it. Each invalidates the dataset's entries.", "dataset"),
+		windowTruncations: newCounters("window_truncations_total", "Times that a window reached its memory limit and discarded changes that the replicas lack.", "dataset"),
+		repeatedSnapshots: newCounters("repeated_snapshots_total", "Batches that needed a second round to reach one as-of.").WithLabelValues(),
 		pathCounts: [counterCount]*prometheus.Desc{
 			describe("hits_total", "Keys answered fresh from a resident entry, without waiting.", "path"),
 			describe("misses_total", "Keys that were not resident, too old, below their floor, or of another shard.", "path"),
 			describe("refusals_total", "Keys refused by policy.", "path"),
-			describe("escalations_total", "Keys that were to be read from the source, with or without a token.", "path"),
+			describe("escalations_total", "Keys that were passed on towards the source.", "path"),
 			describe("forwarded_total", "Keys sent to a cache of another shard.", "path"),
 		},
-		entries:          describe("entries", "Resident entries."),
-		residentBytes:    describe("resident_bytes", "Memory of the entries and their index."),
-		evictions:        describe("evictions_total", "Entries evicted by the memory limit."),
-		streamAge:        describe("stream_age_seconds", "Age of a stream. Absent while it is unknown.", "dataset"),
-		streamPosition:   describe("stream_position", "Commit index through which a stream is applied.", "dataset"),
-		windowAge:        describe("bypass_age_seconds", "Age of an open bypass window. Absent while it is unknown.", "path"),
-		windowChanges:    describe("bypass_changes", "Changes in an open bypass window.", "path"),
-		windowHashesOnly: describe("bypass_hashes_only", "1 if an open bypass window receives hashes, 0 if values.", "path"),
+		entries:        describe("entries", "Resident entries."),
+		residentBytes:  describe("resident_bytes", "Memory of the entries and their index."),
+		evictions:      describe("evictions_total", "Entries evicted by the memory limit."),
+		streamAge:      describe("stream_age_seconds", "Age of a stream. Absent while it is unknown.", "dataset"),
+		streamPosition: describe("stream_position", "Commit index through which a stream is applied.", "dataset"),
+		windowBytes:    describe("window_bytes", "Memory of the changes that are kept because the replicas may lack them.", "dataset"),
 	}
-	fetchedKeys := newCounters("fetched_keys_total", "Keys fetched after coalescing, by kind: fill, refill, inputs, owner or source.", "kind")
+	fetchedKeys := newCounters("fetched_keys_total", "Keys fetched after coalescing, by kind: fill, inputs or source.", "kind")
 	fetchCalls := newCounters("fetch_calls_total", "Calls that carried the fetched keys, by kind.", "kind")
-	for kind, label := range fetchKindLabels {
+	for kind, label := range [fetchKindCount]string{"fill", "inputs", "source"} {
 		m.fetchedKeys[kind], m.fetchCalls[kind] = fetchedKeys.WithLabelValues(label), fetchCalls.WithLabelValues(label)
 	}
 	return m
+}
+
+func (m *metrics) countFetch(kind, keyCount int) {
+	m.fetchedKeys[kind].Add(float64(keyCount))
+	m.fetchCalls[kind].Inc()
 }
 
 func (m *metrics) assignStripe() int {
@@ -131,26 +144,15 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	sendAge := func(description *prometheus.Desc, progress *freshness.Progress, label string) {
-		if age := progress.ComputeAge(m.cache.env.Clock.Now()); age != freshness.UnknownAge {
-			sendGauge(description, age.Seconds(), label)
-		}
-	}
 	statistics := current.store.table.GetStatistics()
 	sendGauge(m.entries, float64(statistics.EntryCount))
 	sendGauge(m.residentBytes, float64(statistics.ResidentBytes))
 	output <- prometheus.MustNewConstMetric(m.evictions, prometheus.CounterValue, float64(statistics.EvictionCount))
 	for _, d := range current.datasets {
-		sendAge(m.streamAge, d.tracker.Load(), d.getLabel())
-		sendGauge(m.streamPosition, float64(d.tracker.Load().Position), d.getLabel())
-	}
-	for _, w := range *current.getBaseDataset().windows.Load() {
-		sendAge(m.windowAge, w.tracker.Load(), w.path)
-		sendGauge(m.windowChanges, float64(w.countChanges()), w.path)
-		hashesOnly := 0.0
-		if w.isHashesOnly.Load() {
-			hashesOnly = 1
+		if age := d.tracker.Load().ComputeAge(m.cache.env.Clock.Now()); age != freshness.UnknownAge {
+			sendGauge(m.streamAge, age.Seconds(), d.getLabel())
 		}
-		sendGauge(m.windowHashesOnly, hashesOnly, w.path)
+		sendGauge(m.streamPosition, float64(d.tracker.Load().Position), d.getLabel())
+		sendGauge(m.windowBytes, float64(d.getWindowBytes()), d.getLabel())
 	}
 }

@@ -3,244 +3,160 @@ package cache
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 )
 
-// maxTaskCount is how many keys of one read are fetched at once. It bounds the values that are in
-// memory before the read is found to exceed keyspace.MaxReadBytes.
-const maxTaskCount = 1024
-
-// pendingRead takes the keys of one batch through their steps, in rounds. It is reused.
+// pendingRead is a batch that has to wait. It holds no goroutine: each of its parts, a table or the keys of
+// another shard, continues where its fill or its index arrives, and the last one completes the batch.
 type pendingRead struct {
-	*readState
-	cache     *Cache
-	startedAt time.Time
-	// ctx gets the deadline of lookup.MaxDuration only after the first round, which most reads end with.
-	// The timeouts of one round's steps are well below it.
-	ctx       context.Context
-	cancel    context.CancelFunc
-	hasWaited bool
-
-	tasks []keyTask
-	// requests and waits are the work of the current round.
-	requests []leaseRequest
-	waits    []floorWait
+	cache               *Cache
+	layout              *layout
+	batch               *lookup.Batch
+	startedAt, deadline clock.Time
+	onDone              func()
+	// tables keeps its elements beyond its length for the next read.
+	tables        []*tableRead
+	openPartCount atomic.Int32
 }
 
 // ReadPending implements lookup.Reader.
 func (c *Cache) ReadPending(ctx context.Context, batch *lookup.Batch) {
+	timeout, now, done := batch.GetTimeout(), c.env.Clock.Now(), make(chan struct{})
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	c.startRead(c.layout.Load(), batch, now, now.Add(timeout), func() { close(done) })
+	<-done
+}
+
+// StartRead implements lookup.AsyncReader.
+func (c *Cache) StartRead(batch *lookup.Batch, onDone func()) {
+	now := c.env.Clock.Now()
+	c.startRead(c.layout.Load(), batch, now, now.Add(batch.GetTimeout()), onDone)
+}
+
+func (c *Cache) startRead(current *layout, batch *lookup.Batch, startedAt, deadline clock.Time, onDone func()) {
 	p := c.pendingReads.Get().(*pendingRead)
-	p.readState, p.ctx, p.startedAt = c.beginRead(batch), ctx, time.Now()
-	defer p.release()
+	p.layout, p.batch, p.startedAt, p.deadline, p.onDone = current, batch, startedAt, deadline, onDone
+	p.openPartCount.Store(1)
+	for items := range batch.IterateRequests() {
+		if lookup.HasPendingItem(items) {
+			p.addRequest(items)
+		}
+	}
+	for _, t := range p.tables {
+		if p.openPartCount.Add(1); t.route.isComputed {
+			t.startComputation()
+		} else {
+			t.advance()
+		}
+	}
+	p.finishPart()
+}
+
+// addRequest adds the parts of one request, which shares none with the others.
+func (p *pendingRead) addRequest(items []lookup.Item) {
 	var foreignItems []*lookup.Item
-	var keyWithoutToken []byte
-	holdsAllSlots := p.layout.self.Slots == keyspace.AllSlots
-	for i := range batch.Items {
-		switch item := &batch.Items[i]; {
-		case item.State != lookup.StatePending:
-			if p.valueBytes += len(item.Value); item.State == lookup.StateRefused && item.Code == lookup.CodeNoToken {
-				keyWithoutToken = item.Key
-			}
-		case holdsAllSlots || p.layout.holdsKey(item.Key):
-			p.tasks = append(p.tasks, keyTask{item: item, hash: entrytable.ComputeHash(item.Key)})
-		default:
-			foreignItems = append(foreignItems, item)
-		}
-	}
-	if keyWithoutToken != nil {
-		p.skipEscalations(p.tasks, keyWithoutToken)
-	}
-	waitForForwarded := p.forwardItems(ctx, foreignItems)
-	for open := range slices.Chunk(p.tasks, maxTaskCount) {
-		for p.runRound(&open) {
-			p.now = c.env.Clock.Now()
-		}
-	}
-	waitForForwarded()
-	for _, item := range foreignItems {
-		p.countValue(item)
-	}
-}
-
-func (p *pendingRead) release() {
-	if p.cancel != nil {
-		p.cancel()
-	}
-	c := p.cache
-	c.endRead(p.readState)
-	clear(p.tasks)
-	*p = pendingRead{cache: c, tasks: p.tasks[:0], requests: p.requests, waits: p.waits}
-	c.pendingReads.Put(p)
-}
-
-// runRound takes one step for each task, keeps those that are still open, and reports whether there are any.
-func (p *pendingRead) runRound(tasks *[]keyTask) bool {
-	p.endPass()
-	open := (*tasks)[:0]
-	for _, task := range *tasks {
-		// Lease requests point at the task, so it moves to its final position first.
-		if open = append(open, task); !p.planStep(&open[len(open)-1]) {
-			p.countValue(task.item)
-			open = open[:len(open)-1]
-		}
-	}
-	if *tasks = open; len(open) == 0 {
-		return false
-	}
-	if p.hasWaited && p.cancel == nil {
-		p.ctx, p.cancel = context.WithDeadline(p.ctx, p.startedAt.Add(lookup.MaxDuration))
-	}
-	p.layout.store.acquireLeases(p.requests)
-	for i := range p.waits {
-		p.waits[i].waitForPosition(p.ctx, p.startedAt)
-	}
-	if refused := p.waitForLeases(false); refused != nil {
-		p.reactToRefusal(open, refused)
-	}
-	p.waitForLeases(true)
-	clear(p.requests)
-	clear(p.waits)
-	p.requests, p.waits, p.hasWaited = p.requests[:0], p.waits[:0], true
-	return true
-}
-
-// waitForLeases waits for the read's own leases or for those that it has joined. It returns a task
-// whose escalation failed, or nil.
-func (p *pendingRead) waitForLeases(isJoined bool) (refused *keyTask) {
-	var completed *fetchCall
-	for i := range p.requests {
-		task := p.requests[i].task
-		if task.isJoined != isJoined || task.lease == nil || task.lease.call == nil {
+	firstTable := len(p.tables)
+	for i := range items {
+		item := &items[i]
+		if item.State != lookup.StatePending && item.State != lookup.StateAnswered {
 			continue
 		}
-		if task.lease.call != completed {
-			select {
-			case <-task.lease.call.done:
-				completed = task.lease.call
-			case <-p.ctx.Done():
-				task.lease = nil
-				continue
+		t := p.findTableRead(firstTable, item)
+		if t == nil {
+			continue
+		}
+		if item.Group = p.batch.Scope.SelectGroup(t.route.Index, t.route.View != nil); p.layout.holdsKey(item.Key) {
+			t.tasks = append(t.tasks, keyTask{read: t, item: item, hash: entrytable.ComputeHash(item.Key)})
+		} else if item.State == lookup.StatePending {
+			foreignItems = append(foreignItems, item)
+			t.route.counters.add(0, counterForwarded, 1)
+		}
+	}
+	p.forwardItems(foreignItems)
+}
+
+// findTableRead returns the part for item's table, or marks the item invalid and returns nil.
+func (p *pendingRead) findTableRead(firstTable int, item *lookup.Item) *tableRead {
+	for _, t := range p.tables[firstTable:] {
+		if t.route.hasKey(item.Key) {
+			return t
+		}
+	}
+	route := p.layout.findTableRoute(p.batch, item)
+	if route == nil {
+		return nil
+	}
+	last := len(p.tables)
+	if p.tables = slices.Grow(p.tables, 1)[:last+1]; p.tables[last] == nil {
+		p.tables[last] = &tableRead{parent: p}
+	}
+	p.tables[last].route = route
+	return p.tables[last]
+}
+
+// finishPart completes the batch after its last part.
+func (p *pendingRead) finishPart() {
+	if p.openPartCount.Add(-1) > 0 {
+		return
+	}
+	var mixed [][]lookup.Item
+	for items := range p.batch.IterateRequests() {
+		if !lookup.AlignSnapshots(items) {
+			mixed = append(mixed, items)
+		}
+	}
+	if len(mixed) == 0 {
+		p.complete()
+	} else {
+		p.startSecondRounds(mixed)
+	}
+}
+
+// startSecondRounds completes the batch once each of requests, whose parts have different as-ofs, has one.
+func (p *pendingRead) startSecondRounds(requests [][]lookup.Item) {
+	p.cache.metrics.repeatedSnapshots.Add(float64(len(requests)))
+	p.openPartCount.Store(int32(len(requests)))
+	for _, items := range requests {
+		p.cache.startWork(func() {
+			request := &lookup.Batch{Items: items}
+			request.SetHeader(p.batch.GetHeader())
+			if lookup.CompleteSnapshots(request, p.cache.env.Clock, p.readNested); p.openPartCount.Add(-1) == 0 {
+				p.complete()
 			}
-		}
-		if task.lease.failure != "" && completed.isEscalation() {
-			refused = task
-		}
+		})
 	}
-	return refused
 }
 
-// planStep improves the task's answer from the last step's outcome, and reports whether it has a next step.
-func (p *pendingRead) planStep(task *keyTask) bool {
-	item := task.item
-	state := p.findTableState(item)
-	if state == nil {
-		return false
-	}
-	if p.valueBytes > keyspace.MaxReadBytes {
-		item.Refuse(oversizeReason)
-		return false
-	}
-	// A key that its fetch has answered is not looked up again, which would count as a second read of it.
-	if task.lease != nil {
-		task.applyLease(state)
-	}
-	if !state.isComplete(item) {
-		task.hasValue = p.readEntry(state, item, task.hash)
-	}
-	if state.isComplete(item) {
-		return false
-	}
-	next := stepFinish
-	if err := p.ctx.Err(); err != nil {
-		task.cause = err.Error()
-	} else {
-		next = p.selectStep(state, task)
-	}
-	if task.takenSteps |= 1 << next; next == stepWaitLonger || next == stepWaitForRecovery {
-		// The entry can be evicted, or a window can open, during a long wait.
-		task.takenSteps &^= 1 << fetchFill
-	}
-	switch next {
-	case stepFinish:
-		p.applyPolicy(state, task)
-		return false
-	case stepWaitBriefly:
-		p.addWait(state, item.Floor, briefWait)
-	case stepWaitLonger:
-		p.addWait(state, item.Floor, longerWait)
-	case stepWaitForRecovery:
-		p.addWait(state, item.Floor, recoveryWait)
-	default:
-		p.addRequest(state, task, fetchKind(next))
-	}
-	return true
+// readNested reads batch from this cache, within the remaining time.
+func (p *pendingRead) readNested(batch *lookup.Batch) {
+	done := make(chan struct{})
+	p.cache.startRead(p.layout, batch, p.cache.env.Clock.Now(), p.deadline, func() { close(done) })
+	<-done
 }
 
-func (p *pendingRead) addWait(state *tableState, floor freshness.CommitIndex, limits floorWaitLimits) {
-	for i := range p.waits {
-		if wait := &p.waits[i]; wait.route == state.route && wait.limits == limits {
-			wait.floor = max(wait.floor, floor)
-			return
+func (p *pendingRead) computeTimeout() time.Duration {
+	return max(1, p.deadline.Sub(p.cache.env.Clock.Now()))
+}
+
+func (p *pendingRead) complete() {
+	batch, onDone := p.batch, p.onDone
+	batch.ReleaseValues()
+	for i := range batch.Items {
+		if item := &batch.Items[i]; item.Found {
+			batch.ReserveValue(&item.Answer, len(item.Value))
 		}
 	}
-	p.waits = append(p.waits, floorWait{route: state.route, floor: floor, maxAge: state.targetAge, limits: limits})
-}
-
-func (p *pendingRead) addRequest(state *tableState, task *keyTask, kind fetchKind) {
-	request := leaseRequest{task: task, dataset: state.route.dataset, floor: task.item.Floor, options: fetchOptions{kind: kind}}
-	leading := state.getLeadingProgress()
-	isBelowFloor, isLeadingOnTarget := task.item.Floor > leading.Position, state.isOnTarget(leading.Newest.Moment)
-	// A key that a window knows only by its hash is fetched for the floor too, if the stream is young enough.
-	request.isForFloor = kind != fetchFill &&
-		(isBelowFloor && isLeadingOnTarget || task.item.Floor > state.progress.Position && state.isOnTarget(state.progress.Newest.Moment))
-	switch kind {
-	case fetchFill:
-		// A floor would make the upstream hold every key of the call. The stream extends the answer instead.
-		request.floor = 0
-	case fetchRefill, fetchInputs:
-		request.options.maxAge = state.targetAge
-		if kind == fetchRefill && !task.hasValue && !isBelowFloor && isLeadingOnTarget {
-			// The stream and its window renew any answer at or after the stream's position.
-			request.floor, request.options.maxAge = state.progress.Position, anyKnownAge
-		} else if state.window != nil {
-			request.floor = max(request.floor, state.progress.Position)
-		}
-	case fetchFromOwner:
-		request.options.budget, request.options.owner = p.batch.Budget, task.owner
-	case fetchFromSource:
-		request.options.budget, request.counters = state.limits.Budget, state.route.counters
+	for _, t := range p.tables {
+		t.release()
 	}
-	p.requests = append(p.requests, request)
-}
-
-// applyLease checks the result of the task's lease against its own floor and budget.
-func (t *keyTask) applyLease(state *tableState) {
-	result := t.lease
-	t.lease = nil
-	if result.failure != "" {
-		t.cause, t.isOverloaded = result.failure, result.failure == overloadCause
-	} else {
-		leaseState := tableState{route: state.route, now: state.now, limits: state.limits, targetAge: state.targetAge}
-		leaseState.setCoverage(result.coverage)
-		leaseState.answerItem(t.item, &result.entry)
-	}
-	switch {
-	case result.call == nil || result.call.kind == fetchFill:
-	case t.isJoined && (result.failure == "" || result.floor > t.item.Floor):
-		// The lease was made for another floor or budget, or before this read began.
-		t.takenSteps &^= 1 << result.call.kind
-		t.needsOwnLease = true
-	case result.call.kind == fetchFromOwner && !result.isOwnerUnreachable():
-		t.takenSteps |= 1 << fetchFromSource
-	}
-}
-
-// isOwnerUnreachable reports whether a fetch from the owner failed early enough to ask the source instead.
-func (l *lease) isOwnerUnreachable() bool {
-	return l.failure != "" && !isPolicyRefusal(l.failure) && !l.call.hasTimedOut
+	p.layout, p.batch, p.onDone, p.tables = nil, nil, nil, p.tables[:0]
+	p.cache.pendingReads.Put(p)
+	onDone()
 }

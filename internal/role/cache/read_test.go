@@ -13,7 +13,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/replication/escalation"
 )
 
 const settleDelay = 200 * time.Millisecond
@@ -51,7 +50,7 @@ func TestConcurrentMissesShareOneFillThatTheStreamRenews(t *testing.T) {
 func TestFloorsCauseNoEscalation(t *testing.T) {
 	runWithCluster(t, "", 2, func(t *testing.T, c *testCluster) {
 		setLag(c.replicas, 80*time.Millisecond)
-		setLag(c.builders, 110*time.Millisecond)
+		c.sourceLog.lag.Store(int64(60 * time.Millisecond))
 		for i := range 30 {
 			index := c.model.commitWrite(fmt.Sprint("price:", i%5), fmt.Sprint(i))
 			price := c.requireFresh(i%2, fmt.Sprint("price:", i%5), index)
@@ -106,14 +105,14 @@ func TestSourceOutageAppliesPolicyAndRecoversWithoutRefill(t *testing.T) {
 	})
 }
 
-func TestEscalationIsSharedByTheGroupAndCachedForTheBudget(t *testing.T) {
+func TestEscalationIsCachedForTheBudget(t *testing.T) {
 	runWithCluster(t, withoutBypass, 3, func(t *testing.T, c *testCluster) {
 		setLag(c.replicas, 8*time.Second)
 		time.Sleep(5 * time.Second)
 		c.model.commitWrite("order:a", "1")
 		for round := range 2 {
-			for i := range 9 {
-				require.Equal(t, "1", string(c.requireFresh(i%3, "order:a", 0).Value))
+			for range 9 {
+				require.Equal(t, "1", string(c.requireFresh(0, "order:a", 0).Value))
 			}
 			require.EqualValues(t, round+1, c.source.keyCount.Load())
 			time.Sleep(2 * time.Second)
@@ -126,7 +125,7 @@ func TestEscalationIsSharedByTheGroupAndCachedForTheBudget(t *testing.T) {
 		c.source.hasTokens.Store(false)
 		for i := range 3 {
 			refused := c.readKey(i, "order:b", c.model.commitWrite("order:b", "1"))
-			require.Regexp(t, `^session floor not reached: path=order_status [^:]* floor=\d+: cannot escalate: no token is left under max_rate=50000$`, refused.Reason)
+			require.Regexp(t, `^session floor not reached: path=order_status [^:]* floor=\d+: no token is left$`, refused.Reason)
 			require.Zero(t, refused.latency)
 		}
 	})
@@ -141,32 +140,6 @@ func TestTightenedBudgetAndReserveEscalate(t *testing.T) {
 			require.Equal(t, freshness.StatusFresh, c.readBatch(0, batch)[0].status)
 			require.EqualValues(t, i, c.source.keyCount.Load())
 		}
-	})
-}
-
-func TestLaggingViewRowIsComputedFromReplicaThenSource(t *testing.T) {
-	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
-		setLag(c.builders, time.Hour)
-		c.model.commitWrite("price:a", "1")
-		c.model.commitWrite("stock:a", "2")
-		time.Sleep(6 * time.Second)
-		require.True(t, c.requireFresh(0, "card:a", 0).Found)
-		require.Zero(t, c.source.keyCount.Load())
-
-		setLag(c.replicas, time.Hour)
-		c.model.commitWrite("price:a", "3")
-		time.Sleep(6 * time.Second)
-		require.Contains(t, string(c.requireFresh(0, "card:a", 0).Value), `"price":3`)
-		require.EqualValues(t, 2, c.source.keyCount.Load())
-	})
-}
-
-func TestViewIsNotFilledFromAnotherDefinition(t *testing.T) {
-	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
-		c.builders[1].hasOtherDefinition.Store(true)
-		c.builders[0].replyDelay.Store(int64(5 * hedgeDelay))
-		c.requireFresh(0, "card:a", 0)
-		require.Zero(t, c.builders[1].readKeyCount.Load())
 	})
 }
 
@@ -212,29 +185,12 @@ func TestChangedMemoryLimitAndPathsTakeEffect(t *testing.T) {
 	})
 }
 
-func TestViewRowIsComputedFromInputsWhileBuildersAreSilent(t *testing.T) {
-	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
-		for _, builder := range c.builders {
-			builder.replyDelay.Store(int64(time.Hour))
-		}
-		var readers sync.WaitGroup
-		for i := range 100 {
-			time.Sleep(10 * time.Millisecond)
-			readers.Go(func() { c.readKey(0, fmt.Sprint("card:", i), 0) })
-		}
-		require.Less(t, c.requireFresh(0, "card:a", c.model.commitWrite("price:a", "1")).latency, 4*tickInterval)
-		readers.Wait()
-		require.Zero(t, c.source.keyCount.Load())
-	})
-}
-
 func TestLoosePathsEvictNothingDuringOutage(t *testing.T) {
 	runWithCluster(t, "cache: {max_memory: 64KiB}\n", 1, func(t *testing.T, c *testCluster) {
 		for i := range 2000 {
 			c.requireFresh(0, fmt.Sprint("order:", i), 0)
 		}
 		c.model.setDown(true)
-		c.source.health.Store(int32(escalation.HealthUnreachable))
 		time.Sleep(4 * time.Second)
 		readCount := c.countReplicaReads()
 		for i := range 2000 {
@@ -253,12 +209,11 @@ func TestOutageRefusesWithoutPendingRead(t *testing.T) {
 	runWithCluster(t, "", 2, func(t *testing.T, c *testCluster) {
 		c.requireFresh(0, "order:resident", 0)
 		c.model.setDown(true)
-		c.source.health.Store(int32(escalation.HealthUnreachable))
 		time.Sleep(6 * time.Second)
 		for _, key := range []string{"order:resident", "order:{a}", "price:missing", "card:missing"} {
 			batch := &lookup.Batch{Items: []lookup.Item{{Key: []byte(key)}}}
 			require.True(t, c.caches[0].ReadResident(batch), key)
-			require.Contains(t, batch.Items[0].Reason, escalation.ReasonNoMember)
+			require.Contains(t, batch.Items[0].Reason, "no source member")
 		}
 	})
 }

@@ -1,203 +1,112 @@
 package cache
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 )
 
 const (
-	// While a stream lags, its upstream and the first maxSurveyedCount candidates are asked for their
-	// status. A large cluster asks half as many.
-	maxSurveyedCount = 6
-	statusTimeout    = time.Second
-	// maxSurveyAge discards a survey that this process was too slow to renew, as after a pause.
-	maxSurveyAge = 300 * time.Millisecond
+	// trimInterval separates two measurements of the upstreams. The window reaches back at least this far
+	// before their position, which covers the fills in flight and the second round of a snapshot.
+	trimInterval = time.Second
+	// statusTimeout bounds the measurement of one upstream, and startTimeout that of all before a stream starts.
+	statusTimeout, startTimeout = 400 * time.Millisecond, 500 * time.Millisecond
+	maxMeasuredCount            = 3
 )
 
-// upstream is a replica or a view builder that holds the slots of a dataset.
-type upstream struct {
-	node topology.Node
-	peer *routing.Peer
-	// status is nil until it is measured, and has position zero if the node did not answer.
-	status      atomic.Pointer[stream.Status]
-	isMeasuring atomic.Bool
-	// measuredAt belongs to the goroutine of Cache.Run.
-	measuredAt time.Time
+// upstreamList holds the replicas or view builders that fill a dataset. It is immutable.
+type upstreamList struct {
+	nodes []topology.Node
+	// peers are those of nodes, in the order in which a fill asks them.
+	peers []*routing.Peer
 }
 
-// listUpstreams returns local nodes first, and within a region those that hold no more than slots.
-func (c *Cache) listUpstreams(current *layout, role topology.Role, slots keyspace.SlotRange) []*upstream {
-	nodes := stream.OrderByPreference(current.placement, current.self, current.placement.ListHolders(role, slots))
-	var upstreams []*upstream
-	for _, isLocal := range []bool{true, false} {
-		for _, isExact := range []bool{true, false} {
-			for _, node := range nodes {
-				if (node.Region == current.self.Region) == isLocal && (node.Slots == slots) == isExact {
-					upstreams = append(upstreams, &upstream{node: node, peer: c.pool.GetPeer(node.NodeAddress)})
-				}
-			}
-		}
-	}
-	return upstreams
-}
-
-func (d *dataset) listCandidates() []stream.Candidate {
-	var candidates []stream.Candidate
-	for _, candidate := range *d.upstreams.Load() {
-		candidates = append(candidates, stream.Candidate{Node: candidate.node})
-	}
-	return candidates
-}
-
-// orderPeers puts the stream's upstream first, because it is the nearest that is known to keep up and
-// is never behind the stream. If prefersYoungest, a candidate that was measured to be clearly younger precedes it.
-func (d *dataset) orderPeers(prefersYoungest bool) []*routing.Peer {
-	upstreams, current, measured := *d.upstreams.Load(), d.follower.GetUpstream(), d.survey.Load()
-	peers := make([]*routing.Peer, 0, len(upstreams))
-	for _, candidate := range upstreams {
-		if current != nil && candidate.node.Name == current.Name {
-			peers = slices.Insert(peers, 0, candidate.peer)
-		} else {
-			peers = append(peers, candidate.peer)
-		}
-	}
-	if prefersYoungest && measured != nil && measured.moment > d.tracker.Load().Newest.Moment+freshness.Moment(maxAgeToWait) {
-		moveToFront(peers, measured.youngest)
-	}
-	return peers
-}
-
-// orderRefillPeers starts with the nearest upstream that was measured at every floor of batch, if the
-// preferred one was not. That one would hold the call for its floor, and only a few are asked.
-func (d *dataset) orderRefillPeers(batch *lookup.Batch) []*routing.Peer {
-	peers := d.orderPeers(true)
-	if d.survey.Load() == nil || len(peers) == 0 {
-		return peers
-	}
-	var sufficient []*routing.Peer
-	for _, candidate := range *d.upstreams.Load() {
-		if status := candidate.status.Load(); status != nil && !slices.ContainsFunc(batch.Items, func(item lookup.Item) bool { return item.Floor > status.Position }) {
-			sufficient = append(sufficient, candidate.peer)
-		}
-	}
-	if len(sufficient) > 0 && !slices.Contains(sufficient, peers[0]) {
-		moveToFront(peers, sufficient[0])
-	}
-	return peers
-}
-
-func moveToFront(peers []*routing.Peer, peer *routing.Peer) {
-	if index := slices.Index(peers, peer); index > 0 {
-		copy(peers[1:], peers[:index])
-		peers[0] = peer
-	}
-}
-
-// hasNearUpstream reports whether the stream comes from a node of this region that answers reads.
-func (d *dataset) hasNearUpstream() bool {
-	current := d.follower.GetUpstream()
-	return current != nil && current.Region == d.cache.env.Self.Region && slices.ContainsFunc(*d.upstreams.Load(), func(candidate *upstream) bool {
-		return candidate.node.Name == current.Name && !candidate.peer.IsEjected()
+// listUpstreams puts local nodes first, and within a region those that hold no more than the cache's slots.
+func (c *Cache) listUpstreams(current *layout, role topology.Role) *upstreamList {
+	self := current.self
+	list := &upstreamList{nodes: stream.OrderByPreference(current.placement, self, current.placement.ListHolders(role, self.Slots))}
+	slices.SortStableFunc(list.nodes, func(a, b topology.Node) int {
+		return computeTier(a, self.Region, self.Slots) - computeTier(b, self.Region, self.Slots)
 	})
-}
-
-// survey is the best that any upstream of a lagging stream can offer. It keeps reads that no upstream
-// can answer from reaching them. A nil survey means that any of them may be able to.
-type survey struct {
-	takenAt clock.Time
-	// lagThreshold is the age of the stream above which the survey applies.
-	lagThreshold time.Duration
-	position     freshness.CommitIndex
-	moment       freshness.Moment
-	youngest     *routing.Peer
-}
-
-// loadSurvey ignores the survey as soon as the stream has caught up, before the monitor discards it.
-func (d *dataset) loadSurvey(now clock.Time) *survey {
-	if measured := d.survey.Load(); measured != nil && now.Sub(measured.takenAt) <= maxSurveyAge &&
-		d.tracker.Load().ComputeAge(now) > measured.lagThreshold {
-		return measured
+	for _, node := range list.nodes {
+		list.peers = append(list.peers, c.pool.GetPeer(node.NodeAddress))
 	}
-	return nil
+	return list
 }
 
-func (s *survey) isReachable() bool { return s == nil || s.position > 0 }
-
-func (s *survey) isWithin(now clock.Time, maxAge time.Duration) bool {
-	return s == nil || s.moment.ComputeAge(now) <= maxAge
-}
-
-// canImprove reports whether an upstream may have an answer that item lacks.
-func (s *survey) canImprove(state *tableState, item *lookup.Item) bool {
-	if s == nil {
-		return true
+// computeTier is equal for upstreams that are interchangeable, and lower for better ones.
+func computeTier(node topology.Node, region string, slots keyspace.SlotRange) (tier int) {
+	if node.Region != region {
+		tier = 2
 	}
-	maxAge := state.targetAge
-	if item.State != lookup.StateAnswered || item.Moment == freshness.UnknownMoment {
-		maxAge = max(maxAge, state.limits.MaxStale)
+	if node.Slots != slots {
+		tier++
 	}
-	return s.isWithin(state.now, maxAge) && (item.Floor <= s.position || s.isWithin(state.now, maxAgeToWait))
+	return tier
 }
 
-// surveyUpstreams renews the dataset's survey from the statuses that have arrived, and asks for new ones.
-func (d *dataset) surveyUpstreams(intervals stream.Intervals, now clock.Time) {
-	age := d.tracker.Load().ComputeAge(now)
-	if age <= intervals.EjectionAge {
-		if d.survey.Load() != nil {
-			d.survey.Store(nil)
+// trimWindow discards the changes that the upstreams have applied, until the dataset ends.
+func (d *dataset) trimWindow() {
+	var applied freshness.CommitIndex
+	for watch.Sleep(d.ctx, trimInterval) {
+		isEmpty := false
+		for hasDiscarded := true; hasDiscarded; {
+			d.store.mutex.Lock()
+			hasDiscarded, isEmpty = d.window.discardThrough(applied), len(d.window.segments) == 0
+			d.store.mutex.Unlock()
 		}
-		return
+		if list := d.upstreams.Load(); !isEmpty || len(list.nodes) > 0 && list.peers[0].Address != list.nodes[0].NodeAddress {
+			applied = d.measureUpstreams(lookup.MaxDuration)
+		}
 	}
-	isRestart := time.Since(d.lastSurveyAt) > maxSurveyAge
-	d.lastSurveyAt = time.Now()
-	current := cmp.Or(d.follower.GetUpstream(), &topology.Node{})
-	next := &survey{takenAt: now, lagThreshold: intervals.EjectionAge}
-	surveyedCount := maxSurveyedCount / int(min(2, stream.ComputeIntervalFactor(d.cache.env.Topology.Load())))
-	for rank, candidate := range *d.upstreams.Load() {
-		if rank >= surveyedCount && candidate.node.Name != current.Name {
+}
+
+// measureUpstreams returns the median position of the best tier that answers, or zero. It ranks an upstream
+// that is behind the window last in its own tier, so that fills stay where they are when all lag.
+func (d *dataset) measureUpstreams(timeout time.Duration) freshness.CommitIndex {
+	env, list, deadline := d.cache.env, d.upstreams.Load(), time.Now().Add(timeout)
+	d.store.mutex.Lock()
+	windowStart := d.window.from
+	d.store.mutex.Unlock()
+	var covered, behind, unmeasured, silent []*routing.Peer
+	var positions []freshness.CommitIndex
+	var bestTier int
+	for _, node := range list.nodes {
+		peer, tier := d.cache.pool.GetPeer(node.NodeAddress), computeTier(node, env.Self.Region, d.request.Filter.Slots)
+		if len(positions) == maxMeasuredCount || len(positions) > 0 && tier != bestTier || time.Until(deadline) <= 0 {
+			unmeasured = append(unmeasured, peer)
 			continue
 		}
-		if isRestart {
-			candidate.status.Store(nil)
-		}
-		d.startMeasurement(candidate, intervals.ComputePollDelay(age))
-		status := candidate.status.Load()
-		if status == nil || next == nil {
-			next = nil
+		ctx, cancel := context.WithTimeout(d.ctx, min(statusTimeout, time.Until(deadline)))
+		status, err := stream.FetchStatus(ctx, env.Clock, peer, &d.request)
+		cancel()
+		switch {
+		case err != nil || status.Moment == freshness.UnknownMoment && status.Position < max(windowStart, 1):
+			silent = append(silent, peer)
 			continue
+		case status.Position < windowStart:
+			behind = append(behind, peer)
+		default:
+			covered = append(covered, peer)
 		}
-		if next.position = max(next.position, status.Position); status.Moment > next.moment {
-			next.moment, next.youngest = status.Moment, candidate.peer
-		}
+		positions, bestTier = append(positions, status.Position), tier
 	}
-	d.survey.Store(next)
-}
-
-// startMeasurement asks candidate for its status, unless it was asked within statusInterval or has yet to reply.
-func (d *dataset) startMeasurement(candidate *upstream, statusInterval time.Duration) {
-	if time.Since(candidate.measuredAt) < statusInterval && candidate.status.Load() != nil || candidate.isMeasuring.Swap(true) {
-		return
+	if len(positions) == 0 {
+		return 0
 	}
-	candidate.measuredAt = time.Now()
-	d.cache.startGoroutine(func() {
-		defer candidate.isMeasuring.Store(false)
-		ctx, cancel := context.WithTimeout(d.ctx, statusTimeout)
-		defer cancel()
-		status, err := stream.FetchStatus(ctx, d.cache.env.Clock, candidate.peer, &d.request)
-		if err != nil {
-			status = stream.Status{}
-		}
-		candidate.status.Store(&status)
-	})
+	d.upstreams.CompareAndSwap(list, &upstreamList{nodes: list.nodes, peers: slices.Concat(covered, behind, unmeasured, silent)})
+	if len(covered) > 0 {
+		positions = slices.DeleteFunc(positions, func(position freshness.CommitIndex) bool { return position < windowStart })
+	}
+	slices.Sort(positions)
+	return positions[(len(positions)-1)/2]
 }

@@ -20,8 +20,6 @@ type Entry struct {
 	// Generation identifies the unbroken stream that keeps the entry up to date.
 	Generation uint32
 	Found      bool
-	// IsSuperseded says that a bypass stream reported a later change without its value.
-	IsSuperseded bool
 }
 
 // GetKnownIndex returns the highest index at which e is known to be valid without any stream.
@@ -40,7 +38,6 @@ type layout uint64
 
 const (
 	flagFound layout = 1 << iota
-	flagSuperseded
 	flagStamped
 	// flagRemoved marks a record that no slot refers to.
 	flagRemoved
@@ -90,7 +87,7 @@ func (t *Table) decodeRecord(offset int, key []byte, entry *Entry) bool {
 	record, valueLength := (*[maxReadBytes]byte)(unsafe.Add(unsafe.Pointer(h), headerBytes)), flags.getValueLength()
 	entry.Value = record[len(key) : len(key)+valueLength]
 	entry.ValidFrom, entry.Generation = h.validFrom, h.generation
-	entry.Found, entry.IsSuperseded = flags&flagFound != 0, flags&flagSuperseded != 0
+	entry.Found = flags&flagFound != 0
 	entry.AsOf, entry.Moment = 0, freshness.UnknownMoment
 	if flags&flagStamped != 0 {
 		stamp := record[len(key)+valueLength:]
@@ -114,9 +111,6 @@ func (t *Table) encodeRecord(offset int, key []byte, entry *Entry) {
 	}
 	if entry.Found {
 		flags |= flagFound
-	}
-	if entry.IsSuperseded {
-		flags |= flagSuperseded
 	}
 	h.validFrom, h.generation = entry.ValidFrom, entry.Generation
 	h.layout = flags | layout(len(key))<<keyLengthShift | layout(len(entry.Value))<<valueLengthShift | layout(recordBytes)<<recordBytesShift

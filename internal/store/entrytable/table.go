@@ -146,26 +146,6 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 	return true
 }
 
-// MarkSuperseded sets IsSuperseded on each entry whose key has this hash and that isAffected selects.
-func (t *Table) MarkSuperseded(hash uint64, isAffected func(*Entry) bool) {
-	current, tag := t.index.Load(), t.computeTag(hash)
-	for position := current.getHome(tag); !t.isClosed; position = current.getNext(position) {
-		slot := current.slots[position].Load()
-		if slot == 0 {
-			return
-		}
-		if slot>>tagShift != tag {
-			continue
-		}
-		var entry Entry
-		if key := t.getKey(getOffset(slot)); ComputeHash(key) == hash && t.decodeRecord(getOffset(slot), key, &entry) && isAffected(&entry) {
-			t.beginWrite(tag)
-			t.getHeader(getOffset(slot)).layout |= flagSuperseded
-			t.endWrite(tag)
-		}
-	}
-}
-
 func (t *Table) removeEntry(position int, slot uint64) {
 	t.beginWrite(slot >> tagShift)
 	t.index.Load().removeSlot(position)

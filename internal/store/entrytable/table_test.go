@@ -44,7 +44,7 @@ func TestTableMatchesModel(t *testing.T) {
 			}
 			entry := Entry{
 				Value: bytes.Repeat([]byte{byte(step)}, random.IntN(1+random.IntN(maxValueBytes))), ValidFrom: freshness.CommitIndex(step),
-				Generation: random.Uint32(), Found: step%3 > 0, IsSuperseded: step%5 == 0,
+				Generation: random.Uint32(), Found: step%3 > 0,
 			}
 			if step%7 == 1 {
 				entry.AsOf, entry.Moment = freshness.CommitIndex(step), freshness.Moment(random.Uint64())
@@ -113,20 +113,6 @@ func TestScanKeepsFrequentKeys(t *testing.T) {
 	for number := range frequentCount {
 		_, isFound := getEntry(table, number)
 		require.True(t, isFound, "key=%d", number)
-	}
-}
-
-func TestMarkSupersededSelectsByHash(t *testing.T) {
-	table := newTable(t, MinBytes)
-	for number := range 100 {
-		putEntry(table, number, Entry{ValidFrom: freshness.CommitIndex(number)})
-	}
-	for _, number := range []int{3, 70} {
-		table.MarkSuperseded(ComputeHash(formatKey(number)), func(entry *Entry) bool { return entry.ValidFrom < 50 })
-	}
-	for number := range 100 {
-		entry, _ := getEntry(table, number)
-		require.Equal(t, number == 3, entry.IsSuperseded)
 	}
 }
 

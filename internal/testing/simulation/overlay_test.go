@@ -50,7 +50,6 @@ var sourceEdits = []sourceEdit{
 	// Without garbage collection every allocation touches new memory, so huge pages save most page faults.
 	{"runtime/mem_linux.go", "\tif debug.disablethp != 0 {\n", "sysHugePageOS(v, n); if debug.disablethp != 0 {\n"},
 	// The simulated load is too small to fill the batches after which a role releases its lock.
-	{"../../role/cache/dataset.go", "const catchUpChunkCount = ", "const catchUpChunkCount = 2 + 0*"},
 	{"../../role/view/dataset.go", "\tmaxLockedChangeCount = ", "maxLockedChangeCount = 2 + 0*"},
 	// Pebble retries after an error in a busy loop until it is closed, which would stop virtual time while
 	// the goroutine that closes it is stalled.
@@ -66,8 +65,6 @@ type spinLock struct{ isLocked atomic.Bool }
 func (l *spinLock) Lock() { for l.isLocked.Swap(true) { runtime.Gosched() } }
 func (l *spinLock) Unlock() { l.isLocked.Store(false) }
 `},
-	// A cache's catch-up takes time, so that reads arrive between any two of its batches.
-	{"../../role/cache/dataset.go", "runtime.Gosched()", "runtime.Gosched(); time.Sleep(time.Millisecond)"},
 }
 
 // addedFiles maps each file in testdata/overlay to the package of the toolchain that receives it.

@@ -2,6 +2,7 @@ package readserver
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,11 +20,11 @@ import (
 )
 
 // echoReader answers each key with itself and the batch's budget. Keys that start with "slow" take a second,
-// and those that start with "miss" need FillMissing.
+// and those that start with "miss" take a millisecond.
 type echoReader struct{ residentCallCount atomic.Int64 }
 
 func answerWithKey(batch *lookup.Batch, item *lookup.Item) {
-	item.Answer = lookup.Answer{State: lookup.StateAnswered, Found: true, Value: batch.CopyBytes(item.Key), Version: 1, AsOf: 1}
+	item.Answer = lookup.Answer{State: lookup.StateAnswered, Found: true, Value: batch.CopyBytes(item.Key), Version: 1, ValidFrom: 1, AsOf: 1, ValidThrough: 1}
 	item.Limits.Budget = batch.Budget
 }
 
@@ -34,21 +35,22 @@ func (r *echoReader) ReadResident(batch *lookup.Batch) bool {
 			answerWithKey(batch, &batch.Items[i])
 		}
 	}
-	return !hasPendingItem(batch.Items)
+	return !lookup.HasPendingItem(batch.Items)
 }
 
-func (*echoReader) FillMissing(_ context.Context, batch *lookup.Batch, onProgress func()) {
-	time.Sleep(time.Millisecond)
-	for i := range batch.Items {
-		if item := &batch.Items[i]; item.State == lookup.StatePending && strings.HasPrefix(string(item.Key), "miss") {
-			answerWithKey(batch, item)
-		}
-	}
-	onProgress()
+func (r *echoReader) StartRead(batch *lookup.Batch, onDone func()) {
+	go func() {
+		defer onDone()
+		r.ReadPending(context.Background(), batch)
+	}()
 }
 
 func (*echoReader) ReadPending(_ context.Context, batch *lookup.Batch) {
-	time.Sleep(time.Second)
+	delay := time.Millisecond
+	if slices.ContainsFunc(batch.Items, func(item lookup.Item) bool { return strings.HasPrefix(string(item.Key), "slow") }) {
+		delay = time.Second
+	}
+	time.Sleep(delay)
 	for i := range batch.Items {
 		if batch.Items[i].State == lookup.StatePending {
 			answerWithKey(batch, &batch.Items[i])

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
@@ -18,13 +19,14 @@ import (
 // fillScript drives the base dataset of a Cache that does not run. Its stream starts at index 10.
 type fillScript struct {
 	*dataset
-	key   []byte
-	lease *lease
+	key        []byte
+	lease      *keyTask
+	leaseCount int
 }
 
 func newFillScript(t testing.TB) *fillScript {
 	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("cache", topology.RoleCache)}}
-	c, err := newCache(testenv.New(t, simnet.New(), placement, "cache", parseConfig(t, "")), &fakeSource{})
+	c, err := newCache(testenv.New(t, simnet.New(), placement, "cache", parseConfig(t, "")), &fakeSource{model: &model{}})
 	require.NoError(t, err)
 	t.Cleanup(c.stopGoroutines)
 	s := &fillScript{dataset: c.layout.Load().getBaseDataset(), key: []byte("order:a")}
@@ -33,7 +35,7 @@ func newFillScript(t testing.TB) *fillScript {
 }
 
 func (s *fillScript) publishPosition() {
-	s.tracker.Advance(s.position, freshness.Watermark{Index: s.position, Moment: freshness.NewMoment(s.cache.env.Clock.Now()), ID: uint64(s.position)})
+	s.tracker.Advance(s.window.through, freshness.Watermark{Index: s.window.through, Moment: freshness.NewMoment(s.cache.env.Clock.Now()), ID: uint64(s.window.through)})
 }
 
 func (s *fillScript) skipTo(position freshness.CommitIndex) {
@@ -47,27 +49,31 @@ func (s *fillScript) streamWrite(index freshness.CommitIndex, value string) {
 	if value == "" {
 		changes = change.Batch{}.AppendDelete(index, s.key)
 	}
-	_ = s.ApplySegment(change.Segment{From: s.position, Through: index, Changes: changes})
+	_ = s.ApplySegment(change.Segment{From: s.window.through, Through: index, Changes: changes})
 	s.publishPosition()
 }
 
-// beginFill hides the stream from an earlier lease, as from one that does not share the key's fetch.
+// beginFill takes a lease that no other shares.
 func (s *fillScript) beginFill() {
-	if s.lease != nil {
-		s.queues[fetchFill].removeLease(s.lease)
-	}
-	s.lease = &lease{key: s.key, hash: entrytable.ComputeHash(s.key)}
-	s.queues[fetchFill].addLease(s.lease)
+	s.lease = s.newTask(s.key)
+	s.lease.floor = s.window.through + freshness.CommitIndex(s.leaseCount)
+	s.leaseCount++
+	s.fills.acquireLease(s.lease)
+}
+
+func (s *fillScript) newTask(key []byte) *keyTask {
+	task := &keyTask{read: &tableRead{}, item: &lookup.Item{Key: key}, hash: entrytable.ComputeHash(key)}
+	task.read.load(s.cache.layout.Load().findTableRoute(&lookup.Batch{}, task.item), &lookup.Batch{}, s.cache.env.Clock.Now())
+	return task
 }
 
 // completeFill delivers a value that was read at asOf, or an absence if version is zero.
 func (s *fillScript) completeFill(value string, version, asOf freshness.CommitIndex) {
-	s.deliverAnswer(lookup.Answer{State: lookup.StateAnswered, Found: version != 0, Value: []byte(value), Version: version, AsOf: asOf})
+	s.deliverAnswer(lookup.Answer{State: lookup.StateAnswered, Found: version != 0, Value: []byte(value), Version: version, ValidFrom: cmp.Or(version, asOf), AsOf: asOf, ValidThrough: asOf})
 }
 
 func (s *fillScript) deliverAnswer(answer lookup.Answer) {
-	call := &fetchCall{leases: []*lease{s.lease}}
-	s.completeCall(&s.queues[fetchFill], call, &lookup.Batch{Items: []lookup.Item{{Answer: answer}}})
+	s.completeLeases([]*keyTask{s.lease}, &lookup.Batch{Items: []lookup.Item{{Answer: answer}}}, nil)
 }
 
 // evictKey replaces the entry by one that does not fit.
@@ -89,7 +95,7 @@ func TestFillInterleavings(t *testing.T) {
 		run            func(*fillScript)
 	}{
 		{"behind the stream, unchanged", "old@5", func(s *fillScript) {
-			s.position = 20
+			s.window.through = 20
 			s.beginFill()
 			s.completeFill("old", 5, 12)
 		}},
@@ -108,28 +114,28 @@ func TestFillInterleavings(t *testing.T) {
 			s.streamWrite(11, "new")
 			s.completeFill("", 0, 10)
 		}},
-		{"upstream behind a write that preceded the lease", "miss", func(s *fillScript) {
+		{"upstream behind a write that preceded the lease", "new@11", func(s *fillScript) {
 			s.streamWrite(11, "new")
 			s.beginFill()
 			s.completeFill("old", 5, 10)
 		}},
-		{"ahead of the stream ignores older writes", "newer@15", func(s *fillScript) {
+		{"a version ahead of the stream is not stored", "miss", func(s *fillScript) {
 			s.beginFill()
 			s.streamWrite(11, "new")
 			s.completeFill("newer", 15, 16)
 			s.streamWrite(12, "")
 		}},
-		{"absence ahead of the stream ignores older writes", "@0", func(s *fillScript) {
+		{"an absence ahead of the stream is not stored", "miss", func(s *fillScript) {
 			s.beginFill()
 			s.completeFill("", 0, 16)
 			s.streamWrite(12, "deleted later")
 		}},
 		{"ahead of the stream takes later writes", "newest@17", func(s *fillScript) {
 			s.beginFill()
-			s.completeFill("newer", 15, 16)
+			s.completeFill("old", 5, 16)
 			s.streamWrite(17, "newest")
 		}},
-		{"slow fill after a write and an eviction", "miss", func(s *fillScript) {
+		{"slow fill after a write and an eviction", "new@11", func(s *fillScript) {
 			s.beginFill()
 			slow := s.lease
 			s.beginFill()
@@ -141,13 +147,23 @@ func TestFillInterleavings(t *testing.T) {
 		}},
 		{"slow fill keeps a newer entry", "newer@15", func(s *fillScript) {
 			s.beginFill()
+			slow := s.lease
+			s.streamWrite(15, "newer")
+			s.beginFill()
 			s.completeFill("newer", 15, 16)
+			s.lease = slow
 			s.completeFill("old", 5, 10)
 		}},
 		{"gap during the fill", "miss", func(s *fillScript) {
 			s.beginFill()
 			s.streamWrite(11, "new")
 			s.skipTo(20)
+			s.completeFill("old", 5, 10)
+		}},
+		{"truncation during the fill", "miss", func(s *fillScript) {
+			s.beginFill()
+			s.streamWrite(11, "new")
+			s.window.discardThrough(11)
 			s.completeFill("old", 5, 10)
 		}},
 		{"gap after the fill", "miss", func(s *fillScript) {

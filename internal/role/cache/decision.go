@@ -1,0 +1,55 @@
+package cache
+
+// action is the next step for the keys of one table in one read.
+type action uint8
+
+const (
+	// actionFinish keeps the answers that the path's policy allows, and refuses the other keys.
+	actionFinish action = iota
+	// actionWait joins the floor queue.
+	actionWait
+	actionFill
+	actionEscalate
+)
+
+// situation is everything that selects an action.
+type situation struct {
+	// isComplete says that every key is answered, at one as-of and young enough.
+	isComplete bool
+	// isTerminated says that the deadline has passed, the floor cannot be real, or an upstream is overloaded.
+	isTerminated bool
+	// isAhead says that a floor, or the version of a key, is above the stream's position.
+	isAhead bool
+	// needsFill says that a key has no value that the stream covers, and may still be asked for.
+	needsFill bool
+	// hasWaited says that the read has lasted minFloorWait.
+	hasWaited bool
+	// mayEscalate says that the policy allows an escalation, and none has been tried.
+	mayEscalate bool
+	lacksToken  bool
+
+	// isStreamUsable says that its age allows a fresh or a degraded answer.
+	isStreamUsable bool
+	// isStreamCurrent says that its age is that of a healthy cluster.
+	isStreamCurrent bool
+	// isStreamWithinBudgets says that it is fresh for every path, as it is during a change of leader.
+	isStreamWithinBudgets bool
+}
+
+// selectAction is the cache's whole read decision.
+func selectAction(s situation) action {
+	switch {
+	case s.isComplete || s.isTerminated:
+		return actionFinish
+	case s.isAhead && (s.isStreamCurrent || s.isStreamUsable && !s.hasWaited):
+		return actionWait
+	case !s.isAhead && s.needsFill && s.isStreamUsable:
+		return actionFill
+	case s.mayEscalate:
+		return actionEscalate
+	case s.isAhead && s.isStreamWithinBudgets && !s.lacksToken:
+		return actionWait
+	default:
+		return actionFinish
+	}
+}

@@ -1,0 +1,60 @@
+package cache
+
+import (
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+)
+
+// escalateKeys reads all keys of t at one index: from the source or, if they are a view's, from their inputs.
+func (t *tableRead) escalateKeys() {
+	p, d := t.parent, t.route.dataset
+	batch := &lookup.Batch{Budget: t.limits.Budget, Timeout: p.computeTimeout()}
+	batch.HasLowPriority = t.limits.Budget < t.route.Path.Limits.Budget && t.progress.ComputeAge(t.now) <= t.route.Path.Limits.Budget/2
+	var tasks []*keyTask
+	for i := range t.tasks {
+		if task := &t.tasks[i]; task.item.State != lookup.StateRefused {
+			tasks = append(tasks, task)
+			batch.AddKey(task.item.Key, task.item.Floor)
+		}
+	}
+	if d.view == nil {
+		t.route.counters.add(0, counterEscalations, uint64(len(tasks)))
+		p.cache.metrics.countFetch(fetchFromSource, len(tasks))
+		p.cache.source.Read(p.cache.ctx, batch, listItemIndexes(batch))
+	} else {
+		p.cache.metrics.countFetch(fetchInputs, len(tasks))
+		t.rows.reset(d.view, p.batch)
+		for i := range batch.Items {
+			t.rows.addRow(d.view, &batch.Items[i])
+		}
+		p.readNested(&t.rows.inputs)
+		t.rows.computeRows(d.view, batch)
+	}
+	d.store.mutex.Lock()
+	for i, task := range tasks {
+		answer := &batch.Items[i].Answer
+		entry, isCovered := d.coverAnswer(task, answer)
+		if task.acceptAnswer(answer, &entry, isCovered); isCovered && (entry.ValidFrom <= d.window.through || t.isEscalatedByAll(task.item.Key)) {
+			d.storeEntry(task.hash, task.item.Key, entry)
+		}
+	}
+	d.store.mutex.Unlock()
+	t.hasEscalated = true
+	t.resume()
+}
+
+// isEscalatedByAll reports whether every read of key is about to need the source. Otherwise a version above the
+// stream's position must not be stored: each session that read it would get a floor beyond the streams.
+func (t *tableRead) isEscalatedByAll(key []byte) bool {
+	path := t.parent.layout.config.FindTable(keyspace.GetTable(key)).Path
+	return path.Policy == freshness.PolicyEscalate && t.progress.ComputeAge(t.now) > path.Limits.Budget*2/3
+}
+
+func listItemIndexes(batch *lookup.Batch) []int {
+	itemIndexes := make([]int, len(batch.Items))
+	for i := range itemIndexes {
+		itemIndexes[i] = i
+	}
+	return itemIndexes
+}

@@ -1,0 +1,69 @@
+package cache
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// reviewInterval is how soon a waiting read notices its deadline, or that the stream has become too old.
+const reviewInterval = 25 * time.Millisecond
+
+// floorQueue holds the reads that wait for the stream, in the order of their required indexes. Their deadlines
+// bound it in time, and the front ends' limits on pending reads in size. It is guarded by store.mutex.
+type floorQueue struct {
+	reads []*tableRead
+	// added is signaled when the queue stops being empty.
+	added chan struct{}
+}
+
+func (q *floorQueue) addRead(t *tableRead) {
+	if q.reads = slices.Insert(q.reads, q.countThrough(t.requiredIndex), t); len(q.reads) == 1 {
+		select {
+		case q.added <- struct{}{}:
+		default:
+		}
+	}
+	t.route.dataset.tracker.RequestPosition(t.requiredIndex)
+}
+
+func (q *floorQueue) countThrough(position freshness.CommitIndex) int {
+	return sort.Search(len(q.reads), func(i int) bool { return q.reads[i].requiredIndex > position })
+}
+
+// serveFloorQueue advances each waiting read when the stream reaches its index, and all of them every
+// reviewInterval. No read joins the queue after the dataset has ended.
+func (d *dataset) serveFloorQueue() {
+	defer d.advanceWaitingReads(freshness.MaxCommitIndex)
+	review := time.NewTicker(reviewInterval)
+	defer review.Stop()
+	for d.ctx.Err() == nil {
+		progress, changed := d.tracker.Watch()
+		reviewDue := review.C
+		if d.advanceWaitingReads(progress.Position) == 0 {
+			changed, reviewDue = nil, nil
+		}
+		select {
+		case <-d.floors.added:
+		case <-changed:
+		case <-reviewDue:
+			d.advanceWaitingReads(freshness.MaxCommitIndex)
+		case <-d.ctx.Done():
+		}
+	}
+}
+
+// advanceWaitingReads removes the reads whose index is at most position, and returns how many others remain.
+func (d *dataset) advanceWaitingReads(position freshness.CommitIndex) (remainingCount int) {
+	d.store.mutex.Lock()
+	due := slices.Clone(d.floors.reads[:d.floors.countThrough(position)])
+	d.floors.reads = slices.Delete(d.floors.reads, 0, len(due))
+	remainingCount = len(d.floors.reads)
+	d.store.mutex.Unlock()
+	for _, t := range due {
+		t.advance()
+	}
+	return remainingCount
+}

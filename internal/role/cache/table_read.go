@@ -1,0 +1,217 @@
+package cache
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/store/entrytable"
+)
+
+const (
+	// minFloorWait is how long a read waits for a stream that lags, but is young enough for its path. It covers
+	// the difference between the moments at which two nodes learn an index.
+	minFloorWait = 150 * time.Millisecond
+	// maxFillKeys is how many keys of one table and read are fetched at once. It bounds the values that are in
+	// memory before the read is found to exceed keyspace.MaxReadBytes.
+	maxFillKeys = 1024
+	// maxPooledBytes bounds the memory that an unused tableRead keeps.
+	maxPooledBytes = 256 << 10
+)
+
+// tableRead takes the keys of one table and of the node's slots to one as-of. It observes their situation,
+// and performs what selectAction says. While it is in a queue, it is guarded by store.mutex.
+type tableRead struct {
+	tableState
+	parent *pendingRead
+	tasks  []keyTask
+	// memory holds copies of values, because the parts of a read run concurrently.
+	memory lookup.Batch
+	rows   rowComputation
+
+	// requiredIndex is the lowest position at which the keys can have a common as-of.
+	requiredIndex freshness.CommitIndex
+	openFillCount int
+	hasEscalated  bool
+	cause         failure
+}
+
+// keyTask is one key of a tableRead. Its item holds the best answer so far.
+type keyTask struct {
+	read *tableRead
+	item *lookup.Item
+	hash uint64
+	// isExhausted says that a further fill would not help.
+	isExhausted bool
+	fillLease
+}
+
+// resume follows a fill or an escalation, which usually completes the read without the lock.
+func (t *tableRead) resume() {
+	t.now = t.parent.cache.env.Clock.Now()
+	if common, isAnswered := t.computeIntersection(); isAnswered && t.isOnTarget(common.Moment) {
+		t.finish()
+	} else {
+		t.advance()
+	}
+}
+
+// advance takes the next action. It does not block, and t must not be used afterwards.
+func (t *tableRead) advance() {
+	p, d := t.parent, t.route.dataset
+	d.store.mutex.Lock()
+	t.load(t.route, p.batch, p.cache.env.Clock.Now())
+	next := t.planAction(p.layout, t.observeKeys(), &t.cause)
+	switch next {
+	case actionWait:
+		d.floors.addRead(t)
+	case actionFill:
+		if !d.startFills(t) {
+			next = actionFinish
+		}
+	}
+	d.store.mutex.Unlock()
+	switch next {
+	case actionEscalate:
+		p.cache.startWork(t.escalateKeys)
+	case actionFinish:
+		t.finish()
+	}
+}
+
+// observeKeys brings every answer up to the stream's position. The caller holds store.mutex.
+func (t *tableRead) observeKeys() situation {
+	p, d := t.parent, t.route.dataset
+	var observed situation
+	var floor freshness.CommitIndex
+	for i := range t.tasks {
+		task := &t.tasks[i]
+		t.renewAnswer(task)
+		floor, observed.needsFill = max(floor, task.item.Floor), observed.needsFill || task.needsFill()
+	}
+	common, isAnswered := t.computeIntersection()
+	t.requiredIndex = max(floor, common.From)
+	observed.isComplete, observed.isAhead = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment), !isAnswered && t.requiredIndex > d.window.through
+	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment != freshness.UnknownMoment)
+	observed.hasWaited = t.now.Sub(p.startedAt) >= minFloorWait
+	switch {
+	case t.now >= p.deadline:
+		t.cause = failure{lookup.CodeDeadlineExceeded, cmp.Or(t.cause.reason, "the read's deadline has passed")}
+	case d.ctx.Err() != nil:
+		t.cause, observed.isTerminated = failure{reason: "the cache is stopping or changing its settings"}, true
+	case floor > d.window.through && t.progress.Newest.Moment.IsAfter(p.startedAt):
+		t.cause = failure{lookup.CodeInvalidFloor, "the floor is invalid: the source had not reached it when the read arrived"}
+	}
+	observed.isTerminated = observed.isTerminated || t.cause.code.IsFinal() && t.cause.code != lookup.CodeNoToken
+	return observed
+}
+
+// renewAnswer makes the task's answer valid through the stream's position, if the node can without a fill.
+func (t *tableRead) renewAnswer(task *keyTask) {
+	d, item := t.route.dataset, task.item
+	entry, knownIndex := convertAnswer(&item.Answer), item.ValidThrough
+	switch {
+	case item.State == lookup.StateRefused:
+		return
+	case item.State == lookup.StateAnswered && d.window.patchEntry(task.hash, item.Key, knownIndex, &entry):
+	case d.peekEntry(task.hash, item.Key, &entry):
+		if !t.memory.ReserveValue(&item.Answer, len(entry.Value)) {
+			return
+		}
+		entry.Value, knownIndex = t.memory.CopyBytes(entry.Value), entry.AsOf
+	case d.window.findVersion(task.hash, item.Key, d.window.through, &entry):
+		if d.admitsEntries(t.now) {
+			d.storeEntry(task.hash, item.Key, entry)
+		}
+	default:
+		return
+	}
+	isRewound := t.parent.batch.IsPinned && entry.ValidFrom > item.Floor && item.Floor <= d.window.through && d.window.findVersion(task.hash, item.Key, item.Floor, &entry)
+	if t.answerItem(item, &entry, max(knownIndex, d.window.through)); isRewound {
+		item.ValidThrough = item.Floor
+	}
+}
+
+// needsFill is valid under store.mutex, after renewAnswer.
+func (k *keyTask) needsFill() bool {
+	return !k.isExhausted && k.item.State != lookup.StateRefused && k.item.ValidThrough < k.read.route.dataset.window.through
+}
+
+// computeIntersection also reports whether every key that is not refused is answered within it.
+func (t *tableRead) computeIntersection() (common lookup.Intersection, isAnswered bool) {
+	common, isAnswered = lookup.NewIntersection(), true
+	for i := range t.tasks {
+		common.AddInterval(t.tasks[i].item)
+		isAnswered = isAnswered && t.tasks[i].item.State != lookup.StatePending
+	}
+	for i := range t.tasks {
+		common.AddMoment(t.tasks[i].item)
+	}
+	return common, isAnswered && !common.IsEmpty()
+}
+
+// finish gives every key its outcome.
+func (t *tableRead) finish() {
+	common, _ := t.computeIntersection()
+	isOnTarget := t.isOnTarget(common.Moment)
+	for i := range t.tasks {
+		item := t.tasks[i].item
+		switch {
+		case item.State != lookup.StateAnswered || t.route.isComputed:
+			// The policy has judged the inputs of a computed row, and the batch as a whole aligns those rows.
+		case common.IsEmpty():
+			item.Answer = lookup.Answer{}
+		default:
+			if item.AsOf, item.Moment = common.GetAsOf(), common.Moment; !isOnTarget {
+				t.applyPolicy(t.parent.batch, item, t.cause, 0)
+			}
+		}
+		if item.State == lookup.StatePending {
+			t.applyPolicy(t.parent.batch, item, t.cause, 0)
+		}
+		t.route.refuseFailedRow(item)
+	}
+	t.parent.finishPart()
+}
+
+// release moves the values out of the memory of t, and makes it reusable.
+func (t *tableRead) release() {
+	for i := 0; i < len(t.tasks) && len(t.memory.Storage) > 0; i++ {
+		if item := t.tasks[i].item; item.Found {
+			item.Value = t.parent.batch.CopyBytes(item.Value)
+		}
+	}
+	clear(t.tasks)
+	if t.memory.Reset(); cap(t.memory.Storage)+cap(t.rows.inputs.Storage) > maxPooledBytes {
+		t.memory, t.rows = lookup.Batch{}, rowComputation{}
+	}
+	t.tableState, t.tasks, t.hasEscalated, t.cause = tableState{}, t.tasks[:0], false, failure{}
+}
+
+// acceptAnswer answers the task from entry, which is what coverAnswer returned for answer.
+func (k *keyTask) acceptAnswer(answer *lookup.Answer, entry *entrytable.Entry, isCovered bool) {
+	switch t := k.read; {
+	case answer.State != lookup.StateAnswered:
+		t.cause = failure{answer.Code, cmp.Or(answer.Reason, "the upstream gave no answer")}
+	case !t.memory.ReserveValue(&k.item.Answer, max(0, len(answer.Value)-len(k.item.Value))):
+		t.cause = failure{k.item.Code, k.item.Reason}
+	case isCovered:
+		t.answerItem(k.item, entry, max(answer.ValidThrough, t.route.dataset.window.through))
+	case answer.Moment >= k.item.Moment:
+		k.item.Answer = *answer
+		k.item.Limits = t.limits
+	}
+}
+
+// coverAnswer returns the entry of an upstream's answer, and reports whether it is valid through the
+// stream's position. Otherwise the answer may be used only with its own stamp. The caller holds store.mutex.
+func (d *dataset) coverAnswer(task *keyTask, answer *lookup.Answer) (entry entrytable.Entry, isCovered bool) {
+	if entry = convertAnswer(answer); answer.State != lookup.StateAnswered {
+		return entry, false
+	}
+	if isCovered = d.window.patchEntry(task.hash, task.item.Key, answer.ValidThrough, &entry); !isCovered {
+		d.cache.metrics.uncoveredFills.Inc()
+	}
+	return entry, isCovered
+}

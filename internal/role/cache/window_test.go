@@ -1,0 +1,86 @@
+package cache
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+)
+
+func TestOwnWritesAreReadWithoutTokensWhileLagBegins(t *testing.T) {
+	runWithCluster(t, "", 2, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		setLag(c.replicas, time.Minute)
+		var readers sync.WaitGroup
+		for i := range 200 {
+			time.Sleep(10 * time.Millisecond)
+			key := fmt.Sprint([]string{"order:", "price:", "stock:"}[i%3], i)
+			index := c.model.commitWrite(key, "1")
+			readers.Go(func() {
+				actual := c.readKey(i%2, key, index)
+				assert.Equal(t, freshness.StatusFresh, actual.status, "key=%s reason=%s", key, actual.Reason)
+			})
+		}
+		readers.Wait()
+	})
+}
+
+func TestLagCostsNoMoreThanHealth(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		base := c.caches[0].layout.Load().getBaseDataset()
+		c.requireFresh(0, "order:changed", 0)
+		c.requireFresh(0, "order:unchanged", 0)
+		setLag(c.replicas, time.Minute)
+		c.model.commitWrite("order:changed", "1")
+		c.model.commitWrite("order:changed-missing", "1")
+		time.Sleep(50 * time.Second)
+		for _, key := range []string{"order:changed", "order:unchanged", "order:changed-missing", "order:missing"} {
+			actual := c.requireFresh(0, key, 0)
+			require.Equal(t, strings.Contains(key, ":changed"), actual.Found)
+			require.Zero(t, actual.latency)
+		}
+		require.Zero(t, c.source.keyCount.Load())
+		require.EqualValues(t, 3, c.replicas[0].readKeyCount.Load())
+		require.Zero(t, c.replicas[1].readKeyCount.Load())
+		require.Positive(t, base.getWindowBytes())
+		_, err := c.caches[0].env.Metrics.(prometheus.Gatherer).Gather()
+		require.NoError(t, err)
+		time.Sleep(15 * time.Second)
+		require.Zero(t, base.getWindowBytes())
+	})
+}
+
+func TestCacheThatStartsDuringLagCoversItsFills(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		setLag(c.replicas, time.Minute)
+		c.model.commitWrite("strict:changed", "1")
+		time.Sleep(20 * time.Second)
+		c.caches[0].env.Config.Store(parseConfig(t, "cache: {max_memory: 1MiB}\n"))
+		time.Sleep(time.Second)
+		require.True(t, c.requireFresh(0, "strict:changed", 0).Found)
+		require.False(t, c.requireFresh(0, "strict:unchanged", 0).Found)
+	})
+}
+
+func TestTruncatedWindowProvesNothing(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		s := c.caches[0].layout.Load().store
+		s.mutex.Lock()
+		s.maxWindowBytes = 1000
+		s.mutex.Unlock()
+		setLag(c.replicas, time.Minute)
+		c.model.commitWrite("strict:a", "1", "stock:a", "1")
+		c.model.commitWrite("strict:large", strings.Repeat("v", 1000))
+		time.Sleep(5 * time.Second)
+		require.Equal(t, lookup.StateRefused, c.readKey(0, "strict:a", 0).State)
+		require.Equal(t, freshness.StatusDegraded, c.readKey(0, "stock:a", 0).status)
+	})
+}

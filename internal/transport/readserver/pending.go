@@ -1,0 +1,93 @@
+package readserver
+
+import (
+	"context"
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// maxPooledBytes bounds the memory that an unused pendingCall keeps.
+const maxPooledBytes = 256 << 10
+
+// pendingCall is a read that waits, with a batch of its own.
+type pendingCall struct {
+	wire.Call
+	responder  *responder
+	batch      lookup.Batch
+	receivedAt clock.Time
+	// onDone is sendReply, bound once.
+	onDone func()
+}
+
+var pendingCallPool sync.Pool
+
+// startPendingCall continues call apart from its group. If too many wait already, it refuses the pending
+// items and returns false.
+func (r *responder) startPendingCall(g *callGroup, call groupedCall, receivedAt clock.Time) bool {
+	items := g.batch.Items[call.start:call.end]
+	if r.pendingCount.Load() >= maxPendingCalls {
+		for i := range items {
+			if items[i].State == lookup.StatePending {
+				items[i].RefuseWithCode(lookup.CodeOverloaded, "overloaded: too many reads of this connection are waiting")
+			}
+		}
+		return false
+	}
+	p, isPooled := pendingCallPool.Get().(*pendingCall)
+	if !isPooled {
+		p = new(pendingCall)
+		p.onDone = p.sendReply
+	}
+	p.Call, p.responder, p.receivedAt = call.Call, r, receivedAt
+	batch := &p.batch
+	batch.SetHeader(g.batch.GetHeader())
+	batch.Items, batch.Timeout = append(batch.Items, items...), call.timeout
+	batch.RetainKeys()
+	for i := range batch.Items {
+		if item := &batch.Items[i]; item.Found {
+			item.Value = batch.CopyBytes(item.Value)
+		}
+	}
+	if r.pendingCount.Add(1); r.asyncReader != nil {
+		r.asyncReader.StartRead(batch, p.onDone)
+		return true
+	}
+	select {
+	case r.pendingCalls <- p:
+	default:
+		r.workers.Go(func() { r.runWorker(p) })
+	}
+	return true
+}
+
+func (p *pendingCall) sendReply() {
+	now := p.responder.clock.Now()
+	p.Reply(func(buffer []byte) []byte { return p.batch.AppendResponse(buffer, now, now.Sub(p.receivedAt)) })
+	p.responder.pendingCount.Add(-1)
+	clear(p.batch.Items)
+	if p.batch.Reset(); cap(p.batch.Storage) <= maxPooledBytes {
+		p.Call, p.responder = wire.Call{}, nil
+		pendingCallPool.Put(p)
+	}
+}
+
+// runWorker reads for a Reader that blocks, such as on a disk.
+func (r *responder) runWorker(p *pendingCall) {
+	// Reads wait on this context, and would contend for its lock if all workers shared it.
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	for p != nil {
+		r.reader.ReadPending(ctx, &p.batch)
+		p.sendReply()
+		if p = nil; r.idleWorkerCount.Add(1) <= maxIdleWorkers {
+			select {
+			case p = <-r.pendingCalls:
+			case <-ctx.Done():
+			}
+		}
+		r.idleWorkerCount.Add(-1)
+	}
+}
