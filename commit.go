@@ -99,7 +99,7 @@ func (s *Session) recordConflict(ctx context.Context, result *commit.Result) err
 
 func (s *Session) raiseFloors(paths []string, index freshness.CommitIndex) {
 	for _, path := range paths {
-		s.RaiseFloor(path, uint64(index))
+		s.raiseFloor(path, index)
 	}
 }
 

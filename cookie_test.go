@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -23,7 +24,7 @@ func serveRequest(t *testing.T, clusterID string, cookies []*http.Cookie, index 
 	client.WrapHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		session := GetSession(request.Context())
 		if floor = session.GetFloor("prices"); index > 0 {
-			session.RaiseFloor("prices", index)
+			session.raiseFloor("prices", freshness.CommitIndex(index))
 		}
 		respond(response)
 	}), CookieOptions{}).ServeHTTP(recorder, request)

@@ -91,7 +91,7 @@ func (s *Session) decodeFreshReply(d *directRead, results []Result) (isFresh boo
 		return false
 	}
 	if asOf > d.floor {
-		s.RaiseFloor(d.table.Path, uint64(asOf))
+		s.raiseFloor(d.table.Path, asOf)
 	}
 	measuredAt, now := s.client.readClocks()
 	_ = lookup.DecodeResponse(d.Reply, len(results), d.SentAt, func(i int, answer lookup.Answer) {

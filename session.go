@@ -1,14 +1,18 @@
 package freshpath
 
 import (
+	"cmp"
+	"context"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
 )
 
 const (
@@ -99,11 +103,31 @@ func (s *Session) GetFloor(path string) uint64 {
 	return 0
 }
 
-// RaiseFloor makes later reads on path reflect at least index, such as another writer's commit index.
-func (s *Session) RaiseFloor(path string, index uint64) {
+// RaiseFloor makes later reads reflect a write to the tables of path at index, such as another writer's commit
+// or the floor of a SQL commit. That includes views over those tables, on any path. An unknown path is ErrInvalid.
+func (s *Session) RaiseFloor(path string, index uint64) error {
+	isOnPath := func(table discovery.Table) bool { return table.Path == path }
+	if !slices.ContainsFunc(s.client.routes.Load().tables, isOnPath) {
+		ctx, cancel := context.WithTimeout(context.Background(), s.client.options.ReadTimeout)
+		defer cancel()
+		if err := s.client.refreshRoutes(ctx, minRefreshInterval); !slices.ContainsFunc(s.client.routes.Load().tables, isOnPath) {
+			return cmp.Or(err, fmt.Errorf("%w: unknown path %.80q", ErrInvalid, path))
+		}
+	}
+	for _, table := range s.client.routes.Load().tables {
+		if isOnPath(table) {
+			for _, affected := range table.AffectedPaths {
+				s.raiseFloor(affected, freshness.CommitIndex(min(index, uint64(freshness.MaxCommitIndex))))
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Session) raiseFloor(path string, index freshness.CommitIndex) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.raiseFloorLocked(path, min(freshness.CommitIndex(index), freshness.MaxCommitIndex))
+	s.raiseFloorLocked(path, index)
 }
 
 func (s *Session) raiseFloorLocked(path string, index freshness.CommitIndex) {

@@ -11,7 +11,7 @@ import (
 func FuzzResumeSession(f *testing.F) {
 	client := &Client{endpoint: &wire.Endpoint{}}
 	seed := client.NewSession()
-	seed.RaiseFloor("prices", 42)
+	seed.raiseFloor("prices", 42)
 	f.Add(seed.EncodeToken())
 	f.Fuzz(func(t *testing.T, token string) {
 		if session, err := client.ResumeSession(token); err == nil {

@@ -55,3 +55,17 @@ func TestSessionReadsItsWriteInViewThatClientDidNotKnow(t *testing.T) {
 		})
 	}
 }
+
+func TestRaiseFloorCoversViewsOnOtherPaths(t *testing.T) {
+	runWithOptions(t, freshpath.Options{}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.update(func() { cluster.reachesFloors = true })
+		cluster.setViewInput(t, "order")
+		time.Sleep(time.Second)
+		session := client.NewSession()
+		require.NoError(t, session.RaiseFloor("order_status", 20))
+		result, err := session.Get(t.Context(), "copy:1")
+		require.NoError(t, err)
+		require.EqualValues(t, 20, result.AsOf)
+		require.ErrorIs(t, session.RaiseFloor("order", 30), freshpath.ErrInvalid)
+	})
+}

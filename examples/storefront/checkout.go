@@ -14,7 +14,9 @@ import (
 func commitOrder(ctx context.Context, session *freshpath.Session, o *order) error {
 	// A form can be altered, so the amount must be that of the guarded version.
 	priceKey := formatProductKey("price", o.SKU)
-	session.RaiseFloor("prices", o.PriceVersion)
+	if err := session.RaiseFloor("prices", o.PriceVersion); err != nil {
+		return err
+	}
 	result, err := session.Get(ctx, priceKey)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -30,9 +31,7 @@ func (c sqlCheckout) insertOrder(ctx context.Context, session *freshpath.Session
 		return err
 	}
 	if !isPlaced {
-		session.RaiseFloor("prices", floor)
-		return errPriceChanged
+		return cmp.Or(session.RaiseFloor("prices", floor), errPriceChanged)
 	}
-	session.RaiseFloor("order_status", floor)
-	return nil
+	return session.RaiseFloor("order_status", floor)
 }

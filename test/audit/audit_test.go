@@ -110,7 +110,7 @@ func resolveTransactions(c *cluster, r *record) {
 		return barrier != 0
 	})
 	for _, p := range paths {
-		session.RaiseFloor(p.name, barrier)
+		require.NoError(c.t, session.RaiseFloor(p.name, barrier))
 	}
 	keys := map[string]bool{}
 	for _, t := range r.transactions {

@@ -41,7 +41,7 @@ func runPackageTests(t *testing.T, c *cluster, options freshpath.Options, variab
 	client, err := freshpath.Dial(t.Context(), options)
 	require.NoError(t, err)
 	session := client.NewSession()
-	session.RaiseFloor("prices", 1_799_000_000_000_001)
+	require.NoError(t, session.RaiseFloor("prices", 1_799_000_000_000_001))
 	variables = append(variables, "PYTHONPATH=src", "PYTHONDONTWRITEBYTECODE=1", "FRESHPATH_TEST_ADDRESS="+options.Addresses[0], "FRESHPATH_TEST_SESSION="+session.EncodeToken())
 	require.NoError(t, client.Close())
 	c.injectFault("lag replica 30ms")

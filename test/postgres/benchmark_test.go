@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -146,7 +147,7 @@ func startPostgresSource(b *testing.B, executable string, catalog workload.Catal
 		_, err := pool.Exec(b.Context(), "INSERT INTO "+database.Name+".price VALUES ($1, $2, 0) ON CONFLICT (id) DO UPDATE SET value = $2", id, value)
 		if err == nil && session != nil {
 			err = pool.QueryRow(b.Context(), "SELECT "+database.Name+".get_floor()").Scan(&floor)
-			session.RaiseFloor("prices", floor)
+			err = errors.Join(err, session.RaiseFloor("prices", floor))
 		}
 		return err
 	}

@@ -6,6 +6,7 @@ import re
 import time
 import unittest
 from collections.abc import Callable
+from decimal import Decimal
 from typing import Any, TypeVar
 from unittest import mock
 
@@ -55,6 +56,15 @@ class StandaloneTest(unittest.TestCase):
             self.redis.set(self.price, 1, ex=60)
         with self.assertRaisesRegex(redis.RedisError, "(?i)hset"):
             self.redis.hset(self.price, "field", "value")
+
+    def test_floor_of_a_sql_commit(self) -> None:
+        indexes: list[int | str | Decimal] = [7, "8", Decimal(9)]
+        for index in indexes:
+            self.session.raise_floor("stock_levels", index)
+            self.assertEqual([self.session.get_floor(path) for path in ("stock_levels", "prices")], [int(index)] * 2)
+        for path, index in [("stock", 1), ("prices", "0/16B3748"), ("prices", -1)]:
+            with self.assertRaises(freshpath.InvalidError):
+                self.session.raise_floor(path, index)
 
     def test_resumed_session_reads_its_writes(self) -> None:
         index = self.session.commit(sets={self.price: "199", self.stock: b"\xff"})

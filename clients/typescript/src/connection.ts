@@ -107,6 +107,11 @@ export class Connection {
     }
   }
 
+  /** Returns the tables of the last description. */
+  getKnownTables(): Description["tables"] {
+    return this.#known?.description.tables ?? {};
+  }
+
   /** Returns a recent description, and a newer one if that lacks a table of keys. */
   async loadDescription(keys: readonly string[] = []): Promise<Description> {
     if (this.#known) {

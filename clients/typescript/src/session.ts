@@ -81,8 +81,20 @@ export class Session {
     return this.state.floors.get(path) ?? 0;
   }
 
-  /** Makes later reads on path reflect at least index, such as another writer's commit index. */
-  raiseFloor(path: string, index: number): void {
+  /**
+   * Makes later reads reflect a write to the tables of path at index, also in views on other paths.
+   * index is another writer's commit index, or the floor of a SQL commit as the driver returns it.
+   */
+  raiseFloor(path: string, index: number | bigint | string): void {
+    if (!/^\d+$/.test(String(index))) throw new RangeError(`index=${String(index).slice(0, 80)} is not an integer below 2^53`);
+    const tables = Object.entries(this.connection.getKnownTables()).filter(([, table]) => table.path === path);
+    if (tables.length === 0) throw new InvalidError(`path=${JSON.stringify(path.slice(0, 80))} is unknown`);
+    for (const [name, table] of tables) {
+      for (const affected of [...table.affected_paths, writeFloorPrefix + name]) this.#raisePathFloor(affected, Number(index));
+    }
+  }
+
+  #raisePathFloor(path: string, index: number): void {
     if (!Number.isSafeInteger(index)) throw new RangeError(`index=${index} is not an integer below 2^53`);
     this.state.floors.set(path, Math.max(this.getFloor(path), index));
   }
@@ -104,7 +116,7 @@ export class Session {
     const budget = budgetMs === undefined ? [] : ["BUDGET", budgetMs];
     const measureMs = startStopwatch();
     const replies = (await this.connection.callCommand("FMGET", [keys.length, ...keys, ...floors, ...budget])) as Reply[];
-    replies.forEach((reply, i) => this.raiseFloor(tables[i].path, Number(reply[3])));
+    replies.forEach((reply, i) => this.#raisePathFloor(tables[i].path, Number(reply[3])));
     const elapsedMs = Math.ceil(measureMs() / (1 - description.max_drift));
     return replies.map((reply, i) => checkAge(keys[i], tables[i], reply, elapsedMs));
   }
@@ -128,12 +140,12 @@ export class Session {
         ...Object.entries(sets).flatMap((write) => ["SET", ...write]),
         ...deletes.flatMap((key) => ["DEL", key]),
       ]);
-      writtenPaths.forEach((path) => this.raiseFloor(path, index));
+      writtenPaths.forEach((path) => this.#raisePathFloor(path, index));
       return index;
     } catch (error) {
       if (error instanceof ConflictError) {
         const index = Math.max(0, ...[...error.message.matchAll(conflictPattern)].map((match) => Number(match[1])));
-        guardedPaths.forEach((path) => this.raiseFloor(path, index));
+        guardedPaths.forEach((path) => this.#raisePathFloor(path, index));
       }
       throw error;
     }

@@ -48,6 +48,16 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     return { redis, client, session, price, stock, card, interceptReplies };
   };
 
+  await test(`${mode}: floor of a SQL commit`, async (context) => {
+    const { session } = await setUp(context);
+    for (const index of [7, "8", 9n]) {
+      session.raiseFloor("stock_levels", index);
+      assert.deepEqual([session.getFloor("stock_levels"), session.getFloor("prices")], [Number(index), Number(index)]);
+    }
+    assert.throws(() => session.raiseFloor("stock", 1), InvalidError);
+    for (const index of ["", "0/16B3748", 2n ** 53n + 1n]) assert.throws(() => session.raiseFloor("prices", index), RangeError);
+  });
+
   await test(`${mode}: unmodified library`, async (context) => {
     const { redis, price } = await setUp(context);
     for (const value of "01234567") {

@@ -32,7 +32,7 @@ type store struct {
 // clientSession is a session of a workload.ClientStore.
 type clientSession interface {
 	workload.Session
-	RaiseFloor(path string, index uint64)
+	RaiseFloor(path string, index uint64) error
 }
 
 type session struct {
@@ -68,8 +68,8 @@ func (s *session) Commit(ctx context.Context, write *history.Write) error {
 	d.commits.acknowledgedIndex.Store(write.Index)
 	for _, mutation := range write.Mutations {
 		name, _, _ := strings.Cut(mutation.Key, ":")
-		for _, path := range d.Config.FindTable([]byte(name)).AffectedPaths {
-			s.RaiseFloor(path.Name, floor)
+		if err := s.RaiseFloor(d.Config.FindTable([]byte(name)).Path.Name, floor); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -138,7 +138,9 @@ func (s *clientSession) Commit(ctx context.Context, write *history.Write) (err e
 }
 
 // RaiseFloor serves a Store that commits by other means, such as SQL.
-func (s *clientSession) RaiseFloor(path string, index uint64) { s.session.RaiseFloor(path, index) }
+func (s *clientSession) RaiseFloor(path string, index uint64) error {
+	return s.session.RaiseFloor(path, index)
+}
 
 func (s *clientSession) MoveTo(regionIndex int) error {
 	session, err := s.store.clients[regionIndex].ResumeSession(s.session.EncodeToken())

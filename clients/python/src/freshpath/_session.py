@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any
 
 import redis
@@ -75,8 +76,20 @@ class Session:
         """Return the lowest as-of that the session accepts on path."""
         return self._floors.get(path, 0)
 
-    def raise_floor(self, path: str, index: int) -> None:
-        """Make later reads on path reflect at least index, such as another writer's commit index."""
+    def raise_floor(self, path: str, index: int | str | Decimal) -> None:
+        """Make later reads reflect a write to the tables of path at index, also in views on other paths.
+
+        index is another writer's commit index, or the floor of a SQL commit as the driver returns it.
+        """
+        if not re.fullmatch("[0-9]{1,19}", str(index)) or int(index) >= 2**63:
+            raise InvalidError(f"index={index!r:.80} is not an integer from 0 to 2^63 - 1")
+        known_tables = self._load_description([]).tables.values()
+        if not (tables := [table for table in known_tables if table.path == path]):
+            paths = sorted({table.path for table in known_tables})
+            raise InvalidError(f"path={path!r:.80} is unknown, expected one of {paths}")
+        self._raise_floors(tables, int(index))
+
+    def _raise_floor(self, path: str, index: int) -> None:
         with self._lock:
             self._floors[path] = max(self.get_floor(path), index)
 
@@ -101,7 +114,7 @@ class Session:
         stopwatch = Stopwatch()
         replies = self._connection.call_command("FMGET", len(keys), *keys, *options)
         for table, reply in zip(tables, replies, strict=True):
-            self.raise_floor(table.path, reply[3])
+            self._raise_floor(table.path, reply[3])
         elapsed_ms = math.ceil(1000 * stopwatch.measure_seconds() / (1 - description.max_drift))
         return [_check_age(*answer, elapsed_ms) for answer in zip(keys, tables, replies, strict=True)]
 
@@ -157,7 +170,7 @@ class Session:
 
     def _raise_floors(self, tables: list[Table], index: int) -> None:
         for path in {path for table in tables for path in (*table.affected_paths, WRITE_FLOOR_PREFIX + table.name)}:
-            self.raise_floor(path, index)
+            self._raise_floor(path, index)
 
     def _list_write_floor_options(self) -> list[str | int]:
         """Let the cache derive the floors of views, because the description can lack a new view or input."""
