@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -21,6 +22,17 @@ type segment struct {
 	byteCount      int
 	sentAt         time.Time
 	jitterFraction float64
+	// arrivedAt is set if the segment arrived before the latest change of its link.
+	arrivedAt time.Time
+}
+
+// computeArrivalTime ignores a cut.
+func (s *segment) computeArrivalTime(link *Link) time.Time {
+	due := s.sentAt.Add(link.Delay + time.Duration(s.jitterFraction*float64(link.Jitter)))
+	if due.Before(link.changedAt) {
+		return link.changedAt
+	}
+	return due
 }
 
 // pipe is one direction of a connection.
@@ -35,7 +47,7 @@ type pipe struct {
 	buffer                                  bytes.Buffer
 	segments                                []segment
 	isReaderClosed, isWriterClosed, isReset bool
-	readerClosedAt                          time.Time
+	readerClosedAt, lastArrivedAt           time.Time
 	readDeadline, writeDeadline             time.Time
 }
 
@@ -79,8 +91,7 @@ func (p *pipe) checkArrival() bool {
 	if len(p.segments) == 0 || link.IsCut || p.sender.isPoweredOff.Load() || p.segments[0].byteCount == 0 && p.sender.isPaused.Load() {
 		return false
 	}
-	first := p.segments[0]
-	remaining := link.Delay + time.Duration(first.jitterFraction*float64(link.Jitter)) - time.Since(first.sentAt)
+	remaining := time.Until(p.segments[0].computeArrivalTime(link))
 	switch {
 	case remaining <= 0:
 		return true
@@ -92,6 +103,16 @@ func (p *pipe) checkArrival() bool {
 	return false
 }
 
+// recordArrivals precedes a change of the link.
+func (p *pipe) recordArrivals() {
+	link := p.link.Load()
+	for i := range p.segments {
+		if s := &p.segments[i]; s.arrivedAt.IsZero() && !link.IsCut && hasExpired(s.computeArrivalTime(link)) {
+			s.arrivedAt = s.computeArrivalTime(link)
+		}
+	}
+}
+
 // readArrived moves the segments that have arrived to data. The first one has.
 func (p *pipe) readArrived(data []byte) (readBytes int, err error) {
 	if p.segments[0].byteCount == 0 {
@@ -100,7 +121,7 @@ func (p *pipe) readArrived(data []byte) (readBytes int, err error) {
 	for hasMore := true; hasMore; hasMore = readBytes < len(data) && p.checkArrival() && p.segments[0].byteCount > 0 {
 		first := &p.segments[0]
 		count := copy(data[readBytes:], p.buffer.Next(min(first.byteCount, len(data)-readBytes)))
-		readBytes += count
+		readBytes, p.lastArrivedAt = readBytes+count, cmp.Or(first.arrivedAt, first.computeArrivalTime(p.link.Load()))
 		if first.byteCount -= count; first.byteCount == 0 {
 			p.segments = p.segments[1:]
 		}
@@ -142,6 +163,13 @@ func (c *conn) Read(data []byte) (int, error) {
 		}
 		p.waitForChange(p.readDeadline)
 	}
+}
+
+// GetArrivalTime returns when the last byte that Read returned reached the host, as SO_TIMESTAMPNS does.
+func (c *conn) GetArrivalTime() time.Time {
+	c.input.mutex.Lock()
+	defer c.input.mutex.Unlock()
+	return c.input.lastArrivedAt
 }
 
 func (c *conn) Write(data []byte) (writtenBytes int, err error) {

@@ -18,6 +18,8 @@ type Link struct {
 	Delay, Jitter time.Duration
 	// IsCut holds every byte, and the end of the stream, until it is false again.
 	IsCut bool
+
+	changedAt time.Time
 }
 
 // Network connects dialers to the listeners of the same Network. Any string is an address.
@@ -57,9 +59,16 @@ func (n *Network) Dial(ctx context.Context, remoteAddress string) (net.Conn, err
 // SetLinks sets the Link between every two of hostNames. It also applies to the bytes in flight.
 func (n *Network) SetLinks(hostNames []string, getLink func(from, to string) Link) {
 	n.update(func() {
+		for _, c := range n.conns {
+			c.input.update(c.input.recordArrivals)
+		}
 		for _, from := range hostNames {
 			for _, to := range hostNames {
-				n.getLink(from, to).Store(new(getLink(from, to)))
+				current, next := n.getLink(from, to), getLink(from, to)
+				if next.changedAt = current.Load().changedAt; next != *current.Load() {
+					next.changedAt = time.Now()
+					current.Store(&next)
+				}
 			}
 		}
 	})

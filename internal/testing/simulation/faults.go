@@ -127,8 +127,8 @@ func (i *injection) pickHosts() []string {
 	return listNames(machines)
 }
 
-func (i *injection) setLag(names []string, lag time.Duration) {
-	i.updateFaults(func(state *fault.State) *fault.State { return state.WithLag(names, lag) })
+func (c *cluster) setLag(names []string, lag time.Duration) {
+	c.updateFaults(func(state *fault.State) *fault.State { return state.WithLag(names, lag) })
 }
 
 // cutBypassStreams makes the caches' bypass streams fall behind, so that a catch-up overtakes them.

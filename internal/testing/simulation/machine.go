@@ -36,6 +36,8 @@ type machine struct {
 	diskErrno  atomic.Uintptr
 	// extraSyncLatency is a time.Duration.
 	extraSyncLatency atomic.Int64
+	// slowdown multiplies the CPU time of all work. While it is nil, computing takes no time.
+	slowdown atomic.Pointer[float64]
 }
 
 func newMachine(c *cluster, self topology.Node) *machine {

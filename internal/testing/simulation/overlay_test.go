@@ -35,7 +35,7 @@ var sourceEdits = []sourceEdit{
 	{"runtime/proc.go", "cheaprandn(i + 1)", "i"},
 	{"runtime/proc.go", "const randomizeScheduler = raceenabled", "const randomizeScheduler = true"},
 	{"runtime/proc.go", "next && randn(2) == 0", "next && (gp.bubble == nil || drawSimulatedRandom()&1 == 0)"},
-	{"runtime/proc.go", "func execute(gp *g, inheritTime bool) {\n", "func execute(gp *g, inheritTime bool) { if gp.bubble != nil { simulation.switchCount++ }\n"},
+	{"runtime/proc.go", "func execute(gp *g, inheritTime bool) {\n", "func execute(gp *g, inheritTime bool) { if gp.bubble != nil { simulation.switchCount++; simulation.wakeupCounts[gp.simulatedProcess]++ }\n"},
 	{"runtime/proc.go", "pp.schedtick%61 == 0", "simulation.switchCount%61 == 0"},
 	// Real time decides neither preemption nor the starvation mode of a mutex.
 	{"runtime/proc.go", "func retake(now int64) uint32 {\n", "func retake(now int64) uint32 { if gomaxprocs == 1 { return 0 }\n"},

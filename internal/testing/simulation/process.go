@@ -38,9 +38,11 @@ type trap struct {
 	fire           func()
 }
 
-// process is one node.Run. It is also that node's true clock.
+// process is one node.Run. It is also that node's true clock and its network.
 type process struct {
 	*clock.Runtime
+	processor
+	metrics arrivalRegistry
 	id      int
 	machine *machine
 	host    *simnet.Host
@@ -68,13 +70,13 @@ func startProcess(m *machine) *process {
 	p := &process{
 		Runtime: clock.NewRuntime(), id: int(c.processCount.Add(1)), machine: m, host: c.network.NewHost(m.node.Name),
 		origin: rand.N(1000 * time.Hour), exited: make(chan struct{}), hasCorruptedDisk: m.isCorrupted,
+		metrics: arrivalRegistry{prometheus.NewRegistry(), c.arrivals},
 	}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	p.diskCtx, p.failDisk = context.WithCancel(context.Background())
 	options := node.Options{
 		Name: m.node.Name, Topology: c.placement, Config: c.config, DataDirectory: dataDirectory, VolatileDirectory: "/volatile",
-		Faults: c.faults, Clock: p, Network: p.host, Logger: slog.New(processHandler{c.logger.Handler(), p}),
-		Metrics:    arrivalRegistry{prometheus.NewRegistry(), c.arrivals},
+		Faults: c.faults, Clock: p, Network: p, Logger: slog.New(processHandler{c.logger.Handler(), p}), Metrics: p.metrics,
 		FileSystem: disk{FS: m.fileSystem, process: p}, VolatileFileSystem: disk{FS: m.volatileFileSystem, process: p, isVolatile: true},
 	}
 	c.supervisors.Go(p.followStalls)

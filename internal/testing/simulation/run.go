@@ -26,17 +26,22 @@ const (
 
 // Run simulates one seed and writes its log to output. It must be called in a testing/synctest bubble.
 func Run(ctx context.Context, seed uint64, output io.Writer) error {
-	seedRuntime(seed)
 	random := rand.New(rand.NewPCG(seed, 0))
 	p := drawPlan(random)
 	p.maxStall = time.Duration(pickOne(rand.New(rand.NewPCG(seed, 1)), 0, 3, 10, 30)) * time.Millisecond
+	return runPlan(ctx, p, seed, output, func(c *cluster) error { return c.runRandomFaults(ctx, random) })
+}
+
+// runPlan starts a cluster, loads the catalog, calls script, and checks the promises.
+func runPlan(ctx context.Context, p plan, seed uint64, output io.Writer, script func(*cluster) error) error {
+	seedRuntime(seed)
 	_, _ = fmt.Fprintf(output, "seed=%d %v", seed, &p)
 	c, err := startCluster(p, newLogger(output))
 	if err != nil {
 		return err
 	}
 	var recorded bytes.Buffer
-	err = c.runWorkload(ctx, seed, random, &recorded)
+	err = c.runWorkload(ctx, seed, &recorded, script)
 	c.stop()
 	return errors.Join(err, errors.Join(c.failures...), c.checkCap(), checkHistory(ctx, recorded.Bytes(), output))
 }
@@ -52,7 +57,7 @@ func newLogger(output io.Writer) *slog.Logger {
 	}}))
 }
 
-func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Rand, recorded io.Writer) (err error) {
+func (c *cluster) runWorkload(ctx context.Context, seed uint64, recorded io.Writer, script func(*cluster) error) (err error) {
 	if err := c.waitUntilReady(); err != nil {
 		return fmt.Errorf("start: %w", err)
 	}
@@ -77,6 +82,13 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Ran
 	if err := driver.LoadCatalog(ctx); err != nil {
 		return err
 	}
+	if err := script(c); err != nil {
+		return err
+	}
+	return driver.ReadBack(ctx)
+}
+
+func (c *cluster) runRandomFaults(ctx context.Context, random *rand.Rand) error {
 	for _, m := range c.machines {
 		m.takeBackup()
 	}
@@ -84,24 +96,25 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, random *rand.Ran
 	faultCtx, cancel := context.WithTimeout(ctx, c.plan.faultDuration)
 	defer cancel()
 	var load sync.WaitGroup
-	load.Go(func() { driver.Run(ctx, c.plan.faultDuration+time.Second) })
+	load.Go(func() { c.driver.Run(ctx, c.plan.faultDuration+time.Second) })
 	load.Go(func() { c.injectStalls(faultCtx) })
 	c.injectFaults(faultCtx, random)
 	c.logger.Info("the faults have ended")
-	err = c.waitUntilReady()
+	err := c.waitUntilReady()
 	load.Wait()
 	if err != nil {
 		return fmt.Errorf("recovery: %w", err)
 	}
 	c.logger.Info("every node is ready")
-	return errors.Join(c.checkAvailability(ctx, driver), driver.ReadBack(ctx))
+	c.checkAvailability(ctx)
+	return nil
 }
 
 // checkAvailability repeats the calm phase if a node exits during it, at damage that it found late.
-func (c *cluster) checkAvailability(ctx context.Context, driver *workload.Driver) error {
+func (c *cluster) checkAvailability(ctx context.Context) {
 	processCount := c.processCount.Load()
-	driver.Run(ctx, settleDuration)
-	summary := driver.Run(ctx, calmDuration)
+	c.driver.Run(ctx, settleDuration)
+	summary := c.driver.Run(ctx, calmDuration)
 	var failures []error
 	for _, series := range summary.Series {
 		if series.RefusedCount+series.DegradedCount > 0 {
@@ -110,9 +123,10 @@ func (c *cluster) checkAvailability(ctx context.Context, driver *workload.Driver
 		}
 	}
 	if len(failures) > 0 && c.waitUntilReady() == nil && c.processCount.Load() != processCount {
-		return c.checkAvailability(ctx, driver)
+		c.checkAvailability(ctx)
+	} else if len(failures) > 0 {
+		c.addFailure("%w", errors.Join(failures...))
 	}
-	return errors.Join(failures...)
 }
 
 func (c *cluster) checkCap() error {

@@ -29,3 +29,8 @@ func setMaxStall(processID int, maxStall time.Duration) {
 
 // waitWhilePaused blocks the calling goroutine once, so that a pause of its process holds it.
 func waitWhilePaused() { time.Sleep(time.Nanosecond) }
+
+// countProcessEvents returns how often the goroutines of a process have been scheduled and have released a lock.
+func countProcessEvents(processID int) (wakeupCount, unlockCount int64) {
+	return runtime.CountSimulatedEvents(processID)
+}

@@ -17,3 +17,5 @@ func setProcessPaused(int, bool) {}
 func setMaxStall(int, time.Duration) {}
 
 func waitWhilePaused() {}
+
+func countProcessEvents(int) (wakeupCount, unlockCount int64) { return 0, 0 }

@@ -46,9 +46,14 @@ func TestChild(t *testing.T) {
 	if *childFlag == 0 {
 		t.Skip("TestSeeds runs this test in child processes")
 	}
-	cryptotest.SetGlobalRandom(t, *childFlag)
+	runAndExit(t, *childFlag, func(ctx context.Context) error { return Run(ctx, *childFlag, os.Stdout) })
+}
+
+// runAndExit calls run on virtual time and ends the process with its verdict.
+func runAndExit(t *testing.T, seed uint64, run func(context.Context) error) {
+	cryptotest.SetGlobalRandom(t, seed)
 	synctest.Test(t, func(t *testing.T) {
-		if err := Run(t.Context(), *childFlag, os.Stdout); err != nil {
+		if err := run(t.Context()); err != nil {
 			fmt.Println(failureMarker + strings.ReplaceAll(err.Error(), "\n", "\n"+failureMarker))
 			os.Exit(1)
 		}

@@ -19,6 +19,8 @@ var simulation struct {
 	// maxStalls holds nanoseconds by process, and nextStallTimes virtual times by the hash of a call site.
 	maxStalls      [1 << 12]int64
 	nextStallTimes [1 << 16]int64
+
+wakeupCounts, unlockCounts [1 << 12]int64
 }
 
 func SeedSimulation(seed uint64) { simulation.randomState, simulation.switchCount = seed, 0 }
@@ -51,6 +53,10 @@ func holdIfPaused(gp *g) bool {
 	return true
 }
 
+func CountSimulatedEvents(id int) (wakeupCount, unlockCount int64) {
+return simulation.wakeupCounts[id], simulation.unlockCounts[id]
+}
+
 func StallSimulatedProcess(id int, maxStall int64) { simulation.maxStalls[id] = maxStall }
 
 // PreemptSimulated follows every unlock. It yields, or stalls the goroutine while virtual time advances.
@@ -61,6 +67,7 @@ func PreemptSimulated() {
 	if gp.bubble == nil || gp.m.locks != 0 {
 		return
 	}
+	simulation.unlockCounts[gp.simulatedProcess]++
 	if maxStall := simulation.maxStalls[gp.simulatedProcess]; maxStall > 0 {
 		var callers [3]uintptr
 		fpTracebackPCs(unsafe.Pointer(getfp()), callers[:])
