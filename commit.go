@@ -33,7 +33,8 @@ func IfVersion(key string, version uint64) Operation {
 }
 
 // RequestID names the transaction. For at least a minute, a Commit with the same id, from any client,
-// returns the first commit index or conflict. Without it, Commit generates an ID for its own retries.
+// returns the first commit index or conflict, or ErrInvalid if its operations differ. Without it,
+// Commit generates an ID for its own retries.
 func RequestID(id string) Operation {
 	return func(r *commit.Request) { r.ID = []byte(id) }
 }
@@ -78,7 +79,10 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (uint64, 
 	case commit.OutcomeConflict:
 		return 0, s.recordConflict(ctx, &result)
 	case commit.OutcomeInvalid:
-		return 0, newRejection(result.Reason)
+		if result.Code == commit.CodeUnauthorized {
+			return 0, fmt.Errorf("freshpath: %w: %s", ErrUnauthorized, result.Reason)
+		}
+		return 0, fmt.Errorf("%w: %s", ErrInvalid, result.Reason)
 	case commit.OutcomeUnavailable:
 		return 0, fmt.Errorf("%w: %w", ErrUnavailable, cause)
 	default:

@@ -30,10 +30,14 @@ const (
 type commitReply struct {
 	result commit.Result
 	cause  error
+	// isFromCache is false if the connection failed.
+	isFromCache bool
 }
 
 // decodeCommitReply converts the outcome of a call.
 func decodeCommitReply(payload []byte, err error) (reply commitReply) {
+	_, isRejected := errors.AsType[wire.RemoteError](err)
+	reply.isFromCache = err == nil || isRejected
 	if err == nil {
 		err = reply.result.Decode(payload)
 	}
@@ -71,8 +75,14 @@ func (c *Client) selectCommitRoute(request *commit.Request) *route {
 // sendCommit returns a final outcome, or else an unavailable or unknown one with its cause. A commit
 // that its first cache answers in time uses no timer and no goroutine.
 func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeDelay time.Duration) (commit.Result, error) {
+	// Every attempt expires when the caller stops waiting, so none can overwrite the caller's next write.
+	now, timeout := c.clock.Now(), c.options.CommitTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	c.pool.RetryBudget.RecordRequest()
 	retrier := commitRetrier{
-		client: c, expiresAt: c.clock.Now().Add(c.options.CommitTimeout + expiryMargin),
+		client: c, expiresAt: now.Add(timeout),
 		request: request, peers: c.selectCommitRoute(request).readOptions.Peers, mayCommit: !request.IsFirstAttempt, startedAt: time.Now(),
 		hedgeDelay: hedgeDelay,
 	}
@@ -83,21 +93,21 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeD
 		return retrier.run(ctx, nil, nil)
 	}
 	first := c.idleAttempts.Get().(*firstAttempt)
-	call := c.prepareCommitCall(peer, caller, retrier.expiresAt)
-	encode := func(buffer []byte) []byte { return request.AppendTo(call.appendPrefix(buffer)) }
-	id, err := caller.StartCallWithAlarm(call.method, encode, first.callback, retrier.startedAt.Add(min(hedgeDelay, c.options.CommitTimeout)))
+	expiry := c.convertExpiry(peer, retrier.expiresAt)
+	encode := func(buffer []byte) []byte { return request.AppendTo(expiry.AppendTo(buffer)) }
+	id, err := caller.StartCallWithAlarm(wire.MethodCommit, encode, first.callback, retrier.startedAt.Add(min(hedgeDelay, c.options.CommitTimeout)))
 	if err != nil {
 		first.callback(nil, err)
 	}
 	select {
 	case reply := <-first.replies:
-		if reply.cause == nil {
-			c.idleAttempts.Put(first)
-			return reply.result, nil
-		}
 		if c.adoptCacheTime(peer, &reply.result) {
 			retrier.nextPeerIndex = 0
 			return retrier.run(ctx, nil, nil)
+		}
+		if reply.cause == nil {
+			c.idleAttempts.Put(first)
+			return reply.result, nil
 		}
 		if errors.Is(reply.cause, wire.ErrOverdue) {
 			peer.ReportOverdue()
@@ -124,8 +134,8 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeD
 	})
 }
 
-// commitRetrier sends one transaction to caches until one gives a final outcome. The request ID makes
-// the attempts idempotent.
+// commitRetrier sends one transaction to caches until one gives a final outcome or the retry budget is spent. The
+// request ID makes the attempts idempotent.
 type commitRetrier struct {
 	client *Client
 	// expiresAt is when the caches stop accepting its attempts.
@@ -142,6 +152,10 @@ type commitRetrier struct {
 	mayCommit bool
 	// hasUnknownAttempt says so of one of this retrier's own attempts.
 	hasUnknownAttempt bool
+	// needsBudget says that a working cache has answered or holds the latest attempt.
+	needsBudget bool
+	// isClosed says that no further attempt may start.
+	isClosed bool
 	// refusalDuration is the longest that an attempt took to end without having written anything.
 	refusalDuration time.Duration
 }
@@ -177,12 +191,16 @@ func (r *commitRetrier) run(ctx context.Context, firstPeer *routing.Peer, waitFo
 			retryDelay = min(2*retryDelay, maxCommitRetryDelay)
 		case <-timer.C:
 			if liveCount := r.countLiveAttempts(); liveCount == 0 || liveCount < maxLiveAttempts && time.Since(attemptedAt) >= r.hedgeDelay {
+				r.needsBudget = r.needsBudget || liveCount > 0
 				r.startAttempt(ctx)
 				attemptedAt = time.Now()
 			}
 			timer.Reset(max(options.HedgeDelay, min(time.Since(r.startedAt)/4, commitHedgeDelay/2)))
 		case <-ctx.Done():
 			return r.drainReplies(), errors.Join(ctx.Err(), cause)
+		}
+		if r.isClosed && len(r.openPeers) == 0 && cause != nil {
+			return r.drainReplies(), cause
 		}
 	}
 }
@@ -216,12 +234,16 @@ func (r *commitRetrier) selectPeer() *routing.Peer {
 func (r *commitRetrier) startAttempt(ctx context.Context) {
 	// An attempt that is open at the deadline would turn a certain "nothing written" into an unknown outcome.
 	if deadline, _ := ctx.Deadline(); !r.mayCommit && time.Until(deadline) <= r.refusalDuration {
-		return
+		r.isClosed = true
 	}
 	peer := r.selectPeer()
 	if peer == nil || ctx.Err() != nil {
 		return
 	}
+	if r.isClosed = r.isClosed || r.needsBudget && !r.client.pool.RetryBudget.AdmitRetry(); r.isClosed {
+		return
+	}
+	r.needsBudget = false
 	// drainReplies accounts for the open attempts, so a cache reports only on its own.
 	r.request.IsFirstAttempt = !r.mayCommit
 	// The attempt can outlive Commit, and the request aliases the caller's values, so it is encoded now.
@@ -243,8 +265,8 @@ func (c *Client) callCommit(ctx context.Context, peer *routing.Peer, encodedRequ
 	if err != nil {
 		return decodeCommitReply(nil, err)
 	}
-	call := c.prepareCommitCall(peer, caller, expiresAt)
-	return decodeCommitReply(caller.Call(ctx, call.method, func(buffer []byte) []byte { return append(call.appendPrefix(buffer), encodedRequest...) }))
+	expiry := c.convertExpiry(peer, expiresAt)
+	return decodeCommitReply(caller.Call(ctx, wire.MethodCommit, func(buffer []byte) []byte { return append(expiry.AppendTo(buffer), encodedRequest...) }))
 }
 
 func (r *commitRetrier) watchAttempt(ctx context.Context, peer *routing.Peer, startedAt time.Time, waitForReply func(context.Context) commitReply) {
@@ -261,8 +283,9 @@ func (r *commitRetrier) recordReply(reply *peerReply) bool {
 	r.openPeers = slices.DeleteFunc(r.openPeers, func(peer *routing.Peer) bool { return peer == reply.peer })
 	r.hasUnknownAttempt = r.hasUnknownAttempt || reply.result.Outcome == commit.OutcomeUnknown
 	r.mayCommit = r.mayCommit || r.hasUnknownAttempt
+	r.needsBudget, r.isClosed = reply.isFromCache, r.isClosed || reply.result.Code.IsFinal()
 	// While the configuration changes, one cache can reject a transaction that another has forwarded.
-	if reply.result.Outcome == commit.OutcomeInvalid && (r.hasUnknownAttempt || len(r.openPeers) > 0) {
+	if reply.result.Outcome == commit.OutcomeInvalid && !reply.result.Code.IsFinal() && (r.hasUnknownAttempt || len(r.openPeers) > 0) {
 		reply.cause = errors.New(reply.result.Reason)
 	}
 	if reply.result.Outcome == commit.OutcomeUnavailable {

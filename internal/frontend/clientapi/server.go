@@ -39,7 +39,7 @@ func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
 	principal := s.env.Guard.GetPrincipal(ctx)
 	readserver.ServeSessionReads(ctx, conn, s.env.Clock, restrictReader(s.reader, principal, s.env.Config), s.raiseFloors, func(call wire.Call) {
 		switch call.Method {
-		case wire.MethodCommit, wire.MethodExpiringCommit:
+		case wire.MethodCommit:
 			s.serveCommit(call, principal, &request)
 		case discovery.MethodDescribe:
 			s.serveDescribe(call)
@@ -62,9 +62,8 @@ func (s *service) raiseFloors(items []lookup.Item, tableName []byte, index fresh
 
 // serveCommit gives each commit its own Sequence, because a connection carries unrelated sessions.
 func (s *service) serveCommit(call wire.Call, principal *security.Principal, request *commit.Request) {
-	if request.HasExpiry = call.Method == wire.MethodExpiringCommit; request.HasExpiry {
-		request.Expiry, call.Payload = commit.CutCacheTime(call.Payload)
-	}
+	request.HasExpiry = true
+	request.Expiry, call.Payload = commit.CutCacheTime(call.Payload)
 	if err := request.Decode(call.Payload); err != nil {
 		call.Fail(err)
 		return
@@ -76,7 +75,7 @@ func (s *service) serveCommit(call wire.Call, principal *security.Principal, req
 		// No outcome is promised, because an attempt from before the revocation may commit.
 		call.Fail(err)
 	default:
-		call.Reply((&commit.Result{Outcome: commit.OutcomeInvalid, Reason: err.Error()}).AppendTo)
+		call.Reply((&commit.Result{Outcome: commit.OutcomeInvalid, Code: commit.CodeUnauthorized, Reason: err.Error()}).AppendTo)
 	}
 }
 

@@ -12,7 +12,7 @@ var (
 		Conditions: []Condition{{Key: []byte("price:a"), Version: 7}, {Key: []byte("order:b")}},
 		Writes:     []Write{{Key: []byte("order:b"), Value: []byte("x")}, {Key: []byte("stock:a"), IsDelete: true}, {Key: []byte("rec:a"), Value: []byte{}}},
 	}
-	sampleResult = Result{Outcome: OutcomeConflict, Index: 9, DeletedCount: 2, Conflicts: sampleRequest.Conditions, Reason: "reason"}
+	sampleResult = Result{Outcome: OutcomeConflict, Code: CodeExpired, Index: 9, DeletedCount: 2, Conflicts: sampleRequest.Conditions, Reason: "reason"}
 )
 
 func TestRequestRoundTrip(t *testing.T) {

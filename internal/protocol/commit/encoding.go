@@ -38,10 +38,12 @@ func (r *Request) Decode(payload []byte) error {
 // AppendTo appends the encoding of r.
 func (r *Result) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.Outcome), r.Index), r.DeletedCount)
-	if buffer = codec.AppendBytes(appendConditions(buffer, r.Conflicts), r.Reason); r.CacheTime.ClockID != 0 {
-		return r.CacheTime.AppendTo(buffer)
+	buffer = codec.AppendBytes(appendConditions(buffer, r.Conflicts), r.Reason)
+	// The source stores only results that end here.
+	if r.Code == CodeNone && r.CacheTime == (CacheTime{}) {
+		return buffer
 	}
-	return buffer
+	return r.CacheTime.AppendTo(codec.AppendUint(buffer, r.Code))
 }
 
 // Decode replaces the content of r, which keeps no reference to payload.
@@ -55,9 +57,7 @@ func (r *Result) Decode(payload []byte) error {
 		Reason:       decoder.ReadString(),
 	}
 	if len(decoder.GetRemaining()) > 0 {
-		if r.CacheTime = readCacheTime(&decoder); r.CacheTime.ClockID == 0 {
-			decoder.MarkMalformed()
-		}
+		r.Code, r.CacheTime = Code(decoder.ReadBoundedUint(uint64(CodeUnauthorized))), readCacheTime(&decoder)
 	}
 	for i := range r.Conflicts {
 		r.Conflicts[i].Key = append([]byte{}, r.Conflicts[i].Key...)

@@ -10,17 +10,12 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 )
 
-// An attempt that reaches the source after its ID is forgotten would commit again. So each hop refuses an
-// attempt that may have been delayed past its limit, and the source keeps an ID for longer than their sum.
 const (
-	// RetryWindow is how long after the first attempt another one may be sent.
-	RetryWindow = time.Minute
-	// MaxCacheDelay lasts from then until the cache queues the attempt.
-	MaxCacheDelay = 20 * time.Second
-	// MaxSourceDelay lasts from when the cache sends it until the source reads it.
-	MaxSourceDelay = 15 * time.Second
-	// IDRetention adds the wait in the cache's queue and clock drift.
-	IDRetention = RetryWindow + MaxCacheDelay + MaxSourceDelay + 5*time.Second
+	// IDLifetime is how long after the first attempt with a Request.ID another one may be sent.
+	IDLifetime = time.Minute
+	// IDRetention is how long the source keeps an ID. An attempt that reached it later would commit again, so this adds
+	// the longest timeout of a Go client's commit, MaxOrderingDelay and clock drift.
+	IDRetention = IDLifetime + 40*time.Second
 )
 
 // CacheTime is a time on the clock of one run of one cache.

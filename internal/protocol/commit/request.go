@@ -35,14 +35,14 @@ type Request struct {
 	// order, or never does. A front end derives it from the earliest time at which the request can have
 	// reached the host. Zero stands for MaxOrderingDelay after the submission. It is not encoded.
 	Deadline clock.Time
-	// ID makes retries idempotent for at least a minute. It may be empty.
+	// ID makes retries idempotent for IDLifetime, and a different transaction with it is invalid. It may be empty.
 	ID []byte
 	// IsFirstAttempt says that the sender accounts for any other request with this ID itself. Without it,
 	// a request with an ID never gets OutcomeUnavailable, because an earlier attempt may have committed.
 	IsFirstAttempt bool
 	Conditions     []Condition
 	Writes         []Write
-	// Expiry, if HasExpiry, is when the cache begins to refuse the request. Neither is part of the encoding.
+	// Expiry, if HasExpiry, is the client's own deadline. Neither is part of the encoding.
 	Expiry    CacheTime
 	HasExpiry bool
 }
@@ -67,9 +67,36 @@ const (
 	OutcomeInvalid
 )
 
+// Code is the cause of an unknown, unavailable or invalid Outcome.
+type Code uint8
+
+// The codes. Result's encoding holds their values.
+const (
+	// CodeNone belongs to a commit, a conflict and a malformed Request.
+	CodeNone Code = iota
+	// CodeOverloaded means that the source or the cache takes no more transactions now.
+	CodeOverloaded
+	// CodeExpired means that Request.Deadline or Request.Expiry passed before the attempt took its position.
+	CodeExpired
+	// CodeNoLeader means that this cache has no route to a leader, or is stopping.
+	CodeNoLeader
+	// CodeUnconfirmed means that the attempt was sent and its result did not arrive.
+	CodeUnconfirmed
+	// CodeRestoring means that the cluster takes only the transactions of a restore.
+	CodeRestoring
+	// CodeIDReused means that a different transaction has used Request.ID.
+	CodeIDReused
+	// CodeUnauthorized means that the credential lacks access.
+	CodeUnauthorized
+)
+
+// IsFinal reports whether every cache would give the same answer, which forbids a retry.
+func (c Code) IsFinal() bool { return c == CodeOverloaded || c == CodeRestoring || c == CodeIDReused }
+
 // Result is the reply to a Request.
 type Result struct {
 	Outcome Outcome
+	Code    Code
 	// Index is the commit index of a committed transaction. For a conflict it is an index at which
 	// the Conflicts were current.
 	Index freshness.CommitIndex
@@ -79,7 +106,7 @@ type Result struct {
 	Conflicts []Condition
 	// Reason explains an unknown, unavailable or invalid outcome.
 	Reason string
-	// CacheTime is set only if the cache refused Request.Expiry. This attempt then wrote nothing.
+	// CacheTime is set if Request.Expiry shortened the deadline, so that the client can renew its sample of that clock.
 	CacheTime CacheTime
 }
 

@@ -58,7 +58,7 @@ func NewClient(env *environment.Environment) *Client {
 func (c *Client) Run(ctx context.Context) error {
 	var links sync.WaitGroup
 	defer links.Wait()
-	links.Go(func() { members.RunForEach(ctx, c.env.Topology, c.maintainLink) })
+	links.Go(func() { members.RunForEach(ctx, c.env.Topology, members.List, c.maintainLink) })
 	timer := time.NewTimer(idleUpdateInterval)
 	defer timer.Stop()
 	for {

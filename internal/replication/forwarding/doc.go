@@ -1,19 +1,22 @@
-// Package forwarding carries transactions from a cache to the source's leader. It holds both ends of
-// wire.ServiceCommit.
+// Package forwarding carries transactions from a cache to the source's leader. It holds every end of
+// wire.ServiceCommit: the Forwarder of a cache, the Relay of a gateway and the scheduler of a member.
 //
-// A Forwarder is one session. It queues transactions in two lanes, interactive and bulk, and numbers
-// each Batch when it leaves its lane. The source applies a session's batches once each and in that
-// order, so the Forwarder may send any Batch again, to any leader.
+// A Forwarder has two lanes, interactive and bulk. Each is a session that numbers its batches and sends them on the
+// leader's credit. The source applies a session's batches once each and in that order, so after a change of
+// route the Forwarder may send them again, through any gateway, to any leader. A Relay only merges frames. The
+// scheduler gives interactive batches priority, and cancels those that have expired or that it cannot commit soon.
 //
-// Invariants, each with the test that checks it (those with a cluster are in package source):
+// A deadline crosses a link as a timeout that counts from a probe of the receiver, so no delay extends it.
 //
-//   - A transaction takes effect at most once, and those of one Sequence in the order of their
-//     submission, including those whose outcome is unknown (TestSequencesSurviveRandomFaults).
-//   - OutcomeUnavailable means that no attempt can commit (TestTimeoutOutcomes).
-//   - No attempt reaches the source after its ID is forgotten (TestAttemptDelayedBeforeCacheDoesNotCommitAgain,
-//     TestRetryDelayedBeforeSourceDoesNotCommitAgain, TestRequestWithIDIsRefusedAfterLongPause).
-//   - Every result arrives within 2.5 s (TestTimeoutOutcomes).
-//   - Queues and unanswered batches have byte limits (TestFullQueueRefusesAtOnce).
-//   - Bulk transactions wait on the cache, not in front of interactive ones at the source
-//     (TestBulkFeedDoesNotDelayCheckout), and lag slows them without stopping them (TestLagSlowsBulkFeed).
+// Invariants, each with the test that checks it (those with a Raft group are in package source):
+//
+//   - A transaction takes effect at most once, and those of one Sequence in the order of their submission, including
+//     those whose outcome is unknown (TestSequencesSurviveRandomFaults, TestSequencesSurviveGatewayFaults).
+//   - A transaction takes its position in the commit order by its deadline or never (TestConvertedDeadlineIsNeverLater,
+//     TestTransactionStartsByItsDeadlineOrNever, TestDelayedWriteNeverOverwritesLaterOne).
+//   - OutcomeUnavailable means that no attempt can commit, and every result arrives within 2.5 s (TestTimeoutOutcomes).
+//   - A slow Database causes no resend (TestAcknowledgementsResumeAfterStall).
+//   - Queues are bounded in bytes and time (TestFullQueueRefusesAtOnce, TestOverloadKeepsGoodputAndLatency).
+//   - Bulk transactions never wait in front of interactive ones (TestBulkFeedDoesNotDelayCheckout), and
+//     lag slows them without stopping them (TestLagSlowsBulkFeed).
 package forwarding

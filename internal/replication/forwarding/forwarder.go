@@ -12,72 +12,49 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/members"
-	"github.com/betterfield/freshpath/internal/transport/routing"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
-	// resultTimeout is the time from a submission to its result, less the lateness of timers.
-	resultTimeout      = 2400 * time.Millisecond
-	interactiveTimeout = 2100 * time.Millisecond
-	bulkTimeout        = 1800 * time.Millisecond
-
 	// A transaction that follows maxInteractiveDepth unanswered ones is bulk, whatever its size.
 	maxInteractiveDepth = 128
 
-	maxPooledBufferBytes = 1 << 20
+	reasonStopped = "the cache is stopping"
+	// Clients of the Redis protocol read the field cache_time.
+	reasonExpiry = "the attempt has expired, or its expiry is for another cache: cache_time="
 )
 
-var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+var (
+	reasonDeadline = fmt.Sprintf("the transaction did not reach the source's log within %v of its arrival", commit.MaxOrderingDelay)
+	bufferPool     = sync.Pool{New: func() any { return new([]byte) }}
+)
 
-// Forwarder is the commit.Committer of a cache.
+// Forwarder is the commit.Committer of a cache. No result is reported under its mutex.
 type Forwarder struct {
 	// GetStreamAge, if set before Run, returns the age of the cache's oldest stream. Bulk
 	// transactions are slowed, never stopped, while it is high.
 	GetStreamAge func() time.Duration
 
-	env     *environment.Environment
-	session uint64
-	wakeups chan struct{}
-
+	*uplink
+	// clockID and startedAt define the clock of commit.Request.Expiry.
+	clockID       uint64
+	startedAt     clock.Time
 	outcomeCounts [commit.OutcomeInvalid + 1]prometheus.Counter
 	resendCount   prometheus.Counter
 
-	// mutex guards the fields below and those of every sequence. No result is reported under it.
-	mutex sync.Mutex
-	localTime
-	isStopped         bool
-	interactive, bulk lane
-	claims            map[string]leader
-	// leader is the zero value while none is known.
-	leader      leader
-	lastReplyAt time.Time
-	knownIndex  freshness.CommitIndex
-
-	lastNumber uint64
-	// inFlight holds numbered batches in order. Its first one is unresolved.
-	inFlight                       []*pendingBatch
-	inFlightCost, inFlightBulkCost int
-	// epoch increases whenever the unresolved batches must be sent again, not before resumeAt.
-	epoch, sentEpoch uint64
-	resumeAt         time.Time
-	nextExpiryAt     time.Time
-	window           bulkWindow
-	nextBulkAt       time.Time
+	isStopped bool
+	lanes     [laneCount]lane
+	sender
 }
 
 // New returns a Forwarder that connects in Run.
 func New(env *environment.Environment) *Forwarder {
-	now := env.Clock.Now()
-	f := &Forwarder{
-		localTime: localTime{startedAt: now, observedAt: now, drainedAt: now},
-		env:       env, session: rand.Uint64(), wakeups: make(chan struct{}, 1), claims: map[string]leader{},
-		interactive: lane{timeout: interactiveTimeout}, bulk: lane{isBulk: true, timeout: bulkTimeout}, window: newBulkWindow(),
-	}
+	now, session := env.Clock.Now(), rand.Uint64()
+	f := &Forwarder{clockID: session | 1, startedAt: now, sender: sender{nextSendAt: now, bulkSentAt: now, measuredAt: now}}
+	f.uplink = newUplink(env, (*topology.Map).ListGateways, f.handleReplies)
+	f.lanes[laneInteractive].session, f.lanes[laneBulk].session = session&^laneBulk, session|laneBulk
 	f.registerMetrics()
 	return f
 }
@@ -88,97 +65,102 @@ func (f *Forwarder) registerMetrics() {
 	for outcome, name := range [len(f.outcomeCounts)]string{"unknown", "committed", "conflict", "unavailable", "invalid"} {
 		f.outcomeCounts[outcome] = outcomes.WithLabelValues(name)
 	}
-	f.resendCount = metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_forwarding_resent_batches_total", Help: "Batches sent again after a leader change, a lost connection or a rejection."})
-	addGauge := func(name, help string, getValue func() int) {
-		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
-			f.mutex.Lock()
-			defer f.mutex.Unlock()
-			return float64(getValue())
-		})
-	}
-	addGauge("freshpath_forwarding_queued_bytes", "Transactions that wait on this cache.", func() int { return f.interactive.cost + f.bulk.cost })
-	addGauge("freshpath_forwarding_bulk_window_bytes", "Limit of the bulk transactions that wait for the source's reply.", func() int { return f.window.limit })
+	f.resendCount = metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_forwarding_resent_batches_total", Help: "Batches sent again after a change of the leader or the gateway."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_forwarding_queued_bytes", Help: "Transactions that wait on this cache."}, func() float64 {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return float64(f.lanes[laneInteractive].queuedCost + f.lanes[laneBulk].queuedCost)
+	})
 }
 
 // Run works until ctx ends, and then fails every transaction that has no result.
 func (f *Forwarder) Run(ctx context.Context) error {
-	pool := routing.NewPool(f.env.Endpoint, wire.ServiceCommit, f.env.Clock)
-	defer pool.Close()
-	var sender sync.WaitGroup
-	defer sender.Wait()
-	sender.Go(func() { f.runSender(ctx) })
-	sender.Go(func() { f.watchClock(ctx) })
-	members.RunForEach(ctx, f.env.Topology, func(ctx context.Context, node topology.Node) {
-		f.watchMember(ctx, pool.GetPeer(node.NodeAddress), node)
-	})
+	f.run(ctx, f.runStep)
+	f.mutex.Lock()
+	f.isStopped = true
+	f.mutex.Unlock()
+	f.runStep()
 	return nil
 }
 
 // NewSequence implements commit.Committer.
 func (f *Forwarder) NewSequence() commit.Sequence { return &sequence{forwarder: f} }
 
-// sequence keeps its order across the lanes by two rules: a transaction follows its predecessors
-// into the bulk lane, and no bulk batch leaves while an interactive one waits.
+// sequence keeps its order across the lanes by two rules: a transaction follows its unresolved
+// predecessors into the bulk lane, and a bulk Batch applies only after its Predecessor.
 type sequence struct {
-	forwarder                     *Forwarder
-	pendingCount, queuedBulkCount int
+	forwarder     *Forwarder
+	pendingCounts [laneCount]int32
 }
 
 // Submit implements commit.Sequence.
 func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result)) {
-	f := s.forwarder
-	if err := f.env.Config.Load().ValidateCommit(request); err != nil {
+	f, cfg := s.forwarder, s.forwarder.env.Config.Load()
+	deadline, isLimitedByExpiry := f.computeDeadline(request)
+	if err := cfg.ValidateCommit(request); err != nil {
 		f.outcomeCounts[commit.OutcomeInvalid].Inc()
 		onResult(commit.Result{Outcome: commit.OutcomeInvalid, Reason: err.Error()})
 		return
 	}
-	entry := submission{sequence: s, onResult: onResult, mayBeRetry: len(request.ID) > 0 && !request.IsFirstAttempt}
-	if f.env.Config.Load().Restore.IsRunning && !request.IsRestore() {
-		f.reportFailure(entry, false, config.RestoringReason)
-		return
-	}
-	buffer := bufferPool.Get().(*[]byte)
-	*buffer = request.AppendTo((*buffer)[:0])
-	refusal := f.enqueueRequest(request, *buffer, entry)
-	if cap(*buffer) <= maxPooledBufferBytes {
+	entry := submission{sequence: s, onResult: onResult, mayBeRetry: len(request.ID) > 0 && !request.IsFirstAttempt, isLimitedByExpiry: isLimitedByExpiry}
+	refusal := commit.Result{Code: commit.CodeRestoring, Reason: config.RestoringReason}
+	if !cfg.Restore.IsRunning || request.IsRestore() {
+		buffer := bufferPool.Get().(*[]byte)
+		encodedRequest := request.AppendTo(*buffer)
+		refusal = f.enqueueRequest(request, encodedRequest, entry, deadline)
+		*buffer = recycleBuffer(encodedRequest)
 		bufferPool.Put(buffer)
 	}
-	if refusal.Reason != "" {
-		f.reportRefusal(entry, false, refusal)
+	if refusal.Code != commit.CodeNone {
+		f.reportFailure(entry, false, refusal)
 	}
 }
 
-// enqueueRequest returns why the request was not queued, or a result without a Reason. The batch's
-// timeout starts before the expiry is checked, so that no pause falls between them.
-func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byte, entry submission) (refusal commit.Result) {
-	now := time.Now()
+func (f *Forwarder) computeDeadline(request *commit.Request) (deadline clock.Time, isLimitedByExpiry bool) {
+	deadline = f.env.Clock.Now().Add(commit.MaxOrderingDelay)
+	if request.Deadline != 0 {
+		deadline = min(deadline, request.Deadline)
+	}
+	switch {
+	case !request.HasExpiry:
+	case request.Expiry.ClockID != f.clockID:
+		return f.startedAt.Add(-time.Second), true
+	case request.Expiry.Milliseconds <= deadline.Sub(f.startedAt).Milliseconds():
+		return f.startedAt.Add(time.Duration(request.Expiry.Milliseconds) * time.Millisecond), true
+	}
+	return deadline, false
+}
+
+// enqueueRequest returns why the request was not queued, or a result without a Code.
+func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byte, entry submission, deadline clock.Time) commit.Result {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	target := &f.interactive
-	if s := entry.sequence; s.queuedBulkCount > 0 || s.pendingCount >= maxInteractiveDepth || request.ComputeBulkBytes() > 0 {
-		target = &f.bulk
+	now, counts, target := f.env.Clock.Now(), &entry.sequence.pendingCounts, &f.lanes[laneInteractive]
+	if counts[laneBulk] > 0 || counts[laneInteractive] >= maxInteractiveDepth || request.ComputeBulkBytes() > 0 {
+		target = &f.lanes[laneBulk]
 	}
-	switch refusal = f.checkExpiry(request); {
-	case refusal.Reason != "":
-		return refusal
+	switch {
+	case now >= deadline:
+		return commit.Result{Code: commit.CodeExpired, Reason: reasonDeadline}
 	case f.isStopped:
-		return commit.Result{Reason: reasonStopped}
-	case target.cost >= maxLaneCost:
-		return commit.Result{Reason: fmt.Sprintf("overloaded: queued_bytes=%d wait for the source on this cache, the limit is %d", target.cost, maxLaneCost)}
-	case len(target.batches) == 0:
-		f.wakeSender()
+		return commit.Result{Code: commit.CodeNoLeader, Reason: reasonStopped}
+	case target.queuedCost >= maxLaneCost:
+		reason := fmt.Sprintf("overloaded: queued_bytes=%d wait for the source on this cache, the limit is %d", target.queuedCost, maxLaneCost)
+		return commit.Result{Code: commit.CodeOverloaded, Reason: reason}
 	}
-	entry.sequence.pendingCount++
-	target.addRequest(encodedRequest, len(request.Conditions)+len(request.Writes), entry, now)
-	return refusal
+	isFirst := len(target.queued) == 0
+	if target.addRequest(encodedRequest, len(request.Conditions)+len(request.Writes), entry, deadline, now); isFirst {
+		f.scheduleSend(now)
+	}
+	return commit.Result{}
 }
 
-func (f *Forwarder) reportFailure(entry submission, mayCommit bool, reason string) {
-	f.reportRefusal(entry, mayCommit, commit.Result{Reason: reason})
-}
-
-// reportRefusal reports result, whose Outcome stays unknown unless no attempt can commit.
-func (f *Forwarder) reportRefusal(entry submission, mayCommit bool, result commit.Result) {
+// reportFailure reports result, whose Outcome stays unknown unless no attempt can commit.
+func (f *Forwarder) reportFailure(entry submission, mayCommit bool, result commit.Result) {
+	if entry.isLimitedByExpiry && result.Code == commit.CodeExpired {
+		result.CacheTime = f.readCacheTime()
+		result.Reason = reasonExpiry + result.CacheTime.String()
+	}
 	switch {
 	case mayCommit:
 	case entry.mayBeRetry:
@@ -190,9 +172,6 @@ func (f *Forwarder) reportRefusal(entry submission, mayCommit bool, result commi
 	entry.onResult(result)
 }
 
-func (f *Forwarder) wakeSender() {
-	select {
-	case f.wakeups <- struct{}{}:
-	default:
-	}
+func (f *Forwarder) readCacheTime() commit.CacheTime {
+	return commit.CacheTime{ClockID: f.clockID, Milliseconds: f.env.Clock.Now().Sub(f.startedAt).Milliseconds()}
 }

@@ -12,92 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/testing/simnet"
-	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
-
-// fakeDatabase is a first-in, first-out server with a fixed time per row, behind a fixed latency.
-type fakeDatabase struct {
-	leadership           *watch.Value[Leadership]
-	latency, timePerRow  time.Duration
-	isSilent, isRejected atomic.Bool
-
-	mutex     sync.Mutex
-	busyUntil time.Time
-}
-
-func (d *fakeDatabase) WatchLeadership() (Leadership, <-chan struct{}) { return d.leadership.Watch() }
-
-func (d *fakeDatabase) GetPosition() freshness.CommitIndex { return 1 }
-
-func (d *fakeDatabase) GetBaseLatency() time.Duration { return d.latency }
-
-func (d *fakeDatabase) CommitBatch(encodedBatch []byte, onReply func(Reply)) {
-	var batch Batch
-	if d.isSilent.Load() {
-		return
-	}
-	if d.isRejected.Load() || batch.Decode(encodedBatch) != nil {
-		onReply(Reply{Verdict: VerdictRejected})
-		return
-	}
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.busyUntil.Before(time.Now()) {
-		d.busyUntil = time.Now()
-	}
-	reply, result := Reply{Verdict: VerdictApplied}, commit.Result{Outcome: commit.OutcomeCommitted, Index: freshness.CommitIndex(batch.Number)}
-	var request commit.Request
-	for encoded := range SplitList(batch.Requests) {
-		if request.Decode(encoded) == nil {
-			d.busyUntil = d.busyUntil.Add(d.timePerRow * time.Duration(len(request.Writes)))
-			reply.Results = codec.AppendBytes(reply.Results, result.AppendTo(nil))
-		}
-	}
-	time.AfterFunc(time.Until(d.busyUntil)+d.latency, func() { onReply(reply) })
-}
-
-// startForwarders returns count connected caches of a source that is database.
-func startForwarders(t testing.TB, database *fakeDatabase, count int, getStreamAge func() time.Duration) (forwarders []*Forwarder, stopLast func()) {
-	network := simnet.New()
-	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("source", topology.RoleSource)}}
-	for i := range count {
-		placement.Nodes = append(placement.Nodes, testenv.NewNode(fmt.Sprint("cache-", i), topology.RoleCache))
-	}
-	database.leadership = watch.NewValue(Leadership{IsLeader: true, Term: 1})
-	env := testenv.New(t, network, placement, "source", config.Default())
-	RegisterService(env, database)
-	testenv.Serve(t, env)
-	for _, node := range placement.Nodes[1:] {
-		env := testenv.New(t, network, placement, node.Name, config.Default())
-		forwarder := New(env)
-		forwarder.GetStreamAge = getStreamAge
-		forwarders, stopLast = append(forwarders, forwarder), testenv.Serve(t, env, forwarder.Run)
-	}
-	time.Sleep(10 * time.Millisecond)
-	return forwarders, stopLast
-}
-
-func newRequest(rowCount, valueBytes int) *commit.Request {
-	request, value := &commit.Request{}, make([]byte, valueBytes)
-	for i := range rowCount {
-		request.Writes = append(request.Writes, commit.Write{Key: fmt.Appendf(nil, "price:{s1}:sku%d", i), Value: value})
-	}
-	return request
-}
-
-func submitRequest(sequence commit.Sequence, request *commit.Request) <-chan commit.Result {
-	results := make(chan commit.Result, 1)
-	sequence.Submit(request, func(result commit.Result) { results <- result })
-	return results
-}
 
 func TestTimeoutOutcomes(t *testing.T) {
 	for name, testCase := range map[string]struct {
@@ -156,9 +75,10 @@ func TestFullQueueRefusesAtOnce(t *testing.T) {
 		forwarders, _ := startForwarders(t, &fakeDatabase{latency: time.Second}, 1, nil)
 		large, acceptedCount := newRequest(1, keyspace.MaxValueBytes), 0
 		for ; len(submitRequest(forwarders[0].NewSequence(), large)) == 0; acceptedCount++ {
-			require.Less(t, acceptedCount, maxLaneCost/keyspace.MaxValueBytes+1)
+			require.Less(t, acceptedCount, (maxLaneCost+laneBudget)/keyspace.MaxValueBytes+1)
+			synctest.Wait()
 		}
-		require.Contains(t, (<-submitRequest(forwarders[0].NewSequence(), large)).Reason, "overloaded")
+		require.Equal(t, commit.CodeOverloaded, (<-submitRequest(forwarders[0].NewSequence(), large)).Code)
 		require.Equal(t, commit.OutcomeCommitted, (<-submitRequest(forwarders[0].NewSequence(), newRequest(1, 1))).Outcome, "the interactive lane has its own limit")
 	})
 }
@@ -262,17 +182,25 @@ func TestSequenceKeepsOrderAcrossLanes(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	result := commit.Result{Outcome: commit.OutcomeCommitted, Index: 5}
-	f.Add((&Batch{Session: 1, Number: 2, FirstPending: 1, Requests: codec.AppendBytes(nil, newRequest(1, 1).AppendTo(nil))}).AppendTo(nil))
-	f.Add((&Reply{Verdict: VerdictApplied, Results: codec.AppendBytes(nil, result.AppendTo(nil))}).appendTo(nil, 5, time.Second))
+	sample := attempt{Batch: Batch{Session: 1, Number: 2, FirstPending: 1, Requests: codec.AppendBytes(nil, newRequest(1, 1).AppendTo(nil))}, cost: 100}
+	reply := sample.newReply(Reply{Verdict: VerdictApplied, Results: []byte{0}})
+	f.Add(sample.appendTo([]byte{1, 2}, 0))
+	f.Add(reply.appendTo(new(replyHeader).appendTo(nil)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		var batch, second Batch
-		if batch.Decode(payload) == nil {
-			require.NoError(t, second.Decode(batch.AppendTo(nil)))
-			require.Equal(t, batch, second)
+		if _, attempts, err := decodeAttempts(payload, nil); err == nil {
+			for _, decoded := range attempts {
+				var second Batch
+				require.NoError(t, second.Decode(decoded.AppendTo(nil)))
+				require.Equal(t, decoded.Batch, second)
+			}
 		}
-		if reply, err := decodeReply(payload, 1); err == nil {
-			require.Equal(t, reply.verdict == VerdictApplied, len(reply.results) == 1)
+		if header, replies, err := decodeReplies(payload, nil); err == nil {
+			encoded := header.appendTo(nil)
+			for i := range replies {
+				encoded = replies[i].appendTo(encoded)
+			}
+			secondHeader, secondReplies, err := decodeReplies(encoded, nil)
+			require.Equal(t, []any{header, replies, nil}, []any{secondHeader, secondReplies, err})
 		}
 	})
 }

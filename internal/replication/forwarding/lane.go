@@ -3,19 +3,29 @@ package forwarding
 import (
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
+// The lanes, in the order of priority.
+const (
+	laneInteractive = iota
+	laneBulk
+	laneCount
+)
+
 const (
 	// targetBatchCost closes a batch. It bounds how long one bulk batch occupies the source.
-	targetBatchCost = 64 << 10
+	targetBatchCost = 32 << 10
 	// costPerKey is the work for one key, in the bytes that take the source as long.
 	costPerKey = 64
-	// maxLaneCost bounds the memory of a lane, apart from the transaction that passes it.
+	// maxLaneCost bounds the unsent batches of a lane, apart from the transaction that passes it.
 	maxLaneCost = 64 << 20
-	// maxBatchSpan closes a batch, whose transactions all share the deadline of the first.
-	maxBatchSpan = 50 * time.Millisecond
+	// maxDeadlineSpread closes a batch, whose transactions all share the earliest deadline.
+	maxDeadlineSpread = 100 * time.Millisecond
+	// maxBulkWait leaves a bulk batch time in the leader's queue, where it would otherwise expire after its transfer.
+	maxBulkWait = 1400 * time.Millisecond
 )
 
 // submission is one transaction that waits for its result.
@@ -24,69 +34,94 @@ type submission struct {
 	onResult func(commit.Result)
 	// mayBeRetry says that an earlier request with the same ID may have committed.
 	mayBeRetry bool
+	// isLimitedByExpiry says that commit.Request.Expiry set the deadline.
+	isLimitedByExpiry bool
 }
 
-// pendingBatch is a Batch from its first submission until its results.
+// pendingBatch is a Batch from its first submission until its results. Its ordinal counts its attempts.
 type pendingBatch struct {
-	Batch
-	submissions []submission
-	cost        int
-	isBulk      bool
-	createdAt   time.Time
-
-	firstSentAt                  time.Time
-	attemptCount, rejectionCount int
-	isResolved                   bool
+	attempt
+	submissions               []submission
+	createdAt, latestDeadline clock.Time
+	// failedCount is the number of attempts that never take effect.
+	failedCount uint64
+	isResolved  bool
 }
 
 // mayCommit reports whether an attempt has taken effect or still can.
-func (b *pendingBatch) mayCommit() bool { return b.attemptCount > b.rejectionCount }
+func (b *pendingBatch) mayCommit() bool { return b.ordinal > b.failedCount }
 
-func (b *pendingBatch) getBulkCost() int {
-	if b.isBulk {
-		return b.cost
-	}
-	return 0
+func (b *pendingBatch) isTooOldToSend(now clock.Time) bool {
+	return now >= b.deadline || b.getLane() == laneBulk && now.Sub(b.createdAt) >= maxBulkWait
 }
 
-// lane is a queue of batches that have no Number yet.
+// lane is one session of a Forwarder.
 type lane struct {
-	isBulk bool
-	// timeout is how long a batch may wait. It leaves time for the commit within resultTimeout.
-	timeout time.Duration
-	batches []*pendingBatch
-	cost    int
+	session, lastNumber uint64
+	// queued batches have no Number yet. sent batches have consecutive ones, and the first is unresolved.
+	queued, sent         []*pendingBatch
+	queuedCost, sentCost int
 }
 
-func (l *lane) addRequest(encodedRequest []byte, keyCount int, entry submission, now time.Time) {
-	cost := len(encodedRequest) + keyCount*costPerKey
+func (l *lane) addRequest(encodedRequest []byte, keyCount int, entry submission, deadline, now clock.Time) {
 	var batch *pendingBatch
-	if len(l.batches) > 0 {
-		batch = l.batches[len(l.batches)-1]
+	if len(l.queued) > 0 {
+		batch = l.queued[len(l.queued)-1]
 	}
-	if batch == nil || batch.cost+cost > targetBatchCost || now.Sub(batch.createdAt) > maxBatchSpan {
-		batch = &pendingBatch{isBulk: l.isBulk, createdAt: now}
-		l.batches = append(l.batches, batch)
+	cost := keyCount * costPerKey
+	if batch == nil || batch.cost+cost+len(encodedRequest) > targetBatchCost ||
+		max(deadline, batch.latestDeadline).Sub(min(deadline, batch.deadline)) > maxDeadlineSpread {
+		batch = &pendingBatch{attempt: attempt{Batch: Batch{Session: l.session}, deadline: deadline}, createdAt: now, latestDeadline: deadline}
+		l.queued = append(l.queued, batch)
 	}
+	cost -= len(batch.Requests)
 	batch.Requests = codec.AppendBytes(batch.Requests, encodedRequest)
+	cost += len(batch.Requests)
+	batch.deadline, batch.latestDeadline = min(deadline, batch.deadline), max(deadline, batch.latestDeadline)
 	batch.submissions = append(batch.submissions, entry)
 	batch.cost += cost
-	l.cost += cost
-	if l.isBulk {
-		entry.sequence.queuedBulkCount++
-	}
+	l.queuedCost += cost
+	entry.sequence.pendingCounts[batch.getLane()]++
 }
 
-// popBatch removes the oldest batch, which must exist.
-func (l *lane) popBatch() *pendingBatch {
-	batch := l.batches[0]
-	l.batches[0] = nil
-	l.batches = l.batches[1:]
-	l.cost -= batch.cost
-	if l.isBulk {
-		for _, entry := range batch.submissions {
-			entry.sequence.queuedBulkCount--
-		}
-	}
+// popQueued removes the oldest queued batch, which must exist.
+func (l *lane) popQueued() *pendingBatch {
+	batch := l.queued[0]
+	l.queued[0] = nil
+	l.queued = l.queued[1:]
+	l.queuedCost -= batch.cost
 	return batch
+}
+
+// numberBatch moves the oldest queued batch to the sent ones.
+func (l *lane) numberBatch() *pendingBatch {
+	batch := l.popQueued()
+	l.lastNumber++
+	batch.Number = l.lastNumber
+	l.sent = append(l.sent, batch)
+	l.sentCost += batch.cost
+	return batch
+}
+
+// findUnresolved returns the sent batch with number, or nil if it is resolved.
+func (l *lane) findUnresolved(number uint64) *pendingBatch {
+	if index := number + uint64(len(l.sent)) - l.lastNumber - 1; index < uint64(len(l.sent)) && !l.sent[index].isResolved {
+		return l.sent[index]
+	}
+	return nil
+}
+
+// resolveBatch releases what batch holds. The caller reports its results after unlocking.
+func (l *lane) resolveBatch(batch *pendingBatch) {
+	batch.isResolved, batch.Requests = true, nil
+	for _, entry := range batch.submissions {
+		entry.sequence.pendingCounts[batch.getLane()]--
+	}
+	if batch.Number != 0 {
+		l.sentCost -= batch.cost
+	}
+	for len(l.sent) > 0 && l.sent[0].isResolved {
+		l.sent[0] = nil
+		l.sent = l.sent[1:]
+	}
 }

@@ -1,288 +1,243 @@
 package forwarding
 
 import (
-	"context"
-	"errors"
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 )
 
 const (
-	// expiryInterval separates two searches for batches past their deadline.
-	expiryInterval = 25 * time.Millisecond
-	// resendDelay follows a rejection, so that an overloaded or deposed leader is not flooded.
-	resendDelay = 20 * time.Millisecond
-	// silenceTimeout ends the connection to a leader that answers no batch.
-	silenceTimeout = 2 * time.Second
-	// Unanswered batches are limited in cost, below the backlog limit of a connection, and in number.
-	maxInFlightCost  = 32 << 20
-	maxInFlightCount = 8192
-	// maxPacingCredit is how much lateness of its timer the bulk lane may make up for.
-	maxPacingCredit = 5 * time.Millisecond
+	// resultTimeout is the time from a submission to its result, less the lateness of timers.
+	resultTimeout = 2400 * time.Millisecond
+	// resendDelay follows a rejection. The leader has usually changed by then.
+	resendDelay = 100 * time.Millisecond
+	// batchIntervalPerSession keeps all sessions together below 30,000 frames a second.
+	batchIntervalPerSession = time.Second / 30_000
 
-	reasonStopped = "the cache is stopping"
+	// At the lag threshold all bulk sessions together may send laggingBulkRate cost units per second. The rate
+	// halves with each further quarter of the threshold, down to minBulkRate.
+	laggingBulkRate = 32 << 20
+	minBulkRate     = 2 << 20
 )
 
-var errSilentLeader = errors.New("the leader does not answer")
+// sender is the part of a Forwarder that decides when batches leave.
+type sender struct {
+	// needsResend says that the route does not carry the unresolved batches.
+	needsResend            bool
+	nextSendAt, bulkSentAt clock.Time
+	lastBulkCost           int
+	attempts               []attempt
+	// Only runStep uses these.
+	streamAge  time.Duration
+	measuredAt clock.Time
+}
 
-// failure is a batch that ends without a reply.
+// failure is a batch that ends without results from the source.
 type failure struct {
-	batch     *pendingBatch
-	mayCommit bool
-	reason    string
+	*pendingBatch
+	result commit.Result
 }
 
-// runSender is the only goroutine that numbers and sends batches. Submissions that arrive while it
-// works share the next batch.
-func (f *Forwarder) runSender(ctx context.Context) {
-	timer := time.NewTimer(expiryInterval)
-	defer timer.Stop()
-	var streamAge time.Duration
-	var measuredAt time.Time
-	for isStopped := false; !isStopped; {
-		select {
-		case <-f.wakeups:
-		case <-timer.C:
-		case <-ctx.Done():
-			isStopped = true
-		}
-		now := time.Now()
-		if f.GetStreamAge != nil && now.Sub(measuredAt) >= expiryInterval && f.hasQueuedBulk() {
-			streamAge, measuredAt = f.GetStreamAge(), now
-		}
-		f.mutex.Lock()
-		f.isStopped = isStopped
-		failures := f.expireBatches(now)
-		previousNumber, pause := f.lastNumber, time.Duration(0)
-		if f.sendBatches(now, streamAge); f.lastNumber != previousNumber {
-			pause = f.computeSendPause()
-		}
-		if len(f.inFlight)+len(f.interactive.batches)+len(f.bulk.batches) > 0 {
-			timer.Reset(f.computeWait(now))
-		}
-		f.mutex.Unlock()
-		for _, failed := range failures {
-			for _, entry := range failed.batch.submissions {
-				f.reportFailure(entry, failed.mayCommit, failed.reason)
-			}
-		}
-		f.sleepAndRecordDelay(pause)
-	}
-}
-
-// sleepAndRecordDelay tells the window how late the sender woke up.
-func (f *Forwarder) sleepAndRecordDelay(pause time.Duration) {
-	if pause == 0 {
-		return
-	}
-	start := time.Now()
-	time.Sleep(pause)
+// runStep is the only function that numbers and sends batches. Submissions that arrive between two steps share a batch.
+func (f *Forwarder) runStep() {
 	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.window.recordSchedulingDelay(time.Since(start) - pause)
-}
-
-func (f *Forwarder) hasQueuedBulk() bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return len(f.bulk.batches) > 0
-}
-
-func (f *Forwarder) computeWait(now time.Time) time.Duration {
-	wait := f.nextExpiryAt.Sub(now)
-	for _, dueAt := range []time.Time{f.resumeAt, f.nextBulkAt} {
-		if dueAt.After(now) {
-			wait = min(wait, dueAt.Sub(now))
-		}
+	now := f.env.Clock.Now()
+	if f.beginStep(now, f.hasSent() || f.hasQueued()) {
+		f.needsResend, f.nextSendAt = true, now
 	}
-	return wait
-}
-
-// expireBatches resolves the batches past their deadline, or all of them once the Forwarder stops.
-func (f *Forwarder) expireBatches(now time.Time) []failure {
-	if now.Before(f.nextExpiryAt) && !f.isStopped {
-		return nil
+	failures := f.expireBatches(now)
+	hasBulk := len(f.lanes[laneBulk].queued) > 0
+	if f.route.link != nil {
+		f.sendBatches(now)
 	}
-	f.nextExpiryAt = now.Add(expiryInterval)
-	if len(f.inFlight) > 0 && f.leader.caller != nil && now.Sub(f.lastReplyAt) > silenceTimeout {
-		f.leader.caller.CloseWithCause(errSilentLeader)
-	}
-	var failures []failure
-	for _, batch := range f.inFlight {
-		if !batch.isResolved && (f.isStopped || now.Sub(batch.createdAt) >= resultTimeout) {
-			failures = append(failures, failure{batch, batch.mayCommit(), f.describeTimeout(batch, resultTimeout)})
-		}
-	}
-	for _, queue := range []*lane{&f.interactive, &f.bulk} {
-		for len(queue.batches) > 0 && (f.isStopped || now.Sub(queue.batches[0].createdAt) >= queue.timeout) {
-			batch := queue.popBatch()
-			failures = append(failures, failure{batch, false, f.describeTimeout(batch, queue.timeout)})
-		}
-	}
+	f.mutex.Unlock()
 	for _, failed := range failures {
-		f.resolveBatch(failed.batch)
+		f.reportBatchFailure(failed)
+	}
+	if hasBulk && f.GetStreamAge != nil && now.Sub(f.measuredAt) >= busyStepInterval {
+		f.streamAge, f.measuredAt = f.GetStreamAge(), now
+	}
+}
+
+func (f *Forwarder) hasSent() bool {
+	return len(f.lanes[laneInteractive].sent)+len(f.lanes[laneBulk].sent) > 0
+}
+
+func (f *Forwarder) hasQueued() bool {
+	return len(f.lanes[laneInteractive].queued)+len(f.lanes[laneBulk].queued) > 0
+}
+
+// scheduleSend never delays a caller that waits for each result (Nagle's algorithm).
+func (f *Forwarder) scheduleSend(now clock.Time) {
+	if !f.hasSent() {
+		f.nextSendAt = now
+	}
+	f.scheduleStep(f.nextSendAt, now)
+}
+
+// expireBatches resolves the batches whose time has run out, or all of them once the Forwarder stops.
+func (f *Forwarder) expireBatches(now clock.Time) (failures []failure) {
+	for i := range f.lanes {
+		for l := &f.lanes[i]; ; {
+			var batch *pendingBatch
+			if len(l.sent) > 0 && (f.isStopped || now.Sub(l.sent[0].createdAt) >= resultTimeout) {
+				batch = l.sent[0]
+			} else if len(l.queued) > 0 && (f.isStopped || l.queued[0].isTooOldToSend(now)) {
+				batch = l.popQueued()
+			}
+			if batch == nil {
+				break
+			}
+			l.resolveBatch(batch)
+			failures = append(failures, failure{batch, f.describeTimeout(batch)})
+		}
 	}
 	return failures
 }
 
-func (f *Forwarder) describeTimeout(batch *pendingBatch, timeout time.Duration) string {
+func (f *Forwarder) describeTimeout(batch *pendingBatch) commit.Result {
 	switch {
 	case f.isStopped:
-		return reasonStopped
+		return commit.Result{Code: commit.CodeNoLeader, Reason: reasonStopped}
 	case batch.mayCommit():
-		return fmt.Sprintf("the source did not confirm the commit within %v", timeout)
-	case f.leader.caller == nil:
-		return fmt.Sprintf("no source leader was reachable within %v", timeout)
+		return commit.Result{Code: commit.CodeUnconfirmed, Reason: fmt.Sprintf("the source did not confirm the commit within %v", resultTimeout)}
+	case f.route.link == nil:
+		return commit.Result{Code: commit.CodeNoLeader, Reason: fmt.Sprintf("no source leader was reachable within %v", commit.MaxOrderingDelay)}
 	default:
-		return fmt.Sprintf("overloaded: leader=%s did not take the transaction within %v", f.leader.name, timeout)
+		return commit.Result{Code: commit.CodeOverloaded, Reason: "overloaded: " + reasonDeadline}
 	}
 }
 
-// restartSending makes the sender send every unresolved batch again, in order, from resumeAt.
-func (f *Forwarder) restartSending(resumeAt time.Time) {
-	f.epoch++
-	f.resumeAt = resumeAt
-	f.wakeSender()
-}
-
-func (f *Forwarder) sendBatches(now time.Time, streamAge time.Duration) {
-	if f.leader.caller == nil || now.Before(f.resumeAt) || f.leader.caller.GetCloseCause() != nil {
+// sendBatches sends at most one frame.
+func (f *Forwarder) sendBatches(now clock.Time) {
+	if now < f.nextSendAt {
+		if f.needsResend || f.hasQueued() {
+			f.scheduleSend(now)
+		}
 		return
 	}
-	if f.sentEpoch != f.epoch {
-		f.sentEpoch = f.epoch
-		for _, batch := range f.inFlight {
-			if !batch.isResolved {
-				f.resendCount.Inc()
-				f.sendAttempt(batch)
-			}
+	interactive, bulk, granted := &f.lanes[laneInteractive], &f.lanes[laneBulk], &f.route.status
+	for i := 0; f.needsResend && i < laneCount; i++ {
+		for _, batch := range f.lanes[i].sent {
+			// A resolved batch has no Requests, and only fills its Number.
+			f.resendCount.Inc()
+			f.addAttempt(batch)
 		}
 	}
-	for f.inFlightCost < maxInFlightCost && len(f.inFlight) < maxInFlightCount {
-		batch := f.selectBatch(now, streamAge)
-		if batch == nil {
-			return
+	f.needsResend = false
+	for len(interactive.queued) > 0 && interactive.sentCost < granted.credits[laneInteractive].window {
+		f.addAttempt(interactive.numberBatch())
+	}
+	for len(interactive.queued) == 0 && len(bulk.queued) > 0 && bulk.sentCost < granted.credits[laneBulk].window {
+		dueAt := f.bulkSentAt.Add(f.computeLagDelay())
+		if now < dueAt {
+			f.scheduleStep(dueAt, now)
+			break
 		}
-		if len(f.inFlight) == 0 {
-			f.lastReplyAt = now
-		}
-		f.lastNumber++
-		batch.Session, batch.Number, batch.firstSentAt = f.session, f.lastNumber, now
-		f.inFlight = append(f.inFlight, batch)
-		f.inFlightCost += batch.cost
-		f.inFlightBulkCost += batch.getBulkCost()
-		f.sendAttempt(batch)
+		f.bulkSentAt, f.lastBulkCost = max(dueAt, now.Add(-maxPacingCredit)), bulk.queued[0].cost
+		f.addAttempt(bulk.numberBatch())
+	}
+	if len(f.attempts) == 0 {
+		return
+	}
+	f.route.sendAttempts(f.attempts, now)
+	clear(f.attempts)
+	f.attempts = f.attempts[:0]
+	if pause := max(granted.groupingDelay, time.Duration(granted.credits[laneInteractive].sessionCount)*batchIntervalPerSession); pause >= minGroupingDelay {
+		f.nextSendAt = now.Add(pause)
 	}
 }
 
-// selectBatch removes the next batch from its lane, or returns nil if none may leave now.
-func (f *Forwarder) selectBatch(now time.Time, streamAge time.Duration) *pendingBatch {
-	if len(f.interactive.batches) > 0 {
-		return f.interactive.popBatch()
-	}
+// computeLagDelay returns the pause after the last bulk batch, which lets lagging streams catch up.
+func (f *Forwarder) computeLagDelay() time.Duration {
 	lagThreshold := stream.ComputeLagThreshold(f.env.Config.Load().Paths[0].Limits.Budget)
-	// A pause that a lag caused ends with the lag.
-	if latest := now.Add(f.window.getBaseLatency()); streamAge <= lagThreshold && f.nextBulkAt.After(latest) {
-		f.nextBulkAt = latest
+	if f.streamAge <= lagThreshold {
+		return 0
 	}
-	if len(f.bulk.batches) == 0 || now.Before(f.nextBulkAt) || f.inFlightBulkCost >= f.window.limit {
+	halvingCount := 4 * float64(f.streamAge-lagThreshold) / float64(lagThreshold)
+	rate := max(minBulkRate, laggingBulkRate*math.Exp2(-halvingCount)) / float64(f.route.status.credits[laneBulk].sessionCount)
+	return time.Duration(float64(f.lastBulkCost) / rate * float64(time.Second))
+}
+
+func (f *Forwarder) addAttempt(batch *pendingBatch) {
+	if !batch.isResolved {
+		if !batch.mayCommit() {
+			batch.KnownIndex = f.route.status.position
+		}
+		batch.ordinal++
+	}
+	next := batch.attempt
+	next.Term, next.FirstPending = f.route.term, f.lanes[batch.getLane()].sent[0].Number
+	if interactive := &f.lanes[laneInteractive]; batch.getLane() == laneBulk && len(interactive.sent) > 0 {
+		next.Predecessor = interactive.lastNumber
+	}
+	f.attempts = append(f.attempts, next)
+}
+
+func (f *Forwarder) handleReplies(replies []attemptReply) {
+	for i := range replies {
+		reply := &replies[i]
+		switch batch := f.recordReply(reply); {
+		case batch == nil:
+		case reply.Verdict == verdictExpired:
+			f.reportBatchFailure(failure{batch, commit.Result{Code: commit.CodeExpired, Reason: reasonDeadline}})
+		case reply.Verdict == verdictOverloaded:
+			f.reportBatchFailure(failure{batch, commit.Result{Code: commit.CodeOverloaded, Reason: "overloaded: the source receives more transactions than it can commit"}})
+		default:
+			f.reportResults(batch, reply.Results)
+		}
+	}
+}
+
+// recordReply returns the batch that reply resolves, or nil.
+func (f *Forwarder) recordReply(reply *attemptReply) *pendingBatch {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now, l := f.env.Clock.Now(), &f.lanes[reply.session&laneBulk]
+	batch := l.findUnresolved(reply.number)
+	if batch == nil {
 		return nil
 	}
-	batch := f.bulk.popBatch()
-	if earliest := now.Add(-maxPacingCredit); f.nextBulkAt.Before(earliest) {
-		f.nextBulkAt = earliest
+	if reply.Verdict != VerdictApplied && reply.Verdict != VerdictIndeterminate {
+		batch.failedCount++
 	}
-	lagDelay := computeLagDelay(batch.cost, len(f.env.Topology.Load().Nodes), streamAge, lagThreshold)
-	f.nextBulkAt = f.nextBulkAt.Add(max(f.window.computePacingDelay(batch.cost), lagDelay))
+	if reply.Verdict == VerdictRejected || reply.Verdict == VerdictIndeterminate {
+		if reply.ordinal == batch.ordinal && !f.needsResend {
+			f.needsResend, f.nextSendAt = true, now.Add(resendDelay)
+		}
+		return nil
+	}
+	if reply.Verdict != VerdictApplied && batch.mayCommit() {
+		return nil
+	}
+	if l.resolveBatch(batch); f.hasQueued() {
+		f.scheduleSend(now)
+	}
 	return batch
 }
 
-// sendAttempt closes the connection if the batch cannot be queued on it; the next one starts an epoch.
-func (f *Forwarder) sendAttempt(batch *pendingBatch) {
-	caller, epoch := f.leader.caller, f.epoch
-	batch.FirstPending = f.inFlight[0].Number
-	if !batch.mayCommit() {
-		batch.KnownIndex = f.knownIndex
+func (f *Forwarder) reportBatchFailure(failed failure) {
+	for _, entry := range failed.submissions {
+		f.reportFailure(entry, failed.mayCommit(), failed.result)
 	}
-	_, err := caller.StartCall(methodCommitBatch, batch.AppendTo, func(payload []byte, err error) {
-		var reply receivedReply
-		if err == nil {
-			reply, err = decodeReply(payload, len(batch.submissions))
-		}
-		if err != nil {
-			caller.CloseWithCause(err)
-		} else if f.recordReply(batch, epoch, reply) {
-			f.reportResults(batch, reply.results)
-		}
-	})
-	if err != nil {
-		caller.CloseWithCause(err)
-		return
-	}
-	batch.attemptCount++
 }
 
-// recordReply reports whether the reply to an attempt of epoch resolved batch.
-func (f *Forwarder) recordReply(batch *pendingBatch, epoch uint64, reply receivedReply) bool {
-	now := time.Now()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.knownIndex = max(f.knownIndex, reply.position)
-	if epoch == f.epoch {
-		f.lastReplyAt = now
-	}
-	if batch.isResolved {
-		return false
-	}
-	if reply.verdict != VerdictApplied {
-		if reply.verdict == VerdictRejected {
-			batch.rejectionCount++
-		}
-		if epoch == f.epoch {
-			f.restartSending(now.Add(resendDelay))
-		}
-		return false
-	}
-	if batch.attemptCount == 1 && epoch == f.epoch {
-		f.window.recordReply(batch.firstSentAt, now, reply.queueing, batch.getBulkCost())
-	}
-	f.resolveBatch(batch)
-	if len(f.interactive.batches)+len(f.bulk.batches) > 0 {
-		f.wakeSender()
-	}
-	return true
-}
-
-// resolveBatch releases what batch holds. The caller reports its results after unlocking.
-func (f *Forwarder) resolveBatch(batch *pendingBatch) {
-	batch.isResolved, batch.Requests = true, nil
+func (f *Forwarder) reportResults(batch *pendingBatch, encodedResults []byte) {
+	decoder := codec.NewDecoder(encodedResults)
 	for _, entry := range batch.submissions {
-		entry.sequence.pendingCount--
-	}
-	if batch.Number != 0 {
-		f.inFlightCost -= batch.cost
-		f.inFlightBulkCost -= batch.getBulkCost()
-	}
-	for len(f.inFlight) > 0 && f.inFlight[0].isResolved {
-		f.inFlight[0] = nil
-		f.inFlight = f.inFlight[1:]
-	}
-}
-
-func (f *Forwarder) reportResults(batch *pendingBatch, results []commit.Result) {
-	var counts [len(f.outcomeCounts)]int
-	for _, result := range results {
-		counts[result.Outcome]++
-	}
-	for outcome, count := range counts {
-		if count > 0 {
-			f.outcomeCounts[outcome].Add(float64(count))
+		var result commit.Result
+		if err := result.Decode(decoder.ReadBytes()); err != nil {
+			result = commit.Result{Code: commit.CodeUnconfirmed, Reason: "the source's reply has a " + err.Error()}
 		}
-	}
-	for i, entry := range batch.submissions {
-		entry.onResult(results[i])
+		if entry.isLimitedByExpiry {
+			result.CacheTime = f.readCacheTime()
+		}
+		f.outcomeCounts[result.Outcome].Inc()
+		entry.onResult(result)
 	}
 }

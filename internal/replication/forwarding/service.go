@@ -1,103 +1,104 @@
 package forwarding
 
 import (
-	"context"
-	"fmt"
+	"slices"
 	"sync"
-	"time"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
-	"github.com/betterfield/freshpath/internal/protocol/codec"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// watchDuration is the longest that a member of a small cluster holds a methodWatchLeadership call. The
-// next call is what reveals a connection that a reboot has broken.
-const watchDuration = 500 * time.Millisecond
-
-func computeWatchDuration(env *environment.Environment) time.Duration {
-	return stream.ComputeIntervalFactor(env.Topology.Load()).Multiply(watchDuration)
+// backend serves wire.ServiceCommit: a scheduler on a member, a Relay on a gateway. No method blocks.
+type backend interface {
+	// addAttempts may retain the attempts' Requests, but not the slice.
+	addAttempts(origin *downlink, attempts []attempt)
+	// watchStatus returns a channel that is closed when the term or the epoch may have changed.
+	watchStatus() (status, <-chan struct{})
 }
 
-// Database is the source's end of a Forwarder.
-type Database interface {
-	// CommitBatch starts one attempt to commit an encoded Batch, which is well formed and which it must
-	// not retain. It does not block. Attempts are applied in the order of the calls. onReply is called
-	// once, on any goroutine; it does not block and does not retain the Reply.
-	CommitBatch(encodedBatch []byte, onReply func(Reply))
-	// WatchLeadership returns this member's Leadership and a channel that is closed when it may differ.
-	WatchLeadership() (Leadership, <-chan struct{})
-	// GetPosition returns a recent commit index.
-	GetPosition() freshness.CommitIndex
-	// GetBaseLatency returns the part of a commit's latency that does not depend on the load, such as
-	// the round trip to a quorum.
-	GetBaseLatency() time.Duration
+// downlink is an accepted connection of wire.ServiceCommit.
+type downlink struct {
+	conn    *wire.Conn
+	wakeups chan struct{}
+
+	mutex                  sync.Mutex
+	probe, probeReceivedAt clock.Time
+	encodedReplies         []byte
 }
 
-// RegisterService serves wire.ServiceCommit from database.
-func RegisterService(env *environment.Environment, database Database) {
-	env.Server.Handle(wire.ServiceCommit, func(ctx context.Context, conn *wire.Conn) {
-		var watcher sync.WaitGroup
-		defer watcher.Wait()
-		transit := newTransitBound(env.Clock)
-		wire.ServeCalls(conn, func(call wire.Call) {
-			var err error
-			switch call.Method {
-			case methodCommitBatch:
-				if transit.isExceeded() {
-					// The Forwarder sends the batch again on a new connection, unless it has timed out.
-					conn.Close()
-					return
-				}
-				err = startCommit(database, call)
-			case methodWatchLeadership:
-				decoder := codec.NewDecoder(call.Payload)
-				known := readLeadership(&decoder)
-				if err = decoder.Finish(); err == nil {
-					// A Forwarder has one such call open, so this bounds the goroutines without blocking it.
-					watcher.Wait()
-					transit.recordWatchCall()
-					// The replies to all callers share one wakeup.
-					timeout := watch.ComputeTickDelay(env.Self.Name, computeWatchDuration(env))
-					watcher.Go(func() { serveLeadership(ctx, database, call, known, timeout, transit) })
-				}
-			default:
-				err = fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceCommit)
-			}
-			if err != nil {
-				call.Fail(err)
-			}
-		})
-	})
+func newDownlink(conn *wire.Conn) *downlink {
+	return &downlink{conn: conn, wakeups: make(chan struct{}, 1)}
 }
 
-func startCommit(database Database, call wire.Call) error {
-	if err := new(Batch).Decode(call.Payload); err != nil {
-		return err
-	}
-	receivedAt := time.Now()
-	database.CommitBatch(call.Payload, func(reply Reply) {
-		queueing := max(0, time.Since(receivedAt)-database.GetBaseLatency())
-		call.Reply(func(buffer []byte) []byte { return reply.appendTo(buffer, database.GetPosition(), queueing) })
-	})
-	return nil
-}
-
-func serveLeadership(ctx context.Context, database Database, call wire.Call, known Leadership, timeout time.Duration, transit *transitBound) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	current, changed := database.WatchLeadership()
-	for current == known && ctx.Err() == nil {
-		select {
-		case <-changed:
-			current, changed = database.WatchLeadership()
-		case <-ctx.Done():
+// serveAttempts returns when the connection has closed.
+func (d *downlink) serveAttempts(nodeClock clock.Clock, target backend) {
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer d.conn.Close()
+	writer.Go(func() { d.writeReplies(nodeClock, target) })
+	var probe clock.Time
+	var attempts []attempt
+	for {
+		kind, payload, err := d.conn.ReadFrame()
+		if err == nil {
+			probe, attempts, err = decodeAttempts(slices.Clone(payload), attempts[:0])
 		}
+		if err != nil || kind != kindAttempts {
+			return
+		}
+		d.mutex.Lock()
+		d.probe, d.probeReceivedAt = probe, nodeClock.Now()
+		d.mutex.Unlock()
+		if len(attempts) == 0 {
+			sendWakeup(d.wakeups)
+			continue
+		}
+		target.addAttempts(d, attempts)
+		clear(attempts)
 	}
-	position := database.GetPosition()
-	transit.recordWatchReply()
-	call.Reply(func(buffer []byte) []byte { return codec.AppendUint(current.appendTo(buffer), position) })
+}
+
+// sendReply does not block. Replies that are queued during one write share the next frame.
+func (d *downlink) sendReply(reply attemptReply) {
+	d.mutex.Lock()
+	backlogBytes := len(d.encodedReplies)
+	d.encodedReplies = reply.appendTo(d.encodedReplies)
+	d.mutex.Unlock()
+	if backlogBytes == 0 {
+		sendWakeup(d.wakeups)
+	} else if backlogBytes > maxBacklogBytes {
+		d.conn.CloseWithCause(wire.ErrBacklogged)
+	}
+}
+
+func (d *downlink) writeReplies(nodeClock clock.Clock, target backend) {
+	var header replyHeader
+	var changed <-chan struct{}
+	encode := func(buffer []byte) []byte {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		header.probe = nodeClock.Now()
+		header.echo, header.held = d.probe, max(0, header.probe.Sub(d.probeReceivedAt))
+		buffer = append(header.appendTo(buffer), d.encodedReplies...)
+		d.encodedReplies = recycleBuffer(d.encodedReplies)
+		return buffer
+	}
+	for err := error(nil); err == nil; err = d.conn.Write(kindReplies, encode) {
+		select {
+		case <-d.wakeups:
+		case <-changed:
+		case <-d.conn.Closed():
+			return
+		}
+		header.status, changed = target.watchStatus()
+	}
+}
+
+// recycleBuffer returns an empty buffer that reuses the memory of a small one.
+func recycleBuffer(buffer []byte) []byte {
+	const maxRetainedBytes = 1 << 20
+	if cap(buffer) > maxRetainedBytes {
+		return nil
+	}
+	return buffer[:0]
 }

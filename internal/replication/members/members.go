@@ -15,15 +15,15 @@ func List(placement *topology.Map) []topology.Node {
 	return placement.SelectNodes(func(node *topology.Node) bool { return node.Role == topology.RoleSource })
 }
 
-// RunForEach calls run on its own goroutine for each source member, with a context that ends when
-// the member leaves the topology or changes. It returns after ctx has ended and every run has returned.
-func RunForEach(ctx context.Context, placements *watch.Value[*topology.Map], run func(context.Context, topology.Node)) {
+// RunForEach calls run on its own goroutine for each node that listNodes returns, with a context that ends when
+// the node leaves the topology or changes. It returns after ctx has ended and every run has returned.
+func RunForEach(ctx context.Context, placements *watch.Value[*topology.Map], listNodes func(*topology.Map) []topology.Node, run func(context.Context, topology.Node)) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	cancels := map[topology.Node]context.CancelFunc{}
 	for ctx.Err() == nil {
 		placement, changed := placements.Watch()
-		nodes := List(placement)
+		nodes := listNodes(placement)
 		for node, cancel := range cancels {
 			if !slices.Contains(nodes, node) {
 				cancel()

@@ -29,12 +29,13 @@ var memberNames = []string{"source-0", "source-1", "source-2"}
 
 // cluster is three members, two caches and a replica on virtual time. Only one goroutine changes it.
 type cluster struct {
-	t         *testing.T
-	network   *simnet.Network
-	placement *topology.Map
-	faults    *watch.Value[*fault.State]
-	members   map[string]*member
-	caches    []*cache
+	t          *testing.T
+	network    *simnet.Network
+	placement  *topology.Map
+	faults     *watch.Value[*fault.State]
+	members    map[string]*member
+	caches     []*cache
+	relayStops map[string]func()
 }
 
 type member struct {
@@ -50,7 +51,12 @@ type cache struct {
 }
 
 func startCluster(t *testing.T, roundTrips ...time.Duration) *cluster {
-	c := &cluster{t: t, network: simnet.New(), placement: &topology.Map{}, members: map[string]*member{}}
+	return startClusterWithRelays(t, nil, roundTrips...)
+}
+
+// startClusterWithRelays adds gateways that relay only commits, two in each region.
+func startClusterWithRelays(t *testing.T, relayNames []string, roundTrips ...time.Duration) *cluster {
+	c := &cluster{t: t, network: simnet.New(), placement: &topology.Map{}, members: map[string]*member{}, relayStops: map[string]func(){}}
 	addNode := func(name string, role topology.Role, regionIndex int) {
 		node := testenv.NewNode(name, role)
 		node.Region = fmt.Sprintf("r%d", regionIndex+1)
@@ -62,9 +68,15 @@ func startCluster(t *testing.T, roundTrips ...time.Duration) *cluster {
 	addNode("cache-0", topology.RoleCache, 0)
 	addNode("cache-1", topology.RoleCache, 1)
 	addNode("replica-0", topology.RoleReplica, 0)
+	for i, name := range relayNames {
+		addNode(name, topology.RoleGateway, i/2)
+	}
 	c.faults = watch.NewValue(fault.State{}.WithRoundTrips(c.placement, append(roundTrips, time.Millisecond)))
 	for _, name := range memberNames {
 		c.startMember(name, vfs.NewCrashableMem(), vfs.NewMem())
+	}
+	for _, name := range relayNames {
+		c.startRelay(name)
 	}
 	for _, name := range []string{"cache-0", "cache-1"} {
 		env, runInjector := c.newEnvironment(name)
@@ -94,6 +106,11 @@ func (c *cluster) startMember(name string, disk, volatile vfs.FS) {
 	role, err := source.New(env)
 	require.NoError(c.t, err)
 	c.members[name] = &member{Source: role, env: env, stop: testenv.Serve(c.t, env, runInjector, role.Run)}
+}
+
+func (c *cluster) startRelay(name string) {
+	env, runInjector := c.newEnvironment(name)
+	c.relayStops[name] = testenv.Serve(c.t, env, runInjector, forwarding.NewRelay(env).Run)
 }
 
 func (c *cluster) restartMember(name string, isWiped bool) {

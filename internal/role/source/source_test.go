@@ -143,36 +143,41 @@ func (w *writer) checkAgainstLog(t *testing.T, log change.Batch) {
 	}
 }
 
+// checkSequences runs writers during injectFaults, and compares their results with the log.
+func (c *cluster) checkSequences(t *testing.T, injectFaults func()) {
+	sink, tracker := c.startRecording()
+	ctx, stopWriters := context.WithCancel(t.Context())
+	var goroutines sync.WaitGroup
+	var writers []*writer
+	for i := range 3 {
+		w := &writer{key: fmt.Sprint("order:", i), results: map[int]commit.Result{}}
+		writers = append(writers, w)
+		goroutines.Go(func() { w.submitUntilDone(ctx, c.caches[i%2].NewSequence()) })
+	}
+	injectFaults()
+	time.Sleep(2 * time.Second)
+	stopWriters()
+	goroutines.Wait()
+	time.Sleep(3 * time.Second)
+	last := commitRequest(c.caches[0], newSet("order:last", ""))
+	require.Equal(t, commit.OutcomeCommitted, last.Outcome, last.Reason)
+	c.waitUntil("the stream", func() bool { return tracker.Load().Position >= last.Index })
+	sink.mutex.Lock()
+	defer sink.mutex.Unlock()
+	for _, w := range writers {
+		w.mutex.Lock()
+		w.checkAgainstLog(t, sink.changes)
+		w.mutex.Unlock()
+	}
+}
+
 func TestSequencesSurviveRandomFaults(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t, 30*time.Millisecond, 80*time.Millisecond)
-				sink, tracker := c.startRecording()
-				ctx, stopWriters := context.WithCancel(t.Context())
-				var goroutines sync.WaitGroup
-				var writers []*writer
-				for i := range 3 {
-					w := &writer{key: fmt.Sprint("order:", i), results: map[int]commit.Result{}}
-					writers = append(writers, w)
-					goroutines.Go(func() { w.submitUntilDone(ctx, c.caches[i%2].NewSequence()) })
-				}
-				c.injectRandomFaults(rand.New(rand.NewPCG(seed, 0)), 6, time.Sleep)
-				time.Sleep(2 * time.Second)
-				stopWriters()
-				goroutines.Wait()
-				time.Sleep(3 * time.Second)
-				last := commitRequest(c.caches[0], newSet("order:last", ""))
-				require.Equal(t, commit.OutcomeCommitted, last.Outcome, last.Reason)
-				c.waitUntil("the stream", func() bool { return tracker.Load().Position >= last.Index })
-				sink.mutex.Lock()
-				defer sink.mutex.Unlock()
-				for _, w := range writers {
-					w.mutex.Lock()
-					w.checkAgainstLog(t, sink.changes)
-					w.mutex.Unlock()
-				}
+				c.checkSequences(t, func() { c.injectRandomFaults(rand.New(rand.NewPCG(seed, 0)), 6, time.Sleep) })
 			})
 		})
 	}

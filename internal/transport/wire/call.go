@@ -14,10 +14,8 @@ const (
 	MethodRead
 	// MethodStatus asks for the position and age of a dataset.
 	MethodStatus
-	// MethodCommit carries a commit.Request.
+	// MethodCommit carries the Expiry of a commit.Request, and then the request.
 	MethodCommit
-	// MethodExpiringCommit carries the request's Expiry, and then the request.
-	MethodExpiringCommit
 	// FirstServiceMethod starts the methods that only one service uses.
 	FirstServiceMethod Kind = 32
 )

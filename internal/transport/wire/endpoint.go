@@ -22,8 +22,6 @@ const (
 	RevisionWriteFloors = 1
 	// RevisionStreamDemand is the first Hello.Revision at which a subscriber may demand a position.
 	RevisionStreamDemand = 1
-	// RevisionCommitExpiry is the first Hello.Revision with MethodExpiringCommit.
-	RevisionCommitExpiry = 1
 	protocolRevision     = RevisionWriteFloors
 	// MagicByte is the first byte that a dialer sends. No Redis command starts with it.
 	MagicByte = 0xF7

@@ -5,10 +5,12 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
 )
 
-// entryVersion is the format of a log entry, including its batches and requests.
-const entryVersion = 1
+// entryVersion is the format of a log entry, including its batches and requests. The batches of
+// version 1 lack the fields Term and Predecessor.
+const entryVersion = 2
 
 // entry is the data of one proposal.
 type entry struct {
@@ -31,9 +33,17 @@ func decodeEntry(data []byte) (entry, error) {
 		return entry{}, nil
 	}
 	decoder := codec.NewDecoder(data)
-	if version := decoder.ReadUint(); version != entryVersion {
-		return entry{}, fmt.Errorf("log entry version=%d, expected %d", version, entryVersion)
+	version := decoder.ReadUint()
+	if version < 1 || version > entryVersion {
+		return entry{}, fmt.Errorf("log entry version=%d, expected 1 to %d", version, entryVersion)
 	}
 	decoded := entry{proposalID: decoder.ReadUint(), expireThrough: freshness.CommitIndex(decoder.ReadUint()), batches: decoder.ReadRemaining()}
+	if version == 1 {
+		var batches []byte
+		for batch := range forwarding.SplitList(decoded.batches) {
+			batches = codec.AppendBytes(batches, append([]byte{0, 0}, batch...))
+		}
+		decoded.batches = batches
+	}
 	return decoded, decoder.Finish()
 }

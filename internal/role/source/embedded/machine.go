@@ -18,8 +18,8 @@ import (
 const (
 	// stateKey holds stateVersion, the applied log index and expiredThrough.
 	stateKey = "\x00state"
-	// stateVersion is the format of all private rows.
-	stateVersion = 1
+	// stateVersion is the format of all private rows. The request pages of version 1 have no fingerprints.
+	stateVersion = 2
 	// maxSegmentBytes ends a segment at the next entry, which bounds a stream frame during catch-up.
 	maxSegmentBytes = 1 << 20
 )
@@ -60,8 +60,8 @@ func (m *stateMachine) load() error {
 	}
 	if version != 0 {
 		decoder := codec.NewDecoder(state)
-		if format := decoder.ReadUint(); format != stateVersion {
-			return fmt.Errorf("%w: source state version=%d, expected %d", storage.ErrUnsupportedVersion, format, stateVersion)
+		if format := decoder.ReadUint(); format < 1 || format > stateVersion {
+			return fmt.Errorf("%w: source state version=%d, expected 1 to %d", storage.ErrUnsupportedVersion, format, stateVersion)
 		}
 		m.appliedIndex, m.expiredThrough = decoder.ReadUint(), freshness.CommitIndex(decoder.ReadUint())
 		if err := decoder.Finish(); err != nil {
@@ -103,7 +103,7 @@ func (m *stateMachine) applySegment(entries []consensus.Entry, byteCount int) er
 	*segment = change.Segment{From: position, Through: position, Changes: make(change.Batch, 0, byteCount+byteCount/4+128)}
 	proposals := make([]appliedProposal, 0, len(entries))
 	for _, logEntry := range entries {
-		proposal, err := m.applyEntry(logEntry.Data)
+		proposal, err := m.applyEntry(logEntry)
 		if err != nil {
 			return fmt.Errorf("apply log index=%d: %w", logEntry.Index, err)
 		}
@@ -120,8 +120,8 @@ func (m *stateMachine) applySegment(entries []consensus.Entry, byteCount int) er
 	return nil
 }
 
-func (m *stateMachine) applyEntry(data []byte) (appliedProposal, error) {
-	decoded, err := decodeEntry(data)
+func (m *stateMachine) applyEntry(logEntry consensus.Entry) (appliedProposal, error) {
+	decoded, err := decodeEntry(logEntry.Data)
 	if err != nil {
 		return appliedProposal{}, err
 	}
@@ -132,7 +132,7 @@ func (m *stateMachine) applyEntry(data []byte) (appliedProposal, error) {
 	}
 	proposal := appliedProposal{id: decoded.proposalID}
 	for encodedBatch := range forwarding.SplitList(decoded.batches) {
-		reply, err := m.applyBatch(encodedBatch)
+		reply, err := m.applyBatch(encodedBatch, logEntry.Term)
 		if err != nil {
 			return proposal, err
 		}
@@ -142,13 +142,13 @@ func (m *stateMachine) applyEntry(data []byte) (appliedProposal, error) {
 	return proposal, nil
 }
 
-func (m *stateMachine) applyBatch(encodedBatch []byte) (forwarding.Reply, error) {
+func (m *stateMachine) applyBatch(encodedBatch []byte, term uint64) (forwarding.Reply, error) {
 	var batch forwarding.Batch
 	if err := batch.Decode(encodedBatch); err != nil {
 		return forwarding.Reply{}, err
 	}
 	decision := m.sessions.classifyBatch(&batch, m.expiredThrough)
-	if decision == admissionRejected {
+	if decision == admissionRejected || batch.Term != 0 && batch.Term != term {
 		return forwarding.Reply{Verdict: forwarding.VerdictRejected}, nil
 	}
 	reply := forwarding.Reply{Verdict: forwarding.VerdictApplied}
@@ -176,13 +176,22 @@ func (m *stateMachine) applyRequest(encodedRequest []byte, isDuplicate bool) ([]
 	if request.Decode(encodedRequest) != nil || hasPrivateKey(request) {
 		return m.encodeResult(commit.Result{Outcome: commit.OutcomeInvalid, Reason: "invalid transaction: malformed encoding or key"}), nil
 	}
+	request.Writes = removeOverwritten(request.Writes)
+	var fingerprint uint64
 	if len(request.ID) > 0 {
-		if encodedResult, err := m.requests.findResult(request.ID, m.expiredThrough); encodedResult != nil || err != nil {
-			return encodedResult, err
+		fingerprint = computeFingerprint(request)
+		switch first, err := m.requests.findRecord(request.ID, m.expiredThrough); {
+		case err != nil:
+			return nil, err
+		case first.fingerprint != 0 && first.fingerprint != fingerprint:
+			reason := fmt.Sprintf("%v: request_id=%.80q was used by a different transaction", commit.ErrInvalid, request.ID)
+			return m.encodeResult(commit.Result{Outcome: commit.OutcomeInvalid, Code: commit.CodeIDReused, Reason: reason}), nil
+		case first.encodedResult != nil:
+			return first.encodedResult, nil
 		}
 	}
 	if isDuplicate {
-		return m.encodeResult(commit.Result{Outcome: commit.OutcomeUnknown, Reason: "the transaction was applied, but its result was lost in a restart of the source"}), nil
+		return m.encodeResult(commit.Result{Code: commit.CodeUnconfirmed, Reason: "the source no longer has the result of an earlier attempt"}), nil
 	}
 	result, err := m.builder.executeRequest(request)
 	if err != nil {
@@ -190,7 +199,7 @@ func (m *stateMachine) applyRequest(encodedRequest []byte, isDuplicate bool) ([]
 	}
 	encodedResult := m.encodeResult(result)
 	if len(request.ID) > 0 {
-		m.requests.addResult(request.ID, encodedResult, result.Index)
+		m.requests.addRecord(request.ID, requestRecord{fingerprint: fingerprint, encodedResult: encodedResult}, result.Index)
 	}
 	return encodedResult, nil
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ func (m *testMachine) moveBySnapshot() *testMachine {
 func (m *testMachine) applyData(data ...[]byte) []forwarding.Reply {
 	entries := make([]consensus.Entry, len(data))
 	for i := range data {
-		entries[i] = consensus.Entry{Index: m.GetAppliedIndex() + uint64(i) + 1, Data: data[i]}
+		entries[i] = consensus.Entry{Index: m.GetAppliedIndex() + uint64(i) + 1, Term: 2, Data: data[i]}
 	}
 	m.replies = nil
 	require.NoError(m.t, m.Apply(entries))
@@ -115,12 +116,32 @@ type model struct {
 	position, expiredThrough freshness.CommitIndex
 	rows                     map[string]modelRow
 	results                  map[string]commit.Result
+	requests                 map[string]commit.Request
+}
+
+// describeEffect is equal for two requests that differ only in the order of their operations, or in overwritten writes.
+func describeEffect(request commit.Request) string {
+	conditions, writes := map[string]int{}, map[string]string{}
+	for _, condition := range request.Conditions {
+		conditions[fmt.Sprint(condition)]++
+	}
+	for _, write := range request.Writes {
+		if writes[string(write.Key)] = strconv.Quote(string(write.Value)); write.IsDelete {
+			writes[string(write.Key)] = "deleted"
+		}
+	}
+	return fmt.Sprint(conditions, writes)
 }
 
 func (m *model) executeRequest(request commit.Request) commit.Result {
 	if first := m.results[string(request.ID)]; len(request.ID) > 0 && first.Index > m.expiredThrough {
-		return first
+		if describeEffect(request) == describeEffect(m.requests[string(request.ID)]) {
+			return first
+		}
+		reason := fmt.Sprintf("invalid transaction: request_id=%q was used by a different transaction", request.ID)
+		return commit.Result{Outcome: commit.OutcomeInvalid, Code: commit.CodeIDReused, Reason: reason}
 	}
+	m.requests[string(request.ID)] = request
 	m.position++
 	result := commit.Result{Outcome: commit.OutcomeCommitted, Index: m.position}
 	for _, condition := range request.Conditions {
@@ -148,6 +169,10 @@ func (m *model) executeRequest(request commit.Request) commit.Result {
 func (m *model) drawRequest(t *rapid.T) (request commit.Request) {
 	keys := rapid.Custom(func(t *rapid.T) []byte { return fmt.Appendf(nil, "price:%d", rapid.IntRange(0, 15).Draw(t, "key")) })
 	request.ID = []byte(rapid.StringMatching("[a-f]?").Draw(t, "id"))
+	if first, isUsed := m.requests[string(request.ID)]; isUsed && rapid.Bool().Draw(t, "isRetry") {
+		first.Conditions, first.Writes = rapid.Permutation(first.Conditions).Draw(t, "conditions"), rapid.Permutation(first.Writes).Draw(t, "writes")
+		return first
+	}
 	for _, key := range rapid.SliceOfN(keys, 0, 2).Draw(t, "guarded") {
 		version := rapid.SampledFrom([]freshness.CommitIndex{m.rows[string(key)].version, m.rows[string(key)].version, 0, m.position}).Draw(t, "version")
 		request.Conditions = append(request.Conditions, commit.Condition{Key: key, Version: version})
@@ -162,7 +187,7 @@ func TestStateMachineMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		machine := openMachine(t, vfs.NewMem())
 		defer func() { machine.closeStore() }()
-		expected := &model{rows: map[string]modelRow{}, results: map[string]commit.Result{}}
+		expected := &model{rows: map[string]modelRow{}, results: map[string]commit.Result{}, requests: map[string]commit.Request{}}
 		var number uint64
 		for range rapid.IntRange(1, 8).Draw(t, "applyCount") {
 			var entries [][]byte
@@ -236,6 +261,25 @@ func TestSessionOrder(t *testing.T) {
 	value, version, err := machine.store.Get([]byte("price:a"))
 	require.NoError(t, err)
 	require.Equal(t, modelRow{"4", fourth[0].Index}, modelRow{string(value), version}, "neither the abandoned batch nor the duplicate was applied")
+}
+
+func TestBatchAppliesOnlyInItsTermAndAfterItsPredecessor(t *testing.T) {
+	machine := openMachine(t, vfs.NewMem())
+	defer machine.closeStore()
+	requireVerdict := func(expected forwarding.Verdict, batch forwarding.Batch, requests ...commit.Request) {
+		t.Helper()
+		batch.FirstPending = 1
+		require.Equal(t, expected, machine.applyData(encodeEntry(0, batch, requests...))[0].Verdict)
+	}
+	bulk := forwarding.Batch{Term: 2, Session: 7, Number: 1, Predecessor: 1}
+	requireVerdict(forwarding.VerdictRejected, forwarding.Batch{Term: 1, Session: 6, Number: 1}, newSet("price:a", "late"))
+	requireVerdict(forwarding.VerdictRejected, bulk, newSet("price:b", ""))
+	requireVerdict(forwarding.VerdictApplied, forwarding.Batch{Term: 2, Session: 6, Number: 1})
+	requireVerdict(forwarding.VerdictApplied, bulk, newSet("price:b", ""))
+	requireVerdict(forwarding.VerdictApplied, forwarding.Batch{Term: 2, Session: 6, Number: 1}, newSet("price:a", "canceled"))
+	version, err := machine.store.GetVersion([]byte("price:a"))
+	require.NoError(t, err)
+	require.Zero(t, version)
 }
 
 func TestExpiredSessionRejectsOldBatch(t *testing.T) {

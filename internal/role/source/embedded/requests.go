@@ -45,7 +45,7 @@ type requestTable struct {
 type requestPage struct {
 	lastIndex freshness.CommitIndex
 	hashes    []uint32
-	// records holds pairs of an ID and an encoded commit.Result until the page is saved.
+	// records holds pairs of an ID and an encoded requestRecord until the page is saved.
 	records []byte
 }
 
@@ -93,52 +93,52 @@ func (t *requestTable) indexID(id []byte) {
 	t.idCount.Add(1)
 }
 
-// addResult remembers the result of id, whose commit index is the highest so far.
-func (t *requestTable) addResult(id, encodedResult []byte, index freshness.CommitIndex) {
+// addRecord remembers the record of id, whose commit index is the highest so far.
+func (t *requestTable) addRecord(id []byte, record requestRecord, index freshness.CommitIndex) {
 	if t.unsavedPageCount == 0 || len(t.pages[len(t.pages)-1].records) >= targetPageBytes {
 		t.pages = append(t.pages, requestPage{})
 		t.unsavedPageCount++
 	}
 	page := &t.pages[len(t.pages)-1]
-	page.lastIndex, page.records = index, codec.AppendBytes(codec.AppendBytes(page.records, id), encodedResult)
+	page.lastIndex, page.records = index, record.appendTo(codec.AppendBytes(page.records, id))
 	t.indexID(id)
 }
 
-// findResult returns the encoded result of id whose index exceeds expiredThrough, or nil.
-func (t *requestTable) findResult(id []byte, expiredThrough freshness.CommitIndex) ([]byte, error) {
+// findRecord returns the record of id whose index exceeds expiredThrough, or the zero value.
+func (t *requestTable) findRecord(id []byte, expiredThrough freshness.CommitIndex) (record requestRecord, err error) {
 	hash := t.computeHash(id)
 	oldestPage, ok := t.oldestPages[hash]
 	if !ok {
-		return nil, nil
+		return record, nil
 	}
 	for _, pageNumber := range append([]uint32{oldestPage}, t.laterPages[hash]...) {
-		if result, err := t.searchPage(&t.pages[pageNumber-t.firstPageNumber], id, expiredThrough); result != nil || err != nil {
-			return result, err
+		if record, err = t.searchPage(&t.pages[pageNumber-t.firstPageNumber], id, expiredThrough); record.encodedResult != nil || err != nil {
+			break
 		}
 	}
-	return nil, nil
+	return record, err
 }
 
-func (t *requestTable) searchPage(page *requestPage, id []byte, expiredThrough freshness.CommitIndex) (encodedResult []byte, err error) {
+func (t *requestTable) searchPage(page *requestPage, id []byte, expiredThrough freshness.CommitIndex) (_ requestRecord, err error) {
 	records := page.records
 	if records == nil {
 		if records, _, err = t.store.Get(page.getKey()); err != nil {
-			return nil, err
+			return requestRecord{}, err
 		}
 		if len(records) == 0 {
-			return nil, fmt.Errorf("%w: request page index=%d is missing", storage.ErrCorrupt, page.lastIndex)
+			return requestRecord{}, fmt.Errorf("%w: request page index=%d is missing", storage.ErrCorrupt, page.lastIndex)
 		}
 	}
 	decoder := codec.NewDecoder(records)
 	for len(decoder.GetRemaining()) > 0 {
-		if recordID, encodedResult := decoder.ReadBytes(), decoder.ReadBytes(); bytes.Equal(recordID, id) {
+		if recordID, record := decoder.ReadBytes(), readRequestRecord(&decoder); bytes.Equal(recordID, id) {
 			var result commit.Result
-			if err := result.Decode(encodedResult); err != nil || result.Index > expiredThrough {
-				return encodedResult, err
+			if err := result.Decode(record.encodedResult); err != nil || result.Index > expiredThrough {
+				return record, err
 			}
 		}
 	}
-	return nil, decoder.Finish()
+	return requestRecord{}, decoder.Finish()
 }
 
 // appendChanges saves the new pages and discards some that have expired, all at index.

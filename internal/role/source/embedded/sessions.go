@@ -62,7 +62,7 @@ func (t *sessionTable) load(store *storage.Store) error {
 	return errors.Join(err, rowErr)
 }
 
-// classifyBatch rejects a batch that follows a gap, and one whose session may have applied it and expired.
+// classifyBatch rejects a batch that follows a gap or lacks its Predecessor, and one whose session may have applied it and expired.
 func (t *sessionTable) classifyBatch(batch *forwarding.Batch, expiredThrough freshness.CommitIndex) admission {
 	var lastNumber uint64
 	if known := t.sessions[batch.Session]; known != nil {
@@ -73,11 +73,20 @@ func (t *sessionTable) classifyBatch(batch *forwarding.Batch, expiredThrough fre
 	switch {
 	case batch.Number <= lastNumber:
 		return admissionDuplicate
+	case batch.Predecessor > 0 && batch.Predecessor > t.getLastNumber(batch.GetInteractiveSession()):
+		return admissionRejected
 	case batch.Number == max(lastNumber+1, batch.FirstPending):
 		return admissionNext
 	default:
 		return admissionRejected
 	}
+}
+
+func (t *sessionTable) getLastNumber(id uint64) uint64 {
+	if known := t.sessions[id]; known != nil {
+		return known.lastNumber
+	}
+	return 0
 }
 
 // recordBatch notes that batch was applied, which left the state at position.

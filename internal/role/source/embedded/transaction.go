@@ -40,7 +40,7 @@ func (b *segmentBuilder) getVersion(key []byte) (freshness.CommitIndex, error) {
 	return b.store.GetVersion(key)
 }
 
-// executeRequest gives request the next commit index, and writes it unless a condition fails.
+// executeRequest gives request the next commit index, and writes it unless a condition fails. No key has two writes.
 func (b *segmentBuilder) executeRequest(request *commit.Request) (commit.Result, error) {
 	b.segment.Through = max(b.segment.Through+1, getFirstIndex(request))
 	result := commit.Result{Outcome: commit.OutcomeCommitted, Index: b.segment.Through}
@@ -57,7 +57,7 @@ func (b *segmentBuilder) executeRequest(request *commit.Request) (commit.Result,
 	if result.Outcome == commit.OutcomeConflict {
 		return result, nil
 	}
-	for _, write := range removeOverwritten(request.Writes) {
+	for _, write := range request.Writes {
 		if !write.IsDelete {
 			b.segment.Changes = b.segment.Changes.AppendSet(result.Index, write.Key, write.Value)
 			continue

@@ -2,26 +2,19 @@ package forwarding
 
 import (
 	"iter"
-	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
-	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/transport/wire"
-)
-
-// The methods of wire.ServiceCommit.
-const (
-	// methodCommitBatch carries a Batch and returns a Reply.
-	methodCommitBatch = wire.FirstServiceMethod + iota
-	// methodWatchLeadership carries the Leadership that the caller knows, and returns the member's as
-	// soon as it differs, or after watchDuration.
-	methodWatchLeadership
 )
 
 // Batch is a numbered list of transactions of one session. The Raft log stores its encoding.
 type Batch struct {
-	// Session is random and identifies one Forwarder.
+	// Term, unless it is zero, is the only Raft term in which the Batch applies. That term began before the
+	// Batch's deadline, so no log can hold the Batch behind a write that was submitted after the deadline.
+	Term uint64
+	// Predecessor, unless it is zero, is a Number that the session GetInteractiveSession must have reached.
+	Predecessor uint64
+	// Session is random and identifies one lane of one Forwarder. Its lowest bit is the lane.
 	Session uint64
 	// Number starts at 1 and is dense.
 	Number uint64
@@ -35,17 +28,27 @@ type Batch struct {
 	Requests []byte
 }
 
+// GetInteractiveSession returns the Session of the interactive lane of the Forwarder that sent b.
+func (b *Batch) GetInteractiveSession() uint64 { return b.Session &^ laneBulk }
+
+func (b *Batch) getLane() uint64 { return b.Session & laneBulk }
+
 // AppendTo appends the encoding of b.
-func (b *Batch) AppendTo(buffer []byte) []byte {
+func (b *Batch) AppendTo(buffer []byte) []byte { return append(b.appendHeader(buffer), b.Requests...) }
+
+func (b *Batch) appendHeader(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, b.Term), b.Predecessor)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, b.Session), b.Number)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, b.FirstPending), b.KnownIndex)
-	return append(buffer, b.Requests...)
+	return codec.AppendUint(codec.AppendUint(buffer, b.FirstPending), b.KnownIndex)
 }
 
 // Decode replaces the content of b. Requests aliases payload, and its elements are not checked.
 func (b *Batch) Decode(payload []byte) error {
 	decoder := codec.NewDecoder(payload)
-	*b = Batch{Session: decoder.ReadUint(), Number: decoder.ReadUint(), FirstPending: decoder.ReadUint(), KnownIndex: readIndex(&decoder)}
+	*b = Batch{
+		Term: decoder.ReadUint(), Predecessor: decoder.ReadUint(),
+		Session: decoder.ReadUint(), Number: decoder.ReadUint(), FirstPending: decoder.ReadUint(), KnownIndex: readIndex(&decoder),
+	}
 	b.Requests = decoder.GetRemaining()
 	for len(decoder.GetRemaining()) > 0 {
 		decoder.ReadBytes()
@@ -70,7 +73,7 @@ func SplitList(list []byte) iter.Seq[[]byte] {
 // Verdict says what became of one attempt to commit a Batch.
 type Verdict uint8
 
-// The verdicts. After any but VerdictApplied the Forwarder sends the Batch again.
+// The verdicts. After the first two the Forwarder sends the Batch again.
 const (
 	// VerdictIndeterminate means that this attempt may or may not take effect.
 	VerdictIndeterminate Verdict = iota
@@ -78,6 +81,9 @@ const (
 	VerdictRejected
 	// VerdictApplied means that this or an earlier attempt took effect.
 	VerdictApplied
+	// verdictExpired and verdictOverloaded mean that this attempt was canceled before it reached the Database.
+	verdictExpired
+	verdictOverloaded
 )
 
 // Reply answers one attempt to commit a Batch.
@@ -85,48 +91,6 @@ type Reply struct {
 	Verdict Verdict
 	// Results lists an encoded commit.Result for each request of an applied Batch; see SplitList.
 	Results []byte
-}
-
-// appendTo appends the encoding of r with a recent position of the source, and with the time that the
-// attempt spent there beyond the base latency.
-func (r *Reply) appendTo(buffer []byte, position freshness.CommitIndex, queueing time.Duration) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, position), queueing)
-	return append(codec.AppendUint(buffer, r.Verdict), r.Results...)
-}
-
-type receivedReply struct {
-	position freshness.CommitIndex
-	queueing time.Duration
-	verdict  Verdict
-	results  []commit.Result
-}
-
-func decodeReply(payload []byte, requestCount int) (receivedReply, error) {
-	decoder := codec.NewDecoder(payload)
-	reply := receivedReply{position: readIndex(&decoder), queueing: decoder.ReadDuration(), verdict: Verdict(decoder.ReadBoundedUint(uint64(VerdictApplied)))}
-	if reply.verdict == VerdictApplied {
-		reply.results = make([]commit.Result, requestCount)
-	}
-	for i := range reply.results {
-		if err := reply.results[i].Decode(decoder.ReadBytes()); err != nil {
-			return reply, err
-		}
-	}
-	return reply, decoder.Finish()
-}
-
-// Leadership is a source member's own claim. Of two members that lead, the higher Term is right.
-type Leadership struct {
-	IsLeader bool
-	Term     uint64
-}
-
-func (l Leadership) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendBool(buffer, l.IsLeader), l.Term)
-}
-
-func readLeadership(decoder *codec.Decoder) Leadership {
-	return Leadership{IsLeader: decoder.ReadBool(), Term: decoder.ReadUint()}
 }
 
 func readIndex(decoder *codec.Decoder) freshness.CommitIndex {

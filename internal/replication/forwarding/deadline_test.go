@@ -1,0 +1,104 @@
+package forwarding
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+func TestTransactionStartsByItsDeadlineOrNever(t *testing.T) {
+	pauseHost := func(name string) func(*fleet, time.Duration) {
+		return func(c *fleet, duration time.Duration) {
+			c.hosts[name].SetPaused(true)
+			time.AfterFunc(duration, func() { c.hosts[name].SetPaused(false) })
+		}
+	}
+	for name, injectDelay := range map[string]func(*fleet, time.Duration){
+		"cache":        pauseHost("cache-0"),
+		"gateway":      pauseHost("gateway-0"),
+		"leader":       pauseHost("source"),
+		"cache link":   func(c *fleet, delay time.Duration) { c.delayLink("cache-0", "gateway-0", delay) },
+		"gateway link": func(c *fleet, delay time.Duration) { c.delayLink("gateway-0", "source", delay) },
+	} {
+		for _, timeout := range []time.Duration{300 * time.Millisecond, commit.MaxOrderingDelay} {
+			for _, delay := range []time.Duration{timeout * 9 / 10, timeout, 5 * time.Second} {
+				t.Run(fmt.Sprintf("%s timeout=%v delay=%v", name, timeout, delay), func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) {
+						database := &fakeDatabase{}
+						c := startFleet(t, database, 1, 1, nil)
+						injectDelay(c, delay)
+						request := newRequest(1, 1)
+						if timeout < commit.MaxOrderingDelay {
+							request.Deadline = c.forwarders[0].env.Clock.Now().Add(timeout)
+						}
+						result := <-submitRequest(c.forwarders[0].NewSequence(), request)
+						time.Sleep(20 * time.Second)
+						require.Equal(t, delay < timeout, result.Outcome == commit.OutcomeCommitted, result.Reason)
+						require.Equal(t, delay < timeout, database.countRows() > 0)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestExpiredRequestIsNotSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database := &fakeDatabase{}
+		forwarder, request := startFleet(t, database, 0, 1, nil).forwarders[0], newRequest(1, 1)
+		requireExpired := func(expected commit.Outcome) commit.Result {
+			t.Helper()
+			result := <-submitRequest(forwarder.NewSequence(), request)
+			require.Equal(t, []any{expected, commit.CodeExpired, 0}, []any{result.Outcome, result.Code, database.countRows()})
+			return result
+		}
+		request.Deadline = forwarder.env.Clock.Now()
+		requireExpired(commit.OutcomeUnavailable)
+		request.ID = []byte("id")
+		requireExpired(commit.OutcomeUnknown)
+		request.Deadline, request.HasExpiry = 0, true
+		request.Expiry = requireExpired(commit.OutcomeUnknown).CacheTime
+		requireExpired(commit.OutcomeUnknown)
+		for _, request.Expiry.Milliseconds = range []int64{request.Expiry.Milliseconds + 100, math.MaxInt64} {
+			require.Equal(t, commit.OutcomeCommitted, (<-submitRequest(forwarder.NewSequence(), request)).Outcome)
+		}
+	})
+}
+
+// The two clocks have any offset and rates within MaxDrift, and each frame has any delay.
+func TestConvertedDeadlineIsNeverLater(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		drawDuration := func(label string) time.Duration {
+			return time.Duration(rapid.Int64Range(0, 5000).Draw(t, label)) * time.Millisecond
+		}
+		drawClock := func() func(time.Duration) clock.Time {
+			offset, rate := rapid.Int64Range(-1e15, 1e15).Draw(t, "offset"), 1+freshness.MaxDrift*float64(rapid.IntRange(-1, 1).Draw(t, "drift"))
+			return func(elapsed time.Duration) clock.Time { return clock.Time(offset + int64(rate*float64(elapsed))) }
+		}
+		readSender, readReceiver := drawClock(), drawClock()
+		var l link
+		var now time.Duration
+		for range rapid.IntRange(1, 5).Draw(t, "frameCount") {
+			header := replyHeader{echo: readSender(now)}
+			now += drawDuration("upstreamDelay")
+			header.probe = readReceiver(now)
+			now += drawDuration("downstreamDelay")
+			l.recordFrame(&header, 0, readSender(now))
+		}
+		deadline := now + drawDuration("timeout")
+		sent := attempt{Batch: Batch{Number: 1, FirstPending: 1}, deadline: readSender(deadline)}
+		_, received, err := decodeAttempts(sent.appendTo(codec.AppendUint([]byte{0}, l.probe), l.probeReceivedAt), nil)
+		require.NoError(t, err)
+		require.Less(t, received[0].deadline, readReceiver(deadline))
+	})
+}

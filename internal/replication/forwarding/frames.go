@@ -1,0 +1,133 @@
+package forwarding
+
+import (
+	"math"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// The frames of wire.ServiceCommit. A clock reading in a frame is a probe: its receiver only echoes it.
+const (
+	// kindAttempts goes toward the leader: the sender's probe, an echoed probe, and attempts whose timeouts count
+	// from the echoed probe. Without attempts it is a ping, which is answered at once.
+	kindAttempts wire.Kind = iota + 1
+	// kindReplies comes back: a replyHeader and replies.
+	kindReplies
+)
+
+// attempt is one transmission of a Batch.
+type attempt struct {
+	Batch
+	// ordinal distinguishes the replies to the attempts of one Batch.
+	ordinal uint64
+	cost    int
+	// deadline is on the clock of the node that holds the attempt.
+	deadline clock.Time
+}
+
+// cancel removes the transactions. The empty Batch still takes its Number, so the session's later batches apply.
+func (a *attempt) cancel() { a.Requests, a.Predecessor, a.cost = nil, 0, 0 }
+
+func (a *attempt) isCanceled() bool { return len(a.Requests) == 0 }
+
+// appendTo takes the time at which the frame's echoed probe was received.
+func (a *attempt) appendTo(buffer []byte, probeReceivedAt clock.Time) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, a.ordinal), a.cost)
+	buffer = codec.AppendUint(buffer, subtractDrift(a.deadline.Sub(probeReceivedAt)))
+	header := a.appendHeader(make([]byte, 0, 64))
+	return append(append(codec.AppendUint(buffer, len(header)+len(a.Requests)), header...), a.Requests...)
+}
+
+// subtractDrift returns the least that another node's clock advances while this node's advances by duration.
+func subtractDrift(duration time.Duration) time.Duration {
+	return max(0, time.Duration((1-2*freshness.MaxDrift)*float64(duration)))
+}
+
+// decodeAttempts appends to attempts, which alias payload.
+func decodeAttempts(payload []byte, attempts []attempt) (probe clock.Time, _ []attempt, _ error) {
+	decoder := codec.NewDecoder(payload)
+	probe, echo := clock.Time(decoder.ReadUint()), clock.Time(decoder.ReadUint())
+	for len(decoder.GetRemaining()) > 0 {
+		next := attempt{
+			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)),
+			deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError),
+		}
+		if next.Decode(decoder.ReadBytes()) != nil || next.cost < len(next.Requests) {
+			decoder.MarkMalformed()
+		}
+		attempts = append(attempts, next)
+	}
+	return probe, attempts, decoder.Finish()
+}
+
+// status describes the path from a gateway or a member to the leader.
+type status struct {
+	// term is the leader's, or zero without a path. epoch increases when attempts may have been lost on the path.
+	term, epoch uint64
+	roundTrip   time.Duration
+	position    freshness.CommitIndex
+	// groupingDelay is the least time between two frames of attempts.
+	groupingDelay time.Duration
+	credits       [laneCount]credit
+}
+
+// credit is what the leader grants to each session of a lane. Gateways pass it on unchanged.
+type credit struct {
+	// window is the cost of unanswered batches at which a session stops sending.
+	window int
+	// sessionCount is the number of sessions that share the lane.
+	sessionCount int
+}
+
+type replyHeader struct {
+	status
+	// held is the time from the arrival of echo until probe.
+	probe, echo clock.Time
+	held        time.Duration
+}
+
+func (h *replyHeader) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.probe), h.echo), h.held)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.term), h.epoch), h.roundTrip)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, h.position), h.groupingDelay)
+	for _, granted := range h.credits {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, granted.window), granted.sessionCount)
+	}
+	return buffer
+}
+
+// attemptReply is a Reply with the attempt that it answers.
+type attemptReply struct {
+	Reply
+	session, number, ordinal uint64
+}
+
+func (a *attempt) newReply(reply Reply) attemptReply {
+	return attemptReply{Reply: reply, session: a.Session, number: a.Number, ordinal: a.ordinal}
+}
+
+func (r *attemptReply) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.session), r.number), r.ordinal)
+	return codec.AppendBytes(codec.AppendUint(buffer, r.Verdict), r.Results)
+}
+
+// decodeReplies appends to replies, which alias payload.
+func decodeReplies(payload []byte, replies []attemptReply) (replyHeader, []attemptReply, error) {
+	decoder := codec.NewDecoder(payload)
+	header := replyHeader{probe: clock.Time(decoder.ReadUint()), echo: clock.Time(decoder.ReadUint()), held: decoder.ReadDuration()}
+	header.term, header.epoch, header.roundTrip = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadDuration()
+	header.position, header.groupingDelay = readIndex(&decoder), decoder.ReadDuration()
+	for i := range header.credits {
+		header.credits[i] = credit{window: int(decoder.ReadBoundedUint(math.MaxInt32)), sessionCount: int(decoder.ReadBoundedUint(math.MaxInt32))}
+	}
+	for len(decoder.GetRemaining()) > 0 {
+		next := attemptReply{session: decoder.ReadUint(), number: decoder.ReadUint(), ordinal: decoder.ReadUint()}
+		next.Verdict, next.Results = Verdict(decoder.ReadBoundedUint(uint64(verdictOverloaded))), decoder.ReadBytes()
+		replies = append(replies, next)
+	}
+	return header, replies, decoder.Finish()
+}

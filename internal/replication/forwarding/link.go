@@ -1,0 +1,99 @@
+package forwarding
+
+import (
+	"errors"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	// A link is pinged after busyPingDelay without a frame if it has unanswered attempts, and otherwise after idlePingDelay.
+	busyPingDelay = 100 * time.Millisecond
+	idlePingDelay = 900 * time.Millisecond
+	// pingTimeout closes a connection on which no frame at all arrives, because its retransmission timer may
+	// have backed off for minutes. A node answers pings however slow its Database is.
+	pingTimeout = 3 * time.Second
+	// maxBacklogBytes of unsent output cancel further attempts.
+	maxBacklogBytes = 32 << 20
+)
+
+var errPingTimeout = errors.New("no frame arrived within the ping timeout")
+
+// link is one connection to a gateway or a member. The mutex of its uplink guards it.
+type link struct {
+	name   string
+	conn   *wire.Conn
+	status status
+	// probe is a reading of the peer's clock from before probeReceivedAt.
+	probe, probeReceivedAt         clock.Time
+	sentAt, receivedAt, pingSentAt clock.Time
+	// busySince is when unansweredCount rose from zero.
+	busySince       clock.Time
+	unansweredCount int
+	isPinging       bool
+	roundTrip       time.Duration
+}
+
+// sendAttempts sends one frame. It closes a connection that cannot take it.
+func (l *link) sendAttempts(attempts []attempt, now clock.Time) {
+	if l.unansweredCount == 0 {
+		l.busySince = now
+	}
+	l.unansweredCount += len(attempts)
+	l.sentAt = max(l.sentAt+1, now)
+	backlogBytes := l.conn.GetBacklogBytes()
+	if err := l.conn.Send(kindAttempts, func(buffer []byte) []byte {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, l.sentAt), l.probe)
+		for _, next := range attempts {
+			if now >= next.deadline || backlogBytes >= maxBacklogBytes {
+				next.cancel()
+			}
+			backlogBytes += len(next.Requests)
+			buffer = next.appendTo(buffer, l.probeReceivedAt)
+		}
+		return buffer
+	}); err != nil {
+		l.conn.CloseWithCause(err)
+	}
+}
+
+func (l *link) sendPing(now clock.Time) {
+	if !l.isPinging {
+		l.sendAttempts(nil, now)
+		l.isPinging, l.pingSentAt = true, l.sentAt
+	}
+}
+
+// checkLiveness pings a silent link, and closes a dead one.
+func (l *link) checkLiveness(now clock.Time) {
+	switch {
+	case l.isPinging && now.Sub(max(l.pingSentAt, l.receivedAt)) >= pingTimeout:
+		l.conn.CloseWithCause(errPingTimeout)
+	case now.Sub(l.receivedAt) >= idlePingDelay, l.unansweredCount > 0 && now.Sub(max(l.busySince, l.receivedAt)) >= busyPingDelay:
+		l.sendPing(now)
+	}
+}
+
+func (l *link) recordFrame(header *replyHeader, replyCount int, now clock.Time) {
+	if l.unansweredCount -= replyCount; l.unansweredCount < 0 || header.epoch != l.status.epoch {
+		l.unansweredCount = 0
+	}
+	l.status, l.receivedAt, l.roundTrip = header.status, now, max(0, now.Sub(header.echo)-header.held)
+	l.isPinging = l.isPinging && header.echo < l.pingSentAt
+	// A probe that was delayed would shorten every timeout by its delay, so the previous one stays. A delay
+	// above the round trip is impossible: the peer's clock has stood still, and the previous probe is void.
+	if delay := subtractDrift(now.Sub(l.probeReceivedAt)) - header.probe.Sub(l.probe); l.probe == 0 || delay <= 0 || delay > l.roundTrip {
+		l.probe, l.probeReceivedAt = header.probe, now
+	}
+}
+
+// computeLatency returns the round trip to the leader. It grows while a ping on the way is unanswered.
+func (l *link) computeLatency(now clock.Time) time.Duration {
+	if l.isPinging {
+		return l.status.roundTrip + max(l.roundTrip, now.Sub(l.pingSentAt))
+	}
+	return l.status.roundTrip + l.roundTrip
+}

@@ -1,0 +1,117 @@
+package forwarding
+
+import (
+	"maps"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+)
+
+const (
+	// laneBudget is the cost of unanswered batches that the credits of one lane share.
+	laneBudget = 16 << 20
+	// maxQueuedCost cancels the attempts that many sessions sent at once, on credits from before their arrival.
+	maxQueuedCost = 4 * laneBudget
+	// sessionLifetime is how long after its last attempt a session counts in the credits.
+	sessionLifetime = 10 * time.Second
+
+	// An interactive batch that waits longer than targetDelay is late. If the queue has not drained overloadInterval
+	// after a late one started, it is a standing queue (CoDel). The permitted delay then falls from that batch's
+	// to targetDelay, drainFactor times as fast as time passes, which spares the backlog of an election.
+	targetDelay      = 60 * time.Millisecond
+	overloadInterval = 250 * time.Millisecond
+	drainFactor      = 4
+)
+
+// queuedAttempt is an attempt from its arrival at a member until its reply.
+type queuedAttempt struct {
+	attempt
+	// origin is nil once the attempt is answered.
+	origin               *downlink
+	arrivedAt, startedAt clock.Time
+}
+
+// refuse cancels the attempt, and answers it without waiting for the Database.
+func (a *queuedAttempt) refuse(now clock.Time) {
+	reply := Reply{Verdict: verdictOverloaded}
+	if now >= a.deadline {
+		reply.Verdict = verdictExpired
+	}
+	a.sendReply(reply)
+	a.cancel()
+}
+
+func (a *queuedAttempt) sendReply(reply Reply) {
+	if a.origin != nil {
+		a.origin.sendReply(a.newReply(reply))
+		a.origin = nil
+	}
+}
+
+// attemptQueue is one lane of a scheduler.
+type attemptQueue struct {
+	window
+	attempts   []*queuedAttempt
+	queuedCost int
+	// lateSince and lateDelay describe the first late start since the queue drained. lateDelay is zero without one.
+	lateDelay time.Duration
+	lateSince clock.Time
+	// sessions holds the time of each session's last attempt.
+	sessions map[uint64]clock.Time
+	sweptAt  clock.Time
+}
+
+func newAttemptQueue(limits window, now clock.Time) attemptQueue {
+	return attemptQueue{window: limits, sessions: map[uint64]clock.Time{}, sweptAt: now}
+}
+
+func (q *attemptQueue) pushAttempt(added *queuedAttempt) {
+	if q.queuedCost >= maxQueuedCost || added.isCanceled() || added.arrivedAt >= added.deadline {
+		added.refuse(added.arrivedAt)
+	}
+	q.attempts = append(q.attempts, added)
+	q.queuedCost += added.cost
+	q.sessions[added.Session] = added.arrivedAt
+}
+
+// popAttempt removes the first attempt if it must be canceled, or if mayStart and the window has room. Otherwise it returns nil.
+func (q *attemptQueue) popAttempt(now clock.Time, mayStart bool) *queuedAttempt {
+	if len(q.attempts) == 0 {
+		return nil
+	}
+	first := q.attempts[0]
+	delay := now.Sub(first.arrivedAt)
+	isRefused := first.isCanceled() || now >= first.deadline || first.getLane() == laneInteractive && q.exceedsPermittedDelay(delay, now)
+	if !isRefused && (!mayStart || q.startedCost >= q.limit) {
+		return nil
+	}
+	q.attempts[0] = nil
+	q.attempts = q.attempts[1:]
+	q.queuedCost -= first.cost
+	switch {
+	case isRefused:
+		first.refuse(now)
+	case len(q.attempts) == 0:
+		q.lateDelay = 0
+	case delay > targetDelay && q.lateDelay == 0:
+		q.lateSince, q.lateDelay = now, delay
+	}
+	first.startedAt = now
+	q.startedCost += first.cost
+	return first
+}
+
+func (q *attemptQueue) exceedsPermittedDelay(delay time.Duration, now clock.Time) bool {
+	overloadDuration := now.Sub(q.lateSince) - overloadInterval
+	return q.lateDelay > 0 && overloadDuration > 0 && delay > max(targetDelay, q.lateDelay-drainFactor*overloadDuration)
+}
+
+// computeCredit grants every session the unused budget, and at least an equal share.
+func (q *attemptQueue) computeCredit(now clock.Time) credit {
+	if now.Sub(q.sweptAt) > sessionLifetime/4 {
+		q.sweptAt = now
+		maps.DeleteFunc(q.sessions, func(_ uint64, seenAt clock.Time) bool { return now.Sub(seenAt) > sessionLifetime })
+	}
+	sessionCount := max(1, len(q.sessions))
+	return credit{window: max(laneBudget/sessionCount, laneBudget-q.queuedCost-q.startedCost), sessionCount: sessionCount}
+}
