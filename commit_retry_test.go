@@ -32,9 +32,16 @@ func TestCommitRetriesStayWithinBudget(t *testing.T) {
 		cluster.update(func() {
 			cluster.results = []commit.Result{{Outcome: commit.OutcomeUnavailable, Code: commit.CodeNoLeader}}
 		})
+		results := make(chan error, commitCount)
 		for range commitCount {
-			_, err := client.NewSession().Commit(t.Context(), freshpath.Delete("order:1"))
-			require.ErrorIs(t, err, freshpath.ErrUnavailable)
+			go func() {
+				_, err := client.NewSession().Commit(t.Context(), freshpath.Delete("order:1"))
+				results <- err
+			}()
+			time.Sleep(time.Millisecond)
+		}
+		for range commitCount {
+			require.ErrorIs(t, <-results, freshpath.ErrUnavailable)
 		}
 		cluster.update(func() {
 			require.InDelta(t, 1.15, float64(len(cluster.requestIDs))/commitCount, 0.1, "attempts for each commit")

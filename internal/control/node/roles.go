@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
@@ -77,7 +76,7 @@ func (n *node) startFrontEnds(reader *cache.Cache, routes *http.ServeMux) error 
 		return err
 	}
 	forwarder := forwarding.New(n.env)
-	forwarder.GetStreamAge = func() time.Duration { return reader.GetStatus().Moment.ComputeAge(n.env.Clock.Now()) }
+	forwarder.GetStreamAge = reader.GetBaseAge
 	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })
 	server := resp.NewServer(n.env, reader, forwarder, clientapi.NewServer(n.env, reader, forwarder).ServeSocket)
 	n.startTask(func(ctx context.Context) { server.Serve(ctx, listener) })

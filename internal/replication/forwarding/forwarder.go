@@ -33,7 +33,7 @@ var (
 
 // Forwarder is the commit.Committer of a cache. No result is reported under its mutex.
 type Forwarder struct {
-	// GetStreamAge, if set before Run, returns the age of the cache's oldest stream. Bulk
+	// GetStreamAge, if set before Run, returns the age of the cache's base stream. Bulk
 	// transactions are slowed, never stopped, while it is high.
 	GetStreamAge func() time.Duration
 
