@@ -120,10 +120,6 @@ func (t *tableRead) renewAnswer(task *keyTask) {
 			return
 		}
 		entry.Value, knownIndex = t.memory.CopyBytes(entry.Value), entry.AsOf
-	case d.window.findVersion(task.hash, item.Key, d.window.through, &entry):
-		if d.admitsEntries(t.now) {
-			d.storeEntry(task.hash, item.Key, entry)
-		}
 	default:
 		return
 	}

@@ -12,6 +12,7 @@ const (
 	minWindowBytes = 768 << 20
 	// versionOverheadBytes is a keyVersion and its share of window.latest.
 	versionOverheadBytes = 112
+	changeBucketCount    = 1 << 12
 )
 
 // window holds every change with from < index <= through, where through is the stream's position. A value
@@ -21,8 +22,10 @@ type window struct {
 	from, through freshness.CommitIndex
 	segments      []windowSegment
 	// latest maps a key's hash to its newest change.
-	latest    map[uint64]*keyVersion
-	byteCount int
+	latest map[uint64]*keyVersion
+	// lastChanges holds the index of the newest change in each hash bucket. It spares most fills the cache miss of latest.
+	lastChanges *[changeBucketCount]freshness.CommitIndex
+	byteCount   int
 }
 
 type windowSegment struct {
@@ -42,11 +45,12 @@ type keyVersion struct {
 }
 
 func newWindow(position freshness.CommitIndex) window {
-	return window{from: position, through: position, latest: map[uint64]*keyVersion{}}
+	return window{from: position, through: position, latest: map[uint64]*keyVersion{}, lastChanges: new([changeBucketCount]freshness.CommitIndex)}
 }
 
 // addVersion makes next the newest version of its key. It must belong to the segment that is added next.
 func (w *window) addVersion(next *keyVersion) {
+	w.lastChanges[next.hash%changeBucketCount] = next.index
 	if next.previous = w.latest[next.hash]; next.previous == nil || !negativecontrol.IsEnabled(negativecontrol.StaleWindowFills) {
 		w.latest[next.hash] = next
 	}
@@ -99,7 +103,7 @@ func (w *window) patchEntry(hash uint64, key []byte, knownIndex freshness.Commit
 	var changed entrytable.Entry
 	switch {
 	case knownIndex >= w.through || negativecontrol.IsEnabled(negativecontrol.UnguardedFills):
-	case !w.findVersion(hash, key, w.through, &changed):
+	case w.lastChanges[hash%changeBucketCount] <= knownIndex || !w.findVersion(hash, key, w.through, &changed):
 		return knownIndex >= w.from
 	case changed.ValidFrom > knownIndex:
 		*entry = changed

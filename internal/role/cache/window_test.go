@@ -48,7 +48,7 @@ func TestLagCostsNoMoreThanHealth(t *testing.T) {
 			require.Zero(t, actual.latency)
 		}
 		require.Zero(t, c.source.keyCount.Load())
-		require.EqualValues(t, 3, c.replicas[0].readKeyCount.Load())
+		require.EqualValues(t, 4, c.replicas[0].readKeyCount.Load())
 		require.Zero(t, c.replicas[1].readKeyCount.Load())
 		require.Positive(t, base.getWindowBytes())
 		_, err := c.caches[0].env.Metrics.(prometheus.Gatherer).Gather()
