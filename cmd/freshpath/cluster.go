@@ -53,7 +53,11 @@ func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	defer cluster.Stop()
 	manifest := cluster.GetManifest()
 	cache := manifest.SelectNodes(topology.RoleCache, "")[0]
-	fmt.Printf("%d nodes are ready after %.1fs. Ctrl-C stops them.\n", len(manifest.Nodes), time.Since(startedAt).Seconds())
+	if cluster.IsRestoring() {
+		fmt.Printf("%d nodes run, but refuse clients until `freshpath restore FILE --dir %s` has finished the interrupted restore.\n", len(manifest.Nodes), c.Dir)
+	} else {
+		fmt.Printf("%d nodes are ready after %.1fs. Ctrl-C stops them.\n", len(manifest.Nodes), time.Since(startedAt).Seconds())
+	}
 	fmt.Printf("  Redis protocol  %s\n", cache.RESPAddress)
 	if manifest.IdentityDirectory == "" {
 		fmt.Printf("  status page     http://%s/ (also the HTTP API)\n", cache.HTTPAddress)

@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,7 +15,9 @@ import (
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/rowfile"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 // dataConfig has budgets that a slow machine keeps, and a table that the default configuration lacks.
@@ -27,10 +30,14 @@ paths:
 func startDataCluster(t *testing.T, sourceCount int, configFile string) (*testCluster, *freshpath.Client) {
 	shape := localcluster.Shape{Sources: sourceCount, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}
 	c := startCluster(t, localcluster.Options{Shape: shape, ConfigFile: configFile})
-	client, err := freshpath.Dial(t.Context(), freshpath.Options{Addresses: c.GetManifest().ListRESPAddresses(""), CommitTimeout: 30 * time.Second})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = client.Close() })
-	return c, client
+	return c, c.dialCaches()
+}
+
+func (c *testCluster) dialCaches() *freshpath.Client {
+	client, err := freshpath.Dial(c.t.Context(), freshpath.Options{Addresses: c.GetManifest().ListRESPAddresses(""), CommitTimeout: 30 * time.Second})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = client.Close() })
+	return client
 }
 
 func (c *testCluster) exportRows(format rowfile.Format, flags string) map[string]string {
@@ -160,6 +167,11 @@ func TestBackupAndRestore(t *testing.T) {
 	require.ErrorContains(t, err, config.RestoringReason)
 	restored.requireSuccess("config apply " + writeFile(t, dataConfig+"# An edit does not end the restore.\n"))
 	restored.requireFailure("backup --timeout 0s --allow-stale "+fileName, config.RestoringReason)
+	restored = restored.restartSupervisor(restored.options.Shape)
+	require.Equal(t, config.RestoringReason, restored.fetchStatus("cache-r1-0").DescribeWait())
+	cacheAddress := restored.GetManifest().SelectNodes(topology.RoleCache, "")[0].HTTPAddress
+	require.ErrorContains(t, node.CallNode(t.Context(), http.MethodGet, cacheAddress, "/readyz", nil, &struct{}{}), "restore")
+	client = restored.dialCaches()
 	require.Contains(t, restored.requireSuccess("restore --timeout 1m "+fileName), "restored 3001 rows")
 	restored.requireFailure("restore "+fileName, "already been restored")
 	require.Equal(t, expected, restored.exportRows(rowfile.FormatJSONLines, ""))

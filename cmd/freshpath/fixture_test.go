@@ -100,6 +100,7 @@ type testCluster struct {
 	*localcluster.Cluster
 	t         *testing.T
 	directory string
+	options   localcluster.Options
 }
 
 func startCluster(t *testing.T, options localcluster.Options) *testCluster {
@@ -111,7 +112,14 @@ func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 	cluster, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(cluster.Stop)
-	return &testCluster{Cluster: cluster, t: t, directory: options.Directory}
+	return &testCluster{Cluster: cluster, t: t, directory: options.Directory, options: options}
+}
+
+// restartSupervisor stops the cluster and starts it on the same directory, as `cluster up` does.
+func (c *testCluster) restartSupervisor(shape localcluster.Shape) *testCluster {
+	c.t.Helper()
+	c.Stop()
+	return startCluster(c.t, localcluster.Options{Directory: c.directory, Shape: shape})
 }
 
 // runCommand runs the space-separated commandLine against the cluster.

@@ -100,7 +100,33 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 	if len(stragglers) > 0 {
 		return fmt.Errorf("%w; these adopt the settings once they reach the cluster:\n%s", ErrUnconfirmed, formatStragglers(stragglers))
 	}
+	if change.Topology != nil || len(change.Remove) > 0 {
+		if err := f.waitForSourceRemovals(ctx); err != nil {
+			return err
+		}
+	}
 	return f.waitForDepartures(ctx, listDepartures(previous, document.Topology))
+}
+
+// waitForSourceRemovals returns once no listed member has an unlisted one in its membership. A member that
+// has not applied a removal can need the removed one for an election or a recovery.
+func (f *Fleet) waitForSourceRemovals(ctx context.Context) error {
+	members := listSources(f.Document.Topology)
+	stragglers := waitForStatuses(ctx, members, f.Timeout, 0, func(_ topology.Node, status node.Status) string {
+		for _, field := range []string{"voters", "learners"} {
+			names, _ := status.Details[field].([]any)
+			for _, name := range names {
+				if !slices.ContainsFunc(members, func(member topology.Node) bool { return member.Name == name }) {
+					return fmt.Sprintf("its %s still include %v", field, name)
+				}
+			}
+		}
+		return ""
+	})
+	if len(stragglers) > 0 {
+		return fmt.Errorf("the source has not removed the members yet, so keep them running:\n%s", formatStragglers(stragglers))
+	}
+	return nil
 }
 
 // listDepartures returns the nodes that are active in previous and not in next.
@@ -115,20 +141,6 @@ func (f *Fleet) waitForDepartures(ctx context.Context, departures []topology.Nod
 	departed := &topology.Map{Nodes: departures}
 	if departed.HasRole(topology.RoleCache) && !watch.Sleep(ctx, clientRefreshDelay) {
 		return context.Cause(ctx)
-	}
-	if departed.HasRole(topology.RoleSource) {
-		// Any member's view will do, because a removal takes effect only once it is committed.
-		members := listSources(f.Document.Topology)
-		stragglers := waitForStatuses(ctx, members, f.Timeout, len(members)-1, func(_ topology.Node, status node.Status) string {
-			voters, _ := status.Details["voters"].([]any)
-			if slices.ContainsFunc(departures, func(member topology.Node) bool { return slices.Contains(voters, any(member.Name)) }) {
-				return fmt.Sprintf("its voters are still %v", voters)
-			}
-			return ""
-		})
-		if len(stragglers) > 0 {
-			return fmt.Errorf("the source has not removed the members yet, so keep them running:\n%s", formatStragglers(stragglers))
-		}
 	}
 	if len(departures) > 0 {
 		f.printLine("no longer in use, and safe to stop: %s", formatNames(departures))
@@ -154,7 +166,8 @@ func (f *Fleet) SplitShard(ctx context.Context, shard keyspace.SlotRange) error 
 	for _, role := range []topology.Role{topology.RoleCache, topology.RoleReplica} {
 		for _, region := range f.Document.Topology.ListRegions() {
 			next := f.Document.Topology.Clone()
-			if !next.SplitShard(role, region, shard) {
+			// A step that an interrupted run has stored is confirmed and awaited again.
+			if !next.SplitShard(role, region, shard) && !hasBothHalves(next.ListShards(role, region), shard) {
 				continue
 			}
 			f.printLine("splitting the slots %s among the nodes with role %s of region %s", shard, role, region)
@@ -172,12 +185,16 @@ func (f *Fleet) SplitShard(ctx context.Context, shard keyspace.SlotRange) error 
 	return nil
 }
 
+func hasBothHalves(shards []keyspace.SlotRange, shard keyspace.SlotRange) bool {
+	return slices.Contains(shards, shard.GetPart(0, 2)) && slices.Contains(shards, shard.GetPart(1, 2))
+}
+
 func checkSplit(placement *topology.Map, shard keyspace.SlotRange) error {
 	if shard.End-shard.Start < 2 {
 		return fmt.Errorf("the range %s has a single slot", shard)
 	}
 	shards := placement.ListShards(topology.RoleCache, "")
-	if !slices.Contains(shards, shard) && !slices.Contains(placement.ListShards(topology.RoleReplica, ""), shard) {
+	if !slices.Contains(shards, shard) && !hasBothHalves(shards, shard) && !slices.Contains(placement.ListShards(topology.RoleReplica, ""), shard) {
 		return fmt.Errorf("no shard has the slots %s; the caches hold %v", shard, shards)
 	}
 	for _, region := range placement.ListRegions() {

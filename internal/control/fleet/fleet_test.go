@@ -74,3 +74,14 @@ func TestTakeBatchNeverJoinsAlternatives(t *testing.T) {
 	}
 	require.Equal(t, []string{"cache0, cache2", "cache1, cache3", "cache4", "cache5", "replica"}, batches)
 }
+
+func TestRemovalWaitsForEveryRemainingMember(t *testing.T) {
+	for _, field := range []string{"voters", "learners"} {
+		placement := &topology.Map{}
+		placement.AddNode(serveStatus(t, topology.RoleSource, node.Status{Name: "a", Details: map[string]any{"voters": []string{"a"}}}))
+		cluster := &Fleet{Document: &settings.Document{Topology: placement}}
+		require.NoError(t, cluster.waitForSourceRemovals(t.Context()))
+		placement.AddNode(serveStatus(t, topology.RoleSource, node.Status{Name: "b", Details: map[string]any{field: []string{"a", "removed"}}}))
+		require.ErrorContains(t, cluster.waitForSourceRemovals(t.Context()), "b: its "+field+" still include removed")
+	}
+}

@@ -2,8 +2,8 @@
 // injects faults into them. It supervises one machine's part of a larger cluster in the same way.
 //
 // Invariants:
-//   - The cluster.json of a whole cluster appears only once reads and writes work, and it is replaced
-//     atomically (TestRestartAppliesConfigurationAndPorts in cmd/freshpath).
+//   - The cluster.json of a whole cluster appears only once reads and writes work or wait for a restore, and it is
+//     replaced atomically (TestRestartAppliesConfigurationAndPorts in cmd/freshpath).
 //   - No node outlives its supervisor, even one that is killed (TestNodesEndWithSupervisor in test/e2e).
 //   - A signal goes only to a child that has not been reaped, never to a reused process ID.
 package localcluster

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -24,9 +25,11 @@ const (
 	// privateDirectoryName holds the files below, and the fault state.
 	privateDirectoryName = "supervisor"
 	topologyFileName     = "topology.yaml"
-	configFileName       = "config.yaml"
-	tokenFileName        = "fault-token"
-	lockFileName         = "lock"
+	// planFileName holds the topology that the flags gave, without the changes of `freshpath topology`.
+	planFileName   = "plan.yaml"
+	configFileName = "config.yaml"
+	tokenFileName  = "fault-token"
+	lockFileName   = "lock"
 )
 
 // clusterDirectory is the locked directory of a cluster.
@@ -49,7 +52,7 @@ func (d *clusterDirectory) getLogFile(name string) string {
 }
 
 // openDirectory checks everything that it can before it replaces the topology and the configuration.
-// It may raise the version of placement.
+// It gives placement the version and the slots with which its nodes start.
 func openDirectory(options Options, placement *topology.Map) (_ *clusterDirectory, err error) {
 	d := &clusterDirectory{path: options.Directory}
 	if d.config, err = config.Load(options.ConfigFile); err != nil {
@@ -78,14 +81,18 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 			return err
 		}
 	}
-	previous, err := config.LoadTopology(d.getPrivatePath(topologyFileName))
+	planText, next := config.FormatTopology(placement), placement
+	previous, err := config.LoadTopology(d.getPrivatePath(planFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		previous, err = config.LoadTopology(d.getPrivatePath(topologyFileName))
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		d.removeVolatileState(placement)
 	case err != nil:
 		return err
 	case options.Host == nil:
-		if err := d.succeedTopology(previous, placement); err != nil {
+		if next, err = d.succeedTopology(previous, placement); err != nil {
 			return fmt.Errorf("%s holds a cluster of another shape: %w; use the earlier flags or a new directory", d.path, err)
 		}
 	}
@@ -94,7 +101,8 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 			return err
 		}
 	}
-	return errors.Join(d.saveConfig(d.config), atomicfile.Write(vfs.Default, d.getPrivatePath(topologyFileName), config.FormatTopology(placement)))
+	return errors.Join(d.saveConfig(d.config), atomicfile.Write(vfs.Default, d.getPrivatePath(topologyFileName), config.FormatTopology(next)),
+		atomicfile.Write(vfs.Default, d.getPrivatePath(planFileName), planText))
 }
 
 func (d *clusterDirectory) saveConfig(configuration *config.Config) error {
@@ -102,20 +110,63 @@ func (d *clusterDirectory) saveConfig(configuration *config.Config) error {
 	return atomicfile.Write(vfs.Default, d.getPrivatePath(configFileName), []byte(configuration.Text))
 }
 
-// succeedTopology gives next a version above that of any topology that the stopped cluster has stored.
-func (d *clusterDirectory) succeedTopology(previous, next *topology.Map) error {
-	if err := checkCompatibility(previous, next); err != nil {
-		return err
+// succeedTopology returns the topology that the stopped cluster has stored, with the difference between
+// previousPlan and plan, at a higher version. It reduces plan to the nodes that this topology lists.
+func (d *clusterDirectory) succeedTopology(previousPlan, plan *topology.Map) (*topology.Map, error) {
+	stored, err := config.LoadTopology(d.getPrivatePath(topologyFileName))
+	if err != nil {
+		stored = previousPlan
 	}
-	for _, member := range next.ListHolders(topology.RoleSource, keyspace.AllSlots) {
+	for _, member := range previousPlan.ListHolders(topology.RoleSource, keyspace.AllSlots) {
 		// A node reports its own unreadable file when it starts.
-		if stored, _ := settings.ReadFile(vfs.Default, d.getDataDirectory(member.Name)); stored != nil && stored.Topology.Version > previous.Version {
-			previous = stored.Topology
+		if document, _ := settings.ReadFile(vfs.Default, d.getDataDirectory(member.Name)); document != nil && document.Topology.Version > stored.Version {
+			stored = document.Topology
 		}
 	}
+	next := mergeTopologies(stored, previousPlan, plan)
 	// One change can be committed and on no member's disk yet, so its version is skipped.
-	next.Version = previous.Version + 2
-	return checkSourceNames(previous, next)
+	next.Version = stored.Version + 2
+	if err := cmp.Or(checkCompatibility(previousPlan, plan), next.CheckCoverage()); err != nil {
+		return nil, err
+	}
+	plannedNodes := plan.Nodes
+	*plan = topology.Map{Version: next.Version}
+	for _, planned := range plannedNodes {
+		if listed, isListed := next.FindNode(planned.Name); isListed {
+			plan.Nodes = append(plan.Nodes, listed)
+		}
+	}
+	return next, nil
+}
+
+// mergeTopologies keeps the splits, drains, removals and joins of stored, and applies what the flags have changed.
+func mergeTopologies(stored, previousPlan, plan *topology.Map) *topology.Map {
+	merged := &topology.Map{}
+	for _, listed := range stored.ListAllNodes() {
+		before, wasPlanned := previousPlan.FindNode(listed.Name)
+		switch planned, isPlanned := plan.FindNode(listed.Name); {
+		case isPlanned && planned.Slots == before.Slots:
+			planned.Slots, planned.IsHead, planned.State = listed.Slots, listed.IsHead, listed.State
+			merged.AddNode(planned)
+		case isPlanned:
+			merged.AddNode(planned)
+		case !wasPlanned:
+			merged.AddNode(listed)
+		}
+	}
+	for _, planned := range plan.Nodes {
+		_, wasPlanned := previousPlan.FindNode(planned.Name)
+		if _, isListed := merged.FindNode(planned.Name); wasPlanned || isListed {
+			continue
+		}
+		isPartOfPlanned := func(shard keyspace.SlotRange) bool { return shard != planned.Slots && planned.Slots.Covers(shard) }
+		if !planned.IsHead && slices.ContainsFunc(merged.ListShards(planned.Role, planned.Region), isPartOfPlanned) {
+			planned.Slots = keyspace.SlotRange{}
+			planned = merged.CompleteNode(planned)
+		}
+		merged.AddNode(planned)
+	}
+	return merged
 }
 
 // removeVolatileState discards what a deleted cluster at the same path has left in memory.

@@ -59,6 +59,9 @@ func (c *Cluster) startUntilReady(ctx context.Context) error {
 	if err := c.retryCheck(ctx, c.checkSettings); err != nil {
 		return err
 	}
+	if c.IsRestoring() { // `freshpath restore` needs cluster.json to finish.
+		return nil
+	}
 	probes, ctx := errgroup.WithContext(ctx)
 	probes.SetLimit(maxConcurrentProbes)
 	for _, cache := range c.placement.Nodes {
@@ -70,6 +73,9 @@ func (c *Cluster) startUntilReady(ctx context.Context) error {
 	}
 	return probes.Wait()
 }
+
+// IsRestoring reports whether the cluster has started with an unfinished restore, and so refuses clients.
+func (c *Cluster) IsRestoring() bool { return c.directory.config.Restore.IsRunning }
 
 // retryCheck repeats check until it passes, it fails for good, a node exits, or ctx ends.
 func (c *Cluster) retryCheck(ctx context.Context, check func(context.Context) error) error {
@@ -108,7 +114,7 @@ func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
 		switch {
 		case failures[i] != nil:
 			failure = fmt.Errorf("node %s: %w", member.Name, failures[i])
-		case !status.IsReady:
+		case !status.IsReady && status.DescribeWait() != config.RestoringReason:
 			failure = fmt.Errorf("node %s: %s (log: %s)", member.Name, status.DescribeWait(), c.directory.getLogFile(member.Name))
 		}
 		if status.ClusterID == "" {
@@ -151,7 +157,9 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 			return fmt.Errorf("%w: %w", errFatal, err)
 		}
 	}
-	if stragglers := fleet.WaitForConfirmation(ctx, document, electionTimeout); len(stragglers) > 0 {
+	supervised := *document
+	supervised.Topology = &topology.Map{Version: document.Topology.Version, Nodes: c.placement.Nodes}
+	if stragglers := fleet.WaitForConfirmation(ctx, &supervised, electionTimeout); len(stragglers) > 0 {
 		return fmt.Errorf("node %s: %s", stragglers[0].Name, stragglers[0].Reason)
 	}
 	configuration, err := document.ParseConfig()

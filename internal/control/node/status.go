@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -113,6 +114,10 @@ func (n *node) getStatus() Status {
 		AppliedIndex: uint64(role.AppliedIndex), IsReady: role.IsReady, Details: role.Details,
 		ClusterID: n.env.Endpoint.GetClusterID(), Version: GetVersion(),
 		WallTime: n.env.Clock.ReadWallTime().UTC(), UptimeSeconds: int64(time.Since(n.startedAt).Seconds()),
+	}
+	if self.Role == topology.RoleCache && status.IsReady && n.env.Config.Load().Restore.IsRunning {
+		status.IsReady, status.Details = false, map[string]any{"waiting_for": config.RestoringReason}
+		maps.Copy(status.Details, role.Details)
 	}
 	if role.Moment != freshness.UnknownMoment {
 		status.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(role.Moment.ComputeAge(n.env.Clock.Now())))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -15,6 +16,8 @@ const (
 	// maxTitleLines is how many lines may precede the header.
 	maxTitleLines = 100
 )
+
+var quotedText = regexp.MustCompile(`"[^"]*"`)
 
 // csvHeader is the first line that names every required column.
 type csvHeader struct {
@@ -32,7 +35,7 @@ func (m *mapping) parseHeader(text string, separator rune) (header csvHeader, is
 	if err != nil {
 		return header, false
 	}
-	header = csvHeader{separator: separator, isPadded: strings.Contains(text, string(separator)+" ")}
+	header = csvHeader{separator: separator, isPadded: strings.Contains(quotedText.ReplaceAllString(text, "x"), string(separator)+" ")}
 	for len(fields) > 0 && !hasText(fields[len(fields)-1]) {
 		fields = fields[:len(fields)-1]
 	}
@@ -69,7 +72,8 @@ func (m *mapping) findHeader(input *bufio.Reader) (csvHeader, error) {
 }
 
 func (m *mapping) readCSV(input io.Reader, visit func(Row) error) error {
-	limiter := &rowLimiter{input: input}
+	endings := &lineEndings{input: input, firstLine: 1}
+	limiter := &rowLimiter{input: endings}
 	// csv.NewReader continues on a bufio.Reader where findHeader has stopped.
 	buffered := bufio.NewReader(limiter)
 	header, err := m.findHeader(buffered)
@@ -80,6 +84,7 @@ func (m *mapping) readCSV(input io.Reader, visit func(Row) error) error {
 	reader.Comma, reader.TrimLeadingSpace, reader.FieldsPerRecord, reader.ReuseRecord = header.separator, header.isPadded && header.separator != '\t', -1, true
 	for line := header.line; ; {
 		limiter.byteCount = 0
+		endings.discardBefore(line)
 		fields, err := reader.Read()
 		var row Row
 		if parseError, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
@@ -94,6 +99,10 @@ func (m *mapping) readCSV(input io.Reader, visit func(Row) error) error {
 			if line = header.line + recordLine; !slices.ContainsFunc(fields, hasText) {
 				continue
 			}
+			for i, field := range fields {
+				fieldLine, _ := reader.FieldPos(i)
+				fields[i] = endings.restoreCarriageReturns(field, header.line+fieldLine)
+			}
 			row = m.buildCSVRow(line, &header, fields)
 		}
 		if err := visit(row); err != nil {
@@ -107,6 +116,10 @@ func isPadded(field string) bool { return strings.TrimSpace(field) != field }
 func hasText(field string) bool { return strings.TrimSpace(field) != "" }
 
 func (m *mapping) buildCSVRow(line int, header *csvHeader, fields []string) Row {
+	if len(fields) < len(header.names) {
+		return Row{Line: line, Err: fmt.Errorf("the row has %d of the %d fields of the header, so column %q is missing or an earlier one is; keep the separator of an empty field",
+			len(fields), len(header.names), header.names[len(fields)])}
+	}
 	// Text outside the named columns is the rest of a field whose separator was not quoted.
 	for i := len(header.names); i < len(fields); i++ {
 		if hasText(fields[i]) {

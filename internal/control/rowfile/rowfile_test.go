@@ -71,6 +71,30 @@ func TestBadRowsAreNamedByLine(t *testing.T) {
 	}
 }
 
+func TestRowWithFewerFieldsThanTheHeaderIsRefused(t *testing.T) {
+	rows, err := describeRows("key,value,currency\nprice:a,EUR\nprice:b,2,\n", Options{})
+	require.NoError(t, err)
+	require.Contains(t, rows[0], "line 2: the row has 2 of the 3 fields")
+	require.Equal(t, "price:b=2", rows[1])
+}
+
+func TestQuotedColumnNameDoesNotTrimValues(t *testing.T) {
+	rows, err := describeRows("key,value,\"name, first\"\nprice:a, 1,x\n", Options{Spaces: SpacesKeep})
+	require.NoError(t, err)
+	require.Equal(t, []string{"price:a= 1"}, rows)
+}
+
+func FuzzQuotedFieldsAreExact(f *testing.F) {
+	f.Add("a\r\nb\nc\r\r\n\r\nd\r", "\n\r\n")
+	f.Fuzz(func(t *testing.T, value, note string) {
+		value, note = strings.ToValidUTF8(value, ""), strings.ToValidUTF8(note, "")
+		row := fmt.Sprintf(`"%s",k,"%s"`, strings.ReplaceAll(note, `"`, `""`), strings.ReplaceAll(value, `"`, `""`))
+		rows, err := describeRows("Title\r\nnote,key,value\n"+row+"\r\n\n"+row, Options{Spaces: SpacesKeep})
+		require.NoError(t, err)
+		require.Equal(t, []string{"k=" + value, "k=" + value}, rows)
+	})
+}
+
 func TestUnreadableFilesAreRefused(t *testing.T) {
 	_, err := describeRows("id,cents\n1,2\n", Options{})
 	require.ErrorContains(t, err, `starts with "id,cents"`)

@@ -1,0 +1,76 @@
+package scratch
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+)
+
+// ErrQuotaExceeded reports temporary data beyond ComputeQuota.
+var ErrQuotaExceeded = errors.New("the snapshot needs more disk space than is available")
+
+// Spool is a queue of records in a temporary file. It holds the log that arrives while a snapshot loads.
+// One goroutine may append while another reads.
+type Spool struct {
+	fileSystem vfs.FS
+	path       string
+	file       vfs.File
+	byteCount  uint64
+
+	mutex  sync.Mutex
+	unread []recordLocation
+}
+
+type recordLocation struct{ offset, length, checksum uint64 }
+
+// CreateSpool replaces the file at path. A crash leaves that file, so its owner removes it at each start.
+func CreateSpool(fileSystem vfs.FS, path string) (*Spool, error) {
+	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return &Spool{fileSystem: fileSystem, path: path, file: file}, nil
+}
+
+// AppendRecord copies record. After an error the Spool can only be closed.
+func (s *Spool) AppendRecord(record []byte) error {
+	location := recordLocation{offset: s.byteCount, length: uint64(len(record)), checksum: xxh3.Hash(record)}
+	quota := ComputeQuota(s.fileSystem, s.fileSystem.PathDir(s.path), s.byteCount)
+	if s.byteCount += location.length; s.byteCount > quota {
+		return fmt.Errorf("%w: file=%s has reached its quota of %d bytes", ErrQuotaExceeded, s.path, quota)
+	}
+	if _, err := s.file.Write(record); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unread = append(s.unread, location)
+	return nil
+}
+
+// ReadRecord returns the oldest unread record in new memory, or nil if there is none.
+func (s *Spool) ReadRecord() ([]byte, error) {
+	s.mutex.Lock()
+	if len(s.unread) == 0 {
+		s.mutex.Unlock()
+		return nil, nil
+	}
+	location := s.unread[0]
+	s.unread = s.unread[1:]
+	s.mutex.Unlock()
+
+	record := make([]byte, location.length)
+	if byteCount, err := s.file.ReadAt(record, int64(location.offset)); byteCount < len(record) {
+		return nil, fmt.Errorf("read file=%s offset=%d: %w", s.path, location.offset, err)
+	}
+	if xxh3.Hash(record) != location.checksum {
+		return nil, fmt.Errorf("checksum mismatch in file=%s offset=%d", s.path, location.offset)
+	}
+	return record, nil
+}
+
+// Close removes the file.
+func (s *Spool) Close() error { return errors.Join(s.file.Close(), s.fileSystem.Remove(s.path)) }
