@@ -27,6 +27,7 @@ import (
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/store/storage"
+	"github.com/betterfield/freshpath/internal/testing/crashfs"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/routing"
@@ -101,7 +102,9 @@ func runCluster(t *testing.T, replicas []topology.Node, test func(t *testing.T, 
 }
 
 func (c *testCluster) newEnvironment(name string) *environment.Environment {
-	return testenv.New(c.t, c.network, c.placement, name, config.Default())
+	env := testenv.New(c.t, c.network, c.placement, name, config.Default())
+	env.FileSystem = crashfs.New()
+	return env
 }
 
 func (c *testCluster) startSource() {
@@ -151,9 +154,9 @@ func (c *testCluster) startReplica(name string, disk vfs.FS) *testReplica {
 }
 
 // copyDisk returns the disk as it is now, with keptPercent of its unsynced data.
-func (r *testReplica) copyDisk(keptPercent int) *vfs.MemFS {
+func (r *testReplica) copyDisk(keptPercent int) *crashfs.FileSystem {
 	synctest.Wait()
-	return r.env.FileSystem.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(1, 1))})
+	return r.env.FileSystem.(*crashfs.FileSystem).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(1, 1))})
 }
 
 func (r *testReplica) computeAge() time.Duration {

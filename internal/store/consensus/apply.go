@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -67,6 +68,15 @@ type applyBatch struct {
 	hasOwnNonce bool
 }
 
+// addEntry takes the next entry and the membership as of it.
+func (b *applyBatch) addEntry(entry *raftpb.Entry, members *membership) {
+	committed := Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
+	if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == tagData {
+		committed.Data = data[1:]
+	}
+	b.entries, b.end = append(b.entries, committed), appliedState{Position: getPosition(entry), membership: members}
+}
+
 func newApplier(machine StateMachine, state appliedState) *applier {
 	a := &applier{machine: machine, batches: make(chan *applyBatch, 1), lock: make(chan struct{}, 1), state: state}
 	a.machineIndex.Store(machine.GetAppliedIndex())
@@ -125,20 +135,14 @@ func (n *Node) runApplier() {
 func (n *Node) queueApply(message *raftpb.Message) {
 	batch := &n.applies.pending
 	for _, entry := range message.GetEntries() {
-		committed := Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
-		switch data := entry.GetData(); {
-		case entry.GetType() != raftpb.EntryNormal:
+		if entry.GetType() != raftpb.EntryNormal {
 			if err := n.applyMembershipEntry(entry); err != nil {
 				n.stop(err)
 			}
-		case len(data) == 0:
-		case data[0] == tagData:
-			committed.Data = data[1:]
-		case string(data) == string(encodeRestartNonce(n.incarnation)):
+		} else if data := entry.GetData(); len(data) > 0 && data[0] != tagData && bytes.Equal(data, encodeRestartNonce(n.incarnation)) {
 			batch.hasOwnNonce = true
 		}
-		batch.entries = append(batch.entries, committed)
-		batch.end = appliedState{Position: getPosition(entry), membership: n.membership}
+		batch.addEntry(entry, n.membership)
 	}
 	batch.responses = append(batch.responses, message.GetResponses()...)
 }

@@ -50,10 +50,10 @@ type testCluster struct {
 type testMember struct {
 	name           string
 	disk, volatile *vfs.MemFS
-	// syncDelay is the maximum duration of an fsync. diskError, if set, fails every write.
-	syncDelay atomic.Int64
-	diskError atomic.Pointer[error]
-	process   atomic.Pointer[testProcess]
+	// An fsync takes minSyncDelay and up to syncDelay more. diskError, if set, fails every write.
+	minSyncDelay, syncDelay atomic.Int64
+	diskError               atomic.Pointer[error]
+	process                 atomic.Pointer[testProcess]
 }
 
 type testProcess struct {
@@ -89,7 +89,7 @@ func runCluster(t *testing.T, memberCount, nodeCount int, test func(c *testClust
 
 func (m *testMember) injectDiskFault(operation errorfs.Op) error {
 	if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
-		time.Sleep(rand.N(time.Duration(m.syncDelay.Load()) + 1))
+		time.Sleep(time.Duration(m.minSyncDelay.Load()) + rand.N(time.Duration(m.syncDelay.Load())+1))
 	}
 	if err := m.diskError.Load(); err != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 		return *err
@@ -167,6 +167,18 @@ func (c *testCluster) cutPower(members ...*testMember) {
 	for _, m := range members {
 		m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 		m.volatile = vfs.NewMem()
+	}
+}
+
+// stallDisk keeps each later fsync of m from finishing. The result cuts its power, which drops those writes.
+func (c *testCluster) stallDisk(m *testMember) (cutPower func()) {
+	m.minSyncDelay.Store(int64(30 * time.Second))
+	time.Sleep(time.Duration(m.syncDelay.Load()) + 1) // An fsync in progress ends.
+	syncedDisk := m.copyDisk()
+	return func() {
+		c.cutPower(m)
+		m.disk = syncedDisk
+		m.minSyncDelay.Store(0)
 	}
 }
 

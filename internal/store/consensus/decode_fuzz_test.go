@@ -19,3 +19,12 @@ func FuzzDecodeMembership(f *testing.F) {
 		}
 	})
 }
+
+func FuzzDecodeSpooledEntries(f *testing.F) {
+	f.Add(encodeRaftMessage(&raftpb.Message{Entries: []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte{tagData, 1}}}})(nil))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		if batch, err := decodeSpooledEntries(record, appliedState{}); err == nil {
+			require.Len(t, batch.entries, int(batch.end.Index))
+		}
+	})
+}

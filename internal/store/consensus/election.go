@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"math/rand/v2"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,6 +38,8 @@ type electionState struct {
 	// since it last heard a leader.
 	votedTerm   uint64
 	failedCount int
+	// commitHint is the last entry that a pre-vote response has reported as committed.
+	commitHint raftlog.Position
 }
 
 // computeStaggerTicks returns the delay of this member after the first candidate.
@@ -95,12 +96,32 @@ func (n *Node) tickElection() {
 }
 
 func (n *Node) startCampaign() {
-	if n.recovery.phase != phaseTrusted || !slices.Contains(n.membership.listNames(false), n.env.Self.Name) {
+	if n.recovery.phase != phaseTrusted || !n.membership.hasVoter(n.env.Self.Name) {
 		return
 	}
+	n.applyCommitHint()
 	n.election.lastCampaignTick, n.election.hasYielded = n.tickCount, false
 	n.election.campaignTick = n.tickCount + retryTicks + rand.IntN(retryTicks)
 	_ = n.raft.Campaign()
+}
+
+// attachCommitHint uses two fields that raft leaves empty in a pre-vote response.
+func (n *Node) attachCommitHint(response *raftpb.Message) {
+	if term, err := n.log.Term(n.learner.commitIndex); err == nil {
+		response.Index, response.LogTerm = new(n.learner.commitIndex), &term
+	}
+}
+
+// applyCommitHint advances the commit index if the log holds that entry. A candidate that does not know that
+// a removal is committed could otherwise wait forever for the vote of a leaving member with a longer log.
+func (n *Node) applyCommitHint() {
+	if state, hint := n.raft.BasicStatus(), n.election.commitHint; hint.Index > state.GetCommit() {
+		n.stepRaft(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(uint64(abstentionID)), Term: new(state.GetTerm()),
+			LogTerm: &hint.Term, Index: &hint.Index, Commit: &hint.Index,
+		})
+		_ = n.raft.ForgetLeader()
+	}
 }
 
 // waitForElection postpones the next campaign while the election of term is under way.
@@ -123,6 +144,9 @@ func (n *Node) observeOwnVote(response *raftpb.Message) {
 // the one with the more recent log, and then the first in name order.
 func (n *Node) admitPreVoteMessage(message *raftpb.Message) bool {
 	if message.GetType() == raftpb.MsgPreVoteResp {
+		if message.GetIndex() > n.election.commitHint.Index {
+			n.election.commitHint = raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		}
 		return message.GetReject() || !n.election.hasYielded
 	}
 	state := n.raft.BasicStatus()

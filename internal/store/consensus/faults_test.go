@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -21,7 +22,12 @@ const defaultSeedCount = 12
 // TestRandomFaults checks that no two members ever apply different entries at one index, which a lost
 // entry would cause, that no read index is stale, and that the cluster converges once the faults end.
 // The seed fixes the faults, but not the goroutine schedule. FRESHPATH_CONSENSUS_SEEDS sets the count.
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runSeeds(t, false) }
+
+// TestRandomFaultsWithRemovals also removes a member in each round, and adds it again.
+func TestRandomFaultsWithRemovals(t *testing.T) { runSeeds(t, true) }
+
+func runSeeds(t *testing.T, removesMembers bool) {
 	seedCount, err := strconv.Atoi(os.Getenv("FRESHPATH_CONSENSUS_SEEDS"))
 	if err != nil {
 		seedCount = defaultSeedCount
@@ -31,26 +37,37 @@ func TestRandomFaults(t *testing.T) {
 			t.Parallel()
 			t.Cleanup(func() {
 				if t.Failed() {
-					t.Logf("FRESHPATH_CONSENSUS_SEEDS=%d go test ./internal/store/consensus -count=20 -run 'TestRandomFaults/seed=%d$'", seed+1, seed)
+					t.Logf("FRESHPATH_CONSENSUS_SEEDS=%d go test ./internal/store/consensus -count=20 -run '%s$'", seed+1, t.Name())
 				}
 			})
 			memberCount := 3 + seed%2*2
-			runCluster(t, memberCount, memberCount, func(c *testCluster) { runRandomFaults(c, rand.New(rand.NewPCG(uint64(seed), 0))) })
+			runCluster(t, memberCount, memberCount, func(c *testCluster) { runRandomFaults(c, rand.New(rand.NewPCG(uint64(seed), 0)), removesMembers) })
 		})
 	}
 }
 
-func runRandomFaults(c *testCluster, random *rand.Rand) {
+func runRandomFaults(c *testCluster, random *rand.Rand, removesMembers bool) {
 	c.waitForConvergence(c.members...)
 	defer startLoad(c)()
 	faults := &randomFaults{testCluster: c, random: random, oldCopies: map[*testMember][]*vfs.MemFS{}, hasLostData: map[*testMember]bool{}}
 	for range 4 {
+		if removesMembers {
+			c.setSources(c.listOthers(c.members[random.IntN(len(c.members))])...)
+			time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
+		}
 		for range 12 {
 			faults.injectNext()
 			time.Sleep(time.Duration(random.ExpFloat64() * float64(400*time.Millisecond)))
 		}
 		c.heal()
 		faults.startStopped()
+		if removesMembers {
+			c.commit("with the member unlisted")
+			c.setSources(c.members...)
+			c.waitUntil("every member votes", func() bool {
+				return !slices.ContainsFunc(c.members, func(m *testMember) bool { return len(m.getStatus().Voters) < len(c.members) })
+			})
+		}
 		c.waitForConvergence(c.members...)
 	}
 }

@@ -28,8 +28,6 @@ type leadershipState struct {
 	previousCommitIndex uint64
 	// membershipIndex is that of the last membership entry that this leader proposed.
 	membershipIndex uint64
-	// removedID is the member that this entry removes, or raft.None.
-	removedID uint64
 }
 
 type followerState struct {
@@ -68,13 +66,13 @@ func (n *Node) isHealthy(id uint64) bool {
 	return n.isResponsive(id) && n.tickCount >= n.getFollower(id).recoveringEndTick
 }
 
-func (n *Node) getMatchIndex(id uint64) (matchIndex uint64) {
+func (n *Node) getProgress(id uint64) (found tracker.Progress) {
 	n.raft.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if other == id {
-			matchIndex = progress.Match
+			found = progress
 		}
 	})
-	return matchIndex
+	return found
 }
 
 func (n *Node) tickLeader() {
@@ -99,7 +97,7 @@ func (n *Node) transferLeadership(names []string) bool {
 		if !isMember || voter.IsLearner || voter.id == n.id || !n.isHealthy(voter.id) {
 			continue
 		}
-		if matchIndex := n.getMatchIndex(voter.id); matchIndex > successorMatchIndex {
+		if matchIndex := n.getProgress(voter.id).Match; matchIndex > successorMatchIndex {
 			successor, successorMatchIndex = voter.id, matchIndex
 		}
 	}
@@ -149,19 +147,27 @@ func (n *Node) proposeRestartNonce(id, nonce uint64) {
 	}
 }
 
-// detectForgottenEntries starts a new term when a member rejects an index that it has acknowledged.
-// Raft never lowers a member's Match within a term, so it would never send those entries again.
+// detectForgottenEntries resets the progress of a member that rejects an index that it has acknowledged.
 func (n *Node) detectForgottenEntries(response *raftpb.Message) {
 	if !response.GetReject() {
 		return
 	}
 	state := n.raft.BasicStatus()
-	if state.RaftState != raft.StateLeader || response.GetTerm() != state.GetTerm() || response.GetIndex() > n.getMatchIndex(response.GetFrom()) {
+	if state.RaftState != raft.StateLeader || response.GetTerm() != state.GetTerm() || response.GetIndex() > n.getProgress(response.GetFrom()).Match {
 		return
 	}
-	n.env.Logger.Warn("starting a new term: a member has lost acknowledged entries", "member", n.findMemberName(response.GetFrom()), "index", response.GetIndex())
-	// Step down, then campaign as in a leadership transfer, which the followers' leases do not delay.
-	nextTerm := state.GetTerm() + 1
-	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: response.From, Term: &nextTerm})
-	n.stepRaft(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: response.From, Term: &nextTerm})
+	n.env.Logger.Warn("a member has lost acknowledged entries", "member", n.findMemberName(response.GetFrom()), "index", response.GetIndex())
+	n.resetProgress(response.GetFrom())
+}
+
+// resetProgress makes raft forget what a member has acknowledged, which it otherwise does only in a new
+// term. It removes the member and adds it again, in memory only. Meanwhile a voter that acknowledges nothing
+// keeps the quorum at its size.
+func (n *Node) resetProgress(id uint64) {
+	if current, isMember := n.membership.findMember(n.findMemberName(id)); isMember {
+		n.applyConfChange(raftpb.ConfChangeAddNode, abstentionID)
+		n.applyConfChange(raftpb.ConfChangeRemoveNode, id)
+		n.applyConfChange(current.getChangeType(), id)
+		n.applyConfChange(raftpb.ConfChangeRemoveNode, abstentionID)
+	}
 }

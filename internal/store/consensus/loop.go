@@ -95,12 +95,11 @@ func (n *Node) processReady() {
 func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raft.Step(message) }
 
 func (n *Node) sendMessage(message *raftpb.Message) {
-	if !n.limitToRemoval(message) {
-		return
-	}
 	n.restrictOutgoing(message)
 	switch message.GetType() {
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgPreVoteResp:
+		n.attachCommitHint(message)
+	case raftpb.MsgVoteResp:
 		n.observeOwnVote(message)
 	case raftpb.MsgReadIndexResp:
 		n.leadership.unconfirmedReadCount = 0

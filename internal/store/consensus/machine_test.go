@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -62,6 +64,8 @@ type listMachine struct {
 	mutex        sync.Mutex
 	entries      []Entry
 	restoreCount int
+	// chunkDelay is the duration of each read of a snapshot.
+	chunkDelay atomic.Int64
 }
 
 const machinePath = "/state"
@@ -136,7 +140,7 @@ func (m *listMachine) Sync() error {
 
 func (m *listMachine) OpenSnapshot() (change.Snapshot, error) {
 	entries := m.listEntries()
-	return &listSnapshot{index: freshness.CommitIndex(len(entries)), remaining: entries}, nil
+	return &listSnapshot{index: freshness.CommitIndex(len(entries)), remaining: entries, chunkDelay: time.Duration(m.chunkDelay.Load())}, nil
 }
 
 func (m *listMachine) BeginRestore(index freshness.CommitIndex) (change.Restore, error) {
@@ -144,8 +148,9 @@ func (m *listMachine) BeginRestore(index freshness.CommitIndex) (change.Restore,
 }
 
 type listSnapshot struct {
-	index     freshness.CommitIndex
-	remaining []Entry
+	index      freshness.CommitIndex
+	remaining  []Entry
+	chunkDelay time.Duration
 }
 
 func (s *listSnapshot) GetIndex() freshness.CommitIndex { return s.index }
@@ -155,6 +160,7 @@ func (s *listSnapshot) ReadRows(int) (rows change.Batch, err error) {
 	if len(s.remaining) == 0 {
 		return nil, io.EOF
 	}
+	time.Sleep(s.chunkDelay)
 	const rowsPerChunk = 50
 	count := min(rowsPerChunk, len(s.remaining))
 	for _, entry := range s.remaining[:count] {

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -25,7 +24,16 @@ type member struct {
 	// Address is used only while the topology does not list the member.
 	Address   string `json:"address"`
 	IsLearner bool   `json:"is_learner,omitempty"`
+	// IsLeaving marks a learner that was a voter. The next change removes it.
+	IsLeaving bool `json:"is_leaving,omitempty"`
 	id        uint64
+}
+
+func (m member) getChangeType() raftpb.ConfChangeType {
+	if m.IsLearner {
+		return raftpb.ConfChangeAddLearnerNode
+	}
+	return raftpb.ConfChangeAddNode
 }
 
 // membership is immutable. Each membership entry and each snapshot carries a whole one.
@@ -72,6 +80,11 @@ func (m *membership) findMember(name string) (member, bool) {
 		return m.Members[i], true
 	}
 	return member{}, false
+}
+
+func (m *membership) hasVoter(name string) bool {
+	found, isMember := m.findMember(name)
+	return isMember && !found.IsLearner
 }
 
 func (m *membership) listNames(isLearner bool) []string {
@@ -136,6 +149,10 @@ func (n *Node) adoptClusterID(members *membership) error {
 	return n.env.Endpoint.AdoptClusterID(members.ClusterID)
 }
 
+func (n *Node) applyConfChange(changeType raftpb.ConfChangeType, id uint64) {
+	n.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &id})
+}
+
 // applyMembershipEntry tells raft the difference to the current membership: every voter in the first
 // entry of the log, and one member in each later one.
 func (n *Node) applyMembershipEntry(entry *raftpb.Entry) error {
@@ -145,45 +162,18 @@ func (n *Node) applyMembershipEntry(entry *raftpb.Entry) error {
 	}
 	for _, added := range next.Members {
 		if current, isMember := n.membership.findMember(added.Name); !isMember || current.IsLearner != added.IsLearner {
-			changeType := raftpb.ConfChangeAddNode
-			if added.IsLearner {
-				changeType = raftpb.ConfChangeAddLearnerNode
-			}
-			n.raft.ApplyConfChange(&raftpb.ConfChange{Type: &changeType, NodeId: &added.id})
+			n.applyConfChange(added.getChangeType(), added.id)
 		}
 	}
 	for _, current := range n.membership.Members {
 		if _, isMember := next.findMember(current.Name); !isMember {
-			n.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &current.id})
+			n.applyConfChange(raftpb.ConfChangeRemoveNode, current.id)
 		}
 	}
 	n.membership = next
 	n.writes.pending.needsSync = true // learnerState follows the commit index on the disk.
 	n.env.Logger.Info("raft membership applied", "voters", next.listNames(false), "learners", next.listNames(true))
 	return n.adoptClusterID(next)
-}
-
-// learnerState says whether the member is a learner as of the commit index on its disk. A leader counts
-// a learner as soon as the promotion is committed, but the learner cannot campaign until it knows that.
-// So it stays out of commit quorums until then (restrictOutgoing), and a recovery can ignore its log.
-type learnerState struct {
-	isLearner   bool
-	commitIndex uint64
-}
-
-// updateLearnerState follows each change of the durable log, before that change is acknowledged.
-func (n *Node) updateLearnerState() error {
-	commitIndex := n.log.GetHardState().Commit
-	if n.log.MayChangeMembership(n.learner.commitIndex, commitIndex) {
-		state, err := n.readAppliedState(commitIndex)
-		if err != nil {
-			return err
-		}
-		self, _ := state.membership.findMember(n.env.Self.Name)
-		n.learner.isLearner = self.IsLearner
-	}
-	n.learner.commitIndex = commitIndex
-	return nil
 }
 
 // reconcileMembership moves the membership one step toward the source nodes of the topology.
@@ -203,32 +193,13 @@ func (n *Node) reconcileMembership() {
 	next := n.planMembership(placement, caughtUpIndex)
 	if next != nil && n.raft.ProposeConfChange(&raftpb.ConfChange{Context: next.encode()}) == nil {
 		n.processReady()
-		leadership.membershipIndex, leadership.removedID = n.writes.last.Index, raft.None
-		for _, current := range n.membership.Members {
-			if _, isMember := next.findMember(current.Name); !isMember {
-				leadership.removedID = current.id
-			}
-		}
+		leadership.membershipIndex = n.writes.last.Index
 	}
-}
-
-// limitToRemoval withholds from a member the entries after its removal, and reports whether message may
-// still be sent. If only that member kept them, they would raise a recovery's floor above every candidate.
-func (n *Node) limitToRemoval(message *raftpb.Message) bool {
-	removalIndex := n.leadership.membershipIndex
-	if message.GetTo() != n.leadership.removedID || message.GetType() != raftpb.MsgApp || message.GetTerm() != n.leadership.term {
-		return true
-	}
-	if message.GetIndex() > removalIndex {
-		return false
-	}
-	message.Entries = message.Entries[:min(uint64(len(message.Entries)), removalIndex-message.GetIndex())]
-	return true
 }
 
 // planMembership returns the next membership, or nil. It adds a node as a learner, promotes it once it
 // has recovered and holds caughtUpIndex, and only then removes voters. A healthy majority must remain.
-// A leader is removed by its successor.
+// A voter becomes a learner first, whose report every recovery still needs. A leader is removed by its successor.
 func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *membership {
 	sourceNames := listSourceNames(placement)
 	for _, node := range listSources(placement) {
@@ -240,11 +211,14 @@ func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *me
 	for _, current := range n.membership.Members {
 		var next *membership
 		switch isListed := slices.Contains(sourceNames, current.Name); {
-		case isListed && current.IsLearner && n.isHealthy(current.id) && n.getMatchIndex(current.id) >= caughtUpIndex:
+		case current.IsLeaving || !isListed && current.IsLearner:
+			next = n.membership.buildSuccessor(placement.Version, current.Name)
+		case current.IsLearner && n.isHealthy(current.id) && n.getProgress(current.id).Match >= caughtUpIndex:
 			current.IsLearner = false
 			next = n.membership.buildSuccessor(placement.Version, current.Name, current)
-		case !isListed && (current.IsLearner || !hasLearners):
-			next = n.membership.buildSuccessor(placement.Version, current.Name)
+		case !isListed && !hasLearners:
+			current.IsLearner, current.IsLeaving = true, true
+			next = n.membership.buildSuccessor(placement.Version, current.Name, current)
 		}
 		if next != nil && current.id != n.id && n.hasHealthyMajority(next) {
 			return next

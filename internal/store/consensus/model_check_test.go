@@ -18,18 +18,41 @@ import (
 )
 
 const (
-	violationTwoLeaders = "a term has two leaders"
-	violationLostEntry  = "a later leader lacks a committed entry"
-	violationHeartbeat  = "a heartbeat commits an entry that the follower lacks"
-	violationStaleRead  = "a member can confirm the read index of a leader older than an entry that it committed"
+	violationTwoLeaders  = "a term has two leaders"
+	violationLostEntry   = "a later leader lacks a committed entry"
+	violationHeartbeat   = "a heartbeat commits an entry that the follower lacks"
+	violationNoCandidate = "no member can win an election although all of them run"
+	violationStaleRead   = "a member can confirm the read index of a leader older than an entry that it committed"
 
 	stepRecoverByNonce = "recover by the nonce"
 	stepAdoptFloor     = "adopt the floor"
-	stepLearnPromotion = "learn of the promotion"
+	stepLearnChange    = "learn of the change"
+	stepSkipRemoved    = "skip the report of the removed member"
 )
 
-// listViolations returns the safety properties that s violates.
+// hasCandidate reports whether a member reaches the floor of all reports, and then gets a quorum of votes.
+func (m *model) hasCandidate(s *modelState) bool {
+	members := s.members[:m.memberCount]
+	var floor modelPosition
+	hasCommitHint := false
+	for i := range members {
+		floor = findLaterPosition(floor, m.getReportedLog(&members[i]))
+		hasCommitHint = hasCommitHint || members[i].knowsChange && m.defect != skipCommitHint
+	}
+	return slices.ContainsFunc(members, func(candidate modelMember) bool {
+		if candidate.isLearner() || candidate.log.isBefore(floor) {
+			return false
+		}
+		candidate.knowsChange = candidate.knowsChange || hasCommitHint
+		return m.isQuorum(s, &candidate, func(j int) bool { return !candidate.log.isBefore(members[j].log) })
+	})
+}
+
+// listViolations returns the properties that s violates.
 func (m *model) listViolations(s *modelState) (violations []string) {
+	if !m.hasCandidate(s) {
+		violations = append(violations, violationNoCandidate)
+	}
 	for term := uint8(1); term <= m.maxTerm; term++ {
 		committed := modelPosition{term: term, index: s.terms[term].commitIndex}
 		for _, later := range s.terms[term+1:] {
@@ -103,6 +126,7 @@ func (c *modelChecker) visitState(step modelStep, s *modelState) {
 	if c.violation != "" {
 		return
 	}
+	c.actionCounts[step.action]++
 	violations := []string{step.action}
 	if s != nil {
 		hash := c.computeHash(s)
@@ -110,7 +134,6 @@ func (c *modelChecker) visitState(step modelStep, s *modelState) {
 			return
 		}
 		c.visited[hash] = struct{}{}
-		c.actionCounts[step.action]++
 		violations = c.listViolations(s)
 	}
 	c.path = append(c.path, step)
@@ -135,30 +158,47 @@ func (c *modelChecker) formatPath() string {
 func checkModel(bounds model, target string) *modelChecker {
 	c := &modelChecker{model: bounds, target: target, visited: map[uint64]struct{}{}, actionCounts: map[string]int{}}
 	initial := &modelState{}
-	initial.members[0].isJoining = bounds.hasLearner
+	initial.members[0].change = bounds.change
 	c.visitSuccessors(initial, c.visitState)
 	return c
 }
 
-// TestModelRestartRuleIsSafe explores every state within the bounds. FRESHPATH_MODEL_BOUNDS replaces
-// them by a space-separated list of members,terms,entries,restarts,collectors, each with the suffix
-// ",learner" if one member starts as a learner.
+// parseBounds reads members,terms,entries,restarts,collectors, and optionally ",promotion=INDEX" or ",removal=INDEX".
+func parseBounds(t *testing.T, text string) (bounds model) {
+	_, err := fmt.Sscanf(text, "%d,%d,%d,%d,%d", &bounds.memberCount, &bounds.maxTerm, &bounds.maxEntries, &bounds.maxRestarts, &bounds.maxCollectors)
+	require.NoError(t, err)
+	require.LessOrEqual(t, bounds.memberCount, modelMaxMembers)
+	require.LessOrEqual(t, int(bounds.maxTerm), modelMaxTerm)
+	for separator, change := range map[string]modelChange{",promotion=": changePromotion, ",removal=": changeDemotion} {
+		if _, index, isFound := strings.Cut(text, separator); isFound {
+			bounds.change = change
+			_, err = fmt.Sscan(index, &bounds.changeIndex)
+			require.NoError(t, err)
+		}
+	}
+	return bounds
+}
+
+const defaultModelBounds = "3,2,1,1,0 3,1,1,2,0 3,1,2,1,0,promotion=1 3,1,2,1,1,removal=1 2,2,2,1,0,removal=1"
+
+// TestModelRestartRuleIsSafe explores every state within the bounds. FRESHPATH_MODEL_BOUNDS replaces them.
 func TestModelRestartRuleIsSafe(t *testing.T) {
-	for _, text := range strings.Fields(cmp.Or(os.Getenv("FRESHPATH_MODEL_BOUNDS"), "3,2,1,1,0 3,1,1,2,0 3,1,2,1,0,learner")) {
+	for _, text := range strings.Fields(cmp.Or(os.Getenv("FRESHPATH_MODEL_BOUNDS"), defaultModelBounds)) {
 		t.Run(text, func(t *testing.T) {
 			t.Parallel()
-			bounds := model{hasLearner: strings.HasSuffix(text, ",learner")}
-			_, err := fmt.Sscanf(text, "%d,%d,%d,%d,%d", &bounds.memberCount, &bounds.maxTerm, &bounds.maxEntries, &bounds.maxRestarts, &bounds.maxCollectors)
-			require.NoError(t, err)
-			require.LessOrEqual(t, bounds.memberCount, modelMaxMembers)
-			require.LessOrEqual(t, int(bounds.maxTerm), modelMaxTerm)
+			bounds := parseBounds(t, text)
 			checker := checkModel(bounds, "")
 			t.Logf("state_count=%d", len(checker.visited))
 			require.Empty(t, checker.violation, checker.formatPath())
-			for _, action := range []string{"commit", "roll back", "reboot every member", stepRecoverByNonce, stepAdoptFloor} {
+			for _, action := range []string{"commit", "reboot every member", stepAdoptFloor} {
 				require.Positive(t, checker.actionCounts[action], "action=%q never happened", action)
 			}
-			require.Equal(t, bounds.hasLearner, checker.actionCounts[stepLearnPromotion] > 0)
+			for action, isExpected := range map[string]bool{
+				"roll back": bounds.memberCount > 2, stepRecoverByNonce: bounds.memberCount > 2,
+				stepLearnChange: bounds.change != 0, stepSkipRemoved: bounds.change == changeDemotion && bounds.memberCount > 2,
+			} {
+				require.True(t, !isExpected || checker.actionCounts[action] > 0, "action=%q never happened", action)
+			}
 		})
 	}
 }
@@ -181,13 +221,18 @@ func TestModelFindsEachDefect(t *testing.T) {
 		{"reports must include unsynced entries", reportOnlySyncedEntries, violationLostEntry},
 		{"reports need a second round", hearOnlyOnce, violationLostEntry},
 		{"a learner must know of its promotion before it counts", acknowledgeAsLearner, violationLostEntry},
+		{"a leaving member must not count", acknowledgeWhileLeaving, violationLostEntry},
+		{"the log of a leaving member must not raise the floor", reportLeavingLog, violationNoCandidate},
+		{"a removal needs two steps", removeInOneStep, violationTwoLeaders},
+		{"a candidate must learn that a removal is committed", skipCommitHint, violationNoCandidate},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			bounds := model{memberCount: 3, maxTerm: 2, maxEntries: 1, maxRestarts: 1, defect: test.defect}
-			if test.defect == acknowledgeAsLearner {
-				bounds.hasLearner, bounds.maxEntries = true, 2
-			}
+			bounds := parseBounds(t, cmp.Or(map[modelDefect]string{
+				acknowledgeAsLearner: "3,2,2,1,1,promotion=1", skipCommitHint: "2,1,2,0,0,removal=1", reportLeavingLog: "3,1,2,0,0,removal=1",
+				acknowledgeWhileLeaving: "3,2,1,1,1,removal=1", removeInOneStep: "3,2,1,1,1,removal=1",
+			}[test.defect], "3,2,1,1,0"))
+			bounds.defect = test.defect
 			checker := checkModel(bounds, test.expected)
 			require.Equal(t, test.expected, checker.violation)
 			t.Log("\n" + checker.formatPath())

@@ -9,8 +9,8 @@ import "math/bits"
 //
 // Every prefix that a leader has sent, every term, vote and acknowledgement stays deliverable forever,
 // also after its sender has lost its disk. That covers delay, loss, duplication and reordering.
-// Snapshots are not modeled. The only membership change is a promotion: with model.hasLearner, one member
-// starts as a learner, and the entry at index 1 of every log makes it a voter.
+// Snapshots are not modeled. With model.change, the entry at model.changeIndex of every log makes one member
+// a voter or a learner. A leader that knows that a demotion is committed can append that member's removal.
 
 const (
 	modelMaxMembers = 5
@@ -37,15 +37,24 @@ type modelTerm struct {
 	inherited   modelPosition
 	length      uint8
 	commitIndex uint8
+	// removalIndex, unless it is zero, is that of the entry that removes the demoted member.
+	removalIndex uint8
 }
+
+type modelChange uint8
+
+const (
+	changePromotion modelChange = iota + 1
+	changeDemotion
+)
 
 type modelMember struct {
 	// The disk. vote is a set of members: empty, one candidate, or modelAbstention.
 	term, vote uint8
 	log        modelPosition
-	// isJoining marks the member that starts as a learner. knowsPromotion says that this member's commit
-	// index includes the promotion.
-	isJoining, knowsPromotion bool
+	// change is set on the member that it affects. knowsChange says that this member's commit index includes it.
+	change      modelChange
+	knowsChange bool
 
 	// The process.
 	phase    recoveryPhase
@@ -92,6 +101,13 @@ const (
 	hearOnlyOnce
 	// acknowledgeAsLearner lets a leader count a learner that does not know of its promotion yet.
 	acknowledgeAsLearner
+	// acknowledgeWhileLeaving lets a leader count a member for its demotion and later entries.
+	acknowledgeWhileLeaving
+	// reportLeavingLog lets the log of a demoted member raise the floor.
+	reportLeavingLog
+	// removeInOneStep lets a recovery skip the report of a member as soon as it is demoted.
+	removeInOneStep
+	skipCommitHint
 )
 
 type model struct {
@@ -99,7 +115,8 @@ type model struct {
 	maxTerm, maxEntries, maxRestarts uint8
 	// maxCollectors, unless it is zero, bounds the members that collect reports at the same time.
 	maxCollectors int
-	hasLearner    bool
+	change        modelChange
+	changeIndex   uint8
 	defect        modelDefect
 }
 
@@ -163,13 +180,17 @@ func (m *model) countMembers(s *modelState, isCounted func(*modelMember) bool) (
 
 func (m *model) isMajority(count int) bool { return count > m.memberCount/2 }
 
-func (m *modelMember) isLearner() bool { return m.isJoining && !m.knowsPromotion }
+func (m *modelMember) isVoterFor(observer *modelMember) bool {
+	return m.change == 0 || (m.change == changePromotion) == observer.knowsChange
+}
+
+func (m *modelMember) isLearner() bool { return !m.isVoterFor(m) }
 
 // isQuorum reports whether isCounted holds for a majority of the voters that observer knows.
 func (m *model) isQuorum(s *modelState, observer *modelMember, isCounted func(i int) bool) bool {
 	voterCount, count := 0, 0
 	for i := range m.memberCount {
-		if !s.members[i].isJoining || observer.knowsPromotion {
+		if s.members[i].isVoterFor(observer) {
 			if voterCount++; isCounted(i) {
 				count++
 			}
@@ -178,19 +199,37 @@ func (m *model) isQuorum(s *modelState, observer *modelMember, isCounted func(i 
 	return count > voterCount/2
 }
 
-// visitPromotion lets member i learn, at any time after the commit, that its first entry is committed.
-func (m *model) visitPromotion(s, next *modelState, i int, visit modelVisitor) {
-	current := &s.members[i]
-	if !m.hasLearner || current.knowsPromotion {
-		return
-	}
-	for term := uint8(1); term <= current.term; term++ {
-		if s.terms[term].commitIndex > 0 && s.containsEntry(current.log, s.getPosition(modelPosition{term: term}, 1)) {
-			*next = *s
-			next.members[i].knowsPromotion = true
-			visit(modelStep{stepLearnPromotion, i, term, 1}, next)
+// holdsCommittedEntry reports whether member can have learned that its entry at index is committed.
+func (s *modelState) holdsCommittedEntry(member *modelMember, index uint8) bool {
+	for term := uint8(1); term <= member.term; term++ {
+		if s.terms[term].commitIndex >= index && s.containsEntry(member.log, s.getPosition(modelPosition{term: term}, index)) {
+			return true
 		}
 	}
+	return false
+}
+
+// visitChange lets member i learn, at any time after the commit, that the change is committed.
+func (m *model) visitChange(s, next *modelState, i int, visit modelVisitor) {
+	if m.change != 0 && !s.members[i].knowsChange && s.holdsCommittedEntry(&s.members[i], m.changeIndex) {
+		*next = *s
+		changed := &next.members[i]
+		if changed.knowsChange = true; changed.isLearner() {
+			changed.isLeader, changed.voters = false, 0
+			m.abortRounds(next, i)
+		}
+		visit(modelStep{stepLearnChange, i, 0, m.changeIndex}, next)
+	}
+}
+
+// mayReportRemoval reports whether the membership of member can be one without the demoted member.
+func (m *model) mayReportRemoval(s *modelState, member *modelMember) bool {
+	for term, leaderLog := range s.terms {
+		if index := leaderLog.removalIndex; index > 0 && s.containsEntry(member.log, modelPosition{uint8(term), index}) && s.holdsCommittedEntry(member, index) {
+			return true
+		}
+	}
+	return m.defect == removeInOneStep && member.knowsChange
 }
 
 func (m *model) visitSuccessors(s *modelState, visit modelVisitor) {
@@ -198,7 +237,7 @@ func (m *model) visitSuccessors(s *modelState, visit modelVisitor) {
 	for i := range m.memberCount {
 		m.visitElectionSteps(s, next, i, visit)
 		m.visitLeaderSteps(s, next, i, visit)
-		m.visitPromotion(s, next, i, visit)
+		m.visitChange(s, next, i, visit)
 		m.visitReplicationSteps(s, next, i, visit)
 		m.visitRecoverySteps(s, next, i, visit)
 		m.visitRestarts(s, next, i, visit)
@@ -265,6 +304,10 @@ func (m *model) visitLeaderSteps(s, next *modelState, i int, visit modelVisitor)
 		next.entryCount++
 		next.terms[term].length++
 		visit(modelStep{"append", i, term, next.terms[term].length}, next)
+		if m.change == changeDemotion && s.members[i].knowsChange && s.terms[term].removalIndex == 0 {
+			next.terms[term].removalIndex = next.terms[term].length
+			visit(modelStep{"append the removal", i, term, next.terms[term].length}, next)
+		}
 	}
 	for index := max(s.terms[term].commitIndex, s.terms[term].inherited.index) + 1; index <= s.terms[term].length; index++ {
 		if m.isQuorum(s, &s.members[i], func(j int) bool { return s.members[j].acknowledged[term] >= index }) {
@@ -280,7 +323,12 @@ func (m *model) visitReplicationSteps(s, next *modelState, i int, visit modelVis
 	current, changed := &s.members[i], &next.members[i]
 	term := current.term
 	isCounted := current.phase != phaseUntrusted || m.defect == countUntrustedAcknowledgements || m.defect == catchUpThenVote
-	isCounted = isCounted && (!current.isLearner() || m.defect == acknowledgeAsLearner)
+	maxCountedIndex := m.maxEntries
+	if current.change == changePromotion && current.isLearner() && m.defect != acknowledgeAsLearner {
+		maxCountedIndex = 0
+	} else if current.change == changeDemotion && m.memberCount%2 == 1 && m.defect != acknowledgeWhileLeaving {
+		maxCountedIndex = m.changeIndex - 1
+	}
 	hasLiveLeader := m.countMembers(s, func(other *modelMember) bool { return other.isLeader && other.term == term }) > 0
 	for index := uint8(0); s.terms[term].hasLeader && index <= s.terms[term].length; index++ {
 		*next = *s
@@ -289,7 +337,7 @@ func (m *model) visitReplicationSteps(s, next *modelState, i int, visit modelVis
 			changed.log = prefix
 		}
 		if isCounted && hasLiveLeader {
-			changed.acknowledged[term] = max(current.acknowledged[term], index)
+			changed.acknowledged[term] = max(current.acknowledged[term], min(index, maxCountedIndex))
 		}
 		changed.finishAtFloor()
 		if *changed != *current {
@@ -311,11 +359,11 @@ func (m *modelMember) finishAtFloor() {
 	}
 }
 
-func (m *modelMember) getReportedLog() modelPosition {
-	if m.isLearner() {
+func (m *model) getReportedLog(member *modelMember) modelPosition {
+	if member.isLearner() && m.defect != reportLeavingLog {
 		return modelPosition{}
 	}
-	return m.log
+	return member.log
 }
 
 func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisitor) {
@@ -331,15 +379,19 @@ func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisito
 		if j != i && current.reporters&(1<<j) == 0 && (!s.hasUnsyncedEntries(other) || m.defect == reportOnlySyncedEntries) {
 			*next = *s
 			changed.reporters |= 1 << j
-			changed.reportedTerm, changed.reportedLog = max(current.reportedTerm, other.term), findLaterPosition(current.reportedLog, other.getReportedLog())
+			changed.reportedTerm, changed.reportedLog = max(current.reportedTerm, other.term), findLaterPosition(current.reportedLog, m.getReportedLog(other))
 			visit(modelStep{"hear the member at index", i, 0, uint8(j)}, next)
+			if i != 0 && changed.reporters&1 == 0 && (m.mayReportRemoval(s, other) || m.mayReportRemoval(s, current)) {
+				changed.reporters |= 1
+				visit(modelStep{stepSkipRemoved, i, 0, 0}, next)
+			}
 		}
 	}
 	if count := bits.OnesCount8(current.reporters) + 1; count == m.memberCount || m.defect == hearOnlyMajority && m.isMajority(count) {
 		*next = *s
 		changed.clearReports()
 		// Below the floor, a later set of reports can lower it.
-		if floor := findLaterPosition(current.reportedLog, current.getReportedLog()); m.defect != skipLogFloor && (current.phase == phaseUntrusted || floor.isBefore(current.floor)) {
+		if floor := findLaterPosition(current.reportedLog, m.getReportedLog(current)); m.defect != skipLogFloor && (current.phase == phaseUntrusted || floor.isBefore(current.floor)) {
 			changed.floor = floor
 		}
 		if current.phase == phaseUntrusted && m.defect != skipAbstention {
@@ -368,7 +420,7 @@ func (m *model) visitRestarts(s, next *modelState, i int, visit modelVisitor) {
 		return
 	}
 	// The old copy has any earlier term, no vote, and any log that a leader up to that term has sent.
-	changed.hasLostData, changed.vote, changed.knowsPromotion = true, 0, false
+	changed.hasLostData, changed.vote, changed.knowsChange = true, 0, false
 	for term := range current.term + 1 {
 		for logTerm := range term + 1 {
 			for index := s.terms[logTerm].inherited.index + min(logTerm, 1); index <= s.terms[logTerm].length; index++ {
@@ -393,8 +445,8 @@ func (m *model) restartMember(s *modelState, i int) {
 	restarted := &s.members[i]
 	restarted.voters, restarted.isLeader, restarted.floor = 0, false, modelPosition{}
 	restarted.clearReports()
-	// Only the joining member waits for its disk before it acts on the promotion.
-	restarted.knowsPromotion = restarted.knowsPromotion && restarted.isJoining
+	// Only the affected member waits for its disk before it acts on the change.
+	restarted.knowsChange = restarted.knowsChange && restarted.change != 0
 	if m.defect != trustOldDisk {
 		restarted.phase = phaseUntrusted
 		for term := range s.terms {

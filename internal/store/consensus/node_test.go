@@ -1,12 +1,17 @@
 package consensus
 
 import (
+	"context"
 	"fmt"
+	"io/fs"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 func runForEachSize(t *testing.T, memberCounts []int, test func(c *testCluster)) {
@@ -90,6 +95,45 @@ func TestLaggingMemberGetsSnapshotAndLogStaysBounded(t *testing.T) {
 		c.cutPower(c.members...)
 		c.start(c.members...)
 		c.waitForConvergence(c.members...)
+	})
+}
+
+func TestSnapshotConvergesWhenItOutlastsTheLog(t *testing.T) {
+	runCluster(t, 3, 4, func(c *testCluster) {
+		c.commitBeyondRetention()
+		leader := c.findLeader()
+		rebuilt := c.listOthers(leader)[0]
+		leader.process.Load().machine.chunkDelay.Store(int64(500 * time.Millisecond))
+		// The feed fills maxRetainedBytes in about a second, and the snapshot takes at least five.
+		ctx, cancel := context.WithCancel(c.t.Context())
+		defer cancel()
+		go func() {
+			for watch.Sleep(ctx, 10*time.Millisecond) {
+				_, _ = c.propose(strings.Repeat("x", 1<<10))
+			}
+		}()
+		c.wipe(rebuilt)
+		c.start(rebuilt)
+		time.Sleep(time.Second)
+		c.setSources(c.members...) // A membership change is among the spooled entries.
+		process, snapshotIndex := leader.process.Load(), uint64(len(c.history.listEntries()))
+		c.waitUntil("the leader has truncated its log past the snapshot", func() (isTruncated bool) {
+			require.NoError(c.t, process.callLoop(func() error {
+				isTruncated = process.log.GetBase().Index > snapshotIndex
+				return nil
+			}))
+			return isTruncated
+		})
+		require.Zero(c.t, rebuilt.process.Load().machine.getRestoreCount())
+		c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering })
+		require.Equal(c.t, 1, rebuilt.process.Load().machine.getRestoreCount())
+		require.Len(c.t, rebuilt.getStatus().Learners, 1)
+		c.waitForConvergence(rebuilt)
+		_, err := rebuilt.disk.Stat("/" + spoolFileName)
+		require.ErrorIs(c.t, err, fs.ErrNotExist)
+		c.cutPower(rebuilt)
+		c.start(rebuilt)
+		c.waitForConvergence(rebuilt)
 	})
 }
 
@@ -181,7 +225,10 @@ func TestMembershipFollowsTopology(t *testing.T) {
 		requireVoters := func(members ...*testMember) {
 			c.setSources(members...)
 			c.waitUntil("the new membership", func() bool {
-				return !slices.ContainsFunc(members, func(m *testMember) bool { return !slices.Equal(m.getStatus().Voters, listNames(members...)) })
+				return !slices.ContainsFunc(members, func(m *testMember) bool {
+					status := m.getStatus()
+					return !slices.Equal(status.Voters, listNames(members...)) || len(status.Learners) > 0
+				})
 			})
 			c.waitForConvergence(members...)
 		}

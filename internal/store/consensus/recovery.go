@@ -37,7 +37,7 @@ type recoveryState struct {
 	// Only answers to polls from firstValidSequence on count. Those polls were sent after every
 	// reporter's current process had been heard, so all reporters were running at one instant before
 	// their reports. Otherwise a leader could commit with a forgotten acknowledgement between two
-	// reports, and then lose its own copy.
+	// reports, and then lose its own copy, or become a learner and no longer report it.
 	pollSequence, firstValidSequence uint64
 	lostNames                        []string
 	evidence                         raftlog.Evidence
@@ -92,11 +92,14 @@ func (n *Node) restrictIncoming(message *raftpb.Message) bool {
 	return true
 }
 
-// restrictOutgoing keeps an untrusted member and a learner out of commit quorums: they acknowledge only
-// entries that are committed already.
+// restrictOutgoing keeps an untrusted member, and one that is or becomes a learner, out of commit quorums.
 func (n *Node) restrictOutgoing(message *raftpb.Message) {
-	if (n.recovery.phase == phaseUntrusted || n.learner.isLearner) && message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
-		message.Index = new(min(message.GetIndex(), n.writes.hardState.Commit))
+	maxIndex := n.writes.hardState.Commit
+	if n.recovery.phase != phaseUntrusted {
+		maxIndex = max(maxIndex, n.learner.maxCountedIndex)
+	}
+	if message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetIndex() > maxIndex {
+		message.Index = new(maxIndex)
 	}
 }
 
@@ -136,19 +139,22 @@ func (n *Node) answerPoll(peer uint64, request poll) {
 }
 
 func (n *Node) buildReport() report {
+	// A leader steps down only when it applies its demotion, and can commit its log until then.
+	isLeader := n.raft.BasicStatus().RaftState == raft.StateLeader
 	return report{
 		ClusterID: n.env.Endpoint.GetClusterID(), Term: n.writes.hardState.Term, Last: n.writes.last,
 		AppliedIndex: n.applier.machineIndex.Load(), HasQuarantine: n.recovery.hasQuarantine,
 		EvidenceClusterHash: n.recovery.evidence.ClusterHash, EvidenceCommitIndex: n.recovery.evidence.CommitIndex,
-		IsTrusted: n.recovery.phase == phaseTrusted, IsLeader: n.raft.BasicStatus().RaftState == raft.StateLeader,
+		IsCounted:          n.recovery.phase == phaseTrusted && n.learner.maxCountedIndex == math.MaxUint64,
+		IsLeader:           isLeader,
 		MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
-		SourceNames: listSourceNames(n.env.Topology.Load()), IsLearner: n.learner.isLearner,
+		SourceNames: listSourceNames(n.env.Topology.Load()), IsLearner: n.learner.isLearner && !isLeader,
 	}
 }
 
 func (n *Node) receiveReport(name string, answer report) {
 	if n.recovery.phase != phaseTrusted && answer.Poll.Incarnation == n.incarnation {
-		if previous, isKnown := n.recovery.reports[name]; !isKnown || previous.Incarnation != answer.Incarnation {
+		if previous, isKnown := n.recovery.reports[name]; !isKnown || previous.Incarnation != answer.Incarnation || previous.IsLearner != answer.IsLearner {
 			n.recovery.firstValidSequence = n.recovery.pollSequence + 1
 		}
 		n.recovery.reports[name] = answer

@@ -65,11 +65,12 @@ func runForEachDiskLoss(t *testing.T, memberCount int, test func(c *testCluster,
 func TestFollowerRecoversUnderTheSameLeader(t *testing.T) {
 	runForEachDiskLoss(t, 3, func(c *testCluster, loseDisk func(*testMember)) {
 		c.waitForConvergence(c.members...)
-		follower := c.listOthers(c.findLeader())[0]
+		follower, expected := c.listOthers(c.findLeader())[0], c.findLeader().getStatus()
 		loseDisk(follower)
 		c.start(follower)
 		require.True(c.t, follower.getStatus().IsRecovering)
 		c.waitUntil("the recovery of an idle cluster", func() bool { return !follower.getStatus().IsRecovering })
+		require.Equal(c.t, expected, c.findLeader().getStatus(), "a lost disk costs no election")
 		c.kill(c.findLeader())
 		c.waitForConvergence(follower)
 	})
@@ -269,8 +270,7 @@ func TestLearnerWithUncommittedPromotionDoesNotBlockRecovery(t *testing.T) {
 		c.waitUntil("the learner has recovered", func() bool {
 			return len(learner.getStatus().Learners) == 1 && !learner.getStatus().IsRecovering
 		})
-		syncedDisk := leader.copyDisk()
-		leader.syncDelay.Store(int64(30 * time.Second))
+		cutPower := c.stallDisk(leader)
 		process := learner.process.Load()
 		c.waitUntil("the promotion is in the learner's log", func() bool {
 			var last *membership
@@ -282,35 +282,8 @@ func TestLearnerWithUncommittedPromotionDoesNotBlockRecovery(t *testing.T) {
 			return last.countVoters() == 2
 		})
 		require.Len(c.t, leader.getStatus().Voters, 1)
-		c.cutPower(leader)
-		leader.disk = syncedDisk
-		leader.syncDelay.Store(int64(5 * time.Millisecond))
+		cutPower()
 		c.start(leader)
-		c.waitForConvergence(c.members...)
-	})
-}
-
-// The leader applies a removal only after its own fsync, and sends further entries until then.
-func TestRemovedMemberDoesNotBlockRecovery(t *testing.T) {
-	runCluster(t, 3, 3, func(c *testCluster) {
-		c.waitForConvergence(c.members...)
-		time.Sleep(2 * responsiveTicks * tickInterval)
-		leader := c.findLeader()
-		voter, removed := c.listOthers(leader)[0], c.listOthers(leader)[1]
-		syncedDisk := leader.copyDisk()
-		leader.syncDelay.Store(int64(30 * time.Second))
-		c.setSources(leader, voter)
-		c.waitUntil("the removal", func() bool { return len(removed.getStatus().Voters) == 2 })
-		time.Sleep(100 * time.Millisecond)
-		c.kill(voter)
-		_, err := c.propose("uncommitted")
-		require.NoError(c.t, err)
-		time.Sleep(100 * time.Millisecond)
-		c.cutPower(leader)
-		leader.disk = syncedDisk
-		leader.syncDelay.Store(int64(5 * time.Millisecond))
-		c.setSources(c.members...) // The recovery then needs the removed member's report.
-		c.start(leader, voter)
 		c.waitForConvergence(c.members...)
 	})
 }

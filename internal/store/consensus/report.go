@@ -28,8 +28,9 @@ type report struct {
 	ClusterID   string           `json:"cluster_id"`
 	Term        uint64           `json:"term"`
 	Last        raftlog.Position `json:"last"`
-	IsTrusted   bool             `json:"is_trusted"`
-	IsLeader    bool             `json:"is_leader"`
+	// IsCounted says that the member acknowledges entries before they are committed.
+	IsCounted bool `json:"is_counted"`
+	IsLeader  bool `json:"is_leader"`
 
 	// IsLearner says that no entry depends on this member's log for being committed (learnerState).
 	IsLearner bool `json:"is_learner"`
@@ -102,8 +103,8 @@ func decideRecovery(ownName string, reports map[string]report, lostNames []strin
 	})
 	slices.Sort(missingNames)
 	missing := strings.Join(slices.Compact(missingNames), ",")
-	trustedVoters := slices.DeleteFunc(slices.Clone(summary.newest.Voters), func(name string) bool { return !reports[name].IsTrusted })
-	decision.hasWorkingQuorum = summary.hasLeader && len(trustedVoters) > len(summary.newest.Voters)/2
+	countedVoters := slices.DeleteFunc(slices.Clone(summary.newest.Voters), func(name string) bool { return !reports[name].IsCounted })
+	decision.hasWorkingQuorum = summary.hasLeader && len(countedVoters) > len(summary.newest.Voters)/2
 
 	switch {
 	// A learner's applied index can exceed the floor while a leader commits between two reports.

@@ -5,31 +5,33 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"golang.org/x/time/rate"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
 	snapshotChunkBytes = 256 << 10
-	// snapshotIdleTimeout bounds the wait for one chunk, and snapshotCommitTimeout that for Restore.Commit.
+	// snapshotIdleTimeout bounds the wait for one chunk, and snapshotCommitTimeout that for
+	// Restore.Commit and the spooled entries.
 	snapshotIdleTimeout   = 5 * time.Second
 	snapshotCommitTimeout = 10 * time.Minute
 	snapshotRetryDelay    = 250 * time.Millisecond
 )
 
 // snapshotTransfers streams the state machine to members that the log no longer reaches, each on a
-// connection of its own.
+// connection of its own. The entries committed meanwhile travel between the rows, so a transfer can take
+// longer than the log is retained.
 type snapshotTransfers struct {
 	node *Node
 	// bandwidth is shared by all outgoing transfers.
@@ -40,10 +42,7 @@ type snapshotTransfers struct {
 	outgoing map[uint64]*outgoingTransfer
 }
 
-type outgoingTransfer struct {
-	term   uint64
-	cancel context.CancelFunc
-}
+type outgoingTransfer struct{ cancel context.CancelFunc }
 
 func newSnapshotTransfers(node *Node) *snapshotTransfers {
 	return &snapshotTransfers{
@@ -64,7 +63,7 @@ func (s *snapshotTransfers) startSending(request *raftpb.Message) {
 		previous.cancel()
 	}
 	ctx, cancel := context.WithCancel(n.lifetime)
-	transfer := &outgoingTransfer{term: request.GetTerm(), cancel: cancel}
+	transfer := &outgoingTransfer{cancel: cancel}
 	s.outgoing[id] = transfer
 	n.goroutines.Go(func() {
 		defer cancel()
@@ -84,10 +83,10 @@ func (s *snapshotTransfers) startSending(request *raftpb.Message) {
 	})
 }
 
-// cancelObsolete ends the transfers of earlier terms, and those to members that no longer answer.
+// cancelObsolete ends the transfers that raft no longer waits for, and those to members that no longer answer.
 func (s *snapshotTransfers) cancelObsolete() {
 	for id, transfer := range s.outgoing {
-		if transfer.term != s.node.writes.hardState.Term || s.node.tickCount > s.node.getFollower(id).responsiveEndTick+4*responsiveTicks {
+		if s.node.getProgress(id).State != tracker.StateSnapshot || s.node.tickCount > s.node.getFollower(id).responsiveEndTick+4*responsiveTicks {
 			transfer.cancel()
 		}
 	}
@@ -118,19 +117,54 @@ func (s *snapshotTransfers) sendSnapshot(ctx context.Context, target *peer, requ
 	err = conn.Write(kindSnapshotStart, func(buffer []byte) []byte {
 		return encodeRaftMessage(message)(codec.AppendUint(buffer, rows.GetIndex()))
 	})
+	entries := &entrySender{node: s.node, conn: conn, sentIndex: state.Index}
 	if err == nil {
-		err = s.sendRows(ctx, conn, rows)
+		err = s.sendRows(ctx, conn, rows, entries)
 	}
 	if err = errors.Join(err, rows.Close()); err != nil {
 		return err
 	}
 	defer time.AfterFunc(snapshotCommitTimeout, conn.Close).Stop()
+	s.node.goroutines.Go(func() {
+		for watch.Sleep(ctx, tickInterval) {
+			if entries.sendCommitted() != nil {
+				return
+			}
+		}
+	})
 	_, _, err = conn.ReadFrame()
 	return err
 }
 
+// entrySender sends the log that follows a snapshot.
+type entrySender struct {
+	node      *Node
+	conn      *wire.Conn
+	sentIndex uint64
+}
+
+// sendCommitted sends the entries that are committed at the start of the call.
+func (s *entrySender) sendCommitted() error {
+	for endIndex := uint64(math.MaxUint64); s.sentIndex < endIndex; {
+		message := &raftpb.Message{}
+		err := s.node.callLoop(func() (err error) {
+			endIndex = min(endIndex, s.node.log.GetHardState().Commit)
+			message.Entries, err = s.node.log.Entries(s.sentIndex+1, endIndex+1, maxMessageBytes)
+			return err
+		})
+		if err == nil && len(message.Entries) > 0 {
+			err = s.conn.Write(kindSnapshotEntries, encodeRaftMessage(message))
+		}
+		if err != nil {
+			return fmt.Errorf("send the entries after index=%d: %w", s.sentIndex, err)
+		}
+		s.sentIndex += uint64(len(message.Entries))
+	}
+	return nil
+}
+
 // sendRows ends with a checksum of all rows.
-func (s *snapshotTransfers) sendRows(ctx context.Context, conn *wire.Conn, rows change.Snapshot) error {
+func (s *snapshotTransfers) sendRows(ctx context.Context, conn *wire.Conn, rows change.Snapshot, entries *entrySender) error {
 	checksum := xxh3.New()
 	for isLast := false; !isLast; {
 		chunk, err := rows.ReadRows(snapshotChunkBytes)
@@ -147,112 +181,9 @@ func (s *snapshotTransfers) sendRows(ctx context.Context, conn *wire.Conn, rows 
 			return err
 		}
 		s.node.metrics.snapshotBytes.Add(float64(len(chunk)))
+		if err := entries.sendCommitted(); err != nil {
+			return err
+		}
 	}
 	return conn.Write(kindSnapshotEnd, wire.EncodeBytes(checksum.Sum(nil)))
-}
-
-// receiveSnapshot replaces the state machine first and tells raft afterwards. A snapshot holds only
-// committed data, so a crash in between, or raft ignoring it, merely leaves the machine ahead of the log.
-func (s *snapshotTransfers) receiveSnapshot(conn *wire.Conn, header []byte) error {
-	n := s.node
-	decoder := codec.NewDecoder(header)
-	index := freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex)))
-	message, err := decodeRaftMessage(decoder.ReadRemaining(), computeMemberID(conn.Peer.Name), n.id)
-	if err != nil || message.GetType() != raftpb.MsgSnap {
-		return errors.Join(codec.ErrMalformed, err)
-	}
-	state, err := decodeAppliedState(message.GetSnapshot())
-	if err != nil {
-		return err
-	}
-	select {
-	case s.restoreLock <- struct{}{}:
-		defer func() { <-s.restoreLock }()
-	default:
-		return errors.New("another snapshot is being restored, or the member has stopped")
-	}
-	restore, err := n.applier.machine.BeginRestore(index)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(receiveRows(conn, restore), n.lifetime.Err()); err != nil {
-		restore.Abort()
-		return err
-	}
-	if err := s.commitRestore(restore, state); err != nil {
-		n.stop(fmt.Errorf("restore the snapshot at index=%d: %w", state.Index, err))
-		return err
-	}
-	n.env.Logger.Info("raft snapshot restored", "index", state.Index, "member", conn.Peer.Name)
-	n.postEvent(func() {
-		n.stepRaft(message)
-		n.observeLeaderMessage(message)
-		n.processReady()
-	})
-	defer time.AfterFunc(snapshotIdleTimeout, conn.Close).Stop()
-	return conn.Write(kindSnapshotEnd, nil)
-}
-
-func receiveRows(conn *wire.Conn, restore change.Restore) error {
-	checksum := xxh3.New()
-	for {
-		timeout := time.AfterFunc(snapshotIdleTimeout, conn.Close)
-		kind, payload, err := conn.ReadFrame()
-		timeout.Stop()
-		switch {
-		case err != nil:
-			return err
-		case kind == kindSnapshotEnd && slices.Equal(payload, checksum.Sum(nil)):
-			return nil
-		case kind != kindSnapshotRows:
-			return fmt.Errorf("%w: snapshot checksum mismatch or unexpected frame kind=%d", codec.ErrMalformed, kind)
-		case len(payload) == 0:
-			continue
-		}
-		_, _ = checksum.Write(payload)
-		rows := change.Batch(slices.Clone(payload))
-		if err := rows.Validate(); err != nil {
-			return err
-		}
-		if err := restore.AddRows(rows); err != nil {
-			return err
-		}
-	}
-}
-
-// commitRestore ends restore. On success the machine durably includes state.
-func (s *snapshotTransfers) commitRestore(restore change.Restore, state appliedState) error {
-	machine, isCommitted := s.node.applier, false
-	err := machine.runExclusively(s.node.lifetime, func() (err error) {
-		if err := s.node.adoptClusterID(state.membership); err != nil {
-			return err
-		}
-		if isCommitted = state.Index > machine.machineIndex.Load(); isCommitted {
-			err = restore.Commit()
-		} else {
-			err = machine.machine.Sync()
-		}
-		if err == nil {
-			machine.machineIndex.Store(machine.machine.GetAppliedIndex())
-			machine.recordState(state)
-		}
-		return err
-	})
-	if !isCommitted {
-		restore.Abort()
-	}
-	return err
-}
-
-// waitForRestore returns once no Restore is open, and prevents further ones.
-func (s *snapshotTransfers) waitForRestore() { s.restoreLock <- struct{}{} }
-
-// adoptSnapshot follows raft after it has accepted a snapshot, which the machine already includes.
-func (n *Node) adoptSnapshot(snapshot *raftpb.Snapshot) {
-	state, err := decodeAppliedState(snapshot)
-	if err != nil {
-		n.stop(err)
-		return
-	}
-	n.applied, n.membership = state, state.membership
 }

@@ -14,6 +14,7 @@ import (
 const (
 	logDirectoryName        = "raft"
 	quarantineDirectoryName = "raft.corrupted"
+	spoolFileName           = "raft.spool"
 )
 
 // writeQueue hands the log's changes to the writer goroutine. Those that arrive during one fsync
@@ -43,6 +44,9 @@ type writeBatch struct {
 
 // openStorage loads the log and decides whether the disk is trusted.
 func (n *Node) openStorage(machine StateMachine) error {
+	if err := n.env.FileSystem.RemoveAll(n.getDataPath(spoolFileName)); err != nil {
+		return err
+	}
 	evidenceFile, evidence, err := raftlog.OpenEvidence(n.env.VolatileFileSystem, n.env.VolatileDirectory)
 	if err != nil {
 		return err
@@ -201,6 +205,7 @@ func (n *Node) runWriter() {
 func (n *Node) releaseBatch(batch *writeBatch) {
 	for _, message := range batch.messages {
 		if message.GetTo() == n.id {
+			n.restrictOutgoing(message)
 			n.stepRaft(message)
 		} else {
 			n.sendMessage(message)

@@ -30,6 +30,7 @@ const (
 	kindSnapshotStart
 	kindSnapshotRows
 	kindSnapshotEnd
+	kindSnapshotEntries
 )
 
 // A member has two connections to each other one, so that heartbeats and votes never queue behind entries.

@@ -98,7 +98,7 @@ func (fs guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) 
 	case err != nil:
 		return nil, err
 	case strings.HasSuffix(name, ".sst"):
-		return newTableFile(file), nil
+		return newTableFile(file, fs.failure), nil
 	case strings.HasPrefix(fs.PathBase(name), "MANIFEST"):
 		// Pebble syncs the directory only after it has also created the marker that names the manifest,
 		// so a power loss could keep the marker alone.

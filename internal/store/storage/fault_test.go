@@ -18,10 +18,11 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/testing/crashfs"
 )
 
 // cloneAfterCrash returns what a disk holds after a crash that keeps keptPercent of the unsynced data.
-func cloneAfterCrash(disk *vfs.MemFS, keptPercent int, seed uint64) *vfs.MemFS {
+func cloneAfterCrash(disk *crashfs.FileSystem, keptPercent int, seed uint64) *crashfs.FileSystem {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(seed, 1))})
 }
 
@@ -75,12 +76,12 @@ func (w *randomWorkload) requireRecovered(t require.TestingT, store *Store, dura
 func TestCrashRecovery(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		seed := rapid.Uint64().Draw(t, "seed")
-		workload, disk := newRandomWorkload(seed), vfs.NewCrashableMem()
+		workload, disk := newRandomWorkload(seed), crashfs.New()
 		var durablePosition uint64
 		for range 3 {
 			keptPercent, remainingCount := []int{0, 50, 90, 100}[workload.random.IntN(4)], workload.random.IntN(400)
 			var mutex sync.Mutex
-			var crashedDisk atomic.Pointer[vfs.MemFS]
+			var crashedDisk atomic.Pointer[crashfs.FileSystem]
 			recoveredDurablePosition := durablePosition
 			crash := func() {
 				durablePosition = workload.durablePosition.Load()
@@ -120,11 +121,27 @@ func TestProcessCrashKeepsEveryChange(t *testing.T) {
 		history.applySegments(t, store, 80)
 		last := change.Segment{From: history.position, Through: history.position + 1, Changes: change.Batch{}.AppendSet(history.position+1, []byte("price:last"), nil)}
 		require.NoError(t, store.ApplySegment(history.recordSegment(last)))
-		restarted := openTestStore(t, cloneAfterCrash(store.options.FileSystem.(*vfs.MemFS), 100, 0))
+		restarted := openTestStore(t, cloneAfterCrash(store.options.FileSystem.(*crashfs.FileSystem), 100, 0))
 		defer func() { require.NoError(t, restarted.Close()) }()
 		require.Equal(t, history.position, restarted.GetPosition())
 		history.requireState(t, restarted)
 		require.NoError(t, history.verifyChanges(t, restarted, 0))
+	})
+}
+
+func TestAbortWritesNoTable(t *testing.T) {
+	runWithStore(t, func(t *testing.T, store *Store, history *model) {
+		history.applySegments(t, store, 5)
+		synctest.Wait()
+		disk := store.options.FileSystem
+		expected := listFilePaths(t, disk, testDirectory)
+		store.Abort(syscall.ENOSPC)
+		require.Equal(t, expected, listFilePaths(t, disk, testDirectory))
+		restarted := openTestStore(t, disk)
+		defer func() { require.NoError(t, restarted.Close()) }()
+		history.rewind(restarted.GetPosition())
+		require.Positive(t, history.position)
+		history.requireState(t, restarted)
 	})
 }
 
@@ -136,7 +153,7 @@ func TestTornLastRecord(t *testing.T) {
 		last := change.Segment{From: syncedPosition, Through: syncedPosition + 1, Changes: change.Batch{}.AppendSet(syncedPosition+1, []byte("price:last"), nil)}
 		require.NoError(t, store.ApplySegment(last))
 		openTorn := func(lostBytes int) (*Store, error) {
-			disk := cloneAfterCrash(store.options.FileSystem.(*vfs.MemFS), 100, 0)
+			disk := cloneAfterCrash(store.options.FileSystem.(*crashfs.FileSystem), 100, 0)
 			paths := listLogPaths(t, disk)
 			content := readFile(t, disk, paths[len(paths)-1])
 			writeFile(t, disk, paths[len(paths)-1], content[:len(content)-lostBytes])
@@ -168,7 +185,7 @@ func TestCorruptionIsNeverServed(t *testing.T) {
 		history.applySegments(t, store, 220)
 		require.NoError(t, store.Sync())
 		synctest.Wait()
-		intactDisk, detectedCount := cloneAfterCrash(store.options.FileSystem.(*vfs.MemFS), 100, 0), 0
+		intactDisk, detectedCount := cloneAfterCrash(store.options.FileSystem.(*crashfs.FileSystem), 100, 0), 0
 		for _, path := range listFilePaths(t, intactDisk, testDirectory) {
 			for damageIndex := range 8 {
 				disk := cloneAfterCrash(intactDisk, 100, 0)
@@ -229,7 +246,7 @@ func TestFullDisk(t *testing.T) {
 }
 
 func testFullDisk(t *testing.T, pathPart string, seed uint64) {
-	workload, disk := newRandomWorkload(seed), vfs.NewCrashableMem()
+	workload, disk := newRandomWorkload(seed), crashfs.New()
 	var isFull atomic.Bool
 	store := openTestStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		// Odd seeds accept the bytes and fail only the sync, as delayed allocation does.

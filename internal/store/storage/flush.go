@@ -74,6 +74,7 @@ func (g *generation) startFlush(frozen *memtable) error {
 		if !g.waitForCompactions() {
 			return nil
 		}
+		g.enforceSnapshotQuota()
 		err := g.flushMemtables(frozen)
 		if err == nil {
 			g.publishState(next)
@@ -93,7 +94,11 @@ func (g *generation) isEnding() bool {
 func (g *generation) flushMemtables(memtables ...*memtable) error {
 	position := memtables[0].getPosition()
 	changes := newSortedChanges(memtables, position, selectEveryChange)
-	changes.sortAllRuns()
+	for changes.sortNextRun() {
+		if err := g.failure.getCause(); err != nil {
+			return err
+		}
+	}
 	writer := g.newTableWriter(g.directory)
 	err := writer.writeChange(&change.Change{Key: positionKey, Index: position})
 	for err == nil && changes.peekKey() != nil {

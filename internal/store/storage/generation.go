@@ -48,8 +48,7 @@ type generation struct {
 	drained   chan struct{}
 	closeOnce sync.Once
 	closeErr  error
-	// snapshotIterators holds the *pebble.Iterator of each open snapshot. Whoever removes one closes it.
-	snapshotIterators sync.Map
+	snapshots snapshotSet
 }
 
 // openGeneration opens the generation with that number. ingestedPaths are the tables of a new one.
@@ -143,10 +142,9 @@ func (g *generation) close(needsFlush bool) error {
 	}
 	<-g.drained
 	g.closeOnce.Do(func() {
-		g.snapshotIterators.Range(func(iterator, _ any) bool {
-			_ = g.closeSnapshotIterator(iterator.(*pebble.Iterator))
-			return true
-		})
+		for _, open := range g.snapshots.listSnapshots() {
+			_ = open.closeCursor(ErrClosed)
+		}
 		if needsFlush && g.failure.getCause() == nil && uint64(g.getPosition()) > g.flushedPosition.Load() {
 			_ = g.flushMemtables(g.state.Load().memtables...) // It records the error as the Store's failure.
 		}
@@ -155,11 +153,4 @@ func (g *generation) close(needsFlush bool) error {
 		g.closeErr = errors.Join(g.log.close(), g.db.Close())
 	})
 	return g.closeErr
-}
-
-func (g *generation) closeSnapshotIterator(iterator *pebble.Iterator) error {
-	if _, isOpen := g.snapshotIterators.LoadAndDelete(iterator); !isOpen {
-		return nil
-	}
-	return iterator.Close()
 }

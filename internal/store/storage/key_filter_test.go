@@ -5,11 +5,11 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/testing/crashfs"
 )
 
 // The rows of the reopened store are in tables and in the log, and none is in the row cache.
@@ -22,7 +22,7 @@ func TestKeyFilterExcludesOnlyAbsentKeysAfterRestart(t *testing.T) {
 				require.NoError(t, store.ApplySegment(change.Segment{From: i, Through: i + 1, Changes: change.Batch{}.AppendSet(i+1, presentKeys[i], nil)}))
 			}
 			synctest.Wait()
-			restarted := openTestStore(t, cloneAfterCrash(store.options.FileSystem.(*vfs.MemFS), 100, 0))
+			restarted := openTestStore(t, cloneAfterCrash(store.options.FileSystem.(*crashfs.FileSystem), 100, 0))
 			defer func() { require.NoError(t, restarted.Close()) }()
 			countCachedRows := func(keys [][]byte) (cachedCount int) {
 				restarted.ReadCachedRows(keys, func(int, []byte, freshness.CommitIndex) { cachedCount++ })

@@ -19,10 +19,15 @@ type snapshot struct {
 	cursor
 	generation *generation
 	filter     change.Filter
+	index      freshness.CommitIndex
+	// lock guards cursor and closeCause. It is a channel because its holder waits for the disk.
+	lock       chan struct{}
+	closeCause error
 }
 
 // OpenSnapshot implements stream.Feed. A read of the snapshot can return no rows before io.EOF. It
-// fails with ErrClosed once a reset has replaced the content, or the Store is closed.
+// fails with ErrClosed once a reset has replaced the content, or the Store is closed, and with
+// scratch.ErrQuotaExceeded once the disk has no room for the obsolete tables that it keeps.
 func (s *Store) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
 	g, err := s.acquireGeneration()
 	if err != nil {
@@ -33,18 +38,24 @@ func (s *Store) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
 	if err != nil {
 		return nil, s.failure.record(err)
 	}
-	g.snapshotIterators.Store(rows.iterator, nil)
-	return &snapshot{cursor: rows, generation: g, filter: filter}, nil
+	opened := &snapshot{cursor: rows, generation: g, filter: filter, index: rows.changes.index, lock: make(chan struct{}, 1)}
+	g.snapshots.addSnapshot(opened)
+	return opened, nil
 }
 
-func (s *snapshot) GetIndex() freshness.CommitIndex { return s.changes.index }
+func (s *snapshot) GetIndex() freshness.CommitIndex { return s.index }
 
 func (s *snapshot) ReadRows(maxBytes int) (change.Batch, error) {
 	g := s.generation
-	if s.iterator == nil || !g.acquire() {
+	if !g.acquire() {
 		return nil, cmp.Or(g.failure.getCause(), ErrClosed)
 	}
 	defer g.release()
+	s.lock <- struct{}{}
+	defer func() { <-s.lock }()
+	if s.closeCause != nil {
+		return nil, s.closeCause
+	}
 	if s.changes.sortNextRun() {
 		return nil, nil
 	}
@@ -93,10 +104,22 @@ func (s *snapshot) skipRow(key []byte) {
 }
 
 func (s *snapshot) Close() error {
-	iterator := s.iterator
-	if s.iterator = nil; iterator == nil || !s.generation.acquire() {
+	if !s.generation.acquire() {
 		return nil
 	}
 	defer s.generation.release()
-	return s.generation.closeSnapshotIterator(iterator)
+	return s.closeCursor(ErrClosed)
+}
+
+// closeCursor releases the tables and the memtables. Later reads return the first cause.
+func (s *snapshot) closeCursor(cause error) error {
+	s.lock <- struct{}{}
+	defer func() { <-s.lock }()
+	if s.closeCause != nil {
+		return nil
+	}
+	iterator := s.iterator
+	s.cursor, s.closeCause = cursor{}, cause
+	s.generation.snapshots.removeSnapshot(s)
+	return iterator.Close()
 }

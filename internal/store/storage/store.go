@@ -188,6 +188,13 @@ func (s *Store) Close() error {
 	return errors.Join(s.failure.getCause(), closeErr, s.releaseDirectory())
 }
 
+// Abort fails the Store with cause and closes it. Unlike Close it writes nothing, so its duration does not
+// depend on the unflushed changes.
+func (s *Store) Abort(cause error) {
+	_ = s.failure.record(cause)
+	_ = s.Close()
+}
+
 func (s *Store) releaseDirectory() (err error) {
 	s.blockCache.Unref()
 	if s.marker != nil {

@@ -16,12 +16,13 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/testing/crashfs"
 )
 
 // runWithStore runs test in a synctest bubble, which also fails if Close leaves a goroutine behind.
 func runWithStore(t *testing.T, test func(t *testing.T, store *Store, history *model)) {
 	synctest.Test(t, func(t *testing.T) {
-		store := openTestStore(t, vfs.NewCrashableMem())
+		store := openTestStore(t, crashfs.New())
 		defer func() { require.NoError(t, store.Close()) }()
 		test(t, store, newModel(1))
 	})
@@ -47,7 +48,7 @@ func listLogPaths(t *testing.T, fileSystem vfs.FS) []string {
 }
 
 func TestRowsAndLogSurviveRestart(t *testing.T) {
-	for name, fileSystem := range map[string]vfs.FS{"memory": vfs.NewCrashableMem(), "disk": vfs.Default} {
+	for name, fileSystem := range map[string]vfs.FS{"memory": crashfs.New(), "disk": vfs.Default} {
 		t.Run(name, func(t *testing.T) {
 			options, history := buildTestOptions(fileSystem), newModel(1)
 			options.Directory = t.TempDir()

@@ -22,6 +22,7 @@ const (
 // tableWriter writes rows, in ascending key order, to tables that Pebble can ingest.
 type tableWriter struct {
 	fileSystem    vfs.FS
+	failure       *failure
 	directory     string
 	writerOptions sstable.WriterOptions
 
@@ -34,7 +35,7 @@ type tableWriter struct {
 // newTableWriter returns a writer of tables in g's format, for the generation in generationDirectory.
 func (g *generation) newTableWriter(generationDirectory string) *tableWriter {
 	fileSystem := g.options.FileSystem
-	return &tableWriter{fileSystem: fileSystem, directory: fileSystem.PathJoin(generationDirectory, ingestDirectoryName), writerOptions: g.writerOptions}
+	return &tableWriter{fileSystem: fileSystem, failure: g.failure, directory: fileSystem.PathJoin(generationDirectory, ingestDirectoryName), writerOptions: g.writerOptions}
 }
 
 func (w *tableWriter) writeChange(row *change.Change) (err error) {
@@ -64,7 +65,7 @@ func (w *tableWriter) startTable() error {
 	if err != nil {
 		return err
 	}
-	file = newTableFile(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableSyncBytes}))
+	file = newTableFile(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableSyncBytes}), w.failure)
 	w.paths, w.writer = append(w.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.writerOptions)
 	return nil
 }

@@ -75,8 +75,7 @@ func (d *Database) Run(ctx context.Context) error {
 		group.Go(func() error { return run(groupCtx) })
 	}
 	if err := group.Wait(); err != nil {
-		// Close would only repeat the failure.
-		_ = d.Close()
+		d.Abort(err)
 		return err
 	}
 	return d.Close()
