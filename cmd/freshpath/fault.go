@@ -30,7 +30,7 @@ type faultCommand struct {
 	Lag struct {
 		nodesArgument
 		Duration time.Duration `arg:"" help:"Such as 8s; 0 ends the lag."`
-	} `cmd:"" help:"Make replicas or view builders apply every change and watermark later."`
+	} `cmd:"" help:"Make gateways, replicas or view builders apply every change and watermark later."`
 	Delay struct {
 		From     string        `arg:"" help:"Sending nodes."`
 		To       string        `arg:"" help:"Receiving nodes."`

@@ -36,11 +36,16 @@ type countFlags struct {
 	Views    int `default:"1" help:"View builders per region."`
 	Caches   int `default:"2" help:"Caches per shard per region."`
 
-	ExtraReplicas int `help:"Further replicas, dealt to the regions and their shards in turn."`
+	Gateways      *int `help:"Gateways per region (default: none up to 12 replicas, builders and caches a region, and otherwise 2 or more)." placeholder:"N"`
+	ExtraReplicas int  `help:"Further replicas, dealt to the regions and their shards in turn."`
 }
 
 func (f countFlags) buildShape(regionCount int) localcluster.Shape {
-	return localcluster.Shape{Sources: f.Sources, Regions: regionCount, Shards: f.Shards, Replicas: f.Replicas, Views: f.Views, Caches: f.Caches, ExtraReplicas: f.ExtraReplicas}
+	shape := localcluster.Shape{Sources: f.Sources, Regions: regionCount, Shards: f.Shards, Replicas: f.Replicas, Views: f.Views, Caches: f.Caches, ExtraReplicas: f.ExtraReplicas}
+	if shape.Gateways = shape.CountNeededGateways(); f.Gateways != nil {
+		shape.Gateways = *f.Gateways
+	}
+	return shape
 }
 
 // shapeFlags count the nodes of a local cluster.

@@ -18,7 +18,7 @@ import (
 // defaultHTTPAddress is that of the first cache of `cluster up` with the default base port.
 const defaultHTTPAddress = "127.0.0.1:7002"
 
-var rolesInStreamOrder = []topology.Role{topology.RoleSource, topology.RoleReplica, topology.RoleView, topology.RoleCache}
+var rolesInStreamOrder = []topology.Role{topology.RoleSource, topology.RoleGateway, topology.RoleReplica, topology.RoleView, topology.RoleCache}
 
 // fleetFlags find every node of a cluster.
 type fleetFlags struct {

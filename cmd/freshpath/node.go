@@ -52,7 +52,7 @@ func (f diagnosticFlags) newLogger() *slog.Logger {
 // joinFlags describe a node that finds its cluster through a seed.
 type joinFlags struct {
 	Seed     []string `group:"Joining" help:"http_address of any running node. The node adds itself to that cluster." placeholder:"HOST:PORT"`
-	Role     string   `group:"Joining" help:"source, replica, view or cache." enum:"source,replica,view,cache," default:""`
+	Role     string   `group:"Joining" help:"source, gateway, replica, view or cache." enum:"source,gateway,replica,view,cache," default:""`
 	Region   string   `group:"Joining" help:"Region of this node."`
 	Host     string   `group:"Joining" help:"Name or address at which others reach this node (default: the host name with --listen-host, otherwise 127.0.0.1)."`
 	BasePort int      `group:"Joining" default:"7001" help:"First of the node's ports: Redis (caches only), HTTP, node."`

@@ -99,7 +99,7 @@ func parseNode(field yamlfile.Field, usedValues uniqueValues) topology.Node {
 	fields := field.GetMapping("name", "role", "region", "node_address", "http_address", "resp_address", "slots", "is_head", "state")
 	node := topology.Node{
 		Name:        usedValues.claimValue(fields["name"], fields["name"].ParseString()),
-		Role:        yamlfile.ParseChoice(fields["role"].Require(), "", topology.RoleSource, topology.RoleReplica, topology.RoleView, topology.RoleCache),
+		Role:        yamlfile.ParseChoice(fields["role"].Require(), "", topology.RoleSource, topology.RoleGateway, topology.RoleReplica, topology.RoleView, topology.RoleCache),
 		Region:      fields["region"].ParseString(),
 		NodeAddress: parseAddress(fields["node_address"].Require(), usedValues),
 		HTTPAddress: parseAddress(fields["http_address"].Require(), usedValues),
@@ -121,8 +121,8 @@ func parseNode(field yamlfile.Field, usedValues uniqueValues) topology.Node {
 	if node.IsHead && node.Role != topology.RoleReplica {
 		fields["is_head"].Fail("it applies only to role replica")
 	}
-	if (node.IsHead || node.Role == topology.RoleSource) && node.Slots != keyspace.AllSlots {
-		fields["slots"].Fail("source members and head replicas hold all slots; omit the field")
+	if (node.IsHead || node.Role == topology.RoleSource || node.Role == topology.RoleGateway) && node.Slots != keyspace.AllSlots {
+		fields["slots"].Fail("gateways, source members and head replicas hold all slots; omit the field")
 	}
 	return node
 }

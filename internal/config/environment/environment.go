@@ -56,7 +56,7 @@ type Environment struct {
 	Metrics prometheus.Registerer
 }
 
-// Role is a running source member, replica, view builder or cache.
+// Role is a running source member, gateway, replica, view builder or cache.
 type Role interface {
 	// Run works until ctx ends or the role fails. It returns after its goroutines have ended and its
 	// files are closed.

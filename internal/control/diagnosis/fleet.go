@@ -149,7 +149,7 @@ type Group struct {
 // ListGroups returns the groups by region, upstream roles first.
 func (f *Fleet) ListGroups() (groups []Group) {
 	for _, region := range f.listRegions() {
-		for _, role := range []topology.Role{topology.RoleSource, topology.RoleReplica, topology.RoleView, topology.RoleCache} {
+		for _, role := range []topology.Role{topology.RoleSource, topology.RoleGateway, topology.RoleReplica, topology.RoleView, topology.RoleCache} {
 			nodes := f.listActive(role, region)
 			if len(nodes) == 0 {
 				continue

@@ -140,10 +140,10 @@ func (c *Cluster) computeFaults(action Action, targets *targets) (*fault.State, 
 	case ActionLag:
 		targets.names = slices.DeleteFunc(targets.names, func(name string) bool {
 			node, _ := c.placement.FindNode(name)
-			return node.Role != topology.RoleReplica && node.Role != topology.RoleView
+			return node.Role != topology.RoleGateway && node.Role != topology.RoleReplica && node.Role != topology.RoleView
 		})
 		if len(targets.names) == 0 {
-			return nil, fmt.Errorf("lag applies to replicas and view builders, and %q names none", action.Nodes)
+			return nil, fmt.Errorf("lag applies to gateways, replicas and view builders, and %q names none", action.Nodes)
 		}
 		return c.faults.WithLag(targets.names, action.Duration), nil
 	case ActionDelay:

@@ -66,7 +66,7 @@ func (c *Cluster) restartFailedNodes() {
 type Machine struct {
 	Host, Region string
 	// Role reserves the host for that role. A role without reserved hosts in a region uses the
-	// region's hosts whose Role is empty.
+	// region's hosts whose Role is empty. Without those, gateways use the hosts of the replicas.
 	Role topology.Role
 }
 
@@ -86,7 +86,7 @@ func PlanMachines(shape Shape, machines []Machine, basePort int) (*topology.Map,
 	}
 	nodes := planNodes(shape, regions)
 	// Nodes that apply every change come first, and the copies of one shard are adjacent.
-	roleOrder := []topology.Role{topology.RoleSource, topology.RoleReplica, topology.RoleView, topology.RoleCache}
+	roleOrder := []topology.Role{topology.RoleSource, topology.RoleGateway, topology.RoleReplica, topology.RoleView, topology.RoleCache}
 	slices.SortStableFunc(nodes, func(a, b topology.Node) int {
 		return cmp.Or(slices.Index(roleOrder, a.Role)-slices.Index(roleOrder, b.Role), slices.Index(regions, a.Region)-slices.Index(regions, b.Region),
 			int(a.Slots.Start)-int(b.Slots.Start), int(b.Slots.End)-int(a.Slots.End))
@@ -101,6 +101,9 @@ func PlanMachines(shape Shape, machines []Machine, basePort int) (*topology.Map,
 		pool := Machine{Region: nodes[i].Region, Role: nodes[i].Role}
 		if pools[pool] == nil {
 			pool.Role = ""
+		}
+		if pools[pool] == nil && nodes[i].Role == topology.RoleGateway {
+			pool.Role = topology.RoleReplica
 		}
 		if pools[pool] == nil {
 			return nil, fmt.Errorf("region %s has no host for role %s", nodes[i].Region, nodes[i].Role)

@@ -14,6 +14,11 @@ const (
 	loopbackHost = "127.0.0.1"
 	// builderCopyCount is the number of builders of a region that hold one shard.
 	builderCopyCount = 2
+	// A region with more than maxDirectNodeCount nodes below the source gets at least minGatewayCount gateways,
+	// and one for each nodesPerGateway.
+	maxDirectNodeCount = 12
+	minGatewayCount    = 2
+	nodesPerGateway    = 150
 )
 
 // Shape counts the nodes of a cluster.
@@ -21,8 +26,8 @@ type Shape struct {
 	Sources, Regions, Shards int
 	// Replicas and Caches count per shard per region.
 	Replicas, Caches int
-	// Views counts view builders per region.
-	Views int
+	// Views and Gateways count per region.
+	Views, Gateways int
 	// ExtraReplicas are dealt to the regions in turn, and there to the shards, those of the heads first.
 	ExtraReplicas int
 }
@@ -32,14 +37,23 @@ func DefaultShape() Shape {
 	return Shape{Sources: 3, Regions: 3, Shards: 1, Replicas: 2, Caches: 2, Views: 1}
 }
 
-// FleetShape returns the shape of Betterfield's 835 nodes.
+// FleetShape returns the shape of Betterfield's 841 nodes.
 func FleetShape() Shape {
-	return Shape{Sources: 5, Regions: 3, Shards: 20, Replicas: 3, ExtraReplicas: 20, Caches: 10, Views: 10}
+	return Shape{Sources: 5, Regions: 3, Shards: 20, Replicas: 3, ExtraReplicas: 20, Caches: 10, Views: 10, Gateways: 2}
 }
 
 // CountNodes returns the number of processes.
 func (s Shape) CountNodes() int {
-	return s.Sources + s.ExtraReplicas + s.Regions*(s.Shards*(s.Replicas+s.Caches)+s.Views)
+	return s.Sources + s.ExtraReplicas + s.Regions*(s.Shards*(s.Replicas+s.Caches)+s.Views+s.Gateways)
+}
+
+// CountNeededGateways returns the default of Gateways for the other counts.
+func (s Shape) CountNeededGateways() int {
+	nodeCount := s.Shards*(s.Replicas+s.Caches) + s.Views
+	if nodeCount <= maxDirectNodeCount {
+		return 0
+	}
+	return max(minGatewayCount, (min(nodeCount, config.MaxNodeCount)+nodesPerGateway-1)/nodesPerGateway)
 }
 
 // CountPorts returns how many ports the cluster uses: two a node, a third for each cache, and the
@@ -57,7 +71,7 @@ func (s Shape) Validate() error {
 	err := errors.Join(
 		checkCount("sources", s.Sources, 1, 15), checkCount("regions", s.Regions, 1, 32), checkCount("shards", s.Shards, 1, 256),
 		checkCount("replicas", s.Replicas, 1, 256), checkCount("caches", s.Caches, 1, 1000), checkCount("views", s.Views, 0, 256),
-		checkCount("extra-replicas", s.ExtraReplicas, 0, config.MaxNodeCount),
+		checkCount("gateways", s.Gateways, 0, 64), checkCount("extra-replicas", s.ExtraReplicas, 0, config.MaxNodeCount),
 	)
 	switch {
 	case err != nil:
@@ -101,6 +115,7 @@ func planNodes(shape Shape, regions []string) []topology.Node {
 	for i := range shape.Sources {
 		p.addNode(topology.RoleSource, i%shape.Regions, i/shape.Regions, keyspace.AllSlots)
 	}
+	p.addToEachRegion(topology.RoleGateway, shape.Gateways, func(int) keyspace.SlotRange { return keyspace.AllSlots })
 	return p.nodes
 }
 

@@ -16,7 +16,7 @@ func TestEveryShapeGivesAValidTopology(t *testing.T) {
 		drawCount := func(label string, minimum, maximum int) int { return rapid.IntRange(minimum, maximum).Draw(t, label) }
 		shape := Shape{
 			Sources: drawCount("sources", 1, 7), Regions: drawCount("regions", 1, 3), Shards: drawCount("shards", 1, 7),
-			Replicas: drawCount("replicas", 1, 3), Caches: drawCount("caches", 1, 3), Views: drawCount("views", 0, 9),
+			Replicas: drawCount("replicas", 1, 3), Caches: drawCount("caches", 1, 3), Views: drawCount("views", 0, 9), Gateways: drawCount("gateways", 0, 3),
 		}
 		placement, err := PlanTopology(shape, 7001)
 		require.NoError(t, err)

@@ -97,7 +97,7 @@ func (l *launcher) startProcess(node topology.Node, arguments []string, logFile 
 	command.Stdin, command.Stdout, command.Stderr = l.pipeReader, output, output
 	started := make(chan error)
 	l.calls <- func() {
-		if l.nodeCount >= manyNodes && node.Role != topology.RoleSource && !node.IsHead {
+		if l.nodeCount >= manyNodes && node.Role != topology.RoleSource && node.Role != topology.RoleGateway && !node.IsHead {
 			setTimerSlack(crowdedTimerSlack)
 			defer setTimerSlack(0)
 		}

@@ -36,7 +36,9 @@ func listStages(placement *topology.Map) (stages [][]topology.Node) {
 	if len(placement.Nodes) < manyNodes {
 		return [][]topology.Node{placement.Nodes}
 	}
-	isUpstream := func(member *topology.Node) bool { return member.Role == topology.RoleSource || member.IsHead }
+	isUpstream := func(member *topology.Node) bool {
+		return member.Role == topology.RoleSource || member.Role == topology.RoleGateway || member.IsHead
+	}
 	return [][]topology.Node{
 		placement.SelectNodes(isUpstream),
 		placement.SelectNodes(func(member *topology.Node) bool { return !isUpstream(member) && member.Role != topology.RoleCache }),

@@ -64,8 +64,8 @@ func selectNames(placement *topology.Map, selectors string, findLeaders func() (
 		matches := placement.SelectNodes(func(member *topology.Node) bool {
 			return selector == member.Name || selector == string(member.Role) || selector == member.Region
 		})
-		// A cluster may have no view builders, and a list that includes their role still works there.
-		if len(matches) == 0 && selector != "" && selector != string(topology.RoleView) {
+		// A cluster may have no view builders or gateways, and a list that includes their role still works there.
+		if len(matches) == 0 && selector != "" && selector != string(topology.RoleView) && selector != string(topology.RoleGateway) {
 			return nil, fmt.Errorf("%q is no node, role or region of this cluster; %s", selector, yamlfile.SuggestName(selector, listSelectors(placement)))
 		}
 		for _, match := range matches {

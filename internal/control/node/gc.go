@@ -23,7 +23,7 @@ const (
 // nothing if GOGC is set.
 //
 // Go's default lets garbage grow as large as the live heap. That collects a small heap many times a
-// second under load, and doubles the memory of a cache or a view builder, whose heap is large but cheap to mark.
+// second under load, and doubles the memory of a cache, a view builder or a gateway, whose heap is large but cheap to mark.
 func TuneGarbageCollector(ctx context.Context, role topology.Role, cacheMemoryBytes int64) {
 	if os.Getenv("GOGC") != "" {
 		return
@@ -53,7 +53,7 @@ func computeGCPercent(role topology.Role, cacheMemoryBytes, liveBytes, recentByt
 		// A cache that only serves hits allocates little, and returns the memory that its fills needed.
 		// A small one gets little garbage, so that its resident memory stays near max_memory.
 		minPercent, garbageBytes = 10, min(minGarbageBytes, minCacheGarbageBytes+min(2*recentBytes, max(cacheMemoryBytes/8, 2*minCacheGarbageBytes)))
-	case topology.RoleView:
+	case topology.RoleView, topology.RoleGateway:
 		minPercent = 25
 	}
 	return max(minPercent, int(100*garbageBytes/max(liveBytes, runtimeMinHeapBytes)))

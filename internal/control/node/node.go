@@ -200,9 +200,6 @@ func (n *node) start() error {
 		env.Endpoint.Network = injector.WrapNetwork(env.Endpoint.Network, env.Topology)
 		n.startTask(injector.Run)
 	}
-	if env.Self.Role != topology.RoleSource && !env.Self.IsHead {
-		env.Endpoint.Network = &redialPacer{Network: env.Endpoint.Network, env: env}
-	}
 	if env.VolatileDirectory != "" {
 		if err := env.VolatileFileSystem.MkdirAll(env.VolatileDirectory, 0o700); err != nil {
 			return fmt.Errorf("create the volatile directory: %w", err)

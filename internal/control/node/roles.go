@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/role/cache"
+	"github.com/betterfield/freshpath/internal/role/gateway"
 	"github.com/betterfield/freshpath/internal/role/replica"
 	"github.com/betterfield/freshpath/internal/role/source"
 	"github.com/betterfield/freshpath/internal/role/view"
@@ -30,6 +31,8 @@ func (n *node) startRole() (err error) {
 	switch n.env.Self.Role {
 	case topology.RoleSource:
 		started.role, err = n.newSource()
+	case topology.RoleGateway:
+		started.role = gateway.New(n.env)
 	case topology.RoleReplica:
 		started.role, err = replica.New(n.env)
 	case topology.RoleView:

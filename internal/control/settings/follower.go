@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -27,7 +28,8 @@ const (
 	maxRetryDelay  = time.Second
 )
 
-// listUpstreams returns the source members for a member or a head, and otherwise the heads.
+// listUpstreams returns the source members for a member or a gateway, and otherwise the gateways. Without
+// gateways, heads follow the members and the other nodes follow the heads.
 func (s *Store) listUpstreams() []topology.Node {
 	placement, self := s.GetDocument().Topology, s.env.Self
 	if listed, isFound := placement.FindNode(self.Name); isFound {
@@ -37,12 +39,13 @@ func (s *Store) listUpstreams() []topology.Node {
 	if self.Role == topology.RoleSource && s.env.Endpoint.GetClusterID() == "" {
 		return nil
 	}
-	return stream.OrderByPreference(placement, self, placement.SelectNodes(func(node *topology.Node) bool {
-		if self.IsHead || self.Role == topology.RoleSource {
-			return node.Role == topology.RoleSource
-		}
-		return node.IsHead
-	}))
+	upstreams := members.ListUpstreams(placement, self.Role)
+	if self.Role == topology.RoleSource {
+		upstreams = members.List(placement)
+	} else if self.Role != topology.RoleGateway && !self.IsHead && !placement.HasRole(topology.RoleGateway) {
+		upstreams = placement.SelectNodes(func(node *topology.Node) bool { return node.IsHead })
+	}
+	return stream.OrderByPreference(placement, self, upstreams)
 }
 
 // Refresh adopts the Document of the first upstream that answers, so that a node with an old disk or

@@ -76,6 +76,18 @@ func (b Batch) CutFirst() (first Change, remaining Batch) {
 	return first, b[end:]
 }
 
+// TrimThrough returns the changes of b whose Index exceeds index. b must be valid and in commit order.
+func (b Batch) TrimThrough(index freshness.CommitIndex) Batch {
+	for len(b) > 0 {
+		first, remaining := b.CutFirst()
+		if first.Index > index {
+			break
+		}
+		b = remaining
+	}
+	return b
+}
+
 // Validate checks the encoding of a Batch from a socket or a disk.
 func (b Batch) Validate() error {
 	var change Change

@@ -14,7 +14,7 @@ func (m *Map) CheckCoverage() error {
 		return errors.New("at least one node must have role source")
 	}
 	if !slices.ContainsFunc(m.Nodes, func(node Node) bool { return node.IsHead }) {
-		return errors.New("at least one replica must have `is_head: true`, so that it follows the source")
+		return errors.New("at least one replica must have `is_head: true`, so that it holds every slot")
 	}
 	hasBuilders := m.HasRole(RoleView)
 	for _, region := range m.ListRegions() {

@@ -47,9 +47,9 @@ type Node struct {
 	HTTPAddress string `json:"http_address" yaml:"http_address"`
 	// RESPAddress serves Redis clients and the Go client. Only caches have one.
 	RESPAddress string `json:"resp_address,omitempty" yaml:"resp_address,omitempty"`
-	// Slots are the slots that the node stores, builds or caches. Sources and head replicas hold all.
+	// Slots are the slots that the node stores, builds or caches. Sources, gateways and head replicas hold all.
 	Slots keyspace.SlotRange `json:"slots" yaml:"slots"`
-	// IsHead marks a replica that follows the source and feeds the rest of its region.
+	// IsHead marks a replica of all slots. Without gateways, it follows the source and feeds the other replicas of its region.
 	IsHead bool  `json:"is_head,omitempty" yaml:"is_head,omitempty"`
 	State  State `json:"state,omitempty" yaml:"state,omitempty"`
 }

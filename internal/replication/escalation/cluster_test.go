@@ -3,9 +3,12 @@ package escalation
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,16 +26,18 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
-// cluster is three members and some caches, dealt to three regions, on virtual time.
+// cluster is three members, some gateways and some caches, dealt to three regions, on virtual time.
 type cluster struct {
-	t          *testing.T
-	cfg        *config.Config
-	network    *simnet.Network
-	placement  *topology.Map
-	faults     *watch.Value[*fault.State]
-	members    [3]*member
-	clients    []*Client
-	cacheNames []string
+	t                        *testing.T
+	cfg                      *config.Config
+	network                  *simnet.Network
+	placement                *topology.Map
+	faults                   *watch.Value[*fault.State]
+	members                  [3]*member
+	clients                  []*Client
+	proxies                  []*Proxy
+	stopProxies              []func()
+	cacheNames, gatewayNames []string
 
 	startedAt time.Time
 	mutex     sync.Mutex
@@ -83,12 +88,26 @@ func (m *member) sumCounter(name string) (sum int) {
 	return sum
 }
 
-// startCluster returns once the members' tokens have cooled. Regions are 60 ms apart.
+// startCluster returns once the members' tokens are free. Regions are 60 ms apart.
 func startCluster(t *testing.T, maxRate, cacheCount int) *cluster {
+	return startClusterWithGateways(t, maxRate, cacheCount, 0)
+}
+
+// runWithAndWithoutGateways runs test on virtual time, with no gateways and with two in each region.
+func runWithAndWithoutGateways(t *testing.T, test func(t *testing.T, gatewayCount int)) {
+	for _, gatewayCount := range []int{0, 6} {
+		t.Run(fmt.Sprint("gateways=", gatewayCount), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) { test(t, gatewayCount) })
+		})
+	}
+}
+
+func startClusterWithGateways(t *testing.T, maxRate, cacheCount, gatewayCount int) *cluster {
 	cfg := *config.Default()
 	cfg.Escalation.MaxRate = maxRate
 	c := &cluster{t: t, cfg: &cfg, network: simnet.New(), placement: &topology.Map{}, startedAt: time.Now()}
-	for role, count := range map[topology.Role]int{topology.RoleSource: len(c.members), topology.RoleCache: cacheCount} {
+	for role, count := range map[topology.Role]int{topology.RoleSource: len(c.members), topology.RoleCache: cacheCount, topology.RoleGateway: gatewayCount} {
 		for i := range count {
 			node := testenv.NewNode(fmt.Sprintf("%s-%d", role, i), role)
 			node.Region = fmt.Sprint("r", i%3)
@@ -98,6 +117,12 @@ func startCluster(t *testing.T, maxRate, cacheCount int) *cluster {
 	c.faults = watch.NewValue(fault.State{}.WithRoundTrips(c.placement, []time.Duration{60 * time.Millisecond}))
 	for i := range c.members {
 		c.startMember(i)
+	}
+	for i := range gatewayCount {
+		env, runInjector := c.newEnvironment(fmt.Sprint("gateway-", i))
+		c.proxies = append(c.proxies, NewProxy(env))
+		c.stopProxies = append(c.stopProxies, testenv.Serve(t, env, runInjector, c.proxies[i].Run))
+		c.gatewayNames = append(c.gatewayNames, env.Self.Name)
 	}
 	for i := range cacheCount {
 		env, runInjector := c.newEnvironment(fmt.Sprint("cache-", i))
@@ -140,15 +165,27 @@ type readOutcome struct {
 	elapsed time.Duration
 }
 
-func readKeys(client *Client, table string, keyCount int) (outcome readOutcome) {
-	batch, key := lookup.Batch{}, []byte(table+":a")
+// newBatch returns keys that no other batch has.
+func newBatch(table string, keyCount int) *lookup.Batch {
+	batch := new(lookup.Batch)
+	for range keyCount {
+		batch.AddKey(strconv.AppendUint([]byte(table+":"), rand.Uint64(), 36), 0)
+	}
+	return batch
+}
+
+func readKeys(client *Client, table string, keyCount int) readOutcome {
+	return readBatch(client, newBatch(table, keyCount))
+}
+
+func readBatch(client *Client, batch *lookup.Batch) (outcome readOutcome) {
+	keyCount := len(batch.Items)
 	itemIndexes := make([]int, keyCount)
 	for i := range itemIndexes {
-		batch.AddKey(key, 0)
 		itemIndexes[i] = i
 	}
 	start := time.Now()
-	client.Read(context.Background(), &batch, itemIndexes)
+	client.Read(context.Background(), batch, itemIndexes)
 	for _, item := range batch.Items {
 		if item.State == lookup.StateAnswered {
 			outcome.answeredCount++
@@ -165,6 +202,10 @@ type load struct {
 }
 
 func (c *cluster) startLoad(client *Client, table string, keyCount int, interval time.Duration) *load {
+	return c.startReads(keyCount, interval, func() readOutcome { return readKeys(client, table, keyCount) })
+}
+
+func (c *cluster) startReads(keyCount int, interval time.Duration, read func() readOutcome) *load {
 	ctx, cancel := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
 	l := &load{stop: func() { cancel(); goroutines.Wait() }}
@@ -172,7 +213,7 @@ func (c *cluster) startLoad(client *Client, table string, keyCount int, interval
 	goroutines.Go(func() {
 		for watch.Sleep(ctx, interval) {
 			goroutines.Go(func() {
-				outcome := readKeys(client, table, keyCount)
+				outcome := read()
 				l.askedCount.Add(int64(keyCount))
 				l.answeredCount.Add(int64(outcome.answeredCount))
 				if outcome.elapsed >= 500*time.Millisecond || outcome.last.State == lookup.StatePending {

@@ -3,77 +3,77 @@ package escalation
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/replication/members"
 )
 
 const (
-	// demandHorizon is how long the stock of a path should last. It covers an update and a round trip.
-	demandHorizon = 300 * time.Millisecond
-	// activeDuration is how long after a Read or a Prepare a Client keeps tokens and probes often.
-	activeDuration = 2 * time.Second
-
+	// demandHorizon is how long the balance of a class should last. It covers an update and a round trip.
+	demandHorizon = 200 * time.Millisecond
+	// activeDuration is how long after a Read a Client keeps the tokens of its classes.
+	activeDuration       = 2 * time.Second
 	activeUpdateInterval = 50 * time.Millisecond
 	idleUpdateInterval   = 500 * time.Millisecond
-	// A demand is repeated, as a probe, after one of these intervals. A large cluster lengthens the first.
-	activeProbeInterval = 100 * time.Millisecond
-	keepAliveInterval   = 5 * time.Second
-
-	// Standing grants add up to at most max_rate / standingDivisor, or one token for each node.
-	standingDivisor  = 4
-	maxStandingCount = 512
+	// A demand is repeated, as a probe, after busyProbeInterval while a call is open, or after keepAliveInterval.
+	busyProbeInterval = 100 * time.Millisecond
+	keepAliveInterval = 5 * time.Second
+	// After a class has run out of tokens, its reads are refused by the cache for shortageDuration, and
+	// wait for no grant for exhaustionDuration.
+	shortageDuration   = 25 * time.Millisecond
+	exhaustionDuration = time.Second
+	// Each holder prefetches its part of max_rate / prefetchDivisor from each of prefetchLinkCount members.
+	prefetchDivisor   = 8
+	prefetchLinkCount = 2
 )
 
-var errSilentMember = errors.New("the source member does not answer")
+var errSilentUpstream = errors.New("the upstream does not answer")
 
-// pathDemand estimates the keys that one path will escalate within demandHorizon.
-type pathDemand struct {
+// classDemand estimates the keys that one class will escalate within demandHorizon.
+type classDemand struct {
 	// keyCount decays with the time constant demandHorizon, so it tends to rate * demandHorizon.
-	keyCount   float64
-	recordedAt time.Time
+	keyCount float64
+	// readSize is the key count of the latest read.
+	readSize                int
+	recordedAt, exhaustedAt time.Time
 }
 
-func (d *pathDemand) estimateKeyCount(now time.Time) float64 {
-	if now.Sub(d.recordedAt) > activeDuration {
-		return 0
-	}
+func (d *classDemand) estimateKeyCount(now time.Time) float64 {
 	return d.keyCount * math.Exp(-float64(now.Sub(d.recordedAt))/float64(demandHorizon))
 }
 
-func (c *Client) recordDemand(path string, keyCount int, now time.Time) {
-	demand := c.demands[path]
-	c.demands[path] = pathDemand{keyCount: demand.estimateKeyCount(now) + float64(keyCount), recordedAt: now}
-	c.markActive(now)
+func (d *classDemand) computeTarget(now time.Time) int {
+	if now.Sub(d.recordedAt) > activeDuration {
+		return 0
+	}
+	return max(d.readSize, int(math.Ceil(d.estimateKeyCount(now))))
 }
 
-func (c *Client) markActive(now time.Time) {
-	if now.After(c.activeUntil) {
-		c.requestUpdate()
+func (d *classDemand) isShort(now time.Time) bool { return now.Sub(d.exhaustedAt) < shortageDuration }
+
+func (c *Client) getClass(name string) *classDemand {
+	if c.classes[name] == nil {
+		c.classes[name] = &classDemand{}
 	}
-	c.activeUntil = now.Add(activeDuration)
+	return c.classes[name]
 }
 
-func (c *Client) requestUpdate() {
-	select {
-	case c.updateRequests <- struct{}{}:
-	default:
-	}
+func (c *Client) recordDemand(class string, keyCount int, now time.Time) {
+	demand := c.getClass(class)
+	demand.keyCount, demand.readSize, demand.recordedAt = demand.estimateKeyCount(now)+float64(keyCount), keyCount, now
 }
 
-func (c *Client) computeStandingCount(cfg *config.Config) int {
-	if placement := c.env.Topology.Load(); placement != c.placement {
-		c.placement = placement
-		c.clientCount = len(placement.SelectNodes(func(node *topology.Node) bool {
-			return node.Role == topology.RoleCache || node.Role == topology.RoleView
-		}))
+func (c *Client) recordShortage(class string, now time.Time) {
+	if demand := c.getClass(class); !demand.isShort(now) {
+		demand.exhaustedAt = now
+		c.publishRefusals(now)
 	}
-	return min(max(1, cfg.Escalation.MaxRate/standingDivisor/max(1, c.clientCount)), maxStandingCount)
 }
 
 func (c *Client) sortLinks(now time.Time) {
@@ -88,87 +88,112 @@ func (c *Client) sortLinks(now time.Time) {
 	})
 }
 
-// updateDemands asks the best member for the tokens that each path is expected to need, and each
+func (c *Client) markActive(now time.Time) {
+	if now.After(c.activeUntil) {
+		c.probeLinks()
+	}
+	c.activeUntil = now.Add(activeDuration)
+}
+
+// probeLinks makes the next update, which it requests, send a demand on every link.
+func (c *Client) probeLinks() {
+	for _, l := range c.links {
+		l.lastDemandAt = time.Time{}
+	}
+	c.requestUpdate()
+}
+
+// updateDemands asks the best member for the tokens that each class is expected to need, and each
 // further member for what the better ones have not supplied. It returns the tokens beyond that.
 func (c *Client) updateDemands(now time.Time) {
-	cfg := c.env.Config.Load()
+	if placement := c.env.Topology.Load(); placement != c.placement {
+		c.placement, c.memberCount = placement, max(1, len(members.List(placement)))
+		c.holderCount = max(1, len(placement.SelectNodes(func(node *topology.Node) bool { return node.Role == c.env.Self.Role })))
+	}
 	c.sortLinks(now)
-	shortfalls := make([]int, len(cfg.Paths))
-	for i, path := range cfg.Paths {
-		demand := c.demands[path.Name]
-		shortfalls[i] = int(math.Ceil(demand.estimateKeyCount(now)))
+	shortfalls := map[string]int{}
+	for class, demand := range c.classes {
+		shortfalls[class] = demand.computeTarget(now)
 	}
-	isActive := now.Before(c.activeUntil)
-	standingLinkCount := 1
-	if isActive {
-		standingLinkCount = 2
-	}
-	factor := stream.ComputeIntervalFactor(c.env.Topology.Load())
-	for rank, l := range c.links {
-		if l.computeSilence(now) > silenceTimeout {
-			l.conn.CloseWithCause(errSilentMember)
-			continue
-		}
-		targets := map[string]int{classBypass: l.ticketWaiterCount}
-		if standingLinkCount > 0 && l.canServe(freshness.UnknownAge, now) {
-			standingLinkCount--
-			targets[classStanding] = c.computeStandingCount(cfg)
-		}
-		for i, path := range cfg.Paths {
-			if l.canServe(max(path.Limits.Budget, path.Limits.MaxStale), now) {
-				targets[path.Name] = shortfalls[i]
-				shortfalls[i] = max(0, shortfalls[i]-l.getStock(path.Name).count)
+	usableCount := 0
+	for _, l := range c.links {
+		var demand demandFrame
+		if l.needsTokens() {
+			targets := map[string]int{}
+			if l.estimateAge(now) != freshness.UnknownAge {
+				if targets, usableCount = maps.Clone(shortfalls), usableCount+1; usableCount <= prefetchLinkCount {
+					targets[classPrefetch] = max(1, c.env.Config.Load().Escalation.MaxRate/prefetchDivisor/c.holderCount)
+				}
 			}
+			demand = c.computeDemand(l, targets)
 		}
-		// Unmet demand changes every member's limits at every update. In a large cluster only the best
-		// member hears that often, and only while tokens are to be had.
-		isUrgent := l.isRecalled || l.ticketWaiterCount > 0 || rank == 0 && !now.Before(c.exhaustedUntil)
-		if !isUrgent && now.Sub(l.lastDemandAt) < (factor-1).Multiply(activeProbeInterval) {
-			continue
+		for class, held := range l.balances {
+			shortfalls[class] = max(0, shortfalls[class]-held.count)
 		}
-		probeInterval := keepAliveInterval
-		switch {
-		case isActive && rank < 2:
-			probeInterval = factor.Multiply(activeProbeInterval)
-		case isActive:
-			probeInterval = (factor * factor).Multiply(activeProbeInterval)
-		case l.isImpaired(now):
-			probeInterval = factor.Multiply(idleUpdateInterval)
-		}
-		if demand := l.computeDemand(targets); l.isRecalled || demand.returnedCount > 0 || len(demand.limits) > 0 || now.Sub(l.lastDemandAt) >= probeInterval {
+		if l.computeSilence(now) > silenceTimeout {
+			l.conn.CloseWithCause(errSilentUpstream)
+		} else if l.isRecalled || demand.returnedCount > 0 || len(demand.limits) > 0 || now.Sub(l.lastDemandAt) >= c.computeProbeInterval(l, now) {
 			demand.sentAt = c.env.Clock.Now()
 			l.sendDemand(demand, now)
 		}
 	}
 }
 
-// computeDemand removes surplus tokens from the stocks, and returns what the member must be told.
-func (l *link) computeDemand(targets map[string]int) demandFrame {
-	for class := range targets {
-		l.getStock(class)
+// balance is a link's tokens of one class.
+type balance struct {
+	count int
+	// receivedCount and limit are cumulative, as in a claim.
+	receivedCount, limit uint64
+}
+
+func (l *link) getBalance(class string) *balance {
+	if l.balances[class] == nil {
+		l.balances[class] = &balance{}
 	}
-	var demand demandFrame
-	for class, held := range l.stocks {
-		target, keptCount := targets[class], held.count
-		if class == classStanding && l.isRecalled {
+	return l.balances[class]
+}
+
+// computeDemand removes surplus tokens from l's balances, and returns what its member must be told.
+func (c *Client) computeDemand(l *link, targets map[string]int) (demand demandFrame) {
+	for class := range targets {
+		l.getBalance(class)
+	}
+	for class, held := range l.balances {
+		target, keptCount, readSize := targets[class], held.count, 0
+		if target > 0 {
+			readSize = c.getClass(class).readSize
+			target, demand.readSize = max(target, readSize), max(demand.readSize, readSize)
+		}
+		if l.isRecalled && (class == classPrefetch || held.count < readSize) {
 			keptCount = 0
 		} else if held.count > 2*target || l.isRecalled {
 			keptCount = min(held.count, target)
 		}
 		demand.returnedCount += held.count - keptCount
 		held.count = keptCount
-		if limit := held.receivedCount + uint64(max(0, target-keptCount)); limit != max(held.limit, held.receivedCount) {
-			held.limit = limit
-			demand.limits = append(demand.limits, tokenCount{class: class, count: limit})
+		// A claim that is near its target stays as it is, so a shortage causes few demands.
+		expectedCount := keptCount + int(max(held.limit, held.receivedCount)-held.receivedCount)
+		if expectedCount < max(readSize, target-target/4) || expectedCount > 2*target {
+			held.limit = held.receivedCount + uint64(max(0, target-keptCount))
+			demand.limits = append(demand.limits, tokenCount{class: class, count: held.limit})
 		}
 	}
 	return demand
 }
 
-func (l *link) sendDemand(demand demandFrame, now time.Time) {
-	l.lastSentAt, l.lastDemandAt, l.isRecalled = demand.sentAt, now, false
-	if l.unansweredSince.IsZero() {
-		l.unansweredSince = now
+// takeTokens removes the tokens for keyCounts, first those of each class and then prefetched ones. It
+// removes none, and reports false, unless they suffice.
+func (l *link) takeTokens(keyCounts map[string]int) bool {
+	deficit, prefetched := 0, l.getBalance(classPrefetch)
+	for class, count := range keyCounts {
+		deficit += max(0, count-l.getBalance(class).count)
 	}
-	sendFrame(l.conn, kindDemand, demand.appendTo)
+	if deficit > prefetched.count {
+		return negativecontrol.IsEnabled(negativecontrol.NoEscalationCap)
+	}
+	prefetched.count -= deficit
+	for class, count := range keyCounts {
+		l.balances[class].count = max(0, l.balances[class].count-count)
+	}
+	return true
 }

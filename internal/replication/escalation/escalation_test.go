@@ -1,11 +1,8 @@
 package escalation
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,8 +13,6 @@ import (
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/stream"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 var sourceNames = []string{"source-0", "source-1", "source-2"}
@@ -26,8 +21,12 @@ func TestCapHoldsThroughDelaysAndRestarts(t *testing.T) {
 	for _, maxRate := range []int{1, 2, 10, 3000} {
 		t.Run(fmt.Sprint("maxRate=", maxRate), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				c := startCluster(t, maxRate, 3)
+			runWithAndWithoutGateways(t, func(t *testing.T, gatewayCount int) {
+				c := startClusterWithGateways(t, maxRate, 3, gatewayCount)
+				holderNames := c.cacheNames
+				if gatewayCount > 0 {
+					holderNames = c.gatewayNames
+				}
 				c.faults.Store(c.faults.Load().WithClock(sourceNames, fault.ClockSkew{DriftPPM: 1000}))
 				var loads []*load
 				for _, client := range c.clients {
@@ -44,9 +43,9 @@ func TestCapHoldsThroughDelaysAndRestarts(t *testing.T) {
 						c.members[index].stop()
 						c.startMember(index)
 					case 1:
-						c.faults.Store(c.faults.Load().WithPartition([]string{c.cacheNames[index]}))
+						c.faults.Store(c.faults.Load().WithPartition([]string{holderNames[index]}))
 					case 2:
-						c.faults.Store(c.faults.Load().WithDelay(c.cacheNames[index:], sourceNames, fault.Delay{Duration: time.Duration(random.IntN(1500)) * time.Millisecond}))
+						c.faults.Store(c.faults.Load().WithDelay(holderNames[index:], sourceNames, fault.Delay{Duration: time.Duration(random.IntN(1500)) * time.Millisecond}))
 					default:
 						c.faults.Store(c.faults.Load().WithoutFaults())
 					}
@@ -71,8 +70,8 @@ func TestCapHoldsThroughDelaysAndRestarts(t *testing.T) {
 
 func TestFirstEscalationSucceeds(t *testing.T) {
 	for maxRate, keyCount := range map[int]int{1: 1, 10: 2, 50_000: 2000} {
-		synctest.Test(t, func(t *testing.T) {
-			c := startCluster(t, maxRate, 6)
+		runWithAndWithoutGateways(t, func(t *testing.T, gatewayCount int) {
+			c := startClusterWithGateways(t, maxRate, 6, gatewayCount)
 			time.Sleep(20 * time.Second)
 			outcome := readKeys(c.clients[3], "order", keyCount)
 			require.Equal(t, keyCount, outcome.answeredCount, outcome.last.Reason)
@@ -82,7 +81,7 @@ func TestFirstEscalationSucceeds(t *testing.T) {
 	}
 }
 
-func TestStandingGrantServesDistantCache(t *testing.T) {
+func TestPrefetchedTokensServeDistantCache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 50_000, 3)
 		c.members[0].stop()
@@ -113,18 +112,18 @@ func TestTokensFollowDemand(t *testing.T) {
 }
 
 func TestRefusalDeadlines(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		outcome := readKeys(startCluster(t, 0, 1).clients[0], "price", 1)
+	runWithAndWithoutGateways(t, func(t *testing.T, gatewayCount int) {
+		outcome := readKeys(startClusterWithGateways(t, 0, 1, gatewayCount).clients[0], "price", 1)
 		require.Contains(t, outcome.last.Reason, "max_rate=0")
 		require.Zero(t, outcome.elapsed)
 
-		c := startCluster(t, 300, 1)
+		c := startClusterWithGateways(t, 300, 1, gatewayCount)
 		outcome = readKeys(c.clients[0], "price", 1000)
 		require.Contains(t, outcome.last.Reason, "no token")
 		require.Less(t, outcome.elapsed, 50*time.Millisecond)
 
 		time.Sleep(5 * time.Second)
-		c.faults.Store(c.faults.Load().WithDelay(c.cacheNames, sourceNames, fault.Delay{Duration: time.Second}))
+		c.faults.Store(c.faults.Load().WithDelay(append(c.gatewayNames, c.cacheNames...), sourceNames, fault.Delay{Duration: time.Second}))
 		outcome = readKeys(c.clients[0], "price", 1)
 		require.Contains(t, outcome.last.Reason, "did not answer")
 		require.Less(t, outcome.elapsed, 500*time.Millisecond)
@@ -136,16 +135,14 @@ func TestRefusalDeadlines(t *testing.T) {
 }
 
 func TestStaleOrSilentMemberIsAvoided(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, 50_000, 1)
+	runWithAndWithoutGateways(t, func(t *testing.T, gatewayCount int) {
+		c := startClusterWithGateways(t, 50_000, 1, gatewayCount)
 		c.members[0].isStalled.Store(true)
 		time.Sleep(time.Second)
 		answering := string(readKeys(c.clients[0], "order", 1).last.Value)
 		require.Contains(t, sourceNames[1:], answering)
 
 		c.faults.Store(c.faults.Load().WithPartition([]string{answering}))
-		c.clients[0].Prepare()
-		time.Sleep(500 * time.Millisecond)
 		require.Contains(t, sourceNames[1:], string(readKeys(c.clients[0], "order", 1).last.Value))
 
 		c.members[1].isStalled.Store(true)
@@ -180,85 +177,13 @@ func TestReducedRateVoidsHeldTokens(t *testing.T) {
 			m.env.Config.Store(&reduced)
 		}
 		time.Sleep(2 * reviewInterval)
-		running := c.startLoad(c.clients[0], "price", 50, 20*time.Millisecond)
+		running := c.startLoad(c.clients[0], "price", 5, 2*time.Millisecond)
 		time.Sleep(4 * time.Second)
 		running.stop()
 		require.Greater(t, c.countArrivals(), 60)
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		require.LessOrEqual(t, computeBusiestSecond(c.arrivals), 30)
-	})
-}
-
-func TestBypassTickets(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, 3, 2)
-		local := c.members[1]
-		admit := func(role topology.Role, ticket []byte) error {
-			_, err := local.AdmitSubscription(t.Context(), wire.Hello{Role: role}, &stream.Request{Ticket: ticket})
-			return err
-		}
-		require.NoError(t, admit(topology.RoleReplica, nil))
-		require.ErrorIs(t, admit(topology.RoleCache, nil), errNoTicket)
-		require.ErrorIs(t, admit(topology.RoleView, nil), errNoTicket)
-		candidates := c.clients[1].ListBypassCandidates()
-		require.Len(t, candidates, 3)
-		require.Equal(t, "source-1", candidates[0].Node.Name)
-		ticket, err := candidates[0].AcquireTicket(t.Context())
-		require.NoError(t, err)
-		time.Sleep(2 * time.Second)
-		require.Zero(t, c.countArrivals())
-		require.NoError(t, admit(topology.RoleCache, ticket))
-		require.ErrorIs(t, admit(topology.RoleCache, ticket), errNoTicket)
-		require.Equal(t, 1, c.countArrivals())
-
-		redeemedAt := time.Now()
-		unused, err := candidates[0].AcquireTicket(t.Context())
-		require.NoError(t, err)
-		require.Greater(t, time.Since(redeemedAt), time.Second, "the member's only token cools from the subscription's arrival")
-		_, err = candidates[0].AcquireTicket(t.Context())
-		require.NoError(t, err, "an unused ticket gives its token back")
-		require.ErrorIs(t, admit(topology.RoleCache, unused), errNoTicket)
-
-		disabled := *c.cfg
-		disabled.Escalation.MaxBypassBandwidth = 0
-		local.env.Config.Store(&disabled)
-		c.clients[1].env.Config.Store(&disabled)
-		require.Empty(t, c.clients[1].ListBypassCandidates())
-		require.ErrorIs(t, admit(topology.RoleCache, nil), errBypassOff)
-		require.NoError(t, admit(topology.RoleView, nil))
-	})
-}
-
-func TestBandwidthPrefersTightPaths(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t, 50_000, 1)
-		share := int(c.cfg.Escalation.MaxBypassBandwidth / 3)
-		var streams sync.WaitGroup
-		startStream := func(budget, duration time.Duration) *atomic.Int64 {
-			ticket, err := c.clients[0].ListBypassCandidates()[0].AcquireTicket(t.Context())
-			require.NoError(t, err)
-			throttle, err := c.members[0].AdmitSubscription(t.Context(), wire.Hello{Role: topology.RoleCache}, &stream.Request{Ticket: ticket, Budget: budget})
-			require.NoError(t, err)
-			var byteCount atomic.Int64
-			streams.Go(func() {
-				ctx, cancel := context.WithTimeout(t.Context(), duration)
-				defer cancel()
-				for throttle(ctx, 16<<10) == nil {
-					byteCount.Add(16 << 10)
-				}
-			})
-			return &byteCount
-		}
-		tight := startStream(2*time.Second, time.Second)
-		synctest.Wait()
-		loose := startStream(5*time.Second, 2*time.Second)
-		time.Sleep(time.Second)
-		require.LessOrEqual(t, c.members[0].sumCounter("freshpath_source_bypass_bytes_total"), share)
-		require.Greater(t, int(tight.Load()), share*9/10)
-		require.Zero(t, loose.Load())
-		streams.Wait()
-		require.Greater(t, int(loose.Load()), share*9/10)
 	})
 }
 
@@ -285,31 +210,17 @@ func TestCapHoldsWhileMemberMissesChange(t *testing.T) {
 	})
 }
 
-func TestInputsOfSeveralPathsGetEqualShares(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// The standing grant is 10 tokens.
-		c := startCluster(t, 40*3, 3)
-		var batch lookup.Batch
-		var itemIndexes []int
-		for i := range 2000 {
-			batch.AddKey([]byte([]string{"price:a", "stock:a"}[i%2]), 0)
-			itemIndexes = append(itemIndexes, i)
-		}
-		c.clients[0].Read(t.Context(), &batch, itemIndexes)
-		require.Equal(t, lookup.StateAnswered, batch.Items[0].State)
-		for row := range slices.Chunk(batch.Items, 2) {
-			require.Equal(t, row[0].State, row[1].State)
-		}
-	})
-}
-
 func TestSmallReadGetsAllTokensOrNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 900, 1)
 		counts := map[int]int{}
+		answeredCounts := make(chan int)
 		for range 2000 {
-			counts[readKeys(c.clients[0], "price", 23).answeredCount]++
+			go func() { answeredCounts <- readKeys(c.clients[0], "price", 23).answeredCount }()
 			time.Sleep(time.Millisecond)
+		}
+		for range 2000 {
+			counts[<-answeredCounts]++
 		}
 		require.Len(t, counts, 2)
 		require.Positive(t, counts[0])

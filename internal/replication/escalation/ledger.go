@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// coolingDuration is at least one true second on a clock that runs fast by freshness.MaxDrift.
-	coolingDuration = 1010 * time.Millisecond
-	// coolingStep merges the tokens that cool together, which bounds the list of them.
-	coolingStep = 5 * time.Millisecond
+	// reissueDelay is at least one true second on a clock that runs fast by freshness.MaxDrift.
+	reissueDelay = 1010 * time.Millisecond
+	// reissueStep merges the tokens that are spent together, which bounds the list of them.
+	reissueStep = 5 * time.Millisecond
 	// burstDivisor gives the share of the capacity that is granted at once. The rest is paced, so that
 	// an overload is served evenly and not in one burst each second.
 	burstDivisor = 4
@@ -21,15 +21,18 @@ const (
 
 // A class is what a token is asked for: a path's name, or one of these. No path has such a name.
 const (
-	// classStanding is held in advance for any use, and granted only from a surplus.
-	classStanding = "\x00standing"
-	classBypass   = "\x00bypass"
+	// classPrefetch is held in advance for any use, and granted only from a surplus.
+	classPrefetch = "\x00prefetch"
+	// classLowPriority is served only while no path has unmet demand.
+	classLowPriority = "\x00low"
 )
 
-// account holds the tokens of one connection or ticket.
+// account holds the tokens of one connection.
 type account struct {
 	balance int
-	claims  map[string]*claim
+	// readSize is the least that a grant should hold, because a read gets all of its tokens or none.
+	readSize int
+	claims   map[string]*claim
 }
 
 // claim is one account's demand in one class. Both counts are cumulative, so a demand that crosses a
@@ -50,58 +53,66 @@ type classQueue struct {
 	virtualTime float64
 }
 
-type coolingGroup struct {
+type spentGroup struct {
 	freeAt clock.Time
 	count  int
 }
 
 // ledger accounts for the tokens of one member. It is a pure state machine. A token that is held or
-// cooling is not granted, so arrivals within coolingDuration never exceed the capacity.
+// spent is not granted, so arrivals within reissueDelay never exceed the capacity.
 type ledger struct {
-	capacity, heldCount, coolingCount int
-	cooling                           []coolingGroup
+	capacity, heldCount, spentCount int
+	spentGroups                     []spentGroup
 
-	queues      []*classQueue
-	standing    classQueue
-	virtualTime float64
-	credit      float64
-	creditedAt  clock.Time
+	queues                []*classQueue
+	prefetch, lowPriority classQueue
+	virtualTime           float64
+	credit                float64
+	creditedAt            clock.Time
 }
 
-// setCapacity starts added tokens as cooling: before this member started, or before it took them over
-// from another, they may have been spent. It reports whether the tokens in use still fit.
+// setCapacity starts added tokens as spent: before this member started, or before it took them over
+// from another, they may have been used. It reports whether the tokens in use still fit.
 func (l *ledger) setCapacity(capacity int, now clock.Time) bool {
 	if capacity > l.capacity {
-		l.startCooling(capacity-l.capacity, now)
+		l.markSpent(capacity-l.capacity, now)
 	}
 	isReduced := capacity < l.capacity
 	l.capacity = capacity
 	return !isReduced || l.heldCount == 0 || l.getFreeCount() >= 0
 }
 
-func (l *ledger) getFreeCount() int { return l.capacity - l.heldCount - l.coolingCount }
+func (l *ledger) getFreeCount() int { return l.capacity - l.heldCount - l.spentCount }
 
-func (l *ledger) startCooling(count int, now clock.Time) {
-	l.coolingCount += count
-	if last := len(l.cooling) - 1; last >= 0 && l.cooling[last].freeAt >= now.Add(coolingDuration) {
-		l.cooling[last].count += count
+func (l *ledger) markSpent(count int, now clock.Time) {
+	l.spentCount += count
+	if last := len(l.spentGroups) - 1; last >= 0 && l.spentGroups[last].freeAt >= now.Add(reissueDelay) {
+		l.spentGroups[last].count += count
 		return
 	}
-	l.cooling = append(l.cooling, coolingGroup{freeAt: now.Add(coolingDuration + coolingStep), count: count})
+	l.spentGroups = append(l.spentGroups, spentGroup{freeAt: now.Add(reissueDelay + reissueStep), count: count})
 }
 
 // spendTokens records count arrivals at or before now. It fails if holder lacks the tokens.
 func (l *ledger) spendTokens(holder *account, count int, now clock.Time) bool {
-	ok := l.returnTokens(holder, count)
+	ok := l.releaseTokens(holder, count)
 	if ok && count > 0 {
-		l.startCooling(count, now)
+		l.markSpent(count, now)
 	}
 	return ok
 }
 
-// returnTokens frees tokens at once. They need no cooling, because no arrival has used or can use them
+// returnTokens frees tokens at once. They need no delay, because no arrival has used or can use them
 // (journal/escalation-tokens.md).
 func (l *ledger) returnTokens(holder *account, count int) bool {
+	ok := l.releaseTokens(holder, count)
+	if ok {
+		l.credit += float64(count)
+	}
+	return ok
+}
+
+func (l *ledger) releaseTokens(holder *account, count int) bool {
 	if count > holder.balance {
 		return false
 	}
@@ -110,22 +121,13 @@ func (l *ledger) returnTokens(holder *account, count int) bool {
 	return true
 }
 
-// splitAccount moves one token of holder to a new account. It returns nil if holder has none.
-func (l *ledger) splitAccount(holder *account) *account {
-	if holder.balance == 0 {
-		return nil
-	}
-	holder.balance--
-	return &account{balance: 1}
-}
-
-// closeAccount ends holder's claims and cools its tokens.
+// closeAccount ends holder's claims and spends its tokens.
 func (l *ledger) closeAccount(holder *account, now clock.Time) {
 	l.spendTokens(holder, holder.balance, now)
 	for _, open := range holder.claims {
 		open.limit = 0
 	}
-	for _, queue := range append(slices.Clip(l.queues), &l.standing) {
+	for _, queue := range append(slices.Clip(l.queues), &l.prefetch, &l.lowPriority) {
 		queue.claims = slices.DeleteFunc(queue.claims, func(queued *claim) bool { return queued.account == holder })
 	}
 }
@@ -152,8 +154,11 @@ func (l *ledger) setDemand(holder *account, class string, weight int, limit uint
 }
 
 func (l *ledger) getQueue(class string) *classQueue {
-	if class == classStanding {
-		return &l.standing
+	switch class {
+	case classPrefetch:
+		return &l.prefetch
+	case classLowPriority:
+		return &l.lowPriority
 	}
 	index := slices.IndexFunc(l.queues, func(queue *classQueue) bool { return queue.name == class })
 	if index < 0 {
@@ -170,6 +175,9 @@ func (l *ledger) selectQueue() *classQueue {
 			selected = queue
 		}
 	}
+	if selected == nil && l.lowPriority.dropMetClaims() {
+		return &l.lowPriority
+	}
 	return selected
 }
 
@@ -182,27 +190,37 @@ func (q *classQueue) dropMetClaims() bool {
 	return len(q.claims) > 0
 }
 
-// isContended reports whether demand waits because every token is held or cooling.
-func (l *ledger) isContended() bool { return l.getFreeCount() <= 0 && l.selectQueue() != nil }
+// computeGrantSize returns what the first claim of queue, which must be unmet, gets in its turn.
+func (l *ledger) computeGrantSize(queue *classQueue) int {
+	first := queue.claims[0]
+	return int(min(first.limit-first.total, uint64(max(min(first.account.readSize, l.capacity), l.capacity/quantumDivisor+1))))
+}
+
+// isContended reports whether demand waits because too many tokens are held or spent.
+func (l *ledger) isContended() bool {
+	queue := l.selectQueue()
+	return queue != nil && l.getFreeCount() < l.computeGrantSize(queue)
+}
 
 // grantTokens serves as much demand as it can at now, and reports each grant.
 func (l *ledger) grantTokens(now clock.Time, onGrant func(holder *account, class string, count int)) {
-	for len(l.cooling) > 0 && l.cooling[0].freeAt <= now {
-		l.coolingCount -= l.cooling[0].count
-		l.cooling = l.cooling[1:]
+	for len(l.spentGroups) > 0 && l.spentGroups[0].freeAt <= now {
+		l.spentCount -= l.spentGroups[0].count
+		l.spentGroups = l.spentGroups[1:]
 	}
 	earned := max(0, now.Sub(l.creditedAt).Seconds()) * float64(l.capacity)
 	l.credit, l.creditedAt = min(l.credit+earned, float64(l.capacity/burstDivisor+1), float64(max(0, l.getFreeCount()))+1), now
 	queue := l.selectQueue()
-	for ; queue != nil && l.credit >= 1 && l.getFreeCount() > 0; queue = l.selectQueue() {
-		count := l.serveClaim(queue, min(int(l.credit), l.getFreeCount(), l.capacity/quantumDivisor+1), onGrant)
-		l.credit -= float64(count)
-		l.virtualTime = queue.virtualTime
-		queue.virtualTime += float64(count) / float64(queue.weight)
+	for ; queue != nil && l.credit >= 1 && l.getFreeCount() >= l.computeGrantSize(queue); queue = l.selectQueue() {
+		count := l.serveClaim(queue, l.computeGrantSize(queue), onGrant)
+		if l.credit -= float64(count); queue != &l.lowPriority {
+			l.virtualTime = queue.virtualTime
+			queue.virtualTime += float64(count) / float64(queue.weight)
+		}
 	}
-	// Standing grants leave half of the capacity free.
-	for queue == nil && l.getFreeCount() > (l.capacity+1)/2 && l.standing.dropMetClaims() {
-		l.serveClaim(&l.standing, l.getFreeCount()-(l.capacity+1)/2, onGrant)
+	// Prefetched tokens leave half of the capacity free.
+	for queue == nil && l.getFreeCount() > (l.capacity+1)/2 && l.prefetch.dropMetClaims() {
+		l.serveClaim(&l.prefetch, l.getFreeCount()-(l.capacity+1)/2, onGrant)
 	}
 }
 

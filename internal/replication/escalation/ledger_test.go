@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -53,7 +54,7 @@ func TestLedgerCapsArrivals(t *testing.T) {
 			case operation < 12:
 				trueTime += time.Duration(rapid.SampledFrom([]int{1, 4, 250, 330, 990, 1000, 1011}).Draw(t, "milliseconds")) * time.Millisecond
 			case operation < 22:
-				class := rapid.SampledFrom([]string{"a", "b", classStanding}).Draw(t, "class")
+				class := rapid.SampledFrom([]string{"a", "b", classPrefetch, classLowPriority}).Draw(t, "class")
 				l.setDemand(holder, class, 2, rapid.Uint64Range(0, 100_000).Draw(t, "limit"))
 			case operation < 34:
 				require.False(t, l.spendTokens(holder, holder.balance+1, readClock()))
@@ -62,9 +63,7 @@ func TestLedgerCapsArrivals(t *testing.T) {
 			case operation < 36:
 				require.True(t, l.returnTokens(holder, (holder.balance+1)/2))
 			case operation < 38:
-				if split := l.splitAccount(holder); split != nil {
-					holders = append(holders, split)
-				}
+				holder.readSize = rapid.IntRange(0, 2000).Draw(t, "readSize")
 			case operation < 40:
 				l.closeAccount(holder, readClock())
 				holders[index] = &account{}
@@ -102,12 +101,12 @@ func TestLedgerSharesByWeight(t *testing.T) {
 		l.setDemand(heavy, "heavy", 3, 1<<40)
 		for _, holder := range light {
 			l.setDemand(holder, "light", 1, 1<<40)
-			l.setDemand(holder, classStanding, 1, 1<<40)
+			l.setDemand(holder, classPrefetch, 1, 1<<40)
 		}
 		counts := map[*account]int{}
 		for now := clock.Time(0); now < clock.Time(time.Minute); now = now.Add(grantInterval) {
 			l.grantTokens(now, func(holder *account, class string, count int) {
-				require.NotEqual(t, classStanding, class)
+				require.NotEqual(t, classPrefetch, class)
 				counts[holder] += count
 			})
 			for holder := range counts {
@@ -128,7 +127,7 @@ func TestSharesSumToTotal(t *testing.T) {
 		for _, total := range []int64{0, 1, 2, 10, 50_000} {
 			var sum int64
 			for _, node := range placement.Nodes {
-				sum += computeShare(total, placement, node.Name)
+				sum += members.ComputeShare(total, placement, node.Name)
 			}
 			require.Equal(t, total, sum)
 		}

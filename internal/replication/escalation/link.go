@@ -21,23 +21,23 @@ const (
 	dialTimeout = 3 * time.Second
 	// redialDelay is shorter than an election, so a restarted member is known before it acknowledges a write.
 	redialDelay = 100 * time.Millisecond
-	// silenceTimeout ends a connection whose member does not answer a demand.
+	// silenceTimeout ends a connection whose upstream does not answer a demand.
 	silenceTimeout = 4 * time.Second
 	// maxRoundTrip is the slowest link on which a read can still be answered within readTimeout.
 	maxRoundTrip = 420 * time.Millisecond
-	// silenceMargin, plus two round trips, is how long an unanswered member keeps its rank.
+	// silenceMargin, plus two round trips, is how long a silent upstream keeps its rank.
 	silenceMargin = 100 * time.Millisecond
 	// distanceUnit is the difference in round trips that outranks the topology's preference.
 	distanceUnit = 20 * time.Millisecond
 )
 
-// link is one connection to a member. Its tokens end with it. The Client's mutex guards its fields.
+// link is one connection to a member or a gateway. Its tokens end with it. The Client's mutex guards its fields.
 type link struct {
 	node topology.Node
 	conn *wire.Conn
-	// preference is the member's rank by region.
+	// preference is the upstream's rank by region.
 	preference int
-	stocks     map[string]*stock
+	balances   map[string]*balance
 
 	lastSentAt   clock.Time
 	lastDemandAt time.Time
@@ -47,28 +47,18 @@ type link struct {
 	lastRoundTrip, typicalRoundTrip time.Duration
 	reportedAge                     time.Duration
 	reportedAt                      time.Time
-	// currentSince is when the member's age last fell to healthyAge.
-	currentSince time.Time
-	isRecalled   bool
+	isMeasured, isRecalled          bool
+	// knownPosition is the highest as-of that the link has delivered.
+	knownPosition freshness.CommitIndex
 
-	ticketWaiterCount int
-	lastCallID        uint64
-	calls             map[uint64]chan []byte
+	lastCallID uint64
+	// calls holds every open call, and callsByKey the latest one for each of their keys.
+	calls       map[uint64]*call
+	callsByKey  map[string]*call
+	unsentCalls map[callKind]*call
 }
 
-// stock is a link's tokens of one class.
-type stock struct {
-	count int
-	// receivedCount and limit are cumulative, as in a claim.
-	receivedCount, limit uint64
-}
-
-func (l *link) getStock(class string) *stock {
-	if l.stocks[class] == nil {
-		l.stocks[class] = &stock{}
-	}
-	return l.stocks[class]
-}
+func (l *link) needsTokens() bool { return l.node.Role == topology.RoleSource }
 
 func (l *link) computeSilence(now time.Time) time.Duration {
 	if l.unansweredSince.IsZero() {
@@ -77,16 +67,25 @@ func (l *link) computeSilence(now time.Time) time.Duration {
 	return now.Sub(l.unansweredSince)
 }
 
-// canServe reports whether an answer is likely to arrive in time and to be at most maxAge old.
-// A healthy member announces when it no longer is, so its age is not extrapolated.
-func (l *link) canServe(maxAge time.Duration, now time.Time) bool {
-	if l.reportedAge == freshness.UnknownAge || max(l.lastRoundTrip, l.computeSilence(now)) > maxRoundTrip {
-		return false
+// estimateAge returns the age of an answer, which is unknown unless one is likely to arrive in time.
+// A healthy upstream announces when it no longer is, so its age is not extrapolated.
+func (l *link) estimateAge(now time.Time) time.Duration {
+	switch elapsed := now.Sub(l.reportedAt) + l.lastRoundTrip; {
+	case l.reportedAge == freshness.UnknownAge || max(l.lastRoundTrip, l.computeSilence(now)) > maxRoundTrip:
+	case l.reportedAge <= healthyAge:
+		return l.reportedAge
+	case l.reportedAge <= maxSettingsAge-elapsed:
+		return l.reportedAge + elapsed
 	}
-	return l.reportedAge <= healthyAge || l.reportedAge <= min(maxAge, maxSettingsAge)-now.Sub(l.reportedAt)-l.lastRoundTrip
+	return freshness.UnknownAge
 }
 
-// isImpaired reports whether the member is behind, slow or late with an answer.
+// isUsableAge accepts any healthy age, because a member waits for its next watermark if the budget needs it.
+func isUsableAge(age, maxAge time.Duration) bool {
+	return age != freshness.UnknownAge && age <= max(healthyAge, maxAge)
+}
+
+// isImpaired reports whether the upstream is behind, slow or late with an answer.
 func (l *link) isImpaired(now time.Time) bool {
 	return l.reportedAge > healthyAge || !l.isResponsive(now)
 }
@@ -95,35 +94,24 @@ func (l *link) isResponsive(now time.Time) bool {
 	return l.lastRoundTrip <= maxRoundTrip && l.computeSilence(now) <= 2*l.typicalRoundTrip+silenceMargin
 }
 
-// startCall sends a frame whose kindReply arrives on the returned channel.
-func (l *link) startCall(kind wire.Kind, encode wire.Encoder) pendingCall {
-	l.lastCallID++
-	call := pendingCall{link: l, id: l.lastCallID, replies: make(chan []byte, 1)}
-	l.calls[call.id] = call.replies
-	sendFrame(l.conn, kind, func(buffer []byte) []byte { return encode(codec.AppendUint(buffer, call.id)) })
-	return call
-}
-
-type pendingCall struct {
-	link    *link
-	id      uint64
-	replies chan []byte
-}
-
-func (c *Client) waitForReply(ctx context.Context, call pendingCall) ([]byte, error) {
-	var err error
-	select {
-	case reply := <-call.replies:
-		return reply, nil
-	case <-call.link.conn.Closed():
-		err = call.link.conn.GetCloseCause()
-	case <-ctx.Done():
-		err = ctx.Err()
+// computeProbeInterval keeps a gateway informed even without reads, because its caches select it by its report.
+func (c *Client) computeProbeInterval(l *link, now time.Time) time.Duration {
+	switch {
+	case len(l.calls) > 0 || c.env.Self.Role == topology.RoleGateway && now.Before(c.activeUntil):
+		return busyProbeInterval
+	case !l.isResponsive(now) || l.reportedAge > healthyAge && l.reportedAge <= maxSettingsAge:
+		return idleUpdateInterval
+	default:
+		return keepAliveInterval
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(call.link.calls, call.id)
-	return nil, fmt.Errorf("source member=%s did not answer: %w", call.link.node.Name, err)
+}
+
+func (l *link) sendDemand(demand demandFrame, now time.Time) {
+	l.lastSentAt, l.lastDemandAt, l.isRecalled = demand.sentAt, now, false
+	if l.unansweredSince.IsZero() {
+		l.unansweredSince = now
+	}
+	sendFrame(l.conn, kindDemand, demand.appendTo)
 }
 
 func (c *Client) maintainLink(ctx context.Context, node topology.Node) {
@@ -142,8 +130,12 @@ func (c *Client) maintainLink(ctx context.Context, node topology.Node) {
 
 func (c *Client) runLink(ctx context.Context, node topology.Node, conn *wire.Conn) {
 	defer context.AfterFunc(ctx, conn.Close)()
-	l := &link{node: node, conn: conn, stocks: map[string]*stock{}, reportedAge: freshness.UnknownAge, calls: map[uint64]chan []byte{}}
-	l.preference = slices.Index(c.listPreferredMembers(), node)
+	placement := c.env.Topology.Load()
+	l := &link{
+		node: node, conn: conn, balances: map[string]*balance{}, reportedAge: freshness.UnknownAge,
+		calls: map[uint64]*call{}, callsByKey: map[string]*call{}, unsentCalls: map[callKind]*call{},
+		preference: slices.Index(stream.OrderByPreference(placement, c.env.Self, members.ListUpstreams(placement, c.env.Self.Role)), node),
+	}
 	c.mutex.Lock()
 	c.links = append(c.links, l)
 	c.mutex.Unlock()
@@ -159,13 +151,9 @@ func (c *Client) runLink(ctx context.Context, node topology.Node, conn *wire.Con
 	}
 	c.mutex.Lock()
 	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
+	l.abandonCalls()
 	c.mutex.Unlock()
 	c.requestUpdate()
-}
-
-func (c *Client) listPreferredMembers() []topology.Node {
-	placement := c.env.Topology.Load()
-	return stream.OrderByPreference(placement, c.env.Self, members.List(placement))
 }
 
 func (c *Client) receiveFrame(l *link, kind wire.Kind, payload []byte) error {
@@ -184,7 +172,7 @@ func (c *Client) receiveFrame(l *link, kind wire.Kind, payload []byte) error {
 	case kindGrant:
 		decoder := codec.NewDecoder(payload)
 		for _, grant := range readCounts(&decoder) {
-			granted := l.getStock(grant.class)
+			granted := l.getBalance(grant.class)
 			granted.count += int(min(grant.count, math.MaxInt32))
 			granted.receivedCount += grant.count
 		}
@@ -196,12 +184,7 @@ func (c *Client) receiveFrame(l *link, kind wire.Kind, payload []byte) error {
 		c.requestUpdate()
 		return nil
 	case kindReply:
-		id, reply, err := splitCallID(payload)
-		if replies := l.calls[id]; replies != nil && err == nil {
-			delete(l.calls, id)
-			replies <- reply
-		}
-		return err
+		return l.receiveReply(payload)
 	default:
 		return fmt.Errorf("%w: unexpected frame kind=%d", codec.ErrMalformed, kind)
 	}
@@ -209,22 +192,22 @@ func (c *Client) receiveFrame(l *link, kind wire.Kind, payload []byte) error {
 
 func (c *Client) recordStatus(l *link, status statusFrame) {
 	now := time.Now()
-	wasImpaired := l.isImpaired(now)
+	wasImpaired, wasMeasured, previousHealth := l.isImpaired(now), l.isMeasured, classifyAge(l.estimateAge(now))
 	if status.isEcho {
 		l.lastRoundTrip = max(0, c.env.Clock.Now().Sub(status.demandSentAt))
-		if l.reportedAt.IsZero() {
-			l.typicalRoundTrip = l.lastRoundTrip
+		if !l.isMeasured {
+			l.typicalRoundTrip, l.isMeasured = l.lastRoundTrip, true
 		}
 		l.typicalRoundTrip = min(l.lastRoundTrip, (7*l.typicalRoundTrip+l.lastRoundTrip)/8)
 		if l.unansweredSince = now; status.demandSentAt == l.lastSentAt {
 			l.unansweredSince = time.Time{}
 		}
 	}
-	if l.reportedAge > healthyAge {
-		l.currentSince = now
+	for _, class := range status.shortClasses {
+		c.recordShortage(class, now)
 	}
 	l.reportedAge, l.reportedAt = status.age, now
-	if l.isImpaired(now) != wasImpaired {
+	if l.isImpaired(now) != wasImpaired || !wasMeasured || classifyAge(l.estimateAge(now)) != previousHealth {
 		c.requestUpdate()
 	}
 }

@@ -2,38 +2,39 @@ package escalation
 
 import (
 	"math"
-	"slices"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
-	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/members"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// The frames of wire.ServiceEscalation.
+// The frames of wire.ServiceEscalation. A Client sends the first two.
 const (
-	// kindDemand carries a demandFrame to the member, which answers with kindStatus.
+	// kindDemand carries a demandFrame, and is answered with kindStatus.
 	kindDemand wire.Kind = iota + 1
-	// kindRead carries a call ID and a lookup request, and spends a token per key.
+	// kindRead carries a call ID and a lookup request. At a member it spends a token per key.
 	kindRead
-	// kindTicket carries a call ID, and exchanges a token for a bypass ticket.
-	kindTicket
-
-	// kindStatus carries a statusFrame. The member also sends it when its health changes.
+	// kindStatus carries a statusFrame. It is also sent when the health changes, and with a shortage.
 	kindStatus
 	// kindGrant carries a list of tokenCount values.
 	kindGrant
-	// kindRecall asks for a kindDemand that returns the standing tokens.
+	// kindRecall asks for a kindDemand that returns the idle tokens.
 	kindRecall
-	// kindReply carries a call ID, and a lookup response or a ticket.
+	// kindReply carries a call ID and a lookup response.
 	kindReply
 )
 
 // healthyAge is the age up to which a member counts as current. Above it, clients are told its age.
 const healthyAge = 500 * time.Millisecond
+
+// health is the part of an age whose change is announced.
+type health struct{ isKnown, isCurrent bool }
+
+func classifyAge(age time.Duration) health {
+	return health{isKnown: age <= maxSettingsAge, isCurrent: age <= healthyAge}
+}
 
 // maxClassCount bounds the classes of one frame.
 const maxClassCount = 4096
@@ -62,17 +63,20 @@ func readCounts(decoder *codec.Decoder) []tokenCount {
 type demandFrame struct {
 	sentAt        clock.Time
 	returnedCount int
+	// readSize is the least number of tokens that is of use in one grant.
+	readSize int
 	// limits are the cumulative numbers of tokens that the connection asks for.
 	limits []tokenCount
 }
 
 func (d *demandFrame) appendTo(buffer []byte) []byte {
-	return appendCounts(codec.AppendUint(codec.AppendUint(buffer, d.sentAt), d.returnedCount), d.limits)
+	return appendCounts(codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, d.sentAt), d.returnedCount), d.readSize), d.limits)
 }
 
 func decodeDemand(payload []byte) (demandFrame, error) {
 	decoder := codec.NewDecoder(payload)
-	demand := demandFrame{sentAt: clock.Time(decoder.ReadUint()), returnedCount: int(decoder.ReadBoundedUint(math.MaxInt)), limits: readCounts(&decoder)}
+	demand := demandFrame{sentAt: clock.Time(decoder.ReadUint()), returnedCount: int(decoder.ReadBoundedUint(math.MaxInt))}
+	demand.readSize, demand.limits = int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys)), readCounts(&decoder)
 	return demand, decoder.Finish()
 }
 
@@ -80,17 +84,27 @@ type statusFrame struct {
 	// isEcho says that the frame answers the demandFrame with demandSentAt.
 	isEcho       bool
 	demandSentAt clock.Time
-	// age is freshness.UnknownAge while the member serves nothing.
+	// age is freshness.UnknownAge while the sender serves nothing.
 	age time.Duration
+	// shortClasses are those for which a gateway has run out of tokens.
+	shortClasses []string
 }
 
 func (s statusFrame) appendTo(buffer []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendBool(buffer, s.isEcho), s.demandSentAt), s.age)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendBool(buffer, s.isEcho), s.demandSentAt), s.age)
+	buffer = codec.AppendUint(buffer, len(s.shortClasses))
+	for _, class := range s.shortClasses {
+		buffer = codec.AppendBytes(buffer, class)
+	}
+	return buffer
 }
 
 func decodeStatus(payload []byte) (statusFrame, error) {
 	decoder := codec.NewDecoder(payload)
 	status := statusFrame{isEcho: decoder.ReadBool(), demandSentAt: clock.Time(decoder.ReadUint()), age: decoder.ReadDuration()}
+	for range decoder.ReadBoundedUint(maxClassCount) {
+		status.shortClasses = append(status.shortClasses, decoder.ReadString())
+	}
 	return status, decoder.Finish()
 }
 
@@ -99,27 +113,4 @@ func splitCallID(payload []byte) (id uint64, rest []byte, err error) {
 	decoder := codec.NewDecoder(payload)
 	id, rest = decoder.ReadUint(), decoder.ReadRemaining()
 	return id, rest, decoder.Finish()
-}
-
-// computeShare returns the part of total that the member called name owns. The parts sum to total.
-func computeShare(total int64, placement *topology.Map, name string) int64 {
-	nodes := members.List(placement)
-	if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.Name == name }) {
-		return 0
-	}
-	memberCount, rank := int64(len(nodes)), int64(0)
-	for _, node := range nodes {
-		if node.Name < name {
-			rank++
-		}
-	}
-	if rank < total%memberCount {
-		return total/memberCount + 1
-	}
-	return total / memberCount
-}
-
-// isBypassEnabled needs a rate too, because a ticket costs a token.
-func isBypassEnabled(cfg *config.Config) bool {
-	return cfg.Escalation.MaxBypassBandwidth > 0 && cfg.Escalation.MaxRate > 0
 }

@@ -1,14 +1,14 @@
 package escalation
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
@@ -16,199 +16,213 @@ import (
 
 const (
 	readTimeout = 460 * time.Millisecond
-	// grantTimeout is how long a read that lacks tokens waits for a nearby member to grant them.
-	grantTimeout = 20 * time.Millisecond
-	// exhaustionDuration is how long after a refusal for lack of a token reads are refused without waiting.
-	exhaustionDuration = time.Second
-	// A read of at most a standing grant / wholeReadDivisor keys gets tokens for all of them or for none. For
-	// larger reads, the tokens that every node would hold until it has enough are too much of max_rate.
-	wholeReadDivisor = 8
+	// grantTimeout is how long a read that lacks tokens waits for a member to grant them.
+	grantTimeout = 25 * time.Millisecond
+	// A refused read of more than maxShortageKeyCount keys does not show that smaller ones would be refused.
+	maxShortageKeyCount = 256
 
-	// ReasonNoMember refuses a key that no member could answer.
-	ReasonNoMember = "cannot escalate: no source member is reachable and within the budget"
+	reasonTimeout = "escalation failed: the source did not answer in time"
 )
 
-// pathRead is the items of one Read that belong to one path.
-type pathRead struct {
-	path *config.Path
+// read is one call of Client.Read.
+type read struct {
+	kind  callKind
+	keys  []readKey
+	floor freshness.CommitIndex
 	// maxAge is the age above which an answer is of no use.
-	maxAge      time.Duration
-	itemIndexes []int
+	maxAge time.Duration
+	// isExclusive says that the read shares no call, because a shared one has failed it.
+	isExclusive bool
+	// keyCounts has the number of keys in each class, once they count toward the demand for tokens.
+	keyCounts map[string]int
+	// grantDeadline ends the wait for tokens. It is zero before that starts.
+	grantDeadline time.Time
 }
 
-// sentRead is the items that got tokens.
-type sentRead struct {
-	pendingCall
-	itemIndexes []int
-	sentAt      clock.Time
+type readKey struct {
+	item  *lookup.Item
+	class string
 }
 
-// Read answers or refuses the items of batch at itemIndexes, whose keys belong to base tables, within
-// 500 ms. The items that get tokens are read at one index. It applies no policy and sets no Limits:
-// the caller checks each answer's Moment. batch.Budget, if set, is the age that the caller needs.
+// Read answers the items of batch at itemIndexes, whose keys belong to base tables, at one index, or
+// refuses them all, within batch.Timeout and 500 ms. Only CodeRowFailed and CodeTooLarge refuse single
+// keys. It applies no policy and sets no Limits: the caller checks each answer's Moment. batch.Budget, if
+// set, is the age that the caller needs. The values may be shared with other reads, and are immutable.
 func (c *Client) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int) {
-	deadline := time.Now().Add(readTimeout)
-	cfg := c.env.Config.Load()
-	reads := groupByPath(cfg, batch, itemIndexes)
-	if cfg.Escalation.MaxRate > 0 {
-		c.waitForTokens(ctx, reads)
+	timeout, timedOut := readTimeout, refusal{code: lookup.CodeUnavailable, reason: reasonTimeout}
+	if batch.Timeout > 0 && batch.Timeout < readTimeout {
+		timeout, timedOut.code = batch.Timeout, lookup.CodeDeadlineExceeded
 	}
-	sent := c.sendRead(cfg, batch, reads)
-	if sent.link == nil {
-		return
-	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	payload, err := c.waitForReply(ctx, sent.pendingCall)
-	if err == nil {
-		err = lookup.DecodeResponse(payload, len(sent.itemIndexes), sent.sentAt, func(position int, answer lookup.Answer) {
-			batch.Items[sent.itemIndexes[position]].Answer = answer
-		})
-	}
-	if err != nil {
-		refuseItems(batch, sent.itemIndexes, "escalation failed: "+err.Error())
-	}
-}
-
-func refuseItems(batch *lookup.Batch, itemIndexes []int, reason string) {
-	for _, i := range itemIndexes {
-		batch.Items[i].Refuse(reason)
-	}
-}
-
-// groupByPath returns the items by path, the tightest first, and marks those with an invalid key.
-func groupByPath(cfg *config.Config, batch *lookup.Batch, itemIndexes []int) []pathRead {
-	var reads []pathRead
-	for _, i := range itemIndexes {
-		table, err := cfg.ResolveKey(batch.Items[i].Key)
-		if err != nil {
-			batch.Items[i].Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
-			continue
-		}
-		position, isKnown := slices.BinarySearchFunc(reads, table.Path, func(read pathRead, path *config.Path) int { return read.path.Index - path.Index })
-		if !isKnown {
-			limits := table.Path.Limits.TightenBudget(batch.Budget)
-			read := pathRead{path: table.Path, maxAge: limits.Budget - limits.ComputeReserve(batch.Reserve)}
-			if !batch.RequiresFresh {
-				read.maxAge = max(read.maxAge, limits.MaxStale)
-			}
-			reads = slices.Insert(reads, position, read)
-		}
-		reads[position].itemIndexes = append(reads[position].itemIndexes, i)
-	}
-	return reads
-}
-
-// selectLink returns the best link among those with tokens for the most keys, or nil if none can serve
-// any. isShort says that it lacks tokens for keys that it could serve.
-func (c *Client) selectLink(reads []pathRead, now time.Time) (selected *link, isShort bool) {
-	bestCount := -1
-	for _, l := range c.links {
-		servableCount, coveredCount := 0, 0
-		for _, read := range reads {
-			if l.canServe(read.maxAge, now) {
-				servableCount += len(read.itemIndexes)
-				coveredCount += min(len(read.itemIndexes), l.getStock(read.path.Name).count)
-			}
-		}
-		coveredCount = min(servableCount, coveredCount+l.getStock(classStanding).count)
-		if servableCount > 0 && coveredCount > bestCount {
-			selected, bestCount, isShort = l, coveredCount, coveredCount < servableCount
-		}
-	}
-	return selected, isShort && !negativecontrol.IsEnabled(negativecontrol.NoEscalationCap)
-}
-
-// waitForTokens records the demand. If tokens are short, the cap was not recently reached and a member
-// is near, it waits up to grantTimeout for more.
-func (c *Client) waitForTokens(ctx context.Context, reads []pathRead) {
-	now := time.Now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, read := range reads {
-		c.recordDemand(read.path.Name, len(read.itemIndexes), now)
-	}
-	if _, isShort := c.selectLink(reads, now); !isShort || now.Before(c.exhaustedUntil) {
-		return
-	}
-	c.updateDemands(now)
-	ctx, cancel := context.WithTimeout(ctx, grantTimeout)
-	defer cancel()
-	for c.links[0].typicalRoundTrip < grantTimeout && ctx.Err() == nil {
-		granted := c.granted
-		c.mutex.Unlock()
-		select {
-		case <-granted:
-		case <-ctx.Done():
-		}
-		c.mutex.Lock()
-		if _, isShort := c.selectLink(reads, time.Now()); !isShort {
+	r := newRead(c.env.Config.Load(), batch, itemIndexes)
+	for len(r.keys) > 0 && ctx.Err() == nil {
+		joined, granted, refused := c.joinCall(r)
+		var done <-chan struct{}
+		var grantTimedOut <-chan time.Time
+		switch {
+		case joined != nil:
+			done = joined.done
+		case granted != nil:
+			grantTimedOut = time.After(time.Until(r.grantDeadline))
+		default:
+			r.refuse(refused)
 			return
 		}
+		select {
+		case <-done:
+			if r.takeAnswers(joined) {
+				return
+			}
+		case <-granted:
+		case <-grantTimedOut:
+		case <-ctx.Done():
+		}
 	}
+	r.refuse(timedOut)
 }
 
-// computeCoveredShare returns the share of its keys for which every path has tokens. Keys of several paths
-// are the inputs of view rows, and a row that lacks one input would waste the tokens of the others.
-func (l *link) computeCoveredShare(reads []pathRead) float64 {
-	share := 1.0
-	for _, read := range reads {
-		tokenCount := l.getStock(read.path.Name).count + l.getStock(classStanding).count/len(reads)
-		share = min(share, float64(tokenCount)/float64(len(read.itemIndexes)))
+// newRead marks the items that have an invalid key, and omits them.
+func newRead(cfg *config.Config, batch *lookup.Batch, itemIndexes []int) *read {
+	r := &read{maxAge: freshness.UnknownAge, keys: make([]readKey, 0, len(itemIndexes))}
+	r.kind.header = lookup.RequestHeader{
+		Budget: batch.Budget, Reserve: batch.Reserve, RequiresFresh: batch.RequiresFresh, HasLowPriority: batch.HasLowPriority, InputsOf: batch.InputsOf,
 	}
-	return share
-}
-
-// DescribeNoToken returns the reason that refuses a key without a token.
-func DescribeNoToken(cfg *config.Config) string {
-	return fmt.Sprintf("cannot escalate: %s under max_rate=%d", lookup.NoTokenReason, cfg.Escalation.MaxRate)
-}
-
-func countKeys(reads []pathRead) (keyCount int) {
-	for _, read := range reads {
-		keyCount += len(read.itemIndexes)
-	}
-	return keyCount
-}
-
-// sendRead sends the items that get tokens to one member and refuses the others.
-func (c *Client) sendRead(cfg *config.Config, batch *lookup.Batch, reads []pathRead) (sent sentRead) {
-	now := time.Now()
-	var noTokenIndexes, noMemberIndexes []int
-	c.mutex.Lock()
-	l, isShort := c.selectLink(reads, now)
-	share := 1.0
-	switch {
-	case !isShort:
-		c.coveredAt = now
-	case countKeys(reads) <= c.computeStandingCount(cfg)/wholeReadDivisor && now.Sub(c.coveredAt) < exhaustionDuration:
-		// A request is fresh only if all of its keys are, and a partial read would delay its refusal.
-		share = 0
-	case len(reads) > 1:
-		share = l.computeCoveredShare(reads)
-	}
-	for _, read := range reads {
-		if l == nil || !l.canServe(read.maxAge, now) {
-			noMemberIndexes = append(noMemberIndexes, read.itemIndexes...)
+	view := cfg.FindTable([]byte(batch.InputsOf))
+	for _, i := range itemIndexes {
+		item := &batch.Items[i]
+		table, err := cfg.ResolveKey(item.Key)
+		if err != nil {
+			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
 			continue
 		}
-		count := l.takeTokens(read.path.Name, min(int(math.Round(share*float64(len(read.itemIndexes)))), keyspace.MaxBatchKeys-len(sent.itemIndexes)))
-		sent.itemIndexes, noTokenIndexes = append(sent.itemIndexes, read.itemIndexes[:count]...), append(noTokenIndexes, read.itemIndexes[count:]...)
+		path := cmp.Or(view, table).Path
+		limits, class := path.Limits.TightenBudget(batch.Budget), path.Name
+		maxAge := limits.Budget - limits.ComputeReserve(batch.Reserve)
+		if !batch.RequiresFresh {
+			maxAge = max(maxAge, limits.MaxStale)
+		}
+		if batch.HasLowPriority {
+			class = classLowPriority
+		}
+		r.kind.pathMask |= 1 << (path.Index % 64)
+		r.keys, r.floor, r.maxAge = append(r.keys, readKey{item: item, class: class}), max(r.floor, item.Floor), min(r.maxAge, maxAge)
 	}
-	if len(sent.itemIndexes) > 0 {
-		sent.sentAt = c.env.Clock.Now()
-		sent.pendingCall = l.startCall(kindRead, func(buffer []byte) []byte { return batch.AppendRequest(buffer, sent.itemIndexes) })
+	return r
+}
+
+func (r *read) countKeysByClass(isCounted func(readKey) bool) map[string]int {
+	counts := map[string]int{}
+	for _, key := range r.keys {
+		if isCounted(key) {
+			counts[key.class]++
+		}
 	}
-	if len(noTokenIndexes) > 0 {
-		c.exhaustedUntil = now.Add(exhaustionDuration)
+	return counts
+}
+
+func (r *read) refuse(refused refusal) {
+	for _, key := range r.keys {
+		key.item.RefuseWithCode(refused.code, refused.reason)
 	}
-	c.mutex.Unlock()
-	refuseItems(batch, noMemberIndexes, ReasonNoMember)
-	if len(noTokenIndexes) > 0 {
-		refuseItems(batch, noTokenIndexes, DescribeNoToken(cfg))
+}
+
+// takeAnswers reports false if the read must be repeated: the link has failed, or the call has because it was shared.
+func (r *read) takeAnswers(finished *call) bool {
+	if finished.answers == nil {
+		r.grantDeadline = time.Time{}
+		return false
 	}
-	c.sentCount.Add(float64(len(sent.itemIndexes)))
-	c.noTokenCount.Add(float64(len(noTokenIndexes)))
-	c.noMemberCount.Add(float64(len(noMemberIndexes)))
-	return sent
+	for _, key := range r.keys {
+		answer := finished.answers[finished.keyIndexes[string(key.item.Key)]]
+		if answer.State == lookup.StateAnswered && answer.AsOf < r.floor && finished.floor < r.floor ||
+			answer.Code == lookup.CodeFloorNotReached && finished.floor > r.floor ||
+			answer.Code == lookup.CodeTooLarge && len(finished.keys) > len(r.keys) {
+			r.isExclusive = true
+			return false
+		}
+		key.item.Answer = answer
+	}
+	return true
+}
+
+// joinCall returns a call that will answer r, or a channel that signals the next grant of tokens, or a refusal.
+func (c *Client) joinCall(r *read) (joined *call, granted <-chan struct{}, refused refusal) {
+	if len(r.keys) > keyspace.MaxBatchKeys {
+		return nil, nil, refusal{code: lookup.CodeTooLarge, reason: fmt.Sprintf("cannot escalate: key_count=%d exceeds the limit of %d", len(r.keys), keyspace.MaxBatchKeys)}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, cfg := time.Now(), c.env.Config.Load()
+	c.markActive(now)
+	hasHealthyLink := c.hasHealthyLink(now)
+	links := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool {
+		return hasHealthyLink && l.isImpaired(now) || !isUsableAge(l.estimateAge(now), r.maxAge)
+	})
+	if len(links) == 0 {
+		c.noMemberCount.Add(float64(len(r.keys)))
+		return nil, nil, refusal{code: lookup.CodeUnavailable, reason: ReasonNoMember}
+	}
+	// One member answers all keys, so a read above its share can never be served.
+	if len(r.keys) <= c.computeMemberShare() || negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {
+		if joined = c.selectCall(links, r, now); joined != nil {
+			return joined, nil, refusal{}
+		}
+		if links[0].needsTokens() && c.mayWaitForGrant(r, now) {
+			return nil, c.granted, refusal{}
+		}
+	}
+	c.noTokenCount.Add(float64(len(r.keys)))
+	return nil, nil, refusal{code: lookup.CodeNoToken, reason: DescribeNoToken(cfg)}
+}
+
+// computeMemberShare returns the most tokens that one member owns.
+func (c *Client) computeMemberShare() int {
+	return (c.env.Config.Load().Escalation.MaxRate + c.memberCount - 1) / c.memberCount
+}
+
+// selectCall returns nil if no link has the tokens for r.
+func (c *Client) selectCall(links []*link, r *read, now time.Time) *call {
+	for _, l := range links {
+		if covering := l.findCoveringCall(r); covering != nil {
+			c.coalescedCount.Add(float64(len(r.keys)))
+			return covering
+		}
+	}
+	if r.keyCounts == nil {
+		r.keyCounts = r.countKeysByClass(func(readKey) bool { return true })
+		for class, count := range r.keyCounts {
+			c.recordDemand(class, count, now)
+		}
+	}
+	for _, l := range links {
+		if selected := c.addToCall(l, r, now); selected != nil {
+			return selected
+		}
+	}
+	return nil
+}
+
+// mayWaitForGrant asks the members for r's tokens. Once r may not wait for them, it records the shortage.
+func (c *Client) mayWaitForGrant(r *read, now time.Time) bool {
+	var shortClasses []string
+	isExhausted := false
+	for class, count := range r.keyCounts {
+		if !slices.ContainsFunc(c.links, func(l *link) bool { return l.getBalance(class).count >= count }) {
+			shortClasses, isExhausted = append(shortClasses, class), isExhausted || now.Sub(c.getClass(class).exhaustedAt) < exhaustionDuration
+		}
+	}
+	if r.grantDeadline.IsZero() && !isExhausted {
+		r.grantDeadline = now.Add(grantTimeout)
+		c.requestUpdate()
+	}
+	if now.Before(r.grantDeadline) {
+		return true
+	}
+	for _, class := range shortClasses {
+		if r.keyCounts[class] <= maxShortageKeyCount {
+			c.recordShortage(class, now)
+		}
+	}
+	return false
 }

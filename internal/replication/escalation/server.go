@@ -12,7 +12,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
-	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
@@ -26,7 +25,7 @@ const (
 	// reviewInterval separates two checks of the settings, the member's health and the token holders.
 	reviewInterval = 50 * time.Millisecond
 	recallInterval = 250 * time.Millisecond
-	// recallTimeout closes the connection of a holder that ignores a recall, such as a paused cache.
+	// recallTimeout closes the connection of a holder that ignores a recall, such as a paused gateway.
 	recallTimeout = 2 * time.Second
 	// idleTimeout closes a connection whose keep-alive frames have stopped.
 	idleTimeout = 3 * keepAliveInterval
@@ -34,7 +33,6 @@ const (
 	floorTimeout     = 150 * time.Millisecond
 	watermarkTimeout = 200 * time.Millisecond
 
-	labelBypass  = "bypass"
 	labelUnknown = "unknown"
 )
 
@@ -43,23 +41,19 @@ var (
 	errStaleMember = errors.New("the member is too far behind to know its share of max_rate")
 )
 
-// Server grants one source member's tokens, and serves the reads and bypass requests that spend them.
+// Server grants one source member's tokens, and serves the reads that spend them.
 type Server struct {
 	env         *environment.Environment
 	findDataset func() (serving.Dataset, error)
 	wakeups     chan struct{}
-	bandwidth   bandwidthLimiter
 
-	arrivals    *prometheus.CounterVec
-	bypassBytes prometheus.Counter
+	arrivals *prometheus.CounterVec
 
 	// mutex guards the fields below and those of every holder.
-	mutex     sync.Mutex
-	ledger    ledger
-	peak      peakMeter
-	holders   map[*account]*holder
-	tickets   map[string]ticket
-	isHealthy bool
+	mutex   sync.Mutex
+	ledger  ledger
+	peak    peakMeter
+	holders map[*account]*holder
 	share
 }
 
@@ -70,6 +64,12 @@ type holder struct {
 	// A recall is unanswered while recalledAt is after lastDemandAt.
 	lastDemandAt, recalledAt time.Time
 	unsentGrants             []tokenCount
+	announcedHealth          health
+}
+
+func (h *holder) sendStatus(status statusFrame) {
+	h.announcedHealth = classifyAge(status.age)
+	sendFrame(h.conn, kindStatus, status.appendTo)
 }
 
 // NewServer returns a Server and registers it for wire.ServiceEscalation. findDataset fails while the
@@ -77,13 +77,11 @@ type holder struct {
 func NewServer(env *environment.Environment, findDataset func() (serving.Dataset, error)) *Server {
 	metrics := promauto.With(env.Metrics)
 	s := &Server{
-		env: env, findDataset: findDataset, wakeups: make(chan struct{}, 1), holders: map[*account]*holder{}, tickets: map[string]ticket{},
-		arrivals:    metrics.NewCounterVec(prometheus.CounterOpts{Name: "freshpath_source_escalations_total", Help: "Key reads and bypass requests that arrived from the read path, served or not."}, []string{"path"}),
-		bypassBytes: metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_source_bypass_bytes_total", Help: "Bytes sent on bypass streams."}),
+		env: env, findDataset: findDataset, wakeups: make(chan struct{}, 1), holders: map[*account]*holder{},
+		arrivals: metrics.NewCounterVec(prometheus.CounterOpts{Name: "freshpath_source_escalations_total", Help: "Key reads that arrived from the read path, served or not."}, []string{"path"}),
 	}
-	s.arrivals.WithLabelValues(labelBypass)
 	s.updateShare(freshness.UnknownAge)
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_source_free_tokens", Help: "Escalation tokens of this member that are neither held nor cooling."}, func() float64 {
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_source_free_tokens", Help: "Escalation tokens of this member that are neither held nor spent."}, func() float64 {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		return float64(s.ledger.getFreeCount())
@@ -116,7 +114,6 @@ func (s *Server) Run(ctx context.Context) error {
 		if isReviewDue {
 			age := s.computeAge()
 			s.updateShare(age)
-			s.expireTickets(ticketLifetime)
 			s.reviewHolders(age)
 		}
 		if s.mayGrant() {
@@ -140,8 +137,6 @@ func (s *Server) computeAge() time.Duration {
 // silent connections.
 func (s *Server) reviewHolders(age time.Duration) {
 	now, isContended := time.Now(), s.ledger.isContended()
-	wasHealthy := s.isHealthy
-	s.isHealthy = age <= healthyAge
 	for _, h := range s.holders {
 		isRecalled := h.recalledAt.After(h.lastDemandAt)
 		switch {
@@ -151,8 +146,8 @@ func (s *Server) reviewHolders(age time.Duration) {
 			h.recalledAt = now
 			sendFrame(h.conn, kindRecall, nil)
 		}
-		if s.isHealthy != wasHealthy {
-			sendFrame(h.conn, kindStatus, statusFrame{age: age}.appendTo)
+		if h.announcedHealth != classifyAge(age) {
+			h.sendStatus(statusFrame{age: age})
 		}
 	}
 }
@@ -178,63 +173,36 @@ func (s *Server) sendGrants() {
 	}
 }
 
-// sendFrame closes conn if the frame cannot be queued, because the two ends would count differently.
-func sendFrame(conn *wire.Conn, kind wire.Kind, encode wire.Encoder) {
-	if err := conn.Send(kind, encode); err != nil {
-		conn.CloseWithCause(err)
-	}
-}
-
 // serveConnection closes the account only after the last frame is read, so nothing arrives afterwards.
 func (s *Server) serveConnection(ctx context.Context, conn *wire.Conn) {
 	h := &holder{conn: conn, lastDemandAt: time.Now()}
 	s.mutex.Lock()
 	s.holders[&h.account] = h
 	s.mutex.Unlock()
-	var reads sync.WaitGroup
-	defer reads.Wait()
-	for conn.GetCloseCause() == nil {
-		kind, payload, err := conn.ReadFrame()
-		switch {
-		case err != nil:
-		case kind == kindDemand:
-			err = s.serveDemand(h, payload)
-		case s.computeAge() > maxSettingsAge:
-			// The member was paused past the review that would have closed the connection.
-			err = errStaleMember
-		case kind == kindRead:
-			err = s.startRead(ctx, h, payload, &reads)
-		case kind == kindTicket:
-			err = s.issueTicket(h, payload)
-		default:
-			err = fmt.Errorf("%w: unexpected frame kind=%d", codec.ErrMalformed, kind)
-		}
-		if err != nil {
-			conn.CloseWithCause(err)
-		}
-	}
+	serveFrames(conn, s.env.Clock, frameHandlers{
+		serveDemand: func(demand demandFrame) error { return s.serveDemand(h, demand) },
+		admitRead:   func(batch *lookup.Batch) error { return s.admitRead(h, batch) },
+		readBatch:   func(batch *lookup.Batch) { s.readBatch(ctx, batch) },
+	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.ledger.closeAccount(&h.account, s.env.Clock.Now())
 	delete(s.holders, &h.account)
 }
 
-func (s *Server) serveDemand(h *holder, payload []byte) error {
-	demand, err := decodeDemand(payload)
-	if err != nil {
-		return err
-	}
-	sendFrame(h.conn, kindStatus, statusFrame{isEcho: true, demandSentAt: demand.sentAt, age: s.computeAge()}.appendTo)
+func (s *Server) serveDemand(h *holder, demand demandFrame) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	h.lastDemandAt = time.Now()
+	h.sendStatus(statusFrame{isEcho: true, demandSentAt: demand.sentAt, age: s.computeAge()})
+	h.lastDemandAt, h.readSize = time.Now(), demand.readSize
 	if !s.ledger.returnTokens(&h.account, demand.returnedCount) {
 		return fmt.Errorf("returned_count=%d exceeds balance=%d", demand.returnedCount, h.balance)
 	}
 	for _, limit := range demand.limits {
-		if weight := findWeight(s.cfg, limit.class); weight > 0 {
-			s.ledger.setDemand(&h.account, limit.class, weight, limit.count)
+		if len(h.claims) == maxClassCount {
+			return fmt.Errorf("the connection has reached the limit of %d classes", maxClassCount)
 		}
+		s.ledger.setDemand(&h.account, limit.class, findWeight(s.cfg, limit.class), limit.count)
 	}
 	select {
 	case s.wakeups <- struct{}{}:
@@ -243,53 +211,31 @@ func (s *Server) serveDemand(h *holder, payload []byte) error {
 	return nil
 }
 
-// findWeight returns zero for an unknown class. One bypass request replaces many reads, so its class
-// weighs as much as all paths together.
+// findWeight returns 1 for a class that is no path, or one that this member's settings lack so far.
 func findWeight(cfg *config.Config, class string) int {
-	totalWeight := 0
 	for _, path := range cfg.Paths {
 		if path.Name == class {
-			return max(1, path.Weight)
+			return path.Weight
 		}
-		totalWeight += max(1, path.Weight)
 	}
-	if class == classBypass || class == classStanding {
-		return totalWeight
-	}
-	return 0
+	return 1
 }
 
-// startRead counts the keys before it reads the clock for their cooling, so that a pause between the
-// two lengthens the cooling. Its goroutines are bounded by the tokens.
-func (s *Server) startRead(ctx context.Context, h *holder, payload []byte, reads *sync.WaitGroup) error {
-	id, request, err := splitCallID(payload)
-	if err != nil {
-		return err
-	}
-	batch := new(lookup.Batch)
-	if err := batch.DecodeRequest(request); err != nil {
-		return err
-	}
-	if len(batch.Items) == 0 {
-		return errNoToken
+// admitRead counts the keys before it reads the clock for their reissue, so that a pause between the two
+// delays the reissue.
+func (s *Server) admitRead(h *holder, batch *lookup.Batch) error {
+	if s.computeAge() > maxSettingsAge {
+		// The member was paused past the review that would have closed the connection.
+		return errStaleMember
 	}
 	s.countArrivals(batch)
 	receivedAt := s.env.Clock.Now()
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.peak.recordArrivals(len(batch.Items), receivedAt)
-	hasTokens := s.ledger.spendTokens(&h.account, len(batch.Items), receivedAt)
-	s.mutex.Unlock()
-	if !hasTokens && !negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {
+	if !s.ledger.spendTokens(&h.account, len(batch.Items), receivedAt) && !negativecontrol.IsEnabled(negativecontrol.NoEscalationCap) {
 		return errNoToken
 	}
-	batch.RetainKeys()
-	reads.Go(func() {
-		s.readBatch(ctx, batch)
-		sendFrame(h.conn, kindReply, func(buffer []byte) []byte {
-			now := s.env.Clock.Now()
-			return batch.AppendResponse(codec.AppendUint(buffer, id), now, now.Sub(receivedAt))
-		})
-	})
 	return nil
 }
 

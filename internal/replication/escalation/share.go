@@ -62,7 +62,6 @@ func (s *Server) updateShare(age time.Duration) {
 			h.conn.Close()
 		}
 	}
-	s.expireTickets(0)
 }
 
 func (s *Server) loadSettings() {
@@ -74,8 +73,7 @@ func (s *Server) loadSettings() {
 	for _, path := range cfg.Paths {
 		s.arrivals.WithLabelValues(path.Name)
 	}
-	s.bandwidth.setRate(computeShare(cfg.Escalation.MaxBypassBandwidth, placement, s.env.Self.Name))
-	s.tokenCount = int(computeShare(int64(cfg.Escalation.MaxRate), placement, s.env.Self.Name))
+	s.tokenCount = int(members.ComputeShare(int64(cfg.Escalation.MaxRate), placement, s.env.Self.Name))
 	var names []string
 	for _, node := range members.List(placement) {
 		names = append(names, node.Name)

@@ -43,3 +43,30 @@ func RunForEach(ctx context.Context, placements *watch.Value[*topology.Map], lis
 		}
 	}
 }
+
+// ComputeShare returns the part of total that the member called name owns. The parts sum to total.
+func ComputeShare(total int64, placement *topology.Map, name string) int64 {
+	nodes := List(placement)
+	if !slices.ContainsFunc(nodes, func(node topology.Node) bool { return node.Name == name }) {
+		return 0
+	}
+	memberCount, rank := int64(len(nodes)), int64(0)
+	for _, node := range nodes {
+		if node.Name < name {
+			rank++
+		}
+	}
+	if rank < total%memberCount {
+		return total/memberCount + 1
+	}
+	return total / memberCount
+}
+
+// ListUpstreams returns the nodes to which a node of role sends its commits and escalations.
+func ListUpstreams(placement *topology.Map, role topology.Role) []topology.Node {
+	if role == topology.RoleGateway {
+		return List(placement)
+	}
+	return placement.ListGateways()
+}
+

@@ -6,7 +6,16 @@ import (
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/members"
 )
+
+// Candidate is a node that a Follower may subscribe to.
+type Candidate struct {
+	Node topology.Node
+	// IsLastResort excludes the node however far the other candidates lag. It is used only while none of them
+	// is reachable, or to reach the log of a younger one that has no snapshot.
+	IsLastResort bool
+}
 
 // OrderByPreference returns nodes with those of self's region first. Each part is rotated by self's
 // position among the nodes of its role and region, which spreads subscribers evenly. It omits self.
@@ -37,31 +46,6 @@ func findSiblingIndex(placement *topology.Map, self *topology.Node) (index int) 
 	return 0
 }
 
-// sampleCandidates keeps, in a large cluster, one candidate of each role inside the region and one outside.
-// It starts with the most preferred, and moves on after each poll that found nothing.
-func (s *subscription) sampleCandidates(candidates []Candidate) (sample []Candidate) {
-	if s.intervalFactor == 1 {
-		return candidates
-	}
-	type class struct {
-		role    topology.Role
-		isLocal bool
-	}
-	getClass := func(c Candidate) class { return class{c.Node.Role, c.Node.Region == s.env.Self.Region} }
-	sizes, visitedCounts := map[class]int{}, map[class]int{}
-	for _, candidate := range candidates {
-		sizes[getClass(candidate)]++
-	}
-	for _, candidate := range candidates {
-		key := getClass(candidate)
-		if visitedCounts[key] == s.pollCount%sizes[key] {
-			sample = append(sample, candidate)
-		}
-		visitedCounts[key]++
-	}
-	return sample
-}
-
 // NewCandidates returns an ordinary Candidate for each node.
 func NewCandidates(nodes []topology.Node) []Candidate {
 	candidates := make([]Candidate, len(nodes))
@@ -71,13 +55,26 @@ func NewCandidates(nodes []topology.Node) []Candidate {
 	return candidates
 }
 
+// ListLastResorts returns the source members as candidates with IsLastResort.
+func ListLastResorts(placement *topology.Map, self topology.Node) []Candidate {
+	candidates := NewCandidates(OrderByPreference(placement, self, members.List(placement)))
+	for i := range candidates {
+		candidates[i].IsLastResort = true
+	}
+	return candidates
+}
+
 // ListBaseCandidates returns the upstreams of a cache or a view builder for the base tables of slots: the
-// gateways unless bypass is off, and then the replicas.
+// gateways unless bypass is off, and then the replicas. Gateways have no snapshots, so below them a builder
+// has the source as its last resort.
 func ListBaseCandidates(env *environment.Environment, slots keyspace.SlotRange) []Candidate {
 	placement := env.Topology.Load()
-	nodes := OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleReplica, slots))
-	if env.Config.Load().Escalation.MaxBypassBandwidth > 0 {
-		nodes = append(OrderByPreference(placement, env.Self, placement.ListGateways()), nodes...)
+	candidates := NewCandidates(OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleReplica, slots)))
+	if env.Config.Load().Escalation.MaxBypassBandwidth == 0 {
+		return candidates
 	}
-	return NewCandidates(nodes)
+	if env.Self.Role == topology.RoleView && placement.HasRole(topology.RoleGateway) {
+		candidates = append(candidates, ListLastResorts(placement, env.Self)...)
+	}
+	return append(NewCandidates(OrderByPreference(placement, env.Self, placement.ListGateways())), candidates...)
 }

@@ -2,7 +2,6 @@ package stream_test
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,17 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
-// startInLargeCluster starts a relay with the longest intervals that selects the changes of table.
-func (c *tree) startInLargeCluster(name, table string, upstreams ...*relay) *relay {
+// startWithLongIntervals starts a relay with the longest intervals that selects the changes of table.
+func (c *tree) startWithLongIntervals(name, table string, upstreams ...*relay) *relay {
 	r := c.newRelay(name, 0)
-	r.env.Topology.Store(&topology.Map{Nodes: slices.Concat(c.placement.Nodes, make([]topology.Node, 1000))})
 	r.follower = c.newFollower(r, stream.ResetToPosition, upstreams...)
 	r.follower.Request.Filter.Tables = []string{table}
+	r.follower.Request.IdleInterval = stream.ComputeIdleInterval(time.Hour)
 	r.stop = testenv.Serve(c.t, r.env, r.follower.Run)
 	time.Sleep(time.Second)
 	return r
@@ -40,9 +38,9 @@ func (r *relay) countAdvances() (count int) {
 func TestOnlyChangesAreSentAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)
-		require.InDelta(t, 50, c.startInLargeCluster("busy", "a", c.first).countAdvances(), 1)
-		leaf := c.startInLargeCluster("lower", "other", c.startInLargeCluster("upper", "other", c.first))
-		idleInterval := leaf.follower.GetIntervals().Idle
+		require.InDelta(t, 50, c.startWithLongIntervals("busy", "a", c.first).countAdvances(), 1)
+		leaf := c.startWithLongIntervals("lower", "other", c.startWithLongIntervals("upper", "other", c.first))
+		idleInterval := leaf.follower.Request.IdleInterval
 		require.InDelta(t, int(time.Second/idleInterval), leaf.countAdvances(), 1)
 		for range 1000 {
 			time.Sleep(3 * time.Millisecond)
@@ -54,7 +52,7 @@ func TestOnlyChangesAreSentAtOnce(t *testing.T) {
 func TestDemandPassesThroughEveryHop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)
-		leaf := c.startInLargeCluster("lower", "other", c.startInLargeCluster("upper", "other", c.first))
+		leaf := c.startWithLongIntervals("lower", "other", c.startWithLongIntervals("upper", "other", c.first))
 		for range 50 {
 			time.Sleep(33 * time.Millisecond)
 			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Millisecond)
@@ -69,10 +67,10 @@ func TestDemandPassesThroughEveryHop(t *testing.T) {
 	})
 }
 
-func TestLargeClusterEjectsWithinHalfTheTightestBudget(t *testing.T) {
+func TestIdleStreamEjectsWithinHalfTheTightestBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)
-		leaf := c.startInLargeCluster("lower", "other", c.first, c.second)
+		leaf := c.startWithLongIntervals("lower", "other", c.first, c.second)
 		require.Equal(t, "first", leaf.follower.GetUpstream().Name)
 		c.first.env.InjectedLag.Store(time.Minute)
 		for range 300 {

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -10,9 +9,9 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 )
 
@@ -25,30 +24,18 @@ type Sink interface {
 	BeginReset(index freshness.CommitIndex) (change.Restore, error)
 }
 
-// Candidate is a node that a Follower may subscribe to.
-type Candidate struct {
-	Node topology.Node
-	// IsLastResort excludes the node while any other candidate is reachable, however far that one lags.
-	IsLastResort bool
-	// AcquireTicket, if set, returns the Request.Ticket of a bypass stream.
-	AcquireTicket func(ctx context.Context) ([]byte, error)
-}
-
 // FollowerOptions configure a Follower.
 type FollowerOptions struct {
-	// Request is the subscription. The Follower sets its From, Budget and Ticket.
+	// Request is the subscription. The Follower sets its From, Budget and IsBypass.
 	Request Request
 	// ListCandidates returns the current candidates, the most preferred first.
 	ListCandidates func() []Candidate
 	// GetBudget returns the tightest budget that depends on the stream.
 	GetBudget func() time.Duration
-	// CanWait, if set, reports whether bypass streams serve every read that the stream's lag would fail. A
-	// catch-up is then paced, here and upstream.
-	CanWait func() bool
 	// Pool, for wire.ServiceRead, measures the candidates.
 	Pool *routing.Pool
 	Sink Sink
-	// Tracker starts at the Sink's position, and follows it.
+	// Tracker is at the Sink's position when Run starts, and follows it.
 	Tracker *freshness.Tracker
 }
 
@@ -58,36 +45,30 @@ type Follower struct {
 	env      *environment.Environment
 	queue    *eventQueue
 	upstream atomic.Pointer[topology.Node]
-	// receivedPosition is the position that the Sink will have once the queue is empty.
-	receivedPosition freshness.CommitIndex
-	// sharedPosition is receivedPosition for other goroutines, and advancedAt the clock.Time of its last rise.
-	sharedPosition atomic.Uint64
-	advancedAt     atomic.Int64
-	pacer          pacer
-	failures       map[string]failure
-	// lastReturnAt is when the Follower last left a healthy upstream for a preferred one, after lastReturnDelay.
-	lastReturnAt    time.Time
-	lastReturnDelay time.Duration
-}
-
-// failure is why the last subscription to a candidate ended.
-type failure struct {
-	at time.Time
-	// backoff is how long the candidate is excluded.
-	backoff time.Duration
-	// truncatedAt is the position that the candidate's log did not reach, or zero.
-	truncatedAt freshness.CommitIndex
+	// receivedPosition is the position that the Sink will have once the queue is empty, and advancedAt the
+	// clock.Time of its last rise.
+	receivedPosition atomic.Uint64
+	advancedAt       atomic.Int64
 }
 
 // NewFollower returns a Follower that is idle until Run.
 func NewFollower(env *environment.Environment, options FollowerOptions) *Follower {
-	f := &Follower{
-		FollowerOptions: options, env: env, queue: newEventQueue(env.InjectedLag),
-		receivedPosition: options.Tracker.Load().Position, failures: map[string]failure{},
-	}
-	f.sharedPosition.Store(uint64(f.receivedPosition))
-	f.advancedAt.Store(int64(env.Clock.Now()))
-	return f
+	return &Follower{FollowerOptions: options, env: env, queue: newEventQueue(env.InjectedLag)}
+}
+
+func (f *Follower) getReceivedPosition() freshness.CommitIndex {
+	return freshness.CommitIndex(f.receivedPosition.Load())
+}
+
+func (f *Follower) setReceivedPosition(position freshness.CommitIndex, now clock.Time) {
+	f.receivedPosition.Store(uint64(position))
+	f.advancedAt.Store(int64(now))
+}
+
+func (f *Follower) buildRequest() Request {
+	request, role := f.Request, f.env.Self.Role
+	request.From, request.Budget, request.IsBypass = f.getReceivedPosition(), f.GetBudget(), role == topology.RoleCache || role == topology.RoleView
+	return request
 }
 
 // GetUpstream returns the node of the current subscription, or nil.
@@ -96,52 +77,11 @@ func (f *Follower) GetUpstream() *topology.Node { return f.upstream.Load() }
 // Run follows until ctx ends, when it returns nil, or the Sink fails. With ResetNever it returns
 // change.ErrTruncated when no reachable candidate can continue from the position. It may be called once.
 func (f *Follower) Run(ctx context.Context) error {
+	f.setReceivedPosition(f.Tracker.Load().Position, f.env.Clock.Now())
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.applyEvents(groupCtx) })
-	group.Go(func() error { return f.receiveEvents(groupCtx) })
+	group.Go(func() error { return newSupervisor(f).run(groupCtx) })
 	return group.Wait()
-}
-
-func (f *Follower) receiveEvents(ctx context.Context) error {
-	var next *Candidate
-	for ctx.Err() == nil {
-		if next == nil {
-			next = f.selectCandidate(ctx)
-		}
-		if next == nil {
-			watch.Sleep(ctx, min(f.GetIntervals().minPoll, failureBackoff))
-			continue
-		}
-		if f.Request.Reset == ResetNever && f.needsReset(*next) {
-			return change.ErrTruncated
-		}
-		admitted := f.waitForAdmission(ctx, *next)
-		current, err := admitted.candidate, admitted.err
-		if next = nil; err == nil {
-			next, err = f.followCandidate(ctx, current, admitted.ticket)
-		}
-		if err == nil || ctx.Err() != nil {
-			continue
-		}
-		outcome := failure{at: time.Now(), backoff: failureBackoff}
-		if errors.Is(err, change.ErrTruncated) {
-			outcome.truncatedAt = f.receivedPosition
-		}
-		if previous := f.failures[current.Node.Name]; time.Since(previous.at) > repeatedFailureInterval {
-			f.env.Logger.Info("subscription ended", "dataset", f.Request.Dataset, "upstream", current.Node.Name, "error", err)
-		} else {
-			factor := f.getIntervalFactor()
-			outcome.backoff = min(2*previous.backoff, (factor * factor).Multiply(failureBackoff))
-		}
-		f.failures[current.Node.Name] = outcome
-	}
-	return nil
-}
-
-// needsReset reports whether candidate is known not to continue from the position. A reset costs a
-// snapshot or a cache's content, so it is requested only then, after every other candidate has had a turn.
-func (f *Follower) needsReset(candidate Candidate) bool {
-	return f.receivedPosition == 0 || f.failures[candidate.Node.Name].truncatedAt == f.receivedPosition
 }
 
 // applyEvents publishes each position and watermark only after the Sink has applied its changes.
@@ -158,12 +98,10 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 			return nil
 		}
 		var err error
-		var appliedCount freshness.CommitIndex
-		startedAt := time.Now()
 		switch next := &events[0]; next.kind {
 		case eventUpdate:
 			if segment := mergeSegments(events); segment.Through > segment.From {
-				appliedCount, err = segment.Through-segment.From, f.Sink.ApplySegment(segment)
+				err = f.Sink.ApplySegment(segment)
 			}
 		case eventResetBegin:
 			restore, err = f.Sink.BeginReset(next.resetIndex)
@@ -182,8 +120,5 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 			f.Tracker.Advance(events[len(events)-1].segment.Through, events[i].watermark)
 		}
 		clear(events)
-		if appliedCount > 0 && f.canWait() {
-			watch.Sleep(ctx, f.pacer.computePause(appliedCount, time.Since(startedAt)))
-		}
 	}
 }

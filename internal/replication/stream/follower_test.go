@@ -84,16 +84,6 @@ func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
 	c.placement.Nodes = append(c.placement.Nodes, testenv.NewNode(name, topology.RoleReplica))
 	r := &relay{Tail: change.NewTail(position, 1<<20), tracker: freshness.NewTracker(position), env: testenv.New(c.t, c.network, c.placement.Clone(), name, config.Default())}
 	publisher := stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil })
-	// A subscription with a ticket gets no bandwidth.
-	publisher.Admit = func(_ context.Context, _ wire.Hello, request *stream.Request) (stream.Throttle, error) {
-		if len(request.Ticket) == 0 {
-			return nil, nil
-		}
-		return func(ctx context.Context, _ int) error {
-			<-ctx.Done()
-			return ctx.Err()
-		}, nil
-	}
 	serving.RegisterReadService(r.env, publisher, nil)
 	r.publisher = publisher
 	return r
@@ -226,26 +216,6 @@ func TestContendedSinkKeepsUp(t *testing.T) {
 	})
 }
 
-func TestStarvedBypassIsNoWorseThanLaggingUpstream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startTree(t)
-		const lag = 3 * time.Second
-		r := c.newRelay("bypassing", 0)
-		follower := c.newFollower(r, stream.ResetToPosition)
-		acquireTicket := func(context.Context) ([]byte, error) { return []byte("ticket"), nil }
-		follower.ListCandidates = func() []stream.Candidate {
-			return []stream.Candidate{{Node: c.first.env.Self}, {Node: c.source.env.Self, AcquireTicket: acquireTicket}, {Node: c.second.env.Self, AcquireTicket: acquireTicket}}
-		}
-		testenv.Serve(t, r.env, follower.Run)
-		time.Sleep(time.Second)
-		c.first.env.InjectedLag.Store(lag)
-		for range 200 {
-			time.Sleep(100 * time.Millisecond)
-			require.Less(t, r.computeAge(), 3*lag/2)
-		}
-	})
-}
-
 func TestFollowerStaysWithLocalUpstreamThatCatchesUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)
@@ -277,32 +247,4 @@ func TestLastChangesSpreadWhileSourceIsDown(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, position+1, r.tracker.Load().Position)
 	})
-}
-
-func TestSlowTicketDoesNotDelayOtherCandidates(t *testing.T) {
-	withholdTicket := func(ctx context.Context) ([]byte, error) {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	for name, acquireOtherTicket := range map[string]func(context.Context) ([]byte, error){
-		"replica":      nil,
-		"other member": func(context.Context) ([]byte, error) { return nil, nil },
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := startTree(t)
-				r := c.newRelay("bypassing", c.first.tracker.Load().Position)
-				follower := c.newFollower(r, stream.ResetNever)
-				follower.ListCandidates = func() []stream.Candidate {
-					return []stream.Candidate{{Node: c.source.env.Self, AcquireTicket: withholdTicket}, {Node: c.first.env.Self, AcquireTicket: acquireOtherTicket}}
-				}
-				testenv.Serve(t, r.env, follower.Run)
-				time.Sleep(300 * time.Millisecond)
-				for range 50 {
-					require.Less(t, r.computeAge(), 300*time.Millisecond)
-					time.Sleep(100 * time.Millisecond)
-				}
-			})
-		})
-	}
 }

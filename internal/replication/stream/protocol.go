@@ -11,19 +11,16 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// The frames of wire.ServiceStream. The subscriber sends a request and then probes and demands; the
-// publisher sends the others.
+// The frames of wire.ServiceStream. The subscriber sends a request and then probes; the publisher sends the others.
 const (
 	kindRequest wire.Kind = iota + 1
+	// kindProbe carries the subscriber's clock reading, and the index of a demand or zero.
 	kindProbe
 	kindUpdate
 	kindResetBegin
 	kindResetRows
 	kindResetEnd
-	kindTruncated
 	kindFailure
-	// kindDemand is a probe that also carries the index of a demand.
-	kindDemand
 )
 
 // BaseDataset names the base tables. Each view is a dataset under its own name.
@@ -51,22 +48,20 @@ type Request struct {
 	// From is the subscriber's position. Zero asks for a reset.
 	From  freshness.CommitIndex
 	Reset ResetMode
-	// IdleInterval is the time between frames without changes. A Follower lengthens it in a large cluster.
+	// IdleInterval is the time between frames without changes. Zero stands for ComputeIdleInterval of Budget.
 	IdleInterval time.Duration
 	// Budget is the tightest budget that depends on the stream. It is the priority of a bypass stream.
 	Budget time.Duration
-	// Ticket authorizes a bypass stream from the source. It is empty otherwise.
-	Ticket []byte
+	// IsBypass marks the request of a cache or a view builder, to which a source member applies max_bypass_bandwidth.
+	IsBypass bool
 }
 
 func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(buffer, sentAt), r.Dataset), r.Definition)
-	buffer = appendSelection(buffer, r.Filter.Slots, r.Filter.Tables)
-	buffer = appendSelection(buffer, r.Filter.Partition.Slots, r.Filter.Partition.Tables)
-	buffer = codec.AppendBool(buffer, r.Filter.HashesOnly)
+	buffer = appendFilter(buffer, r.Filter)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.From), r.Reset)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.IdleInterval), r.Budget)
-	return codec.AppendBytes(buffer, r.Ticket)
+	return codec.AppendBool(buffer, r.IsBypass)
 }
 
 func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err error) {
@@ -79,8 +74,13 @@ func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err erro
 	request.From = readIndex(&decoder)
 	request.Reset = ResetMode(decoder.ReadBoundedUint(uint64(ResetToPosition)))
 	request.IdleInterval, request.Budget = decoder.ReadDuration(), decoder.ReadDuration()
-	request.Ticket = []byte(decoder.ReadString())
+	request.IsBypass = decoder.ReadBool()
 	return request, sentAt, decoder.Finish()
+}
+
+func appendFilter(buffer []byte, filter change.Filter) []byte {
+	buffer = appendSelection(appendSelection(buffer, filter.Slots, filter.Tables), filter.Partition.Slots, filter.Partition.Tables)
+	return codec.AppendBool(buffer, filter.HashesOnly)
 }
 
 func appendSelection(buffer []byte, slots keyspace.SlotRange, tables []string) []byte {
@@ -109,11 +109,14 @@ type update struct {
 }
 
 func (u *update) appendTo(buffer []byte) []byte {
+	return append(u.appendHeader(buffer), u.segment.Changes...)
+}
+
+func (u *update) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.segment.From), u.segment.Through)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.watermarkIndex), u.watermarkID)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
-	return append(buffer, u.segment.Changes...)
+	return codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
 }
 
 // decodeUpdate returns an update whose changes alias payload.

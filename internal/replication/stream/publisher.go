@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +28,7 @@ const (
 	maxScanBytes     = 4 << 20
 	// bulkBytesPerSecond bounds the snapshots and the catch-up that one node serves, all together.
 	bulkBytesPerSecond = 256 << 20
-	// subscriberTimeout ends a subscription whose probes have stopped.
+	// subscriberTimeout ends a subscription whose probes have stopped, as they do when it no longer reads.
 	subscriberTimeout = 30 * time.Second
 )
 
@@ -43,21 +44,31 @@ type Feed interface {
 // Throttle blocks until byteCount more bytes may be sent.
 type Throttle func(ctx context.Context, byteCount int) error
 
+// BandwidthLimiter restricts the subscriptions that have Request.IsBypass.
+type BandwidthLimiter interface {
+	// CheckCapacity fails unless there is bandwidth for another subscription with this Request.Budget.
+	CheckCapacity(budget time.Duration) error
+	// OpenThrottle registers a subscription until release.
+	OpenThrottle(budget time.Duration) (_ Throttle, release func())
+}
+
 // Publisher serves subscriptions to the feeds of one node.
 type Publisher struct {
 	// FindFeed returns the feed of request. It must fail unless the feed holds every change that
 	// request.Filter selects, because a subscriber takes the absence of a change as proof.
 	FindFeed func(request *Request) (Feed, error)
-	// Admit, if set, can reject a subscription or limit its bandwidth. ctx ends with the subscription.
-	Admit func(ctx context.Context, peer wire.Hello, request *Request) (Throttle, error)
+	// BypassLimiter is nil except on a source member.
+	BypassLimiter BandwidthLimiter
 
-	clock         clock.Clock
-	nodeName      string
-	bulkLimiter   *rate.Limiter
-	sentBytes     prometheus.Counter
-	snapshotCount prometheus.Counter
-	// waitingCount is how many subscribers reported FollowerOptions.CanWait in their last probe.
-	subscriberCount, waitingCount atomic.Int64
+	clock           clock.Clock
+	nodeName        string
+	bulkLimiter     *rate.Limiter
+	sentBytes       prometheus.Counter
+	snapshotCount   prometheus.Counter
+	subscriberCount atomic.Int64
+
+	mutex      sync.Mutex
+	partitions map[partitionKey]*partition
 }
 
 // NewPublisher returns a Publisher and registers it for wire.ServiceStream.
@@ -65,6 +76,7 @@ func NewPublisher(env *environment.Environment, findFeed func(*Request) (Feed, e
 	metrics := promauto.With(env.Metrics)
 	p := &Publisher{
 		FindFeed:      findFeed,
+		partitions:    map[partitionKey]*partition{},
 		clock:         env.Clock,
 		nodeName:      env.Self.Name,
 		bulkLimiter:   rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
@@ -83,7 +95,18 @@ func (p *Publisher) findReadyFeed(request *Request) (Feed, error) {
 	if err == nil && feed.GetTracker().Load().Position == 0 {
 		return nil, fmt.Errorf("dataset=%q has no data yet", request.Dataset)
 	}
+	if err == nil && p.isLimited(request) {
+		err = p.BypassLimiter.CheckCapacity(request.Budget)
+	}
 	return feed, err
+}
+
+func (p *Publisher) isLimited(request *Request) bool {
+	return request.IsBypass && p.BypassLimiter != nil
+}
+
+func hasLogAfter(feed Feed, position freshness.CommitIndex) bool {
+	return position > 0 && !errors.Is(feed.ReadChanges(position, func(change.Segment) bool { return false }), change.ErrTruncated)
 }
 
 func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
@@ -91,12 +114,8 @@ func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
 	defer p.subscriberCount.Add(-1)
 	s := publication{Publisher: p, conn: conn, acceptedAt: p.clock.Now(), demand: watch.NewValue(freshness.Demand{})}
 	err := s.run(ctx)
-	kind := kindFailure
-	if errors.Is(err, change.ErrTruncated) {
-		kind = kindTruncated
-	}
 	// Closing with probes unread would reset the connection and discard the frame, so the subscriber closes.
-	if conn.Write(kind, wire.EncodeBytes([]byte(err.Error()))) == nil {
+	if conn.Write(kindFailure, wire.EncodeBytes([]byte(err.Error()))) == nil {
 		watch.Sleep(ctx, time.Second)
 	}
 }
@@ -107,11 +126,14 @@ type publication struct {
 	conn       *wire.Conn
 	acceptedAt clock.Time
 	request    Request
-	feed       Feed
+	partition  *partition
 	throttle   Throttle
 	probe      atomic.Pointer[receivedProbe]
 	demand     *watch.Value[freshness.Demand]
-	buffer     []byte
+	// pending holds what has been selected and not sent.
+	pending change.Segment
+	// hasCaughtUp exempts the frames from the bulk limiter, so they never wait behind a snapshot.
+	hasCaughtUp bool
 }
 
 type receivedProbe struct{ sentAt, receivedAt clock.Time }
@@ -131,42 +153,36 @@ func (s *publication) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if s.Admit != nil {
-		if s.throttle, err = s.Admit(ctx, s.conn.Peer, &s.request); err != nil {
-			return err
-		}
-	}
-	if s.feed, err = s.findReadyFeed(&s.request); err != nil {
+	feed, err := s.findReadyFeed(&s.request)
+	if err != nil {
 		return err
 	}
-	position := s.request.From
-	if position == 0 || errors.Is(s.feed.ReadChanges(position, func(change.Segment) bool { return false }), change.ErrTruncated) {
-		if position, err = s.sendReset(ctx); err != nil {
+	var release func()
+	if s.isLimited(&s.request) {
+		s.throttle, release = s.BypassLimiter.OpenThrottle(s.request.Budget)
+		defer release()
+	}
+	s.partition, release = s.acquirePartition(feed, s.request.Filter)
+	defer release()
+	if s.pending = (change.Segment{From: s.request.From, Through: s.request.From}); !hasLogAfter(feed, s.request.From) {
+		if err := s.sendReset(ctx, feed); err != nil {
 			return err
 		}
 	}
-	return s.sendUpdates(ctx, position)
+	return s.sendUpdates(ctx, feed.GetTracker())
 }
 
 func (s *publication) receiveProbes(watchdog *time.Timer) {
 	defer watchdog.Stop()
-	// waitingCount is this subscription's part of the Publisher's.
-	var waitingCount int64
-	defer func() { s.waitingCount.Add(-waitingCount) }()
 	for {
-		kind, payload, err := s.conn.ReadFrame()
+		_, payload, err := s.conn.ReadFrame()
 		if err != nil {
 			return
 		}
 		decoder := codec.NewDecoder(payload)
 		probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: s.clock.Now()}
-		previousCount := waitingCount
-		if waitingCount = 0; decoder.ReadBool() {
-			waitingCount = 1
-		}
-		s.waitingCount.Add(waitingCount - previousCount)
-		if kind == kindDemand {
-			s.demand.Store(freshness.NewDemand(readIndex(&decoder)))
+		if index := readIndex(&decoder); index > 0 {
+			s.demand.Store(freshness.NewDemand(index))
 		}
 		if err := decoder.Finish(); err != nil {
 			s.conn.CloseWithCause(err)
@@ -177,45 +193,57 @@ func (s *publication) receiveProbes(watchdog *time.Timer) {
 	}
 }
 
-func (s *publication) sendReset(ctx context.Context) (freshness.CommitIndex, error) {
-	position := s.feed.GetTracker().Load().Position
+func (s *publication) sendReset(ctx context.Context, feed Feed) error {
+	position := feed.GetTracker().Load().Position
 	readRows := func(int) (change.Batch, error) { return nil, io.EOF }
 	switch s.request.Reset {
 	case ResetNever:
-		return 0, fmt.Errorf("%w: index=%d", change.ErrTruncated, s.request.From)
+		return fmt.Errorf("%w: index=%d", change.ErrTruncated, s.request.From)
 	case ResetToSnapshot:
-		snapshot, err := s.feed.OpenSnapshot(s.request.Filter)
+		snapshot, err := feed.OpenSnapshot(s.request.Filter)
 		if err != nil {
-			return 0, err
+			return err
 		}
 		defer func() { _ = snapshot.Close() }()
 		s.snapshotCount.Inc()
 		position, readRows = snapshot.GetIndex(), snapshot.ReadRows
 	case ResetToPosition:
 	}
-	err := s.sendFrame(ctx, kindResetBegin, codec.AppendUint(nil, position), false)
+	s.pending = change.Segment{From: position, Through: position}
+	err := s.sendResetFrame(ctx, kindResetBegin, codec.AppendUint(nil, position))
 	for err == nil {
 		var rows change.Batch
 		if rows, err = readRows(targetFrameBytes); err == nil {
-			err = s.sendFrame(ctx, kindResetRows, rows, true)
+			err = s.sendResetFrame(ctx, kindResetRows, rows)
 		} else if errors.Is(err, io.EOF) {
-			return position, s.sendFrame(ctx, kindResetEnd, nil, false)
+			return s.sendResetFrame(ctx, kindResetEnd, nil)
+		}
+		// The changes that follow the snapshot go between its rows, so the log need not be kept for it.
+		for target := feed.GetTracker().Load().Position; err == nil && s.pending.Through < target; {
+			if err = s.partition.extendSegment(&s.pending, target); err == nil {
+				err = s.sendPending(ctx, freshness.Watermark{})
+			}
 		}
 	}
-	return 0, err
+	return err
 }
 
-func (s *publication) sendFrame(ctx context.Context, kind wire.Kind, payload []byte, isBulk bool) error {
-	if isBulk {
-		if err := s.bulkLimiter.WaitN(ctx, min(len(payload), s.bulkLimiter.Burst())); err != nil {
-			return err
-		}
+func (s *publication) sendResetFrame(ctx context.Context, kind wire.Kind, payload []byte) error {
+	if err := s.waitForBandwidth(ctx, len(payload)); err != nil {
+		return err
 	}
-	if s.throttle != nil {
-		if err := s.throttle(ctx, len(payload)); err != nil {
-			return err
-		}
-	}
-	s.sentBytes.Add(float64(len(payload)))
 	return s.conn.Write(kind, wire.EncodeBytes(payload))
+}
+
+func (s *publication) waitForBandwidth(ctx context.Context, byteCount int) (err error) {
+	if !s.hasCaughtUp {
+		err = s.bulkLimiter.WaitN(ctx, min(byteCount, s.bulkLimiter.Burst()))
+	}
+	if err == nil && s.throttle != nil {
+		err = s.throttle(ctx, byteCount)
+	}
+	if err == nil {
+		s.sentBytes.Add(float64(byteCount))
+	}
+	return err
 }

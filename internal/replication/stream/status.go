@@ -14,6 +14,8 @@ import (
 type Status struct {
 	Position freshness.CommitIndex
 	Moment   freshness.Moment
+	// HasLog says that a subscription from Request.From needs no reset.
+	HasLog bool
 }
 
 // FetchStatus asks peer, on wire.ServiceRead, about the dataset that request would subscribe to.
@@ -27,7 +29,7 @@ func FetchStatus(ctx context.Context, nodeClock clock.Clock, peer *routing.Peer,
 		return Status{}, err
 	}
 	decoder := codec.NewDecoder(payload)
-	status := Status{Position: readIndex(&decoder), Moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration())}
+	status := Status{Position: readIndex(&decoder), Moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration()), HasLog: decoder.ReadBool()}
 	return status, decoder.Finish()
 }
 
@@ -42,8 +44,8 @@ func (p *Publisher) ServeStatus(call wire.Call) {
 		call.Fail(err)
 		return
 	}
-	progress := feed.GetTracker().Load()
+	hasLog, progress := hasLogAfter(feed, request.From), feed.GetTracker().Load()
 	call.ReplyInline(func(buffer []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.ComputeAge(p.clock.Now()))
+		return codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.ComputeAge(p.clock.Now())), hasLog)
 	})
 }

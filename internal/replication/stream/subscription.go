@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -13,177 +13,213 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// minDemandInterval separates two demands on one subscription.
-const minDemandInterval = time.Millisecond
-
 const (
+	// minDemandInterval separates two demands on one subscription.
+	minDemandInterval = time.Millisecond
+	// The receiver answers a frame with a probe once probeInterval has passed, so probes need no timer.
 	probeInterval  = 200 * time.Millisecond
 	connectTimeout = 2 * time.Second
+	// busyGrace is how long after a connect or a full queue an upstream's age is not judged.
+	busyGrace = 300 * time.Millisecond
 )
 
-// subscription is one connection, seen from downstream. Its receiver owns Follower.receivedPosition.
+// subscription is one connection, seen from downstream.
 type subscription struct {
 	*Follower
-	candidate      Candidate
-	conn           *wire.Conn
-	link           freshness.Link
-	intervalFactor IntervalFactor
+	cancel context.CancelFunc
+	// ended is closed after err is set.
+	ended chan struct{}
+	err   error
+
+	// These belong to the receiver.
+	conn     *wire.Conn
+	link     freshness.Link
+	probedAt clock.Time
+	// nextFrom is where the next segment must start.
+	nextFrom freshness.CommitIndex
 	// resetIndex is the index of the reset in progress, or zero.
 	resetIndex freshness.CommitIndex
+	// spool exists from the start of a reset until the queue has taken the changes that followed it.
+	spool *spool
 
-	// These belong to waitForBetterCandidate. peakAge is zero while the upstream is healthy.
-	peakAge       time.Duration
-	catchUpEndsAt time.Time
-	pollCount     int
-
-	isResetting atomic.Bool
-	// upstreamMoment is upstream's newest watermark, whether or not it is applied here yet.
-	upstreamMoment atomic.Uint64
-	// lastFrameAt is a clock.Time. It also advances while the receiver waits for the applier.
-	lastFrameAt atomic.Int64
-	// busyAt is the clock.Time at which a reset or a full queue last kept watermarks from arriving.
-	busyAt atomic.Int64
+	mutex     sync.Mutex
+	reception reception
 }
 
-// followCandidate receives from candidate until it fails, or returns a better one to switch to.
-func (f *Follower) followCandidate(ctx context.Context, candidate Candidate, ticket []byte) (*Candidate, error) {
-	s := &subscription{Follower: f, candidate: candidate, intervalFactor: f.getIntervalFactor()}
-	if err := s.connect(ctx, ticket); err != nil {
-		return nil, err
-	}
-	f.upstream.Store(&candidate.Node)
-	defer f.upstream.Store(nil)
+// reception is what the receiver tells the supervisor.
+type reception struct {
+	// watermark is upstream's newest, whether or not it is applied here yet.
+	watermark freshness.Watermark
+	// lastFrameAt also advances while the receiver waits for the applier.
+	lastFrameAt, busyUntil clock.Time
+}
 
-	monitorCtx, stopMonitor := context.WithCancel(ctx)
-	go s.sendProbes()
-	received := make(chan error, 1)
+func (s *subscription) getReception() reception {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reception
+}
+
+func (s *subscription) markBusy(duration time.Duration) {
+	now := s.env.Clock.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reception.lastFrameAt, s.reception.busyUntil = now, now.Add(duration)
+}
+
+func (s *subscription) recordFrame(watermark freshness.Watermark, now clock.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reception.lastFrameAt = now; watermark.Moment > s.reception.watermark.Moment {
+		s.reception.watermark = watermark
+	}
+}
+
+func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node, request Request) *subscription {
+	s := &subscription{Follower: f, ended: make(chan struct{}), nextFrom: request.From}
+	ctx, s.cancel = context.WithCancel(ctx)
+	s.markBusy(silenceTimeout)
+	f.upstream.Store(&upstream)
 	go func() {
-		defer stopMonitor()
-		received <- s.receiveFrames()
+		defer close(s.ended)
+		defer f.upstream.Store(nil)
+		if s.err = s.run(ctx, upstream.NodeAddress, &request); s.resetIndex != 0 {
+			f.queue.push(event{kind: eventResetAbort})
+		}
+		if s.spool != nil {
+			s.spool.close()
+		}
 	}()
-	better, err := s.waitForBetterCandidate(monitorCtx)
-	s.conn.Close()
-	receiveErr := <-received
-	if s.resetIndex != 0 {
-		f.queue.push(event{kind: eventResetAbort})
-	}
-	if better == nil && err == nil {
-		err = receiveErr
-	}
-	return better, err
+	return s
 }
 
-func (s *subscription) connect(ctx context.Context, ticket []byte) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+// run returns why the subscription ended, which is never nil.
+func (s *subscription) run(ctx context.Context, address string, request *Request) (err error) {
+	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	request := s.Request
-	request.From, request.Budget, request.Ticket = s.receivedPosition, s.GetBudget(), ticket
-	request.IdleInterval = s.getIntervals().Idle
-	if !s.needsReset(s.candidate) {
-		request.Reset = ResetNever
-	}
-	if s.conn, err = s.env.Endpoint.Dial(ctx, s.candidate.Node.NodeAddress, wire.ServiceStream); err != nil {
+	startedAt := time.Now()
+	if s.conn, err = s.env.Endpoint.Dial(dialCtx, address, wire.ServiceStream); err != nil {
 		return err
 	}
-	now := s.env.Clock.Now()
-	s.lastFrameAt.Store(int64(now))
-	s.busyAt.Store(int64(now))
-	return s.conn.Write(kindRequest, func(buffer []byte) []byte { return request.appendTo(buffer, now) })
+	defer s.conn.Close()
+	defer context.AfterFunc(ctx, s.conn.Close)()
+	s.markBusy(busyGrace + time.Since(startedAt))
+	s.probedAt = s.env.Clock.Now()
+	err = s.conn.Write(kindRequest, func(buffer []byte) []byte { return request.appendTo(buffer, s.probedAt) })
+	go s.sendDemands(ctx)
+	for err == nil {
+		err = s.receiveFrame()
+	}
+	return err
 }
 
-// sendProbes also sends the Tracker's demands. A probe that was delayed makes every age too high until the
-// next one, so a stream that seems old is probed more often.
-func (s *subscription) sendProbes() {
-	timer := time.NewTimer(watch.ComputeTickDelay(s.env.Self.Name, probeInterval))
-	defer timer.Stop()
-	var sent freshness.Demand
-	var skippedDuration time.Duration
+func (s *subscription) sendDemands(ctx context.Context) {
 	for {
-		requested, demandChanged := s.Tracker.WatchDemand()
-		if requested != sent && requested.IsOpenAt(freshness.CommitIndex(s.sharedPosition.Load())) && s.conn.Peer.Revision >= wire.RevisionStreamDemand {
-			sent = requested
-			s.sendProbe(kindDemand, codec.AppendUint(nil, requested.Index))
-			select {
-			case <-s.conn.Closed():
-			case <-time.After(minDemandInterval):
-			}
+		requested, changed := s.Tracker.WatchDemand()
+		if requested.IsOpenAt(s.getReceivedPosition()) && (s.sendProbe(requested.Index) != nil || !watch.Sleep(ctx, minDemandInterval)) {
+			return
 		}
 		select {
 		case <-s.conn.Closed():
 			return
-		case <-demandChanged:
-		case <-timer.C:
-			intervals, age := s.getIntervals(), s.computeUpstreamAge(s.env.Clock.Now())
-			if skippedDuration += probeInterval; skippedDuration >= intervals.probe || age > intervals.WarningAge && skippedDuration >= intervals.ComputePollDelay(age)/2 {
-				skippedDuration = 0
-				s.sendProbe(kindProbe, nil)
-			}
-			timer.Reset(watch.ComputeTickDelay(s.env.Self.Name, probeInterval))
+		case <-changed:
 		}
 	}
 }
 
-func (s *subscription) sendProbe(kind wire.Kind, suffix []byte) {
-	canWait := s.canWait()
-	if err := s.conn.Write(kind, func(buffer []byte) []byte {
-		return append(codec.AppendBool(codec.AppendUint(buffer, s.env.Clock.Now()), canWait), suffix...)
-	}); err != nil {
-		s.conn.CloseWithCause(err)
+func (s *subscription) sendProbe(demandedIndex freshness.CommitIndex) error {
+	return s.conn.Write(kindProbe, func(buffer []byte) []byte {
+		return codec.AppendUint(codec.AppendUint(buffer, s.env.Clock.Now()), demandedIndex)
+	})
+}
+
+func (s *subscription) receiveFrame() error {
+	kind, payload, err := s.conn.ReadFrame()
+	if err != nil {
+		return err
+	}
+	now := s.env.Clock.Now()
+	received, err := s.decodeEvent(kind, payload, now)
+	if err != nil {
+		return err
+	}
+	if received.kind == eventResetBegin {
+		s.spool = &spool{fileSystem: s.env.FileSystem, directory: s.env.DataDirectory, newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
+	}
+	if s.spool != nil {
+		s.markBusy(silenceTimeout)
+	}
+	if received.kind == eventUpdate && s.spool != nil {
+		err = s.spoolUpdate(received, now)
+	} else {
+		s.enqueueEvent(received, now)
+		err = s.waitForApplier()
+	}
+	if s.recordFrame(received.watermark, s.env.Clock.Now()); err == nil && now.Sub(s.probedAt) >= probeInterval {
+		s.probedAt, err = now, s.sendProbe(0)
+	}
+	return err
+}
+
+func (s *subscription) enqueueEvent(received event, now clock.Time) {
+	if s.queue.push(received); received.segment.Through > s.getReceivedPosition() {
+		s.setReceivedPosition(received.segment.Through, now)
 	}
 }
 
-func (s *subscription) receiveFrames() error {
-	for {
-		kind, payload, err := s.conn.ReadFrame()
-		if err != nil {
-			return err
+func (s *subscription) waitForApplier() error {
+	for s.queue.isFull() {
+		select {
+		case <-s.queue.popped:
+		case <-time.After(pollInterval):
+		case <-s.conn.Closed():
+			return s.conn.GetCloseCause()
 		}
-		now := s.env.Clock.Now()
-		s.lastFrameAt.Store(int64(now))
-		if kind != kindUpdate {
-			s.busyAt.Store(int64(now))
-		}
-		next, err := s.decodeEvent(kind, payload, now)
-		if err != nil {
-			return err
-		}
-		s.queue.push(next)
-		s.isResetting.Store(s.resetIndex != 0)
-		if next.segment.Through > s.receivedPosition {
-			s.receivedPosition = next.segment.Through
-			s.sharedPosition.Store(uint64(s.receivedPosition))
-			s.advancedAt.Store(int64(now))
-		}
-		for s.queue.isFull() {
-			select {
-			case <-s.queue.popped:
-			case <-time.After(pollInterval):
-			case <-s.conn.Closed():
-				return s.conn.GetCloseCause()
-			}
-			now := int64(s.env.Clock.Now())
-			s.lastFrameAt.Store(now)
-			s.busyAt.Store(now)
+		if s.spool != nil {
+			s.markBusy(silenceTimeout)
+		} else {
+			s.markBusy(busyGrace)
 		}
 	}
+	return nil
+}
+
+// spoolUpdate never waits for the applier, so the subscription stays at the end of upstream's log.
+func (s *subscription) spoolUpdate(received event, now clock.Time) error {
+	if err := s.spool.push(received.segment); err != nil {
+		return err
+	}
+	for s.resetIndex == 0 && s.spool != nil && !s.queue.isFull() {
+		segment, isLast, err := s.spool.pop()
+		if err != nil {
+			return err
+		}
+		if s.enqueueEvent(event{kind: eventUpdate, segment: segment, watermark: received.watermark}, now); isLast {
+			s.spool.close()
+			s.spool = nil
+			s.markBusy(busyGrace)
+		}
+	}
+	return nil
 }
 
 func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Time) (event, error) {
 	isResetting := s.resetIndex != 0
 	switch {
-	case kind == kindUpdate && !isResetting:
+	case kind == kindUpdate:
 		return s.decodeUpdateEvent(payload, now)
-	case kind == kindResetBegin && !isResetting:
+	case kind == kindResetBegin && !isResetting && s.spool == nil:
 		decoder := codec.NewDecoder(payload)
 		index := readIndex(&decoder)
-		if decoder.Finish() != nil || index <= s.receivedPosition {
-			return event{}, fmt.Errorf("%w: reset to index=%d at position=%d", codec.ErrMalformed, index, s.receivedPosition)
+		if decoder.Finish() != nil || index <= s.nextFrom {
+			return event{}, fmt.Errorf("%w: reset to index=%d at position=%d", codec.ErrMalformed, index, s.nextFrom)
 		}
-		s.resetIndex = index
+		s.resetIndex, s.nextFrom = index, index
 		return event{kind: eventResetBegin, resetIndex: index}, nil
 	case kind == kindResetRows && isResetting:
 		rows := change.Batch(slices.Clone(payload))
@@ -192,8 +228,6 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 		commit := event{kind: eventResetCommit, segment: change.Segment{Through: s.resetIndex}}
 		s.resetIndex = 0
 		return commit, nil
-	case kind == kindTruncated:
-		return event{}, fmt.Errorf("%w on upstream: position=%d", change.ErrTruncated, s.receivedPosition)
 	case kind == kindFailure:
 		return event{}, errors.New(string(payload))
 	default:
@@ -206,14 +240,11 @@ func (s *subscription) decodeUpdateEvent(payload []byte, now clock.Time) (event,
 	if err != nil {
 		return event{}, err
 	}
-	if frame.segment.From != s.receivedPosition || s.receivedPosition == 0 {
-		return event{}, fmt.Errorf("gap in stream: segment from=%d, expected %d", frame.segment.From, s.receivedPosition)
+	if frame.segment.From != s.nextFrom || s.nextFrom == 0 {
+		return event{}, fmt.Errorf("gap in stream: segment from=%d, expected %d", frame.segment.From, s.nextFrom)
 	}
-	frame.segment.Changes = slices.Clone(frame.segment.Changes)
-	moment := s.convertEcho(frame.echo, now)
-	s.upstreamMoment.Store(max(s.upstreamMoment.Load(), uint64(moment)))
-	s.pacer.recordUpstreamIndex(frame.watermarkIndex)
-	watermark := freshness.Watermark{Index: frame.watermarkIndex, Moment: moment, ID: frame.watermarkID}
+	s.nextFrom, frame.segment.Changes = frame.segment.Through, slices.Clone(frame.segment.Changes)
+	watermark := freshness.Watermark{Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID}
 	return event{kind: eventUpdate, segment: frame.segment, watermark: watermark}, nil
 }
 

@@ -20,7 +20,7 @@ func FuzzDecodeEvent(f *testing.F) {
 	f.Add(uint8(kindResetRows), true, []byte(rows))
 	f.Add(uint8(kindResetEnd), true, []byte{})
 	f.Fuzz(func(t *testing.T, kind uint8, isResetting bool, payload []byte) {
-		s := &subscription{Follower: &Follower{receivedPosition: position}}
+		s := &subscription{nextFrom: position}
 		if isResetting {
 			s.resetIndex = resetIndex
 		}
@@ -29,7 +29,9 @@ func FuzzDecodeEvent(f *testing.F) {
 			return
 		}
 		require.NoError(t, decoded.segment.Changes.Validate())
-		require.Equal(t, isResetting, decoded.kind == eventResetRows || decoded.kind == eventResetCommit)
+		if decoded.kind != eventUpdate {
+			require.Equal(t, isResetting, decoded.kind != eventResetBegin)
+		}
 		switch decoded.kind {
 		case eventUpdate:
 			require.EqualValues(t, position, decoded.segment.From)

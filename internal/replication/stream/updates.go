@@ -1,7 +1,9 @@
 package stream
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -21,24 +23,26 @@ const (
 	subscribersPerInterval = 20
 	budgetPerInterval      = 2500 * time.Millisecond
 	maxTickInterval        = 12 * frameInterval
-	minIdleInterval        = 10 * time.Millisecond
+	// Frames without changes are at least minIdleTickCount ticks apart.
+	minIdleTickCount = 3
 )
 
-func computeTickInterval(subscriberCount int64, budget time.Duration) time.Duration {
-	intervalCount := max(1+subscriberCount/subscribersPerInterval, int64(budget/budgetPerInterval))
-	return min(time.Duration(intervalCount)*frameInterval, maxTickInterval)
+func (s *publication) computeIntervals() (tick, idle time.Duration) {
+	intervalCount := max(1+s.subscriberCount.Load()/subscribersPerInterval, int64(s.request.Budget/budgetPerInterval))
+	tick = min(time.Duration(intervalCount)*frameInterval, maxTickInterval)
+	idle = cmp.Or(s.request.IdleInterval, ComputeIdleInterval(s.request.Budget))
+	return tick, min(max(idle, minIdleTickCount*tick), maxIdleInterval)
 }
 
 // sendUpdates sends a frame for selected changes, for a demanded position, for the first watermark of
 // each idle interval, and otherwise only to show that the connection works.
-func (s *publication) sendUpdates(ctx context.Context, position freshness.CommitIndex) error {
-	idleInterval, tracker := max(s.request.IdleInterval, minIdleInterval), s.feed.GetTracker()
-	timer := time.NewTimer(idleInterval)
+func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracker) error {
+	timer := time.NewTimer(keepAliveInterval)
 	defer timer.Stop()
-	pending := change.Segment{From: position, Through: position}
 	var keepAliveAt, scanAt, tickAt time.Time
+	var watermark freshness.Watermark
 	var sentPeriod freshness.Moment
-	for ctx.Err() == nil {
+	for pending := &s.pending; ctx.Err() == nil; {
 		// A feed that was replaced or withdrawn stops being served.
 		if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != tracker {
 			return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
@@ -56,26 +60,31 @@ func (s *publication) sendUpdates(ctx context.Context, position freshness.Commit
 			waitForEvent(ctx, timer, tickAt, nil, demandChanged)
 			continue
 		}
-		if err := s.extendSegment(&pending, progress.Position); err != nil {
+		// A stream that lacks bandwidth repeats a watermark until it has reached it, so its subscriber measures the lag.
+		holdsWatermark := s.throttle != nil && watermark.Index > pending.Through
+		if err := s.partition.extendSegment(pending, progress.Position); err != nil {
 			return err
 		}
 		isBehind, hasChanges := pending.Through < progress.Position, len(pending.Changes) > 0
+		if s.hasCaughtUp = s.hasCaughtUp || !isBehind; !isBehind || !holdsWatermark {
+			watermark = progress.Newest
+		}
+		tickInterval, idleInterval := s.computeIntervals()
 		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
-		period := progress.Newest.Moment / freshness.Moment(idleInterval)
+		period := watermark.Moment / freshness.Moment(idleInterval)
 		switch {
 		case isBehind || hasChanges || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
-			if err := s.sendUpdate(ctx, pending, progress.Newest, isBehind); err != nil {
+			if err := s.sendPending(ctx, watermark); err != nil {
 				return err
 			}
-			pending = change.Segment{From: pending.Through, Through: pending.Through, Changes: pending.Changes[:0]}
-			sentPeriod, keepAliveAt = period, time.Now().Add(idleInterval).Add(idleInterval/4)
+			sentPeriod, keepAliveAt = period, time.Now().Add(keepAliveInterval)
 		case !hasAdvanced:
 			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
 		}
 		if hasAdvanced && !isBehind {
 			scanAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, frameInterval))
 			if tickAt = scanAt; hasChanges {
-				tickAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, computeTickInterval(s.subscriberCount.Load(), s.request.Budget)))
+				tickAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, tickInterval))
 			}
 		}
 	}
@@ -92,30 +101,9 @@ func waitForEvent(ctx context.Context, timer *time.Timer, deadline time.Time, pr
 	}
 }
 
-// extendSegment adds the selected changes that follow segment, up to about target.
-func (s *publication) extendSegment(segment *change.Segment, target freshness.CommitIndex) error {
-	if segment.Through >= target {
-		return nil
-	}
-	scannedBytes, start := 0, segment.Through
-	err := s.feed.ReadChanges(start, func(stored change.Segment) bool {
-		segment.Changes = s.request.Filter.AppendMatches(segment.Changes, stored.Changes, segment.Through)
-		segment.Through = stored.Through
-		scannedBytes += len(stored.Changes)
-		return stored.Through < target && len(segment.Changes) < targetFrameBytes && scannedBytes < maxScanBytes
-	})
-	if err == nil && segment.Through == start {
-		return fmt.Errorf("change log ends at index=%d, below position=%d", start, target)
-	}
-	// A power loss can leave a gap inside the log. The subscriber must reach it, because only a
-	// subscription that starts at the gap gets a reset.
-	if segment.Through > start && errors.Is(err, change.ErrTruncated) {
-		return nil
-	}
-	return err
-}
-
-func (s *publication) sendUpdate(ctx context.Context, segment change.Segment, watermark freshness.Watermark, isBulk bool) error {
+func (s *publication) sendPending(ctx context.Context, watermark freshness.Watermark) error {
+	segment := s.pending
+	s.pending = change.Segment{From: segment.Through, Through: segment.Through, Changes: segment.Changes[:0]}
 	// The probe and the watermark are loaded before the one clock reading that measures both.
 	probe := s.probe.Load()
 	now := s.clock.Now()
@@ -128,6 +116,9 @@ func (s *publication) sendUpdate(ctx context.Context, segment change.Segment, wa
 	if negativecontrol.IsEnabled(negativecontrol.AgeFromWallClock) {
 		frame.echo.ProbeSentAt = clock.Time(s.clock.ReadWallTime().UnixNano())
 	}
-	s.buffer = frame.appendTo(s.buffer[:0])
-	return s.sendFrame(ctx, kindUpdate, s.buffer, isBulk)
+	var buffer [8 * binary.MaxVarintLen64]byte
+	if err := s.waitForBandwidth(ctx, len(frame.appendHeader(buffer[:0]))+len(segment.Changes)); err != nil {
+		return err
+	}
+	return s.conn.Write(kindUpdate, frame.appendTo)
 }

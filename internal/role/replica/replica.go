@@ -1,5 +1,5 @@
 // Package replica is the role that keeps a durable copy of a slot range of the base tables. It follows
-// the source or other replicas, and offers the same Read and Subscribe calls, so replicas stack.
+// a gateway, the source or another replica, and offers the same Read and Subscribe calls, so replicas stack.
 //
 // Invariants, with the tests that check them:
 //   - It answers only for slots whose every change it has applied (TestRefusesWhatItDoesNotHold,
@@ -43,7 +43,6 @@ type Replica struct {
 	// storeSizes holds the size options of each store.
 	storeSizes storage.Options
 	pool       *routing.Pool
-	publisher  *stream.Publisher
 	metrics    metrics
 	// shards ends with the shard of the assigned slots. Shards of earlier assignments precede it, and
 	// serve until it has caught up.
@@ -55,8 +54,7 @@ func New(env *environment.Environment) (*Replica, error) {
 	r := &Replica{env: env, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), shards: watch.NewValue[[]*shard](nil)}
 	r.registerMetrics()
 	reader := &serving.Reader{Clock: env.Clock, FindDataset: r.findDataset, FloorTimeout: floorTimeout}
-	r.publisher = stream.NewPublisher(env, r.FindFeed)
-	serving.RegisterReadService(env, r.publisher, reader)
+	serving.RegisterReadService(env, stream.NewPublisher(env, r.FindFeed), reader)
 	return r, nil
 }
 

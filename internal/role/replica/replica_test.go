@@ -271,21 +271,23 @@ func TestRankCandidates(t *testing.T) {
 			placement.Nodes = append(placement.Nodes, node)
 		}
 	}
+	withGateway := placement.Clone()
+	withGateway.AddNode(testenv.NewNode("gateway", topology.RoleGateway))
 	for _, testCase := range []struct {
-		name              string
-		needsBulkTransfer bool
-		expected          []string
+		name      string
+		placement *topology.Map
+		expected  []string
 	}{
-		{"r2-head", false, []string{"r2-source", "r1-source", "r1-head"}},
-		{"r2-head", true, []string{"r2-source", "r1-head", "r1-source"}},
-		{"r2-a", false, []string{"r2-head", "r1-head", "r2-b", "r1-b", "r1-a", "r2-source", "r1-source"}},
-		{"r2-a", true, []string{"r2-b", "r2-head", "r1-head", "r1-b", "r1-a", "r2-source", "r1-source"}},
+		{"r2-head", placement, []string{"r2-source", "r1-source", "r1-head"}},
+		{"r2-a", placement, []string{"r2-head", "r1-head", "r2-b", "r1-b", "r1-a", "r2-source", "r1-source"}},
+		{"r2-head", withGateway, []string{"gateway", "r1-head", "r2-source", "r1-source"}},
+		{"r2-a", withGateway, []string{"gateway", "r2-head", "r1-head", "r2-b", "r1-b", "r1-a", "r2-source", "r1-source"}},
 	} {
 		self, _ := placement.FindNode(testCase.name)
 		var actual []string
-		for _, candidate := range rankCandidates(placement, self, self.Slots, testCase.needsBulkTransfer) {
+		for _, candidate := range rankCandidates(testCase.placement, self, self.Slots) {
 			actual = append(actual, candidate.Node.Name)
-			require.Equal(t, !self.IsHead && candidate.Node.Role == topology.RoleSource, candidate.IsLastResort)
+			require.Equal(t, (!self.IsHead || testCase.placement == withGateway) && candidate.Node.Role == topology.RoleSource, candidate.IsLastResort)
 		}
 		require.Equal(t, testCase.expected, actual)
 	}

@@ -121,9 +121,7 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 	}
 	s.store.Store(store)
 	s.diskFailure.Store(nil)
-	for err == nil && ctx.Err() == nil {
-		err = s.followUpstream(ctx, store)
-	}
+	err = s.followUpstream(ctx, store)
 	s.store.Store(nil)
 	s.follower.Store(nil)
 	// Close returns the store's failure too.
@@ -133,37 +131,26 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 	return err
 }
 
-// followUpstream returns nil when ctx ends, or when a new budget needs another subscription.
+// followUpstream returns nil when ctx ends.
 func (s *shard) followUpstream(ctx context.Context, store *storage.Store) error {
 	r := s.replica
-	idleInterval := stream.ComputeIdleInterval(r.getTightestBudget())
 	follower := stream.NewFollower(r.env, stream.FollowerOptions{
-		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: change.Filter{Slots: s.slots}, Reset: stream.ResetToSnapshot, IdleInterval: idleInterval},
+		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: change.Filter{Slots: s.slots}, Reset: stream.ResetToSnapshot},
 		ListCandidates: s.listCandidates,
 		GetBudget:      r.getTightestBudget,
-		CanWait:        r.publisher.CanSubscribersWait,
 		Pool:           r.pool,
 		Sink:           store,
 		Tracker:        store.GetTracker(),
 	})
 	s.follower.Store(follower)
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })
 	group.Go(func() error {
-		for {
-			_, configChanged := r.env.Config.Watch()
-			if stream.ComputeIdleInterval(r.getTightestBudget()) != idleInterval {
-				cancel()
-			}
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-store.Failed():
-				return store.GetFailure()
-			case <-configChanged:
-			}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-store.Failed():
+			return store.GetFailure()
 		}
 	})
 	return group.Wait()

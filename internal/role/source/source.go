@@ -52,7 +52,7 @@ func NewWithDatabase(env *environment.Environment, database Database) *Source {
 	s := &Source{database: database}
 	s.escalations = escalation.NewServer(env, s.findDataset)
 	publisher := stream.NewPublisher(env, s.FindFeed)
-	publisher.Admit = s.escalations.AdmitSubscription
+	publisher.BypassLimiter = newBypassLimiter(env)
 	serving.RegisterReadService(env, publisher, nil)
 	forwarding.RegisterService(env, database)
 	return s

@@ -17,30 +17,19 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/replication/escalation"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// bypassClient is the part of escalation.Client that a Builder uses.
-type bypassClient interface {
-	Run(ctx context.Context) error
-	Prepare()
-	ListBypassCandidates() []stream.Candidate
-}
-
 // Builder is the view builder role.
 type Builder struct {
 	env       *environment.Environment
 	directory string
 	pool      *routing.Pool
-	bypass    bypassClient
 	// workers is nil before Run, and is replaced as a whole. Its keys are view names.
 	workers atomic.Pointer[map[string]*worker]
 }
@@ -49,7 +38,7 @@ type Builder struct {
 func New(env *environment.Environment) (*Builder, error) {
 	b := &Builder{
 		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"),
-		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), bypass: escalation.NewClient(env),
+		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock),
 	}
 	serving.RegisterReadService(env, stream.NewPublisher(env, b.findFeed), reader{builder: b})
 	return b, nil
@@ -58,13 +47,6 @@ func New(env *environment.Environment) (*Builder, error) {
 // Run implements environment.Role.
 func (b *Builder) Run(ctx context.Context) error {
 	defer b.pool.Close()
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return b.bypass.Run(groupCtx) })
-	group.Go(func() error { return b.runWorkers(groupCtx) })
-	return group.Wait()
-}
-
-func (b *Builder) runWorkers(ctx context.Context) error {
 	workerCtx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	for workerCtx.Err() == nil {

@@ -198,7 +198,10 @@ func TestBuilderServesOnlyItsSlotsAndDefinitions(t *testing.T) {
 
 func TestViewsBypassLaggingReplicas(t *testing.T) {
 	runCluster(t, 1, "", func(t *testing.T, c *testCluster) {
-		a, withoutBypass := c.startBuilder("a", nil, c.source.env.Self), c.startBuilder("b", nil)
+		a, withoutBypass := c.startBuilder("a", nil), c.startBuilder("b", nil)
+		configuration := *withoutBypass.env.Config.Load()
+		configuration.Escalation.MaxBypassBandwidth = 0
+		withoutBypass.env.Config.Store(&configuration)
 		time.Sleep(time.Second)
 		c.head.isStalled.Store(true)
 		for range 120 {
@@ -214,10 +217,10 @@ func TestViewsBypassLaggingReplicas(t *testing.T) {
 
 		c.head.isStalled.Store(false)
 		time.Sleep(4 * time.Second)
-		require.Equal(t, "head", a.getViewStatus("card").Upstream)
+		require.Less(t, withoutBypass.computeAge(), healthyAge)
 		c.head.stop()
 		time.Sleep(2 * time.Second)
-		require.Less(t, withoutBypass.computeAge(), healthyAge, "the source is the last resort")
+		require.Less(t, a.computeAge(), healthyAge)
 		require.Zero(t, c.source.snapshotCount.Load())
 	})
 }

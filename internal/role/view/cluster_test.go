@@ -160,27 +160,19 @@ func (c *testCluster) commitTransaction(buildChanges func(freshness.CommitIndex)
 	}
 }
 
-// fakeBypass offers the source without a ticket.
-type fakeBypass struct{ candidates []stream.Candidate }
-
-func (fakeBypass) Run(context.Context) error                  { return nil }
-func (fakeBypass) Prepare()                                   {}
-func (f fakeBypass) ListBypassCandidates() []stream.Candidate { return f.candidates }
-
 // testBuilder is one process of a builder.
 type testBuilder struct {
 	*Builder
 	stop func()
 }
 
-func (c *testCluster) startBuilder(name string, fileSystem vfs.FS, bypassNodes ...topology.Node) *testBuilder {
+func (c *testCluster) startBuilder(name string, fileSystem vfs.FS) *testBuilder {
 	env := c.newEnvironment(name)
 	if fileSystem != nil {
 		env.FileSystem = fileSystem
 	}
 	builder, err := New(env)
 	require.NoError(c.t, err)
-	builder.bypass = fakeBypass{candidates: stream.NewCandidates(bypassNodes)}
 	return &testBuilder{Builder: builder, stop: testenv.Serve(c.t, env, builder.Run)}
 }
 

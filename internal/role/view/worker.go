@@ -3,7 +3,6 @@ package view
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,21 +11,15 @@ import (
 	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/relay"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/role/view/checkpoint"
 )
-
-// lastResortDelay keeps a view that starts together with the replicas from backfilling at the source.
-const lastResortDelay = 3 * time.Second
 
 // worker builds one view with its own stream, state and goroutines.
 type worker struct {
 	builder   *Builder
 	dataset   *dataset
 	persister *persister
-	startedAt time.Time
 	// path is the view's path in the newest configuration that has this view.
 	path atomic.Pointer[config.Path]
 	// follower is nil during recovery.
@@ -44,7 +37,7 @@ func formatIdentity(view *config.View, slots keyspace.SlotRange) string {
 func (b *Builder) newWorker(table *config.Table, slots keyspace.SlotRange) *worker {
 	env, identity := b.env, formatIdentity(table.View, slots)
 	logger := env.Logger.With("view", table.Name)
-	w := &worker{builder: b, startedAt: time.Now(), dataset: newDataset(table.View, slots, newViewMetrics(env.Metrics, logger, table.Name))}
+	w := &worker{builder: b, dataset: newDataset(table.View, slots, newViewMetrics(env.Metrics, logger, table.Name))}
 	w.dataset.metrics.registerProgress(env.Clock, w.dataset.tracker)
 	directory := checkpoint.NewDirectory(env.FileSystem, env.FileSystem.PathJoin(b.directory, identity), identity)
 	w.persister = &persister{dataset: w.dataset, directory: directory, logger: logger}
@@ -83,47 +76,8 @@ func (w *worker) stop() {
 
 func (w *worker) getBudget() time.Duration { return w.path.Load().Limits.Budget }
 
-// listCandidates returns the head replicas, the other replicas that hold every slot, the relays and the source.
 func (w *worker) listCandidates() []stream.Candidate {
-	env := w.builder.env
-	placement := env.Topology.Load()
-	replicas := placement.ListHolders(topology.RoleReplica, keyspace.AllSlots)
-	var candidates []stream.Candidate
-	for _, isHead := range []bool{true, false} {
-		tier := slices.DeleteFunc(slices.Clone(replicas), func(node topology.Node) bool { return node.IsHead != isHead })
-		candidates = append(candidates, stream.NewCandidates(stream.OrderByPreference(placement, env.Self, tier))...)
-	}
-	// The source admits a builder without a ticket only while bypass streams are off.
-	sources := w.builder.bypass.ListBypassCandidates()
-	switch {
-	case len(sources) == 0:
-		sources = stream.NewCandidates(stream.OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleSource, keyspace.SlotRange{})))
-	case w.isLagging():
-		w.builder.bypass.Prepare()
-		return slices.Concat(candidates, relay.ListCandidates(env), sources)
-	case time.Since(w.startedAt) < lastResortDelay:
-		return candidates
-	case w.isBypassing():
-		candidates = append(candidates, relay.ListCandidates(env)...)
-	}
-	for _, source := range sources {
-		source.IsLastResort = true
-		candidates = append(candidates, source)
-	}
-	return candidates
-}
-
-func (w *worker) isBypassing() bool {
-	upstream := w.follower.Load().GetUpstream()
-	return upstream != nil && upstream.Role != topology.RoleReplica
-}
-
-// isLagging reports whether the view has caught up before and is now near the ejection threshold. That
-// follows the tightest path for every view, because a session's commit raises the floors of them all.
-func (w *worker) isLagging() bool {
-	env := w.builder.env
-	age := w.dataset.tracker.Load().ComputeAge(env.Clock.Now())
-	return age != freshness.UnknownAge && age > w.follower.Load().GetIntervals().EjectionAge*3/4
+	return stream.ListBaseCandidates(w.builder.env, keyspace.AllSlots)
 }
 
 // viewStatus is one view's part of the status document.

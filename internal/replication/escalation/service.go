@@ -1,0 +1,71 @@
+package escalation
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// frameHandlers are what a Server and a Proxy do differently with one connection. An error closes it.
+type frameHandlers struct {
+	serveDemand func(demandFrame) error
+	admitRead   func(*lookup.Batch) error
+	// readBatch runs on its own goroutine. The batch is not empty.
+	readBatch func(*lookup.Batch)
+}
+
+// serveFrames returns after conn has closed and its reads have ended.
+func serveFrames(conn *wire.Conn, nodeClock clock.Clock, handlers frameHandlers) {
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	for conn.GetCloseCause() == nil {
+		kind, payload, err := conn.ReadFrame()
+		switch {
+		case err != nil:
+		case kind == kindDemand:
+			var demand demandFrame
+			if demand, err = decodeDemand(payload); err == nil {
+				err = handlers.serveDemand(demand)
+			}
+		case kind == kindRead:
+			err = handlers.startRead(conn, nodeClock, payload, &reads)
+		default:
+			err = fmt.Errorf("%w: unexpected frame kind=%d", codec.ErrMalformed, kind)
+		}
+		if err != nil {
+			conn.CloseWithCause(err)
+		}
+	}
+}
+
+func (h frameHandlers) startRead(conn *wire.Conn, nodeClock clock.Clock, payload []byte, reads *sync.WaitGroup) error {
+	id, request, err := splitCallID(payload)
+	batch := new(lookup.Batch)
+	if err != nil || batch.DecodeRequest(request) != nil || len(batch.Items) == 0 {
+		return fmt.Errorf("%w: invalid read request", codec.ErrMalformed)
+	}
+	if err := h.admitRead(batch); err != nil {
+		return err
+	}
+	receivedAt := nodeClock.Now()
+	batch.RetainKeys()
+	reads.Go(func() {
+		h.readBatch(batch)
+		sendFrame(conn, kindReply, func(buffer []byte) []byte {
+			now := nodeClock.Now()
+			return batch.AppendResponse(codec.AppendUint(buffer, id), now, now.Sub(receivedAt))
+		})
+	})
+	return nil
+}
+
+// sendFrame closes conn if the frame cannot be queued, because the two ends would count differently.
+func sendFrame(conn *wire.Conn, kind wire.Kind, encode wire.Encoder) {
+	if err := conn.Send(kind, encode); err != nil {
+		conn.CloseWithCause(err)
+	}
+}

@@ -1,0 +1,99 @@
+package stream
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// partitionTailBytes covers the subscribers that are within a few frames of the foremost one.
+const partitionTailBytes = 4 * targetFrameBytes
+
+// partition is the part of a feed that one filter selects. All subscribers with that filter share it, so
+// the feed is scanned once for each shard, however many nodes hold the shard.
+type partition struct {
+	feed            Feed
+	filter          change.Filter
+	subscriberCount atomic.Int64
+
+	mutex sync.Mutex
+	tail  *change.Tail
+}
+
+type partitionKey struct {
+	tracker *freshness.Tracker
+	filter  string
+}
+
+func (p *Publisher) acquirePartition(feed Feed, filter change.Filter) (_ *partition, release func()) {
+	key := partitionKey{tracker: feed.GetTracker(), filter: string(appendFilter(nil, filter))}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	shared := p.partitions[key]
+	if shared == nil {
+		shared = &partition{feed: feed, filter: filter, tail: change.NewTail(0, partitionTailBytes)}
+		p.partitions[key] = shared
+	}
+	shared.subscriberCount.Add(1)
+	return shared, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if shared.subscriberCount.Add(-1) == 0 {
+			delete(p.partitions, key)
+		}
+	}
+}
+
+// extendSegment adds the selected changes that follow segment, up to about target or the size of a frame.
+func (p *partition) extendSegment(segment *change.Segment, target freshness.CommitIndex) error {
+	if segment.Through >= target || p.subscriberCount.Load() > 1 && p.extendFromTail(segment, target) {
+		return nil
+	}
+	return p.extendFromFeed(segment, target)
+}
+
+// extendFromTail reports whether it has advanced segment. If not, extendFromFeed does, or finds the cause.
+func (p *partition) extendFromTail(segment *change.Segment, target freshness.CommitIndex) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	start := segment.Through
+	from, through := p.tail.GetBounds()
+	if start < from {
+		return false
+	}
+	if start > through {
+		through = start
+		p.tail.Reset(start)
+	}
+	if next := (change.Segment{From: through, Through: through}); through < target && p.extendFromFeed(&next, target) == nil {
+		p.tail.Append(next)
+	}
+	err := p.tail.ReadChanges(start, func(stored change.Segment) bool {
+		segment.Changes, segment.Through = append(segment.Changes, stored.Changes.TrimThrough(segment.Through)...), stored.Through
+		return len(segment.Changes) < targetFrameBytes
+	})
+	return err == nil && segment.Through > start
+}
+
+func (p *partition) extendFromFeed(segment *change.Segment, target freshness.CommitIndex) error {
+	scannedBytes, start := 0, segment.Through
+	err := p.feed.ReadChanges(start, func(stored change.Segment) bool {
+		segment.Changes = p.filter.AppendMatches(segment.Changes, stored.Changes, segment.Through)
+		segment.Through = stored.Through
+		scannedBytes += len(stored.Changes)
+		return stored.Through < target && len(segment.Changes) < targetFrameBytes && scannedBytes < maxScanBytes
+	})
+	if err == nil && segment.Through == start {
+		return fmt.Errorf("change log ends at index=%d, below position=%d", start, target)
+	}
+	// A power loss can leave a gap inside the log. The subscriber must reach it, because only a
+	// subscription that starts at the gap gets a reset.
+	if segment.Through > start && errors.Is(err, change.ErrTruncated) {
+		return nil
+	}
+	return err
+}

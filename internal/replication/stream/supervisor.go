@@ -1,0 +1,157 @@
+package stream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+const (
+	statusTimeout = 2 * time.Second
+	// listInterval separates two calls of ListCandidates under one topology, which they scan.
+	listInterval = time.Second
+	// failureLogInterval is how long after a failed subscription the candidate's next one is not logged.
+	failureLogInterval = 10 * time.Second
+)
+
+// supervisor carries out the decisions of a selector: it makes the status calls and replaces the subscription.
+type supervisor struct {
+	*Follower
+	selector selector
+	// subscription is that of selector.current.
+	subscription *subscription
+	replies      chan statusReply
+	placement    *topology.Map
+	listedAt     time.Time
+}
+
+type statusReply struct {
+	observation *observation
+	status      Status
+}
+
+func newSupervisor(f *Follower) *supervisor {
+	return &supervisor{Follower: f, selector: selector{self: f.env.Self, resetMode: f.Request.Reset}, replies: make(chan statusReply)}
+}
+
+func (s *supervisor) run(ctx context.Context) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer s.stopSubscription()
+	timer := time.NewTimer(pollInterval)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		s.updateCandidates()
+		delay := watch.ComputeTickDelay(s.env.Self.Name, pollInterval)
+		if state, isBusy := s.observeStream(); !isBusy {
+			if err := s.updateSubscription(ctx, state); err != nil {
+				return err
+			}
+			polled, pollDelay := s.selector.selectPoll()
+			if delay = min(delay, pollDelay); polled != nil {
+				address := polled.Node.NodeAddress
+				calls.Go(func() { s.pollCandidate(ctx, polled, address) })
+			}
+		}
+		var ended <-chan struct{}
+		if timer.Reset(delay); s.subscription != nil {
+			ended = s.subscription.ended
+		}
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+		case reply := <-s.replies:
+			s.selector.recordStatus(reply.observation, reply.status, time.Now())
+		case <-ended:
+			if ctx.Err() == nil {
+				s.failSubscription(s.subscription.err)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *supervisor) updateCandidates() {
+	placement := s.env.Topology.Load()
+	if s.subscription != nil && placement == s.placement && time.Since(s.listedAt) < listInterval {
+		return
+	}
+	s.placement, s.listedAt = placement, time.Now()
+	s.selector.setCandidates(s.ListCandidates())
+	if current := s.selector.current; current != nil && s.selector.findObservation(current.Node.Name) == nil {
+		s.failSubscription(errors.New("the upstream is no longer a candidate"))
+	}
+}
+
+// observeStream also reports whether this node keeps watermarks from arriving, so that their age says
+// nothing about the upstream.
+func (s *supervisor) observeStream() (state streamState, isBusy bool) {
+	state = streamState{now: time.Now(), reading: s.env.Clock.Now(), budget: s.env.Config.Load().Paths[0].Limits.Budget}
+	if s.subscription != nil {
+		received := s.subscription.getReception()
+		silence := state.reading.Sub(received.lastFrameAt)
+		state.watermark, state.isSilent = received.watermark, silence > stallTimeout
+		if silence > silenceTimeout {
+			s.failSubscription(fmt.Errorf("no frame for %v", silence.Round(time.Millisecond)))
+		} else {
+			isBusy = state.reading < received.busyUntil
+		}
+	}
+	state.position = s.getReceivedPosition()
+	state.isStopped = state.reading.Sub(clock.Time(s.advancedAt.Load())) > ComputeLagThreshold(state.budget)
+	return state, isBusy
+}
+
+func (s *supervisor) updateSubscription(ctx context.Context, state streamState) error {
+	if !s.selector.selectUpstream(state) {
+		return nil
+	}
+	s.stopSubscription()
+	selected, request := *s.selector.current, s.buildRequest()
+	if selected.HasLog {
+		// If the log has been truncated meanwhile, the other candidates are asked before a reset.
+		request.Reset = ResetNever
+	} else if request.Reset == ResetNever {
+		return change.ErrTruncated
+	}
+	s.subscription = s.startSubscription(ctx, selected.Node, request)
+	return nil
+}
+
+func (s *supervisor) stopSubscription() {
+	if s.subscription != nil {
+		s.subscription.cancel()
+		<-s.subscription.ended
+		s.subscription = nil
+	}
+}
+
+func (s *supervisor) failSubscription(cause error) {
+	s.stopSubscription()
+	if failed := s.selector.current; time.Since(failed.failedAt) > failureLogInterval {
+		s.env.Logger.Info("subscription ended", "dataset", s.Request.Dataset, "upstream", failed.Node.Name, "error", cause)
+	}
+	s.selector.recordFailure(time.Now())
+}
+
+func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, address string) {
+	callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	reply, request := statusReply{observation: polled}, s.buildRequest()
+	if status, err := FetchStatus(callCtx, s.env.Clock, s.Pool.GetPeer(address), &request); err == nil {
+		reply.status = status
+	}
+	select {
+	case s.replies <- reply:
+	case <-ctx.Done():
+	}
+}

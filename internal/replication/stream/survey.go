@@ -1,0 +1,145 @@
+package stream
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Two status calls are pollInterval apart. A search starts at minPollInterval. It slows down to
+	// maxPollInterval while the preferred upstream still sends frames, because a lag then usually ends there.
+	minPollInterval = 25 * time.Millisecond
+	pollInterval    = 100 * time.Millisecond
+	maxPollInterval = time.Second
+	// surveyTimeout is how long a decision that needs every candidate's status waits for one.
+	surveyTimeout = 500 * time.Millisecond
+	// failureBackoff excludes a candidate whose subscription has just failed.
+	failureBackoff = 250 * time.Millisecond
+)
+
+// observation is what a selector knows about one candidate.
+type observation struct {
+	Candidate
+	// Status is zero unless the candidate has answered the latest call of this search.
+	Status
+	rank int
+	// replyCount includes failed calls.
+	replyCount int
+	isPending  bool
+	// isStopped says that the last two replies had the same position.
+	isStopped                    bool
+	askedAt, repliedAt, failedAt time.Time
+	// acceptableSince is the first of the consecutive replies that were good enough to return to the candidate.
+	acceptableSince time.Time
+}
+
+func (o *observation) discardStatus() {
+	o.Status, o.replyCount, o.isStopped, o.acceptableSince = Status{}, 0, false, time.Time{}
+}
+
+// setCandidates keeps what is known about those that remain.
+func (s *selector) setCandidates(candidates []Candidate) {
+	observations := make([]*observation, len(candidates))
+	for rank, candidate := range candidates {
+		if observations[rank] = s.findObservation(candidate.Node.Name); observations[rank] == nil {
+			observations[rank] = &observation{}
+		}
+		observations[rank].Candidate, observations[rank].rank = candidate, rank
+	}
+	s.observations = observations
+}
+
+func (s *selector) findObservation(name string) *observation {
+	if i := slices.IndexFunc(s.observations, func(o *observation) bool { return o.Node.Name == name }); i >= 0 {
+		return s.observations[i]
+	}
+	return nil
+}
+
+// recordStatus takes the outcome of a call that selectPoll asked for. status is zero if the call failed.
+func (s *selector) recordStatus(o *observation, status Status, now time.Time) {
+	if status.Position == 0 && o.replyCount == 0 {
+		s.polledAt = time.Time{}
+	}
+	o.isStopped = status.Position == o.Position
+	o.Status, o.isPending, o.repliedAt = status, false, now
+	o.replyCount++
+}
+
+// recordFailure ends the current subscription, and starts a new search.
+func (s *selector) recordFailure(now time.Time) {
+	s.current.failedAt, s.unhealthyAt = now, time.Time{}
+	s.current = nil
+}
+
+// updateSearch starts a search when the stream becomes unhealthy. An age that oscillates around the
+// threshold continues the previous one, so it does not repeat the fast first calls.
+func (s *selector) updateSearch() {
+	if s.isHealthy() {
+		return
+	}
+	if s.now.Sub(s.unhealthyAt) > maxPollInterval {
+		s.searchStartedAt = s.now
+		for _, o := range s.observations {
+			if o != s.current {
+				o.discardStatus()
+			}
+		}
+	}
+	s.unhealthyAt = s.now
+}
+
+func (s *selector) mayPoll(o *observation) bool {
+	return o != s.current && (!o.IsLastResort || s.needsLastResort) && s.now.Sub(o.failedAt) >= failureBackoff
+}
+
+// isSurveyComplete reports whether every candidate but the last resorts has had time to answer in this search.
+func (s *selector) isSurveyComplete() bool {
+	return !slices.ContainsFunc(s.observations, func(o *observation) bool {
+		return !o.IsLastResort && s.mayPoll(o) && o.replyCount == 0 && (!o.isPending || s.now.Sub(o.askedAt) < surveyTimeout)
+	})
+}
+
+func (s *selector) computePollInterval() time.Duration {
+	limit := pollInterval
+	switch {
+	case s.isHealthy():
+		return pollInterval
+	case (s.current == nil || !s.gapSince.IsZero()) && !s.isSurveyComplete():
+		return minPollInterval
+	case s.current != nil && s.current.rank == 0 && !s.isSilent && s.gapSince.IsZero():
+		limit = maxPollInterval
+	}
+	return min(max(s.now.Sub(s.searchStartedAt)/4, minPollInterval), limit)
+}
+
+// selectPoll follows selectUpstream. It returns a candidate to ask for its status now, or nil, and the time
+// until the next call is due. Each candidate is asked once, and then in inverse proportion to its rank.
+func (s *selector) selectPoll() (selected *observation, delay time.Duration) {
+	interval := s.computePollInterval()
+	if elapsed := s.now.Sub(s.polledAt); elapsed < interval {
+		return nil, interval - elapsed
+	}
+	observations := s.observations
+	if s.isHealthy() {
+		observations = observations[:s.current.rank]
+	}
+	computePriority := func(o *observation) time.Duration { return s.now.Sub(o.askedAt) / time.Duration(o.rank+1) }
+	for _, o := range observations {
+		if o.isPending || !s.mayPoll(o) {
+			continue
+		}
+		// A second reply shows whether a higher position has stopped too.
+		if o.replyCount == 0 || o.replyCount == 1 && s.isStopped && o.Position > s.position {
+			selected = o
+			break
+		}
+		if selected == nil || computePriority(o) > computePriority(selected) {
+			selected = o
+		}
+	}
+	if selected != nil {
+		selected.isPending, selected.askedAt, s.polledAt = true, s.now, s.now
+	}
+	return selected, interval
+}

@@ -1,0 +1,130 @@
+// Package gateway is the role between the source and the other nodes of a region. It holds no rows and
+// nothing on disk. It passes one change stream down to many subscribers, and their commits and escalations up.
+//
+// Invariants, with the tests that check them:
+//   - The source has one subscriber for each gateway, also while gateways fail (TestGatewayFaultsStayOffTheSource).
+//   - A restart costs no subscriber a reset (TestRestartContinuesFromHeads).
+//   - Its age comes only from upstream watermarks (TestRestartDuringSourceOutage).
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/escalation"
+	"github.com/betterfield/freshpath/internal/replication/members"
+	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+// startTimeout is how long a starting gateway waits for the positions of its region's heads.
+const startTimeout = 100 * time.Millisecond
+
+// Gateway is an environment.Role.
+type Gateway struct {
+	env      *environment.Environment
+	pool     *routing.Pool
+	log      *recentLog
+	follower *stream.Follower
+	// tasks run until their context ends.
+	tasks []func(context.Context) error
+}
+
+// New returns a Gateway and registers its services.
+func New(env *environment.Environment) *Gateway {
+	g := &Gateway{
+		env: env, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock),
+		log: &recentLog{Tail: change.NewTail(0, maxLogBytes), tracker: freshness.NewTracker(0)},
+	}
+	g.follower = stream.NewFollower(env, stream.FollowerOptions{
+		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: stream.ResetToPosition},
+		ListCandidates: g.listCandidates,
+		GetBudget:      func() time.Duration { return env.Config.Load().Paths[0].Limits.Budget },
+		Pool:           g.pool, Sink: g.log, Tracker: g.log.tracker,
+	})
+	serving.RegisterReadService(env, stream.NewPublisher(env, g.findFeed), nil)
+	g.tasks = append(g.tasks, g.followSource, escalation.NewProxy(env).Run)
+	return g
+}
+
+// Run implements environment.Role.
+func (g *Gateway) Run(ctx context.Context) error {
+	defer g.pool.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, task := range g.tasks {
+		group.Go(func() error { return task(ctx) })
+	}
+	return group.Wait()
+}
+
+func (g *Gateway) followSource(ctx context.Context) error {
+	position := g.fetchHeadPosition(ctx)
+	g.log.Reset(position)
+	g.log.tracker.Advance(position, freshness.Watermark{})
+	return g.follower.Run(ctx)
+}
+
+// fetchHeadPosition returns the highest position of the region's heads, or zero. Nodes without a gateway
+// converge on it, so a log that starts there reaches them all.
+func (g *Gateway) fetchHeadPosition(ctx context.Context) freshness.CommitIndex {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	heads := g.env.Topology.Load().SelectNodes(func(node *topology.Node) bool { return node.IsHead && node.Region == g.env.Self.Region })
+	positions := make([]freshness.CommitIndex, len(heads)+1)
+	var calls sync.WaitGroup
+	for i, head := range heads {
+		calls.Go(func() {
+			if status, err := stream.FetchStatus(ctx, g.env.Clock, g.pool.GetPeer(head.NodeAddress), &g.follower.Request); err == nil {
+				positions[i] = status.Position
+			}
+		})
+	}
+	calls.Wait()
+	return slices.Max(positions)
+}
+
+// listCandidates returns the source members, and then the nodes that know its last changes and their age
+// while it is unreachable.
+func (g *Gateway) listCandidates() (candidates []stream.Candidate) {
+	placement := g.env.Topology.Load()
+	heads := placement.SelectNodes(func(node *topology.Node) bool { return node.IsHead })
+	for _, nodes := range [][]topology.Node{members.List(placement), placement.ListHolders(topology.RoleGateway, keyspace.AllSlots), heads} {
+		candidates = append(candidates, stream.NewCandidates(stream.OrderByPreference(placement, g.env.Self, nodes))...)
+	}
+	return candidates
+}
+
+func (g *Gateway) findFeed(request *stream.Request) (stream.Feed, error) {
+	if request.Dataset != stream.BaseDataset {
+		return nil, fmt.Errorf("dataset=%q is a view, which only view builders hold", request.Dataset)
+	}
+	return g.log, nil
+}
+
+// GetStatus implements environment.Role.
+func (g *Gateway) GetStatus() environment.Status {
+	progress := g.log.tracker.Load()
+	logStart, _ := g.log.GetBounds()
+	status := environment.Status{
+		AppliedIndex: progress.Position, Moment: progress.Newest.Moment, IsReady: progress.Newest.Moment != freshness.UnknownMoment,
+		Details: map[string]any{"log_start_index": logStart},
+	}
+	if upstream := g.follower.GetUpstream(); upstream != nil {
+		status.Details["upstream"] = upstream.Name
+	} else if !status.IsReady {
+		status.Details["waiting_for"] = "a source member, gateway or head replica that has data"
+	}
+	return status
+}
