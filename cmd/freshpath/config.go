@@ -96,7 +96,6 @@ func printConfig(cfg *config.Config) error {
 	}
 	printLine("\nescalation.max_rate\t%d per second", cfg.Escalation.MaxRate)
 	printLine("escalation.max_bypass_bandwidth\t%s per second", humanize.IBytes(uint64(cfg.Escalation.MaxBypassBandwidth)))
-	printLine("escalation.bypass_form\t%s", cfg.Escalation.BypassForm)
 	printLine("cache.max_memory\t%s", humanize.IBytes(uint64(cfg.Cache.MaxMemory)))
 	printLine("cache.delivery_reserve\t%s", yamlfile.FormatDuration(cfg.Cache.DeliveryReserve))
 	printLine("storage.cache_memory\t%s", humanize.IBytes(uint64(cfg.Storage.CacheMemory)))

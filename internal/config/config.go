@@ -56,26 +56,12 @@ type Table struct {
 	ExposedPaths []*Path
 }
 
-// BypassForm selects what a cache's bypass stream carries.
-type BypassForm string
-
-// The bypass forms.
-const (
-	// BypassValues streams changed keys with their values.
-	BypassValues BypassForm = "values"
-	// BypassHashes streams only hashes of changed keys.
-	BypassHashes BypassForm = "hashes"
-	// BypassAuto streams values, and hashes while values do not fit the bandwidth or the memory.
-	BypassAuto BypassForm = "auto"
-)
-
 // Escalation limits the load that the read path puts on the source, across the whole cluster.
 type Escalation struct {
 	// MaxRate is in key reads and bypass requests per second.
 	MaxRate int
 	// MaxBypassBandwidth is in bytes per second. Zero turns bypass streams off.
 	MaxBypassBandwidth int64
-	BypassForm         BypassForm
 }
 
 // Cache configures each cache node.

@@ -6,7 +6,6 @@ paths:
 escalation:
   max_rate: 50000
   max_bypass_bandwidth: 64MiB
-  bypass_form: auto
 cache:
   max_memory: 1GiB
   delivery_reserve: 250ms

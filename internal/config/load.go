@@ -125,10 +125,10 @@ func listBoundedEntries(field yamlfile.Field, maxCount int) []yamlfile.Field {
 }
 
 func (e *Escalation) applyField(field yamlfile.Field) {
+	// bypass_form has no effect. Files and stored settings of earlier releases have it.
 	fields := field.GetMapping("max_rate", "max_bypass_bandwidth", "bypass_form")
 	e.MaxRate = fields["max_rate"].ParseInt(e.MaxRate, 0, maxEscalationRate)
 	e.MaxBypassBandwidth = fields["max_bypass_bandwidth"].ParseSize(e.MaxBypassBandwidth)
-	e.BypassForm = yamlfile.ParseChoice(fields["bypass_form"], e.BypassForm, BypassAuto, BypassValues, BypassHashes)
 }
 
 func (c *Cache) applyField(field yamlfile.Field) {

@@ -44,7 +44,7 @@ func TestDefaultHasBetterfieldPaths(t *testing.T) {
 		require.Equal(t, expected, Path{Name: actual.Path.Name, Policy: actual.Path.Policy, Limits: actual.Path.Limits})
 		require.Equal(t, table == "card", actual.View != nil, table)
 	}
-	require.Equal(t, Escalation{MaxRate: 50_000, MaxBypassBandwidth: 64 << 20, BypassForm: BypassAuto}, cfg.Escalation)
+	require.Equal(t, Escalation{MaxRate: 50_000, MaxBypassBandwidth: 64 << 20}, cfg.Escalation)
 	require.Equal(t, Cache{MaxMemory: 1 << 30, DeliveryReserve: 250 * time.Millisecond}, cfg.Cache)
 	require.Subset(t, listPathNames(cfg.FindTable([]byte("stock")).AffectedPaths), []string{"stock_levels", "prices"})
 	checkInvariants(t, cfg)
@@ -77,7 +77,7 @@ func TestPathsReplaceDefaultsAndOtherFieldsKeepThem(t *testing.T) {
 	require.Len(t, cfg.Tables, 3)
 	require.NotNil(t, cfg.FindTable([]byte("card")).View)
 	require.Equal(t, 3, cfg.Paths[0].Weight)
-	require.Equal(t, Escalation{MaxRate: 20_000, MaxBypassBandwidth: 64 << 20, BypassForm: BypassAuto}, cfg.Escalation)
+	require.Equal(t, Escalation{MaxRate: 20_000, MaxBypassBandwidth: 64 << 20}, cfg.Escalation)
 
 	cfg, err = Parse("f.yaml", []byte("escalation: {max_bypass_bandwidth: 0}"))
 	require.NoError(t, err)

@@ -22,8 +22,6 @@ type Kind uint8
 const (
 	KindSet Kind = iota
 	KindDelete
-	// KindKeyHash only states that a key changed. Key holds its ComputeKeyHash, in little-endian order.
-	KindKeyHash
 )
 
 const kindBitCount = 2
@@ -110,7 +108,7 @@ func (c *Change) decodeAt(b Batch, offset int) int {
 	end := valueStart + int(min(valueLength, uint64(len(b))))
 	c.Index, c.Slot, c.Kind = freshness.CommitIndex(index), keyspace.Slot(slotAndKind>>kindBitCount), Kind(slotAndKind&(1<<kindBitCount-1))
 	if end > len(b) || c.Index > freshness.MaxCommitIndex || slotAndKind >= keyspace.SlotCount<<kindBitCount ||
-		c.Kind > KindKeyHash || c.Kind == KindKeyHash && keyLength != keyHashBytes {
+		c.Kind > KindDelete {
 		return len(b) + 1
 	}
 	c.Key, c.Value = b[keyStart:keyEnd:keyEnd], b[valueStart:end:end]

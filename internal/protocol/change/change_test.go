@@ -42,15 +42,6 @@ func TestFilterSelectsChanges(t *testing.T) {
 	}
 }
 
-func TestFilterReplacesChangesByHashes(t *testing.T) {
-	filter := Filter{Slots: keyspace.AllSlots, Tables: []string{"price"}, HashesOnly: true}
-	relayed := filter.AppendMatches(nil, filter.AppendMatches(nil, buildBatch(), 0), 0)
-	changes := slices.Collect(relayed.All())
-	require.Len(t, changes, 1)
-	require.Equal(t, KindKeyHash, changes[0].Kind)
-	require.Equal(t, ComputeKeyHash([]byte("price:{a}:1")), changes[0].GetKeyHash())
-}
-
 func TestSegmentRejectsChangesOutsideItsRange(t *testing.T) {
 	require.NoError(t, Segment{From: 1, Through: 3, Changes: buildBatch()}.Validate())
 	require.ErrorIs(t, Segment{From: 2, Through: 3, Changes: buildBatch()}.Validate(), codec.ErrMalformed)
@@ -97,7 +88,7 @@ func FuzzBatch(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var reencoded Batch
 		for change := range Batch(input).All() {
-			change.GetKeyHash()
+			require.LessOrEqual(t, change.Kind, KindDelete)
 			reencoded = reencoded.Append(change)
 		}
 		require.NoError(t, reencoded.Validate())

@@ -1,7 +1,6 @@
 package change
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -10,18 +9,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
-const keyHashBytes = 8
-
-// ComputeKeyHash returns the hash that stands for key in a change of KindKeyHash.
+// ComputeKeyHash returns the hash of key for tables in memory.
 func ComputeKeyHash(key []byte) uint64 { return xxh3.Hash(key) }
-
-// GetKeyHash returns the ComputeKeyHash of the changed key, for a change of any Kind.
-func (c *Change) GetKeyHash() uint64 {
-	if c.Kind == KindKeyHash {
-		return binary.LittleEndian.Uint64(c.Key)
-	}
-	return ComputeKeyHash(c.Key)
-}
 
 // Filter selects the changes of a subscription or the rows of a snapshot.
 type Filter struct {
@@ -53,11 +42,8 @@ func containsTableOf(tables []string, key []byte) bool {
 	return slices.ContainsFunc(tables, func(name string) bool { return name == string(table) })
 }
 
-// Matches reports whether f selects change. A hash has no table, so only its slot is compared.
+// Matches reports whether f selects change.
 func (f *Filter) Matches(change *Change) bool {
-	if change.Kind == KindKeyHash {
-		return f.Slots.Contains(change.Slot)
-	}
 	if keyspace.IsPrivate(change.Key) {
 		return f.IncludesPrivate
 	}
@@ -69,7 +55,6 @@ func (f *Filter) Matches(change *Change) bool {
 
 // AppendMatches appends to output the changes of input that f selects and whose Index exceeds after.
 func (f *Filter) AppendMatches(output, input Batch, after freshness.CommitIndex) Batch {
-	var hash [keyHashBytes]byte
 	var change Change
 	// input[runStart:start] is selected and not copied yet.
 	runStart, start := 0, 0
@@ -77,14 +62,8 @@ func (f *Filter) AppendMatches(output, input Batch, after freshness.CommitIndex)
 		if end = change.decodeAt(input, start); end > len(input) {
 			break
 		}
-		isSelected := change.Index > after && f.Matches(&change)
-		if isSelected && !f.HashesOnly {
-			continue
-		}
-		output, runStart = append(output, input[runStart:start]...), end
-		if isSelected {
-			binary.LittleEndian.PutUint64(hash[:], change.GetKeyHash())
-			output = output.Append(Change{Index: change.Index, Slot: change.Slot, Kind: KindKeyHash, Key: hash[:]})
+		if change.Index <= after || !f.Matches(&change) {
+			output, runStart = append(output, input[runStart:start]...), end
 		}
 	}
 	return append(output, input[runStart:start]...)

@@ -16,9 +16,6 @@ import (
 // MaxDuration is the longest that a node works on one read before it refuses the remaining keys.
 const MaxDuration = 2 * time.Second
 
-// NoTokenReason is in the reason of a key that was refused for want of an escalation token.
-const NoTokenReason = "no token is left"
-
 // Reader answers batches. Front ends and the node protocol are all built on it.
 type Reader interface {
 	// ReadResident sets every Answer that needs no waiting and leaves the others pending. It does

@@ -68,7 +68,10 @@ func NewClient(env *environment.Environment) *Client {
 func (c *Client) Run(ctx context.Context) error {
 	var links sync.WaitGroup
 	defer links.Wait()
-	links.Go(func() { members.RunForEachUpstream(ctx, c.env, c.maintainLink) })
+	listUpstreams := func(placement *topology.Map) []topology.Node {
+		return members.ListUpstreams(placement, c.env.Self.Role)
+	}
+	links.Go(func() { members.RunForEach(ctx, c.env.Topology, listUpstreams, c.maintainLink) })
 	timer := time.NewTimer(idleUpdateInterval)
 	defer timer.Stop()
 	for {
@@ -119,7 +122,7 @@ func (c *Client) publishRefusals(now time.Time) {
 	cfg, age, refusals := c.env.Config.Load(), c.computeSourceAge(now), map[string]refusal{}
 	for _, path := range cfg.Paths {
 		if cfg.Escalation.MaxRate == 0 || c.getClass(path.Name).isShort(now) {
-			refusals[path.Name] = refusal{code: lookup.CodeNoToken, reason: DescribeNoToken(cfg)}
+			refusals[path.Name] = refusal{code: lookup.CodeNoToken, reason: describeNoToken(cfg)}
 		} else if !isUsableAge(age, max(path.Limits.Budget, path.Limits.MaxStale)) {
 			refusals[path.Name] = refusal{code: lookup.CodeUnavailable, reason: ReasonNoMember}
 		}
@@ -135,7 +138,7 @@ func (c *Client) FindRefusal(path *config.Path) (code lookup.Code, reason string
 	return known.code, known.reason
 }
 
-// DescribeNoToken returns the reason that refuses a key without a token.
-func DescribeNoToken(cfg *config.Config) string {
+// describeNoToken returns the reason that refuses a key without a token.
+func describeNoToken(cfg *config.Config) string {
 	return fmt.Sprintf("cannot escalate: no token is left under max_rate=%d", cfg.Escalation.MaxRate)
 }

@@ -199,7 +199,7 @@ func (l *ledger) computeGrantSize(queue *classQueue) int {
 // isContended reports whether demand waits because too many tokens are held or spent.
 func (l *ledger) isContended() bool {
 	queue := l.selectQueue()
-	return queue != nil && l.getFreeCount() < l.computeGrantSize(queue)
+	return queue != nil && l.getFreeCount() < max(l.computeGrantSize(queue), l.capacity/burstDivisor)
 }
 
 // grantTokens serves as much demand as it can at now, and reports each grant.

@@ -47,7 +47,7 @@ type link struct {
 	lastRoundTrip, typicalRoundTrip time.Duration
 	reportedAge                     time.Duration
 	reportedAt                      time.Time
-	isMeasured, isRecalled          bool
+	isRecalled                      bool
 	// knownPosition is the highest as-of that the link has delivered.
 	knownPosition freshness.CommitIndex
 
@@ -191,12 +191,16 @@ func (c *Client) receiveFrame(l *link, kind wire.Kind, payload []byte) error {
 }
 
 func (c *Client) recordStatus(l *link, status statusFrame) {
+	// A link is not used before its round trip is known.
+	if !status.isEcho && l.reportedAt.IsZero() {
+		return
+	}
 	now := time.Now()
-	wasImpaired, wasMeasured, previousHealth := l.isImpaired(now), l.isMeasured, classifyAge(l.estimateAge(now))
+	wasImpaired, previousHealth := l.isImpaired(now), classifyAge(l.estimateAge(now))
 	if status.isEcho {
 		l.lastRoundTrip = max(0, c.env.Clock.Now().Sub(status.demandSentAt))
-		if !l.isMeasured {
-			l.typicalRoundTrip, l.isMeasured = l.lastRoundTrip, true
+		if l.reportedAt.IsZero() {
+			l.typicalRoundTrip = l.lastRoundTrip
 		}
 		l.typicalRoundTrip = min(l.lastRoundTrip, (7*l.typicalRoundTrip+l.lastRoundTrip)/8)
 		if l.unansweredSince = now; status.demandSentAt == l.lastSentAt {
@@ -207,7 +211,7 @@ func (c *Client) recordStatus(l *link, status statusFrame) {
 		c.recordShortage(class, now)
 	}
 	l.reportedAge, l.reportedAt = status.age, now
-	if l.isImpaired(now) != wasImpaired || !wasMeasured || classifyAge(l.estimateAge(now)) != previousHealth {
+	if l.isImpaired(now) != wasImpaired || classifyAge(l.estimateAge(now)) != previousHealth {
 		c.requestUpdate()
 	}
 }

@@ -173,7 +173,7 @@ func (c *Client) joinCall(r *read) (joined *call, granted <-chan struct{}, refus
 		}
 	}
 	c.noTokenCount.Add(float64(len(r.keys)))
-	return nil, nil, refusal{code: lookup.CodeNoToken, reason: DescribeNoToken(cfg)}
+	return nil, nil, refusal{code: lookup.CodeNoToken, reason: describeNoToken(cfg)}
 }
 
 // computeMemberShare returns the most tokens that one member owns.

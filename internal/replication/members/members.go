@@ -69,4 +69,3 @@ func ListUpstreams(placement *topology.Map, role topology.Role) []topology.Node 
 	}
 	return placement.ListGateways()
 }
-

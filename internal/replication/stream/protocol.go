@@ -70,7 +70,6 @@ func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err erro
 	request.Dataset, request.Definition = decoder.ReadString(), decoder.ReadString()
 	request.Filter.Slots, request.Filter.Tables = readSelection(&decoder)
 	request.Filter.Partition.Slots, request.Filter.Partition.Tables = readSelection(&decoder)
-	request.Filter.HashesOnly = decoder.ReadBool()
 	request.From = readIndex(&decoder)
 	request.Reset = ResetMode(decoder.ReadBoundedUint(uint64(ResetToPosition)))
 	request.IdleInterval, request.Budget = decoder.ReadDuration(), decoder.ReadDuration()
@@ -79,8 +78,7 @@ func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err erro
 }
 
 func appendFilter(buffer []byte, filter change.Filter) []byte {
-	buffer = appendSelection(appendSelection(buffer, filter.Slots, filter.Tables), filter.Partition.Slots, filter.Partition.Tables)
-	return codec.AppendBool(buffer, filter.HashesOnly)
+	return appendSelection(appendSelection(buffer, filter.Slots, filter.Tables), filter.Partition.Slots, filter.Partition.Tables)
 }
 
 func appendSelection(buffer []byte, slots keyspace.SlotRange, tables []string) []byte {

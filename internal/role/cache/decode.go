@@ -18,7 +18,7 @@ type decodedChanges struct {
 func (c *decodedChanges) decodeBatch(batch change.Batch) {
 	c.changes, c.hashes = slices.AppendSeq(c.changes[:0], batch.All()), c.hashes[:0]
 	for i := range c.changes {
-		c.hashes = append(c.hashes, c.changes[i].GetKeyHash())
+		c.hashes = append(c.hashes, change.ComputeKeyHash(c.changes[i].Key))
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/stream"
@@ -55,7 +56,7 @@ func New(env *environment.Environment) *Gateway {
 		Pool:           g.pool, Sink: g.log, Tracker: g.log.tracker,
 	})
 	serving.RegisterReadService(env, stream.NewPublisher(env, g.findFeed), nil)
-	g.tasks = append(g.tasks, g.followSource, escalation.NewProxy(env).Run)
+	g.tasks = append(g.tasks, g.followSource, escalation.NewProxy(env).Run, forwarding.NewRelay(env).Run)
 	return g
 }
 

@@ -35,7 +35,7 @@ func decodeRow(stored []byte) (value []byte, version freshness.CommitIndex, err 
 }
 
 func validateChange(next *change.Change) error {
-	if next.Kind == change.KindKeyHash || isReserved(next.Key) {
+	if isReserved(next.Key) {
 		return fmt.Errorf("cannot store a change of kind=%d key=%.80q", next.Kind, next.Key)
 	}
 	return nil

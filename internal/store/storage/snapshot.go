@@ -66,9 +66,6 @@ func (s *snapshot) ReadRows(maxBytes int) (change.Batch, error) {
 	if key, _ := s.peekKey(); len(rows) == 0 && key == nil {
 		return nil, io.EOF
 	}
-	if s.filter.HashesOnly {
-		rows = s.filter.AppendMatches(nil, rows, 0)
-	}
 	return rows, nil
 }
 

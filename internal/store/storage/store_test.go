@@ -196,7 +196,7 @@ func TestInvalidSegmentHasNoEffect(t *testing.T) {
 			"index":        {From: from, Through: next, Changes: valid.AppendSet(next+1, []byte("price:late"), nil)},
 			"malformed":    {From: from, Through: next, Changes: append(valid, 0xff)},
 			"reserved key": {From: from, Through: next, Changes: valid.AppendSet(next, positionKey, nil)},
-			"key hash":     {From: from, Through: next, Changes: valid.Append(change.Change{Index: next, Kind: change.KindKeyHash, Key: make([]byte, 8)})},
+			"unknown kind": {From: from, Through: next, Changes: valid.Append(change.Change{Index: next, Kind: change.KindDelete + 1, Key: make([]byte, 8)})},
 		} {
 			require.Error(t, store.ApplySegment(segment), name)
 		}

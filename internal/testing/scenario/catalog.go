@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -26,8 +25,6 @@ func List() []Scenario {
 		{"calm", "no fault", setup{}, runCalm},
 		{"lag", "every replica 8 s behind, then 60 s", setup{}, runLag},
 		{"lag-low-cap", "lag, with a cap of 0.25% of the keys read", setup{capShare: 0.0025}, runLag},
-		{"lag-values", "lag, with bypass streams of values", setup{bypassForm: config.BypassValues}, runLag},
-		{"lag-hashes", "lag, with bypass streams of key hashes", setup{bypassForm: config.BypassHashes}, runLag},
 		{"lag-no-bypass", "lag, with bypass streams off", setup{hasNoBypass: true}, runLagWithoutBypass},
 		{"lag-delayed", "every replica 8 s behind, and the links to the source delayed by 150 ms, then 3 s", setup{}, runLagWithDelayedLinks},
 		{"lag-delayed-no-bypass", "lag-delayed, with bypass streams off", setup{hasNoBypass: true}, runLagWithDelayedLinks},

@@ -101,7 +101,6 @@ func (o *Options) computeCatalog() workload.Catalog {
 type setup struct {
 	sourceCount int
 	capShare    float64
-	bypassForm  config.BypassForm
 	hasNoBypass bool
 	// isFleet selects localcluster.FleetShape, with fleetStoreCount stores.
 	isFleet       bool
@@ -126,8 +125,8 @@ func (s setup) formatConfig(options *Options) string {
 	}
 	// Each source member needs a token for each of the caches.
 	maxRate := max(100, int(options.computeRates().Reads*keysPerRequest*cmp.Or(s.capShare, defaultCapShare)))
-	return fmt.Sprintf("escalation: {max_rate: %d, max_bypass_bandwidth: %d, bypass_form: %s}\ncache: {max_memory: %d}\n",
-		cmp.Or(options.MaxRate, maxRate), escalation.MaxBypassBandwidth, cmp.Or(s.bypassForm, escalation.BypassForm), computeRegionCacheBytes(options)/int64(s.computeShape().Caches))
+	return fmt.Sprintf("escalation: {max_rate: %d, max_bypass_bandwidth: %d}\ncache: {max_memory: %d}\n",
+		cmp.Or(options.MaxRate, maxRate), escalation.MaxBypassBandwidth, computeRegionCacheBytes(options)/int64(s.computeShape().Caches))
 }
 
 // computeRegionCacheBytes returns the memory that holds cachedShare of the base rows and cards.

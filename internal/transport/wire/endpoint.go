@@ -20,9 +20,7 @@ const (
 	ProtocolVersion = 3
 	// RevisionWriteFloors is the first Hello.Revision at which a read of ServiceClient may carry write floors.
 	RevisionWriteFloors = 1
-	// RevisionStreamDemand is the first Hello.Revision at which a subscriber may demand a position.
-	RevisionStreamDemand = 1
-	protocolRevision     = RevisionWriteFloors
+	protocolRevision    = RevisionWriteFloors
 	// MagicByte is the first byte that a dialer sends. No Redis command starts with it.
 	MagicByte = 0xF7
 
