@@ -163,6 +163,8 @@ func TestFollowerEjectsLaggingUpstreamAndReturns(t *testing.T) {
 func TestFollowerKeepsUpstreamWhenAllLag(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)
+		// Both relays must stop at one position, or the leaf fetches the last change from the other.
+		synctest.Wait()
 		c.first.env.InjectedLag.Store(8 * time.Second)
 		c.second.env.InjectedLag.Store(7500 * time.Millisecond)
 		for range 100 {
