@@ -9,9 +9,9 @@ import (
 
 const (
 	// reissueDelay is at least one true second on a clock that runs fast by freshness.MaxDrift.
-	reissueDelay = 1010 * time.Millisecond
+	reissueDelay = 1008 * time.Millisecond
 	// reissueStep merges the tokens that are spent together, which bounds the list of them.
-	reissueStep = 5 * time.Millisecond
+	reissueStep = time.Millisecond
 	// burstDivisor gives the share of the capacity that is granted at once. The rest is paced, so that
 	// an overload is served evenly and not in one burst each second.
 	burstDivisor = 4

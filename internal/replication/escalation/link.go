@@ -208,7 +208,10 @@ func (c *Client) recordStatus(l *link, status statusFrame) {
 		}
 	}
 	for _, class := range status.shortClasses {
-		c.recordShortage(class, now)
+		// A gateway whose calls have moved to another says nothing about that one.
+		if len(l.calls) > 0 {
+			c.recordShortage(class, now)
+		}
 	}
 	l.reportedAge, l.reportedAt = status.age, now
 	if l.isImpaired(now) != wasImpaired || classifyAge(l.estimateAge(now)) != previousHealth {

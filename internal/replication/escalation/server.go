@@ -21,7 +21,7 @@ import (
 
 const (
 	// grantInterval separates two rounds of grants while demand is unmet.
-	grantInterval = 5 * time.Millisecond
+	grantInterval = 2 * time.Millisecond
 	// reviewInterval separates two checks of the settings, the member's health and the token holders.
 	reviewInterval = 50 * time.Millisecond
 	recallInterval = 250 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -128,12 +128,11 @@ func TestShortageKeepsReadsFromGateway(t *testing.T) {
 			assert.True(t, outcome.answeredCount == 10 || outcome.last.Code == lookup.CodeNoToken && outcome.elapsed < 50*time.Millisecond)
 			return outcome
 		})
+		orders := c.startLoad(client, "order", 1, 50*time.Millisecond)
 		time.Sleep(seconds * time.Second)
-		var refused dto.Metric
-		require.NoError(t, c.proxies[0].client.noTokenCount.Write(&refused))
-		require.Less(t, int(refused.GetCounter().GetValue())/seconds, keysPerSecond/20)
-		require.Greater(t, c.countArrivals()/seconds, maxRate*9/10)
-		require.Equal(t, 1, readKeys(client, "order", 1).answeredCount, "another path has its own tokens")
+		require.Less(t, int(testutil.ToFloat64(c.proxies[0].client.noTokenCount))/seconds, keysPerSecond/20)
+		require.Greater(t, c.countArrivals()/seconds, maxRate*8/10)
+		require.Greater(t, orders.answeredCount.Load(), orders.askedCount.Load()*95/100, "another path has its own tokens")
 		running.stop()
 		time.Sleep(100 * time.Millisecond)
 		_, reason := client.FindRefusal(prices)

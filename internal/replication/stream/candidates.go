@@ -12,8 +12,8 @@ import (
 // Candidate is a node that a Follower may subscribe to.
 type Candidate struct {
 	Node topology.Node
-	// IsLastResort excludes the node however far the other candidates lag. It is used only while none of them
-	// is reachable, or to reach the log of a younger one that has no snapshot.
+	// IsLastResort excludes the node however far the other candidates lag. It is used to reach the log of a
+	// gateway, and, without gateways, while no other candidate is reachable.
 	IsLastResort bool
 }
 

@@ -59,7 +59,7 @@ func (r *relay) BeginReset(index freshness.CommitIndex) (change.Restore, error) 
 	return r, nil
 }
 
-func (*relay) AddRows(change.Batch) error { return errors.ErrUnsupported }
+func (*relay) AddRows(change.Batch) error { return nil }
 func (*relay) Abort()                     {}
 
 func (r *relay) Commit() error {
@@ -112,9 +112,11 @@ func (c *tree) startRelay(name string, upstreams ...*relay) *relay {
 	return r
 }
 
-func startTree(t *testing.T) *tree {
+func startSource(t *testing.T, wrapFeed func(stream.Feed) stream.Feed) *tree {
 	c := &tree{t: t, network: simnet.New()}
 	c.source = c.newRelay("source", 1)
+	c.source.publisher.BypassLimiter = exhaustedLimiter{}
+	c.source.publisher.FindFeed = func(*stream.Request) (stream.Feed, error) { return wrapFeed(c.source), nil }
 	c.source.stop = testenv.Serve(t, c.source.env, func(ctx context.Context) error {
 		for index := freshness.CommitIndex(2); watch.Sleep(ctx, 20*time.Millisecond); index++ {
 			c.source.Append(change.Segment{From: index - 1, Through: index, Changes: change.Batch(nil).AppendSet(index, []byte("a:b"), make([]byte, c.valueBytes.Load()))})
@@ -122,6 +124,11 @@ func startTree(t *testing.T) *tree {
 		}
 		return nil
 	})
+	return c
+}
+
+func startTree(t *testing.T) *tree {
+	c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
 	c.first, c.second = c.startRelay("first", c.source), c.startRelay("second", c.source)
 	c.leaf = c.startRelay("leaf", c.first, c.second, c.source)
 	return c
@@ -248,5 +255,37 @@ func TestLastChangesSpreadWhileSourceIsDown(t *testing.T) {
 		c.second.tracker.Advance(position+1, freshness.Watermark{})
 		time.Sleep(time.Second)
 		require.Equal(t, position+1, r.tracker.Load().Position)
+	})
+}
+
+// exhaustedLimiter admits every bypass stream, and gives it no bandwidth.
+type exhaustedLimiter struct{}
+
+func (exhaustedLimiter) CheckCapacity(time.Duration) error { return nil }
+
+func (exhaustedLimiter) OpenThrottle(time.Duration) (stream.Throttle, func()) {
+	return func(ctx context.Context, _ int) error {
+		<-ctx.Done()
+		return ctx.Err()
+	}, func() {}
+}
+
+func TestStarvedBypassIsNoWorseThanLaggingUpstream(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		const lag = 3 * time.Second
+		r := c.newRelay("bypassing", 0)
+		r.env.Self.Role = topology.RoleCache
+		follower := c.newFollower(r, stream.ResetToPosition)
+		follower.ListCandidates = func() []stream.Candidate {
+			return stream.NewCandidates([]topology.Node{c.source.env.Self, c.first.env.Self})
+		}
+		testenv.Serve(t, r.env, follower.Run)
+		time.Sleep(time.Second)
+		c.first.env.InjectedLag.Store(lag)
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			require.Less(t, r.computeAge(), 3*lag/2)
+		}
 	})
 }

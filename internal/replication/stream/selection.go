@@ -183,7 +183,9 @@ func (s *selector) selectAcrossGap(continuing *observation) (best *observation) 
 		s.gapSince = s.now
 	}
 	s.needsLastResort = false
-	if !hasGap && continuing != nil || s.position > 0 && s.now.Sub(s.gapSince) < resetDelay || !s.isSurveyComplete() {
+	// The nodes below failed gateways must not move to the source.
+	hasGateways := slices.ContainsFunc(s.observations, func(o *observation) bool { return o.Node.Role == topology.RoleGateway })
+	if !hasGap && (continuing != nil || hasGateways) || s.position > 0 && s.now.Sub(s.gapSince) < resetDelay || !s.isSurveyComplete() {
 		return nil
 	}
 	for _, o := range slices.SortedStableFunc(slices.Values(s.observations), s.compareResetCost) {

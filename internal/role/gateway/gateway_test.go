@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/control/fault"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+const healthyAge = 100 * time.Millisecond
+
+func TestGatewayFaultsStayOffTheSource(t *testing.T) {
+	for name, injectFault := range map[string]func(c *cluster, names []string) (heal func()){
+		"killed": func(c *cluster, names []string) func() {
+			for _, name := range names {
+				c.nodes[name].stop()
+			}
+			return func() {
+				for _, name := range names {
+					c.startNode(name, 0)
+				}
+			}
+		},
+		"silent": func(c *cluster, names []string) func() {
+			c.faults.Store(c.faults.Load().WithPartition(names))
+			return c.healNetwork
+		},
+		"slow link to the source": func(c *cluster, names []string) func() {
+			c.faults.Store(c.faults.Load().WithDelay([]string{"source"}, names, fault.Delay{Duration: 2 * time.Second}))
+			return c.healNetwork
+		},
+		"lagging": func(c *cluster, names []string) func() {
+			c.setLag(names, 8*time.Second)
+			return func() { c.setLag(names, 0) }
+		},
+	} {
+		for scope, names := range map[string][]string{"one": gatewayNames[:1], "region": gatewayNames[:2]} {
+			t.Run(name+"/"+scope, func(t *testing.T) {
+				t.Parallel()
+				runCluster(t, func(t *testing.T, c *cluster) {
+					heal := injectFault(c, names)
+					c.requireFresh(2*time.Second, 1250*time.Millisecond)
+					heal()
+					c.requireFresh(4*time.Second, time.Second)
+					c.requireFresh(8*time.Second, healthyAge)
+					for i, cache := range c.caches {
+						require.Equal(t, gatewayNames[i%2], cache.follower.GetUpstream().Name)
+					}
+				})
+			})
+		}
+	}
+}
+
+func (c *cluster) healNetwork() { c.faults.Store(c.faults.Load().WithoutFaults()) }
+
+func (c *cluster) setLag(names []string, lag time.Duration) {
+	for _, name := range names {
+		c.nodes[name].env.InjectedLag.Store(lag)
+	}
+}
+
+func (c *cluster) countCacheTransfers(duration time.Duration) (count float64) {
+	for _, cache := range c.caches {
+		cache.transferCount.Store(0)
+	}
+	time.Sleep(duration)
+	for _, cache := range c.caches {
+		count += float64(cache.transferCount.Load())
+	}
+	return count
+}
+
+func TestFleetWideFaultsAddNoTraffic(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const duration = 10 * time.Second
+		calmCount := c.countCacheTransfers(duration)
+		requireRatio := func(name string, maxRatio float64) {
+			ratio := c.countCacheTransfers(duration) / calmCount
+			t.Logf("%s: %.3f times the calm transfers", name, ratio)
+			require.Less(t, ratio, maxRatio, name)
+		}
+		c.setLag([]string{"head"}, 8*time.Second)
+		requireRatio("replica lag", 1.01)
+		c.setLag(gatewayNames, 8*time.Second)
+		requireRatio("start of a gateway lag", 1)
+		requireRatio("gateway lag", 1.05)
+		c.setLag(append(gatewayNames, "head"), 0)
+		c.nodes["source"].stop()
+		requireRatio("source outage", 0.25)
+	})
+}
+
+func TestRestartDuringSourceOutage(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		// The source's last changes reach only the other region.
+		c.faults.Store(c.faults.Load().WithDelay([]string{"source"}, gatewayNames[:2], fault.Delay{Duration: 10 * time.Second}))
+		time.Sleep(100 * time.Millisecond)
+		c.nodes["source"].stop()
+		time.Sleep(2 * time.Second)
+		for _, cache := range c.caches {
+			require.Equal(t, c.nodes["gateway-2"].tracker.Load().Position, cache.tracker.Load().Position)
+		}
+		c.healNetwork()
+		c.nodes["gateway-0"].stop()
+		restarted := c.startNode("gateway-0", 0)
+		time.Sleep(18 * time.Second)
+		require.InDelta(t, 20.25, restarted.computeAge().Seconds(), 0.25)
+
+		c.startNode("source", 0)
+		time.Sleep(time.Second)
+		c.requireFresh(5*time.Second, 500*time.Millisecond)
+	})
+}
+
+func TestRestartContinuesFromHeads(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *cluster) {
+		for _, name := range gatewayNames {
+			c.nodes[name].stop()
+		}
+		time.Sleep(10 * time.Second)
+		for _, name := range gatewayNames {
+			c.startNode(name, 0)
+		}
+		time.Sleep(time.Second)
+		c.requireFresh(5*time.Second, 500*time.Millisecond)
+	})
+}
+
+func TestCacheResetsPastLaggingReplica(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.setLag([]string{"head"}, time.Minute)
+		time.Sleep(5 * time.Second)
+		synctest.Wait()
+		for _, name := range gatewayNames {
+			c.nodes[name].Reset(c.nodes[name].tracker.Load().Position)
+		}
+		c.nodes["cache-0"].stop()
+		cache := c.startNode("cache-0", c.nodes["head"].tracker.Load().Position)
+		time.Sleep(time.Second)
+		for range 100 {
+			require.Less(t, cache.computeAge(), healthyAge)
+			require.Equal(t, topology.RoleGateway, cache.follower.GetUpstream().Role)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.EqualValues(t, 1, cache.resetCount.Load())
+	})
+}

@@ -1,0 +1,61 @@
+package source
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+func TestBandwidthPrefersTightPaths(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tightBudget, looseBudget = 2 * time.Second, 5 * time.Second
+		env := testenv.New(t, simnet.New(), &topology.Map{Nodes: []topology.Node{testenv.NewNode("source", topology.RoleSource)}}, "source", config.Default())
+		limiter, share := newBypassLimiter(env), config.Default().Escalation.MaxBypassBandwidth
+		var streams sync.WaitGroup
+		startStream := func(budget, duration time.Duration) *atomic.Int64 {
+			throttle, release := limiter.OpenThrottle(budget)
+			var byteCount atomic.Int64
+			streams.Go(func() {
+				defer release()
+				ctx, cancel := context.WithTimeout(t.Context(), duration)
+				defer cancel()
+				for throttle(ctx, 16<<10) == nil {
+					byteCount.Add(16 << 10)
+				}
+			})
+			return &byteCount
+		}
+		require.NoError(t, limiter.CheckCapacity(tightBudget))
+		tight := startStream(tightBudget, time.Second)
+		synctest.Wait()
+		loose := startStream(looseBudget, 2*time.Second)
+		time.Sleep(time.Second)
+		require.LessOrEqual(t, int64(testutil.ToFloat64(limiter.sentBytes)), share)
+		require.Greater(t, tight.Load(), share*9/10)
+		require.Zero(t, loose.Load())
+		streams.Wait()
+		require.Greater(t, loose.Load(), share*9/10)
+
+		require.ErrorContains(t, limiter.CheckCapacity(looseBudget), "would need", "a stream does not return into the same shortage")
+		time.Sleep(idleTimeConstant)
+		require.NoError(t, limiter.CheckCapacity(looseBudget))
+
+		throttle, _ := limiter.OpenThrottle(tightBudget)
+		disabled := *config.Default()
+		disabled.Escalation.MaxBypassBandwidth = 0
+		env.Config.Store(&disabled)
+		require.ErrorIs(t, limiter.CheckCapacity(tightBudget), errBypassOff)
+		require.ErrorIs(t, throttle(t.Context(), 1), errBypassOff)
+	})
+}
