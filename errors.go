@@ -67,8 +67,8 @@ func (e *refusalError) Is(target error) bool {
 
 // newRejection returns the error of a request that a cache has rejected for reason.
 func newRejection(reason string) error {
-	if detail, isUnauthorized := strings.CutPrefix(reason, wire.UnauthorizedCode); isUnauthorized {
-		return fmt.Errorf("freshpath: %w%s", ErrUnauthorized, detail)
+	if code, _, _ := strings.Cut(reason, " "); code == wire.UnauthorizedCode || code == wire.ForbiddenCode {
+		return fmt.Errorf("freshpath: %w: %s", ErrUnauthorized, reason)
 	}
 	return fmt.Errorf("%w: %s", ErrInvalid, reason)
 }

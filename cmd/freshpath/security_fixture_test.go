@@ -130,7 +130,7 @@ func retryUntilSuccess(t *testing.T, request func() error) {
 	waitUntil(t, "a request succeeded", func() bool {
 		err := request()
 		if err != nil {
-			require.NotContains(t, err.Error(), "NOAUTH")
+			require.NotRegexp(t, "NOAUTH|NOPERM", err.Error())
 			t.Log(err)
 		}
 		return err == nil

@@ -67,10 +67,10 @@ func checkRedisAccess(t *testing.T, c *securedCluster, shopToken string) {
 			for word := range strings.FieldsSeq(command) {
 				arguments = append(arguments, word)
 			}
-			require.ErrorContains(t, shop.Do(ctx, arguments...).Err(), "NOAUTH credential=shop has no", command)
+			require.ErrorContains(t, shop.Do(ctx, arguments...).Err(), "NOPERM credential=shop has no", command)
 		}
 		_, err := shop.TxPipelined(ctx, func(pipeline redis.Pipeliner) error { return pipeline.Set(ctx, "price:a", 1, 0).Err() })
-		require.ErrorContains(t, err, "NOAUTH credential=shop has no write access to path=prices")
+		require.ErrorContains(t, err, "NOPERM credential=shop has no write access to path=prices")
 		retryUntilSuccess(t, func() error {
 			count, err := shop.Exists(ctx, "order:2").Result()
 			require.Zero(t, count)
@@ -169,7 +169,7 @@ func checkHTTPAccess(t *testing.T, c *securedCluster, shopToken, monitorToken st
 	} {
 		reply := sendRequest(t, c.loadAccess(t, expected.token), expected.address, expected.line, expected.body)
 		require.Equal(t, expected.statusCode, reply.statusCode, "%s: %.200s", expected.line, reply.body)
-		require.True(t, reply.statusCode == http.StatusOK || strings.Contains(reply.body, `"code":"NOAUTH"`), reply.body)
+		require.True(t, reply.statusCode == http.StatusOK || strings.Contains(reply.body, map[int]string{401: `"code":"NOAUTH"`, 403: `"code":"NOPERM"`}[reply.statusCode]), reply.body)
 	}
 	shop := security.Access{TLSConfig: c.clientConfig, Token: shopToken}
 	waitUntil(t, "HTTP served the value", func() bool {
@@ -189,7 +189,7 @@ func checkCommandAccess(t *testing.T, c *securedCluster, shopToken, monitorToken
 	c.requireRefused(t, "", "status", "authentication required")
 	configFile := writeFile(t, "escalation: {max_rate: 40000}")
 	for _, commandLine := range []string{"config apply " + configFile, "credential add other --admin", "cluster restart " + c.cache.Name} {
-		c.requireRefused(t, shopToken, commandLine, "NOAUTH credential=shop has no admin access")
+		c.requireRefused(t, shopToken, commandLine, "NOPERM credential=shop has no admin access")
 	}
 	c.requireRefused(t, shopToken, "credential list", "no admin access")
 	c.requireAllowed(t, c.adminToken, "config apply --timeout 1m "+configFile)
@@ -199,7 +199,7 @@ func checkCommandAccess(t *testing.T, c *securedCluster, shopToken, monitorToken
 	c.requireRefused(t, c.adminToken, "credential revoke admin", "cannot revoke itself")
 	_, output, err := c.runWithToken(t, shopToken, c.cache.RESPAddress, "get stock:a")
 	require.Error(t, err)
-	require.Contains(t, output, "NOAUTH credential=shop has no read access")
+	require.Contains(t, output, "NOPERM credential=shop has no read access")
 
 	// The node identity outranks a token from the environment, which may be the lost one.
 	c.requireAllowed(t, "lost", "credential list --identity-dir "+c.GetManifest().IdentityDirectory)

@@ -25,7 +25,7 @@ func TestMonitoringOnSecuredCluster(t *testing.T) {
 	t.Run("commands", func(t *testing.T) {
 		require.Contains(t, c.requireAllowed(t, monitorToken, "status"), "order_status")
 		require.Regexp(t, `(?s)cache-r1-0 +cache.*Read: `, c.requireAllowed(t, c.adminToken, "explain price:a"))
-		c.requireRefused(t, monitorToken, "explain price:a", "NOAUTH")
+		c.requireRefused(t, monitorToken, "explain price:a", "NOPERM")
 		c.requireRefused(t, "", "explain price:a", "authentication required")
 	})
 	t.Run("page", func(t *testing.T) {

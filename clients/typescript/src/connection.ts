@@ -9,6 +9,7 @@ const cacheTimePattern = /^UNKNOWN .*cache_time=([0-9a-f]+):(\d+)/;
 const errorClasses = new Map([
   ["ERR", InvalidError],
   ["NOAUTH", UnauthorizedError],
+  ["NOPERM", UnauthorizedError],
   ["WRONGPASS", UnauthorizedError],
   ["CONFLICT", ConflictError],
 ]);

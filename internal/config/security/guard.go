@@ -35,7 +35,7 @@ func NewGuard(identity *Identity, metrics prometheus.Registerer) *Guard {
 	}
 	factory := promauto.With(metrics)
 	g := &Guard{identity: identity, failures: factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "freshpath_security_authentication_failures_total", Help: "Refused tokens, and failed handshakes on the Redis and node ports.",
+		Name: "freshpath_security_authentication_failures_total", Help: "Refused tokens, and failed handshakes on the node port and on a cache's client ports.",
 	}, []string{"reason"})}
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "freshpath_security_certificate_expiry_timestamp_seconds", Help: "When the node's certificate, or an earlier one of its chain, expires.",
@@ -145,7 +145,7 @@ func (g *Guard) AdmitConnection(ctx context.Context, conn *wire.Conn, token stri
 	case token == "" && principal == peerNode:
 		return ctx, nil
 	case service != wire.ServiceClient && service != wire.ServiceSettings:
-		return nil, &DeniedError{"this service requires a node certificate"}
+		return nil, &DeniedError{wire.UnauthorizedCode, "this service requires a node certificate"}
 	case token == "":
 		return nil, ErrUnauthenticated
 	}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -24,6 +25,9 @@ var (
 )
 
 const keyRoutePrefix = "/v1/keys/"
+
+// HTTPChallenges are the WWW-Authenticate headers of a 401.
+var HTTPChallenges = []string{`Basic realm="freshpath"`, `Bearer realm="freshpath"`}
 
 // WrapListener returns listener with TLS, unless g is nil. It offers no HTTP/2, whose streams could not
 // expire one by one.
@@ -37,23 +41,28 @@ func (g *Guard) WrapListener(listener net.Listener) net.Listener {
 // WrapHandler refuses what a web page has sent, and what the request's credential does not allow.
 func (g *Guard) WrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if err := g.checkBrowser(request); err != nil {
+		isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
+		if err := g.CheckBrowser(isRead, len(request.Header.Values("Origin")) > 0, request.Header.Get("Sec-Fetch-Site"), request.Host); err != nil {
 			writeRefusal(response, http.StatusForbidden, "ERR", err.Error())
 			return
+		}
+		if g == nil {
+			descriptors.GetSlot(request.Context()).MarkAuthenticated()
 		}
 		if g == nil || slices.Contains(publicRoutes, request.URL.Path) {
 			next.ServeHTTP(response, request)
 			return
 		}
-		principal, err := g.authenticateRequest(request)
+		principal, err := g.AuthenticateHTTP(request.TLS, request.Header.Get("Authorization"))
 		if err != nil {
-			response.Header()["Www-Authenticate"] = []string{`Basic realm="freshpath"`, `Bearer realm="freshpath"`}
+			response.Header()["Www-Authenticate"] = HTTPChallenges
 			writeRefusal(response, http.StatusUnauthorized, wire.UnauthorizedCode, err.Error())
 			return
 		}
+		descriptors.GetSlot(request.Context()).MarkAuthenticated()
 		if path := request.URL.Path; !slices.Contains(credentialRoutes, path) && !strings.HasPrefix(request.URL.EscapedPath(), keyRoutePrefix) {
 			if err := principal.CheckAdmin(); err != nil {
-				writeRefusal(response, http.StatusForbidden, wire.UnauthorizedCode, err.Error())
+				writeRefusal(response, http.StatusForbidden, wire.ForbiddenCode, err.Error())
 				return
 			}
 		}
@@ -61,33 +70,33 @@ func (g *Guard) WrapHandler(next http.Handler) http.Handler {
 	})
 }
 
-func (g *Guard) authenticateRequest(request *http.Request) (*Principal, error) {
-	if request.TLS == nil {
+// AuthenticateHTTP returns the caller of a request with this TLS state and Authorization header.
+func (g *Guard) AuthenticateHTTP(state *tls.ConnectionState, authorization string) (*Principal, error) {
+	if state == nil {
 		return nil, ErrPlaintext
 	}
-	if name, token, isBasic := request.BasicAuth(); isBasic {
-		return g.Authenticate(name, token)
-	}
-	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+	if scheme, token, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
 		return g.Authenticate("", strings.TrimSpace(token))
 	}
-	principal := identifyPeer(request.TLS)
+	if name, token, isBasic := (&http.Request{Header: http.Header{"Authorization": {authorization}}}).BasicAuth(); isBasic {
+		return g.Authenticate(name, token)
+	}
+	principal := identifyPeer(state)
 	return principal, principal.checkAuthenticated()
 }
 
-// checkBrowser relies on Origin, which a browser sends with every method but GET and HEAD. Comparing it
+// CheckBrowser refuses what a web page has sent. It relies on Origin,
+// which a browser sends with every method but GET and HEAD. Comparing it
 // with Host would admit a page whose name was rebound to this address. Such a page could still read from
 // a node without TLS, so that node refuses every name that public DNS can resolve.
-func (g *Guard) checkBrowser(request *http.Request) error {
-	if request.Method != http.MethodGet && request.Method != http.MethodHead && request.URL.Path != "/v1/read" {
-		if site := request.Header.Get("Sec-Fetch-Site"); len(request.Header.Values("Origin")) > 0 || site != "" && site != "none" {
-			return errors.New("a web page cannot write: the request has an Origin or Sec-Fetch-Site header")
-		}
+func (g *Guard) CheckBrowser(isRead, hasOrigin bool, fetchSite, host string) error {
+	if !isRead && (hasOrigin || fetchSite != "" && fetchSite != "none") {
+		return errors.New("a web page cannot write: the request has an Origin or Sec-Fetch-Site header")
 	}
 	if g != nil {
 		return nil
 	}
-	host := (&url.URL{Host: request.Host}).Hostname()
+	host = (&url.URL{Host: host}).Hostname()
 	if strings.Contains(host, ".") && !strings.HasSuffix(host, ".localhost") {
 		if _, err := netip.ParseAddr(host); err != nil {
 			return fmt.Errorf("header Host=%.80q: a node without credentials accepts only an IP address, localhost or a name without dots", host)

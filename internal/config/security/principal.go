@@ -12,17 +12,20 @@ import (
 )
 
 // DeniedError refuses a request for its credential. Nothing was read or written.
-type DeniedError struct{ Reason string }
+type DeniedError struct {
+	// Code is wire.UnauthorizedCode or wire.ForbiddenCode.
+	Code, Reason string
+}
 
-func (e *DeniedError) Error() string { return wire.UnauthorizedCode + " " + e.Reason }
+func (e *DeniedError) Error() string { return e.Code + " " + e.Reason }
 
 var (
 	// ErrUnauthenticated refuses a request without a credential.
-	ErrUnauthenticated = &DeniedError{"authentication required"}
+	ErrUnauthenticated = &DeniedError{wire.UnauthorizedCode, "authentication required"}
 	// ErrInvalidToken refuses a token that is unknown or revoked, or that has another name.
-	ErrInvalidToken = &DeniedError{"invalid credential: the token is unknown or revoked, or belongs to another name"}
+	ErrInvalidToken = &DeniedError{wire.UnauthorizedCode, "invalid credential: the token is unknown or revoked, or belongs to another name"}
 	// ErrPlaintext refuses a connection without TLS.
-	ErrPlaintext = &DeniedError{"this address requires TLS"}
+	ErrPlaintext = &DeniedError{wire.UnauthorizedCode, "this address requires TLS"}
 )
 
 // Principal is the caller of a request. A nil one may do everything.
@@ -73,7 +76,7 @@ func (p *Principal) CheckAdmin() error {
 	if err := p.checkAuthenticated(); err != nil || p.credential.IsAdmin {
 		return err
 	}
-	return &DeniedError{fmt.Sprintf("credential=%s has no admin access", p.credential.Name)}
+	return &DeniedError{wire.ForbiddenCode, fmt.Sprintf("credential=%s has no admin access", p.credential.Name)}
 }
 
 func hasPath(names []string, path *config.Path) bool {
@@ -94,7 +97,7 @@ func (p *Principal) checkRead(table *config.Table) error {
 	}
 	for _, path := range table.ExposedPaths {
 		if !hasPath(p.credential.Read, path) {
-			return &DeniedError{fmt.Sprintf("credential=%s has no read access to path=%s, which table=%s exposes", p.credential.Name, path.Name, table.Name)}
+			return &DeniedError{wire.ForbiddenCode, fmt.Sprintf("credential=%s has no read access to path=%s, which table=%s exposes", p.credential.Name, path.Name, table.Name)}
 		}
 	}
 	return nil
@@ -122,7 +125,7 @@ func (p *Principal) AuthorizeCommit(cfg *config.Config, request *commit.Request)
 	}
 	for i := range request.Writes {
 		if table, _ := cfg.ResolveKey(request.Writes[i].Key); !p.credential.IsAdmin && !hasPath(p.credential.Write, table.Path) {
-			return &DeniedError{fmt.Sprintf("credential=%s has no write access to path=%s", p.credential.Name, table.Path.Name)}
+			return &DeniedError{wire.ForbiddenCode, fmt.Sprintf("credential=%s has no write access to path=%s", p.credential.Name, table.Path.Name)}
 		}
 	}
 	if len(request.ID) > 0 && (!p.credential.IsAdmin || !request.IsRestore()) {

@@ -3,12 +3,9 @@ package node
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -16,55 +13,37 @@ import (
 	"github.com/betterfield/freshpath/internal/control/statuspage"
 	"github.com/betterfield/freshpath/internal/frontend/httpapi"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-)
-
-const (
-	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
-	maxHeaderBytes    = 64 << 10
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 )
 
 func (n *node) startHTTP() error {
-	listener, err := n.listen("http_address", n.env.Self.HTTPAddress)
-	if err != nil {
-		return err
-	}
 	n.registerMetrics()
 	startingRoutes := n.newCommonRoutes()
 	startingRoutes.HandleFunc("/", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Retry-After", "1")
 		writeText(response, http.StatusServiceUnavailable, "the node is starting")
 	})
-	server := &http.Server{
-		Handler: n.env.Guard.WrapHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-			if started := n.started.Load(); started != nil {
-				started.routes.ServeHTTP(response, request)
-			} else {
-				startingRoutes.ServeHTTP(response, request)
-			}
-		})),
-		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(n.env.Logger.Handler(), slog.LevelWarn),
-	}
-	if n.env.Self.Role == topology.RoleCache {
-		listener = httpapi.ConfigureServer(n.env, server, listener)
-	}
-	httpapi.LimitConnections(server, httpapi.MaxConnections)
-	listener = n.env.Guard.WrapListener(listener)
-	if n.env.Self.Role == topology.RoleCache {
-		listener = httpapi.ServeDirectly(n.env, server, listener)
-	}
-	n.startTask(func(ctx context.Context) {
-		<-ctx.Done()
-		_ = server.Close()
-	})
-	n.tasks.Go(func() error {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			return fmt.Errorf("serve HTTP: %w", err)
+	routes := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if started := n.started.Load(); started != nil {
+			started.routes.ServeHTTP(response, request)
+		} else {
+			startingRoutes.ServeHTTP(response, request)
 		}
-		return nil
 	})
-	return nil
+	if n.env.Self.Role == topology.RoleCache {
+		n.cacheHTTP = httpapi.NewServer(n.env, routes)
+	}
+	listener, err := n.listen("http_address", n.env.Self.HTTPAddress)
+	switch {
+	case err != nil:
+	case n.cacheHTTP != nil:
+		n.startTask(func(ctx context.Context) { n.cacheHTTP.Serve(ctx, listener) })
+	default:
+		n.tasks.Go(func() error {
+			return httpapi.ServeStreamingRoutes(n.ctx, n.env, listener, routes, descriptors.ReadBudget(false).HTTPConnections)
+		})
+	}
+	return err
 }
 
 // newCommonRoutes returns the routes that every role has.

@@ -29,6 +29,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/frontend/httpapi"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -110,6 +111,8 @@ type node struct {
 	// ctx ends after the caller's does, or when a task fails.
 	ctx   context.Context
 	tasks *errgroup.Group
+	// cacheHTTP is nil in any other role.
+	cacheHTTP *httpapi.Server
 	// started is nil until the role is constructed.
 	started atomic.Pointer[startedRole]
 }

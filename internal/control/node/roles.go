@@ -7,7 +7,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
-	"github.com/betterfield/freshpath/internal/frontend/httpapi"
 	"github.com/betterfield/freshpath/internal/frontend/resp"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/forwarding"
@@ -48,7 +47,7 @@ func (n *node) startRole() (err error) {
 	n.tasks.Go(func() error { return started.role.Run(n.ctx) })
 	switch role := started.role.(type) {
 	case *cache.Cache:
-		err = n.startFrontEnds(role, started.routes)
+		err = n.startFrontEnds(role)
 	case *source.Source:
 		started.routes.HandleFunc("PUT "+lostMembersRoute+"{name}", func(response http.ResponseWriter, request *http.Request) {
 			if err := role.DeclareLost(request.PathValue("name")); err != nil {
@@ -73,16 +72,16 @@ func (n *node) handOver() {
 }
 
 // startFrontEnds serves the Redis protocol, the Go client and the HTTP key routes of a cache.
-func (n *node) startFrontEnds(reader *cache.Cache, routes *http.ServeMux) error {
-	listener, err := n.listen("resp_address", n.env.Self.RESPAddress)
-	if err != nil {
-		return err
-	}
+func (n *node) startFrontEnds(reader *cache.Cache) error {
 	forwarder := forwarding.New(n.env)
 	forwarder.GetStreamAge = reader.GetBaseAge
 	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })
 	server := resp.NewServer(n.env, reader, forwarder, clientapi.NewServer(n.env, reader, forwarder).ServeSocket)
+	listener, err := n.listen("resp_address", n.env.Self.RESPAddress)
+	if err != nil {
+		return err
+	}
 	n.startTask(func(ctx context.Context) { server.Serve(ctx, listener) })
-	httpapi.RegisterKeyRoutes(routes, n.env, reader, forwarder)
+	n.cacheHTTP.EnableKeyRoutes(reader, forwarder)
 	return nil
 }

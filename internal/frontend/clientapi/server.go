@@ -29,7 +29,7 @@ type service struct {
 // NewServer returns a server that offers only wire.ServiceClient.
 func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer) *wire.Server {
 	server := wire.NewServer(env.Endpoint)
-	server.Guard = env.Server.Guard
+	server.Guard, server.ReplyMemory = env.Server.Guard, &env.ReplyMemory
 	server.Handle(wire.ServiceClient, (&service{env: env, reader: reader, committer: committer}).serveConnection)
 	return server
 }

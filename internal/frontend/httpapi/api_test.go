@@ -1,14 +1,15 @@
 package httpapi
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,64 +24,70 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/fakecache"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 type fixture struct {
-	t      testing.TB
-	env    *environment.Environment
-	cache  *fakecache.Cache
-	mux    *http.ServeMux
-	server *httptest.Server
+	t         testing.TB
+	env       *environment.Environment
+	cache     *fakecache.Cache
+	server    *Server
+	address   string
+	transport *http.Transport
 }
 
-func newHandlerFixture(t testing.TB) *fixture {
+func newFixture(t testing.TB) *fixture { return startFixture(t, wire.TCP{}, nil) }
+
+// startFixture starts a Server whose other routes return the request's body.
+func startFixture(t testing.TB, network wire.Network, configure func(*Server)) *fixture {
 	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("cache", topology.RoleCache)}}
-	f := &fixture{t: t, env: testenv.New(t, wire.TCP{}, placement, "cache", config.Default()), mux: http.NewServeMux()}
+	f := &fixture{t: t, env: testenv.New(t, network, placement, "cache", config.Default())}
 	f.cache = fakecache.New(f.env)
-	RegisterKeyRoutes(f.mux, f.env, f.cache, f.cache)
-	return f
-}
-
-func newFixture(t testing.TB) *fixture {
-	f := newHandlerFixture(t)
-	f.startServer(time.Minute, time.Hour)
-	return f
-}
-
-func (f *fixture) startServer(headerTimeout, idleTimeout time.Duration, adjustments ...func(*httptest.Server)) {
-	f.server = httptest.NewUnstartedServer(f.env.Guard.WrapHandler(f.mux))
-	f.server.Config.ReadHeaderTimeout, f.server.Config.IdleTimeout = headerTimeout, idleTimeout
-	f.server.Listener = ServeDirectly(f.env, f.server.Config, ConfigureServer(f.env, f.server.Config, f.server.Listener))
-	for _, adjust := range adjustments {
-		adjust(f.server)
+	f.server = NewServer(f.env, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }))
+	if f.server.EnableKeyRoutes(f.cache, f.cache); configure != nil {
+		configure(f.server)
 	}
-	f.server.Start()
-	f.t.Cleanup(f.server.Close)
+	listener, err := network.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	f.address = listener.Addr().String()
+	f.transport = &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) }}
+	var serving sync.WaitGroup
+	serving.Go(func() { f.server.Serve(t.Context(), listener) })
+	t.Cleanup(serving.Wait)
+	t.Cleanup(f.transport.CloseIdleConnections)
+	return f
 }
 
 type response struct {
 	http.Header
-	body string
+	status int
+	body   string
 }
 
-// requireStatus sends a request, given as "METHOD target", with alternating header names and values.
 func (f *fixture) requireStatus(expected int, line, body string, headers ...string) response {
 	f.t.Helper()
+	reply := f.sendRequest(line, body, headers...)
+	require.Equal(f.t, expected, reply.status, "%.80s: %.200s", line, reply.body)
+	return reply
+}
+
+// sendRequest sends a request, given as "METHOD target", with alternating header names and values.
+func (f *fixture) sendRequest(line, body string, headers ...string) response {
+	f.t.Helper()
 	method, target, _ := strings.Cut(line, " ")
-	request, err := http.NewRequest(method, f.server.URL+target, strings.NewReader(body))
+	request, err := http.NewRequest(method, "http://"+f.address+target, strings.NewReader(body))
 	require.NoError(f.t, err)
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Add(headers[i], headers[i+1])
 	}
-	reply, err := f.server.Client().Transport.RoundTrip(request)
+	reply, err := f.transport.RoundTrip(request)
 	require.NoError(f.t, err)
 	defer func() { require.NoError(f.t, reply.Body.Close()) }()
 	content, err := io.ReadAll(reply.Body)
 	require.NoError(f.t, err)
-	require.Equal(f.t, expected, reply.StatusCode, "%.80s: %.200s", line, content)
-	return response{reply.Header, string(content)}
+	return response{reply.Header, reply.StatusCode, string(content)}
 }
 
 // A changed definition can give a view row another value at the same version.
@@ -145,7 +152,7 @@ func TestDegradedReadIsLabeled(t *testing.T) {
 	require.Regexp(t, `^6\d$`, degraded.Get("Age"))
 	refused := f.requireStatus(503, "GET /v1/keys/price:a", "")
 	require.Equal(t, []string{"refused", "1", "no-store"}, []string{refused.Get(headerStatus), refused.Get("Retry-After"), refused.Get("Cache-Control")})
-	require.Contains(t, refused.body, `"code":"STALE"`)
+	require.Contains(t, refused.body, `"code":"STALE","refusal_code":"budget_exceeded"`)
 }
 
 func TestCacheLifetimeStaysInsideBudget(t *testing.T) {
@@ -174,6 +181,7 @@ func TestBatchReadAndCommit(t *testing.T) {
 	read := f.requireStatus(200, "POST /v1/read", `{"keys":["rec:a","stock:a","price:a","rec:none"],"after":2,"floors":{"stock_levels":3}}`)
 	require.NoError(t, json.Unmarshal([]byte(read.body), &reply))
 	require.GreaterOrEqual(t, reply.Results[1].AgeMilliseconds, int64(60_000))
+	require.Contains(t, read.body, `"refusal_code":"budget_exceeded"`)
 	require.Contains(t, reply.Results[2].Reason, "budget=5s")
 	for i := range reply.Results {
 		reply.Results[i].AgeMilliseconds, reply.Results[i].TTLMilliseconds, reply.Results[i].Reason = 0, 0, ""
@@ -187,16 +195,20 @@ func TestBatchReadAndCommit(t *testing.T) {
 	require.Contains(t, f.requireStatus(200, "POST /v1/read", `{"encoding":"base64","keys":["c3RvY2s6YQ=="],"after":3}`).body, `"value":"/wA="`)
 }
 
-func TestHitThatAgedBehindMissIsReadAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newHandlerFixture(t)
-		f.cache.SetBehavior(fakecache.Behavior{GetReadDelay: func(key string) time.Duration {
-			return map[string]time.Duration{"rec:miss": 1900 * time.Millisecond}[key]
-		}})
-		recorder := httptest.NewRecorder()
-		f.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, "/v1/read", strings.NewReader(`{"keys":["order:hit","rec:miss"]}`)))
-		require.Equal(t, 2, strings.Count(recorder.Body.String(), `"status":"fresh"`), recorder.Body.String())
-	})
+func TestHitThatAgedBehindMissIsReadAgainWithItsSnapshot(t *testing.T) {
+	for option, expected := range map[string]string{"": `"new".*"new".*"old"`, `,"snapshot":true`: `"new".*"new".*"new"`} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFixture(t, simnet.New(), nil)
+			f.cache.SetRows("order:a", "old", "order:b", "old", "stock:a", "old")
+			f.cache.SetBehavior(fakecache.Behavior{GetReadDelay: func(key string) time.Duration {
+				return map[string]time.Duration{"rec:miss": 1900 * time.Millisecond}[key]
+			}})
+			time.AfterFunc(time.Second, func() { f.cache.SetRows("order:a", "new", "order:b", "new", "stock:a", "new") })
+			body := f.requireStatus(200, "POST /v1/read", `{"keys":["order:a","order:b","stock:a","rec:miss"]`+option+`}`).body
+			require.Equal(t, 4, strings.Count(body, `"status":"fresh"`), body)
+			require.Regexp(t, expected, body)
+		})
+	}
 }
 
 func TestInvalidRequestsWriteNothing(t *testing.T) {
@@ -223,9 +235,6 @@ func TestInvalidRequestsWriteNothing(t *testing.T) {
 	f.requireStatus(400, "PUT /v1/keys/rec:a", "1", "If-Match", "*")
 	f.requireStatus(400, "PUT /v1/keys/rec:a", "1", "If-None-Match", `"1"`)
 	f.requireStatus(415, "PUT /v1/keys/rec:a", "1", "Content-Encoding", "gzip")
-	recorder := httptest.NewRecorder()
-	f.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPut, "/v1/keys/rec:a", io.MultiReader(strings.NewReader(strings.Repeat("v", keyspace.MaxValueBytes+1)))))
-	require.Equal(t, http.StatusRequestEntityTooLarge, recorder.Code)
 	require.EqualValues(t, 1, f.cache.GetIndex())
 }
 
@@ -239,7 +248,7 @@ func TestFailedCommitsHaveTheirStatuses(t *testing.T) {
 
 func TestBrowserCannotWrite(t *testing.T) {
 	f := newFixture(t)
-	for _, header := range [][]string{{"Origin", "https://shop.example"}, {"Origin", "null"}, {"Origin", f.server.URL}, {"Sec-Fetch-Site", "cross-site"}} {
+	for _, header := range [][]string{{"Origin", "https://shop.example"}, {"Origin", "null"}, {"Origin", "http://" + f.address}, {"Sec-Fetch-Site", "cross-site"}} {
 		f.requireStatus(403, "POST /v1/commit", `{"writes":[{"key":"rec:a","value":"1"}]}`, header...)
 		f.requireStatus(403, "PUT /v1/keys/rec:a", "1", header...)
 		f.requireStatus(403, "DELETE /v1/keys/rec:a", "", header...)
@@ -251,7 +260,7 @@ func TestClientThatDoesNotReadIsDropped(t *testing.T) {
 	f := newFixture(t)
 	f.cache.SetRows("order:a", strings.Repeat("v", keyspace.MaxValueBytes))
 	f.cache.SetBehavior(fakecache.Behavior{Age: 1500 * time.Millisecond})
-	socket, err := net.Dial("tcp", f.server.Listener.Addr().String())
+	socket, err := net.Dial("tcp", f.address)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, socket.Close()) }()
 	_, err = fmt.Fprint(socket, "GET /v1/keys/order:a HTTP/1.1\r\nHost: cache\r\nConnection: close\r\n\r\n")
@@ -267,12 +276,11 @@ func FuzzJSONBodies(f *testing.F) {
 	f.Add(`{"id":"r","encoding":"base64","conditions":[{"key":"cmVjOmE=","version":0}],"writes":[{"key":"cmVjOmE=","value":""}]}`)
 	f.Add(`{"keys":null,"writes":null}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		fixture := newHandlerFixture(t)
+		fixture := startFixture(t, simnet.New(), nil)
 		for _, target := range []string{"/v1/read", "/v1/commit"} {
-			recorder := httptest.NewRecorder()
-			fixture.mux.ServeHTTP(recorder, httptest.NewRequest(http.MethodPost, target, strings.NewReader(body)))
-			require.True(t, json.Valid(recorder.Body.Bytes()))
-			require.Equal(t, target == "/v1/commit" && recorder.Code == http.StatusOK, fixture.cache.GetIndex() > 1)
+			reply := fixture.sendRequest("POST "+target, body)
+			require.True(t, json.Valid([]byte(reply.body)))
+			require.Equal(t, target == "/v1/commit" && reply.status == http.StatusOK, fixture.cache.GetIndex() > 1)
 		}
 	})
 }

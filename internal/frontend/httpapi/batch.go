@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -29,10 +30,17 @@ type readRequest struct {
 	WriteFloors        map[string]freshness.CommitIndex `json:"wrote"`
 	BudgetMilliseconds *uint64                          `json:"budget_ms"`
 	Encoding           encoding                         `json:"encoding"`
+	IsSnapshot         bool                             `json:"snapshot"`
 }
 
-// maxPooledBytes bounds the size of a buffer that a pool keeps for reuse.
-const maxPooledBytes = 2 << 20
+const (
+	// maxPooledBytes bounds the size of a buffer that a pool keeps for reuse.
+	maxPooledBytes = 2 << 20
+	// usualLabelBytes is the text of a result without its value.
+	usualLabelBytes = 160
+)
+
+var errReplyMemory = newRefusal(lookup.CodeOverloaded, lookup.ReplyMemoryReason)
 
 // batchRead is the reusable memory of one batch read.
 type batchRead struct {
@@ -45,16 +53,21 @@ type batchRead struct {
 
 var batchReadPool = sync.Pool{New: func() any { return new(batchRead) }}
 
+func (a *api) newBatchRead(cfg *config.Config) *batchRead {
+	read := batchReadPool.Get().(*batchRead)
+	read.batch.Reserve, read.batch.Memory.Budget = cfg.Cache.DeliveryReserve, &a.env.ReplyMemory
+	return read
+}
+
 func (b *batchRead) release() {
-	if max(cap(b.body), cap(b.batch.Storage)) <= maxPooledBytes {
-		b.batch.Reset()
+	if b.batch.Reset(); max(cap(b.body), cap(b.batch.Storage)) <= maxPooledBytes {
 		b.paths, b.body = b.paths[:0], b.body[:0]
 		batchReadPool.Put(b)
 	}
 }
 
-func (a *api) serveBatchRead(w http.ResponseWriter, r *http.Request) error {
-	body, err := a.readJSONText(w, r)
+func (a *api) serveBatchRead(c *connection) error {
+	body, err := c.readJSONText()
 	if err != nil {
 		return err
 	}
@@ -63,15 +76,16 @@ func (a *api) serveBatchRead(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	read := batchReadPool.Get().(*batchRead)
+	cfg := a.env.Config.Load()
+	read := a.newBatchRead(cfg)
 	defer read.release()
-	if err := read.addKeys(a.env.Config.Load(), a.env.Guard.GetPrincipal(r.Context()), &request, keys); err != nil {
+	if err := read.addKeys(cfg, c.principal, &request, keys); err != nil {
 		return err
 	}
-	a.readBatch(r.Context(), w, &read.batch)
+	a.readBatch(c, &read.batch)
 	expiresAt, err := a.encodeResults(read, request.Encoding)
 	if err == nil {
-		writeExpiringReply(w, r, expiresAt, func() { writeJSONText(w, http.StatusOK, read.body) })
+		c.writeJSON(http.StatusOK, read.body, expiresAt)
 	}
 	return err
 }
@@ -126,7 +140,10 @@ func (b *batchRead) addKeys(cfg *config.Config, principal *security.Principal, r
 		}
 	}
 	request.applyWriteFloors(cfg)
-	if b.batch.Reserve = cfg.Cache.DeliveryReserve; request.BudgetMilliseconds != nil {
+	if request.IsSnapshot {
+		b.batch.Scope = lookup.ScopeBatch
+	}
+	if request.BudgetMilliseconds != nil {
 		if b.batch.Budget, err = convertBudget(*request.BudgetMilliseconds); err != nil {
 			return err
 		}
@@ -147,6 +164,7 @@ func (b *batchRead) addKeys(cfg *config.Config, principal *security.Principal, r
 			}
 		}
 		b.batch.AddKey(key, floor)
+		b.batch.Items[len(b.paths)].Group = b.batch.Scope.SelectGroup(table.Index, table.View != nil)
 		b.paths = append(b.paths, table.Path)
 	}
 	return nil
@@ -195,6 +213,14 @@ func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time
 	body, reserve, label := append(read.body, `{"results":[`...), read.batch.Reserve, &read.label
 	now, expiresAt := a.env.Clock.Now(), delivery.NoExpiry
 	defer a.publishKeyCount(label)
+	valueBytes := 0
+	for i := range read.batch.Items {
+		valueBytes += len(read.batch.Items[i].Value)
+	}
+	if !read.batch.Memory.TryResize(2 * valueBytes) {
+		return 0, errReplyMemory
+	}
+	body = slices.Grow(body, valueBytes+len(read.paths)*usualLabelBytes)
 	for i, path := range read.paths {
 		answer := &read.batch.Items[i].Answer
 		if answer.State == lookup.StateInvalid {
@@ -209,12 +235,17 @@ func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time
 		}
 		label.keyCount++
 		if body = append(body, label.prefix...); label.status == freshness.StatusRefused {
-			body = gjson.AppendJSONString(append(body, `,"found":false,"value":null,"reason":`...), answer.DescribeRefusal(label.age))
+			body = append(append(body, `,"found":false,"value":null,"refusal_code":"`...), answer.GetRefusalCode().String()...)
+			body = gjson.AppendJSONString(append(body, `","reason":`...), answer.DescribeRefusal(label.age))
 			body = append(body, `,"version":0,"as_of":0,"age_ms":0,"ttl_ms":0},`...)
 			continue
 		}
 		body = append(appendValue(body, answer, valueEncoding), `,"version":`...)
 		body = append(strconv.AppendUint(body, uint64(answer.Version), 10), label.suffix...)
+		// Escapes can make the text six times as long as its values.
+		if len(body) > valueBytes && !read.batch.Memory.TryResize(valueBytes+len(body)) {
+			return 0, errReplyMemory
+		}
 	}
 	read.body = append(body[:len(body)-len(",")], "]}\n"...)
 	return expiresAt, nil

@@ -1,56 +1,72 @@
 package httpapi
 
 import (
-	"bufio"
-	"io"
-	"net"
+	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
 func TestConnectionLimit(t *testing.T) {
-	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	LimitConnections(server.Config, 1)
-	server.Start()
-	t.Cleanup(server.Close)
-	dialServer := func() net.Conn {
-		socket, err := net.Dial("tcp", server.Listener.Addr().String())
+	synctest.Test(t, func(t *testing.T) {
+		network := simnet.New()
+		f := startFixture(t, network, func(s *Server) { s.maxConnections = 1 })
+		listener, err := network.Listen(t.Context(), "replica:2")
 		require.NoError(t, err)
-		t.Cleanup(func() { _ = socket.Close() })
-		return socket
-	}
-	sendRequest := func(socket net.Conn) string {
-		_, _ = io.WriteString(socket, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
-		reply, err := http.ReadResponse(bufio.NewReader(socket), nil)
-		if err != nil {
-			return "closed"
+		go func() {
+			assert.NoError(t, ServeStreamingRoutes(t.Context(), f.env, listener, http.NotFoundHandler(), 1))
+		}()
+		for _, address := range []string{f.address, "replica:2"} {
+			dialServer := func() *rawClient {
+				defer synctest.Wait()
+				return newRawClient(t, network, address)
+			}
+			idle, admitted := dialServer(), dialServer()
+			idle.requireReplies("closed")
+			admitted.sendText(plainGet).requireReplies("^404")
+			dropped, refused := dialServer(), dialServer()
+			dropped.sendText(plainGet).requireReplies("closed")
+			refused.sendText(plainGet).requireReplies("^503 .*max number of HTTP connections reached: limit=1", "closed")
+			admitted.sendText(plainGet).requireReplies("^404")
+			require.NoError(t, admitted.socket.Close())
+			synctest.Wait()
+			dialServer().sendText(plainGet).requireReplies("^404")
 		}
-		defer func() { _ = reply.Body.Close() }()
-		body, _ := io.ReadAll(reply.Body)
-		return reply.Status + " " + string(body)
-	}
-	admitted, refused, dropped := dialServer(), dialServer(), dialServer()
-	require.Equal(t, "closed", sendRequest(dropped))
-	require.Regexp(t, "^503 .*max number of HTTP connections reached: limit=1", sendRequest(refused))
-	require.Equal(t, "200 OK ", sendRequest(admitted))
-	require.NoError(t, admitted.Close())
-	require.Eventually(t, func() bool { return sendRequest(dialServer()) == "200 OK " }, 20*time.Second, 10*time.Millisecond)
+	})
 }
 
-func TestBodyMemoryLimit(t *testing.T) {
-	var a api
-	readBody := func(byteCount int) error {
-		_, err := a.readBody(httptest.NewRecorder(), httptest.NewRequest(http.MethodPut, "/", strings.NewReader(strings.Repeat("v", byteCount))), maxJSONBytes)
-		return err
-	}
-	const usedBytes = maxLargeBodyBytes - 2*maxInitialBodyBytes
-	a.largeBodyBytes.Store(usedBytes)
-	require.NoError(t, readBody(2*maxInitialBodyBytes))
-	require.ErrorContains(t, readBody(2*maxInitialBodyBytes+1), "incomplete bodies of all clients exceed the limit")
-	require.EqualValues(t, usedBytes, a.largeBodyBytes.Load())
+func TestHeaderAndBodyLimits(t *testing.T) {
+	f := newFixture(t)
+	f.dialServer().sendText(insertHeader(plainGet, "Cookie: "+strings.Repeat("c", maxHeaderBytes))).requireReplies("^431", "closed")
+	f.requireStatus(413, "PUT /v1/keys/rec:a", strings.Repeat("v", keyspace.MaxValueBytes+1))
+	f.dialServer().sendText(strings.Replace(chunkedPut, "1\r\n2\r\n", fmt.Sprintf("%x\r\n", keyspace.MaxValueBytes+1)+strings.Repeat("v", keyspace.MaxValueBytes+1)+"\r\n", 1)).requireReplies("^413", "closed")
+	require.EqualValues(t, 1, f.cache.GetIndex())
+
+	const usedBytes = maxLargeBodyBytes - 2*maxSmallBodyBytes
+	f.server.largeBodyBytes.Store(usedBytes)
+	f.requireStatus(200, "PUT /v1/keys/rec:a", strings.Repeat("v", 2*maxSmallBodyBytes))
+	require.Contains(t, f.requireStatus(503, "PUT /v1/keys/rec:a", strings.Repeat("v", 2*maxSmallBodyBytes+1)).body, "incomplete bodies of all clients exceed the limit")
+	require.EqualValues(t, usedBytes, f.server.largeBodyBytes.Load())
+}
+
+func TestFullReplyMemoryRefusesOnlyLargeReads(t *testing.T) {
+	f := newFixture(t)
+	f.cache.SetRows("rec:small", "1", "rec:large", strings.Repeat("v", keyspace.MaxValueBytes), "rec:escaped", strings.Repeat("\x01", memory.UnchargedBytes/4))
+	others := memory.Reservation{Budget: &f.env.ReplyMemory}
+	others.Resize(2 * memory.MaxReplyBytes)
+	f.requireStatus(200, "POST /v1/read", `{"keys":["rec:small"]}`)
+	require.Contains(t, f.requireStatus(503, "GET /v1/keys/rec:large", "").body, `"refusal_code":"overloaded"`)
+	require.Contains(t, f.requireStatus(503, "POST /v1/read", `{"keys":["rec:escaped"]}`).body, `"refusal_code":"overloaded"`)
+	others.Resize(0)
+	require.NotContains(t, f.requireStatus(200, "POST /v1/read", `{"keys":["rec:large","rec:escaped"]}`).body, "refused")
+	require.Eventually(t, func() bool { return f.env.ReplyMemory.GetUsedBytes() == 0 }, 10*time.Second, time.Millisecond)
 }

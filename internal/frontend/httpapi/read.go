@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -27,26 +26,23 @@ const (
 	headerTTL     = "Freshpath-Ttl-Ms"
 )
 
-func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
+func (a *api) serveGet(c *connection, key, query []byte) error {
 	cfg := a.env.Config.Load()
-	read := batchReadPool.Get().(*batchRead)
+	read := a.newBatchRead(cfg)
 	defer read.release()
 	batch := &read.batch
-	key := batch.CopyBytes([]byte(r.PathValue("key")))
 	table, err := cfg.ResolveKey(key)
 	if err != nil {
 		return err
 	}
-	principal := a.env.Guard.GetPrincipal(r.Context())
-	if err := principal.CheckRead(table); err != nil {
+	if err := c.principal.CheckRead(table); err != nil {
 		return err
 	}
-	batch.Reserve = cfg.Cache.DeliveryReserve
 	batch.AddKey(key, 0)
-	if err := parseReadParameters(r.URL.RawQuery, batch); err != nil {
+	if err := parseReadParameters(string(query), batch); err != nil {
 		return err
 	}
-	a.readBatch(r.Context(), w, batch)
+	a.readBatch(c, batch)
 
 	answer, now := &batch.Items[0].Answer, a.env.Clock.Now()
 	if answer.State == lookup.StateInvalid {
@@ -54,37 +50,36 @@ func (a *api) serveGet(w http.ResponseWriter, r *http.Request) error {
 	}
 	status, age := answer.Classify(now, batch.Reserve)
 	a.countKeys(table.Path, status, 1)
-	addHeader(w, headerStatus, status.String())
+	c.addHeader(headerStatus, status.String())
 	if status == freshness.StatusRefused {
 		message := answer.DescribeRefusal(age)
 		if !strings.Contains(message, " path=") {
 			message += " path=" + table.Path.Name
 		}
-		return &failure{status: http.StatusServiceUnavailable, Code: codeStale, Message: message}
+		return newRefusal(answer.GetRefusalCode(), message)
 	}
 	// A changed definition can give a view row another value at the same version, so it has no validator.
 	isTagged := answer.Found && table.View == nil
-	setMetadata(w, answer, age, isTagged)
+	c.addMetadata(answer, age, isTagged)
 	seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve)
 	// After a 304 without a lifetime, nginx serves its stored reply for that reply's whole lifetime again.
 	hasLifetime := status == freshness.StatusFresh && seconds > 0
 	// s-maxage would let a shared cache serve a reply that needed a credential to anyone (RFC 9111, section 3.5).
-	if hasLifetime && principal == nil {
+	if hasLifetime && c.principal == nil {
 		// A private cache behind a shared one that ignores Age would start the lifetime again, so it gets none.
-		addNumberHeader(w, "Cache-Control", "max-age=0, s-maxage=", seconds, ", must-revalidate")
+		c.addNumberHeader("Cache-Control", "max-age=0, s-maxage=", seconds, ", must-revalidate")
 	} else {
-		addHeader(w, "Cache-Control", "no-store")
+		c.addHeader("Cache-Control", "no-store")
 	}
-	writeExpiringReply(w, r, delivery.ComputeExpiry(now, status, age, answer.Limits, batch.Reserve), func() {
-		switch {
-		case !answer.Found:
-			writeBody(w, http.StatusNotFound, "application/octet-stream", nil)
-		case isTagged && hasLifetime && hasEntityTag(r.Header.Get("If-None-Match"), answer.Version):
-			w.WriteHeader(http.StatusNotModified)
-		default:
-			writeBody(w, http.StatusOK, "application/octet-stream", answer.Value)
-		}
-	})
+	switch expiresAt := delivery.ComputeExpiry(now, status, age, answer.Limits, batch.Reserve); {
+	case !answer.Found:
+		c.writeExpiringReply(http.StatusNotFound, nil, expiresAt)
+	case isTagged && hasLifetime && hasEntityTag(c.getHeader("If-None-Match"), answer.Version):
+		c.writeExpiringReply(http.StatusNotModified, nil, expiresAt)
+	default:
+		c.addContentType("application/octet-stream")
+		c.writeExpiringReply(http.StatusOK, answer.Value, expiresAt)
+	}
 	return nil
 }
 
@@ -121,33 +116,43 @@ func convertBudget(milliseconds uint64) (time.Duration, error) {
 	return time.Duration(min(milliseconds, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond, nil
 }
 
-// readBatch answers batch. Resident answers that aged while others were fetched are looked up again.
-func (a *api) readBatch(ctx context.Context, w http.ResponseWriter, batch *lookup.Batch) {
+// readBatch answers batch. A snapshot with an answer that aged while other keys were fetched is looked up
+// again as a whole.
+func (a *api) readBatch(c *connection, batch *lookup.Batch) {
 	if a.reader.ReadResident(batch) {
 		return
 	}
 	startedAt := a.env.Clock.Now()
-	if direct, isDirect := w.(*directReply); isDirect {
-		direct.flushOutput() // Earlier answers must not age meanwhile.
-	}
-	a.reader.ReadPending(ctx, batch)
+	c.flushOutput()
+	a.reader.ReadPending(c.ctx, batch)
 	now := a.env.Clock.Now()
-	repeated := lookup.Batch{Budget: batch.Budget, Reserve: batch.Reserve}
-	var agedItems []*lookup.Item
+	var agedGroups []uint16
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		firstStatus, _ := item.Classify(startedAt, batch.Reserve)
-		if status, _ := item.Classify(now, batch.Reserve); status != firstStatus {
-			repeated.AddKey(item.Key, item.Floor)
-			agedItems = append(agedItems, item)
+		if status, _ := item.Classify(now, batch.Reserve); status != firstStatus && !slices.Contains(agedGroups, item.Group) {
+			agedGroups = append(agedGroups, item.Group)
+			a.repeatGroup(batch, item.Group)
 		}
 	}
-	if len(agedItems) > 0 {
-		a.reader.ReadResident(&repeated)
+}
+
+// repeatGroup replaces the answers of group, if all of its keys are resident.
+func (a *api) repeatGroup(batch *lookup.Batch, group uint16) {
+	repeated := lookup.Batch{Budget: batch.Budget, Reserve: batch.Reserve, Scope: batch.Scope}
+	repeated.Memory.Budget = batch.Memory.Budget
+	defer repeated.ReleaseValues()
+	var targets []*lookup.Item
+	for i := range batch.Items {
+		if item := &batch.Items[i]; item.Group == group && item.State == lookup.StateAnswered {
+			repeated.AddKey(item.Key, item.Floor)
+			targets = append(targets, item)
+		}
 	}
-	for i, item := range agedItems {
-		if repeated.Items[i].State == lookup.StateAnswered {
-			item.Answer = repeated.Items[i].Answer
+	a.reader.ReadResident(&repeated)
+	if !slices.ContainsFunc(repeated.Items, func(item lookup.Item) bool { return item.State != lookup.StateAnswered }) {
+		for i, target := range targets {
+			target.Answer = repeated.Items[i].Answer
 		}
 	}
 }
@@ -156,15 +161,15 @@ func (a *api) countKeys(path *config.Path, status freshness.Status, keyCount int
 	a.keyCounts.WithLabelValues(path.Name, status.String()).Add(float64(keyCount))
 }
 
-func setMetadata(w http.ResponseWriter, answer *lookup.Answer, age time.Duration, isTagged bool) {
+func (c *connection) addMetadata(answer *lookup.Answer, age time.Duration, isTagged bool) {
 	ageMilliseconds := freshness.RoundUpToMilliseconds(age)
-	addNumberHeader(w, headerVersion, "", int64(answer.Version), "")
-	addNumberHeader(w, headerAsOf, "", int64(answer.AsOf), "")
-	addNumberHeader(w, headerAge, "", ageMilliseconds, "")
-	addNumberHeader(w, headerTTL, "", answer.Limits.ComputeTTL(age).Milliseconds(), "")
-	addNumberHeader(w, "Age", "", (ageMilliseconds+999)/1000, "")
+	c.addNumberHeader(headerVersion, "", int64(answer.Version), "")
+	c.addNumberHeader(headerAsOf, "", int64(answer.AsOf), "")
+	c.addNumberHeader(headerAge, "", ageMilliseconds, "")
+	c.addNumberHeader(headerTTL, "", answer.Limits.ComputeTTL(age).Milliseconds(), "")
+	c.addNumberHeader("Age", "", (ageMilliseconds+999)/1000, "")
 	if isTagged {
-		addNumberHeader(w, "Etag", `"`, int64(answer.Version), `"`)
+		c.addNumberHeader("Etag", `"`, int64(answer.Version), `"`)
 	}
 }
 

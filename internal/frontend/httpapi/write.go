@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
 const (
@@ -43,65 +44,57 @@ type commitReply struct {
 	Paths []string `json:"paths"`
 }
 
-func (a *api) servePut(w http.ResponseWriter, r *http.Request) error {
-	if r.Header.Get("Content-Range") != "" {
+func (a *api) servePut(c *connection, key []byte) error {
+	if c.getHeader("Content-Range") != "" {
 		return errors.New("a PUT cannot have Content-Range: the body is the whole value")
 	}
-	value, err := a.readBody(w, r, keyspace.MaxValueBytes)
+	value, err := c.readBody(keyspace.MaxValueBytes)
 	if err != nil {
 		return err
 	}
-	return a.writeKey(w, r, commit.Write{Key: []byte(r.PathValue("key")), Value: value})
+	return a.writeKey(c, commit.Write{Key: key, Value: value})
 }
 
-func (a *api) serveDelete(w http.ResponseWriter, r *http.Request) error {
-	return a.writeKey(w, r, commit.Write{Key: []byte(r.PathValue("key")), IsDelete: true})
-}
-
-func (a *api) writeKey(w http.ResponseWriter, r *http.Request, write commit.Write) error {
-	if err := rejectParameters(r); err != nil {
-		return err
-	}
-	conditions, err := parseConditions(r.Header, write.Key)
+func (a *api) writeKey(c *connection, write commit.Write) error {
+	conditions, err := c.parseConditions(write.Key)
 	if err != nil {
 		return err
 	}
-	request := &commit.Request{ID: []byte(r.Header.Get(headerIdempotencyKey)), Conditions: conditions, Writes: []commit.Write{write}}
-	reply, err := a.submitRequest(r, request, http.StatusPreconditionFailed, encodingText)
+	request := &commit.Request{ID: []byte(c.getHeader(headerIdempotencyKey)), Conditions: conditions, Writes: []commit.Write{write}}
+	reply, err := a.submitRequest(c, request, http.StatusPreconditionFailed, encodingText)
 	if err != nil {
 		return err
 	}
 	if !write.IsDelete {
-		w.Header().Set("ETag", formatEntityTag(reply.CommitIndex))
+		c.addHeader("Etag", formatEntityTag(reply.CommitIndex))
 	}
-	writeJSON(w, http.StatusOK, reply)
+	c.writeJSON(http.StatusOK, encodeJSON(reply), delivery.NoExpiry)
 	return nil
 }
 
 // parseConditions rejects every precondition that it cannot honor.
-func parseConditions(header http.Header, key []byte) (conditions []commit.Condition, err error) {
-	if values := header.Values("If-Match"); len(values) > 0 {
-		tag := strings.Join(values, ",")
+func (c *connection) parseConditions(key []byte) (conditions []commit.Condition, err error) {
+	if tag, isPresent := c.joinHeaders("If-Match"); isPresent {
 		version, err := strconv.ParseUint(strings.Trim(tag, `"`), 10, 63)
 		if err != nil {
 			return nil, fmt.Errorf(`invalid If-Match=%.40q: expected one version, such as "42"`, tag)
 		}
 		conditions = append(conditions, commit.Condition{Key: key, Version: freshness.CommitIndex(version)})
 	}
-	if values := header.Values("If-None-Match"); len(values) > 0 {
-		if tag := strings.Join(values, ","); tag != "*" {
+	if tag, isPresent := c.joinHeaders("If-None-Match"); isPresent {
+		if tag != "*" {
 			return nil, fmt.Errorf("invalid If-None-Match=%.40q: a write accepts only *", tag)
 		}
 		conditions = append(conditions, commit.Condition{Key: key})
 	}
-	if header.Get("If-Unmodified-Since") != "" {
+	if c.getHeader("If-Unmodified-Since") != "" {
 		return nil, errors.New("keys have no modification time for If-Unmodified-Since: use If-Match")
 	}
 	return conditions, nil
 }
 
-func (a *api) serveCommit(w http.ResponseWriter, r *http.Request) error {
-	body, err := a.readJSONText(w, r)
+func (a *api) serveCommit(c *connection) error {
+	body, err := c.readJSONText()
 	if err != nil {
 		return err
 	}
@@ -109,10 +102,10 @@ func (a *api) serveCommit(w http.ResponseWriter, r *http.Request) error {
 	if err := decodeStrictly(body, &document); err != nil {
 		return err
 	}
-	if r.Header.Get("If-Match") != "" || r.Header.Get("If-None-Match") != "" {
+	if c.getHeader("If-Match") != "" || c.getHeader("If-None-Match") != "" {
 		return errors.New("a commit takes no If-Match or If-None-Match header: use the field conditions")
 	}
-	if id := r.Header.Get(headerIdempotencyKey); document.ID == "" {
+	if id := c.getHeader(headerIdempotencyKey); document.ID == "" {
 		document.ID = id
 	} else if id != "" && id != document.ID {
 		return fmt.Errorf("id=%.80q differs from %s=%.80q", document.ID, headerIdempotencyKey, id)
@@ -121,11 +114,11 @@ func (a *api) serveCommit(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	reply, err := a.submitRequest(r, request, http.StatusConflict, document.Encoding)
+	reply, err := a.submitRequest(c, request, http.StatusConflict, document.Encoding)
 	if err != nil {
 		return err
 	}
-	writeJSON(w, http.StatusOK, reply)
+	c.writeJSON(http.StatusOK, encodeJSON(reply), delivery.NoExpiry)
 	return nil
 }
 
@@ -159,19 +152,21 @@ func (c *commitRequest) buildRequest() (*commit.Request, error) {
 }
 
 // submitRequest waits for the result, which a commit.Sequence gives within 2.5 s.
-func (a *api) submitRequest(r *http.Request, request *commit.Request, conflictStatus int, keyEncoding encoding) (*commitReply, error) {
-	if text := r.Header.Get(headerCommitExpiry); text != "" {
+func (a *api) submitRequest(c *connection, request *commit.Request, conflictStatus int, keyEncoding encoding) (*commitReply, error) {
+	if text := c.getHeader(headerCommitExpiry); text != "" {
 		expiry, err := commit.ParseCacheTime(text)
 		if err != nil {
 			return nil, err
 		}
 		request.Expiry, request.HasExpiry = expiry, true
 	}
-	if err := a.env.Guard.GetPrincipal(r.Context()).AuthorizeCommit(a.env.Config.Load(), request); err != nil {
+	if err := c.principal.AuthorizeCommit(a.env.Config.Load(), request); err != nil {
 		return nil, err
 	}
+	request.Deadline = c.socket.GetArrivalTime().Add(commit.MaxOrderingDelay)
 	results := make(chan commit.Result, 1)
 	a.committer.NewSequence().Submit(request, func(result commit.Result) { results <- result })
+	c.flushOutput()
 	switch result := <-results; result.Outcome {
 	case commit.OutcomeCommitted:
 		return &commitReply{CommitIndex: result.Index, DeletedCount: result.DeletedCount, Paths: a.listAffectedPaths(request)}, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -60,7 +61,9 @@ func (s *Server) negotiateProtocol(ctx context.Context, socket net.Conn) (_ cont
 }
 
 func (c *connection) setPrincipal(principal *security.Principal) {
-	c.stopWatchingPrincipal()
+	if c.stopWatchingPrincipal(); !principal.IsAnonymous() {
+		descriptors.GetSlot(c.ctx).MarkAuthenticated()
+	}
 	switch c.principal = principal; {
 	case principal.IsAnonymous():
 		c.stopDisconnect = time.AfterFunc(authenticationTimeout, func() { c.disconnect("unauthenticated") }).Stop
@@ -123,7 +126,7 @@ func executeAuth(c *connection, arguments [][]byte) error {
 // formatError returns the reply of a refused command.
 func formatError(err error) string {
 	if denial, isDenied := errors.AsType[*security.DeniedError](err); isDenied {
-		return string(appendError(nil, wire.UnauthorizedCode, denial.Reason))
+		return string(appendError(nil, denial.Code, denial.Reason))
 	}
 	return string(appendError(nil, "ERR", err.Error()))
 }

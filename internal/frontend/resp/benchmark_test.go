@@ -68,12 +68,9 @@ func listHitInputs() map[string]string {
 func newHitRunner(t testing.TB, input string) (run func(), socket *countingConn) {
 	f := newFixture(t, simnet.New(), 1, func(s *Server) { s.reader = &constantReader{clock: s.env.Clock, value: make([]byte, 100)} })
 	socket = &countingConn{}
-	c := newConnection(t.Context(), f.server, socket)
+	c := f.newConnection(socket)
 	return func() {
-		if err := c.ConsumeInput(copy(c.AcquireBuffer(), input), false); err != nil {
-			t.Fatal(err)
-		}
-		if _, err := c.FinishInput(); err != nil {
+		if _, err := c.ConsumeInput(copy(c.AcquireBuffer(), input), 0); err != nil {
 			t.Fatal(err)
 		}
 	}, socket

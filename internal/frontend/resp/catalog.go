@@ -35,7 +35,9 @@ type catalog struct {
 
 // keyRoute is what a reply needs to know of a key's table.
 type keyRoute struct {
-	path   pathID
+	path pathID
+	// group is lookup.Item.Group in the scope of a job.
+	group  uint16
 	isView bool
 }
 

@@ -142,8 +142,8 @@ func TestLabelsFollowAgeAndReserve(t *testing.T) {
 		requireScript(t, c, `FGET price:a => [fresh 1 2 2 4720 280]`)
 		f.cache.SetBehavior(fakecache.Behavior{Age: 4800 * time.Millisecond})
 		requireScript(t, c, `
-			FGET price:a => [refused freshness budget exceeded: age=4.82s budget=5s 0 0 0 0]
-			GET price:a => -STALE freshness budget exceeded: age=4.82s budget=5s key="price:a" path=prices
+			FGET price:a => [refused budget_exceeded freshness budget exceeded: age=4.82s budget=5s 0 0 0 0]
+			GET price:a => -STALE budget_exceeded freshness budget exceeded: age=4.82s budget=5s key="price:a" path=prices
 			FGET stock:a BUDGET 1000 => [degraded 2 2 2 4820 0]`)
 		f.cache.SetBehavior(fakecache.Behavior{Age: time.Minute})
 		requireScript(t, c, `
@@ -166,7 +166,7 @@ func TestFloorsApplyToTheirPaths(t *testing.T) {
 			FMGET 2 price:a stock:a FLOOR stock_levels 2 => [[fresh nil 0 1 1 4999] [fresh 2 2 2 1 29999]]
 			FMGET 2 price:a stock:a FLOOR prices 1 AFTER 2 => [[fresh 1 2 2 1 4999] [fresh 2 2 2 1 29999]]
 			FMGET 1 stock:a BUDGET 30000 => [[fresh nil 0 1 1 29999]]
-			FGET price:a AFTER 3 => [refused as_of=2 is below the session's floor=3 0 0 0 0]`)
+			FGET price:a AFTER 3 => [refused floor_not_reached as_of=2 is below the session's floor=3 0 0 0 0]`)
 	})
 }
 

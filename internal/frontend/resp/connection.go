@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -33,10 +32,8 @@ var (
 
 // inputBuffer is held by a connection only while it has unparsed input.
 type inputBuffer struct {
-	data []byte
-	// parsedBytes of data are aliased by the connection's job.
-	parsedBytes int
-	arguments   [][]byte
+	data      []byte
+	arguments [][]byte
 }
 
 var inputPool = sync.Pool{New: func() any { return &inputBuffer{data: make([]byte, 0, inputBufferBytes)} }}
@@ -64,8 +61,9 @@ type connection struct {
 	floorHints pathFloors
 	// optionFloors is reused for the FLOOR arguments of each command.
 	optionFloors pathFloors
-	nextSequence uint64
-	hazards      hazards
+	// turnSequence is nextSequence as of the previous socket read.
+	nextSequence, turnSequence uint64
+	hazards                    hazards
 	settings
 	authentication
 
@@ -86,10 +84,10 @@ type settings struct {
 	isWatchRejected    bool
 }
 
-func newConnection(ctx context.Context, server *Server, socket net.Conn) *connection {
-	c := &connection{server: server, id: server.lastConnectionID.Add(1)}
+func newConnection(ctx context.Context, server *Server, socket *delivery.Conn) *connection {
+	c := &connection{server: server, socket: socket, id: server.lastConnectionID.Add(1)}
 	c.ctx, c.cancel = context.WithCancel(ctx)
-	c.socket = server.poller.NewConn(socket, server.env.Clock, func() { c.disconnect("expired_reply") })
+	c.queue.memory.Budget = &server.env.ReplyMemory
 	c.writer = replyWriter{server: server, socket: c.socket}
 	return c
 }
@@ -100,7 +98,7 @@ func (c *connection) serve(firstByte byte) {
 	defer c.stopWatchingPrincipal()
 	stopAborting := context.AfterFunc(c.ctx, c.socket.Abort)
 	c.AcquireBuffer()[0] = firstByte
-	err := c.ConsumeInput(1, false)
+	_, err := c.ConsumeInput(1, 0)
 	if err == nil {
 		err = c.socket.Receive(c)
 	}
@@ -109,10 +107,9 @@ func (c *connection) serve(firstByte byte) {
 		c.cancel()
 	}
 	c.goroutines.Wait()
+	c.discardReplies()
 	if errors.Is(err, errFinalReply) {
-		_ = c.socket.CloseWrite()
-		_ = c.socket.SetReadDeadline(time.Now().Add(lingerTimeout))
-		_, _ = io.Copy(io.Discard, c.socket)
+		c.socket.Linger()
 	}
 	if stopAborting() {
 		_ = c.socket.Close()
@@ -127,12 +124,19 @@ func (c *connection) AcquireBuffer() []byte {
 	return c.input.data[len(c.input.data):cap(c.input.data)]
 }
 
-// ConsumeInput implements delivery.Receiver. It parses the complete commands, and starts all but a small last job.
-func (c *connection) ConsumeInput(byteCount int, isShedding bool) error {
-	c.isShedding = isShedding
+// ConsumeInput implements delivery.Receiver.
+func (c *connection) ConsumeInput(byteCount int, queueingDelay time.Duration) (isFull bool, err error) {
+	c.isShedding = queueingDelay > 0 && !c.server.env.Admission.AdmitReads(queueingDelay, int(c.nextSequence-c.turnSequence))
+	c.turnSequence = c.nextSequence
+	c.input.data = c.input.data[:len(c.input.data)+byteCount]
+	c.parseInput()
+	return c.isQueueFull, c.inputErr
+}
+
+// parseInput starts the complete commands, as far as the queue has room.
+func (c *connection) parseInput() {
 	input := c.input
-	input.data = input.data[:len(input.data)+byteCount]
-	unparsed := input.data[input.parsedBytes:]
+	unparsed := input.data
 	for len(unparsed) > 0 && c.inputErr == nil && !c.isQueueFull {
 		// Runs of GET skip the command table, unless a transaction or tracking changes their replies.
 		if c.transaction == nil && c.tracking == trackingOff && !c.principal.IsAnonymous() {
@@ -140,6 +144,7 @@ func (c *connection) ConsumeInput(byteCount int, isShedding bool) error {
 			if input.arguments, length = c.parser.parseGets(unparsed, input.arguments[:0]); length > 0 {
 				c.addGets(input.arguments)
 				unparsed = unparsed[length:]
+				c.socket.EndRequest(len(unparsed) > 0)
 				continue
 			}
 		}
@@ -152,41 +157,26 @@ func (c *connection) ConsumeInput(byteCount int, isShedding bool) error {
 		} else if unparsed = unparsed[length:]; len(arguments) > 0 {
 			c.executeCommand(arguments)
 		}
+		if c.transaction == nil {
+			c.socket.EndRequest(len(unparsed) > 0)
+		}
 	}
-	input.parsedBytes = len(input.data) - len(unparsed)
-	if c.job == nil || len(c.job.batch.Items) > maxPostponedKeys || len(input.data) == cap(input.data) || c.inputErr != nil {
-		c.dispatchInput()
+	// The job aliases the input until it is dispatched.
+	if c.dispatchJob(); len(unparsed) == 0 || c.inputErr != nil {
+		c.releaseInput()
+	} else {
+		c.retainInput(unparsed)
 	}
-	return c.inputErr
-}
-
-// FinishInput implements delivery.Receiver.
-func (c *connection) FinishInput() (isFull bool, err error) {
-	if c.job != nil {
-		c.dispatchInput()
-	}
-	return c.isQueueFull, c.inputErr
 }
 
 // WaitForSpace implements delivery.Receiver. It also starts the commands that had to wait.
 func (c *connection) WaitForSpace() error {
 	for c.isQueueFull && c.inputErr == nil {
-		if c.isQueueFull, c.inputErr = false, c.queue.waitForSpace(c.ctx); c.input != nil && c.ConsumeInput(0, c.isShedding) == nil {
-			_, _ = c.FinishInput()
+		if c.isQueueFull, c.inputErr = false, c.queue.waitForSpace(c.ctx); c.input != nil {
+			c.parseInput()
 		}
 	}
 	return c.inputErr
-}
-
-// dispatchInput dispatches the job, and then frees the input that it aliased.
-func (c *connection) dispatchInput() {
-	c.dispatchJob()
-	unparsed := c.input.data[c.input.parsedBytes:]
-	if c.input.parsedBytes = 0; len(unparsed) == 0 || c.inputErr != nil {
-		c.releaseInput()
-	} else {
-		c.retainInput(unparsed)
-	}
 }
 
 // retainInput moves an incomplete command to the start of a buffer that has room for more.
@@ -256,7 +246,7 @@ func (c *connection) addLiteral(reply string) {
 	start := len(j.literals)
 	j.literals = append(j.literals, reply...)
 	j.commands = append(j.commands, command{kind: kindLiteral, start: int32(start), end: int32(len(j.literals))})
-	if len(j.literals) >= flushBytes {
+	if len(j.literals) >= flushBytes && !j.isTransaction {
 		c.dispatchJob()
 	}
 }
@@ -278,17 +268,16 @@ func (c *connection) dispatchJob() {
 	if j.shedKeyCount > 0 {
 		c.server.metrics.shedKeys.Add(float64(j.shedKeyCount))
 	}
+	if 2*len(j.writes) > len(j.commands) && len(c.input.data) == cap(c.input.data) {
+		c.socket.LimitUnreadInput()
+	}
 	c.nextSequence += uint64(len(j.commands))
-	j.acquireStorage()
+	j.acquireStorage(&c.server.env.ReplyMemory)
 	isComplete := len(j.batch.Items) == 0 || c.server.reader.ReadResident(&j.batch)
 	j.startedAt = c.server.env.Clock.Now()
 	if !c.queue.isDraining.Load() {
 		isFinished, err := c.writer.writeWithoutWaiting(j)
-		if err != nil {
-			c.inputErr = err
-			return
-		}
-		if isFinished {
+		if c.inputErr = cmp.Or(err, c.inputErr); err != nil || isFinished {
 			j.release()
 			return
 		}

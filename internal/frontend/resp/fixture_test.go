@@ -21,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/fakecache"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/delivery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -195,4 +196,19 @@ func readReply(reader *bufio.Reader) (string, error) {
 		}
 	}
 	return "[" + strings.Join(elements, " ") + "]", nil
+}
+
+// constantListener accepts one socket.
+type constantListener struct {
+	net.Listener
+	socket net.Conn
+}
+
+func (l constantListener) Accept() (net.Conn, error) { return l.socket, nil }
+
+// newConnection returns a connection to which the test passes input itself.
+func (f *fixture) newConnection(socket net.Conn) *connection {
+	accepted, err := delivery.NewListener(constantListener{socket: socket}, f.env.Clock, 0, nil, f.server.countDrop).Accept()
+	require.NoError(f.t, err)
+	return newConnection(f.t.Context(), f.server, accepted.(*delivery.Conn))
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
 
 // maxPooledBytes bounds the size of a byte buffer that a pool keeps for reuse.
@@ -33,6 +35,8 @@ const (
 	kindTTL
 	// kindTrackedTTL is a TTL from which a client-side cache takes the lifetime of its entry.
 	kindTrackedTTL
+	// kindSnapshot has no reply. It spans the keys of a transaction, and is read again in place of its commands.
+	kindSnapshot
 )
 
 func (k commandKind) isRead() bool        { return k >= kindFGet }
@@ -67,6 +71,8 @@ type job struct {
 	startedAt clock.Time
 	// encodedCount is the number of commands whose replies are made.
 	encodedCount int
+	// isTransaction says that the commands are the reads of one EXEC, after their kindSnapshot.
+	isTransaction bool
 	// shedKeyCount is the number of keys that literals refuse for overload.
 	shedKeyCount int
 	// sizeCheck caches isOversized for the current answers.
@@ -94,7 +100,8 @@ func newJob(current *catalog, firstSequence uint64) *job {
 var storagePool = sync.Pool{New: func() any { return new([]byte) }}
 
 // acquireStorage precedes the first read of the batch.
-func (j *job) acquireStorage() {
+func (j *job) acquireStorage(budget *memory.Budget) {
+	j.batch.Memory.Budget = budget
 	j.pooledStorage = storagePool.Get().(*[]byte)
 	j.batch.Storage = (*j.pooledStorage)[:0]
 	*j.pooledStorage = nil
@@ -106,15 +113,42 @@ func (j *job) release() {
 		storagePool.Put(j.pooledStorage)
 	}
 	j.pooledStorage, j.batch.Storage = nil, nil
+	j.batch.Reset()
 	if max(cap(j.commands), cap(j.batch.Items)) > maxPooledElements || max(cap(j.keyStorage), cap(j.literals)) > maxPooledBytes {
 		return
 	}
 	clear(j.writes)
-	j.batch.Reset()
 	j.commands, j.literals, j.writes = j.commands[:0], j.literals[:0], j.writes[:0]
 	j.routes, j.keyStorage = j.routes[:0], j.keyStorage[:0]
-	j.encodedCount, j.shedKeyCount, j.valueBytes, j.sizeCheck.isValid = 0, 0, 0, false
+	j.encodedCount, j.shedKeyCount, j.valueBytes, j.sizeCheck.isValid, j.isTransaction = 0, 0, 0, false, false
 	jobPool.Put(j)
+}
+
+// batchOptions are equal for all reads of a job.
+type batchOptions struct {
+	budget        time.Duration
+	requiresFresh bool
+	scope         lookup.Scope
+}
+
+// sessionOptions are those of GET, MGET and the like.
+var sessionOptions = batchOptions{requiresFresh: true, scope: lookup.ScopeBaseTables}
+
+func getBatchOptions(batch *lookup.Batch) batchOptions {
+	return batchOptions{budget: batch.Budget, requiresFresh: batch.RequiresFresh, scope: batch.Scope}
+}
+
+func (o batchOptions) applyTo(batch *lookup.Batch) {
+	batch.Budget, batch.RequiresFresh, batch.Scope = o.budget, o.requiresFresh, o.scope
+}
+
+// mergeWith returns options that serve the reads of both.
+func (o batchOptions) mergeWith(other batchOptions) batchOptions {
+	return batchOptions{
+		budget:        cmp.Or(min(o.budget, other.budget), o.budget, other.budget),
+		requiresFresh: o.requiresFresh && other.requiresFresh,
+		scope:         max(o.scope, other.scope),
+	}
 }
 
 func (j *job) getItems(c *command) []lookup.Item { return j.batch.Items[c.start:c.end] }

@@ -51,7 +51,9 @@ func (w *replyWriter) tryWriteReferences() error {
 	}
 	o.parts = append(o.parts, o.data[start:])
 	writtenCount, err := w.socket.TryWriteParts(o.parts)
-	o.writtenCount = len(o.data)
+	unwrittenCount := len(o.data) + o.referencedBytes - writtenCount
+	o.memory.Resize(len(o.data) + unwrittenCount)
+	o.data, o.writtenCount = slices.Grow(o.data, unwrittenCount), len(o.data)
 	for _, part := range o.parts {
 		o.data = append(o.data, part[min(writtenCount, len(part)):]...)
 		writtenCount = max(writtenCount-len(part), 0)

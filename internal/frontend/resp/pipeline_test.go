@@ -18,6 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/testing/fakecache"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 )
 
 func TestReadsOfOneSocketReadShareABatch(t *testing.T) {
@@ -163,7 +164,7 @@ func TestPipelineOfLargeValuesIsNotLimitedAsOneRead(t *testing.T) {
 		for i := range commandCount {
 			require.True(t, value == c.readReplies(1)[0], "reply=%d", i)
 		}
-		require.Regexp(t, "^-STALE the values of one read exceed", c.runCommand("MGET"+strings.Repeat(" rec:a", commandCount)))
+		require.Regexp(t, "^-STALE too_large the values of one read exceed", c.runCommand("MGET"+strings.Repeat(" rec:a", commandCount)))
 	})
 }
 
@@ -185,32 +186,39 @@ func TestQueuedValuesAreBounded(t *testing.T) {
 	})
 }
 
+// The feed is submitted in three parts. With the longer delay, the third has waited past its deadline in the socket.
 func TestFeedGetsBackPressure(t *testing.T) {
-	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
-		const commandCount = 12_000
-		f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(time.Second)})
-		go c.sendCommands(slices.Repeat([]string{"SET price:a 1"}, commandCount)...)
-		time.Sleep(1500 * time.Millisecond)
-		require.InDelta(t, 4096, int(f.cache.GetIndex()), 1100)
-		require.Equal(t, []string{"OK"}, slices.Compact(c.readReplies(commandCount)))
-	})
+	for delay, expected := range map[time.Duration][]string{900 * time.Millisecond: {"OK"}, time.Second: {"OK", "-UNAVAILABLE the deadline has passed"}} {
+		runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+			const commandCount = 12_000
+			f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(delay)})
+			go c.sendCommands(slices.Repeat([]string{"SET price:a 1"}, commandCount)...)
+			time.Sleep(1500 * time.Millisecond)
+			require.InDelta(t, 4096, int(f.cache.GetIndex()), 1100)
+			require.Equal(t, expected, slices.Compact(c.readReplies(commandCount)))
+		})
+	}
 }
 
 func TestSheddingRefusesOnlyReads(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture, _ *client) {
 		serverSide, clientSide := net.Pipe()
-		connection := newConnection(t.Context(), f.server, serverSide)
+		connection := f.newConnection(serverSide)
 		var input string
 		for _, command := range []string{"GET price:a", "GET price:b", "SET price:a 1", "MGET price:a price:b", "FGET price:a", "FMGET 2 price:a price:b", "PING"} {
 			input += encodeCommand(strings.Split(command, " ")...)
 		}
+		const queueingDelay = 2 * admission.MaxOverloadDelay
+		for f.env.Admission.AdmitReads(queueingDelay, 1) {
+			time.Sleep(admission.TargetDelay)
+		}
 		go func() {
-			assert.NoError(t, connection.ConsumeInput(copy(connection.AcquireBuffer(), input), true))
-			assert.NoError(t, connection.ConsumeInput(copy(connection.AcquireBuffer(), encodeCommand("GET", "price:a")), false))
-			_, err := connection.FinishInput()
+			_, err := connection.ConsumeInput(copy(connection.AcquireBuffer(), input), queueingDelay)
+			assert.NoError(t, err)
+			_, err = connection.ConsumeInput(copy(connection.AcquireBuffer(), encodeCommand("GET", "price:a")), 0)
 			assert.NoError(t, err)
 		}()
-		const stale, refused = "-STALE overloaded: reads arrive faster than this node can answer them", "[refused overloaded 0 0 0 0]"
+		const stale, refused = "-STALE overloaded " + admission.RefusalReason, "[refused overloaded 0 0 0 0]"
 		replies := (&client{t: t, reader: bufio.NewReader(clientSide)}).readReplies(8)
 		require.Equal(t, []string{stale, stale, "OK", stale, refused, "[" + refused + " " + refused + "]", "PONG", "1"}, replies)
 		require.EqualValues(t, 7, testutil.ToFloat64(f.server.metrics.shedKeys))

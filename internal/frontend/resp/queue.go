@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
 
 // A connection's input is not read while its queue is past one of the first three limits.
@@ -20,25 +21,22 @@ const (
 	maxQueuedValueBytes = 16 << 20
 )
 
-const (
-	// commandTimeout keeps every reply within the 3 s that clients are promised.
-	commandTimeout = 2800 * time.Millisecond
-	// minCommitTime is the least time before its deadline at which a held write is still submitted.
-	minCommitTime = 500 * time.Millisecond
-)
+// commandTimeout keeps every reply within the 3 s that clients are promised.
+const commandTimeout = 2800 * time.Millisecond
 
 // queue holds the jobs of one connection whose replies are not all made.
 type queue struct {
 	// isDraining says that the draining goroutine owns the connection's writer. Only
 	// enqueueJob sets it, and only that goroutine clears it.
 	isDraining atomic.Bool
-	valueBytes atomic.Int64
 	// progressed wakes the draining goroutine and shrank the connection's. Each holds one signal.
 	progressed, shrank chan struct{}
 
-	mutex                sync.Mutex
-	jobs                 []*job
-	byteCount, writeCost int
+	mutex                            sync.Mutex
+	jobs                             []*job
+	byteCount, writeCost, valueBytes int
+	// memory covers byteCount and valueBytes.
+	memory memory.Reservation
 	// heldWrites are not submitted yet. The first waits for an earlier read, the others for the first.
 	heldWrites []*write
 	// encodedSequence is the number of the first command whose reply is not made.
@@ -63,7 +61,8 @@ func (q *queue) appendFloors(floors pathFloors) pathFloors {
 func (q *queue) isFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.jobs) >= maxQueuedJobs || q.writeCost >= maxQueuedWriteCost || q.byteCount >= maxQueuedBytes
+	return len(q.jobs) >= maxQueuedJobs || q.writeCost >= maxQueuedWriteCost || q.byteCount >= maxQueuedBytes ||
+		q.byteCount > memory.UnchargedBytes && q.memory.Budget.IsScarce()
 }
 
 func (q *queue) waitForSpace(ctx context.Context) error {
@@ -124,8 +123,8 @@ func (c *connection) appendJob(j *job) (isFirst bool) {
 	q.jobs = append(q.jobs, j)
 	q.byteCount += j.queuedBytes
 	q.writeCost += j.writeCost
+	q.memory.Resize(q.byteCount + q.valueBytes)
 	for _, w := range j.writes {
-		w.deadline = j.deadline
 		if len(q.heldWrites) == 0 && w.barrierSequence <= q.encodedSequence {
 			c.submitWrite(w)
 		} else {
@@ -153,19 +152,33 @@ func (c *connection) readPending(j *job) {
 	signal(c.queue.progressed)
 }
 
-// accountValues counts the values of j, or discards them if the queue holds too many already.
+// accountValues takes over the reservation of the values of j, or discards them if the queue or the
+// process holds too many already. A job whose replies have begun finds the queue empty.
 func (q *queue) accountValues(j *job) {
-	if q.valueBytes.Load() >= maxQueuedValueBytes {
+	valueBytes := countValueBytes(&j.batch)
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.valueBytes >= maxQueuedValueBytes || q.valueBytes > memory.UnchargedBytes && q.memory.Budget.IsScarce() {
 		j.discardAnswers()
-		return
+	} else {
+		j.valueBytes = valueBytes
+		q.valueBytes += valueBytes
+		q.memory.Resize(q.byteCount + q.valueBytes)
 	}
-	j.valueBytes = countValueBytes(&j.batch)
-	q.valueBytes.Add(int64(j.valueBytes))
+	j.batch.ReleaseValues()
+}
+
+// discardReplies returns the memory of a connection whose goroutines have ended.
+func (c *connection) discardReplies() {
+	if c.queue.memory.Resize(0); c.writer.hasOutput() {
+		c.writer.releaseOutput()
+	}
 }
 
 // drainQueue writes replies in order until the queue is empty or the connection fails.
 func (c *connection) drainQueue() {
 	var repeater repeater
+	defer repeater.batch.Reset()
 	for c.ctx.Err() == nil {
 		jobs, isDrained := c.advanceQueue()
 		if isDrained {
@@ -202,7 +215,8 @@ func (c *connection) advanceQueue() (jobs []*job, isDrained bool) {
 		q.jobs[0], q.jobs = nil, q.jobs[1:]
 		q.byteCount -= j.queuedBytes
 		q.writeCost -= j.writeCost
-		q.valueBytes.Add(-int64(j.valueBytes))
+		q.valueBytes -= j.valueBytes
+		q.memory.Resize(q.byteCount + q.valueBytes)
 		j.release()
 		signal(q.shrank)
 	}
@@ -221,11 +235,7 @@ func (c *connection) submitHeldWrites() {
 	for len(q.heldWrites) > 0 && q.heldWrites[0].barrierSequence <= q.encodedSequence {
 		w := q.heldWrites[0]
 		q.heldWrites[0], q.heldWrites = nil, q.heldWrites[1:]
-		if time.Until(w.deadline) >= minCommitTime {
-			c.submitWrite(w)
-		} else {
-			w.result.Store(&commit.Result{Outcome: commit.OutcomeUnavailable, Reason: "the write timed out behind an earlier read of this connection"})
-		}
+		c.submitWrite(w)
 	}
 }
 

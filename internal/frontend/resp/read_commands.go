@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 // maxBatchedKeys ends a job, so that its items stay in the processor's cache and in the pools.
@@ -18,7 +19,7 @@ const maxBatchedKeys = 1024
 type readOptions struct {
 	after  freshness.CommitIndex
 	floors pathFloors
-	budget time.Duration
+	batchOptions
 }
 
 func executeGet(c *connection, arguments [][]byte) error {
@@ -56,7 +57,7 @@ func (c *connection) addSessionRead(kind commandKind, keys [][]byte) error {
 		c.shedRead(kind, len(keys))
 		return nil
 	}
-	j := c.openReadJob(len(keys), 0, true)
+	j := c.openReadJob(len(keys), sessionOptions)
 	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, 0, c.floorHints)
 }
 
@@ -73,7 +74,7 @@ func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) 
 		}
 		c.optionFloors = options.floors
 	}
-	j := c.openReadJob(len(keys), options.budget, false)
+	j := c.openReadJob(len(keys), options.batchOptions)
 	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, options.after, options.floors)
 }
 
@@ -82,7 +83,7 @@ func (c *connection) shedRead(kind commandKind, keyCount int) {
 	j := c.openJob()
 	j.shedKeyCount += keyCount
 	if kind.isSessionRead() {
-		c.addLiteral("-STALE overloaded: reads arrive faster than this node can answer them\r\n")
+		c.addLiteral(shedError)
 		return
 	}
 	if kind == kindFMGet {
@@ -93,38 +94,44 @@ func (c *connection) shedRead(kind commandKind, keyCount int) {
 	j.commands = append(j.commands, command{kind: kindShedResults, end: int32(keyCount)})
 }
 
-// openReadJob returns a job whose batch has these options and room for keyCount keys.
-func (c *connection) openReadJob(keyCount int, budget time.Duration, requiresFresh bool) *job {
+// openReadJob returns a job whose batch has options and room for keyCount keys.
+func (c *connection) openReadJob(keyCount int, options batchOptions) *job {
 	j := c.openJob()
-	if batch := &j.batch; len(batch.Items) > 0 && (batch.Budget != budget || batch.RequiresFresh != requiresFresh || len(batch.Items)+keyCount > maxBatchedKeys) {
+	if batch := &j.batch; j.isTransaction {
+		options = options.mergeWith(getBatchOptions(batch))
+	} else if len(batch.Items) > 0 && (getBatchOptions(batch) != options || len(batch.Items)+keyCount > maxBatchedKeys) {
 		c.dispatchJob()
 		j = c.openJob()
 	}
-	j.batch.Budget, j.batch.RequiresFresh, j.principal = budget, requiresFresh, c.principal
+	options.applyTo(&j.batch)
+	j.principal = c.principal
 	return j
 }
 
 // addRead adds one command with all of keys, or nothing if a key is invalid.
 func (j *job) addRead(added command, keys [][]byte, after freshness.CommitIndex, floors pathFloors) error {
-	if len(keys) > keyspace.MaxBatchKeys {
-		return fmt.Errorf("key_count=%d exceeds the limit of %d", len(keys), keyspace.MaxBatchKeys)
+	if keyCount := len(j.batch.Items) + len(keys); keyCount > keyspace.MaxBatchKeys {
+		return fmt.Errorf("key_count=%d exceeds the limit of %d", keyCount, keyspace.MaxBatchKeys)
 	}
 	added.start = int32(len(j.batch.Items))
 	if err := j.addKeys(keys, after, floors); err != nil {
 		return err
 	}
 	added.end = int32(len(j.batch.Items))
-	j.commands = append(j.commands, added)
+	if j.commands = append(j.commands, added); !j.isTransaction {
+		j.batch.EndRequest()
+	}
 	return nil
 }
 
 // addGets adds a GET command for each of keys.
 func (c *connection) addGets(keys [][]byte) {
-	j := c.openReadJob(len(keys), 0, true)
+	j := c.openReadJob(len(keys), sessionOptions)
 	start := int32(len(j.batch.Items))
 	if !c.isShedding && j.addKeys(keys, 0, c.floorHints) == nil {
 		for i := range int32(len(keys)) {
 			j.commands = append(j.commands, command{kind: kindGet, isRESP3: c.isRESP3, start: start + i, end: start + i + 1})
+			j.batch.RequestEnds = append(j.batch.RequestEnds, int(start+i+1))
 		}
 		return
 	}
@@ -143,6 +150,7 @@ func (j *job) addKeys(keys [][]byte, after freshness.CommitIndex, floors pathFlo
 	clear(items)
 	var table *tableEntry
 	var floor freshness.CommitIndex
+	var route keyRoute
 	for i, key := range keys {
 		if table == nil || !table.keyPrefix.HasKey(key) {
 			if table, err = j.catalog.findTable(key); err != nil {
@@ -151,9 +159,10 @@ func (j *job) addKeys(keys [][]byte, after freshness.CommitIndex, floors pathFlo
 			if err := j.principal.CheckRead(table.definition); err != nil {
 				return err
 			}
-			floor = max(after, floors.getFloor(table.path))
+			floor, route = max(after, floors.getFloor(table.path)), table.keyRoute
+			route.group = j.batch.Scope.SelectGroup(table.definition.Index, table.isView)
 		}
-		items[i].Key, items[i].Floor, routes[i] = key, floor, table.keyRoute
+		items[i].Key, items[i].Floor, routes[i] = key, floor, route
 	}
 	j.batch.Items, j.routes = j.batch.Items[:end], j.routes[:end]
 	return nil
@@ -183,8 +192,10 @@ func (o *readOptions) parseArguments(current *catalog, arguments [][]byte) error
 				return err
 			}
 			arguments = arguments[2:]
+		case isKeyword(name, "SNAPSHOT"):
+			o.scope, arguments = lookup.ScopeBatch, arguments[1:]
 		default:
-			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, FLOOR path as_of, WROTE table index or BUDGET ms", name)
+			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, FLOOR path as_of, WROTE table index, BUDGET ms or SNAPSHOT", name)
 		}
 	}
 	return nil

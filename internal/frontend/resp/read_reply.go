@@ -8,6 +8,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
@@ -50,6 +51,16 @@ func (w *replyWriter) encodeGets(j *job, now clock.Time) int {
 	return w.appendValues(j, &run, w.floors, now)
 }
 
+// checkSnapshot reports whether the keys of a transaction must be read again.
+func (w *replyWriter) checkSnapshot(j *job, c *command, now clock.Time) encodeState {
+	for i := range j.batch.Items {
+		if j.needsRepeat(c, &j.batch.Items[i], w.floors.getFloor(j.routes[i].path), now) {
+			return stateRepeat
+		}
+	}
+	return stateEncoded
+}
+
 // encodeRead makes the reply of c, or leaves the output unchanged if keys must be read again.
 func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState {
 	output := w.output
@@ -61,7 +72,11 @@ func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState
 	if c.kind.isSessionRead() {
 		// The keys of one command are concurrent, so each is checked against the floors from before it.
 		output.floors = append(output.floors[:0], w.floors...)
-		if freshCount = w.appendValues(j, c, output.floors, now); freshCount < keyCount {
+		checkedFloors := output.floors
+		if j.isTransaction {
+			checkedFloors = make(pathFloors, len(w.floors))
+		}
+		if freshCount = w.appendValues(j, c, checkedFloors, now); freshCount < keyCount {
 			copy(w.floors, output.floors)
 		} else if c.kind > kindMGet {
 			output.data = appendSummary(output.data, c.kind, j.getItems(c))
@@ -146,7 +161,7 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 		case answer.State == lookup.StatePending:
 			return freshCount
 		case answer.State != lookup.StateAnswered || path.status == freshness.StatusRefused:
-			data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), []byte(answer.DescribeRefusal(path.age)))
+			data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), []byte(describeRefusal(answer, path.age)))
 			data = append(data, ":0\r\n:0\r\n:0\r\n:0\r\n"...)
 			continue
 		case path.status == freshness.StatusDegraded:
@@ -174,7 +189,16 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 	return freshCount
 }
 
-const shedResult = "*6\r\n$7\r\nrefused\r\n$10\r\noverloaded\r\n:0\r\n:0\r\n:0\r\n:0\r\n"
+// describeRefusal returns the reason of a refusal, whose first word is its lookup.Code.
+func describeRefusal(answer *lookup.Answer, age time.Duration) string {
+	return answer.GetRefusalCode().String() + " " + answer.DescribeRefusal(age)
+}
+
+const (
+	shedError = "-STALE overloaded " + admission.RefusalReason + "\r\n"
+	// shedResult has only the code, because it is sent for each key.
+	shedResult = "*6\r\n$7\r\nrefused\r\n$10\r\noverloaded\r\n:0\r\n:0\r\n:0\r\n:0\r\n"
+)
 
 var shedResults = strings.Repeat(shedResult, 64)
 
@@ -212,7 +236,7 @@ func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, st
 		case item.State == lookup.StateInvalid:
 			failure = appendError(nil, "ERR", item.Reason)
 		case status != freshness.StatusFresh && c.kind.isSessionRead():
-			reason := item.DescribeRefusal(age)
+			reason := describeRefusal(&item.Answer, age)
 			message := fmt.Sprintf("%s key=%.80q", reason, item.Key)
 			if !strings.Contains(reason, " path=") {
 				message += " path=" + j.catalog.pathNames[j.routes[i].path]

@@ -37,6 +37,9 @@ func isBelowFloor(answer *lookup.Answer, floor freshness.CommitIndex) bool {
 
 // needsRepeat reports whether an item of c must be read again before its reply is made at now.
 func (j *job) needsRepeat(c *command, item *lookup.Item, floor freshness.CommitIndex, now clock.Time) bool {
+	if j.isTransaction && c.kind != kindSnapshot {
+		return false
+	}
 	switch item.State {
 	case lookup.StatePending:
 		return true
@@ -73,7 +76,8 @@ type repeatTarget struct {
 func (r *repeater) repeatReads(c *connection, jobs []*job) {
 	head := jobs[0]
 	r.batch.Reset()
-	r.batch.Budget, r.batch.Reserve, r.batch.RequiresFresh = head.batch.Budget, head.batch.Reserve, head.batch.RequiresFresh
+	getBatchOptions(&head.batch).applyTo(&r.batch)
+	r.batch.Reserve, r.batch.Memory.Budget = head.batch.Reserve, &c.server.env.ReplyMemory
 	r.targets = r.targets[:0]
 	r.collectKeys(jobs, slices.Clone(c.writer.floors), c.server.env.Clock.Now().Add(ageRepeatSlack))
 	if len(r.targets) == 0 {
@@ -110,7 +114,7 @@ func (r *repeater) repeatReads(c *connection, jobs []*job) {
 // collectKeys follows the commands that are ready, with the floors that each would have.
 func (r *repeater) collectKeys(jobs []*job, floors pathFloors, now clock.Time) {
 	for _, j := range jobs {
-		if j.isReading.Load() || len(j.batch.Items) > 0 && (j.batch.Budget != r.batch.Budget || j.batch.RequiresFresh != r.batch.RequiresFresh) {
+		if j.isReading.Load() || len(j.batch.Items) > 0 && getBatchOptions(&j.batch) != getBatchOptions(&r.batch) {
 			return
 		}
 		for i := j.encodedCount; i < len(j.commands); i++ {
@@ -130,17 +134,28 @@ func (r *repeater) collectKeys(jobs []*job, floors pathFloors, now clock.Time) {
 	}
 }
 
+// collectCommand adds every key that shares its as-of with one that needs a repeat.
 func (r *repeater) collectCommand(j *job, c *command, floors *pathFloors, now clock.Time) {
-	for i := int(c.start); i < int(c.end); i++ {
-		item := &j.batch.Items[i]
-		floor := item.Floor
+	getFloor := func(i int32) freshness.CommitIndex {
 		if c.kind.isSessionRead() {
-			floor = floors.getFloor(j.routes[i].path)
+			return max(j.batch.Items[i].Floor, floors.getFloor(j.routes[i].path))
 		}
-		if j.needsRepeat(c, item, floor, now) {
-			r.batch.AddKey(item.Key, floor)
-			r.targets = append(r.targets, repeatTarget{job: j, command: c, item: item})
+		return j.batch.Items[i].Floor
+	}
+	groups := make([]uint16, 0, 4)
+	for i := c.start; i < c.end; i++ {
+		if group := j.routes[i].group; !slices.Contains(groups, group) && j.needsRepeat(c, &j.batch.Items[i], getFloor(i), now) {
+			groups = append(groups, group)
 		}
+	}
+	if len(groups) > 0 {
+		for i := c.start; i < c.end; i++ {
+			if item := &j.batch.Items[i]; slices.Contains(groups, j.routes[i].group) {
+				r.batch.AddKey(item.Key, getFloor(i))
+				r.targets = append(r.targets, repeatTarget{job: j, command: c, item: item})
+			}
+		}
+		r.batch.EndRequest()
 	}
 	if c.kind.isSessionRead() {
 		j.raiseFloors(c, floors)

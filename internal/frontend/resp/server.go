@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -15,15 +14,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
+	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 	"github.com/betterfield/freshpath/internal/transport/wire"
-)
-
-const (
-	// defaultMaxConnections counts Redis clients and Go clients together.
-	defaultMaxConnections = 50_000
-	// lingerTimeout is how long input is discarded after a final error. Closing a socket that has
-	// unread input resets it, and the client would lose the error.
-	lingerTimeout = time.Second
 )
 
 // Server is the Redis front end of one cache.
@@ -32,13 +25,11 @@ type Server struct {
 	reader    lookup.Reader
 	committer commit.Committer
 	serveWire func(context.Context, net.Conn)
-	poller    delivery.Poller
 	metrics   metrics
 	startedAt clock.Time
 	catalog   atomic.Pointer[catalog]
 
-	maxConnections   int64
-	connectionCount  atomic.Int64
+	connections      *descriptors.ConnectionLimit
 	lastConnectionID atomic.Int64
 	// largeInputBytes is the size of all input buffers that have outgrown inputBufferBytes.
 	largeInputBytes atomic.Int64
@@ -53,11 +44,9 @@ type metrics struct {
 // NewServer returns a Server. A connection whose first byte is wire.MagicByte goes to serveWire,
 // with that byte unread.
 func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer, serveWire func(context.Context, net.Conn)) *Server {
-	s := &Server{env: env, reader: reader, committer: committer, serveWire: serveWire, startedAt: env.Clock.Now(), maxConnections: defaultMaxConnections}
+	s := &Server{env: env, reader: reader, committer: committer, serveWire: serveWire, startedAt: env.Clock.Now()}
+	s.connections = descriptors.NewConnectionLimit(descriptors.ReadBudget(true).ClientConnections)
 	s.catalog.Store(&catalog{})
-	if prefetcher, canPrefetch := reader.(keyPrefetcher); canPrefetch {
-		s.poller.PrepareRound = func(receivers []delivery.Receiver) { prefetchRound(prefetcher, receivers) }
-	}
 	factory := promauto.With(env.Metrics)
 	s.metrics = metrics{
 		keys: factory.NewCounterVec(prometheus.CounterOpts{
@@ -75,26 +64,34 @@ func NewServer(env *environment.Environment, reader lookup.Reader, committer com
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_resp_connections", Help: "Open connections of Redis clients and Go clients.",
-	}, func() float64 { return float64(s.connectionCount.Load()) })
+	}, func() float64 { return float64(s.connections.CountConnections()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "freshpath_unsent_reply_bytes", Help: "Memory of large replies that clients have yet to read, over all protocols.",
+	}, func() float64 { return float64(env.ReplyMemory.GetUsedBytes()) })
 	return s
 }
 
-// Serve accepts connections until ctx ends, and returns after they are closed.
+// Serve accepts connections until ctx ends, and returns after they are closed. listener must have been
+// opened after NewServer.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	wire.AcceptConnections(ctx, listener, s.serveSocket)
+	wire.AcceptConnections(ctx, delivery.NewListener(listener, s.env.Clock, s.startedAt, &s.env.ReplyMemory, s.countDrop), s.connections, s.serveSocket)
 }
 
-func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
-	defer s.connectionCount.Add(-1)
-	if s.connectionCount.Add(1) > s.maxConnections {
-		s.refuseSocket(socket, "connection_limit", fmt.Errorf("max number of clients reached: limit=%d", s.maxConnections))
+func (s *Server) serveSocket(ctx context.Context, accepted net.Conn) {
+	socket := accepted.(*delivery.Conn)
+	if descriptors.GetSlot(ctx).IsRefused {
+		s.refuseSocket(socket, "connection_limit", fmt.Errorf("max number of clients reached: limit=%d", s.connections.GetMaxCount()))
 		return
 	}
-	switch ctx, socket, firstByte, err := s.negotiateProtocol(ctx, socket); {
+	switch ctx, plaintext, firstByte, err := s.negotiateProtocol(ctx, socket); {
 	case err != nil:
 	case firstByte == wire.MagicByte:
-		s.serveWire(ctx, &prefixedConn{Conn: wire.AccelerateSocket(socket), prefix: []byte{firstByte}})
+		socket.StopObservingInput()
+		s.serveWire(ctx, &prefixedConn{Conn: plaintext, prefix: []byte{firstByte}})
 	default:
+		if session, isEncrypted := plaintext.(*tlsconn.Conn); isEncrypted {
+			socket.EnableEncryption(session)
+		}
 		newConnection(ctx, s, socket).serve(firstByte)
 	}
 }

@@ -13,7 +13,7 @@ func executeInfo(c *connection, arguments [][]byte) error {
 	sections := []struct{ name, fields string }{
 		{"Server", fmt.Sprintf("redis_version:%s\r\nserver_name:freshpath\r\nredis_mode:cluster\r\nrun_id:%s\r\nuptime_in_seconds:%d\r\nnode_name:%s\r\navailability_zone:%s",
 			redisVersion, computeNodeID(s.env.Self.Name), int(s.env.Clock.Now().Sub(s.startedAt).Seconds()), s.env.Self.Name, s.env.Self.Region)},
-		{"Clients", fmt.Sprintf("connected_clients:%d\r\nmaxclients:%d", s.connectionCount.Load(), s.maxConnections)},
+		{"Clients", fmt.Sprintf("connected_clients:%d\r\nmaxclients:%d", s.connections.CountConnections(), s.connections.GetMaxCount())},
 		{"Memory", fmt.Sprintf("maxmemory:%d", s.env.Config.Load().Cache.MaxMemory)},
 		{"Persistence", "loading:0"},
 		{"Replication", "role:master\r\nconnected_slaves:0"},
@@ -47,7 +47,7 @@ func executeConfig(c *connection, arguments [][]byte) error {
 	}
 	parameters := [][2]string{
 		{"save", ""}, {"appendonly", "no"}, {"databases", "1"}, {"cluster-enabled", "yes"}, {"cluster-require-full-coverage", "no"},
-		{"maxclients", strconv.FormatInt(c.server.maxConnections, 10)},
+		{"maxclients", strconv.Itoa(c.server.connections.GetMaxCount())},
 		{"maxmemory", strconv.FormatInt(c.server.env.Config.Load().Cache.MaxMemory, 10)},
 	}
 	var reply keyValues

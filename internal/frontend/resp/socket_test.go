@@ -6,11 +6,14 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/testing/fakecache"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -53,7 +56,7 @@ func TestLargeInputBufferIsReleased(t *testing.T) {
 }
 
 func TestConnectionLimit(t *testing.T) {
-	f := newFixture(t, wire.TCP{}, 1, func(s *Server) { s.maxConnections = 1 })
+	f := newFixture(t, wire.TCP{}, 1, func(s *Server) { s.connections = descriptors.NewConnectionLimit(1) })
 	require.Equal(t, "PONG", f.dialClient().runCommand("PING"))
 	require.Equal(t, "-ERR max number of clients reached: limit=1", f.dialClient().runCommand("PING"))
 }
@@ -86,7 +89,7 @@ func TestClientThatDoesNotReadIsDropped(t *testing.T) {
 	idle, stalled := f.dialClient(), f.dialClient()
 	require.Equal(t, "nil", idle.runCommand("GET order:none"))
 	stalled.sendCommands(slices.Repeat([]string{"GET order:a"}, 8)...)
-	require.Eventually(t, func() bool { return f.server.connectionCount.Load() == 1 }, 20*time.Second, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return f.server.connections.CountConnections() == 1 }, 20*time.Second, 10*time.Millisecond)
 	byteCount, err := io.Copy(io.Discard, stalled.reader)
 	require.Error(t, err)
 	require.Less(t, int(byteCount), len(value))
@@ -123,4 +126,24 @@ func TestLargeValuesSurvivePartialWritesAndWithdrawnReplies(t *testing.T) {
 	expected := []string{"small", replies[1], "[" + first + " small " + first + "]", "[" + strings.Repeat(second+" ", 19) + second + "]", replies[4], second}
 	require.True(t, slices.Equal(expected, replies))
 	require.True(t, c.runCommand("MGET"+strings.Repeat(" rec:a", maxReferenceCount+20)) == "["+strings.Repeat(first+" ", maxReferenceCount+19)+first+"]")
+}
+
+func TestUnreadRepliesAreBoundedForTheProcess(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+		const valueCount = 48
+		value, command := strings.Repeat("v", 1<<20), "MGET"+strings.Repeat(" rec:large", valueCount)
+		f.cache.SetRows("rec:large", value, "rec:small", "1")
+		for range 20 {
+			f.dialClient().sendCommands(command)
+			synctest.Wait()
+		}
+		require.InDelta(t, memory.MaxReplyBytes, f.env.ReplyMemory.GetUsedBytes(), valueCount<<20)
+		require.Equal(t, "1", c.runCommand("GET rec:small"))
+		require.Regexp(t, "^-STALE overloaded the unsent replies", c.runCommand("GET rec:large"))
+		time.Sleep(3 * time.Second)
+		require.Zero(t, f.env.ReplyMemory.GetUsedBytes()/(memory.MaxReplyBytes/2))
+		require.True(t, c.runCommand("GET rec:large") == value)
+		time.Sleep(time.Minute)
+		require.Zero(t, f.env.ReplyMemory.GetUsedBytes())
+	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // transaction collects the commands between MULTI and EXEC: either writes, which commit as one
-// request, or reads. A mix could not be isolated.
+// request, or reads, which are one snapshot. A mix could not be isolated.
 type transaction struct {
 	// merged is nil before the first write.
 	merged *write
@@ -73,14 +73,28 @@ func executeExec(c *connection, _ [][]byte) error {
 	case t.merged != nil:
 		return c.addWrite(t.merged)
 	default:
-		c.addLiteral(string(appendNumber(nil, '*', uint64(len(t.reads)))))
-		for _, read := range t.reads {
-			if err := read.spec.execute(c, read.arguments); err != nil {
-				c.addError(err)
-			}
-		}
+		c.addSnapshot(t.reads)
 	}
 	return nil
+}
+
+// addSnapshot makes reads one request in a job of their own, so that their base-table keys have one as-of.
+func (c *connection) addSnapshot(reads []queuedRead) {
+	c.dispatchJob()
+	j := c.openJob()
+	sessionOptions.applyTo(&j.batch)
+	j.isTransaction, j.commands = true, append(j.commands, command{kind: kindSnapshot})
+	c.addLiteral(string(appendNumber(nil, '*', uint64(len(reads)))))
+	for _, read := range reads {
+		if err := read.spec.execute(c, read.arguments); err != nil {
+			c.addError(err)
+		}
+	}
+	j.commands[0].end = int32(len(j.batch.Items))
+	for i := range j.routes {
+		j.routes[i].group = 0 // A later command can have widened the scope.
+	}
+	c.dispatchJob()
 }
 
 func (t *transaction) queueCommand(spec *commandSpec, arguments [][]byte) error {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
@@ -37,7 +36,6 @@ type write struct {
 	writtenPaths, guardedPaths []pathID
 	// barrierSequence is the command before which all replies must be made before the submission.
 	barrierSequence uint64
-	deadline        time.Time
 	result          atomic.Pointer[commit.Result]
 }
 
@@ -47,6 +45,7 @@ func (c *connection) addWrite(w *write) error {
 	if err := c.principal.AuthorizeCommit(j.catalog.config, &w.request); err != nil {
 		return err
 	}
+	w.request.Deadline = c.socket.GetArrivalTime().Add(commit.MaxOrderingDelay)
 	for i := range w.request.Writes {
 		w.writtenPaths = j.catalog.addAffectedPaths(w.writtenPaths, w.request.Writes[i].Key)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
@@ -29,6 +30,7 @@ type outputBuffer struct {
 	data         []byte
 	writtenCount int
 	expiresAt    clock.Time
+	memory       memory.Reservation
 	// paths is indexed by pathID.
 	paths []pathOutput
 	// floors holds those from before the current command.
@@ -97,6 +99,7 @@ func (w *replyWriter) flush() error {
 }
 
 func (w *replyWriter) releaseOutput() {
+	w.output.memory.Resize(0)
 	if cap(w.output.data) <= maxPooledBytes {
 		outputPool.Put(w.output)
 	}
@@ -119,6 +122,7 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 	if w.output == nil {
 		w.output = outputPool.Get().(*outputBuffer)
 		w.output.data, w.output.writtenCount, w.output.expiresAt = w.output.data[:0], 0, delivery.NoExpiry
+		w.output.memory.Budget = &w.server.env.ReplyMemory
 	}
 	if j.catalog.revision > w.catalogRevision {
 		w.adoptCatalog(j.catalog)
@@ -144,8 +148,10 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 			state = w.encodeWrite(j.writes[c.start], c.isRESP3)
 		case isReading:
 			state = stateWaiting
+		case c.kind == kindSnapshot:
+			state = w.checkSnapshot(j, c, now)
 		default:
-			if c.kind == kindGet {
+			if c.kind == kindGet && !j.isTransaction {
 				if count := w.encodeGets(j, now); count > 0 {
 					j.encodedCount += count
 					continue
@@ -158,6 +164,7 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 		}
 	}
 	output.publishKeyCounts(j.catalog)
+	output.memory.Resize(len(output.data))
 	if len(output.data) == 0 {
 		w.releaseOutput()
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 )
 
 const (
@@ -42,13 +43,13 @@ func (s *Store) buildEngineOptions() *pebble.Options {
 		Logger:                      pebbleLogger{failure: &s.failure},
 		Cache:                       s.blockCache,
 		FormatMajorVersion:          pebbleFormat,
+		MaxOpenFiles:                descriptors.ReadBudget(false).TableFiles,
 		DisableWAL:                  true,
 		MemTableSize:                unusedMemtableBytes,
 		MemTableStopWritesThreshold: neverStall,
 		L0StopWritesThreshold:       neverStall,
 		L0CompactionThreshold:       12 + int(s.computeJitter()%5),
 		LBaseMaxBytes:               16 * s.options.MemtableBytes,
-		MaxOpenFiles:                4096,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(maxCompactionCount, (runtime.GOMAXPROCS(0)+1)/2) },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {

@@ -3,16 +3,17 @@
 package fakecache
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
@@ -118,35 +119,45 @@ func (c *Cache) getReadDelay(key []byte) time.Duration {
 	return c.behavior.GetReadDelay(string(key))
 }
 
+// answerItems reads every group with a pending item at one as-of.
 func (c *Cache) answerItems(batch *lookup.Batch, position freshness.CommitIndex, isSelected func(key []byte) bool) (isComplete bool) {
 	isComplete = true
-	valueBytes := 0
-	for i := range batch.Items {
-		item := &batch.Items[i]
-		if item.State != lookup.StatePending {
-			continue
+	for items := range batch.IterateRequests() {
+		tables, asOfs, isPending := make([]*config.Table, len(items)), map[uint16]freshness.CommitIndex{}, map[uint16]bool{}
+		for i := range items {
+			var err error
+			if item := &items[i]; item.State != lookup.StatePending && item.Key == nil {
+				continue
+			} else if tables[i], err = c.env.Config.Load().ResolveKey(item.Key); err != nil {
+				item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+			} else {
+				item.Group = batch.Scope.SelectGroup(tables[i].Index, tables[i].View != nil)
+				asOfs[item.Group] = max(asOfs[item.Group], position, min(item.Floor, c.index))
+				isPending[item.Group] = isPending[item.Group] || item.State == lookup.StatePending
+			}
 		}
-		table, err := c.env.Config.Load().ResolveKey(item.Key)
-		asOf := max(position, item.Floor)
-		value, version := c.findRow(item.Key, asOf)
-		switch {
-		case err != nil:
-			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
-		case !isSelected(item.Key):
-			isComplete = false
-		case item.Floor > c.index:
-			item.Refuse(fmt.Sprintf("as_of=%d is below the session's floor=%d", c.index, item.Floor))
-		case valueBytes+len(value) > keyspace.MaxReadBytes:
-			item.Refuse("the values of one read exceed the limit")
-		default:
-			valueBytes += len(value)
-			item.Answer = lookup.Answer{
-				State: lookup.StateAnswered, Found: version != 0, Value: value, Version: version, AsOf: asOf,
-				Moment: freshness.NewMoment(c.env.Clock.Now().Add(-c.behavior.Age)), Limits: table.Path.Limits.TightenBudget(batch.Budget),
+		for i, table := range tables {
+			switch item := &items[i]; {
+			case table == nil || item.State > lookup.StateAnswered || !isPending[item.Group]:
+			case !isSelected(item.Key):
+				isComplete = false
+			default:
+				c.answerItem(batch, item, table, asOfs[item.Group])
 			}
 		}
 	}
 	return isComplete
+}
+
+func (c *Cache) answerItem(batch *lookup.Batch, item *lookup.Item, table *config.Table, asOf freshness.CommitIndex) {
+	if item.Floor > c.index {
+		item.RefuseWithCode(lookup.CodeFloorNotReached, fmt.Sprintf("as_of=%d is below the session's floor=%d", c.index, item.Floor))
+	} else if value, version := c.findRow(item.Key, asOf); batch.ReserveValue(&item.Answer, len(value)) {
+		item.Answer = lookup.Answer{
+			State: lookup.StateAnswered, Found: version != 0, Value: value, Version: version, AsOf: asOf, ValidFrom: cmp.Or(version, asOf), ValidThrough: asOf,
+			Moment: freshness.NewMoment(c.env.Clock.Now().Add(-c.behavior.Age)), Limits: table.Path.Limits.TightenBudget(batch.Budget),
+		}
+	}
 }
 
 func (c *Cache) findRow(key []byte, asOf freshness.CommitIndex) (value []byte, version freshness.CommitIndex) {
@@ -174,6 +185,10 @@ func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result))
 	c := s.cache
 	if err := c.env.Config.Load().ValidateCommit(request); err != nil {
 		onResult(commit.Result{Outcome: commit.OutcomeInvalid, Reason: err.Error()})
+		return
+	}
+	if request.Deadline != 0 && c.env.Clock.Now() >= request.Deadline {
+		onResult(commit.Result{Outcome: commit.OutcomeUnavailable, Reason: "the deadline has passed"})
 		return
 	}
 	var retained commit.Request

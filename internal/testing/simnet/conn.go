@@ -42,6 +42,8 @@ type pipe struct {
 
 	mutex   sync.Mutex
 	changed *sync.Cond
+	// inputWait is the result of GetInputWait.
+	inputWait time.Duration
 	// arrivalTimer wakes the reader when the first segment is due.
 	arrivalTimer                            *time.Timer
 	buffer                                  bytes.Buffer
@@ -118,6 +120,7 @@ func (p *pipe) readArrived(data []byte) (readBytes int, err error) {
 	if p.segments[0].byteCount == 0 {
 		return 0, io.EOF
 	}
+	p.inputWait = time.Since(cmp.Or(p.segments[0].arrivedAt, p.segments[0].computeArrivalTime(p.link.Load())))
 	for hasMore := true; hasMore; hasMore = readBytes < len(data) && p.checkArrival() && p.segments[0].byteCount > 0 {
 		first := &p.segments[0]
 		count := copy(data[readBytes:], p.buffer.Next(min(first.byteCount, len(data)-readBytes)))
@@ -170,6 +173,13 @@ func (c *conn) GetArrivalTime() time.Time {
 	c.input.mutex.Lock()
 	defer c.input.mutex.Unlock()
 	return c.input.lastArrivedAt
+}
+
+// GetInputWait returns how long the first byte that Read returned had waited on the host.
+func (c *conn) GetInputWait() time.Duration {
+	c.input.mutex.Lock()
+	defer c.input.mutex.Unlock()
+	return c.input.inputWait
 }
 
 func (c *conn) Write(data []byte) (writtenBytes int, err error) {

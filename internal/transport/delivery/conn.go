@@ -1,10 +1,13 @@
 package delivery
 
 import (
+	"cmp"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -12,39 +15,55 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// stallTimeout is how long a write may make no progress, whatever its expiry.
-const stallTimeout = 30 * time.Second
+const (
+	// stallTimeout is how long a write may make no progress, whatever its expiry.
+	stallTimeout = 30 * time.Second
+	// scarceStallTimeout replaces it while the memory of replies is scarce.
+	scarceStallTimeout = time.Second
+	lingerTimeout      = time.Second
+)
 
 // ErrExpired reports that the connection was reset because a reply was not delivered in time.
 var ErrExpired = errors.New("the reply expired before the client received it")
 
-// Conn is a net.Conn whose output expires. One goroutine at a time may write.
+// Conn is a net.Conn whose output expires. One goroutine at a time may read, and one may write.
 type Conn struct {
 	net.Conn
-	clock     clock.Clock
-	onExpired func()
-	// socket is nil unless the connection is a Linux TCP socket.
-	socket *socket
-	guard  guard
-	// encryption is nil without TLS. With it, the embedded Conn carries ciphertext.
-	encryption *encryption
+	clock    clock.Clock
+	listener *Listener
+	// raw is nil unless the connection is a TCP socket, and socket unless that is Linux's.
+	raw        syscall.RawConn
+	socket     *socket
+	descriptor int32
+	// isUnobserved removes the connection from the sweeps of listener.
+	isUnobserved atomic.Bool
+	arrivals     arrivalLog
+	inputState
 
+	guard guard
+	// encryption is nil without TLS. With it, the embedded Conn carries ciphertext.
+	encryption   *encryption
 	expiresAt    clock.Time
 	writtenBytes atomic.Uint64
 	isAborted    atomic.Bool
 }
 
-// NewConn takes over conn, to which at most a TLS handshake has been written. onExpired is called
-// at most once, on any goroutine, when an expired reply resets the connection.
-func NewConn(conn net.Conn, nodeClock clock.Clock, onExpired func()) *Conn {
-	c := &Conn{Conn: conn, clock: nodeClock, onExpired: onExpired, expiresAt: NoExpiry}
-	if session, isEncrypted := conn.(*tlsconn.Conn); isEncrypted {
-		c.Conn, c.encryption = session.Conn, &encryption{session: session}
-		c.writtenBytes.Store(uint64(session.CountHandshakeBytes()))
+func newConn(accepted net.Conn, listener *Listener) *Conn {
+	c := &Conn{Conn: wire.AccelerateSocket(accepted), clock: listener.clock, listener: listener, expiresAt: NoExpiry}
+	if tcp, isTCP := accepted.(*net.TCPConn); isTCP {
+		c.raw, _ = tcp.SyscallConn() // It fails only for the zero TCPConn.
+		_ = c.raw.Control(func(fd uintptr) { c.descriptor = int32(fd) })
+		c.socket, c.arrivals.marks = newSocket(c), []arrivalMark{{notBefore: listener.queueEmptyAt}}
+		c.attemptRead = func(fd uintptr) bool {
+			c.readCount, c.readErr = c.readSocket(fd, c.buffer)
+			return c.readCount > 0 || c.readErr != nil
+		}
 	}
-	c.Conn, c.socket = wire.AccelerateSocket(c.Conn), newSocket(c.Conn)
 	return c
 }
+
+// EnableEncryption makes the writes and Receive use session, whose handshake has run over c.
+func (c *Conn) EnableEncryption(session *tlsconn.Conn) { c.encryption = &encryption{session: session} }
 
 // SetExpiry sets the expiry of the following writes.
 func (c *Conn) SetExpiry(expiresAt clock.Time) { c.expiresAt = expiresAt }
@@ -66,7 +85,7 @@ func (c *Conn) tryWriteSocket(data []byte) (int, error) {
 		return 0, err
 	}
 	byteCount, err := c.socket.tryWrite(data)
-	c.endWrite(byteCount, len(data))
+	c.endWrite(byteCount, len(data), err)
 	return byteCount, err
 }
 
@@ -83,17 +102,22 @@ func (c *Conn) TryWriteParts(parts [][]byte) (int, error) {
 		return 0, err
 	}
 	byteCount, err := c.socket.tryWriteParts(parts)
-	c.endWrite(byteCount, totalCount)
+	c.endWrite(byteCount, totalCount, err)
 	return byteCount, err
 }
 
 // endWrite records that the socket took byteCount of the offeredCount bytes of beginWrite.
-func (c *Conn) endWrite(byteCount, offeredCount int) {
+func (c *Conn) endWrite(byteCount, offeredCount int, err error) {
 	if writtenBytes := c.writtenBytes.Add(uint64(byteCount)); byteCount < offeredCount {
 		c.guard.truncateMarks(writtenBytes)
 	}
-	c.socket.recordWrite(byteCount, byteCount < offeredCount)
+	if c.socket.recordWrite(byteCount, byteCount < offeredCount); errors.Is(err, ErrExpired) {
+		c.dropConnection(DropExpiredReply)
+	}
 }
+
+// hasExpired is the last step before a system call that sends.
+func (c *Conn) hasExpired() bool { return c.expiresAt != NoExpiry && c.clock.Now() >= c.expiresAt }
 
 // Write writes all of data, or resets the connection at the expiry or after stallTimeout.
 func (c *Conn) Write(data []byte) (int, error) {
@@ -110,40 +134,50 @@ func (c *Conn) writeSocket(data []byte) (totalCount int, err error) {
 			return totalCount, err
 		}
 	}
-	for {
-		lifetime, err := c.beginWrite(len(data) - totalCount)
+	for progressedAt := time.Now(); ; {
+		lifetime, err := c.beginWrite(0)
 		if err != nil {
 			return totalCount, err
 		}
-		_ = c.SetWriteDeadline(time.Now().Add(min(lifetime, stallTimeout)))
-		byteCount, err := c.Conn.Write(data[totalCount:])
+		_ = c.SetWriteDeadline(time.Now().Add(min(lifetime, scarceStallTimeout)))
+		byteCount, err := c.writeUntilDeadline(data[totalCount:])
 		_ = c.SetWriteDeadline(time.Time{})
-		totalCount += byteCount
-		if c.writtenBytes.Add(uint64(byteCount)); c.socket != nil {
-			c.socket.recordWrite(byteCount, true)
-		}
-		switch {
+		switch totalCount += byteCount; {
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return totalCount, err
-		case lifetime <= stallTimeout:
-			c.abortExpired()
-			return totalCount, ErrExpired
-		case byteCount == 0:
-			c.Abort()
+		case byteCount > 0 || lifetime < scarceStallTimeout:
+			progressedAt = time.Now()
+		case time.Since(progressedAt) >= stallTimeout || c.listener.replyMemory.IsScarce():
+			c.dropConnection(DropUnreadReply)
 			return totalCount, err
 		}
 	}
+}
+
+func (c *Conn) writeUntilDeadline(data []byte) (int, error) {
+	if c.socket == nil {
+		return c.Conn.Write(data)
+	}
+	var totalCount int
+	var writeErr error
+	err := c.raw.Write(func(uintptr) (isDone bool) {
+		for byteCount := 1; byteCount > 0 && totalCount < len(data); totalCount += byteCount {
+			byteCount, writeErr = c.tryWriteSocket(data[totalCount:])
+		}
+		return writeErr != nil || totalCount == len(data)
+	})
+	return totalCount, cmp.Or(writeErr, err)
 }
 
 // beginWrite returns the time left until the expiry. It reads the clock itself, because the process
 // may have been stopped since the reply was labeled.
 func (c *Conn) beginWrite(byteCount int) (time.Duration, error) {
 	if c.expiresAt == NoExpiry {
-		return 2 * stallTimeout, nil
+		return stallTimeout, nil
 	}
 	now := c.clock.Now()
 	if now >= c.expiresAt {
-		c.abortExpired()
+		c.dropConnection(DropExpiredReply)
 		return 0, ErrExpired
 	}
 	if c.socket != nil {
@@ -152,9 +186,9 @@ func (c *Conn) beginWrite(byteCount int) (time.Duration, error) {
 	return c.expiresAt.Sub(now), nil
 }
 
-func (c *Conn) abortExpired() {
-	if !c.isAborted.Load() && c.discardOutput() {
-		c.onExpired()
+func (c *Conn) dropConnection(reason string) {
+	if c.discardOutput() {
+		c.listener.onDropped(reason)
 	}
 }
 
@@ -170,12 +204,15 @@ func (c *Conn) discardOutput() bool {
 		_ = tcp.SetLinger(0)
 	}
 	c.guard.stop()
-	_ = c.Conn.Close()
+	c.StopObservingInput()
+	// Close waits for the callbacks of raw, and the caller can be inside one.
+	go func() { _ = c.Conn.Close() }()
 	return true
 }
 
-// CloseWrite sends the end of the stream, if the connection supports that.
-func (c *Conn) CloseWrite() error {
+// Linger sends the end of the stream, and then discards input for up to lingerTimeout. Closing a socket
+// that has unread input resets it, and the client would lose its last reply.
+func (c *Conn) Linger() {
 	if c.encryption != nil && c.encryption.unwritten == nil {
 		if record, err := c.encryption.session.AppendCloseNotify(nil); err == nil {
 			c.SetExpiry(NoExpiry)
@@ -183,14 +220,16 @@ func (c *Conn) CloseWrite() error {
 		}
 	}
 	if closer, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return closer.CloseWrite()
+		_ = closer.CloseWrite()
 	}
-	return errors.ErrUnsupported
+	_ = c.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, _ = io.Copy(io.Discard, c)
 }
 
 // Close ends the connection. It keeps the socket until output that can expire is acknowledged,
 // because the kernel would go on sending that of a closed one.
 func (c *Conn) Close() error {
+	c.StopObservingInput()
 	if c.socket != nil && c.deferClose() {
 		c.socket.shutDown()
 		return nil

@@ -15,32 +15,54 @@ import (
 )
 
 type connPair struct {
+	listener     *Listener
+	clock        *pausableClock
 	server       *Conn
 	client       *net.TCPConn
 	expiredCount atomic.Int32
 }
 
-func newConnPair(t *testing.T) *connPair {
-	return connectPair(t, new(Poller), func(_ *net.TCPConn, accepted net.Conn) net.Conn { return accepted })
-}
-
-// connectPair gives poller the connection that establish returns.
-func connectPair(t *testing.T, poller *Poller, establish func(client *net.TCPConn, accepted net.Conn) net.Conn) *connPair {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+// dialPair returns a pair whose server is still in the accept queue of its listener.
+func dialPair(t *testing.T) *connPair {
+	inner, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	defer func() { require.NoError(t, listener.Close()) }()
-	client, err := net.Dial("tcp", listener.Addr().String())
+	p := &connPair{clock: &pausableClock{Clock: clock.NewRuntime()}}
+	p.listener = NewListener(inner, p.clock, p.clock.Now(), nil, func(string) { p.expiredCount.Add(1) })
+	client, err := net.Dial("tcp", inner.Addr().String())
 	require.NoError(t, err)
 	require.NoError(t, client.SetDeadline(time.Now().Add(20*time.Second)))
-	accepted, err := listener.Accept()
-	require.NoError(t, err)
-	p := &connPair{client: client.(*net.TCPConn)}
-	p.server = poller.NewConn(establish(p.client, accepted), clock.NewRuntime(), func() { p.expiredCount.Add(1) })
-	t.Cleanup(func() {
-		p.server.Abort()
-		_ = client.Close()
-	})
+	p.client = client.(*net.TCPConn)
+	t.Cleanup(func() { _, _ = client.Close(), inner.Close() })
 	return p
+}
+
+func (p *connPair) acceptServer(t *testing.T) *connPair {
+	accepted, err := p.listener.Accept()
+	require.NoError(t, err)
+	p.server = accepted.(*Conn)
+	t.Cleanup(p.server.Abort)
+	return p
+}
+
+// startSweeps calls Accept until the test ends.
+func (p *connPair) startSweeps() {
+	go func() { _, _ = p.listener.Accept() }()
+}
+
+func newConnPair(t *testing.T) *connPair { return dialPair(t).acceptServer(t) }
+
+// pausableClock jumps ahead, as the clock of a stopped process does.
+type pausableClock struct {
+	clock.Clock
+	// nextPause follows the next reading.
+	offset, nextPause atomic.Int64
+}
+
+func (c *pausableClock) addPause(duration time.Duration) { c.offset.Add(int64(duration)) }
+
+func (c *pausableClock) Now() clock.Time {
+	defer c.offset.Add(c.nextPause.Swap(0))
+	return c.Clock.Now() + clock.Time(c.offset.Load())
 }
 
 func (p *connPair) setLifetime(lifetime time.Duration) {
@@ -78,6 +100,16 @@ func TestExpiredReplyIsNotWritten(t *testing.T) {
 	require.ErrorIs(t, err, syscall.ECONNRESET)
 	require.Empty(t, received)
 	require.EqualValues(t, 1, p.expiredCount.Load())
+}
+
+func TestPauseDuringWriteSendsNothing(t *testing.T) {
+	p := newConnPair(t)
+	p.setLifetime(time.Minute)
+	p.clock.nextPause.Store(int64(time.Hour))
+	_, err := p.server.TryWrite([]byte("late"))
+	require.ErrorIs(t, err, ErrExpired)
+	received, _ := io.ReadAll(p.client)
+	require.Empty(t, received)
 }
 
 func TestUnreadReplyIsDiscarded(t *testing.T) {
@@ -149,13 +181,12 @@ type collectingReceiver struct{ data []byte }
 
 func (r *collectingReceiver) AcquireBuffer() []byte { return r.data[len(r.data):cap(r.data)] }
 
-func (r *collectingReceiver) ConsumeInput(byteCount int, _ bool) error {
+func (r *collectingReceiver) ConsumeInput(byteCount int, _ time.Duration) (bool, error) {
 	r.data = r.data[:len(r.data)+byteCount]
-	return nil
+	return false, nil
 }
 
-func (*collectingReceiver) FinishInput() (bool, error) { return false, nil }
-func (*collectingReceiver) WaitForSpace() error        { return nil }
+func (*collectingReceiver) WaitForSpace() error { return nil }
 
 func TestReceiveFindsEndThatArrivedWithData(t *testing.T) {
 	p := newConnPair(t)
@@ -163,6 +194,7 @@ func TestReceiveFindsEndThatArrivedWithData(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, p.client.CloseWrite())
 	time.Sleep(20 * time.Millisecond)
+	p.startSweeps()
 	receiver := &collectingReceiver{data: make([]byte, 0, 100)}
 	require.ErrorIs(t, p.server.Receive(receiver), io.EOF)
 	require.Equal(t, "last", string(receiver.data))

@@ -1,17 +1,18 @@
-// Package delivery enforces the last hop of Redis and HTTP reads: a connection is reset rather than
-// allowed to send or retransmit a reply whose answers have left their budget.
+// Package delivery is the last hop of Redis and HTTP clients. It knows the earliest time at which a
+// request can have reached the host, and it resets a connection rather than let it start or retransmit
+// a reply whose answers have left their budget.
 //
 // Invariants, each with the test that checks it:
 //
-//   - No write starts after its expiry (TestExpiredReplyIsNotWritten).
+//   - An arrival time is never late, whether the input waited in the accept queue or in the socket
+//     (TestWaitInKernelCounts), and an idle period does not make it early (TestIdleTimeDoesNotCount).
+//   - The clock is read after every step of a write but the system call itself (TestExpiredReplyIsNotWritten,
+//     TestPauseDuringWriteSendsNothing).
 //   - Bytes that the peer has not acknowledged at their expiry are discarded, also after Close
 //     (TestUnreadReplyIsDiscarded).
 //   - A peer that has received its replies is never dropped (TestDeliveredReplyKeepsConnection).
 //   - The kernel has a timeout of its own, for the time in which the process is stopped
 //     (TestKernelTimeoutFollowsExpiry).
-//   - Input is shed only from a lasting backlog that other connections cause (TestOnlyLastingBacklogIsShed).
-//   - An event loop never blocks and loses no event (TestBlockedConnectionDoesNotDelayItsLoop,
-//     TestNoInputIsLostBetweenLoopAndGoroutine).
 //
-// Without a Linux TCP socket only the first holds, together with a write deadline.
+// Output that the kernel has accepted expires only on Linux.
 package delivery

@@ -1,7 +1,9 @@
 package delivery
 
 import (
+	"cmp"
 	"sync"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 )
@@ -15,29 +17,28 @@ type encryption struct {
 	writtenCount, plaintextCount int
 }
 
-// maxPooledBytes bounds the size of a buffer that ciphertextPool keeps.
-const maxPooledBytes = 2 << 20
+// maxEncryptedBytes bounds the plaintext of one system call, and so the ciphertext that a connection holds.
+const maxEncryptedBytes = 128 << 10
 
 var ciphertextPool = sync.Pool{New: func() any { return new(make([]byte, 0, 2*ReadBufferBytes)) }}
 
-// writeEncrypted passes the records of plaintext to write. It counts none of plaintext as written until all is.
-func (e *encryption) writeEncrypted(plaintext []byte, write func([]byte) (int, error)) (_ int, err error) {
-	if e.unwritten == nil {
-		e.unwritten, e.writtenCount, e.plaintextCount = ciphertextPool.Get().(*[]byte), 0, 0
-		*e.unwritten = (*e.unwritten)[:0]
-	}
-	if *e.unwritten, err = e.session.AppendEncrypted(*e.unwritten, plaintext[e.plaintextCount:]); err != nil {
-		return 0, err
-	}
-	byteCount, err := write((*e.unwritten)[e.writtenCount:])
-	if e.writtenCount, e.plaintextCount = e.writtenCount+byteCount, len(plaintext); e.writtenCount < len(*e.unwritten) {
-		return 0, err
-	}
-	if cap(*e.unwritten) <= maxPooledBytes {
+// writeEncrypted passes the records of plaintext to write. It counts a part as written once all of its records are.
+func (e *encryption) writeEncrypted(plaintext []byte, write func([]byte) (int, error)) (totalCount int, err error) {
+	for totalCount < len(plaintext) {
+		if e.unwritten == nil {
+			e.unwritten, e.writtenCount, e.plaintextCount = ciphertextPool.Get().(*[]byte), 0, min(len(plaintext)-totalCount, maxEncryptedBytes)
+			if *e.unwritten, err = e.session.AppendEncrypted((*e.unwritten)[:0], plaintext[totalCount:][:e.plaintextCount]); err != nil {
+				return totalCount, err
+			}
+		}
+		byteCount, err := write((*e.unwritten)[e.writtenCount:])
+		if e.writtenCount += byteCount; err != nil || e.writtenCount < len(*e.unwritten) {
+			return totalCount, err
+		}
 		ciphertextPool.Put(e.unwritten)
+		e.unwritten, totalCount = nil, totalCount+e.plaintextCount
 	}
-	e.unwritten = nil
-	return len(plaintext), err
+	return totalCount, nil
 }
 
 // decryptingReceiver takes ciphertext and passes its plaintext on.
@@ -47,37 +48,26 @@ type decryptingReceiver struct {
 	ciphertext *[]byte
 }
 
-// unwrapReceiver returns the Receiver that was passed to Receive.
-func unwrapReceiver(receiver Receiver) Receiver {
-	if decrypting, isDecrypting := receiver.(*decryptingReceiver); isDecrypting {
-		return decrypting.Receiver
-	}
-	return receiver
-}
-
 func (r *decryptingReceiver) AcquireBuffer() []byte {
 	r.ciphertext = ciphertextPool.Get().(*[]byte)
 	return (*r.ciphertext)[:ReadBufferBytes]
 }
 
-func (r *decryptingReceiver) ConsumeInput(byteCount int, isShedding bool) error {
+func (r *decryptingReceiver) ConsumeInput(byteCount int, queueingDelay time.Duration) (bool, error) {
 	r.session.Feed((*r.ciphertext)[:byteCount])
-	err := r.consumeRecords(isShedding)
+	isFull, err := r.consumeRecords(queueingDelay)
 	r.session.Feed(nil)
 	ciphertextPool.Put(r.ciphertext)
 	r.ciphertext = nil
-	return err
+	return isFull, err
 }
 
-func (r *decryptingReceiver) consumeRecords(isShedding bool) error {
+func (r *decryptingReceiver) consumeRecords(queueingDelay time.Duration) (bool, error) {
 	for {
 		plaintext := r.Receiver.AcquireBuffer()
 		byteCount, readErr := r.session.ReadFed(plaintext)
-		if err := r.Receiver.ConsumeInput(byteCount, isShedding); err != nil {
-			return err
-		}
-		if readErr != nil || byteCount < len(plaintext) {
-			return readErr
+		if isFull, err := r.Receiver.ConsumeInput(byteCount, queueingDelay); err != nil || readErr != nil || byteCount < len(plaintext) {
+			return isFull, cmp.Or(err, readErr)
 		}
 	}
 }

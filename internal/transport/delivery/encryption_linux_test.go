@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"io"
-	"net"
 	"syscall"
 	"testing"
 	"time"
@@ -19,15 +18,13 @@ import (
 
 func newEncryptedPair(t *testing.T) (*connPair, *tls.Conn) {
 	guard, access := testenv.NewGuard(t)
-	var client *tls.Conn
-	p := connectPair(t, new(Poller), func(socket *net.TCPConn, accepted net.Conn) net.Conn {
-		client = tls.Client(socket, access.TLSConfig)
-		go func() { assert.NoError(t, client.Handshake()) }()
-		_, session, err := guard.AcceptTLS(t.Context(), accepted, nil)
-		require.NoError(t, err)
-		require.NoError(t, client.Handshake())
-		return session
-	})
+	p := newConnPair(t)
+	client := tls.Client(p.client, access.TLSConfig)
+	go func() { assert.NoError(t, client.Handshake()) }()
+	_, session, err := guard.AcceptTLS(t.Context(), p.server, nil)
+	require.NoError(t, err)
+	require.NoError(t, client.Handshake())
+	p.server.EnableEncryption(session)
 	return p, client
 }
 
@@ -50,7 +47,7 @@ func TestEncryptedOffsetsMatchTheKernel(t *testing.T) {
 	go func() {
 		_, err := p.server.Write(expected[writtenCount:])
 		assert.NoError(t, err)
-		assert.NoError(t, p.server.CloseWrite())
+		p.server.Linger()
 	}()
 	actual, err := io.ReadAll(client)
 	require.NoError(t, err)
@@ -70,6 +67,7 @@ func TestExpiredEncryptedReplyIsNotWritten(t *testing.T) {
 
 func TestUnreadEncryptedReplyIsDiscarded(t *testing.T) {
 	p, _ := newEncryptedPair(t)
+	handshakeBytes := p.server.writtenBytes.Load()
 	p.setLifetime(time.Second)
 	_, err := p.server.TryWrite(make([]byte, 8<<20))
 	require.NoError(t, err)
@@ -78,7 +76,7 @@ func TestUnreadEncryptedReplyIsDiscarded(t *testing.T) {
 	time.Sleep(20 * time.Millisecond)
 	receivedCount, err := io.Copy(io.Discard, p.client)
 	require.ErrorIs(t, err, syscall.ECONNRESET)
-	require.Less(t, uint64(receivedCount), p.server.writtenBytes.Load()-uint64(p.server.encryption.session.CountHandshakeBytes()))
+	require.Less(t, uint64(receivedCount), p.server.writtenBytes.Load()-handshakeBytes)
 	require.EqualValues(t, 1, p.expiredCount.Load())
 }
 

@@ -113,7 +113,7 @@ func (c *Conn) scheduleCheck(checkAt, now clock.Time) {
 func (c *Conn) checkDelivery() {
 	switch isExpired, isFinished := c.updateMarks(); {
 	case isExpired:
-		c.abortExpired()
+		c.dropConnection(DropExpiredReply)
 	case isFinished:
 		_ = c.Conn.Close()
 	}

@@ -2,9 +2,7 @@ package delivery
 
 import (
 	"math"
-	"net"
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -12,64 +10,69 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const (
+	// endEvents are the poll events of a stream's end.
+	endEvents          = unix.POLLRDHUP | unix.POLLHUP | unix.POLLERR
+	unreadBytesRequest = unix.SIOCINQ
+)
+
 // socket makes the system calls that package net does not offer. None blocks, so the frequent ones do
 // not tell the scheduler, whose monitor would otherwise take the processor away now and then.
 type socket struct {
-	raw interface{ Control(func(fd uintptr)) error }
-	// backlog and receiveBufferBytes belong to whoever reads the input.
-	backlog            backlog
+	raw syscall.RawConn
+	// receiveBufferBytes belongs to the reader, and the other fields to the writer.
 	receiveBufferBytes int
-	// unsent belongs to whoever writes.
-	unsent unsentLimit
+	unsent             unsentLimit
 
-	// These fields pass the argument and results of writeOnce without allocating a closure.
-	writeOnce   func(fd uintptr)
+	// These fields pass the argument, which is output or message, and the results of sendOnce without
+	// allocating a closure.
+	sendOnce    func(fd uintptr)
 	output      []byte
+	message     *unix.Msghdr
 	outputCount int
-	outputErrno syscall.Errno
+	outputErr   error
 }
 
-func newSocket(conn net.Conn) *socket {
-	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
-		return nil
-	}
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return nil
-	}
-	s := &socket{raw: raw, unsent: unsentLimit{byteCount: minUnsentBytes, updatedAt: time.Now()}}
-	s.writeOnce = func(fd uintptr) {
-		s.outputCount, s.outputErrno = transferBytes(unix.SYS_SENDTO, fd, s.output, unix.MSG_NOSIGNAL)
+func newSocket(c *Conn) *socket {
+	s := &socket{raw: c.raw, unsent: unsentLimit{byteCount: minUnsentBytes, updatedAt: time.Now()}}
+	s.sendOnce = func(fd uintptr) {
+		var errno syscall.Errno
+		switch {
+		case c.hasExpired():
+			s.outputErr = ErrExpired
+		case s.message != nil:
+			s.outputCount, errno = transferBytes(unix.SYS_SENDMSG, fd, unsafe.Pointer(s.message), unix.MSG_NOSIGNAL, 0)
+		default:
+			s.outputCount, errno = transferBytes(unix.SYS_SENDTO, fd, unsafe.Pointer(unsafe.SliceData(s.output)), len(s.output), unix.MSG_NOSIGNAL)
+		}
+		if errno != 0 && errno != unix.EAGAIN {
+			s.outputErr = os.NewSyscallError("send", errno)
+		}
 	}
 	s.setOption(unix.TCP_NOTSENT_LOWAT, s.unsent.byteCount)
 	return s
 }
 
-// transferBytes calls sendto or recvfrom.
-func transferBytes(trap, fd uintptr, data []byte, flags uintptr) (int, syscall.Errno) {
-	for {
-		byteCount, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), flags, 0, 0)
-		if errno == 0 {
-			return int(byteCount), 0
-		}
-		if errno != unix.EINTR {
-			return 0, errno
-		}
+func receiveBytes(fd uintptr, buffer []byte) (int, syscall.Errno) {
+	return transferBytes(unix.SYS_RECVFROM, fd, unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer), 0)
+}
+
+// transferBytes calls sendto, sendmsg or recvfrom.
+func transferBytes(trap, fd uintptr, data unsafe.Pointer, thirdArgument, fourthArgument int) (int, syscall.Errno) {
+	byteCount, _, errno := syscall.RawSyscall6(trap, fd, uintptr(data), uintptr(thirdArgument), uintptr(fourthArgument), 0, 0)
+	if errno != 0 {
+		return 0, errno
 	}
+	return int(byteCount), 0
 }
 
 func (s *socket) tryWrite(data []byte) (int, error) {
-	s.output = data
-	err := s.raw.Control(s.writeOnce)
-	s.output = nil
-	if err != nil {
+	s.output, s.outputCount, s.outputErr = data, 0, nil
+	err := s.raw.Control(s.sendOnce)
+	if s.output, s.message = nil, nil; err != nil {
 		return 0, err
 	}
-	if s.outputErrno != 0 && s.outputErrno != unix.EAGAIN {
-		return 0, os.NewSyscallError("sendto", s.outputErrno)
-	}
-	return s.outputCount, nil
+	return s.outputCount, s.outputErr
 }
 
 func (s *socket) tryWriteParts(parts [][]byte) (int, error) {
@@ -78,21 +81,9 @@ func (s *socket) tryWriteParts(parts [][]byte) (int, error) {
 		vectors[i].Base = unsafe.SliceData(part)
 		vectors[i].SetLen(len(part))
 	}
-	message := &unix.Msghdr{Iov: unsafe.SliceData(vectors)}
-	message.SetIovlen(len(vectors))
-	var byteCount uintptr
-	var errno syscall.Errno
-	err := s.raw.Control(func(fd uintptr) {
-		byteCount, _, errno = unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(message)), unix.MSG_NOSIGNAL)
-	})
-	switch errno {
-	case 0:
-		return int(byteCount), err
-	case unix.EAGAIN, unix.EINTR:
-		return 0, nil
-	default:
-		return 0, os.NewSyscallError("sendmsg", errno)
-	}
+	s.message = &unix.Msghdr{Iov: unsafe.SliceData(vectors)}
+	s.message.SetIovlen(len(vectors))
+	return s.tryWrite(nil)
 }
 
 func (s *socket) recordWrite(byteCount int, isPartial bool) {
@@ -101,17 +92,9 @@ func (s *socket) recordWrite(byteCount int, isPartial bool) {
 	}
 }
 
-// finishFullRead lets other goroutines run, the change stream among them, before more input is answered.
-func (s *socket) finishFullRead() {
-	var unreadBytes int32
-	_ = s.raw.Control(func(fd uintptr) {
-		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCINQ, uintptr(unsafe.Pointer(&unreadBytes)))
-	})
-	if now := time.Now(); s.backlog.recordFullRead(int(unreadBytes/ReadBufferBytes), now) {
-		runtime.Gosched()
-		s.backlog.recordWait(time.Since(now))
-		s.growReceiveBuffer(s.backlog.countVisibleBuffers() * ReadBufferBytes)
-	}
+// wakeReader raises an event on a socket whose input has ended. Its unread input stays.
+func (s *socket) wakeReader() {
+	_ = s.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })
 }
 
 // growReceiveBuffer relies on tcp_set_rcvlowat, which makes room for the low-water mark and keeps that

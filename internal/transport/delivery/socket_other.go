@@ -4,23 +4,36 @@ package delivery
 
 import (
 	"errors"
-	"net"
+	"syscall"
 	"time"
 )
 
-// socket has no instances outside Linux, so none of its methods is called.
-type socket struct{ backlog backlog }
+const (
+	// endEvents is zero where poll does not report the end of a stream, so Receive reads until EAGAIN.
+	endEvents = 0
+	// unreadBytesRequest is FIONREAD of macOS and the BSDs.
+	unreadBytesRequest = 0x4004667f
+)
 
-func newSocket(net.Conn) *socket { return nil }
+func receiveBytes(fd uintptr, buffer []byte) (int, syscall.Errno) {
+	for {
+		byteCount, err := syscall.Read(int(fd), buffer)
+		if errno, _ := errors.AsType[syscall.Errno](err); errno != syscall.EINTR {
+			return max(byteCount, 0), errno
+		}
+	}
+}
+
+// socket has no instances outside Linux, so none of its methods is called.
+type socket struct{}
+
+func newSocket(*Conn) *socket { return nil }
 
 func (*socket) tryWrite([]byte) (int, error)         { return 0, errors.ErrUnsupported }
+func (*socket) tryWriteParts([][]byte) (int, error)  { return 0, errors.ErrUnsupported }
 func (*socket) readProgress(uint64) (uint64, uint64) { return 0, 0 }
 func (*socket) setUserTimeout(time.Duration)         {}
-func (*socket) finishFullRead()                      {}
+func (*socket) growReceiveBuffer(int)                {}
 func (*socket) recordWrite(int, bool)                {}
-func (*socket) tryWriteParts([][]byte) (int, error)  { return 0, errors.ErrUnsupported }
+func (*socket) wakeReader()                          {}
 func (*socket) shutDown()                            {}
-
-type eventLoop struct{}
-
-func (*Poller) adoptSocket(*Conn) {}

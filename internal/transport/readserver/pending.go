@@ -45,6 +45,7 @@ func (r *responder) startPendingCall(g *callGroup, call groupedCall, receivedAt 
 	batch := &p.batch
 	batch.SetHeader(g.batch.GetHeader())
 	batch.Items, batch.Timeout = append(batch.Items, items...), call.timeout
+	batch.Memory.Budget = r.replyMemory
 	batch.RetainKeys()
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.Found {

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -31,7 +32,7 @@ func ServeReads(ctx context.Context, conn *wire.Conn, nodeClock clock.Clock, rea
 
 // ServeSessionReads is ServeReads for requests that may carry write floors, unless raiseFloors is nil.
 func ServeSessionReads(ctx context.Context, conn *wire.Conn, nodeClock clock.Clock, reader lookup.Reader, raiseFloors lookup.FloorRaiser, handleOther func(wire.Call)) {
-	r := &responder{clock: nodeClock, reader: reader, raiseFloors: raiseFloors, pendingCalls: make(chan *pendingCall)}
+	r := &responder{clock: nodeClock, reader: reader, raiseFloors: raiseFloors, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}
 	r.asyncReader, _ = reader.(lookup.AsyncReader)
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
@@ -53,6 +54,7 @@ type responder struct {
 	reader      lookup.Reader
 	asyncReader lookup.AsyncReader
 	raiseFloors lookup.FloorRaiser
+	replyMemory *memory.Budget
 	// group gathers calls. It is nil without any.
 	group *callGroup
 
@@ -79,12 +81,12 @@ var callGroupPool = sync.Pool{New: func() any { return new(callGroup) }}
 
 func newCallGroup(header lookup.RequestHeader) *callGroup {
 	g := callGroupPool.Get().(*callGroup)
-	g.batch.Reset()
 	g.batch.SetHeader(header)
 	return g
 }
 
 func (g *callGroup) release() {
+	g.batch.Reset()
 	clear(g.calls)
 	g.calls = g.calls[:0]
 	callGroupPool.Put(g)
@@ -99,6 +101,7 @@ func (r *responder) addCall(call wire.Call) {
 	}
 	if r.group == nil {
 		r.group = newCallGroup(header)
+		r.group.batch.Memory.Budget = r.replyMemory
 	}
 	batch := &r.group.batch
 	start := len(batch.Items)

@@ -30,9 +30,8 @@ const (
 type Conn struct {
 	// Conn is the socket. It may be replaced by an equivalent one while Conn is not in use.
 	net.Conn
-	session        *tls.Conn
-	isEstablished  bool
-	handshakeBytes int
+	session       *tls.Conn
+	isEstablished bool
 
 	// input is ciphertext that session has yet to read. While isFed, the socket is not read after it.
 	input []byte
@@ -79,9 +78,6 @@ func (c *Conn) establish(ctx context.Context) (*Conn, error) {
 
 // GetState returns the result of the handshake.
 func (c *Conn) GetState() tls.ConnectionState { return c.session.ConnectionState() }
-
-// CountHandshakeBytes returns how much the handshake wrote to the socket.
-func (c *Conn) CountHandshakeBytes() int { return c.handshakeBytes }
 
 // Read reads from the socket and decrypts.
 func (c *Conn) Read(plaintext []byte) (int, error) {
@@ -171,7 +167,6 @@ func (t transport) Read(ciphertext []byte) (int, error) {
 
 func (t transport) Write(ciphertext []byte) (int, error) {
 	if !t.isEstablished {
-		t.handshakeBytes += len(ciphertext)
 		return t.Conn.Conn.Write(ciphertext)
 	}
 	t.mutex.Lock()

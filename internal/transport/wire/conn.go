@@ -16,6 +16,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
 
 const (
@@ -54,6 +56,9 @@ type Conn struct {
 
 	mutex         sync.Mutex
 	output, spare []byte
+	// outputMemory covers output and the writingBytes of the current write call.
+	outputMemory memory.Reservation
+	writingBytes int
 	// queuedFrameCount is the number of frames in output.
 	queuedFrameCount int
 	// isFlushRequested says that the flusher has been woken and has yet to start.
@@ -165,6 +170,9 @@ func (c *Conn) Write(kind Kind, encode Encoder) error {
 	return c.flush()
 }
 
+// GetReplyMemory returns the Server.ReplyMemory of an accepted connection.
+func (c *Conn) GetReplyMemory() *memory.Budget { return c.outputMemory.Budget }
+
 // GetBacklogBytes returns the size of the frames that wait behind the current write call.
 func (c *Conn) GetBacklogBytes() int {
 	c.mutex.Lock()
@@ -195,6 +203,7 @@ func (c *Conn) appendFrameLocked(kind Kind, id CallID, encode Encoder) error {
 	}
 	binary.LittleEndian.PutUint32(c.output[start:], uint32(length))
 	c.queuedFrameCount++
+	c.outputMemory.Resize(len(c.output) + c.writingBytes)
 	if len(c.output) > maxRetainedBytes {
 		c.hasLargeOutput.Store(true)
 	}
@@ -211,13 +220,16 @@ func (c *Conn) flush() error {
 	c.isFlushing = true
 	for len(c.output) > 0 && c.closeCause == nil {
 		frames := c.output
-		c.output, c.spare, c.queuedFrameCount = c.spare[:0], nil, 0
+		c.output, c.spare, c.queuedFrameCount, c.writingBytes = c.spare[:0], nil, 0, len(frames)
 		c.hasLargeOutput.Store(false)
 		c.mutex.Unlock()
 		if _, err := c.socket.Write(frames); err != nil {
 			c.CloseWithCause(err)
 		}
 		c.mutex.Lock()
+		if c.writingBytes = 0; c.closeCause == nil {
+			c.outputMemory.Resize(len(c.output))
+		}
 		if cap(frames) <= 2*maxRetainedBytes {
 			c.spare = frames
 		}
@@ -250,6 +262,7 @@ func (c *Conn) CloseWithCause(cause error) {
 	isFirst := c.closeCause == nil
 	if isFirst {
 		c.closeCause = cause
+		c.outputMemory.Resize(0)
 	}
 	c.mutex.Unlock()
 	if isFirst {

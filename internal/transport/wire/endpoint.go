@@ -33,11 +33,17 @@ const (
 // ErrClusterMismatch reports a peer that belongs to another cluster.
 var ErrClusterMismatch = errors.New("cluster ID mismatch")
 
-// UnauthorizedCode starts the text of every refusal for a missing, invalid or insufficient credential.
-const UnauthorizedCode = "NOAUTH"
+// These codes start the text of every refusal for a credential.
+const (
+	// UnauthorizedCode is that of a missing or invalid credential.
+	UnauthorizedCode = "NOAUTH"
+	// ForbiddenCode is that of a credential without the access. Redis clients reconnect and repeat their
+	// commands after NOAUTH, but not after this.
+	ForbiddenCode = "NOPERM"
+)
 
 // ErrUnauthorized reports a handshake that the acceptor refused for its credential.
-var ErrUnauthorized = errors.New(UnauthorizedCode)
+var ErrUnauthorized = errors.New("unauthorized")
 
 // Service names what a connection is for.
 type Service string
@@ -199,8 +205,8 @@ func (e *Endpoint) receiveHello(conn *Conn) error {
 	if err := checkClusterID(e.GetClusterID(), conn.Peer.ClusterID); err != nil {
 		return err
 	}
-	if reason, isUnauthorized := strings.CutPrefix(conn.Peer.Error, UnauthorizedCode); isUnauthorized {
-		return fmt.Errorf("%w%s", ErrUnauthorized, reason)
+	if code, _, _ := strings.Cut(conn.Peer.Error, " "); code == UnauthorizedCode || code == ForbiddenCode {
+		return fmt.Errorf("%w: %s", ErrUnauthorized, conn.Peer.Error)
 	} else if conn.Peer.Error != "" {
 		return fmt.Errorf("rejected: %s", conn.Peer.Error)
 	}

@@ -7,15 +7,16 @@ import (
 	"io"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 )
 
 const (
 	// acceptRetryDelay follows a failed accept, such as one at the file descriptor limit.
 	acceptRetryDelay = 50 * time.Millisecond
-	// defaultMaxConnections leaves several for each node of the largest topology.
-	defaultMaxConnections = 30_000
 	// maxClientPayloadBytes holds a read of the most and longest keys, or the largest transaction.
 	maxClientPayloadBytes = 48 << 20
 	// refusalTimeout is how long a refused connection is kept. Closing a socket that has unread input
@@ -38,16 +39,17 @@ type Handler func(ctx context.Context, conn *Conn)
 type Server struct {
 	// Guard is nil on a node without security.
 	Guard Guard
+	// ReplyMemory, unless it is nil, is charged for the unsent output of the connections.
+	ReplyMemory *memory.Budget
 
-	maxConnections  int64
-	connectionCount atomic.Int64
-	endpoint        *Endpoint
-	handlers        map[Service]Handler
+	maxConnections int
+	endpoint       *Endpoint
+	handlers       map[Service]Handler
 }
 
 // NewServer returns a Server without services.
 func NewServer(endpoint *Endpoint) *Server {
-	return &Server{maxConnections: defaultMaxConnections, endpoint: endpoint, handlers: map[Service]Handler{}}
+	return &Server{maxConnections: descriptors.ReadBudget(endpoint.Self.Role == topology.RoleCache).NodeConnections, endpoint: endpoint, handlers: map[Service]Handler{}}
 }
 
 // Handle registers handler. It must be called before the Server accepts a connection.
@@ -59,9 +61,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	if s.Guard != nil {
 		serve = s.Guard.RequireTLS(serve)
 	}
-	AcceptConnections(ctx, listener, func(ctx context.Context, socket net.Conn) {
-		defer s.connectionCount.Add(-1)
-		if s.connectionCount.Add(1) > s.maxConnections {
+	AcceptConnections(ctx, listener, descriptors.NewConnectionLimit(s.maxConnections), func(ctx context.Context, socket net.Conn) {
+		if descriptors.GetSlot(ctx).IsRefused {
 			RefuseSocket(socket, fmt.Sprintf("%smax number of connections reached: limit=%d\r\n", refusalPrefix, s.maxConnections))
 		} else {
 			serve(ctx, socket)
@@ -77,9 +78,9 @@ func RefuseSocket(socket net.Conn, reply string) {
 	_ = socket.Close()
 }
 
-// AcceptConnections runs serve on its own goroutine for each connection. When ctx ends it closes
-// listener, and it returns after every serve has.
-func AcceptConnections(ctx context.Context, listener net.Listener, serve func(context.Context, net.Conn)) {
+// AcceptConnections runs serve on its own goroutine for each connection, with its descriptors.Slot. When
+// ctx ends it closes listener, and it returns after every serve has.
+func AcceptConnections(ctx context.Context, listener net.Listener, limit *descriptors.ConnectionLimit, serve func(context.Context, net.Conn)) {
 	var connections sync.WaitGroup
 	defer connections.Wait()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
@@ -87,7 +88,11 @@ func AcceptConnections(ctx context.Context, listener net.Listener, serve func(co
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			connections.Go(func() { serve(ctx, socket) })
+			socketCtx := limit.AdmitSocket(ctx, socket)
+			connections.Go(func() {
+				defer descriptors.GetSlot(socketCtx).Release()
+				serve(socketCtx, socket)
+			})
 		case ctx.Err() != nil || errors.Is(err, net.ErrClosed):
 			return
 		default:
@@ -99,6 +104,7 @@ func AcceptConnections(ctx context.Context, listener net.Listener, serve func(co
 // ServeSocket serves and closes one accepted connection, whose MagicByte is still unread.
 func (s *Server) ServeSocket(ctx context.Context, socket net.Conn) {
 	conn := newConn(AccelerateSocket(socket))
+	conn.outputMemory.Budget = s.ReplyMemory
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -125,6 +131,7 @@ func (s *Server) ServeSocket(ctx context.Context, socket net.Conn) {
 		conn.payloadLimit = maxClientPayloadBytes
 	}
 	if err := s.endpoint.sendHello(conn, conn.Peer.Service, "", rejection); err == nil && rejection == nil && timeout.Stop() {
+		descriptors.GetSlot(ctx).MarkAuthenticated()
 		handler(handlerCtx, conn)
 	}
 }

@@ -103,7 +103,7 @@ class Connection:
             options["target_nodes"] = node or self._select_node()
         try:
             return self._redis.execute_command(*arguments, **options)
-        except redis.AuthenticationError as error:
+        except (redis.AuthenticationError, redis.exceptions.NoPermissionError) as error:
             raise UnauthorizedError(str(error)) from error
         except redis.ResponseError as error:
             if error.status_code == "ERR":

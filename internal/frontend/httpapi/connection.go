@@ -1,0 +1,155 @@
+package httpapi
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/transport/delivery"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
+	"github.com/betterfield/freshpath/internal/transport/tlsconn"
+)
+
+const (
+	// initialBufferBytes grows to maxHeaderBytes for a long header or a pipeline.
+	initialBufferBytes = 4 << 10
+	// deadlineSlack is how much of a timeout a connection may lose, so that few requests move its timer.
+	deadlineSlack = time.Second
+)
+
+// connection serves the requests of one client, one after another.
+type connection struct {
+	server *Server
+	ctx    context.Context
+	socket *delivery.Conn
+	slot   *descriptors.Slot
+	// tlsState is nil without TLS.
+	tlsState *tls.ConnectionState
+
+	// reader buffers plaintext, which it reads through Read.
+	plaintext io.Reader
+	reader    *bufio.Reader
+	readErr   error
+	// nextTimeout, unless it is zero, starts at the next Read. currentTimeout started at deadlineSetAt.
+	nextTimeout, currentTimeout time.Duration
+	deadlineSetAt               time.Time
+	// turnBytes and turnRequestCount measure the pipelined input of the current turn.
+	turnBytes, turnRequestCount int
+	isShedding                  bool
+
+	request   fasthttp.Request
+	principal *security.Principal
+	// acceptedHost is the last Host header that has passed the browser check.
+	acceptedHost                     string
+	hasAuthenticated                 bool
+	isHead, hasUnreadBody, isClosing bool
+	replyBuffer
+}
+
+func (c *connection) serve() {
+	stopAborting := context.AfterFunc(c.ctx, c.socket.Abort)
+	c.plaintext, c.reader, c.expiresAt = c.socket, bufio.NewReaderSize(c, initialBufferBytes), delivery.NoExpiry
+	if c.server.env.Guard == nil || c.negotiateTLS() {
+		for c.nextTimeout = headerTimeout; !c.isClosing && c.writeErr == nil && c.readHeader(); c.nextTimeout = idleTimeout {
+			if err := c.serveRequest(); err != nil {
+				c.writeError(err)
+			}
+			c.endRequest()
+		}
+	}
+	if c.flushOutput(); c.isClosing && c.readErr == nil && c.writeErr == nil {
+		c.socket.Linger()
+	}
+	if stopAborting() {
+		_ = c.socket.Close()
+	}
+}
+
+func (c *connection) negotiateTLS() (isEstablished bool) {
+	_ = c.socket.SetReadDeadline(time.Now().Add(tlsconn.HandshakeTimeout))
+	prefix := make([]byte, 1)
+	if _, err := io.ReadFull(c.socket, prefix); err != nil {
+		return false
+	}
+	if prefix[0] != tlsconn.FirstByte {
+		c.isClosing = true
+		c.writeError(errors.New("the client sent an HTTP request to an HTTPS server"))
+		return false
+	}
+	_, session, err := c.server.env.Guard.AcceptTLS(c.ctx, c.socket, prefix)
+	if err != nil {
+		c.server.env.Logger.Warn("HTTPS handshake failed", "client", c.socket.RemoteAddr(), "error", err)
+		return false
+	}
+	c.socket.EnableEncryption(session)
+	c.plaintext, c.tlsState = session, new(session.GetState())
+	return true
+}
+
+// Read sends the replies so far before it waits for input.
+func (c *connection) Read(buffer []byte) (byteCount int, _ error) {
+	if c.flushOutput(); c.nextTimeout != 0 && (c.nextTimeout != c.currentTimeout || time.Since(c.deadlineSetAt) > deadlineSlack) {
+		c.currentTimeout, c.deadlineSetAt = c.nextTimeout, time.Now()
+		_ = c.socket.SetReadDeadline(c.deadlineSetAt.Add(c.currentTimeout))
+	}
+	byteCount, c.readErr = c.plaintext.Read(buffer)
+	c.nextTimeout, c.turnBytes = 0, c.turnBytes+byteCount
+	return byteCount, c.readErr
+}
+
+// readHeader reports whether a request follows. It replies to a malformed one.
+func (c *connection) readHeader() bool {
+	if _, err := c.reader.Peek(1); err != nil {
+		return false
+	}
+	header := &c.request.Header
+	c.nextTimeout = headerTimeout
+	err := header.Read(c.reader)
+	if err != nil && c.reader.Buffered() == initialBufferBytes {
+		c.growReader()
+		err = header.Read(c.reader)
+	}
+	c.isHead, c.isClosing = header.IsHead(), err != nil || header.ConnectionClose()
+	c.hasUnreadBody = header.ContentLength() > 0 || header.ContentLength() == chunkedLength
+	switch {
+	case err == nil || c.readErr != nil:
+	case c.reader.Buffered() == maxHeaderBytes:
+		c.writeError(&failure{status: http.StatusRequestHeaderFieldsTooLarge, Code: codeInvalid, Message: fmt.Sprintf("the headers exceed the limit of %d bytes", maxHeaderBytes)})
+	default:
+		c.writeError(fmt.Errorf("malformed request: %w", err))
+	}
+	return err == nil
+}
+
+func (c *connection) growReader() {
+	if c.reader.Size() < maxHeaderBytes {
+		buffered, _ := c.reader.Peek(c.reader.Buffered())
+		c.reader = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(buffered), c), maxHeaderBytes)
+		_, _ = c.reader.Peek(len(buffered))
+	}
+}
+
+// endRequest gives other goroutines a turn after each buffer of pipelined input.
+func (c *connection) endRequest() {
+	c.request.ReleaseBody(maxSmallBodyBytes)
+	isPipelined := c.reader.Buffered() > 0
+	c.socket.EndRequest(isPipelined)
+	switch c.turnRequestCount++; {
+	case !isPipelined:
+		c.turnBytes, c.turnRequestCount, c.isShedding = 0, 0, false
+	case c.turnBytes-c.reader.Buffered() >= delivery.ReadBufferBytes:
+		c.flushOutput()
+		c.growReader()
+		c.isShedding = !c.server.env.Admission.AdmitReads(c.socket.EndTurn(), c.turnRequestCount)
+		c.turnBytes, c.turnRequestCount = c.reader.Buffered(), 0
+	}
+}

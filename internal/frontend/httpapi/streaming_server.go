@@ -1,0 +1,57 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
+)
+
+// ServeStreamingRoutes is the HTTP server of every role but the cache, whose routes may stream a backup.
+// It serves routes behind security.Guard.WrapHandler until ctx ends.
+func ServeStreamingRoutes(ctx context.Context, env *environment.Environment, listener net.Listener, routes http.Handler, maxConnections int) error {
+	limit, guarded := descriptors.NewConnectionLimit(maxConnections), env.Guard.WrapHandler(routes)
+	var slots sync.Map
+	server := &http.Server{
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(env.Logger.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			socket := conn
+			if encrypted, isEncrypted := conn.(*tls.Conn); isEncrypted {
+				socket = encrypted.NetConn() // Closing the session could block.
+			}
+			ctx = limit.AdmitSocket(ctx, socket)
+			slots.Store(conn, descriptors.GetSlot(ctx))
+			return ctx
+		},
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateClosed || state == http.StateHijacked {
+				slot, _ := slots.LoadAndDelete(conn)
+				slot.(*descriptors.Slot).Release()
+			}
+		},
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !descriptors.GetSlot(r.Context()).IsRefused {
+				guarded.ServeHTTP(w, r)
+				return
+			}
+			maps.Copy(w.Header(), http.Header{"Connection": {"close"}, "Content-Type": {"application/json"}, "Retry-After": {"1"}})
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(w).Encode(newConnectionLimitFailure(maxConnections))
+		}),
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(env.Guard.WrapListener(listener)); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve HTTP: %w", err)
+	}
+	return nil
+}

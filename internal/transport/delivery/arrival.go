@@ -1,0 +1,76 @@
+package delivery
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+)
+
+// maxArrivalMarks covers several times commit.MaxOrderingDelay at one mark in each sweepInterval.
+const maxArrivalMarks = 32
+
+// arrivalMark says that the input from offset on reached the host after notBefore.
+type arrivalMark struct {
+	offset    uint64
+	notBefore clock.Time
+}
+
+// arrivalLog gives each byte of a socket's input a lower bound of its arrival. The kernel's receive
+// timestamps cannot: it merges waiting segments and keeps the latest timestamp.
+type arrivalLog struct {
+	// mutex is also held during each read of the socket, so that readBytes agrees with the kernel.
+	mutex     sync.Mutex
+	readBytes uint64
+	// marks ascend in both fields, and the first is at or before readBytes.
+	marks []arrivalMark
+}
+
+// addMark records that at most unreadBytes of what had arrived at observedAt are still unread.
+func (l *arrivalLog) addMark(unreadBytes int, observedAt clock.Time) {
+	added, last := arrivalMark{offset: l.readBytes + uint64(unreadBytes), notBefore: observedAt}, &l.marks[len(l.marks)-1]
+	switch {
+	case observedAt <= last.notBefore:
+	case unreadBytes == 0:
+		l.marks = append(l.marks[:0], added)
+	case added.offset == last.offset || len(l.marks) == maxArrivalMarks:
+		*last = added
+	default:
+		l.marks = append(l.marks, added)
+	}
+}
+
+// recordRead returns the lower bound of the first of byteCount bytes that were read.
+func (l *arrivalLog) recordRead(byteCount int) clock.Time {
+	for len(l.marks) > 1 && l.marks[1].offset <= l.readBytes {
+		l.marks = slices.Delete(l.marks, 0, 1)
+	}
+	l.readBytes += uint64(byteCount)
+	return l.marks[0].notBefore
+}
+
+// requestArrival follows the reads of one request. It belongs to the reader of a Conn.
+type requestArrival struct {
+	readAt clock.Time
+	// lastWait is how long the input of the last read can have waited, and longestWait that of any read of the request.
+	lastWait, longestWait time.Duration
+}
+
+func (r *requestArrival) recordWait(readAt clock.Time, wait time.Duration) {
+	r.readAt, r.lastWait, r.longestWait = readAt, wait, max(r.longestWait, wait)
+}
+
+// GetArrivalTime returns the earliest time at which the request that was read last can have reached the
+// host. The wait of an earlier part counts too, because a full socket holds the rest back in the sender.
+// The time that a slow sender takes between the parts does not.
+func (r *requestArrival) GetArrivalTime() clock.Time {
+	return r.readAt.Add(-max(r.longestWait, r.lastWait))
+}
+
+// EndRequest follows each request. hasMoreInput says that the last read also holds a part of the next.
+func (r *requestArrival) EndRequest(hasMoreInput bool) {
+	if r.longestWait = 0; hasMoreInput {
+		r.longestWait = r.lastWait
+	}
+}

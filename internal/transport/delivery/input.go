@@ -1,0 +1,125 @@
+package delivery
+
+import (
+	"io"
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/betterfield/freshpath/internal/transport/admission"
+)
+
+const (
+	// ReadBufferBytes is the usual size of a Receiver's buffer, and so the input of one turn.
+	ReadBufferBytes = 32 << 10
+	// limitedInputBytes is the receive buffer after LimitUnreadInput. Linux doubles it.
+	limitedInputBytes = 128 << 10
+	// minContendedWait is the wait between turns from which the node counts as busy.
+	minContendedWait = time.Millisecond / 2
+)
+
+// inputTimer is a connection without a socket that knows how long the input of its last Read had waited.
+type inputTimer interface{ GetInputWait() time.Duration }
+
+// inputState belongs to the reader of a Conn.
+type inputState struct {
+	requestArrival
+	// turnWaits are the last two waits of EndTurn.
+	turnWaits      [2]time.Duration
+	isInputLimited bool
+
+	// These fields pass the argument and results of attemptRead without allocating a closure.
+	attemptRead func(fd uintptr) (isDone bool)
+	buffer      []byte
+	readCount   int
+	readErr     error
+}
+
+// Read reads the socket. With TLS, the session reads its ciphertext through it.
+func (c *Conn) Read(buffer []byte) (int, error) {
+	switch {
+	case c.isUnobserved.Load() || len(buffer) == 0:
+		return c.Conn.Read(buffer)
+	case c.raw == nil:
+		byteCount, err := c.Conn.Read(buffer)
+		var wait time.Duration
+		if timer, isTimed := c.Conn.(inputTimer); isTimed {
+			wait = timer.GetInputWait()
+		}
+		c.recordWait(c.clock.Now(), wait)
+		return byteCount, err
+	}
+	c.buffer = buffer
+	err := c.raw.Read(c.attemptRead)
+	if c.buffer = nil; err != nil {
+		return 0, err
+	}
+	return c.readCount, c.readErr
+}
+
+// readSocket returns zero and nil if the socket is empty.
+func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
+	c.arrivals.mutex.Lock()
+	defer c.arrivals.mutex.Unlock()
+	now := c.clock.Now()
+	byteCount, errno := receiveBytes(fd, buffer)
+	switch {
+	case errno == unix.EAGAIN:
+	case errno != 0:
+		return 0, os.NewSyscallError("recvfrom", errno)
+	case byteCount == 0:
+		return 0, io.EOF
+	default:
+		c.recordWait(now, max(0, now.Sub(c.arrivals.recordRead(byteCount))))
+	}
+	if byteCount < len(buffer) {
+		c.arrivals.addMark(0, now)
+	}
+	return byteCount, nil
+}
+
+// observeUnreadBytes adds an arrivalMark at the end of the socket's unread input, and returns its size.
+func (c *Conn) observeUnreadBytes() (unreadBytes int) {
+	_ = c.raw.Control(func(fd uintptr) {
+		c.arrivals.mutex.Lock()
+		defer c.arrivals.mutex.Unlock()
+		now := c.clock.Now()
+		if byteCount, err := unix.IoctlGetInt(int(fd), unreadBytesRequest); err == nil {
+			unreadBytes = byteCount
+			c.arrivals.addMark(unreadBytes, now)
+		}
+	})
+	return unreadBytes
+}
+
+// StopObservingInput is for a protocol that never calls GetArrivalTime or Receive.
+func (c *Conn) StopObservingInput() { c.isUnobserved.Store(true) }
+
+// LimitUnreadInput makes a long pipeline of writes wait in its client, where their deadlines do not run.
+func (c *Conn) LimitUnreadInput() {
+	if tcp, isTCP := c.Conn.(interface{ SetReadBuffer(int) error }); isTCP && !c.isInputLimited {
+		c.isInputLimited = true
+		_ = tcp.SetReadBuffer(limitedInputBytes)
+	}
+}
+
+// EndTurn follows each ReadBufferBytes of input that were handled without waiting for more. It lets other
+// goroutines run, and returns how long the last unread input will wait for them. The connection's own work
+// does not count, and a client that waits for its replies has no turns, so neither a bulk reader on an
+// idle node nor any number of unpipelined clients is refused.
+func (c *Conn) EndTurn() (queueingDelay time.Duration) {
+	if c.raw == nil {
+		return 0
+	}
+	yieldedAt := time.Now()
+	runtime.Gosched()
+	c.turnWaits = [2]time.Duration{c.turnWaits[1], time.Since(yieldedAt)}
+	wait := min(c.turnWaits[0], c.turnWaits[1])
+	if wait >= minContendedWait && c.socket != nil && !c.isInputLimited {
+		// A backlog that does not fit the socket waits unseen in the client.
+		c.socket.growReceiveBuffer((int(3*admission.MaxOverloadDelay/wait) + 4) * ReadBufferBytes)
+	}
+	return time.Duration(c.observeUnreadBytes()/ReadBufferBytes) * wait
+}

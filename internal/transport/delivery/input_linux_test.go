@@ -1,0 +1,111 @@
+package delivery
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// echoReceiver returns its input. It is full while the socket has no room for that.
+type echoReceiver struct {
+	conn           *Conn
+	buffer, output []byte
+}
+
+func (r *echoReceiver) AcquireBuffer() []byte { return r.buffer }
+
+func (r *echoReceiver) ConsumeInput(byteCount int, _ time.Duration) (bool, error) {
+	writtenCount, err := r.conn.TryWrite(r.buffer[:byteCount])
+	r.output = r.buffer[writtenCount:byteCount]
+	return len(r.output) > 0, err
+}
+
+func (r *echoReceiver) WaitForSpace() error {
+	_, err := r.conn.Write(r.output)
+	return err
+}
+
+func (p *connPair) assertEcho(t *testing.T, byteCount int) bool {
+	expected, actual := make([]byte, byteCount), make([]byte, byteCount)
+	_, _ = rand.Read(expected)
+	for part := range slices.Chunk(expected, 1+mathrand.IntN(byteCount)) {
+		_, _ = p.client.Write(part)
+	}
+	_, err := io.ReadFull(p.client, actual)
+	return assert.NoError(t, err) && assert.True(t, bytes.Equal(expected, actual))
+}
+
+// Messages around the buffer's size alternate between short reads and full ones.
+func TestReceiveLosesNoEvent(t *testing.T) {
+	var clients sync.WaitGroup
+	for range 8 {
+		p, result := newConnPair(t), make(chan error, 1)
+		p.startSweeps()
+		go func() { result <- p.server.Receive(&echoReceiver{conn: p.server, buffer: make([]byte, 64)}) }()
+		clients.Go(func() {
+			for range 500 {
+				if !p.assertEcho(t, 1+mathrand.IntN(150)) {
+					return
+				}
+			}
+			assert.NoError(t, p.client.CloseWrite())
+			assert.ErrorIs(t, <-result, io.EOF)
+		})
+	}
+	clients.Wait()
+}
+
+// sendInput returns once the server's socket holds unreadBytes.
+func (p *connPair) sendInput(t *testing.T, input string, unreadBytes int) {
+	_, err := io.WriteString(p.client, input)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		byteCount, _ := unix.IoctlGetInt(int(p.server.descriptor), unix.SIOCINQ)
+		return byteCount == unreadBytes
+	}, 10*time.Second, time.Millisecond)
+}
+
+// readWaitHours reads one byte, and returns the wait of its request in whole hours.
+func (p *connPair) readWaitHours(t *testing.T) int {
+	_, err := p.server.Read(make([]byte, 1))
+	require.NoError(t, err)
+	return int(p.clock.Now().Sub(p.server.GetArrivalTime()) / time.Hour)
+}
+
+func TestWaitInKernelCounts(t *testing.T) {
+	p := dialPair(t)
+	_, err := io.WriteString(p.client, "a")
+	require.NoError(t, err)
+	p.clock.addPause(time.Hour)
+	p.acceptServer(t).sendInput(t, "", 1)
+	p.listener.sweepSockets()
+	p.sendInput(t, "b", 2)
+	p.clock.addPause(time.Hour)
+	p.listener.sweepSockets()
+	require.Equal(t, 2, p.readWaitHours(t), "in the accept queue and in the socket")
+	p.server.EndRequest(false)
+	require.Equal(t, 1, p.readWaitHours(t), "in a socket that was never empty")
+	p.sendInput(t, "cd", 2)
+	require.Equal(t, 1, p.readWaitHours(t), "the rest of a request whose start has waited")
+	p.server.EndRequest(true)
+	require.Zero(t, p.readWaitHours(t), "the next request")
+}
+
+func TestIdleTimeDoesNotCount(t *testing.T) {
+	p := newConnPair(t)
+	for _, part := range []string{"a", "b"} {
+		p.clock.addPause(time.Hour)
+		p.listener.sweepSockets()
+		p.sendInput(t, part, 1)
+		require.Zero(t, p.readWaitHours(t), "part=%s", part)
+	}
+}

@@ -1,0 +1,107 @@
+package delivery
+
+import (
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
+)
+
+// sweepInterval is the most by which the wait of a request is overestimated while the process runs.
+const sweepInterval = 200 * time.Millisecond
+
+// Listener accepts a *Conn for each connection. One goroutine must keep calling Accept, which also
+// observes, in one system call for all sockets, that the idle ones are still empty.
+type Listener struct {
+	net.Listener
+	clock       clock.Clock
+	replyMemory *memory.Budget
+	onDropped   func(reason string)
+
+	// queueEmptyAt precedes the arrival of every connection that is not accepted yet.
+	queueEmptyAt clock.Time
+	nextSweepAt  time.Time
+	conns        []*Conn
+	descriptors  []unix.PollFd
+}
+
+// The reasons for which a connection is reset.
+const (
+	// DropExpiredReply says that a reply was not delivered within its budget.
+	DropExpiredReply = "expired_reply"
+	// DropUnreadReply says that the client had stopped reading.
+	DropUnreadReply = "unread_reply"
+)
+
+// NewListener takes over inner, which was opened after openedAt. onDropped is called, on any goroutine,
+// at most once for each connection.
+func NewListener(inner net.Listener, nodeClock clock.Clock, openedAt clock.Time, replyMemory *memory.Budget, onDropped func(reason string)) *Listener {
+	return &Listener{Listener: inner, clock: nodeClock, queueEmptyAt: openedAt, replyMemory: replyMemory, onDropped: onDropped}
+}
+
+// Accept implements net.Listener.
+func (l *Listener) Accept() (net.Conn, error) {
+	for {
+		if tcp, isTCP := l.Listener.(*net.TCPListener); isTCP {
+			l.observeQueue(tcp)
+			if now := time.Now(); !now.Before(l.nextSweepAt) {
+				l.sweepSockets()
+				l.nextSweepAt = now.Add(sweepInterval)
+				_ = tcp.SetDeadline(l.nextSweepAt)
+			}
+		}
+		accepted, err := l.Listener.Accept()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		c := newConn(accepted, l)
+		if c.raw != nil {
+			l.conns = append(l.conns, c)
+		}
+		return c, nil
+	}
+}
+
+func (l *Listener) observeQueue(tcp *net.TCPListener) {
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			now := l.clock.Now()
+			if readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0); readyCount == 0 && err == nil {
+				l.queueEmptyAt = now
+			}
+		})
+	}
+}
+
+// sweepSockets adds an arrivalMark to every connection. If a descriptor is reused meanwhile, the mark
+// goes to a closed connection.
+func (l *Listener) sweepSockets() {
+	l.conns, l.descriptors = slices.DeleteFunc(l.conns, func(c *Conn) bool { return c.isUnobserved.Load() }), l.descriptors[:0]
+	for _, c := range l.conns {
+		l.descriptors = append(l.descriptors, unix.PollFd{Fd: c.descriptor, Events: unix.POLLIN | endEvents})
+	}
+	now := l.clock.Now()
+	_, err := unix.Poll(l.descriptors, 0)
+	for errors.Is(err, unix.EINTR) {
+		_, err = unix.Poll(l.descriptors, 0)
+	}
+	for i, c := range l.conns {
+		if events := l.descriptors[i].Revents; events != 0 || err != nil {
+			if c.observeUnreadBytes(); events&endEvents != 0 {
+				c.socket.wakeReader()
+			}
+			continue
+		}
+		c.arrivals.mutex.Lock()
+		c.arrivals.addMark(0, now)
+		c.arrivals.mutex.Unlock()
+	}
+}

@@ -1,0 +1,103 @@
+package descriptors
+
+import (
+	"container/list"
+	"context"
+	"io"
+	"sync"
+)
+
+// refusalDivisor bounds the connections that wait for their refusal to this part of the limit.
+const refusalDivisor = 16
+
+// ConnectionLimit bounds the open sockets of one listener. At the limit, a new connection replaces the
+// oldest that has not authenticated, so idle strangers keep no peer or client out.
+type ConnectionLimit struct {
+	maxCount int
+
+	mutex sync.Mutex
+	// Each list holds *Slot values, the oldest first.
+	unauthenticated, authenticated, refused list.List
+}
+
+// Slot is the part of a ConnectionLimit that one socket holds.
+type Slot struct {
+	// IsRefused says that the socket may only be sent a refusal.
+	IsRefused bool
+
+	limit  *ConnectionLimit
+	socket io.Closer
+	// queue holds element. It is nil once the socket is closed.
+	queue   *list.List
+	element *list.Element
+}
+
+// NewConnectionLimit returns a limit of maxCount connections, apart from the refused ones.
+func NewConnectionLimit(maxCount int) *ConnectionLimit { return &ConnectionLimit{maxCount: maxCount} }
+
+// GetMaxCount returns the argument of NewConnectionLimit.
+func (l *ConnectionLimit) GetMaxCount() int { return l.maxCount }
+
+// CountConnections returns the number of open connections that are not refused.
+func (l *ConnectionLimit) CountConnections() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.unauthenticated.Len() + l.authenticated.Len()
+}
+
+type slotKey struct{}
+
+// AdmitSocket must precede the listener's next accept. It returns a context for GetSlot.
+func (l *ConnectionLimit) AdmitSocket(ctx context.Context, socket io.Closer) context.Context {
+	slot, queue := &Slot{limit: l, socket: socket}, &l.unauthenticated
+	var evicted *Slot
+	l.mutex.Lock()
+	if slot.IsRefused = l.authenticated.Len() >= l.maxCount; slot.IsRefused {
+		queue = &l.refused
+	}
+	if slot.IsRefused && queue.Len() > l.maxCount/refusalDivisor || !slot.IsRefused && queue.Len()+l.authenticated.Len() >= l.maxCount {
+		evicted = queue.Front().Value.(*Slot)
+		evicted.moveTo(nil)
+	}
+	slot.moveTo(queue)
+	l.mutex.Unlock()
+	if evicted != nil {
+		_ = evicted.socket.Close()
+	}
+	return context.WithValue(ctx, slotKey{}, slot)
+}
+
+// GetSlot returns the Slot of the connection of ctx, or nil.
+func GetSlot(ctx context.Context) *Slot {
+	slot, _ := ctx.Value(slotKey{}).(*Slot)
+	return slot
+}
+
+func (s *Slot) moveTo(queue *list.List) {
+	if s.queue != nil {
+		s.queue.Remove(s.element)
+	}
+	if s.queue = queue; queue != nil {
+		s.element = queue.PushBack(s)
+	}
+}
+
+// MarkAuthenticated keeps the connection from being replaced. Without security, its first request counts
+// as its authentication. s may be nil.
+func (s *Slot) MarkAuthenticated() {
+	if s == nil {
+		return
+	}
+	s.limit.mutex.Lock()
+	defer s.limit.mutex.Unlock()
+	if s.queue == &s.limit.unauthenticated {
+		s.moveTo(&s.limit.authenticated)
+	}
+}
+
+// Release follows the closing of the socket.
+func (s *Slot) Release() {
+	s.limit.mutex.Lock()
+	defer s.limit.mutex.Unlock()
+	s.moveTo(nil)
+}

@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
+)
+
+func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
+	const connectionCount, valueCount = 200, 48
+	c := startCaches(t, 1, longBudgets+"cache: {max_memory: 128MiB}\n")
+	cache, session := c.listNodes("cache")[0], c.dialSession()
+	var keys []string
+	for i := range valueCount {
+		keys = append(keys, fmt.Sprint("order:", i))
+		_, err := session.Commit(t.Context(), freshpath.Set(keys[i], []byte(strings.Repeat("v", 1<<20))), freshpath.Set("price:small", []byte("1")))
+		require.NoError(t, err)
+	}
+	body := `{"keys":["` + strings.Join(keys, `","`) + `"]}`
+	for _, request := range [][2]string{
+		{cache.RESPAddress, "MGET " + strings.Join(keys, " ") + "\r\n"},
+		{cache.HTTPAddress, fmt.Sprintf("POST /v1/read HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)},
+	} {
+		for range connectionCount {
+			sendText(t, dialSocket(t, request[0]), request[1])
+		}
+		time.Sleep(2 * time.Second)
+		waitForValue(t, session, "price:small", "1")
+		waitUntil(t, "a client that reads got a large reply", func() bool {
+			results, err := session.GetMany(t.Context(), keys)
+			return err == nil && !slices.ContainsFunc(results, func(result freshpath.Result) bool { return len(result.Value) != 1<<20 })
+		})
+		process, err := procfs.NewProc(cache.PID)
+		require.NoError(t, err)
+		status, err := process.NewStatus()
+		require.NoError(t, err)
+		t.Logf("peak resident memory: %d MiB", status.VmHWM>>20)
+		require.Less(t, status.VmHWM, uint64(6*memory.MaxReplyBytes))
+	}
+}
