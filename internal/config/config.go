@@ -21,6 +21,7 @@ type Config struct {
 	Tables     []*Table
 	Escalation Escalation
 	Cache      Cache
+	Builder    Builder
 	Storage    Storage
 	// Postgres is nil on the embedded source.
 	Postgres *Postgres
@@ -70,6 +71,12 @@ type Cache struct {
 	MaxMemory int64
 	// DeliveryReserve is the part of a budget that Redis and HTTP replies keep for their delivery.
 	DeliveryReserve time.Duration
+}
+
+// Builder configures each view builder.
+type Builder struct {
+	// MaxMemory bounds the state of all its views, in bytes. Zero stands for half of the memory of its host or container.
+	MaxMemory int64
 }
 
 // Storage configures the store of each source member and replica. A change applies when a node restarts.

@@ -16,6 +16,7 @@ const (
 	minCacheMemory        = 64 << 10
 	maxEscalationRate     = 100_000_000
 	maxDeliveryReserve    = time.Minute
+	minBuilderMemory      = 1 << 20
 	minStorageCacheMemory = 1 << 20
 )
 
@@ -96,7 +97,7 @@ func (b *builder) readFile(fileName string, content []byte, isDefault bool) erro
 		return err
 	}
 	b.documents = append(b.documents, document)
-	fields := document.Root.GetMapping("paths", "views", "escalation", "cache", "storage", "postgres")
+	fields := document.Root.GetMapping("paths", "views", "escalation", "cache", "builder", "storage", "postgres")
 	b.postgres = fields["postgres"]
 	if paths := fields["paths"]; paths.Node != nil {
 		if !isDefault {
@@ -111,6 +112,7 @@ func (b *builder) readFile(fileName string, content []byte, isDefault bool) erro
 	}
 	b.config.Escalation.applyField(fields["escalation"])
 	b.config.Cache.applyField(fields["cache"])
+	b.config.Builder.applyField(fields["builder"])
 	b.config.Storage.applyField(fields["storage"])
 	return document.GetError()
 }
@@ -138,6 +140,13 @@ func (c *Cache) applyField(field yamlfile.Field) {
 		fields["max_memory"].Fail("%d bytes is below the minimum of 64KiB; a plain integer is bytes", c.MaxMemory)
 	}
 	c.DeliveryReserve = fields["delivery_reserve"].ParseDuration(c.DeliveryReserve, 0, maxDeliveryReserve)
+}
+
+func (b *Builder) applyField(field yamlfile.Field) {
+	memory := field.GetMapping("max_memory")["max_memory"]
+	if b.MaxMemory = memory.ParseSize(b.MaxMemory); memory.IsSet() && b.MaxMemory < minBuilderMemory {
+		memory.Fail("%d bytes is below the minimum of 1MiB; a plain integer is bytes", b.MaxMemory)
+	}
 }
 
 func (s *Storage) applyField(field yamlfile.Field) {

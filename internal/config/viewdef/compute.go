@@ -110,20 +110,3 @@ func (d *Definition) concatenateInputs(buffer []byte, inputs []Input) (result []
 	}
 	return result, true
 }
-
-// ListInputKeys returns each AppendInputKey of outputKey, or nil if one cannot exist.
-func (d *Definition) ListInputKeys(outputKey []byte) (keys [][]byte) {
-	for i := range 1 + len(d.Joins) {
-		key, ok := d.AppendInputKey(nil, outputKey, i)
-		if !ok {
-			return nil
-		}
-		keys = append(keys, key)
-	}
-	return keys
-}
-
-// ComputeRow is AppendRow into new memory.
-func (d *Definition) ComputeRow(outputKey []byte, inputs []Input) (value []byte, found bool) {
-	return d.AppendRow(nil, outputKey, inputs)
-}

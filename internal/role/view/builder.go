@@ -7,6 +7,8 @@
 //   - Copies give the same rows at the same index, so a subscriber can resume on another copy or
 //     after a restart (TestSubscriberResumesWithoutReset).
 //   - Views share no stream, lock or file, so one never ages another (TestAddedViewIsRefusedUntilCaughtUp).
+//   - A large change blocks no read (TestPreviousAsOfIsServedDuringLargeChange).
+//   - A view that does not fit in memory is refused (TestViewPastMemoryLimitIsRefusedAndOthersAreServed).
 package view
 
 import (
@@ -17,6 +19,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/replication/serving"
@@ -31,15 +36,19 @@ type Builder struct {
 	directory string
 	pool      *routing.Pool
 	// workers is nil before Run, and is replaced as a whole. Its keys are view names.
-	workers atomic.Pointer[map[string]*worker]
+	workers   atomic.Pointer[map[string]*worker]
+	evictions chan eviction
 }
 
 // New returns a Builder and registers its services.
 func New(env *environment.Environment) (*Builder, error) {
 	b := &Builder{
-		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"),
+		env: env, directory: env.FileSystem.PathJoin(env.DataDirectory, "views"), evictions: make(chan eviction, 1),
 		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock),
 	}
+	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "freshpath_view_max_memory_bytes", Help: "builder.max_memory, for all views of the node.",
+	}, func() float64 { return float64(b.getMemoryLimit()) }))
 	serving.RegisterReadService(env, stream.NewPublisher(env, b.findFeed), reader{builder: b})
 	return b, nil
 }
@@ -49,11 +58,14 @@ func (b *Builder) Run(ctx context.Context) error {
 	defer b.pool.Close()
 	workerCtx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	var evicted eviction
 	for workerCtx.Err() == nil {
 		_, configChanged := b.env.Config.Watch()
 		_, topologyChanged := b.env.Topology.Watch()
-		b.reconcileWorkers(workerCtx, fail)
+		b.reconcileWorkers(workerCtx, fail, evicted)
+		evicted = eviction{}
 		select {
+		case evicted = <-b.evictions:
 		case <-configChanged:
 		case <-topologyChanged:
 		case <-workerCtx.Done():
@@ -78,15 +90,21 @@ func (b *Builder) getWorkers() map[string]*worker {
 	return nil
 }
 
-// reconcileWorkers keeps each worker whose definition and slots are unchanged, and replaces the others.
-func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error)) {
+func isBuilt(table *config.Table) bool { return table.View != nil && !table.View.IsComputedOnRead() }
+
+// reconcileWorkers keeps each worker whose definition and slots are unchanged, unless it is evicted or
+// was disabled under another configuration, and replaces the others.
+func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error), evicted eviction) {
 	configuration, slots := b.env.Config.Load(), b.env.Self.Slots
 	if self, isFound := b.env.Topology.Load().FindNode(b.env.Self.Name); isFound {
 		slots = self.Slots
 	}
 	previous, retained := b.getWorkers(), map[string]*worker{}
 	for name, w := range previous {
-		if table := configuration.FindTable([]byte(name)); table != nil && table.View != nil && formatIdentity(table.View, slots) == w.getIdentity() {
+		if w == evicted.worker || w.refusal != nil && w.disabledIn != configuration {
+			continue
+		}
+		if table := configuration.FindTable([]byte(name)); table != nil && isBuilt(table) && formatIdentity(table.View, slots) == w.getIdentity() {
 			w.path.Store(table.Path)
 			retained[name] = w
 		}
@@ -98,17 +116,27 @@ func (b *Builder) reconcileWorkers(ctx context.Context, fail func(error)) {
 		if retained[name] == nil {
 			w.stop()
 		}
+		if w == evicted.worker {
+			w.removeState()
+		}
 	}
 	current := maps.Clone(retained)
 	var identities []string
 	for _, table := range configuration.Tables {
-		if table.View == nil {
+		if !isBuilt(table) {
 			continue
 		}
 		identities = append(identities, formatIdentity(table.View, slots))
-		if current[table.Name] == nil {
-			current[table.Name] = b.newWorker(table, slots)
-			current[table.Name].start(ctx, fail)
+		if current[table.Name] != nil {
+			continue
+		}
+		w := b.newWorker(table, slots)
+		current[table.Name] = w
+		if evicted.worker != nil && previous[table.Name] == evicted.worker && !evicted.canRestart {
+			w.disable(configuration)
+		} else {
+			// checkMemory must find the worker from its first row on.
+			defer w.start(ctx, fail)
 		}
 	}
 	b.workers.Store(&current)
@@ -134,14 +162,18 @@ func (b *Builder) removeObsoleteState(identities []string) error {
 func (b *Builder) GetStatus() environment.Status {
 	workers, views := b.getWorkers(), map[string]viewStatus{}
 	status := environment.Status{IsReady: workers != nil, Details: map[string]any{"views": views}}
+	isFirst := true
 	for name, w := range workers {
 		progress := w.dataset.tracker.Load()
-		if len(views) == 0 {
-			status.AppliedIndex, status.Moment = progress.Position, progress.Newest.Moment
+		views[name] = w.getStatus(progress)
+		if w.refusal != nil {
+			continue
+		}
+		if isFirst {
+			status.AppliedIndex, status.Moment, isFirst = progress.Position, progress.Newest.Moment, false
 		}
 		status.AppliedIndex, status.Moment = min(status.AppliedIndex, progress.Position), min(status.Moment, progress.Newest.Moment)
 		status.IsReady = status.IsReady && progress.Newest.Moment != freshness.UnknownMoment
-		views[name] = w.getStatus(progress)
 	}
 	return status
 }

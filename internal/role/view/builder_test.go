@@ -139,7 +139,7 @@ const copyViewYAML = `
 paths:
   prices: {tables: [price, stock, card, copy], budget: 5s, policy: escalate}
 views:
-  copy: {from: "price:<id>", key: "copy:<id>", select: %s}
+  copy: {from: "price:<id>", key: "copy:{t}<id>", select: %s}
 `
 
 func TestAddedViewIsRefusedUntilCaughtUp(t *testing.T) {
@@ -154,16 +154,16 @@ func TestAddedViewIsRefusedUntilCaughtUp(t *testing.T) {
 		c.head.snapshotDelay.Store(int64(3 * time.Second))
 
 		for i, source := range []string{"row.cents", "row.unit"} {
-			a.env.Config.Store(viewtest.ParseConfig(t, fmt.Sprintf(copyViewYAML, source)))
+			a.env.Config.Store(parseWithBuiltViews(t, fmt.Sprintf(copyViewYAML, source)))
 			for range 25 {
 				time.Sleep(100 * time.Millisecond)
-				items := c.readKeys(a, "copy:fixed", "card:fixed")
+				items := c.readKeys(a, "copy:{t}fixed", "card:fixed")
 				require.Contains(t, items[0].Reason, "view=copy has not caught up")
 				require.Less(t, items[1].Moment.ComputeAge(c.client.Clock.Now()), healthyAge)
 			}
 			require.Equal(t, "backfilling", a.getViewStatus("copy").State)
 			time.Sleep(2 * time.Second)
-			require.Equal(t, fmt.Sprint(i+1), string(c.readKeys(a, "copy:fixed")[0].Value))
+			require.Equal(t, fmt.Sprint(i+1), string(c.readKeys(a, "copy:{t}fixed")[0].Value))
 		}
 		require.Same(t, card, a.getWorkers()["card"], "an unchanged view keeps running")
 		require.Contains(t, c.readKeys(a, "best_sellers:{s1}")[0].Reason, "is not built")

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -105,10 +106,26 @@ func (s *fakeSnapshot) ReadRows(int) (change.Batch, error) {
 	return rows, nil
 }
 
+// builtCardYAML has the rows of the default card. Its unused join on a field makes builders maintain it.
+const builtCardYAML = `views:
+  card:
+    from: price:<id>
+    join: {stock: "stock:<id>", substitute: "stock:<row.substitute>"}
+    key: card:<id>
+    select: {price: row, price_version: row_version, stock: stock, stock_version: stock_version}
+`
+
+// parseWithBuiltViews does the same for sold_out.
+func parseWithBuiltViews(t *testing.T, content string) *config.Config {
+	beforeViews, views, _ := strings.Cut(content, "views:\n")
+	views = strings.Replace(views, "  sold_out:\n", "  sold_out:\n    join: {substitute: 'stock:<row.substitute>'}\n", 1)
+	return viewtest.ParseConfig(t, beforeViews+builtCardYAML+views)
+}
+
 // runCluster gives the nodes "a" and "b" all slots, and "upper" the upper half.
 func runCluster(t *testing.T, seed uint64, configYAML string, test func(t *testing.T, c *testCluster)) {
 	t.Parallel()
-	configuration := viewtest.ParseConfig(t, configYAML)
+	configuration := parseWithBuiltViews(t, configYAML)
 	synctest.Test(t, func(t *testing.T) {
 		head, upper := testenv.NewNode("head", topology.RoleReplica), testenv.NewNode("upper", topology.RoleView)
 		head.IsHead, upper.Slots = true, keyspace.AllSlots.GetPart(1, 2)

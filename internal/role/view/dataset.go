@@ -2,6 +2,7 @@ package view
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -24,6 +25,8 @@ const (
 	maxLockedChangeCount = 256
 )
 
+var errStopped = errors.New("the view is no longer built by this node")
+
 // dataset is one view's rows and change log. It is a stream.Sink and a serving.CachedDataset.
 type dataset struct {
 	view    *config.View
@@ -35,11 +38,18 @@ type dataset struct {
 	tail    *change.Tail
 	// decoded is the scratch memory of splitSegment.
 	decoded []change.Change
+	// checkMemory is called after each change of the memory in metrics.
+	checkMemory func()
 
-	// mutex guards the fields below. A writer holds it for whole transactions.
-	mutex    sync.RWMutex
+	// writeMutex guards the fields below, and is held for whole transactions. A change of pipeline's rows,
+	// or of the next three fields, also takes readMutex, after writeMutex. Reads take only readMutex.
+	writeMutex sync.Mutex
+	readMutex  sync.RWMutex
+	// pipeline is nil after release.
 	pipeline *dataflow.Pipeline
-	position freshness.CommitIndex
+	// previousRows is set during a large change, which does not hold readMutex. Reads then use it.
+	previousRows *dataflow.Snapshot
+	position     freshness.CommitIndex
 	// unlogged holds the state changes that the persister has not taken, unless hasLogGap.
 	unlogged change.Segment
 	// hasLogGap says that the log on disk cannot be continued, so a checkpoint is due.
@@ -48,7 +58,8 @@ type dataset struct {
 
 func newDataset(view *config.View, slots keyspace.SlotRange, metrics *viewMetrics) *dataset {
 	d := &dataset{view: view, slots: slots, metrics: metrics, tracker: freshness.NewTracker(0), tail: change.NewTail(0, maxTailBytes)}
-	d.options = dataflow.Options{View: view, Slots: slots, ReportError: metrics.reportRowError}
+	d.options = dataflow.Options{View: view, Slots: slots, ReportError: metrics.reportRowError, BeginLargeChange: d.servePreviousRows}
+	d.checkMemory = func() {}
 	d.pipeline = d.newPipeline(0)
 	return d
 }
@@ -62,20 +73,44 @@ func (d *dataset) newPipeline(index freshness.CommitIndex) *dataflow.Pipeline {
 // ApplySegment implements stream.Sink.
 func (d *dataset) ApplySegment(segment change.Segment) error {
 	d.splitSegment(segment, func(from, through freshness.CommitIndex, changes []change.Change) {
-		d.mutex.Lock()
+		d.writeMutex.Lock()
+		d.readMutex.Lock()
 		result := d.pipeline.ApplyChanges(changes)
-		d.metrics.failedRowCount.Store(int64(d.pipeline.GetFailureCount()))
-		d.position, d.unlogged.Through = through, through
+		if d.previousRows != nil {
+			d.readMutex.Lock()
+		}
+		d.previousRows, d.position, d.unlogged.Through = nil, through, through
+		d.readMutex.Unlock()
+		d.recordSize()
 		if d.hasLogGap = d.hasLogGap || len(d.unlogged.Changes)+len(result.StateChanges) > maxUnloggedBytes; d.hasLogGap {
 			d.unlogged.Changes = nil
 		} else {
 			d.unlogged.Changes = append(d.unlogged.Changes, result.StateChanges...)
 		}
-		d.mutex.Unlock()
+		d.writeMutex.Unlock()
 		d.publishOutput(from, through, result)
 		d.metrics.inputChanges.Add(float64(len(changes)))
 	})
 	return nil
+}
+
+// servePreviousRows releases readMutex, which ApplySegment takes again.
+func (d *dataset) servePreviousRows(rows *dataflow.Snapshot, appliedIndex freshness.CommitIndex) {
+	d.previousRows, d.position = rows, max(d.position, appliedIndex)
+	d.readMutex.Unlock()
+}
+
+// recordSize requires writeMutex.
+func (d *dataset) recordSize() {
+	d.metrics.failedRowCount.Store(int64(d.pipeline.GetFailureCount()))
+	if memoryBytes := int64(d.pipeline.GetMemoryBytes()); d.metrics.servingBytes.Swap(memoryBytes) < memoryBytes {
+		d.checkMemory()
+	}
+}
+
+func (d *dataset) recordLoadedSize(loading *dataflow.Pipeline) {
+	d.metrics.loadingBytes.Store(int64(loading.GetMemoryBytes()))
+	d.checkMemory()
 }
 
 // splitSegment passes consecutive runs of whole transactions to apply.
@@ -110,11 +145,22 @@ func (d *dataset) BeginReset(index freshness.CommitIndex) (change.Restore, error
 
 // replacePipeline serves pipeline, which is at position, from now on.
 func (d *dataset) replacePipeline(pipeline *dataflow.Pipeline, position freshness.CommitIndex, hasLogGap bool) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.writeMutex.Lock()
+	defer d.writeMutex.Unlock()
+	d.readMutex.Lock()
+	defer d.readMutex.Unlock()
 	d.pipeline, d.position, d.hasLogGap = pipeline, position, hasLogGap
-	d.metrics.failedRowCount.Store(int64(pipeline.GetFailureCount()))
 	d.unlogged = change.Segment{From: position, Through: position}
+	d.metrics.loadingBytes.Store(0)
+	if pipeline != nil {
+		d.recordSize()
+	}
+}
+
+// release frees the rows, which subscriptions would keep alive, and truncates the log of those.
+func (d *dataset) release() {
+	d.replacePipeline(nil, 0, true)
+	d.tail.Reset(freshness.MaxCommitIndex)
 }
 
 // backfill builds a new pipeline from a snapshot, one frame at a time.
@@ -125,6 +171,7 @@ type backfill struct {
 
 func (b *backfill) AddRows(rows change.Batch) error {
 	b.pipeline.LoadRows(rows)
+	b.dataset.recordLoadedSize(b.pipeline)
 	return nil
 }
 
@@ -134,7 +181,7 @@ func (b *backfill) Commit() error {
 	return nil
 }
 
-func (b *backfill) Abort() {}
+func (b *backfill) Abort() { b.dataset.metrics.loadingBytes.Store(0) }
 
 // GetTracker implements stream.Feed.
 func (d *dataset) GetTracker() *freshness.Tracker { return d.tracker }
@@ -146,42 +193,55 @@ func (d *dataset) ReadChanges(after freshness.CommitIndex, visit func(change.Seg
 
 // ReadRows implements serving.Dataset.
 func (d *dataset) ReadRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) (freshness.CommitIndex, error) {
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	d.visitRows(keys, func(keyIndex int, value []byte, version freshness.CommitIndex) {
+	d.readMutex.RLock()
+	defer d.readMutex.RUnlock()
+	err := d.visitRows(keys, func(keyIndex int, value []byte, version freshness.CommitIndex) {
 		if version != 0 {
 			visit(keyIndex, value, version)
 		}
 	})
-	return d.position, nil
+	return d.position, err
 }
 
-// ReadCachedRows implements serving.CachedDataset. It visits nothing during a write, because a large
-// transaction would delay the reads of other views on the same connection.
+// ReadCachedRows implements serving.CachedDataset. It visits nothing during a write, because waiting
+// would delay the reads of other views on the same connection.
 func (d *dataset) ReadCachedRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) freshness.CommitIndex {
-	if !d.mutex.TryRLock() {
+	if !d.readMutex.TryRLock() {
 		return 0
 	}
-	defer d.mutex.RUnlock()
-	d.visitRows(keys, visit)
+	defer d.readMutex.RUnlock()
+	_ = d.visitRows(keys, visit) // ReadRows reports the error.
 	return d.position
 }
 
-// visitRows visits absent rows too. The caller holds the mutex.
-func (d *dataset) visitRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) {
+// visitRows visits absent rows too. It requires readMutex.
+func (d *dataset) visitRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) error {
+	readRow := d.pipeline.ReadRow
+	switch {
+	case d.pipeline == nil:
+		return errStopped
+	case d.previousRows != nil:
+		readRow = d.previousRows.ReadRow
+	default:
+		d.pipeline.PrefetchRows(keys)
+	}
 	var buffer []byte
-	d.pipeline.PrefetchRows(keys)
 	for i, key := range keys {
-		value, version := d.pipeline.ReadRow(&buffer, key)
+		value, version := readRow(&buffer, key)
 		visit(i, value, version)
 	}
+	return nil
 }
 
 // OpenSnapshot implements stream.Feed. It sorts a copy of the selected keys, without blocking writes.
 func (d *dataset) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
-	d.mutex.Lock()
+	d.writeMutex.Lock()
+	if d.pipeline == nil {
+		d.writeMutex.Unlock()
+		return nil, errStopped
+	}
 	snapshot := &outputSnapshot{rows: d.pipeline.TakeSnapshot(), index: d.position}
-	d.mutex.Unlock()
+	d.writeMutex.Unlock()
 	for key := range snapshot.rows.ListKeys() {
 		if filter.Matches(&change.Change{Slot: keyspace.ComputeSlot(key), Key: key}) {
 			snapshot.keys = append(snapshot.keys, slices.Clone(key))

@@ -23,7 +23,7 @@ type viewMetrics struct {
 	collectors []prometheus.Collector
 
 	inputChanges, backfills, checkpoints, diskErrors prometheus.Counter
-	stateRows, stateBytes                            prometheus.Gauge
+	stateRows, stateBytes, outOfMemory               prometheus.Gauge
 	rowErrors                                        *prometheus.CounterVec
 
 	logger        *slog.Logger
@@ -32,6 +32,8 @@ type viewMetrics struct {
 	// lastRowError is only a reason, because any credential may read the status.
 	lastRowError   atomic.Pointer[viewdef.Reason]
 	failedRowCount atomic.Int64
+	// loadingBytes is the memory of a backfill or a recovery in progress.
+	servingBytes, loadingBytes atomic.Int64
 }
 
 func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewName string) *viewMetrics {
@@ -54,6 +56,10 @@ func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewN
 	registerCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_failed_rows", Help: "Input rows and groups that cannot be evaluated at present.",
 	}, func() float64 { return float64(m.failedRowCount.Load()) }))
+	m.outOfMemory = newGauge("freshpath_view_out_of_memory", "1 if the view is stopped because of builder.max_memory, otherwise 0.")
+	registerCollector(m, prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "freshpath_view_memory_bytes", Help: "Memory of the view that counts toward builder.max_memory.",
+	}, func() float64 { return float64(m.getMemoryBytes()) }))
 	m.rowErrors = registerCollector(m, prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "freshpath_view_row_errors_total", Help: "Evaluations that gave no value.",
 	}, []string{"reason"}))
@@ -62,6 +68,8 @@ func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewN
 	}
 	return m
 }
+
+func (m *viewMetrics) getMemoryBytes() int64 { return m.servingBytes.Load() + m.loadingBytes.Load() }
 
 func registerCollector[T prometheus.Collector](m *viewMetrics, collector T) T {
 	m.registerer.MustRegister(collector)

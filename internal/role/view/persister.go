@@ -44,18 +44,23 @@ func (r *recovery) BeginLoad(index freshness.CommitIndex) {
 	r.dataset.tail.Reset(index)
 }
 
-func (r *recovery) LoadRows(rows change.Batch) { r.pipeline.LoadState(rows) }
+func (r *recovery) LoadRows(rows change.Batch) {
+	r.pipeline.LoadState(rows)
+	r.dataset.recordLoadedSize(r.pipeline)
+}
 
 func (r *recovery) ReplaySegment(segment change.Segment) {
 	r.dataset.splitSegment(segment, func(from, through freshness.CommitIndex, changes []change.Change) {
 		r.dataset.publishOutput(from, through, r.pipeline.ReplayChanges(changes))
 	})
+	r.dataset.recordLoadedSize(r.pipeline)
 }
 
 // recoverState fills the dataset from disk. If that fails, it stays empty and is backfilled.
 func (p *persister) recoverState(ctx context.Context) {
 	loader := &recovery{dataset: p.dataset}
 	position, err := p.directory.Recover(ctx, loader)
+	p.dataset.metrics.loadingBytes.Store(0)
 	if err == nil && position > 0 {
 		p.dataset.replacePipeline(loader.pipeline, position, false)
 		p.dataset.tracker.Advance(position, freshness.Watermark{})
@@ -82,17 +87,17 @@ func (p *persister) run(ctx context.Context) {
 }
 
 func (p *persister) markLogGap() {
-	p.dataset.mutex.Lock()
-	defer p.dataset.mutex.Unlock()
+	p.dataset.writeMutex.Lock()
+	defer p.dataset.writeMutex.Unlock()
 	p.dataset.hasLogGap = true
 }
 
 func (p *persister) persistState(ctx context.Context) error {
 	d := p.dataset
-	d.mutex.RLock()
+	d.writeMutex.Lock()
 	rowCount, stateBytes := d.pipeline.GetSize()
 	isDue := d.hasLogGap || p.directory.GetLogBytes() > max(minCheckpointLogBytes, stateBytes)
-	d.mutex.RUnlock()
+	d.writeMutex.Unlock()
 	d.metrics.stateRows.Set(float64(rowCount))
 	d.metrics.stateBytes.Set(float64(stateBytes))
 	if isDue {
@@ -102,7 +107,7 @@ func (p *persister) persistState(ctx context.Context) error {
 }
 
 // takeUnlogged returns the segment that continues the log, which is empty after a gap. The caller
-// holds the dataset's mutex.
+// holds the dataset's writeMutex.
 func (p *persister) takeUnlogged() change.Segment {
 	d := p.dataset
 	segment := d.unlogged
@@ -117,9 +122,9 @@ func (p *persister) takeUnlogged() change.Segment {
 }
 
 func (p *persister) flushLog() error {
-	p.dataset.mutex.Lock()
+	p.dataset.writeMutex.Lock()
 	segment := p.takeUnlogged()
-	p.dataset.mutex.Unlock()
+	p.dataset.writeMutex.Unlock()
 	return p.appendSegment(segment)
 }
 
@@ -132,10 +137,10 @@ func (p *persister) appendSegment(segment change.Segment) error {
 
 func (p *persister) writeCheckpoint(ctx context.Context) error {
 	d := p.dataset
-	d.mutex.Lock()
+	d.writeMutex.Lock()
 	segment, snapshot, index := p.takeUnlogged(), d.pipeline.TakeSnapshot(), d.position
 	d.hasLogGap = false
-	d.mutex.Unlock()
+	d.writeMutex.Unlock()
 	if err := p.appendSegment(segment); err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ func (b *Builder) findDataset(name []byte, fingerprint string) (*dataset, error)
 	case w.dataset.view.Fingerprint != fingerprint:
 		return nil, fmt.Errorf("view=%s has fingerprint=%s on node=%s, expected %.80q", w.dataset.view.Name, w.dataset.view.Fingerprint, b.env.Self.Name, fingerprint)
 	default:
-		return w.dataset, nil
+		return w.dataset, w.refusal
 	}
 }
 

@@ -24,6 +24,9 @@ type worker struct {
 	path atomic.Pointer[config.Path]
 	// follower is nil during recovery.
 	follower atomic.Pointer[stream.Follower]
+	// refusal is set, before the worker is shared, if the view did not fit under the configuration disabledIn.
+	refusal    error
+	disabledIn *config.Config
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -42,6 +45,7 @@ func (b *Builder) newWorker(table *config.Table, slots keyspace.SlotRange) *work
 	directory := checkpoint.NewDirectory(env.FileSystem, env.FileSystem.PathJoin(b.directory, identity), identity)
 	w.persister = &persister{dataset: w.dataset, directory: directory, logger: logger}
 	w.path.Store(table.Path)
+	w.dataset.checkMemory = b.checkMemory
 	return w
 }
 
@@ -71,6 +75,7 @@ func (w *worker) start(ctx context.Context, fail func(error)) {
 func (w *worker) stop() {
 	w.cancel()
 	w.goroutines.Wait()
+	w.dataset.release()
 	w.dataset.metrics.unregisterAll()
 }
 
@@ -82,7 +87,7 @@ func (w *worker) listCandidates() []stream.Candidate {
 
 // viewStatus is one view's part of the status document.
 type viewStatus struct {
-	// State is recovering, backfilling, catching_up or serving.
+	// State is recovering, backfilling, catching_up, serving or out_of_memory.
 	State           string                `json:"state"`
 	Fingerprint     string                `json:"fingerprint"`
 	AppliedIndex    freshness.CommitIndex `json:"applied_index"`
@@ -97,6 +102,8 @@ func (w *worker) getStatus(progress *freshness.Progress) viewStatus {
 	d, follower := w.dataset, w.follower.Load()
 	status := viewStatus{Fingerprint: d.view.Fingerprint, AppliedIndex: progress.Position, RowErrorCount: d.metrics.rowErrorCount.Load()}
 	switch age := progress.ComputeAge(w.builder.env.Clock.Now()); {
+	case w.refusal != nil:
+		status.State = "out_of_memory"
 	case follower == nil:
 		status.State = "recovering"
 	case progress.Position == 0:

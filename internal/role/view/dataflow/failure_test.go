@@ -103,7 +103,7 @@ func TestAnswersDoNotDependOnFailedBaseRows(t *testing.T) {
 	var harnesses []*harness
 	for _, table := range parseWithFailingBaseRows(t).Tables {
 		if table.View != nil {
-			harnesses = append(harnesses, newHarness(table.View, keyspace.AllSlots))
+			harnesses = append(harnesses, newHarness(table.View, keyspace.AllSlots.GetPart(0, 2)), newHarness(table.View, keyspace.AllSlots.GetPart(1, 2)))
 		}
 	}
 	var answerCount, failureCount, resetCount int
@@ -111,15 +111,17 @@ func TestAnswersDoNotDependOnFailedBaseRows(t *testing.T) {
 		changes := viewtest.GenerateTransaction(random, index)
 		history.AddTransaction(index, changes)
 		inputs := slices.Collect(changes.All())
+		var sent change.Batch
 		for i := range inputs {
 			if inputs[i].Kind == change.KindSet && random.IntN(30) == 0 {
 				inputs[i].Value = []byte(baseFailure)
 			}
-			received.ApplyChanges(change.Batch(nil).Append(inputs[i]))
+			sent = sent.Append(inputs[i])
 		}
+		received.ApplyChanges(sent)
 		keys := slices.Collect(maps.Keys(history.GetKeys()))
 		for _, h := range harnesses {
-			result := h.ApplyChanges(inputs)
+			result := h.ApplyChanges(slices.Collect(h.selectInputs(sent).All()))
 			h.log = append(h.log, result.StateChanges...)
 			for output := range result.Output.All() {
 				h.subscriberRows[string(output.Key)] = string(output.Value)

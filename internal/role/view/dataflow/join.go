@@ -2,7 +2,10 @@ package dataflow
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
@@ -10,10 +13,13 @@ import (
 	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
 )
 
+// parallelChunkLength is how many affected rows one goroutine evaluates at a time.
+const parallelChunkLength = 8192
+
 // affectedRow is a `from` row whose contribution the current transaction can change.
 type affectedRow struct {
-	key      []byte
-	previous joinedEvaluation
+	key               []byte
+	previous, current joinedEvaluation
 }
 
 type joinedEvaluation struct {
@@ -27,15 +33,17 @@ type joinedEvaluation struct {
 // storing contributions beside the rows, which for a card would double the memory.
 func (s *stage) applyJoinedChanges(index freshness.CommitIndex) {
 	s.collectAffectedRows()
-	for i := range s.affected {
-		s.affected[i].previous = s.evaluateJoinedRow(s.affected[i].key)
-	}
+	s.evaluateAffectedRows()
 	for i := range s.pending {
 		s.writeRow(&s.pending[i])
 	}
+	s.evaluateAffectedRows()
+	if s.consumer != nil {
+		s.consumer.pending = slices.Grow(s.consumer.pending, len(s.affected))
+	}
 	for i := range s.affected {
-		key, previous := s.affected[i].key, &s.affected[i].previous
-		current := s.evaluateJoinedRow(key)
+		key, previous, current := s.affected[i].key, &s.affected[i].previous, &s.affected[i].current
+		previous.contribution, current.contribution = s.selectNeeded(previous.contribution), s.selectNeeded(current.contribution)
 		s.reportError(key, current.rowError)
 		if !bytes.Equal(previous.joinedKeys, current.joinedKeys) {
 			s.dependents.replaceEntries(key, previous.joinedKeys, current.joinedKeys)
@@ -67,6 +75,13 @@ func (s *stage) collectAffectedRows() {
 			s.dependents.visitFromKeys(key, func(fromKey []byte) {
 				s.scratch = append(s.scratch, fromKey...)
 				s.affected = append(s.affected, affectedRow{key: s.scratch[len(s.scratch)-len(fromKey):]})
+				if len(s.affected)%minLargeChangeCount == 0 {
+					s.pipeline.checkChangeCount(len(s.affected))
+					if cap(s.affected)-len(s.affected) < minLargeChangeCount {
+						// append grows a large slice by only a quarter.
+						s.affected = slices.Grow(s.affected, 2*len(s.affected))
+					}
+				}
 			})
 		}
 	}
@@ -74,18 +89,52 @@ func (s *stage) collectAffectedRows() {
 	s.affected = slices.CompactFunc(s.affected, func(a, b affectedRow) bool { return bytes.Equal(a.key, b.key) })
 }
 
-func (s *stage) evaluateJoinedRow(key []byte) (evaluation joinedEvaluation) {
-	row := s.getInput(key)
-	if row.Version == 0 {
-		return evaluation
+// evaluateAffectedRows moves each current evaluation to previous, and replaces it. It only reads the
+// tables, so a large fan-out uses every processor but one.
+func (s *stage) evaluateAffectedRows() {
+	if len(s.affected) <= parallelChunkLength {
+		s.scratch = s.evaluateJoinedRows(s.scratch, s.evaluator, s.affected)
+		return
 	}
-	evaluation.contribution, evaluation.rowError = s.evaluateRow(key, row, func(joinIndex int, joinedKey []byte) viewdef.Input {
-		if s.view.Joins[joinIndex].Mapping == nil {
-			evaluation.joinedKeys = codec.AppendBytes(evaluation.joinedKeys, joinedKey)
+	var chunks errgroup.Group
+	chunks.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
+	for rows := range slices.Chunk(s.affected, parallelChunkLength) {
+		chunks.Go(func() error {
+			// The evaluator is not released, because reads expect those of the pool to be unmodified.
+			evaluator := s.view.AcquireEvaluator()
+			evaluator.KeepsKnownFields = s.evaluator.KeepsKnownFields
+			var loader prefetcher
+			var buffer []byte
+			for batch := range slices.Chunk(rows, prefetchLength) {
+				for i := range batch {
+					loader.addFromRow(&s.stageTables, batch[i].key)
+				}
+				loader.Flush()
+				buffer = s.evaluateJoinedRows(make([]byte, 0, len(buffer)+len(buffer)/8), evaluator, batch)
+			}
+			return nil
+		})
+	}
+	_ = chunks.Wait()
+}
+
+// evaluateJoinedRows appends the contributions to buffer.
+func (s *stage) evaluateJoinedRows(buffer []byte, evaluator *viewdef.Evaluator, rows []affectedRow) []byte {
+	for i := range rows {
+		var evaluation joinedEvaluation
+		if row := s.getInput(rows[i].key); row.Version != 0 {
+			start := len(buffer)
+			buffer, evaluation.rowError = evaluator.Evaluate(buffer, rows[i].key, row, func(joinIndex int, joinedKey []byte) viewdef.Input {
+				if s.view.Joins[joinIndex].Mapping == nil {
+					evaluation.joinedKeys = codec.AppendBytes(evaluation.joinedKeys, joinedKey)
+				}
+				return s.getInput(joinedKey)
+			})
+			evaluation.contribution = buffer[start:]
 		}
-		return s.getInput(joinedKey)
-	})
-	return evaluation
+		rows[i].previous, rows[i].current = rows[i].current, evaluation
+	}
+	return buffer
 }
 
 // dependentIndex finds the `from` rows that look up a key, whether or not that key exists.

@@ -26,6 +26,11 @@ const (
 	MaxOutputBytes = 128 << 20
 	// maxRetainedLength bounds the scratch slices that are kept after a large transaction.
 	maxRetainedLength = 1 << 18
+	// A change is large if it has minLargeChangeCount rows, which take about 10 ms, and one for each
+	// storedRowsPerLargeChange rows of the view. It then costs more than the copy of the indexes that
+	// follows a snapshot.
+	minLargeChangeCount      = 4096
+	storedRowsPerLargeChange = 512
 )
 
 // Options configure a Pipeline.
@@ -37,6 +42,9 @@ type Options struct {
 	Index freshness.CommitIndex
 	// ReportError is called for each evaluation that fails. key is valid during the call.
 	ReportError func(key []byte, rowError *viewdef.RowError)
+	// BeginLargeChange, if set, is called at most once during ApplyChanges, with the view's rows after
+	// the transaction at appliedIndex, or before the first one if that is zero.
+	BeginLargeChange func(rows *Snapshot, appliedIndex freshness.CommitIndex)
 }
 
 // BuildInputFilter returns the filter of the rows and changes that the Pipeline needs.
@@ -67,6 +75,9 @@ type Pipeline struct {
 	stages       []*stage
 	result       Result
 	failureCount int
+	// appliedIndex is that of the last transaction that the current ApplyChanges has completed, or zero.
+	appliedIndex        freshness.CommitIndex
+	canBeginLargeChange bool
 	// prefetcher belongs to writes.
 	prefetcher prefetcher
 	// isLoading discards the Result. isRestoring says that the input is state, already evaluated once.
@@ -117,7 +128,7 @@ func (p *Pipeline) LoadRows(rows change.Batch) { p.loadBatch(rows, false) }
 func (p *Pipeline) LoadState(rows change.Batch) { p.loadBatch(rows, true) }
 
 func (p *Pipeline) loadBatch(rows change.Batch, isState bool) {
-	p.isLoading, p.isRestoring = true, isState
+	p.isLoading, p.isRestoring, p.canBeginLargeChange = true, isState, false
 	// Rows that others join on a field are loaded one by one, which bounds the fan-out held in memory.
 	canFanOut := slices.ContainsFunc(p.stages, func(s *stage) bool { return s.dependents != nil })
 	for row := range rows.All() {
@@ -137,6 +148,8 @@ func (p *Pipeline) ReplayChanges(changes []change.Change) Result { return p.appl
 func (p *Pipeline) applyBatch(changes []change.Change, isState bool) Result {
 	p.isLoading, p.isRestoring = false, isState
 	p.result = Result{Output: resetSlice(p.result.Output), StateChanges: resetSlice(p.result.StateChanges)}
+	p.appliedIndex, p.canBeginLargeChange = 0, !isState && p.BeginLargeChange != nil
+	p.checkChangeCount(len(changes))
 	p.prefetchInputs(changes)
 	// Without joins the stages form a chain. Each then takes all transactions at once, and overlaps their cache misses.
 	isChain := !slices.ContainsFunc(p.stages, func(s *stage) bool { return len(s.view.Joins) > 0 }) &&
@@ -177,6 +190,19 @@ func (p *Pipeline) applyPending(index freshness.CommitIndex) {
 	for _, s := range p.stages {
 		s.scratch = resetSlice(s.scratch)
 	}
+	p.appliedIndex = index
+}
+
+// checkChangeCount requires that the last stage has written nothing since appliedIndex.
+func (p *Pipeline) checkChangeCount(changeCount int) {
+	if changeCount < minLargeChangeCount || !p.canBeginLargeChange {
+		return
+	}
+	last := p.getLastStage()
+	if rowCount, _ := last.rows.GetSize(); changeCount >= rowCount/storedRowsPerLargeChange {
+		p.canBeginLargeChange = false
+		p.BeginLargeChange(&Snapshot{stages: []stageTables{last.cloneTables()}}, p.appliedIndex)
+	}
 }
 
 // ReadRow returns the view's row at key, and version 0 if it is absent. The value may be in buffer,
@@ -194,6 +220,20 @@ func (p *Pipeline) GetSize() (rowCount, byteCount int) {
 		}
 	}
 	return rowCount, byteCount
+}
+
+// GetMemoryBytes returns the memory of the rows and their indexes in all stages.
+func (p *Pipeline) GetMemoryBytes() (byteCount int) {
+	for _, s := range p.stages {
+		byteCount += s.rows.GetMemoryBytes()
+		if s.groups != nil {
+			byteCount += s.outputs.GetMemoryBytes() + s.groups.entries.GetMemoryBytes()
+		}
+		if s.dependents != nil {
+			byteCount += s.dependents.entries.GetMemoryBytes()
+		}
+	}
+	return byteCount
 }
 
 // resetSlice empties a scratch slice, and drops it if it is large.

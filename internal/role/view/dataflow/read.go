@@ -99,14 +99,18 @@ type Snapshot struct{ stages []stageTables }
 func (p *Pipeline) TakeSnapshot() *Snapshot {
 	snapshot := &Snapshot{}
 	for _, s := range p.stages {
-		tables := s.stageTables
-		tables.failedScopes, tables.tableStatuses = maps.Clone(s.failedScopes), maps.Clone(s.tableStatuses)
-		if tables.rows = s.rows.Clone(); s.outputs != nil {
-			tables.outputs = s.outputs.Clone()
-		}
-		snapshot.stages = append(snapshot.stages, tables)
+		snapshot.stages = append(snapshot.stages, s.cloneTables())
 	}
 	return snapshot
+}
+
+func (t *stageTables) cloneTables() stageTables {
+	clone := *t
+	clone.rows, clone.failedScopes, clone.tableStatuses = t.rows.Clone(), maps.Clone(t.failedScopes), maps.Clone(t.tableStatuses)
+	if t.outputs != nil {
+		clone.outputs = t.outputs.Clone()
+	}
+	return clone
 }
 
 // ListState yields the input of LoadState.

@@ -95,27 +95,24 @@ func (s *stage) receiveChange(input change.Change) {
 		input.Value = s.view.ConvertBaseValue(input.Value)
 	}
 	if input.Kind == change.KindSet && len(s.view.Joins) == 0 {
-		var rowError *viewdef.RowError
-		input.Value, rowError = s.evaluateRow(input.Key, viewdef.Input{Value: input.Value, Version: input.Index}, nil)
-		if s.reportError(input.Key, rowError); len(input.Value) == 0 {
+		extended, rowError := s.evaluator.Evaluate(s.scratch, input.Key, viewdef.Input{Value: input.Value, Version: input.Index}, nil)
+		s.reportError(input.Key, rowError)
+		input.Value, s.scratch = s.selectNeeded(extended[len(s.scratch):]), extended
+		if len(input.Value) == 0 {
 			input.Kind = change.KindDelete
 		}
 	}
 	s.pending = append(s.pending, input)
 }
 
-// evaluateRow returns the row's contribution, in scratch, or nothing if its output key is not needed.
-func (s *stage) evaluateRow(key []byte, row viewdef.Input, findJoinedRow func(int, []byte) viewdef.Input) (viewdef.Contribution, *viewdef.RowError) {
-	start := len(s.scratch)
-	var rowError *viewdef.RowError
-	s.scratch, rowError = s.evaluator.Evaluate(s.scratch, key, row, findJoinedRow)
-	contribution := viewdef.Contribution(s.scratch[start:])
-	if len(contribution) > 0 && s.isNeeded != nil {
+// selectNeeded returns contribution, or nil if it has an output key that is not needed.
+func (s *stage) selectNeeded(contribution viewdef.Contribution) viewdef.Contribution {
+	if len(contribution) > 0 && s.isNeeded != nil && contribution.GetExtent() <= viewdef.ExtentKey {
 		if outputKey, _ := contribution.Split(); !s.isNeeded(outputKey) {
-			s.scratch, contribution = s.scratch[:start], nil
+			return nil
 		}
 	}
-	return contribution, rowError
+	return contribution
 }
 
 func (s *stage) reportError(key []byte, rowError *viewdef.RowError) {
@@ -138,6 +135,9 @@ func (s *stage) applyPending(index freshness.CommitIndex) {
 }
 
 func (s *stage) applyContributions(index freshness.CommitIndex) {
+	if s.groups != nil {
+		s.groups.deltas = slices.Grow(s.groups.deltas, 2*len(s.pending))
+	}
 	for i := range s.pending {
 		if i%prefetchLength == 0 {
 			s.pipeline.prefetcher.loadContributions(s, s.pending[i:min(i+prefetchLength, len(s.pending))])

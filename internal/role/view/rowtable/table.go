@@ -169,6 +169,14 @@ func (t *Table) GetSize() (rowCount, byteCount int) {
 	return rowCount, byteCount
 }
 
+// GetMemoryBytes returns the size of the table's arrays.
+func (t *Table) GetMemoryBytes() (byteCount int) {
+	for i := range t.shards {
+		byteCount += cap(t.shards[i].arena) + 8*len(t.shards[i].index)
+	}
+	return byteCount
+}
+
 // findRow returns the index position of key with its row and that row's size, or else a vacant position.
 func (s *shard) findRow(key []byte, tag uint64) (position uint64, row Row, byteCount int) {
 	if len(s.index) == 0 {

@@ -35,6 +35,7 @@ type Map struct {
 	recent      *leaf
 	recentBound separator
 	encoded     []byte
+	entryBytes  int
 }
 
 // leaf holds the keys from its separator up to, but not including, upperBound.
@@ -123,6 +124,7 @@ func (m *Map) Put(key, value []byte) {
 	if growth := len(m.encoded) - (end - start); growth > cap(l.entries)-len(l.entries) {
 		l.entries = copyEntries(l.entries, growth)
 	}
+	m.entryBytes += len(m.encoded) - (end - start)
 	l.entries = slices.Replace(l.entries, start, end, m.encoded...)
 	m.splitLeaf(l)
 }
@@ -155,6 +157,7 @@ func (m *Map) splitLeaf(l *leaf) {
 func (m *Map) Delete(key []byte) {
 	l := m.findLeaf(key)
 	start, end := l.findEntry(key)
+	m.entryBytes -= end - start
 	l.entries = slices.Delete(l.entries, start, end)
 	switch bound, next := l.upperBound, l.upperBound.leaf; {
 	case next != nil && len(l.entries) == 0:
@@ -167,6 +170,9 @@ func (m *Map) Delete(key []byte) {
 		l.entries = copyEntries(l.entries, 0)
 	}
 }
+
+// GetMemoryBytes estimates the map's memory. Spare capacity and the tree add about half to the entries.
+func (m *Map) GetMemoryBytes() int { return m.entryBytes + m.entryBytes/2 }
 
 // ListPrefix yields the entries whose key starts with prefix, in ascending order. They are valid
 // until the next write.

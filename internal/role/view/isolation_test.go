@@ -1,0 +1,171 @@
+package view
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+)
+
+const fanOutYAML = `
+paths:
+  all: {tables: [price, product, listing, total, doubled], budget: 5s, policy: refuse}
+views:
+  listing: {from: "price:<id>", join: {product: "product:<row.product>"}, key: "listing:<id>", select: row.cents * product.rate}
+  total: {from: "listing:<id>", key: "total:all", aggregate: {cents: sum(row)}}
+  doubled: {from: "price:<id>", key: "doubled:<id>", select: row.cents * 2}
+`
+
+func listPrices(index freshness.CommitIndex, priceCount int, cents string) (rows change.Batch) {
+	for i := range priceCount {
+		rows = rows.AppendSet(index, fmt.Appendf(nil, "price:%d", i), []byte(`{"product":"p","cents":`+cents+`}`))
+	}
+	return rows
+}
+
+// newFanOutDataset returns a view at index 2, whose prices all join one product.
+func newFanOutDataset(t testing.TB, viewName string, priceCount int) *dataset {
+	view := viewtest.ParseConfig(t, fanOutYAML).FindTable([]byte(viewName)).View
+	d := newDataset(view, keyspace.AllSlots, newViewMetrics(prometheus.NewRegistry(), slog.New(slog.DiscardHandler), viewName))
+	rows := listPrices(2, priceCount, "1").AppendSet(2, []byte("product:p"), []byte(`{"rate":2}`))
+	require.NoError(t, d.ApplySegment(change.Segment{Through: 2, Changes: rows}))
+	return d
+}
+
+func readWithoutBlocking(d *dataset, key string) (value string, asOf freshness.CommitIndex) {
+	asOf = d.ReadCachedRows([][]byte{[]byte(key)}, func(_ int, stored []byte, _ freshness.CommitIndex) { value = viewtest.NormalizeRow(stored) })
+	return value, asOf
+}
+
+// Each row of the large change fails, so that ReportError reads at every step of it.
+func TestPreviousAsOfIsServedDuringLargeChange(t *testing.T) {
+	const priceCount = 10_000
+	fanOut := listPrices(3, 1, "5").AppendSet(4, []byte("product:p"), []byte(`{}`))
+	for _, test := range []struct {
+		key, expected string
+		expectedAsOf  freshness.CommitIndex
+		changes       change.Batch
+	}{
+		{"listing:0", "10", 3, fanOut},
+		{"total:all", `{"cents":20008}`, 3, fanOut},
+		{"doubled:0", "2", 2, listPrices(4, priceCount, "null")},
+	} {
+		d, readCount := newFanOutDataset(t, string(keyspace.GetTable([]byte(test.key))), priceCount), 0
+		d.pipeline.ReportError = func([]byte, *viewdef.RowError) {
+			actual, asOf := readWithoutBlocking(d, test.key)
+			require.Equal(t, test.expected, actual)
+			require.Equal(t, test.expectedAsOf, asOf)
+			readCount++
+		}
+		require.NoError(t, d.ApplySegment(change.Segment{From: 2, Through: 4, Changes: test.changes}))
+		require.GreaterOrEqual(t, readCount, priceCount)
+		actual, asOf := readWithoutBlocking(d, test.key)
+		require.Equal(t, viewtest.FailedRow, actual)
+		require.EqualValues(t, 4, asOf)
+	}
+}
+
+func BenchmarkReadsDuringFanOut(b *testing.B) {
+	for _, key := range []string{"listing:0", "total:all"} {
+		b.Run(key, func(b *testing.B) {
+			d := newFanOutDataset(b, string(keyspace.GetTable([]byte(key))), 1_000_000)
+			var isFinished atomic.Bool
+			result := make(chan time.Duration)
+			go func() {
+				var longest time.Duration
+				for ; !isFinished.Load(); time.Sleep(time.Millisecond) {
+					startedAt := time.Now()
+					_, _ = d.ReadRows([][]byte{[]byte(key)}, func(int, []byte, freshness.CommitIndex) {})
+					longest = max(longest, time.Since(startedAt))
+				}
+				result <- longest
+			}()
+			for index := freshness.CommitIndex(3); b.Loop(); index++ {
+				product := change.Batch(nil).AppendSet(index, []byte("product:p"), fmt.Appendf(nil, `{"rate":%d}`, index))
+				require.NoError(b, d.ApplySegment(change.Segment{From: index - 1, Through: index, Changes: product}))
+			}
+			isFinished.Store(true)
+			b.ReportMetric((<-result).Seconds()*1000, "longest-read-ms")
+		})
+	}
+}
+
+const limitedMemoryYAML = `
+paths:
+  all: {tables: [price, stock, card, blob, first, %s], budget: 5s, policy: refuse}
+views:
+  first: {from: "blob:<id>", key: "first:{t}<id>", select: {a: row, b: row}}
+  %[1]s: {from: "%s:<id>", key: "%[1]s:{t}<id>"}
+builder: {max_memory: %[3]s}
+`
+
+func TestViewPastMemoryLimitIsRefusedAndOthersAreServed(t *testing.T) {
+	runCluster(t, 1, fmt.Sprintf(limitedMemoryYAML, "small", "price", "12MiB"), func(t *testing.T, c *testCluster) {
+		writeBlobs := func(count int) {
+			for range count {
+				c.commitTransaction(func(index freshness.CommitIndex) change.Batch {
+					return change.Batch(nil).AppendSet(index, fmt.Appendf(nil, "blob:%d", index), []byte(strings.Repeat("1", 32<<10)))
+				})
+				time.Sleep(commitInterval)
+			}
+		}
+		a := c.startBuilder("a", nil)
+		requireStates := func(expected map[string]string) {
+			t.Helper()
+			time.Sleep(2 * time.Second)
+			for name, state := range expected {
+				require.Equal(t, state, a.getViewStatus(name).State, "view=%s", name)
+				item, metrics := c.readKeys(a, name+":1")[0], a.getWorkers()[name].dataset.metrics
+				require.Equal(t, state == "serving", item.State == lookup.StateAnswered)
+				require.Equal(t, state != "serving", strings.Contains(item.Reason, "builder.max_memory"))
+				require.Equal(t, state != "serving", testutil.ToFloat64(metrics.outOfMemory) == 1)
+			}
+			require.False(t, a.exceedsMemoryLimit())
+			require.Less(t, a.computeAge(), healthyAge)
+		}
+		writeBlobs(140)
+		requireStates(map[string]string{"first": "serving"})
+
+		// A backfill doubles the view's memory, so it has to give up its previous rows.
+		a.stop()
+		time.Sleep(time.Second)
+		c.mutex.Lock()
+		c.tail.Reset(c.position)
+		c.mutex.Unlock()
+		a = c.startBuilder("a", a.env.FileSystem)
+		requireStates(map[string]string{"first": "serving", "small": "serving", "card": "serving"})
+
+		a.env.Config.Store(parseWithBuiltViews(t, fmt.Sprintf(limitedMemoryYAML, "added", "blob", "12MiB")))
+		requireStates(map[string]string{"first": "serving", "added": "out_of_memory", "card": "serving"})
+		evicted := a.getWorkers()["first"].dataset
+		writeBlobs(60)
+		requireStates(map[string]string{"first": "out_of_memory", "card": "serving"})
+		require.ErrorIs(t, evicted.ReadChanges(evicted.tracker.Load().Position, nil), change.ErrTruncated, "its subscribers must leave")
+		a.env.Config.Store(parseWithBuiltViews(t, fmt.Sprintf(limitedMemoryYAML, "added", "blob", "64MiB")))
+		requireStates(map[string]string{"first": "serving", "added": "serving"})
+	})
+}
+
+func TestViewThatCachesComputeIsNotBuilt(t *testing.T) {
+	runCluster(t, 1, "", func(t *testing.T, c *testCluster) {
+		c.configuration = config.Default()
+		a := c.startBuilder("a", nil)
+		time.Sleep(time.Second)
+		require.NotContains(t, a.getWorkers(), "card")
+		require.Contains(t, a.getWorkers(), "open_orders")
+	})
+}
