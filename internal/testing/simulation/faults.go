@@ -30,6 +30,7 @@ type faultKind struct {
 var faultKinds = []faultKind{
 	{"lag", (*injection).injectLag},
 	{"fleet-lag", (*injection).injectFleetLag},
+	{"gateway-lag", (*injection).injectGatewayLag},
 	{"overtaken-bypass", (*injection).injectOvertakenBypass},
 	{"delay", (*injection).injectDelay},
 	{"partition", (*injection).injectPartition},
@@ -45,6 +46,7 @@ var faultKinds = []faultKind{
 	{"corruption", (*injection).injectCorruption},
 	{"disk-error", (*injection).injectDiskError},
 	{"slow-disk", (*injection).injectSlowDisk},
+	{"slow-cpu", (*injection).injectSlowCPU},
 	{"reconfigure", (*injection).injectConfigChange},
 	{"drain", (*injection).injectDrain},
 	{"move-slots", (*injection).injectSlotChange},
@@ -131,11 +133,11 @@ func (c *cluster) setLag(names []string, lag time.Duration) {
 	c.updateFaults(func(state *fault.State) *fault.State { return state.WithLag(names, lag) })
 }
 
-// cutBypassStreams makes the caches' bypass streams fall behind, so that a catch-up overtakes them.
+// cutBypassStreams leaves the caches only the replicas to follow.
 func (i *injection) cutBypassStreams() (heal func()) {
-	i.logEvent("event", "cut from the sources to the caches")
+	i.logEvent("event", "cut from the sources and gateways to the caches")
 	return i.addLinkRule(func(from, to string, link *simnet.Link) {
-		link.IsCut = link.IsCut || strings.HasPrefix(from, "source") && strings.HasPrefix(to, "cache")
+		link.IsCut = link.IsCut || (strings.HasPrefix(from, "source") || strings.HasPrefix(from, "gateway")) && strings.HasPrefix(to, "cache")
 	})
 }
 
@@ -152,12 +154,20 @@ func (i *injection) holdLag(machines []*machine, minimum time.Duration) {
 }
 
 func (i *injection) injectLag() {
-	candidates := i.listRole(topology.RoleReplica, topology.RoleView)
+	candidates := i.listRole(topology.RoleReplica, topology.RoleView, topology.RoleGateway)
 	i.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 	i.holdLag(candidates[:1+i.random.IntN(len(candidates))], 20*time.Millisecond)
 }
 
 func (i *injection) injectFleetLag() { i.holdLag(i.listRole(topology.RoleReplica), time.Second) }
+
+// injectGatewayLag lags the gateways of one region or of all.
+func (i *injection) injectGatewayLag() {
+	regions := pickOne(i.random, i.regions, []string{pickOne(i.random, i.regions...)})
+	i.holdLag(i.selectMachines(func(m *machine) bool {
+		return m.node.Role == topology.RoleGateway && slices.Contains(regions, m.node.Region)
+	}), 200*time.Millisecond)
+}
 
 // injectOvertakenBypass makes reads miss in the middle of a catch-up. The caches restart during a lag and get
 // no reads, so they stay empty. Writes before and after a cut of the bypass streams then share one

@@ -47,7 +47,7 @@ func drawPlan(random *rand.Rand) plan {
 	p := plan{
 		shape: localcluster.Shape{
 			Sources: pickOne(random, 1, 3, 3, 3, 3, 5), Regions: pickOne(random, 1, 1, 2, 2, 3), Shards: pickOne(random, 1, 1, 2),
-			Replicas: pickOne(random, 1, 2, 2, 3), Caches: pickOne(random, 1, 2, 2, 3), Views: pickOne(random, 1, 1, 2),
+			Replicas: pickOne(random, 1, 2, 2, 3), Caches: pickOne(random, 1, 2, 2, 3), Views: pickOne(random, 1, 1, 2), Gateways: pickOne(random, 0, 1, 2, 2),
 		},
 		promisesText: drawPromises(random), tuningText: drawTuning(random),
 		regionDelay: time.Duration(pickOne(random, 1, 15, 40)) * time.Millisecond, localDelay: time.Duration(pickOne(random, 0, 100, 2000)) * time.Microsecond,
@@ -59,8 +59,8 @@ func drawPlan(random *rand.Rand) plan {
 		faultDuration: 12 * time.Second, meanFaultGap: time.Duration(pickOne(random, 250, 600, 1500)) * time.Millisecond,
 	}
 	// Most clusters are small, because the cost of a seed grows with the number of streams.
-	for maxNodeCount := pickOne(random, 8, 9, 10, 11, 12, 12, 18); p.shape.CountNodes() > maxNodeCount; {
-		if count := pickOne(random, &p.shape.Regions, &p.shape.Shards, &p.shape.Replicas, &p.shape.Caches, &p.shape.Views); *count > 1 {
+	for maxNodeCount := pickOne(random, 9, 10, 12, 13, 14, 15, 22); p.shape.CountNodes() > maxNodeCount; {
+		if count := pickOne(random, &p.shape.Regions, &p.shape.Shards, &p.shape.Replicas, &p.shape.Caches, &p.shape.Views, &p.shape.Gateways); *count > 1 {
 			*count--
 		}
 	}
@@ -75,9 +75,9 @@ func drawPlan(random *rand.Rand) plan {
 }
 
 // drawPromises returns budgets that are short enough for a fault to outlast them. It has the card
-// view, and each other default view in one seed of four.
+// view, and each other default view in one seed of three.
 func drawPromises(random *rand.Rand) string {
-	includeSometimes := func(text string) string { return pickOne(random, text, "", "", "") }
+	includeSometimes := func(text string) string { return pickOne(random, text, "", "") }
 	return fmt.Sprintf(`paths:
   order_status: {tables: [order], budget: %s, policy: escalate}
   prices: {tables: [price, card], budget: %s, policy: escalate}
@@ -94,8 +94,8 @@ func drawPromises(random *rand.Rand) string {
 
 // drawTuning returns the settings on which no promise depends, which may therefore change during a run.
 func drawTuning(random *rand.Rand) string {
-	return fmt.Sprintf("  max_bypass_bandwidth: %s\n  bypass_form: %s\ncache: {max_memory: %s}\n",
-		pickOne(random, "0", "48KiB", "64MiB", "64MiB"), pickOne(random, "auto", "values", "hashes"),
+	return fmt.Sprintf("  max_bypass_bandwidth: %s\ncache: {max_memory: %s}\n",
+		pickOne(random, "0", "48KiB", "64MiB", "64MiB"),
 		pickOne(random, "64KiB", "128KiB", "8MiB"))
 }
 

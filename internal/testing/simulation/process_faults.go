@@ -166,3 +166,18 @@ func (i *injection) injectSlowDisk() {
 		m.extraSyncLatency.Store(0)
 	}
 }
+
+// injectSlowCPU makes computing take time. The slowest machines cannot keep up with their load.
+func (i *injection) injectSlowCPU() {
+	if !hasPatchedRuntime {
+		return // A goroutine that waits for the processor may hold a mutex, which would stop virtual time.
+	}
+	machines, slowdown := i.pickMachines(), pickOne(i.random, 10., 40, 150, 600)
+	for _, m := range machines {
+		m.slowdown.Store(&slowdown)
+	}
+	i.holdFault(time.Second, "nodes", listNames(machines), "slowdown", slowdown)
+	for _, m := range machines {
+		m.slowdown.Store(nil)
+	}
+}

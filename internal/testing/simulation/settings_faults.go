@@ -35,7 +35,7 @@ func (i *injection) injectConfigChange() {
 
 // injectDrain takes a node out of service and back, unless the cluster refuses to do without it.
 func (i *injection) injectDrain() {
-	names := listNames([]*machine{pickOne(i.random, i.listRole(topology.RoleCache, topology.RoleReplica, topology.RoleView)...)})
+	names := listNames([]*machine{pickOne(i.random, i.listRole(topology.RoleCache, topology.RoleReplica, topology.RoleView, topology.RoleGateway)...)})
 	if i.submitChange(settings.Change{Drain: names}) != nil {
 		i.holdFault(200*time.Millisecond, "nodes", names)
 		if i.submitChange(settings.Change{Activate: names}) == nil {
