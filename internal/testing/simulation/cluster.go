@@ -205,10 +205,13 @@ func (c *cluster) findLeader() *machine {
 func (c *cluster) waitUntilReady() error {
 	deadline := time.Now().Add(recoveryTimeout)
 	for _, m := range c.machines {
+		// A builder follows no stream, and so has no age, if the caches compute every view.
+		isIdleBuilder := m.node.Role == topology.RoleView &&
+			!slices.ContainsFunc(c.config.Tables, func(table *config.Table) bool { return table.View != nil && !table.View.IsComputedOnRead() })
 		for ; ; time.Sleep(statusInterval) {
 			status, err := c.fetchStatus(m)
 			if err == nil && status.Topology >= c.slotsVersion && status.IsReady &&
-				status.AgeMilliseconds != nil && *status.AgeMilliseconds <= healthyAge.Milliseconds() {
+				(isIdleBuilder || status.AgeMilliseconds != nil && *status.AgeMilliseconds <= healthyAge.Milliseconds()) {
 				break
 			}
 			if time.Now().After(deadline) {

@@ -78,6 +78,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 type timestampedConn interface {
 	net.Conn
 	GetArrivalTime() time.Time
+	GetInputWait() time.Duration
 }
 
 type meteredConn struct {
