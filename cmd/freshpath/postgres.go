@@ -39,7 +39,7 @@ func (c *postgresCheckCommand) Run(ctx context.Context) error {
 	if cfg.Postgres == nil {
 		return fmt.Errorf("%s has no postgres section", c.Config)
 	}
-	findings, err := postgres.Check(ctx, c.Postgres, cfg.Postgres, int(c.Sources))
+	findings, err := postgres.Check(ctx, c.Postgres, cfg, int(c.Sources))
 	if err != nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (c *postgresCheckCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if catalog.HasError(findings) {
-		return errors.New("the database is not ready; run the script above with psql as a superuser, and check again")
+		return errors.New("the database is not ready; repair the errors above, run any SQL there with psql as a superuser, and check again")
 	}
 	_, err = fmt.Println("-- The database is ready.")
 	return err

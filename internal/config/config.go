@@ -50,6 +50,8 @@ type Table struct {
 	Path  *Path
 	// View is nil for a base table.
 	View *View
+	// BaseTables are View.BaseTables, or the table itself.
+	BaseTables []string
 	// AffectedPaths are Path and the paths of all views over this table, direct or not. A commit
 	// that writes the table raises the session's floor on each.
 	AffectedPaths []*Path

@@ -67,6 +67,11 @@ func Parse(fileName string, content []byte) (*Config, error) {
 		return nil, err
 	}
 	b.linkTables()
+	for _, table := range b.config.Tables {
+		if table.BaseTables = []string{table.Name}; table.View != nil {
+			table.BaseTables = table.View.BaseTables
+		}
+	}
 	b.config.Postgres = parsePostgres(b.postgres, b.config.Tables)
 	for _, document := range b.documents {
 		if err := document.GetError(); err != nil {

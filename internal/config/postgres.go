@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	defaultPostgresName      = "freshpath"
-	maxPostgresNameBytes     = 28
-	defaultHeartbeatInterval = 20 * time.Millisecond
-	// A transaction travels in one frame, whose limit is 256 MiB.
+	defaultPostgresName       = "freshpath"
+	maxPostgresNameBytes      = 28
+	defaultHeartbeatInterval  = 20 * time.Millisecond
 	defaultMaxTransactionSize = 64 << 20
-	maxMaxTransactionSize     = 192 << 20
+	// MaxMaxTransactionSize bounds the changes of all tables in one transaction, which travels in a frame of at most 256 MiB.
+	MaxMaxTransactionSize = 192 << 20
 )
 
 var (
@@ -31,8 +31,8 @@ type Postgres struct {
 	// Name is that of the schema and the publication, and the prefix of the replication slots.
 	Name              string
 	HeartbeatInterval time.Duration
-	// MaxTransactionSize bounds the keys and values of one transaction, in bytes. A larger one is
-	// replaced by a new snapshot.
+	// MaxTransactionSize bounds the keys and values of one table in one transaction, in bytes. After a
+	// larger one the table is loaded again.
 	MaxTransactionSize int64
 	Tables             []PostgresTable
 }
@@ -66,7 +66,7 @@ func parsePostgres(field yamlfile.Field, tables []*Table) *Postgres {
 		HeartbeatInterval:  fields["heartbeat_interval"].ParseDuration(defaultHeartbeatInterval, time.Millisecond, time.Second),
 		MaxTransactionSize: fields["max_transaction_size"].ParseSize(defaultMaxTransactionSize),
 	}
-	if p.MaxTransactionSize < 1<<10 || p.MaxTransactionSize > maxMaxTransactionSize {
+	if p.MaxTransactionSize < 1<<10 || p.MaxTransactionSize > MaxMaxTransactionSize {
 		fields["max_transaction_size"].Fail("%d bytes is not from 1KiB to 192MiB", p.MaxTransactionSize)
 	}
 	if fields["name"].IsSet() {

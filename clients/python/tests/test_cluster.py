@@ -62,7 +62,7 @@ class StandaloneTest(unittest.TestCase):
         for index in indexes:
             self.session.raise_floor("stock_levels", index)
             self.assertEqual([self.session.get_floor(path) for path in ("stock_levels", "prices")], [int(index)] * 2)
-        for path, index in [("stock", 1), ("prices", "0/16B3748"), ("prices", -1)]:
+        for path, index in [("stock", "1"), ("prices", "0/16B3748"), ("prices", "-1")]:
             with self.assertRaises(freshpath.InvalidError):
                 self.session.raise_floor(path, index)
 

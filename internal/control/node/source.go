@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/betterfield/freshpath/internal/role/source"
@@ -9,7 +8,7 @@ import (
 )
 
 // newSource returns a PostgreSQL connector if the configuration has a postgres section, and otherwise a
-// member of the embedded database. For that section the node's own file outranks the stored settings.
+// member of the embedded database.
 func (n *node) newSource() (*source.Source, error) {
 	stored := n.env.Config.Load().Postgres
 	if stored == nil && (n.options.PostgresURL != "" || n.options.Config.Postgres != nil) {
@@ -17,7 +16,7 @@ func (n *node) newSource() (*source.Source, error) {
 	} else if stored == nil {
 		return source.New(n.env)
 	}
-	connector, err := postgres.Open(n.env, cmp.Or(n.options.Config.Postgres, stored), n.options.PostgresURL)
+	connector, err := postgres.Open(n.env, n.settings, n.options.PostgresURL)
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,9 @@
 package settings
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 
 	"github.com/betterfield/freshpath/internal/config"
 )
@@ -28,4 +30,24 @@ func (a *Authority) checkDatabase(previous, next *Document, isForced bool) error
 		return checker.CheckConfig(before, after, isForced)
 	}
 	return nil
+}
+
+// ParseRow returns the configuration in the value of the row with Key.
+func (s *Store) ParseRow(row []byte) (*config.Config, error) {
+	document, err := decompressDocument(bytes.NewReader(row))
+	if err != nil {
+		return nil, err
+	}
+	return document.ParseConfig()
+}
+
+// CheckOwnership fails if the node has never had settings, and the value of the row with Key would replace those of
+// its files. An external database outlives the cluster that wrote that row.
+func (s *Store) CheckOwnership(row []byte) error {
+	own := s.GetDocument()
+	stored, err := decompressDocument(bytes.NewReader(row))
+	if err != nil || !own.IsProvisional() || stored.ConfigText == own.ConfigText && stored.Topology.HasSameNodes(own.Topology) && stored.CredentialsVersion == 0 {
+		return err
+	}
+	return fmt.Errorf("the database holds the settings of an earlier cluster, with %s, which differ from this node's files", stored.GetVersions().Describe())
 }

@@ -21,7 +21,7 @@ const (
 	CodeOverloaded
 	// CodeDeadlineExceeded says that the read's timeout ended first.
 	CodeDeadlineExceeded
-	// CodeRowFailed says that the row has no value until its input is repaired.
+	// CodeRowFailed says that the row has no value until its input is repaired, or its table is loaded.
 	CodeRowFailed
 	// CodeTooLarge says that the values of the read exceed keyspace.MaxReadBytes.
 	CodeTooLarge
@@ -53,4 +53,9 @@ func DecodeRowFailure(value []byte) (cause string, isFailure bool) {
 		return "", false
 	}
 	return string(value[len(rowFailureMarker):]), true
+}
+
+// DescribeTableRefusal returns the reason for refusing a key because the status row of table holds cause.
+func DescribeTableRefusal(table, cause string) string {
+	return "table " + table + " is unavailable: " + cause
 }

@@ -263,7 +263,7 @@ func (s *Server) readBatch(ctx context.Context, batch *lookup.Batch) {
 	if batch.Budget > 0 {
 		s.waitForWatermark(ctx, dataset, batch.Budget/4)
 	}
-	reader := serving.Reader{Clock: s.env.Clock, FloorTimeout: floorTimeout, FindDataset: func([]byte) (serving.Dataset, error) { return dataset, nil }}
+	reader := serving.Reader{Clock: s.env.Clock, Config: s.env.Config, FloorTimeout: floorTimeout, FindDataset: func([]byte) (serving.Dataset, error) { return dataset, nil }}
 	reader.ReadPending(ctx, batch)
 }
 

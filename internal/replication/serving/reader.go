@@ -9,10 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 )
 
@@ -61,13 +63,18 @@ type Reader struct {
 	FindDataset func(key []byte) (Dataset, error)
 	// FloorTimeout is how long a read waits for a dataset that is below its floor.
 	FloorTimeout time.Duration
+	// Config says on which status rows a key depends. Without it, none is read.
+	Config *watch.Value[*config.Config]
 }
 
 // keyGroup is the part of a batch that one dataset holds.
 type keyGroup struct {
 	dataset     Dataset
 	itemIndexes []int
-	keys        [][]byte
+	// keys holds those of the items, and then those of statuses.
+	keys     [][]byte
+	statuses []tableStatus
+	config   *config.Config
 }
 
 var keyGroupsPool = sync.Pool{New: func() any { return new([]keyGroup) }}
@@ -100,8 +107,11 @@ func (r *Reader) visitGroups(batch *lookup.Batch, visit func(*keyGroup)) {
 		group.itemIndexes, group.keys = append(group.itemIndexes, i), append(group.keys, item.Key)
 	}
 	for i := range groups {
+		if r.Config != nil {
+			groups[i].addStatusKeys(r.Config.Load())
+		}
 		visit(&groups[i])
-		groups[i] = keyGroup{itemIndexes: groups[i].itemIndexes[:0], keys: groups[i].keys[:0]}
+		groups[i] = keyGroup{itemIndexes: groups[i].itemIndexes[:0], keys: groups[i].keys[:0], statuses: groups[i].statuses[:0]}
 	}
 	*pooled = groups
 	keyGroupsPool.Put(pooled)
@@ -111,7 +121,7 @@ func (r *Reader) visitGroups(batch *lookup.Batch, visit func(*keyGroup)) {
 func (r *Reader) ReadResident(batch *lookup.Batch) (isComplete bool) {
 	pendingCount := 0
 	r.visitGroups(batch, func(group *keyGroup) {
-		pendingCount += len(group.keys)
+		pendingCount += len(group.itemIndexes)
 		if cached, isCached := group.dataset.(CachedDataset); isCached {
 			pendingCount -= readCachedRows(cached, batch, group)
 		}
@@ -126,6 +136,9 @@ func readCachedRows(dataset CachedDataset, batch *lookup.Batch, group *keyGroup)
 	}
 	valueBytes := 0
 	asOf := dataset.ReadCachedRows(group.keys, func(position int, value []byte, version freshness.CommitIndex) {
+		if group.recordStatus(position, value, version) {
+			return
+		}
 		item := &batch.Items[group.itemIndexes[position]]
 		if valueBytes += len(value); valueBytes > keyspace.MaxReadBytes || item.Floor > progress.Position {
 			return
@@ -136,8 +149,11 @@ func readCachedRows(dataset CachedDataset, batch *lookup.Batch, group *keyGroup)
 		}
 	})
 	for _, i := range group.itemIndexes {
-		if item := &batch.Items[i]; item.State == lookup.StateAnswered {
+		if item := &batch.Items[i]; !group.hasReadStatuses() {
+			item.Answer, answerCount = lookup.Answer{}, 0
+		} else if item.State == lookup.StateAnswered {
 			stampItem(dataset, item, asOf)
+			group.applyStatuses(item)
 		}
 	}
 	return answerCount
@@ -159,6 +175,9 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 	progress := dataset.GetTracker().Load()
 	valueBytes := 0
 	asOf, err := dataset.ReadRows(group.keys, func(position int, value []byte, version freshness.CommitIndex) {
+		if group.recordStatus(position, value, version) {
+			return
+		}
 		item := &batch.Items[itemIndexes[position]]
 		if valueBytes += len(value); valueBytes > keyspace.MaxReadBytes {
 			item.RefuseWithCode(lookup.CodeTooLarge, fmt.Sprintf("the values of one read exceed the limit of %d bytes", keyspace.MaxReadBytes))
@@ -178,6 +197,7 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 		default:
 			item.State, item.Moment = lookup.StateAnswered, progress.Newest.Moment
 			stampItem(dataset, item, asOf)
+			group.applyStatuses(item)
 		}
 	}
 }

@@ -204,6 +204,8 @@ func (u *fakeUpstream) ReadRows(keys [][]byte, visit func(int, []byte, freshness
 	for i, key := range keys {
 		if row := u.model.readRow(key, index); row.index != 0 {
 			visit(i, []byte(row.value), row.index)
+		} else if _, isStatus := keyspace.CutTableStatusKey(key); isStatus && u.model.getLastChange(key, index) > 1 {
+			visit(i, nil, u.model.getLastChange(key, index))
 		}
 	}
 	return index, nil
@@ -337,7 +339,7 @@ func (c *testCluster) startUpstream(env *environment.Environment, tables ...stri
 	u := &fakeUpstream{
 		Tail: change.NewTail(1, 64<<20), model: c.model, tracker: freshness.NewTracker(1), filter: change.Filter{Slots: keyspace.AllSlots, Tables: tables},
 	}
-	u.reader = serving.Reader{Clock: env.Clock, FloorTimeout: 100 * time.Millisecond, FindDataset: func([]byte) (serving.Dataset, error) { return u, nil }}
+	u.reader = serving.Reader{Clock: env.Clock, Config: env.Config, FloorTimeout: 100 * time.Millisecond, FindDataset: func([]byte) (serving.Dataset, error) { return u, nil }}
 	publisher := stream.NewPublisher(env, func(*stream.Request) (stream.Feed, error) {
 		if u.hasOtherDefinition.Load() {
 			return nil, errors.New("the view has another definition")

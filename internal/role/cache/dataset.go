@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 )
@@ -53,6 +54,8 @@ type dataset struct {
 	generation atomic.Uint32
 	upstreams  atomic.Pointer[upstreamList]
 	budget     atomic.Int64
+	// statuses is nil until the stream carries a status row, which only a PostgreSQL source writes.
+	statuses atomic.Pointer[tableStatuses]
 
 	// isStarted belongs to the goroutine of Cache.Run, and decoded to ApplySegment.
 	isStarted bool
@@ -112,6 +115,9 @@ func (d *dataset) startGeneration(position freshness.CommitIndex) {
 	d.store.lastGeneration++
 	d.generation.Store(d.store.lastGeneration)
 	d.window = newWindow(position)
+	if d.statuses.Store(nil); d.cache.env.Config.Load().Postgres != nil {
+		d.window.minKnownIndex = position
+	}
 }
 
 // ApplySegment implements stream.Sink.
@@ -122,6 +128,10 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
 	for hash, committed := range d.decoded.iteratePrefetched(d.store.table) {
+		if table, isStatus := keyspace.CutTableStatusKey(committed.Key); isStatus {
+			d.applyTableStatus(table, committed)
+			continue
+		}
 		added.versions = append(added.versions, keyVersion{
 			index: committed.Index, hash: hash, key: committed.Key, value: committed.Value, isFound: committed.Kind == change.KindSet,
 		})

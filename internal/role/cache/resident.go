@@ -122,6 +122,9 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 		if isResident {
 			state.answerItem(item, &entry, entry.AsOf)
 		}
+		if item.State == lookup.StateRefused || !isResident && state.refuseIfUnavailable(item) {
+			continue
+		}
 		if isResident && item.AsOf <= item.ValidThrough && state.isOnTarget(item.Moment) {
 			state.hitCount++
 		} else if !r.finishMiss(state, item, isResident) {

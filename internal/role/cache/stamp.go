@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -31,6 +32,9 @@ type tableState struct {
 	hitCount, missCount uint64
 	// refusal is the one that was last formatted, which most keys of a lagging table share.
 	refusal refusal
+	// status combines those of the base tables of route in statuses.
+	statuses *tableStatuses
+	status   tableStatus
 }
 
 // load reads the progress before the generation. In the other order, an entry from before a gap could get
@@ -57,12 +61,16 @@ func (s *tableState) isOnTarget(moment freshness.Moment) bool {
 // entry's own stamp comes last, because its as-of would raise the session's floor beyond what the streams can
 // serve. Under a floor above both indexes, the item's AsOf exceeds its ValidThrough, and it must not be returned.
 func (s *tableState) answerItem(item *lookup.Item, entry *entrytable.Entry, knownIndex freshness.CommitIndex) {
-	asOf, moment, _ := s.progress.ComputeStamp(s.base, entry.ValidFrom, item.Floor)
+	if s.refuseIfUnavailable(item) {
+		return
+	}
+	validFrom := max(entry.ValidFrom, s.status.index)
+	asOf, moment, _ := s.progress.ComputeStamp(s.base, validFrom, item.Floor)
 	if entry.Moment > moment && !s.isOnTarget(moment) {
 		asOf, moment = max(asOf, entry.AsOf), entry.Moment
 	}
 	item.State, item.Found, item.Limits = lookup.StateAnswered, entry.Found, s.limits
-	item.ValidFrom, item.AsOf, item.ValidThrough, item.Moment = entry.ValidFrom, asOf, max(knownIndex, entry.ValidFrom, s.progress.Position), moment
+	item.ValidFrom, item.AsOf, item.ValidThrough, item.Moment = validFrom, asOf, max(knownIndex, entry.ValidFrom, s.progress.Position), moment
 	item.Value, item.Version = nil, 0
 	if entry.Found {
 		item.Value, item.Version = entry.Value, entry.ValidFrom
@@ -70,5 +78,5 @@ func (s *tableState) answerItem(item *lookup.Item, entry *entrytable.Entry, know
 }
 
 func convertAnswer(answer *lookup.Answer) entrytable.Entry {
-	return entrytable.Entry{Value: answer.Value, ValidFrom: answer.ValidFrom, AsOf: answer.AsOf, Moment: answer.Moment, Found: answer.Found}
+	return entrytable.Entry{Value: answer.Value, ValidFrom: cmp.Or(answer.Version, answer.ValidFrom), AsOf: answer.AsOf, Moment: answer.Moment, Found: answer.Found}
 }

@@ -20,6 +20,8 @@ const (
 // lag of the replicas, and nothing else does. It is guarded by store.mutex.
 type window struct {
 	from, through freshness.CommitIndex
+	// minKnownIndex is the lowest index at which an answer may have been read to be patched.
+	minKnownIndex freshness.CommitIndex
 	segments      []windowSegment
 	// latest maps a key's hash to its newest change.
 	latest map[uint64]*keyVersion
@@ -103,6 +105,8 @@ func (w *window) patchEntry(hash uint64, key []byte, knownIndex freshness.Commit
 	var changed entrytable.Entry
 	switch {
 	case knownIndex >= w.through || negativecontrol.IsEnabled(negativecontrol.UnguardedFills):
+	case knownIndex < w.minKnownIndex:
+		return false
 	case w.lastChanges[hash%changeBucketCount] <= knownIndex || !w.findVersion(hash, key, w.through, &changed):
 		return knownIndex >= w.from
 	case changed.ValidFrom > knownIndex:

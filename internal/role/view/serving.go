@@ -20,7 +20,7 @@ type reader struct{ builder *Builder }
 
 func (r reader) bindDefinition(fingerprint string) *serving.Reader {
 	return &serving.Reader{
-		Clock: r.builder.env.Clock, FloorTimeout: floorTimeout,
+		Clock: r.builder.env.Clock, Config: r.builder.env.Config, FloorTimeout: floorTimeout,
 		FindDataset: func(key []byte) (serving.Dataset, error) { return r.builder.findReadableDataset(key, fingerprint) },
 	}
 }

@@ -99,7 +99,7 @@ func openPool(ctx context.Context, url string) (*pgxpool.Pool, error) {
 }
 
 func (d *Database) completeSetup(ctx context.Context, url string, pool *pgxpool.Pool, connectorCount int) error {
-	findings, err := postgres.Check(ctx, url, d.Config.Postgres, connectorCount+1)
+	findings, err := postgres.Check(ctx, url, d.Config, connectorCount+1)
 	if err != nil {
 		return err
 	}

@@ -1,19 +1,18 @@
 package postgres
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math"
 
 	"github.com/jackc/pglogrepl"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
-const checkpointFormatVersion = 1
+// Version 1 had a hash of the mapping, and a fingerprint of all tables.
+const checkpointFormatVersion = 2
 
 // checkpointKey sorts before every row.
 var checkpointKey = append([]byte{keyspace.PrivatePrefix}, "postgres"...)
@@ -31,10 +30,10 @@ type commitID struct {
 type checkpoint struct {
 	// offset is added to an LSN to give a commit index. It identifies the snapshot.
 	offset uint64
-	// mapping and fingerprint identify the configuration and the schema of the snapshot.
-	mapping, fingerprint string
-	systemID             string
-	timeline             uint64
+	// fingerprint is catalog.Catalog.Fingerprint.
+	fingerprint string
+	systemID    string
+	timeline    uint64
 	// hasQuorum says that the server had synchronous standbys.
 	hasQuorum bool
 	// last is the last applied commit. Right after a snapshot only its lsn is set.
@@ -51,19 +50,23 @@ func (p *checkpoint) isAfter(other *checkpoint) bool {
 
 func (p *checkpoint) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, checkpointFormatVersion), p.offset)
-	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(buffer, p.mapping), p.fingerprint), p.systemID)
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, p.fingerprint), p.systemID)
 	buffer = codec.AppendBool(codec.AppendUint(buffer, p.timeline), p.hasQuorum)
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, p.last.lsn), p.last.xid), p.last.microseconds)
 }
 
 func decodeCheckpoint(encoded []byte) (*checkpoint, error) {
 	decoder := codec.NewDecoder(encoded)
-	if version := decoder.ReadUint(); version != checkpointFormatVersion {
-		return nil, fmt.Errorf("the connector's checkpoint has format version=%d, expected %d", version, checkpointFormatVersion)
+	version := decoder.ReadUint()
+	if version != 1 && version != checkpointFormatVersion {
+		return nil, fmt.Errorf("the connector's checkpoint has format version=%d, expected at most %d", version, checkpointFormatVersion)
+	}
+	offset, fingerprint := decoder.ReadBoundedUint(math.MaxInt64), decoder.ReadString()
+	if version == 1 {
+		fingerprint, _ = "", decoder.ReadString()
 	}
 	p := &checkpoint{
-		offset: decoder.ReadBoundedUint(math.MaxInt64), mapping: decoder.ReadString(), fingerprint: decoder.ReadString(),
-		systemID: decoder.ReadString(), timeline: decoder.ReadUint(), hasQuorum: decoder.ReadBool(),
+		offset: offset, fingerprint: fingerprint, systemID: decoder.ReadString(), timeline: decoder.ReadUint(), hasQuorum: decoder.ReadBool(),
 		last: commitID{
 			lsn: pglogrepl.LSN(decoder.ReadUint()), xid: uint32(decoder.ReadBoundedUint(math.MaxUint32)), microseconds: int64(decoder.ReadUint()),
 		},
@@ -83,11 +86,8 @@ func (c *Connector) loadCheckpoint() error {
 	return err
 }
 
-// computeMappingHash identifies the keys and values that cfg derives from a database.
-func computeMappingHash(cfg *config.Postgres) string {
-	hash := sha256.New()
-	for _, table := range cfg.Tables {
-		_, _ = fmt.Fprintf(hash, "%q %q %q %q %q\n", table.From, table.KeyLiterals, table.KeyColumns, table.Columns, table.ValueColumn)
-	}
-	return string(hash.Sum(nil)[:16])
+// hasFingerprint accepts every fingerprint for a checkpoint of format version 1. Such a Store has no records, so
+// each of its tables is compared with the database anyway.
+func (p *checkpoint) hasFingerprint(fingerprint string) bool {
+	return p.fingerprint == "" || p.fingerprint == fingerprint
 }

@@ -70,8 +70,7 @@ func (s *session) writeSystemRow(write commit.Write, expected freshness.CommitIn
 	}
 	isWritten := false
 	if version == expected {
-		tag, err := conn.Exec(ctx, "INSERT INTO "+s.schema+".system_rows AS stored VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2 WHERE stored.value = $3",
-			string(write.Key[len(systemKeyPrefix):]), append([]byte{}, write.Value...), previous)
+		tag, err := conn.Exec(ctx, s.formatSwapSQL(), string(write.Key[len(systemKeyPrefix):]), append([]byte{}, write.Value...), previous)
 		if err != nil {
 			return result, err
 		}
@@ -96,4 +95,14 @@ func (s *session) readCurrentRow(ctx context.Context, conn *pgx.Conn, key []byte
 		return nil, 0, ctx.Err()
 	}
 	return s.Get(key)
+}
+
+// formatSwapSQL returns a statement that sets the system row $1 to $2, unless it exists with another value than $3.
+func (s *session) formatSwapSQL() string {
+	return "INSERT INTO " + s.schema + ".system_rows AS stored VALUES ($1, $2) ON CONFLICT (name) DO UPDATE SET value = $2 WHERE stored.value = $3"
+}
+
+// formatSystemRowSQL returns a query for the value of the system row $1, or NULL.
+func (s *session) formatSystemRowSQL() string {
+	return "SELECT (SELECT value FROM " + s.schema + ".system_rows WHERE name = $1)"
 }

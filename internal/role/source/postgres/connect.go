@@ -31,6 +31,8 @@ const (
 	reconnectDelay = 250 * time.Millisecond
 	// setupRetryDelay is added while the database lacks something that only an operator can supply.
 	setupRetryDelay = time.Second
+	// idleTimeout releases the advisory locks of a connector that is paused or cut off.
+	idleTimeout = "10s"
 )
 
 // sessionSettings fix the text format of values, and override what a role or a database may have set.
@@ -39,6 +41,9 @@ var sessionSettings = map[string]string{
 	"synchronous_commit": "on", "client_min_messages": "warning", "default_transaction_isolation": "read committed", "row_security": "off",
 	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "idle_session_timeout": "0",
 	"wal_sender_timeout": "20s", "plan_cache_mode": "force_generic_plan", "jit": "off",
+	"default_transaction_read_only": "off", "transaction_timeout": "0", "lc_monetary": "C",
+	// The server sends a running transaction in blocks of this size, so its commit delays later ones only by the last block.
+	"logical_decoding_work_mem": "4MB",
 }
 
 var (
@@ -74,6 +79,12 @@ func ParseHosts(url string) ([]*pgx.ConnConfig, error) {
 		hosts = append(hosts, host)
 	}
 	return hosts, nil
+}
+
+func copyWithIdleTimeout(host *pgx.ConnConfig) *pgx.ConnConfig {
+	settings := host.Copy()
+	settings.RuntimeParams["idle_session_timeout"], settings.RuntimeParams["idle_in_transaction_session_timeout"] = idleTimeout, idleTimeout
+	return settings
 }
 
 // FormatAddress returns host:port.
@@ -112,7 +123,7 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 	for i, host := range c.hosts {
 		attempts.Go(func() {
 			for raceCtx.Err() == nil {
-				s := &session{Connector: c, host: host.Copy(), nonce: nonce, slot: formatSlotName(c.cfg.Name, c.env.Self.Name), schema: catalog.QuoteName(c.cfg.Name)}
+				s := &session{Connector: c, host: host.Copy(), nonce: nonce, slot: formatSlotName(c.name, c.env.Self.Name), schema: catalog.QuoteName(c.name)}
 				err := s.connect(raceCtx)
 				mutex.Lock()
 				if err == nil && winner == nil {
@@ -145,10 +156,8 @@ func (s *session) connect(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	s.host.RuntimeParams["application_name"] = fmt.Sprintf("%s:%08x", s.slot, uint32(s.nonce))
-	settings := s.host.Copy()
+	settings := copyWithIdleTimeout(s.host)
 	settings.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { s.warning = notice.Message }
-	// The timeout releases the advisory lock of a connector that is paused or cut off.
-	settings.RuntimeParams["idle_session_timeout"] = "10s"
 	if s.control, err = pgx.ConnectConfig(ctx, settings); err != nil {
 		return err
 	}
@@ -160,7 +169,7 @@ func (s *session) connect(ctx context.Context) (err error) {
 		AND datname = current_database() AND starts_with(application_name, $1) AND application_name <> current_setting('application_name')`, s.slot+":"); err != nil {
 		return err
 	}
-	if s.catalog, err = catalog.Inspect(ctx, s.control, s.cfg); err != nil {
+	if s.catalog, err = inspectDatabase(ctx, s.control, s.name, nil); err != nil {
 		return err
 	}
 	if err := s.catalog.GetError(); err != nil {
@@ -174,7 +183,7 @@ func (s *session) connect(ctx context.Context) (err error) {
 	}
 	s.contactedAt = s.env.Clock.Now()
 	var batch pgx.Batch
-	batch.Queue("SELECT pg_logical_emit_message(true, $1, ''::text)", s.cfg.Name)
+	batch.Queue("SELECT pg_logical_emit_message(true, $1, ''::text)", s.name)
 	return s.commitWithQuorum(ctx, &batch)
 }
 
@@ -184,8 +193,11 @@ func (s *session) connectStream(ctx context.Context) (err error) {
 	if s.stream, err = ConnectForReplication(ctx, s.host); err != nil {
 		return err
 	}
+	if s.encoding, err = disableConversion(ctx, s.stream); err != nil {
+		return err
+	}
 	lockKey := rand.Int64()
-	if err := s.stream.Exec(ctx, fmt.Sprintf("SET transaction_timeout = 0; SELECT pg_advisory_lock(%d)", lockKey)).Close(); err != nil {
+	if err := s.stream.Exec(ctx, fmt.Sprintf("SELECT pg_advisory_lock(%d)", lockKey)).Close(); err != nil {
 		return err
 	}
 	var isFree bool

@@ -3,8 +3,6 @@ package postgres
 import (
 	"context"
 	"errors"
-	"fmt"
-	"reflect"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,9 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/store/storage"
@@ -33,10 +29,12 @@ const (
 // Connector follows a PostgreSQL database into a Store, which serves reads and changes.
 type Connector struct {
 	*storage.Store
-	env     *environment.Environment
-	cfg     *config.Postgres
-	hosts   []*pgx.ConnConfig
-	metrics metrics
+	env *environment.Environment
+	// name is config.Postgres.Name.
+	name     string
+	settings Settings
+	hosts    []*pgx.ConnConfig
+	metrics  metrics
 
 	// checkpoint describes the content of the Store. It is nil while that is empty.
 	checkpoint atomic.Pointer[checkpoint]
@@ -48,6 +46,11 @@ type Connector struct {
 	// streaming is the session that streams, or nil.
 	streaming *watch.Value[*session]
 	activity  atomic.Pointer[string]
+	// tables is as of the Store's position.
+	tables     *watch.Value[map[string]*tableState]
+	failedRows failedRows
+	// loadObstacles describes, by token, what keeps this connector's load of a table from ending.
+	loadObstacles sync.Map
 	// invalidation is a reason for a new snapshot that the next session must record in the database.
 	invalidation *invalidation
 	// commitMutex is held by the one commit of a system row in progress.
@@ -57,6 +60,7 @@ type Connector struct {
 type metrics struct {
 	retainedBytes *prometheus.GaugeVec
 	loadCount     *prometheus.CounterVec
+	reloadCount   *prometheus.CounterVec
 	changeCount   prometheus.Counter
 	failureCount  prometheus.Counter
 	// heartbeatSeconds runs from a heartbeat's moment to the end of each stage.
@@ -64,27 +68,29 @@ type metrics struct {
 }
 
 // Open opens the connector in env.DataDirectory and registers its service. url may list several hosts.
-// cfg holds for the connector's lifetime: a live change could not repair a mapping that stops the stream,
-// because the settings travel in that stream.
-func Open(env *environment.Environment, cfg *config.Postgres, url string) (*Connector, error) {
+func Open(env *environment.Environment, settings Settings, url string) (*Connector, error) {
 	hosts, err := ParseHosts(url)
 	if err != nil {
 		return nil, err
 	}
-	c := &Connector{env: env, cfg: cfg, hosts: hosts, streaming: watch.NewValue[*session](nil)}
+	c := &Connector{
+		env: env, name: env.Config.Load().Postgres.Name, settings: settings, hosts: hosts,
+		streaming: watch.NewValue[*session](nil), tables: watch.NewValue(map[string]*tableState{}),
+	}
 	directory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-rows")
 	if c.Store, err = storage.Open(storage.Options{
 		FileSystem: env.FileSystem, Directory: directory, Logger: env.Logger, TailBytes: tailBytes, CacheBytes: env.Config.Load().Storage.CacheMemory,
 	}); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.loadCheckpoint(), c.loadPublished()); err != nil {
+	if err := errors.Join(c.loadCheckpoint(), c.loadPublished(), c.loadTableStates(), env.FileSystem.RemoveAll(c.getSorterDirectory())); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	factory := promauto.With(env.Metrics)
 	c.metrics = metrics{
 		retainedBytes: factory.NewGaugeVec(prometheus.GaugeOpts{Name: "freshpath_postgres_retained_wal_bytes", Help: "WAL that each connector's slot keeps PostgreSQL from removing."}, []string{"slot"}),
 		loadCount:     factory.NewCounterVec(prometheus.CounterOpts{Name: "freshpath_postgres_loads_total", Help: "Complete loads of the rows, from the database or from a peer."}, []string{"origin"}),
+		reloadCount:   factory.NewCounterVec(prometheus.CounterOpts{Name: "freshpath_postgres_table_reloads_total", Help: "Loads of one table beside the stream."}, []string{"table"}),
 		changeCount:   factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_changes_total", Help: "Changed keys decoded from the stream."}),
 		failureCount:  factory.NewCounter(prometheus.CounterOpts{Name: "freshpath_postgres_session_failures_total", Help: "Sessions with the primary that ended in an error."}),
 		heartbeatSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
@@ -92,6 +98,7 @@ func Open(env *environment.Environment, cfg *config.Postgres, url string) (*Conn
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}, []string{"stage"}),
 	}
+	env.Metrics.MustRegister(prometheus.CollectorFunc(c.collectMetrics))
 	c.setActivity("a connection to PostgreSQL")
 	env.Server.Handle(serviceConnector, c.servePeer)
 	return c, nil
@@ -130,64 +137,6 @@ func (c *Connector) runSession(ctx context.Context) error {
 	}
 	defer s.close()
 	return s.run(ctx)
-}
-
-// CheckConfig refuses a configuration whose mapping the connector does not stream. Unless isForced, it
-// also refuses a new table while a node may still call its rows absent within the table's budget.
-func (c *Connector) CheckConfig(previous, next *config.Config, isForced bool) error {
-	if !reflect.DeepEqual(next.Postgres, c.cfg) {
-		return errors.New("source nodes read the postgres section when they start; restart each with this file as its --config, and then apply it")
-	}
-	var streamedFor time.Duration
-	if s := c.streaming.Load(); s != nil {
-		streamedFor = time.Since(s.streamingSince)
-	}
-	for _, table := range next.Tables {
-		if remaining := table.Path.Limits.Budget - streamedFor; table.View == nil && previous.FindTable([]byte(table.Name)) == nil && remaining > 0 && !isForced {
-			return fmt.Errorf("a lagging node could still report the rows of the new table %s as absent; apply again in %v, or pass --force", table.Name, remaining.Round(time.Second))
-		}
-	}
-	return nil
-}
-
-func (c *Connector) observeHeartbeat(stage string, sentAt freshness.Moment) {
-	c.metrics.heartbeatSeconds.WithLabelValues(stage).Observe(time.Duration(freshness.NewMoment(c.env.Clock.Now()) - sentAt).Seconds())
-}
-
-// setActivity states what the connector waits for, and logs it if it is new.
-func (c *Connector) setActivity(format string, arguments ...any) {
-	activity := fmt.Sprintf(format, arguments...)
-	if previous := c.activity.Swap(&activity); previous != nil && *previous != activity {
-		c.env.Logger.Info("the connector waits", "for", activity)
-	}
-}
-
-func (c *Connector) reportFailure(err error) {
-	activity := "PostgreSQL: " + err.Error()
-	if *c.activity.Swap(&activity) != activity {
-		c.env.Logger.Warn("the connector cannot follow PostgreSQL", "error", err)
-	}
-}
-
-// GetWaitingFor describes what must happen before the connector serves, or returns "". Through an
-// outage of the database it keeps serving, and its age grows.
-func (c *Connector) GetWaitingFor() string {
-	if c.isServing.Load() {
-		return ""
-	}
-	return *c.activity.Load()
-}
-
-// GetDetails returns the fields of the status document that describe the connection.
-func (c *Connector) GetDetails() map[string]any {
-	s := c.streaming.Load()
-	if s == nil {
-		return map[string]any{"database": "postgres", "waiting_for": *c.activity.Load()}
-	}
-	return map[string]any{
-		"database": "postgres", "primary": FormatAddress(s.host), "timeline": s.timeline, "slot": s.slot,
-		"index_offset": s.offset, "synchronous_standby_names": s.catalog.StandbyNames,
-	}
 }
 
 // WatchLeadership implements forwarding.Database. Every connector that streams leads, because

@@ -2,22 +2,26 @@ package postgres
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
-func TestSchemaChangesReloadTheSnapshot(t *testing.T) {
+func TestSchemaChangesReloadOnlyTheirTable(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, `CREATE TYPE unit AS ENUM ('kg'); CREATE TABLE prices (id text PRIMARY KEY, cents integer, unit unit); INSERT INTO prices VALUES ('a', 100, 'kg')`,
-		`tables: [{from: prices, key: "price:id"}]`)
+	f := newFixture(t, `CREATE TYPE unit AS ENUM ('kg'); CREATE TABLE prices (id text PRIMARY KEY, cents integer, unit unit); INSERT INTO prices VALUES ('a', 100, 'kg')`+orderTable,
+		`tables: [{from: prices, key: "price:id"}, `+orderMapping+"]")
 	c := f.startConnector("a").waitUntilFresh()
+	start := c.GetPosition()
+	f.connect("BEGIN; UPDATE orders SET step = 1")
 	for _, step := range [][2]string{
 		{"ALTER TABLE prices ADD COLUMN tax integer DEFAULT 7", `{"id":"a","cents":100,"unit":"kg","tax":7}`},
 		{"ALTER TABLE prices ALTER cents TYPE integer USING cents * 2", `{"id":"a","cents":200,"unit":"kg","tax":7}`},
@@ -26,16 +30,14 @@ func TestSchemaChangesReloadTheSnapshot(t *testing.T) {
 		{"ALTER PUBLICATION freshpath DROP TABLE prices; UPDATE prices SET vat = 9; ALTER PUBLICATION freshpath ADD TABLE prices", `{"id":"a","cents":200,"vat":9}`},
 		{"ALTER TABLE prices RENAME TO old; CREATE TABLE prices (id text PRIMARY KEY); INSERT INTO prices VALUES ('a'); ALTER PUBLICATION freshpath ADD TABLE prices", `{"id":"a"}`},
 	} {
-		before := c.GetPosition()
 		f.server.Execute(step[0])
 		c.requireRows("price:a", step[1])
-		require.ErrorIs(t, c.resumeFrom(before), change.ErrTruncated, "subscribers must reset after %s", step[0])
 	}
 
 	f.server.Execute("DROP TABLE prices")
-	droppedAt := freshness.NewMoment(c.env.Clock.Now())
-	c.waitForFailure("table prices does not exist")
-	require.Less(t, c.GetTracker().Load().Newest.Moment, droppedAt)
+	c.requireRefusal("table prices does not exist")
+	require.Equal(t, []tableStatus{{Table: "price", State: stateBlocked, Cause: "table prices does not exist"}}, c.waitUntilFresh().GetDetails()["table_problems"])
+	c.requireNoRefusal("order", start)
 }
 
 func TestFloorAfterDDLIsNotAnsweredInTheOldShape(t *testing.T) {
@@ -59,33 +61,19 @@ func TestFloorAfterDDLIsNotAnsweredInTheOldShape(t *testing.T) {
 // Without its transaction's DDL, the changed row would be published beside rows in the old shape.
 func TestChangeInDDLTransactionWaitsUntilTheDDLIsVisible(t *testing.T) {
 	t.Parallel()
-	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
-	standby := primary.StartStandby("standby")
-	primary.Execute("ALTER SYSTEM SET synchronous_standby_names = standby", "SELECT pg_reload_conf()")
-	primary.WaitUntil("SELECT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
-	f := newFixture(t, priceTable, priceMapping, primary)
+	f, standby := newFixtureWithStandby(t)
 	c := f.startConnector("a").waitUntilFresh()
 
-	// The commit waits for the standby to apply it, and heartbeats only for the standby to flush them.
-	standby.Execute("SELECT pg_wal_replay_pause()")
-	standby.WaitUntil("SELECT pg_get_wal_replay_pause_state() = 'paused'")
-	conn := f.connect("SET synchronous_commit = remote_apply; BEGIN; INSERT INTO prices VALUES ('s1', 'b', 1); ALTER TABLE prices ALTER cents TYPE integer USING cents * 2")
-	committed := make(chan error, 1)
-	go func() {
-		_, err := conn.Exec(t.Context(), "COMMIT")
-		committed <- err
-	}()
-	primary.WaitUntil(fmt.Sprintf("SELECT wait_event = 'SyncRep' FROM pg_stat_activity WHERE pid = %d", conn.PgConn().PID()))
+	finishCommit := f.startHiddenCommit(standby, "INSERT INTO prices VALUES ('s1', 'b', 1); ALTER TABLE prices ALTER cents TYPE integer USING cents * 2")
 	time.Sleep(500 * time.Millisecond)
 	values, _ := c.listRows()
 	require.Equal(t, map[string]string{"price:{s1}:a": `{"cents":100}`}, values)
 
-	standby.Execute("SELECT pg_wal_replay_resume()")
-	require.NoError(t, <-committed)
+	finishCommit()
 	c.requireRows("price:{s1}:a", `{"cents":200}`, "price:{s1}:b", `{"cents":2}`)
 }
 
-// A rewrite makes a table look empty to an older snapshot, and one for an unmapped column keeps the fingerprint.
+// A rewrite makes a table look empty to an older snapshot, and one for an unmapped column causes no reload by itself.
 func TestTableRewriteDuringTheSnapshot(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, priceTable, priceMapping)
@@ -114,4 +102,136 @@ func TestUndoneChangesOfTheKeyCauseReload(t *testing.T) {
 	c.requireRows("price:1:b", "100")
 	f.server.Execute("ALTER TABLE prices DROP CONSTRAINT prices_pkey; INSERT INTO prices VALUES (1, 'b', 5); DELETE FROM prices WHERE cents = 5; ALTER TABLE prices ADD PRIMARY KEY (id)")
 	c.requireRows("price:1:b", "100")
+}
+
+func newFixtureWithStandby(t *testing.T) (*fixture, *pgtest.Server) {
+	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	standby := primary.StartStandby("standby")
+	primary.Execute("ALTER SYSTEM SET synchronous_standby_names = standby", "SELECT pg_reload_conf()")
+	primary.WaitUntil("SELECT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
+	return newFixture(t, priceTable, priceMapping, primary), standby
+}
+
+// startHiddenCommit leaves the commit of sql waiting for standby to apply it. Other commits wait only for its flush.
+func (f *fixture) startHiddenCommit(standby *pgtest.Server, sql string) (finishCommit func()) {
+	standby.Execute("SELECT pg_wal_replay_pause()")
+	standby.WaitUntil("SELECT pg_get_wal_replay_pause_state() = 'paused'")
+	conn := f.connect("SET synchronous_commit = remote_apply; BEGIN; " + sql)
+	committed := make(chan error, 1)
+	go func() {
+		_, err := conn.Exec(f.t.Context(), "COMMIT")
+		committed <- err
+	}()
+	f.server.WaitUntil(fmt.Sprintf("SELECT wait_event = 'SyncRep' FROM pg_stat_activity WHERE pid = %d", conn.PgConn().PID()))
+	return func() {
+		standby.Execute("SELECT pg_wal_replay_resume()")
+		require.NoError(f.t, <-committed)
+	}
+}
+
+func TestHiddenChangeOfThePublicationRefusesTheTable(t *testing.T) {
+	t.Parallel()
+	f, standby := newFixtureWithStandby(t)
+	c := f.startConnector("a").waitUntilFresh()
+	finishCommit := f.startHiddenCommit(standby, "ALTER PUBLICATION freshpath DROP TABLE prices")
+	f.server.Execute("UPDATE prices SET cents = 101")
+	c.requireRefusal("a transaction in progress changes how publication")
+	finishCommit()
+	c.requireRefusal("lacks table public.prices")
+
+	// The stream omits this update, although it commits after the table has returned.
+	writer := f.connect("BEGIN; UPDATE prices SET cents = 102")
+	f.completeSetup()
+	c.waitUntil("the wait for the writer", func() bool {
+		return strings.Contains(fmt.Sprint(c.GetDetails()), fmt.Sprint("with pid ", writer.PgConn().PID()))
+	})
+	_, err := writer.Exec(t.Context(), "COMMIT")
+	require.NoError(t, err)
+	c.requireRows("price:{s1}:a", `{"cents":102}`)
+}
+
+func TestUndoneDDLDoesNotCorruptRows(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE prices (id integer NOT NULL, cents integer, cost integer); CREATE UNIQUE INDEX identity ON prices (id);
+		INSERT INTO prices VALUES (1, 10, 0), (2, 20, 0)`, `tables: [{from: prices, key: "price:id", value: cents}]`)
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.Execute(`DROP INDEX identity; ALTER TABLE prices REPLICA IDENTITY FULL; UPDATE prices SET id = 3 - id;
+		CREATE UNIQUE INDEX identity ON prices (id); ALTER TABLE prices REPLICA IDENTITY USING INDEX identity`)
+	c.requireRows("price:1", "20", "price:2", "10")
+	const swapNames = "ALTER TABLE prices RENAME cents TO other; ALTER TABLE prices RENAME cost TO cents; ALTER TABLE prices RENAME other TO cost;"
+	f.server.Execute(swapNames + "UPDATE prices SET cents = 5;" + swapNames)
+	c.requireRows("price:1", "20", "price:2", "10")
+}
+
+func TestDDLThatAltersNoValueCausesNoReload(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TYPE region AS ENUM ('east'); CREATE TABLE prices (unmapped integer, id varchar(5) PRIMARY KEY, cents integer, region region);
+		INSERT INTO prices VALUES (0, 'a', 0, 'east')`, `tables: [{from: prices, key: "price:id", columns: [cents, region]}]`)
+	c := f.startConnector("a").waitUntilFresh()
+	start := c.GetPosition()
+	f.server.Execute("ALTER TYPE region ADD VALUE 'west'", "UPDATE prices SET region = 'west'")
+	for i, sql := range []string{
+		"ALTER TABLE prices ALTER cents SET STATISTICS 500", "ALTER TABLE prices ALTER cents SET DEFAULT 1", "GRANT SELECT (cents) ON prices TO PUBLIC",
+		"ALTER TABLE prices ALTER cents SET NOT NULL", "ALTER TABLE prices ALTER id TYPE varchar(9)", "ALTER TABLE prices ALTER id TYPE text",
+		"ALTER TABLE prices RENAME unmapped TO unused", "ALTER TABLE prices DROP unused", "ALTER TABLE prices ADD noise float8 DEFAULT random()",
+		"REINDEX TABLE CONCURRENTLY prices", "VACUUM FULL ANALYZE prices", "ALTER TABLE prices REPLICA IDENTITY FULL", "ALTER TYPE region RENAME TO area",
+		"ALTER TABLE prices ENABLE ROW LEVEL SECURITY", "CREATE TABLE other (id integer PRIMARY KEY); ALTER PUBLICATION freshpath ADD TABLE other",
+	} {
+		t.Log(sql)
+		f.server.Execute(sql, fmt.Sprint("UPDATE prices SET cents = ", i))
+		c.requireRows("price:a", fmt.Sprintf(`{"cents":%d,"region":"west"}`, i))
+		c.requireNoRefusal("price", start)
+	}
+}
+
+func TestPartitionedTable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE prices (id integer PRIMARY KEY, cents integer) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF prices FOR VALUES FROM (0) TO (10);
+		CREATE TABLE high (cents integer, id integer NOT NULL); INSERT INTO low VALUES (1, 1); INSERT INTO high VALUES (3, 21)`, `tables: [{from: prices, key: "price:id", value: cents}]`)
+	c := f.startConnector("a").waitUntilFresh()
+	start := c.GetPosition()
+	f.server.Execute("CREATE TABLE middle PARTITION OF prices FOR VALUES FROM (10) TO (20)")
+	c.requireRows("price:1", "1")
+	f.server.Execute("UPDATE prices SET id = 11", "INSERT INTO prices VALUES (2, 2)")
+	c.requireRows("price:11", "1", "price:2", "2")
+	c.requireNoRefusal("price", start)
+	f.server.Execute("ALTER TABLE prices ATTACH PARTITION high FOR VALUES FROM (20) TO (30)")
+	c.requireRows("price:11", "1", "price:2", "2", "price:21", "3")
+	f.server.Execute("ALTER TABLE prices DETACH PARTITION low CONCURRENTLY", "UPDATE prices SET cents = 4")
+	c.requireRows("price:11", "4", "price:21", "4")
+	f.server.Execute("TRUNCATE middle")
+	c.requireRows("price:21", "4")
+
+	f.cfg = parseConfig(t, `tables: [{from: high, key: "price:id", value: cents}]`)
+	f.completeSetup()
+	f.applyConfig(f.cfg)
+	f.server.Execute("ALTER PUBLICATION freshpath SET (publish_via_partition_root)")
+	c.requireRefusal("publish_via_partition_root")
+	f.server.Execute("UPDATE prices SET cents = 5")
+	f.completeSetup()
+	c.requireRows("price:21", "5")
+}
+
+func TestViewFieldsAreCheckedAgainstTheSchema(t *testing.T) {
+	t.Parallel()
+	parseWithView := func(field string) *config.Config {
+		cfg, err := config.Parse("view.yaml", []byte(`{paths: {prices: {tables: [price, cheap], budget: 5s}}, postgres: {tables: [{from: prices, key: "price:store_id:sku"}]},
+  views: {cheap: {from: "price:<id>", key: "cheap:<id>", where: "row.`+field+` < 5", select: {sku: row.sku}}}}`))
+		require.NoError(t, err)
+		return cfg
+	}
+	f := newFixture(t, priceTable, priceMapping)
+	f.cfg = parseWithView("cents")
+	const expected = `view cheap reads the field "cnets", which is no mapped column of table public.prices; did you mean "cents"?`
+	findings, err := Check(t.Context(), f.url, parseWithView("cnets"), 1)
+	require.NoError(t, err)
+	require.ErrorContains(t, catalog.JoinProblems(findings), expected)
+	c := f.startConnector("a").waitUntilFresh()
+	require.ErrorContains(t, c.CheckConfig(f.cfg, parseWithView("cnets"), false), expected)
+
+	f.server.Execute("ALTER TABLE prices RENAME cents TO amount")
+	c.requireRefusal(`view cheap reads the field "cents"`)
+	require.NoError(t, c.CheckConfig(f.cfg, parseWithView("amount"), false))
+	f.applyConfig(parseWithView("amount"))
+	c.requireRows("price:s1:a", `{"store_id":"s1","sku":"a","amount":100}`)
 }

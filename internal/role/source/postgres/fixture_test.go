@@ -1,11 +1,13 @@
 package postgres
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +22,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
@@ -31,6 +34,9 @@ import (
 const (
 	priceTable   = "CREATE TABLE prices (store_id text, sku text, cents integer, PRIMARY KEY (store_id, sku)); INSERT INTO prices VALUES ('s1', 'a', 100)"
 	priceMapping = `tables: [{from: prices, key: "price:{store_id}:sku", columns: [cents]}]`
+	// orderTable is the table that a test leaves unaffected.
+	orderTable   = "; CREATE TABLE orders (id integer PRIMARY KEY, step integer); INSERT INTO orders VALUES (1, -1)"
+	orderMapping = `{from: orders, key: "order:id", value: step}`
 )
 
 // fixture is a database with up to two connectors in this process.
@@ -66,8 +72,23 @@ func (c *offsetClock) ReadWallTime() time.Time {
 	return c.Clock.ReadWallTime().Add(time.Duration(c.offset.Load()))
 }
 
+// textSettings takes the row of the settings for the text of a configuration.
+type textSettings struct{}
+
+func (textSettings) ParseRow(row []byte) (*config.Config, error) { return config.Parse("row", row) }
+func (textSettings) CheckOwnership([]byte) error                 { return nil }
+
+// applyConfig stores cfg as the cluster's settings.
+func (f *fixture) applyConfig(cfg *config.Config) {
+	f.server.Execute("INSERT INTO freshpath.system_rows VALUES ('settings', $text$" + cfg.Text + "$text$) ON CONFLICT (name) DO UPDATE SET value = excluded.value")
+}
+
 func parseConfig(t *testing.T, section string) *config.Config {
-	cfg, err := config.Parse("test.yaml", []byte("paths: {prices: {tables: [price], budget: 5s}}\npostgres: {"+section+"}"))
+	var tables []string
+	for _, match := range regexp.MustCompile(`key: "(\w+):`).FindAllStringSubmatch(section, -1) {
+		tables = append(tables, match[1])
+	}
+	cfg, err := config.Parse("test.yaml", []byte("paths: {prices: {tables: ["+strings.Join(tables, ", ")+"], budget: 5s}}\npostgres: {"+section+"}"))
 	require.NoError(t, err)
 	return cfg
 }
@@ -88,7 +109,7 @@ func newFixture(t *testing.T, schema, section string, servers ...*pgtest.Server)
 }
 
 func (f *fixture) completeSetup() {
-	findings, err := Check(f.t.Context(), f.url, f.cfg.Postgres, len(f.placement.Nodes))
+	findings, err := Check(f.t.Context(), f.url, f.cfg, len(f.placement.Nodes))
 	require.NoError(f.t, err)
 	f.server.RunScript(catalog.FormatScript(findings))
 }
@@ -113,7 +134,7 @@ func (f *fixture) startConnector(name string) *runningConnector {
 	env.FileSystem = f.disks[name]
 	env.VolatileFileSystem = cmp.Or(f.volatileDisks[name], env.VolatileFileSystem)
 	env.Clock = &offsetClock{Clock: env.Clock}
-	connector, err := Open(env, f.cfg.Postgres, f.url)
+	connector, err := Open(env, textSettings{}, f.url)
 	require.NoError(f.t, err)
 	c := &runningConnector{Connector: connector, f: f}
 	for _, host := range connector.hosts {
@@ -149,17 +170,32 @@ func (c *runningConnector) waitForFailure(expected string) {
 	c.waitUntil(expected, func() bool { return strings.Contains(fmt.Sprint(c.GetDetails()["waiting_for"]), expected) })
 }
 
-// listRows returns the prices that the Store holds now, with their versions.
-func (c *runningConnector) listRows() (values map[string]string, versions map[string]freshness.CommitIndex) {
-	values, versions = map[string]string{}, map[string]freshness.CommitIndex{}
-	require.NoError(c.f.t, c.ScanPrefix([]byte("price:"), func(key, value []byte, version freshness.CommitIndex) bool {
-		values[string(key)], versions[string(key)] = string(value), version
+// readRows returns the prices that the Store holds now, with their versions, and the cause for which they are refused.
+func (c *runningConnector) readRows() (values map[string]string, versions map[string]freshness.CommitIndex, refusal string) {
+	values, versions, refusal = map[string]string{}, map[string]freshness.CommitIndex{}, "no status"
+	require.NoError(c.f.t, c.ScanRange(nil, nil, func(key, value []byte, version freshness.CommitIndex) bool {
+		if bytes.HasPrefix(key, []byte("price:")) {
+			values[string(key)], versions[string(key)] = string(value), version
+		} else if table, _ := keyspace.CutTableStatusKey(key); string(table) == "price" {
+			refusal = string(value)
+		}
 		return true
 	}))
+	return values, versions, refusal
+}
+
+// listRows returns the first prices that are not refused.
+func (c *runningConnector) listRows() (values map[string]string, versions map[string]freshness.CommitIndex) {
+	c.f.t.Helper()
+	c.waitUntil("the end of the refusal", func() bool {
+		var refusal string
+		values, versions, refusal = c.readRows()
+		return refusal == ""
+	})
 	return values, versions
 }
 
-// requireRows compares the rows at the next watermark with pairs of keys and values.
+// requireRows compares the first rows that are served after the next watermark with pairs of keys and values.
 func (c *runningConnector) requireRows(pairs ...string) {
 	c.f.t.Helper()
 	expected := map[string]string{}
@@ -168,6 +204,34 @@ func (c *runningConnector) requireRows(pairs ...string) {
 	}
 	actual, _ := c.waitUntilFresh().listRows()
 	require.Equal(c.f.t, expected, actual)
+}
+
+// requireRefusal requires that the prices are refused at the next watermark.
+func (c *runningConnector) requireRefusal(expected string) {
+	c.f.t.Helper()
+	_, _, refusal := c.waitUntilFresh().readRows()
+	require.Contains(c.f.t, refusal, expected)
+}
+
+// requireNoRefusal requires that the stream continues from position, without a refusal of table.
+func (c *runningConnector) requireNoRefusal(table string, position freshness.CommitIndex) {
+	c.f.t.Helper()
+	c.waitUntilFresh().visitChanges(position, func(next change.Change) {
+		if name, _ := keyspace.CutTableStatusKey(next.Key); string(name) == table {
+			require.Empty(c.f.t, string(next.Value))
+		}
+	})
+}
+
+func (c *runningConnector) visitChanges(position freshness.CommitIndex, visit func(change.Change)) {
+	var changes change.Batch
+	require.NoError(c.f.t, c.ReadChanges(position, func(segment change.Segment) bool {
+		changes = (&change.Filter{Slots: keyspace.AllSlots}).AppendMatches(changes, segment.Changes, position)
+		return true
+	}))
+	for next := range changes.All() {
+		visit(next)
+	}
 }
 
 // resumeFrom returns the error of a subscriber at position.

@@ -52,8 +52,8 @@ func (s *session) checkHistory(known *checkpoint) error {
 		return s.newDivergence("its WAL ends at %s, before the published commit at %s", s.walEnd, known.last.lsn)
 	case known.timeline < s.timeline && !known.hasQuorum:
 		return s.newDivergence("timeline=%d had no synchronous standby, so the failover may have lost published commits", known.timeline)
-	case known.mapping == computeMappingHash(s.cfg) && known.fingerprint != s.catalog.Fingerprint:
-		return &invalidation{offset: s.offset, reason: errSchemaChanged.Error()}
+	case !known.hasFingerprint(s.catalog.Fingerprint):
+		return &invalidation{offset: s.offset, reason: errPublicationChanged.Error()}
 	}
 	return nil
 }

@@ -75,10 +75,11 @@ func TestLaggingConnectorDetectsDivergence(t *testing.T) {
 			diverge := f.startDivergence()
 			a.requireRows("price:{s1}:a", `{"cents":666}`)
 			if name == "the peer is down after two lost reloads" {
-				for _, columnType := range []string{"bigint", "integer"} {
-					f.server.Execute("ALTER TABLE prices ALTER cents TYPE " + columnType)
+				for _, usesRoot := range []string{"true", "false"} {
+					f.server.Execute("ALTER PUBLICATION freshpath SET (publish_via_partition_root = " + usesRoot + ")")
 					a.waitUntilFresh()
 				}
+				require.Equal(t, 3, a.countLoads("database"))
 				f.server.Execute("SELECT pg_switch_wal()", "CREATE TABLE filler ()", "SELECT pg_switch_wal()")
 				a.waitUntilFresh()
 			}

@@ -16,7 +16,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
-	"github.com/betterfield/freshpath/internal/store/storage"
 )
 
 const (
@@ -26,7 +25,10 @@ const (
 	batchBytes       = 256 << 10
 )
 
-var errSnapshotFailed = errors.New("the snapshot failed")
+var (
+	errSnapshotFailed = errors.New("the snapshot failed")
+	errRewritten      = errors.New("it was rewritten meanwhile")
+)
 
 // loadRows fills the Store from a peer, or from the database if no connector streams. A second
 // snapshot beside a peer's would give its rows other versions.
@@ -47,7 +49,7 @@ func (s *session) loadRows(ctx context.Context) error {
 		}
 		var hasPeerSlot bool
 		if err := s.query(ctx, "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND slot_name <> $2 AND invalidation_reason IS NULL)",
-			[]any{FormatSlotPrefix(s.cfg.Name), s.slot}, &hasPeerSlot); err != nil {
+			[]any{FormatSlotPrefix(s.name), s.slot}, &hasPeerSlot); err != nil {
 			return err
 		}
 		if !s.isLoaded || !hasPeerSlot || time.Since(startedAt) > peerGrace {
@@ -57,13 +59,10 @@ func (s *session) loadRows(ctx context.Context) error {
 				return s.replaceSnapshot(ctx)
 			}
 		}
-		s.setActivity("a copy of the rows from another connector with the same mapping")
-		// A peer's snapshot of a newer schema would never be current for this session.
-		var fingerprint string
-		if err := s.query(ctx, "SELECT "+catalog.FingerprintSQL, s.catalog.FingerprintArguments, &fingerprint); err != nil {
+		s.setActivity("a copy of the rows from another connector; one that this node cannot reach, or of another cluster, may be using postgres.name=%s", s.name)
+		// A peer's snapshot of a newer publication would never be current for this session.
+		if _, err := (&reconciler{session: s}).readDatabase(ctx); err != nil {
 			return err
-		} else if fingerprint != s.catalog.Fingerprint {
-			return errSchemaChanged
 		}
 	}
 	return ctx.Err()
@@ -71,6 +70,9 @@ func (s *session) loadRows(ctx context.Context) error {
 
 // replaceSnapshot needs the exclusive lock, and exchanges it for the shared one.
 func (s *session) replaceSnapshot(ctx context.Context) error {
+	if err := s.checkSettingsOwnership(ctx); err != nil {
+		return err
+	}
 	err := s.readState(ctx)
 	if err == nil && s.isLoaded {
 		err = s.raiseOffset(ctx, s.offset)
@@ -78,8 +80,16 @@ func (s *session) replaceSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.runWithKeepAlive(ctx, s.takeSnapshot); err != nil {
+	r, reloadCauses := &reconciler{session: s, isForSnapshot: true}, map[string]string{}
+	if err := r.reconcileRecords(ctx, nil); err != nil {
+		return err
+	}
+	if err := s.runWithKeepAlive(ctx, func(ctx context.Context) error { return s.takeSnapshot(ctx, r.agreed.records, reloadCauses) }); err != nil {
 		return fmt.Errorf("%w: %w", errSnapshotFailed, err)
+	}
+	r.isForSnapshot = false
+	if err := r.reconcileRecords(ctx, reloadCauses); err != nil {
+		return err
 	}
 	s.metrics.loadCount.WithLabelValues("database").Inc()
 	if err := s.execute(ctx, "UPDATE "+s.schema+".state SET is_loaded = true WHERE index_offset = $1", s.offset); err != nil {
@@ -136,32 +146,36 @@ func (s *session) createSlot(ctx context.Context, usesSnapshot bool) (pglogrepl.
 	return pglogrepl.ParseLSN(created.ConsistentPoint)
 }
 
-// takeSnapshot sorts the rows in a temporary Store, which spares the database that work.
-func (s *session) takeSnapshot(ctx context.Context) error {
-	fileSystem := s.env.FileSystem
-	directory := fileSystem.PathJoin(s.env.DataDirectory, "postgres-snapshot")
-	if err := fileSystem.RemoveAll(directory); err != nil {
-		return err
-	}
-	sorter, err := storage.Open(storage.Options{FileSystem: fileSystem, Directory: directory, Logger: s.env.Logger, LogRetentionBytes: 64 << 20})
+// takeSnapshot loads the tables of records. It adds each one that the server refuses to read to reloadCauses.
+func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, reloadCauses map[string]string) error {
+	sorter, err := s.openSorter()
 	if err != nil {
 		return err
 	}
-	defer func() { _ = errors.Join(sorter.Close(), fileSystem.RemoveAll(directory)) }()
+	defer sorter.discard()
 	start, err := s.createSlot(ctx, true)
 	if err != nil {
 		return err
 	}
-	if err := s.lockTables(ctx); err != nil {
+	if err := s.readTable(ctx, s.catalog.System, sorter); err != nil {
 		return err
 	}
-	for _, table := range s.catalog.Tables {
-		s.setActivity("the snapshot of table %s", table.From)
-		if err := s.readTable(ctx, table, sorter); err != nil {
+	for _, table := range records {
+		if table.Shape == nil {
+			continue
+		}
+		s.setActivity("the snapshot of table %s", table.Shape.From)
+		if err := s.readTable(ctx, table.Shape, sorter); isStatementError(err) || errors.Is(err, errRewritten) {
+			reloadCauses[table.Token] = fmt.Sprintf("the snapshot of table %s failed: %v", table.Shape.From, err)
+		} else if err != nil {
+			return err
+		}
+		// This also releases the table's locks.
+		if err := s.stream.Exec(ctx, "ROLLBACK TO before_table").Close(); err != nil {
 			return err
 		}
 	}
-	if err := s.stream.Exec(ctx, "COMMIT").Close(); err != nil {
+	if err := errors.Join(sorter.flushRows(), s.stream.Exec(ctx, "COMMIT").Close()); err != nil {
 		return err
 	}
 	sorted, err := sorter.OpenSnapshot(change.Filter{Slots: keyspace.AllSlots})
@@ -187,62 +201,29 @@ func (s *session) takeSnapshot(ctx context.Context) error {
 	})
 }
 
-// lockTables keeps every table from being rewritten until the snapshot's transaction ends. It fails if one
-// was rewritten since the transaction began, because that table then looks empty.
-func (s *session) lockTables(ctx context.Context) error {
-	for _, table := range s.catalog.Tables {
-		s.setActivity("a shared lock on table %s", table.From)
-		results, err := s.stream.Exec(ctx, fmt.Sprintf("SELECT FROM ONLY %s LIMIT 0; SELECT FROM pg_class WHERE oid = %d AND relfilenode = pg_relation_filenode(oid)",
-			table.From, table.OID)).ReadAll()
-		if err != nil {
-			return fmt.Errorf("lock table %s: %w", table.From, err)
-		}
-		if results[len(results)-1].CommandTag.RowsAffected() == 0 {
-			return fmt.Errorf("table %s was rewritten while the snapshot began", table.From)
-		}
+// readTable fails with errRewritten if the table was rewritten since the snapshot began, because it then looks empty.
+func (s *session) readTable(ctx context.Context, shape *catalog.Shape, sorter *sorter) error {
+	if err := s.stream.Exec(ctx, "SAVEPOINT before_table").Close(); err != nil {
+		return err
 	}
-	return nil
-}
-
-func (s *session) readTable(ctx context.Context, table *catalog.Table, sorter *storage.Store) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var (
-		batch      change.Batch
-		key, value []byte
-	)
-	applyBatch := func() error {
-		segment := change.Segment{From: sorter.GetPosition(), Through: sorter.GetPosition() + 1, Changes: batch}
-		batch = nil
-		return sorter.ApplySegment(segment)
-	}
-	row := make([]catalog.Field, len(table.Columns))
-	// After an error the connection stays busy, and the end of the session closes it.
-	results := s.stream.Exec(ctx, table.FormatQuery())
+	results := s.stream.Exec(ctx, s.encoding.encodeText(shape.FormatQuery()))
 	for results.NextResult() {
-		for rows := results.ResultReader(); rows.NextRow(); {
-			for i, text := range rows.Values() {
-				row[i].Text = text
-			}
-			isPresent, err := false, error(nil)
-			if key, err = table.AppendKey(key[:0], row); err == nil {
-				value, isPresent, err = table.AppendValue(value[:0], key, row, nil)
-			}
-			if isPresent {
-				batch = batch.AppendSet(sorter.GetPosition()+1, key, value)
-			}
-			if err == nil && len(batch) >= batchBytes {
-				err = applyBatch()
-			}
-			if err != nil {
-				return err
-			}
+		if err := convertRows(results.ResultReader(), shape, s.encoding, sorter.addRow); err != nil && !isStatementError(err) {
+			return err
 		}
 	}
 	if err := results.Close(); err != nil {
-		return fmt.Errorf("read table %s: %w", table.From, err)
+		return err
 	}
-	return applyBatch()
+	leaves := "0"
+	for oid := range shape.Leaves {
+		leaves += fmt.Sprint(",", oid)
+	}
+	rewritten, err := s.stream.Exec(ctx, "SELECT FROM pg_class WHERE oid = ANY ('{"+leaves+"}') AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid)").ReadAll()
+	if err == nil && rewritten[0].CommandTag.RowsAffected() > 0 {
+		return errRewritten
+	}
+	return err
 }
 
 // restoreRows replaces the content of the Store by the rows that readRows returns until io.EOF. They

@@ -3,29 +3,36 @@ package postgres
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
 func TestValuesMatchToJSONB(t *testing.T) {
 	t.Parallel()
 	const rows = `(%d, 9223372036854775807, 12345678901234567890.123456789012345678900, 0.1::float8 + 0.2, true, E'q"\\\n\t\x01é😀', '\x00ff', ' {"a": [1, 2]} ',
-		'{"b": 1.50}', '2027-01-07 19:13:25.5+02', '2027-01-07 19:13:25', '2027-01-07', '1 day 2 hours', 'happy', 7, '{{1,NULL},{3,4}}', '{"a,b","NULL",NULL,"",  "q\"x"}', '{sad}', ''),
-		(%d, -1, 'NaN', '-Infinity', false, '', '', 'null', '"x"', 'infinity', '0044-03-15 00:00 BC', NULL, NULL, NULL, NULL, '{}', '[2:3]={a,b}', NULL, NULL)`
+		'{"b": 1.50}', '2027-01-07 19:13:25.5+02', '2027-01-07 19:13:25', '2027-01-07', '1 day 2 hours', 'happy', 7, '{{1,NULL},{3,4}}', '{"a,b","NULL",NULL,"",  "q\"x"}', '{sad}', '',
+		'a=>1, "b\"c"=>NULL', ARRAY['k=>v'::hstore], '[sad,happy]', '{[1,3)}', 1234.5, '10.0.0.1/8', '(1,2)', B'101', '12:00+02', 'Ab'),
+		(%d, -1, 'NaN', '-Infinity', false, '', '', 'null', '"x"', 'infinity', '0044-03-15 00:00 BC', NULL, NULL, NULL, NULL, '{}', '[2:3]={a,b}', NULL, NULL,
+		'', '{}', 'empty', '{}', NULL, NULL, NULL, NULL, NULL, NULL)`
 	f := newFixture(t, `CREATE TYPE mood AS ENUM ('sad', 'happy'); CREATE DOMAIN count AS integer; ALTER DATABASE postgres SET extra_float_digits = 1;
+		CREATE EXTENSION hstore; CREATE EXTENSION citext; CREATE TYPE mood_range AS RANGE (subtype = mood);
 		CREATE TABLE prices (id integer PRIMARY KEY, big bigint, exact numeric, approximate float8, flag boolean, "a ""name""" text, bytes bytea, plain json,
-			document jsonb, instant timestamptz, local timestamp, day date, span interval, mood mood, counted count, matrix count[], words text[], moods mood[], empty varchar(5));
+			document jsonb, instant timestamptz, local timestamp, day date, span interval, mood mood, counted count, matrix count[], words text[], moods mood[], empty varchar(5),
+			pairs hstore, lists hstore[], mood_range mood_range, ranges int4multirange, amount money, address inet, location point, bits varbit, hour timetz, folded citext);
 		INSERT INTO prices VALUES `+fmt.Sprintf(rows, 1, 2), `tables: [{from: prices, key: "price:id"}]`)
 	f.url += "&timezone=Asia/Tokyo&datestyle=German"
 	c := f.startConnector("a").waitUntilFresh()
@@ -99,53 +106,124 @@ func TestUnchangedToastValuesAreKept(t *testing.T) {
 	}
 }
 
-func TestMappingChangesByRollingRestart(t *testing.T) {
+func TestMappingChangesWithTheSettings(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, priceTable, priceMapping)
+	f := newFixture(t, priceTable+orderTable, "tables: ["+orderMapping+"]")
 	a, b := f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()
-	previous := f.cfg
-	next, err := config.Parse("next.yaml", []byte(`{paths: {prices: {tables: [price, label], budget: 1h}},
-  postgres: {tables: [{from: prices, key: "price:sku:store_id", value: cents}, {from: prices, key: "label:sku:store_id"}]}}`))
-	require.NoError(t, err)
-	require.ErrorContains(t, a.CheckConfig(previous, next, true), "restart each with this file")
-
-	f.cfg = next
-	a.stop()
-	a = f.startConnector("a")
-	a.waitForFailure("with the same mapping")
-	b.requireRows("price:{s1}:a", `{"cents":100}`)
-	b.stop()
-	f.startConnector("b").requireRows("price:a:s1", "100")
-	a.requireRows("price:a:s1", "100")
-	require.ErrorContains(t, a.CheckConfig(previous, next, false), "the new table label as absent")
-	require.NoError(t, a.CheckConfig(previous, next, true))
-	require.NoError(t, a.CheckConfig(next, next, false))
+	first, start := f.cfg, b.GetPosition()
+	f.cfg = parseConfig(t, `tables: [{from: prices, key: "price:sku:store_id", value: cents}, `+orderMapping+"]")
+	require.ErrorContains(t, a.CheckConfig(first, f.cfg, false), "lacks table public.prices")
+	require.ErrorContains(t, a.CheckConfig(first, parseConfig(t, "name: other, "+priceMapping), true), "postgres.name cannot change")
+	f.completeSetup()
+	require.NoError(t, a.CheckConfig(first, f.cfg, false))
+	f.applyConfig(f.cfg)
+	b.requireRows("price:a:s1", "100")
+	f.applyConfig(parseConfig(t, `tables: [{from: prices, key: "price:{store_id}:sku", columns: [cents]}, `+orderMapping+"]"))
+	a.requireRows("price:{s1}:a", `{"cents":100}`)
+	f.applyConfig(first)
+	a.requireRefusal("it has no mapping")
+	a.waitUntil("the deletion of the rows", func() bool {
+		values, _, _ := a.readRows()
+		return len(values) == 0
+	})
+	a.requireNoRefusal("order", start)
+	b.requireNoRefusal("order", start)
 }
 
-func TestLargeTransactionsAndRows(t *testing.T) {
+func TestTransactionAboveTheLimitReloadsItsTable(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, "CREATE TABLE prices (id integer PRIMARY KEY, note text)", `max_transaction_size: 1MiB, tables: [{from: prices, key: "price:id", value: note}]`)
+	f := newFixture(t, "CREATE TABLE prices (id integer PRIMARY KEY, note text)"+orderTable,
+		`max_transaction_size: 1MiB, tables: [{from: prices, key: "price:id", value: note}, `+orderMapping+"]")
 	c := f.startConnector("a").waitUntilFresh()
+	start := c.GetPosition()
 	for _, step := range []struct {
-		sql                 string
-		rowCount, loadCount int
+		sql                   string
+		rowCount, reloadCount int
 	}{
-		{"INSERT INTO prices SELECT generate_series(1, 20000), 'x'", 20_000, 1},
-		{"INSERT INTO prices SELECT generate_series(20001, 70000), 'x'", 70_000, 2},
-		{"TRUNCATE prices", 0, 3},
+		{"INSERT INTO prices SELECT generate_series(1, 20000), 'x'", 20_000, 0},
+		{"BEGIN; SAVEPOINT s; INSERT INTO prices SELECT generate_series(20001, 90000), 'x'; ROLLBACK TO s; DELETE FROM prices WHERE id = 1; COMMIT", 19_999, 0},
+		{"INSERT INTO prices SELECT generate_series(20001, 70001), 'x'; UPDATE orders SET step = 1", 70_000, 1},
+		{"TRUNCATE prices", 0, 2},
 	} {
 		f.server.Execute(step.sql)
 		values, _ := c.waitUntilFresh().listRows()
 		require.Equal(t, step.rowCount, len(values), step.sql)
-		require.Equal(t, step.loadCount, c.countLoads("database"), step.sql)
+		require.EqualValues(t, step.reloadCount, testutil.ToFloat64(c.metrics.reloadCount.WithLabelValues("price")), step.sql)
 	}
+	c.requireNoRefusal("order", start)
+	f.server.WaitUntil("SELECT stream_txns > 0 AND spill_txns = 0 FROM pg_stat_replication_slots")
+}
 
-	f.server.Execute("INSERT INTO prices VALUES (1, repeat('x', 5000000)), (2, NULL)")
-	insertedAt := freshness.NewMoment(c.env.Clock.Now())
-	c.waitForFailure(`the snapshot failed: table=public.prices key="price:1": a row is too large`)
-	require.Less(t, c.GetTracker().Load().Newest.Moment, insertedAt)
-	f.server.Execute("UPDATE prices SET note = '' WHERE id = 1")
-	c.requireRows("price:1", "")
+// requireFailure requires that key has a row failure at the next watermark, or once it has been read again.
+func (c *runningConnector) requireFailure(key, expected string) {
+	c.f.t.Helper()
+	cause, _ := lookup.DecodeRowFailure([]byte(c.waitUntilFresh().listCompleteRows()[key]))
+	require.Contains(c.f.t, cause, expected)
+}
+
+func (c *runningConnector) listCompleteRows() (values map[string]string) {
+	c.f.t.Helper()
+	c.waitUntil("the repair of incomplete rows", func() bool {
+		values, _ = c.listRows()
+		return !slices.Contains(slices.Collect(maps.Values(values)), string(catalog.IncompleteValue))
+	})
+	return values
+}
+
+func TestRowAboveTheLimitRefusesOnlyItsKey(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE prices (id text PRIMARY KEY, a text, b text); INSERT INTO prices VALUES ('1', repeat('a', 3000000), repeat('b', 3000000)), ('2', '', '')",
+		`tables: [{from: prices, key: "price:id", columns: [a, b]}]`)
+	c := f.startConnector("a")
+	c.requireFailure("price:1", "a row of table public.prices cannot be converted: its value has length=6000015")
+	start := c.GetPosition()
+	f.server.Execute("UPDATE prices SET a = a || 'a'", "INSERT INTO prices VALUES (repeat('k', 5000))")
+	c.requireFailure("price:1", "length=6000016")
+	values := c.listCompleteRows()
+	require.Len(t, values, 3)
+	require.Equal(t, `{"a":"a","b":""}`, values["price:2"])
+	require.Equal(t, 2, c.listTableStatuses()[0].FailedRowCount)
+
+	// The stream omits the unchanged b, which the failure does not hold either.
+	f.server.Execute("UPDATE prices SET a = ''", "DELETE FROM prices WHERE length(id) > 1")
+	expected := map[string]string{"price:1": `{"a":"","b":"` + strings.Repeat("b", 3000000) + `"}`, "price:2": `{"a":"","b":""}`}
+	require.True(t, maps.Equal(expected, c.waitUntilFresh().listCompleteRows()))
+	require.Empty(t, c.GetDetails()["table_problems"])
+	c.requireNoRefusal("price", start)
+}
+
+func TestByteWithoutCharacterRefusesOnlyItsKey(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	for encoding, euroSign := range map[string]string{"sql_ascii": "e282ac", "win1252": "80"} {
+		server.Execute(fmt.Sprintf("CREATE DATABASE %[1]s TEMPLATE template0 ENCODING %[1]s", encoding))
+		database := *server
+		database.Database = encoding
+		formatText := func(hexadecimal string) string { return `convert_from('\x` + hexadecimal + `', '` + encoding + `')` }
+		f := newFixture(t, "CREATE TABLE prices (id integer PRIMARY KEY, note text, unmapped text); INSERT INTO prices VALUES (1, "+formatText("81")+")",
+			`name: `+encoding+`, tables: [{from: prices, key: "price:id", columns: [note]}]`, &database)
+		c := f.startConnector("a")
+		c.requireFailure("price:1", `column "note" is not valid UTF-8`)
+		start := c.GetPosition()
+		database.Execute("UPDATE prices SET note = " + formatText(euroSign) + ", unmapped = " + formatText("81"))
+		c.requireRows("price:1", `{"note":"€"}`)
+		database.Execute("UPDATE prices SET note = unmapped")
+		c.requireFailure("price:1", `column "note" is not valid UTF-8`)
+		c.requireNoRefusal("price", start)
+	}
+}
+
+func TestStoredGeneratedColumn(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable+"; ALTER TABLE prices ADD gross integer GENERATED ALWAYS AS (2 * cents) STORED", `tables: [{from: prices, key: "price:store_id:sku", value: gross}]`)
+	if !pgtest.Query[bool](f.server, hasGeneratedSQL) {
+		t.Skip("the server does not publish generated columns")
+	}
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.Execute("UPDATE prices SET cents = 7")
+	c.requireRows("price:s1:a", "14")
+	f.server.Execute("ALTER TABLE prices ALTER gross SET EXPRESSION AS (3 * cents)")
+	c.requireRows("price:s1:a", "21")
 }
 
 func TestOnlySystemRowsCanBeCommitted(t *testing.T) {
@@ -161,11 +239,11 @@ func TestOnlySystemRowsCanBeCommitted(t *testing.T) {
 		return result
 	}
 	require.Contains(t, commitValue("price:{s1}:b", "1", 0).Reason, "FCOMMIT, SET, MSET and DEL are not available")
-	first := commitValue("_system:settings", "one\x00", 0)
+	first := commitValue("_system:row", "one\x00", 0)
 	require.Equal(t, commit.OutcomeCommitted, first.Outcome)
-	require.Equal(t, commit.OutcomeConflict, commitValue("_system:settings", "two", 0).Outcome)
-	second := commitValue("_system:settings", "three", first.Index)
-	value, version, err := c.Get([]byte("_system:settings"))
+	require.Equal(t, commit.OutcomeConflict, commitValue("_system:row", "two", 0).Outcome)
+	second := commitValue("_system:row", "three", first.Index)
+	value, version, err := c.Get([]byte("_system:row"))
 	require.NoError(t, err)
 	require.Equal(t, "three", string(value))
 	require.Equal(t, second.Index, version)

@@ -36,9 +36,12 @@ type session struct {
 	control *pgx.Conn
 	warning string
 	stream  *pgconn.PgConn
+	// encoding is that of stream.
+	encoding textEncoding
 	// contactedAt is the start of the last statement of control.
 	contactedAt clock.Time
 
+	// catalog is from the start of the session, and covers no mapped table.
 	catalog  *catalog.Catalog
 	systemID string
 	timeline uint64
@@ -143,7 +146,7 @@ func (s *session) commitWithQuorum(ctx context.Context, batch *pgx.Batch) error 
 }
 
 func (s *session) callLockFunction(ctx context.Context, function string) (hasSucceeded bool, err error) {
-	err = s.query(ctx, "SELECT "+function+"(hashtextextended($1, 0))", []any{s.cfg.Name}, &hasSucceeded)
+	err = s.query(ctx, "SELECT "+function+"(hashtextextended($1, 0))", []any{s.name}, &hasSucceeded)
 	return hasSucceeded, err
 }
 
@@ -164,9 +167,9 @@ func (s *session) readState(ctx context.Context) error {
 	return nil
 }
 
-// isCurrent reports whether p belongs to the database's snapshot and to this session's configuration.
+// isCurrent reports whether p belongs to the database's snapshot and publication.
 func (s *session) isCurrent(p *checkpoint) bool {
-	return p != nil && s.isLoaded && p.offset == s.offset && p.last.xid != 0 && p.mapping == computeMappingHash(s.cfg) && p.fingerprint == s.catalog.Fingerprint
+	return p != nil && s.isLoaded && p.offset == s.offset && p.last.xid != 0 && p.hasFingerprint(s.catalog.Fingerprint)
 }
 
 // findReasonToLoad returns "" if the slot continues the content of the Store. PostgreSQL would
@@ -174,7 +177,7 @@ func (s *session) isCurrent(p *checkpoint) bool {
 func (s *session) findReasonToLoad(ctx context.Context) (string, error) {
 	own := s.checkpoint.Load()
 	if !s.isCurrent(own) {
-		return "the data directory does not hold the current snapshot and mapping", nil
+		return "the data directory does not hold the current snapshot", nil
 	}
 	var confirmed pglogrepl.LSN
 	var invalidationReason string
@@ -193,7 +196,7 @@ func (s *session) findReasonToLoad(ctx context.Context) (string, error) {
 
 func (s *session) newCheckpoint(last commitID) *checkpoint {
 	return &checkpoint{
-		offset: s.offset, mapping: computeMappingHash(s.cfg), fingerprint: s.catalog.Fingerprint,
+		offset: s.offset, fingerprint: s.catalog.Fingerprint,
 		systemID: s.systemID, timeline: s.timeline, hasQuorum: s.catalog.StandbyNames != "", last: last,
 	}
 }

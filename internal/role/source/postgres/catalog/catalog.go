@@ -1,17 +1,17 @@
 // Package catalog inspects a PostgreSQL database: it lists what the connector still needs, with the SQL
-// that supplies it, and resolves the configured tables into encoders of keys and values.
+// that supplies it, and resolves each mapped table into a Shape.
 //
 // Invariants, each with the test that checks it:
 //
 //   - Running the SQL of every finding leaves no error (TestPrintedSQLCompletesTheSetup in package postgres).
 //   - A value equals PostgreSQL's to_jsonb of the row (TestValuesMatchToJSONB in package postgres).
-//   - DDL that changes a value without a row change alters the fingerprint
-//     (TestSchemaChangesReloadTheSnapshot in package postgres).
+//   - That SQL makes no statement of the application fail (TestSetupKeepsTheApplicationWorking in package postgres).
+//   - DDL that changes a value without a row change is a cause for Shape.FindReloadCause
+//     (TestRandomStatementsMatchSQL in package postgres).
 package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,85 +27,78 @@ const SystemTable = "_system"
 // Finding is something that a database lacks.
 type Finding struct {
 	Problem string
-	// SQL repairs the problem. It is empty if SQL cannot.
+	// SQL repairs the problem. It is empty if no SQL can do that safely.
 	SQL string
 	// IsWarning says that the connector runs regardless.
 	IsWarning bool
+	// Table is the base table that the problem concerns, or "" if it concerns all.
+	Table string
 }
 
 // Catalog is the result of Inspect. Its other fields are complete only if GetError is nil.
 type Catalog struct {
 	Findings []Finding
-	Tables   []*Table
+	// Shapes holds the base tables whose changes the stream carries, and Problems the cause for each other one.
+	Shapes   map[string]*Shape
+	Problems map[string]string
+	// System is the shape of SystemTable.
+	System *Shape
 	// StandbyNames is synchronous_standby_names.
 	StandbyNames string
-	// Fingerprint is what FingerprintSQL selected during the inspection.
+	// Fingerprint changes with any DDL after which the stream may have missed changes of every table.
 	Fingerprint string
-	// FingerprintArguments are the parameters of FingerprintSQL.
-	FingerprintArguments []any
+	// Version is what FormatVersionSQL selected with VersionArguments during the inspection.
+	Version          Version
+	VersionArguments []any
 
 	// schema is the quoted config.Postgres.Name, and role the quoted current user.
 	name, schema, role string
-	tableNames         []string
-	tableOIDs          []uint32
-	// columnPatterns holds "OID column" for each mapped column, and "OID" where all columns are mapped.
-	columnPatterns []string
-	enumOIDs       []uint32
+	serverVersion      int
+	isInstalled        bool
+	// publication is nil if it does not exist.
+	publication *publication
 }
 
-// FingerprintSQL is an expression that changes with any DDL after which the stream alone would give
-// wrong values. A row's xmin also reveals a change that was undone. It is empty if a configured name
-// no longer refers to the inspected table.
-const FingerprintSQL = `(SELECT CASE WHEN bool_and(to_regclass(t.name) IS NOT DISTINCT FROM t.id::regclass) THEN
-	encode(sha256(convert_to(string_agg(concat_ws(' ', t.id,
-		(SELECT concat(relpersistence, relreplident, relhassubclass) FROM pg_class WHERE oid = t.id),
-		(SELECT string_agg(indkey::text, ',' ORDER BY indkey::text) FROM pg_index WHERE indrelid = t.id AND (indisprimary OR indisreplident)),
-		(SELECT oid FROM pg_constraint WHERE conrelid = t.id AND contypid = 0 AND contype = 'p'),
-		(SELECT concat_ws(':', p.xmin, r.oid, r.xmin) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid WHERE p.pubname = $1 AND r.prrelid = t.id),
-		(SELECT string_agg(concat_ws(':', attnum, xmin), ',' ORDER BY attnum) FROM pg_attribute WHERE attrelid = t.id AND attnum > 0
-			AND (t.id::text = ANY ($4::text[]) OR concat(t.id, ' ', attname) = ANY ($4::text[])))), ';' ORDER BY t.id)
-		|| coalesce((SELECT string_agg(concat_ws(':', oid, xmin), ',' ORDER BY oid) FROM pg_enum WHERE enumtypid = ANY ($5::oid[])), ''), 'UTF8')), 'hex')
-	ELSE '' END FROM unnest($2::text[], $3::oid[]) AS t (name, id))`
-
-// Inspect reads the settings and the tables of the database of conn, and changes nothing.
-func Inspect(ctx context.Context, conn *pgx.Conn, cfg *config.Postgres) (*Catalog, error) {
-	c := &Catalog{name: cfg.Name, schema: QuoteName(cfg.Name)}
-	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
-	if err := pgx.BeginTxFunc(ctx, conn, options, func(tx pgx.Tx) error { return c.inspectDatabase(ctx, tx, cfg) }); err != nil {
+// Inspect reads the settings of the database, the objects called name, and the tables that cfg maps. cfg may be
+// nil. tx must have one snapshot for all its statements. Inspect changes nothing, and locks no mapped table.
+func Inspect(ctx context.Context, tx pgx.Tx, name string, cfg *config.Config) (*Catalog, error) {
+	c := &Catalog{name: name, schema: QuoteName(name), Shapes: map[string]*Shape{}, Problems: map[string]string{}}
+	mappings := []config.PostgresTable{{
+		From: c.schema + ".system_rows", KeyLiterals: []string{SystemTable + ":", ""}, KeyColumns: []string{"name"}, ValueColumn: "value",
+	}}
+	if cfg != nil {
+		mappings = append(mappings, cfg.Postgres.Tables...)
+	}
+	var batch pgx.Batch
+	batch.Queue(settingsSQL, name+"__", requiredFunctions).QueryRow(c.checkSettings)
+	batch.Queue(installedSQL, name).QueryRow(c.checkInstallation)
+	relations := c.queueRelations(&batch, mappings)
+	err := tx.SendBatch(ctx, &batch).Close()
+	if err == nil && c.isInstalled {
+		err = tx.QueryRow(ctx, FormatVersionSQL(name), c.VersionArguments...).Scan(c.Version.ListFields()...)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("inspect the database: %w", err)
+	}
+	if relations[0] == nil {
+		c.addError(c.formatAddTableSQL(mappings[0].From), "publication %s lacks table %s", c.schema, mappings[0].From)
+	} else if c.System, _ = c.checkTable(&mappings[0], relations[0], nil); c.System != nil {
+		c.Fingerprint = fmt.Sprint(c.publication.Version, " ", c.System.Membership)
+	}
+	for i := 1; i < len(mappings); i++ {
+		table := mappings[i].GetName()
+		if shape, problem := c.checkTable(&mappings[i], relations[i], cfg.Tables); shape != nil {
+			c.Shapes[table] = shape
+		} else {
+			c.Problems[table] = problem
+		}
 	}
 	return c, nil
 }
 
-func (c *Catalog) inspectDatabase(ctx context.Context, tx pgx.Tx, cfg *config.Postgres) error {
-	if err := c.checkSettings(ctx, tx); err != nil {
-		return err
-	}
-	isInstalled, err := c.checkInstallation(ctx, tx)
-	if err != nil {
-		return err
-	}
-	mappings := slices.Clone(cfg.Tables)
-	if isInstalled {
-		mappings = append(mappings, config.PostgresTable{
-			From: c.schema + ".system_rows", KeyLiterals: []string{SystemTable + ":", ""}, KeyColumns: []string{"name"}, ValueColumn: "value",
-		})
-	} else {
-		c.addPublicationFinding(c.schema + ".system_rows")
-	}
-	for i := range mappings {
-		if err := c.inspectTable(ctx, tx, &mappings[i]); err != nil {
-			return fmt.Errorf("table=%q: %w", mappings[i].From, err)
-		}
-	}
-	if c.GetError() != nil {
-		return nil
-	}
-	c.FingerprintArguments = []any{c.name, c.tableNames, c.tableOIDs, c.columnPatterns, c.enumOIDs}
-	if err := tx.QueryRow(ctx, "SELECT "+FingerprintSQL, c.FingerprintArguments...).Scan(&c.Fingerprint); err != nil || c.Fingerprint != "" {
-		return err
-	}
-	return errors.New("a table was replaced during the inspection")
+// ReadInSnapshot runs read in a transaction that suits Inspect.
+func ReadInSnapshot(ctx context.Context, conn *pgx.Conn, read func(pgx.Tx) error) error {
+	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, read)
 }
 
 func (c *Catalog) addFinding(finding Finding) {
@@ -118,10 +111,15 @@ func (c *Catalog) addError(sql, format string, arguments ...any) {
 	c.addFinding(Finding{Problem: fmt.Sprintf(format, arguments...), SQL: sql})
 }
 
-// GetError returns the findings that keep the connector from running, or nil.
+// GetError returns the findings that keep the connector from streaming any table, or nil.
 func (c *Catalog) GetError() error {
+	return JoinProblems(slices.DeleteFunc(slices.Clone(c.Findings), func(finding Finding) bool { return finding.Table != "" }))
+}
+
+// JoinProblems returns the findings that are no warnings as one error, or nil.
+func JoinProblems(findings []Finding) error {
 	var problems []string
-	for _, finding := range c.Findings {
+	for _, finding := range findings {
 		if !finding.IsWarning {
 			problems = append(problems, finding.Problem)
 		}
@@ -132,7 +130,7 @@ func (c *Catalog) GetError() error {
 	return fmt.Errorf("%s (`freshpath postgres check` prints the missing SQL)", strings.Join(problems, "; "))
 }
 
-// HasError reports whether any of findings keeps the connector from running.
+// HasError reports whether any of findings is more than a warning.
 func HasError(findings []Finding) bool {
 	return slices.ContainsFunc(findings, func(finding Finding) bool { return !finding.IsWarning })
 }
@@ -140,7 +138,11 @@ func HasError(findings []Finding) bool {
 // FormatScript returns findings as SQL, with each problem as a comment. It must stop at the first error.
 func FormatScript(findings []Finding) string {
 	var script strings.Builder
-	for _, finding := range findings {
+	for i, finding := range findings {
+		// Two base tables can map the same SQL table.
+		if slices.ContainsFunc(findings[:i], func(earlier Finding) bool { return earlier.Problem == finding.Problem && earlier.SQL == finding.SQL }) {
+			continue
+		}
 		label := "error"
 		if finding.IsWarning {
 			label = "warning"

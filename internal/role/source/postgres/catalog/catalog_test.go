@@ -1,11 +1,15 @@
 package catalog
 
 import (
+	"bytes"
 	"encoding/json"
+	"strings"
 	"testing"
 	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 func TestParseStandbyNames(t *testing.T) {
@@ -29,11 +33,16 @@ func FuzzParseStandbyNames(f *testing.F) {
 
 func FuzzKeysOfDistinctRowsDiffer(f *testing.F) {
 	f.Add("a}:b", "c", "a", "b}:c")
+	f.Add(strings.Repeat("%", 5000), "c", strings.Repeat("%", 5001), "c")
 	f.Add("a%7D", "c", "a}", "c")
-	table := Table{Columns: make([]Column, 2), keyLiterals: []string{"price:{", "}:", ""}, keyIndexes: []int{0, 1}}
+	table := RowFormat{Columns: make([]Column, 2), KeyLiterals: []string{"price:{", "}:", ""}, KeyIndexes: []int{0, 1}}
 	f.Fuzz(func(t *testing.T, store, sku, otherStore, otherSKU string) {
 		key, err := table.AppendKey(nil, []Field{{Text: []byte(store)}, {Text: []byte(sku)}})
 		otherKey, otherErr := table.AppendKey(nil, []Field{{Text: []byte(otherStore)}, {Text: []byte(otherSKU)}})
+		require.LessOrEqual(t, len(key), keyspace.MaxKeyBytes)
+		if err == nil && bytes.IndexByte(key, longKeySeparator) < 0 {
+			require.Equal(t, []string{store, sku}, table.SplitKey(string(key)))
+		}
 		if err == nil && otherErr == nil {
 			require.Equal(t, store == otherStore && sku == otherSKU, string(key) == string(otherKey))
 		}

@@ -2,29 +2,49 @@ package catalog
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
+	"net/url"
 	"slices"
 	"strings"
+	"sync"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/tidwall/gjson"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
-// ErrRowTooLarge reports a row whose key or value exceeds its limit.
-var ErrRowTooLarge = errors.New("a row is too large")
+// hstoreOID stands for the type of the hstore extension, whose own OID differs between databases.
+const hstoreOID = 1
+
+// longKeySeparator precedes the hash in the stand-in for a key that is too long. No text of PostgreSQL contains it.
+const longKeySeparator = 0
+
+// IncompleteValue is the value of a row whose update omitted a TOAST value that the previous value lacks too.
+var IncompleteValue = lookup.EncodeRowFailure("an update omitted an unchanged TOAST value, so the row is being read again")
+
+var typeMaps = sync.Pool{New: func() any { return pgtype.NewMap() }}
 
 // Column is a column that a key or a value uses.
 type Column struct {
 	Name string
-	// TypeOID is the declared type. baseOID is that of the value or its elements, without domains.
-	TypeOID, baseOID uint32
-	isArray          bool
-	// label is the quoted name and a colon.
-	label []byte
+	// TypeOID is the NormalizeType of the declared type. BaseOID is that of the value or its elements, without domains.
+	TypeOID, BaseOID uint32
+	IsArray, IsEnum  bool
+}
+
+// NormalizeType returns one OID for the types between which a column changes without a rewrite or another text.
+func NormalizeType(typeOID uint32) uint32 {
+	if typeOID == pgtype.VarcharOID {
+		return pgtype.TextOID
+	}
+	return typeOID
 }
 
 // Field is one column of a row, in PostgreSQL's text format.
@@ -35,118 +55,173 @@ type Field struct {
 	IsUnchanged bool
 }
 
-// Table turns the rows of one SQL table into the keys and values of one base table. It is not safe for
-// concurrent use.
-type Table struct {
-	// Name is that of the base table, and From the quoted name of the SQL table.
-	Name, From string
-	OID        uint32
+// RowFormat turns the rows of one SQL table into the keys and values of one base table.
+type RowFormat struct {
+	// From is the quoted name of the SQL table.
+	From string
 	// Columns gives the order of the fields of a row.
-	Columns []Column
-
-	keyLiterals              []string
-	keyIndexes, valueIndexes []int
-	isSingleValue            bool
-	types                    *pgtype.Map
+	Columns                  []Column
+	KeyLiterals              []string
+	KeyIndexes, ValueIndexes []int
+	IsSingleValue            bool
 }
 
-// IsKeyColumn reports whether the key uses Columns[index].
-func (t *Table) IsKeyColumn(index int) bool { return slices.Contains(t.keyIndexes, index) }
-
 // AppendKey appends the key of row. In each column but the last, "%" and the separator that follows
-// are percent-encoded, so that two rows never share a key.
-func (t *Table) AppendKey(buffer []byte, row []Field) ([]byte, error) {
+// are percent-encoded, so that two rows never share a key. A key above keyspace.MaxKeyBytes is replaced
+// by a shorter one, whose value is a row failure, so that a view cannot omit the row silently.
+func (f *RowFormat) AppendKey(buffer []byte, row []Field) ([]byte, error) {
 	start := len(buffer)
-	buffer = append(buffer, t.keyLiterals[0]...)
-	for i, columnIndex := range t.keyIndexes {
+	buffer = append(buffer, f.KeyLiterals[0]...)
+	for i, columnIndex := range f.KeyIndexes {
 		if row[columnIndex].Text == nil {
-			return nil, fmt.Errorf("table=%s sent no value for key column=%q", t.From, t.Columns[columnIndex].Name)
+			return nil, fmt.Errorf("a row of table %s had no value for key column %q", f.From, f.Columns[columnIndex].Name)
 		}
 		for _, character := range row[columnIndex].Text {
-			if i < len(t.keyIndexes)-1 && (character == '%' || character == t.keyLiterals[i+1][0]) {
+			if i < len(f.KeyIndexes)-1 && (character == '%' || character == f.KeyLiterals[i+1][0]) {
 				buffer = fmt.Appendf(buffer, "%%%02X", character)
 			} else {
 				buffer = append(buffer, character)
 			}
 		}
-		buffer = append(buffer, t.keyLiterals[i+1]...)
+		buffer = append(buffer, f.KeyLiterals[i+1]...)
 	}
 	if key := buffer[start:]; len(key) > keyspace.MaxKeyBytes {
-		return nil, fmt.Errorf("%w: table=%s key=%.80q has length=%d, above the limit of %d bytes", ErrRowTooLarge, t.From, key, len(key), keyspace.MaxKeyBytes)
+		return f.shortenKey(buffer[:start], row, sha256.Sum256(key))
 	}
 	return buffer, nil
 }
 
-// AppendValue appends the value of row, which has key. Unchanged fields are copied from previous, the
-// row's value before the update. isPresent is false if the single value column is NULL.
-func (t *Table) AppendValue(buffer, key []byte, row []Field, previous []byte) (_ []byte, isPresent bool, err error) {
-	start := len(buffer)
-	if t.isSingleValue {
-		column, field := &t.Columns[t.valueIndexes[0]], row[t.valueIndexes[0]]
-		if field.Text == nil && !field.IsUnchanged {
-			return buffer, false, nil
+// shortenKey cuts each long column, so that the key still matches the patterns of views.
+func (f *RowFormat) shortenKey(buffer []byte, row []Field, hash [sha256.Size]byte) ([]byte, error) {
+	const maxEscapedBytes = len("%FF")
+	suffix := hex.AppendEncode([]byte{longKeySeparator}, hash[:16])
+	maxLength := (keyspace.MaxKeyBytes - len(strings.Join(f.KeyLiterals, ""))) / len(f.KeyIndexes) / maxEscapedBytes
+	if maxLength < len(suffix) {
+		return nil, fmt.Errorf("a key of table %s exceeds the limit of %d bytes", f.From, keyspace.MaxKeyBytes)
+	}
+	row = slices.Clone(row)
+	for _, index := range f.KeyIndexes {
+		if text := row[index].Text; len(text) > maxLength {
+			row[index].Text = slices.Concat(text[:maxLength-len(suffix)], suffix)
 		}
-		buffer, err = t.appendSingleValue(buffer, column, field, previous)
-	} else {
-		buffer, err = t.appendObject(buffer, row, previous)
 	}
-	if length := len(buffer) - start; err == nil && length > keyspace.MaxValueBytes {
-		err = fmt.Errorf("%w: its value has length=%d, above the limit of %d bytes", ErrRowTooLarge, length, keyspace.MaxValueBytes)
-	}
-	if err != nil {
-		return nil, false, fmt.Errorf("table=%s key=%.80q: %w", t.From, key, err)
-	}
-	return buffer, true, nil
+	return f.AppendKey(buffer, row)
 }
 
-func (t *Table) appendSingleValue(buffer []byte, column *Column, field Field, previous []byte) ([]byte, error) {
+// SplitKey returns the text of each key column in a key from AppendKey.
+func (f *RowFormat) SplitKey(key string) (texts []string) {
+	last := len(f.KeyIndexes)
+	rest := strings.TrimSuffix(strings.TrimPrefix(key, f.KeyLiterals[0]), f.KeyLiterals[last])
+	for _, separator := range f.KeyLiterals[1:last] {
+		var escaped string
+		escaped, rest, _ = strings.Cut(rest, separator)
+		text, _ := url.PathUnescape(escaped)
+		texts = append(texts, text)
+	}
+	return append(texts, rest)
+}
+
+// EncodeValue returns the value of row, which has key, or a row failure. Unchanged fields are copied from previous, the
+// row's value before the update, which is nil if it is unknown. The result is nil if the single value column is NULL.
+func (f *RowFormat) EncodeValue(key []byte, row []Field, previous []byte) []byte {
+	capacity := 2
+	for _, index := range f.ValueIndexes {
+		capacity += len(f.Columns[index].Name) + len(row[index].Text) + len(`"":"",`)
+		if _, isFailure := lookup.DecodeRowFailure(previous); row[index].IsUnchanged && (previous == nil || isFailure) && bytes.IndexByte(key, longKeySeparator) < 0 {
+			return IncompleteValue
+		}
+	}
+	value, err := make([]byte, 0, capacity), error(nil)
+	switch first := f.ValueIndexes[0]; {
+	case f.IsSingleValue && row[first].Text == nil && !row[first].IsUnchanged:
+		return nil
+	case bytes.IndexByte(key, longKeySeparator) >= 0:
+		err = fmt.Errorf("its key exceeds the limit of %d bytes", keyspace.MaxKeyBytes)
+	case f.IsSingleValue:
+		value, err = appendSingleValue(value, &f.Columns[first], row[first], previous)
+	default:
+		value, err = f.appendObject(value, row, previous)
+	}
+	if len(value) > keyspace.MaxValueBytes {
+		err = fmt.Errorf("its value has length=%d, above the limit of %d bytes", len(value), keyspace.MaxValueBytes)
+	} else if _, isFailure := lookup.DecodeRowFailure(value); isFailure {
+		err = errors.New("its value starts with the bytes that mark a failed row")
+	}
+	if err != nil {
+		return lookup.EncodeRowFailure(fmt.Sprintf("a row of table %s cannot be converted: %v", f.From, err))
+	}
+	return value
+}
+
+func appendSingleValue(buffer []byte, column *Column, field Field, previous []byte) ([]byte, error) {
 	switch {
 	case field.IsUnchanged:
 		return append(buffer, previous...), nil
-	case column.isArray:
-		return t.appendArray(buffer, column.baseOID, field.Text)
-	case column.baseOID == pgtype.ByteaOID:
+	case column.IsArray:
+		return appendField(buffer, column, field.Text)
+	case column.BaseOID == pgtype.ByteaOID:
 		return hex.AppendDecode(buffer, bytes.TrimPrefix(field.Text, []byte(`\x`)))
 	default:
 		return append(buffer, field.Text...), nil
 	}
 }
 
-func (t *Table) appendObject(buffer []byte, row []Field, previous []byte) (_ []byte, err error) {
+func (f *RowFormat) appendObject(buffer []byte, row []Field, previous []byte) (_ []byte, err error) {
 	buffer = append(buffer, '{')
-	for i, columnIndex := range t.valueIndexes {
+	for i, columnIndex := range f.ValueIndexes {
 		if i > 0 {
 			buffer = append(buffer, ',')
 		}
-		column, field := &t.Columns[columnIndex], row[columnIndex]
-		buffer = append(buffer, column.label...)
-		switch {
-		case field.IsUnchanged:
-			member := gjson.GetBytes(previous, gjson.Escape(column.Name))
-			if !member.Exists() {
-				return nil, fmt.Errorf("the previous value lacks the unchanged column=%q", column.Name)
-			}
-			buffer = append(buffer, member.Raw...)
-		case column.isArray && field.Text != nil:
-			if buffer, err = t.appendArray(buffer, column.baseOID, field.Text); err != nil {
-				return nil, fmt.Errorf("column=%q: %w", column.Name, err)
-			}
-		default:
-			buffer = appendScalar(buffer, column.baseOID, field.Text)
+		column, field := &f.Columns[columnIndex], row[columnIndex]
+		buffer = append(appendString(buffer, []byte(column.Name)), ':')
+		if field.IsUnchanged {
+			buffer = append(buffer, gjson.GetBytes(previous, gjson.Escape(column.Name)).Raw...)
+		} else if buffer, err = appendField(buffer, column, field.Text); err != nil {
+			return nil, err
 		}
 	}
 	return append(buffer, '}'), nil
 }
 
-func (t *Table) appendArray(buffer []byte, elementOID uint32, text []byte) ([]byte, error) {
-	var array pgtype.Array[pgtype.Text]
-	if err := t.types.Scan(pgtype.TextArrayOID, pgtype.TextFormatCode, text, &array); err != nil {
-		return nil, err
+func appendField(buffer []byte, column *Column, text []byte) ([]byte, error) {
+	if !utf8.Valid(text) {
+		return nil, fmt.Errorf("column %q is not valid UTF-8", column.Name)
 	}
-	if len(array.Elements) == 0 {
+	if !column.IsArray || text == nil {
+		return appendScalar(buffer, column.BaseOID, text), nil
+	}
+	array, err := parseArray(text)
+	if err != nil {
+		return nil, fmt.Errorf("column %q holds a malformed array", column.Name)
+	} else if len(array.Elements) == 0 {
 		return append(buffer, "[]"...), nil
 	}
-	return appendDimension(buffer, elementOID, array.Elements, array.Dims), nil
+	return appendDimension(buffer, column.BaseOID, array.Elements, array.Dims), nil
+}
+
+func parseArray(text []byte) (array pgtype.Array[pgtype.Text], err error) {
+	types := typeMaps.Get().(*pgtype.Map)
+	defer typeMaps.Put(types)
+	err = types.Scan(pgtype.TextArrayOID, pgtype.TextFormatCode, text, &array)
+	return array, err
+}
+
+// VisitLabels passes each enum label in row to visit.
+func (f *RowFormat) VisitLabels(row []Field, visit func(Fact)) {
+	for i := range f.Columns {
+		switch column := &f.Columns[i]; {
+		case !column.IsEnum || row[i].Text == nil:
+		case column.IsArray:
+			array, _ := parseArray(row[i].Text) // EncodeValue reports the error.
+			for _, element := range array.Elements {
+				if element.Valid {
+					visit(newLabelFact(column.BaseOID, element.String))
+				}
+			}
+		default:
+			visit(newLabelFact(column.BaseOID, string(row[i].Text)))
+		}
+	}
 }
 
 func appendDimension(buffer []byte, elementOID uint32, elements []pgtype.Text, dimensions []pgtype.ArrayDimension) []byte {
@@ -183,6 +258,8 @@ func appendScalar(buffer []byte, typeOID uint32, text []byte) []byte {
 		if !bytes.ContainsAny(text, "NI") {
 			return append(buffer, text...)
 		}
+	case hstoreOID:
+		return appendHstore(buffer, text)
 	case pgtype.JSONOID, pgtype.JSONBOID:
 		return append(buffer, bytes.TrimSpace(text)...)
 	case pgtype.TimestampOID, pgtype.TimestamptzOID:
@@ -192,7 +269,24 @@ func appendScalar(buffer []byte, typeOID uint32, text []byte) []byte {
 	return appendString(buffer, text)
 }
 
-// appendString escapes only what JSON requires. The server has verified that text is UTF-8.
+func appendHstore(buffer, text []byte) []byte {
+	var pairs pgtype.Hstore
+	_ = pairs.Scan(string(text)) // The server has formatted text.
+	buffer = append(buffer, '{')
+	for i, name := range slices.Sorted(maps.Keys(pairs)) {
+		if i > 0 {
+			buffer = append(buffer, ',')
+		}
+		if buffer = append(appendString(buffer, []byte(name)), ':'); pairs[name] == nil {
+			buffer = append(buffer, "null"...)
+		} else {
+			buffer = appendString(buffer, []byte(*pairs[name]))
+		}
+	}
+	return append(buffer, '}')
+}
+
+// appendString escapes only what JSON requires.
 func appendString(buffer, text []byte) []byte {
 	buffer = append(buffer, '"')
 	for _, character := range text {

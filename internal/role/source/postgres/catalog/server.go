@@ -9,10 +9,13 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 const (
 	minServerVersion = 170000
+	// generatedColumnsVersion is the first that can publish stored generated columns.
+	generatedColumnsVersion = 180000
 	// FormatVersion is that of the objects in the connector's schema.
 	FormatVersion = 1
 	// CeilingMargin is how far the ceiling stays above the index, for clocks that differ between servers.
@@ -58,22 +61,40 @@ func parseStandbyNames(setting string) (requiredCount int, names []string) {
 	return min(1, len(names)), names
 }
 
-func (c *Catalog) checkSettings(ctx context.Context, tx pgx.Tx) error {
-	var version int
+// requiredFunctions are those that the connector calls and that an administrator may have revoked from PUBLIC.
+var requiredFunctions = []string{
+	"pg_logical_emit_message", "pg_terminate_backend", "pg_drop_replication_slot", "pg_get_replication_slots", "pg_stat_get_activity", "pg_lock_status",
+	"pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared", "pg_advisory_unlock",
+	"pg_current_wal_lsn", "pg_current_wal_insert_lsn", "pg_postmaster_start_time", "pg_relation_size", "pg_relation_filenode",
+}
+
+// settingsSQL takes the prefix of the connectors' slots, and requiredFunctions.
+const settingsSQL = `SELECT current_setting('server_version_num')::integer, quote_ident(current_user), current_setting('wal_level'),
+	current_setting('max_slot_wal_keep_size'), current_setting('fsync'), current_setting('synchronous_standby_names'),
+	coalesce(current_setting('synchronized_standby_slots', true), ''),
+	ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE NOT starts_with(slot_name, $1) ORDER BY 1),
+	ARRAY(SELECT oid::regprocedure::text FROM pg_proc WHERE proname = ANY ($2::name[]) AND pronamespace = 'pg_catalog'::regnamespace
+		AND NOT has_function_privilege(oid, 'EXECUTE') ORDER BY 1)`
+
+func (c *Catalog) checkSettings(row pgx.Row) error {
 	var walLevel, keepSize, fsync, heldSlots string
-	err := tx.QueryRow(ctx, `SELECT current_setting('server_version_num')::integer, quote_ident(current_user), current_setting('wal_level'),
-		current_setting('max_slot_wal_keep_size'), current_setting('fsync'), current_setting('synchronous_standby_names'),
-		coalesce(current_setting('synchronized_standby_slots', true), '')`).Scan(&version, &c.role, &walLevel, &keepSize, &fsync, &c.StandbyNames, &heldSlots)
-	if err != nil {
+	var otherSlots, deniedFunctions []string
+	if err := row.Scan(&c.serverVersion, &c.role, &walLevel, &keepSize, &fsync, &c.StandbyNames, &heldSlots, &otherSlots, &deniedFunctions); err != nil {
 		return err
 	}
-	if version < minServerVersion {
-		c.addError("", "the server is PostgreSQL %d, expected 17 or later", version/10000)
+	if c.serverVersion < minServerVersion {
+		return fmt.Errorf("the server is PostgreSQL %d, expected 17 or later", c.serverVersion/10000)
+	}
+	for _, function := range deniedFunctions {
+		c.addError(fmt.Sprintf("GRANT EXECUTE ON FUNCTION %s TO %s;", function, c.role), "role %s may not call %s", c.role, function)
 	}
 	if walLevel != "logical" {
 		c.addError("ALTER SYSTEM SET wal_level = logical;", "wal_level=%s, expected logical; the change needs a restart", walLevel)
 	}
-	if keepSize == "-1" {
+	if keepSize == "-1" && len(otherSlots) > 0 {
+		c.addError("", "max_slot_wal_keep_size=-1, so a stopped connector would retain WAL without limit; set a limit that the slots %s, which it can invalidate too, stay within",
+			strings.Join(otherSlots, ", "))
+	} else if keepSize == "-1" {
 		c.addError("ALTER SYSTEM SET max_slot_wal_keep_size = '16GB';"+reloadSQL, "max_slot_wal_keep_size=-1, so a stopped connector would retain WAL without limit")
 	}
 	if fsync != "on" {
@@ -102,29 +123,48 @@ func (c *Catalog) checkStandbyNames() {
 	}
 }
 
+const installedSQL = `SELECT count(*) FILTER (WHERE privilege = 'SELECT'), bool_and(has_table_privilege(c.oid, privilege)), bool_and(has_schema_privilege(n.oid, 'USAGE')),
+	(SELECT json_build_object('oid', p.oid::bigint, 'version', p.xmin, 'isComplete', pubinsert AND pubupdate AND pubdelete AND pubtruncate,
+		'hasAllTables', puballtables, 'usesRoot', pubviaroot, 'hasGenerated', to_jsonb(p) ->> 'pubgencols' = 's') FROM pg_publication p WHERE pubname = $1)
+	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, unnest('{SELECT,INSERT,UPDATE}'::text[]) AS privilege
+	WHERE nspname = $1 AND relname IN ('state', 'system_rows')`
+
+type publication struct {
+	OID                                              uint32
+	Version                                          string
+	IsComplete, HasAllTables, UsesRoot, HasGenerated bool
+}
+
 // checkInstallation checks the connector's own schema and its publication.
-func (c *Catalog) checkInstallation(ctx context.Context, tx pgx.Tx) (isInstalled bool, err error) {
-	var mayWrite, isComplete *bool
-	err = tx.QueryRow(ctx, `SELECT
-		(SELECT bool_and(has_table_privilege(c.oid, privilege)) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
-			unnest('{SELECT,INSERT,UPDATE}'::text[]) AS privilege WHERE nspname = $1 AND relname IN ('state', 'system_rows')),
-		(SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication WHERE pubname = $1)`, c.name).Scan(&mayWrite, &isComplete)
-	if err != nil {
-		return false, err
+func (c *Catalog) checkInstallation(row pgx.Row) error {
+	var tableCount int
+	var mayWrite, mayUse pgtype.Bool
+	if err := row.Scan(&tableCount, &mayWrite, &mayUse, &c.publication); err != nil {
+		return err
 	}
-	if mayWrite == nil {
+	switch {
+	case tableCount == 0:
 		c.addError(fmt.Sprintf(installationSQL, c.schema, FormatVersion, CeilingMargin), "schema %s has no state table", c.schema)
+	case tableCount == 1:
+		c.addError("", "schema %s has only one of the tables state and system_rows; choose another postgres.name", c.schema)
+	case !mayUse.Bool:
+		c.addError(fmt.Sprintf("GRANT USAGE ON SCHEMA %s TO %s;", c.schema, c.role), "role %s may not use schema %s", c.role, c.schema)
 	}
-	if mayWrite == nil || !*mayWrite {
+	if !mayWrite.Bool {
 		c.addError(fmt.Sprintf("GRANT SELECT, INSERT, UPDATE ON %[1]s.state, %[1]s.system_rows TO %[2]s;", c.schema, c.role),
 			"role %s may not write the tables of schema %s", c.role, c.schema)
 	}
-	if isComplete == nil {
+	c.isInstalled = tableCount == 2 && mayWrite.Bool && mayUse.Bool
+	switch {
+	case c.publication == nil && c.serverVersion >= generatedColumnsVersion:
+		c.addError("CREATE PUBLICATION "+c.schema+" WITH (publish_generated_columns = stored);", "publication %s does not exist", c.schema)
+	case c.publication == nil:
 		c.addError("CREATE PUBLICATION "+c.schema+";", "publication %s does not exist", c.schema)
-	} else if !*isComplete {
-		c.addError("ALTER PUBLICATION "+c.schema+" SET (publish = 'insert, update, delete, truncate');", "publication %s omits a kind of change", c.schema)
+	case !c.publication.IsComplete || c.publication.HasAllTables:
+		// To publish updates would make those of its tables without a replica identity fail.
+		c.addError("", "publication %s omits a kind of change or is FOR ALL TABLES; drop it if nothing else uses it, or choose another postgres.name", c.schema)
 	}
-	return mayWrite != nil && *mayWrite, nil
+	return nil
 }
 
 // CheckStandby returns warnings for a standby that would not have the connectors' slots after a failover.
@@ -167,4 +207,44 @@ func CheckSlotCapacity(ctx context.Context, conn *pgx.Conn, slotPrefix string, c
 			SQL:     fmt.Sprintf("ALTER SYSTEM SET %s = %d;", name, required),
 		}, err
 	})
+}
+
+// CheckConnectionLimits returns a finding if the role or the database allows fewer than connectionCount connections.
+func CheckConnectionLimits(ctx context.Context, conn *pgx.Conn, connectionCount int) ([]Finding, error) {
+	rows, _ := conn.Query(ctx, `SELECT object, allowed FROM pg_roles, pg_database,
+		LATERAL (VALUES (format('ROLE %I', rolname), rolconnlimit), (format('DATABASE %I', datname), datconnlimit)) AS limits (object, allowed)
+		WHERE rolname = session_user AND datname = current_database() AND NOT rolsuper AND allowed BETWEEN 0 AND $1 - 1`, connectionCount)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (Finding, error) {
+		var object string
+		var allowedCount int
+		err := row.Scan(&object, &allowedCount)
+		return Finding{
+			Problem: fmt.Sprintf("%s allows %d connections, expected at least %d", object, allowedCount, connectionCount),
+			SQL:     fmt.Sprintf("ALTER %s CONNECTION LIMIT %d;", object, connectionCount),
+		}, err
+	})
+}
+
+// CheckState returns findings on the rows of the connector's own tables. settingsName is that of the settings' row.
+func (c *Catalog) CheckState(ctx context.Context, conn *pgx.Conn, slotPrefix, settingsName string) (findings []Finding, err error) {
+	if !c.isInstalled {
+		return nil, nil
+	}
+	var versions []int
+	var hasUnusedSettings bool
+	err = conn.QueryRow(ctx, fmt.Sprintf(`SELECT ARRAY(SELECT format_version FROM %[1]s.state), EXISTS (SELECT FROM %[1]s.system_rows WHERE name = $2)
+		AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE starts_with(slot_name, $1) AND active)`, c.schema), slotPrefix, settingsName).Scan(&versions, &hasUnusedSettings)
+	if !slices.Equal(versions, []int{FormatVersion}) {
+		findings = append(findings, Finding{Problem: fmt.Sprintf("table %s.state has rows with format_version=%v, expected one with %d; drop the schema and check again", c.schema, versions, FormatVersion)})
+	}
+	if hasUnusedSettings {
+		findings = append(findings, Finding{IsWarning: true, Problem: "the database holds the settings of a cluster that is not running; a new cluster with other settings starts only after " +
+			FormatSettingsRemoval(c.name, settingsName)})
+	}
+	return findings, err
+}
+
+// FormatSettingsRemoval returns the statement that deletes the settings of the cluster that uses name.
+func FormatSettingsRemoval(name, settingsName string) string {
+	return fmt.Sprintf("`DELETE FROM %s.system_rows WHERE name = '%s'`", QuoteName(name), settingsName)
 }

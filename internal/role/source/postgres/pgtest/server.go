@@ -37,7 +37,9 @@ var ConnectorSettings = []string{"wal_level = logical", "max_slot_wal_keep_size 
 type Server struct {
 	Name string
 	Port int
-	t    testing.TB
+	// Database is the one that FormatURL names.
+	Database string
+	t        testing.TB
 	// directory holds the data directory and the log.
 	directory string
 	command   *exec.Cmd
@@ -72,7 +74,7 @@ func newServer(t testing.TB, name string) *Server {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	s := &Server{Name: name, Port: listener.Addr().(*net.TCPAddr).Port, t: t, directory: directory}
+	s := &Server{Name: name, Database: "postgres", Port: listener.Addr().(*net.TCPAddr).Port, t: t, directory: directory}
 	require.NoError(t, listener.Close())
 	t.Cleanup(func() {
 		s.Crash()
@@ -159,7 +161,7 @@ func FormatURL(servers ...*Server) string {
 	for _, server := range servers {
 		addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", server.Port))
 	}
-	return "postgres://postgres@" + strings.Join(addresses, ",") + "/postgres?sslmode=disable"
+	return "postgres://postgres@" + strings.Join(addresses, ",") + "/" + servers[0].Database + "?sslmode=disable"
 }
 
 func (s *Server) runConnected(run func(context.Context, *pgx.Conn) error) error {

@@ -1,0 +1,65 @@
+package serving
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+)
+
+// tableStatus is the status row of one base table, read at the same index as the keys that depend on it.
+type tableStatus struct {
+	table string
+	// isRead is false if a CachedDataset has skipped the row.
+	isRead, isFound bool
+	cause           string
+}
+
+// addStatusKeys appends the status key of each base table on which g's keys depend, if the source has such rows.
+func (g *keyGroup) addStatusKeys(cfg *config.Config) {
+	if cfg.Postgres == nil {
+		return
+	}
+	g.config = cfg
+	for _, key := range g.keys {
+		for _, name := range g.listBaseTables(key) {
+			if !slices.ContainsFunc(g.statuses, func(status tableStatus) bool { return status.table == name }) {
+				g.statuses, g.keys = append(g.statuses, tableStatus{table: name}), append(g.keys, keyspace.AppendTableStatusKey(nil, name))
+			}
+		}
+	}
+}
+
+// listBaseTables takes an unknown table for a base table, because a cache can have a new configuration first.
+func (g *keyGroup) listBaseTables(key []byte) []string {
+	if table := g.config.FindTable(keyspace.GetTable(key)); table != nil {
+		return table.BaseTables
+	}
+	return []string{string(keyspace.GetTable(key))}
+}
+
+// recordStatus reports whether position is that of a status key.
+func (g *keyGroup) recordStatus(position int, value []byte, version freshness.CommitIndex) bool {
+	if position < len(g.itemIndexes) {
+		return false
+	}
+	status := &g.statuses[position-len(g.itemIndexes)]
+	status.isRead, status.isFound, status.cause = true, version != 0, string(value)
+	return true
+}
+
+func (g *keyGroup) hasReadStatuses() bool {
+	return !slices.ContainsFunc(g.statuses, func(status tableStatus) bool { return !status.isRead })
+}
+
+// applyStatuses refuses item unless each table on which it depends has an empty status row.
+func (g *keyGroup) applyStatuses(item *lookup.Item) {
+	for _, status := range g.statuses {
+		if (!status.isFound || status.cause != "") && slices.Contains(g.listBaseTables(item.Key), status.table) {
+			item.RefuseWithCode(lookup.CodeRowFailed, lookup.DescribeTableRefusal(status.table, cmp.Or(status.cause, "it is not loaded yet")))
+		}
+	}
+}

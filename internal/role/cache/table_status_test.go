@@ -1,0 +1,60 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+)
+
+const withPostgres = `postgres: {tables: [{from: t, key: "order:id"}, {from: t, key: "price:id"}, {from: t, key: "stock:id"}, {from: t, key: "strict:id"}]}` + "\n"
+
+func (c *testCluster) requireUnavailable(key, expected string) {
+	c.t.Helper()
+	actual := c.readKey(0, key, 0)
+	require.Equal(c.t, lookup.CodeRowFailed, actual.Code, "key=%s", key)
+	require.Contains(c.t, actual.Reason, expected)
+}
+
+func TestUnavailableTableIsRefusedWithItsViews(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		c.requireUnavailable("price:a", "table price is unavailable: it is not loaded yet")
+		version := c.model.commitWrite("_table:price", "", "_table:stock", "", "price:a", "1", "stock:a", "2")
+		time.Sleep(settleDelay)
+		c.requireFresh(0, "card:a", 0)
+
+		// The replicas still answer from before the refusal.
+		setLag(c.replicas, time.Second)
+		c.model.commitWrite("_table:stock", "it is being loaded", "stock:b", "3")
+		time.Sleep(settleDelay)
+		for _, key := range []string{"stock:a", "stock:b", "card:a"} {
+			c.requireUnavailable(key, "table stock is unavailable: it is being loaded")
+		}
+		c.requireFresh(0, "price:a", 0)
+
+		end := c.model.commitWrite("_table:stock", "")
+		time.Sleep(settleDelay)
+		actual := c.requireFresh(0, "stock:a", 0)
+		require.Equal(t, [2]freshness.CommitIndex{version, end}, [2]freshness.CommitIndex{actual.Version, actual.ValidFrom})
+	})
+}
+
+func TestFillFromBeforeAnUnseenRefusalIsNotPatched(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		c.model.commitWrite("_table:price", "", "price:a", "1")
+		time.Sleep(settleDelay)
+		setLag(c.replicas, time.Minute)
+		position := c.model.commitWrite("_table:price", "it is being loaded")
+		time.Sleep(settleDelay)
+		c.caches[0].layout.Load().getBaseDataset().startGeneration(position)
+		c.model.commitWrite("price:a", "half converted")
+		time.Sleep(settleDelay)
+		require.Equal(t, "1", string(c.requireFresh(0, "price:a", 0).Value))
+		setLag(c.replicas, 0)
+		time.Sleep(settleDelay)
+		c.requireUnavailable("price:a", "it is being loaded")
+	})
+}

@@ -1,0 +1,81 @@
+package catalog
+
+import "slices"
+
+func containsAll(names, required []string) bool {
+	return !slices.ContainsFunc(required, func(name string) bool { return !slices.Contains(names, name) })
+}
+
+// findKeyIndex returns an index of m that makes the key unique, the primary key if possible, or the zero value.
+func (t *tableCheck) findKeyIndex(m *member) uniqueIndex {
+	for _, index := range m.Indexes {
+		if containsAll(t.mapping.KeyColumns, index.Columns) {
+			return index
+		}
+	}
+	return uniqueIndex{}
+}
+
+// checkKey reports whether no two rows can share a key. It offers no SQL, because a new constraint would make
+// statements of the application fail.
+func (t *tableCheck) checkKey() bool {
+	for _, name := range t.mapping.KeyColumns {
+		if !t.root.findAttribute(name).IsNotNull {
+			t.refuseTable("key column %q of table %s may be NULL; choose another key, or make the column NOT NULL if the application allows it", name, t.root.Name)
+		}
+	}
+	switch index := t.findKeyIndex(t.root); {
+	case t.shape.IsPartitioned && !index.IsPrimary:
+		t.refuseTable("the key columns of the partitioned table %s include no primary key, without which a new partition would reject updates", t.root.Name)
+	case index.OID == 0:
+		t.refuseTable("no primary key or unique index of table %s lies within the key columns, so two rows could share a key; choose another key, or add one if the application allows it", t.root.Name)
+	default:
+		return true
+	}
+	return false
+}
+
+// listIdentityColumns returns the columns whose old values an update or a delete sends.
+func (m *member) listIdentityColumns(identity string) (names []string) {
+	for _, attribute := range m.Attributes {
+		if identity == "f" {
+			names = append(names, attribute.Name)
+		}
+	}
+	for _, index := range m.Indexes {
+		if identity == "d" && index.IsPrimary || identity == "i" && index.IsIdentity {
+			names = index.Columns
+		}
+	}
+	return names
+}
+
+// checkIdentity requires that the replica identity of the leaf m covers the key, and that PostgreSQL accepts
+// updates of m once it is published. It returns Leaf.HasWideIdentity.
+func (t *tableCheck) checkIdentity(m *member) (isWide bool) {
+	keyColumns, columns, clause := t.mapping.KeyColumns, m.listIdentityColumns(m.Identity), ""
+	if !containsAll(columns, keyColumns) {
+		// The new identity keeps the old one's columns, which another mapping of the table may use.
+		required := slices.Concat(keyColumns, columns)
+		columns, clause = m.listIdentityColumns("f"), "FULL"
+		for _, index := range m.Indexes {
+			if containsAll(index.Columns, required) && containsAll(keyColumns, index.Columns) {
+				columns, clause = index.Columns, "USING INDEX "+index.Name
+			}
+		}
+		if m.OtherSubscriber != "" {
+			t.refuseTable("the replica identity of table %s omits a key column, and %s depends on that identity; use its columns as the key", m.Name, m.OtherSubscriber)
+		}
+	}
+	for _, name := range columns {
+		if generated := m.findAttribute(name).Generated; generated == "v" {
+			t.refuseTable("table %s needs REPLICA IDENTITY FULL or has it, with which PostgreSQL rejects its updates once it is published, because column %q is virtual; use the primary key as key and identity", m.Name, name)
+		} else if generated != "" && t.serverVersion >= generatedColumnsVersion {
+			t.requireGeneratedColumns()
+		}
+	}
+	if clause != "" {
+		t.requireSQL("ALTER TABLE "+m.Name+" REPLICA IDENTITY "+clause+";", "the replica identity of table %s omits a key column", m.Name)
+	}
+	return m.Identity == "f" || !containsAll(keyColumns, columns)
+}

@@ -1,0 +1,143 @@
+package catalog
+
+import (
+	"github.com/jackc/pgx/v5"
+
+	"github.com/betterfield/freshpath/internal/config"
+)
+
+// firstUserOID is the lowest OID of an object that initdb has not created.
+const firstUserOID = 16384
+
+// typesSQL follows the type of the attribute a through domains, arrays and ranges.
+const typesSQL = `WITH RECURSIVE chain (id, depth) AS (SELECT a.atttypid, 0 UNION ALL
+		SELECT CASE typtype WHEN 'd' THEN typbasetype WHEN 'b' THEN typelem ELSE (SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid)) END, depth + 1
+		FROM chain, LATERAL (SELECT * FROM pg_type WHERE oid = id OFFSET 0) AS t WHERE typtype IN ('d', 'r', 'm') OR typoutput = 'pg_catalog.array_out'::regproc)
+	SELECT json_agg((SELECT json_build_object('oid', id::bigint, 'name', typname, 'kind', typtype, 'delimiter', typdelim, 'output', prosrc, 'isImmutable', provolatile = 'i',
+		'jsonCast', (SELECT f.prosrc FROM pg_cast JOIN pg_proc f ON f.oid = castfunc WHERE castsource = id AND casttarget = 'pg_catalog.json'::regtype),
+		'labels', (SELECT json_object_agg(enumlabel, concat(e.oid, ' ', e.xmin)) FROM pg_enum e WHERE enumtypid = id))
+		FROM pg_type t JOIN pg_proc p ON p.oid = typoutput WHERE t.oid = id) ORDER BY depth) FROM chain`
+
+// otherSubscriberSQL names something else that may depend on the replica identity of the table m.
+const otherSubscriberSQL = `SELECT format('publication %I', pubname) FROM pg_publication p WHERE pubname <> $2 AND (pubupdate OR pubdelete) AND (puballtables OR EXISTS (
+		SELECT FROM (SELECT m.oid UNION SELECT relid::oid FROM pg_partition_ancestors(m.oid)) AS published (id)
+		WHERE EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = published.id)
+		OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid AND pnnspid = (SELECT relnamespace FROM pg_class WHERE oid = published.id))))
+	UNION ALL SELECT format('slot %I', slot_name) FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput' ORDER BY 1 LIMIT 1`
+
+// membersSQL selects the table c and then its descendants. pg_partition_tree would wait for their locks.
+const membersSQL = `WITH RECURSIVE tree (member_id, attachment) AS (SELECT c.oid, '' UNION ALL
+		SELECT inhrelid, concat(attachment, ' ', i.xmin) FROM tree JOIN pg_inherits i ON inhparent = member_id WHERE NOT inhdetachpending)
+	SELECT json_agg((SELECT json_build_object('oid', m.oid::bigint, 'name', format('%I.%I', (SELECT nspname FROM pg_namespace WHERE oid = m.relnamespace), m.relname),
+		'kind', m.relkind, 'attachment', attachment, 'file', m.relfilenode::bigint, 'isLogged', m.relpersistence = 'p', 'identity', m.relreplident,
+		'otherSubscriber', (` + otherSubscriberSQL + `),
+		'attributes', (SELECT json_agg(json_build_object('name', attname, 'number', attnum, 'version', a.xmin, 'isNotNull', attnotnull, 'generated', attgenerated,
+			'types', CASE WHEN m.oid = c.oid THEN (` + typesSQL + `) END) ORDER BY attnum) FROM pg_attribute a WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped),
+		'indexes', (SELECT json_agg(json_build_object('name', (SELECT quote_ident(relname) FROM pg_class WHERE oid = indexrelid), 'isPrimary', indisprimary, 'isIdentity', indisreplident,
+			'oid', coalesce((SELECT oid FROM pg_constraint WHERE conrelid = m.oid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid)::bigint,
+			'columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = m.oid AND attnum = ANY (indkey[0:indnkeyatts - 1]))) ORDER BY indisprimary DESC, indexrelid)
+			FROM pg_index WHERE indrelid = m.oid AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL))
+		FROM pg_class m WHERE m.oid = member_id) ORDER BY attachment, member_id) FROM tree`
+
+// relationsSQL takes the names of the tables and of the publication. It resolves a qualified name itself, because
+// to_regclass fails on a schema that the role may not use.
+const relationsSQL = `SELECT parts[cardinality(parts)]::name::text, (SELECT json_build_object('schema', quote_ident(nspname), 'isPartition', relispartition,
+		'isSchemaUsable', has_schema_privilege(n.oid, 'USAGE'), 'isReadable', has_table_privilege(c.oid, 'SELECT'), 'hasRowSecurity', row_security_active(c.oid),
+		'membership', r.oid::bigint, 'isFiltered', prqual IS NOT NULL OR prattrs IS NOT NULL, 'members', (` + membersSQL + `))
+		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+		LEFT JOIN pg_publication_rel r ON prrelid = c.oid AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = $2)
+		WHERE c.oid = (SELECT CASE cardinality(parts) WHEN 2 THEN (SELECT oid FROM pg_class WHERE relname = parts[2]::name
+			AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = parts[1]::name)) ELSE to_regclass(name)::oid END))
+	FROM unnest($1::text[]) WITH ORDINALITY AS names (name, number), parse_ident(name, false) AS parts ORDER BY number`
+
+// relation is a row of relationsSQL.
+type relation struct {
+	Schema                                                  string
+	IsPartition, IsSchemaUsable, IsReadable, HasRowSecurity bool
+	// Membership is the OID of the table's row in pg_publication_rel, or zero.
+	Membership uint32
+	IsFiltered bool
+	// Members starts with the table itself.
+	Members []member
+}
+
+// member has the Kind and the Identity of pg_class.
+type member struct {
+	OID, File                                         uint32
+	Name, Kind, Attachment, Identity, OtherSubscriber string
+	IsLogged                                          bool
+	Attributes                                        []attribute
+	Indexes                                           []uniqueIndex
+}
+
+type attribute struct {
+	// Generated is "s" for a stored generated column, and "v" for a virtual one.
+	Name, Version, Generated string
+	Number                   int
+	IsNotNull                bool
+	// Types starts with the declared type, and each further one is the content of the previous one.
+	Types []dataType
+}
+
+type dataType struct {
+	OID uint32
+	// Output and JSONCast are the source of the output function and of the cast to json.
+	Name, Kind, Delimiter, Output string
+	JSONCast                      *string
+	IsImmutable                   bool
+	// Labels holds the version of each label of an enum.
+	Labels map[string]string
+}
+
+type uniqueIndex struct {
+	// OID is that of the constraint, which REINDEX CONCURRENTLY keeps, or else of the index.
+	OID                   uint32
+	Name                  string
+	IsPrimary, IsIdentity bool
+	Columns               []string
+}
+
+// queueRelations returns a slice that holds, once batch has run, the table of each mapping, or nil if it does not
+// exist. It also sets c.VersionArguments.
+func (c *Catalog) queueRelations(batch *pgx.Batch, mappings []config.PostgresTable) []*relation {
+	var names []string
+	for _, mapping := range mappings {
+		names = append(names, mapping.From)
+	}
+	relations := make([]*relation, len(names))
+	batch.Queue(relationsSQL, names, c.name).Query(func(rows pgx.Rows) error {
+		unqualifiedNames := make([]string, len(names))
+		var tableOIDs, typeOIDs []uint32
+		for i := 0; rows.Next(); i++ {
+			if err := rows.Scan(&unqualifiedNames[i], &relations[i]); err != nil {
+				return err
+			} else if relations[i] == nil {
+				continue
+			}
+			for _, member := range relations[i].Members {
+				tableOIDs = append(tableOIDs, member.OID)
+			}
+			for _, attribute := range relations[i].Members[0].Attributes {
+				for _, dataType := range attribute.Types {
+					if dataType.OID >= firstUserOID {
+						typeOIDs = append(typeOIDs, dataType.OID)
+					}
+				}
+			}
+		}
+		c.VersionArguments = []any{c.name, unqualifiedNames, tableOIDs, typeOIDs}
+		return rows.Err()
+	})
+	return relations
+}
+
+func (m *member) isLeaf() bool { return m.Kind != "p" }
+
+func (m *member) findAttribute(name string) *attribute {
+	for i := range m.Attributes {
+		if m.Attributes[i].Name == name {
+			return &m.Attributes[i]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package catalog
+
+import "slices"
+
+// Version identifies the catalog rows from which a Catalog derives, and the system rows, in one snapshot.
+type Version struct {
+	// Hash covers the xmin of each row, so it also changes with a change that was undone.
+	Hash string
+	// PendingOIDs are the publication, tables and enum types that a transaction outside the snapshot has altered. The
+	// stream follows such a change from its commit record on, while SQL sees it only after the synchronous standbys.
+	PendingOIDs []uint32
+	xmax        uint32
+	runningXIDs []uint32
+}
+
+// FormatVersionSQL returns the query of a Version. It takes Catalog.VersionArguments.
+func FormatVersionSQL(name string) string {
+	return `SELECT coalesce(sum(hashtextextended(xmin::text, 0)), 0)::text,
+	coalesce(array_agg(DISTINCT owner) FILTER (WHERE CASE WHEN owner <> 0 AND xmax <> '0' THEN
+		pg_xact_status((next_xid + (xmax::text::bigint - next_xid + 0x80000000 & 0xFFFFFFFF) - 0x80000000)::text::xid8) <> 'aborted' END), '{}'),
+	pg_snapshot_xmax(pg_current_snapshot())::xid, ARRAY(SELECT pg_snapshot_xip(pg_current_snapshot())::xid)
+	FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) AS next_xid, (
+		SELECT oid AS owner, xmin, xmax FROM pg_publication WHERE pubname = $1
+		UNION ALL SELECT prrelid, xmin, xmax FROM pg_publication_rel WHERE prrelid = ANY ($3::oid[]) AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = $1)
+		UNION ALL SELECT enumtypid, xmin, xmax FROM pg_enum WHERE enumtypid = ANY ($4::oid[])
+		UNION ALL SELECT 0, xmin, xmax FROM pg_cast WHERE castsource = ANY ($4::oid[])
+		UNION ALL SELECT 0, unnest(ARRAY[xmin, (SELECT xmin FROM pg_namespace WHERE oid = relnamespace)]), xmax FROM pg_class WHERE relname = ANY ($2::name[]) AND relpersistence <> 't'
+		UNION ALL SELECT 0, own.* FROM unnest($3::oid[]) AS id, LATERAL (
+			SELECT xmin, xmax FROM pg_class WHERE oid = id
+			UNION ALL SELECT xmin, xmax FROM pg_attribute WHERE attrelid = id AND attnum > 0
+			UNION ALL SELECT xmin, xmax FROM pg_index WHERE indrelid = id AND indisunique
+			UNION ALL SELECT xmin, xmax FROM pg_inherits WHERE inhparent = id) AS own
+		UNION ALL SELECT 0, xmin, xmax FROM ` + QuoteName(name) + `.system_rows) AS catalog_rows`
+}
+
+// ListFields returns the destinations for a row of FormatVersionSQL.
+func (v *Version) ListFields() []any { return []any{&v.Hash, &v.PendingOIDs, &v.xmax, &v.runningXIDs} }
+
+// HasSameRows reports whether an inspection at other would give the result of one at v.
+func (v *Version) HasSameRows(other *Version) bool {
+	return v.Hash == other.Hash && slices.Equal(v.PendingOIDs, other.PendingOIDs)
+}
+
+// IsHidden reports whether the snapshot misses the transaction xid, and so any DDL in it. A commit is
+// decoded before it is visible.
+func (v *Version) IsHidden(xid uint32) bool {
+	return int32(xid-v.xmax) >= 0 || slices.Contains(v.runningXIDs, xid)
+}

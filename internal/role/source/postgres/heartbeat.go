@@ -1,0 +1,109 @@
+package postgres
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+)
+
+// commitHeartbeat commits a heartbeat, and then, in the same round trip, reads what could make the stream
+// incomplete. That read sees every DDL statement that was acknowledged before the heartbeat's moment, or
+// before a floor that the heartbeat's index reaches.
+func (s *session) commitHeartbeat(ctx context.Context, versionArguments []any) (*acknowledgement, error) {
+	// The clock is read first: a write acknowledged before this reading precedes the heartbeat in the WAL.
+	moment := freshness.NewMoment(s.env.Clock.Now())
+	content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.nonce), uint64(moment))
+	var result acknowledgement
+	var offset uint64
+	var standbyNames string
+	var batch pgx.Batch
+	batch.Queue("BEGIN")
+	batch.Queue("SELECT pg_logical_emit_message(true, $1::text, $2::bytea), current_setting('synchronous_standby_names')", s.name, content).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&result.lsn, &standbyNames) })
+	batch.Queue("COMMIT")
+	batch.Queue("SELECT version.*, index_offset, verified_start <> pg_postmaster_start_time() FROM "+s.schema+".state, ("+catalog.FormatVersionSQL(s.name)+") AS version", versionArguments...).
+		QueryRow(func(row pgx.Row) error {
+			return row.Scan(append(result.version.ListFields(), &offset, &result.hasChallenge)...)
+		})
+	switch err := s.commitWithQuorum(ctx, &batch); {
+	case err != nil:
+		return nil, err
+	case offset != s.offset:
+		return nil, errors.New("another connector has started a new snapshot")
+	case standbyNames != s.catalog.StandbyNames:
+		return nil, fmt.Errorf("synchronous_standby_names has changed from %q to %q", s.catalog.StandbyNames, standbyNames)
+	}
+	s.observeHeartbeat("acknowledged", moment)
+	return &result, nil
+}
+
+// sendHeartbeats commits one heartbeat at a time.
+func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
+	var measuredAt, loweredAt time.Time
+	r, versionArguments := &reconciler{session: s}, s.catalog.VersionArguments
+	for {
+		sentAt := time.Now()
+		acknowledged, err := s.commitHeartbeat(ctx, versionArguments)
+		if err != nil {
+			return err
+		}
+		if causes := g.reloadCauses.Load(); r.needsReconciling(&acknowledged.version, causes) {
+			if err := r.reconcileRecords(ctx, causes); err != nil {
+				return err
+			}
+			acknowledged.version, versionArguments = r.agreed.catalog.Version, r.agreed.catalog.VersionArguments
+		}
+		acknowledged.records = r.agreed.records
+		g.acknowledged.Store(acknowledged)
+		if acknowledged.hasChallenge && (s.isVerified || g.hasWatermark.Load()) {
+			if err := s.answerChallenge(ctx); err != nil {
+				return err
+			}
+		}
+		if g.hasWatermark.Load() && time.Since(loweredAt) >= ceilingInterval {
+			if err := s.lowerCeiling(ctx); err != nil {
+				return err
+			}
+			loweredAt = time.Now()
+		}
+		if time.Since(measuredAt) >= confirmInterval {
+			if err := s.measureSlots(ctx); err != nil {
+				return err
+			}
+			measuredAt = time.Now()
+		}
+		interval := r.agreed.cfg.Postgres.HeartbeatInterval
+		watch.Sleep(ctx, interval/earlyHeartbeatDivisor-time.Since(sentAt))
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-g.heartbeatRequests:
+		case <-time.After(interval - time.Since(sentAt)):
+		}
+	}
+}
+
+// measureSlots reports the slots of all connectors, because one that is down cannot report its own.
+func (s *session) measureSlots(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	rows, _ := s.control.Query(ctx, "SELECT slot_name::text, coalesce(pg_current_wal_lsn() - restart_lsn, 0)::float8 FROM pg_replication_slots WHERE starts_with(slot_name, $1)",
+		FormatSlotPrefix(s.name))
+	slots, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		Name          string
+		RetainedBytes float64
+	}])
+	s.metrics.retainedBytes.Reset()
+	for _, slot := range slots {
+		s.metrics.retainedBytes.WithLabelValues(slot.Name).Set(max(0, slot.RetainedBytes))
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+package postgres
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+)
+
+// emptyLeavesSQL waits only briefly for a lock, because no heartbeat is sent meanwhile.
+const emptyLeavesSQL = `SELECT coalesce(bool_and(pg_relation_size(id) IS NOT DISTINCT FROM 0), false)
+	FROM set_config('lock_timeout', '100ms', true), unnest($1::oid[]) AS id`
+
+var errRecordConflict = errors.New("another connector has changed the record of a table")
+
+// agreement is one snapshot of the database, with committed records that describe its catalog and its mapping.
+type agreement struct {
+	catalog *catalog.Catalog
+	records map[string]*record
+	// cfg is the configuration in settingsRow.
+	cfg         *config.Config
+	settingsRow []byte
+}
+
+// reconciler keeps the records equal to the catalog. It uses the session's control connection.
+type reconciler struct {
+	*session
+	agreed *agreement
+	// isForSnapshot starts every table anew, as loaded, because a snapshot of all of them follows.
+	isForSnapshot bool
+}
+
+// needsReconciling reports whether the agreement is outdated at version, or has a load that reloadCauses ends.
+func (r *reconciler) needsReconciling(version *catalog.Version, reloadCauses map[string]string) bool {
+	if r.agreed == nil || !r.agreed.catalog.Version.HasSameRows(version) {
+		return true
+	}
+	for _, known := range r.agreed.records {
+		if reloadCauses[known.Token] != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// reconcileRecords sets r.agreed. reloadCauses holds, by token, the loads that must be replaced in any case.
+func (r *reconciler) reconcileRecords(ctx context.Context, reloadCauses map[string]string) error {
+	for {
+		next, err := r.readDatabase(ctx)
+		if err != nil {
+			return err
+		}
+		err = r.writeRecords(ctx, next, reloadCauses)
+		isConfirmed := true
+		for _, written := range next.records {
+			isConfirmed = isConfirmed && written.UnconfirmedLeaves == nil
+		}
+		if err == nil && isConfirmed {
+			r.agreed = next
+			return nil
+		} else if err != nil && !errors.Is(err, errRecordConflict) {
+			return err
+		}
+	}
+}
+
+func (r *reconciler) readDatabase(ctx context.Context) (*agreement, error) {
+	next := &agreement{records: map[string]*record{}}
+	err := r.runStatement(ctx, func(ctx context.Context) error {
+		return catalog.ReadInSnapshot(ctx, r.control, func(tx pgx.Tx) (err error) {
+			if err = r.readSystemRows(ctx, tx, next); err == nil {
+				next.catalog, err = catalog.Inspect(ctx, tx, r.name, next.cfg)
+			}
+			return err
+		})
+	})
+	if err == nil {
+		err = next.catalog.GetError()
+	}
+	if err == nil && next.catalog.Fingerprint != r.catalog.Fingerprint {
+		err = errPublicationChanged
+	}
+	return next, err
+}
+
+// readSystemRows takes the mapping from the database, so that all connectors have the same one at each commit.
+func (r *reconciler) readSystemRows(ctx context.Context, tx pgx.Tx, next *agreement) error {
+	var name string
+	var value []byte
+	rows, _ := tx.Query(ctx, "SELECT name, value FROM "+r.schema+".system_rows")
+	_, err := pgx.ForEachRow(rows, []any{&name, &value}, func() (err error) {
+		if table, isRecord := strings.CutPrefix(name, recordPrefix); isRecord {
+			next.records[table], err = decodeRecord(value)
+		} else if name == settingsRowName {
+			next.settingsRow = value
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+	case next.settingsRow == nil:
+		next.cfg = r.env.Config.Load()
+	case r.agreed != nil && bytes.Equal(next.settingsRow, r.agreed.settingsRow):
+		next.cfg = r.agreed.cfg
+	default:
+		next.cfg, err = r.settings.ParseRow(next.settingsRow)
+	}
+	return err
+}
+
+// writeRecords commits the records that differ from those in a, and replaces them there.
+func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCauses map[string]string) error {
+	for _, mapping := range a.cfg.Postgres.Tables {
+		if _, isKnown := a.records[mapping.GetName()]; !isKnown {
+			a.records[mapping.GetName()] = nil
+		}
+	}
+	var batch pgx.Batch
+	// The order prevents a deadlock between connectors.
+	for _, table := range slices.Sorted(maps.Keys(a.records)) {
+		previous := a.records[table]
+		next, err := r.planRecord(ctx, a, table, reloadCauses[previous.getToken()])
+		if err != nil {
+			return err
+		}
+		if a.records[table] = finishRecord(next); previous == nil || !bytes.Equal(previous.encoded, a.records[table].encoded) {
+			r.queueRecordSwap(&batch, table, previous, a.records[table])
+		}
+	}
+	if batch.Len() == 0 {
+		return nil
+	}
+	return r.commitWithQuorum(ctx, &batch)
+}
+
+// planRecord keeps the token of table unless its rows must be loaded again, for cause or because of DDL.
+func (r *reconciler) planRecord(ctx context.Context, a *agreement, table, cause string) (record, error) {
+	previous, shape, problem := a.records[table], a.catalog.Shapes[table], a.catalog.Problems[table]
+	restarted := record{Token: rand.Text(), Shape: shape, IsLoaded: r.isForSnapshot, MaxTransactionSize: a.cfg.Postgres.MaxTransactionSize}
+	switch {
+	case shape == nil:
+		restarted.Cause, restarted.IsUnmapped = cmp.Or(problem, "it has no mapping"), problem == ""
+		if previous != nil && previous.Shape == nil && previous.Cause == restarted.Cause {
+			return *previous, nil
+		}
+	case previous == nil || previous.IsUnmapped || r.isForSnapshot:
+		restarted.Cause = "its mapping is new"
+	case previous.Shape == nil:
+		restarted.Cause = "this problem has ended: " + previous.Cause
+	default:
+		restarted.Cause = cmp.Or(previous.Shape.FindReloadCause(shape), cause)
+	}
+	if restarted.Cause == "" && previous.UnconfirmedLeaves != nil {
+		var areEmpty bool
+		err := r.query(ctx, emptyLeavesSQL, []any{previous.UnconfirmedLeaves}, &areEmpty)
+		if err != nil && !isStatementError(err) {
+			return record{}, err
+		} else if !areEmpty {
+			restarted.Cause = "table " + shape.From + " has a new partition with rows"
+		}
+	}
+	if restarted.Cause != "" {
+		return restarted, nil
+	}
+	amended := *previous
+	amended.Shape, amended.MaxTransactionSize, amended.UnconfirmedLeaves = shape, restarted.MaxTransactionSize, nil
+	for oid := range shape.Leaves {
+		if _, isKnown := previous.Shape.Leaves[oid]; !isKnown {
+			amended.UnconfirmedLeaves = append(amended.UnconfirmedLeaves, oid)
+		}
+	}
+	return amended, nil
+}
+
+// isStatementError reports whether the server has refused a statement, and kept the connection.
+func isStatementError(err error) bool {
+	refusal, isRefused := errors.AsType[*pgconn.PgError](err)
+	return isRefused && refusal.SeverityUnlocalized == "ERROR"
+}

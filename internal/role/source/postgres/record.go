@@ -1,0 +1,96 @@
+package postgres
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+)
+
+const (
+	// recordPrefix and the name of a base table name the system row of its record.
+	recordPrefix        = "table:"
+	recordFormatVersion = 1
+)
+
+// record is what all connectors agree on about one base table. It is a system row, so each of them applies a
+// new one at the same commit of its stream. It is immutable.
+type record struct {
+	FormatVersion int
+	// Token identifies one load of the table. It is secret, because any role may emit a message that resembles a patch.
+	Token string
+	// Shape is nil while the table cannot be followed, or has no mapping.
+	Shape *catalog.Shape
+	// Cause says why Shape is nil, or why the load began.
+	Cause                string
+	IsUnmapped, IsLoaded bool
+	// UnconfirmedLeaves are new partitions. They need no load if they are still empty once this record is committed.
+	UnconfirmedLeaves  []uint32
+	MaxTransactionSize int64
+
+	encoded []byte
+	facts   map[catalog.Fact]bool
+}
+
+func decodeRecord(encoded []byte) (*record, error) {
+	r := &record{encoded: encoded}
+	if err := json.Unmarshal(encoded, r); err != nil {
+		return nil, fmt.Errorf("decode the record of a table in system_rows: %w", err)
+	} else if r.FormatVersion != recordFormatVersion {
+		return nil, fmt.Errorf("the record of a table in system_rows has format version=%d, expected %d", r.FormatVersion, recordFormatVersion)
+	}
+	if r.Shape != nil {
+		r.facts = r.Shape.ListFacts()
+	}
+	return r, nil
+}
+
+// finishRecord sets the fields of r that derive from the others.
+func finishRecord(r record) *record {
+	r.FormatVersion = recordFormatVersion
+	// Strings and numbers always encode.
+	encoded, _ := json.Marshal(r)
+	finished, _ := decodeRecord(encoded)
+	return finished
+}
+
+// getToken accepts a nil r.
+func (r *record) getToken() string {
+	if r == nil {
+		return ""
+	}
+	return r.Token
+}
+
+// isLoading is true for an unmapped table until its rows are deleted.
+func (r *record) isLoading() bool { return !r.IsLoaded && (r.Shape != nil || r.IsUnmapped) }
+
+// describeRefusal returns the value of the table's status row. It accepts a nil r.
+func (r *record) describeRefusal() string {
+	switch {
+	case r == nil:
+		return "it is not loaded"
+	case r.Shape == nil:
+		return r.Cause
+	case !r.IsLoaded:
+		return "it is being loaded, because " + r.Cause
+	}
+	return ""
+}
+
+// queueRecordSwap makes batch replace the record previous, which may be nil, or fail with errRecordConflict.
+func (s *session) queueRecordSwap(batch *pgx.Batch, table string, previous, next *record) {
+	var expected []byte
+	if previous != nil {
+		expected = previous.encoded
+	}
+	batch.Queue(s.formatSwapSQL(), recordPrefix+table, next.encoded, expected).Exec(func(tag pgconn.CommandTag) error {
+		if tag.RowsAffected() == 0 {
+			return errRecordConflict
+		}
+		return nil
+	})
+}

@@ -1,0 +1,132 @@
+package postgres
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+)
+
+// identityColumnFlag marks a column of the replica identity in a relation message.
+const identityColumnFlag = 1
+
+// relation is the layout in which the stream sends the rows of one leaf.
+type relation struct {
+	*pglogrepl.RelationMessage
+	// bindings are valid while tablesVersion is that of the decoder.
+	bindings      []*binding
+	tablesVersion int
+}
+
+// binding reads the rows of one base table from the tuples of a relation.
+type binding struct {
+	table *tableState
+	// startIndex is that of the first change that counts. A connector that received an earlier one while its
+	// transaction ran did not have the record yet, so all leave it to the load.
+	startIndex   freshness.CommitIndex
+	tupleIndexes []int
+	// problem says why the tuples do not fit the shape, and newFacts are what they show beyond it.
+	problem  string
+	newFacts []catalog.Fact
+	row      []catalog.Field
+	key      []byte
+}
+
+func (d *decoder) listBindings(r *relation) []*binding {
+	if r.tablesVersion == d.tablesVersion {
+		return r.bindings
+	}
+	r.bindings, r.tablesVersion = nil, d.tablesVersion
+	for _, table := range append(slices.Collect(maps.Values(d.tableStates)), d.systemTable) {
+		if table.Shape != nil && table.Shape.Leaves[r.RelationID].Columns != nil {
+			r.bindings = append(r.bindings, r.bindTable(table, d.encoding))
+		}
+	}
+	return r.bindings
+}
+
+func (r *relation) bindTable(table *tableState, encoding textEncoding) *binding {
+	shape := table.Shape
+	b := &binding{table: table, startIndex: max(table.start.Load, table.start.Leaves[r.RelationID]), row: make([]catalog.Field, len(shape.Columns))}
+	var keyPositions []int
+	for columnIndex, column := range shape.Columns {
+		position := slices.IndexFunc(r.Columns, func(sent *pglogrepl.RelationMessageColumn) bool {
+			return string(encoding.decodeText([]byte(sent.Name))) == column.Name && catalog.NormalizeType(sent.DataType) == column.TypeOID
+		})
+		if position < 0 {
+			b.problem = fmt.Sprintf("column %q of table %s was dropped, renamed or given another type", column.Name, shape.From)
+			return b
+		}
+		if slices.Contains(shape.KeyIndexes, columnIndex) {
+			keyPositions = append(keyPositions, position)
+		}
+		b.tupleIndexes, b.newFacts = append(b.tupleIndexes, position), append(b.newFacts, catalog.NewPositionFact(r.RelationID, column.Name, position))
+	}
+	for position, sent := range r.Columns {
+		if isKey, isIdentity := slices.Contains(keyPositions, position), sent.Flags&identityColumnFlag != 0; isKey && !isIdentity {
+			b.problem = fmt.Sprintf("the replica identity of table %s omitted a key column", shape.From)
+		} else if isIdentity && !isKey || r.ReplicaIdentity == 'f' {
+			b.newFacts = append(b.newFacts, catalog.NewWideIdentityFact(r.RelationID))
+		}
+	}
+	b.newFacts = slices.DeleteFunc(slices.Compact(b.newFacts), func(fact catalog.Fact) bool { return table.facts[fact] })
+	return b
+}
+
+// readTuple sets b.row and b.key. oldTuple, which may be nil, supplies the unchanged TOAST values that
+// belong to the replica identity. isComplete is false if others remain.
+func (b *binding) readTuple(tuple, oldTuple *pglogrepl.TupleData, encoding textEncoding) (isComplete bool, err error) {
+	isComplete = true
+	for i, index := range b.tupleIndexes {
+		column := tuple.Columns[index]
+		if column.DataType == pglogrepl.TupleDataTypeToast && oldTuple != nil && oldTuple.Columns[index].DataType == pglogrepl.TupleDataTypeText {
+			column = oldTuple.Columns[index]
+		}
+		b.row[i] = catalog.Field{Text: encoding.decodeText(column.Data), IsUnchanged: column.DataType == pglogrepl.TupleDataTypeToast}
+		isComplete = isComplete && !b.row[i].IsUnchanged
+	}
+	b.key, err = b.table.Shape.AppendKey(b.key[:0], b.row)
+	return isComplete, err
+}
+
+// logChange adds an insert, an update or a delete to log. An update has an oldTuple only if the replica
+// identity is FULL, or its columns have changed or are TOAST values.
+func (b *binding) logChange(log *changeLog, sequence int, oldTuple, newTuple *pglogrepl.TupleData, encoding textEncoding) error {
+	if b.problem != "" {
+		return errors.New(b.problem)
+	}
+	for _, fact := range b.newFacts {
+		log.noteFact(fact)
+	}
+	var oldKey string
+	if oldTuple != nil {
+		if _, err := b.readTuple(oldTuple, nil, encoding); err != nil {
+			return err
+		}
+		oldKey = string(b.key)
+	}
+	next := logEntry{sequence: sequence}
+	if newTuple != nil {
+		isComplete, err := b.readTuple(newTuple, oldTuple, encoding)
+		if err != nil {
+			return err
+		}
+		b.table.Shape.VisitLabels(b.row, log.noteFact)
+		if next.key = string(b.key); isComplete {
+			next.value = b.table.Shape.EncodeValue(b.key, b.row, nil)
+		} else {
+			next.partial = log.newPartialRow(cmp.Or(oldKey, next.key), b.row)
+		}
+		log.appendEntry(next)
+	}
+	if oldKey != "" && oldKey != next.key {
+		log.appendEntry(logEntry{sequence: sequence, key: oldKey})
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package postgres
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// The states of a table. A load ends by itself, and a blocked table needs an operator.
+const (
+	stateReady   = "ready"
+	stateLoading = "loading"
+	stateBlocked = "blocked"
+)
+
+var (
+	tableStateMetric = prometheus.NewDesc("freshpath_postgres_table_state", "1 for the state of each mapped table: ready, loading or blocked.", []string{"table", "state"}, nil)
+	failedRowsMetric = prometheus.NewDesc("freshpath_postgres_failed_rows", "Rows whose keys are refused, because they cannot be converted.", []string{"table"}, nil)
+	streamingMetric  = prometheus.NewDesc("freshpath_postgres_streaming", "1 while the connector follows its slot.", nil, nil)
+)
+
+// tableStatus holds no key and no value, because every credential may read it.
+type tableStatus struct {
+	Table          string `json:"table"`
+	State          string `json:"state"`
+	Cause          string `json:"cause"`
+	FailedRowCount int    `json:"failed_row_count"`
+}
+
+func (c *Connector) listTableStatuses() (statuses []tableStatus) {
+	tables := c.tables.Load()
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		table, status := tables[name], tableStatus{Table: name, State: stateReady}
+		status.FailedRowCount, status.Cause = c.failedRows.summarizeTable(name)
+		switch {
+		case table.IsUnmapped:
+			continue
+		case table.Shape == nil:
+			status.State, status.Cause = stateBlocked, table.Cause
+		case !table.IsLoaded:
+			status.State, status.Cause = stateLoading, table.Cause
+			if obstacle, isKnown := c.loadObstacles.Load(table.Token); isKnown {
+				status.Cause += "; " + obstacle.(string)
+			}
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (c *Connector) collectMetrics(output chan<- prometheus.Metric) {
+	sendFlag := func(description *prometheus.Desc, isSet bool, labels ...string) {
+		value := 0.0
+		if isSet {
+			value = 1
+		}
+		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+	}
+	sendFlag(streamingMetric, c.streaming.Load() != nil)
+	for _, status := range c.listTableStatuses() {
+		output <- prometheus.MustNewConstMetric(failedRowsMetric, prometheus.GaugeValue, float64(status.FailedRowCount), status.Table)
+		for _, state := range []string{stateReady, stateLoading, stateBlocked} {
+			sendFlag(tableStateMetric, status.State == state, status.Table, state)
+		}
+	}
+}
+
+func (c *Connector) observeHeartbeat(stage string, sentAt freshness.Moment) {
+	c.metrics.heartbeatSeconds.WithLabelValues(stage).Observe(time.Duration(freshness.NewMoment(c.env.Clock.Now()) - sentAt).Seconds())
+}
+
+// setActivity states what the connector waits for, and logs it if it is new.
+func (c *Connector) setActivity(format string, arguments ...any) {
+	activity := fmt.Sprintf(format, arguments...)
+	if previous := c.activity.Swap(&activity); previous != nil && *previous != activity {
+		c.env.Logger.Info("the connector waits", "for", activity)
+	}
+}
+
+func (c *Connector) reportFailure(err error) {
+	activity := "PostgreSQL: " + err.Error()
+	if *c.activity.Swap(&activity) != activity {
+		c.env.Logger.Warn("the connector cannot follow PostgreSQL", "error", err)
+	}
+}
+
+// GetWaitingFor describes what must happen before the connector serves, or returns "". Through an
+// outage of the database it keeps serving, and its age grows.
+func (c *Connector) GetWaitingFor() string {
+	if c.isServing.Load() {
+		return ""
+	}
+	return *c.activity.Load()
+}
+
+// GetDetails returns the fields of the status document that describe the connection.
+func (c *Connector) GetDetails() map[string]any {
+	problems := slices.DeleteFunc(c.listTableStatuses(), func(status tableStatus) bool { return status.Cause == "" })
+	s := c.streaming.Load()
+	if s == nil {
+		return map[string]any{"database": "postgres", "table_problems": problems, "waiting_for": *c.activity.Load()}
+	}
+	return map[string]any{
+		"database": "postgres", "primary": FormatAddress(s.host), "timeline": s.timeline, "slot": s.slot,
+		"index_offset": s.offset, "synchronous_standby_names": s.catalog.StandbyNames, "table_problems": problems,
+	}
+}
