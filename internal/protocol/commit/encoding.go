@@ -35,6 +35,12 @@ func (r *Request) Decode(payload []byte) error {
 	return decoder.Finish()
 }
 
+// DecodeID returns the ID of an encoded Request, or nil if that is malformed.
+func DecodeID(payload []byte) []byte {
+	decoder := codec.NewDecoder(payload)
+	return decoder.ReadBytes()
+}
+
 // AppendTo appends the encoding of r.
 func (r *Result) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.Outcome), r.Index), r.DeletedCount)

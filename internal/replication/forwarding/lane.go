@@ -61,6 +61,8 @@ type lane struct {
 	// queued batches have no Number yet. sent batches have consecutive ones, and the first is unresolved.
 	queued, sent         []*pendingBatch
 	queuedCost, sentCost int
+	// The next batch starts with the capacity that the last sent one needed.
+	lastByteCount, lastSubmissionCount int
 }
 
 func (l *lane) addRequest(encodedRequest []byte, keyCount int, entry submission, deadline, now clock.Time) {
@@ -72,6 +74,8 @@ func (l *lane) addRequest(encodedRequest []byte, keyCount int, entry submission,
 	if batch == nil || batch.cost+cost+len(encodedRequest) > targetBatchCost ||
 		max(deadline, batch.latestDeadline).Sub(min(deadline, batch.deadline)) > maxDeadlineSpread {
 		batch = &pendingBatch{attempt: attempt{Batch: Batch{Session: l.session}, deadline: deadline}, createdAt: now, latestDeadline: deadline}
+		batch.Requests, batch.submissions = make([]byte, 0, l.lastByteCount), make([]submission, 0, l.lastSubmissionCount)
+		l.lastByteCount, l.lastSubmissionCount = 0, 0
 		l.queued = append(l.queued, batch)
 	}
 	cost -= len(batch.Requests)
@@ -96,6 +100,7 @@ func (l *lane) popQueued() *pendingBatch {
 // numberBatch moves the oldest queued batch to the sent ones.
 func (l *lane) numberBatch() *pendingBatch {
 	batch := l.popQueued()
+	l.lastByteCount, l.lastSubmissionCount = min(len(batch.Requests), targetBatchCost), len(batch.submissions)
 	l.lastNumber++
 	batch.Number = l.lastNumber
 	l.sent = append(l.sent, batch)

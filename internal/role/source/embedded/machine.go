@@ -44,9 +44,9 @@ type stateMachine struct {
 	requests       requestTable
 
 	builder segmentBuilder
-	// request and encodedResult are scratch memory.
-	request       commit.Request
-	encodedResult []byte
+	// The remaining fields are scratch memory.
+	request                       commit.Request
+	encodedResult, encodedResults []byte
 }
 
 // load reads the private rows of the store.
@@ -99,7 +99,7 @@ func (m *stateMachine) applySegment(entries []consensus.Entry, byteCount int) er
 	}
 	position := m.store.GetPosition()
 	segment := &m.builder.segment
-	m.builder = segmentBuilder{store: m.store}
+	m.builder.reset(m.store)
 	*segment = change.Segment{From: position, Through: position, Changes: make(change.Batch, 0, byteCount+byteCount/4+128)}
 	proposals := make([]appliedProposal, 0, len(entries))
 	for _, logEntry := range entries {
@@ -157,13 +157,16 @@ func (m *stateMachine) applyBatch(encodedBatch []byte, term uint64) (forwarding.
 			return reply, nil
 		}
 	}
+	m.requests.prefetchIDs(batch.Requests)
+	m.encodedResults = m.encodedResults[:0]
 	for encodedRequest := range forwarding.SplitList(batch.Requests) {
 		encodedResult, err := m.applyRequest(encodedRequest, decision == admissionDuplicate)
 		if err != nil {
 			return reply, err
 		}
-		reply.Results = codec.AppendBytes(reply.Results, encodedResult)
+		m.encodedResults = codec.AppendBytes(m.encodedResults, encodedResult)
 	}
+	reply.Results = append([]byte(nil), m.encodedResults...)
 	if decision == admissionNext {
 		m.sessions.recordBatch(&batch, reply.Results, m.builder.segment.Through)
 	}

@@ -334,8 +334,7 @@ func TestRequestIDsSurviveHashCollisionsAndAreDiscarded(t *testing.T) {
 	for range 3 {
 		sendBatch(machine.store.GetPosition(), nil)
 	}
-	require.Empty(t, machine.requests.oldestPages)
-	require.Empty(t, machine.requests.laterPages)
+	require.Empty(t, slices.Collect(machine.requests.index.findPages(machine.requests.computeHash(requests[0].ID))))
 	require.NoError(t, machine.requests.load(machine.store))
 	require.Zero(t, machine.requests.idCount.Load(), "the pages are deleted from the store")
 }

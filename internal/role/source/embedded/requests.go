@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
 
@@ -30,21 +31,20 @@ const (
 type requestTable struct {
 	store *storage.Store
 	seed  maphash.Seed
-	// pages are in commit order. The first has the number firstPageNumber, which wraps around.
-	pages           []requestPage
-	firstPageNumber uint32
+	// pages are in commit order.
+	pages []requestPage
 	// unsavedPageCount counts the last pages, which are not in the store yet.
 	unsavedPageCount int
-	// oldestPages maps a hash to the oldest page that has it, and laterPages to the others in order.
-	oldestPages map[uint32]uint32
-	laterPages  map[uint32][]uint32
+	index            requestIndex
+	// hashes is scratch memory.
+	hashes []uint32
 	// idCount, which the proposer reads, includes expired IDs that are not discarded yet.
 	idCount atomic.Int64
 }
 
 type requestPage struct {
 	lastIndex freshness.CommitIndex
-	hashes    []uint32
+	idCount   int
 	// records holds pairs of an ID and an encoded requestRecord until the page is saved.
 	records []byte
 }
@@ -56,7 +56,7 @@ func (p *requestPage) getKey() []byte {
 // load replaces the content of t by the pages in store.
 func (t *requestTable) load(store *storage.Store) error {
 	t.store, t.seed, t.pages, t.unsavedPageCount = store, maphash.MakeSeed(), nil, 0
-	t.oldestPages, t.laterPages = map[uint32]uint32{}, map[uint32][]uint32{}
+	t.index = requestIndex{}
 	t.idCount.Store(0)
 	var pageErr error
 	err := store.ScanPrefix([]byte(requestPagePrefix), func(key, records []byte, _ freshness.CommitIndex) bool {
@@ -78,18 +78,25 @@ func (t *requestTable) load(store *storage.Store) error {
 	return errors.Join(err, pageErr)
 }
 
-func (t *requestTable) computeHash(id []byte) uint32 { return uint32(maphash.Bytes(t.seed, id)) }
+func (t *requestTable) computeHash(id []byte) uint32 {
+	return max(1, uint32(maphash.Bytes(t.seed, id)))
+}
+
+// prefetchIDs loads the index slots of the IDs in a list of encoded requests.
+func (t *requestTable) prefetchIDs(encodedRequests []byte) {
+	t.hashes = t.hashes[:0]
+	for encodedRequest := range forwarding.SplitList(encodedRequests) {
+		if id := commit.DecodeID(encodedRequest); len(id) > 0 {
+			t.hashes = append(t.hashes, t.computeHash(id))
+		}
+	}
+	t.index.prefetchSlots(t.hashes)
+}
 
 // indexID records that the last page has id.
 func (t *requestTable) indexID(id []byte) {
-	hash, pageNumber := t.computeHash(id), t.firstPageNumber+uint32(len(t.pages)-1)
-	if _, isTaken := t.oldestPages[hash]; isTaken {
-		t.laterPages[hash] = append(t.laterPages[hash], pageNumber)
-	} else {
-		t.oldestPages[hash] = pageNumber
-	}
-	page := &t.pages[len(t.pages)-1]
-	page.hashes = append(page.hashes, hash)
+	t.index.addPage(t.computeHash(id), uint32(len(t.pages)-1))
+	t.pages[len(t.pages)-1].idCount++
 	t.idCount.Add(1)
 }
 
@@ -106,13 +113,8 @@ func (t *requestTable) addRecord(id []byte, record requestRecord, index freshnes
 
 // findRecord returns the record of id whose index exceeds expiredThrough, or the zero value.
 func (t *requestTable) findRecord(id []byte, expiredThrough freshness.CommitIndex) (record requestRecord, err error) {
-	hash := t.computeHash(id)
-	oldestPage, ok := t.oldestPages[hash]
-	if !ok {
-		return record, nil
-	}
-	for _, pageNumber := range append([]uint32{oldestPage}, t.laterPages[hash]...) {
-		if record, err = t.searchPage(&t.pages[pageNumber-t.firstPageNumber], id, expiredThrough); record.encodedResult != nil || err != nil {
+	for offset := range t.index.findPages(t.computeHash(id)) {
+		if record, err = t.searchPage(&t.pages[offset], id, expiredThrough); record.encodedResult != nil || err != nil {
 			break
 		}
 	}
@@ -147,31 +149,20 @@ func (t *requestTable) appendChanges(changes change.Batch, index, expiredThrough
 	for i := savedPageCount; i < len(t.pages); i++ {
 		page := &t.pages[i]
 		changes, page.records = changes.AppendSet(index, page.getKey(), page.records), nil
-		discardCount += 2 * len(page.hashes)
+		discardCount += 2 * page.idCount
 	}
 	t.unsavedPageCount = 0
 	for ; savedPageCount > 0 && discardCount > 0 && t.pages[0].lastIndex <= expiredThrough; savedPageCount-- {
 		changes = changes.AppendDelete(index, t.pages[0].getKey())
-		discardCount -= len(t.pages[0].hashes)
+		discardCount -= t.pages[0].idCount
 		t.discardOldestPage()
 	}
 	return changes
 }
 
 func (t *requestTable) discardOldestPage() {
-	for _, hash := range t.pages[0].hashes {
-		later := t.laterPages[hash]
-		if len(later) == 0 {
-			delete(t.oldestPages, hash)
-			continue
-		}
-		t.oldestPages[hash], t.laterPages[hash] = later[0], later[1:]
-		if len(later) == 1 {
-			delete(t.laterPages, hash)
-		}
-	}
-	t.idCount.Add(-int64(len(t.pages[0].hashes)))
+	t.idCount.Add(-int64(t.pages[0].idCount))
 	t.pages[0] = requestPage{}
 	t.pages = t.pages[1:]
-	t.firstPageNumber++
+	t.index.firstPage++
 }

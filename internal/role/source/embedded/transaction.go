@@ -2,6 +2,7 @@ package embedded
 
 import (
 	"slices"
+	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
@@ -9,8 +10,11 @@ import (
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
 
-// maxPairwiseWrites is the size up to which comparing all pairs of keys beats a map.
-const maxPairwiseWrites = 8
+const (
+	// maxPairwiseWrites is the size up to which comparing all pairs of keys beats a map.
+	maxPairwiseWrites   = 8
+	maxRetainedVersions = 4096
+)
 
 // segmentBuilder executes the transactions of one Apply call against the store and each other.
 type segmentBuilder struct {
@@ -22,6 +26,15 @@ type segmentBuilder struct {
 	indexedBytes int
 }
 
+// reset starts a segment. It keeps the memory of a small map.
+func (b *segmentBuilder) reset(store *storage.Store) {
+	if len(b.versions) > maxRetainedVersions {
+		b.versions = nil
+	}
+	clear(b.versions)
+	*b = segmentBuilder{store: store, versions: b.versions}
+}
+
 // getVersion returns the version of key after every transaction so far, or zero if it is absent.
 func (b *segmentBuilder) getVersion(key []byte) (freshness.CommitIndex, error) {
 	for pending := range b.segment.Changes[b.indexedBytes:].All() {
@@ -31,7 +44,8 @@ func (b *segmentBuilder) getVersion(key []byte) (freshness.CommitIndex, error) {
 		if pending.Kind == change.KindDelete {
 			pending.Index = 0
 		}
-		b.versions[string(pending.Key)] = pending.Index
+		// Changes only grows, so the key never changes.
+		b.versions[unsafe.String(unsafe.SliceData(pending.Key), len(pending.Key))] = pending.Index
 	}
 	b.indexedBytes = len(b.segment.Changes)
 	if version, ok := b.versions[string(key)]; ok {
