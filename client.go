@@ -79,6 +79,8 @@ type Client struct {
 
 	// clockSamples maps a *routing.Peer to its clockSample.
 	clockSamples sync.Map
+	// leaderlessAt maps a *routing.Peer to the time.Time of its last commit.CodeNoLeader.
+	leaderlessAt sync.Map
 	// idleAttempts holds *firstAttempt values.
 	idleAttempts  sync.Pool
 	bulkSemaphore *semaphore.Weighted

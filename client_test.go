@@ -46,7 +46,8 @@ type fakeCluster struct {
 	// readCost is how long each key occupies a cache's connection.
 	readCost time.Duration
 	// silentAddress receives nothing that the client sends.
-	silentAddress string
+	leaderlessName string
+	silentAddress  string
 }
 
 func (c *fakeCluster) update(modify func()) {
@@ -86,6 +87,10 @@ func (c fakeCache) NewSequence() commit.Sequence             { return c }
 
 func (c fakeCache) Submit(request *commit.Request, onResult func(commit.Result)) {
 	c.update(func() {
+		if c.env.Self.Name == c.leaderlessName {
+			onResult(commit.Result{Outcome: commit.OutcomeUnavailable, Code: commit.CodeNoLeader})
+			return
+		}
 		onResult(c.results[min(len(c.requestIDs), len(c.results)-1)])
 		c.requestIDs = append(c.requestIDs, string(request.ID))
 	})

@@ -21,6 +21,8 @@ const (
 	// maxLiveAttempts bounds the open attempts on caches that are not silent. When two hold a commit, the source is likely down.
 	maxLiveAttempts = 2
 	commitRunLength = 64
+	// leaderlessDuration is how long commits avoid a cache that reached no leader. The budget could not retry them all.
+	leaderlessDuration = 30 * time.Second
 	// commitRetryDelay follows an attempt that failed.
 	commitRetryDelay    = 10 * time.Millisecond
 	maxCommitRetryDelay = 320 * time.Millisecond
@@ -216,13 +218,22 @@ func (r *commitRetrier) countLiveAttempts() (count int) {
 }
 
 // peerFilters are tried in order. A cache that was just readmitted may still be cut off from the source.
-var peerFilters = []func(*routing.Peer) bool{(*routing.Peer).IsSuspect, (*routing.Peer).IsSilent, func(*routing.Peer) bool { return false }}
+var peerFilters = []func(*Client, *routing.Peer) bool{
+	func(c *Client, peer *routing.Peer) bool { return peer.IsSuspect() || c.isLeaderless(peer) },
+	func(_ *Client, peer *routing.Peer) bool { return peer.IsSilent() },
+	func(*Client, *routing.Peer) bool { return false },
+}
+
+func (c *Client) isLeaderless(peer *routing.Peer) bool {
+	reportedAt, isReported := c.leaderlessAt.Load(peer)
+	return isReported && time.Since(reportedAt.(time.Time)) < leaderlessDuration
+}
 
 func (r *commitRetrier) selectPeer() *routing.Peer {
 	for _, isExcluded := range peerFilters {
 		for offset := range r.peers {
 			index := (r.nextPeerIndex + offset) % len(r.peers)
-			if peer := r.peers[index]; !slices.Contains(r.openPeers, peer) && !isExcluded(peer) {
+			if peer := r.peers[index]; !slices.Contains(r.openPeers, peer) && !isExcluded(r.client, peer) {
 				r.nextPeerIndex = index + 1
 				return peer
 			}
@@ -284,6 +295,9 @@ func (r *commitRetrier) recordReply(reply *peerReply) bool {
 	r.hasUnknownAttempt = r.hasUnknownAttempt || reply.result.Outcome == commit.OutcomeUnknown
 	r.mayCommit = r.mayCommit || r.hasUnknownAttempt
 	r.needsBudget, r.isClosed = reply.isFromCache, r.isClosed || reply.result.Code.IsFinal()
+	if reply.result.Code == commit.CodeNoLeader {
+		r.client.leaderlessAt.Store(reply.peer, time.Now())
+	}
 	// While the configuration changes, one cache can reject a transaction that another has forwarded.
 	if reply.result.Outcome == commit.OutcomeInvalid && !reply.result.Code.IsFinal() && (r.hasUnknownAttempt || len(r.openPeers) > 0) {
 		reply.cause = errors.New(reply.result.Reason)

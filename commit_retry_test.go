@@ -48,3 +48,17 @@ func TestCommitRetriesStayWithinBudget(t *testing.T) {
 		})
 	})
 }
+
+func TestCommitsAvoidCacheWithoutLeader(t *testing.T) {
+	for _, name := range []string{"a", "b"} {
+		runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+			cluster.update(func() {
+				cluster.results, cluster.leaderlessName = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 1}}, name
+			})
+			for range 1000 {
+				_, err := client.NewSession().Commit(t.Context(), freshpath.Delete("order:1"))
+				require.NoError(t, err)
+			}
+		})
+	}
+}

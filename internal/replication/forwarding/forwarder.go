@@ -14,7 +14,6 @@ import (
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
-	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 const (
@@ -53,7 +52,7 @@ type Forwarder struct {
 func New(env *environment.Environment) *Forwarder {
 	now, session := env.Clock.Now(), rand.Uint64()
 	f := &Forwarder{clockID: session | 1, startedAt: now, sender: sender{nextSendAt: now, bulkSentAt: now, measuredAt: now}}
-	f.uplink = newUplink(env, (*topology.Map).ListGateways, f.handleReplies)
+	f.uplink = newUplink(env, f.handleReplies)
 	f.lanes[laneInteractive].session, f.lanes[laneBulk].session = session&^laneBulk, session|laneBulk
 	f.registerMetrics()
 	return f

@@ -7,7 +7,6 @@ import (
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -26,7 +25,7 @@ type Relay struct {
 // NewRelay registers wire.ServiceCommit and returns a Relay that connects in Run.
 func NewRelay(env *environment.Environment) *Relay {
 	r := &Relay{epoch: watch.NewValue[uint64](0), origins: map[uint64]*downlink{}, nextSendAt: env.Clock.Now()}
-	r.uplink = newUplink(env, members.List, r.relayReplies)
+	r.uplink = newUplink(env, r.relayReplies)
 	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) {
 		accepted := newDownlink(conn)
 		accepted.serveAttempts(env.Clock, r)

@@ -36,8 +36,7 @@ type route struct {
 // uplink keeps a link to each node that may lead or reach the leader, and selects the route. Each node reports
 // a change of its status at once, so a new leader is known within one network delay, however silent the previous one is.
 type uplink struct {
-	env       *environment.Environment
-	listNodes func(*topology.Map) []topology.Node
+	env *environment.Environment
 	// onReplies runs without the mutex, and must not retain replies.
 	onReplies func(replies []attemptReply)
 	wakeups   chan struct{}
@@ -51,8 +50,12 @@ type uplink struct {
 	selectedAt, stepAt clock.Time
 }
 
-func newUplink(env *environment.Environment, listNodes func(*topology.Map) []topology.Node, onReplies func([]attemptReply)) *uplink {
-	return &uplink{env: env, listNodes: listNodes, onReplies: onReplies, wakeups: make(chan struct{}, 1), timer: time.NewTimer(0)}
+func newUplink(env *environment.Environment, onReplies func([]attemptReply)) *uplink {
+	return &uplink{env: env, onReplies: onReplies, wakeups: make(chan struct{}, 1), timer: time.NewTimer(0)}
+}
+
+func (u *uplink) listNodes(placement *topology.Map) []topology.Node {
+	return members.ListUpstreams(placement, u.env.Self.Role)
 }
 
 // run calls step, which must call beginStep, whenever one is scheduled, until ctx ends.

@@ -13,20 +13,22 @@ const (
 	// maxPacingCredit is how much lateness of its timer a paced lane may make up for.
 	maxPacingCredit = 5 * time.Millisecond
 
-	groupingDivisor = 8
+	// The grouping delay is a share of the base latency above localLatency.
+	localLatency    = 8 * time.Millisecond
+	groupingDivisor = 3
 	// The runtime's timers cannot keep a pause below minGroupingDelay short.
 	minGroupingDelay = time.Millisecond
-	maxGroupingDelay = 4 * time.Millisecond
+	maxGroupingDelay = 8 * time.Millisecond
 )
 
 // ComputeGroupingDelay returns how long to pause after sending transactions whose commit takes at least
 // baseLatency. Those that arrive meanwhile share one message, one fsync and one segment
 // (journal/write-cost.md). On a local network it is zero.
 func ComputeGroupingDelay(baseLatency time.Duration) time.Duration {
-	if baseLatency < groupingDivisor*minGroupingDelay {
-		return 0
+	if delay := (baseLatency - localLatency) / groupingDivisor; delay >= minGroupingDelay {
+		return min(delay, maxGroupingDelay)
 	}
-	return min(baseLatency/groupingDivisor, maxGroupingDelay)
+	return 0
 }
 
 // window limits the cost of a lane's batches inside the Database, which is first in, first out, to what it commits
