@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
@@ -45,4 +48,34 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 		t.Logf("peak resident memory: %d MiB", status.VmHWM>>20)
 		require.Less(t, status.VmHWM, uint64(6*memory.MaxReplyBytes))
 	}
+}
+
+func TestIdleConnectionsLeaveDescriptorsForStorageAndPeers(t *testing.T) {
+	const descriptorLimit = 256
+	c := startCluster(t, t.TempDir(), "--secure", "--faults", "--config", writeFile(t, "freshpath.yaml", longBudgets),
+		"--sources", "1", "--regions", "1", "--replicas", "1", "--caches", "1")
+	require.NoError(t, unix.Prlimit(c.supervisor.Process.Pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil))
+	writeAndRead := func(value string) {
+		waitUntil(t, "value="+value+" was written and read", func() bool {
+			_, exitCode := c.runCommand("set", "price:a", value)
+			output, _ := c.runCommand("get", "--raw", "price:a")
+			return exitCode == 0 && output == value
+		})
+	}
+	c.injectFault("restart source,replica,cache")
+	writeAndRead("1")
+	for _, node := range slices.Concat(c.listNodes("source"), c.listNodes("replica"), c.listNodes("cache")) {
+		httpAddress := netip.MustParseAddrPort(node.HTTPAddress)
+		for _, address := range []string{node.RESPAddress, node.HTTPAddress, netip.AddrPortFrom(httpAddress.Addr(), httpAddress.Port()+1).String()} {
+			for i := 0; i < descriptorLimit && address != ""; i++ {
+				dialSocket(t, address)
+			}
+		}
+		time.Sleep(time.Second / 2)
+		descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", node.PID))
+		require.NoError(t, err)
+		require.Less(t, len(descriptors), descriptorLimit*3/4, node.Name)
+	}
+	c.injectFault("restart replica")
+	writeAndRead("2")
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/frontend/resp"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/replication/liveness"
 	"github.com/betterfield/freshpath/internal/role/cache"
 	"github.com/betterfield/freshpath/internal/role/gateway"
 	"github.com/betterfield/freshpath/internal/role/replica"
@@ -76,7 +77,9 @@ func (n *node) startFrontEnds(reader *cache.Cache) error {
 	forwarder := forwarding.New(n.env)
 	forwarder.GetStreamAge = reader.GetBaseAge
 	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })
-	server := resp.NewServer(n.env, reader, forwarder, clientapi.NewServer(n.env, reader, forwarder).ServeSocket)
+	detector := liveness.New(n.env, reader.GetBaseAge)
+	n.startTask(detector.Run)
+	server := resp.NewServer(n.env, reader, forwarder, detector.Assignments, clientapi.NewServer(n.env, reader, forwarder).ServeSocket)
 	listener, err := n.listen("resp_address", n.env.Self.RESPAddress)
 	if err != nil {
 		return err

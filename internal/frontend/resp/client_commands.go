@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/betterfield/freshpath/internal/config/security"
 )
@@ -138,6 +139,15 @@ func executeClient(c *connection, arguments [][]byte) error {
 	case isKeyword(name, "INFO") && len(options) == 0:
 		reply = fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d\n", c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.clientName, c.getProtocolVersion())
 	case isKeyword(name, "SETINFO") && len(options) == 2:
+		if isKeyword(options[0], "LIB-NAME") {
+			c.isNodeRedis = bytes.HasPrefix(options[1], []byte("node-redis"))
+			if c.acceptsRefreshError = bytes.HasPrefix(options[1], []byte("rueidis")); c.acceptsRefreshError {
+				c.watchDeparture()
+			}
+		}
+	case strings.EqualFold(string(name), "MAINT_NOTIFICATIONS") && len(options) >= 1:
+		c.acceptsPush = isKeyword(options[0], "ON")
+		c.watchDeparture()
 	case isKeyword(name, "NO-EVICT"), isKeyword(name, "NO-TOUCH"), isKeyword(name, "CAPA"):
 	case isKeyword(name, "REPLY") && len(options) == 1 && isKeyword(options[0], "ON"):
 	default:

@@ -12,7 +12,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
-// clusterNode is a cache as the CLUSTER commands show it. Every cache is the master of one range.
+// clusterNode is a cache as the CLUSTER commands show it. Every cache is the master of some slots, and a
+// replica for the others of its shard.
 type clusterNode struct {
 	id, host string
 	port     int
@@ -32,7 +33,7 @@ func newClusterNode(node *topology.Node) clusterNode {
 
 func executeCluster(c *connection, arguments [][]byte) error {
 	env := c.server.env
-	placement := env.Topology.Load()
+	assignments, epoch := c.server.assignments.Load(), env.Topology.Load().Version
 	switch name := arguments[1]; {
 	case isKeyword(name, "KEYSLOT") && len(arguments) == 3:
 		c.addValue(int(keyspace.ComputeSlot(arguments[2])))
@@ -41,63 +42,90 @@ func executeCluster(c *connection, arguments [][]byte) error {
 	case isKeyword(name, "MYID"):
 		c.addValue(computeNodeID(env.Self.Name))
 	case isKeyword(name, "SLOTS"):
-		c.addValue(describeSlots(placement.ListAssignments(env.Self.Region)))
+		c.addValue(describeSlots(assignments, c.isNodeRedis))
 	case isKeyword(name, "SHARDS"):
-		c.addValue(describeShards(placement.ListAssignments(env.Self.Region)))
+		c.addValue(describeShards(assignments))
 	case isKeyword(name, "NODES"):
-		c.addText(describeNodes(placement, &env.Self))
+		c.addText(describeNodes(assignments, env.Self.Name, epoch))
 	case isKeyword(name, "INFO"):
-		c.addText(describeCluster(placement, &env.Self))
+		c.addText(describeCluster(assignments, epoch))
 	default:
 		return newSubcommandError(arguments)
 	}
 	return nil
 }
 
-func describeSlots(assignments []topology.Assignment) (ranges []any) {
+// describeSlots, with aliasesReplicas, writes the port of a replica with a leading zero. With useReplicas,
+// node-redis fails to connect if the same text is the address of a master and of a replica.
+func describeSlots(assignments []topology.Assignment, aliasesReplicas bool) (ranges []any) {
 	for _, assignment := range assignments {
 		entry := []any{int(assignment.Slots.Start), int(assignment.Slots.End) - 1}
 		for i := range assignment.Caches {
 			node := newClusterNode(&assignment.Caches[i])
-			entry = append(entry, []any{node.host, node.port, node.id, keyValues{}})
+			var port any = node.port
+			if i > 0 && aliasesReplicas {
+				port = fmt.Sprint("0", node.port)
+			}
+			entry = append(entry, []any{node.host, port, node.id, keyValues{}})
 		}
 		ranges = append(ranges, entry)
 	}
 	return ranges
 }
 
-// describeShards lists only owners: in this reply a node belongs to one shard.
-func describeShards(assignments []topology.Assignment) (shards []any) {
+// groupByOwner returns the assignments of each cache, which has several while it stands in for another.
+func groupByOwner(assignments []topology.Assignment) (groups [][]topology.Assignment) {
+	indexes := map[string]int{}
 	for _, assignment := range assignments {
-		node := newClusterNode(&assignment.Caches[0])
-		shards = append(shards, keyValues{
-			"slots", []any{int(assignment.Slots.Start), int(assignment.Slots.End) - 1},
-			"nodes", []any{keyValues{
-				"id", node.id, "port", node.port, "ip", node.host, "endpoint", node.host,
-				"role", "master", "replication-offset", 0, "health", "online",
-			}},
-		})
+		owner := assignment.Caches[0].Name
+		if _, isKnown := indexes[owner]; !isKnown {
+			indexes[owner], groups = len(groups), append(groups, nil)
+		}
+		groups[indexes[owner]] = append(groups[indexes[owner]], assignment)
+	}
+	return groups
+}
+
+func describeShards(assignments []topology.Assignment) (shards []any) {
+	for _, owned := range groupByOwner(assignments) {
+		var slots, nodes []any
+		var caches []topology.Node
+		for _, assignment := range owned {
+			if slots = append(slots, int(assignment.Slots.Start), int(assignment.Slots.End)-1); len(assignment.Caches) > len(caches) {
+				caches = assignment.Caches
+			}
+		}
+		for i, role := 0, "master"; i < len(caches); i, role = i+1, "replica" {
+			node := newClusterNode(&caches[i])
+			nodes = append(nodes, keyValues{"id", node.id, "port", node.port, "ip", node.host, "endpoint", node.host, "role", role, "replication-offset", 0, "health", "online"})
+		}
+		shards = append(shards, keyValues{"slots", slots, "nodes", nodes})
 	}
 	return shards
 }
 
-func describeNodes(placement *topology.Map, self *topology.Node) string {
+// describeNodes lists only masters, because in this reply a node has one role.
+func describeNodes(assignments []topology.Assignment, selfName string, epoch uint64) string {
 	var text strings.Builder
-	for _, assignment := range placement.ListAssignments(self.Region) {
-		node, flags := newClusterNode(&assignment.Caches[0]), "master"
-		if assignment.Caches[0].Name == self.Name {
+	for _, owned := range groupByOwner(assignments) {
+		node, flags := newClusterNode(&owned[0].Caches[0]), "master"
+		if owned[0].Caches[0].Name == selfName {
 			flags = "myself,master"
 		}
-		fmt.Fprintf(&text, "%s %s:%d@0 %s - 0 0 %d connected %s\n", node.id, node.host, node.port, flags, placement.Version, assignment.Slots)
+		fmt.Fprintf(&text, "%s %s:%d@0 %s - 0 0 %d connected", node.id, node.host, node.port, flags, epoch)
+		for _, assignment := range owned {
+			fmt.Fprintf(&text, " %s", assignment.Slots)
+		}
+		text.WriteByte('\n')
 	}
 	return text.String()
 }
 
-func describeCluster(placement *topology.Map, self *topology.Node) string {
-	assignments, slotCount := placement.ListAssignments(self.Region), 0
+func describeCluster(assignments []topology.Assignment, epoch uint64) string {
+	slotCount := 0
 	for _, assignment := range assignments {
 		slotCount += int(assignment.Slots.End - assignment.Slots.Start)
 	}
 	return fmt.Sprintf("cluster_state:ok\r\ncluster_slots_assigned:%[1]d\r\ncluster_slots_ok:%[1]d\r\ncluster_slots_pfail:0\r\ncluster_slots_fail:0\r\n"+
-		"cluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\ncluster_current_epoch:%[3]d\r\ncluster_my_epoch:%[3]d\r\n", slotCount, len(assignments), placement.Version)
+		"cluster_known_nodes:%[2]d\r\ncluster_size:%[2]d\r\ncluster_current_epoch:%[3]d\r\ncluster_my_epoch:%[3]d\r\n", slotCount, len(groupByOwner(assignments)), epoch)
 }

@@ -147,6 +147,10 @@ func (c *connection) runCommand(spec *commandSpec, arguments [][]byte) error {
 		}
 		c.addLiteral("+QUEUED\r\n")
 		return nil
+	case spec.class == classRead && c.isRefreshDue:
+		c.isRefreshDue = false
+		c.addLiteral(refreshError)
+		return nil
 	case spec.class == classWrite:
 		w, err := spec.parseWrite(arguments)
 		if err != nil {

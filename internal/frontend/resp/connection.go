@@ -63,9 +63,11 @@ type connection struct {
 	optionFloors pathFloors
 	// turnSequence is nextSequence as of the previous socket read.
 	nextSequence, turnSequence uint64
+	isNodeRedis                bool
 	hazards                    hazards
 	settings
 	authentication
+	departureHint
 
 	sequence   commit.Sequence
 	queue      queue
@@ -100,7 +102,7 @@ func (c *connection) serve(firstByte byte) {
 	c.AcquireBuffer()[0] = firstByte
 	_, err := c.ConsumeInput(1, 0)
 	if err == nil {
-		err = c.socket.Receive(c)
+		err = c.receiveCommands()
 	}
 	c.releaseInput()
 	if !errors.Is(err, io.EOF) && !errors.Is(err, errFinalReply) {
@@ -139,7 +141,7 @@ func (c *connection) parseInput() {
 	unparsed := input.data
 	for len(unparsed) > 0 && c.inputErr == nil && !c.isQueueFull {
 		// Runs of GET skip the command table, unless a transaction or tracking changes their replies.
-		if c.transaction == nil && c.tracking == trackingOff && !c.principal.IsAnonymous() {
+		if c.transaction == nil && c.tracking == trackingOff && !c.principal.IsAnonymous() && !c.isRefreshDue {
 			var length int
 			if input.arguments, length = c.parser.parseGets(unparsed, input.arguments[:0]); length > 0 {
 				c.addGets(input.arguments)

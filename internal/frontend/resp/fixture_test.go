@@ -18,6 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/fakecache"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
@@ -57,7 +58,7 @@ func newFixture(t testing.TB, network wire.Network, nodeCount int, configure fun
 		if i == 0 {
 			f.env, f.cache = env, fakecache.New(env)
 		}
-		server := NewServer(env, f.cache, f.cache, echoWire)
+		server := NewServer(env, f.cache, f.cache, watch.NewValue(placement.ListAssignments(env.Self.Region)), echoWire)
 		if i == 0 {
 			f.server = server
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
@@ -25,9 +28,12 @@ type Server struct {
 	reader    lookup.Reader
 	committer commit.Committer
 	serveWire func(context.Context, net.Conn)
-	metrics   metrics
-	startedAt clock.Time
-	catalog   atomic.Pointer[catalog]
+	// assignments are what the CLUSTER commands advertise.
+	assignments *watch.Value[[]topology.Assignment]
+	departure   atomic.Pointer[departure]
+	metrics     metrics
+	startedAt   clock.Time
+	catalog     atomic.Pointer[catalog]
 
 	connections      *descriptors.ConnectionLimit
 	lastConnectionID atomic.Int64
@@ -43,10 +49,11 @@ type metrics struct {
 
 // NewServer returns a Server. A connection whose first byte is wire.MagicByte goes to serveWire,
 // with that byte unread.
-func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer, serveWire func(context.Context, net.Conn)) *Server {
-	s := &Server{env: env, reader: reader, committer: committer, serveWire: serveWire, startedAt: env.Clock.Now()}
+func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer, assignments *watch.Value[[]topology.Assignment], serveWire func(context.Context, net.Conn)) *Server {
+	s := &Server{env: env, reader: reader, committer: committer, assignments: assignments, serveWire: serveWire, startedAt: env.Clock.Now()}
 	s.connections = descriptors.NewConnectionLimit(descriptors.ReadBudget(true).ClientConnections)
 	s.catalog.Store(&catalog{})
+	s.departure.Store(newDeparture())
 	factory := promauto.With(env.Metrics)
 	s.metrics = metrics{
 		keys: factory.NewCounterVec(prometheus.CounterOpts{
@@ -74,6 +81,9 @@ func NewServer(env *environment.Environment, reader lookup.Reader, committer com
 // Serve accepts connections until ctx ends, and returns after they are closed. listener must have been
 // opened after NewServer.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { s.watchAssignments(ctx) })
 	wire.AcceptConnections(ctx, delivery.NewListener(listener, s.env.Clock, s.startedAt, &s.env.ReplyMemory, s.countDrop), s.connections, s.serveSocket)
 }
 

@@ -1,0 +1,177 @@
+// Package liveness decides which caches of a region are advertised to Redis clients, without the source.
+//
+// Each cache polls its neighbors, at distances of 1, 2, 4 and so on in the region's list, for what they
+// have heard of every cache. The result is only a routing hint: no promise depends on it.
+//
+// Invariants, each with the test that checks it:
+//
+//   - A silent cache is omitted within 3 s, and a live one is not (TestLargeRegionOmitsExactlyTheDeadCaches).
+//   - A stale cache is omitted only beside a fresh one of its shard (TestStaleCacheIsOmittedOnlyBesideFreshOne).
+//   - A cache that may be cut off does not draw clients to itself (TestIsolatedCacheKeepsAdvertisingOthers).
+package liveness
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/members"
+)
+
+const (
+	pollInterval   = 500 * time.Millisecond
+	updateInterval = pollInterval / 2
+	// silenceTimeout is twice the time in which a report crosses a region of 200 caches.
+	silenceTimeout = 2500 * time.Millisecond
+	// staleTimeout lets the caches of a shard recover from an outage one after another.
+	staleTimeout = 1500 * time.Millisecond
+)
+
+// report is what a cache has said of itself at issuedAt.
+type report struct {
+	issuedAt freshness.Moment
+	isFresh  bool
+}
+
+// cacheState is what is known of one cache.
+type cacheState struct {
+	name  string
+	slots keyspace.SlotRange
+	report
+	// listedAt stands in for a report of a cache that has just appeared in the topology.
+	listedAt freshness.Moment
+	// caughtUpAt is when the cache was last fresh, or no other of its shard was.
+	caughtUpAt clock.Time
+	// isRefusing says that the last dial found the host up and the process gone.
+	isRefusing bool
+}
+
+// Detector follows the caches of its node's region.
+type Detector struct {
+	// Assignments are those of the region, without the dead and the stale caches.
+	Assignments *watch.Value[[]topology.Assignment]
+
+	env    *environment.Environment
+	getAge func() time.Duration
+
+	mutex sync.Mutex
+	// states holds the active caches by the hash of their name.
+	states map[uint64]*cacheState
+}
+
+// New registers the service of a cache, the age of whose base stream getAge returns.
+func New(env *environment.Environment, getAge func() time.Duration) *Detector {
+	d := &Detector{env: env, getAge: getAge, Assignments: watch.NewValue(env.Topology.Load().ListAssignments(env.Self.Region))}
+	env.Server.Handle(service, d.serveReports)
+	return d
+}
+
+// Run works until ctx ends.
+func (d *Detector) Run(ctx context.Context) {
+	var polling sync.WaitGroup
+	defer polling.Wait()
+	polling.Go(func() { members.RunForEach(ctx, d.env.Topology, d.listNeighbors, d.pollNeighbor) })
+	ticker := time.NewTicker(updateInterval)
+	defer ticker.Stop()
+	var lastPlacement *topology.Map
+	var lastConditions map[string]condition
+	for ctx.Err() == nil {
+		placement, changed := d.env.Topology.Watch()
+		if placement != lastPlacement {
+			d.adoptTopology(placement)
+		}
+		if conditions := d.updateConditions(); placement != lastPlacement || !maps.Equal(conditions, lastConditions) {
+			if !maps.Equal(conditions, lastConditions) {
+				d.env.Logger.Info("the caches that CLUSTER SLOTS omits have changed", "omitted", conditions)
+			}
+			d.Assignments.Store(reassignSlots(placement.ListAssignments(d.env.Self.Region), conditions))
+			lastPlacement, lastConditions = placement, conditions
+		}
+		select {
+		case <-ticker.C:
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (d *Detector) listCaches(placement *topology.Map) []topology.Node {
+	return placement.SelectNodes(func(node *topology.Node) bool {
+		return node.Role == topology.RoleCache && node.Region == d.env.Self.Region
+	})
+}
+
+// listNeighbors gives a cache that is not active the position of the first.
+func (d *Detector) listNeighbors(placement *topology.Map) (neighbors []topology.Node) {
+	caches := d.listCaches(placement)
+	position := max(0, slices.IndexFunc(caches, func(node topology.Node) bool { return node.Name == d.env.Self.Name }))
+	for i, node := range caches {
+		distance := (i - position + len(caches)) % len(caches)
+		if node.Name != d.env.Self.Name && bits.OnesCount(uint(min(distance, len(caches)-distance))) <= 1 {
+			neighbors = append(neighbors, node)
+		}
+	}
+	return neighbors
+}
+
+func (d *Detector) adoptTopology(placement *topology.Map) {
+	now, states := d.env.Clock.Now(), map[uint64]*cacheState{}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, node := range d.listCaches(placement) {
+		hash := xxh3.HashString(node.Name)
+		states[hash] = cmp.Or(d.states[hash], &cacheState{name: node.Name, listedAt: freshness.NewMoment(now), caughtUpAt: now})
+		states[hash].slots = node.Slots
+	}
+	d.states = states
+}
+
+func (s *cacheState) isSilent(now clock.Time) bool {
+	return max(s.issuedAt, s.listedAt).ComputeAge(now) > silenceTimeout
+}
+
+// updateConditions returns the caches that are not healthy.
+func (d *Detector) updateConditions() map[string]condition {
+	age, now := d.getAge(), d.env.Clock.Now()
+	isFresh := !slices.ContainsFunc(d.env.Config.Load().Paths, func(path *config.Path) bool { return age > path.Limits.Budget })
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if self := d.states[xxh3.HashString(d.env.Self.Name)]; self != nil {
+		self.report = report{issuedAt: freshness.NewMoment(now), isFresh: isFresh}
+	}
+	silentCount, hasFreshCache := 0, map[keyspace.SlotRange]bool{}
+	for _, state := range d.states {
+		if state.isSilent(now) {
+			silentCount++
+		} else if state.isFresh {
+			hasFreshCache[state.slots] = true
+		}
+	}
+	// Without watermarks or a majority, silence more likely means that this cache is cut off.
+	trustsSilence := age < staleTimeout || 2*silentCount < len(d.states)
+	conditions := map[string]condition{}
+	for _, state := range d.states {
+		switch isSilent := state.isSilent(now); {
+		case isSilent && (trustsSilence || state.isRefusing):
+			conditions[state.name] = conditionDead
+		case isSilent || state.isFresh || !hasFreshCache[state.slots]:
+			state.caughtUpAt = now
+		case now.Sub(state.caughtUpAt) >= staleTimeout:
+			conditions[state.name] = conditionStale
+		}
+	}
+	return conditions
+}
