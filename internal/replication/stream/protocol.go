@@ -50,6 +50,8 @@ type Request struct {
 	Reset ResetMode
 	// IdleInterval is the time between frames without changes. Zero stands for ComputeIdleInterval of Budget.
 	IdleInterval time.Duration
+	// PrefersLargeFrames lengthens the tick of a busy stream to its idle interval, unless a position is demanded.
+	PrefersLargeFrames bool
 	// Budget is the tightest budget that depends on the stream. It is the priority of a bypass stream.
 	Budget time.Duration
 	// IsBypass marks the request of a cache or a view builder, to which a source member applies max_bypass_bandwidth.
@@ -61,7 +63,7 @@ func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {
 	buffer = appendFilter(buffer, r.Filter)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.From), r.Reset)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.IdleInterval), r.Budget)
-	return codec.AppendBool(buffer, r.IsBypass)
+	return codec.AppendBool(codec.AppendBool(buffer, r.IsBypass), r.PrefersLargeFrames)
 }
 
 func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err error) {
@@ -73,7 +75,7 @@ func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err erro
 	request.From = readIndex(&decoder)
 	request.Reset = ResetMode(decoder.ReadBoundedUint(uint64(ResetToPosition)))
 	request.IdleInterval, request.Budget = decoder.ReadDuration(), decoder.ReadDuration()
-	request.IsBypass = decoder.ReadBool()
+	request.IsBypass, request.PrefersLargeFrames = decoder.ReadBool(), decoder.ReadBool()
 	return request, sentAt, decoder.Finish()
 }
 

@@ -2,14 +2,11 @@ package stream
 
 import (
 	"crypto/rand"
-	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/zeebo/xxh3"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/store/scratch"
 )
 
 // spoolRecordBytes is the size from which a spool moves its newest changes from memory to its file.
@@ -20,64 +17,39 @@ const spoolRecordBytes = 1 << 20
 type spool struct {
 	fileSystem vfs.FS
 	directory  string
-	file       vfs.File
-	fileBytes  int64
-	records    []spoolRecord
-	// newest follows the records.
+	file       *scratch.Spool
+	// stored has the index range of each record of file, and newest follows them.
+	stored []change.Segment
 	newest change.Segment
 }
 
-type spoolRecord struct {
-	from, through freshness.CommitIndex
-	offset        int64
-	length        int
-	checksum      uint64
-}
-
 // push adds segment, which must start where the previous one ended.
-func (s *spool) push(segment change.Segment) error {
-	s.newest.Through, s.newest.Changes = segment.Through, append(s.newest.Changes, segment.Changes...)
-	changes := s.newest.Changes
-	if len(changes) < spoolRecordBytes {
+func (s *spool) push(segment change.Segment) (err error) {
+	if s.newest.Through, s.newest.Changes = segment.Through, append(s.newest.Changes, segment.Changes...); len(s.newest.Changes) < spoolRecordBytes {
 		return nil
 	}
-	record := spoolRecord{from: s.newest.From, through: segment.Through, offset: s.fileBytes, length: len(changes), checksum: xxh3.Hash(changes)}
-	if err := s.appendToFile(changes); err != nil {
-		return fmt.Errorf("spool changes in directory=%s: %w", s.directory, err)
-	}
-	s.records, s.newest = append(s.records, record), change.Segment{From: segment.Through, Through: segment.Through, Changes: changes[:0]}
-	return nil
-}
-
-func (s *spool) appendToFile(content []byte) (err error) {
 	if s.file == nil {
-		name := s.fileSystem.PathJoin(s.directory, ".spool-"+rand.Text())
-		if s.file, err = s.fileSystem.Create(name, vfs.WriteCategoryUnspecified); err == nil {
-			err = s.fileSystem.Remove(name)
-		}
-		if err != nil {
-			return err
+		path := s.fileSystem.PathJoin(s.directory, ".spool-"+rand.Text())
+		if s.file, err = scratch.CreateSpool(s.fileSystem, path); err == nil {
+			err = s.fileSystem.Remove(path)
 		}
 	}
-	s.fileBytes += int64(len(content))
-	if usage, err := s.fileSystem.GetDiskUsage(s.directory); err == nil && uint64(s.fileBytes) > usage.AvailBytes {
-		return fmt.Errorf("size=%d exceeds the %d bytes that remain free", s.fileBytes, usage.AvailBytes)
+	if err == nil {
+		err = s.file.AppendRecord(s.newest.Changes)
 	}
-	_, err = s.file.Write(content)
+	s.stored = append(s.stored, change.Segment{From: s.newest.From, Through: segment.Through})
+	s.newest.From, s.newest.Changes = segment.Through, s.newest.Changes[:0]
 	return err
 }
 
-// pop removes the oldest segment. After the last one, the spool may only be closed.
+// pop removes the oldest segment. After the last one or an error, the spool may only be closed.
 func (s *spool) pop() (segment change.Segment, isLast bool, err error) {
-	if len(s.records) == 0 {
+	if len(s.stored) == 0 {
 		return s.newest, true, nil
 	}
-	record := s.records[0]
-	s.records, segment = s.records[1:], change.Segment{From: record.from, Through: record.through, Changes: make(change.Batch, record.length)}
-	if _, err := s.file.ReadAt(segment.Changes, record.offset); xxh3.Hash(segment.Changes) != record.checksum {
-		return segment, false, errors.Join(fmt.Errorf("spooled changes at offset=%d have a wrong checksum", record.offset), err)
-	}
-	return segment, false, nil
+	segment, s.stored = s.stored[0], s.stored[1:]
+	segment.Changes, err = s.file.ReadRecord()
+	return segment, false, err
 }
 
 func (s *spool) close() {

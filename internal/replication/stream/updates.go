@@ -31,7 +31,10 @@ func (s *publication) computeIntervals() (tick, idle time.Duration) {
 	intervalCount := max(1+s.subscriberCount.Load()/subscribersPerInterval, int64(s.request.Budget/budgetPerInterval))
 	tick = min(time.Duration(intervalCount)*frameInterval, maxTickInterval)
 	idle = cmp.Or(s.request.IdleInterval, ComputeIdleInterval(s.request.Budget))
-	return tick, min(max(idle, minIdleTickCount*tick), maxIdleInterval)
+	if idle = min(max(idle, minIdleTickCount*tick), maxIdleInterval); s.request.PrefersLargeFrames {
+		return idle, idle
+	}
+	return tick, idle
 }
 
 // sendUpdates sends a frame for selected changes, for a demanded position, for the first watermark of

@@ -135,7 +135,7 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 func (s *shard) followUpstream(ctx context.Context, store *storage.Store) error {
 	r := s.replica
 	follower := stream.NewFollower(r.env, stream.FollowerOptions{
-		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: change.Filter{Slots: s.slots}, Reset: stream.ResetToSnapshot},
+		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: change.Filter{Slots: s.slots}, Reset: stream.ResetToSnapshot, PrefersLargeFrames: true},
 		ListCandidates: s.listCandidates,
 		GetBudget:      r.getTightestBudget,
 		Pool:           r.pool,
