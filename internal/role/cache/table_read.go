@@ -50,7 +50,7 @@ type keyTask struct {
 // resume follows a fill or an escalation, which usually completes the read without the lock.
 func (t *tableRead) resume() {
 	t.now = t.parent.cache.env.Clock.Now()
-	if common, isAnswered := t.computeIntersection(); isAnswered && t.isOnTarget(common.Moment) {
+	if common, isAnswered := t.computeIntersection(); isAnswered && t.isOnTarget(common.Moment) && !t.parent.batch.IsPinned {
 		t.finish()
 	} else {
 		t.advance()
@@ -120,6 +120,7 @@ func (t *tableRead) renewAnswer(task *keyTask) {
 			return
 		}
 		entry.Value, knownIndex = t.memory.CopyBytes(entry.Value), entry.AsOf
+	case t.parent.batch.IsPinned && d.window.findVersion(task.hash, item.Key, d.window.through, &entry):
 	default:
 		return
 	}
