@@ -2,7 +2,6 @@ package cache
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 )
@@ -60,6 +60,8 @@ type dataset struct {
 	// isStarted belongs to the goroutine of Cache.Run, and decoded to ApplySegment.
 	isStarted bool
 	decoded   decodedChanges
+	// replacedValues is never reset, so each of its arrays is freed with the last change that refers to it.
+	replacedValues lookup.Batch
 
 	// These are guarded by store.mutex. tracker follows window.through.
 	_      [cacheLineBytes]byte
@@ -123,8 +125,6 @@ func (d *dataset) startGeneration(position freshness.CommitIndex) {
 // ApplySegment implements stream.Sink.
 func (d *dataset) ApplySegment(segment change.Segment) error {
 	d.decoded.decodeBatch(segment.Changes)
-	added := windowSegment{through: segment.Through, versions: make([]keyVersion, 0, len(d.decoded.changes))}
-	added.byteCount = cap(segment.Changes) + cap(added.versions)*versionOverheadBytes
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
 	for hash, committed := range d.decoded.iteratePrefetched(d.store.table) {
@@ -132,32 +132,26 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 			d.applyTableStatus(table, committed)
 			continue
 		}
-		added.versions = append(added.versions, keyVersion{
-			index: committed.Index, hash: hash, key: committed.Key, value: committed.Value, isFound: committed.Kind == change.KindSet,
-		})
-		next := &added.versions[len(added.versions)-1]
-		d.window.addVersion(next)
-		added.byteCount += d.updateEntry(next)
+		next := windowChange{hash: hash, key: committed.Key, keyVersion: keyVersion{committed.Index, committed.Value, committed.Kind == change.KindSet}}
+		d.updateEntry(&next)
+		d.window.addChange(&next)
 	}
-	if d.window.addSegment(added, d.store.maxWindowBytes) {
+	d.window.through = segment.Through
+	for d.window.byteCount > d.store.maxWindowBytes && d.window.discardThrough(segment.Through) {
 		d.cache.metrics.windowTruncations.WithLabelValues(d.getLabel()).Inc()
 	}
 	return nil
 }
 
 // updateEntry applies next to the key's entry, if it has an older one. It keeps the replaced version for
-// pinned reads, and returns the bytes that this adds to the window.
-func (d *dataset) updateEntry(next *keyVersion) (byteCount int) {
+// pinned reads.
+func (d *dataset) updateEntry(next *windowChange) {
 	var resident entrytable.Entry
 	if !d.peekEntry(next.hash, next.key, &resident) || next.index <= resident.GetKnownIndex() {
-		return 0
+		return
 	}
-	if next.previous == nil {
-		next.previous = &keyVersion{index: resident.ValidFrom, key: next.key, value: slices.Clone(resident.Value), isFound: resident.Found}
-		byteCount = len(resident.Value) + versionOverheadBytes
-	}
+	next.replaced = keyVersion{resident.ValidFrom, d.replacedValues.CopyBytes(resident.Value), resident.Found}
 	d.store.table.Put(next.hash, next.key, &entrytable.Entry{Value: next.value, ValidFrom: next.index, Generation: resident.Generation, Found: next.isFound})
-	return byteCount
 }
 
 func (d *dataset) peekEntry(hash uint64, key []byte, entry *entrytable.Entry) bool {

@@ -90,6 +90,9 @@ func (t *tableRead) observeKeys() situation {
 		t.renewAnswer(task)
 		floor, observed.needsFill = max(floor, task.item.Floor), observed.needsFill || task.needsFill()
 	}
+	if p.batch.IsPinned {
+		t.rewindAnswers()
+	}
 	common, isAnswered := t.computeIntersection()
 	t.requiredIndex = max(floor, common.From)
 	observed.isComplete, observed.isAhead = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment), !isAnswered && t.requiredIndex > d.window.through
@@ -120,13 +123,29 @@ func (t *tableRead) renewAnswer(task *keyTask) {
 			return
 		}
 		entry.Value, knownIndex = t.memory.CopyBytes(entry.Value), entry.AsOf
-	case t.parent.batch.IsPinned && d.window.findVersion(task.hash, item.Key, d.window.through, &entry):
 	default:
 		return
 	}
-	isRewound := t.parent.batch.IsPinned && entry.ValidFrom > item.Floor && item.Floor <= d.window.through && d.window.findVersion(task.hash, item.Key, item.Floor, &entry)
-	if t.answerItem(item, &entry, max(knownIndex, d.window.through)); isRewound {
-		item.ValidThrough = item.Floor
+	t.answerItem(item, &entry, max(knownIndex, d.window.through))
+}
+
+// rewindAnswers answers each key of a pinned read with the version that it had at its floor. It changes nothing
+// unless it can for all, so that they otherwise keep a common as-of at the stream's position.
+func (t *tableRead) rewindAnswers() {
+	w := &t.route.dataset.window
+	versions := make([]*keyVersion, len(t.tasks))
+	for i := range t.tasks {
+		if item := t.tasks[i].item; item.State == lookup.StatePending || item.ValidFrom > item.Floor {
+			if versions[i] = w.findVersion(t.tasks[i].hash, item.Key, item.Floor); versions[i] == nil || item.Floor > w.through || item.Floor < t.status.index {
+				return
+			}
+		}
+	}
+	for i, version := range versions {
+		if item := t.tasks[i].item; version != nil {
+			t.answerItem(item, new(version.convertToEntry()), 0)
+			item.ValidThrough = item.Floor
+		}
 	}
 }
 

@@ -61,7 +61,7 @@ func (d *dataset) trimWindow() {
 		isEmpty := false
 		for hasDiscarded := true; hasDiscarded; {
 			d.store.mutex.Lock()
-			hasDiscarded, isEmpty = d.window.discardThrough(applied), len(d.window.segments) == 0
+			hasDiscarded, isEmpty = d.window.discardThrough(applied), d.window.byteCount == 0
 			d.store.mutex.Unlock()
 		}
 		if list := d.upstreams.Load(); !isEmpty || len(list.nodes) > 0 && list.peers[0].Address != list.nodes[0].NodeAddress {

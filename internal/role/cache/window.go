@@ -1,6 +1,9 @@
 package cache
 
 import (
+	"iter"
+	"unsafe"
+
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
@@ -10,9 +13,13 @@ const (
 	// minWindowBytes is the limit of a window unless max_memory is higher. It holds over a minute of
 	// 30,000 changes a second.
 	minWindowBytes = 768 << 20
-	// versionOverheadBytes is a keyVersion and its share of window.latest.
-	versionOverheadBytes = 112
-	changeBucketCount    = 1 << 12
+	// changeOverheadBytes is a windowChange and its share of window.buckets.
+	changeOverheadBytes = int(unsafe.Sizeof(windowChange{}) + unsafe.Sizeof(changeLink{}))
+	// minBucketCount keeps the buckets in the processor's cache while the window is short.
+	minBucketCount = 1 << 12
+	// maxChainLength is the mean number of changes in a bucket above which there are more buckets.
+	maxChainLength = 4
+	chunkLength    = 256
 )
 
 // window holds every change with from < index <= through, where through is the stream's position. A value
@@ -22,95 +29,134 @@ type window struct {
 	from, through freshness.CommitIndex
 	// minKnownIndex is the lowest index at which an answer may have been read to be patched.
 	minKnownIndex freshness.CommitIndex
-	segments      []windowSegment
-	// latest maps a key's hash to its newest change.
-	latest map[uint64]*keyVersion
-	// lastChanges holds the index of the newest change in each hash bucket. It spares most fills the cache miss of latest.
-	lastChanges *[changeBucketCount]freshness.CommitIndex
-	byteCount   int
-}
-
-type windowSegment struct {
-	through   freshness.CommitIndex
-	versions  []keyVersion
+	// The changes are numbered in commit order, from first up to end. chunks starts with that of first.
+	first, end int
+	chunks     []*[chunkLength]windowChange
+	// buckets holds the newest change of each hash bucket.
+	buckets   []changeLink
 	byteCount int
 }
 
-// keyVersion is a value or an absence that a key had from index until its next version.
+// changeLink refers to a change. Its index ends most searches without a visit to that change.
+type changeLink struct {
+	index  freshness.CommitIndex
+	number int
+}
+
+// keyVersion is a value or an absence that a key had from index until its next change.
 type keyVersion struct {
-	index      freshness.CommitIndex
-	hash       uint64
-	key, value []byte
-	isFound    bool
-	// previous is the preceding version with this hash, if it is known. It can be older than the window.
-	previous *keyVersion
+	index   freshness.CommitIndex
+	value   []byte
+	isFound bool
+}
+
+func (v *keyVersion) convertToEntry() entrytable.Entry {
+	return entrytable.Entry{Value: v.value, ValidFrom: v.index, Found: v.isFound}
+}
+
+type windowChange struct {
+	hash uint64
+	// previous is the preceding change of the same bucket.
+	previous changeLink
+	key      []byte
+	keyVersion
+	// replaced has index zero unless the key was resident.
+	replaced keyVersion
+}
+
+func (c *windowChange) countBytes() int {
+	return changeOverheadBytes + len(c.key) + len(c.value) + len(c.replaced.value)
 }
 
 func newWindow(position freshness.CommitIndex) window {
-	return window{from: position, through: position, latest: map[uint64]*keyVersion{}, lastChanges: new([changeBucketCount]freshness.CommitIndex)}
+	return window{from: position, through: position, buckets: make([]changeLink, minBucketCount)}
 }
 
-// addVersion makes next the newest version of its key. It must belong to the segment that is added next.
-func (w *window) addVersion(next *keyVersion) {
-	w.lastChanges[next.hash%changeBucketCount] = next.index
-	if next.previous = w.latest[next.hash]; next.previous == nil || !negativecontrol.IsEnabled(negativecontrol.StaleWindowFills) {
-		w.latest[next.hash] = next
+func (w *window) getChange(number int) *windowChange {
+	return &w.chunks[number/chunkLength-w.first/chunkLength][number%chunkLength]
+}
+
+func (w *window) getBucket(hash uint64) *changeLink { return &w.buckets[hash&uint64(len(w.buckets)-1)] }
+
+// addChange appends next. The caller advances through.
+func (w *window) addChange(next *windowChange) {
+	if w.end%chunkLength == 0 {
+		w.chunks = append(w.chunks, new([chunkLength]windowChange))
+	}
+	*w.getChange(w.end) = *next
+	w.linkChange(w.end)
+	if w.end, w.byteCount = w.end+1, w.byteCount+next.countBytes(); w.end-w.first > maxChainLength*len(w.buckets) {
+		w.resizeBuckets(maxChainLength * len(w.buckets))
 	}
 }
 
-// addSegment advances the window, and truncates it to maxBytes.
-func (w *window) addSegment(segment windowSegment, maxBytes int) (isTruncated bool) {
-	if w.through = segment.through; len(segment.versions) > 0 {
-		w.segments, w.byteCount = append(w.segments, segment), w.byteCount+segment.byteCount
-	}
-	for ; w.byteCount > maxBytes; isTruncated = true {
-		// The versions that follow these would otherwise keep their memory alive.
-		clear(w.discardOldest())
-	}
-	return isTruncated
+func (w *window) linkChange(number int) {
+	linked := w.getChange(number)
+	bucket := w.getBucket(linked.hash)
+	linked.previous, *bucket = *bucket, changeLink{index: linked.index, number: number}
 }
 
-// discardThrough discards the oldest segment if it ends at or before index, and reports whether it did.
+func (w *window) resizeBuckets(bucketCount int) {
+	w.buckets = make([]changeLink, bucketCount)
+	for number := w.first; number < w.end; number++ {
+		w.linkChange(number)
+	}
+}
+
+// discardThrough discards up to chunkLength changes at or before index, and reports whether there was one.
 func (w *window) discardThrough(index freshness.CommitIndex) bool {
-	return len(w.segments) > 0 && w.segments[0].through <= index && len(w.discardOldest()) > 0
-}
-
-func (w *window) discardOldest() []keyVersion {
-	oldest := w.segments[0]
-	for i := range oldest.versions {
-		discarded := &oldest.versions[i]
-		if discarded.previous = nil; w.latest[discarded.hash] == discarded {
-			delete(w.latest, discarded.hash)
+	start := w.first
+	for w.first < min(w.end, start+chunkLength) && w.getChange(w.first).index <= index {
+		oldest := w.getChange(w.first)
+		w.from, w.byteCount, *oldest = oldest.index, w.byteCount-oldest.countBytes(), windowChange{}
+		if w.first++; w.first%chunkLength == 0 {
+			w.chunks[0], w.chunks = nil, w.chunks[1:]
 		}
 	}
-	w.segments[0] = windowSegment{}
-	w.segments, w.from, w.byteCount = w.segments[1:], oldest.through, w.byteCount-oldest.byteCount
-	return oldest.versions
+	if len(w.buckets) > max(minBucketCount, maxChainLength*maxChainLength*(w.end-w.first)) {
+		w.resizeBuckets(len(w.buckets) / maxChainLength)
+	}
+	return w.first > start
 }
 
-// findVersion sets entry to the version that key had at index, and reports whether the window knows it.
-func (w *window) findVersion(hash uint64, key []byte, index freshness.CommitIndex, entry *entrytable.Entry) bool {
-	for found := w.latest[hash]; found != nil; found = found.previous {
-		if found.index <= index && string(found.key) == string(key) {
-			*entry = entrytable.Entry{Value: found.value, ValidFrom: found.index, Found: found.isFound}
-			return true
+// iterateChanges yields the changes of key after an index, the newest first.
+func (w *window) iterateChanges(hash uint64, key []byte, after freshness.CommitIndex) iter.Seq[*windowChange] {
+	return func(yield func(*windowChange) bool) {
+		for link := *w.getBucket(hash); link.index > max(after, w.from); {
+			found := w.getChange(link.number)
+			if link = found.previous; found.hash == hash && string(found.key) == string(key) && !yield(found) {
+				return
+			}
 		}
 	}
-	return false
+}
+
+// findVersion returns the version that key had at index, or nil if the window does not know it.
+func (w *window) findVersion(hash uint64, key []byte, index freshness.CommitIndex) *keyVersion {
+	for found := range w.iterateChanges(hash, key, 0) {
+		if found.index <= index {
+			return &found.keyVersion
+		}
+		if found.replaced.index != 0 && found.replaced.index <= index {
+			return &found.replaced
+		}
+	}
+	return nil
 }
 
 // patchEntry makes entry, which is valid through knownIndex, valid through the stream's position too. It
 // reports false if the window does not reach back that far.
 func (w *window) patchEntry(hash uint64, key []byte, knownIndex freshness.CommitIndex, entry *entrytable.Entry) bool {
-	var changed entrytable.Entry
 	switch {
 	case knownIndex >= w.through || negativecontrol.IsEnabled(negativecontrol.UnguardedFills):
+		return true
 	case knownIndex < w.minKnownIndex:
 		return false
-	case w.lastChanges[hash%changeBucketCount] <= knownIndex || !w.findVersion(hash, key, w.through, &changed):
-		return knownIndex >= w.from
-	case changed.ValidFrom > knownIndex:
-		*entry = changed
 	}
-	return true
+	for found := range w.iterateChanges(hash, key, knownIndex) {
+		if *entry = found.convertToEntry(); !negativecontrol.IsEnabled(negativecontrol.StaleWindowFills) {
+			return true
+		}
+	}
+	return knownIndex >= w.from
 }
