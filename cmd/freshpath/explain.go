@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -102,7 +103,11 @@ func (c *explainCommand) explainRead(ctx context.Context, output textTable, flee
 			output.printLine("The stream is past the budget, so the cache fetched the key from a younger node or from the source.")
 		}
 	}
-	if result.Status != freshness.StatusFresh.String() || streamAge > fleet.LagThreshold || diagnosis.HasBypass(route) {
+	state := fleet.Paths[slices.IndexFunc(fleet.Paths, func(state diagnosis.PathState) bool {
+		return state.Path == table.Path.Name && state.Region == cache.Region
+	})]
+	output.printLine("Path: %s. Clients affected: %s.", strings.TrimSpace(state.State.String()+" "+state.DescribeCause()), state.DescribeImpact())
+	if result.Status != freshness.StatusFresh.String() || streamAge > fleet.LagThreshold || state.State != diagnosis.StateFresh {
 		output.printFindings(fleet.SelectFindings(cache.Region, table))
 	}
 	return err
@@ -117,8 +122,6 @@ func printRoute(output textTable, route []diagnosis.Hop, budget time.Duration) {
 			note = hop.Node.DescribeCondition()
 		case i == 0 && hop.Node.Role != topology.RoleSource:
 			note = "has no upstream"
-		case hop.IsBypass:
-			note = "on a bypass stream"
 		case hop.Node.IsLeader:
 			note = "leader"
 		}

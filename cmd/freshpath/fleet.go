@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/control/fleet"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/settings"
@@ -17,8 +18,6 @@ import (
 
 // defaultHTTPAddress is that of the first cache of `cluster up` with the default base port.
 const defaultHTTPAddress = "127.0.0.1:7002"
-
-var rolesInStreamOrder = []topology.Role{topology.RoleSource, topology.RoleGateway, topology.RoleReplica, topology.RoleView, topology.RoleCache}
 
 // fleetFlags find every node of a cluster.
 type fleetFlags struct {
@@ -44,7 +43,7 @@ func (f fleetFlags) listManifestNodes() (nodes []topology.Node, err error) {
 
 func sortByRole(nodes []topology.Node) []topology.Node {
 	slices.SortStableFunc(nodes, func(a, b topology.Node) int {
-		return slices.Index(rolesInStreamOrder, a.Role) - slices.Index(rolesInStreamOrder, b.Role)
+		return slices.Index(diagnosis.Roles, a.Role) - slices.Index(diagnosis.Roles, b.Role)
 	})
 	return nodes
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/control/fleet"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
@@ -79,7 +80,7 @@ func readSentBytes(b *testing.B, pid int, descriptorName string) float64 {
 }
 
 func measureRoles(b *testing.B, manifest localcluster.Manifest) (usages []processUsage, measuredAt []time.Time) {
-	for _, role := range rolesInStreamOrder {
+	for _, role := range diagnosis.Roles {
 		usages, measuredAt = append(usages, measureUsage(b, manifest.SelectNodes(role, ""))), append(measuredAt, time.Now())
 	}
 	return usages, measuredAt
@@ -130,7 +131,7 @@ func printCosts(b *testing.B, label string, manifest localcluster.Manifest) {
 	time.Sleep(phaseDuration)
 	after, afterTimes := measureRoles(b, manifest)
 	var coreCount float64
-	for i, role := range rolesInStreamOrder {
+	for i, role := range diagnosis.Roles {
 		count := after[i].processCount
 		if count == 0 {
 			continue

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -132,7 +133,7 @@ func TestMembershipUnderLoad(t *testing.T) {
 	run := startLoad(t, cluster.GetManifest(), rates)
 	run.runStep("no change", func() { time.Sleep(settleDelay) })
 
-	for _, role := range rolesInStreamOrder {
+	for _, role := range diagnosis.Roles {
 		var joined topology.Node
 		var stop func()
 		run.runStep(fmt.Sprint("add a ", role), func() { joined, stop = cluster.joinNode(role, "r1", "") })

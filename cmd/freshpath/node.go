@@ -129,7 +129,9 @@ func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) 
 			cancel()
 		}()
 	}
-	options.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	processMetrics := prometheus.NewRegistry()
+	options.ProcessMetrics = prometheus.Gatherers{processMetrics}
+	processMetrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	go node.TuneGarbageCollector(ctx, self.Role, cmp.Or(options.Config, config.Default()).Cache.MaxMemory)
 	// Once the file has been replaced, the path that the kernel reports can be that of the old one.
 	executable, err := exec.LookPath(os.Args[0])

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,8 +22,9 @@ const (
 
 type statusCommand struct {
 	fleetFlags
-	All  bool `help:"List every node of a fleet of over 30, not only the first 10 that are not current."`
-	JSON bool `name:"json" help:"Print the findings, the paths, and every node's whole status document."`
+	All  bool     `help:"List every node of a fleet of over 30, not only the first 10 that are not current."`
+	Node []string `help:"List only these nodes: names, roles, regions or leader." placeholder:"NODES" xor:"output"`
+	JSON bool     `name:"json" xor:"output" help:"Print the findings, the paths, and every node's whole status document."`
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
@@ -40,9 +42,9 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	}
 	fleet, statuses := node.SurveyFleet(ctx, configuration, nodes)
 	if c.JSON {
-		err = printJSON(map[string]any{"findings": append([]diagnosis.Finding{}, fleet.Findings...), "paths": fleet.ListPathStates(), "rates": fleet.Rates, "nodes": statuses})
+		err = printJSON(map[string]any{"findings": append([]diagnosis.Finding{}, fleet.Findings...), "paths": fleet.Paths, "rates": fleet.Rates, "nodes": statuses})
 	} else {
-		err = printFleet(os.Stdout, fleet, statuses, c.All)
+		err = printFleet(os.Stdout, fleet, statuses, c.All, c.Node)
 	}
 	if err == nil && !slices.ContainsFunc(fleet.Nodes, func(member *diagnosis.Node) bool { return member.Failure == "" }) {
 		return errors.New("no node answers")
@@ -68,17 +70,23 @@ func (t textTable) printFindings(findings []diagnosis.Finding) {
 	}
 }
 
-// printFleet ends with the findings, which therefore stay on the screen. statuses are indexed as fleet.Nodes.
-func printFleet(output io.Writer, fleet *diagnosis.Fleet, statuses []node.Status, listsAllNodes bool) error {
+// printFleet starts with the paths, and ends with the findings, which therefore stay on the screen. statuses are indexed as fleet.Nodes.
+func printFleet(output io.Writer, fleet *diagnosis.Fleet, statuses []node.Status, listsAllNodes bool, selectors []string) error {
+	for _, selector := range selectors {
+		if !slices.ContainsFunc(fleet.Nodes, func(member *diagnosis.Node) bool { return matchesSelectors(member, selector) }) {
+			return fmt.Errorf("--node=%q matches no node: expected a name, a role, a region, or leader while there is one", selector)
+		}
+	}
 	table := newTextTable(output)
-	printNodes(table, fleet, statuses, listsAllNodes || len(statuses) <= maxListedNodeCount)
+	table.printLine("PATH\tSTATE\tBUDGET USED\tCLIENTS AFFECTED\tCAUSE")
+	for _, state := range fleet.SummarizePaths() {
+		table.printLine("%s\t%s\t%s\t%s\t%s", state.Path, state.State, state.DescribeBudgetUse(), state.DescribeImpact(), cmp.Or(state.DescribeCause(), "-"))
+	}
+	table.printLine("")
+	printNodes(table, fleet, statuses, listsAllNodes || len(selectors) > 0 || len(statuses) <= maxListedNodeCount, selectors)
 	table.printLine("REGION\tROLE\tNODES\tCURRENT\tLAGGING\tSILENT\tOLDEST")
 	for _, group := range fleet.ListGroups() {
 		table.printLine("%s\t%s\t%d\t%d\t%d\t%d\t%s", group.Region, group.Role, group.NodeCount, group.CurrentCount, group.LaggingCount, group.SilentCount, group.OldestAge)
-	}
-	table.printLine("\nPATH\tREGION\tPOLICY\tBUDGET\tAGE\tSTATE")
-	for _, state := range fleet.ListPathStates() {
-		table.printLine("%s\t%s\t%s\t%v\t%s\t%s", state.Path, state.Region, state.Policy, state.Budget, state.Age, state.Describe())
 	}
 	readyCount := 0
 	for _, status := range statuses {
@@ -86,16 +94,25 @@ func printFleet(output io.Writer, fleet *diagnosis.Fleet, statuses []node.Status
 			readyCount++
 		}
 	}
-	table.printLine("\n%d of %d nodes are ready. Escalations: %.0f/s of %d. Refused keys: %.0f/s.",
-		readyCount, len(statuses), fleet.Rates.Escalations, fleet.Config.Escalation.MaxRate, fleet.Rates.RefusedKeys)
+	table.printLine("\n%d of %d nodes are ready. Leader: %s. Escalations: %.0f/s of %d. Refused keys: %.0f/s.",
+		readyCount, len(statuses), cmp.Or(fleet.DescribeLeader(), "none"), fleet.Rates.Escalations, fleet.Config.Escalation.MaxRate, fleet.Rates.RefusedKeys)
 	table.printFindings(fleet.Findings)
 	return table.Flush()
 }
 
-func printNodes(table textTable, fleet *diagnosis.Fleet, statuses []node.Status, listsAllNodes bool) {
+func matchesSelectors(member *diagnosis.Node, selectors ...string) bool {
+	return len(selectors) == 0 || slices.ContainsFunc(selectors, func(selector string) bool {
+		return selector == member.Name || selector == string(member.Role) || selector == member.Region || selector == "leader" && member.IsLeader
+	})
+}
+
+func printNodes(table textTable, fleet *diagnosis.Fleet, statuses []node.Status, listsAllNodes bool, selectors []string) {
 	var rows []string
 	for i, status := range statuses {
 		member := fleet.Nodes[i]
+		if !matchesSelectors(member, selectors...) {
+			continue
+		}
 		progress := fmt.Sprintf("%s\t%d\t%s\t%s", status.Slots, status.AppliedIndex, member.GetAge(), describeState(status))
 		if member.Failure != "" {
 			progress = "-\t-\t-\t" + member.Failure
@@ -113,7 +130,7 @@ func printNodes(table textTable, fleet *diagnosis.Fleet, statuses []node.Status,
 	for _, row := range rows {
 		table.printLine("%s", row)
 	}
-	if len(rows) < len(statuses) {
+	if !listsAllNodes {
 		table.printLine("--all lists %d more nodes.", len(statuses)-len(rows))
 	}
 	table.printLine("")

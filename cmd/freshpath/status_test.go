@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,18 +50,21 @@ func TestMonitoringOnSecuredCluster(t *testing.T) {
 			require.NoError(t, err)
 			names := regexp.MustCompile(`\bfreshpath_\w+`).FindAllString(string(content), -1)
 			require.NotEmpty(t, names, fileName)
-			for _, name := range names {
+			for _, name := range slices.DeleteFunc(names, isConnectorMetric) {
 				require.True(t, regexp.MustCompile(`(?m)^`+name+`[ {]`).MatchString(exposition), "%s names metric=%s, which no node exports", fileName, name)
 			}
 		}
 	})
 }
 
+// isConnectorMetric reports whether only a PostgreSQL source has the metric. test/e2e checks those.
+func isConnectorMetric(name string) bool { return strings.HasPrefix(name, "freshpath_postgres_") }
+
 func TestStatusOfLargeFleetIsCompact(t *testing.T) {
 	var nodes []*diagnosis.Node
 	var statuses []node.Status
 	for i := range 835 {
-		role, ageMilliseconds := rolesInStreamOrder[1+i/3%3], int64(8000)
+		role, ageMilliseconds := diagnosis.Roles[2+i/3%3], int64(8000)
 		if i < 5 {
 			role, ageMilliseconds = topology.RoleSource, 20
 		}
@@ -70,7 +75,15 @@ func TestStatusOfLargeFleetIsCompact(t *testing.T) {
 		statuses = append(statuses, node.Status{IsReady: true, State: node.StateActive})
 	}
 	var output strings.Builder
-	require.NoError(t, printFleet(&output, diagnosis.NewFleet(config.Default(), nodes), statuses, false))
+	nodes[3].IsLeader = true
+	configuration := *config.Default()
+	configuration.Escalation.MaxBypassBandwidth = 0
+	fleet := diagnosis.NewFleet(&configuration, nodes, time.Now())
+	require.ErrorContains(t, printFleet(&output, fleet, statuses, false, []string{"r9"}), `--node="r9" matches no node`)
+	require.NoError(t, printFleet(&output, fleet, statuses, false, []string{"leader", nodes[800].Name}))
+	require.Regexp(t, `^PATH(?s:.*)\nNAME.*\nsource-3 .*\n\w+-800 .*\n\n(?s:.*)Leader: source-3\.`, output.String())
+	output.Reset()
+	require.NoError(t, printFleet(&output, fleet, statuses, false, nil))
 	require.Less(t, strings.Count(output.String(), "\n"), 70)
 	require.Regexp(t, `(?s)--all lists 825 more nodes.*835 of 835.*Cause: lagging replicas: [^\n]{1,200} and 271 more\n$`, output.String())
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -37,8 +38,8 @@ func (c *topologyGenerateCommand) Run() error {
 		region, role, hasRole := strings.Cut(group, ":")
 		for host := range strings.SplitSeq(hosts, ",") {
 			machine := localcluster.Machine{Host: strings.TrimSpace(host), Region: region, Role: topology.Role(strings.ToLower(role))}
-			if machine.Host == "" || hasRole && !slices.Contains(rolesInStreamOrder, machine.Role) {
-				return exitError{fmt.Errorf("%.80q: expected REGION=HOST,HOST,... or REGION:ROLE=HOST,... with a role of %v", argument, rolesInStreamOrder), exitUsage}
+			if machine.Host == "" || hasRole && !slices.Contains(diagnosis.Roles, machine.Role) {
+				return exitError{fmt.Errorf("%.80q: expected REGION=HOST,HOST,... or REGION:ROLE=HOST,... with a role of %v", argument, diagnosis.Roles), exitUsage}
 			}
 			machines = append(machines, machine)
 		}

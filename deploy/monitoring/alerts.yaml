@@ -3,10 +3,11 @@
 groups:
   - name: freshpath
     rules:
-      # 1 if the node is ready and within the lag threshold, otherwise 0.
+      # 1 if the node is ready and within the lag threshold, otherwise 0. A ready builder without an age has no views.
       - record: freshpath:node_current
         expr: |-
-          (freshpath_node_age_seconds <= bool freshpath_node_lag_threshold_seconds) * freshpath_node_ready
+          freshpath_node_ready{role="view"} and freshpath_node_age_seconds == +Inf
+          or (freshpath_node_age_seconds <= bool freshpath_node_lag_threshold_seconds) * freshpath_node_ready
       # The next three series exist only while their condition holds.
       - record: freshpath:source_unavailable
         expr: |-
@@ -76,6 +77,17 @@ groups:
           summary: "No node of {{ $labels.region }} is current, while other regions are."
           runbook: docs/runbook.md#freshpathregioncutoff
 
+      - alert: FreshpathGatewayLagging
+        expr: |-
+          freshpath:node_current{role="gateway"} == 0
+          unless on (job, region) freshpath:region_cut_off
+          unless on (job) freshpath:source_unavailable
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} lags, although the source is current."
+          runbook: docs/runbook.md#freshpathgatewaylagging
+
       - alert: FreshpathReplicasLagging
         expr: |-
           count by (job, region) (freshpath:node_current{role="replica"} == 0)
@@ -110,7 +122,9 @@ groups:
 
       - alert: FreshpathCapReached
         expr: |-
-          sum by (job) (rate(freshpath_escalation_keys_total{outcome="no_token"}[1m])) > 0
+          sum by (job) (rate(freshpath_cache_refusals_total{code="no_token"}[1m])) > 0
+          and on (job) 2 * sum by (job, node) (rate(freshpath_source_escalations_total[1m]))
+            >= on (job) group_left min by (job) (freshpath_source_max_escalation_rate) / count by (job) (up{role="source"})
           unless on (job) freshpath:source_unavailable
         for: 15s
         labels: {severity: warning}
@@ -129,13 +143,76 @@ groups:
 
       - alert: FreshpathReadsRefused
         expr: |-
-          sum by (job, path) (rate(freshpath_cache_refusals_total[1m]))
+          sum by (job, path) (rate(freshpath_cache_refusals_total{code!~"invalid_floor|too_large"}[1m]))
             / sum by (job, path) (rate(freshpath_cache_hits_total[1m]) + rate(freshpath_cache_misses_total[1m])) > 0.001
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the keys of {{ $labels.path }} are refused."
           runbook: docs/runbook.md#freshpathreadsrefused
+
+      - alert: FreshpathRowsFailed
+        expr: |-
+          max by (job, view) (freshpath_view_failed_rows) > 0
+          or max by (job, table) (freshpath_postgres_failed_rows) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} rows of {{ $labels.view }}{{ $labels.table }} cannot be evaluated or converted."
+          runbook: docs/runbook.md#freshpathrowsfailed
+
+      - alert: FreshpathViewMemoryHigh
+        expr: |-
+          sum without (view) (freshpath_view_memory_bytes) / freshpath_view_max_memory_bytes > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The views on {{ $labels.node }} use {{ $value | humanizePercentage }} of builder.max_memory."
+          runbook: docs/runbook.md#freshpathviewmemoryhigh
+
+      - alert: FreshpathViewOutOfMemory
+        expr: |-
+          freshpath_view_out_of_memory == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has dropped {{ $labels.view }}, which does not fit builder.max_memory."
+          runbook: docs/runbook.md#freshpathviewoutofmemory
+
+      - alert: FreshpathConnectorNotStreaming
+        expr: |-
+          freshpath_postgres_streaming == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} receives no changes from PostgreSQL."
+          runbook: docs/runbook.md#freshpathconnectornotstreaming
+
+      - alert: FreshpathTableBlocked
+        expr: |-
+          max by (job, table) (freshpath_postgres_table_state{state="blocked"}) == 1
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.table }} and its views are refused until its schema or its mapping is repaired."
+          runbook: docs/runbook.md#freshpathtableblocked
+
+      - alert: FreshpathTableLoading
+        expr: |-
+          max by (job, table) (freshpath_postgres_table_state{state="loading"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.table }} and its views are refused while it is loaded from PostgreSQL."
+          runbook: docs/runbook.md#freshpathtableloading
+
+      - alert: FreshpathWALRetained
+        expr: |-
+          max by (job, slot) (freshpath_postgres_retained_wal_bytes) > 4 * 1024 ^ 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replication slot {{ $labels.slot }} retains {{ $value | humanize1024 }}B of WAL."
+          runbook: docs/runbook.md#freshpathwalretained
 
       - alert: FreshpathWritesFailing
         expr: |-
@@ -157,11 +234,11 @@ groups:
 
       - alert: FreshpathCacheOverloaded
         expr: |-
-          rate(freshpath_resp_shed_keys_total[30s]) > 0 or rate(freshpath_http_shed_requests_total[30s]) > 0
+          rate(freshpath_node_shed_reads_total{role="cache"}[30s]) > 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} sheds {{ $value | humanize }} keys or HTTP reads a second."
+          summary: "{{ $labels.node }} sheds {{ $value | humanize }} reads a second."
           runbook: docs/runbook.md#freshpathcacheoverloaded
 
       - alert: FreshpathNodeDown

@@ -4,8 +4,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"os"
-	"os/exec"
 	"regexp"
 	"strings"
 	"sync"
@@ -19,11 +17,14 @@ import (
 
 var runsAlertTest = flag.Bool("alerts", false, "run TestFailuresFireAlerts, which takes about 2 minutes")
 
-// monitoringConfig has no bypass streams and a low cap, so that lag makes paths stale and a few reads reach the cap.
+// monitoringConfig has caches follow replicas, and a low cap, so that lag makes paths stale and a few reads reach the cap.
 const monitoringConfig = `
 paths:
   prices:       {tables: [price, card], budget: 2s, policy: escalate}
   stock_levels: {tables: [stock], budget: 2s, policy: degrade}
+  open_orders:  {tables: [open_orders], budget: 2s, policy: refuse}
+  order_status: {tables: [order], budget: 2s, policy: escalate}
+builder: {max_memory: 8MiB}
 escalation: {max_rate: 30, max_bypass_bandwidth: 0}
 `
 
@@ -45,7 +46,7 @@ var failureCases = []failureCase{
 	{
 		name: "fleet-wide lag", faults: []string{"lag replica 1m"}, repairs: []string{"heal"}, sendRequest: readManyKeys,
 		expectedOutputs: map[string]string{
-			"status":          `prices +r1 .*stale: lagging replicas, cap reached`,
+			"status":          `order_status +escalating .*\nprices +refused .*yes: .*no_token.*: lagging replicas, cap reached`,
 			"explain stock:a": `(?s)source-.*replica-.*cache-r1-0.*Read: degraded.*Cause: lagging replicas`,
 		},
 		expectedAlerts: []string{"ReplicasLagging", "CapReached", "PathStale", "ReadsRefused"},
@@ -54,28 +55,51 @@ var failureCases = []failureCase{
 	{
 		name: "stalled view builders", faults: []string{"lag view 1m"}, repairs: []string{"heal"},
 		expectedOutputs: map[string]string{
-			"status":         `(?s)prices +r1 [^\n]*stale: stalled view builder\n.*stock_levels +r1 [^\n]*fresh`,
-			"explain card:a": `(?s)view-r\d-0 +view.*Cause: stalled view builder`,
+			"status":                `open_orders +refused .*: stalled view builder\n.*\nprices +fresh .*\nstock_levels +fresh`,
+			"explain open_orders:a": `(?s)view-r\d-0 +view.*Cause: stalled view builder`,
 		},
 		expectedAlerts: []string{"ViewBuilderStalled"}, absentAlerts: []string{"ReplicasLagging"},
 	},
 	{
+		name: "delayed views", faults: []string{"delay view cache 8s"}, repairs: []string{"heal"},
+		expectedOutputs: map[string]string{
+			"status":                `(?s)open_orders +refused .*Cause: unknown cause: open_orders is refused in r1[^;]*; its age is`,
+			"explain open_orders:a": `(?s)Read: refused.*Path: refused in r1 since.*Cause: unknown cause`,
+		},
+		expectedAlerts: []string{"PathStale"}, absentAlerts: []string{"ViewBuilderStalled"},
+	},
+	{
+		name: "delayed commits", faults: []string{"delay cache source,gateway 40s"},
+		expectedOutputs: map[string]string{"status": `Cause: failing writes: no leader answers within 2s on cache-r1-0.* since`},
+	},
+	{
+		continuesPrecedingFault: true,
+
+		name: "delayed commits with traffic", repairs: []string{"heal"}, sendRequest: writeKey, expectedAlerts: []string{"WritesFailing"},
+		expectedOutputs: map[string]string{"status": `Cause: failing writes: 100% of [\d.]+ commits/s fail`},
+	},
+	{
+		name: "lagging gateway", faults: []string{"lag gateway-r2-0 1m"}, repairs: []string{"heal"},
+		expectedOutputs: map[string]string{"status": `(?s)prices +fresh.*Cause: lagging gateways: gateway-r2-0 [^\n]*\n$`},
+		expectedAlerts:  []string{"GatewayLagging"}, absentAlerts: []string{"PathStale", "ReplicasLagging"},
+	},
+	{
 		name: "cut-off region", faults: []string{"partition r3"}, repairs: []string{"heal"},
 		expectedOutputs: map[string]string{
-			"status":                      `prices +r2 .*fresh\nprices +r3 .*stale: cut-off region\n`,
+			"status":                      `prices +refused .*in r3 since .*: cut-off region\n`,
 			"explain price:a --region r3": `(?s)Read: refused: freshness budget exceeded.*Cause: cut-off region`,
 		},
 		expectedAlerts: []string{"RegionCutOff"}, absentAlerts: []string{"ReplicasLagging", "ViewBuilderStalled", "NoLeader"},
 	},
 	{
 		name: "no leader", faults: []string{"delay source source 5s"}, repairs: []string{"heal"},
-		expectedOutputs: map[string]string{"status": `prices +r1 .*stale: no leader\n`},
+		expectedOutputs: map[string]string{"status": `prices +refused .*: no leader\n`},
 		expectedAlerts:  []string{"NoLeader"}, absentAlerts: []string{"SourceOutage", "ReplicasLagging"},
 	},
 	{
 		name: "source outage", faults: []string{"kill source"}, sendRequest: writeKey,
 		expectedOutputs: map[string]string{
-			"status":          `prices +r1 .*stale: source outage\n`,
+			"status":          `prices +refused .*in r1, r2, r3 since .*: source outage\nstock_levels +degraded`,
 			"explain price:a": `(?s)Read: refused.*Cause: source outage: 0 of 3`,
 		},
 		expectedAlerts: []string{"SourceOutage", "NodeDown", "PathStale", "WritesFailing"}, absentAlerts: []string{"NoLeader", "ReplicasLagging", "RegionCutOff"},
@@ -125,7 +149,7 @@ func writeFeedBatch(ctx context.Context, session *freshpath.Session) {
 }
 
 func startMonitoredCluster(t *testing.T) *cluster {
-	c := startCluster(t, t.TempDir(), "--faults", "--replicas", "1", "--caches", "1", "--config", writeFile(t, "config.yaml", monitoringConfig))
+	c := startCluster(t, t.TempDir(), "--faults", "--gateways", "1", "--replicas", "1", "--caches", "1", "--config", writeFile(t, "config.yaml", monitoringConfig))
 	session := c.dialSession()
 	_, err := session.Commit(t.Context(), freshpath.Set("price:a", []byte("1")), freshpath.Set("stock:a", []byte("2")))
 	require.NoError(t, err)
@@ -171,13 +195,16 @@ func waitForOutput(t *testing.T, c *cluster, commandLine, pattern string) {
 
 func TestStatusAndExplainNameEachCause(t *testing.T) {
 	c := startMonitoredCluster(t)
-	waitForOutput(t, c, "explain card:a", `(?s)source-.*replica-.*view-.*cache-r1-0.*Read: fresh.*found=true`)
+	// A new client's first attempt only fetches the cache's time, which is no failed write.
+	require.NotRegexp(t, `transactions_total\{outcome="un\w+"\} [1-9]`, fetchMetrics(t, c.listNodes("cache")[0]))
+	waitForOutput(t, c, "explain card:a", `(?s)source-.*gateway-.*replica-[^\n]*\ncache-r1-0.*Read: fresh.*found=true`)
+	waitForOutput(t, c, "explain open_orders:a", `(?s)source-.*replica-.*view-.*cache-r1-0.*Read: fresh`)
 	for commandLine, expectedError := range map[string]string{"prize:a": "unknown table", "price:a --region r9": `region="r9" has no cache`} {
 		output, exitCode := c.runCommand("explain", strings.Fields(commandLine)...)
 		require.Equal(t, 1, exitCode)
 		require.Contains(t, output, expectedError)
 	}
-	const healthyOutput = `12 of 12 nodes are ready[^\n]*\n$`
+	const healthyOutput = `15 of 15 nodes are ready[^\n]*\n$`
 	for _, failure := range failureCases {
 		if failure.expectedOutputs != nil {
 			if !failure.continuesPrecedingFault {
@@ -191,12 +218,25 @@ func TestStatusAndExplainNameEachCause(t *testing.T) {
 		}
 	}
 	waitForOutput(t, c, "status", healthyOutput)
+	causeViewFailures(t, c, func(_, pattern string) { waitForOutput(t, c, "status", pattern) })
 }
 
-func TestExplainNamesCauseOfBypass(t *testing.T) {
+// causeViewFailures calls check after each of the failures that data causes.
+func causeViewFailures(t *testing.T, c *cluster, check func(alertName, statusPattern string)) {
+	session := c.dialSession()
+	commitValues(t, session, map[string]string{"order:{s}:u:bad": `{"status":1e999}`})
+	check("RowsFailed", `Cause: failed rows: open_orders has 1 on view-r1-0`)
+	for i := range 12 {
+		commitValues(t, session, map[string]string{fmt.Sprintf("order:{s}:u%d:1", i): fmt.Sprintf(`{"status":"placed","sku":"%0500000d"}`, i)})
+	}
+	check("ViewOutOfMemory", `open_orders +refused .*: view out of memory\n`)
+}
+
+func TestLaggingReplicasImpairNoPathByDefault(t *testing.T) {
 	c := startCluster(t, t.TempDir(), "--faults", "--regions", "1", "--sources", "1", "--replicas", "1", "--caches", "1")
 	c.injectFault("lag replica 1m")
-	waitForOutput(t, c, "explain order:a", `(?s)on a bypass stream.*Read: fresh.*Cause: lagging replicas`)
+	waitForOutput(t, c, "status", `(?s)order_status +fresh.*Cause: lagging replicas: replica-r1-0 \(age ([3-9]|\d\d)\.\d+s`)
+	waitForOutput(t, c, "explain order:a", `(?s)source-r1-0[^\n]*\ncache-r1-0.*Read: fresh`)
 }
 
 func TestFailuresFireAlerts(t *testing.T) {
@@ -230,39 +270,9 @@ func TestFailuresFireAlerts(t *testing.T) {
 		})
 	}
 	server.checkDashboardQueries(t)
+	causeViewFailures(t, c, func(alertName, _ string) {
+		waitUntil(t, alertName+" fired", func() bool { return server.isFiring(t, alertName) })
+	})
 	require.Zero(t, server.countSeries(t, `ALERTS{alertname="FreshpathSourceOutage"}`))
 	require.NotContains(t, fetchURL(t.Context(), "http://"+string(server)+"/api/v1/rules").body, `"health":"err"`)
-}
-
-// renderPage returns the DOM of target in Chromium.
-func renderPage(t *testing.T, target string) string {
-	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
-		"--disable-component-update", "--disable-sync", "--user-data-dir=" + t.TempDir(), "--dump-dom", target,
-	}
-	if os.Geteuid() == 0 {
-		arguments = append(arguments, "--no-sandbox")
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	content, err := exec.CommandContext(ctx, "chromium", arguments...).Output()
-	require.NoError(t, err)
-	return string(content)
-}
-
-func TestStatusPageInBrowser(t *testing.T) {
-	requireProgram(t, "chromium")
-	c := startCluster(t, t.TempDir(), "--faults", "--regions", "1", "--sources", "1", "--caches", "1")
-	waitForPage := func(pattern string) {
-		var page string
-		defer func() { t.Log(page) }()
-		waitUntil(t, "the page matched "+pattern, func() bool {
-			page = renderPage(t, "http://"+c.listNodes("cache")[0].HTTPAddress+"/")
-			return regexp.MustCompile(pattern).MatchString(page)
-		})
-	}
-	c.injectFault("lag replica-r1-0 1m")
-	waitForPage(`(?s)<title>freshpath: lagging replicas.*<td>order_status.*title="replica-r1-1 adds.* of 50000/s.*<li>replica-r1-0: age`)
-	c.injectFault("kill source")
-	waitForPage(`(?s)<title>freshpath: source outage.*class="failed">stale: source outage`)
 }

@@ -21,11 +21,20 @@ const (
 	CauseMemberRecovering Cause = "member waiting to recover"
 	CauseRegionCutOff     Cause = "cut-off region"
 	CauseLaggingMember    Cause = "lagging source member"
+	CauseLaggingGateways  Cause = "lagging gateways"
 	CauseLaggingReplicas  Cause = "lagging replicas"
 	CauseStalledView      Cause = "stalled view builder"
 	CauseLaggingCache     Cause = "lagging cache"
+	CauseRestore          Cause = "restore in progress"
+	CauseTableLoading     Cause = "table loading"
+	CauseTableBlocked     Cause = "table blocked"
+	CauseViewMemory       Cause = "view out of memory"
+	CauseFailedRows       Cause = "failed rows"
 	CauseCapReached       Cause = "cap reached"
+	CauseOverloadedCache  Cause = "overloaded cache"
+	CauseFailingWrites    Cause = "failing writes"
 	CauseNodeDown         Cause = "node down"
+	CauseUnknown          Cause = "unknown cause"
 )
 
 const (
@@ -38,15 +47,20 @@ const (
 type Finding struct {
 	Cause  Cause  `json:"cause"`
 	Detail string `json:"detail"`
-	// Regions are those whose paths it can make stale. It is empty if it makes none stale.
+	// Regions are those whose paths it can impair. It is empty if it impairs none.
 	Regions []string `json:"regions,omitempty"`
+	// Table, if set, limits that to one table and the views over it, and Path to one path.
+	Table string `json:"table,omitempty"`
+	Path  string `json:"path,omitempty"`
 }
 
-// SelectFindings returns the findings that can make table stale in region.
+// SelectFindings returns the findings that can impair table in region.
 func (f *Fleet) SelectFindings(region string, table *config.Table) []Finding {
 	return slices.DeleteFunc(slices.Clone(f.Findings), func(finding Finding) bool {
 		return !slices.Contains(finding.Regions, region) ||
-			finding.Cause == CauseStalledView && table.View == nil ||
+			finding.Path != "" && finding.Path != table.Path.Name ||
+			finding.Table != "" && finding.Table != table.Name && (table.View == nil || !slices.Contains(table.View.BaseTables, finding.Table)) ||
+			finding.Cause == CauseStalledView && !hasBuilders(table) ||
 			finding.Cause == CauseCapReached && table.Path.Policy != freshness.PolicyEscalate
 	})
 }
@@ -55,7 +69,7 @@ func (f *Fleet) SelectFindings(region string, table *config.Table) []Finding {
 // are not reported.
 func (f *Fleet) listFindings() []Finding {
 	members := f.listActive(topology.RoleSource, "")
-	isSourceCurrent := slices.ContainsFunc(members, f.IsCurrent)
+	isSourceCurrent := f.isSourceCurrent()
 	var findings []Finding
 	var affectedRegions []string
 	if !isSourceCurrent {
@@ -64,14 +78,15 @@ func (f *Fleet) listFindings() []Finding {
 	}
 	for _, member := range selectNodes(members, isRecovering) {
 		detail := member.Name + " waits for " + strings.TrimPrefix(member.WaitingFor, recoveryPrefix)
-		findings = append(findings, Finding{CauseMemberRecovering, detail, affectedRegions})
+		findings = append(findings, Finding{Cause: CauseMemberRecovering, Detail: detail, Regions: affectedRegions})
 	}
 	if isSourceCurrent {
 		findings = append(findings, f.diagnoseReadPath()...)
 	}
+	findings = slices.Concat(findings, f.diagnoseTables(), f.diagnoseTraffic())
 	silent := selectNodes(f.listActive("", ""), func(node *Node) bool { return !hasAnswered(node) })
 	if len(silent) > 0 {
-		findings = append(findings, Finding{CauseNodeDown, describeNodes(silent), f.listRegionsWithoutCache()})
+		findings = append(findings, Finding{Cause: CauseNodeDown, Detail: describeNodes(silent), Regions: f.listRegionsWithoutCache()})
 	}
 	return findings
 }
@@ -85,7 +100,7 @@ func (f *Fleet) diagnoseSource(members []*Node) Finding {
 	if f.Config.Postgres == nil && answeringCount > len(members)/2 {
 		cause = CauseNoLeader
 	}
-	return Finding{cause, detail + ": " + describeNodes(members), f.listRegions()}
+	return Finding{Cause: cause, Detail: detail + ": " + describeNodes(members), Regions: f.listRegions()}
 }
 
 // diagnoseReadPath requires a current source member.
@@ -94,7 +109,7 @@ func (f *Fleet) diagnoseReadPath() (findings []Finding) {
 	for _, region := range f.listRegions() {
 		if nodes := f.listActive("", region); f.isCutOff(nodes) {
 			detail := fmt.Sprintf("no node of %s is current, while other regions are: %s", region, describeNodes(nodes))
-			findings = append(findings, Finding{CauseRegionCutOff, detail, []string{region}})
+			findings = append(findings, Finding{Cause: CauseRegionCutOff, Detail: detail, Regions: []string{region}})
 			connected = selectNodes(connected, func(node *Node) bool { return node.Region != region })
 		}
 	}
@@ -103,10 +118,16 @@ func (f *Fleet) diagnoseReadPath() (findings []Finding) {
 			return node.Role == topology.RoleReplica && node.Slots.Covers(subscriber.Slots) && f.IsCurrent(node)
 		})
 	}
+	// Without gateways, the source members have their role.
+	gateways := f.listActive(topology.RoleGateway, "")
+	hasCurrentGateway := len(gateways) == 0 || slices.ContainsFunc(gateways, f.IsCurrent)
+	hasCurrentUpstream := func(subscriber *Node) bool {
+		return hasCurrentGateway && f.Config.Escalation.MaxBypassBandwidth > 0 || hasCurrentReplica(subscriber)
+	}
 	addFinding := func(cause Cause, role topology.Role, isAffected func(*Node) bool, listRegions func([]*Node) []string) {
 		nodes := selectNodes(connected, func(node *Node) bool { return node.Role == role && !f.IsCurrent(node) && isAffected(node) })
 		if len(nodes) > 0 {
-			findings = append(findings, Finding{cause, describeNodes(nodes), listRegions(nodes)})
+			findings = append(findings, Finding{Cause: cause, Detail: describeNodes(nodes), Regions: listRegions(nodes)})
 		}
 	}
 	// Subscribers fall back to other regions, so builders can affect every region, and replicas only the
@@ -115,16 +136,17 @@ func (f *Fleet) diagnoseReadPath() (findings []Finding) {
 		return listRegionsOf(selectNodes(connected, func(node *Node) bool { return node.Role == topology.RoleCache && !hasCurrentReplica(node) }))
 	}
 	listAllRegions := func([]*Node) []string { return f.listRegions() }
-	addFinding(CauseLaggingMember, topology.RoleSource, func(node *Node) bool { return hasAnswered(node) && !isRecovering(node) }, func([]*Node) []string { return nil })
-	addFinding(CauseLaggingReplicas, topology.RoleReplica, func(node *Node) bool { return hasAnswered(node) || !hasCurrentReplica(node) }, listUnservedRegions)
-	addFinding(CauseStalledView, topology.RoleView, func(node *Node) bool { return !hasAnswered(node) || hasCurrentReplica(node) }, listAllRegions)
-	addFinding(CauseLaggingCache, topology.RoleCache, func(node *Node) bool {
-		return hasAnswered(node) && node.Streams[baseDataset].GetAge() > f.LagThreshold && hasCurrentReplica(node)
-	}, listRegionsOf)
-	if f.Rates.TokenlessKeys > 0 {
-		detail := fmt.Sprintf("%.0f keys/s get no token; the source receives %.0f/s of max_rate=%d", f.Rates.TokenlessKeys, f.Rates.Escalations, f.Config.Escalation.MaxRate)
-		findings = append(findings, Finding{CauseCapReached, detail, listRegionsOf(selectNodes(f.Nodes, func(node *Node) bool { return node.Rates.TokenlessKeys > 0 }))})
+	listNoRegions := func([]*Node) []string { return nil }
+	addFinding(CauseLaggingMember, topology.RoleSource, func(node *Node) bool { return hasAnswered(node) && !isRecovering(node) }, listNoRegions)
+	if !hasCurrentGateway {
+		return append(findings, Finding{Cause: CauseLaggingGateways, Detail: "none is current: " + describeNodes(gateways), Regions: f.listRegions()})
 	}
+	addFinding(CauseLaggingGateways, topology.RoleGateway, hasAnswered, listNoRegions)
+	addFinding(CauseLaggingReplicas, topology.RoleReplica, func(node *Node) bool { return hasAnswered(node) || !hasCurrentReplica(node) }, listUnservedRegions)
+	addFinding(CauseStalledView, topology.RoleView, func(node *Node) bool { return !hasAnswered(node) || hasCurrentUpstream(node) }, listAllRegions)
+	addFinding(CauseLaggingCache, topology.RoleCache, func(node *Node) bool {
+		return hasAnswered(node) && (!node.IsReady || node.Streams[baseDataset].GetAge() > f.LagThreshold) && hasCurrentUpstream(node)
+	}, listRegionsOf)
 	return findings
 }
 
@@ -135,10 +157,14 @@ func (f *Fleet) isCutOff(nodes []*Node) bool {
 	})
 }
 
+// listRegionsWithoutCache returns the regions in which every cache of some shard is silent.
 func (f *Fleet) listRegionsWithoutCache() []string {
-	return slices.DeleteFunc(f.listRegions(), func(region string) bool {
-		return slices.ContainsFunc(f.listActive(topology.RoleCache, region), hasAnswered)
-	})
+	caches := f.listActive(topology.RoleCache, "")
+	return listRegionsOf(selectNodes(caches, func(silent *Node) bool {
+		return !hasAnswered(silent) && !slices.ContainsFunc(caches, func(other *Node) bool {
+			return other.Region == silent.Region && other.Slots.Covers(silent.Slots) && hasAnswered(other)
+		})
+	}))
 }
 
 func listRegionsOf(nodes []*Node) (regions []string) {

@@ -1,6 +1,8 @@
-// Package diagnosis derives, from the status documents of a fleet, the age of each path, the route of
-// each table, and the cause of any staleness. It does no I/O and needs no source member to answer.
+// Package diagnosis derives, from the status documents of a fleet, what clients get on each path, the route
+// of each table, and the cause of any failure. It does no I/O and needs no source member to answer.
 // `freshpath status`, `freshpath explain` and the status page all print its results.
+//
+// Invariant: a path that is not fresh, or a failing write, always has a finding (TestImpairmentAlwaysHasFinding).
 package diagnosis
 
 import (
@@ -13,6 +15,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 )
+
+// Roles lists upstream roles first.
+var Roles = []topology.Role{topology.RoleSource, topology.RoleGateway, topology.RoleReplica, topology.RoleView, topology.RoleCache}
 
 // Age is an upper bound of staleness.
 type Age time.Duration
@@ -52,27 +57,35 @@ type Report struct {
 	IsReady    bool   `json:"is_ready"`
 	IsLeader   bool   `json:"is_leader"`
 	WaitingFor string `json:"waiting_for"`
-	// Streams are a cache's, by dataset, and BypassWindows by path. Views are a view builder's, by name.
-	Streams       map[string]Stream `json:"streams"`
-	BypassWindows map[string]Stream `json:"bypass_windows"`
-	Views         map[string]Stream `json:"views"`
+	Rates      Rates  `json:"rates"`
+	// Streams are a cache's, by dataset. CannotCommit says that it has no route to a leader.
+	Streams      map[string]Stream `json:"streams"`
+	CannotCommit bool              `json:"cannot_commit"`
+	// Views are a view builder's, by name.
+	Views map[string]View `json:"views"`
+	// TableProblems are a PostgreSQL connector's.
+	TableProblems []TableProblem `json:"table_problems"`
 }
 
-// Rates are per second.
-type Rates struct {
-	// Escalations and BypassBytes are counted on source members.
-	Escalations float64 `json:"escalations"`
-	BypassBytes float64 `json:"bypass_bytes"`
-	// TokenlessKeys were to be escalated and got no token. They and RefusedKeys are counted on caches.
-	TokenlessKeys float64 `json:"tokenless_keys"`
-	RefusedKeys   float64 `json:"refused_keys"`
+// View is one view on one builder.
+type View struct {
+	Stream
+	State          string `json:"state"`
+	FailedRowCount int    `json:"failed_row_count"`
+}
+
+// TableProblem is a table that is not ready, or has failed rows.
+type TableProblem struct {
+	Table          string `json:"table"`
+	State          string `json:"state"`
+	Cause          string `json:"cause"`
+	FailedRowCount int    `json:"failed_row_count"`
 }
 
 // Node is one member of the topology with what it reported.
 type Node struct {
 	topology.Node
 	Report
-	Rates Rates
 	// Failure is why the node gave no Report, or "".
 	Failure string
 }
@@ -86,21 +99,26 @@ type Fleet struct {
 	// Rates are the sums over Nodes.
 	Rates    Rates
 	Findings []Finding
+	// Paths are by path, tightest first, and then by region.
+	Paths      []PathState
+	SurveyedAt time.Time
 
 	nodesByName map[string]*Node
 }
 
 // NewFleet diagnoses nodes.
-func NewFleet(configuration *config.Config, nodes []*Node) *Fleet {
-	f := &Fleet{Config: configuration, Nodes: nodes, LagThreshold: Age(stream.ComputeEjectionThreshold(configuration)), nodesByName: map[string]*Node{}}
+func NewFleet(configuration *config.Config, nodes []*Node, surveyedAt time.Time) *Fleet {
+	f := &Fleet{
+		Config: configuration, Nodes: nodes, SurveyedAt: surveyedAt.UTC(),
+		LagThreshold: Age(stream.ComputeEjectionThreshold(configuration)), nodesByName: map[string]*Node{},
+	}
 	for _, node := range nodes {
 		f.nodesByName[node.Name] = node
-		f.Rates.Escalations += node.Rates.Escalations
-		f.Rates.BypassBytes += node.Rates.BypassBytes
-		f.Rates.TokenlessKeys += node.Rates.TokenlessKeys
-		f.Rates.RefusedKeys += node.Rates.RefusedKeys
+		f.Rates.AddScaled(node.Rates, 1)
 	}
 	f.Findings = f.listFindings()
+	f.Paths = f.listPathStates()
+	f.Findings = append(f.Findings, f.listUnexplainedPaths()...)
 	return f
 }
 
@@ -112,13 +130,29 @@ func (f *Fleet) IsCurrent(node *Node) bool {
 	return node.IsReady && (node.GetAge() <= f.LagThreshold || isBuilderWithoutViews(node))
 }
 
+// isBuilderWithoutViews relies on a builder being unready while the age of one of its views is unknown.
 func isBuilderWithoutViews(node *Node) bool {
-	return node.Role == topology.RoleView && len(node.Views) == 0 && node.GetAge() == UnknownAge
+	return node.Role == topology.RoleView && node.IsReady && node.GetAge() == UnknownAge
 }
 
-// ListEjectedReplicas returns the active replicas that subscribers leave whenever another is current.
-func (f *Fleet) ListEjectedReplicas() []*Node {
-	return selectNodes(f.listActive(topology.RoleReplica, ""), func(node *Node) bool { return !f.IsCurrent(node) })
+func (f *Fleet) isSourceCurrent() bool {
+	return slices.ContainsFunc(f.listActive(topology.RoleSource, ""), f.IsCurrent)
+}
+
+// DescribeLeader returns the names of the current members that lead, or "".
+func (f *Fleet) DescribeLeader() string {
+	var names []string
+	for _, node := range f.Nodes {
+		if node.IsLeader && f.IsCurrent(node) {
+			names = append(names, node.Name)
+		}
+	}
+	return joinLimited(names)
+}
+
+// ListNodesByUrgency returns every node, with those that are not current first.
+func (f *Fleet) ListNodesByUrgency() []*Node {
+	return append(selectNodes(f.Nodes, func(node *Node) bool { return !f.IsCurrent(node) }), selectNodes(f.Nodes, f.IsCurrent)...)
 }
 
 // listActive returns the nodes that are routed to. An empty role or region matches all.
@@ -136,6 +170,8 @@ func selectNodes(nodes []*Node, isSelected func(*Node) bool) []*Node {
 
 func hasAnswered(node *Node) bool { return node.Failure == "" }
 
+func isUnready(node *Node) bool { return !node.IsReady }
+
 // Group summarizes the active nodes of one role in one region.
 type Group struct {
 	Region string
@@ -149,7 +185,7 @@ type Group struct {
 // ListGroups returns the groups by region, upstream roles first.
 func (f *Fleet) ListGroups() (groups []Group) {
 	for _, region := range f.listRegions() {
-		for _, role := range []topology.Role{topology.RoleSource, topology.RoleGateway, topology.RoleReplica, topology.RoleView, topology.RoleCache} {
+		for _, role := range Roles {
 			nodes := f.listActive(role, region)
 			if len(nodes) == 0 {
 				continue

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/betterfield/freshpath/internal/control/diagnosis"
@@ -18,6 +19,9 @@ import (
 
 func (n *node) startHTTP() error {
 	n.registerMetrics()
+	if role := n.env.Self.Role; role == topology.RoleSource || role == topology.RoleCache {
+		n.startTask(n.sampleRates)
+	}
 	startingRoutes := n.newCommonRoutes()
 	startingRoutes.HandleFunc("/", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Retry-After", "1")
@@ -49,7 +53,7 @@ func (n *node) startHTTP() error {
 // newCommonRoutes returns the routes that every role has.
 func (n *node) newCommonRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(n.options.Metrics, promhttp.HandlerOpts{}))
+	routes.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{n.options.Metrics, n.options.ProcessMetrics}, promhttp.HandlerOpts{}))
 	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
 		writeText(response, http.StatusOK, "ok")
 	})
@@ -63,13 +67,7 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 			writeText(response, http.StatusServiceUnavailable, "not ready: "+status.DescribeWait())
 		}
 	})
-	routes.HandleFunc("GET /v1/status", func(response http.ResponseWriter, request *http.Request) {
-		status := n.getStatus()
-		if request.URL.Query().Has(countersParameter) {
-			status.Counters = n.readCounters()
-		}
-		writeJSON(response, status)
-	})
+	routes.HandleFunc("GET /v1/status", func(response http.ResponseWriter, _ *http.Request) { writeJSON(response, n.getStatus()) })
 	routes.HandleFunc("GET /v1/topology", func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Get("format") == "prometheus" {
 			writeJSON(response, listScrapeTargets(n.env.Topology.Load()))

@@ -27,12 +27,14 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/frontend/httpapi"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -82,6 +84,8 @@ type Options struct {
 	Logger             *slog.Logger
 	// Metrics defaults to an empty registry.
 	Metrics Registry
+	// ProcessMetrics are added to /metrics. They are costly, and unlike Metrics are not sampled every second.
+	ProcessMetrics prometheus.Gatherers
 }
 
 func (o *Options) applyDefaults() {
@@ -103,6 +107,8 @@ type node struct {
 	options   Options
 	env       *environment.Environment
 	settings  *settings.Store
+	rates     atomic.Pointer[diagnosis.Rates]
+	forwarder atomic.Pointer[forwarding.Forwarder]
 	startedAt time.Time
 	// startID differs between two runs.
 	startID string

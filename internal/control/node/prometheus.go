@@ -15,7 +15,7 @@ var (
 	lagThresholdMetric = prometheus.NewDesc("freshpath_node_lag_threshold_seconds", "Age above which subscribers leave a node.", nil, nil)
 	leaderMetric       = prometheus.NewDesc("freshpath_source_is_leader", "1 if the member believes that it leads, otherwise 0.", nil, nil)
 	maxRateMetric      = prometheus.NewDesc("freshpath_source_max_escalation_rate", "escalation.max_rate, for the whole cluster.", nil, nil)
-	pathAgeMetric      = prometheus.NewDesc("freshpath_path_age_seconds", "Age of the path's oldest table on this cache, bypass windows included; +Inf while it is unknown.", []string{"path"}, nil)
+	pathAgeMetric      = prometheus.NewDesc("freshpath_path_age_seconds", "Age of the path's oldest table on this cache; +Inf while it is unknown.", []string{"path"}, nil)
 	pathFreshAgeMetric = prometheus.NewDesc("freshpath_path_max_fresh_age_seconds", "The path's budget less its delivery reserve.", []string{"path"}, nil)
 )
 

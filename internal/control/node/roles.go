@@ -75,6 +75,7 @@ func (n *node) handOver() {
 // startFrontEnds serves the Redis protocol, the Go client and the HTTP key routes of a cache.
 func (n *node) startFrontEnds(reader *cache.Cache) error {
 	forwarder := forwarding.New(n.env)
+	n.forwarder.Store(forwarder)
 	forwarder.GetStreamAge = reader.GetBaseAge
 	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })
 	detector := liveness.New(n.env, reader.GetBaseAge)

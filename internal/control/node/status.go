@@ -13,6 +13,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -47,8 +48,10 @@ type Status struct {
 	// WallTime is the node's calendar clock. No age derives from it.
 	WallTime      time.Time `json:"wall_time"`
 	UptimeSeconds int64     `json:"uptime_s"`
-	// Counters are present on GET /v1/status?counters.
-	Counters *Counters `json:"counters,omitempty"`
+	// Rates cover the last few seconds, on source members and caches.
+	Rates *diagnosis.Rates `json:"rates,omitempty"`
+	// CannotCommit says that a cache has no route on which a transaction would reach a leader in time.
+	CannotCommit bool `json:"cannot_commit,omitempty"`
 	// Details are the role's own fields, at the top level of the document.
 	Details map[string]any `json:"-"`
 }
@@ -109,7 +112,7 @@ func (n *node) getStatus() Status {
 		self, state = listed, cmp.Or(string(listed.State), StateActive)
 	}
 	status := Status{
-		State: state, Versions: versions, SettingsError: n.settings.GetFailure(), StartID: n.startID,
+		State: state, Versions: versions, SettingsError: n.settings.GetFailure(), StartID: n.startID, Rates: n.rates.Load(),
 		Name: self.Name, Role: self.Role, Region: self.Region, Slots: self.Slots.String(),
 		AppliedIndex: uint64(role.AppliedIndex), IsReady: role.IsReady, Details: role.Details,
 		ClusterID: n.env.Endpoint.GetClusterID(), Version: GetVersion(),
@@ -118,6 +121,9 @@ func (n *node) getStatus() Status {
 	if self.Role == topology.RoleCache && status.IsReady && n.env.Config.Load().Restore.IsRunning {
 		status.IsReady, status.Details = false, map[string]any{"waiting_for": config.RestoringReason}
 		maps.Copy(status.Details, role.Details)
+	}
+	if forwarder := n.forwarder.Load(); forwarder != nil && n.env.Config.Load().Postgres == nil {
+		status.CannotCommit = !forwarder.CanReachLeader()
 	}
 	if role.Moment != freshness.UnknownMoment {
 		status.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(role.Moment.ComputeAge(n.env.Clock.Now())))
@@ -151,6 +157,9 @@ func (n *node) registerMetrics() {
 	register("wall_time_seconds", "The node's calendar clock, in Unix time. No age derives from it.",
 		func(status Status) float64 { return float64(status.WallTime.UnixMilli()) / 1000 })
 	n.env.Metrics.MustRegister(budgetCollector{n})
+	n.env.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "freshpath_node_shed_reads_total", Help: "Reads refused without a lookup because the node was overloaded, on any protocol.",
+	}, func() float64 { return float64(n.env.Admission.GetRefusedCount()) }))
 	n.env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_node_info", Help: "Always 1. The labels identify the node.",
 		ConstLabels: prometheus.Labels{"name": n.env.Self.Name, "role": string(n.env.Self.Role), "region": n.env.Self.Region, "version": GetVersion()},

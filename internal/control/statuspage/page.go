@@ -1,42 +1,56 @@
 // Package statuspage serves a diagnosis.Fleet as an HTML page that refreshes itself.
 //
 // Invariants:
-//   - The page has no script and loads nothing, and names and reasons stay text (TestPageEscapesText).
+//   - The page loads nothing from other hosts, and names and reasons stay text (TestPageEscapesText).
 //   - Nothing of a request reaches the survey, and viewers share one survey (TestViewersShareOneSurvey).
+//   - A page that its node no longer updates says so within seconds (TestStatusPageInBrowser, in test/e2e).
 package statuspage
 
 import (
 	"bytes"
+	"crypto/sha256"
 	_ "embed"
+	"encoding/base64"
+	"fmt"
 	"html/template"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/control/diagnosis"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 const (
 	minRefreshInterval = 2 * time.Second
-	// refreshIntervalPerNode bounds the status requests of a large fleet to 200 a second.
+	// refreshIntervalPerNode bounds the status requests of a large fleet to 100 a second.
 	refreshIntervalPerNode = 10 * time.Millisecond
-	contentSecurityPolicy  = "default-src 'none'; style-src 'unsafe-inline'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 )
 
 //go:embed page.html
 var pageSource string
 
+//go:embed page.js
+var pageScript []byte
+
+var contentSecurityPolicy = fmt.Sprintf(
+	"default-src 'none'; script-src 'sha256-%s'; connect-src 'self'; style-src 'unsafe-inline'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+	base64.StdEncoding.EncodeToString(new(sha256.Sum256(pageScript))[:]))
+
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-	"isKnown":      func(age diagnosis.Age) bool { return age != diagnosis.UnknownAge },
-	"convertToMiB": func(byteCount float64) float64 { return byteCount / (1 << 20) },
+	"isKnown": func(age diagnosis.Age) bool { return age != diagnosis.UnknownAge },
+	// A bar past the budget is scaled to fit, so that it still shows every layer.
+	"computeBarPercent": func(state diagnosis.PathState, hop diagnosis.Hop) float64 {
+		return state.ComputeBudgetPercent(hop.AddedAge) / max(1, state.ComputeBudgetPercent(state.Age)/100)
+	},
 }).Parse(pageSource))
 
 type pageData struct {
 	*diagnosis.Fleet
-	NodeName           string
-	SurveyedAt         time.Time
-	RefreshSeconds     int
-	MaxBypassBandwidth float64
+	NodeName       string
+	RefreshSeconds int
+	Roles          []topology.Role
+	Script         template.JS
 }
 
 type handler struct {
@@ -76,8 +90,8 @@ func (h *handler) renderPage() ([]byte, error) {
 	refreshInterval := max(minRefreshInterval, time.Duration(len(fleet.Nodes))*refreshIntervalPerNode).Truncate(time.Second)
 	var content bytes.Buffer
 	if err := pageTemplate.Execute(&content, pageData{
-		Fleet: fleet, NodeName: h.nodeName, SurveyedAt: time.Now().UTC(), RefreshSeconds: int(refreshInterval.Seconds()),
-		MaxBypassBandwidth: float64(fleet.Config.Escalation.MaxBypassBandwidth),
+		Fleet: fleet, NodeName: h.nodeName, RefreshSeconds: int(refreshInterval.Seconds()),
+		Roles: diagnosis.Roles, Script: template.JS(pageScript),
 	}); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package statuspage
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -30,11 +31,12 @@ func TestPageEscapesText(t *testing.T) {
 			Report: diagnosis.Report{WaitingFor: markup, Streams: map[string]diagnosis.Stream{"base": {AgeMilliseconds: new(int64(500))}}},
 		})
 	}
-	response := fetchPage(t, NewHandler(markup, func() *diagnosis.Fleet { return diagnosis.NewFleet(config.Default(), nodes) }))
+	response := fetchPage(t, NewHandler(markup, func() *diagnosis.Fleet { return diagnosis.NewFleet(config.Default(), nodes, time.Now()) }))
 	require.Equal(t, http.StatusOK, response.Code)
-	require.Contains(t, response.Body.String(), `style="width: 25.00%" title="cache&#34;&gt;&lt;script`)
-	require.NotContains(t, response.Body.String(), "<script")
-	require.NotContains(t, response.Body.String(), "//")
+	content := strings.Replace(response.Body.String(), "<script>"+string(pageScript)+"</script>", "", 1)
+	require.Contains(t, content, `style="width: 25.00%" title="source&#34;&gt;&lt;script`)
+	require.NotContains(t, content, "<script")
+	require.NotContains(t, content, "//")
 	require.Contains(t, response.Header().Get("Content-Security-Policy"), "default-src 'none'")
 }
 
@@ -43,7 +45,7 @@ func TestViewersShareOneSurvey(t *testing.T) {
 		surveyCount := 0
 		page := NewHandler("cache", func() *diagnosis.Fleet {
 			surveyCount++
-			return diagnosis.NewFleet(config.Default(), nil)
+			return diagnosis.NewFleet(config.Default(), nil, time.Now())
 		})
 		var viewers sync.WaitGroup
 		for range 20 {
@@ -52,7 +54,7 @@ func TestViewersShareOneSurvey(t *testing.T) {
 		viewers.Wait()
 		require.Equal(t, 1, surveyCount)
 		time.Sleep(minRefreshInterval)
-		require.Contains(t, fetchPage(t, page).Body.String(), `http-equiv="refresh" content="2"`)
+		require.Contains(t, fetchPage(t, page).Body.String(), `data-refresh-seconds="2"`)
 		require.Equal(t, 2, surveyCount)
 	})
 }

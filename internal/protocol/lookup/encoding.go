@@ -184,7 +184,7 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 			if text := decoder.ReadBytes(); string(text) != reason {
 				reason = string(text)
 			}
-			if decoder.IsMalformed() || state == StatePending || Code(flags>>codeShift) >= codeCount {
+			if decoder.IsMalformed() || state == StatePending || Code(flags>>codeShift) >= CodeCount {
 				return codec.ErrMalformed
 			}
 			visit(position, Answer{State: state, Code: Code(flags >> codeShift), Reason: reason})

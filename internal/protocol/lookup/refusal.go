@@ -25,7 +25,8 @@ const (
 	CodeRowFailed
 	// CodeTooLarge says that the values of the read exceed keyspace.MaxReadBytes.
 	CodeTooLarge
-	codeCount
+	// CodeCount is the number of codes.
+	CodeCount
 )
 
 // IsFinal reports whether another node must not be asked after a refusal with this code.
@@ -33,7 +34,7 @@ func (c Code) IsFinal() bool { return c >= CodeInvalidFloor }
 
 // String returns the name that the client protocols use.
 func (c Code) String() string {
-	return [codeCount]string{
+	return [CodeCount]string{
 		"unavailable", "budget_exceeded", "floor_not_reached", "no_snapshot", "invalid_floor",
 		"no_token", "overloaded", "deadline_exceeded", "row_failed", "too_large",
 	}[c]

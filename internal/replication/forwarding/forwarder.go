@@ -41,7 +41,9 @@ type Forwarder struct {
 	clockID       uint64
 	startedAt     clock.Time
 	outcomeCounts [commit.OutcomeInvalid + 1]prometheus.Counter
-	resendCount   prometheus.Counter
+	// expiredCount is for attempts that their own expiry refused, as it does a healthy client's first one.
+	expiredCount prometheus.Counter
+	resendCount  prometheus.Counter
 
 	isStopped bool
 	lanes     [laneCount]lane
@@ -64,11 +66,13 @@ func (f *Forwarder) registerMetrics() {
 	for outcome, name := range [len(f.outcomeCounts)]string{"unknown", "committed", "conflict", "unavailable", "invalid"} {
 		f.outcomeCounts[outcome] = outcomes.WithLabelValues(name)
 	}
+	f.expiredCount = outcomes.WithLabelValues("expired")
 	f.resendCount = metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_forwarding_resent_batches_total", Help: "Batches sent again after a change of the leader or the gateway."})
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_forwarding_queued_bytes", Help: "Transactions that wait on this cache."}, func() float64 {
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_forwarding_queued_bytes", Help: "Transactions without a result, which wait on this cache or in the leader's queue."}, func() float64 {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return float64(f.lanes[laneInteractive].queuedCost + f.lanes[laneBulk].queuedCost)
+		interactive, bulk := &f.lanes[laneInteractive], &f.lanes[laneBulk]
+		return float64(interactive.queuedCost + interactive.sentCost + bulk.queuedCost + bulk.sentCost)
 	})
 }
 
@@ -167,7 +171,11 @@ func (f *Forwarder) reportFailure(entry submission, mayCommit bool, result commi
 	default:
 		result.Outcome = commit.OutcomeUnavailable
 	}
-	f.outcomeCounts[result.Outcome].Inc()
+	if result.CacheTime.ClockID != 0 && !mayCommit {
+		f.expiredCount.Inc()
+	} else {
+		f.outcomeCounts[result.Outcome].Inc()
+	}
 	entry.onResult(result)
 }
 

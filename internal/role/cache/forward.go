@@ -81,6 +81,7 @@ func (p *pendingRead) forwardItems(items []*lookup.Item) {
 			groups[route] = append(groups[route], item)
 		} else {
 			item.Refuse(fmt.Sprintf("no cache found for slot=%d: node=%s holds slots=%s", keyspace.ComputeSlot(item.Key), p.layout.self.Name, p.layout.self.Slots))
+			p.countRefusal(item, lookup.CodeUnavailable)
 		}
 	}
 	for route, group := range groups {
@@ -102,6 +103,8 @@ func (p *pendingRead) forwardGroup(route *cacheRoute, items []*lookup.Item) {
 	})
 	for i, item := range items {
 		item.Answer = batch.Items[i].Answer
+		// The key's owner has counted any other refusal.
+		p.countRefusal(item, lookup.CodeUnavailable, lookup.CodeDeadlineExceeded)
 	}
 	p.finishPart()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 const (
@@ -20,10 +21,12 @@ const (
 const (
 	counterHits = iota
 	counterMisses
-	counterRefusals
+	counterDegraded
 	counterEscalations
 	counterForwarded
-	counterCount
+	// counterRefusals is the first of one counter for each lookup.Code.
+	counterRefusals
+	counterCount = counterRefusals + int(lookup.CodeCount)
 )
 
 // The kinds of fetches.
@@ -35,8 +38,8 @@ const (
 	fetchKindCount
 )
 
-// pathCounters has one cache line for each stripe, so that reads on different cores rarely share one.
-type pathCounters [counterStripeCount][cacheLineBytes / 8]atomic.Uint64
+// pathCounters has whole cache lines for each stripe, so that reads on different cores rarely share one.
+type pathCounters [counterStripeCount][(8*counterCount + cacheLineBytes - 1) &^ (cacheLineBytes - 1) / 8]atomic.Uint64
 
 func (p *pathCounters) add(stripeIndex, counter int, delta uint64) {
 	if delta != 0 {
@@ -63,10 +66,10 @@ type metrics struct {
 	uncoveredFills, refilledEntries, repeatedSnapshots prometheus.Counter
 	resets, windowTruncations                          *prometheus.CounterVec
 
-	pathCounts                        [counterCount]*prometheus.Desc
+	pathCounts                        [counterRefusals]*prometheus.Desc
 	entries, residentBytes, evictions *prometheus.Desc
 	streamAge, streamPosition         *prometheus.Desc
-	windowBytes                       *prometheus.Desc
+	windowBytes, refusals             *prometheus.Desc
 }
 
 func newMetrics(c *Cache) *metrics {
@@ -84,13 +87,14 @@ func newMetrics(c *Cache) *metrics {
 		resets:            newCounters("stream_resets_total", "Starts of a stream and gaps in it. Each invalidates the dataset's entries.", "dataset"),
 		windowTruncations: newCounters("window_truncations_total", "Times that a window reached its memory limit and discarded changes that the replicas lack.", "dataset"),
 		repeatedSnapshots: newCounters("repeated_snapshots_total", "Batches that needed a second round to reach one as-of.").WithLabelValues(),
-		pathCounts: [counterCount]*prometheus.Desc{
+		pathCounts: [counterRefusals]*prometheus.Desc{
 			describe("hits_total", "Keys answered fresh from a resident entry, without waiting.", "path"),
 			describe("misses_total", "Keys that were not resident, too old, below their floor, or of another shard.", "path"),
-			describe("refusals_total", "Keys refused by policy.", "path"),
+			describe("degraded_total", "Keys answered with the label degraded.", "path"),
 			describe("escalations_total", "Keys that were passed on towards the source.", "path"),
 			describe("forwarded_total", "Keys sent to a cache of another shard.", "path"),
 		},
+		refusals:       describe("refusals_total", "Keys refused, by refusal code.", "path", "code"),
 		entries:        describe("entries", "Resident entries."),
 		residentBytes:  describe("resident_bytes", "Memory of the entries and their index."),
 		evictions:      describe("evictions_total", "Entries evicted by the memory limit."),
@@ -138,6 +142,9 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	for path, counters := range paths {
 		for counter, description := range m.pathCounts {
 			output <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(counters.computeTotal(counter)), path)
+		}
+		for code := range lookup.CodeCount {
+			output <- prometheus.MustNewConstMetric(m.refusals, prometheus.CounterValue, float64(counters.computeTotal(counterRefusals+int(code))), path, code.String())
 		}
 	}
 	current := m.cache.layout.Load()

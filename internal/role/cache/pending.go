@@ -127,10 +127,24 @@ func (p *pendingRead) startSecondRounds(requests [][]lookup.Item) {
 		p.cache.startWork(func() {
 			request := &lookup.Batch{Items: items}
 			request.SetHeader(p.batch.GetHeader())
-			if lookup.CompleteSnapshots(request, p.cache.env.Clock, p.readNested); p.openPartCount.Add(-1) == 0 {
+			lookup.CompleteSnapshots(request, p.cache.env.Clock, p.readNested)
+			for i := range items {
+				p.countRefusal(&items[i], lookup.CodeNoSnapshot)
+			}
+			if p.openPartCount.Add(-1) == 0 {
 				p.complete()
 			}
 		})
+	}
+}
+
+// countRefusal counts item if it is refused with one of codes.
+func (p *pendingRead) countRefusal(item *lookup.Item, codes ...lookup.Code) {
+	if item.State != lookup.StateRefused || !slices.Contains(codes, item.Code) {
+		return
+	}
+	if route := p.layout.findTableRoute(p.batch, item); route != nil {
+		route.counters.add(0, counterRefusals+int(item.Code), 1)
 	}
 }
 

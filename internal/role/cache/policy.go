@@ -54,6 +54,9 @@ type refusal struct {
 func (s *tableState) applyPolicy(batch *lookup.Batch, item *lookup.Item, cause failure, stripeIndex int) {
 	status, _ := item.Classify(s.now, batch.Reserve)
 	if status == freshness.StatusFresh || status == freshness.StatusDegraded && !batch.RequiresFresh || batch.IsPinned && item.State == lookup.StateAnswered {
+		if status == freshness.StatusDegraded && !batch.IsPinned {
+			s.route.counters.add(stripeIndex, counterDegraded, 1)
+		}
 		return
 	}
 	next := refusal{moment: item.Moment, cause: cause, outcome: s.refusal.outcome}
@@ -67,7 +70,7 @@ func (s *tableState) applyPolicy(batch *lookup.Batch, item *lookup.Item, cause f
 		s.refusal = next
 	}
 	item.RefuseWithCode(next.outcome.code, next.outcome.reason)
-	s.route.counters.add(stripeIndex, counterRefusals, 1)
+	s.route.counters.add(stripeIndex, counterRefusals+int(next.outcome.code), 1)
 }
 
 func (s *tableState) describeRefusal(refused refusal) failure {
@@ -100,6 +103,6 @@ func (r *tableRoute) refuseFailedRow(item *lookup.Item) {
 	}
 	if cause, isFailure := lookup.DecodeRowFailure(item.Value); isFailure {
 		item.RefuseWithCode(lookup.CodeRowFailed, cause)
-		r.counters.add(0, counterRefusals, 1)
+		r.counters.add(0, counterRefusals+int(lookup.CodeRowFailed), 1)
 	}
 }

@@ -52,6 +52,6 @@ func (s *tableState) applyStatuses(statuses *tableStatuses, item *lookup.Item) b
 		return false
 	}
 	item.RefuseWithCode(lookup.CodeRowFailed, s.status.reason)
-	s.route.counters.add(0, counterRefusals, 1)
+	s.route.counters.add(0, counterRefusals+int(lookup.CodeRowFailed), 1)
 	return true
 }

@@ -29,7 +29,8 @@ const (
 // and it has no goroutine or timer.
 type Controller struct {
 	// isMeasuring is false until a read is late, and after an interval without a late read.
-	isMeasuring atomic.Bool
+	isMeasuring  atomic.Bool
+	refusedCount atomic.Uint64
 
 	mutex                    sync.Mutex
 	intervalEnd              time.Time
@@ -37,13 +38,20 @@ type Controller struct {
 	isOverloaded             bool
 }
 
+// GetRefusedCount returns the number of reads that AdmitReads has refused.
+func (c *Controller) GetRefusedCount() uint64 { return c.refusedCount.Load() }
+
 // AdmitReads reports whether to serve readCount reads that have waited for delay in socket buffers and
 // for a processor. While no read is late it costs one atomic load.
 func (c *Controller) AdmitReads(delay time.Duration, readCount int) bool {
 	if delay < TargetDelay && !c.isMeasuring.Load() {
 		return true
 	}
-	return !c.recordReads(delay >= TargetDelay, readCount) || delay <= MaxOverloadDelay
+	if c.recordReads(delay >= TargetDelay, readCount) && delay > MaxOverloadDelay {
+		c.refusedCount.Add(uint64(readCount))
+		return false
+	}
+	return true
 }
 
 func (c *Controller) recordReads(isLate bool, readCount int) (isOverloaded bool) {

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/betterfield/freshpath/internal/control/diagnosis"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+const (
+	sampleInterval = time.Second
+	// rateSampleCount spans more than the longest request, so a client that fails one after another is always seen.
+	rateSampleCount = 5
+)
+
+// counterSample holds the totals, since the node started, of the fields of diagnosis.Rates.
+type counterSample struct {
+	totals  diagnosis.Rates
+	takenAt time.Time
+}
+
+func takeCounterSample(metrics prometheus.Gatherer) counterSample {
+	var totals diagnosis.Rates
+	// Gather returns the valid families together with any error.
+	families, _ := metrics.Gather()
+	for _, family := range families {
+		for _, metric := range family.GetMetric() {
+			labels := map[string]string{}
+			for _, label := range metric.GetLabel() {
+				labels[label.GetName()] = label.GetValue()
+			}
+			switch value := metric.GetCounter().GetValue(); family.GetName() {
+			case "freshpath_source_escalations_total":
+				totals.Escalations += value
+			case "freshpath_source_bypass_bytes_total":
+				totals.BypassBytes += value
+			case "freshpath_node_shed_reads_total":
+				totals.ShedReads += value
+			case "freshpath_cache_hits_total", "freshpath_cache_misses_total":
+				totals.AddToPath(labels["path"], diagnosis.Traffic{Total: 1}, value)
+			case "freshpath_cache_degraded_total":
+				totals.AddToPath(labels["path"], diagnosis.Traffic{Degraded: 1}, value)
+			case "freshpath_cache_refusals_total":
+				totals.AddRefusals(labels["path"], labels["code"], value)
+			case "freshpath_forwarding_transactions_total":
+				totals.Commits.Total += value
+				if outcome := labels["outcome"]; outcome == "unavailable" || outcome == "unknown" {
+					totals.Commits.AddScaled(diagnosis.Traffic{Failures: map[string]float64{outcome: 1}}, value)
+				}
+			}
+		}
+	}
+	return counterSample{totals: totals, takenAt: time.Now()}
+}
+
+// sampleRates keeps Status.Rates up to date until ctx ends. It runs without viewers too, because it
+// records when an impairment began.
+func (n *node) sampleRates(ctx context.Context) {
+	samples := []counterSample{{takenAt: time.Now()}}
+	// startTimes are by path. That of commits has the empty key.
+	startTimes := map[string]time.Time{}
+	for watch.Sleep(ctx, sampleInterval) {
+		oldest, newest := samples[0], takeCounterSample(n.options.Metrics)
+		samples = append(samples[max(0, len(samples)+1-rateSampleCount):], newest)
+		var increase, rates diagnosis.Rates
+		increase.AddScaled(newest.totals, 1)
+		increase.AddScaled(oldest.totals, -1)
+		rates.AddScaled(increase, 1/newest.takenAt.Sub(oldest.takenAt).Seconds())
+		addDuration := func(name string, traffic diagnosis.Traffic, isImpaired bool) diagnosis.Traffic {
+			if !isImpaired && !traffic.IsImpaired() {
+				delete(startTimes, name)
+				return traffic
+			}
+			startTimes[name] = cmp.Or(startTimes[name], newest.takenAt.Add(-sampleInterval))
+			traffic.ImpairedMilliseconds = newest.takenAt.Sub(startTimes[name]).Milliseconds()
+			return traffic
+		}
+		if report, err := n.getStatus().buildReport(); err == nil && n.env.Self.Role == topology.RoleCache {
+			configuration := n.env.Config.Load()
+			rates.Commits = addDuration("", rates.Commits, report.CannotCommit)
+			paths := map[string]diagnosis.Traffic{}
+			for _, path := range configuration.Paths {
+				_, age := report.FindOldestTable(path)
+				paths[path.Name] = addDuration(path.Name, rates.Paths[path.Name], age > diagnosis.ComputeMaxFreshAge(configuration, path))
+			}
+			rates.Paths = paths
+		}
+		n.rates.Store(&rates)
+	}
+}
