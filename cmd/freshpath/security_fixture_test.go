@@ -31,7 +31,11 @@ type securedCluster struct {
 }
 
 func startSecuredCluster(t *testing.T, shape localcluster.Shape) *securedCluster {
-	c := &securedCluster{testCluster: startCluster(t, localcluster.Options{Shape: shape, IsSecure: true, NodeArguments: []string{"--log-level=debug"}})}
+	return startSecuredClusterIn(t, t.TempDir(), shape)
+}
+
+func startSecuredClusterIn(t *testing.T, directory string, shape localcluster.Shape) *securedCluster {
+	c := &securedCluster{testCluster: startCluster(t, localcluster.Options{Directory: directory, Shape: shape, IsSecure: true, NodeArguments: []string{"--log-level=debug"}})}
 	c.cache = c.GetManifest().SelectNodes(topology.RoleCache, "")[0]
 	var err error
 	c.adminToken, err = security.ReadToken(c.getSecurityPath(security.AdminTokenFileName))

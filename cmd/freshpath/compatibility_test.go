@@ -1,0 +1,81 @@
+package main
+
+import (
+	"archive/zip"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+)
+
+// requireReleasedRows checks what scripts/write-release-data has written.
+func requireReleasedRows(t *testing.T, session *freshpath.Session) {
+	for i := range 30 {
+		var results []freshpath.Result
+		retryUntilSuccess(t, func() (err error) {
+			if results, err = session.GetMany(t.Context(), []string{fmt.Sprint("price:", i), fmt.Sprint("card:", i)}); err != nil {
+				return err
+			}
+			return errors.Join(results[0].Err, results[1].Err)
+		})
+		require.Equal(t, []bool{i > 0, i > 0}, []bool{results[0].Found, results[1].Found}, "row=%d", i)
+		if i >= 10 {
+			require.Equal(t, fmt.Sprint(i+100), string(results[0].Value))
+		} else if i > 0 {
+			require.Equal(t, fmt.Sprint(i), string(results[0].Value))
+		}
+	}
+}
+
+func TestReleasedDataOpens(t *testing.T) {
+	for release, hasSettings := range map[string]bool{"54cf656": false, "0b00a3f": true} {
+		t.Run(release, func(t *testing.T) {
+			archive, err := zip.OpenReader(filepath.Join("testdata", release+".zip"))
+			require.NoError(t, err)
+			directory := t.TempDir()
+			require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+			c := startSecuredClusterIn(t, directory, localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1})
+			readToken := func(name string) string {
+				token, err := security.ReadToken(filepath.Join(directory, name+".token"))
+				require.NoError(t, err)
+				return token
+			}
+			if hasSettings {
+				c.adminToken = readToken("operator")
+				require.Contains(t, c.requireAllowed(t, c.adminToken, "config show"), "12345")
+				requireReleasedRows(t, c.dialSession(t, readToken("reader")))
+				c.requireRefused(t, readToken("reader"), "set price:1 0", "no write access")
+			}
+			session := c.dialSession(t, c.adminToken)
+			requireReleasedRows(t, session)
+			for _, key := range []string{"price:1", "price:29"} { // The source has the versions that the replica has.
+				result, err := session.Get(t.Context(), key)
+				require.NoError(t, err)
+				_, err = session.Commit(t.Context(), freshpath.IfVersion(key, result.Version), freshpath.Set(key, nil))
+				require.NoError(t, err)
+			}
+			c.Stop()
+			for _, member := range c.GetManifest().Nodes {
+				log, err := os.ReadFile(member.LogFile)
+				require.NoError(t, err)
+				require.NotContains(t, string(log), "level=ERROR", member.Name)
+			}
+			stores, err := filepath.Glob(filepath.Join(directory, "*", "*", "generation-1"))
+			require.NoError(t, err)
+			require.Len(t, stores, 4, "a store was replaced by a snapshot")
+
+			if hasSettings {
+				restored := startSecuredCluster(t, smallShape)
+				restored.requireAllowed(t, restored.adminToken, "restore "+filepath.Join(directory, "rows.backup"))
+				requireReleasedRows(t, restored.dialSession(t, restored.adminToken))
+			}
+		})
+	}
+}
