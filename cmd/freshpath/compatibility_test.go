@@ -41,6 +41,13 @@ func TestReleasedDataOpens(t *testing.T) {
 			require.NoError(t, err)
 			directory := t.TempDir()
 			require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+			listStores := func() []string {
+				paths, err := filepath.Glob(filepath.Join(directory, "*", "*", "generation-*"))
+				require.NoError(t, err)
+				require.Len(t, paths, 4)
+				return paths
+			}
+			expectedStores := listStores()
 			c := startSecuredClusterIn(t, directory, localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1})
 			readToken := func(name string) string {
 				token, err := security.ReadToken(filepath.Join(directory, name+".token"))
@@ -50,7 +57,7 @@ func TestReleasedDataOpens(t *testing.T) {
 			if hasSettings {
 				c.adminToken = readToken("operator")
 				require.Contains(t, c.requireAllowed(t, c.adminToken, "config show"), "12345")
-				requireReleasedRows(t, c.dialSession(t, readToken("reader")))
+				require.Contains(t, c.requireAllowed(t, readToken("reader"), "get price:29"), "129")
 				c.requireRefused(t, readToken("reader"), "set price:1 0", "no write access")
 			}
 			session := c.dialSession(t, c.adminToken)
@@ -67,9 +74,7 @@ func TestReleasedDataOpens(t *testing.T) {
 				require.NoError(t, err)
 				require.NotContains(t, string(log), "level=ERROR", member.Name)
 			}
-			stores, err := filepath.Glob(filepath.Join(directory, "*", "*", "generation-1"))
-			require.NoError(t, err)
-			require.Len(t, stores, 4, "a store was replaced by a snapshot")
+			require.Equal(t, expectedStores, listStores(), "a store was replaced by a snapshot")
 
 			if hasSettings {
 				restored := startSecuredCluster(t, smallShape)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -60,7 +61,7 @@ func Parse(fileName string, content []byte) (*Document, error) {
 		if err := decoder.Decode(&node); errors.Is(err, io.EOF) {
 			return document, nil
 		} else if err != nil {
-			return nil, fmt.Errorf("%s: %w", fileName, err)
+			return nil, fmt.Errorf("%s: %w%s", fileName, err, describePastedSyntax(content))
 		}
 		root := Field{document: document, Node: node.Content[0], line: node.Content[0].Line}
 		if root.IsSet() && document.Root.IsSet() {
@@ -237,4 +238,16 @@ func SuggestName(name string, candidates []string) string {
 		candidates = append(slices.Clone(candidates[:maxListedCount]), "...")
 	}
 	return "expected one of " + strings.Join(candidates, ", ")
+}
+
+// pastedSyntax matches what an editor or a web page leaves in a file, and the parser's message does not name.
+var pastedSyntax = regexp.MustCompile("(?m)^ *\t|^```|^[^#\n]*?\u00a0")
+
+func describePastedSyntax(content []byte) string {
+	match := pastedSyntax.FindIndex(content)
+	if match == nil {
+		return ""
+	}
+	cause := map[byte]string{'\t': "a tab in its indentation", '`': "a Markdown fence", 0xa0: "a no-break space"}[content[match[1]-1]]
+	return fmt.Sprintf("; line %d has %s", bytes.Count(content[:match[0]], []byte("\n"))+1, cause)
 }

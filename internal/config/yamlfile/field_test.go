@@ -42,3 +42,12 @@ func TestMergeKeysYieldToOwnEntries(t *testing.T) {
 	require.Equal(t, []string{"1", "3"}, []string{fields["a"].ParseString(), fields["b"].ParseString()})
 	require.NoError(t, document.GetError())
 }
+
+func TestSyntaxErrorNamesPastedCharacters(t *testing.T) {
+	for content, expected := range map[string]string{
+		"a:\n\tb: 1\n": "line 2 has a tab", "```yaml\na: 1\n```\n": "line 1 has a Markdown fence", "a:\u00a01\nb: 2\n": "line 1 has a no-break space",
+	} {
+		_, err := Parse("input.yaml", []byte(content))
+		require.ErrorContains(t, err, expected)
+	}
+}

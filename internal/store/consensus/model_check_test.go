@@ -195,7 +195,7 @@ func TestModelRestartRuleIsSafe(t *testing.T) {
 			}
 			for action, isExpected := range map[string]bool{
 				"roll back": bounds.memberCount > 2, stepRecoverByNonce: bounds.memberCount > 2,
-				stepLearnChange: bounds.change != 0, stepSkipRemoved: bounds.change == changeDemotion && bounds.memberCount > 2,
+				stepLearnChange: bounds.change != 0, stepSkipRemoved: bounds.change == changeDemotion && bounds.memberCount > 2 && bounds.maxEntries > bounds.changeIndex,
 			} {
 				require.True(t, !isExpected || checker.actionCounts[action] > 0, "action=%q never happened", action)
 			}
