@@ -98,7 +98,7 @@ func (fs guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) 
 	case err != nil:
 		return nil, err
 	case strings.HasSuffix(name, ".sst"):
-		return newTableFile(file, fs.failure), nil
+		return newTableFile(guardedFile{File: file, failure: fs.failure}), nil
 	case strings.HasPrefix(fs.PathBase(name), "MANIFEST"):
 		// Pebble syncs the directory only after it has also created the marker that names the manifest,
 		// so a power loss could keep the marker alone.
@@ -106,7 +106,7 @@ func (fs guardedFileSystem) Create(name string, category vfs.DiskWriteCategory) 
 			return nil, errors.Join(err, file.Close())
 		}
 	}
-	return file, nil
+	return guardedFile{File: file, failure: fs.failure}, nil
 }
 
 func (fs guardedFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -122,4 +122,28 @@ func (fs guardedFileSystem) Remove(name string) error {
 		return err
 	}
 	return fs.FS.Remove(name)
+}
+
+// guardedFile refuses to write and to sync after a failure, so that closing a failed Store waits for no disk.
+type guardedFile struct {
+	vfs.File
+	failure *failure
+}
+
+func (f guardedFile) Write(data []byte) (int, error) {
+	if err := f.failure.getCause(); err != nil {
+		return 0, err
+	}
+	return f.File.Write(data)
+}
+
+func (f guardedFile) Sync() error { return f.runUnlessFailed(f.File.Sync) }
+
+func (f guardedFile) SyncData() error { return f.runUnlessFailed(f.File.SyncData) }
+
+func (f guardedFile) runUnlessFailed(operation func() error) error {
+	if err := f.failure.getCause(); err != nil {
+		return err
+	}
+	return operation()
 }

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -129,19 +130,29 @@ func TestProcessCrashKeepsEveryChange(t *testing.T) {
 	})
 }
 
-func TestAbortWritesNoTable(t *testing.T) {
-	runWithStore(t, func(t *testing.T, store *Store, history *model) {
-		history.applySegments(t, store, 5)
-		synctest.Wait()
-		disk := store.options.FileSystem
-		expected := listFilePaths(t, disk, testDirectory)
-		store.Abort(syscall.ENOSPC)
-		require.Equal(t, expected, listFilePaths(t, disk, testDirectory))
-		restarted := openTestStore(t, disk)
-		defer func() { require.NoError(t, restarted.Close()) }()
-		history.rewind(restarted.GetPosition())
-		require.Positive(t, history.position)
-		history.requireState(t, restarted)
+func TestAbortWaitsForNoSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var syncDelay atomic.Int64
+		disk, history := vfs.NewMem(), newModel(1)
+		measureStop := func(stop func(*Store)) time.Duration {
+			syncDelay.Store(0)
+			store := openTestStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+					time.Sleep(time.Duration(syncDelay.Load()))
+				}
+				return nil
+			})))
+			history.rewind(store.GetPosition())
+			history.requireState(t, store)
+			history.applySegments(t, store, 5)
+			synctest.Wait()
+			syncDelay.Store(int64(time.Second))
+			start := time.Now()
+			stop(store)
+			return time.Since(start)
+		}
+		require.Zero(t, measureStop(func(store *Store) { store.Abort(syscall.ENOSPC) }))
+		t.Log("Close takes", measureStop(func(store *Store) { require.NoError(t, store.Close()) }))
 	})
 }
 

@@ -17,21 +17,14 @@ const (
 // closes it, and would make one system call for each block of 4 KiB.
 type tableFile struct {
 	vfs.File
-	writer  *bufio.Writer
-	failure *failure
+	writer *bufio.Writer
 }
 
-func newTableFile(file vfs.File, failure *failure) *tableFile {
-	return &tableFile{File: file, failure: failure, writer: bufio.NewWriterSize(file, tableWriteBytes)}
+func newTableFile(file vfs.File) *tableFile {
+	return &tableFile{File: file, writer: bufio.NewWriterSize(file, tableWriteBytes)}
 }
 
-// Write fails once the Store has, so that Close waits for no flush and no compaction.
-func (f *tableFile) Write(data []byte) (int, error) {
-	if err := f.failure.getCause(); err != nil {
-		return 0, err
-	}
-	return f.writer.Write(data)
-}
+func (f *tableFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
 
 func (f *tableFile) Sync() error { return errors.Join(f.writer.Flush(), f.File.Sync()) }
 

@@ -65,7 +65,7 @@ func (w *tableWriter) startTable() error {
 	if err != nil {
 		return err
 	}
-	file = newTableFile(vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: tableSyncBytes}), w.failure)
+	file = newTableFile(vfs.NewSyncingFile(guardedFile{File: file, failure: w.failure}, vfs.SyncingFileOptions{BytesPerSync: tableSyncBytes}))
 	w.paths, w.writer = append(w.paths, path), sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.writerOptions)
 	return nil
 }
