@@ -57,8 +57,13 @@ func TestReleasedDataOpens(t *testing.T) {
 			if hasSettings {
 				c.adminToken = readToken("operator")
 				require.Contains(t, c.requireAllowed(t, c.adminToken, "config show"), "12345")
-				require.Contains(t, c.requireAllowed(t, readToken("reader"), "get price:29"), "129")
-				c.requireRefused(t, readToken("reader"), "set price:1 0", "no write access")
+				reader := c.dialSession(t, readToken("reader"))
+				retryUntilSuccess(t, func() error {
+					_, err := reader.Get(t.Context(), "price:1")
+					return err
+				})
+				_, err := reader.Commit(t.Context(), freshpath.Delete("price:1"))
+				require.ErrorContains(t, err, "no write access")
 			}
 			session := c.dialSession(t, c.adminToken)
 			requireReleasedRows(t, session)

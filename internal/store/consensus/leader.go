@@ -36,6 +36,8 @@ type followerState struct {
 	// nonce was last proposed at nonceIndex and nonceTick.
 	nonce, nonceIndex uint64
 	nonceTick         int
+	// appendTick is when the last append was sent.
+	appendTick int
 }
 
 func (n *Node) getLeadership() *leadershipState {
@@ -55,6 +57,17 @@ func (n *Node) getFollower(id uint64) *followerState {
 
 func (n *Node) observeFollowerMessage(message *raftpb.Message) {
 	n.getFollower(message.GetFrom()).responsiveEndTick = n.tickCount + responsiveTicks
+}
+
+// admitAppend withholds an append without entries while later ones are uncommitted, if the member has had an
+// append in this tick. The next proposal, commit or heartbeat causes another (journal/write-cost.md).
+func (n *Node) admitAppend(message *raftpb.Message) bool {
+	follower := n.getFollower(message.GetTo())
+	if len(message.GetEntries()) == 0 && message.GetIndex() > message.GetCommit() && follower.appendTick == n.tickCount {
+		return n.getProgress(message.GetTo()).State != tracker.StateReplicate
+	}
+	follower.appendTick = n.tickCount
+	return true
 }
 
 func (n *Node) isResponsive(id uint64) bool {

@@ -95,6 +95,9 @@ func (n *Node) processReady() {
 func (n *Node) stepRaft(message *raftpb.Message) { _ = n.raft.Step(message) }
 
 func (n *Node) sendMessage(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgApp && !n.admitAppend(message) {
+		return
+	}
 	n.restrictOutgoing(message)
 	switch message.GetType() {
 	case raftpb.MsgPreVoteResp:

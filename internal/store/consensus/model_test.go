@@ -222,14 +222,26 @@ func (m *model) visitChange(s, next *modelState, i int, visit modelVisitor) {
 	}
 }
 
-// mayReportRemoval reports whether the membership of member can be one without the demoted member.
-func (m *model) mayReportRemoval(s *modelState, member *modelMember) bool {
+// findRemovalIndex returns the index of the removal in the log of member, or zero.
+func (s *modelState) findRemovalIndex(member *modelMember) uint8 {
 	for term, leaderLog := range s.terms {
-		if index := leaderLog.removalIndex; index > 0 && s.containsEntry(member.log, modelPosition{uint8(term), index}) && s.holdsCommittedEntry(member, index) {
-			return true
+		if index := leaderLog.removalIndex; index > 0 && s.containsEntry(member.log, modelPosition{uint8(term), index}) {
+			return index
 		}
 	}
-	return m.defect == removeInOneStep && member.knowsChange
+	return 0
+}
+
+// mayCampaign relies on raft: the append of a removal carries a commit index that includes the demotion, and a
+// member campaigns only after it has applied every committed change.
+func (s *modelState) mayCampaign(member *modelMember) bool {
+	return member.phase == phaseTrusted && !member.isLearner() && (member.knowsChange || s.findRemovalIndex(member) == 0)
+}
+
+// mayReportRemoval reports whether the membership of member can be one without the demoted member.
+func (m *model) mayReportRemoval(s *modelState, member *modelMember) bool {
+	index := s.findRemovalIndex(member)
+	return index > 0 && s.holdsCommittedEntry(member, index) || m.defect == removeInOneStep && member.knowsChange
 }
 
 func (m *model) visitSuccessors(s *modelState, visit modelVisitor) {
@@ -257,7 +269,7 @@ func (m *model) visitElectionSteps(s, next *modelState, i int, visit modelVisito
 	if s.hasUnsyncedEntries(current) { // A new term is synced after them.
 		return
 	}
-	if term := current.term + 1; current.phase == phaseTrusted && !current.isLearner() && term <= m.maxTerm {
+	if term := current.term + 1; s.mayCampaign(current) && term <= m.maxTerm {
 		*next = *s
 		changed.advanceTerm(term)
 		changed.vote, changed.voters, next.highestTerm = bit, bit, max(s.highestTerm, term)

@@ -137,6 +137,21 @@ func TestSnapshotConvergesWhenItOutlastsTheLog(t *testing.T) {
 	})
 }
 
+func TestEveryMemberLearnsOfTheLastCommitOfABurst(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitUntilHealthy()
+		var last Entry
+		for range 100 {
+			last, _ = c.propose("burst")
+			time.Sleep(4 * time.Millisecond)
+		}
+		duration := c.waitUntil("every member has applied the burst", func() bool {
+			return !slices.ContainsFunc(c.members, func(m *testMember) bool { return m.process.Load().machine.GetAppliedIndex() < last.Index })
+		})
+		require.LessOrEqual(c.t, duration, 80*time.Millisecond, "a round trip to the nearer member, and half of one to the other")
+	})
+}
+
 // The durations are virtual, so they depend only on the timers and the simulated round trips.
 func TestFailoverDuration(t *testing.T) {
 	for _, kind := range []string{"kill", "partition"} {
