@@ -23,7 +23,6 @@ const (
 	defaultReadTimeout   = 2500 * time.Millisecond
 	defaultCommitTimeout = 5 * time.Second
 	defaultHedgeDelay    = 20 * time.Millisecond
-	maxBatchDelay        = 50 * time.Millisecond
 	requestIDPrefixBytes = 12
 )
 
@@ -37,12 +36,12 @@ type Options struct {
 	ReadTimeout time.Duration
 	// CommitTimeout is how long a commit is retried. The default is 5 s, and the limit 30 s.
 	CommitTimeout time.Duration
-	// HedgeDelay, plus the round trip, is how long a cache may be silent before a read goes to another
-	// one too. The default is 20 ms.
+	// HedgeDelay, plus a cache's recent latency, is how long it may hold a read before that goes to
+	// another one too. The default is 20 ms.
 	HedgeDelay time.Duration
-	// BatchDelay, if positive, is the least time between two writes to one cache, so that more requests
-	// share a packet. It is off by default because it adds up to that much latency. Turn it on where
-	// packets are costly, as on small virtual machines (journal/client-read-path.md).
+	// BatchDelay has no effect.
+	//
+	// Deprecated: the client adapts its batching to its load and to the cost of a packet.
 	BatchDelay time.Duration
 	// LocalCacheBytes, if positive, keeps that much of fresh answers in this process, each for the rest of
 	// its budget. That saves the round trip of a repeated read. It is off by default because answers are
@@ -69,6 +68,8 @@ type Client struct {
 	// localCache is nil without Options.LocalCacheBytes.
 	localCache *localCache
 	hotSlots   hotSlots
+
+	secondRoundCount, noSnapshotCount atomic.Int64
 
 	// refreshLock is a mutex that a waiter can abandon. It guards refreshedAt and seedAddresses.
 	refreshLock chan struct{}
@@ -103,11 +104,8 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 		return nil, fmt.Errorf("%w: ReadTimeout=%v CommitTimeout=%v HedgeDelay=%v: expected no negative duration and CommitTimeout <= %v",
 			ErrInvalid, options.ReadTimeout, options.CommitTimeout, options.HedgeDelay, maxCommitTimeout)
 	}
-	if options.LocalCacheBytes < 0 || options.BatchDelay < 0 {
-		return nil, fmt.Errorf("%w: LocalCacheBytes=%d and BatchDelay=%v must not be negative", ErrInvalid, options.LocalCacheBytes, options.BatchDelay)
-	}
-	if options.BatchDelay > maxBatchDelay {
-		return nil, fmt.Errorf("%w: BatchDelay=%v exceeds the limit of %v", ErrInvalid, options.BatchDelay, maxBatchDelay)
+	if options.LocalCacheBytes < 0 {
+		return nil, fmt.Errorf("%w: LocalCacheBytes=%d must not be negative", ErrInvalid, options.LocalCacheBytes)
 	}
 	if options.Token != "" && options.TLSConfig == nil {
 		return nil, fmt.Errorf("%w: Options.Token needs Options.TLSConfig, because a token is sent only over TLS", ErrInvalid)
@@ -117,7 +115,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
 	c := &Client{
 		options: options, clock: clock.FromContext(ctx),
-		endpoint:    &wire.Endpoint{Network: wire.TCP{}, TLSConfig: options.TLSConfig, Token: options.Token, BatchDelay: options.BatchDelay},
+		endpoint:    &wire.Endpoint{Network: wire.TCP{}, TLSConfig: options.TLSConfig, Token: options.Token},
 		refreshLock: make(chan struct{}, 1), seedAddresses: map[string]string{},
 	}
 	if options.DialContext != nil {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,8 +47,12 @@ type fakeCluster struct {
 	// readCost is how long each key occupies a cache's connection.
 	readCost time.Duration
 	// silentAddress receives nothing that the client sends.
+	silentAddress string
+	// writeCount counts the client's write calls. Those on a socket from before the last of rebootCount reboots fail.
+	writeCount, rebootCount int
+	// editAnswer, if set, follows each answer.
+	editAnswer     func(cacheName string, batch *lookup.Batch, item *lookup.Item)
 	leaderlessName string
-	silentAddress  string
 }
 
 func (c *fakeCluster) update(modify func()) {
@@ -77,6 +82,9 @@ func (c fakeCache) ReadResident(batch *lookup.Batch) bool {
 			if c.reachesFloors {
 				item.AsOf = max(item.AsOf, item.Floor)
 			}
+			if c.editAnswer != nil {
+				c.editAnswer(c.env.Self.Name, batch, item)
+			}
 		}
 	})
 	return true
@@ -99,13 +107,21 @@ func (c fakeCache) Submit(request *commit.Request, onResult func(commit.Result))
 // delayedSocket holds each reply after the cache has sent it.
 type delayedSocket struct {
 	net.Conn
-	cluster *fakeCluster
-	address string
+	cluster     *fakeCluster
+	address     string
+	rebootCount int
 }
 
 func (s delayedSocket) Write(data []byte) (int, error) {
-	var isSilent bool
-	if s.cluster.update(func() { isSilent = s.cluster.silentAddress == s.address }); isSilent {
+	var isSilent, isReset bool
+	s.cluster.update(func() {
+		s.cluster.writeCount++
+		isSilent, isReset = s.cluster.silentAddress == s.address, s.cluster.rebootCount != s.rebootCount
+	})
+	if isReset {
+		return 0, syscall.ECONNRESET
+	}
+	if isSilent {
 		return len(data), nil
 	}
 	return s.Conn.Write(data)
@@ -143,13 +159,14 @@ func runWithOptions(t *testing.T, options freshpath.Options, test func(*testing.
 		options.Addresses = []string{"unreachable:1", "a:3"}
 		options.DialContext = func(ctx context.Context, address string) (net.Conn, error) {
 			socket, err := cluster.network.Dial(ctx, address)
-			return delayedSocket{socket, cluster, address}, err
+			cluster.update(func() { socket = delayedSocket{socket, cluster, address, cluster.rebootCount} })
+			return socket, err
 		}
 		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), options)
 		require.NoError(t, err)
+		defer time.Sleep(time.Minute)
+		defer func() { require.NoError(t, client.Close()) }()
 		test(t, cluster, client)
-		require.NoError(t, client.Close())
-		time.Sleep(time.Minute)
 	})
 }
 

@@ -18,6 +18,14 @@ type CookieOptions struct {
 	Domain string
 	// Secure is for a server behind a proxy that ends TLS. A request over TLS always gets a Secure cookie.
 	Secure bool
+	// Secrets sign the cookie: the first signs, and any verifies. The default is Options.Token, which with
+	// the cluster ID is common to the servers of one credential. Set them if servers with different
+	// credentials share sessions, or if sessions must outlive a credential.
+	Secrets []string
+	// AcceptsUnsigned also resumes a cookie that holds a plain token, and replaces it by a signed one. It is
+	// off by default because a user can edit such a cookie. Turn it on during an upgrade from a release
+	// that did not sign (journal/signed-cookies.md).
+	AcceptsUnsigned bool
 }
 
 type sessionKey struct{}
@@ -29,7 +37,7 @@ func GetSession(ctx context.Context) *Session {
 }
 
 // WrapHandler is net/http middleware that carries a Session in a cookie; next finds it with GetSession.
-// A damaged cookie, or one of another cluster, starts a new session.
+// The cookie is signed. An altered one, or one of another cluster, starts a new session.
 //
 // A cookie is named after its content, so that the responses to overlapping requests do not replace each
 // other's floors. The next request merges all that it carries into one.
@@ -38,8 +46,9 @@ func GetSession(ctx context.Context) *Session {
 // the reads and commits before that. Such a response is marked private unless next sets Cache-Control.
 func (c *Client) WrapHandler(next http.Handler, options CookieOptions) http.Handler {
 	prefix := cmp.Or(options.Name, "freshpath_session") + "."
+	signer := c.newCookieSigner(options.Secrets)
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		writer := &cookieWriter{ResponseWriter: response, session: c.NewSession(), cookie: http.Cookie{
+		writer := &cookieWriter{ResponseWriter: response, session: c.NewSession(), signer: signer, cookie: http.Cookie{
 			Name: prefix, Domain: options.Domain, Path: "/", HttpOnly: true, SameSite: http.SameSiteLaxMode, Secure: options.Secure || request.TLS != nil,
 		}}
 		for _, cookie := range request.Cookies() {
@@ -47,6 +56,9 @@ func (c *Client) WrapHandler(next http.Handler, options CookieOptions) http.Hand
 				continue
 			}
 			writer.receivedNames = append(writer.receivedNames, cookie.Name)
+			if signer.mergeCookie(writer.session, cookie.Value); !options.AcceptsUnsigned {
+				continue
+			}
 			if received, err := c.ResumeSession(cookie.Value); err == nil {
 				for _, floor := range received.floors {
 					writer.session.raiseFloorLocked(floor.path, floor.index)
@@ -62,6 +74,7 @@ func (c *Client) WrapHandler(next http.Handler, options CookieOptions) http.Hand
 type cookieWriter struct {
 	http.ResponseWriter
 	session *Session
+	signer  cookieSigner
 	// cookie has the attributes, and the prefix of the name.
 	cookie        http.Cookie
 	receivedNames []string
@@ -82,7 +95,7 @@ func (w *cookieWriter) setCookie() {
 	w.session.mutex.Unlock()
 
 	current, expired := w.cookie, w.cookie
-	current.Value, expired.MaxAge = w.session.EncodeToken(), -1
+	current.Value, expired.MaxAge = w.signer.encodeSession(w.session), -1
 	current.Name += fmt.Sprintf("%.6x", sha256.Sum256([]byte(current.Value)))
 	if hasFloors && !slices.Contains(w.receivedNames, current.Name) {
 		w.addCookie(&current)

@@ -1,6 +1,7 @@
 package freshpath
 
 import (
+	"encoding/base64"
 	"net/http"
 	"net/http/cookiejar"
 	"net/http/httptest"
@@ -15,8 +16,16 @@ import (
 
 // serveRequest raises the floor of prices to index and then calls respond. It returns the request's floor.
 func serveRequest(t *testing.T, clusterID string, cookies []*http.Cookie, index uint64, respond func(http.ResponseWriter)) (floor uint64, reply []*http.Cookie) {
-	client := &Client{endpoint: &wire.Endpoint{}}
+	return serveWithOptions(t, newOfflineClient(t, clusterID, ""), CookieOptions{}, cookies, index, respond)
+}
+
+func newOfflineClient(t testing.TB, clusterID, token string) *Client {
+	client := &Client{endpoint: &wire.Endpoint{}, options: Options{Token: token}}
 	require.NoError(t, client.endpoint.AdoptClusterID(clusterID))
+	return client
+}
+
+func serveWithOptions(t *testing.T, client *Client, options CookieOptions, cookies []*http.Cookie, index uint64, respond func(http.ResponseWriter)) (floor uint64, reply []*http.Cookie) {
 	request, recorder := httptest.NewRequest(http.MethodGet, "https://shop.test/", nil), httptest.NewRecorder()
 	for _, cookie := range cookies {
 		request.AddCookie(cookie)
@@ -27,7 +36,7 @@ func serveRequest(t *testing.T, clusterID string, cookies []*http.Cookie, index 
 			session.raiseFloor("prices", freshness.CommitIndex(index))
 		}
 		respond(response)
-	}), CookieOptions{}).ServeHTTP(recorder, request)
+	}), options).ServeHTTP(recorder, request)
 	response := recorder.Result()
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, len(response.Cookies()) > 0, response.Header.Get("Cache-Control") == "private")
@@ -75,4 +84,43 @@ func TestOverlappingRequestsKeepEveryFloor(t *testing.T) {
 		jar.SetCookies(site, cookies)
 		require.Len(t, jar.Cookies(site), 1)
 	}
+}
+
+func TestOnlySignedCookieIsResumed(t *testing.T) {
+	client, respond := newOfflineClient(t, "original", "token"), func(http.ResponseWriter) {}
+	resumeCookie := func(client *Client, options CookieOptions, value string) uint64 {
+		floor, _ := serveWithOptions(t, client, options, []*http.Cookie{{Name: "freshpath_session.1", Value: value}}, 0, respond)
+		return floor
+	}
+	_, cookies := serveWithOptions(t, client, CookieOptions{}, nil, 42, respond)
+	signed := cookies[0].Value
+	require.EqualValues(t, 42, resumeCookie(newOfflineClient(t, "original", "token"), CookieOptions{}, signed))
+
+	encoded, err := base64.RawURLEncoding.DecodeString(signed[len(signedCookiePrefix):])
+	require.NoError(t, err)
+	require.NotContains(t, string(encoded), "original")
+	encoded[len(encoded)-1] = 127
+	require.Zero(t, resumeCookie(client, CookieOptions{}, signedCookiePrefix+base64.RawURLEncoding.EncodeToString(encoded)))
+
+	rotated := newOfflineClient(t, "original", "new token")
+	require.Zero(t, resumeCookie(rotated, CookieOptions{}, signed))
+	require.EqualValues(t, 42, resumeCookie(rotated, CookieOptions{Secrets: []string{"new token", "token"}}, signed))
+
+	// versionOneToken has floor 42 on prices.
+	const versionOneToken = "AQhvcmlnaW5hbAEGcHJpY2VzKg"
+	require.Zero(t, resumeCookie(client, CookieOptions{}, versionOneToken))
+	require.EqualValues(t, 42, resumeCookie(client, CookieOptions{AcceptsUnsigned: true}, versionOneToken))
+}
+
+func FuzzMergeCookie(f *testing.F) {
+	client := newOfflineClient(f, "original", "token")
+	signer, seed := client.newCookieSigner(nil), client.NewSession()
+	seed.raiseFloorLocked("prices", 42)
+	f.Add(signer.encodeSession(seed))
+	f.Fuzz(func(t *testing.T, value string) {
+		session := client.NewSession()
+		if signer.mergeCookie(session, value); len(session.floors) > 0 {
+			require.Equal(t, seed.floors, session.floors)
+		}
+	})
 }

@@ -2,7 +2,6 @@ package freshpath
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -10,110 +9,95 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/routing"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // directRead is a read of one table from one cache. It goes from the keys to the request, and from the
 // reply to the results, with no readState unless an answer is late or not fresh (journal/client-read-path.md).
 type directRead struct {
-	routing.DirectRead
-	table *discovery.Table
-	route *route
-	floor freshness.CommitIndex
+	read    *routing.Read
+	table   *discovery.Table
+	options *routing.ReadOptions
+	floor   freshness.CommitIndex
 }
 
 // findCommonRoute reports whether all keys are valid, of one known table, and of one route.
 func (d *directRead) findCommonRoute(c *Client, keys []string) bool {
-	routes, spillChoice := c.routes.Load(), rand.Uint32()
-	if d.table, d.route = routes.findTable(keyspace.GetTable(viewBytes(keys[0]))), &routes.routes[0]; d.table == nil {
+	finder := c.newRouteFinder()
+	if d.table = finder.table.findTable(keyspace.GetTable(viewBytes(keys[0]))); d.table == nil {
 		return false
 	}
+	common := finder.findRoute(keys[0])
+	d.options = common.selectReadOptions(finder.slot)
 	for i, key := range keys {
-		if !isValidKeyOf(d.table, key) {
+		if !isValidKeyOf(d.table, key) || i > 0 && finder.findRoute(key) != common {
 			return false
-		}
-		if len(routes.routes) > 1 {
-			next := routes.findRoute(keyspace.ComputeSlot(viewBytes(key)), &c.hotSlots, spillChoice)
-			if i > 0 && next != d.route {
-				return false
-			}
-			d.route = next
 		}
 	}
 	return true
 }
 
 // readDirectly reports false if it has done nothing. The values alias replyBuffer unless that is nil.
-func (s *Session) readDirectly(ctx context.Context, keys []string, results []Result, budget time.Duration, replyBuffer *[]byte) (isDone bool, err error) {
+func (s *Session) readDirectly(ctx context.Context, keys []string, results []Result, option ReadOption, replyBuffer *[]byte) (isDone bool, err error) {
 	var d directRead
 	if len(keys) == 0 || s.client.localCache != nil || !d.findCommonRoute(s.client, keys) {
 		return false, nil
 	}
 	d.floor = freshness.CommitIndex(s.GetFloor(d.table.Path))
-	var replyMemory []byte
-	if replyBuffer != nil {
-		replyMemory = *replyBuffer
-	}
-	isSent := s.client.pool.ReadDirectly(ctx, &d.DirectRead, &d.route.readOptions, replyMemory, func(buffer []byte, peer *wire.Hello) []byte {
-		if buffer = lookup.AppendUniformRequest(buffer, lookup.RequestHeader{Budget: budget, Reserve: requestedReserve}, keys, d.floor); d.table.Definition != "" {
-			if peer.Revision >= wire.RevisionWriteFloors {
-				buffer = lookup.AppendWriteFloors(buffer, s.appendWriteFloors(nil, d.floor))
-			}
+	d.read = s.client.pool.StartRead(ctx, d.options, d.options.Timeout, replyBuffer, func(buffer []byte, timeout time.Duration) []byte {
+		header := lookup.RequestHeader{Budget: option.budget, Reserve: requestedReserve, Timeout: timeout}
+		if buffer = lookup.AppendUniformRequest(buffer, header, keys, d.floor); d.table.Definition != "" {
+			buffer = lookup.AppendWriteFloors(buffer, s.appendWriteFloors(nil, d.floor))
 		}
 		return buffer
 	})
-	if !isSent {
-		return false, nil
+	if !s.decodeFreshReply(ctx, &d, results) {
+		return true, s.resumeRead(ctx, &d, keys, results, option)
 	}
-	if d.IsShed() {
-		for i := range results {
-			results[i] = Result{Err: errShed}
-		}
-	} else if !s.decodeFreshReply(&d, results) {
-		return true, s.resumeRead(ctx, &d, keys, results, budget, replyBuffer)
-	}
-	if replyBuffer != nil {
-		*replyBuffer = d.Reply
-	}
-	d.Accept()
+	d.read.Accept()
 	return true, nil
 }
 
-// decodeFreshReply reports whether every answer is fresh and at the floor. The first pass raises the
-// floor, so that the age check is the last step.
-func (s *Session) decodeFreshReply(d *directRead, results []Result) (isFresh bool) {
-	isFresh = len(d.Reply) > 0
-	var asOf freshness.CommitIndex
-	err := lookup.DecodeResponse(d.Reply, len(results), d.SentAt, func(_ int, answer lookup.Answer) {
-		asOf, isFresh = max(asOf, answer.AsOf), isFresh && answer.State == lookup.StateAnswered && answer.AsOf >= d.floor
+// decodeFreshReply reports whether every answer is fresh, and at one as-of that meets the floor. It raises
+// the floor first, so that the age check is the last step.
+func (s *Session) decodeFreshReply(ctx context.Context, d *directRead, results []Result) bool {
+	reply, sentAt := d.read.WaitForReply(ctx)
+	var first lookup.Answer
+	isUniform := true
+	err := lookup.DecodeResponse(reply, len(results), sentAt, func(i int, answer lookup.Answer) {
+		if i == 0 {
+			first = answer
+		}
+		isUniform = isUniform && answer.State == lookup.StateAnswered && answer.AsOf == first.AsOf && answer.Moment == first.Moment && answer.Limits == first.Limits
+		results[i].setValue(&answer)
 	})
-	if err != nil || !isFresh {
+	if err != nil || !isUniform || first.AsOf < d.floor {
 		return false
 	}
-	if asOf > d.floor {
-		s.raiseFloor(d.table.Path, asOf)
+	if first.AsOf > d.floor {
+		s.raiseFloor(d.table.Path, first.AsOf)
 	}
 	measuredAt, now := s.client.readClocks()
-	_ = lookup.DecodeResponse(d.Reply, len(results), d.SentAt, func(i int, answer lookup.Answer) {
-		status, age := answer.Classify(now, 0)
-		results[i].setAnswer(&answer, status, age, measuredAt)
-		isFresh = isFresh && status == freshness.StatusFresh
-	})
-	return isFresh
+	status, age := first.Classify(now, 0)
+	for i := range results {
+		results[i].setLabel(&first, status, age, measuredAt)
+	}
+	return status == freshness.StatusFresh
 }
 
 // resumeRead continues d with hedges and retries.
-func (s *Session) resumeRead(ctx context.Context, d *directRead, keys []string, results []Result, budget time.Duration, replyBuffer *[]byte) error {
+func (s *Session) resumeRead(ctx context.Context, d *directRead, keys []string, results []Result, option ReadOption) error {
 	state := readStatePool.Get().(*readState)
 	defer readStatePool.Put(state)
-	if state.reset(budget); d.table.Definition != "" {
+	_, sentAt := d.read.WaitForReply(ctx)
+	if state.reset(option, sentAt); d.table.Definition != "" {
 		state.batch.WriteFloors = s.appendWriteFloors(state.batch.WriteFloors, d.floor)
 	}
 	for i, key := range keys {
 		state.tables = append(state.tables, d.table)
 		state.batch.AddKey(viewBytes(key), d.floor)
-		state.addToGroup(d.route, i)
+		state.groups.addItem(nil, d.options, i)
 	}
-	d.Resume(ctx, &state.batch, state.groups[0].itemIndexes, &d.route.readOptions, replyBuffer).Finish()
+	d.read.Finish(ctx, &state.batch, state.groups[0].itemIndexes)
+	s.client.completeSnapshots(ctx, state)
 	return s.finishRead(ctx, state, keys, results)
 }

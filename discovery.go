@@ -17,7 +17,11 @@ import (
 )
 
 const (
-	refreshInterval = 2 * time.Second
+	// A client refreshes its routes every refreshInterval once it has sent minRequestsPerRefresh requests,
+	// and otherwise every idleRefreshInterval. Old routes cost a hop, because any cache answers any key.
+	refreshInterval       = 2 * time.Second
+	idleRefreshInterval   = 20 * time.Second
+	minRequestsPerRefresh = 20
 	// localCacheLease is how long after a cache described the budgets the local cache may serve. A client
 	// that has one refreshes every localCacheRefreshInterval.
 	localCacheLease           = 2 * time.Second
@@ -34,9 +38,13 @@ func (c *Client) refreshPeriodically(ctx context.Context) {
 	if c.localCache != nil {
 		interval = localCacheRefreshInterval
 	}
-	for watch.Sleep(ctx, interval) {
+	for refreshedAt, refreshedCount := time.Now(), int64(0); watch.Sleep(ctx, interval); {
+		requestCount := c.pool.RetryBudget.GetRequestCount()
+		isDue := c.localCache != nil || requestCount-refreshedCount >= minRequestsPerRefresh || time.Since(refreshedAt) >= idleRefreshInterval
 		// The previous routes stay in use if no cache answers.
-		_ = c.refreshRoutes(ctx, minRefreshInterval)
+		if isDue && c.refreshRoutes(ctx, minRefreshInterval) == nil {
+			refreshedAt, refreshedCount = time.Now(), requestCount
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 // Match these errors with errors.Is.
 var (
 	// ErrStale refuses a read that could not be answered within its budget and the session's floor.
+	// The error is a *RefusalError.
 	ErrStale = errors.New("freshpath: read refused")
 	// ErrConflict reports a failed IfVersion. Nothing was written. The error is a *ConflictError.
 	ErrConflict = errors.New("freshpath: version conflict")
@@ -26,9 +27,6 @@ var (
 	// ErrForeignSession reports a session token that another cluster issued.
 	ErrForeignSession = errors.New("freshpath: session belongs to another cluster")
 )
-
-// errShed refuses a key in an overload. It omits the key, so that a refusal allocates nothing.
-var errShed = fmt.Errorf("%w: %w", ErrStale, wire.ErrOverloaded)
 
 // Conflict is a key whose version differs from that of its IfVersion.
 type Conflict struct {
@@ -51,24 +49,3 @@ func (e *ConflictError) Error() string {
 
 // Unwrap returns ErrConflict.
 func (e *ConflictError) Unwrap() error { return ErrConflict }
-
-// refusalError is ErrStale with its reason. It is cheap to make, because refusals come in floods.
-type refusalError struct{ key, reason string }
-
-func (e *refusalError) Error() string {
-	return fmt.Sprintf("%v: key=%q: %s", ErrStale, e.key, e.reason)
-}
-func (e *refusalError) Unwrap() error { return ErrStale }
-
-// Is matches a key that no cache was asked for, because the handshake was refused.
-func (e *refusalError) Is(target error) bool {
-	return target == ErrUnauthorized && strings.Contains(e.reason, ": "+wire.UnauthorizedCode+" ")
-}
-
-// newRejection returns the error of a request that a cache has rejected for reason.
-func newRejection(reason string) error {
-	if code, _, _ := strings.Cut(reason, " "); code == wire.UnauthorizedCode || code == wire.ForbiddenCode {
-		return fmt.Errorf("freshpath: %w: %s", ErrUnauthorized, reason)
-	}
-	return fmt.Errorf("%w: %s", ErrInvalid, reason)
-}

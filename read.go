@@ -1,9 +1,9 @@
 package freshpath
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
-	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -31,7 +31,8 @@ type Result struct {
 	Found bool
 	// Version is the commit index of the key's last write, or zero if the key is absent.
 	Version uint64
-	// AsOf is a commit index at which Value, or the absence, was the source's state.
+	// AsOf is a commit index at which Value, or the absence, was the source's state. The keys of one
+	// table in one read have the same AsOf.
 	AsOf uint64
 	// Age is an upper bound: every write acknowledged more than Age ago has a commit index <= AsOf.
 	Age time.Duration
@@ -41,17 +42,25 @@ type Result struct {
 	MeasuredAt time.Time
 	// Degraded labels an answer that is past its budget. Only degrade paths give one.
 	Degraded bool
-	// Err matches ErrStale if the key was refused. The other fields are then zero.
+	// NeededSecondRound says that some keys of the batch were read again to reach one as-of.
+	NeededSecondRound bool
+	// Err is a *RefusalError, which matches ErrStale, if the key was refused. The other fields are then zero.
 	Err error
 }
 
-func (r *Result) setAnswer(answer *lookup.Answer, status freshness.Status, age time.Duration, measuredAt time.Time) {
-	r.Value, r.Found, r.Version, r.AsOf = answer.Value, answer.Found, uint64(answer.Version), uint64(answer.AsOf)
-	r.Age, r.TTL, r.MeasuredAt, r.Degraded, r.Err = age, answer.Limits.ComputeTTL(age), measuredAt, status == freshness.StatusDegraded, nil
+func (r *Result) setValue(answer *lookup.Answer) {
+	r.Value, r.Found, r.Version, r.NeededSecondRound, r.Err = answer.Value, answer.Found, uint64(answer.Version), false, nil
+}
+
+func (r *Result) setLabel(answer *lookup.Answer, status freshness.Status, age time.Duration, measuredAt time.Time) {
+	r.AsOf, r.Age, r.TTL, r.MeasuredAt, r.Degraded = uint64(answer.AsOf), age, answer.Limits.ComputeTTL(age), measuredAt, status == freshness.StatusDegraded
 }
 
 // ReadOption changes one read.
-type ReadOption struct{ budget time.Duration }
+type ReadOption struct {
+	budget time.Duration
+	scope  lookup.Scope
+}
 
 // WithBudget tightens the budget of every key of the read. A looser one than the path's has no effect.
 func WithBudget(budget time.Duration) ReadOption { return ReadOption{budget: max(budget, 1)} }
@@ -97,26 +106,20 @@ func (s *Session) GetManyInto(ctx context.Context, buffer *Buffer, keys []string
 type readState struct {
 	batch  lookup.Batch
 	tables []*discovery.Table
-	groups []routeGroup
+	groups routeGroups
 	// localIndexes are the items that the local cache answered.
 	localIndexes []int
+	startedAt    clock.Time
 	// ownsValues says that the values stay in the memory of groups, and do not pass to the caller.
-	ownsValues bool
-}
-
-// routeGroup is the part of a read that one route serves.
-type routeGroup struct {
-	route       *route
-	itemIndexes []int
-	read        *routing.HedgedRead
-	replyBuffer []byte
+	ownsValues        bool
+	neededSecondRound bool
 }
 
 var readStatePool = sync.Pool{New: func() any { return new(readState) }}
 
-func (state *readState) reset(budget time.Duration) {
+func (state *readState) reset(option ReadOption, startedAt clock.Time) {
 	state.batch.Reset()
-	state.batch.Budget, state.batch.Reserve = budget, requestedReserve
+	state.batch.Budget, state.batch.Scope, state.batch.Reserve, state.startedAt = option.budget, option.scope, requestedReserve, startedAt
 	state.tables, state.groups, state.localIndexes = state.tables[:0], state.groups[:0], state.localIndexes[:0]
 }
 
@@ -130,16 +133,16 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 	}
 	c := s.client
 	c.hotSlots.sampleRead(keys, len(c.routes.Load().routes))
-	var budget time.Duration
-	for _, option := range options {
-		budget = option.budget
+	var option ReadOption
+	for _, next := range options {
+		option.budget, option.scope = cmp.Or(next.budget, option.budget), max(next.scope, option.scope)
 	}
 	var state *readState
 	var replyBuffer *[]byte
 	if buffer != nil {
 		state, replyBuffer = &buffer.state, &buffer.reply
 	}
-	if isDone, err := s.readDirectly(ctx, keys, results, budget, replyBuffer); isDone {
+	if isDone, err := s.readDirectly(ctx, keys, results, option, replyBuffer); isDone {
 		return err
 	}
 	if buffer == nil {
@@ -147,34 +150,35 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 		defer readStatePool.Put(state)
 	}
 	state.ownsValues = buffer != nil
-	err := s.readOnce(ctx, state, keys, results, budget, c.localCache != nil)
+	state.reset(option, c.clock.Now())
+	err := s.readOnce(ctx, state, keys, results, c.localCache != nil)
 	// An answer of the local cache can expire during the wait for the other keys. A cache has a younger one.
 	if err == nil && slices.ContainsFunc(state.localIndexes, func(i int) bool { return results[i].Err != nil || results[i].Degraded }) {
-		return s.readOnce(ctx, state, keys, results, budget, false)
+		state.reset(option, c.clock.Now())
+		return s.readOnce(ctx, state, keys, results, false)
 	}
 	return err
 }
 
-func (s *Session) readOnce(ctx context.Context, state *readState, keys []string, results []Result, budget time.Duration, usesLocalCache bool) error {
-	state.reset(budget)
+func (s *Session) readOnce(ctx context.Context, state *readState, keys []string, results []Result, usesLocalCache bool) error {
 	if err := s.prepareRead(ctx, state, keys, usesLocalCache); err != nil {
 		return err
 	}
-	if s.client.readGroups(ctx, state); usesLocalCache && len(state.groups) > 0 {
+	if s.client.readGroups(ctx, &state.batch, state.groups, state.ownsValues); usesLocalCache && len(state.groups) > 0 {
 		s.client.updateLocalCache(state, keys)
 	}
+	s.client.completeSnapshots(ctx, state)
 	return s.finishRead(ctx, state, keys, results)
 }
 
 func (s *Session) prepareRead(ctx context.Context, state *readState, keys []string, usesLocalCache bool) error {
 	c, batch := s.client, &state.batch
-	var now clock.Time
-	if usesLocalCache {
-		now = c.clock.Now()
-		usesLocalCache = c.holdsLocalCacheLease(now)
-	}
-	routes, spillChoice := c.routes.Load(), rand.Uint32()
+	usesLocalCache = usesLocalCache && c.holdsLocalCacheLease(state.startedAt)
+	finder := c.newRouteFinder()
 	var table *discovery.Table
+	var group uint16
+	// Groups are numbered by name, because the routes can be replaced during this loop.
+	tableNames := make([]string, 0, 8)
 	floor, lowestViewFloor := freshness.CommitIndex(0), freshness.MaxCommitIndex
 	for i, text := range keys {
 		key := viewBytes(text)
@@ -183,19 +187,22 @@ func (s *Session) prepareRead(ctx context.Context, state *readState, keys []stri
 			if table, err = c.resolveTable(ctx, key); err != nil {
 				return err
 			}
+			if !slices.Contains(tableNames, table.Name) {
+				tableNames = append(tableNames, table.Name)
+			}
+			group = batch.Scope.SelectGroup(slices.Index(tableNames, table.Name), table.Definition != "")
 			if floor = freshness.CommitIndex(s.GetFloor(table.Path)); table.Definition != "" && floor < lowestViewFloor {
 				batch.WriteFloors, lowestViewFloor = s.appendWriteFloors(batch.WriteFloors[:0], floor), floor
 			}
 		}
 		state.tables = append(state.tables, table)
 		batch.AddKey(key, floor)
-		switch {
-		case usesLocalCache && c.localCache.answerItem(&batch.Items[i], text, table, batch, now):
+		batch.Items[i].Group = group
+		if usesLocalCache && c.localCache.answerItem(&batch.Items[i], text, table, batch, state.startedAt) {
 			state.localIndexes = append(state.localIndexes, i)
-		case len(routes.routes) == 1:
-			state.addToGroup(&routes.routes[0], i)
-		default:
-			state.addToGroup(routes.findRoute(keyspace.ComputeSlot(key), &c.hotSlots, spillChoice), i)
+		} else {
+			target := finder.findRoute(text)
+			state.groups.addItem(target, target.selectReadOptions(finder.slot), i)
 		}
 	}
 	return nil
@@ -209,48 +216,15 @@ func isValidKeyOf(table *discovery.Table, key string) bool {
 	return nameLength < len(key) && len(key) <= keyspace.MaxKeyBytes && key[nameLength] == ':' && key[:nameLength] == table.Name
 }
 
-func (state *readState) addToGroup(target *route, itemIndex int) {
-	for i := len(state.groups) - 1; i >= 0; i-- {
-		if group := &state.groups[i]; group.route == target {
-			group.itemIndexes = append(group.itemIndexes, itemIndex)
-			return
-		}
-	}
-	state.groups = slices.Grow(state.groups, 1)[:len(state.groups)+1]
-	group := &state.groups[len(state.groups)-1]
-	group.route, group.itemIndexes = target, append(group.itemIndexes[:0], itemIndex)
-}
-
-// readGroups sends every group before it waits for any. Only a group that needs a second cache makes
-// the others continue on goroutines, so that their hedges are not delayed.
-func (c *Client) readGroups(ctx context.Context, state *readState) {
-	groups := state.groups
-	for i := range groups {
-		var replyBuffer *[]byte
-		if state.ownsValues {
-			replyBuffer = &groups[i].replyBuffer
-		}
-		groups[i].read = c.pool.StartRead(ctx, &state.batch, groups[i].itemIndexes, &groups[i].route.readOptions, replyBuffer)
-	}
-	for ; len(groups) > 0 && (len(groups) == 1 || groups[0].read.Advance()); groups = groups[1:] {
-		groups[0].read.Finish()
-	}
-	if len(groups) > 0 {
-		var reads sync.WaitGroup
-		for i := range groups {
-			reads.Go(groups[i].read.Finish)
-		}
-		reads.Wait()
-	}
-}
-
 // finishRead raises the floors and then labels the answers, so that the age check is the last step.
 func (s *Session) finishRead(ctx context.Context, state *readState, keys []string, results []Result) error {
 	items := state.batch.Items
 	for i := range items {
 		switch item := &items[i]; {
+		case item.State == lookup.StateInvalid && item.Code == lookup.CodeUnauthorized:
+			return fmt.Errorf("freshpath: %w", wire.UnauthorizedError(item.Reason))
 		case item.State == lookup.StateInvalid:
-			return newRejection(item.Reason)
+			return fmt.Errorf("%w: %s", ErrInvalid, item.Reason)
 		case item.State != lookup.StateAnswered && ctx.Err() != nil:
 			return ctx.Err()
 		}
@@ -265,15 +239,19 @@ func (s *Session) finishRead(ctx context.Context, state *readState, keys []strin
 		}
 	}
 	s.mutex.Unlock()
-	var refusals []refusalError
+	var refusals []RefusalError
 	measuredAt, now := s.client.readClocks()
 	for i := range items {
 		answer := &items[i].Answer
 		if status, age := answer.Classify(now, 0); status == freshness.StatusRefused {
-			refusals = append(slices.Grow(refusals, len(items)-i), refusalError{key: keys[i], reason: answer.DescribeRefusal(age)})
+			refusals = append(slices.Grow(refusals, len(items)-i), RefusalError{
+				Key: keys[i], Code: RefusalCode(answer.GetRefusalCode().String()), Reason: answer.DescribeRefusal(age),
+			})
 			results[i] = Result{Err: &refusals[len(refusals)-1]}
 		} else {
-			results[i].setAnswer(answer, status, age, measuredAt)
+			results[i].setValue(answer)
+			results[i].setLabel(answer, status, age, measuredAt)
+			results[i].NeededSecondRound = state.neededSecondRound
 		}
 		answer.Value = nil
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -26,6 +27,9 @@ type routeTable struct {
 // owner in each other region.
 type route struct {
 	readOptions routing.ReadOptions
+	// rotations are readOptions with each other cache of the group in second position, so that the whole group
+	// shares the slots of an owner that is down or slow.
+	rotations []routing.ReadOptions
 	// groupIndexes holds, for each cache of the group, the index of the route that it owns. This one is first.
 	groupIndexes []int
 }
@@ -74,18 +78,61 @@ func (c *Client) buildRouteTable(description *discovery.Description) (*routeTabl
 		for slot := assignment.Slots.Start; slot < min(assignment.Slots.End, keyspace.SlotCount); slot++ {
 			table.routeIndexes[slot] = uint16(len(table.routes))
 		}
+		next.rotations = rotateFallbacks(next.readOptions)
 		table.routes = append(table.routes, next)
 	}
 	return table, nil
 }
 
-// findRoute returns the route of the slot's owner or, for a hot slot, the one of its caches that choice selects.
-func (t *routeTable) findRoute(slot keyspace.Slot, hot *hotSlots, choice uint32) *route {
-	owner := &t.routes[t.routeIndexes[slot]]
-	if width := min(hot.getWidth(slot), len(owner.groupIndexes)); width > 1 {
-		return &t.routes[owner.groupIndexes[choice%uint32(width)]]
+func rotateFallbacks(options routing.ReadOptions) []routing.ReadOptions {
+	rotations, peers := []routing.ReadOptions{options}, options.Peers
+	for localCount, second := len(peers)-options.RemotePeerCount, 2; second < localCount; second++ {
+		options.Peers = slices.Concat(peers[:1], peers[second:localCount], peers[1:second], peers[localCount:])
+		rotations = append(rotations, options)
 	}
-	return owner
+	return rotations
+}
+
+func (r *route) selectReadOptions(slot keyspace.Slot) *routing.ReadOptions {
+	return &r.rotations[uint32(slot)%uint32(len(r.rotations))]
+}
+
+// routeFinder routes the keys of one read.
+type routeFinder struct {
+	table    *routeTable
+	hotSlots *hotSlots
+	// spillChoice selects among the caches of a hot slot.
+	spillChoice uint32
+	// route and slot are those of the previous key. taggedPrefix is its start through its hash tag, if it has one.
+	route        *route
+	slot         keyspace.Slot
+	taggedPrefix string
+}
+
+func (c *Client) newRouteFinder() routeFinder {
+	return routeFinder{table: c.routes.Load(), hotSlots: &c.hotSlots, spillChoice: rand.Uint32()}
+}
+
+// findRoute returns the route of the key's owner or, for a hot slot, of one of the caches of its group.
+func (f *routeFinder) findRoute(key string) *route {
+	routes := f.table.routes
+	if len(routes) == 1 {
+		return &routes[0]
+	}
+	if f.taggedPrefix != "" && strings.HasPrefix(key, f.taggedPrefix) {
+		return f.route
+	}
+	f.slot, f.taggedPrefix = keyspace.ComputeSlot(viewBytes(key)), ""
+	if start := strings.IndexByte(key, '{') + 1; start > 0 {
+		if length := strings.IndexByte(key[start:], '}'); length > 0 {
+			f.taggedPrefix = key[:start+length+1]
+		}
+	}
+	f.route = &routes[f.table.routeIndexes[f.slot]]
+	if width := min(f.hotSlots.getWidth(f.slot), len(f.route.groupIndexes)); width > 1 {
+		f.route = &routes[f.route.groupIndexes[f.spillChoice%uint32(width)]]
+	}
+	return f.route
 }
 
 func (t *routeTable) selectAnyRoute() *route { return &t.routes[rand.IntN(len(t.routes))] }

@@ -1,6 +1,8 @@
 package freshpath_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 // takeReadCounts returns the keys that each cache was asked for since the previous call.
@@ -119,9 +122,9 @@ func TestOnlyHotSlotIsSpreadOverItsGroup(t *testing.T) {
 	})
 }
 
-func TestOverloadIsRefusedAtOnceAndEnds(t *testing.T) {
+func TestOverloadIsRefusedQuicklyAndEnds(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
-		// offerLoad returns the fresh reads that took under 100 ms, and the refusals that took no time.
+		// offerLoad returns the fresh reads that took under 100 ms, and the refusals that took under 100 ms.
 		offerLoad := func(interval, duration time.Duration) (freshCount, refusalCount int64) {
 			var fresh, refused atomic.Int64
 			var reads sync.WaitGroup
@@ -130,7 +133,7 @@ func TestOverloadIsRefusedAtOnceAndEnds(t *testing.T) {
 					startedAt := time.Now()
 					if _, err := client.NewSession().Get(t.Context(), fmt.Sprint("stock:", i)); err == nil && time.Since(startedAt) < 100*time.Millisecond {
 						fresh.Add(1)
-					} else if err != nil && time.Since(startedAt) == 0 {
+					} else if getRefusalCode(err) == freshpath.RefusalOverloaded && time.Since(startedAt) < 100*time.Millisecond {
 						refused.Add(1)
 					}
 				})
@@ -157,6 +160,8 @@ func TestOverloadIsRefusedAtOnceAndEnds(t *testing.T) {
 
 func TestFixedSetOfCallersWaitsAndIsNotRefused(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.stops[1]()
+		cluster.stops[2]()
 		cluster.update(func() { cluster.readCost = 400 * time.Microsecond })
 		var callers sync.WaitGroup
 		for range 1200 {
@@ -168,5 +173,68 @@ func TestFixedSetOfCallersWaitsAndIsNotRefused(t *testing.T) {
 			})
 		}
 		callers.Wait()
+	})
+}
+
+func getRefusalCode(err error) freshpath.RefusalCode {
+	if refusal, isRefusal := errors.AsType[*freshpath.RefusalError](err); isRefusal {
+		return refusal.Code
+	}
+	return ""
+}
+
+func TestEveryCodeReachesTheCaller(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		for code, expected := range []freshpath.RefusalCode{
+			freshpath.RefusalUnavailable, freshpath.RefusalBudgetExceeded, freshpath.RefusalFloorNotReached, freshpath.RefusalNoSnapshot,
+			freshpath.RefusalInvalidFloor, freshpath.RefusalNoToken, freshpath.RefusalOverloaded, freshpath.RefusalDeadlineExceeded,
+			freshpath.RefusalRowFailed, freshpath.RefusalTooLarge, freshpath.RefusalUnauthorized,
+		} {
+			cluster.update(func() {
+				cluster.editAnswer = func(_ string, _ *lookup.Batch, item *lookup.Item) {
+					item.RefuseWithCode(lookup.Code(code), "text: NOAUTH text")
+				}
+			})
+			_, err := client.NewSession().Get(t.Context(), "order:1")
+			require.ErrorIs(t, err, freshpath.ErrStale)
+			require.Equal(t, expected, getRefusalCode(err))
+			require.Equal(t, expected == freshpath.RefusalUnauthorized, errors.Is(err, freshpath.ErrUnauthorized))
+		}
+	})
+}
+
+func TestCacheDropsReadWhoseDeadlineHasPassed(t *testing.T) {
+	runWithOptions(t, freshpath.Options{HedgeDelay: time.Second}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.update(func() { cluster.readCost = 200 * time.Millisecond })
+		var reads sync.WaitGroup
+		for _, timeout := range []time.Duration{time.Second, 100 * time.Millisecond, time.Second} {
+			reads.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				_, err := client.NewSession().Get(ctx, "stock:1")
+				assert.Equal(t, ctx.Err(), err)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		reads.Wait()
+		require.Equal(t, map[string]int{"a": 2}, cluster.takeReadCounts())
+	})
+}
+
+func TestIdleClientSendsLittleAndSurvivesRebootOfEveryCache(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.update(func() { cluster.ages["a"], cluster.ages["b"] = time.Minute, time.Minute })
+		_, err := client.NewSession().Get(t.Context(), "order:1")
+		require.NoError(t, err)
+		require.Len(t, cluster.takeReadCounts(), 3)
+
+		cluster.update(func() { cluster.writeCount, cluster.ages = 0, nil })
+		time.Sleep(70 * time.Second)
+		cluster.update(func() {
+			assert.LessOrEqual(t, cluster.writeCount, 4)
+			cluster.rebootCount++
+		})
+		_, err = client.NewSession().Get(t.Context(), "order:1")
+		require.NoError(t, err)
 	})
 }

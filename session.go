@@ -59,17 +59,21 @@ func (c *Client) ResumeSession(token string) (*Session, error) {
 	return session, nil
 }
 
-// EncodeToken returns the session's floors and the cluster ID as text that is valid in a cookie or a
-// URL. It is not secret. Whoever alters it can only make their own reads older or refused.
+// EncodeToken returns the session's floors and the cluster ID as text that is valid in a header or a URL.
+// It is not signed, so it is for services that trust each other. Client.WrapHandler is for browsers.
 func (s *Session) EncodeToken() string {
 	encoded := codec.AppendBytes(codec.AppendUint(nil, tokenVersion), s.client.endpoint.GetClusterID())
+	return base64.RawURLEncoding.EncodeToString(s.appendFloors(encoded))
+}
+
+func (s *Session) appendFloors(encoded []byte) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	encoded = codec.AppendUint(encoded, len(s.floors))
 	for _, floor := range s.floors {
 		encoded = codec.AppendUint(codec.AppendBytes(encoded, floor.path), floor.index)
 	}
-	return base64.RawURLEncoding.EncodeToString(encoded)
+	return encoded
 }
 
 func (s *Session) decodeToken(token string) (clusterID string, err error) {
@@ -85,10 +89,15 @@ func (s *Session) decodeToken(token string) (clusterID string, err error) {
 		return "", fmt.Errorf("version=%d, expected %d", version, tokenVersion)
 	}
 	clusterID = decoder.ReadString()
+	s.readFloors(&decoder)
+	return clusterID, decoder.Finish()
+}
+
+// readFloors is for a session that no other goroutine has yet.
+func (s *Session) readFloors(decoder *codec.Decoder) {
 	for range decoder.ReadBoundedUint(lookup.MaxWriteFloors) {
 		s.raiseFloorLocked(decoder.ReadString(), freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex))))
 	}
-	return clusterID, decoder.Finish()
 }
 
 // GetFloor returns the lowest as-of that the session accepts on path.

@@ -35,7 +35,6 @@ type loadCommand struct {
 	HotStoreShare float64             `help:"Share of the requests, from 0 to 1, that goes to the first store."`
 	Sessions      int                 `default:"10000" help:"Shopper sessions."`
 	Seed          uint64              `default:"1" help:"Seed of the arrivals and keys."`
-	BatchDelay    time.Duration       `help:"Options.BatchDelay of the clients: how long a request may wait to share a packet."`
 	SamplePeriod  time.Duration       `default:"50ms" help:"Time between samples of a source's escalation counter."`
 
 	Catalog  bool   `default:"true" negatable:"" help:"Write the catalog first. Without, the values of an earlier run cannot be verified."`

@@ -41,9 +41,6 @@ func (r *generatorRun) generateLoad(ctx context.Context, historyOutput io.Writer
 		CatalogRowRate: r.CatalogRate, History: historyOutput, SamplePeriod: r.SamplePeriod, KeepsHistograms: true, OnInterval: r.reportInterval,
 	}
 	options.Catalog.FirstStore = r.FirstStore
-	for i := range target.Regions {
-		target.Regions[i].BatchDelay = r.BatchDelay
-	}
 	disconnect, err := target.Connect(ctx, &options, 0)
 	if err != nil {
 		return err

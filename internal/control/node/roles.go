@@ -80,7 +80,7 @@ func (n *node) startFrontEnds(reader *cache.Cache) error {
 	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })
 	detector := liveness.New(n.env, reader.GetBaseAge)
 	n.startTask(detector.Run)
-	server := resp.NewServer(n.env, reader, forwarder, detector.Assignments, clientapi.NewServer(n.env, reader, forwarder).ServeSocket)
+	server := resp.NewServer(n.env, reader, forwarder, detector.Assignments, clientapi.NewServer(n.env, reader, forwarder).ServeAfterMagicByte)
 	listener, err := n.listen("resp_address", n.env.Self.RESPAddress)
 	if err != nil {
 		return err

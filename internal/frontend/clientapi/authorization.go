@@ -42,13 +42,14 @@ func (r *authorizingReader) ReadResident(batch *lookup.Batch) (isComplete bool) 
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		table, err := cfg.ResolveKey(item.Key)
+		var code lookup.Code
 		if err == nil && table != allowed {
-			err = r.principal.CheckRead(table)
+			code, err = lookup.CodeUnauthorized, r.principal.CheckRead(table)
 		}
 		if err == nil {
 			allowed = table
 		} else {
-			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: err.Error()}
+			item.Answer = lookup.Answer{State: lookup.StateInvalid, Code: code, Reason: err.Error()}
 		}
 	}
 	return r.Reader.ReadResident(batch)

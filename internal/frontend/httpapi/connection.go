@@ -149,7 +149,7 @@ func (c *connection) endRequest() {
 	case c.turnBytes-c.reader.Buffered() >= delivery.ReadBufferBytes:
 		c.flushOutput()
 		c.growReader()
-		c.isShedding = !c.server.env.Admission.AdmitReads(c.socket.EndTurn(), c.turnRequestCount)
+		c.isShedding = !c.server.env.Admission.AdmitBacklog(c.socket.EndTurn(), c.turnRequestCount)
 		c.turnBytes, c.turnRequestCount = c.reader.Buffered(), 0
 	}
 }

@@ -128,7 +128,7 @@ func (c *connection) AcquireBuffer() []byte {
 
 // ConsumeInput implements delivery.Receiver.
 func (c *connection) ConsumeInput(byteCount int, queueingDelay time.Duration) (isFull bool, err error) {
-	c.isShedding = queueingDelay > 0 && !c.server.env.Admission.AdmitReads(queueingDelay, int(c.nextSequence-c.turnSequence))
+	c.isShedding = queueingDelay > 0 && !c.server.env.Admission.AdmitBacklog(queueingDelay, int(c.nextSequence-c.turnSequence))
 	c.turnSequence = c.nextSequence
 	c.input.data = c.input.data[:len(c.input.data)+byteCount]
 	c.parseInput()

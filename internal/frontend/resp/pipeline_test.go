@@ -209,7 +209,7 @@ func TestSheddingRefusesOnlyReads(t *testing.T) {
 			input += encodeCommand(strings.Split(command, " ")...)
 		}
 		const queueingDelay = 2 * admission.MaxOverloadDelay
-		for f.env.Admission.AdmitReads(queueingDelay, 1) {
+		for f.env.Admission.AdmitBacklog(queueingDelay, 1) {
 			time.Sleep(admission.TargetDelay)
 		}
 		go func() {

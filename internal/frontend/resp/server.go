@@ -48,7 +48,7 @@ type metrics struct {
 }
 
 // NewServer returns a Server. A connection whose first byte is wire.MagicByte goes to serveWire,
-// with that byte unread.
+// after that byte.
 func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer, assignments *watch.Value[[]topology.Assignment], serveWire func(context.Context, net.Conn)) *Server {
 	s := &Server{env: env, reader: reader, committer: committer, assignments: assignments, serveWire: serveWire, startedAt: env.Clock.Now()}
 	s.connections = descriptors.NewConnectionLimit(descriptors.ReadBudget(true).ClientConnections)
@@ -96,8 +96,12 @@ func (s *Server) serveSocket(ctx context.Context, accepted net.Conn) {
 	switch ctx, plaintext, firstByte, err := s.negotiateProtocol(ctx, socket); {
 	case err != nil:
 	case firstByte == wire.MagicByte:
-		socket.StopObservingInput()
-		s.serveWire(ctx, &prefixedConn{Conn: plaintext, prefix: []byte{firstByte}})
+		if session, isEncrypted := plaintext.(*tlsconn.Conn); isEncrypted {
+			session.Conn = socket.DetachInput()
+		} else {
+			plaintext = socket.DetachInput()
+		}
+		s.serveWire(ctx, plaintext)
 	default:
 		if session, isEncrypted := plaintext.(*tlsconn.Conn); isEncrypted {
 			socket.EnableEncryption(session)
@@ -112,18 +116,3 @@ func (s *Server) refuseSocket(socket net.Conn, reason string, err error) {
 }
 
 func (s *Server) countDrop(reason string) { s.metrics.droppedConnections.WithLabelValues(reason).Inc() }
-
-// prefixedConn returns bytes that were already read before the rest of the input.
-type prefixedConn struct {
-	net.Conn
-	prefix []byte
-}
-
-func (c *prefixedConn) Read(buffer []byte) (int, error) {
-	if len(c.prefix) == 0 {
-		return c.Conn.Read(buffer)
-	}
-	byteCount := copy(buffer, c.prefix)
-	c.prefix = c.prefix[byteCount:]
-	return byteCount, nil
-}

@@ -17,13 +17,13 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-func TestWireConnectionKeepsItsFirstByte(t *testing.T) {
+func TestWireConnectionGetsInputAfterMagicByte(t *testing.T) {
 	c := newTCPFixture(t).dialClient()
 	input := string([]byte{wire.MagicByte}) + "hello\n"
 	c.sendRaw(input)
 	echoed, err := c.reader.ReadString('\n')
 	require.NoError(t, err)
-	require.Equal(t, input, echoed)
+	require.Equal(t, input[1:], echoed)
 }
 
 func TestHTTPRequestIsDropped(t *testing.T) {

@@ -28,8 +28,9 @@ const (
 	flagFound      = 32
 	flagNewThrough = 64
 	allFlags       = 127
-	// A refusal has its Code in place of the flags.
-	codeShift = 2
+	// A refusal has its Code in place of the flags, and with flagRefusesRest stands for every remaining key.
+	codeShift       = 2
+	flagRefusesRest = 64
 )
 
 // AppendRequest encodes the options of b and the items at itemIndexes.
@@ -168,6 +169,14 @@ func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Durati
 	return buffer
 }
 
+// AppendRefusal encodes the response that refuses all keyCount keys, in a size that does not depend on their number.
+func AppendRefusal(buffer []byte, keyCount int, code Code, reason string) []byte {
+	if buffer = AppendAnswers(buffer, nil, 0, 0); keyCount == 0 {
+		return buffer
+	}
+	return codec.AppendBytes(append(buffer, byte(StateRefused)|byte(code)<<codeShift|flagRefusesRest), reason)
+}
+
 // noAnswer precedes the first answer of a response.
 var noAnswer Answer
 
@@ -184,11 +193,17 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 			if text := decoder.ReadBytes(); string(text) != reason {
 				reason = string(text)
 			}
-			if decoder.IsMalformed() || state == StatePending || Code(flags>>codeShift) >= CodeCount {
+			refusal := Answer{State: state, Code: Code(flags &^ flagRefusesRest >> codeShift), Reason: reason}
+			if decoder.IsMalformed() || state == StatePending || refusal.Code >= CodeCount {
 				return codec.ErrMalformed
 			}
-			visit(position, Answer{State: state, Code: Code(flags >> codeShift), Reason: reason})
-			continue
+			if visit(position, refusal); flags&flagRefusesRest == 0 {
+				continue
+			}
+			for rest := position + 1; rest < answerCount; rest++ {
+				visit(rest, refusal)
+			}
+			break
 		}
 		answer.readFields(&decoder, flags, sentAt, held)
 		if decoder.IsMalformed() || answer.ValidFrom > answer.AsOf || answer.Found && answer.Version == 0 {

@@ -25,6 +25,8 @@ const (
 	CodeRowFailed
 	// CodeTooLarge says that the values of the read exceed keyspace.MaxReadBytes.
 	CodeTooLarge
+	// CodeUnauthorized says that the credential is invalid or, with StateInvalid, lacks access to the key.
+	CodeUnauthorized
 	// CodeCount is the number of codes.
 	CodeCount
 )
@@ -36,7 +38,7 @@ func (c Code) IsFinal() bool { return c >= CodeInvalidFloor }
 func (c Code) String() string {
 	return [CodeCount]string{
 		"unavailable", "budget_exceeded", "floor_not_reached", "no_snapshot", "invalid_floor",
-		"no_token", "overloaded", "deadline_exceeded", "row_failed", "too_large",
+		"no_token", "overloaded", "deadline_exceeded", "row_failed", "too_large", "unauthorized",
 	}[c]
 }
 

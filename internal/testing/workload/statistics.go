@@ -20,6 +20,8 @@ const (
 	// SeriesOtherRefusal the other refused reads that were sent.
 	SeriesNoToken      = "refusal:no_token"
 	SeriesOtherRefusal = "refusal:other"
+	// SeriesSecondRound repeats the answered reads that needed a second round to reach one as-of.
+	SeriesSecondRound = "read:second_round"
 	// SeriesWrite has the updates and deletes of one row.
 	SeriesWrite = "write:row"
 	// SeriesCheckout has the conditional commits, timed from the read of the cart.
@@ -29,7 +31,7 @@ const (
 	RegionSeriesPrefix = "region:"
 )
 
-var extraSeriesNames = []string{SeriesOwnRead, SeriesNoToken, SeriesOtherRefusal, SeriesWrite, SeriesCheckout, SeriesFeed}
+var extraSeriesNames = []string{SeriesOwnRead, SeriesNoToken, SeriesOtherRefusal, SeriesSecondRound, SeriesWrite, SeriesCheckout, SeriesFeed}
 
 var errDropped = errors.New("the load generator reached its limit of requests in flight")
 
@@ -70,7 +72,7 @@ func (s *Series) CountRequests() int64 {
 
 // isRepetition reports whether the requests of s also count in another series.
 func (s *Series) isRepetition() bool {
-	return s.Name == SeriesNoToken || s.Name == SeriesOtherRefusal || strings.HasPrefix(s.Name, RegionSeriesPrefix)
+	return s.Name == SeriesNoToken || s.Name == SeriesOtherRefusal || s.Name == SeriesSecondRound || strings.HasPrefix(s.Name, RegionSeriesPrefix)
 }
 
 // ComputeShare returns count as a share of the requests, or 0 if there were none.

@@ -74,6 +74,8 @@ func (s *ClientStore) NewSession(regionIndex int) Session {
 type clientSession struct {
 	store   *ClientStore
 	session *freshpath.Session
+	// neededSecondRound is that of the last read with an answer.
+	neededSecondRound bool
 }
 
 func (s *clientSession) Read(ctx context.Context, answers []history.Answer) (measuredAt time.Time, err error) {
@@ -104,7 +106,7 @@ func (s *clientSession) readInto(ctx context.Context, buffer *freshpath.Buffer, 
 			answer.Status = history.StatusFresh
 		}
 		if result.Err == nil {
-			measuredAt = result.MeasuredAt
+			measuredAt, s.neededSecondRound = result.MeasuredAt, result.NeededSecondRound
 		}
 		answer.Found, answer.Value, answer.Version, answer.AsOf, answer.Age = result.Found, result.Value, result.Version, result.AsOf, result.Age
 	}

@@ -2,18 +2,15 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/testing/history"
 )
-
-// noTokenReason is in the reason of a key that a cache refused without asking the source.
-const noTokenReason = "cannot escalate"
 
 // user is a session of the Store with its record.
 type user struct {
@@ -131,6 +128,9 @@ func (w *worker) measureRead(ctx context.Context, u user, seriesIndex int) bool 
 	outcome := w.sendRead(ctx, u)
 	w.recordResult(seriesIndex, &outcome)
 	if outcome.status != history.StatusRefused {
+		if client, isClient := u.session.(*clientSession); isClient && client.neededSecondRound {
+			w.recordResult(w.collector.findSeries(SeriesSecondRound), &result{status: outcome.status, latency: outcome.latency})
+		}
 		return true
 	}
 	w.recordResult(w.collector.findSeries(classifyRefusal(w.read.Answers, outcome.err)), &result{status: outcome.status, latency: outcome.latency})
@@ -140,7 +140,7 @@ func (w *worker) measureRead(ctx context.Context, u user, seriesIndex int) bool 
 // classifyRefusal returns the series of a refused read. A key that was answered may have used a token.
 func classifyRefusal(answers []history.Answer, err error) string {
 	isAnswered := slices.ContainsFunc(answers, func(answer history.Answer) bool { return answer.IsAnswered() })
-	if !isAnswered && err != nil && strings.Contains(err.Error(), noTokenReason) {
+	if refusal, isRefusal := errors.AsType[*freshpath.RefusalError](err); isRefusal && !isAnswered && refusal.Code == freshpath.RefusalNoToken {
 		return SeriesNoToken
 	}
 	return SeriesOtherRefusal

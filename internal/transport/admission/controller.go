@@ -1,8 +1,8 @@
 // Package admission decides which reads a process refuses in an overload, from their queueing delay.
 //
-// It is CoDel as Facebook applies it to servers: a queue that drains by itself only delays reads, and a
-// standing queue gets a short timeout. Only reads are refused, so streams, watermarks and commits keep
-// their share of the processors. journal/overload-shedding.md has the measurements.
+// It is CoDel as Facebook applies it to servers: a queue that drains by itself only delays reads, and one
+// that does not gets a short timeout. Only reads are refused, so streams, watermarks and commits keep
+// their share of the processors. journal/admission.md has the measurements.
 package admission
 
 import (
@@ -17,12 +17,22 @@ const (
 	// MaxOverloadDelay is the queueing delay above which an overloaded process refuses a read.
 	MaxOverloadDelay = 2 * TargetDelay
 	// RefusalReason is the text of a refusal with lookup.CodeOverloaded.
-	RefusalReason = "overloaded: reads arrive faster than this node can answer them"
+	RefusalReason = "reads arrive faster than this node can answer them"
 
-	// A process is overloaded after an interval in which late reads outnumbered the others by lateRatio.
-	// CoDel's minimum would not do: connections take turns, so a quiet one is punctual in any overload.
-	interval  = 100 * time.Millisecond
-	lateRatio = 9
+	// A queue is standing during an interval in which late reads outnumber the others by lateRatio. CoDel's
+	// minimum would not do: connections take turns, so a quiet one is punctual in any overload.
+	interval  = 30 * time.Millisecond
+	lateRatio = 4
+	// An overload begins when gradual growth has made half of a standing queue's delay, or that has reached
+	// maxStandingDelay. The queue must exceed minQueueLength reads: fewer callers are better served by waiting.
+	maxStandingDelay = time.Second
+	minQueueLength   = 256
+	backlogInterval  = 100 * time.Millisecond
+	// It ends after an overloadInterval with fewer than one refusal in minRefusalDivisor reads.
+	overloadInterval  = 500 * time.Millisecond
+	minRefusalDivisor = 16
+	// Growth is gradual up to burstLoad times the capacity. Beyond that, it is a burst or a pause.
+	burstLoad = 8
 )
 
 // Controller is shared by every connection and protocol of a process. Its zero value is ready for use,
@@ -32,46 +42,93 @@ type Controller struct {
 	isMeasuring  atomic.Bool
 	refusedCount atomic.Uint64
 
-	mutex                    sync.Mutex
-	intervalEnd              time.Time
-	lateCount, punctualCount int
-	isOverloaded             bool
+	mutex             sync.Mutex
+	current, previous measurement
+	// In the standingTime of the queue, peakDelay is its highest mean delay, and gradualGrowth a part of that.
+	standingTime, peakDelay, gradualGrowth time.Duration
+	isOverloaded                           bool
 }
 
-// GetRefusedCount returns the number of reads that AdmitReads has refused.
+// measurement sums the reads of one interval.
+type measurement struct {
+	startedAt                                        time.Time
+	readCount, lateCount, backlogCount, refusedCount int
+	// totalElapsed sums the times since startedAt.
+	totalDelay, totalElapsed time.Duration
+}
+
+func (m *measurement) isStanding() bool { return m.lateCount > lateRatio*(m.readCount-m.lateCount) }
+
+func (m *measurement) computeMeans() (delay time.Duration, arrivedAt time.Time) {
+	count := time.Duration(m.readCount)
+	return m.totalDelay / count, m.startedAt.Add((m.totalElapsed - m.totalDelay) / count)
+}
+
+// GetRefusedCount returns the number of refused reads.
 func (c *Controller) GetRefusedCount() uint64 { return c.refusedCount.Load() }
 
 // AdmitReads reports whether to serve readCount reads that have waited for delay in socket buffers and
 // for a processor. While no read is late it costs one atomic load.
 func (c *Controller) AdmitReads(delay time.Duration, readCount int) bool {
+	return c.decideAdmission(delay, readCount, false)
+}
+
+// AdmitBacklog is AdmitReads for input behind which the socket stays full. The growth of that queue is hidden
+// in the sender, so it is an overload once it has been standing for backlogInterval.
+func (c *Controller) AdmitBacklog(delay time.Duration, readCount int) bool {
+	return c.decideAdmission(delay, readCount, true)
+}
+
+func (c *Controller) decideAdmission(delay time.Duration, readCount int, isBacklog bool) (isAdmitted bool) {
 	if delay < TargetDelay && !c.isMeasuring.Load() {
 		return true
 	}
-	if c.recordReads(delay >= TargetDelay, readCount) && delay > MaxOverloadDelay {
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	m := &c.current
+	if elapsed := now.Sub(m.startedAt); elapsed >= overloadInterval || elapsed >= interval && !c.isOverloaded {
+		c.isOverloaded = c.detectOverload(elapsed)
+		c.isMeasuring.Store(m.lateCount > 0)
+		c.previous, *m = *m, measurement{startedAt: now}
+	}
+	m.readCount += readCount
+	m.totalDelay += time.Duration(readCount) * delay
+	m.totalElapsed += time.Duration(readCount) * now.Sub(m.startedAt)
+	if delay >= TargetDelay {
+		if m.lateCount += readCount; isBacklog {
+			m.backlogCount += readCount
+		}
+		c.isMeasuring.Store(true)
+	}
+	if c.isOverloaded && delay > MaxOverloadDelay {
+		m.refusedCount += readCount
 		c.refusedCount.Add(uint64(readCount))
 		return false
 	}
 	return true
 }
 
-func (c *Controller) recordReads(isLate bool, readCount int) (isOverloaded bool) {
-	now := time.Now()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if overrun := now.Sub(c.intervalEnd); overrun >= 0 {
-		// Counts from before an idle period or a pause of the process say nothing about the present queue.
-		c.isOverloaded = overrun < interval && c.lateCount > lateRatio*c.punctualCount
-		c.isMeasuring.Store(c.lateCount > 0)
-		c.intervalEnd, c.lateCount, c.punctualCount = now.Add(interval), 0, 0
+// detectOverload judges the current interval, which has lasted for elapsed.
+func (c *Controller) detectOverload(elapsed time.Duration) bool {
+	m := &c.current
+	if c.isOverloaded || !m.isStanding() || !c.previous.isStanding() {
+		c.standingTime, c.peakDelay, c.gradualGrowth = interval, 0, 0
+		return elapsed < 2*overloadInterval && m.refusedCount*minRefusalDivisor > m.readCount
 	}
-	switch {
-	case isLate:
-		c.lateCount += readCount
-		c.isMeasuring.Store(true)
-	case c.isMeasuring.Load():
-		c.punctualCount += readCount
-	default:
-		c.intervalEnd = time.Time{}
+	if c.standingTime += min(elapsed, 2*interval); c.standingTime >= backlogInterval && 2*m.backlogCount > m.readCount {
+		return true
 	}
-	return c.isOverloaded
+	delay, arrivedAt := m.computeMeans()
+	previousDelay, previousArrivedAt := c.previous.computeMeans()
+	// The delay of a fixed set of callers stays below its peak, and that of the backlog of a pause falls. That
+	// of one burst rises, but its reads all arrived at once.
+	if c.peakDelay = max(c.peakDelay, previousDelay); delay > c.peakDelay {
+		if growth := delay - c.peakDelay; growth < (burstLoad-1)*arrivedAt.Sub(previousArrivedAt) {
+			c.gradualGrowth += growth
+		}
+		c.peakDelay = delay
+	}
+	// Little's law gives the length of the queue.
+	return (2*c.gradualGrowth >= c.peakDelay || delay >= maxStandingDelay) && m.totalDelay/elapsed > minQueueLength
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,51 +9,84 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// countRefusals offers one read with each of delays every millisecond for duration.
-func countRefusals(controller *Controller, duration time.Duration, delays ...time.Duration) (refusalCount int) {
-	for range duration / time.Millisecond {
-		for _, delay := range delays {
-			if !controller.AdmitReads(delay, 1) {
-				refusalCount++
-			}
-		}
-		time.Sleep(time.Millisecond)
+// serviceTime gives the modelled server a capacity of 10,000 reads a second.
+const serviceTime = 100 * time.Microsecond
+
+// modelServer serves reads in order of arrival. A refusal costs it nothing.
+type modelServer struct {
+	controller    Controller
+	nextArrivalAt time.Time
+	// delays are those of the admitted reads.
+	delays       []time.Duration
+	refusalCount int
+}
+
+func (s *modelServer) serveRead(arrivedAt time.Time) {
+	time.Sleep(time.Until(arrivedAt))
+	if delay := time.Since(arrivedAt); s.controller.AdmitReads(delay, 1) {
+		s.delays = append(s.delays, delay)
+		time.Sleep(serviceTime)
+	} else {
+		s.refusalCount++
 	}
-	return refusalCount
 }
 
-func TestOnlyAStandingQueueIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var controller Controller
-		require.Zero(t, countRefusals(&controller, time.Second, time.Second, 0), "half of the reads are punctual")
-		require.Zero(t, countRefusals(&controller, time.Second, 0))
-		require.False(t, controller.isMeasuring.Load())
+// offerLoad offers a multiple of the capacity, and resets the counts before it.
+func (s *modelServer) offerLoad(load float64, duration time.Duration) {
+	s.delays, s.refusalCount = nil, 0
+	for end := s.nextArrivalAt.Add(duration); s.nextArrivalAt.Before(end); {
+		s.serveRead(s.nextArrivalAt)
+		s.nextArrivalAt = s.nextArrivalAt.Add(time.Duration(float64(serviceTime) / load))
+	}
+}
 
-		require.Zero(t, countRefusals(&controller, interval, time.Second), "the first interval")
-		require.Equal(t, 1000, countRefusals(&controller, time.Second, MaxOverloadDelay, MaxOverloadDelay+1))
+func runWithServer(t *testing.T, test func(*testing.T, *modelServer)) {
+	synctest.Test(t, func(t *testing.T) { test(t, &modelServer{nextArrivalAt: time.Now()}) })
+}
 
-		require.Zero(t, countRefusals(&controller, interval, 0))
-		require.Zero(t, countRefusals(&controller, interval, time.Second), "a burst after the overload")
+func TestOverloadKeepsGoodputAndShortDelayAndEnds(t *testing.T) {
+	for load, maxP99 := range map[float64]time.Duration{1.05: 3 * MaxOverloadDelay, 1.3: MaxOverloadDelay, 2: MaxOverloadDelay, 6: MaxOverloadDelay, 10: maxStandingDelay} {
+		runWithServer(t, func(t *testing.T, s *modelServer) {
+			s.offerLoad(load, 20*time.Second)
+			slices.Sort(s.delays)
+			require.InEpsilon(t, 200_000, len(s.delays), 0.06, "load=%v", load)
+			require.LessOrEqual(t, s.delays[len(s.delays)*99/100], maxP99, "load=%v", load)
+
+			s.offerLoad(0.5, 2*time.Second)
+			time.Sleep(100 * time.Millisecond)
+			s.offerLoad(0.5, time.Second)
+			require.Zero(t, s.refusalCount, "a stall after load=%v", load)
+		})
+	}
+}
+
+func TestBacklogOfPauseIsServed(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *modelServer) {
+		time.Sleep(400 * time.Millisecond)
+		s.offerLoad(0.9, 10*time.Second)
+		require.Zero(t, s.refusalCount)
 	})
 }
 
-func TestPauseIsNoOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var controller Controller
-		require.True(t, controller.AdmitReads(TargetDelay, 1))
-		time.Sleep(time.Second)
-		require.Zero(t, countRefusals(&controller, interval, time.Second))
-	})
+func TestFixedSetOfCallersIsServed(t *testing.T) {
+	for _, callerCount := range []int{300, 1000, 1150, 4000} {
+		runWithServer(t, func(t *testing.T, s *modelServer) {
+			arrivals := slices.Repeat([]time.Time{time.Now()}, callerCount)
+			for i := range 20_000 {
+				s.serveRead(arrivals[i%callerCount])
+				arrivals[i%callerCount] = time.Now()
+			}
+			require.Zero(t, s.refusalCount, "caller count=%d", callerCount)
+		})
+	}
 }
 
-func TestQuietConnectionDoesNotHideAnOverload(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var controller Controller
-		for range interval / time.Millisecond {
-			require.True(t, controller.AdmitReads(time.Second, 100))
-			require.Zero(t, countRefusals(&controller, time.Millisecond, 0))
+func TestQuietConnectionIsServedAndDoesNotHideOverload(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *modelServer) {
+		for range 500 {
+			s.offerLoad(2, time.Millisecond)
+			require.True(t, s.controller.AdmitReads(0, 1))
 		}
-		require.False(t, controller.AdmitReads(time.Second, 100))
-		require.True(t, controller.AdmitReads(0, 1))
+		require.Equal(t, 10, s.refusalCount)
 	})
 }

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"io"
+	"net"
 	"os"
 	"runtime"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/betterfield/freshpath/internal/transport/admission"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -96,6 +98,24 @@ func (c *Conn) observeUnreadBytes() (unreadBytes int) {
 
 // StopObservingInput is for a protocol that never calls GetArrivalTime or Receive.
 func (c *Conn) StopObservingInput() { c.isUnobserved.Store(true) }
+
+// DetachInput returns c for package wire, which dates its input itself. Writes still pass through c.
+func (c *Conn) DetachInput() net.Conn {
+	c.StopObservingInput()
+	return detachedConn{c}
+}
+
+type detachedConn struct{ *Conn }
+
+func (c detachedConn) Read(buffer []byte) (int, error) { return c.Conn.Conn.Read(buffer) }
+
+// GetArrivalTime implements wire.ArrivalTimer.
+func (c detachedConn) GetArrivalTime() time.Time {
+	if timer, hasTimestamps := c.Conn.Conn.(wire.ArrivalTimer); hasTimestamps {
+		return timer.GetArrivalTime()
+	}
+	return time.Time{}
+}
 
 // LimitUnreadInput makes a long pipeline of writes wait in its client, where their deadlines do not run.
 func (c *Conn) LimitUnreadInput() {

@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -20,7 +21,7 @@ func TestWaitingReadsAreLimited(t *testing.T) {
 		require.NoError(t, endpoint.AdoptClusterID("cluster"))
 		server := wire.NewServer(endpoint)
 		server.Handle(wire.ServiceRead, func(ctx context.Context, conn *wire.Conn) {
-			ServeReads(ctx, conn, clock.NewRuntime(), &echoReader{}, nil)
+			Server{Clock: clock.NewRuntime(), Admission: new(admission.Controller)}.ServeReads(ctx, conn, &echoReader{}, nil)
 		})
 		listener, err := endpoint.Network.Listen(t.Context(), "server")
 		require.NoError(t, err)
@@ -42,7 +43,7 @@ func TestWaitingReadsAreLimited(t *testing.T) {
 		}
 		// The refusals arrive first, while the admitted reads wait.
 		counts := map[string]int{}
-		require.Contains(t, <-reasons, "overloaded: too many reads")
+		require.Contains(t, <-reasons, "too many reads")
 		for range callCount - 1 {
 			counts[<-reasons]++
 		}

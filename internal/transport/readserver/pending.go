@@ -31,7 +31,7 @@ func (r *responder) startPendingCall(g *callGroup, call groupedCall, receivedAt 
 	if r.pendingCount.Load() >= maxPendingCalls {
 		for i := range items {
 			if items[i].State == lookup.StatePending {
-				items[i].RefuseWithCode(lookup.CodeOverloaded, "overloaded: too many reads of this connection are waiting")
+				items[i].RefuseWithCode(lookup.CodeOverloaded, "too many reads of this connection are waiting")
 			}
 		}
 		return false
@@ -65,7 +65,7 @@ func (r *responder) startPendingCall(g *callGroup, call groupedCall, receivedAt 
 }
 
 func (p *pendingCall) sendReply() {
-	now := p.responder.clock.Now()
+	now := p.responder.Clock.Now()
 	p.Reply(func(buffer []byte) []byte { return p.batch.AppendResponse(buffer, now, now.Sub(p.receivedAt)) })
 	p.responder.pendingCount.Add(-1)
 	clear(p.batch.Items)

@@ -2,6 +2,7 @@
 package readserver
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -23,16 +25,19 @@ const (
 	maxGroupKeys = 256
 )
 
+// Server holds what the connections of one service share.
+type Server struct {
+	Clock     clock.Clock
+	Admission *admission.Controller
+	// RaiseFloors is nil unless requests may carry write floors.
+	RaiseFloors lookup.FloorRaiser
+}
+
 // ServeReads serves the calls of conn until it closes: wire.MethodRead from reader, unless that is nil,
 // and every other through handleOther. Reads that arrive together share one ReadResident, which overlaps
 // their memory accesses. One that is still pending then continues on its own.
-func ServeReads(ctx context.Context, conn *wire.Conn, nodeClock clock.Clock, reader lookup.Reader, handleOther func(wire.Call)) {
-	ServeSessionReads(ctx, conn, nodeClock, reader, nil, handleOther)
-}
-
-// ServeSessionReads is ServeReads for requests that may carry write floors, unless raiseFloors is nil.
-func ServeSessionReads(ctx context.Context, conn *wire.Conn, nodeClock clock.Clock, reader lookup.Reader, raiseFloors lookup.FloorRaiser, handleOther func(wire.Call)) {
-	r := &responder{clock: nodeClock, reader: reader, raiseFloors: raiseFloors, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}
+func (s Server) ServeReads(ctx context.Context, conn *wire.Conn, reader lookup.Reader, handleOther func(wire.Call)) {
+	r := &responder{Server: s, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}
 	r.asyncReader, _ = reader.(lookup.AsyncReader)
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
@@ -49,11 +54,10 @@ func ServeSessionReads(ctx context.Context, conn *wire.Conn, nodeClock clock.Clo
 
 // responder answers the reads of one connection.
 type responder struct {
+	Server
 	ctx         context.Context
-	clock       clock.Clock
 	reader      lookup.Reader
 	asyncReader lookup.AsyncReader
-	raiseFloors lookup.FloorRaiser
 	replyMemory *memory.Budget
 	// group gathers calls. It is nil without any.
 	group *callGroup
@@ -95,7 +99,15 @@ func (g *callGroup) release() {
 func (r *responder) addCall(call wire.Call) {
 	decoder := codec.NewDecoder(call.Payload)
 	header, keyCount := lookup.ReadRequestHeader(&decoder)
-	timeout := header.Timeout
+	timeout := cmp.Or(header.Timeout, lookup.MaxDuration) - call.QueueingDelay
+	if !r.Admission.AdmitReads(call.QueueingDelay, 1) {
+		refuseCall(call, keyCount, lookup.CodeOverloaded, admission.RefusalReason)
+		return
+	}
+	if timeout <= 0 {
+		refuseCall(call, keyCount, lookup.CodeDeadlineExceeded, "the timeout of the read ended while it waited in the node's queue")
+		return
+	}
 	if header.Timeout = 0; r.group != nil && (header != r.group.batch.GetHeader() || len(r.group.batch.Items)+keyCount > maxGroupKeys) {
 		r.answerGroup()
 	}
@@ -105,8 +117,8 @@ func (r *responder) addCall(call wire.Call) {
 	}
 	batch := &r.group.batch
 	start := len(batch.Items)
-	if batch.ReadKeys(&decoder, keyCount); r.raiseFloors != nil {
-		lookup.ReadWriteFloors(&decoder, batch.Items[start:], r.raiseFloors)
+	if batch.ReadKeys(&decoder, keyCount); r.RaiseFloors != nil {
+		lookup.ReadWriteFloors(&decoder, batch.Items[start:], r.RaiseFloors)
 	}
 	if err := decoder.Finish(); err != nil {
 		batch.Items = batch.Items[:start]
@@ -117,6 +129,10 @@ func (r *responder) addCall(call wire.Call) {
 	r.group.calls = append(r.group.calls, groupedCall{Call: call, start: start, end: len(batch.Items), timeout: timeout})
 }
 
+func refuseCall(call wire.Call, keyCount int, code lookup.Code, reason string) {
+	call.ReplyInline(func(buffer []byte) []byte { return lookup.AppendRefusal(buffer, keyCount, code, reason) })
+}
+
 func (r *responder) answerGroup() {
 	g := r.group
 	if r.group = nil; g == nil {
@@ -124,7 +140,7 @@ func (r *responder) answerGroup() {
 	}
 	r.reader.ReadResident(&g.batch)
 	g.reopenOversizeItems()
-	now := r.clock.Now()
+	now := r.Clock.Now()
 	for _, call := range g.calls {
 		items := g.batch.Items[call.start:call.end]
 		if !lookup.HasPendingItem(items) || !r.startPendingCall(g, call, now) {

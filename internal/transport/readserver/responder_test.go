@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -65,7 +66,7 @@ func TestGroupedReadsKeepTheirOwnKeysOptionsAndLatency(t *testing.T) {
 		require.NoError(t, endpoint.AdoptClusterID("cluster"))
 		server := wire.NewServer(endpoint)
 		server.Handle(wire.ServiceRead, func(ctx context.Context, conn *wire.Conn) {
-			ServeReads(ctx, conn, clock.NewRuntime(), reader, func(wire.Call) { time.Sleep(time.Millisecond) })
+			Server{Clock: clock.NewRuntime(), Admission: new(admission.Controller)}.ServeReads(ctx, conn, reader, func(wire.Call) { time.Sleep(time.Millisecond) })
 		})
 		listener, err := network.Listen(t.Context(), "server")
 		require.NoError(t, err)

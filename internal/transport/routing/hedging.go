@@ -1,159 +1,243 @@
 package routing
 
 import (
-	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// At most one read in hedgeCost goes to a second live peer, after a burst of maxHedgeDebt/hedgeCost.
-// The burst covers the reads in flight when a node stalls; the ratio keeps hedges from amplifying an
-// overload or an outage that every peer shares.
-const (
-	hedgeCost    = 20
-	maxHedgeDebt = 4096 * hedgeCost
-	// hedgeBackoffFactor lengthens the delay while hedges are denied, so that waiting reads do not
-	// consume the processor during an overload.
-	hedgeBackoffFactor = 8
-	// The nodes of a region often fail together, as when it is cut off.
-	maxLocalAttempts = 2
-	// silentRetryTimeout, plus the round trip, is how long a peer that answers nothing delays a refusal, as
-	// in a region that is cut off. It covers a dial and a handshake over a round trip of 80 ms.
-	silentRetryTimeout = 400 * time.Millisecond
-	// atCapDuration is how long after a refusal for lack of a token a peer is neither hedged nor ejected for a loss.
-	atCapDuration = 30 * time.Millisecond
-)
+// maxRefusalLatency is when a read with ReadOptions.RequiresFresh settles for a refusal or a degraded
+// answer that it has. It covers a dial, two handshakes and a read over a round trip of 80 ms.
+const maxRefusalLatency = 450 * time.Millisecond
 
-func (p *Pool) admitHedge() bool {
-	if p.hedgeDebt.Load() > maxHedgeDebt {
+var errNoPeer = errors.New("no node holds the key")
+
+// hedger continues a read whose first attempt was late, failed, or was not final. A further attempt is one of:
+//   - a failover from a peer that has failed or is silent, which adds no load and is free;
+//   - a hedge of an overdue attempt, which the RetryBudget must admit;
+//   - a retry after a reply, which the next peer's circuitBreaker must admit too. If it succeeds, the read
+//     has only moved off a stale node, and the budget is refunded.
+type hedger struct {
+	*Read
+	batch       *lookup.Batch
+	itemIndexes []int
+
+	attempts []attempt
+	// laterOutcomes receives those of all attempts but the request of Read.
+	laterOutcomes chan outcome
+	// hedgeAt is the elapsed time at which the latest attempt is overdue.
+	hedgeAt                time.Duration
+	startedAt              time.Time
+	replyCount, retryCount int
+	// isRefused says that a reply has forbidden further attempts.
+	isRefused bool
+	// failure is the cause to give for items that no peer has answered or refused.
+	failure error
+}
+
+type attempt struct {
+	peer        *Peer
+	itemIndexes []int
+	// cancel is nil for the request of Read.
+	cancel                      context.CancelFunc
+	isOpen, isRetry, hasReplied bool
+}
+
+func (a attempt) mayReply() bool { return a.isOpen && !a.peer.IsSilent() }
+
+func (h *hedger) run(ctx context.Context) {
+	h.startedAt, h.failure = time.Now().Add(-h.pool.clock.Now().Sub(h.sentAt)), errNoPeer
+	if h.caller != nil {
+		h.attempts = []attempt{{peer: h.peer, itemIndexes: h.itemIndexes, isOpen: true}}
+	} else if h.peer != nil {
+		h.startAttempt(ctx, h.peer, false)
+	}
+	for isEnded := h.peer == nil || h.hasOutcome && h.recordOutcome(&h.outcome); !isEnded; {
+		isEnded = h.advance(ctx)
+	}
+	for _, attempt := range h.attempts {
+		if attempt.cancel != nil {
+			attempt.cancel()
+		}
+	}
+	for _, i := range h.itemIndexes {
+		if item := &h.batch.Items[i]; item.State == lookup.StatePending {
+			item.RefuseWithCode(classifyFailure(h.failure), h.failure.Error())
+		}
+	}
+}
+
+// timeoutError is the end of a read's own time, as opposed to that of a dial or a ping.
+type timeoutError struct{ error }
+
+func classifyFailure(failure error) lookup.Code {
+	if _, isTimeout := errors.AsType[timeoutError](failure); isTimeout {
+		return lookup.CodeDeadlineExceeded
+	}
+	if errors.Is(failure, wire.ErrUnauthorized) {
+		return lookup.CodeUnauthorized
+	}
+	return lookup.CodeUnavailable
+}
+
+// advance starts the attempt that is due, if any, handles the next event, and reports whether the read has ended.
+func (h *hedger) advance(ctx context.Context) (isEnded bool) {
+	elapsed := time.Since(h.startedAt)
+	if ctx.Err() != nil {
+		h.failure = ctx.Err()
+		return true
+	}
+	if elapsed >= h.timeout {
+		h.recordTimeout(elapsed)
+		return true
+	}
+	_, linkChanged := h.attempts[len(h.attempts)-1].peer.link.Watch()
+	if h.startDueAttempt(ctx, elapsed) {
 		return false
 	}
-	p.hedgeDebt.Add(hedgeCost)
+	if !slices.ContainsFunc(h.attempts, func(a attempt) bool { return a.mayReply() || a.isOpen && h.replyCount == 0 }) {
+		return true
+	}
+	var next outcome
+	select {
+	case next = <-h.outcomes:
+		next.sentAt = h.sentAt
+	case next = <-h.laterOutcomes:
+	case <-time.After(min(h.hedgeAt, h.timeout) - elapsed):
+		return false
+	case <-linkChanged:
+		return false
+	case <-ctx.Done():
+		return false
+	}
+	return h.recordOutcome(&next)
+}
+
+func (h *hedger) recordTimeout(elapsed time.Duration) {
+	h.failure = fmt.Errorf("no reply from address=%s within %v", h.peer.Address, h.timeout)
+	if h.options.RequiresFresh {
+		// Only a client's timeout is final. After that of a cache's upstream, the client can ask another cache.
+		h.failure = timeoutError{h.failure}
+	}
+	for _, attempt := range h.attempts {
+		if attempt.isOpen && elapsed >= h.options.HedgeDelay {
+			attempt.peer.recordLoss(lateLossScore)
+		}
+	}
+}
+
+func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (isStarted bool) {
+	latest, isOverdue := h.attempts[len(h.attempts)-1], elapsed >= h.hedgeAt
+	if isOverdue {
+		// An attempt that is denied now is considered again with exponential backoff.
+		if h.hedgeAt = 2*elapsed + max(h.options.HedgeDelay, time.Millisecond); latest.isOpen {
+			latest.peer.ReportOverdue()
+		}
+	}
+	if h.isRefused || h.replyCount >= h.options.MaxReplies || latest.mayReply() && !isOverdue {
+		return false
+	}
+	isRetry := h.replyCount > 0
+	next := h.selectPeer(isRetry)
+	if next == nil {
+		return false
+	}
+	isFailover := !latest.hasReplied && (!latest.isOpen || latest.peer.IsSilent() && !next.IsSilent())
+	if !isFailover {
+		if !h.pool.RetryBudget.AdmitRetry() {
+			return false
+		}
+		if isRetry {
+			h.retryCount++
+		}
+	}
+	h.startAttempt(ctx, next, isRetry)
 	return true
 }
 
-// computeHedgeDelays returns when a first attempt on peer is hedged, and when at the latest if peer is backlogged.
-func (p *Pool) computeHedgeDelays(options *ReadOptions, peer *Peer) (delay, maxDelay time.Duration) {
-	delay = options.HedgeDelay + peer.GetRoundTrip()
-	maxDelay = max(1, min(delay*hedgeBackoffFactor, options.Timeout))
-	if p.hedgeDebt.Load() > maxHedgeDebt-hedgeCost {
-		return maxDelay, maxDelay
-	}
-	return max(1, min(delay, maxDelay)), maxDelay
-}
-
-// setTimer calls handleSilence after delay, or at the deadline if that is sooner.
-func (r *HedgedRead) setTimer(delay time.Duration) {
-	delay, r.isPolling = min(delay, r.options.Timeout-time.Since(r.startedAt)), false
-	if r.timer == nil {
-		r.timer = time.NewTimer(delay)
-	} else {
-		r.timer.Reset(delay)
-	}
-}
-
-func (r *HedgedRead) handleSilence() {
-	latest := &r.attempts[len(r.attempts)-1]
-	latest.markOverdue()
-	switch {
-	case time.Since(r.startedAt) >= r.options.Timeout:
-		r.failure = fmt.Sprintf("no reply from address=%s within %v", r.attempts[0].peer.Address, r.options.Timeout)
-		r.isEnded, r.hasTimedOut = true, true
-	case r.hasRefusal() && !slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.mayReply() }):
-		r.isEnded, r.hasTimedOut = true, true
-	case r.isPolling || r.replyCount >= r.options.MaxReplies || len(r.attempts) == len(r.options.Peers):
-		r.waitForOpenAttempts()
-	case latest.peer.isAtCap(r.pool.clock.Now()):
-		r.setTimer(r.hedgeDelay)
-	case r.isStrandedOn(latest.peer) || r.pool.admitHedge():
-		r.startAttempt(false)
-	default:
-		r.hedgeDelay *= hedgeBackoffFactor
-		r.setTimer(r.hedgeDelay)
-	}
-}
-
-// hasRefusal reports whether a client's read could end now, with a cache's refusal or degraded answer.
-func (r *HedgedRead) hasRefusal() bool { return r.options.RequiresFresh && r.replyCount > 0 }
-
-func (r *HedgedRead) waitForOpenAttempts() {
-	if !r.hasRefusal() {
-		r.setTimer(r.options.Timeout)
-		return
-	}
-	r.setTimer(silentRetryTimeout / 4)
-	r.isPolling = true
-}
-
-// markOverdue also causes a ping, which a live peer answers.
-func (a *attempt) markOverdue() {
-	if a.isDone || !a.overdueAt.IsZero() {
-		return
-	}
-	if a.overdueAt = time.Now(); a.caller != nil {
-		a.seenReplyCount = a.caller.CountReplies()
-	}
-	a.peer.ReportOverdue()
-}
-
-func (a *attempt) mayReply() bool {
-	return !a.isDone && (a.overdueAt.IsZero() || a.isPeerAlive() || time.Since(a.overdueAt) < silentRetryTimeout+a.peer.GetRoundTrip())
-}
-
-// isPeerAlive reports whether the peer has answered any call since the attempt became overdue.
-func (a *attempt) isPeerAlive() bool {
-	return !a.overdueAt.IsZero() && a.caller != nil && a.caller.CountReplies() != a.seenReplyCount
-}
-
-// isAtCap reports whether the peer has just refused a key for lack of a token. It is alive then, and the
-// shortage is the whole cluster's. A hedge would waste tokens, and an ejection would only delay the refusals.
-func (p *Peer) isAtCap(now clock.Time) bool {
-	return freshness.Moment(p.noTokenAt.Load()).ComputeAge(now) < atCapDuration
-}
-
-// isStrandedOn reports whether peer is silent and the next one is not ejected. The read then moves as new
-// reads do, which adds no load.
-func (r *HedgedRead) isStrandedOn(peer *Peer) bool {
-	return peer.IsSilent() && !r.selectPeer(false).IsEjected()
-}
-
-// rankPeers returns the peers in order of preference, in buffer unless the first one is selected anyway.
-func (r *HedgedRead) rankPeers(buffer []*Peer) []*Peer {
-	peers, remoteCount := r.options.Peers, r.options.RemotePeerCount
-	if remoteCount == 0 || len(r.attempts) == 0 && !peers[0].IsEjected() {
-		return peers
-	}
-	localCount := len(peers) - remoteCount
-	ranked := append(buffer, peers...)
-	for _, peer := range ranked[localCount:] {
-		// The first sign of trouble opens the connections that may soon be needed.
-		peer.FindCaller()
-	}
-	// An unknown round trip is zero, and ranks last.
-	slices.SortStableFunc(ranked[localCount:], func(a, b *Peer) int { return cmp.Compare(uint64(a.GetRoundTrip()-1), uint64(b.GetRoundTrip()-1)) })
-	if len(r.attempts) >= maxLocalAttempts {
-		ranked = append(ranked[localCount:], ranked[:localCount]...)
-	}
-	return ranked
-}
-
-// selectPeer returns the best peer that has no attempt, or nil.
-func (r *HedgedRead) selectPeer(isRetry bool) (selected *Peer) {
-	isSelective := isRetry && r.options.RequiresFresh
-	for _, peer := range r.rankPeers(make([]*Peer, 0, 16)) {
-		switch {
-		case slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.peer == peer }):
-		case !peer.IsEjected():
-			if !isSelective || peer.retries.admitRetry() {
+// selectPeer returns the best peer that has no attempt, or else one whose only attempt lost a connection
+// that is being replaced.
+func (h *hedger) selectPeer(isRetry bool) (reconnected *Peer) {
+	for _, peer := range h.options.rankPeers(make([]*Peer, 0, 16), len(h.attempts)) {
+		isSamePeer := func(a attempt) bool { return a.peer == peer }
+		switch i := slices.IndexFunc(h.attempts, isSamePeer); {
+		case isRetry && peer.IsEjected():
+		case i < 0:
+			if !isRetry || !h.options.RequiresFresh || peer.breaker.admitRetry() {
 				return peer
 			}
-		case selected == nil && !isSelective:
-			selected = peer
+		case reconnected == nil && !h.attempts[i].isOpen && !h.attempts[i].hasReplied && !slices.ContainsFunc(h.attempts[i+1:], isSamePeer):
+			if peer.link.Load().err == nil {
+				reconnected = peer
+			}
 		}
 	}
-	return selected
+	return reconnected
+}
+
+// startAttempt also asks for the items that have a final answer, so that all can have one as-of.
+func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
+	if h.laterOutcomes == nil {
+		h.laterOutcomes = make(chan outcome, 2*len(h.options.Peers))
+	}
+	itemIndexes := slices.DeleteFunc(slices.Clone(h.itemIndexes), func(i int) bool { return isRetry && isFinalRefusal(&h.batch.Items[i].Answer) })
+	elapsed := time.Since(h.startedAt)
+	request := appendRequest(nil, h.batch, itemIndexes, limitTimeout(ctx, h.timeout-elapsed))
+	ctx, cancel := context.WithCancel(ctx)
+	go func(result outcome, outcomes chan<- outcome) {
+		var caller *wire.Caller
+		if caller, result.err = peer.GetCaller(ctx); result.err == nil {
+			result.sentAt = peer.pool.clock.Now()
+			result.payload, result.err = caller.Call(ctx, wire.MethodRead, wire.EncodeBytes(request))
+		}
+		outcomes <- result
+	}(outcome{attemptIndex: len(h.attempts)}, h.laterOutcomes)
+	h.attempts = append(h.attempts, attempt{peer: peer, itemIndexes: itemIndexes, cancel: cancel, isOpen: true, isRetry: isRetry})
+	h.hedgeAt = elapsed + h.options.HedgeDelay + estimateMaxLatency(peer.FindCaller())
+}
+
+// recordOutcome reports whether result ends the read.
+func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
+	if errors.Is(result.err, wire.ErrOverdue) {
+		return false
+	}
+	ended, earlier := &h.attempts[result.attemptIndex], h.attempts[:result.attemptIndex]
+	ended.isOpen = false
+	if h.mergeReply(result, h.batch, ended.itemIndexes); result.err != nil {
+		h.failure = result.err
+		return false
+	}
+	ended.hasReplied = true
+	// A peer that was asked earlier may still answer what this one refuses.
+	awaitsEarlierPeer := slices.ContainsFunc(earlier, attempt.mayReply)
+	if h.replyCount++; h.options.RequiresFresh && !awaitsEarlierPeer {
+		h.timeout = min(h.timeout, maxRefusalLatency)
+	}
+	if ended.isRetry {
+		ended.peer.breaker.recordOutcome(result.progress == progressAnswered)
+	}
+	if result.progress != progressAnswered {
+		h.isRefused = h.isRefused || result.progress == progressRefused
+		return h.isRefused && !awaitsEarlierPeer
+	}
+	ended.peer.recordWin()
+	if h.retryCount > 0 {
+		h.pool.RetryBudget.refundRetries(h.retryCount)
+	}
+	// A win by a peer that was late too is a sign of an overload, which an ejection would make worse.
+	if !h.options.IsSearch && h.pool.clock.Now().Sub(result.sentAt) <= h.options.HedgeDelay+ended.peer.GetRoundTrip() {
+		for _, loser := range earlier {
+			if loser.hasReplied && h.options.RequiresFresh {
+				loser.peer.recordLoss(refusalLossScore)
+			} else if !loser.isOpen || !loser.peer.isBacklogged() {
+				loser.peer.recordLoss(lateLossScore)
+			}
+		}
+	}
+	return true
 }

@@ -17,78 +17,75 @@ const (
 	redialDelay = 100 * time.Millisecond
 	// pingTimeout ends a silent connection, whose retransmission timer may have backed off for minutes.
 	pingTimeout = 3 * time.Second
-	// maxSilence, plus the round trip, is how long an ejected node may send nothing before it counts as silent.
-	maxSilence = 15 * time.Millisecond
+	// A node is silent once it has sent nothing after a ping for minSilence, plus its expected latency, and has
+	// lost a read. Without a loss that takes maxSilence, because the other nodes may be as busy.
+	minSilence = 15 * time.Millisecond
+	maxSilence = time.Second
 	// idleTimeout closes the connection of a Peer that nobody uses.
 	idleTimeout = 2 * time.Minute
-	// keepaliveInterval separates the pings on a client's connection that has no other replies. Without
-	// them, the first reads after the cache's host has rebooted would fail on the half-open connection.
-	// Such a connection is replaced within two intervals and redialDelay.
-	keepaliveInterval = 750 * time.Millisecond
-	// A read that another peer wins adds lossScore, and one that this peer wins subtracts one. So a peer
-	// is ejected after three losses in a row, or if it keeps losing more than one read in nine.
-	lossScore    = 8
-	maxLossScore = 3 * lossScore
-	// A cache that is alive often refuses or holds only the reads of one path or one session's floor.
-	// That ejects it only if it loses over a third of the reads.
-	refusalScore = 2
 	// An ejection lasts minEjection, doubled up to maxEjection while the next one follows within
-	// probationPeriod. The first is short, because the other peers do not hold this one's keys.
-	minEjection     = 25 * time.Millisecond
-	maxEjection     = 3200 * time.Millisecond
-	probationPeriod = 500 * time.Millisecond
+	// backoffResetDelay. The first is short, because the other peers do not hold this one's keys.
+	minEjection       = 25 * time.Millisecond
+	maxEjection       = 3200 * time.Millisecond
+	backoffResetDelay = 500 * time.Millisecond
 )
 
-// Peer is a connection to one node that is redialed while it is in use.
+// Peer is a connection to one node that is redialed while it is in use. An idle one sends nothing.
 type Peer struct {
 	// Address is the node's address for the Pool's service.
 	Address string
 
-	pool                    *Pool
-	link                    *watch.Value[link]
-	isRunning               atomic.Bool
-	isInUse                 atomic.Bool
-	isEjected               atomic.Bool
-	isSilent, isOnProbation atomic.Bool
-	ejections               chan struct{}
-	overdueSignals          chan struct{}
-	lossScore               atomic.Int32
-	roundTrip               atomic.Int64
-	retries                 retryGate
-	// noTokenAt is the freshness.Moment of the last refusal for lack of an escalation token.
-	noTokenAt atomic.Uint64
+	pool                           *Pool
+	link                           *watch.Value[link]
+	isRunning, isInUse             atomic.Bool
+	isEjected, isEjectedRepeatedly atomic.Bool
+	ejections, overdueSignals      chan struct{}
+	ranking
 }
 
-// link is a connection or the cause of its absence. Both are nil until a dial has ended.
+// link is a connection or the cause of its absence. Both are nil while a dial is worth waiting for.
 type link struct {
-	caller *wire.Caller
-	err    error
+	caller   *wire.Caller
+	err      error
+	isSilent bool
 }
 
 func newPeer(pool *Pool, address string) *Peer {
 	return &Peer{Address: address, pool: pool, link: watch.NewValue(link{}), ejections: make(chan struct{}, 1), overdueSignals: make(chan struct{}, 1)}
 }
 
-// IsEjected reports whether the node recently failed, stalled or lost to other nodes.
-func (p *Peer) IsEjected() bool { return p.isEjected.Load() }
+// IsEjected reports whether the node is silent, or has recently lost reads to other nodes.
+func (p *Peer) IsEjected() bool { return p.isEjected.Load() || p.IsSilent() }
 
-// IsSilent reports whether the node is unreachable, or is ejected and has stopped replying altogether.
-// When that begins, the alarms of its open calls are raised.
-func (p *Peer) IsSilent() bool { return p.isSilent.Load() }
+// IsSilent reports whether the node is unreachable or has stopped replying altogether. When that begins,
+// the alarms of its open calls are raised.
+func (p *Peer) IsSilent() bool { return p.link.Load().isSilent }
 
-// IsSuspect reports whether the node is silent, or keeps being ejected within probationPeriod.
-func (p *Peer) IsSuspect() bool { return p.IsSilent() || p.isOnProbation.Load() }
+// IsSuspect reports whether the node is silent, or keeps being ejected within backoffResetDelay.
+func (p *Peer) IsSuspect() bool { return p.IsSilent() || p.isEjectedRepeatedly.Load() }
 
 // GetRoundTrip returns the lowest round trip measured on the current connection, or zero before any.
-func (p *Peer) GetRoundTrip() time.Duration { return time.Duration(p.roundTrip.Load()) }
+func (p *Peer) GetRoundTrip() time.Duration {
+	if caller := p.link.Load().caller; caller != nil {
+		return caller.GetLatency().RoundTrip
+	}
+	return 0
+}
 
-// Eject ranks the node last until it answers a ping after a delay.
+// Eject ranks the node last for a time, and until it is known not to be silent.
 func (p *Peer) Eject() {
 	if !p.isEjected.Swap(true) {
-		select {
-		case p.ejections <- struct{}{}:
-		default:
-		}
+		sendSignal(p.ejections)
+	}
+}
+
+// ReportOverdue starts a check of whether the node is silent, unless one is running.
+func (p *Peer) ReportOverdue() { sendSignal(p.overdueSignals) }
+
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
 	}
 }
 
@@ -103,12 +100,12 @@ func (p *Peer) FindCaller() *wire.Caller {
 	return p.link.Load().caller
 }
 
-// GetCaller returns the open connection. It waits for a first dial, but fails at once, with
-// wire.ErrNotSent, while the latest dial has failed.
+// GetCaller returns the open connection. It waits for a first dial and for the one after a reset, but
+// fails at once, with wire.ErrNotSent, while the latest dial has failed.
 func (p *Peer) GetCaller(ctx context.Context) (*wire.Caller, error) {
 	for {
 		current, changed := p.link.Watch()
-		if caller := p.FindCaller(); caller != nil {
+		if caller := p.FindCaller(); caller != nil && caller.GetCloseCause() == nil {
 			return caller, nil
 		}
 		err := current.err
@@ -135,43 +132,34 @@ func (p *Peer) Call(ctx context.Context, method wire.Kind, encode wire.Encoder) 
 	return caller.Call(ctx, method, encode)
 }
 
-func (p *Peer) recordWin() {
-	if score := p.lossScore.Load(); score > 0 {
-		p.lossScore.CompareAndSwap(score, score-1)
-	}
-}
-
-func (p *Peer) recordLoss() { p.addLossScore(lossScore) }
-
-func (p *Peer) addLossScore(score int32) {
-	if p.lossScore.Add(score) >= maxLossScore {
-		p.Eject()
-	}
-}
-
 var errIdle = errors.New("connection is idle")
 
 func (p *Peer) maintainConnection() {
 	ctx := p.pool.ctx
 	for lastUse := time.Now(); time.Since(lastUse) < idleTimeout; {
+		dialedAt := time.Now()
 		err := p.runConnection(ctx)
 		if errors.Is(err, errIdle) {
 			break
 		}
-		p.isEjected.Store(true)
-		p.isSilent.Store(true)
-		p.link.Store(link{err: err})
-		if !watch.Sleep(ctx, redialDelay) {
+		if lost := p.link.Load(); lost.caller != nil && !lost.isSilent && time.Since(dialedAt) >= redialDelay {
+			// The connection may have been half-open since a reboot of the node's host.
+			p.link.Store(link{isSilent: true})
+		} else if p.link.Store(link{err: err, isSilent: true}); !watch.Sleep(ctx, redialDelay) {
 			return
 		}
 		if p.isInUse.Swap(false) {
 			lastUse = time.Now()
 		}
 	}
-	p.isEjected.Store(false)
-	p.isSilent.Store(false)
+	p.endEjection()
 	p.isRunning.Store(false)
 	p.link.Store(link{})
+}
+
+func (p *Peer) endEjection() {
+	p.lossScore.Store(0)
+	p.isEjected.Store(false)
 }
 
 func (p *Peer) runConnection(ctx context.Context) error {
@@ -182,112 +170,73 @@ func (p *Peer) runConnection(ctx context.Context) error {
 		return err
 	}
 	defer caller.Close()
-	p.roundTrip.Store(0)
+	defer context.AfterFunc(ctx, caller.Close)()
+	defer p.isEjectedRepeatedly.Store(false)
+	p.endEjection()
 	p.link.Store(link{caller: caller})
 	idleCheck := time.NewTicker(idleTimeout)
 	defer idleCheck.Stop()
-	if err := p.pingAndAdmit(ctx, caller, 0); err != nil {
-		return err
-	}
-	defer p.isOnProbation.Store(false)
-	// A node bounds its own calls to its upstreams. Only a client's callers can be unbounded.
-	if p.pool.service == wire.ServiceClient {
-		p.pool.startGoroutine(func() { p.shedLoad(ctx, caller) })
-		p.pool.startGoroutine(func() { sendKeepalives(caller) })
-	}
-	var probationEnded <-chan time.Time
-	for ejection := minEjection; ; {
+	var ejectionEnded, backoffEnded <-chan time.Time
+	ejection := minEjection
+	for err = p.sendPing(caller); err == nil; {
 		select {
-		case <-ctx.Done():
-			return ctx.Err()
 		case <-caller.Closed():
-			return caller.GetCloseCause()
+			err = caller.GetCloseCause()
 		case <-idleCheck.C:
 			if !p.isInUse.Swap(false) {
-				return errIdle
+				err = errIdle
 			}
-		case <-probationEnded:
-			ejection = minEjection
-			p.isOnProbation.Store(false)
+		case <-p.overdueSignals:
+			err = p.detectSilence(caller)
 		case <-p.ejections:
-			p.isOnProbation.Store(ejection > minEjection)
-			if err := p.pingAndAdmit(ctx, caller, ejection); err != nil {
-				return err
-			}
-			ejection, probationEnded = min(2*ejection, maxEjection), time.After(probationPeriod)
+			p.isEjectedRepeatedly.Store(ejection > minEjection)
+			ejectionEnded, backoffEnded = time.After(ejection), nil
+			err = p.detectSilence(caller)
+		case <-ejectionEnded:
+			p.endEjection()
+			ejection, backoffEnded = min(2*ejection, maxEjection), time.After(backoffResetDelay)
+		case <-backoffEnded:
+			ejection = minEjection
+			p.isEjectedRepeatedly.Store(false)
 		}
 	}
+	return err
 }
 
-// sendKeepalives returns when caller is closed. It ignores the replies: a reset closes the connection.
-func sendKeepalives(caller *wire.Caller) {
-	ticker := time.NewTicker(keepaliveInterval)
-	defer ticker.Stop()
-	replied := make(chan struct{}, 1)
-	for {
-		replyCount := caller.CountReplies()
-		select {
-		case <-caller.Closed():
-			return
-		case <-ticker.C:
-		}
-		if caller.CountReplies() != replyCount {
-			continue
-		}
-		if _, err := caller.StartCall(wire.MethodPing, nil, func([]byte, error) { replied <- struct{}{} }); err == nil {
-			<-replied
-		}
-	}
-}
-
-// pingAndAdmit ends the ejection once the node has answered a ping and ejection has passed.
-func (p *Peer) pingAndAdmit(ctx context.Context, caller *wire.Caller, ejection time.Duration) error {
-	sentAt := time.Now()
-	replied := make(chan error, 1)
-	if _, err := caller.StartCall(wire.MethodPing, nil, func(_ []byte, err error) { replied <- err }); err != nil {
+// sendPing waits for the reply, which measures the round trip.
+func (p *Peer) sendPing(caller *wire.Caller) error {
+	ctx, cancel := context.WithTimeout(p.pool.ctx, pingTimeout)
+	defer cancel()
+	if _, err := caller.Call(ctx, wire.MethodPing, nil); err != nil {
 		return fmt.Errorf("ping: %w", err)
 	}
-	if err := p.waitForPing(ctx, caller, replied, ejection > 0); err != nil {
-		return fmt.Errorf("ping: %w", err)
-	}
-	if roundTrip := max(1, time.Since(sentAt)); p.GetRoundTrip() == 0 || roundTrip < p.GetRoundTrip() {
-		p.roundTrip.Store(int64(roundTrip))
-	}
-	p.isSilent.Store(false)
-	if remaining := ejection - time.Since(sentAt); remaining > 0 {
-		select {
-		case <-time.After(remaining):
-		case <-caller.Closed():
-			return caller.GetCloseCause()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	p.lossScore.Store(0)
-	p.isEjected.Store(false)
 	return nil
 }
 
-// waitForPing tells a silent node from a busy one, whose replies to earlier calls keep arriving.
-func (p *Peer) waitForPing(ctx context.Context, caller *wire.Caller, replied <-chan error, detectsSilence bool) error {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	for {
-		replyCount := caller.CountReplies()
-		var silenceEnded <-chan time.Time
-		if detectsSilence && !p.IsSilent() {
-			silenceEnded = time.After(maxSilence + p.GetRoundTrip())
-		}
+// detectSilence tells a silent node from a busy one, whose replies keep arriving. It returns when a silence has ended.
+func (p *Peer) detectSilence(caller *wire.Caller) error {
+	if caller.MeasureSilence() < minSilence/2 {
+		return nil
+	}
+	pingErrors := make(chan error, 1)
+	go func() { pingErrors <- p.sendPing(caller) }()
+	timeout, pingedAt := minSilence+estimateMaxLatency(caller), time.Now()
+	for delay := timeout; !p.IsSilent(); delay = time.Since(pingedAt) / 4 {
+		startedAt := time.Now()
 		select {
-		case err := <-replied:
+		case err := <-pingErrors:
 			return err
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-silenceEnded:
-			if caller.CountReplies() == replyCount {
-				p.isSilent.Store(true)
-				caller.RaiseAlarms()
-			}
+		case <-time.After(delay):
+		}
+		silence, isPunctual := min(caller.MeasureSilence(), time.Since(pingedAt)), time.Since(startedAt) <= delay+wire.StallDuration
+		if isPunctual && (silence >= timeout && (p.lossScore.Load() > 0 || p.isEjected.Load()) || silence >= timeout+maxSilence) {
+			p.link.Store(link{caller: caller, isSilent: true})
 		}
 	}
+	caller.RaiseAlarms()
+	err := <-pingErrors
+	if err == nil {
+		p.link.Store(link{caller: caller})
+	}
+	return err
 }

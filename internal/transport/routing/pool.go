@@ -5,7 +5,6 @@ package routing
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -28,9 +27,7 @@ type Pool struct {
 	mutex sync.Mutex
 	peers map[string]*Peer
 
-	// hedgeDebt rises with each hedge and falls with each read, which bounds the share of hedges.
-	hedgeDebt atomic.Int64
-	// idleReads holds *HedgedRead values.
+	// idleReads holds *Read values.
 	idleReads sync.Pool
 }
 

@@ -2,12 +2,14 @@ package routing_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -22,24 +24,28 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-const (
-	hedgeDelay = 10 * time.Millisecond
-	// floorWithoutToken makes a fakeNode refuse at once for lack of a token.
-	floorWithoutToken = 1000
-)
+const hedgeDelay = 10 * time.Millisecond
 
 // fakeNode answers every key with its own name at asOf, after delay.
 type fakeNode struct {
 	name                   string
 	stop                   func()
 	delay, asOf, readCount atomic.Int64
+	// refusalCode, unless it is zero, is the lookup.Code with which it refuses at once.
+	refusalCode atomic.Int64
+	isPaused    atomic.Bool
 }
 
-func (*fakeNode) ReadResident(*lookup.Batch) bool { return false }
+func (n *fakeNode) ReadResident(*lookup.Batch) bool {
+	for n.isPaused.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return false
+}
 
 func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
-	if n.readCount.Add(1); batch.Items[0].Floor == floorWithoutToken {
-		batch.Items[0].Answer = lookup.Answer{State: lookup.StateRefused, Code: lookup.CodeNoToken}
+	if n.readCount.Add(1); n.refusalCode.Load() != 0 {
+		batch.Items[0].Answer = lookup.Answer{State: lookup.StateRefused, Code: lookup.Code(n.refusalCode.Load())}
 		return
 	}
 	watch.Sleep(ctx, time.Duration(n.delay.Load()))
@@ -126,61 +132,99 @@ func TestReadFailsOverAtOnceAndRefusesWithoutPeers(t *testing.T) {
 func TestHedgesAreBoundedWhenEveryPeerRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, second, readKey := startNodes(t)
-		for range 6000 {
+		for range 200 {
 			readKey(11)
 		}
 		before := second.readCount.Load()
 		for range 1000 {
 			readKey(11)
 		}
-		require.InDelta(t, 50, second.readCount.Load()-before, 2)
+		require.InDelta(t, 100, second.readCount.Load()-before, 2)
 	})
 }
 
-func TestPeerWithoutTokensIsNeitherHedgedNorEjected(t *testing.T) {
+func TestFinalRefusalIsNeverRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, readKey := startNodes(t)
-		ctx, stopRefusals := context.WithCancel(t.Context())
-		go func() {
-			for watch.Sleep(ctx, 3*time.Millisecond) {
-				readKey(floorWithoutToken)
+		for code := lookup.CodeBudgetExceeded; code <= lookup.CodeUnauthorized; code++ {
+			first.refusalCode.Store(int64(code))
+			if answer, _ := readKey(0); code.IsFinal() {
+				require.Equal(t, code, answer.Code)
+				require.Zero(t, second.readCount.Load(), "code=%v", code)
+			} else {
+				require.EqualValues(t, 1, second.readCount.Swap(0), "code=%v", code)
 			}
-		}()
-		time.Sleep(time.Second)
-		second.asOf.Store(11)
-		for range 20 {
-			answer, _ := readKey(11)
-			require.Equal(t, "second", string(answer.Value))
+			time.Sleep(time.Second)
 		}
+	})
+}
+
+func TestRefusedHedgeWaitsForFirstPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
 		first.delay.Store(int64(80 * time.Millisecond))
+		second.refusalCode.Store(int64(lookup.CodeNoToken))
 		answer, _ := readKey(0)
 		require.Equal(t, "first", string(answer.Value))
-
-		stopRefusals()
-		answer, latency := readKey(0)
-		require.Equal(t, "second", string(answer.Value))
-		require.LessOrEqual(t, latency, 4*hedgeDelay)
+		require.EqualValues(t, 1, second.readCount.Load())
 	})
 }
 
-func TestBackloggedPeerKeepsItsReadsUntilItStalls(t *testing.T) {
+// offerReads starts a read every 200 µs for duration, and returns their sorted latencies. All must be answered.
+func offerReads(t *testing.T, duration time.Duration, readKey func(freshness.CommitIndex) (lookup.Answer, time.Duration)) []time.Duration {
+	const interval = 200 * time.Microsecond
+	latencies := make([]time.Duration, duration/interval)
+	var reads sync.WaitGroup
+	for i := range latencies {
+		reads.Go(func() {
+			var answer lookup.Answer
+			answer, latencies[i] = readKey(0)
+			assert.Equal(t, lookup.StateAnswered, answer.State)
+		})
+		time.Sleep(interval)
+	}
+	reads.Wait()
+	slices.Sort(latencies)
+	return latencies
+}
+
+func TestEquallyBackloggedPeersKeepTheirReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		first, second, readKey := startNodes(t)
-		countMovedReads := func() int64 {
-			var reads sync.WaitGroup
-			for range 2000 {
-				reads.Go(func() { readKey(0) })
-				time.Sleep(100 * time.Microsecond)
-			}
-			t.Cleanup(reads.Wait)
-			return second.readCount.Swap(0)
-		}
-		first.delay.Store(int64(hedgeDelay + 2*time.Millisecond))
-		second.delay.Store(int64(hedgeDelay / 2))
-		require.Less(t, countMovedReads(), int64(100))
 		first.delay.Store(int64(5 * hedgeDelay / 2))
-		require.Zero(t, countMovedReads())
-		first.delay.Store(int64(time.Minute))
-		require.Greater(t, countMovedReads(), int64(1800))
+		second.delay.Store(int64(5 * hedgeDelay / 2))
+		offerReads(t, 4*time.Second, readKey)
+		require.Less(t, first.readCount.Load()+second.readCount.Load(), int64(20_200), "hedges")
+		require.Less(t, second.readCount.Load(), int64(1000), "hedges and diverted reads")
+	})
+}
+
+func TestSlowPeerLosesItsReadsWithoutHedgesAndRegainsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		first.delay.Store(int64(6 * time.Millisecond))
+		second.delay.Store(int64(2 * time.Millisecond))
+		offerReads(t, time.Second, readKey)
+		latencies := offerReads(t, time.Second, readKey)
+		require.Equal(t, 2*time.Millisecond, latencies[len(latencies)*98/100])
+		require.EqualValues(t, 10_000, first.readCount.Load()+second.readCount.Load())
+
+		first.delay.Store(int64(2 * time.Millisecond))
+		offerReads(t, 3*time.Second, readKey)
+		second.readCount.Store(0)
+		offerReads(t, 200*time.Millisecond, readKey)
+		require.Zero(t, second.readCount.Load())
+	})
+}
+
+func TestLeavingPausedPeerNeedsNoBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, _, readKey := startNodes(t)
+		for range 100 {
+			readKey(11)
+		}
+		first.isPaused.Store(true)
+		defer first.isPaused.Store(false)
+		require.LessOrEqual(t, slices.Max(offerReads(t, time.Second, readKey)), 3*hedgeDelay)
 	})
 }

@@ -17,7 +17,7 @@ const (
 
 // RetryBudget bounds the hedges and retries of reads and commits together.
 type RetryBudget struct {
-	requestCount atomic.Int64
+	requestCount, admittedCount atomic.Int64
 
 	mutex       sync.Mutex
 	windowStart time.Time
@@ -30,6 +30,9 @@ func (b *RetryBudget) RecordRequest() { b.requestCount.Add(1) }
 
 // GetRequestCount returns the number of calls of RecordRequest.
 func (b *RetryBudget) GetRequestCount() int64 { return b.requestCount.Load() }
+
+// GetRetryCount returns how often AdmitRetry has reported true.
+func (b *RetryBudget) GetRetryCount() int64 { return b.admittedCount.Load() }
 
 // AdmitRetry reports whether a further attempt may start, and counts it if so.
 func (b *RetryBudget) AdmitRetry() bool {
@@ -45,6 +48,7 @@ func (b *RetryBudget) AdmitRetry() bool {
 		return false
 	}
 	b.retryCount++
+	b.admittedCount.Add(1)
 	return true
 }
 

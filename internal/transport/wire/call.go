@@ -1,6 +1,10 @@
 package wire
 
 import (
+	"cmp"
+	"runtime"
+	"time"
+
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 )
 
@@ -8,6 +12,8 @@ import (
 const (
 	kindReply Kind = iota + 1
 	kindError
+	// kindSendTime has, in place of an ID, the time on the Caller's clock at which it sent the reads that follow.
+	kindSendTime
 	// MethodPing has an empty request and reply. ServeCalls answers it.
 	MethodPing
 	// MethodRead carries a lookup.Batch.
@@ -20,11 +26,16 @@ const (
 	FirstServiceMethod Kind = 32
 )
 
+// maxReplyHoldTime bounds how long inline replies wait for the later reads of the same input.
+const maxReplyHoldTime = time.Millisecond
+
 // Call is a received request. It is a small value that may be copied to reply later.
 type Call struct {
 	Method Kind
 	// Payload is valid only until the handler returns.
 	Payload []byte
+	// QueueingDelay is how long a MethodRead call has waited in the socket and for a processor.
+	QueueingDelay time.Duration
 
 	conn *Conn
 	id   CallID
@@ -79,22 +90,36 @@ func ServeCalls(conn *Conn, handle func(Call)) { ServeCallGroups(conn, handle, f
 // ServeCallGroups is ServeCalls for a handle that gathers the requests that arrived together. Their
 // payloads stay valid until endGroup returns, which runs before the socket is read again.
 func ServeCallGroups(conn *Conn, handle func(Call), endGroup func()) {
+	// workStartedAt is when the first read since the last flush was taken up, or zero.
+	var queueingDelay, workStartedAt time.Duration
 	for {
 		method, id, payload, err := readCallFrame(conn)
 		if err != nil {
 			return
 		}
-		if call := (Call{Method: method, Payload: payload, conn: conn, id: id}); method == MethodPing {
+		isHoldOver := false
+		switch call := (Call{Method: method, Payload: payload, QueueingDelay: queueingDelay, conn: conn, id: id}); method {
+		case kindSendTime:
+			now := max(1, time.Since(conn.arrivals.origin))
+			queueingDelay, workStartedAt = now-conn.arrivals.estimateArrival(time.Duration(id)), cmp.Or(workStartedAt, now)
+			isHoldOver = now-workStartedAt >= maxReplyHoldTime
+		case MethodPing:
 			call.ReplyInline(nil)
-		} else {
+		default:
 			handle(call)
 		}
 		isGroupComplete := !conn.hasBufferedFrame()
 		if isGroupComplete {
 			endGroup()
 		}
-		if (isGroupComplete || conn.hasLargeOutput.Load()) && conn.flush() != nil {
-			return
+		if isGroupComplete || isHoldOver || conn.hasLargeOutput.Load() {
+			if workStartedAt = 0; conn.flush() != nil {
+				return
+			}
+		}
+		if isGroupComplete && conn.arrivals.hasBacklog {
+			// A connection with endless input would keep its processor from the streams for 10 ms at a time.
+			runtime.Gosched()
 		}
 	}
 }

@@ -16,8 +16,6 @@ const (
 type callTable struct {
 	slots       []callSlot
 	freeIndexes []uint32
-	// readCount is the number of open MethodRead calls.
-	readCount int
 }
 
 type callSlot struct {
@@ -28,12 +26,9 @@ type callSlot struct {
 // openCall is zero in a free slot. Its times count from Caller.origin.
 type openCall struct {
 	callback Callback
-	// alarmAt is zero if the call has no alarm, or has had it. The alarm may be postponed until latestAlarmAt.
-	alarmAt, latestAlarmAt time.Duration
-	isRead, isOverdue      bool
+	// alarmAt is zero if the call has no alarm, or has had it. sentAt is zero unless it is a read or a ping.
+	alarmAt, sentAt time.Duration
 }
-
-func (t *callTable) countOpen() int { return len(t.slots) - len(t.freeIndexes) }
 
 func (t *callTable) add(call openCall) (CallID, error) {
 	if len(t.freeIndexes) == 0 {
@@ -49,9 +44,7 @@ func (t *callTable) add(call openCall) (CallID, error) {
 	if slot.id += maxOpenCalls; slot.id == noCallID {
 		slot.id = maxOpenCalls
 	}
-	if slot.openCall = call; slot.isRead {
-		t.readCount++
-	}
+	slot.openCall = call
 	return slot.id, nil
 }
 
@@ -69,9 +62,6 @@ func (t *callTable) remove(id CallID) (callback Callback) {
 	call := t.find(id)
 	if call == nil {
 		return nil
-	}
-	if call.isRead {
-		t.readCount--
 	}
 	callback, *call = call.callback, openCall{}
 	t.freeIndexes = append(t.freeIndexes, uint32(id%maxOpenCalls))

@@ -27,14 +27,17 @@ type Callback func(payload []byte, err error)
 type Caller struct {
 	*Conn
 
-	origin      time.Time
-	queuedReads readQueue
+	// Every time.Duration that stands for a time counts from origin.
+	origin  time.Time
+	queue   requestQueue
+	latency sharedLatency
 	// The fields below are guarded by Conn.mutex, so that starting a call takes one lock.
-	calls          callTable
-	replyCount     uint64
-	hasRefusedRead bool
-	alarms
-	pacer
+	calls     callTable
+	repliedAt time.Duration
+	// alarmTimer serves every call. It is set for nextAlarmAt, unless that is zero.
+	alarmTimer       *time.Timer
+	nextAlarmAt      time.Duration
+	isAlarmPostponed bool
 }
 
 // DialCaller connects to a service that carries calls.
@@ -43,7 +46,10 @@ func (e *Endpoint) DialCaller(ctx context.Context, address string, service Servi
 	if err != nil {
 		return nil, err
 	}
-	caller := &Caller{Conn: conn, origin: time.Now(), pacer: pacer{isPaced: service == ServiceClient, batchDelay: e.BatchDelay}}
+	if service == ServiceClient {
+		conn.pacer = &e.pacer
+	}
+	caller := &Caller{Conn: conn, origin: time.Now()}
 	go caller.dispatchReplies()
 	return caller, nil
 }
@@ -63,14 +69,23 @@ func (c *Caller) StartCallWithAlarm(method Kind, encode Encoder, callback Callba
 		call.alarmAt = max(1, alarmTime.Sub(c.origin))
 	}
 	c.mutex.Lock()
-	if method == MethodPing {
-		// A ping measures the wait behind every earlier request.
-		c.startQueuedReadsLocked()
-		defer c.unlockAndEndHold()
-	} else {
-		defer c.unlockAndPace()
+	start := len(c.output)
+	if method == MethodRead || method == MethodPing {
+		call.sentAt = c.appendSendTimeLocked()
 	}
-	return c.startCallLocked(method, encode, call)
+	id, err := c.startCallLocked(method, encode, call)
+	byteCount := len(c.output) - start
+	c.mutex.Unlock()
+	if c.scheduleRequest(byteCount); method == MethodPing {
+		c.sendHeldRequests()
+	}
+	return id, err
+}
+
+func (c *Caller) recordFinishedCalls(count int) {
+	if c.pacer != nil {
+		c.pacer.finishedCount.Add(int64(count))
+	}
 }
 
 func (c *Caller) startCallLocked(method Kind, encode Encoder, call openCall) (CallID, error) {
@@ -80,6 +95,7 @@ func (c *Caller) startCallLocked(method Kind, encode Encoder, call openCall) (Ca
 	}
 	if err != nil {
 		c.calls.remove(id)
+		c.recordFinishedCalls(1)
 		return noCallID, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	if call.alarmAt != 0 && (c.nextAlarmAt == 0 || call.alarmAt < c.nextAlarmAt) {
@@ -92,14 +108,28 @@ func (c *Caller) startCallLocked(method Kind, encode Encoder, call openCall) (Ca
 func (c *Caller) AbandonCall(id CallID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.calls.remove(id) != nil
+	return c.abandonCallLocked(id)
 }
 
-// CountReplies returns the number of replies so far, those to abandoned calls included.
-func (c *Caller) CountReplies() uint64 {
+func (c *Caller) abandonCallLocked(id CallID) bool {
+	switch call := c.calls.find(id); {
+	case call == nil:
+		return false
+	case call.sentAt != 0:
+		// The call stays open, because its reply still measures the peer's latency.
+		call.callback, call.alarmAt = func([]byte, error) {}, 0
+	default:
+		c.calls.remove(id)
+		c.recordFinishedCalls(1)
+	}
+	return true
+}
+
+// MeasureSilence returns the time since the last reply, to an abandoned call too, or since the handshake.
+func (c *Caller) MeasureSilence() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.replyCount
+	return time.Since(c.origin) - c.repliedAt
 }
 
 // Call sends a request and waits for its reply.
@@ -146,13 +176,18 @@ func (c *Caller) takeCallbacks(replies []receivedReply) {
 	now := time.Since(c.origin)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.replyCount += uint64(len(replies))
+	latency, finishedCount := c.GetLatency(), 0
 	for i := range replies {
-		if call := c.calls.find(replies[i].id); call != nil && call.isRead {
-			c.recordReadReply(call, now)
+		if call := c.calls.find(replies[i].id); call != nil {
+			if finishedCount++; call.sentAt != 0 {
+				latency.addSample(max(1, now-call.sentAt))
+			}
+			replies[i].callback = c.calls.remove(replies[i].id)
 		}
-		replies[i].callback = c.calls.remove(replies[i].id)
 	}
+	c.repliedAt = now
+	c.latency.store(latency)
+	c.recordFinishedCalls(finishedCount)
 }
 
 func (c *Caller) dispatchReplies() {
@@ -179,6 +214,7 @@ func (c *Caller) dispatchReplies() {
 func (c *Caller) failCalls(err error) {
 	c.mutex.Lock()
 	callbacks := c.calls.removeAll()
+	c.recordFinishedCalls(len(callbacks))
 	if c.alarmTimer != nil {
 		c.alarmTimer.Stop()
 	}

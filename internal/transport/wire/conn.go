@@ -16,6 +16,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
@@ -53,14 +54,15 @@ type Conn struct {
 	reader       *bufio.Reader
 	payloadLimit int
 	largePayload []byte
+	// arrivals is set on an accepted connection, and pacer on one that a client has dialed.
+	arrivals *arrivalEstimator
+	pacer    *pacer
 
 	mutex         sync.Mutex
 	output, spare []byte
 	// outputMemory covers output and the writingBytes of the current write call.
 	outputMemory memory.Reservation
 	writingBytes int
-	// queuedFrameCount is the number of frames in output.
-	queuedFrameCount int
 	// isFlushRequested says that the flusher has been woken and has yet to start.
 	isFlushing, isFlushRequested bool
 	closeCause                   error
@@ -202,7 +204,6 @@ func (c *Conn) appendFrameLocked(kind Kind, id CallID, encode Encoder) error {
 		return fmt.Errorf("frame length=%d exceeds the limit of %d bytes", length, MaxPayloadBytes)
 	}
 	binary.LittleEndian.PutUint32(c.output[start:], uint32(length))
-	c.queuedFrameCount++
 	c.outputMemory.Resize(len(c.output) + c.writingBytes)
 	if len(c.output) > maxRetainedBytes {
 		c.hasLargeOutput.Store(true)
@@ -220,12 +221,10 @@ func (c *Conn) flush() error {
 	c.isFlushing = true
 	for len(c.output) > 0 && c.closeCause == nil {
 		frames := c.output
-		c.output, c.spare, c.queuedFrameCount, c.writingBytes = c.spare[:0], nil, 0, len(frames)
+		c.output, c.spare, c.writingBytes = c.spare[:0], nil, len(frames)
 		c.hasLargeOutput.Store(false)
 		c.mutex.Unlock()
-		if _, err := c.socket.Write(frames); err != nil {
-			c.CloseWithCause(err)
-		}
+		c.writeFrames(frames)
 		c.mutex.Lock()
 		if c.writingBytes = 0; c.closeCause == nil {
 			c.outputMemory.Resize(len(c.output))
@@ -236,6 +235,15 @@ func (c *Conn) flush() error {
 	}
 	c.isFlushing = false
 	return c.closeCause
+}
+
+func (c *Conn) writeFrames(frames []byte) {
+	if c.pacer != nil {
+		defer c.pacer.recordWrite(time.Now())
+	}
+	if _, err := c.socket.Write(frames); err != nil {
+		c.CloseWithCause(err)
+	}
 }
 
 func (c *Conn) runFlusher() {

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,9 +17,6 @@ import (
 const (
 	// ProtocolVersion is the version of the handshake and of every service's frames.
 	ProtocolVersion = 3
-	// RevisionWriteFloors is the first Hello.Revision at which a read of ServiceClient may carry write floors.
-	RevisionWriteFloors = 1
-	protocolRevision    = RevisionWriteFloors
 	// MagicByte is the first byte that a dialer sends. No Redis command starts with it.
 	MagicByte = 0xF7
 
@@ -44,6 +40,14 @@ const (
 
 // ErrUnauthorized reports a handshake that the acceptor refused for its credential.
 var ErrUnauthorized = errors.New("unauthorized")
+
+// UnauthorizedError is the text of a node's refusal of a credential.
+type UnauthorizedError string
+
+func (e UnauthorizedError) Error() string { return string(e) }
+
+// Unwrap returns ErrUnauthorized.
+func (UnauthorizedError) Unwrap() error { return ErrUnauthorized }
 
 // Service names what a connection is for.
 type Service string
@@ -74,12 +78,12 @@ type Hello struct {
 	Name      string        `json:"name,omitempty"`
 	Role      topology.Role `json:"role,omitempty"`
 	Region    string        `json:"region,omitempty"`
-	// Revision counts the additions to Version, which a peer with a lower Revision is never sent.
-	Revision int `json:"revision,omitempty"`
 	// Token is the dialer's secret. It is never left in Conn.Peer.
 	Token string `json:"token,omitempty"`
 	// Error is why the acceptor rejects the connection.
 	Error string `json:"error,omitempty"`
+	// IsUnauthorized says that Error is a refusal of the dialer's credential.
+	IsUnauthorized bool `json:"is_unauthorized,omitempty"`
 }
 
 // Endpoint is one process's identity on a Network.
@@ -90,10 +94,10 @@ type Endpoint struct {
 	Token     string
 	// Self supplies the name, role and region of the handshake. It is zero for a client.
 	Self topology.Node
-	// BatchDelay is the least time between two flushes of a Caller, unless many requests are waiting.
-	BatchDelay time.Duration
 	// SaveClusterID, if set, persists the cluster ID before the Endpoint adopts it.
 	SaveClusterID func(clusterID string) error
+
+	pacer pacer
 
 	mutex     sync.Mutex
 	clusterID string
@@ -178,11 +182,11 @@ func readRefusalLine(conn *Conn) error {
 
 func (e *Endpoint) sendHello(conn *Conn, service Service, token string, rejection error) error {
 	hello := Hello{
-		Version: ProtocolVersion, Revision: protocolRevision, Service: service, ClusterID: e.GetClusterID(),
+		Version: ProtocolVersion, Service: service, ClusterID: e.GetClusterID(),
 		Name: e.Self.Name, Role: e.Self.Role, Region: e.Self.Region, Token: token,
 	}
 	if rejection != nil {
-		hello.Error = rejection.Error()
+		hello.Error, hello.IsUnauthorized = rejection.Error(), errors.Is(rejection, ErrUnauthorized)
 	}
 	payload, err := json.Marshal(hello)
 	if err != nil {
@@ -205,8 +209,8 @@ func (e *Endpoint) receiveHello(conn *Conn) error {
 	if err := checkClusterID(e.GetClusterID(), conn.Peer.ClusterID); err != nil {
 		return err
 	}
-	if code, _, _ := strings.Cut(conn.Peer.Error, " "); code == UnauthorizedCode || code == ForbiddenCode {
-		return fmt.Errorf("%w: %s", ErrUnauthorized, conn.Peer.Error)
+	if conn.Peer.IsUnauthorized {
+		return UnauthorizedError(conn.Peer.Error)
 	} else if conn.Peer.Error != "" {
 		return fmt.Errorf("rejected: %s", conn.Peer.Error)
 	}

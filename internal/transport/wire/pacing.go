@@ -1,96 +1,128 @@
 package wire
 
-import "time"
-
-// A Caller with many calls in flight holds new requests back, so that they share one write call here,
-// one read call and one lookup at the peer, and one write call for their replies. It sends them once they
-// are a third of the recent peak of open calls, so a fixed number of callers never leaves the connection idle.
-// journal/whole-mix-speed.md has the measurements.
-const (
-	minPacedCalls = 8
-	maxHoldTime   = 500 * time.Microsecond
-	maxHeldCalls  = 128
-	maxHeldBytes  = 16 << 10
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
 )
 
-// pacer is guarded by Conn.mutex.
+// journal/adaptive-batching.md has the measurements behind these values.
+const (
+	// A hold lasts holdFactor times as long as the write calls after it, and at most maxHoldTime.
+	holdFactor  = 32
+	maxHoldTime = 8 * time.Millisecond
+	// A write call that takes longer than maxWriteCost was blocked or preempted for the rest.
+	maxWriteCost = 200 * time.Microsecond
+	// A hold also ends at 1/heldShareDivisor of the recent peak of open calls, so a fixed number of callers
+	// never leaves the connections idle. Nothing is held up to a peak of minPacedCalls.
+	heldShareDivisor = 3
+	minPacedCalls    = 8
+	// maxHeldBytes ends the hold of one connection.
+	maxHeldBytes = 16 << 10
+)
+
+// pacer holds back the requests of a busy client, so that they share one write call here, one wakeup and
+// one lookup at the cache, and one write call for their replies. It serves all connections of an Endpoint
+// with one timer. The costlier a packet and the more connections, the longer it holds.
 type pacer struct {
-	isPaced bool
-	// batchDelay is Endpoint.BatchDelay, and flushedAt is kept only if that is set.
-	batchDelay time.Duration
-	flushedAt  time.Time
-	// peakCallCount is the largest number of open calls. It halves whenever a hold times out.
-	peakCallCount int
-	// holdCount is the number of requests that ends the current hold, or zero without one.
-	holdCount int
-	holdTimer *time.Timer
+	startedCount, finishedCount atomic.Int64
+	// releaseCount is the startedCount that ends the current hold.
+	releaseCount atomic.Int64
+	// writeTime is the duration of the write calls since the last release.
+	writeTime atomic.Int64
+
+	mutex         sync.Mutex
+	heldCallers   []*Caller
+	peakOpenCount int64
+	holdTime      time.Duration
+	// releasedCount is the startedCount at releasedAt.
+	releasedCount int64
+	releasedAt    time.Time
+	timer         *time.Timer
+	isHolding     bool
 }
 
-// unlockAndPace requests a flush of the queued requests, now or when the hold timer fires.
-func (c *Caller) unlockAndPace() {
-	queue := &c.queuedReads
-	queue.flushCount.Store(int32(c.holdCount))
-	if c.queuedFrameCount == 0 && queue.newest.Load() == nil {
-		c.mutex.Unlock()
+// paceRequest follows each request that caller has queued. isFirst says that it had none held.
+func (p *pacer) paceRequest(caller *Caller, isFirst bool) {
+	if p.startedCount.Add(1) != p.releaseCount.Load() && !isFirst {
 		return
 	}
-	heldCount := int(queue.count.Load())
-	c.peakCallCount = max(c.peakCallCount, c.calls.countOpen()+heldCount)
-	if !c.isFlushRequested && !c.isFlushing {
-		if heldCount += c.queuedFrameCount; len(c.output) >= maxHeldBytes {
-			heldCount = maxHeldCalls
-		}
-	} else if queue.newest.Load() == nil {
-		c.mutex.Unlock()
+	p.mutex.Lock()
+	if isFirst {
+		p.heldCallers = append(p.heldCallers, caller)
+	}
+	p.peakOpenCount = max(p.peakOpenCount, p.startedCount.Load()-p.finishedCount.Load())
+	if !p.isHolding && p.peakOpenCount > minPacedCalls {
+		p.startHoldLocked()
+	}
+	if p.isHolding && p.startedCount.Load() < p.releaseCount.Load() {
+		p.mutex.Unlock()
 		return
 	}
-	flushCount, holdTime := c.holdCount, time.Duration(0)
-	if flushCount == 0 {
-		flushCount, holdTime = c.planHold()
-	}
-	if max(1, heldCount) >= flushCount {
-		c.unlockAndEndHold()
-		return
-	}
-	if holdTime > 0 {
-		c.holdCount = flushCount
-		if queue.flushCount.Store(int32(flushCount)); c.holdTimer == nil {
-			c.holdTimer = time.AfterFunc(holdTime, c.handleHoldTimeout)
-		} else {
-			c.holdTimer.Reset(holdTime)
-		}
-	}
-	c.mutex.Unlock()
+	p.unlockAndRelease()
 }
 
-// planHold returns the number of requests, and the time, at which a hold that starts now ends.
-func (p *pacer) planHold() (flushCount int, holdTime time.Duration) {
-	if p.batchDelay > 0 {
-		if remaining := p.batchDelay - time.Since(p.flushedAt); remaining > 0 {
-			return maxHeldCalls, remaining
-		}
+// startHoldLocked holds nothing if the previous release is holdTime ago.
+func (p *pacer) startHoldLocked() {
+	remaining := p.holdTime - time.Since(p.releasedAt)
+	if remaining <= 0 {
+		p.decayPeakLocked()
+		return
 	}
-	if !p.isPaced || p.peakCallCount <= minPacedCalls {
-		return 0, 0
+	p.releaseCount.Store(p.releasedCount + p.peakOpenCount/heldShareDivisor)
+	if p.isHolding = true; p.timer == nil {
+		p.timer = time.AfterFunc(remaining, p.handleTimeout)
+	} else {
+		p.timer.Reset(remaining)
 	}
-	return min(p.peakCallCount/3, maxHeldCalls), maxHoldTime
 }
 
-func (c *Caller) handleHoldTimeout() {
+func (p *pacer) decayPeakLocked() { p.peakOpenCount -= p.peakOpenCount / minPacedCalls }
+
+func (p *pacer) recordWrite(startedAt time.Time) {
+	p.writeTime.Add(int64(min(time.Since(startedAt), maxWriteCost)))
+}
+
+func (p *pacer) handleTimeout() {
+	p.mutex.Lock()
+	p.decayPeakLocked()
+	p.unlockAndRelease()
+}
+
+func (p *pacer) unlockAndRelease() {
+	if p.isHolding {
+		p.isHolding = false
+		p.releaseCount.Store(math.MaxInt64)
+		p.timer.Stop()
+	}
+	p.holdTime += (min(holdFactor*time.Duration(p.writeTime.Swap(0)), maxHoldTime) - p.holdTime) / 8
+	p.releasedCount, p.releasedAt = p.startedCount.Load(), time.Now()
+	callers := append(make([]*Caller, 0, 32), p.heldCallers...)
+	clear(p.heldCallers)
+	p.heldCallers = p.heldCallers[:0]
+	p.mutex.Unlock()
+	for _, caller := range callers {
+		caller.sendHeldRequests()
+	}
+}
+
+// scheduleRequest sends a request of byteCount bytes that has just been queued, now or after a hold.
+func (c *Caller) scheduleRequest(byteCount int) {
+	size := int64(headerBytes + byteCount)
+	total := c.queue.heldBytes.Add(size)
+	if c.pacer != nil {
+		c.pacer.paceRequest(c, total == size)
+	}
+	if c.pacer == nil && total == size || total >= maxHeldBytes && total-size < maxHeldBytes {
+		c.sendHeldRequests()
+	}
+}
+
+func (c *Caller) sendHeldRequests() {
 	c.mutex.Lock()
-	c.peakCallCount /= 2
-	c.unlockAndEndHold()
-}
-
-func (c *Caller) unlockAndEndHold() {
-	// flushCount is cleared first, so a read that is queued after the others were taken starts its own hold.
-	if c.queuedReads.flushCount.Store(0); c.holdCount > 0 {
-		c.holdCount = 0
-		c.holdTimer.Stop()
-	}
-	if c.batchDelay > 0 {
-		c.flushedAt = time.Now()
-	}
+	// heldBytes is cleared first, so a request that is queued after the others were taken is scheduled anew.
+	c.queue.heldBytes.Store(0)
 	c.startQueuedReadsLocked()
 	c.unlockAndRequestFlush()
 }

@@ -25,10 +25,8 @@ func callRead(caller *Caller, payload []byte) (reply []byte, err error) {
 // A read that stayed in the queue would leave every goroutine blocked, which fails the test.
 func TestEveryQueuedReadGetsItsOwnOutcome(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, _ := startServer(t, "cluster")
-		caller, err := (&Endpoint{Network: network}).DialCaller(t.Context(), "server", ServiceRead)
-		require.NoError(t, err)
-		caller.isPaced = true
+		callers, _ := dialPacedCallers(t, 1, 20*time.Microsecond)
+		caller := callers[0]
 		var readers sync.WaitGroup
 		for readerIndex := range 64 {
 			readers.Go(func() {
@@ -42,23 +40,7 @@ func TestEveryQueuedReadGetsItsOwnOutcome(t *testing.T) {
 		}
 		readers.Wait()
 		caller.Close()
-		_, err = callRead(caller, nil)
+		_, err := callRead(caller, nil)
 		require.ErrorIs(t, err, ErrNotSent)
-	})
-}
-
-func TestBatchDelaySpacesFlushes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const batchDelay = 3 * time.Millisecond
-		network, _ := startServer(t, "cluster")
-		caller, err := (&Endpoint{Network: network, BatchDelay: batchDelay}).DialCaller(t.Context(), "server", ServiceRead)
-		require.NoError(t, err)
-		for _, pause := range []time.Duration{time.Second, 0, time.Millisecond, batchDelay} {
-			time.Sleep(pause)
-			startedAt := time.Now()
-			_, err := callRead(caller, nil)
-			require.NoError(t, err)
-			require.Equal(t, max(0, batchDelay-pause), time.Since(startedAt))
-		}
 	})
 }

@@ -102,9 +102,17 @@ func AcceptConnections(ctx context.Context, listener net.Listener, limit *descri
 }
 
 // ServeSocket serves and closes one accepted connection, whose MagicByte is still unread.
-func (s *Server) ServeSocket(ctx context.Context, socket net.Conn) {
-	conn := newConn(AccelerateSocket(socket))
-	conn.outputMemory.Budget = s.ReplyMemory
+func (s *Server) ServeSocket(ctx context.Context, socket net.Conn) { s.serveSocket(ctx, socket, false) }
+
+// ServeAfterMagicByte is ServeSocket for a caller that has read the MagicByte to tell protocols apart.
+func (s *Server) ServeAfterMagicByte(ctx context.Context, socket net.Conn) {
+	s.serveSocket(ctx, socket, true)
+}
+
+func (s *Server) serveSocket(ctx context.Context, socket net.Conn, isMagicByteRead bool) {
+	arrivals, socket := newArrivalEstimator(AccelerateSocket(socket))
+	conn := newConn(socket)
+	conn.arrivals, conn.outputMemory.Budget = arrivals, s.ReplyMemory
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -118,14 +126,18 @@ func (s *Server) ServeSocket(ctx context.Context, socket net.Conn) {
 	}()
 	timeout := time.AfterFunc(handshakeTimeout, conn.Close)
 	defer timeout.Stop()
-	if first, err := conn.reader.ReadByte(); err != nil || first != MagicByte {
-		return
+	if !isMagicByteRead {
+		if first, err := conn.reader.ReadByte(); err != nil || first != MagicByte {
+			return
+		}
 	}
 	handlerCtx := ctx
 	handler, rejection := s.acceptHello(conn)
 	token := conn.Peer.Token
 	if conn.Peer.Token = ""; rejection == nil && s.Guard != nil {
-		handlerCtx, rejection = s.Guard.AdmitConnection(ctx, conn, token)
+		if handlerCtx, rejection = s.Guard.AdmitConnection(ctx, conn, token); rejection != nil {
+			rejection = UnauthorizedError(rejection.Error())
+		}
 	}
 	if conn.Peer.Service == ServiceClient {
 		conn.payloadLimit = maxClientPayloadBytes

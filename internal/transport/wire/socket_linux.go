@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
@@ -22,6 +23,18 @@ type rawSocket struct {
 	*net.TCPConn
 	raw           syscall.RawConn
 	input, output transfer
+	// message receives input with its timestamp. It is nil until GetArrivalTime is called.
+	message *timestampedMessage
+}
+
+// timestampedMessage is the argument of recvmsg(2) on a socket with SO_TIMESTAMPNS.
+type timestampedMessage struct {
+	header  syscall.Msghdr
+	vector  syscall.Iovec
+	control struct {
+		header    syscall.Cmsghdr
+		arrivedAt syscall.Timespec
+	}
 }
 
 // transfer is the state of one direction. attempt is bound once, so that a call allocates nothing.
@@ -49,7 +62,7 @@ func AccelerateSocket(socket net.Conn) net.Conn {
 		return socket
 	}
 	s := &rawSocket{TCPConn: tcp, raw: raw}
-	s.input.attempt, s.output.attempt = s.input.attemptRead, s.output.attemptWrite
+	s.input.attempt, s.output.attempt = s.attemptRead, s.output.attemptWrite
 	return s
 }
 
@@ -75,10 +88,37 @@ func (t *transfer) run(poll func(func(uintptr) bool) error, data []byte, name st
 	return t.count, err
 }
 
-func (t *transfer) attemptRead(descriptor uintptr) (isDone bool) {
-	for {
-		// recvfrom skips the file layer that read passes through.
-		count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&t.data[0])), uintptr(len(t.data)), 0, 0, 0)
+// GetArrivalTime returns when the kernel received the last segment that Read returned, or zero if it has not said.
+func (s *rawSocket) GetArrivalTime() time.Time {
+	if s.message == nil {
+		s.message = new(timestampedMessage)
+		// Without the option no message has a timestamp, which callers accept.
+		_ = s.raw.Control(func(descriptor uintptr) {
+			_ = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_TIMESTAMPNS, 1)
+		})
+	}
+	if control := &s.message.control; s.message.header.Controllen != 0 && control.header.Type == syscall.SCM_TIMESTAMPNS {
+		return time.Unix(control.arrivedAt.Unix())
+	}
+	return time.Time{}
+}
+
+// receive skips the file layer that read(2) passes through.
+func (s *rawSocket) receive(descriptor uintptr, data []byte) (count uintptr, errno syscall.Errno) {
+	m := s.message
+	if m == nil {
+		count, _, errno = syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), 0, 0, 0)
+		return count, errno
+	}
+	m.vector = syscall.Iovec{Base: &data[0], Len: uint64(len(data))}
+	m.header = syscall.Msghdr{Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&m.control)), Controllen: uint64(unsafe.Sizeof(m.control))}
+	count, _, errno = syscall.RawSyscall(syscall.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&m.header)), 0)
+	return count, errno
+}
+
+func (s *rawSocket) attemptRead(descriptor uintptr) (isDone bool) {
+	for t := &s.input; ; {
+		count, errno := s.receive(descriptor, t.data)
 		switch errno {
 		case syscall.EINTR:
 		case syscall.EAGAIN:

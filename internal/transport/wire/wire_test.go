@@ -40,6 +40,7 @@ func startServer(t *testing.T, clusterID string) (network *simnet.Network, stop 
 	require.NoError(t, endpoint.AdoptClusterID(clusterID))
 	server := NewServer(endpoint)
 	server.Handle(ServiceRead, serveTestCalls)
+	server.Handle(ServiceClient, serveTestCalls)
 	ctx, cancel := context.WithCancel(t.Context())
 	listener, err := network.Listen(ctx, "server")
 	require.NoError(t, err)
@@ -123,6 +124,7 @@ func FuzzServeSocket(f *testing.F) {
 	f.Add([]byte{MagicByte, 0xFF, 0xFF, 0xFF, 0xFF, 0})
 	server := NewServer(&Endpoint{clusterID: "cluster"})
 	server.Handle(ServiceRead, serveTestCalls)
+	server.Handle(ServiceClient, serveTestCalls)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -155,33 +157,12 @@ func TestAlarmFiresOnceAndLeavesCallOpen(t *testing.T) {
 
 func TestReusedSlotIgnoresEarlierCall(t *testing.T) {
 	var table callTable
-	first, _ := table.add(openCall{callback: func([]byte, error) {}, isRead: true})
+	first, _ := table.add(openCall{callback: func([]byte, error) {}})
 	require.NotNil(t, table.remove(first))
-	second, _ := table.add(openCall{callback: func([]byte, error) {}, isRead: true})
+	second, _ := table.add(openCall{callback: func([]byte, error) {}})
 	require.Len(t, table.slots, 1)
 	require.Nil(t, table.remove(first))
 	require.NotNil(t, table.remove(second))
-	require.Zero(t, table.readCount)
-}
-
-func TestRequestIsHeldOnlyBehindManyOpenCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network, _ := startServer(t, "cluster")
-		caller, err := (&Endpoint{Network: network}).DialCaller(t.Context(), "server", ServiceRead)
-		require.NoError(t, err)
-		caller.isPaced = true
-		for _, expected := range []time.Duration{0, maxHoldTime} {
-			startedAt := time.Now()
-			_, err := caller.Call(t.Context(), methodEcho, nil)
-			require.NoError(t, err)
-			require.Equal(t, expected, time.Since(startedAt))
-			for range minPacedCalls {
-				_, err = caller.StartCall(methodHold, nil, func([]byte, error) {})
-				require.NoError(t, err)
-			}
-			time.Sleep(time.Second)
-		}
-	})
 }
 
 func TestAcceleratedSocketCarriesLargeWriteAndEnd(t *testing.T) {

@@ -1,0 +1,59 @@
+package freshpath
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"slices"
+	"strings"
+
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+)
+
+const (
+	// signedCookiePrefix is the version of the format. No token of Session.EncodeToken has a period.
+	signedCookiePrefix = "2."
+	signatureBytes     = 16
+)
+
+// cookieSigner encodes a session as a signature and its floors. The cluster ID is part of each key, and not
+// of the cookie, so that it is a secret from the user.
+type cookieSigner struct {
+	// keys verify cookies, and the first signs them.
+	keys [][]byte
+}
+
+func (c *Client) newCookieSigner(secrets []string) (signer cookieSigner) {
+	if len(secrets) == 0 {
+		secrets = []string{c.options.Token}
+	}
+	for _, secret := range secrets {
+		signer.keys = append(signer.keys, computeMAC([]byte(secret), []byte("freshpath cookie "+c.endpoint.GetClusterID())))
+	}
+	return signer
+}
+
+func computeMAC(key, message []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(message)
+	return mac.Sum(nil)
+}
+
+func (s cookieSigner) encodeSession(session *Session) string {
+	floors := session.appendFloors(nil)
+	return signedCookiePrefix + base64.RawURLEncoding.EncodeToString(append(computeMAC(s.keys[0], floors)[:signatureBytes], floors...))
+}
+
+// mergeCookie raises the floors of session to those of value, if one of the keys has signed it.
+func (s cookieSigner) mergeCookie(session *Session, value string) {
+	text, isSigned := strings.CutPrefix(value, signedCookiePrefix)
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	if !isSigned || err != nil || len(encoded) < signatureBytes {
+		return
+	}
+	signature, floors := encoded[:signatureBytes], encoded[signatureBytes:]
+	if slices.ContainsFunc(s.keys, func(key []byte) bool { return hmac.Equal(signature, computeMAC(key, floors)[:signatureBytes]) }) {
+		decoder := codec.NewDecoder(floors)
+		session.readFloors(&decoder)
+	}
+}

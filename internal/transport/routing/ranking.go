@@ -1,0 +1,143 @@
+package routing
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/transport/admission"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	// A read that another peer answers adds to a peer's loss score, and one that it answers subtracts one.
+	// lateLossScore ejects it after three losses in a row, or if it needs more hedges than the RetryBudget
+	// has. A cache often refuses only one path or one session's floor, which takes over a third of its reads.
+	lateLossScore    = requestsPerRetry
+	refusalLossScore = 2
+	maxLossScore     = 3 * lateLossScore
+
+	// maxBacklogAllowance bounds how much a node's recent latency postpones hedges and the detection of its silence.
+	maxBacklogAllowance = 150 * time.Millisecond
+	// maxLocalAttempts precede one in another region, because the nodes of a region often fail together.
+	maxLocalAttempts = 2
+
+	// A peer is slow while its latency exceeds slowFactor times that of the next peer, plus slowMargin. Its
+	// slow score rises by two in each such balanceInterval, and falls by one in any other. Each point above
+	// minSlowScore diverts 1/diversionSteps of its reads. The last step is never taken, so it is still measured.
+	slowFactor      = 2
+	slowMargin      = time.Millisecond
+	balanceInterval = 10 * time.Millisecond
+	minSlowScore    = 16
+	diversionSteps  = 128
+	// latencyLifetime is how long after a peer's last reply its latency counts as known.
+	latencyLifetime = time.Second
+)
+
+// ranking is what a Peer has learned from reads.
+type ranking struct {
+	lossScore, slowScore atomic.Int32
+	// balancedAt is the clock.Time of the last change of slowScore.
+	balancedAt atomic.Int64
+	breaker    circuitBreaker
+}
+
+func (p *Peer) recordWin() {
+	if score := p.lossScore.Load(); score > 0 {
+		p.lossScore.CompareAndSwap(score, score-1)
+	}
+}
+
+func (p *Peer) recordLoss(score int32) {
+	if p.lossScore.Add(score) >= maxLossScore {
+		p.Eject()
+	}
+}
+
+// estimateMaxLatency returns the round trip plus an allowance for the node's backlog. A node at its capacity
+// must keep its reads, which would cost several times as much on a node that lacks their keys.
+func estimateMaxLatency(caller *wire.Caller) time.Duration {
+	if caller == nil {
+		return 0
+	}
+	return caller.GetLatency().RoundTrip + min(2*estimateBacklog(caller), maxBacklogAllowance)
+}
+
+// estimateBacklog returns how long nearly every read waits on the node.
+func estimateBacklog(caller *wire.Caller) time.Duration {
+	latency := caller.GetLatency()
+	return max(0, latency.P20-latency.RoundTrip-slowMargin)
+}
+
+// isBacklogged reports whether the node answers, but through a queue. An ejection would move that whole
+// queue to the next node, so it loses reads only by divertsRead.
+func (p *Peer) isBacklogged() bool {
+	caller := p.link.Load().caller
+	return caller != nil && estimateBacklog(caller) >= max(admission.TargetDelay, caller.MeasureSilence()/2)
+}
+
+func (p *Peer) estimateLatency() time.Duration {
+	if caller := p.link.Load().caller; caller != nil && caller.MeasureSilence() < latencyLifetime {
+		return max(caller.GetLatency().P75, p.GetRoundTrip())
+	}
+	return p.GetRoundTrip()
+}
+
+// divertsRead reports whether a read should go to next, because p has long been much slower.
+func (p *Peer) divertsRead(next *Peer, now clock.Time) bool {
+	score, balancedAt := p.slowScore.Load(), p.balancedAt.Load()
+	if now.Sub(clock.Time(balancedAt)).Abs() >= balanceInterval && p.balancedAt.CompareAndSwap(balancedAt, int64(now)) {
+		if p.estimateLatency() > slowFactor*next.estimateLatency()+slowMargin {
+			score = min(score+2, minSlowScore+diversionSteps-1)
+		} else {
+			score = max(score-1, 0)
+		}
+		p.slowScore.Store(score)
+	}
+	return score > minSlowScore && rand.Int32N(diversionSteps) < score-minSlowScore && !next.IsEjected() && next.FindCaller() != nil
+}
+
+// selectFirstPeer returns the peer of a read's first attempt, or nil if there is no peer.
+func (o *ReadOptions) selectFirstPeer(now clock.Time) *Peer {
+	switch {
+	case len(o.Peers) == 0:
+		return nil
+	case o.Peers[0].IsEjected():
+		return o.rankPeers(make([]*Peer, 0, 16), 0)[0]
+	case len(o.Peers)-o.RemotePeerCount > 1 && o.Peers[0].divertsRead(o.Peers[1], now):
+		return o.Peers[1]
+	}
+	return o.Peers[0]
+}
+
+// rankPeers appends the peers to buffer, in the order of preference after attemptCount attempts.
+func (o *ReadOptions) rankPeers(buffer []*Peer, attemptCount int) []*Peer {
+	localCount := len(o.Peers) - o.RemotePeerCount
+	remotePeers := append(make([]*Peer, 0, 8), o.Peers[localCount:]...)
+	for _, peer := range remotePeers {
+		// The first failure opens the connections that may soon be needed.
+		peer.FindCaller()
+	}
+	// An unknown round trip is zero, and ranks last.
+	slices.SortStableFunc(remotePeers, func(a, b *Peer) int { return cmp.Compare(uint64(a.GetRoundTrip()-1), uint64(b.GetRoundTrip()-1)) })
+	if attemptCount < maxLocalAttempts {
+		buffer = append(append(buffer, o.Peers[:localCount]...), remotePeers...)
+	} else {
+		buffer = append(append(buffer, remotePeers...), o.Peers[:localCount]...)
+	}
+	slices.SortStableFunc(buffer, func(a, b *Peer) int { return a.computePenalty() - b.computePenalty() })
+	return buffer
+}
+
+func (p *Peer) computePenalty() int {
+	switch {
+	case p.IsSilent():
+		return 2
+	case p.IsEjected():
+		return 1
+	}
+	return 0
+}
