@@ -33,6 +33,7 @@ type loadCommand struct {
 	Stores        int                 `default:"100" help:"Stores in the catalog."`
 	FirstStore    int                 `help:"Number of the first store."`
 	HotStoreShare float64             `help:"Share of the requests, from 0 to 1, that goes to the first store."`
+	WideReadShare float64             `help:"Share of the reads, from 0 to 1, whose keys are of several stores and tables."`
 	Sessions      int                 `default:"10000" help:"Shopper sessions."`
 	Seed          uint64              `default:"1" help:"Seed of the arrivals and keys."`
 	SamplePeriod  time.Duration       `default:"50ms" help:"Time between samples of a source's escalation counter."`

@@ -6,6 +6,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 )
 
 // maxSnapshotRounds bounds the repeated reads of CompleteSnapshots. One suffices unless a cache has lost
@@ -116,7 +117,7 @@ func visitIntersections(items []Item, visit func(Intersection)) {
 // AlignSnapshots gives each group one as-of where that makes no answer older, and reports whether
 // every group has one.
 func AlignSnapshots(items []Item) (isAligned bool) {
-	if isAligned = true; len(items) > 1 {
+	if isAligned = true; len(items) > 1 && !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
 		visitIntersections(items, func(common Intersection) {
 			if common.HighestAsOf <= common.Through {
 				common.StampItems(items)

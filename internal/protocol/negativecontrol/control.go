@@ -15,4 +15,5 @@ const (
 	NoEscalationCap    Control = "no-escalation-cap"
 	TrustOldDisk       Control = "trust-old-disk"
 	StaleWindowFills   Control = "stale-window-fills"
+	MixedSnapshots     Control = "mixed-snapshots"
 )

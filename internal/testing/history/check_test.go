@@ -45,7 +45,8 @@ func TestBrokenHistoriesAreRejected(t *testing.T) {
 		}},
 		{"unknown write commits twice", RuleState, "expected version=30", func(s *script) {
 			s.write(Write{Mutations: []Mutation{setKey(priceKey, "3")}})
-			s.read(newAnswer(priceKey, "3", 30, 30), newAnswer(priceKey, "3", 40, 40))
+			s.read(newAnswer(priceKey, "3", 30, 30))
+			s.read(newAnswer(priceKey, "3", 40, 40))
 		}},
 		{"card mixes two indexes", RuleState, "key=card:{s1}:sku1", func(s *script) {
 			s.read(newAnswer("card:{s1}:sku1", `{"price":2,"price_version":20,"stock":1,"stock_version":10}`, 20, 20))
@@ -152,7 +153,8 @@ func TestBoundaryCasesAreAccepted(t *testing.T) {
 		},
 		"unknown delete": func(s *script) {
 			s.write(Write{Mutations: []Mutation{deleteKey(priceKey)}})
-			s.read(newAnswer(priceKey, "2", 20, 25), newAnswer(priceKey, "", 0, 30), newAnswer("card:{s1}:sku1", "", 0, 30))
+			s.read(newAnswer(priceKey, "2", 20, 25))
+			s.read(newAnswer(priceKey, "", 0, 30), newAnswer("card:{s1}:sku1", "", 0, 30))
 		},
 		"full rate in every second":                   func(s *script) { s.sampleCounter("a", 0, 500*time.Millisecond, 0, 100, 100, 200, 200, 300) },
 		"counter that is already high, and a restart": func(s *script) { s.sampleCounter("a", 0, 100*time.Millisecond, 9000, 9050, 50) },
@@ -191,7 +193,9 @@ func TestInheritedState(t *testing.T) {
 	check := func(answers ...Answer) *Report {
 		s := newScript(t)
 		s.commit(100, setKey(stockKey, "1"))
-		s.read(append(answers, newAnswer(stockKey, "1", 100, 100))...)
+		for _, answer := range append(answers, newAnswer(stockKey, "1", 100, 100)) {
+			s.read(answer)
+		}
 		return checkInputs(t, lenientOptions, s.finish())
 	}
 	report := check(newAnswer(priceKey, "old", 7, 100), newAnswer(priceKey, "old", 7, 110), newAnswer("best_sellers:{s1}", "[]", 9, 100))

@@ -1,4 +1,4 @@
-// Package history records what clients sent and received, and checks the five promises on that
+// Package history records what clients sent and received, and checks the six promises on that
 // record. It shares no code with the system that it judges: it imports only the standard library
 // and porcupine (TestPackageImportsNothingFromTheProduct).
 //
@@ -9,7 +9,8 @@
 //
 //   - A history of a correct system is accepted, whatever its lag, refusals and indeterminate writes
 //     (TestCorrectHistoriesAreAccepted).
-//   - A history that breaks one promise is rejected for that promise (TestBrokenHistoriesAreRejected).
+//   - A history that breaks one promise is rejected for that promise (TestBrokenHistoriesAreRejected,
+//     TestMixedBatchesAreRejected).
 //   - Both hold when generators check against each other's logs, whatever the offsets of their clocks
 //     (TestBrokenPromisesAreRejectedAcrossGenerators, TestClockBoundsContainTheTrueTime).
 //   - A history with too few answers is rejected (TestInsufficientHistoriesAreRejected).

@@ -14,7 +14,7 @@ var ErrMalformed = errors.New("malformed history")
 // length and its CRC-32C (both 32 bits, little endian), and the payload.
 const (
 	magic            = "freshpath-history"
-	formatVersion    = 1
+	formatVersion    = 2
 	blockHeaderBytes = 10
 	maxBlockBytes    = 64 << 20
 )

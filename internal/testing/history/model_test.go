@@ -142,6 +142,11 @@ func TestCorrectHistoriesAreAccepted(t *testing.T) {
 			}
 			s.switchSession()
 			s.read(append(answers, Answer{Key: priceKey, Status: StatusRefused})...)
+			var keysAndValues []string
+			for _, answer := range answers[:3] { // The base tables.
+				keysAndValues = append(keysAndValues, answer.Key, string(answer.Value))
+			}
+			s.readValues(keysAndValues...)
 		}
 		report, err := Check(ctx, lenientOptions, s.finish())
 		require.NoError(t, err)

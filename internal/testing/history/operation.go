@@ -93,6 +93,20 @@ type Answer struct {
 // IsAnswered reports whether a holds a value or an absence.
 func (a *Answer) IsAnswered() bool { return a.Status == StatusFresh || a.Status == StatusDegraded }
 
+// Scope says which answers of a Read must be one snapshot.
+type Scope uint8
+
+// The scopes.
+const (
+	// ScopeTable joins the keys of each table.
+	ScopeTable Scope = iota
+	// ScopeBatch joins every key.
+	ScopeBatch
+	// ScopeValues is that of MGET. It joins every key, all of base tables. Its answers have no version,
+	// as-of or age, and it is no part of its session's order.
+	ScopeValues
+)
+
 // Read is one read request.
 type Read struct {
 	// Start is from Session.Begin. End is from Recorder.Now, read right after the call returned.
@@ -101,6 +115,7 @@ type Read struct {
 	// zero, means that it does not say.
 	MeasuredAt time.Duration
 	Answers    []Answer
+	Scope      Scope
 	// IsReadBack marks the reads that end a run. Together they must cover every written key at or
 	// after its last write.
 	IsReadBack bool

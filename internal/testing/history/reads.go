@@ -64,6 +64,9 @@ func (b *reportBuilder) addReadTotals(totals *Report) {
 	b.ReadCount += totals.ReadCount
 	b.SuspendedReadCount += totals.SuspendedReadCount
 	b.OverwrittenReadCount += totals.OverwrittenReadCount
+	for scope, count := range totals.SnapshotCounts {
+		b.SnapshotCounts[scope] += count
+	}
 	for i, part := range totals.Paths {
 		sum := &b.Paths[i]
 		sum.FreshCount += part.FreshCount
@@ -93,7 +96,16 @@ func (l *laneChecker) checkRecord(record *sessionRecord) {
 		}
 		return
 	}
+	l.totals.ReadCount++
+	if duration := record.end - record.start; duration > l.options.MaxReadDuration {
+		l.report.addViolation(RuleExplicit, "time=%v session=%d: a read took duration=%v, limit=%v", record.end, record.sessionID, duration, l.options.MaxReadDuration)
+	}
+	if record.scope == ScopeValues {
+		l.checkValueRead(record)
+		return
+	}
 	l.checkRead(record, session.floors)
+	l.checkSnapshots(record)
 	for i := range record.answers {
 		if a := &record.answers[i]; a.isAnswered() {
 			floor := &session.floors[l.pathIndexes[a.tableIndex]]
@@ -103,9 +115,6 @@ func (l *laneChecker) checkRecord(record *sessionRecord) {
 }
 
 func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
-	if duration := read.end - read.start; duration > l.options.MaxReadDuration {
-		l.report.addViolation(RuleExplicit, "time=%v session=%d: a read took duration=%v, limit=%v", read.end, read.sessionID, duration, l.options.MaxReadDuration)
-	}
 	checkTime := l.findCheckTime(read)
 	var isExpiredOnReturn, isOverwritten bool
 	var createdAt, supersededAt time.Duration
@@ -113,11 +122,8 @@ func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
 	for i := range read.answers {
 		a := &read.answers[i]
 		pathIndex := l.pathIndexes[a.tableIndex]
-		if a.status == StatusMissing {
-			l.reportAnswer(RuleExplicit, read, a, "neither an answer nor an explicit error")
-		}
 		if !a.isAnswered() {
-			l.totals.Paths[pathIndex].RefusedCount++
+			l.checkRefusal(read, a)
 			continue
 		}
 		if previous == nil || previous.asOf != a.asOf {
@@ -140,12 +146,18 @@ func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
 		}
 		isExpiredOnReturn = isExpiredOnReturn || supersededAt < read.end-l.options.ReturnDelay-limit
 	}
-	l.totals.ReadCount++
 	if isExpiredOnReturn && checkTime < read.end-l.options.ReturnDelay {
 		l.totals.SuspendedReadCount++
 	}
 	if isOverwritten {
 		l.totals.OverwrittenReadCount++
+	}
+}
+
+func (l *laneChecker) checkRefusal(read *sessionRecord, a *answer) {
+	l.totals.Paths[l.pathIndexes[a.tableIndex]].RefusedCount++
+	if a.status == StatusMissing {
+		l.reportAnswer(RuleExplicit, read, a, "neither an answer nor an explicit error")
 	}
 }
 
@@ -189,7 +201,7 @@ func (l *laneChecker) checkAge(read *sessionRecord, a *answer, pathIndex int, tr
 		l.reportAnswer(rule, read, a, "path=%s must not degrade", path.Name)
 	case trueAge > limit || a.age > limit:
 		l.reportAnswer(rule, read, a, "true_age=%v or the reported age exceeds limit=%v of path=%s", trueAge, limit, path.Name)
-	case trueAge > a.age:
+	case trueAge > a.age && read.scope != ScopeValues:
 		l.reportAnswer(rule, read, a, "the reported age is below true_age=%v", trueAge)
 	}
 }

@@ -171,7 +171,7 @@ func (s Session) RecordRead(read *Read) {
 	if read.IsReadBack {
 		kind = recordReadBack
 	}
-	buffer := s.appendRecordStart(l.sessions, kind, read.Start, read.End)
+	buffer := append(s.appendRecordStart(l.sessions, kind, read.Start, read.End), byte(read.Scope))
 	var returnDelay uint64 // One more than the delay, so that zero is unknown.
 	if read.MeasuredAt > 0 && read.Start <= read.MeasuredAt && read.MeasuredAt <= read.End {
 		returnDelay = uint64(read.End-read.MeasuredAt) + 1

@@ -77,6 +77,7 @@ type sessionRecord struct {
 	sessionID  uint64
 	start, end time.Duration
 	answers    []answer
+	scope      Scope
 	// returnDelay is the time from Read.MeasuredAt to end, or negative if that is unknown.
 	returnDelay time.Duration
 	// index and writtenTables belong to recordCommit.
@@ -97,7 +98,8 @@ func (d *decoder) readSessionRecord(record *sessionRecord, offset time.Duration,
 			}
 		}
 	case recordRead, recordReadBack:
-		if record.returnDelay = time.Duration(d.readUvarint()) - 1; record.returnDelay > record.end-record.start {
+		record.scope = Scope(d.readByte())
+		if record.returnDelay = time.Duration(d.readUvarint()) - 1; record.returnDelay > record.end-record.start || record.scope > ScopeValues {
 			d.fail()
 		}
 		var current answer

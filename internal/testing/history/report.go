@@ -24,6 +24,7 @@ const (
 	RuleMonotonic
 	RuleExplicit
 	RuleCapped
+	RuleSnapshot
 	// RuleCoverage requires enough evidence for the other rules to mean something.
 	RuleCoverage
 	ruleCount
@@ -31,7 +32,7 @@ const (
 
 // String returns the rule's name.
 func (r Rule) String() string {
-	return [ruleCount]string{"true as-of", "P1 durable", "P2 bounded", "P3 monotonic", "P4 explicit", "P5 capped", "coverage"}[r]
+	return [ruleCount]string{"true as-of", "P1 durable", "P2 bounded", "P3 monotonic", "P4 explicit", "P5 capped", "P6 snapshot", "coverage"}[r]
 }
 
 // maxExampleCount bounds the violations that a Report describes, per rule.
@@ -66,6 +67,8 @@ type Report struct {
 	// OverwrittenReadCount is the part of ReadCount in which a fresh answer's own key had been overwritten
 	// more than the budget before. Each is also a violation of P2, which counts a write to any key.
 	OverwrittenReadCount int64
+	// SnapshotCounts is by Scope: the part of ReadCount in which two answers had to share an as-of.
+	SnapshotCounts [ScopeValues + 1]int64
 	// The numbers of transactions by outcome. ResolvedCount is the part of UnknownCount that was read.
 	CommittedCount, ConflictCount, RejectedCount, UnknownCount, ResolvedCount int
 	// WrittenKeyCount is the number of keys with a committed write, and ReadBackKeyCount that of
@@ -148,6 +151,8 @@ func (r *Report) String() string {
 		RuleMonotonic: fmt.Sprintf("%d answers", answerCount),
 		RuleExplicit:  fmt.Sprintf("%d keys degraded or refused", labelledCount),
 		RuleCapped:    fmt.Sprintf("%d samples, peak %d escalations in one second, cap %d", r.SampleCount, r.PeakEscalationCount, r.MaxEscalationRate),
+		RuleSnapshot: fmt.Sprintf("%d batches table by table, %d as a whole, %d by their values alone",
+			r.SnapshotCounts[ScopeTable], r.SnapshotCounts[ScopeBatch], r.SnapshotCounts[ScopeValues]),
 		RuleCoverage: fmt.Sprintf("other writes: %d conflicts, %d rejected, %d unknown (%d resolved by reads)",
 			r.ConflictCount, r.RejectedCount, r.UnknownCount, r.ResolvedCount),
 	} {

@@ -44,7 +44,7 @@ func (c *checker) resolveUnknownWrites(ctx context.Context, transactions []*tran
 	return c.forEachLane(ctx, func(f *file, laneIndex int) error {
 		return f.scanLane(ctx, laneIndex, func(record *sessionRecord) {
 			for i := range record.answers {
-				if a := &record.answers[i]; a.isFound {
+				if a := &record.answers[i]; a.isFound && record.scope != ScopeValues {
 					if writes := candidates[valueID{a.keyHash, a.checksum}]; writes != nil {
 						resolve(a, writes)
 					}

@@ -92,6 +92,8 @@ type stateIndex struct {
 	firstIndex uint64
 	// failedValues holds the values of the writes that must never be visible.
 	failedValues map[valueID]bool
+	// unresolvedValues holds the lowest index at which each value of an unresolved write can have committed.
+	unresolvedValues map[valueID]uint64
 	// inherited maps a key hash to the revision that its first read showed before any recorded write.
 	inherited sync.Map
 }
@@ -104,7 +106,7 @@ func (c *checker) declareKnownState(index *uint64) {
 }
 
 func (c *checker) buildStateIndex(ctx context.Context, transactions []*transaction) (*stateIndex, error) {
-	s := &stateIndex{header: c.header, knownFrom: c.knownFrom, firstIndex: noIndex, failedValues: map[valueID]bool{}}
+	s := &stateIndex{header: c.header, knownFrom: c.knownFrom, firstIndex: noIndex, failedValues: map[valueID]bool{}, unresolvedValues: map[valueID]uint64{}}
 	applied := slices.DeleteFunc(slices.Clone(transactions), func(t *transaction) bool { return !t.isApplied() })
 	slices.SortFunc(applied, func(a, b *transaction) int { return cmp.Compare(a.index, b.index) })
 	if len(applied) > 0 {
@@ -118,6 +120,12 @@ func (c *checker) buildStateIndex(ctx context.Context, transactions []*transacti
 			for _, m := range t.mutations {
 				s.failedValues[valueID{hashKey(m.key), m.checksum}] = true
 			}
+		}
+	}
+	for _, t := range unresolved {
+		for _, m := range t.mutations {
+			id := valueID{hashKey(m.key), m.checksum}
+			s.unresolvedValues[id] = min(t.minIndex, cmp.Or(s.unresolvedValues[id], noIndex))
 		}
 	}
 	s.tables = make([]timelineTable, len(c.header.Tables))

@@ -29,6 +29,7 @@ func TestNegativeControls(t *testing.T) {
 		negativecontrol.NoEscalationCap:    "P5 capped",
 		negativecontrol.TrustOldDisk:       "P1 durable",
 		negativecontrol.StaleWindowFills:   "true as-of",
+		negativecontrol.MixedSnapshots:     "P6 snapshot",
 	} {
 		t.Run(string(control), func(t *testing.T) {
 			t.Parallel()

@@ -26,6 +26,7 @@ type plan struct {
 	catalog          workload.Catalog
 	rates            workload.Rates
 	sessionCount     int
+	wideReadShare    float64
 	usesRedisClients bool
 	commitTimeout    time.Duration
 	// faultDuration is the length of the phase with faults, and meanFaultGap the time between two.
@@ -46,15 +47,15 @@ func drawDuration(random *rand.Rand, minimum, maximum time.Duration) time.Durati
 func drawPlan(random *rand.Rand) plan {
 	p := plan{
 		shape: localcluster.Shape{
-			Sources: pickOne(random, 1, 3, 3, 3, 3, 5), Regions: pickOne(random, 1, 1, 2, 2, 3), Shards: pickOne(random, 1, 1, 2),
+			Sources: pickOne(random, 1, 3, 3, 3, 3, 5), Regions: pickOne(random, 1, 1, 2, 2, 3), Shards: pickOne(random, 1, 2, 3),
 			Replicas: pickOne(random, 1, 2, 2, 3), Caches: pickOne(random, 1, 2, 2, 3), Views: pickOne(random, 1, 1, 2), Gateways: pickOne(random, 0, 1, 2, 2),
 		},
 		promisesText: drawPromises(random), tuningText: drawTuning(random),
 		regionDelay: time.Duration(pickOne(random, 1, 15, 40)) * time.Millisecond, localDelay: time.Duration(pickOne(random, 0, 100, 2000)) * time.Microsecond,
 		syncLatency: time.Duration(pickOne(random, 100, 1000, 8000)) * time.Microsecond, diskBytes: pickOne[uint64](random, 256<<10, 2<<20, 1<<40),
-		catalog:      workload.Catalog{StoreCount: pickOne(random, 1, 2, 4), ItemCount: pickOne(random, 38, 64, 100)},
+		catalog:      workload.Catalog{StoreCount: pickOne(random, 1, 2, 4, 4), ItemCount: pickOne(random, 38, 64, 100)},
 		rates:        workload.Rates{Reads: pickOne(random, 100., 150, 250), Writes: pickOne(random, 10., 30, 80), FeedRows: pickOne(random, 0., 0, 0, 250)},
-		sessionCount: pickOne(random, 4, 16, 200), usesRedisClients: random.IntN(3) == 0,
+		sessionCount: pickOne(random, 4, 16, 200), usesRedisClients: random.IntN(3) == 0, wideReadShare: pickOne(random, 0.05, 0.2, 0.6),
 		commitTimeout: time.Duration(pickOne(random, 1, 3, 8)) * time.Second,
 		faultDuration: 12 * time.Second, meanFaultGap: time.Duration(pickOne(random, 250, 600, 1500)) * time.Millisecond,
 	}
@@ -104,6 +105,6 @@ func (p *plan) String() string {
 	for _, kind := range p.faultKinds {
 		kindNames = append(kindNames, kind.name)
 	}
-	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d uses_redis_clients=%v commit_timeout=%v max_stall=%v faults=%v\n%s",
-		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.usesRedisClients, p.commitTimeout, p.maxStall, kindNames, p.promisesText+p.tuningText)
+	return fmt.Sprintf("shape=%+v region_delay=%v local_delay=%v sync_latency=%v disk_bytes=%d catalog=%+v rates=%+v sessions=%d wide_read_share=%v uses_redis_clients=%v commit_timeout=%v max_stall=%v faults=%v\n%s",
+		p.shape, p.regionDelay, p.localDelay, p.syncLatency, p.diskBytes, p.catalog, p.rates, p.sessionCount, p.wideReadShare, p.usesRedisClients, p.commitTimeout, p.maxStall, kindNames, p.promisesText+p.tuningText)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -32,7 +33,7 @@ func (c *cluster) newRedisClients() (clients []*redis.Client) {
 	return clients
 }
 
-// redisSession reads with FMGET, each time from any cache, and commits through the Go client.
+// redisSession reads with FMGET or MGET, each time from any cache, and commits through the Go client.
 type redisSession struct {
 	workload.Session
 	config  *config.Config
@@ -55,8 +56,35 @@ func (s *redisSession) Commit(ctx context.Context, write *history.Write) error {
 	return err
 }
 
-// Read adds the round trip to each age, as a careful caller does, and refuses what has expired by then.
-func (s *redisSession) Read(ctx context.Context, answers []history.Answer) (measuredAt time.Time, err error) {
+func (s *redisSession) sendCommand(ctx context.Context, command []any) ([]any, error) {
+	ctx, cancel := context.WithTimeout(ctx, redisTimeout)
+	defer cancel()
+	return s.clients[rand.IntN(len(s.clients))].Do(ctx, command...).Slice()
+}
+
+func (s *redisSession) Read(ctx context.Context, answers []history.Answer) (time.Time, error) {
+	return time.Time{}, s.readResults(ctx, answers)
+}
+
+// ReadSnapshot uses MGET for half of the batches that have no view.
+func (s *redisSession) ReadSnapshot(ctx context.Context, answers []history.Answer) (history.Scope, time.Time, error) {
+	if rand.IntN(2) == 0 || slices.ContainsFunc(answers, func(answer history.Answer) bool { return s.findTable(answer.Key).View != nil }) {
+		return history.ScopeBatch, time.Time{}, s.readResults(ctx, answers, "SNAPSHOT")
+	}
+	command := []any{"MGET"}
+	for i := range answers {
+		command, answers[i].Status = append(command, answers[i].Key), history.StatusRefused
+	}
+	values, err := s.sendCommand(ctx, command)
+	for i := range values {
+		value, isFound := values[i].(string)
+		answers[i].Status, answers[i].Found, answers[i].Value = history.StatusFresh, isFound, []byte(value)
+	}
+	return history.ScopeValues, time.Time{}, err
+}
+
+// readResults adds the round trip to each age, as a careful caller does, and refuses what has expired by then.
+func (s *redisSession) readResults(ctx context.Context, answers []history.Answer, options ...any) error {
 	command := []any{"FMGET", len(answers)}
 	for i := range answers {
 		command, answers[i].Status = append(command, answers[i].Key), history.StatusRefused
@@ -64,10 +92,8 @@ func (s *redisSession) Read(ctx context.Context, answers []history.Answer) (meas
 	for _, path := range s.config.Paths {
 		command = append(command, "FLOOR", path.Name, s.floors[path])
 	}
-	ctx, cancel := context.WithTimeout(ctx, redisTimeout)
-	defer cancel()
 	sentAt := time.Now()
-	results, err := s.clients[rand.IntN(len(s.clients))].Do(ctx, command...).Slice()
+	results, err := s.sendCommand(ctx, append(command, options...))
 	for i, result := range results {
 		fields, answer := result.([]any), &answers[i]
 		ageMilliseconds := fields[4].(int64)
@@ -85,5 +111,5 @@ func (s *redisSession) Read(ctx context.Context, answers []history.Answer) (meas
 		answer.Found, answer.Value, answer.Version, answer.AsOf, answer.Age = isFound, []byte(value), uint64(fields[2].(int64)), uint64(fields[3].(int64)), age
 		s.floors[path] = max(s.floors[path], answer.AsOf)
 	}
-	return measuredAt, err
+	return err
 }

@@ -72,7 +72,7 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, recorded io.Writ
 	c.logger.Info("the history starts")
 	driver, err := workload.New(workload.Options{
 		Store: store, Config: c.config, Catalog: c.plan.catalog, Rates: c.plan.rates, Seed: seed,
-		SessionCount: c.plan.sessionCount, History: recorded,
+		SessionCount: c.plan.sessionCount, WideReadShare: c.plan.wideReadShare, History: recorded,
 	})
 	if err != nil {
 		return errors.Join(err, clients.Close())

@@ -40,6 +40,9 @@ type Options struct {
 	SessionCount int
 	// HotStoreShare sends this share of the requests to the first store. The rest is spread evenly.
 	HotStoreShare float64
+	// WideReadShare replaces this share of the reads with batches over several stores and tables, half of
+	// which ask for one snapshot of all keys. The Betterfield mix has none.
+	WideReadShare float64
 	// History receives the history. Nil discards it.
 	History io.Writer
 	// EscalationCounters are by source node. They are read every SamplePeriod during Run.
@@ -86,9 +89,9 @@ func New(options Options) (*Driver, error) {
 	if err := errors.Join(options.Catalog.validate(), options.Rates.Validate(), options.Share.validate(options.Catalog, options.HotStoreShare)); err != nil {
 		return nil, err
 	}
-	if options.SessionCount < 0 || options.SamplePeriod < 0 || !(options.HotStoreShare >= 0 && options.HotStoreShare <= 1) {
-		return nil, fmt.Errorf("invalid options: sessions=%d and sample_period=%v must not be negative, and hot_store_share=%v must be from 0 to 1",
-			options.SessionCount, options.SamplePeriod, options.HotStoreShare)
+	if options.SessionCount < 0 || options.SamplePeriod < 0 || !(min(options.HotStoreShare, options.WideReadShare) >= 0 && max(options.HotStoreShare, options.WideReadShare) <= 1) {
+		return nil, fmt.Errorf("invalid options: sessions=%d and sample_period=%v must not be negative, and hot_store_share=%v and wide_read_share=%v must be from 0 to 1",
+			options.SessionCount, options.SamplePeriod, options.HotStoreShare, options.WideReadShare)
 	}
 	options.SessionCount = max(options.Store.CountRegions(), cmp.Or(options.SessionCount, DefaultSessionCount))
 	options.SamplePeriod = cmp.Or(options.SamplePeriod, DefaultSamplePeriod)

@@ -70,7 +70,7 @@ func (w *worker) drawStore() int {
 
 // fillRows adds distinct rows of one table and store until w.rows has rowCount.
 func (w *worker) fillRows(t table, store, rowCount int) {
-	if t == tableCard && !w.isConfigured[tableCard] {
+	if !w.isConfigured[t] {
 		t = tablePrice
 	}
 	for len(w.rows) < rowCount {
@@ -84,7 +84,23 @@ func (w *worker) fillRows(t table, store, rowCount int) {
 
 func (w *worker) drawKeyCount() int { return 1 + w.random.IntN(maxRequestKeyCount) }
 
+// planWideRead draws each key from any store, and from one table, the base tables or all tables.
+func (w *worker) planWideRead() int {
+	first, count := selectWeighted(readShares, w.random.Float64()), table(1)
+	if kind := w.random.IntN(3); kind > 0 {
+		first, count = 0, []table{baseTableCount, tableCount}[kind-1]
+	}
+	for range w.drawKeyCount() {
+		w.fillRows(first+table(w.random.IntN(int(count))), w.drawStore(), len(w.rows)+1)
+	}
+	w.requestsSnapshot = w.random.IntN(2) == 0
+	return w.pathIndexes[w.rows[0].table]
+}
+
 func (w *worker) planRead() int {
+	if share := w.options.WideReadShare; share > 0 && w.random.Float64() < share {
+		return w.planWideRead()
+	}
 	t, store, keyCount := selectWeighted(readShares, w.random.Float64()), w.drawStore(), w.drawKeyCount()
 	if t == tableOrder && w.random.Float64() < polledShare {
 		if recent := w.recentOrders[w.random.IntN(recentOrderCount)].Load(); recent != 0 {

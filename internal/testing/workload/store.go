@@ -28,6 +28,12 @@ type Session interface {
 	MoveTo(regionIndex int) error
 }
 
+// SnapshotReader is a Session that can read the keys of several tables at one as-of.
+type SnapshotReader interface {
+	// ReadSnapshot is as Session.Read, and returns what the request that it sent promises.
+	ReadSnapshot(ctx context.Context, answers []history.Answer) (scope history.Scope, measuredAt time.Time, err error)
+}
+
 // maxCommitTimeout is the longest that the client allows. It retries under one request ID until then,
 // which resolves the outcome of nearly every write that a failure interrupts.
 const maxCommitTimeout = 30 * time.Second

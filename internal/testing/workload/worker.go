@@ -38,15 +38,16 @@ type worker struct {
 	// own makes the retailers' writes, and stands in for a busy shopper.
 	own user
 
-	scheduledAt time.Duration
-	seriesIndex int
-	writeKind   writeKind
-	rows        []row
-	buffer      []byte
-	keyEnds     []int
-	read        history.Read
-	readBuffer  freshpath.Buffer
-	write       history.Write
+	scheduledAt      time.Duration
+	seriesIndex      int
+	writeKind        writeKind
+	requestsSnapshot bool
+	rows             []row
+	buffer           []byte
+	keyEnds          []int
+	read             history.Read
+	readBuffer       freshpath.Buffer
+	write            history.Write
 }
 
 func (d *Driver) newWorker(index, regionIndex int) *worker {
@@ -57,7 +58,7 @@ func (d *Driver) newWorker(index, regionIndex int) *worker {
 
 func (w *worker) beginRequest(a arrival) {
 	w.source.Seed(w.options.Seed, a.seed)
-	w.scheduledAt, w.rows = a.scheduledAt, w.rows[:0]
+	w.scheduledAt, w.rows, w.requestsSnapshot = a.scheduledAt, w.rows[:0], false
 }
 
 // runAsShopper calls run with a random shopper of the worker's region, or now and then of any
@@ -99,6 +100,13 @@ func (w *worker) prepareRead() {
 
 // readAnswers lends the Go client the worker's memory, because garbage collections stall the generator.
 func (w *worker) readAnswers(ctx context.Context, session Session) (measuredAt time.Time, err error) {
+	w.read.Scope = history.ScopeTable
+	if w.requestsSnapshot {
+		if reader, hasSnapshots := session.(SnapshotReader); hasSnapshots {
+			w.read.Scope, measuredAt, err = reader.ReadSnapshot(ctx, w.read.Answers)
+			return measuredAt, err
+		}
+	}
 	if client, isClient := session.(*clientSession); isClient {
 		return client.readInto(ctx, &w.readBuffer, w.read.Answers)
 	}
