@@ -120,7 +120,7 @@ func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) 
 			return err
 		}
 		options.Faults, options.Clock = source, fault.NewHostClock(c.Name, source)
-		options.FileSystem = fault.WrapFileSystem(vfs.Default, c.Name, source)
+		options.FileSystem = fault.WrapFileSystem(fault.ShrinkDisk(vfs.Default, options.DataDirectory, source), c.Name, source)
 		go source.Poll(ctx)
 	}
 	if c.ExitWithStdin {

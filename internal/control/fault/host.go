@@ -26,6 +26,38 @@ func WrapFileSystem(inner vfs.FS, name string, source Source) vfs.FS {
 	}))
 }
 
+// ShrinkDisk returns inner, which reports a disk of State.DiskBytes that holds only dataDirectory. Writes
+// beyond that size succeed.
+func ShrinkDisk(inner vfs.FS, dataDirectory string, source Source) vfs.FS {
+	if state, _ := source.Watch(); state.DiskBytes > 0 {
+		return smallDisk{inner, dataDirectory, state.DiskBytes}
+	}
+	return inner
+}
+
+type smallDisk struct {
+	vfs.FS
+	dataDirectory string
+	totalBytes    uint64
+}
+
+func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usedBytes := min(d.totalBytes, d.sumFileSizes(d.dataDirectory))
+	return vfs.DiskUsage{TotalBytes: d.totalBytes, UsedBytes: usedBytes, AvailBytes: d.totalBytes - usedBytes}, nil
+}
+
+// sumFileSizes skips what is deleted meanwhile.
+func (d smallDisk) sumFileSizes(path string) (byteCount uint64) {
+	if information, err := d.Stat(path); err == nil && !information.IsDir() {
+		return uint64(information.Size())
+	}
+	names, _ := d.List(path)
+	for _, name := range names {
+		byteCount += d.sumFileSizes(d.PathJoin(path, name))
+	}
+	return byteCount
+}
+
 // NewHostClock returns the system clock of the node called name, on kernel clocks that have its slew
 // and its offset. An Injector adds the drift on top, because that is an error of the oscillator.
 func NewHostClock(name string, source Source) clock.Clock {

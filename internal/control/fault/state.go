@@ -30,6 +30,8 @@ type State struct {
 	Delays []DelayRule `json:"delays,omitempty"`
 	// BaseDelays model the distance between regions. They add to Delays and are not faults.
 	BaseDelays []DelayRule `json:"base_delays,omitempty"`
+	// DiskBytes, unless it is zero, is the size that each node's disk reports. It is no fault either.
+	DiskBytes uint64 `json:"disk_bytes,omitempty"`
 }
 
 // ClockSkew shifts a node's wall clock and changes the rate of both of its clocks.
@@ -120,8 +122,10 @@ func (s State) WithRoundTrips(placement *topology.Map, roundTrips []time.Duratio
 	return &s
 }
 
-// WithoutFaults returns a State that has only the BaseDelays of s.
-func (s State) WithoutFaults() *State { return &State{BaseDelays: s.BaseDelays} }
+// WithoutFaults returns a State that has only the BaseDelays and DiskBytes of s.
+func (s State) WithoutFaults() *State {
+	return &State{BaseDelays: s.BaseDelays, DiskBytes: s.DiskBytes}
+}
 
 // link is the condition of the traffic from one node to another.
 type link struct {

@@ -51,6 +51,8 @@ type Options struct {
 	IsSecure          bool
 	// RoundTrips are those between regions, as fault.State.WithRoundTrips takes them.
 	RoundTrips []time.Duration
+	// DiskBytes is fault.State.DiskBytes.
+	DiskBytes uint64
 	// NodeArguments are further flags of every `freshpath node`.
 	NodeArguments []string
 	// NodeEnvironment holds further NAME=value variables of every node.
@@ -101,7 +103,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	c := &Cluster{
 		options: options, placement: placement, directory: directory,
 		processes: map[string]*process{}, formerLeaders: map[ActionKind][]string{},
-		faults: fault.State{}.WithRoundTrips(placement, options.RoundTrips),
+		faults: fault.State{DiskBytes: options.DiskBytes}.WithRoundTrips(placement, options.RoundTrips),
 	}
 	if c.access, err = c.options.prepareSecurity(); err == nil {
 		err = c.start(security.WithAccess(ctx, c.access))

@@ -30,7 +30,7 @@ func runCalm(r *run) {
 	r.reportValue("resident entries, all caches", calm.after.sumMetric(metricEntries, string(topology.RoleCache)), formatCount)
 	r.reportValue("escalations/s", calm.ComputeRate(int64(calm.EscalationCount)), formatCount)
 	var coreCount float64
-	for _, role := range roles {
+	for _, role := range r.listRoles() {
 		coreCount += calm.computeMetricRate(metricCPU, role)
 		r.reportValue("cores: "+string(role), calm.computeMetricRate(metricCPU, role), formatNumber)
 	}

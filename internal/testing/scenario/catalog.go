@@ -21,6 +21,7 @@ type Scenario struct {
 
 // List returns every scenario. docs/failures.md describes them.
 func List() []Scenario {
+	withGateways := localcluster.Shape{Gateways: 2}
 	return []Scenario{
 		{"calm", "no fault", setup{}, runCalm},
 		{"lag", "every replica 8 s behind, then 60 s", setup{}, runLag},
@@ -28,6 +29,8 @@ func List() []Scenario {
 		{"lag-no-bypass", "lag, with bypass streams off", setup{hasNoBypass: true}, runLagWithoutBypass},
 		{"lag-delayed", "every replica 8 s behind, and the links to the source delayed by 150 ms, then 3 s", setup{}, runLagWithDelayedLinks},
 		{"lag-delayed-no-bypass", "lag-delayed, with bypass streams off", setup{hasNoBypass: true}, runLagWithDelayedLinks},
+		{"builder-lag", "every view builder 8 s behind", setup{shape: withGateways}, func(r *run) { r.lagBuilders(r.measureCalm()) }},
+		{"gateway-lag", "every gateway 8 s behind, and then their links from the source", setup{shape: withGateways}, runGatewayLag},
 		{"outage", "the source down for 20 s", setup{}, func(r *run) { runOutage(r, 1) }},
 		{"outage-double", "outage, and reads double at the first new watermark", setup{}, func(r *run) { runOutage(r, 2) }},
 		{"outage-empty-cache", "outage, and then one region's caches start empty", setup{}, runEmptyCache},
@@ -38,12 +41,19 @@ func List() []Scenario {
 		{"slow-fills", "fills that race writes, deletes and evictions", setup{}, runSlowFills},
 		{"leader-kill", "the leader killed 20 times", setup{}, func(r *run) { runFailovers(r, localcluster.ActionKill, localcluster.ActionRestart) }},
 		{"leader-pause", "the leader paused 20 times", setup{}, func(r *run) { runFailovers(r, localcluster.ActionPause, localcluster.ActionResume) }},
-		{"region-down", "a region with two of five source members down, and a third member restarts", setup{sourceCount: 5}, runRegionDown},
+		{"region-down", "a region with two of five source members down, and a third member restarts", setup{shape: localcluster.Shape{Sources: 5}}, runRegionDown},
 		{"leader-partition", "the leader cut off", setup{}, runLeaderPartition},
 		{"region-partition", "the leader's region cut off with its clients", setup{}, runRegionPartition},
 		{"cache-loss", "a cache killed, paused and cut off", setup{}, func(r *run) { runNodeLoss(r, topology.RoleCache) }},
 		{"replica-loss", "a replica killed, paused and cut off", setup{}, func(r *run) { runNodeLoss(r, topology.RoleReplica) }},
 		{"view-loss", "a view builder killed, paused and cut off", setup{}, func(r *run) { runNodeLoss(r, topology.RoleView) }},
+		{"gateway-loss", "a gateway killed, paused, slow and lagging, and all of a region's killed", setup{shape: withGateways}, runGatewayLoss},
+		{"slow-nodes", "one of nine caches and one of nine replicas at a third of their speed", setup{shape: localcluster.Shape{Replicas: 3, Caches: 3, Gateways: 2}}, runSlowNodes},
+		{"near-capacity", "lagging replicas, lagging builders and an outage, on pinned nodes at 90% of their capacity", setup{shape: withGateways, coreCount: 8}, runNearCapacity},
+		{"overload", "twice the capacity of pinned nodes in reads, then in writes, for 20 s", setup{shape: withGateways, coreCount: 4}, runOverload},
+		{"hot-batch", "a batch of 100 keys on 20 shards, each written 1,000 times a second",
+			setup{shape: localcluster.Shape{Regions: 1, Shards: 20, Replicas: 1, Caches: 1, Gateways: 2}}, runHotBatch},
+		{"rebuild", "a head and a source member wiped during a feed, with a log shorter than their snapshots take", setup{shape: withGateways, hasSmallDisks: true}, runRebuild},
 		{"feed", "a feed of 100,000 rows/s for two minutes", setup{}, func(r *run) { runFeed(r, r.measureCalm(), 1, 2*time.Minute) }},
 		{"feed-overload", "a feed of 1,000,000 rows/s for 90 s", setup{}, func(r *run) { runFeed(r, r.measureCalm(), overloadFactor, 90*time.Second) }},
 		{"feed-slow-subscriber", "feed for 90 s, while a replica and a view builder run at 2% of their speed and a cache is paused", setup{}, runFeedWithSlowSubscribers},
@@ -52,10 +62,11 @@ func List() []Scenario {
 		{"view-disk", "a view builder's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleView) }},
 		{"cache-disk", "a cache's disk torn, old, full, empty and corrupt", setup{}, func(r *run) { runDiskFaults(r, topology.RoleCache) }},
 		{"power-loss", "every node rebooted at once, and one source member on an old copy", setup{}, runPowerLoss},
-		{"fleet", "835 nodes through each kind of fault", setup{isFleet: true}, runFleet},
-		{"fleet-cold", "835 nodes, whose 600 empty caches get the whole load at once", setup{isFleet: true}, runColdFleet},
-		{"fleet-hot-store", "835 nodes, and one store with 20% of all requests", setup{isFleet: true, hotStoreShare: hotStoreShare}, runHotStore},
-		{"random", "random faults of every kind, for two minutes", setup{}, runRandomFaults},
+		{"fleet", "841 nodes through each kind of fault", setup{isFleet: true}, runFleet},
+		{"fleet-cold", "841 nodes, whose 600 empty caches get the whole load at once", setup{isFleet: true}, runColdFleet},
+		{"fleet-hot-store", "841 nodes, and one store with 20% of all requests", setup{isFleet: true, hotStoreShare: hotStoreShare}, runHotStore},
+		{"random", "random faults of every kind, for two minutes", setup{shape: withGateways, wideReadShare: 0.2}, runRandomFaults},
+		{"random-no-gateways", "random, on the default cluster and with the plain mix", setup{}, runRandomFaults},
 	}
 }
 

@@ -33,7 +33,7 @@ func runFailovers(r *run, begin, end localcluster.ActionKind) {
 			r.sleep(time.Second)
 		})
 		commitGaps = append(commitGaps, round.FindSeries(workload.SeriesWrite).MaxCommitGap)
-		roundRefusedCount := round.Reads.RefusedCount + round.FindSeries(workload.SeriesOwnRead).RefusedCount
+		roundRefusedCount := round.countRefusedReads()
 		if refusedCount += roundRefusedCount; roundRefusedCount == 0 {
 			cleanCount++
 		}
@@ -91,8 +91,10 @@ func runRegionPartition(r *run) {
 	r.expectAllFresh("other regions", cut.window.Summarize((regionIndex+1)%len(regions), (regionIndex+2)%len(regions)))
 	r.expectFresh("cut-off region", cut.window.Summarize(regionIndex))
 	r.reportValue("cut-off region: "+pathOrders+" p99", float64(cut.window.Summarize(regionIndex).FindSeries(pathOrders).P99), formatLatency)
+	r.expectRefusalLatency("cut-off region", cut.window.Summarize(regionIndex))
 	r.heal()
-	r.reportValue("end of the partition until the region has caught up", float64(r.waitUntilCurrent(regions[regionIndex])), formatLatency)
-	r.sleep(calmDuration)
+	r.reportValue("end of the partition until the region's first watermark", float64(r.waitForWatermark(regions[regionIndex])), formatLatency)
+	r.expectRecovery(regionIndex)
 	r.expectAllFresh("5-7 s later", r.measureFor(2*time.Second).Interval)
+	r.waitUntilCurrent(regions[regionIndex])
 }

@@ -41,7 +41,7 @@ func runFeed(r *run, calm *phase, rateFactor float64, defaultDuration time.Durat
 	r.expectFresh("feed", feeding.Interval, pathOrders, pathPrices)
 	r.reportValue("feed: read p99", float64(feeding.Reads.P99), formatLatency)
 	r.expectRatio("checkout p99", feeding.FindSeries(workload.SeriesCheckout).P99, calm.FindSeries(workload.SeriesCheckout).P99, 2)
-	for _, role := range roles {
+	for _, role := range r.listRoles() {
 		reportGrowth := func(resource string, getBytes func(footprint) float64) {
 			r.reportValue(fmt.Sprintf("%s: %s in the first third", role, resource), getBytes(thirds[0]), formatBytes)
 			r.reportValue(fmt.Sprintf("%s: %s in the second third", role, resource), getBytes(thirds[1]), formatBytes)

@@ -137,7 +137,7 @@ func runHotStore(r *run) {
 }
 
 func (r *run) reportBusiestNodes(label string, p *phase) {
-	for _, role := range roles {
+	for _, role := range r.listRoles() {
 		nodes, busiestName, busiestSeconds := r.selectNodes(string(role)), "", 0.0
 		for _, n := range nodes {
 			if seconds := p.computeGrowth(metricCPU, n.Name); seconds >= busiestSeconds {

@@ -16,7 +16,6 @@ const (
 	lagRecoveryDuration = 10 * time.Second
 	// The delays of the links to the source are each way. Only the shorter leaves an escalation within its timeout.
 	shortLinkDelay, longLinkDelay = 150 * time.Millisecond, 3 * time.Second
-	readPathRoles                 = "replica,view,cache"
 )
 
 // measureLag measures from the start of a lag until the replicas have been that far behind for a while.
@@ -52,9 +51,35 @@ func runLag(r *run) {
 		}
 		r.expectRatio(label+": write p50", lagging.Writes.P50, calm.Writes.P50, 1.5)
 		r.expectRatio(label+": write p99", lagging.Writes.P99, calm.Writes.P99, 1.5)
+		r.expectCostOfCalm(label, lagging, calm)
 		r.reportSourceLoad(label, lagging)
 	}
 	r.expectFresh("catch-up", r.measureRecovery(), pathOrders, pathPrices)
+}
+
+// expectCostOfCalm requires that a lag of the replicas changes neither the answers nor the work of any role.
+func (r *run) expectCostOfCalm(label string, lagging, calm *phase) {
+	const maxCostRatio = 1.15
+	r.expectAllFresh(label, lagging.Interval)
+	r.expectRatio(label+": read p99", lagging.Reads.P99, calm.Reads.P99, 1.5)
+	for _, role := range r.listRoles() {
+		calmCores, calmSegments := calm.computeMetricRate(metricCPU, role), calm.computeSegmentRate(role)
+		r.expectAtMost(fmt.Sprintf("%s: %s CPU / calm (%.2f cores)", label, role, calmCores), lagging.computeMetricRate(metricCPU, role)/calmCores, maxCostRatio, formatNumber)
+		r.expectAtMost(fmt.Sprintf("%s: %s TCP segments / calm (%.0f/s)", label, role, calmSegments), lagging.computeSegmentRate(role)/calmSegments, maxCostRatio, formatNumber)
+	}
+}
+
+// lagBuilders has no target for the paths of aggregates, whose freshness only a builder can prove.
+func (r *run) lagBuilders(calm *phase) {
+	const label = "builders 8 s behind"
+	lagging := r.measure(func() {
+		r.inject(localcluster.Action{Kind: localcluster.ActionLag, Nodes: string(topology.RoleView), Duration: shortLag})
+		r.sleep(shortLag + lagHoldDuration)
+	})
+	r.expectFresh(label, lagging.Interval, pathOrders, pathPrices, pathStock, pathRecommendations)
+	r.expectRatio(label+": read p99", lagging.Reads.P99, calm.Reads.P99, 1.5)
+	r.reportSourceLoad(label, lagging)
+	r.expectFresh("catch-up of the builders", r.measureRecovery(), pathOrders, pathPrices, pathStock, pathRecommendations)
 }
 
 func (r *run) measureRecovery() *workload.Interval {
@@ -70,14 +95,19 @@ func (r *run) reportSourceLoad(label string, p *phase) {
 	r.reportValue(label+": escalations/s", p.ComputeRate(int64(p.EscalationCount)), formatCount)
 }
 
-// runLagWithoutBypass expects only that refusals are quick. The checker verifies the cap.
+// runLagWithoutBypass expects quick refusals, and fresh reads of the paths whose budgets hold. The checker verifies the cap.
 func runLagWithoutBypass(r *run) {
 	r.measureCalm()
 	var previousLag time.Duration
 	for _, lag := range r.listLags() {
+		r.driver.SetOwnReadWindow(lag + time.Second)
 		label, lagging := fmt.Sprintf("lag %.0fs", lag.Seconds()), r.measureLag(lag, previousLag)
 		previousLag = lag
-		r.expectFresh(label, lagging.Interval)
+		if lag <= shortLag {
+			r.expectFresh(label, lagging.Interval, pathStock, pathRecommendations)
+		} else {
+			r.expectFresh(label, lagging.Interval)
+		}
 		r.expectQuickRefusals(label, lagging)
 		r.reportSourceLoad(label, lagging)
 	}
@@ -90,6 +120,10 @@ func runLagWithDelayedLinks(r *run) {
 	lag := r.getDuration(shortLag)
 	r.inject(localcluster.Action{Kind: localcluster.ActionLag, Nodes: string(topology.RoleReplica), Duration: lag})
 	r.sleep(lag)
+	readPathRoles := "replica,view,cache"
+	if len(r.selectNodes(roleGateway)) > 0 {
+		readPathRoles += "," + roleGateway
+	}
 	for _, delay := range []time.Duration{shortLinkDelay, longLinkDelay} {
 		label, delayed := fmt.Sprintf("delay %v", delay), r.measure(func() {
 			r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: readPathRoles, To: roleSource, Duration: delay})
@@ -116,5 +150,11 @@ func (r *run) expectQuickRefusals(label string, p *phase) {
 		r.reportValue(fmt.Sprintf("%s: %s p99.9", label, kind.name), float64(refusals.P999), formatLatency)
 		r.reportValue(fmt.Sprintf("%s: %s max", label, kind.name), float64(refusals.MaxLatency), formatLatency)
 	}
+	r.expectRefusalLatency(label, p.Interval)
 	r.expectAtMost(label+": reads dropped by the generator", float64(p.Reads.DroppedCount), 0, formatCount)
+}
+
+func (r *run) expectRefusalLatency(label string, interval *workload.Interval) {
+	r.expectWithin(label+": any refusal p99", interval.Reads.RefusalP99, 50*time.Millisecond)
+	r.expectWithin(label+": any refusal max", max(interval.Reads.MaxRefusalLatency, interval.FindSeries(workload.SeriesOwnRead).MaxRefusalLatency), 500*time.Millisecond)
 }

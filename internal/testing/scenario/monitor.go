@@ -23,6 +23,7 @@ const (
 	metricBypassBytes     = "freshpath_source_bypass_bytes_total"
 	metricPeakEscalations = "freshpath_source_peak_escalations"
 	metricRefilledEntries = "freshpath_cache_refilled_entries_total"
+	metricSnapshots       = "freshpath_stream_snapshots_sent_total"
 	metricHits            = "freshpath_cache_hits_total"
 	metricMisses          = "freshpath_cache_misses_total"
 	metricFetchedKeys     = "freshpath_cache_fetched_keys_total"
@@ -32,7 +33,7 @@ const (
 )
 
 var (
-	counterNames = []string{metricCPU, metricBypassBytes, metricHits, metricMisses, metricFetchedKeys, metricEvictions, metricUncoveredFills, metricRefilledEntries}
+	counterNames = []string{metricCPU, metricBypassBytes, metricHits, metricMisses, metricFetchedKeys, metricEvictions, metricUncoveredFills, metricRefilledEntries, metricSnapshots}
 	scrapedNames = append([]string{metricStartTime, metricMemory, metricEntries, metricPeakEscalations}, counterNames...)
 )
 
@@ -59,6 +60,8 @@ type snapshot struct {
 	nodes []nodeMetrics
 	// ownCPU is the CPU time of this process, which has the generator and the clients.
 	ownCPU time.Duration
+	// segmentCounts is by role and socket. Only the snapshots of a phase have it, and not those of a fleet.
+	segmentCounts map[topology.Role]map[string]uint32
 }
 
 // sumMetric sums over the nodes that have selector as their name or role.

@@ -50,6 +50,11 @@ type Options struct {
 	// Duration replaces that of the scenario's main phase unless it is zero.
 	Duration time.Duration
 	Seed     uint64
+	// CoreCount, unless it is zero, pins the nodes to that many CPUs and the generator to the others. Without
+	// ReadRate and WriteRate the load is then 90% of the capacity, which the run measures first.
+	CoreCount int
+	// GatewayCount, for each region, replaces the scenario's unless it is zero.
+	GatewayCount int
 	// OmitsRegionDelay leaves the regions at loopback distance.
 	OmitsRegionDelay bool
 	// Directory keeps the logs, the history and the profiles. Otherwise a temporary one is used.
@@ -76,8 +81,8 @@ func (o *Options) validate() error {
 	switch {
 	case !(o.Scale > 0):
 		return fmt.Errorf("--scale=%v must be positive", o.Scale)
-	case o.Duration < 0 || o.KeyCount < 0 || o.MaxRate < 0:
-		return fmt.Errorf("--duration=%v, --keys=%d and --max-rate=%d must not be negative", o.Duration, o.KeyCount, o.MaxRate)
+	case o.Duration < 0 || o.KeyCount < 0 || o.MaxRate < 0 || o.CoreCount < 0:
+		return fmt.Errorf("--duration=%v, --keys=%d, --max-rate=%d and --cores=%d must not be negative", o.Duration, o.KeyCount, o.MaxRate, o.CoreCount)
 	case o.FaketimeLibrary != "" && o.ValkeyExecutable == "":
 		return errors.New("--faketime needs --valkey")
 	case o.TakesProfiles && o.Directory == "":
@@ -99,21 +104,34 @@ func (o *Options) computeCatalog() workload.Catalog {
 
 // setup is how a scenario's cluster differs from the default.
 type setup struct {
-	sourceCount int
-	capShare    float64
-	hasNoBypass bool
+	// shape replaces those counts of the default shape that it sets.
+	shape                      localcluster.Shape
+	capShare                   float64
+	hasNoBypass, hasSmallDisks bool
 	// isFleet selects localcluster.FleetShape, with fleetStoreCount stores.
-	isFleet       bool
-	hotStoreShare float64
+	isFleet                      bool
+	hotStoreShare, wideReadShare float64
+	// coreCount is the default of Options.CoreCount.
+	coreCount int
 }
 
-func (s setup) computeShape() localcluster.Shape {
-	if s.isFleet {
-		return localcluster.FleetShape()
-	}
+func (s setup) computeShape(options *Options) localcluster.Shape {
 	shape := localcluster.DefaultShape()
-	shape.Sources = cmp.Or(s.sourceCount, shape.Sources)
+	if s.isFleet {
+		shape = localcluster.FleetShape()
+	}
+	shape.Sources, shape.Regions = cmp.Or(s.shape.Sources, shape.Sources), cmp.Or(s.shape.Regions, shape.Regions)
+	shape.Shards, shape.Replicas = cmp.Or(s.shape.Shards, shape.Shards), cmp.Or(s.shape.Replicas, shape.Replicas)
+	shape.Caches, shape.Gateways = cmp.Or(s.shape.Caches, shape.Caches), cmp.Or(options.GatewayCount, s.shape.Gateways, shape.Gateways)
 	return shape
+}
+
+// computeDiskBytes returns zero for the size of the real disk.
+func (s setup) computeDiskBytes(options *Options) uint64 {
+	if !s.hasSmallDisks {
+		return 0
+	}
+	return smallDiskFactor * uint64(options.computeCatalog().ComputeBytes())
 }
 
 // formatConfig returns the configuration file of the scenario's cluster.
@@ -126,7 +144,7 @@ func (s setup) formatConfig(options *Options) string {
 	// Each source member needs a token for each of the caches.
 	maxRate := max(100, int(options.computeRates().Reads*keysPerRequest*cmp.Or(s.capShare, defaultCapShare)))
 	return fmt.Sprintf("escalation: {max_rate: %d, max_bypass_bandwidth: %d}\ncache: {max_memory: %d}\n",
-		cmp.Or(options.MaxRate, maxRate), escalation.MaxBypassBandwidth, computeRegionCacheBytes(options)/int64(s.computeShape().Caches))
+		cmp.Or(options.MaxRate, maxRate), escalation.MaxBypassBandwidth, computeRegionCacheBytes(options)/int64(s.computeShape(options).Caches))
 }
 
 // computeRegionCacheBytes returns the memory that holds cachedShare of the base rows and cards.

@@ -18,10 +18,30 @@ const (
 // endOutage restarts the source and returns once one of its members has a new watermark.
 func (r *run) endOutage() {
 	r.apply(localcluster.ActionRestart, roleSource)
-	sources := r.selectNodes(roleSource)
-	duration := r.waitUntil("the source issues a watermark", func() bool { return slices.ContainsFunc(sources, r.isCurrent) })
-	r.printEvent("first new watermark")
-	r.reportValue("restart of the source until its first watermark", float64(duration), formatLatency)
+	r.reportValue("restart of the source until its first watermark", float64(r.waitForWatermark(roleSource)), formatLatency)
+}
+
+// waitForWatermark returns how long it took until the first of the selected nodes had a new watermark.
+func (r *run) waitForWatermark(selector string) time.Duration {
+	nodes := r.selectNodes(selector)
+	defer r.printEvent("first new watermark")
+	return r.waitUntil("a node of "+selector+" has a new watermark", func() bool { return slices.ContainsFunc(nodes, r.isCurrent) })
+}
+
+// expectRecovery measures the clients of regionIndexes for the 5 s after a first watermark.
+func (r *run) expectRecovery(regionIndexes ...int) {
+	r.sleep(time.Second)
+	r.expectAllFresh("1-2 s after the watermark", r.observe(func() { r.sleep(time.Second) }).Summarize(regionIndexes...))
+	later := r.observe(func() { r.sleep(3 * time.Second) }).Summarize(regionIndexes...)
+	r.expectAllFresh("2-5 s after the watermark", later)
+	r.expectOfferedWrites(later, len(regionIndexes))
+}
+
+func (r *run) expectOfferedWrites(interval *workload.Interval, regionCount int) {
+	offeredRate := r.options.computeRates().Writes * float64(regionCount) / float64(len(regions))
+	r.expectAtLeast("2-5 s after the watermark: writes/s acknowledged", interval.ComputeRate(interval.Writes.FreshCount+interval.Writes.ConflictCount),
+		computeMinRate(offeredRate, interval), formatCount)
+	r.reportValue("2-5 s after the watermark: write p99", float64(interval.Writes.P99), formatLatency)
 }
 
 // runOutage multiplies the reads by readFactor at the first new watermark.
@@ -44,15 +64,16 @@ func runOutage(r *run, readFactor float64) {
 		r.setRates(rates)
 	}
 	r.startProfiles(calmDuration)
-	var secondSecond *phase
+	var secondSecond, nextSeconds *phase
 	var recovered *workload.Window
 	recovery := r.measure(func() {
 		r.sleep(time.Second)
 		recovered = r.driver.OpenWindow()
 		secondSecond = r.measureFor(time.Second)
-		r.sleep(3 * time.Second)
+		nextSeconds = r.measureFor(3 * time.Second)
 	})
 	r.expectAllFresh("1-2 s after the watermark", secondSecond.Interval)
+	r.expectOfferedWrites(nextSeconds.Interval, len(regions))
 	r.sleep(calmDuration)
 	recovered.Close()
 	r.expectAllFresh("1-10 s after the watermark", recovered.Summarize())
@@ -106,7 +127,7 @@ func runRestartInOutage(r *run) {
 	r.apply(localcluster.ActionKill, "cache-r1-1", "replica-r1-1")
 	r.sleep(2 * time.Second)
 	alone := r.measureFor(r.getDuration(outageDuration) / 2)
-	r.expectFresh("only restarted nodes in r1", alone.window.Summarize(0), pathStock, "recommendations")
+	r.expectFresh("only restarted nodes in r1", alone.window.Summarize(0), pathStock, pathRecommendations)
 	r.expectWithin("only restarted nodes in r1: stock p99, below a round trip to another region", alone.window.Summarize(0).FindSeries(pathStock).P99, slices.Min(roundTrips))
 	r.expectAtLeast("hits of the restarted cache", alone.computeGrowth(metricHits, "cache-r1-0"), 1, formatCount)
 	r.apply(localcluster.ActionRestart, "cache-r1-1", "replica-r1-1")

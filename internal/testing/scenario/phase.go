@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,12 +20,17 @@ const (
 
 // The paths of the default configuration that targets name.
 const (
-	pathOrders = "order_status"
-	pathPrices = "prices"
-	pathStock  = "stock_levels"
+	pathOrders          = "order_status"
+	pathPrices          = "prices"
+	pathStock           = "stock_levels"
+	pathRecommendations = "recommendations"
 )
 
-var roles = []topology.Role{topology.RoleSource, topology.RoleReplica, topology.RoleView, topology.RoleCache}
+// listRoles returns the roles that the cluster has, from the source downward.
+func (r *run) listRoles() []topology.Role {
+	roles := []topology.Role{topology.RoleSource, topology.RoleGateway, topology.RoleReplica, topology.RoleView, topology.RoleCache}
+	return slices.DeleteFunc(roles, func(role topology.Role) bool { return len(r.selectNodes(string(role))) == 0 })
+}
 
 // phase has what the clients and the nodes measured in one part of a script.
 type phase struct {
@@ -35,11 +41,27 @@ type phase struct {
 
 // measure returns the phase in which steps run.
 func (r *run) measure(steps func()) *phase {
-	p := &phase{before: r.monitor.takeSnapshot(r.ctx, snapshotTimeout), window: r.driver.OpenWindow()}
+	p := &phase{before: r.takePhaseSnapshot(), window: r.driver.OpenWindow()}
 	steps()
 	p.window.Close()
-	p.after, p.Interval = r.monitor.takeSnapshot(r.ctx, snapshotTimeout), p.window.Summarize()
+	p.after, p.Interval = r.takePhaseSnapshot(), p.window.Summarize()
 	return p
+}
+
+func (r *run) takePhaseSnapshot() snapshot {
+	taken := r.monitor.takeSnapshot(r.ctx, snapshotTimeout)
+	if nodes := r.cluster.GetManifest().Nodes; len(nodes) <= maxScrapedCount {
+		taken.segmentCounts = map[topology.Role]map[string]uint32{}
+		for _, role := range r.listRoles() {
+			taken.segmentCounts[role] = map[string]uint32{}
+		}
+		for _, n := range nodes {
+			if r.isRunning(n.Name) {
+				maps.Copy(taken.segmentCounts[n.Role], countSegments(n.PID))
+			}
+		}
+	}
+	return taken
 }
 
 func (r *run) measureFor(duration time.Duration) *phase {
@@ -49,6 +71,7 @@ func (r *run) measureFor(duration time.Duration) *phase {
 // warmUp raises the load in steps while the caches fill, and then holds it.
 func (r *run) warmUp() {
 	const stepCount = 10
+	r.selectRatesNearCapacity()
 	rates := r.options.computeRates()
 	for step := 1.0; step <= stepCount; step++ {
 		r.require(r.driver.SetRates(workload.Rates{Reads: rates.Reads * step / stepCount, Writes: rates.Writes * step / stepCount}))
@@ -78,6 +101,19 @@ func (p *phase) computeGrowth(name, selector string) float64 {
 
 func (p *phase) computeMetricRate(name string, role topology.Role) float64 {
 	return p.after.computeRate(p.before, name, role)
+}
+
+// computeSegmentRate counts the sockets that are open at the end of the phase.
+func (p *phase) computeSegmentRate(role topology.Role) float64 {
+	var segmentCount int64
+	for socket, count := range p.after.segmentCounts[role] {
+		segmentCount += int64(count - p.before.segmentCounts[role][socket])
+	}
+	return float64(segmentCount) / p.after.time.Sub(p.before.time).Seconds()
+}
+
+func (p *phase) countRefusedReads() int64 {
+	return p.Reads.RefusedCount + p.FindSeries(workload.SeriesOwnRead).RefusedCount
 }
 
 func computeFreshShare(series *workload.Series) float64 {

@@ -45,6 +45,9 @@ var randomFaults = map[string]func(*episode){
 	},
 	"lag": func(e *episode) {
 		nodes := drawElement(e.run, []string{"replica", "replica", "view", "replica,view", e.drawNode(topology.RoleReplica).Name, e.drawNode(topology.RoleView).Name})
+		if len(e.selectNodes(roleGateway)) > 0 {
+			nodes = drawElement(e.run, []string{nodes, nodes, roleGateway, nodes + "," + roleGateway, e.drawNode(topology.RoleGateway).Name})
+		}
 		e.inject(localcluster.Action{Kind: localcluster.ActionLag, Nodes: nodes, Duration: e.drawDuration(12 * time.Second)})
 	},
 	"delay": func(e *episode) {
@@ -99,16 +102,17 @@ func (r *run) drawNode(role topology.Role) localcluster.ManifestNode {
 
 // drawNodes returns a selector: most often one node, otherwise two, a role or a region.
 func (r *run) drawNodes() string {
-	drawName := func() string { return r.drawNode(drawElement(r, roles)).Name }
+	drawName := func() string { return r.drawNode(drawElement(r, r.listRoles())).Name }
 	return drawElement(r, []string{
-		drawName(), drawName(), r.drawNode(topology.RoleSource).Name, drawName() + "," + drawName(), string(drawElement(r, roles)), drawElement(r, regions),
+		drawName(), drawName(), r.drawNode(topology.RoleSource).Name, drawName() + "," + drawName(), string(drawElement(r, r.listRoles())), drawElement(r, regions),
 	})
 }
 
 func (e *episode) drawDamagedNode() localcluster.ManifestNode {
 	for {
-		n := e.drawNode(drawElement(e.run, []topology.Role{topology.RoleSource, drawElement(e.run, roles)}))
-		if !slices.ContainsFunc(e.damagedNodes, func(damaged localcluster.ManifestNode) bool {
+		n := e.drawNode(drawElement(e.run, []topology.Role{topology.RoleSource, drawElement(e.run, e.listRoles())}))
+		// A gateway keeps no data.
+		if n.Role != topology.RoleGateway && !slices.ContainsFunc(e.damagedNodes, func(damaged localcluster.ManifestNode) bool {
 			return damaged.Name == n.Name || damaged.Role == topology.RoleSource && n.Role == topology.RoleSource
 		}) {
 			e.damagedNodes = append(e.damagedNodes, n)

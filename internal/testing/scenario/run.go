@@ -39,8 +39,10 @@ type run struct {
 	config    *config.Config
 	cluster   *localcluster.Cluster
 	clients   *clientNetwork
-	monitor   *monitor
-	driver    *workload.Driver
+	// nodeCPUs is empty unless the nodes are pinned.
+	nodeCPUs []int
+	monitor  *monitor
+	driver   *workload.Driver
 	// startedAt is when the load started. It is nil before.
 	startedAt atomic.Pointer[time.Time]
 	figures   []figure
@@ -61,7 +63,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if r.scenario, err = findScenario(options.Name); err != nil {
 		return err
 	}
-	r.options.isFleet = r.scenario.setup.isFleet
+	r.options.isFleet, r.options.CoreCount = r.scenario.setup.isFleet, cmp.Or(options.CoreCount, r.scenario.setup.coreCount)
 	if err := cmp.Or(options.validate(), ctx.Err()); err != nil {
 		return err
 	}
@@ -109,12 +111,18 @@ func (r *run) runCluster() (err error) {
 		return err
 	}
 	options := localcluster.Options{
-		Directory: r.getPath(clusterDirectoryName), Shape: r.scenario.setup.computeShape(), BasePort: r.options.BasePort, ConfigFile: configFile,
+		Directory: r.getPath(clusterDirectoryName), Shape: r.scenario.setup.computeShape(&r.options), BasePort: r.options.BasePort, ConfigFile: configFile,
 		AllowsFaults: true, Executable: r.options.Executable, NodeArguments: []string{fmt.Sprintf("--pprof=%t", r.options.Directory != "")},
-		Logger: slog.New(slog.NewTextHandler(&r.exits, &slog.HandlerOptions{Level: slog.LevelWarn})),
+		DiskBytes: r.scenario.setup.computeDiskBytes(&r.options),
+		Logger:    slog.New(slog.NewTextHandler(&r.exits, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	}
-	if !r.options.OmitsRegionDelay {
+	if !r.options.OmitsRegionDelay && options.Shape.Regions > 1 {
 		options.RoundTrips = roundTrips
+	}
+	if r.options.CoreCount > 0 {
+		// The nodes are pinned after their start, when they have chosen their number of threads.
+		threadCount := min(r.options.CoreCount, max(2, 3*r.options.CoreCount/options.Shape.CountNodes()))
+		options.NodeEnvironment = []string{fmt.Sprint("GOMAXPROCS=", threadCount)}
 	}
 	rates := r.options.computeRates()
 	r.printLine("%s: %s\n%d nodes, round trips %v, %.0f reads/s, %.0f writes/s, max_rate %d, max_memory %d MiB", r.scenario.Name, r.scenario.Summary,
@@ -123,6 +131,11 @@ func (r *run) runCluster() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, r.stopCluster()) }()
+	unpin, err := r.pinProcesses()
+	if err != nil {
+		return err
+	}
+	defer unpin()
 	r.clients = newClientNetwork(r.ctx, r.cluster.GetManifest(), options.RoundTrips)
 	defer r.clients.close()
 	r.monitor = startMonitor(r.ctx, r.cluster.GetManifest())

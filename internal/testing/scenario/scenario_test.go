@@ -34,9 +34,13 @@ func runSmall(t *testing.T, options Options) (output string) {
 }
 
 func TestRandomFaultsKeepPromises(t *testing.T) {
-	output := runSmall(t, Options{Name: "random", Seed: 1, Duration: 12 * time.Second})
-	require.Contains(t, output, "-- restart")
-	require.Contains(t, output, "verdict: PASS")
+	for _, name := range []string{"random", "random-no-gateways"} {
+		t.Run(name, func(t *testing.T) {
+			output := runSmall(t, Options{Name: name, Seed: 1, Duration: 12 * time.Second})
+			require.Contains(t, output, "-- restart")
+			require.Contains(t, output, "verdict: PASS")
+		})
+	}
 }
 
 func TestValkeyServesOldButRealValues(t *testing.T) {

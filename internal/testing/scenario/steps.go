@@ -52,6 +52,9 @@ func (r *run) inject(action localcluster.Action) []string {
 		r.fail(fmt.Errorf("%s: %w", describeAction(action), err))
 		return nil
 	}
+	if action.Kind == localcluster.ActionRestart {
+		r.pinNodes()
+	}
 	if r.cacheAside != nil {
 		r.require(r.cacheAside.SetFaults(r.cluster.GetFaults()))
 	}

@@ -38,7 +38,7 @@ func (r *run) runTraffic() (err error) {
 	defer func() { err = errors.Join(err, timeline.Close()) }()
 	options := workload.Options{
 		Config: r.config, Catalog: r.options.computeCatalog(), Rates: r.options.computeRates(), Seed: r.options.Seed, History: historyFile,
-		HotStoreShare: r.scenario.setup.hotStoreShare,
+		HotStoreShare: r.scenario.setup.hotStoreShare, WideReadShare: r.scenario.setup.wideReadShare,
 		OnInterval: func(interval *workload.Interval) {
 			if timeline.WriteInterval(interval); !interval.IsPartial() {
 				r.observeSecond(interval)

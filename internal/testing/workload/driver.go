@@ -69,6 +69,7 @@ type Driver struct {
 	runCount uint64
 	// arrivalsEndAt is the time at which the current Run stops offering load.
 	arrivalsEndAt atomic.Int64
+	ownReadWindow atomic.Int64
 	// isConfigured and pathIndexes are by table.
 	isConfigured [tableCount]bool
 	pathIndexes  [tableCount]int
@@ -162,6 +163,10 @@ func (d *Driver) SetRates(rates Rates) error {
 	}
 	return err
 }
+
+// SetOwnReadWindow makes a read count in SeriesOwnRead if its session has updated its table within window.
+// It is safe during Run.
+func (d *Driver) SetOwnReadWindow(window time.Duration) { d.ownReadWindow.Store(int64(window)) }
 
 // Run offers load for duration, waits for the requests in flight, and returns the totals. The end of
 // ctx cancels them instead. Run can be called again, but not concurrently.

@@ -37,9 +37,9 @@ func (s *IntervalSum) Summarize(end, duration time.Duration) *Interval {
 	return interval
 }
 
-func (a *accumulator) encodeHistogram() (encoded []int64) {
+func (h *histogram) encodeBuckets() (encoded []int64) {
 	var previous int64
-	for _, bucket := range a.latencies.Distribution() {
+	for _, bucket := range h.counts.Distribution() {
 		if bucket.Count > 0 {
 			encoded, previous = append(encoded, bucket.From-previous, bucket.Count), bucket.From
 		}
@@ -53,6 +53,6 @@ func (a *accumulator) addSeries(series *Series) {
 	var microseconds int64
 	for i := 0; i+1 < len(series.Histogram); i += 2 {
 		microseconds += series.Histogram[i]
-		_ = a.getLatencies().RecordValues(microseconds, series.Histogram[i+1]) // encodeHistogram gives values in range.
+		_ = a.answered.getCounts().RecordValues(microseconds, series.Histogram[i+1]) // encodeBuckets gives values in range.
 	}
 }

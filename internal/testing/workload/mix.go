@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/testing/history"
 )
@@ -119,7 +120,13 @@ func (w *worker) planAggregateRead() int {
 }
 
 func (w *worker) executeRead(ctx context.Context) {
-	w.runAsShopper(func(u user) { w.measureRead(ctx, u, w.seriesIndex) })
+	w.runAsShopper(func(u user) {
+		seriesIndex := w.seriesIndex
+		if window := time.Duration(w.ownReadWindow.Load()); window > 0 && u.commitTimes[w.rows[0].table] > max(0, w.scheduledAt-window) {
+			seriesIndex = w.collector.findSeries(SeriesOwnRead)
+		}
+		w.measureRead(ctx, u, seriesIndex)
+	})
 }
 
 func (w *worker) planWrite() int {
@@ -169,6 +176,7 @@ func (w *worker) writeAndRead(ctx context.Context, u user) {
 		return
 	}
 	first := &w.rows[0]
+	u.commitTimes[first.table] = w.write.End
 	if first.table == tablePrice && w.isConfigured[tableCard] && w.random.IntN(2) == 0 {
 		first.table = tableCard
 	}

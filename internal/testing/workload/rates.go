@@ -25,11 +25,13 @@ type Rates struct {
 	Writes float64
 	// FeedRows counts the rows of the bulk feed into prices, stock and recommendations.
 	FeedRows float64
+	// HotBatchReads counts the reads of the hot batch, and HotKeyWrites the writes of each of its keys.
+	HotBatchReads, HotKeyWrites float64
 }
 
 // Validate returns an error unless every rate is in range.
 func (r Rates) Validate() error {
-	if lowest := min(r.Reads, r.Writes, r.FeedRows); math.IsNaN(lowest) || lowest < 0 || max(r.Reads, r.Writes, r.FeedRows) > maxRate {
+	if lowest := min(r.Reads, r.Writes, r.FeedRows, r.HotBatchReads, r.HotKeyWrites); math.IsNaN(lowest) || lowest < 0 || max(r.Reads, r.Writes, r.FeedRows) > maxRate {
 		return fmt.Errorf("invalid rates: reads=%v writes=%v feed_rows=%v, expected 0 to %d per second", r.Reads, r.Writes, r.FeedRows, int(maxRate))
 	}
 	return nil

@@ -51,7 +51,10 @@ func (d *Driver) listStreams() (streams []stream) {
 			addStream(func(r *Rates) float64 { return r.Reads * aggregateShare }, baseWorkerCount, (*worker).planAggregateRead, (*worker).executeRead)
 		}
 	}
-	return streams
+	// The first region's client has the hot batch.
+	return append(streams,
+		stream{0, func(r *Rates) float64 { return r.HotBatchReads }, baseWorkerCount, (*worker).planHotRead, (*worker).executeRead},
+		stream{0, func(r *Rates) float64 { return r.HotKeyWrites * HotBatchKeyCount / hotWriteKeyCount }, baseWorkerCount, (*worker).planHotWrite, (*worker).executeHotWrite})
 }
 
 // arrival determines one request.

@@ -54,6 +54,8 @@ type Series struct {
 	P99        time.Duration `json:"p99_ns"`
 	P999       time.Duration `json:"p999_ns"`
 	MaxLatency time.Duration `json:"max_latency_ns"`
+	// These split the latencies by outcome. Only a Window has them.
+	AnsweredP99, RefusalP99, MaxRefusalLatency time.Duration `json:"-"`
 	// MaxAge is the largest reported age.
 	MaxAge time.Duration `json:"max_age_ns"`
 	// MaxCommitGap is the longest time between two commits of one region's clients, in SeriesWrite.
@@ -144,21 +146,46 @@ type result struct {
 
 const maxRecordedLatency = 10 * time.Minute
 
-// accumulator is a Series whose latencies are still a histogram, in microseconds.
+// accumulator is a Series whose latencies are still histograms.
 type accumulator struct {
 	Series
-	// latencies is nil until the first request.
-	latencies *hdrhistogram.Histogram
+	answered, refused histogram
 }
 
-func (a *accumulator) getLatencies() *hdrhistogram.Histogram {
-	if a.latencies == nil {
-		a.latencies = hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 2)
+// histogram holds latencies in microseconds. It has no memory until the first.
+type histogram struct{ counts *hdrhistogram.Histogram }
+
+func (h *histogram) getCounts() *hdrhistogram.Histogram {
+	if h.counts == nil {
+		h.counts = hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 2)
 	}
-	return a.latencies
+	return h.counts
+}
+
+func (h *histogram) isEmpty() bool { return h.counts == nil || h.counts.TotalCount() == 0 }
+
+func (h *histogram) merge(other *histogram) {
+	if !other.isEmpty() {
+		h.getCounts().Merge(other.counts)
+	}
+}
+
+func (h *histogram) reset() {
+	if !h.isEmpty() {
+		h.counts.Reset()
+	}
+}
+
+// findPercentile returns at most maxLatency, which a bucket's upper edge can exceed.
+func (h *histogram) findPercentile(percentile float64, maxLatency time.Duration) time.Duration {
+	if h.isEmpty() {
+		return 0
+	}
+	return min(maxLatency, time.Duration(h.counts.ValueAtQuantile(percentile))*time.Microsecond)
 }
 
 func (a *accumulator) addResult(r *result) {
+	latencies := &a.answered
 	switch {
 	case r.isConflict:
 		a.ConflictCount++
@@ -170,12 +197,13 @@ func (a *accumulator) addResult(r *result) {
 		a.KeyCount += int64(r.keyCount)
 	default:
 		a.RefusedCount++
+		latencies = &a.refused
 	}
 	if a.Refusal == "" && r.err != nil {
 		a.Refusal = r.err.Error()
 	}
 	a.MaxAge, a.MaxLatency, a.MaxCommitGap = max(a.MaxAge, r.maxAge), max(a.MaxLatency, r.latency), max(a.MaxCommitGap, r.commitGap)
-	_ = a.getLatencies().RecordValue(min(r.latency, maxRecordedLatency).Microseconds()) // The value is in range.
+	_ = latencies.getCounts().RecordValue(min(r.latency, maxRecordedLatency).Microseconds()) // The value is in range.
 }
 
 func (a *accumulator) addDrop() {
@@ -189,28 +217,31 @@ func (a *accumulator) merge(other *accumulator) {
 		return
 	}
 	a.addCounts(&other.Series)
-	a.getLatencies().Merge(other.getLatencies())
+	a.answered.merge(&other.answered)
+	a.refused.merge(&other.refused)
 }
 
 func (a *accumulator) reset() {
 	if a.CountRequests() > 0 {
 		a.Series = Series{}
-		a.getLatencies().Reset()
+		a.answered.reset()
+		a.refused.reset()
 	}
 }
 
 func (a *accumulator) buildSeries(name string, isWrite, keepsHistogram bool) Series {
 	series := a.Series
 	series.Name, series.IsWrite = name, isWrite
-	if a.latencies == nil {
+	var all histogram
+	all.merge(&a.answered)
+	if all.merge(&a.refused); all.isEmpty() {
 		return series
 	}
-	findPercentile := func(percentile float64) time.Duration {
-		return min(a.MaxLatency, time.Duration(a.latencies.ValueAtQuantile(percentile))*time.Microsecond)
-	}
-	series.P50, series.P99, series.P999 = findPercentile(50), findPercentile(99), findPercentile(99.9)
+	series.P50, series.P99, series.P999 = all.findPercentile(50, a.MaxLatency), all.findPercentile(99, a.MaxLatency), all.findPercentile(99.9, a.MaxLatency)
+	series.AnsweredP99 = a.answered.findPercentile(99, a.MaxLatency)
+	series.RefusalP99, series.MaxRefusalLatency = a.refused.findPercentile(99, a.MaxLatency), a.refused.findPercentile(100, a.MaxLatency)
 	if keepsHistogram {
-		series.Histogram = a.encodeHistogram()
+		series.Histogram = all.encodeBuckets()
 	}
 	return series
 }

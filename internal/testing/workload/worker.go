@@ -16,10 +16,12 @@ import (
 type user struct {
 	session Session
 	record  history.Session
+	// commitTimes holds the end of the last own write to each table, or zero.
+	commitTimes *[tableCount]time.Duration
 }
 
 func (d *Driver) newUser(regionIndex int) user {
-	return user{d.options.Store.NewSession(regionIndex), d.recorder.NewSession()}
+	return user{d.options.Store.NewSession(regionIndex), d.recorder.NewSession(), new([tableCount]time.Duration)}
 }
 
 // shopper is a user that the workers share, one request at a time.
