@@ -7,9 +7,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/control/statuspage"
 	"github.com/betterfield/freshpath/internal/frontend/httpapi"
@@ -53,7 +50,7 @@ func (n *node) startHTTP() error {
 // newCommonRoutes returns the routes that every role has.
 func (n *node) newCommonRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(prometheus.Gatherers{n.options.Metrics, n.options.ProcessMetrics}, promhttp.HandlerOpts{}))
+	routes.HandleFunc("GET /metrics", n.serveMetrics)
 	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
 		writeText(response, http.StatusOK, "ok")
 	})

@@ -22,4 +22,7 @@ func runHotBatch(r *run) {
 	r.reportValue("batch p50", float64(p.Reads.P50), formatLatency)
 	r.reportValue("batch p99", float64(p.Reads.P99), formatLatency)
 	r.reportValue("batch max", float64(p.Reads.MaxLatency), formatLatency)
+	repeated := p.FindSeries(workload.SeriesSecondRound)
+	r.reportValue("batches that needed a second round", p.Reads.ComputeShare(repeated.CountRequests()), formatShare)
+	r.reportValue("their p99", float64(repeated.P99), formatLatency)
 }

@@ -16,21 +16,23 @@ const (
 	smallDiskFactor = 8
 	// catalogRewriteDuration is how long the feed takes for that, at any scale.
 	catalogRewriteDuration = peakKeyCount / peakFeedRate * time.Second
+	// slowedShareAtPeak of twice that time does not suffice to load the peak's catalog.
+	slowedShareAtPeak = 0.05
 )
 
 // runRebuild wipes a head and a source member during a feed, and slows both so that their snapshots take
 // longer than the log lasts.
 func runRebuild(r *run) {
 	r.measureCalm()
-	rates := r.options.computeRates()
-	rates.FeedRows = float64(r.options.computeCatalog().CountKeys()) / catalogRewriteDuration.Seconds()
+	rates, keyCount := r.options.computeRates(), r.options.computeCatalog().CountKeys()
+	rates.FeedRows = float64(keyCount) / catalogRewriteDuration.Seconds()
 	r.setRates(rates)
 	r.sleep(catalogRewriteDuration)
 	names := []string{"replica-r1-0", r.selectNodes(roleSource)[r.findFollowerRegionIndex()].Name}
 	var slowed, converging footprint
 	rebuilding := r.measure(func() {
 		r.inject(localcluster.Action{Kind: localcluster.ActionRestart, Nodes: strings.Join(names, ","), Wipe: true})
-		restore := r.slowDown(0.05, names...)
+		restore := r.slowDown(min(0.5, slowedShareAtPeak*float64(keyCount)/peakKeyCount), names...)
 		slowed = r.measureFootprint(2 * catalogRewriteDuration)
 		restore()
 		for _, n := range r.selectNodes(names...) {

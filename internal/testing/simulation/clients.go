@@ -66,3 +66,7 @@ func (s roamingSession) Read(ctx context.Context, answers []history.Answer) (tim
 	}
 	return s.Session.Read(ctx, answers)
 }
+
+func (s roamingSession) ReadSnapshot(ctx context.Context, answers []history.Answer) (history.Scope, time.Time, error) {
+	return s.Session.(workload.SnapshotReader).ReadSnapshot(ctx, answers)
+}

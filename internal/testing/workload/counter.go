@@ -28,7 +28,7 @@ type Counter func(ctx context.Context) (uint64, error)
 // the metric is missing, so that P5 cannot pass for lack of a counter.
 func NewHTTPCounter(client *http.Client, address string) Counter {
 	return func(ctx context.Context) (uint64, error) {
-		sums, err := ScrapeMetrics(ctx, client, address, EscalationMetric)
+		sums, err := fetchMetrics(ctx, client, "http://"+address+"/metrics?counter="+EscalationMetric, EscalationMetric)
 		if _, isPresent := sums[EscalationMetric]; err == nil && !isPresent {
 			err = fmt.Errorf("address=%s has no metric %s", address, EscalationMetric)
 		}
@@ -38,9 +38,13 @@ func NewHTTPCounter(client *http.Client, address string) Counter {
 
 // ScrapeMetrics returns those of names that the node at an HTTP address has, summed over their labels.
 func ScrapeMetrics(ctx context.Context, client *http.Client, address string, names ...string) (map[string]float64, error) {
+	return fetchMetrics(ctx, client, "http://"+address+"/metrics", names...)
+}
+
+func fetchMetrics(ctx context.Context, client *http.Client, url string, names ...string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -88,13 +88,19 @@ func (s *clientSession) Read(ctx context.Context, answers []history.Answer) (mea
 	return s.readInto(ctx, new(freshpath.Buffer), answers)
 }
 
+// ReadSnapshot implements SnapshotReader.
+func (s *clientSession) ReadSnapshot(ctx context.Context, answers []history.Answer) (history.Scope, time.Time, error) {
+	measuredAt, err := s.readInto(ctx, new(freshpath.Buffer), answers, freshpath.WithSnapshot())
+	return history.ScopeBatch, measuredAt, err
+}
+
 // readInto is Read with values that are valid until the next use of buffer.
-func (s *clientSession) readInto(ctx context.Context, buffer *freshpath.Buffer, answers []history.Answer) (measuredAt time.Time, err error) {
+func (s *clientSession) readInto(ctx context.Context, buffer *freshpath.Buffer, answers []history.Answer, options ...freshpath.ReadOption) (measuredAt time.Time, err error) {
 	keys := make([]string, 0, maxRequestKeyCount)
 	for i := range answers {
 		keys = append(keys, answers[i].Key)
 	}
-	results, err := s.session.GetManyInto(ctx, buffer, keys)
+	results, err := s.session.GetManyInto(ctx, buffer, keys, options...)
 	if err != nil {
 		for i := range answers {
 			answers[i].Status = history.StatusRefused
