@@ -29,7 +29,7 @@ func TestHTTPAnswersWithoutSource(t *testing.T) {
 		for _, name := range []string{"head", "cache"} {
 			for path, expected := range map[string]int{
 				"/healthz": http.StatusOK, "/metrics": http.StatusOK, "/v1/settings": http.StatusOK,
-				"/readyz": http.StatusServiceUnavailable, "/debug/pprof/": http.StatusNotFound,
+				"/readyz": http.StatusServiceUnavailable, "/debug/pprof/": http.StatusNotFound, "/metrics?counter=unknown": http.StatusNotFound,
 			} {
 				statusCode, _ := c.fetchPage(name, path)
 				require.Equal(t, expected, statusCode, "node=%s path=%s", name, path)

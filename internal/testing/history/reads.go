@@ -115,6 +115,7 @@ func (l *laneChecker) checkRecord(record *sessionRecord) {
 }
 
 func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
+	l.state.locateAnswers(read.answers)
 	checkTime := l.findCheckTime(read)
 	var isExpiredOnReturn, isOverwritten bool
 	var createdAt, supersededAt time.Duration

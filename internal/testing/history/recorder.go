@@ -179,7 +179,10 @@ func (s Session) RecordRead(read *Read) {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, returnDelay), uint64(len(read.Answers)))
 	var previous answer
 	for i := range read.Answers {
-		tableIndex, isKnown := s.recorder.findTable(read.Answers[i].Key)
+		tableIndex, isKnown := int(previous.tableIndex), true
+		if key := read.Answers[i].Key; i == 0 || !hasTable(key, s.recorder.header.Tables[tableIndex].Name) {
+			tableIndex, isKnown = s.recorder.findTable(key)
+		}
 		if !isKnown {
 			return
 		}

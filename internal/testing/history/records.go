@@ -19,6 +19,9 @@ type answer struct {
 	version    uint64
 	asOf       uint64
 	age        time.Duration
+	// line and revisionCount are set by stateIndex.locateAnswers.
+	line          *timeline
+	revisionCount int
 }
 
 func (a *answer) isAnswered() bool { return a.status == StatusFresh || a.status == StatusDegraded }

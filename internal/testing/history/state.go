@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync"
@@ -195,17 +196,40 @@ func (s *stateIndex) describeKey(a *answer) string {
 	return fmt.Sprintf("%s:#%016x", s.header.Tables[a.tableIndex].Name, a.keyHash)
 }
 
-// verifyAnswer compares a with the state at its as-of. mismatch is empty unless they differ.
+// locateAnswers finds the timeline of each answer, and the number of its revisions through the as-of. It
+// takes one step of every search at a time, so that their cache misses overlap.
+func (s *stateIndex) locateAnswers(answers []answer) {
+	for i := range answers {
+		answers[i].line, answers[i].revisionCount = s.tables[answers[i].tableIndex].find(answers[i].keyHash), 0
+	}
+	maxCount := 0
+	for i := range answers {
+		maxCount = max(maxCount, len(answers[i].line.revisions))
+	}
+	for step := 1 << bits.Len(uint(maxCount)) / 2; step > 0; step /= 2 {
+		for i := range answers {
+			a := &answers[i]
+			if count := a.revisionCount + step; count <= len(a.line.revisions) {
+				// A branch on the loaded index would stall the other searches.
+				_, isLater := bits.Sub64(a.asOf, a.line.revisions[count-1].index, 0)
+				a.revisionCount = count - step*int(isLater)
+			}
+		}
+	}
+}
+
+// verifyAnswer follows locateAnswers. It compares a with the state at its as-of. mismatch is empty unless they differ.
 func (s *stateIndex) verifyAnswer(a *answer, isReadBack bool) (isVerified bool, mismatch string) {
 	if a.version > a.asOf || a.isFound != (a.version != 0) {
 		return false, "the version must be at most the as-of, and zero exactly for an absent key"
 	}
-	table := s.tables[a.tableIndex]
-	if table == nil {
+	if s.tables[a.tableIndex] == nil {
 		return false, ""
 	}
-	line := table.find(a.keyHash)
-	expected := line.findRevision(a.asOf)
+	line, expected := a.line, revision{}
+	if a.revisionCount > 0 {
+		expected = line.revisions[a.revisionCount-1]
+	}
 	if len(s.header.Tables[a.tableIndex].Inputs) > 0 {
 		return s.verifyViewRow(a, line, expected)
 	}
