@@ -32,7 +32,13 @@ const (
 	minFreshShare   = 0.999
 )
 
-var capacityScenarios = map[string]func(*cluster){"replica-lag": (*cluster).runReplicaLag, "source-outage": (*cluster).runSourceOutage}
+var capacityScenarios = map[string]struct {
+	script       func(*cluster)
+	gatewayCount int
+}{
+	"replica-lag": {(*cluster).runReplicaLag, 0}, "replica-lag-gateways": {(*cluster).runReplicaLag, 2},
+	"source-outage": {(*cluster).runSourceOutage, 0}, "source-outage-gateways": {(*cluster).runSourceOutage, 2},
+}
 
 // TestFailuresNearCapacity requires that a cluster without spare CPU survives the failures that it exists for.
 func TestFailuresNearCapacity(t *testing.T) {
@@ -56,16 +62,16 @@ func TestFailuresNearCapacity(t *testing.T) {
 
 // TestCapacityChild is the process that TestFailuresNearCapacity starts.
 func TestCapacityChild(t *testing.T) {
-	script := capacityScenarios[*childScenarioFlag]
-	if script == nil {
+	scenario, isSelected := capacityScenarios[*childScenarioFlag]
+	if !isSelected {
 		t.Skip("TestFailuresNearCapacity runs this test in child processes")
 	}
 	seed := max(1, *childFlag)
 	runAndExit(t, seed, func(ctx context.Context) error {
-		return runPlan(ctx, buildCapacityPlan(), seed, os.Stdout, func(c *cluster) error {
+		return runPlan(ctx, buildCapacityPlan(scenario.gatewayCount), seed, os.Stdout, func(c *cluster) error {
 			c.driver.RunDuring(ctx, func(context.Context) {
 				c.fitMachinesToLoad()
-				script(c)
+				scenario.script(c)
 			})
 			return nil
 		})
@@ -74,9 +80,9 @@ func TestCapacityChild(t *testing.T) {
 
 // buildCapacityPlan returns a small fleet: three regions, the default budgets, caches that hold a small
 // part of the data, and a cap of 2.5% of the keys read.
-func buildCapacityPlan() plan {
+func buildCapacityPlan(gatewayCount int) plan {
 	return plan{
-		shape:        localcluster.Shape{Sources: 3, Regions: 3, Shards: 2, Replicas: 3, Caches: 2, Views: 1},
+		shape:        localcluster.Shape{Sources: 3, Regions: 3, Shards: 2, Replicas: 3, Caches: 2, Views: 1, Gateways: gatewayCount},
 		promisesText: "escalation: {max_rate: 375}\n", tuningText: "cache: {max_memory: 64KiB}\n", regionDelay: 15 * time.Millisecond,
 		localDelay: 250 * time.Microsecond, syncLatency: time.Millisecond, diskBytes: 1 << 40,
 		catalog: workload.Catalog{StoreCount: 32, ItemCount: 100}, rates: workload.Rates{Reads: 1500, Writes: 300},
@@ -108,6 +114,7 @@ func (c *cluster) measurePhase(name string, duration time.Duration) phase {
 		p.work[role], p.peakWork[role] = p.work[role]+work, max(p.peakWork[role], work)
 		p.packets[role] += p.ComputeRate(m.process.packetCount.Load())
 		utilization[role] = p.peakWork[role] * *m.slowdown.Load()
+		c.logger.Info("load", "node", m.node.Name, "utilization", work**m.slowdown.Load(), "slowdown", *m.slowdown.Load(), "packet_count", m.process.packetCount.Load())
 	}
 	fmt.Printf("%s%s: fresh=%.4f read_p99=%v writes_per_second=%.0f write_p99=%v escalations=%d utilization=%s packets_per_second=%s\n", phaseMarker, name,
 		p.Reads.ComputeShare(p.Reads.FreshCount), p.Reads.P99, p.computeWriteRate(), p.Writes.P99, len(c.arrivals.times), formatByRole("%s:%.2f", utilization), formatByRole("%s:%.0f", p.packets))
