@@ -65,9 +65,13 @@ func (f *Follower) setReceivedPosition(position freshness.CommitIndex, now clock
 	f.advancedAt.Store(int64(now))
 }
 
+func usesBypass(role topology.Role) bool {
+	return role == topology.RoleCache || role == topology.RoleView
+}
+
 func (f *Follower) buildRequest() Request {
-	request, role := f.Request, f.env.Self.Role
-	request.From, request.Budget, request.IsBypass = f.getReceivedPosition(), f.GetBudget(), role == topology.RoleCache || role == topology.RoleView
+	request := f.Request
+	request.From, request.Budget, request.IsBypass = f.getReceivedPosition(), f.GetBudget(), usesBypass(f.env.Self.Role)
 	return request
 }
 

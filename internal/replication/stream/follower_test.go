@@ -3,6 +3,7 @@ package stream_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -76,13 +77,15 @@ type tree struct {
 	network                     *simnet.Network
 	placement                   topology.Map
 	source, first, second, leaf *relay
+	// logBytes limits the log of each new relay.
+	logBytes int
 	// valueBytes is the size of each change of the source.
 	valueBytes atomic.Int64
 }
 
 func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
 	c.placement.Nodes = append(c.placement.Nodes, testenv.NewNode(name, topology.RoleReplica))
-	r := &relay{Tail: change.NewTail(position, 1<<20), tracker: freshness.NewTracker(position), env: testenv.New(c.t, c.network, c.placement.Clone(), name, config.Default())}
+	r := &relay{Tail: change.NewTail(position, c.logBytes), tracker: freshness.NewTracker(position), env: testenv.New(c.t, c.network, c.placement.Clone(), name, config.Default())}
 	publisher := stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil })
 	serving.RegisterReadService(r.env, publisher, nil)
 	r.publisher = publisher
@@ -113,7 +116,7 @@ func (c *tree) startRelay(name string, upstreams ...*relay) *relay {
 }
 
 func startSource(t *testing.T, wrapFeed func(stream.Feed) stream.Feed) *tree {
-	c := &tree{t: t, network: simnet.New()}
+	c := &tree{t: t, network: simnet.New(), logBytes: 1 << 20}
 	c.source = c.newRelay("source", 1)
 	c.source.publisher.BypassLimiter = exhaustedLimiter{}
 	c.source.publisher.FindFeed = func(*stream.Request) (stream.Feed, error) { return wrapFeed(c.source), nil }
@@ -288,4 +291,45 @@ func TestStarvedBypassIsNoWorseThanLaggingUpstream(t *testing.T) {
 			require.Less(t, r.computeAge(), 3*lag/2)
 		}
 	})
+}
+
+// slowLimiter admits every bypass stream, and gives it bytesPerSecond.
+type slowLimiter struct{ bytesPerSecond int }
+
+func (slowLimiter) CheckCapacity(time.Duration) error { return nil }
+
+func (l slowLimiter) OpenThrottle(time.Duration) (stream.Throttle, func()) {
+	return func(ctx context.Context, byteCount int) error {
+		watch.Sleep(ctx, time.Duration(byteCount)*time.Second/time.Duration(l.bytesPerSecond))
+		return ctx.Err()
+	}, func() {}
+}
+
+func TestFeedAboveBypassBandwidthMovesToReplica(t *testing.T) {
+	for _, bytesPerSecond := range []int{500_000, 1_200_000, 1_800_000} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+			c.logBytes = 16 << 20
+			var nodes []topology.Node
+			for i := range 5 {
+				member := c.newRelay(fmt.Sprint("member-", i), 0)
+				member.env.Self.Role, member.publisher.BypassLimiter = topology.RoleSource, slowLimiter{bytesPerSecond}
+				testenv.Serve(t, member.env, c.newFollower(member, stream.ResetToPosition, c.source).Run)
+				nodes = append(nodes, member.env.Self)
+			}
+			nodes = append(nodes, c.startRelay("replica", c.source).env.Self)
+			r := c.newRelay("cache", 0)
+			r.env.Self.Role = topology.RoleCache
+			follower := c.newFollower(r, stream.ResetToPosition)
+			follower.ListCandidates = func() []stream.Candidate { return stream.NewCandidates(nodes) }
+			testenv.Serve(t, r.env, follower.Run)
+			time.Sleep(time.Second)
+			// The feed has 2 MB/s. The tightest budget less its delivery reserve is 1.75 s.
+			c.valueBytes.Store(40_000)
+			for range 120 {
+				time.Sleep(100 * time.Millisecond)
+				require.Less(t, r.computeAge(), 1750*time.Millisecond, "bytesPerSecond=%d", bytesPerSecond)
+			}
+		})
+	}
 }

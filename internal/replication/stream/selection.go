@@ -20,6 +20,10 @@ const (
 	catchUpDuration = time.Second
 	// minImprovement is how much younger a healthy candidate must be than an unhealthy upstream.
 	minImprovement = 50 * time.Millisecond
+	// replicaSearchDuration is how long a lagging bypass stream considers only replicas.
+	replicaSearchDuration = 250 * time.Millisecond
+	// starvationBackoff is how long a bypass stream that has lacked bandwidth does not return to a member.
+	starvationBackoff = time.Minute
 	// resetDelay is how long a reset waits for a candidate whose log reaches the position.
 	resetDelay = 500 * time.Millisecond
 )
@@ -56,6 +60,7 @@ type selector struct {
 	catchUpEndsAt time.Time
 	returnedAt    time.Time
 	returnDelay   time.Duration
+	starvedAt     time.Time
 }
 
 func (s *selector) getThreshold() time.Duration { return ComputeLagThreshold(s.budget) }
@@ -67,6 +72,10 @@ func (s *selector) isYoung(o *observation) bool {
 }
 
 func (s *selector) isHealthy() bool { return s.isYoung(s.current) }
+
+func (s *selector) isBypassLagging() bool {
+	return usesBypass(s.self.Role) && s.current.Node.Role == topology.RoleSource && !s.isHealthy()
+}
 
 // isClearlyYounger is the hysteresis that keeps a Follower from flapping, also when every candidate lags.
 func (s *selector) isClearlyYounger(o, other *observation) bool {
@@ -102,6 +111,8 @@ func (s *selector) selectUpstream(state streamState) bool {
 	if s.current != nil {
 		if s.isReturnDue(selected) {
 			s.returnedAt, s.returnDelay = s.now, min(2*s.returnDelay, maxReturnDelay)
+		} else if s.isBypassLagging() && s.current.Position > s.position {
+			s.starvedAt = s.now
 		}
 		s.current.discardStatus()
 	}
@@ -136,7 +147,7 @@ func (s *selector) updateHysteresis() {
 }
 
 func (s *selector) isReturnDue(o *observation) bool {
-	return o.rank < s.current.rank && s.current.Position <= s.position &&
+	return o.rank < s.current.rank && s.current.Position <= s.position && s.now.Sub(s.starvedAt) > starvationBackoff &&
 		!o.acceptableSince.IsZero() && o.repliedAt.Sub(o.acceptableSince) >= s.returnDelay
 }
 
@@ -146,11 +157,21 @@ func (s *selector) selectContinuing() *observation {
 	if best != nil && best.IsLastResort && best.Position <= s.position {
 		best = nil
 	}
-	for _, o := range s.observations {
-		if o != s.current && !o.IsLastResort && s.canContinue(o) && (best == nil || s.isBetter(o, best)) {
-			best = o
+	compareCandidates := func(includesMembers bool) {
+		for _, o := range s.observations {
+			isEligible := o != s.current && !o.IsLastResort && (includesMembers || o.Node.Role != topology.RoleSource)
+			if isEligible && s.canContinue(o) && (best == nil || s.isBetter(o, best)) {
+				best = o
+			}
 		}
 	}
+	// A bypass stream may lag for lack of bandwidth. Every member has the same limit, so replicas come first.
+	if best != nil && s.isBypassLagging() {
+		if compareCandidates(false); best != s.current || s.now.Sub(s.searchStartedAt) < replicaSearchDuration {
+			return best
+		}
+	}
+	compareCandidates(true)
 	return cmp.Or(best, s.current)
 }
 

@@ -108,7 +108,7 @@ func (s *selector) computePollInterval() time.Duration {
 	case (s.current == nil || !s.gapSince.IsZero()) && !s.isSurveyComplete():
 		return minPollInterval
 	case s.current != nil && s.current.rank == 0 && !s.isSilent && s.gapSince.IsZero():
-		limit = maxPollInterval
+		limit = min(max(s.computeAge(s.current)/4, pollInterval), maxPollInterval)
 	}
 	return min(max(s.now.Sub(s.searchStartedAt)/4, minPollInterval), limit)
 }

@@ -31,6 +31,8 @@ const (
 	idleTimeConstant = 10 * time.Second
 	// maxRateFactor bounds an estimate, as a multiple of the member's rate, and so the time that it takes to decay.
 	maxRateFactor = 8
+	// starvedRateFactor is the estimate after a stream has left for lack of bandwidth.
+	starvedRateFactor = 2
 )
 
 var errBypassOff = errors.New("bypass streams are off: this member's share of max_bypass_bandwidth is 0")
@@ -147,6 +149,10 @@ func (b *bypassLimiter) waitForBytes(ctx context.Context, byteCount, classIndex 
 			b.sentBytes.Add(float64(byteCount))
 			return nil
 		case !watch.Sleep(ctx, bandwidthPollInterval):
+			// The subscriber has left while it lacked bandwidth, so it needs more than was measured.
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			b.classes[classIndex].bytesPerSecond = max(b.classes[classIndex].bytesPerSecond, starvedRateFactor*b.bytesPerSecond)
 			return ctx.Err()
 		}
 	}

@@ -1,0 +1,48 @@
+# Gateways, upstream selection and whole-read escalation
+
+**Problem.** A lag of the replicas switched on relays, tickets, per-path windows and polls, and 821 nodes fell to 81% fresh. A relay that
+stalled for 2 s sent its subscribers to the source for 11 s. Each source member had 1,800 connections. This entry replaces
+[regional-relay](regional-relay.md), [bypass-forms](bypass-forms.md) and the thresholds by size of [stream-pacing](stream-pacing.md).
+
+Counts below are from tests on virtual time unless they name processes. The machine had a load average of 50 to 140 on 32 cores, so its
+latencies mean little, and no comparison of CPU time was usable.
+
+## Streams
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Splitting the log | The first subscriber of a filter scans the log, and the others copy its result. It is in the publisher, so members and builders have it too. | One decode into all shards inside the gateway: a second code path, to save an estimated 1% of a core at 30,000 writes/s. |
+| Finding a younger upstream | One status call at a time, more slowly as the lag grows. | Long polls that answer on recovery: no packets, but a waiting goroutine for each pair of nodes, and the first node to recover draws everyone. |
+| A restarted gateway's log | It starts at its heads' position. | At the source's position every cache would reset. A backfill by bytes needs log bounds that not every source has. |
+| A snapshot longer than the log | The sender interleaves the changes, and the receiver spools them. | Pinning the sender's log lets a slow receiver fill the disk of a healthy node. |
+
+Socket reads, writes and dials of the caches' streams, against calm (`TestFleetWideFaultsAddNoTraffic`):
+replica lag: 1.000; start of a gateway lag: 0.262; gateway lag: 1.010; source outage: 0.061.
+
+Replicas now get a frame every 20 ms in place of 4 ms, because no cache waits for them. One concurrent pair of write-only runs gave 0.23
+and 0.24 cores for six replicas, 14% and 12% of all roles, on a machine too busy to hold the rate. That shows nothing; the frame count is the argument.
+
+## The bandwidth limit
+
+The default cluster streams 32 MiB/s from its members at 30,000 writes/s, so a feed of 100,000 rows/s exceeds the default 64 MiB/s, and some streams
+must move to replicas. Tested on 18 processes at a twentieth of both the rates and the limit, for 28 s, one run each:
+
+| design | oldest cache | refused keys |
+| --- | --- | --- |
+| A throttled stream repeats its watermark until it has reached it, so the subscriber sees the lag; members admit by measured rate | 5.5 s | 846 |
+| A lagging bypass stream also tries replicas before other members, and a stream that leaves starved closes its class for about 9 s | 1.5 s | 0 |
+
+The wrong guess was that admission alone would stop the hopping. A cache went from member to member, each subscription started young, and the lag added up.
+The remaining peaks came from returns to a member, so a starved stream now stays on its replica for a minute.
+
+## Escalation
+
+Reads get all of their tokens or none, because one member must answer them at one index. With grants of a fixed size, every holder could
+be stuck with less than one read, so a demand names its read size and a grant is at least that. With reads of 180 keys and shares of 2,000, that
+used 89% of the cap; a finer reissue step (5 to 1 ms) and grant interval (5 to 2 ms) brought it just over 90%.
+
+A shortage is not pushed through the stream. The gateway names the short classes with a refusal, and the cache believes that for one update
+interval. Of 200,000 keys/s against a cap of 3,000, 2.7% reached the gateway. The reads that pass keep the demand open, so no other signal is needed.
+
+Two bugs that the gateway fault test found: a stopping gateway refused its open reads in place of closing their connection, and a slow
+gateway's late shortage report refused reads that had already moved to another.
