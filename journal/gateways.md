@@ -33,13 +33,13 @@ must move to replicas. Tested on 18 processes at a twentieth of both the rates a
 | A lagging bypass stream also tries replicas before other members, and a stream that leaves starved closes its class for about 9 s | 1.5 s | 0 |
 
 The wrong guess was that admission alone would stop the hopping. A cache went from member to member, each subscription started young, and the lag added up.
-The remaining peaks came from returns to a member, so a starved stream now stays on its replica for a minute.
+The remaining peaks came from returns to a member, so a starved stream now stays on its replica for a minute: 1.0 s and no refusal.
 
 ## Escalation
 
 Reads get all of their tokens or none, because one member must answer them at one index. With grants of a fixed size, every holder could
 be stuck with less than one read, so a demand names its read size and a grant is at least that. With reads of 180 keys and shares of 2,000, that
-used 89% of the cap; a finer reissue step (5 to 1 ms) and grant interval (5 to 2 ms) brought it just over 90%.
+used 89% of the cap; a finer reissue step (5 to 1 ms) and grant interval (5 to 2 ms) brought it to about 90%. Up to one read of each share stays unused.
 
 A shortage is not pushed through the stream. The gateway names the short classes with a refusal, and the cache believes that for one update
 interval. Of 200,000 keys/s against a cap of 3,000, 2.7% reached the gateway. The reads that pass keep the demand open, so no other signal is needed.

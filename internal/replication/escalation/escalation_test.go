@@ -97,7 +97,7 @@ func TestTokensFollowDemand(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t, 6000, 12)
 			c.faults.Store(c.faults.Load().WithPartition(c.cacheNames[9:]))
-			busy := c.startLoad(c.clients[0], "price", 6000*share/100/100, 10*time.Millisecond)
+			busy := c.startLoad(c.clients[0], "price", 6000*share/100/500, 2*time.Millisecond)
 			quiet := c.startLoad(c.clients[1], "order", 1, 50*time.Millisecond)
 			time.Sleep(5 * time.Second)
 			for _, counter := range []*atomic.Int64{&busy.answeredCount, &quiet.askedCount, &quiet.answeredCount} {

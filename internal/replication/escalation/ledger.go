@@ -9,7 +9,7 @@ import (
 
 const (
 	// reissueDelay is at least one true second on a clock that runs fast by freshness.MaxDrift.
-	reissueDelay = 1008 * time.Millisecond
+	reissueDelay = 1010 * time.Millisecond
 	// reissueStep merges the tokens that are spent together, which bounds the list of them.
 	reissueStep = time.Millisecond
 	// burstDivisor gives the share of the capacity that is granted at once. The rest is paced, so that
