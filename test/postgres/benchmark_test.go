@@ -53,6 +53,8 @@ type source struct {
 	cluster *localcluster.Cluster
 	driver  *workload.Driver
 	client  *freshpath.Client
+	// receiver is nil on the embedded source.
+	receiver *receiver
 	// writePrice commits one price, and raises the floor of session unless that is nil.
 	writePrice func(session *freshpath.Session, id string, value []byte) error
 	// changeRows offers rowRate until the duration has passed, and returns the achieved rate.
@@ -118,9 +120,7 @@ func (s *source) connect(b *testing.B, cluster *localcluster.Cluster, options wo
 	s.driver, err = workload.New(options)
 	require.NoError(b, err)
 	require.NoError(b, s.driver.LoadCatalog(b.Context()))
-	s.client, err = freshpath.Dial(b.Context(), freshpath.Options{Addresses: cluster.GetManifest().ListRESPAddresses("")})
-	require.NoError(b, err)
-	b.Cleanup(func() { _ = s.client.Close() })
+	s.client = dialCluster(b, cluster)
 }
 
 func startPostgresSource(b *testing.B, executable string, catalog workload.Catalog) *source {
@@ -139,6 +139,7 @@ func startPostgresSource(b *testing.B, executable string, catalog workload.Catal
 	s.connect(b, startCluster(b, executable, benchmarkShape, database.Config, url), workload.Options{Config: database.Config, Catalog: catalog},
 		func(clients workload.Store) workload.Store { return database.WrapStore(clients, time.Minute) })
 	servers[0].Execute("VACUUM ANALYZE")
+	s.receiver = startReceiver(b, servers[0], database.Name)
 	pool, err := pgxpool.New(b.Context(), url)
 	require.NoError(b, err)
 	b.Cleanup(pool.Close)
@@ -210,10 +211,10 @@ func runAtInterval(duration, interval time.Duration, run func(callIndex int)) {
 	}
 }
 
-// measureProbe returns a commit's latency, and the time from its acknowledgement until a read returns its row, whose
+// measureProbe returns, by name, a commit's latency, and the time from its acknowledgement until a read returns its row, whose
 // absence is cached. Without a floor it polls each millisecond. With one, the first answer must hold the row.
-func (s *source) measureProbe(b *testing.B, hasFloor bool) (commitLatency, visibleLatency time.Duration) {
-	id, reader := fmt.Sprintf("{s%d}:probe", rand.Uint64()), s.client.NewSession()
+func (s *source) measureProbe(b *testing.B, hasFloor bool) map[string]time.Duration {
+	id, reader := newProbeID(), s.client.NewSession()
 	_, _ = reader.Get(b.Context(), "price:"+id)
 	writer := reader
 	if !hasFloor {
@@ -229,7 +230,15 @@ func (s *source) measureProbe(b *testing.B, hasFloor bool) (commitLatency, visib
 		}
 		assert.False(b, hasFloor && err == nil, "a session missed its own write of id=%s", id)
 	}
-	return acknowledgedAt.Sub(sentAt), time.Since(acknowledgedAt)
+	name := "visible"
+	if hasFloor {
+		name = "own-write"
+	}
+	latencies := map[string]time.Duration{"commit": acknowledgedAt.Sub(sentAt), name: time.Since(acknowledgedAt)}
+	if s.receiver != nil {
+		latencies["pg_recvlogical"] = s.receiver.measureDelay(id, acknowledgedAt)
+	}
+	return latencies
 }
 
 // measure keeps the writers of others running too, so that both sources' reads share the machine with the same load.
@@ -248,11 +257,12 @@ func (s *source) measure(b *testing.B, others ...*source) {
 		time.Sleep(warmUp)
 		before, window := s.sampleSources(b), s.driver.OpenWindow()
 		runAtInterval(*duration, probeInterval, func(i int) {
-			name := []string{"visible", "own-write"}[i%2]
-			commitLatency, visibleLatency := s.measureProbe(b, name == "own-write")
+			measured := s.measureProbe(b, i%2 == 1)
 			mutex.Lock()
 			defer mutex.Unlock()
-			latencies["commit"], latencies[name] = append(latencies["commit"], commitLatency), append(latencies[name], visibleLatency)
+			for name, latency := range measured {
+				latencies[name] = append(latencies[name], latency)
+			}
 		})
 		window.Close()
 		reads = window.Summarize().Reads

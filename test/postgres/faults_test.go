@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"bytes"
 	"context"
 	"flag"
 	"testing"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
-	"github.com/betterfield/freshpath/internal/testing/history"
 	"github.com/betterfield/freshpath/internal/testing/sqlstore"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
@@ -52,16 +50,8 @@ func runFaults(t *testing.T, crashesPrimary bool) {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.database.Remove()) })
 	r.cluster = startCluster(t, buildBinary(t), shape, r.database.Config, pgtest.FormatURL(r.servers...))
-	var recorded bytes.Buffer
-	options := workload.Options{Config: r.database.Config, Catalog: workload.NewCatalog(4000, 4), Rates: rates, Seed: 1, SessionCount: 200, History: &recorded}
-	disconnect, err := workload.NewLocalTarget(r.cluster.GetManifest()).Connect(t.Context(), &options, commitTimeout)
-	require.NoError(t, err)
-	defer disconnect()
-	options.Store = r.database.WrapStore(options.Store, commitTimeout)
-	r.driver, err = workload.New(options)
-	require.NoError(t, err)
-	require.NoError(t, r.driver.LoadCatalog(t.Context()))
-
+	var checkHistory func()
+	r.driver, checkHistory = startWorkload(t, r.cluster, r.database, workload.NewCatalog(4000, 4), rates)
 	summary := r.driver.RunDuring(t.Context(), func(context.Context) {
 		r.waitForRecovery("the start")
 		r.killConnectors()
@@ -71,12 +61,8 @@ func runFaults(t *testing.T, crashesPrimary bool) {
 		r.failOver(crashesPrimary)
 	})
 
-	require.NoError(t, r.driver.ReadBack(t.Context()))
-	require.NoError(t, r.driver.Close())
-	report, err := history.Check(t.Context(), history.Options{ReturnDelay: history.DefaultReturnDelay}, bytes.NewReader(recorded.Bytes()))
-	require.NoError(t, err)
-	t.Logf("\n%s\n%s", summary.FormatTable(), report)
-	require.NoError(t, report.Err())
+	t.Logf("\n%s", summary.FormatTable())
+	checkHistory()
 }
 
 func (r *faultRun) observe(duration time.Duration) *workload.Interval {

@@ -1,0 +1,225 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os/exec"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/role/source/postgres"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+	"github.com/betterfield/freshpath/internal/testing/sqlstore"
+	"github.com/betterfield/freshpath/internal/testing/workload"
+)
+
+// migrationSchema takes the schema, and the number of products. A product's cents are its id times a factor.
+const migrationSchema = `CREATE TYPE unit AS ENUM ('each'); CREATE TABLE stores (id integer PRIMARY KEY, name text); CREATE TABLE flags (id integer PRIMARY KEY);
+	CREATE TABLE products (id integer PRIMARY KEY, cents integer, unit unit DEFAULT 'each', note text, unmapped text); CREATE TABLE audit (id bigint, note text);
+	INSERT INTO stores SELECT generate_series(1, 50), 'store'; INSERT INTO flags VALUES (1); INSERT INTO products SELECT i, i FROM generate_series(1, %[2]d) AS i;
+	INSERT INTO %[1]s.price SELECT format('{feed%%s}:sku%%s', i %% 100, i), '{"cents":1}', 0 FROM generate_series(1, %[2]d) AS i`
+
+// migrationConfig follows the mappings of sqlstore. It takes further mappings, and further tables of the path catalog.
+const migrationConfig = `    - {from: stores, key: "store:id"}
+    - {from: products, key: "product:id", columns: [id, cents, unit, note]}
+%s
+paths:
+  order_status:    {tables: [order], budget: 2s, policy: escalate}
+  prices:          {tables: [price, card], budget: 5s, policy: escalate}
+  stock_levels:    {tables: [stock], budget: 30s, policy: degrade, max_stale: 1h}
+  recommendations: {tables: [rec], budget: 10m, policy: degrade, max_stale: 24h}
+  open_orders:     {tables: [open_orders], budget: 2s, policy: refuse}
+  aisle_stock:     {tables: [aisle_stock], budget: 30s, policy: degrade, max_stale: 1h}
+  best_sellers:    {tables: [sku_sales, best_sellers], budget: 10m, policy: degrade, max_stale: 24h}
+  price_totals:    {tables: [price_total], budget: 5s, policy: refuse}
+  catalog:         {tables: [store, product, unit_total%s], budget: 5s, policy: escalate}
+views:
+  unit_total:  {from: "product:<id>", key: "unit_total:<row.unit>", aggregate: {cents: sum(row.cents)}}
+  price_total: {from: "price:{<store>}:<sku>", key: "price_total:{<store>}", aggregate: {cents: sum(row.cents)}}
+`
+
+// migrationRun is the Betterfield mix, with SQL writes, beside tables that are migrated.
+type migrationRun struct {
+	t        *testing.T
+	server   *pgtest.Server
+	database *sqlstore.Database
+	pool     *pgxpool.Pool
+	cluster  *localcluster.Cluster
+	driver   *workload.Driver
+	client   *freshpath.Client
+	receiver *receiver
+	rowCount int
+}
+
+// TestMigrations requires that no request of the mix is refused during each event. With -long it has 1.5 million rows.
+func TestMigrations(t *testing.T) {
+	shape, rates := localcluster.Shape{Sources: 2, Regions: 1, Shards: 2, Replicas: 1, Views: 1, Caches: 1, Gateways: 1}, workload.Rates{Reads: 200, Writes: 40}
+	r, settings := &migrationRun{t: t, rowCount: 4000}, pgtest.ConnectorSettings
+	if *isLong {
+		shape.Sources, rates, r.rowCount = 3, workload.Rates{Reads: 2000, Writes: 300}, 500_000
+		settings = append(settings, "fsync = on", "shared_buffers = 1GB", "max_wal_size = 8GB")
+	}
+	executable := buildBinary(t)
+	r.createDatabase(settings, shape.Sources)
+	cfg := r.prepareConfig("", "")
+	r.cluster = startCluster(t, executable, shape, cfg, pgtest.FormatURL(r.server))
+	var checkHistory func()
+	r.driver, checkHistory = startWorkload(t, r.cluster, r.database, workload.NewCatalog(r.rowCount, 4), rates)
+	r.client, r.receiver = dialCluster(t, r.cluster), startReceiver(t, r.server, r.database.Name)
+	summary := r.driver.RunDuring(t.Context(), func(context.Context) { r.runEvents(executable) })
+	t.Logf("\n%s", summary.FormatTable())
+	checkHistory()
+}
+
+func (r *migrationRun) createDatabase(settings []string, connectorCount int) {
+	r.server = pgtest.StartServer(r.t, settings...)
+	r.server.Execute("CREATE DATABASE shop TEMPLATE template0 ENCODING sql_ascii")
+	r.server.Database = "shop"
+	var err error
+	r.database, err = sqlstore.Create(r.t.Context(), pgtest.FormatURL(r.server), connectorCount)
+	require.NoError(r.t, err)
+	r.t.Cleanup(func() { require.NoError(r.t, r.database.Remove()) })
+	r.server.Execute(fmt.Sprintf(migrationSchema, r.database.Name, r.rowCount))
+	r.pool, err = pgxpool.New(r.t.Context(), pgtest.FormatURL(r.server))
+	require.NoError(r.t, err)
+	r.t.Cleanup(r.pool.Close)
+}
+
+// prepareConfig runs the SQL that `freshpath postgres check` prints for the returned configuration.
+func (r *migrationRun) prepareConfig(mappings, tables string) *config.Config {
+	cfg, err := config.Parse("migration.yaml", fmt.Appendf([]byte(r.database.Config.Text), migrationConfig, mappings, tables))
+	require.NoError(r.t, err)
+	findings, err := postgres.Check(r.t.Context(), pgtest.FormatURL(r.server), cfg, 3)
+	require.NoError(r.t, err)
+	r.server.RunScript(catalog.FormatScript(findings))
+	return cfg
+}
+
+func (r *migrationRun) runEvents(executable string) {
+	formatProduct := func(id, factor int) string {
+		return fmt.Sprintf(`{"id":%d,"cents":%d,"unit":"each","note":null}`, id, id*factor)
+	}
+	listProducts := func(factor int) map[string]string {
+		return map[string]string{
+			"product:1": formatProduct(1, factor), "product:999": formatProduct(999, factor), "product:0": "",
+			"unit_total:each": fmt.Sprintf(`{"cents":%d}`, factor*r.rowCount*(r.rowCount+1)/2),
+		}
+	}
+	runSQL := func(name, sql string, mayRefuse bool, expected map[string]string) {
+		r.runEvent(name, func() { r.server.Execute(sql) }, mayRefuse, expected)
+	}
+	runSQL("no event", "SELECT", false, listProducts(1))
+	runSQL("ADD COLUMN on a 50-row table", "ALTER TABLE stores ADD city integer", true, map[string]string{"store:1": `{"id":1,"name":"store","city":null}`})
+	writer, err := r.pool.Begin(r.t.Context())
+	require.NoError(r.t, err)
+	defer func() { _ = writer.Rollback(r.t.Context()) }()
+	_, err = writer.Exec(r.t.Context(), "INSERT INTO "+r.database.Name+".order VALUES ('open', '{}', 0)")
+	require.NoError(r.t, err)
+	runSQL("the same beside an open write transaction", "ALTER TABLE stores ADD zone integer", true, map[string]string{"store:1": `{"id":1,"name":"store","city":null,"zone":null}`})
+	require.NoError(r.t, writer.Rollback(r.t.Context()))
+	runSQL("ADD VALUE, SET STATISTICS, SET DEFAULT and a column GRANT",
+		"ALTER TYPE unit ADD VALUE 'kg'; ALTER TABLE products ALTER cents SET STATISTICS 500, ALTER cents SET DEFAULT 0; GRANT SELECT (cents) ON products TO PUBLIC", false, listProducts(1))
+	r.runEvent("mapping a new table", func() {
+		file := writeConfig(r.t, r.prepareConfig(`    - {from: flags, key: "flag:id"}`, ", flag").Text)
+		address := r.cluster.GetManifest().SelectNodes("source", "")[0].HTTPAddress
+		output, err := exec.CommandContext(r.t.Context(), executable, "config", "apply", file, "--address", address).CombinedOutput()
+		require.NoError(r.t, err, "%s", output)
+	}, true, map[string]string{"flag:1": `{"id":1}`})
+	r.runEvent("a row over the size limit, soon repaired", func() {
+		r.server.Execute("UPDATE products SET note = repeat('x', 5000000) WHERE id = 1")
+		results, err := r.newSession().GetMany(r.t.Context(), []string{"product:1", "product:2"})
+		require.NoError(r.t, errors.Join(err, results[1].Err))
+		require.ErrorContains(r.t, results[0].Err, "above the limit")
+		r.server.Execute("UPDATE products SET note = NULL WHERE id = 1")
+	}, false, listProducts(1))
+	runSQL("a byte that is not UTF-8, in an unmapped column", `UPDATE products SET unmapped = E'\xe9' WHERE id = 1`, false, listProducts(1))
+	runSQL(fmt.Sprint(10*r.rowCount, " rows inserted into an unmapped table"), fmt.Sprintf("INSERT INTO audit SELECT generate_series(1, %d), 'note'", 10*r.rowCount), false, listProducts(1))
+	runSQL(fmt.Sprint("one UPDATE of ", r.rowCount, " prices"), "UPDATE "+r.database.Name+`.price SET value = '{"cents":2}' WHERE id LIKE '{feed%'`, false,
+		map[string]string{"price:{feed1}:sku1": `{"cents":2}`, "price_total:{feed1}": fmt.Sprintf(`{"cents":%d}`, r.rowCount/50)})
+	runSQL(fmt.Sprint("a rewrite of ", r.rowCount, " products"), "ALTER TABLE products ALTER cents TYPE bigint USING 3 * cents", true, listProducts(3))
+}
+
+// newSession returns a session that reads every SQL commit so far.
+func (r *migrationRun) newSession() *freshpath.Session {
+	session, floor := r.client.NewSession(), pgtest.Query[uint64](r.server, "SELECT "+r.database.Name+".get_floor()")
+	require.NoError(r.t, errors.Join(session.RaiseFloor("catalog", floor), session.RaiseFloor("prices", floor)))
+	return session
+}
+
+// runEvent requires that each key of expected has that value after run, or is refused for a time if mayRefuse.
+func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expected map[string]string) {
+	window, stopProbes := r.driver.OpenWindow(), r.startOrderProbes()
+	defer stopProbes()
+	run()
+	endedAt, keys, session := time.Now(), slices.Collect(maps.Keys(expected)), r.newSession()
+	for isRefused := true; isRefused; time.Sleep(2 * time.Millisecond) {
+		results, err := session.GetMany(r.t.Context(), keys)
+		require.NoError(r.t, err)
+		isRefused = false
+		for i, result := range results {
+			if isRefused = isRefused || result.Err != nil; result.Err == nil {
+				require.Equal(r.t, expected[keys[i]], string(result.Value), "%s: key=%s", name, keys[i])
+			} else {
+				require.True(r.t, mayRefuse && time.Since(endedAt) < pgtest.WaitTimeout, "%s: %v", name, result.Err)
+			}
+		}
+	}
+	servedAfter := time.Since(endedAt)
+	if *isLong {
+		time.Sleep(2 * time.Second)
+	}
+	time.Sleep(200 * time.Millisecond)
+	window.Close()
+	orderDelay, receiverDelay := stopProbes()
+	observed := window.Summarize()
+	r.t.Logf("%s: refused=%d of %d reads; orders visible within %s, and in pg_recvlogical within %s; the affected keys served after %s", name, observed.Reads.RefusedCount,
+		observed.Reads.CountRequests(), workload.FormatDuration(orderDelay), workload.FormatDuration(receiverDelay), workload.FormatDuration(servedAfter))
+	require.Positive(r.t, observed.Reads.FreshCount)
+	assert.Zero(r.t, observed.Reads.RefusedCount+observed.FindSeries(workload.SeriesOwnRead).RefusedCount, "%s:\n%s", name, observed.FormatTable())
+}
+
+// startOrderProbes inserts an order every 50 ms. stop returns the longest time from such a commit until a read without
+// a floor had it, and until pg_recvlogical had it.
+func (r *migrationRun) startOrderProbes() (stop func() (orderDelay, receiverDelay time.Duration)) {
+	ctx, cancel := context.WithCancel(r.t.Context())
+	var probes sync.WaitGroup
+	var mutex sync.Mutex
+	var orderDelay, receiverDelay time.Duration
+	runProbe := func() {
+		id := newProbeID()
+		_, err := r.pool.Exec(r.t.Context(), "INSERT INTO "+r.database.Name+".order VALUES ($1, '{}', 0)", id)
+		acknowledgedAt := time.Now()
+		for ; assert.NoError(r.t, err) && assert.Less(r.t, time.Since(acknowledgedAt), pgtest.WaitTimeout); time.Sleep(5 * time.Millisecond) {
+			if result, _ := r.client.NewSession().Get(r.t.Context(), "order:"+id); result.Found {
+				break
+			}
+		}
+		visibleAfter, receivedAfter := time.Since(acknowledgedAt), r.receiver.measureDelay(id, acknowledgedAt)
+		mutex.Lock()
+		defer mutex.Unlock()
+		orderDelay, receiverDelay = max(orderDelay, visibleAfter), max(receiverDelay, receivedAfter)
+	}
+	probes.Go(func() {
+		for watch.Sleep(ctx, 50*time.Millisecond) {
+			probes.Go(runProbe)
+		}
+	})
+	return func() (time.Duration, time.Duration) {
+		cancel()
+		probes.Wait()
+		return orderDelay, receiverDelay
+	}
+}

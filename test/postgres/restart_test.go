@@ -1,0 +1,83 @@
+package postgres
+
+import (
+	"flag"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+	"github.com/betterfield/freshpath/internal/testing/sqlstore"
+)
+
+var previousExecutable = flag.String("previous", "", "binary of an earlier release, from which TestUpgrade starts")
+
+// restartRun starts clusters one after another on one database.
+type restartRun struct {
+	t        *testing.T
+	server   *pgtest.Server
+	database *sqlstore.Database
+	options  localcluster.Options
+}
+
+func newRestartRun(t *testing.T, executable string) *restartRun {
+	r := &restartRun{t: t, server: pgtest.StartServer(t, pgtest.ConnectorSettings...)}
+	var err error
+	r.database, err = sqlstore.Create(t.Context(), pgtest.FormatURL(r.server), 2)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, r.database.Remove()) })
+	r.options = newClusterOptions(t, executable, localcluster.Shape{Sources: 2, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}, r.database.Config, pgtest.FormatURL(r.server))
+	return r
+}
+
+func (r *restartRun) insertPrice(id string) {
+	r.server.Execute("INSERT INTO " + r.database.Name + ".price VALUES ('" + id + "', '1', 0)")
+}
+
+// readVersion uses the Redis protocol, which every release has.
+func (r *restartRun) readVersion(cluster *localcluster.Cluster, id string) int64 {
+	client := redis.NewClient(&redis.Options{Addr: cluster.GetManifest().ListRESPAddresses("")[0]})
+	defer func() { _ = client.Close() }()
+	result, err := client.Do(r.t.Context(), "FGET", "price:"+id, "AFTER", pgtest.Query[int64](r.server, "SELECT "+r.database.Name+".get_floor()")).Slice()
+	require.NoError(r.t, err)
+	require.Equal(r.t, []any{"fresh", "1"}, result[:2])
+	return result[2].(int64)
+}
+
+func TestUpgrade(t *testing.T) {
+	if *previousExecutable == "" {
+		t.Skip("-previous names no binary")
+	}
+	r := newRestartRun(t, *previousExecutable)
+	cluster := startClusterWithOptions(t, r.options)
+	r.insertPrice("before")
+	version, offsetSQL := r.readVersion(cluster, "before"), "SELECT index_offset FROM "+r.database.Name+".state"
+	offset := pgtest.Query[int64](r.server, offsetSQL)
+	cluster.Stop()
+	r.insertPrice("between")
+
+	r.options.Executable = buildBinary(t)
+	cluster = startClusterWithOptions(t, r.options)
+	require.Equal(t, version, r.readVersion(cluster, "before"))
+	require.Greater(t, r.readVersion(cluster, "between"), version)
+	require.Equal(t, offset, pgtest.Query[int64](r.server, offsetSQL), "the connectors must continue from their checkpoints")
+}
+
+func TestNewClusterDoesNotAdoptTheSettingsOfAnOldOne(t *testing.T) {
+	r := newRestartRun(t, buildBinary(t))
+	startClusterWithOptions(t, r.options).Stop()
+	r.insertPrice("a")
+
+	r.options.Directory, r.options.ConfigFile = t.TempDir(), writeConfig(t, r.database.Config.Text+"escalation: {max_rate: 1000}\n")
+	r.options.ReadyTimeout = 15 * time.Second
+	_, err := localcluster.Start(t.Context(), r.options)
+	require.ErrorContains(t, err, "the database holds the settings of an earlier cluster")
+	r.server.Execute(regexp.MustCompile("DELETE [^`]*").FindString(err.Error()))
+	r.options.ReadyTimeout = 0
+	r.readVersion(startClusterWithOptions(t, r.options), "a")
+}
