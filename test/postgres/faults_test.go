@@ -14,7 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
-var isLong = flag.Bool("long", false, "run TestFaults with 20 s outages, three regions, more load, and both kinds of failover")
+var isLong = flag.Bool("long", false, "run TestFaults with 20 s outages, three regions, more load, and both kinds of failover, and TestMigrations with 1.5 million rows")
 
 const (
 	// tightestPath has a budget of 2 s.

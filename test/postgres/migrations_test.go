@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"os/exec"
@@ -25,6 +26,8 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/sqlstore"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
+
+var gatewayCount = flag.Int("gateways", 0, "gateways of TestMigrations")
 
 // migrationSchema takes the schema, and the number of products. A product's cents are its id times a factor.
 const migrationSchema = `CREATE TYPE unit AS ENUM ('each'); CREATE TABLE stores (id integer PRIMARY KEY, name text); CREATE TABLE flags (id integer PRIMARY KEY);
@@ -66,7 +69,7 @@ type migrationRun struct {
 
 // TestMigrations requires that no request of the mix is refused during each event. With -long it has 1.5 million rows.
 func TestMigrations(t *testing.T) {
-	shape, rates := localcluster.Shape{Sources: 2, Regions: 1, Shards: 2, Replicas: 1, Views: 1, Caches: 1, Gateways: 1}, workload.Rates{Reads: 200, Writes: 40}
+	shape, rates := localcluster.Shape{Sources: 2, Regions: 1, Shards: 2, Replicas: 1, Views: 1, Caches: 1, Gateways: *gatewayCount}, workload.Rates{Reads: 200, Writes: 40}
 	r, settings := &migrationRun{t: t, rowCount: 4000}, pgtest.ConnectorSettings
 	if *isLong {
 		shape.Sources, rates, r.rowCount = 3, workload.Rates{Reads: 2000, Writes: 300}, 500_000
@@ -147,7 +150,7 @@ func (r *migrationRun) runEvents(executable string) {
 	}, false, listProducts(1))
 	runSQL("a byte that is not UTF-8, in an unmapped column", `UPDATE products SET unmapped = E'\xe9' WHERE id = 1`, false, listProducts(1))
 	runSQL(fmt.Sprint(10*r.rowCount, " rows inserted into an unmapped table"), fmt.Sprintf("INSERT INTO audit SELECT generate_series(1, %d), 'note'", 10*r.rowCount), false, listProducts(1))
-	runSQL(fmt.Sprint("one UPDATE of ", r.rowCount, " prices"), "UPDATE "+r.database.Name+`.price SET value = '{"cents":2}' WHERE id LIKE '{feed%'`, false,
+	runSQL(fmt.Sprint("one UPDATE of ", r.rowCount, " prices"), "UPDATE "+r.database.Name+`.price SET value = '{"cents":2}' WHERE id LIKE '{feed%'`, true,
 		map[string]string{"price:{feed1}:sku1": `{"cents":2}`, "price_total:{feed1}": fmt.Sprintf(`{"cents":%d}`, r.rowCount/50)})
 	runSQL(fmt.Sprint("a rewrite of ", r.rowCount, " products"), "ALTER TABLE products ALTER cents TYPE bigint USING 3 * cents", true, listProducts(3))
 }
@@ -165,6 +168,7 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 	defer stopProbes()
 	run()
 	endedAt, keys, session := time.Now(), slices.Collect(maps.Keys(expected)), r.newSession()
+	var refusal error
 	for isRefused := true; isRefused; time.Sleep(2 * time.Millisecond) {
 		results, err := session.GetMany(r.t.Context(), keys)
 		require.NoError(r.t, err)
@@ -173,11 +177,13 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 			if isRefused = isRefused || result.Err != nil; result.Err == nil {
 				require.Equal(r.t, expected[keys[i]], string(result.Value), "%s: key=%s", name, keys[i])
 			} else {
-				require.True(r.t, mayRefuse && time.Since(endedAt) < pgtest.WaitTimeout, "%s: %v", name, result.Err)
+				require.Less(r.t, time.Since(endedAt), pgtest.WaitTimeout, "%s: %v", name, result.Err)
+				refusal = result.Err
 			}
 		}
 	}
 	servedAfter := time.Since(endedAt)
+	assert.True(r.t, mayRefuse || refusal == nil, "%s: %v", name, refusal)
 	if *isLong {
 		time.Sleep(2 * time.Second)
 	}

@@ -76,7 +76,7 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 		if errors.Is(err, errTransactionTooLarge) {
 			log.problem, err = fmt.Sprintf("%v=%d bytes", err, log.table.MaxTransactionSize), nil
 		} else if err == nil {
-			remainingBytes -= byteCount
+			remainingBytes, d.pending = remainingBytes-byteCount, slices.Grow(d.pending, byteCount)
 			err = d.writeEntries(index, log)
 		}
 		if err != nil {

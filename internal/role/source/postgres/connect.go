@@ -41,7 +41,7 @@ var sessionSettings = map[string]string{
 	"synchronous_commit": "on", "client_min_messages": "warning", "default_transaction_isolation": "read committed", "row_security": "off",
 	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "idle_session_timeout": "0",
 	"wal_sender_timeout": "20s", "plan_cache_mode": "force_generic_plan", "jit": "off",
-	"default_transaction_read_only": "off", "transaction_timeout": "0", "lc_monetary": "C",
+	"default_transaction_read_only": "off", "transaction_timeout": "0",
 	// The server sends a running transaction in blocks of this size, so its commit delays later ones only by the last block.
 	"logical_decoding_work_mem": "4MB",
 }
@@ -67,6 +67,12 @@ func ParseHosts(url string) ([]*pgx.ConnConfig, error) {
 	}
 	maps.Copy(parsed.RuntimeParams, sessionSettings)
 	parsed.ValidateConnect = nil
+	if parsed.RuntimeParams["lc_monetary"] == "" {
+		// Unlike a startup parameter, this leaves the database's own value readable as reset_val.
+		parsed.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+			return conn.Exec(ctx, "SET lc_monetary = 'C'").Close()
+		}
+	}
 	var hosts []*pgx.ConnConfig
 	// One host can have two entries, with and without TLS.
 	for _, entry := range append([]*pgconn.FallbackConfig{{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}}, parsed.Fallbacks...) {

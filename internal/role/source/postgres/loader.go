@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/semaphore"
 
@@ -28,6 +29,8 @@ const (
 	maxLoadRetryDelay = 8 * time.Second
 	// patchBytes bounds the time for which one patch delays the commits after it.
 	patchBytes = 128 << 10
+	// maxPatchRate, in bytes per second, is that of a bulk feed of 100,000 rows a second, which every role sustains.
+	maxPatchRate = 8 << 20
 	// keepAliveInterval is well below idleTimeout.
 	keepAliveInterval = 2 * time.Second
 	maxRepairKeyCount = 256
@@ -41,6 +44,9 @@ type loader struct {
 	table    *tableState
 	conn     *pgx.Conn
 	encoding textEncoding
+
+	lastPatchLSN pglogrepl.LSN
+	nextPatchAt  time.Time
 }
 
 // runLoaders keeps one goroutine for each table's current load until ctx ends.
@@ -113,7 +119,12 @@ func (l *loader) run(ctx context.Context) (err error) {
 	if current, err := l.readLoadingRecord(ctx); err != nil || current == nil {
 		return err
 	}
-	if err := l.loadTable(ctx); err != nil {
+	sorted, err := l.openSorter()
+	if err != nil {
+		return err
+	}
+	defer sorted.discard()
+	if err := l.loadTable(ctx, sorted); err != nil {
 		return err
 	}
 	for err = errRecordConflict; errors.Is(err, errRecordConflict); {
@@ -147,12 +158,7 @@ func (l *loader) finishLoad(ctx context.Context) error {
 	return l.conn.SendBatch(ctx, &batch).Close()
 }
 
-func (l *loader) loadTable(ctx context.Context) error {
-	sorted, err := l.openSorter()
-	if err != nil {
-		return err
-	}
-	defer sorted.discard()
+func (l *loader) loadTable(ctx context.Context, sorted *sorter) error {
 	if l.table.Shape != nil {
 		if err := l.waitForWriters(ctx); err != nil {
 			return err

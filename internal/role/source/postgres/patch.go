@@ -2,12 +2,12 @@ package postgres
 
 import (
 	"context"
-
-	"github.com/jackc/pglogrepl"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 // A patch is a logical message with rows that one connector has read with SQL. It travels in the WAL, so every
@@ -53,16 +53,14 @@ func (d *decoder) checkPatchCondition(table *tableState, next *change.Change) (i
 	return table.isLoading() && version <= table.start.Load, err
 }
 
-// commitPatch returns once this connector has applied changes, which paces a load by the stream.
+// commitPatch paces a load by maxPatchRate, and by this connector's stream, which may be one patch behind.
 func (l *loader) commitPatch(ctx context.Context, changes change.Batch) error {
-	var lsn pglogrepl.LSN
-	if err := l.conn.QueryRow(ctx, "SELECT pg_logical_emit_message(true, $1::text, $2::bytea)", l.name, encodePatch(l.table.Token, changes)).Scan(&lsn); err != nil {
+	watch.Sleep(ctx, time.Until(l.nextPatchAt))
+	l.nextPatchAt = time.Now().Add(time.Duration(len(changes)) * time.Second / maxPatchRate)
+	previous := freshness.CommitIndex(l.offset + uint64(l.lastPatchLSN))
+	if err := l.conn.QueryRow(ctx, "SELECT pg_logical_emit_message(true, $1::text, $2::bytea)", l.name, encodePatch(l.table.Token, changes)).Scan(&l.lastPatchLSN); err != nil {
 		return err
 	}
-	// The message precedes its commit, and so may other commits.
-	if err := l.conn.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()").Scan(&lsn); err != nil {
-		return err
-	}
-	l.GetTracker().WaitForPosition(ctx, freshness.CommitIndex(l.offset+uint64(lsn)))
+	l.GetTracker().WaitForPosition(ctx, previous)
 	return ctx.Err()
 }

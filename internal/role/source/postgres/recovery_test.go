@@ -2,14 +2,18 @@ package postgres
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
@@ -138,4 +142,62 @@ func TestSnapshotIsConsistentUnderWrites(t *testing.T) {
 	require.NoError(t, <-written)
 	values, _ := c.waitUntilFresh().listRows()
 	require.Equal(t, pgtest.Query[map[string]string](f.server, "SELECT jsonb_object_agg('price:' || id, cents::text) FROM prices"), values)
+}
+
+// Each reload changes every value, while transactions delete rows, move them, and leave TOAST values unchanged.
+func TestReloadIsConsistentUnderWrites(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE prices (id integer PRIMARY KEY, cents integer, note text STORAGE EXTERNAL);
+		INSERT INTO prices SELECT i, 0, repeat('x', CASE i % 10 WHEN 0 THEN 3000 ELSE 100 END) FROM generate_series(0, 4999) AS i`, `tables: [{from: prices, key: "price:id"}]`)
+	a := f.startConnector("a").waitUntilFresh()
+	f.url += "&debug_logical_replication_streaming=immediate"
+	connectors := []*runningConnector{a, f.startConnector("b").waitUntilFresh()}
+	for round := range 4 {
+		ctx, stopWriters := context.WithCancel(t.Context())
+		var writers errgroup.Group
+		for i, sql := range []string{
+			"UPDATE prices SET cents = cents + 1 WHERE id = %d",
+			"DELETE FROM prices WHERE id = %d",
+			"UPDATE prices SET id = id + 5000 * txid_current() WHERE id = %d",
+			"INSERT INTO prices VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET cents = -1; SELECT pg_sleep(0.05)",
+		} {
+			conn, random := f.connect("SELECT"), rand.New(rand.NewPCG(uint64(round), uint64(i)))
+			writers.Go(func() (err error) {
+				for err == nil && watch.Sleep(ctx, 2*time.Millisecond) {
+					_, err = conn.Exec(t.Context(), fmt.Sprintf(sql, random.IntN(5000)))
+				}
+				return err
+			})
+		}
+		f.server.Execute(fmt.Sprintf("ALTER TABLE prices ADD extra%d integer DEFAULT 1", round))
+		if restarted := connectors[round%2].waitUntilFresh(); round >= 2 {
+			time.Sleep(100 * time.Millisecond)
+			restarted.stop()
+			connectors[round%2] = f.startConnector(restarted.env.Self.Name)
+		}
+		connectors[round%2].waitUntilFresh().listRows()
+		stopWriters()
+		require.NoError(t, writers.Wait())
+		expected := pgtest.Query[map[string]string](f.server, "SELECT json_object_agg('price:' || id, to_json(prices)::text) FROM prices")
+		for _, c := range connectors {
+			actual := c.waitUntilFresh().listCompleteRows()
+			require.Equal(t, len(expected), len(actual), "round=%d", round)
+			for key, value := range expected {
+				require.Equal(t, value, actual[key], "round=%d", round)
+			}
+		}
+	}
+	_, versions := connectors[0].listRows()
+	_, otherVersions := connectors[1].listRows()
+	require.Equal(t, versions, otherVersions)
+}
+
+func TestPatchWithoutTheTokenIsIgnored(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	c := f.startConnector("a").waitUntilFresh()
+	_, versions := c.listRows()
+	patch := encodePatch("", change.Batch(nil).AppendDelete(versions["price:{s1}:a"], []byte("price:{s1}:a")))
+	f.server.Execute(fmt.Sprintf(`SELECT pg_logical_emit_message(true, 'freshpath', '\x%x'::bytea)`, patch))
+	c.requireRows("price:{s1}:a", `{"cents":100}`)
 }

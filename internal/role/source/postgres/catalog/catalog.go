@@ -55,6 +55,8 @@ type Catalog struct {
 	name, schema, role string
 	serverVersion      int
 	isInstalled        bool
+	// unusedLocale is the database's lc_monetary, if that formats money otherwise than the connector does by default.
+	unusedLocale string
 	// publication is nil if it does not exist.
 	publication *publication
 }

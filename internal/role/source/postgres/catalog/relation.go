@@ -107,15 +107,19 @@ func (c *Catalog) queueRelations(batch *pgx.Batch, mappings []config.PostgresTab
 	relations := make([]*relation, len(names))
 	batch.Queue(relationsSQL, names, c.name).Query(func(rows pgx.Rows) error {
 		unqualifiedNames := make([]string, len(names))
-		var tableOIDs, typeOIDs []uint32
+		var tableOIDs, typeOIDs, partitionOIDs []uint32
 		for i := 0; rows.Next(); i++ {
 			if err := rows.Scan(&unqualifiedNames[i], &relations[i]); err != nil {
 				return err
 			} else if relations[i] == nil {
 				continue
 			}
-			for _, member := range relations[i].Members {
-				tableOIDs = append(tableOIDs, member.OID)
+			for j, member := range relations[i].Members {
+				if j > 0 && member.isLeaf() {
+					partitionOIDs = append(partitionOIDs, member.OID)
+				} else {
+					tableOIDs = append(tableOIDs, member.OID)
+				}
 			}
 			for _, attribute := range relations[i].Members[0].Attributes {
 				for _, dataType := range attribute.Types {
@@ -125,7 +129,7 @@ func (c *Catalog) queueRelations(batch *pgx.Batch, mappings []config.PostgresTab
 				}
 			}
 		}
-		c.VersionArguments = []any{c.name, unqualifiedNames, tableOIDs, typeOIDs}
+		c.VersionArguments = []any{c.name, unqualifiedNames, tableOIDs, typeOIDs, partitionOIDs}
 		return rows.Err()
 	})
 	return relations

@@ -72,6 +72,7 @@ var requiredFunctions = []string{
 const settingsSQL = `SELECT current_setting('server_version_num')::integer, quote_ident(current_user), current_setting('wal_level'),
 	current_setting('max_slot_wal_keep_size'), current_setting('fsync'), current_setting('synchronous_standby_names'),
 	coalesce(current_setting('synchronized_standby_slots', true), ''),
+	(SELECT CASE WHEN source = 'client' OR reset_val ~ '^(C|POSIX|en_US)([.]|$)' THEN '' ELSE reset_val END FROM pg_settings WHERE name = 'lc_monetary'),
 	ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE NOT starts_with(slot_name, $1) ORDER BY 1),
 	ARRAY(SELECT oid::regprocedure::text FROM pg_proc WHERE proname = ANY ($2::name[]) AND pronamespace = 'pg_catalog'::regnamespace
 		AND NOT has_function_privilege(oid, 'EXECUTE') ORDER BY 1)`
@@ -79,7 +80,7 @@ const settingsSQL = `SELECT current_setting('server_version_num')::integer, quot
 func (c *Catalog) checkSettings(row pgx.Row) error {
 	var walLevel, keepSize, fsync, heldSlots string
 	var otherSlots, deniedFunctions []string
-	if err := row.Scan(&c.serverVersion, &c.role, &walLevel, &keepSize, &fsync, &c.StandbyNames, &heldSlots, &otherSlots, &deniedFunctions); err != nil {
+	if err := row.Scan(&c.serverVersion, &c.role, &walLevel, &keepSize, &fsync, &c.StandbyNames, &heldSlots, &c.unusedLocale, &otherSlots, &deniedFunctions); err != nil {
 		return err
 	}
 	if c.serverVersion < minServerVersion {

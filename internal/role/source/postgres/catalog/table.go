@@ -11,6 +11,8 @@ import (
 // maxListedProblemCount bounds the cause of a refusal, since each partition can have a problem.
 const maxListedProblemCount = 3
 
+const moneyOID = 790
+
 // tableCheck derives the Shape and the findings of one mapping.
 type tableCheck struct {
 	*Catalog
@@ -38,10 +40,10 @@ func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation, tables 
 	}
 	var problems []string
 	for _, finding := range t.findings[:min(len(t.findings), maxListedProblemCount)] {
-		problems, t.shape = append(problems, finding.Problem), nil
+		problems = append(problems, finding.Problem)
 	}
 	if len(refusals) == 0 {
-		t.checkAccess()
+		t.checkAccess(t.shape.Columns)
 	}
 	for _, finding := range t.findings {
 		if name := mapping.GetName(); name != SystemTable {
@@ -49,7 +51,10 @@ func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation, tables 
 		}
 		c.addFinding(finding)
 	}
-	return t.shape, strings.Join(problems, "; ")
+	if problems != nil {
+		return nil, strings.Join(problems, "; ")
+	}
+	return t.shape, ""
 }
 
 func (t *tableCheck) requireSQL(sql, format string, arguments ...any) {
@@ -102,8 +107,11 @@ func (t *tableCheck) buildLeaf(m *member) Leaf {
 	return leaf
 }
 
-// checkAccess concerns only loads. The stream needs no privilege on the table.
-func (t *tableCheck) checkAccess() {
+// checkAccess concerns the connection, and leaves the shape valid. The stream needs no privilege on the table.
+func (t *tableCheck) checkAccess(columns []Column) {
+	if t.unusedLocale != "" && slices.ContainsFunc(columns, func(column Column) bool { return column.BaseOID == moneyOID }) {
+		t.refuseTable("table %s has a money column, whose text depends on the locale; add lc_monetary=%s to the URL", t.root.Name, t.unusedLocale)
+	}
 	if !t.IsSchemaUsable {
 		t.requireSQL(fmt.Sprintf("GRANT USAGE ON SCHEMA %s TO %s;", t.Schema, t.role), "role %s may not use schema %s", t.role, t.Schema)
 	}

@@ -13,7 +13,8 @@ type Version struct {
 	runningXIDs []uint32
 }
 
-// FormatVersionSQL returns the query of a Version. It takes Catalog.VersionArguments.
+// FormatVersionSQL returns the query of a Version. It takes Catalog.VersionArguments: the publication, and the names, OIDs,
+// types and leaf partitions of the tables. The columns and the key of a partition change only with those of its parent.
 func FormatVersionSQL(name string) string {
 	return `SELECT coalesce(sum(hashtextextended(xmin::text, 0)), 0)::text,
 	coalesce(array_agg(DISTINCT owner) FILTER (WHERE CASE WHEN owner <> 0 AND xmax <> '0' THEN
@@ -30,6 +31,7 @@ func FormatVersionSQL(name string) string {
 			UNION ALL SELECT xmin, xmax FROM pg_attribute WHERE attrelid = id AND attnum > 0
 			UNION ALL SELECT xmin, xmax FROM pg_index WHERE indrelid = id AND indisunique
 			UNION ALL SELECT xmin, xmax FROM pg_inherits WHERE inhparent = id) AS own
+		UNION ALL SELECT 0, (SELECT xmin FROM pg_class WHERE oid = id), '0' FROM unnest($5::oid[]) AS id
 		UNION ALL SELECT 0, xmin, xmax FROM ` + QuoteName(name) + `.system_rows) AS catalog_rows`
 }
 
