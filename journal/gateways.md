@@ -21,6 +21,7 @@ replica lag: 1.000; start of a gateway lag: 0.262; gateway lag: 1.010; source ou
 
 Replicas now get a frame every 20 ms in place of 4 ms, because no cache waits for them. One concurrent pair of write-only runs gave 0.23
 and 0.24 cores for six replicas, 14% and 12% of all roles, on a machine too busy to hold the rate. That shows nothing; the frame count is the argument.
+The first version lengthened the tick, so the sender also read its log later, and a log shorter than 20 ms of writes cost a snapshot. It now reads at the usual tick.
 
 ## The bandwidth limit
 

@@ -8,8 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -77,5 +80,26 @@ func TestIdleStreamEjectsWithinHalfTheTightestBudget(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			require.Less(t, leaf.computeAge(), time.Second)
 		}
+	})
+}
+
+func TestLargeFramesNeedNoLongerLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The log holds 10 ms of changes, and a watermark is due every 40 ms.
+		c := &tree{t: t, network: simnet.New(), logBytes: 12_000}
+		source, r := c.newRelay("source", 1), c.newRelay("replica", 0)
+		testenv.Serve(t, source.env, func(ctx context.Context) error {
+			for index := freshness.CommitIndex(2); watch.Sleep(ctx, time.Millisecond); index++ {
+				source.Append(change.Segment{From: index - 1, Through: index, Changes: change.Batch(nil).AppendSet(index, []byte("a:b"), make([]byte, 1000))})
+				source.tracker.Advance(index, freshness.Watermark{Index: index, Moment: freshness.NewMoment(source.env.Clock.Now()), ID: uint64(index)})
+			}
+			return nil
+		})
+		follower := c.newFollower(r, stream.ResetToPosition, source)
+		follower.Request.PrefersLargeFrames = true
+		testenv.Serve(t, r.env, follower.Run)
+		time.Sleep(time.Second)
+		require.InDelta(t, 25, r.countAdvances(), 1)
+		require.EqualValues(t, 1, r.resetCount.Load())
 	})
 }

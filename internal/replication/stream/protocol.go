@@ -50,7 +50,7 @@ type Request struct {
 	Reset ResetMode
 	// IdleInterval is the time between frames without changes. Zero stands for ComputeIdleInterval of Budget.
 	IdleInterval time.Duration
-	// PrefersLargeFrames lengthens the tick of a busy stream to its idle interval, unless a position is demanded.
+	// PrefersLargeFrames holds changes back until the next watermark is due, unless a position is demanded.
 	PrefersLargeFrames bool
 	// Budget is the tightest budget that depends on the stream. It is the priority of a bypass stream.
 	Budget time.Duration

@@ -31,10 +31,11 @@ func (s *publication) computeIntervals() (tick, idle time.Duration) {
 	intervalCount := max(1+s.subscriberCount.Load()/subscribersPerInterval, int64(s.request.Budget/budgetPerInterval))
 	tick = min(time.Duration(intervalCount)*frameInterval, maxTickInterval)
 	idle = cmp.Or(s.request.IdleInterval, ComputeIdleInterval(s.request.Budget))
-	if idle = min(max(idle, minIdleTickCount*tick), maxIdleInterval); s.request.PrefersLargeFrames {
-		return idle, idle
-	}
-	return tick, idle
+	return tick, min(max(idle, minIdleTickCount*tick), maxIdleInterval)
+}
+
+func (s *publication) areChangesDue() bool {
+	return len(s.pending.Changes) >= targetFrameBytes || len(s.pending.Changes) > 0 && !s.request.PrefersLargeFrames
 }
 
 // sendUpdates sends a frame for selected changes, for a demanded position, for the first watermark of
@@ -76,7 +77,7 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
 		period := watermark.Moment / freshness.Moment(idleInterval)
 		switch {
-		case isBehind || hasChanges || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
+		case isBehind || s.areChangesDue() || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
 			if err := s.sendPending(ctx, watermark); err != nil {
 				return err
 			}
