@@ -149,3 +149,44 @@ func BenchmarkCheckoutBesideFeed(b *testing.B) {
 		})
 	}
 }
+
+// offerTransactions submits rate transactions a second, open loop. It returns the sorted latencies of those that commit.
+func offerTransactions(forwarder *forwarding.Forwarder, rate float64, rowCount int, duration time.Duration) []time.Duration {
+	var pending sync.WaitGroup
+	start, request, latencies := time.Now(), new(commit.Request), make([]time.Duration, int(rate*duration.Seconds()))
+	for i := range latencies {
+		scheduledAt := start.Add(time.Duration(float64(i) / rate * float64(time.Second)))
+		time.Sleep(time.Until(scheduledAt))
+		fillRequest(request, rowCount)
+		pending.Add(1)
+		forwarder.NewSequence().Submit(request, func(result commit.Result) {
+			if result.Outcome == commit.OutcomeCommitted {
+				latencies[i] = time.Since(scheduledAt)
+			}
+			pending.Done()
+		})
+	}
+	pending.Wait()
+	slices.Sort(latencies)
+	return slices.DeleteFunc(latencies, func(latency time.Duration) bool { return latency == 0 })
+}
+
+// BenchmarkWriteOverload measures the capacity for b.N interactive transactions, closed loop, and then offers twice that.
+func BenchmarkWriteOverload(b *testing.B) {
+	const rowCount, depth = 25, 256
+	forwarder, remainingCount := startDiskCluster(b)[0], b.N
+	start := time.Now()
+	submitRequests(b, forwarder, depth, rowCount, func() bool {
+		remainingCount--
+		return remainingCount >= 0
+	})
+	duration := time.Since(start)
+	capacity := float64(b.N) / duration.Seconds()
+	latencies := offerTransactions(forwarder, 2*capacity, rowCount, duration)
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(capacity*rowCount, "peak-rows/s")
+	b.ReportMetric(float64(len(latencies))/float64(b.N), "goodput/peak")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "overload-p99-ms")
+	latencies = offerTransactions(forwarder, max(1, capacity/4), rowCount, 2*time.Second)
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "afterwards-p99-ms")
+}
