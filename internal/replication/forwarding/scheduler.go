@@ -76,8 +76,8 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 	if !leadership.IsLeader {
 		return current, changed
 	}
-	// A frame costs the source less than an entry, so senders pause half as long as the Database.
-	current = status{term: leadership.Term, position: s.database.GetPosition(), groupingDelay: ComputeGroupingDelay(s.database.GetBaseLatency()) / 2}
+	// A frame costs the source less than an entry, so senders pause a quarter as long as the Database.
+	current = status{term: leadership.Term, position: s.database.GetPosition(), groupingDelay: ComputeGroupingDelay(s.database.GetBaseLatency()) / 4}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := range s.queues {

@@ -13,19 +13,18 @@ const (
 	// maxPacingCredit is how much lateness of its timer a paced lane may make up for.
 	maxPacingCredit = 5 * time.Millisecond
 
-	// The grouping delay is a share of the base latency above localLatency.
-	localLatency    = 8 * time.Millisecond
-	groupingDivisor = 3
+	// The grouping delay is two thirds of the base latency above localLatency.
+	localLatency = 8 * time.Millisecond
 	// The runtime's timers cannot keep a pause below minGroupingDelay short.
 	minGroupingDelay = time.Millisecond
-	maxGroupingDelay = 8 * time.Millisecond
+	maxGroupingDelay = 16 * time.Millisecond
 )
 
 // ComputeGroupingDelay returns how long to pause after sending transactions whose commit takes at least
 // baseLatency. Those that arrive meanwhile share one message, one fsync and one segment
 // (journal/write-cost.md). On a local network it is zero.
 func ComputeGroupingDelay(baseLatency time.Duration) time.Duration {
-	if delay := (baseLatency - localLatency) / groupingDivisor; delay >= minGroupingDelay {
+	if delay := (baseLatency - localLatency) * 2 / 3; delay >= minGroupingDelay {
 		return min(delay, maxGroupingDelay)
 	}
 	return 0

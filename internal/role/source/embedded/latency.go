@@ -3,6 +3,8 @@ package embedded
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
 )
 
 const (
@@ -44,5 +46,5 @@ func (e *latencyEstimator) recordProposal(createdAt time.Time) {
 
 func (e *latencyEstimator) getBaseLatency() time.Duration {
 	quorumLatency := time.Duration(e.quorumLatency.Load())
-	return min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+maxDiskLatency)
+	return min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+forwarding.ComputeGroupingDelay(quorumLatency)+maxDiskLatency)
 }
