@@ -22,9 +22,10 @@ import (
 
 // fakeDatabase is a first-in, first-out server with a fixed time per row, behind a fixed latency.
 type fakeDatabase struct {
-	leadership           *watch.Value[Leadership]
-	latency, timePerRow  time.Duration
-	isSilent, isRejected atomic.Bool
+	leadership                 *watch.Value[Leadership]
+	latency, timePerRow        time.Duration
+	logDelay, measuredLogDelay atomic.Int64
+	isSilent, isRejected       atomic.Bool
 
 	mutex     sync.Mutex
 	busyUntil time.Time
@@ -36,7 +37,9 @@ func (d *fakeDatabase) WatchLeadership() (Leadership, <-chan struct{}) { return 
 
 func (d *fakeDatabase) GetPosition() freshness.CommitIndex { return 1 }
 
-func (d *fakeDatabase) GetBaseLatency() time.Duration { return d.latency }
+func (d *fakeDatabase) GetLatencies() Latencies {
+	return Latencies{Base: d.latency, LogDelay: time.Duration(d.measuredLogDelay.Load())}
+}
 
 func (d *fakeDatabase) CommitBatch(encodedBatch []byte, onReply func(Reply)) {
 	var batch Batch
@@ -62,7 +65,11 @@ func (d *fakeDatabase) CommitBatch(encodedBatch []byte, onReply func(Reply)) {
 			reply.Results = codec.AppendBytes(reply.Results, result.AppendTo(nil))
 		}
 	}
-	time.AfterFunc(time.Until(d.busyUntil)+d.latency, func() { onReply(reply) })
+	logDelay := d.logDelay.Load()
+	time.AfterFunc(time.Until(d.busyUntil)+d.latency+time.Duration(logDelay), func() {
+		d.measuredLogDelay.Store(logDelay)
+		onReply(reply)
+	})
 }
 
 // fleet is caches in front of a source that is a fakeDatabase.

@@ -159,3 +159,13 @@ func TestGatewayFailureCostsNoWrite(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowLogIsNoOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database := &fakeDatabase{latency: 40 * time.Millisecond, timePerRow: 4 * time.Microsecond}
+		c := startFleet(t, database, 0, 2, nil)
+		c.offerLoad(2400, 25, time.Second)
+		database.logDelay.Store(int64(400 * time.Millisecond))
+		c.offerLoad(2400, 25, 3*time.Second).requireAllCommitted(t, 800*time.Millisecond)
+	})
+}

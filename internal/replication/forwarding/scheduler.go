@@ -13,7 +13,7 @@ import (
 
 const (
 	// minInteractiveWindow lets a new leader take its backlog in a few round trips.
-	minInteractiveWindow = 1 << 20
+	minInteractiveWindow = 2 << 20
 	interactiveMargin    = 15 * time.Millisecond
 	bulkMargin           = 2 * time.Millisecond
 	// stallTimeout is how long, beyond its base latency, a Database may answer nothing before attempts
@@ -31,9 +31,16 @@ type Database interface {
 	WatchLeadership() (Leadership, <-chan struct{})
 	// GetPosition returns a recent commit index.
 	GetPosition() freshness.CommitIndex
-	// GetBaseLatency returns the part of a commit's latency that does not depend on the load, such as
-	// the round trip to a quorum.
-	GetBaseLatency() time.Duration
+	GetLatencies() Latencies
+}
+
+// Latencies size the windows of the lanes. No promise depends on them.
+type Latencies struct {
+	// Base is the part of a commit's latency that does not depend on the load, such as the round trip to a quorum.
+	Base time.Duration
+	// LogDelay is how much longer the log has recently taken, as with a slow disk. Group commit keeps its
+	// throughput then, so only bulk transactions give way.
+	LogDelay time.Duration
 }
 
 // Leadership is a source member's own claim. Of two members that lead, the higher Term is right.
@@ -77,7 +84,7 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 		return current, changed
 	}
 	// A frame costs the source less than an entry, so senders pause a quarter as long as the Database.
-	current = status{term: leadership.Term, position: s.database.GetPosition(), groupingDelay: ComputeGroupingDelay(s.database.GetBaseLatency()) / 4}
+	current = status{term: leadership.Term, position: s.database.GetPosition(), groupingDelay: ComputeGroupingDelay(s.database.GetLatencies().Base) / 4}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := range s.queues {
@@ -103,7 +110,11 @@ func (s *scheduler) finishAttempt(finished *queuedAttempt, reply Reply) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.progressAt = s.clock.Now()
-	s.queues[finished.getLane()].recordReply(finished.cost, finished.startedAt, s.progressAt, s.database.GetBaseLatency())
+	latencies := s.database.GetLatencies()
+	if finished.getLane() == laneBulk {
+		latencies.LogDelay = 0
+	}
+	s.queues[finished.getLane()].recordReply(finished.cost, finished.startedAt, s.progressAt, latencies.Base+latencies.LogDelay)
 	s.startAttempts()
 }
 
@@ -138,7 +149,7 @@ func (s *scheduler) startAttempts() {
 
 // selectAttempts fills starting. No bulk attempt starts while an interactive one waits, which may be its Predecessor.
 func (s *scheduler) selectAttempts(now clock.Time) {
-	interactive, bulk, baseLatency := &s.queues[laneInteractive], &s.queues[laneBulk], s.database.GetBaseLatency()
+	interactive, bulk, baseLatency := &s.queues[laneInteractive], &s.queues[laneBulk], s.database.GetLatencies().Base
 	if interactive.startedCost+bulk.startedCost == 0 {
 		s.progressAt = now
 	}

@@ -31,7 +31,7 @@ func ComputeGroupingDelay(baseLatency time.Duration) time.Duration {
 }
 
 // window limits the cost of a lane's batches inside the Database, which is first in, first out, to what it commits
-// within the target latency. Once per round trip it sets the limit to the measured delivery rate times that target:
+// within the target latency. The limit is the delivery rate, measured once per round trip, times that target:
 // below capacity the limit grows by latencyFactor, and at capacity it stands still. It is a pure state machine.
 // journal/bulk-feeds.md has the alternatives.
 type window struct {
@@ -41,6 +41,8 @@ type window struct {
 	limit, startedCost int
 	roundStartedAt     clock.Time
 	roundCost          int
+	// rate is the recent maximum of the delivered cost per nanosecond.
+	rate float64
 }
 
 func newWindow(minLimit int, margin time.Duration, now clock.Time) window {
@@ -54,15 +56,15 @@ func (w *window) computePacingDelay(cost int, baseLatency time.Duration) time.Du
 
 func (w *window) recordReply(cost int, startedAt, now clock.Time, baseLatency time.Duration) {
 	w.startedCost -= cost
-	if w.roundCost += cost; cost == 0 || startedAt < w.roundStartedAt {
-		return
+	if w.roundCost += cost; cost > 0 && startedAt >= w.roundStartedAt {
+		w.rate = max(w.rate*3/4, float64(w.roundCost)/float64(max(time.Millisecond, now.Sub(w.roundStartedAt))))
+		w.roundStartedAt, w.roundCost = now, 0
 	}
 	target := latencyFactor*float64(baseLatency) + float64(w.margin)
-	rate := float64(w.roundCost) / float64(max(1, now.Sub(w.roundStartedAt)))
-	w.limit = max(w.minLimit, w.limit*3/4, int(min(rate*target, laneBudget)))
+	minLimit := float64(w.minLimit)
 	if float64(now.Sub(startedAt)) > 2*target {
 		// For a very slow Database, minLimit is seconds of work.
-		w.limit = max(minWindow, int(min(rate*(target+float64(stallTimeout)), float64(w.limit))))
+		minLimit = min(minLimit, max(minWindow, w.rate*(target+float64(stallTimeout))))
 	}
-	w.roundStartedAt, w.roundCost = now, 0
+	w.limit = int(max(minLimit, min(w.rate*target, laneBudget)))
 }

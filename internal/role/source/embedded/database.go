@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -90,8 +89,8 @@ func (d *Database) WatchLeadership() (forwarding.Leadership, <-chan struct{}) {
 	return forwarding.Leadership{IsLeader: status.IsLeader, Term: status.Term}, changed
 }
 
-// GetBaseLatency implements forwarding.Database.
-func (d *Database) GetBaseLatency() time.Duration { return d.latencies.getBaseLatency() }
+// GetLatencies implements forwarding.Database.
+func (d *Database) GetLatencies() forwarding.Latencies { return d.latencies.getLatencies() }
 
 // GetWaitingFor describes what must happen before the member serves, or returns "".
 func (d *Database) GetWaitingFor() string {

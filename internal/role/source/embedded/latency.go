@@ -16,12 +16,13 @@ const (
 	smoothingDivisor = 32
 )
 
-// latencyEstimator measures the latency of a commit that waits for no other one. Forwarders size their
-// bulk windows by it; no promise depends on it.
+// latencyEstimator measures the latency of a commit that waits for no other one.
 type latencyEstimator struct {
 	// quorumLatency is the round trip to a quorum, and idleLatency the time until an entry reaches an
 	// idle state machine, which adds the disks.
 	quorumLatency, idleLatency atomic.Int64
+	// peakLatency is the recent maximum of the samples of idleLatency.
+	peakLatency atomic.Int64
 	// Only the goroutine that applies uses these.
 	applyStartedAt, applyEndedAt time.Time
 }
@@ -38,13 +39,18 @@ func (e *latencyEstimator) recordApplyEnd() { e.applyEndedAt = time.Now() }
 
 // recordProposal takes a proposal of the current Apply call.
 func (e *latencyEstimator) recordProposal(createdAt time.Time) {
+	peak := e.peakLatency.Load()
+	peak -= peak / smoothingDivisor
 	if e.applyStartedAt.Sub(e.applyEndedAt) >= minIdleGap {
-		estimate := e.idleLatency.Load()
-		e.idleLatency.Store(estimate + (int64(e.applyStartedAt.Sub(createdAt))-estimate)/smoothingDivisor)
+		sample, estimate := int64(e.applyStartedAt.Sub(createdAt)), e.idleLatency.Load()
+		e.idleLatency.Store(estimate + (sample-estimate)/smoothingDivisor)
+		peak = max(peak, sample)
 	}
+	e.peakLatency.Store(peak)
 }
 
-func (e *latencyEstimator) getBaseLatency() time.Duration {
+func (e *latencyEstimator) getLatencies() forwarding.Latencies {
 	quorumLatency := time.Duration(e.quorumLatency.Load())
-	return min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+forwarding.ComputeGroupingDelay(quorumLatency)+maxDiskLatency)
+	base := min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+forwarding.ComputeGroupingDelay(quorumLatency)+maxDiskLatency)
+	return forwarding.Latencies{Base: base, LogDelay: max(0, time.Duration(e.peakLatency.Load())-base)}
 }

@@ -146,5 +146,5 @@ func (c *Connector) WatchLeadership() (forwarding.Leadership, <-chan struct{}) {
 	return forwarding.Leadership{IsLeader: s != nil, Term: 1}, changed
 }
 
-// GetBaseLatency implements forwarding.Database. No bulk transaction depends on it here.
-func (c *Connector) GetBaseLatency() time.Duration { return 0 }
+// GetLatencies implements forwarding.Database. No bulk transaction depends on it here.
+func (c *Connector) GetLatencies() forwarding.Latencies { return forwarding.Latencies{} }
