@@ -25,6 +25,8 @@ type arrivalLog struct {
 	readBytes uint64
 	// marks ascend in both fields, and the first is at or before readBytes.
 	marks []arrivalMark
+	// firstMark is their memory until there are two, which saves a cache miss in each read.
+	firstMark [1]arrivalMark
 }
 
 // addMark records that at most unreadBytes of what had arrived at observedAt are still unread.

@@ -35,9 +35,9 @@ type Conn struct {
 	raw        syscall.RawConn
 	socket     *socket
 	descriptor int32
-	// isUnobserved removes the connection from the sweeps of listener.
-	isUnobserved atomic.Bool
-	arrivals     arrivalLog
+	// isUnobserved removes the connection from the sweeps of listener, and wasEmptied from the next one.
+	isUnobserved, wasEmptied atomic.Bool
+	arrivals                 arrivalLog
 	inputState
 
 	guard guard
@@ -53,7 +53,7 @@ func newConn(accepted net.Conn, listener *Listener) *Conn {
 	if tcp, isTCP := accepted.(*net.TCPConn); isTCP {
 		c.raw, _ = tcp.SyscallConn() // It fails only for the zero TCPConn.
 		_ = c.raw.Control(func(fd uintptr) { c.descriptor = int32(fd) })
-		c.socket, c.arrivals.marks = newSocket(c), []arrivalMark{{notBefore: listener.queueEmptyAt}}
+		c.socket, c.arrivals.marks = newSocket(c), append(c.arrivals.firstMark[:0], arrivalMark{notBefore: listener.queueEmptyAt})
 		c.attemptRead = func(fd uintptr) bool {
 			c.readCount, c.readErr = c.readSocket(fd, c.buffer)
 			return c.readCount > 0 || c.readErr != nil

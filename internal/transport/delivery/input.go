@@ -78,6 +78,7 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 	}
 	if byteCount < len(buffer) {
 		c.arrivals.addMark(0, now)
+		c.wasEmptied.Store(true)
 	}
 	return byteCount, nil
 }

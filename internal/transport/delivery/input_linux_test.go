@@ -105,6 +105,7 @@ func TestIdleTimeDoesNotCount(t *testing.T) {
 	for _, part := range []string{"a", "b"} {
 		p.clock.addPause(time.Hour)
 		p.listener.sweepSockets()
+		p.listener.sweepSockets()
 		p.sendInput(t, part, 1)
 		require.Zero(t, p.readWaitHours(t), "part=%s", part)
 	}

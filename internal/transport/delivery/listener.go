@@ -13,7 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
 
-// sweepInterval is the most by which the wait of a request is overestimated while the process runs.
+// sweepInterval is half of the most by which the wait of a request is overestimated while the process runs.
 const sweepInterval = 200 * time.Millisecond
 
 // Listener accepts a *Conn for each connection. One goroutine must keep calling Accept, which also
@@ -28,7 +28,9 @@ type Listener struct {
 	queueEmptyAt clock.Time
 	nextSweepAt  time.Time
 	conns        []*Conn
-	descriptors  []unix.PollFd
+	// polled and descriptors are the memory of a sweep.
+	polled      []*Conn
+	descriptors []unix.PollFd
 }
 
 // The reasons for which a connection is reset.
@@ -81,19 +83,22 @@ func (l *Listener) observeQueue(tcp *net.TCPListener) {
 	}
 }
 
-// sweepSockets adds an arrivalMark to every connection. If a descriptor is reused meanwhile, the mark
-// goes to a closed connection.
+// sweepSockets adds an arrivalMark to every connection that has not emptied its socket since the previous
+// sweep. If a descriptor is reused meanwhile, the mark goes to a closed connection.
 func (l *Listener) sweepSockets() {
-	l.conns, l.descriptors = slices.DeleteFunc(l.conns, func(c *Conn) bool { return c.isUnobserved.Load() }), l.descriptors[:0]
+	clear(l.polled)
+	l.conns, l.polled, l.descriptors = slices.DeleteFunc(l.conns, func(c *Conn) bool { return c.isUnobserved.Load() }), l.polled[:0], l.descriptors[:0]
 	for _, c := range l.conns {
-		l.descriptors = append(l.descriptors, unix.PollFd{Fd: c.descriptor, Events: unix.POLLIN | endEvents})
+		if !c.wasEmptied.Swap(false) {
+			l.polled, l.descriptors = append(l.polled, c), append(l.descriptors, unix.PollFd{Fd: c.descriptor, Events: unix.POLLIN | endEvents})
+		}
 	}
 	now := l.clock.Now()
 	_, err := unix.Poll(l.descriptors, 0)
 	for errors.Is(err, unix.EINTR) {
 		_, err = unix.Poll(l.descriptors, 0)
 	}
-	for i, c := range l.conns {
+	for i, c := range l.polled {
 		if events := l.descriptors[i].Revents; events != 0 || err != nil {
 			if c.observeUnreadBytes(); events&endEvents != 0 {
 				c.socket.wakeReader()
