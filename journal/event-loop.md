@@ -1,5 +1,7 @@
 # Event loops for the Redis protocol
 
+The loops were built, kept for one release, and removed. The last section has the reason.
+
 ## Problem
 With a goroutine for each connection, a single GET was just below the peers, 10,000 connections cost 0.63 of Valkey's
 rate, and large values half of it. The kernel took two thirds of a batch, so system calls were the first suspect.
@@ -76,3 +78,19 @@ goroutines is commit 64e66a8.
   in each of four runs.
 - **Reno** took a GET of 1 MiB from 1.9 to 3.0 thousand, because BBR's pacing timers are dear in a virtual machine. The
   congestion control is the operator's choice, and the peers would gain too, so the product leaves it alone.
+
+## One design: no loops
+The loops served only the Redis protocol. Loops for HTTP and the Go client were not built: their handlers block, and the Redis
+protocol, with the least work for each request, bounds what they could gain. Commit ace345f (none) against its parent (loops), one core,
+thousand keys per CPU second, median (range) of five alternating runs, on a machine with a load average of 60:
+
+| read | none | loops | Valkey |
+| --- | --- | --- | --- |
+| GET, 64 connections | 88 (65-91) | 93 (80-110) | 94 (70-111) |
+| MGET 32, 64 connections | 1,959 (1,558-2,074) | 1,659 (1,496-1,865) | 833 (769-1,023) |
+| GET, 10,000 busy connections | 47 (44-52) | 58 (53-67) | 59 (53-68) |
+
+The side without loops also dates its input (arrival-time.md). Only the last row differs by more than the noise: a goroutine's stack and
+its socket's objects are probably out of the processor's cache by their next turn. The first version lost 29% there; 16% of its profile was
+the sweep for arrival times, which now skips active connections and is in the table that way. The loops were removed all the same. They were over 500 lines
+with a second implementation of `net.Conn`, they lost on eight cores, and a core with 10,000 waiting requests is 200 ms behind in either design.

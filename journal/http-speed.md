@@ -29,3 +29,22 @@ of its keys. Without these two, one run on a busy machine gave a ratio of 0.61.
 ## Left
 User code is 40% of a GET, against 20% over the Redis protocol. `ServeMux` takes 8%, mostly to clean and unescape the
 path, and the parser 5%. HTTP keeps a goroutine for each connection, because its handlers may block.
+
+## fasthttp replaces the parser
+The strict parser was ours to keep correct, and a connection fell to net/http for good at its first unusual request.
+
+| option | outcome |
+| --- | --- |
+| net/http alone | The "before" column above: 0.4 of the rate. |
+| `fasthttp.Server` | Not built. It writes and flushes after the handler returns, so a reply's expiry and memory reservation would need hooks, and pipelined answers would age behind a miss. |
+| fasthttp's `RequestHeader.Read` and `ContinueReadBody` in our connection loop | Chosen. Other routes run as `http.Handler` on a buffered reply. |
+
+It cost nothing, because `ServeMux`, `url.Parse` and the header map left the path too. Thousand keys per CPU second, three alternating runs
+on a busy machine, commit ace345f against its parent:
+
+| read | hand-written | fasthttp | Valkey |
+| --- | --- | --- | --- |
+| GET | 53 (37-57) | 71 (66-79) | 77 (73-89) |
+| batch of 32 | 1,082 (777-1,252) | 1,372 (971-1,386) | 826 (767-958) |
+
+Other roles keep net/http, because backups stream.

@@ -14,27 +14,44 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	const connectionCount, valueCount = 200, 48
 	c := startCaches(t, 1, longBudgets+"cache: {max_memory: 128MiB}\n")
 	cache, session := c.listNodes("cache")[0], c.dialSession()
+	readDropMetrics := func() []string {
+		return findMetrics(t, cache, `freshpath_(resp_dropped_connections|http_expired_replies)_total.*`)
+	}
 	var keys []string
+	var batch lookup.Batch
 	for i := range valueCount {
 		keys = append(keys, fmt.Sprint("order:", i))
+		batch.AddKey([]byte(keys[i]), 0)
 		_, err := session.Commit(t.Context(), freshpath.Set(keys[i], []byte(strings.Repeat("v", 1<<20))), freshpath.Set("price:small", []byte("1")))
 		require.NoError(t, err)
 	}
 	body := `{"keys":["` + strings.Join(keys, `","`) + `"]}`
-	for _, request := range [][2]string{
-		{cache.RESPAddress, "MGET " + strings.Join(keys, " ") + "\r\n"},
-		{cache.HTTPAddress, fmt.Sprintf("POST /v1/read HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)},
+	httpRequest := fmt.Sprintf("POST /v1/read HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	for _, sendRequest := range []func(){
+		func() { sendText(t, dialSocket(t, cache.RESPAddress), "MGET "+strings.Join(keys, " ")+"\r\n") },
+		func() { sendText(t, dialSocket(t, cache.HTTPAddress), httpRequest) },
+		func() {
+			conn, err := (&wire.Endpoint{Network: wire.TCP{}}).Dial(t.Context(), cache.RESPAddress, wire.ServiceClient)
+			require.NoError(t, err)
+			t.Cleanup(conn.Close)
+			const callID = 1
+			require.NoError(t, conn.Write(wire.MethodRead, func(buffer []byte) []byte { return batch.AppendRequest(append(buffer, callID)) }))
+		},
 	} {
+		earlierMetrics := readDropMetrics()
 		for range connectionCount {
-			sendText(t, dialSocket(t, request[0]), request[1])
+			sendRequest()
 		}
+		waitUntil(t, "a client that does not read was dropped", func() bool { return !slices.Equal(earlierMetrics, readDropMetrics()) })
 		time.Sleep(2 * time.Second)
 		waitForValue(t, session, "price:small", "1")
 		waitUntil(t, "a client that reads got a large reply", func() bool {

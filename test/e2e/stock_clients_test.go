@@ -177,9 +177,7 @@ func TestStockClientsSpreadHotStoreOverReplicas(t *testing.T) {
 	caches := startCaches(t, 3, longBudgets).listNodes("cache")
 	readCounters := func() (lines []string) {
 		for _, cache := range caches {
-			metrics, err := io.ReadAll(sendText(t, dialSocket(t, cache.HTTPAddress), "GET /metrics HTTP/1.0\r\n\r\n"))
-			require.NoError(t, err)
-			lines = append(lines, string(regexp.MustCompile(`freshpath_resp_keys_total\{path="stock_levels",status="fresh"\} [1-9].*`).Find(metrics)))
+			lines = append(lines, fmt.Sprint(findMetrics(t, cache, `freshpath_resp_keys_total\{path="stock_levels",status="fresh"\} [1-9].*`)))
 		}
 		return lines
 	}
@@ -195,4 +193,10 @@ func TestStockClientsSpreadHotStoreOverReplicas(t *testing.T) {
 		}
 		assert.Greater(t, servingCount, 1, name)
 	}
+}
+
+func findMetrics(t *testing.T, node manifestNode, pattern string) []string {
+	metrics, err := io.ReadAll(sendText(t, dialSocket(t, node.HTTPAddress), "GET /metrics HTTP/1.0\r\n\r\n"))
+	require.NoError(t, err)
+	return regexp.MustCompile(pattern).FindAllString(string(metrics), -1)
 }

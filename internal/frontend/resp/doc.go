@@ -1,6 +1,6 @@
 // Package resp serves the Redis protocol, RESP2 and RESP3, over a lookup.Reader and a commit.Committer.
 //
-// The commands of one socket read form a job with one lookup.Batch. The event loop reads
+// The commands of one socket read form a job with one lookup.Batch. The connection's goroutine reads
 // the batch and writes the replies itself while nothing has to wait. Otherwise the job joins a queue,
 // and a goroutine, which exists only while the queue does, writes the replies in order.
 //
@@ -15,6 +15,7 @@
 //     TestRandomPipelineMatchesSerialExecution).
 //   - A label is computed when its reply is written (TestQueuedAnswerIsLabeledWhenWritten), and an
 //     expired reply is not sent (TestClientThatDoesNotReadIsDropped).
+//   - A key that is read again takes the other keys of its snapshot along (TestRepeatedKeyTakesItsSnapshotAlong).
 //   - Every command is answered within 3 s (TestEveryCommandIsAnsweredInTime).
 //   - A transaction is applied whole or not at all (TestRejectedTransactionWritesNothing).
 //   - A batch of hits allocates nothing (TestHitsDoNotAllocate).

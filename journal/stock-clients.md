@@ -1,0 +1,39 @@
+# Dead, stale and removed caches, for stock clients
+
+## Problem
+`CLUSTER SLOTS` was the topology, so it listed a killed cache for ever.
+
+## Detection
+| option | outcome |
+| --- | --- |
+| The source edits the topology | Rejected: it must work with the source down. |
+| Gateways list their subscribers | Rejected: small clusters have none, and a cache needs the lists of all. |
+| Each cache probes all others | Rejected on paper: 400 probes a second each, at 200 caches. |
+| Each cache polls the neighbors at distances of 1, 2, 4... for all that they have heard | Chosen: 28 polls of 2.5 KB a second at 200 caches. A failure adds none. |
+
+Ages count from the request, as for watermarks; counted from the reply, a dead cache's report would circulate for ever. Three rules keep
+clients from piling up on one cache: staleness is relative to the shard, it must last 1.5 s, and a cache without watermarks or a majority distrusts silence.
+
+## Removal
+The interface forbids `MOVED`, the only signal that every client follows. Closing connections early costs what the stop costs: node-redis
+fails its commands in flight, and rueidis its writes. So each client gets the hint that it has: `SMIGRATED` for go-redis and node-redis, and one
+`-LOADING` for rueidis. redis-py repeats a command after a closed connection by itself.
+
+One run on three caches, default options, one command in flight for each client:
+
+| client | recovery after a kill | failed commands | failed commands in a removal |
+| --- | --- | --- | --- |
+| go-redis 9.24 | 2.1 s | 3 | 0 |
+| rueidis 1.0.80 | 2.5 s | 1 | 0 |
+| redis-py 4.3.4 | 2.2 s | 0 | 0 |
+| redis-py 7.4 | 2.1 s | 95 | 0 |
+| node-redis 6.4 | 6.0 s, of which 5 s are its own timer | 3 | 0 |
+
+## Replicas
+go-redis now prefers `CLUSTER SHARDS`, which listed no replicas. node-redis with `useReplicas` could not connect at all: it closes a master's
+connection when the same address appears as a replica. Another spelling of the host would break TLS names, so it gets another spelling of the port.
+
+## Error prefixes
+go-redis repeats a command after `LOADING`, `READONLY`, `CLUSTERDOWN`, `TRYAGAIN`, `MASTERDOWN`, `NOREPLICAS` and `ERR max number of clients`; rueidis
+after `LOADING`, `CLUSTERDOWN` and `TRYAGAIN`; redis-py treats `NOAUTH`, `LOADING` and the client limit as connection errors; all follow `MOVED` and `ASK`.
+Only `NOAUTH` could follow a committed write of a valid credential, so that case is now `NOPERM`.
