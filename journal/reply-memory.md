@@ -13,4 +13,4 @@
 A reservation fails when the *others* fill the budget. With a plain total, concurrent large reads could all fail half way. Refusing alone would let
 clients that never read keep the budget for 30 s, so while half of it is used, a write that makes no progress for a second resets its connection.
 
-The same 200 connections, on RESP and then HTTP, peaked at 686 MiB resident (`TestClientsThatNeverReadHoldBoundedMemory`).
+The same 200 connections, on one protocol after another, peaked at 686 and 1,019 MiB resident in two runs (`TestClientsThatNeverReadHoldBoundedMemory`).

@@ -16,8 +16,11 @@ clients from piling up on one cache: staleness is relative to the shard, it must
 
 ## Removal
 The interface forbids `MOVED`, the only signal that every client follows. Closing connections early costs what the stop costs: node-redis
-fails its commands in flight, and rueidis its writes. So each client gets the hint that it has: `SMIGRATED` for go-redis and node-redis, and one
-`-LOADING` for rueidis. redis-py repeats a command after a closed connection by itself.
+fails its commands in flight, and rueidis its writes. So each client gets the hint that it has: `SMIGRATED` for node-redis, one `-READONLY`
+for go-redis and one `-LOADING` for rueidis. redis-py repeats a command after a closed connection by itself.
+
+go-redis first got only `SMIGRATED`, which it asks for, and the test mostly passed. With default options it ignores that push, and its reload after a failed
+dial usually won the race against its last retry. The test now also requires that the hinted clients have left before the stop.
 
 One run on three caches, default options, one command in flight for each client:
 

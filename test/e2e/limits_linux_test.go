@@ -27,10 +27,8 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 		return findMetrics(t, cache, `freshpath_(resp_dropped_connections|http_expired_replies)_total.*`)
 	}
 	var keys []string
-	var batch lookup.Batch
 	for i := range valueCount {
 		keys = append(keys, fmt.Sprint("order:", i))
-		batch.AddKey([]byte(keys[i]), 0)
 		_, err := session.Commit(t.Context(), freshpath.Set(keys[i], []byte(strings.Repeat("v", 1<<20))), freshpath.Set("price:small", []byte("1")))
 		require.NoError(t, err)
 	}
@@ -44,7 +42,9 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 			require.NoError(t, err)
 			t.Cleanup(conn.Close)
 			const callID = 1
-			require.NoError(t, conn.Write(wire.MethodRead, func(buffer []byte) []byte { return batch.AppendRequest(append(buffer, callID)) }))
+			require.NoError(t, conn.Write(wire.MethodRead, func(buffer []byte) []byte {
+				return lookup.AppendUniformRequest(append(buffer, callID), lookup.RequestHeader{}, keys, 0)
+			}))
 		},
 	} {
 		earlierMetrics := readDropMetrics()

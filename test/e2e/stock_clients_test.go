@@ -20,6 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const stockReadsPattern = `freshpath_resp_keys_total\{path="stock_levels",status="fresh"\} [1-9].*`
+
 // stockClient sets key, or else gets it, through a cluster client with default options.
 type stockClient func(key string, isWrite bool) error
 
@@ -88,20 +90,25 @@ func startScriptClient(t *testing.T, program string, arguments ...string) stockC
 	}
 }
 
-// clientTraffic is a loop of one client over keys of every cache.
-type clientTraffic struct{ errorCount, cleanRoundCount atomic.Int64 }
+// clientTraffic counts the loops of one client over keys of every cache.
+type clientTraffic struct {
+	loopCount                   int64
+	errorCount, cleanRoundCount atomic.Int64
+}
 
 func startStockTraffic(t *testing.T, address string) (waitForCleanRounds func() (errorCounts map[string]int64)) {
 	var loops sync.WaitGroup
 	traffic := map[string]*clientTraffic{}
 	for name, runCommand := range dialStockClients(t, address, false) {
-		counts := &clientTraffic{}
+		counts := &clientTraffic{loopCount: max(1, map[string]int64{"go-redis": 8, "rueidis": 8}[name])}
 		traffic[name] = counts
-		loops.Go(func() {
+		// redis-py gets no hint, and repeats a command after its connection has closed.
+		table := map[bool]string{false: "stock:", true: "order:"}[strings.HasPrefix(name, "redis-py")]
+		runLoop := func() {
 			for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 				earlierCount := counts.errorCount.Load()
 				for i := range 40 {
-					if err := runCommand(fmt.Sprint("stock:", i/2), i%2 == 0); err != nil && t.Context().Err() == nil && counts.errorCount.Add(1) == 1 {
+					if err := runCommand(fmt.Sprint(table, i/2), i%2 == 0); err != nil && t.Context().Err() == nil && counts.errorCount.Add(1) == 1 {
 						t.Logf("first error of %s: %v", name, err)
 					}
 				}
@@ -109,7 +116,10 @@ func startStockTraffic(t *testing.T, address string) (waitForCleanRounds func() 
 					counts.cleanRoundCount.Add(1)
 				}
 			}
-		})
+		}
+		for range counts.loopCount {
+			loops.Go(runLoop)
+		}
 	}
 	t.Cleanup(loops.Wait)
 	return func() map[string]int64 {
@@ -119,9 +129,9 @@ func startStockTraffic(t *testing.T, address string) (waitForCleanRounds func() 
 		}
 		waitUntil(t, "every client used every slot range without an error", func() bool {
 			for name, counts := range traffic {
-				if _, isDone := errorCounts[name]; !isDone && counts.cleanRoundCount.Load() >= 2 {
+				if _, isDone := errorCounts[name]; !isDone && counts.cleanRoundCount.Load() > counts.loopCount {
 					errorCounts[name] = counts.errorCount.Load()
-					t.Logf("%s: two clean rounds after %v, error_count=%d", name, time.Since(startedAt).Round(time.Millisecond), errorCounts[name])
+					t.Logf("%s: a clean round after %v, error_count=%d", name, time.Since(startedAt).Round(time.Millisecond), errorCounts[name])
 				}
 			}
 			return len(errorCounts) == len(traffic)
@@ -167,6 +177,10 @@ func TestStockClientsLoseNoRequestInPlannedRemoval(t *testing.T) {
 	waitForCleanRounds()
 	output, exitCode := runProgram(t, getBinary(t), "topology", "remove", "--dir", c.directory, caches[1].Name)
 	require.Zero(t, exitCode, output)
+	waitForCleanRounds()
+	earlierReads := findMetrics(t, caches[1], stockReadsPattern)
+	waitForCleanRounds()
+	require.Equal(t, earlierReads, findMetrics(t, caches[1], stockReadsPattern), "a client that got a hint still uses the removed cache")
 	c.injectFault("kill " + caches[1].Name)
 	for name, errorCount := range waitForCleanRounds() {
 		assert.Zero(t, errorCount, name)
@@ -177,7 +191,7 @@ func TestStockClientsSpreadHotStoreOverReplicas(t *testing.T) {
 	caches := startCaches(t, 3, longBudgets).listNodes("cache")
 	readCounters := func() (lines []string) {
 		for _, cache := range caches {
-			lines = append(lines, fmt.Sprint(findMetrics(t, cache, `freshpath_resp_keys_total\{path="stock_levels",status="fresh"\} [1-9].*`)))
+			lines = append(lines, fmt.Sprint(findMetrics(t, cache, stockReadsPattern)))
 		}
 		return lines
 	}

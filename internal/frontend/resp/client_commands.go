@@ -140,10 +140,7 @@ func executeClient(c *connection, arguments [][]byte) error {
 		reply = fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 resp=%d\n", c.id, c.socket.RemoteAddr(), c.socket.LocalAddr(), c.clientName, c.getProtocolVersion())
 	case isKeyword(name, "SETINFO") && len(options) == 2:
 		if isKeyword(options[0], "LIB-NAME") {
-			c.isNodeRedis = bytes.HasPrefix(options[1], []byte("node-redis"))
-			if c.acceptsRefreshError = bytes.HasPrefix(options[1], []byte("rueidis")); c.acceptsRefreshError {
-				c.watchDeparture()
-			}
+			c.setLibrary(string(options[1]))
 		}
 	case strings.EqualFold(string(name), "MAINT_NOTIFICATIONS") && len(options) >= 1:
 		c.acceptsPush = isKeyword(options[0], "ON")

@@ -147,9 +147,9 @@ func (c *connection) runCommand(spec *commandSpec, arguments [][]byte) error {
 		}
 		c.addLiteral("+QUEUED\r\n")
 		return nil
-	case spec.class == classRead && c.isRefreshDue:
-		c.isRefreshDue = false
-		c.addLiteral(refreshError)
+	case c.unannounced != nil && c.claimRefreshError(spec.class):
+		c.unannounced = nil
+		c.addLiteral(c.refreshError)
 		return nil
 	case spec.class == classWrite:
 		w, err := spec.parseWrite(arguments)

@@ -53,6 +53,8 @@ type connection struct {
 	inputErr error
 	// isShedding says that the reads of the current input are refused for overload.
 	isShedding bool
+	// isSingleCommand says that the current command is the whole input.
+	isSingleCommand bool
 	// isQueueFull stops the parsing of input until WaitForSpace.
 	isQueueFull bool
 	// job collects the commands of the current socket read.
@@ -141,7 +143,7 @@ func (c *connection) parseInput() {
 	unparsed := input.data
 	for len(unparsed) > 0 && c.inputErr == nil && !c.isQueueFull {
 		// Runs of GET skip the command table, unless a transaction or tracking changes their replies.
-		if c.transaction == nil && c.tracking == trackingOff && !c.principal.IsAnonymous() && !c.isRefreshDue {
+		if c.transaction == nil && c.tracking == trackingOff && !c.principal.IsAnonymous() && c.unannounced == nil {
 			var length int
 			if input.arguments, length = c.parser.parseGets(unparsed, input.arguments[:0]); length > 0 {
 				c.addGets(input.arguments)
@@ -157,6 +159,7 @@ func (c *connection) parseInput() {
 		} else if length == 0 {
 			break
 		} else if unparsed = unparsed[length:]; len(arguments) > 0 {
+			c.isSingleCommand = length == len(input.data)
 			c.executeCommand(arguments)
 		}
 		if c.transaction == nil {

@@ -5,33 +5,51 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
-// A cache sends no MOVED, so a cluster client would use a drained or stale one until its connection fails,
-// and lose the commands in flight then. These two hints make it leave earlier (journal/stock-clients.md).
+// A cache sends no MOVED, so a cluster client would use a removed one until its connection fails, and lose
+// the commands in flight then. These hints make it leave earlier (journal/stock-clients.md).
 const (
-	// migratedPush goes to a client that has sent CLIENT MAINT_NOTIFICATIONS ON, as go-redis and node-redis do.
+	// migratedPush goes to a client that has sent CLIENT MAINT_NOTIFICATIONS ON.
 	migratedPush = "SMIGRATED"
-	// refreshError replaces the reply to one read of rueidis, which repeats the read and fetches the slots.
-	refreshError = "-LOADING this cache no longer owns slots\r\n"
+	// Each error replaces one command of a library, which repeats that command and fetches the slots.
+	rueidisError = "-LOADING this cache no longer owns slots\r\n"
+	goRedisError = "-READONLY this cache no longer owns slots\r\n"
+)
+
+const (
+	// hintDelay lets the other caches, from which the client fetches the slots, learn of the change.
+	hintDelay = 500 * time.Millisecond
+	// goRedisErrorInterval, for each host, keeps a retry from getting the error of another pooled connection.
+	goRedisErrorInterval = 100 * time.Millisecond
 )
 
 // departure is one period in which the node owns slots, and its end.
 type departure struct {
-	// ctx ends when the node is no longer advertised, after push is set.
+	// ctx ends when the node is no longer advertised, after push and isPlanned are set.
 	ctx    context.Context
 	cancel context.CancelFunc
 	push   string
+	// isPlanned says that the node was drained or removed. A stale one sends no error as a hint.
+	isPlanned bool
+
+	mutex sync.Mutex
+	// errorTimes holds when each host last got goRedisError.
+	errorTimes map[string]time.Time
 }
 
 func newDeparture() *departure {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &departure{ctx: ctx, cancel: cancel}
+	return &departure{ctx: ctx, cancel: cancel, errorTimes: map[string]time.Time{}}
 }
 
 // watchAssignments keeps s.departure current until ctx ends.
@@ -40,9 +58,11 @@ func (s *Server) watchAssignments(ctx context.Context) {
 	for ctx.Err() == nil {
 		assignments, changed := s.assignments.Watch()
 		owned := slices.DeleteFunc(slices.Clone(assignments), func(a topology.Assignment) bool { return a.Caches[0].Name != s.env.Self.Name })
-		if len(owned) == 0 && len(previous) > 0 {
+		if len(owned) == 0 && len(previous) > 0 && watch.Sleep(ctx, hintDelay) {
 			ended := s.departure.Swap(newDeparture())
 			ended.push = encodeMigration(previous[0].Caches[0].RESPAddress, assignments)
+			self, isListed := s.env.Topology.Load().FindNode(s.env.Self.Name)
+			ended.isPlanned = !isListed || self.State != topology.StateActive
 			ended.cancel()
 		}
 		previous = owned
@@ -67,9 +87,10 @@ func encodeMigration(sourceAddress string, assignments []topology.Assignment) st
 
 // departureHint is the state of a connection's hints.
 type departureHint struct {
-	acceptsPush, acceptsRefreshError bool
-	// isRefreshDue says that the next read gets refreshError.
-	isRefreshDue bool
+	acceptsPush bool
+	// refreshError is that of the client's library, if it has one. It is due while unannounced is set.
+	refreshError string
+	unannounced  *departure
 	// departure is nil unless the connection accepts a hint.
 	departure     *departure
 	stopDeparture func() bool
@@ -98,7 +119,38 @@ func (c *connection) receiveCommands() error {
 		if err := c.WaitForSpace(); err != nil {
 			return err
 		}
-		c.isRefreshDue, c.departure = c.acceptsRefreshError, nil
+		if c.refreshError != "" && c.departure.isPlanned {
+			c.unannounced = c.departure
+		}
+		c.departure = nil
 		c.watchDeparture()
 	}
+}
+
+// setLibrary takes the LIB-NAME of CLIENT SETINFO.
+func (c *connection) setLibrary(name string) {
+	name, _, _ = strings.Cut(name, "(")
+	c.isNodeRedis, c.refreshError = name == "node-redis", map[string]string{"rueidis": rueidisError, "go-redis": goRedisError}[name]
+	if c.unannounced = nil; c.refreshError != "" {
+		c.watchDeparture()
+	}
+}
+
+// claimRefreshError reports whether the current command gets the refreshError that is due.
+func (c *connection) claimRefreshError(class commandClass) bool {
+	if c.refreshError == rueidisError {
+		return class == classRead
+	}
+	// go-redis would repeat a whole pipeline, with its committed writes.
+	if !c.isSingleCommand || class != classRead && class != classWrite {
+		return false
+	}
+	host, _, _ := net.SplitHostPort(c.socket.RemoteAddr().String())
+	c.unannounced.mutex.Lock()
+	defer c.unannounced.mutex.Unlock()
+	if time.Since(c.unannounced.errorTimes[host]) < goRedisErrorInterval {
+		return false
+	}
+	c.unannounced.errorTimes[host] = time.Now()
+	return true
 }
