@@ -61,7 +61,7 @@ func TestFloorAfterDDLIsNotAnsweredInTheOldShape(t *testing.T) {
 // Without its transaction's DDL, the changed row would be published beside rows in the old shape.
 func TestChangeInDDLTransactionWaitsUntilTheDDLIsVisible(t *testing.T) {
 	t.Parallel()
-	f, standby := newFixtureWithStandby(t)
+	f, standby := newFixtureWithStandby(t, priceTable)
 	c := f.startConnector("a").waitUntilFresh()
 
 	finishCommit := f.startHiddenCommit(standby, "INSERT INTO prices VALUES ('s1', 'b', 1); ALTER TABLE prices ALTER cents TYPE integer USING cents * 2")
@@ -104,22 +104,22 @@ func TestUndoneChangesOfTheKeyCauseReload(t *testing.T) {
 	c.requireRows("price:1:b", "100")
 }
 
-func newFixtureWithStandby(t *testing.T) (*fixture, *pgtest.Server) {
+func newFixtureWithStandby(t *testing.T, schema string) (*fixture, *pgtest.Server) {
 	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
 	standby := primary.StartStandby("standby")
 	primary.Execute("ALTER SYSTEM SET synchronous_standby_names = standby", "SELECT pg_reload_conf()")
 	primary.WaitUntil("SELECT EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
-	return newFixture(t, priceTable, priceMapping, primary), standby
+	return newFixture(t, schema, priceMapping, primary), standby
 }
 
 // startHiddenCommit leaves the commit of sql waiting for standby to apply it. Other commits wait only for its flush.
 func (f *fixture) startHiddenCommit(standby *pgtest.Server, sql string) (finishCommit func()) {
 	standby.Execute("SELECT pg_wal_replay_pause()")
 	standby.WaitUntil("SELECT pg_get_wal_replay_pause_state() = 'paused'")
-	conn := f.connect("SET synchronous_commit = remote_apply; BEGIN; " + sql)
+	conn := f.connect("SET synchronous_commit = remote_apply")
 	committed := make(chan error, 1)
 	go func() {
-		_, err := conn.Exec(f.t.Context(), "COMMIT")
+		_, err := conn.Exec(f.t.Context(), sql)
 		committed <- err
 	}()
 	f.server.WaitUntil(fmt.Sprintf("SELECT wait_event = 'SyncRep' FROM pg_stat_activity WHERE pid = %d", conn.PgConn().PID()))
@@ -131,11 +131,11 @@ func (f *fixture) startHiddenCommit(standby *pgtest.Server, sql string) (finishC
 
 func TestHiddenChangeOfThePublicationRefusesTheTable(t *testing.T) {
 	t.Parallel()
-	f, standby := newFixtureWithStandby(t)
+	f, standby := newFixtureWithStandby(t, priceTable)
 	c := f.startConnector("a").waitUntilFresh()
 	finishCommit := f.startHiddenCommit(standby, "ALTER PUBLICATION freshpath DROP TABLE prices")
 	f.server.Execute("UPDATE prices SET cents = 101")
-	c.requireRefusal("a transaction in progress changes how publication")
+	c.requireRefusal("a transaction in progress changes the partitions of table public.prices, or how")
 	finishCommit()
 	c.requireRefusal("lacks table public.prices")
 
@@ -148,6 +148,17 @@ func TestHiddenChangeOfThePublicationRefusesTheTable(t *testing.T) {
 	_, err := writer.Exec(t.Context(), "COMMIT")
 	require.NoError(t, err)
 	c.requireRows("price:{s1}:a", `{"cents":102}`)
+}
+
+func TestHiddenDetachmentRefusesTheTable(t *testing.T) {
+	t.Parallel()
+	f, standby := newFixtureWithStandby(t, strings.Replace(priceTable, ";", " PARTITION BY LIST (store_id); CREATE TABLE part PARTITION OF prices FOR VALUES IN ('s1');", 1))
+	c := f.startConnector("a").waitUntilFresh()
+	finishCommit := f.startHiddenCommit(standby, "ALTER TABLE prices DETACH PARTITION part CONCURRENTLY")
+	f.server.Execute("UPDATE prices SET cents = 101")
+	c.requireRefusal("a transaction in progress changes")
+	finishCommit()
+	c.requireRows()
 }
 
 func TestUndoneDDLDoesNotCorruptRows(t *testing.T) {

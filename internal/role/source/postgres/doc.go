@@ -6,6 +6,10 @@
 // snapshot raises the offset, so its index exceeds all that were published before.
 // Only one connector takes a snapshot, and the others copy it, so versions agree too.
 //
+// Each base table has a record: a system row with its shape and the token of its current load. A heartbeat that
+// finds DDL commits a new record (reconcile.go). A loader then emits the rows that differ as patches (loader.go),
+// and the table's status row refuses it meanwhile (gate.go). Records and patches travel in the WAL.
+//
 // Invariants, each with the test that checks it:
 //
 //   - A change or a watermark is published only after a later commit of the same server was
@@ -16,7 +20,11 @@
 //   - A new session needs the answer of a connector that has stayed connected, or the last commit of every
 //     connector, or a new snapshot (TestLaggingConnectorDetectsDivergence, TestMemoryRollbackIsDetected,
 //     TestPromotionOfTheWrongStandbyIsDetected).
-//   - A floor taken after DDL is reached only by a snapshot in the new shape (TestFloorAfterDDLIsNotAnsweredInTheOldShape).
+//   - At a floor taken after DDL, a table is refused or has the new shape (TestFloorAfterDDLIsNotAnsweredInTheOldShape).
+//   - A table that is not refused equals SQL, and all connectors publish the same changes of rows
+//     (TestRandomStatementsMatchSQL, TestReloadIsConsistentUnderWrites).
+//   - DDL refuses only its table, and a bad row only its key (TestSchemaChangesReloadOnlyTheirTable,
+//     TestRowAboveTheLimitRefusesOnlyItsKey).
 //   - No change is published before its transaction is visible (TestChangeInDDLTransactionWaitsUntilTheDDLIsVisible).
 //   - Connectors agree on every version, also after one has lost its disk or its slot
 //     (TestConnectorsAgreeOnVersions).

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -200,4 +201,18 @@ func TestPatchWithoutTheTokenIsIgnored(t *testing.T) {
 	patch := encodePatch("", change.Batch(nil).AppendDelete(versions["price:{s1}:a"], []byte("price:{s1}:a")))
 	f.server.Execute(fmt.Sprintf(`SELECT pg_logical_emit_message(true, 'freshpath', '\x%x'::bytea)`, patch))
 	c.requireRows("price:{s1}:a", `{"cents":100}`)
+}
+
+func TestUnchangedToastValueIsNotTakenFromBeforeTheReload(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE prices (id integer PRIMARY KEY, a text, b text STORAGE EXTERNAL); INSERT INTO prices VALUES (1, 'a', repeat('b', 3000)), (2, 'a', 'b')`,
+		`tables: [{from: prices, key: "price:id", value: a}]`)
+	c := f.startConnector("a").waitUntilFresh()
+	writer := f.connect("BEGIN; DELETE FROM prices WHERE id = 2")
+	f.applyConfig(parseConfig(t, `tables: [{from: prices, key: "price:id", value: b}]`))
+	c.requireRefusal("it is being loaded")
+	f.server.Execute("UPDATE prices SET a = '' WHERE id = 1")
+	_, err := writer.Exec(t.Context(), "COMMIT")
+	require.NoError(t, err)
+	c.requireRows("price:1", strings.Repeat("b", 3000))
 }

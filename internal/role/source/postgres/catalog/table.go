@@ -141,8 +141,8 @@ func (t *tableCheck) checkPublication() {
 	for _, oid := range t.Version.PendingOIDs {
 		if _, isUsed := t.shape.Labels[oid]; isUsed {
 			t.refuseTable("a transaction in progress renames an enum label of table %s", name)
-		} else if oid == t.root.OID || t.publication != nil && oid == t.publication.OID {
-			t.refuseTable("a transaction in progress changes how publication %s publishes table %s", t.schema, name)
+		} else if slices.ContainsFunc(t.Members, func(m member) bool { return m.OID == oid }) || t.publication != nil && oid == t.publication.OID {
+			t.refuseTable("a transaction in progress changes the partitions of table %s, or how publication %s publishes it", name, t.schema)
 		}
 	}
 }

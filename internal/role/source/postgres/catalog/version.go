@@ -23,14 +23,14 @@ func FormatVersionSQL(name string) string {
 	FROM CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) AS next_xid, (
 		SELECT oid AS owner, xmin, xmax FROM pg_publication WHERE pubname = $1
 		UNION ALL SELECT prrelid, xmin, xmax FROM pg_publication_rel WHERE prrelid = ANY ($3::oid[]) AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = $1)
+		UNION ALL SELECT inhparent, xmin, xmax FROM pg_inherits WHERE inhparent = ANY ($3::oid[])
 		UNION ALL SELECT enumtypid, xmin, xmax FROM pg_enum WHERE enumtypid = ANY ($4::oid[])
 		UNION ALL SELECT 0, xmin, xmax FROM pg_cast WHERE castsource = ANY ($4::oid[])
 		UNION ALL SELECT 0, unnest(ARRAY[xmin, (SELECT xmin FROM pg_namespace WHERE oid = relnamespace)]), xmax FROM pg_class WHERE relname = ANY ($2::name[]) AND relpersistence <> 't'
 		UNION ALL SELECT 0, own.* FROM unnest($3::oid[]) AS id, LATERAL (
 			SELECT xmin, xmax FROM pg_class WHERE oid = id
 			UNION ALL SELECT xmin, xmax FROM pg_attribute WHERE attrelid = id AND attnum > 0
-			UNION ALL SELECT xmin, xmax FROM pg_index WHERE indrelid = id AND indisunique
-			UNION ALL SELECT xmin, xmax FROM pg_inherits WHERE inhparent = id) AS own
+			UNION ALL SELECT xmin, xmax FROM pg_index WHERE indrelid = id AND indisunique) AS own
 		UNION ALL SELECT 0, (SELECT xmin FROM pg_class WHERE oid = id), '0' FROM unnest($5::oid[]) AS id
 		UNION ALL SELECT 0, xmin, xmax FROM ` + QuoteName(name) + `.system_rows) AS catalog_rows`
 }
