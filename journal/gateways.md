@@ -35,6 +35,7 @@ must move to replicas. Tested on 18 processes at a twentieth of both the rates a
 
 The wrong guess was that admission alone would stop the hopping. A cache went from member to member, each subscription started young, and the lag added up.
 The remaining peaks came from returns to a member, so a starved stream now stays on its replica for a minute: 1.0 s and no refusal.
+Simulation seed 6, with a share of 16 KiB/s and no escalations, still refused reads in the 400 ms until a stall was noticed. A member now announces a frame that has waited 50 ms: 0.33 s.
 
 ## Escalation
 

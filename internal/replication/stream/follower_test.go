@@ -324,11 +324,11 @@ func TestFeedAboveBypassBandwidthMovesToReplica(t *testing.T) {
 			follower.ListCandidates = func() []stream.Candidate { return stream.NewCandidates(nodes) }
 			testenv.Serve(t, r.env, follower.Run)
 			time.Sleep(time.Second)
-			// The feed has 2 MB/s. The tightest budget less its delivery reserve is 1.75 s.
+			// The feed has 2 MB/s.
 			c.valueBytes.Store(40_000)
 			for range 120 {
 				time.Sleep(100 * time.Millisecond)
-				require.Less(t, r.computeAge(), 1750*time.Millisecond, "bytesPerSecond=%d", bytesPerSecond)
+				require.Less(t, r.computeAge(), time.Second, "bytesPerSecond=%d", bytesPerSecond)
 			}
 		})
 	}

@@ -21,6 +21,8 @@ const (
 	kindResetRows
 	kindResetEnd
 	kindFailure
+	// kindThrottled says that the next frame waits for bandwidth.
+	kindThrottled
 )
 
 // BaseDataset names the base tables. Each view is a dataset under its own name.

@@ -28,6 +28,8 @@ const (
 	maxScanBytes     = 4 << 20
 	// bulkBytesPerSecond bounds the snapshots and the catch-up that one node serves, all together.
 	bulkBytesPerSecond = 256 << 20
+	// throttleNoticeDelay is how long a frame waits for bandwidth before its subscriber is told.
+	throttleNoticeDelay = 50 * time.Millisecond
 	// subscriberTimeout ends a subscription whose probes have stopped, as they do when it no longer reads.
 	subscriberTimeout = 30 * time.Second
 )
@@ -240,7 +242,9 @@ func (s *publication) waitForBandwidth(ctx context.Context, byteCount int) (err 
 		err = s.bulkLimiter.WaitN(ctx, min(byteCount, s.bulkLimiter.Burst()))
 	}
 	if err == nil && s.throttle != nil {
+		notice := time.AfterFunc(throttleNoticeDelay, func() { _ = s.conn.Send(kindThrottled, nil) })
 		err = s.throttle(ctx, byteCount)
+		notice.Stop()
 	}
 	if err == nil {
 		s.sentBytes.Add(float64(byteCount))

@@ -39,7 +39,8 @@ type streamState struct {
 	isStopped bool
 	// watermark is the newest that the upstream has sent. Its Index exceeds position during a catch-up.
 	watermark freshness.Watermark
-	isSilent  bool
+	// A throttled upstream counts as silent.
+	isSilent, isThrottled bool
 }
 
 // selector chooses the upstream of a Follower. It is a pure state machine.
@@ -111,7 +112,7 @@ func (s *selector) selectUpstream(state streamState) bool {
 	if s.current != nil {
 		if s.isReturnDue(selected) {
 			s.returnedAt, s.returnDelay = s.now, min(2*s.returnDelay, maxReturnDelay)
-		} else if s.isBypassLagging() && s.current.Position > s.position {
+		} else if s.isBypassLagging() && (s.isThrottled || s.current.Position > s.position) {
 			s.starvedAt = s.now
 		}
 		s.current.discardStatus()

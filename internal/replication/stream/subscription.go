@@ -57,6 +57,7 @@ type reception struct {
 	watermark freshness.Watermark
 	// lastFrameAt also advances while the receiver waits for the applier.
 	lastFrameAt, busyUntil clock.Time
+	isThrottled            bool
 }
 
 func (s *subscription) getReception() reception {
@@ -75,7 +76,7 @@ func (s *subscription) markBusy(duration time.Duration) {
 func (s *subscription) recordFrame(watermark freshness.Watermark, now clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.reception.lastFrameAt = now; watermark.Moment > s.reception.watermark.Moment {
+	if s.reception.lastFrameAt, s.reception.isThrottled = now, false; watermark.Moment > s.reception.watermark.Moment {
 		s.reception.watermark = watermark
 	}
 }
@@ -144,6 +145,12 @@ func (s *subscription) receiveFrame() error {
 		return err
 	}
 	now := s.env.Clock.Now()
+	if kind == kindThrottled {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.reception.isThrottled = s.spool == nil
+		return nil
+	}
 	received, err := s.decodeEvent(kind, payload, now)
 	if err != nil {
 		return err

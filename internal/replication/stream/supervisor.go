@@ -99,11 +99,12 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 	if s.subscription != nil {
 		received := s.subscription.getReception()
 		silence := state.reading.Sub(received.lastFrameAt)
-		state.watermark, state.isSilent = received.watermark, silence > stallTimeout
+		state.watermark, state.isThrottled = received.watermark, received.isThrottled
+		state.isSilent = silence > stallTimeout || state.isThrottled
 		if silence > silenceTimeout {
 			s.failSubscription(fmt.Errorf("no frame for %v", silence.Round(time.Millisecond)))
 		} else {
-			isBusy = state.reading < received.busyUntil
+			isBusy = state.reading < received.busyUntil && !state.isThrottled
 		}
 	}
 	state.position = s.getReceivedPosition()
