@@ -32,6 +32,15 @@ def retry_while_stale(read: Callable[[], Value]) -> Value:
                 raise
 
 
+def raise_refusals(results: list[freshpath.Result | freshpath.StaleError]) -> list[freshpath.Result]:
+    answers = []
+    for result in results:
+        if isinstance(result, freshpath.StaleError):
+            raise result
+        answers.append(result)
+    return answers
+
+
 class StandaloneTest(unittest.TestCase):
     def connect_redis(self, **options: Any) -> Any:
         return redis.Redis(**OPTIONS | options)
@@ -89,6 +98,23 @@ class StandaloneTest(unittest.TestCase):
             index = session.commit(sets={self.stock: "1"})
             self.assertEqual(session.get_floor("prices"), 0)
             self.assertGreaterEqual(retry_while_stale(lambda: session.get(self.card)).as_of, index)
+
+    def test_snapshot_has_one_as_of(self) -> None:
+        keys = [self.stock, f"order:{self.id()}", f"rec:{self.id()}", self.card]
+        for _ in range(3):
+            index = self.session.commit(sets={keys[0]: "1"})
+            results = retry_while_stale(lambda: raise_refusals(self.session.get_many(keys, snapshot=True)))
+            self.assertEqual([result.as_of for result in results], [max(index, results[0].as_of)] * 3)
+
+    def test_refusal_has_a_code(self) -> None:
+        self.session.raise_floor("prices", 1 << 50)
+        deadline = time.monotonic() + 60
+        while True:
+            with self.assertRaises(freshpath.StaleError) as refusal:
+                self.session.get(self.price)
+            if refusal.exception.code is freshpath.RefusalCode.INVALID_FLOOR:
+                break
+            self.assertLess(time.monotonic(), deadline, refusal.exception)
 
     def test_conflict_raises_the_floor(self) -> None:
         index = self.client.create_session().commit(sets={self.price: "249"})

@@ -3,8 +3,28 @@ export class FreshpathError extends Error {
   override name = this.constructor.name;
 }
 
+/** The kind of a refusal. Programs act on it, and never on the message. */
+export type RefusalCode =
+  | "unavailable"
+  | "budget_exceeded"
+  | "floor_not_reached"
+  | "no_snapshot"
+  | "invalid_floor"
+  | "no_token"
+  | "overloaded"
+  | "deadline_exceeded"
+  | "row_failed"
+  | "too_large";
+
 /** A key could not be answered within its budget and the session's floor. */
-export class StaleError extends FreshpathError {}
+export class StaleError extends FreshpathError {
+  constructor(
+    message: string,
+    readonly code: RefusalCode,
+  ) {
+    super(message);
+  }
+}
 
 /** A version in ifVersions is not current. Nothing was written. */
 export class ConflictError extends FreshpathError {}

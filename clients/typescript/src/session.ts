@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { getTable, getTableName, startStopwatch, type Argument, type Connection, type Description, type Table } from "./connection.js";
-import { ConflictError, ForeignSessionError, FreshpathError, InvalidError, StaleError, UnknownOutcomeError } from "./errors.js";
+import { ConflictError, ForeignSessionError, FreshpathError, InvalidError, StaleError, UnknownOutcomeError, type RefusalCode } from "./errors.js";
 import { encodeToken, type SessionState } from "./token.js";
 
 const commitTimeoutMs = 5000;
@@ -29,6 +29,8 @@ export interface Result {
 export interface ReadOptions {
   /** Tightens the budget of the keys' paths. */
   budgetMs?: number;
+  /** Gives all keys one asOf. Without it, the keys of each table have one. */
+  snapshot?: boolean;
 }
 
 export interface Transaction {
@@ -51,12 +53,15 @@ export function checkClusterId({ clusterId }: SessionState, description: Descrip
 }
 
 function checkAge(key: string, table: Table, [status, value, ...integers]: Reply, elapsedMs: number): Result | StaleError {
-  if (String(status) === "refused") return new StaleError(`key=${JSON.stringify(key)}: ${String(value)}`);
+  if (String(status) === "refused") {
+    return new StaleError(`key=${JSON.stringify(key)}: ${String(value)}`, String(value).split(" ", 1)[0] as RefusalCode);
+  }
   const [version, asOf, reportedAgeMs, ttlMs] = integers.map(Number);
   const ageMs = reportedAgeMs + elapsedMs;
   const isFresh = String(status) === "fresh" && elapsedMs <= ttlMs;
   if (!isFresh && ageMs > table.max_stale_ms) {
-    return new StaleError(`key=${JSON.stringify(key)}: the answer expired in transit: ageMs=${ageMs} roundTripMs=${elapsedMs}`);
+    const message = `key=${JSON.stringify(key)}: the answer expired in transit: ageMs=${ageMs} roundTripMs=${elapsedMs}`;
+    return new StaleError(message, "budget_exceeded");
   }
   return { value, version, asOf, ageMs, ttlMs: Math.max(0, ttlMs - elapsedMs), isDegraded: !isFresh };
 }
@@ -71,7 +76,7 @@ export class Session {
     private readonly state: SessionState,
   ) {}
 
-  /** Returns text for a cookie, which Client.resumeSession and the other languages' clients accept. */
+  /** Returns unsigned text, which Client.resumeSession and the other languages' clients accept. */
   encodeToken(): string {
     return encodeToken(this.state);
   }
@@ -107,15 +112,16 @@ export class Session {
   }
 
   /** Returns a Result, or the refusal, for each key in order. */
-  async getMany(keys: readonly string[], { budgetMs }: ReadOptions = {}): Promise<(Result | StaleError)[]> {
+  async getMany(keys: readonly string[], { budgetMs, snapshot }: ReadOptions = {}): Promise<(Result | StaleError)[]> {
     if (keys.length === 0) return [];
     const description = await this.#loadDescription(keys);
     const tables = keys.map((key) => getTable(description, key));
     const floors = [...new Set(tables.map(({ path }) => path))].flatMap((path) => ["FLOOR", path, this.getFloor(path)]);
     if (tables.some((table) => table.is_view)) floors.push(...this.#listWriteFloorOptions());
-    const budget = budgetMs === undefined ? [] : ["BUDGET", budgetMs];
+    const options = budgetMs === undefined ? [] : ["BUDGET", budgetMs];
+    if (snapshot) options.push("SNAPSHOT");
     const measureMs = startStopwatch();
-    const replies = (await this.connection.callCommand("FMGET", [keys.length, ...keys, ...floors, ...budget])) as Reply[];
+    const replies = (await this.connection.callCommand("FMGET", [keys.length, ...keys, ...floors, ...options])) as Reply[];
     replies.forEach((reply, i) => this.#raisePathFloor(tables[i].path, Number(reply[3])));
     const elapsedMs = Math.ceil(measureMs() / (1 - description.max_drift));
     return replies.map((reply, i) => checkAge(keys[i], tables[i], reply, elapsedMs));

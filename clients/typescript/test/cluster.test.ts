@@ -92,6 +92,31 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     assert.ok((await retryWhileStale(() => session.get(card))).asOf >= index);
   });
 
+  await test(`${mode}: a snapshot has one as-of`, async (context) => {
+    const { session, stock, card } = await setUp(context);
+    const keys = [stock, `order:${context.name}`, `rec:${context.name}`, card];
+    for (let round = 0; round < 3; round++) {
+      const index = await session.commit({ sets: { [keys[0]]: "1" } });
+      const asOfs = await retryWhileStale(async () =>
+        (await session.getMany(keys, { snapshot: true })).map((result) => {
+          if (result instanceof StaleError) throw result;
+          return result.asOf;
+        }),
+      );
+      assert.deepEqual(asOfs, Array(3).fill(Math.max(index, asOfs[0])));
+    }
+  });
+
+  await test(`${mode}: a refusal has a code`, async (context) => {
+    const { session, price } = await setUp(context);
+    session.raiseFloor("prices", 2 ** 50);
+    await retryWhileStale(async () => {
+      const [refusal] = await session.getMany([price]);
+      assert.ok(refusal instanceof StaleError);
+      if (refusal.code !== "invalid_floor") throw refusal;
+    });
+  });
+
   await test(`${mode}: a conflict raises the floor`, async (context) => {
     const { client, session, price, stock } = await setUp(context);
     const index = await (await client.createSession()).commit({ sets: { [price]: "249" } });

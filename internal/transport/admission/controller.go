@@ -121,14 +121,16 @@ func (c *Controller) detectOverload(elapsed time.Duration) bool {
 	}
 	delay, arrivedAt := m.computeMeans()
 	previousDelay, previousArrivedAt := c.previous.computeMeans()
+	arrivalPeriod := arrivedAt.Sub(previousArrivedAt)
 	// The delay of a fixed set of callers stays below its peak, and that of the backlog of a pause falls. That
 	// of one burst rises, but its reads all arrived at once.
 	if c.peakDelay = max(c.peakDelay, previousDelay); delay > c.peakDelay {
-		if growth := delay - c.peakDelay; growth < (burstLoad-1)*arrivedAt.Sub(previousArrivedAt) {
+		if growth := delay - c.peakDelay; growth < (burstLoad-1)*arrivalPeriod {
 			c.gradualGrowth += growth
 		}
 		c.peakDelay = delay
 	}
-	// Little's law gives the length of the queue.
-	return (2*c.gradualGrowth >= c.peakDelay || delay >= maxStandingDelay) && m.totalDelay/elapsed > minQueueLength
+	// Little's law gives the length of the queue from the rate of arrivals, which in a burst has no bound.
+	queueLength := m.totalDelay / max(arrivalPeriod, elapsed/2)
+	return (2*c.gradualGrowth >= c.peakDelay || delay >= maxStandingDelay) && queueLength > minQueueLength
 }

@@ -1,9 +1,36 @@
+from enum import StrEnum
+
+
+class RefusalCode(StrEnum):
+    """The kind of a refusal. Programs act on it, and never on the message."""
+
+    UNAVAILABLE = "unavailable"
+    BUDGET_EXCEEDED = "budget_exceeded"
+    FLOOR_NOT_REACHED = "floor_not_reached"
+    NO_SNAPSHOT = "no_snapshot"
+    INVALID_FLOOR = "invalid_floor"
+    NO_TOKEN = "no_token"
+    OVERLOADED = "overloaded"
+    DEADLINE_EXCEEDED = "deadline_exceeded"
+    ROW_FAILED = "row_failed"
+    TOO_LARGE = "too_large"
+
+    @classmethod
+    def _missing_(cls, value: object) -> "RefusalCode":
+        """Map the code of a newer cache."""
+        return cls.UNAVAILABLE
+
+
 class FreshpathError(Exception):
     """The base of this package's errors."""
 
 
 class StaleError(FreshpathError):
     """A key could not be answered within its budget and the session's floor."""
+
+    def __init__(self, message: str, code: RefusalCode = RefusalCode.UNAVAILABLE) -> None:
+        super().__init__(message)
+        self.code = code
 
 
 class ConflictError(FreshpathError):

@@ -11,7 +11,15 @@ from typing import Any
 import redis
 
 from ._connection import Connection, Description, Stopwatch, Table
-from ._errors import ConflictError, ForeignSessionError, FreshpathError, InvalidError, StaleError, UnknownOutcomeError
+from ._errors import (
+    ConflictError,
+    ForeignSessionError,
+    FreshpathError,
+    InvalidError,
+    RefusalCode,
+    StaleError,
+    UnknownOutcomeError,
+)
 from ._token import encode_token
 
 COMMIT_TIMEOUT_SECONDS = 5.0
@@ -41,11 +49,13 @@ class Result:
 def _check_age(key: str, table: Table, reply: list[Any], elapsed_ms: int) -> Result | StaleError:
     status, value, version, as_of, age_ms, ttl_ms = reply
     if status == b"refused":
-        return StaleError(f"key={key!r}: {value.decode(errors='replace')}")
+        reason = value.decode(errors="replace")
+        return StaleError(f"key={key!r}: {reason}", RefusalCode(reason.partition(" ")[0]))
     age_ms += elapsed_ms
     is_fresh = status == b"fresh" and elapsed_ms <= ttl_ms
     if not is_fresh and age_ms > table.max_stale_ms:
-        return StaleError(f"key={key!r}: the answer expired in transit: age_ms={age_ms} round_trip_ms={elapsed_ms}")
+        message = f"key={key!r}: the answer expired in transit: age_ms={age_ms} round_trip_ms={elapsed_ms}"
+        return StaleError(message, RefusalCode.BUDGET_EXCEEDED)
     return Result(value, version, as_of, age_ms, max(0, ttl_ms - elapsed_ms), is_degraded=not is_fresh)
 
 
@@ -68,7 +78,7 @@ class Session:
         self._lock = threading.Lock()
 
     def encode_token(self) -> str:
-        """Return text for a cookie, which Client.resume_session and the other languages' clients accept."""
+        """Return unsigned text, which Client.resume_session and the other languages' clients accept."""
         with self._lock:
             return encode_token(self._cluster_id, self._floors)
 
@@ -100,13 +110,20 @@ class Session:
             raise result
         return result
 
-    def get_many(self, keys: Sequence[str], *, budget_ms: int | None = None) -> list[Result | StaleError]:
-        """Return a Result, or the refusal, for each key in order."""
+    def get_many(
+        self, keys: Sequence[str], *, budget_ms: int | None = None, snapshot: bool = False
+    ) -> list[Result | StaleError]:
+        """Return a Result, or the refusal, for each key in order.
+
+        The keys of one table have one as_of. With snapshot, all keys have.
+        """
         if not (keys := _list_keys("keys", keys)):
             return []
         description = self._load_description(keys)
         tables = [description.get_table(key) for key in keys]
         options: list[str | int] = [] if budget_ms is None else ["BUDGET", budget_ms]
+        if snapshot:
+            options.append("SNAPSHOT")
         for path in {table.path for table in tables}:
             options += ["FLOOR", path, self.get_floor(path)]
         if any(table.is_view for table in tables):

@@ -1,0 +1,247 @@
+package freshpath_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/frontend/clientapi"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	// A read of keysPerRead takes ownReadCost of a modelCache's core, or twice that for another owner's keys.
+	// One in missInterval also waits fillDelay.
+	keysPerRead  = 16
+	ownReadCost  = 400 * time.Microsecond
+	missInterval = 3
+	fillDelay    = time.Millisecond
+)
+
+// modelCache is a cache with one core, on which its connections take turns.
+type modelCache struct {
+	env        *environment.Environment
+	ownedSlots keyspace.SlotRange
+	stop       func()
+	// core is a lock that is held from a read of a socket until the next.
+	core                chan struct{}
+	slowdown, readCount atomic.Int64
+	// hasNoUpstream makes every miss wait until it is refused.
+	hasNoUpstream atomic.Bool
+}
+
+func (c *modelCache) answerItems(items []lookup.Item) {
+	answer := lookup.Answer{State: lookup.StateAnswered, AsOf: 1, Moment: freshness.NewMoment(c.env.Clock.Now()), Limits: freshness.Limits{Budget: time.Minute}}
+	for i := range items {
+		items[i].Answer = answer
+	}
+}
+
+func (c *modelCache) ReadResident(batch *lookup.Batch) bool {
+	var cost time.Duration
+	for items := range batch.IterateRequests() {
+		if cost += ownReadCost; !c.ownedSlots.Contains(keyspace.ComputeSlot(items[0].Key)) {
+			cost += ownReadCost
+		}
+		if c.readCount.Add(1)%missInterval != 0 {
+			c.answerItems(items)
+		}
+	}
+	time.Sleep(cost * time.Duration(max(1, c.slowdown.Load())))
+	return !lookup.HasPendingItem(batch.Items)
+}
+
+func (c *modelCache) ReadPending(ctx context.Context, batch *lookup.Batch) {
+	if c.hasNoUpstream.Load() {
+		watch.Sleep(ctx, batch.GetTimeout())
+		batch.RefusePending("no upstream")
+		return
+	}
+	time.Sleep(fillDelay)
+	c.answerItems(batch.Items)
+}
+
+func (c *modelCache) startServer(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	listener, err := c.env.Endpoint.Network.Listen(ctx, c.env.Self.RESPAddress)
+	require.NoError(t, err)
+	server := clientapi.NewServer(c.env, c, nil)
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		wire.AcceptConnections(ctx, listener, descriptors.NewConnectionLimit(10_000), func(ctx context.Context, accepted net.Conn) {
+			socket := &modelSocket{Conn: accepted, ArrivalTimer: accepted.(wire.ArrivalTimer), core: c.core, stopped: ctx.Done()}
+			defer socket.releaseCore()
+			server.ServeSocket(ctx, socket)
+		})
+	})
+	c.stop = cancel
+	t.Cleanup(serving.Wait)
+}
+
+type modelSocket struct {
+	net.Conn
+	wire.ArrivalTimer
+	core      chan struct{}
+	stopped   <-chan struct{}
+	holdsCore atomic.Bool
+}
+
+func (s *modelSocket) releaseCore() {
+	if s.holdsCore.Swap(false) {
+		<-s.core
+	}
+}
+
+func (s *modelSocket) Read(data []byte) (int, error) {
+	s.releaseCore()
+	byteCount, err := s.Conn.Read(data)
+	if err == nil {
+		select {
+		case s.core <- struct{}{}:
+			s.holdsCore.Store(true)
+		case <-s.stopped:
+			return 0, net.ErrClosed
+		}
+	}
+	return byteCount, err
+}
+
+type modelFleet struct {
+	t       *testing.T
+	caches  []*modelCache
+	clients []*freshpath.Client
+	random  *rand.Rand
+}
+
+func runWithFleet(t *testing.T, cacheCount, clientCount int, test func(*testing.T, *modelFleet)) {
+	synctest.Test(t, func(t *testing.T) {
+		f, network, placement := &modelFleet{t: t, random: rand.New(rand.NewPCG(1, 1))}, simnet.New(), &topology.Map{}
+		for i := range cacheCount {
+			placement.Nodes = append(placement.Nodes, testenv.NewNode(fmt.Sprint("cache", i), topology.RoleCache))
+		}
+		for _, assignment := range placement.ListAssignments("r1") {
+			c := &modelCache{ownedSlots: assignment.Slots, core: make(chan struct{}, 1)}
+			c.env = testenv.New(t, network, placement, assignment.Caches[0].Name, config.Default())
+			c.startServer(t)
+			f.caches = append(f.caches, c)
+		}
+		for range clientCount {
+			client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), freshpath.Options{Addresses: []string{"cache0:3"}, DialContext: network.Dial})
+			require.NoError(t, err)
+			defer func() { assert.NoError(t, client.Close()) }()
+			f.clients = append(f.clients, client)
+		}
+		test(t, f)
+	})
+}
+
+type loadResult struct {
+	// goodput is the rate of answers as a share of the capacity.
+	goodput, answeredShare float64
+	// The first two are of the answered reads.
+	p99, p999, refusalP99 time.Duration
+}
+
+// offerLoad offers Poisson arrivals at a multiple of the fleet's capacity.
+func (f *modelFleet) offerLoad(load float64, duration time.Duration) loadResult {
+	var mutex sync.Mutex
+	var reads sync.WaitGroup
+	latencies := map[bool][]time.Duration{}
+	readInterval := ownReadCost / time.Duration(len(f.caches))
+	for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(time.Duration(f.random.ExpFloat64() * float64(readInterval) / load)) {
+		client, key := f.clients[f.random.IntN(len(f.clients))], fmt.Sprintf("stock:{%d}", f.random.Uint32())
+		reads.Go(func() {
+			sentAt := time.Now()
+			results, err := client.NewSession().GetMany(context.Background(), slices.Repeat([]string{key}, keysPerRead))
+			isAnswered := assert.NoError(f.t, err) && results[0].Err == nil
+			mutex.Lock()
+			defer mutex.Unlock()
+			latencies[isAnswered] = append(latencies[isAnswered], time.Since(sentAt))
+		})
+	}
+	reads.Wait()
+	answers, refusals := latencies[true], latencies[false]
+	result := loadResult{
+		goodput: float64(len(answers)) / float64(duration/readInterval), answeredShare: float64(len(answers)) / float64(len(answers)+len(refusals)),
+		p99: computeQuantile(answers, 0.99), p999: computeQuantile(answers, 0.999), refusalP99: computeQuantile(refusals, 0.99),
+	}
+	f.t.Logf("load=%v goodput=%.3f answered=%.4f p99=%v p99.9=%v refusal_p99=%v", load, result.goodput, result.answeredShare, result.p99, result.p999, result.refusalP99)
+	return result
+}
+
+func computeQuantile(latencies []time.Duration, quantile float64) time.Duration {
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[int(quantile*float64(len(latencies)))]
+}
+
+func TestLossOfOneCacheKeepsTheTail(t *testing.T) {
+	for name, injectFault := range map[string]func(*modelCache){
+		"killed":  func(c *modelCache) { c.stop() },
+		"paused":  func(c *modelCache) { c.core <- struct{}{} },
+		"cut off": func(c *modelCache) { c.hasNoUpstream.Store(true) },
+	} {
+		for _, clientCount := range []int{1, 100} {
+			t.Run(fmt.Sprintf("%s, %d clients", name, clientCount), func(t *testing.T) {
+				runWithFleet(t, 10, clientCount, func(t *testing.T, f *modelFleet) {
+					f.offerLoad(0.6, time.Second)
+					injectFault(f.caches[1])
+					actual := f.offerLoad(0.6, 3*time.Second)
+					require.GreaterOrEqual(t, actual.answeredShare, 0.999)
+					require.LessOrEqual(t, actual.p999, 50*time.Millisecond)
+				})
+			})
+		}
+	}
+}
+
+func TestOneSlowCacheKeepsTheTail(t *testing.T) {
+	for _, clientCount := range []int{1, 30} {
+		runWithFleet(t, 10, clientCount, func(t *testing.T, f *modelFleet) {
+			calm := f.offerLoad(0.6, time.Second)
+			f.caches[1].slowdown.Store(3)
+			f.offerLoad(0.6, 2*time.Second)
+			actual := f.offerLoad(0.6, 3*time.Second)
+			assert.EqualValues(t, 1, actual.answeredShare)
+			assert.LessOrEqual(t, actual.p99, 2*calm.p99)
+		})
+	}
+}
+
+func TestTwiceTheCapacityKeepsGoodput(t *testing.T) {
+	for _, clientCount := range []int{1, 3000} {
+		runWithFleet(t, 2, clientCount, func(t *testing.T, f *modelFleet) {
+			calm := f.offerLoad(0.9, 3*time.Second)
+			actual := f.offerLoad(2, 20*time.Second)
+			assert.GreaterOrEqual(t, actual.goodput, 0.9)
+			assert.LessOrEqual(t, actual.p99, 3*calm.p99)
+			assert.LessOrEqual(t, actual.refusalP99, 50*time.Millisecond)
+			f.offerLoad(0.9, 2*time.Second)
+			assert.EqualValues(t, 1, f.offerLoad(0.9, time.Second).answeredShare)
+		})
+	}
+}
