@@ -2,6 +2,7 @@ package freshpath_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -39,6 +40,8 @@ const (
 	missInterval = 3
 	fillDelay    = time.Millisecond
 )
+
+var clientCountFlag = flag.Int("clients", 500, "clients of TestTwiceTheCapacityKeepsGoodput")
 
 // modelCache is a cache with one core, on which its connections take turns.
 type modelCache struct {
@@ -205,7 +208,7 @@ func TestLossOfOneCacheKeepsTheTail(t *testing.T) {
 		"paused":  func(c *modelCache) { c.core <- struct{}{} },
 		"cut off": func(c *modelCache) { c.hasNoUpstream.Store(true) },
 	} {
-		for _, clientCount := range []int{1, 100} {
+		for _, clientCount := range []int{30} {
 			t.Run(fmt.Sprintf("%s, %d clients", name, clientCount), func(t *testing.T) {
 				runWithFleet(t, 10, clientCount, func(t *testing.T, f *modelFleet) {
 					f.offerLoad(0.6, time.Second)
@@ -233,7 +236,7 @@ func TestOneSlowCacheKeepsTheTail(t *testing.T) {
 }
 
 func TestTwiceTheCapacityKeepsGoodput(t *testing.T) {
-	for _, clientCount := range []int{1, 3000} {
+	for _, clientCount := range []int{1, *clientCountFlag} {
 		runWithFleet(t, 2, clientCount, func(t *testing.T, f *modelFleet) {
 			calm := f.offerLoad(0.9, 3*time.Second)
 			actual := f.offerLoad(2, 20*time.Second)

@@ -18,6 +18,9 @@ type directRead struct {
 	table   *discovery.Table
 	options *routing.ReadOptions
 	floor   freshness.CommitIndex
+	// overloadedCount is the number of keys that the reply refuses for an overload. They share refusal.
+	overloadedCount int
+	refusal         *RefusalError
 }
 
 // findCommonRoute reports whether all keys are valid, of one known table, and of one route.
@@ -50,17 +53,24 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 		}
 		return buffer
 	})
-	if !s.decodeFreshReply(ctx, &d, results) {
+	switch {
+	case s.decodeFreshReply(&d, results):
+		d.read.Accept()
+	case d.overloadedCount == len(keys):
+		d.read.AcceptOverload()
+		for i := range results {
+			results[i] = Result{Err: d.refusal}
+		}
+	default:
 		return true, s.resumeRead(ctx, &d, keys, results, option)
 	}
-	d.read.Accept()
 	return true, nil
 }
 
 // decodeFreshReply reports whether every answer is fresh, and at one as-of that meets the floor. It raises
 // the floor first, so that the age check is the last step.
-func (s *Session) decodeFreshReply(ctx context.Context, d *directRead, results []Result) bool {
-	reply, sentAt := d.read.WaitForReply(ctx)
+func (s *Session) decodeFreshReply(d *directRead, results []Result) bool {
+	reply, sentAt := d.read.WaitForReply()
 	var first lookup.Answer
 	isUniform := true
 	err := lookup.DecodeResponse(reply, len(results), sentAt, func(i int, answer lookup.Answer) {
@@ -68,8 +78,13 @@ func (s *Session) decodeFreshReply(ctx context.Context, d *directRead, results [
 			first = answer
 		}
 		isUniform = isUniform && answer.State == lookup.StateAnswered && answer.AsOf == first.AsOf && answer.Moment == first.Moment && answer.Limits == first.Limits
-		results[i].setValue(&answer)
+		if results[i].setValue(&answer); answer.Code == lookup.CodeOverloaded {
+			d.overloadedCount++
+		}
 	})
+	if d.overloadedCount == len(results) {
+		d.refusal = &RefusalError{Code: RefusalOverloaded, Reason: first.Reason}
+	}
 	if err != nil || !isUniform || first.AsOf < d.floor {
 		return false
 	}
@@ -88,7 +103,7 @@ func (s *Session) decodeFreshReply(ctx context.Context, d *directRead, results [
 func (s *Session) resumeRead(ctx context.Context, d *directRead, keys []string, results []Result, option ReadOption) error {
 	state := readStatePool.Get().(*readState)
 	defer readStatePool.Put(state)
-	_, sentAt := d.read.WaitForReply(ctx)
+	_, sentAt := d.read.WaitForReply()
 	if state.reset(option, sentAt); d.table.Definition != "" {
 		state.batch.WriteFloors = s.appendWriteFloors(state.batch.WriteFloors, d.floor)
 	}
@@ -97,7 +112,7 @@ func (s *Session) resumeRead(ctx context.Context, d *directRead, keys []string, 
 		state.batch.AddKey(viewBytes(key), d.floor)
 		state.groups.addItem(nil, d.options, i)
 	}
-	d.read.Finish(ctx, &state.batch, state.groups[0].itemIndexes)
+	d.read.Finish(&state.batch, state.groups[0].itemIndexes)
 	s.client.completeSnapshots(ctx, state)
 	return s.finishRead(ctx, state, keys, results)
 }

@@ -33,6 +33,7 @@ const (
 
 // RefusalError is the Err of a refused Result. It matches ErrStale.
 type RefusalError struct {
+	// Key is empty if a cache refused the whole read unseen.
 	Key  string
 	Code RefusalCode
 	// Reason is for people.
@@ -40,6 +41,9 @@ type RefusalError struct {
 }
 
 func (e *RefusalError) Error() string {
+	if e.Key == "" {
+		return fmt.Sprintf("%v: %s", ErrStale, e.Reason)
+	}
 	return fmt.Sprintf("%v: key=%q: %s", ErrStale, e.Key, e.Reason)
 }
 

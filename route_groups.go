@@ -45,15 +45,15 @@ func (c *Client) readGroups(ctx context.Context, batch *lookup.Batch, groups rou
 		}
 		groups[i].read = c.pool.StartBatchRead(ctx, batch, groups[i].itemIndexes, groups[i].options, replyBuffer)
 	}
-	for len(groups) > 0 && groups[0].read.FinishWithoutRetry(ctx, batch, groups[0].itemIndexes) {
+	for len(groups) > 0 && groups[0].read.FinishWithoutRetry(batch, groups[0].itemIndexes) {
 		groups = groups[1:]
 	}
 	if len(groups) > 0 {
 		var reads sync.WaitGroup
 		for _, group := range groups[1:] {
-			reads.Go(func() { group.read.Finish(ctx, batch, group.itemIndexes) })
+			reads.Go(func() { group.read.Finish(batch, group.itemIndexes) })
 		}
-		groups[0].read.Finish(ctx, batch, groups[0].itemIndexes)
+		groups[0].read.Finish(batch, groups[0].itemIndexes)
 		reads.Wait()
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// TargetDelay is the queueing delay from which a read is late.
-	TargetDelay = 10 * time.Millisecond
+	TargetDelay = 5 * time.Millisecond
 	// MaxOverloadDelay is the queueing delay above which an overloaded process refuses a read.
 	MaxOverloadDelay = 2 * TargetDelay
 	// RefusalReason is the text of a refusal with lookup.CodeOverloaded.
@@ -28,7 +28,8 @@ const (
 	maxStandingDelay = time.Second
 	minQueueLength   = 256
 	backlogInterval  = 100 * time.Millisecond
-	// It ends after an overloadInterval with fewer than one refusal in minRefusalDivisor reads.
+	// It ends after an overloadInterval with fewer than one refusal in minRefusalDivisor reads, or in which
+	// most reads were punctual.
 	overloadInterval  = 500 * time.Millisecond
 	minRefusalDivisor = 16
 	// Growth is gradual up to burstLoad times the capacity. Beyond that, it is a burst or a pause.
@@ -114,7 +115,7 @@ func (c *Controller) detectOverload(elapsed time.Duration) bool {
 	m := &c.current
 	if c.isOverloaded || !m.isStanding() || !c.previous.isStanding() {
 		c.standingTime, c.peakDelay, c.gradualGrowth = interval, 0, 0
-		return elapsed < 2*overloadInterval && m.refusedCount*minRefusalDivisor > m.readCount
+		return elapsed < 2*overloadInterval && m.refusedCount*minRefusalDivisor > m.readCount && 2*m.lateCount > m.readCount
 	}
 	if c.standingTime += min(elapsed, 2*interval); c.standingTime >= backlogInterval && 2*m.backlogCount > m.readCount {
 		return true

@@ -23,6 +23,8 @@ const (
 	maxIdleWorkers = 64
 	// maxGroupKeys bounds a batch of several calls, so that it stays in the processor's cache.
 	maxGroupKeys = 256
+	// maxReplyHoldTime bounds how long replies wait for the later groups of the same input.
+	maxReplyHoldTime = time.Millisecond
 )
 
 // Server holds what the connections of one service share.
@@ -37,7 +39,7 @@ type Server struct {
 // and every other through handleOther. Reads that arrive together share one ReadResident, which overlaps
 // their memory accesses. One that is still pending then continues on its own.
 func (s Server) ServeReads(ctx context.Context, conn *wire.Conn, reader lookup.Reader, handleOther func(wire.Call)) {
-	r := &responder{Server: s, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}
+	r := &responder{Server: s, conn: conn, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}
 	r.asyncReader, _ = reader.(lookup.AsyncReader)
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
@@ -49,18 +51,25 @@ func (s Server) ServeReads(ctx context.Context, conn *wire.Conn, reader lookup.R
 		} else {
 			handleOther(call)
 		}
-	}, r.answerGroup)
+	}, func() {
+		r.answerGroup()
+		r.isHolding = false
+	})
 }
 
 // responder answers the reads of one connection.
 type responder struct {
 	Server
+	conn        *wire.Conn
 	ctx         context.Context
 	reader      lookup.Reader
 	asyncReader lookup.AsyncReader
 	replyMemory *memory.Budget
 	// group gathers calls. It is nil without any.
 	group *callGroup
+	// holdStartedAt is when the first unsent reply was queued, if isHolding.
+	holdStartedAt clock.Time
+	isHolding     bool
 
 	// pendingCalls reaches only a worker that is idle.
 	pendingCalls                  chan *pendingCall
@@ -110,6 +119,7 @@ func (r *responder) addCall(call wire.Call) {
 	}
 	if header.Timeout = 0; r.group != nil && (header != r.group.batch.GetHeader() || len(r.group.batch.Items)+keyCount > maxGroupKeys) {
 		r.answerGroup()
+		r.flushHeldReplies()
 	}
 	if r.group == nil {
 		r.group = newCallGroup(header)
@@ -127,6 +137,15 @@ func (r *responder) addCall(call wire.Call) {
 	}
 	batch.EndRequest()
 	r.group.calls = append(r.group.calls, groupedCall{Call: call, start: start, end: len(batch.Items), timeout: timeout})
+}
+
+func (r *responder) flushHeldReplies() {
+	if now := r.Clock.Now(); !r.isHolding {
+		r.holdStartedAt, r.isHolding = now, true
+	} else if now.Sub(r.holdStartedAt) >= maxReplyHoldTime {
+		// A failure closes the connection, which the next read reports.
+		r.holdStartedAt, _ = now, r.conn.Flush()
+	}
 }
 
 func refuseCall(call wire.Call, keyCount int, code lookup.Code, reason string) {

@@ -149,7 +149,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	}
 	isFailover := !latest.hasReplied && (!latest.isOpen || latest.peer.IsSilent() && !next.IsSilent())
 	if !isFailover {
-		if !h.pool.RetryBudget.AdmitRetry() {
+		if next.isOverloaded() || !h.admitAttempt(latest.peer) {
 			return false
 		}
 		if isRetry {
@@ -208,7 +208,7 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	}
 	ended, earlier := &h.attempts[result.attemptIndex], h.attempts[:result.attemptIndex]
 	ended.isOpen = false
-	if h.mergeReply(result, h.batch, ended.itemIndexes); result.err != nil {
+	if h.mergeReply(ended.peer, result, h.batch, ended.itemIndexes); result.err != nil {
 		h.failure = result.err
 		return false
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -22,6 +23,8 @@ const (
 
 	// maxBacklogAllowance bounds how much a node's recent latency postpones hedges and the detection of its silence.
 	maxBacklogAllowance = 150 * time.Millisecond
+	// overloadDuration is how long after a refusal for an overload a peer is neither hedged nor sent a hedge.
+	overloadDuration = 5 * time.Second
 	// maxLocalAttempts precede one in another region, because the nodes of a region often fail together.
 	maxLocalAttempts = 2
 
@@ -42,7 +45,9 @@ type ranking struct {
 	lossScore, slowScore atomic.Int32
 	// balancedAt is the clock.Time of the last change of slowScore.
 	balancedAt atomic.Int64
-	breaker    circuitBreaker
+	// overloadedAt is the freshness.Moment of the last refusal with lookup.CodeOverloaded.
+	overloadedAt atomic.Uint64
+	breaker      circuitBreaker
 }
 
 func (p *Peer) recordWin() {
@@ -76,7 +81,16 @@ func estimateBacklog(caller *wire.Caller) time.Duration {
 // queue to the next node, so it loses reads only by divertsRead.
 func (p *Peer) isBacklogged() bool {
 	caller := p.link.Load().caller
-	return caller != nil && estimateBacklog(caller) >= max(admission.TargetDelay, caller.MeasureSilence()/2)
+	return caller != nil && estimateBacklog(caller) >= max(admission.MaxOverloadDelay, caller.MeasureSilence()/2)
+}
+
+func (p *Peer) recordOverload() {
+	p.overloadedAt.Store(uint64(freshness.NewMoment(p.pool.clock.Now())))
+}
+
+// isOverloaded serves a client that sends too few reads to measure a backlog.
+func (p *Peer) isOverloaded() bool {
+	return freshness.Moment(p.overloadedAt.Load()).ComputeAge(p.pool.clock.Now()) < overloadDuration
 }
 
 func (p *Peer) estimateLatency() time.Duration {

@@ -43,7 +43,7 @@ type ReadOptions struct {
 // youngest, at or above its floor; values are in memory of their own. Concurrent reads of disjoint items
 // of one batch are safe.
 func (p *Pool) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int, options *ReadOptions) {
-	p.StartBatchRead(ctx, batch, itemIndexes, options, nil).Finish(ctx, batch, itemIndexes)
+	p.StartBatchRead(ctx, batch, itemIndexes, options, nil).Finish(batch, itemIndexes)
 }
 
 // Read is the first attempt of a read. If its peer answers in time it uses no timer and no goroutine, and
@@ -59,6 +59,7 @@ type Read struct {
 }
 
 type readState struct {
+	ctx         context.Context
 	options     *ReadOptions
 	replyBuffer *[]byte
 	timeout     time.Duration
@@ -68,6 +69,8 @@ type readState struct {
 	sentAt     clock.Time
 	outcome    outcome
 	hasOutcome bool
+	// isHedgeAdmitted says that the RetryBudget has admitted the next attempt.
+	isHedgeAdmitted bool
 }
 
 // outcome is the reply (payload), or the alarm or failure (err), of an attempt.
@@ -122,9 +125,9 @@ func (p *Pool) StartRead(ctx context.Context, options *ReadOptions, timeout time
 	r, _ := p.idleReads.Get().(*Read)
 	if r == nil {
 		r = &Read{pool: p, outcomes: make(chan outcome, 2)}
-		r.request.Callback = r.receiveOutcome
+		r.request.Callback, r.request.PostponeAlarm = r.receiveOutcome, r.postponeAlarm
 	}
-	r.options, r.replyBuffer, r.timeout, r.sentAt = options, replyBuffer, timeout, p.clock.Now()
+	r.ctx, r.options, r.replyBuffer, r.timeout, r.sentAt = ctx, options, replyBuffer, timeout, p.clock.Now()
 	if r.peer = options.selectFirstPeer(r.sentAt); r.peer == nil {
 		return r
 	}
@@ -145,11 +148,32 @@ func (r *Read) receiveOutcome(payload []byte, err error) {
 	r.outcomes <- outcome{payload: append(r.replyMemory, payload...), err: err}
 }
 
+// postponeAlarm lets an overdue read sleep while it may not be hedged. In a client that is short of CPU every
+// read is overdue, and waking them would make it later still.
+func (r *Read) postponeAlarm() time.Duration {
+	r.peer.ReportOverdue()
+	elapsed := r.pool.clock.Now().Sub(r.sentAt)
+	if r.ctx.Err() != nil || elapsed >= r.timeout {
+		return 0
+	}
+	if r.isHedgeAdmitted = len(r.options.Peers) > 1 && r.admitAttempt(r.peer); r.isHedgeAdmitted || r.peer.IsSilent() {
+		return 0
+	}
+	return min(elapsed, maxCancellationDelay, limitTimeout(r.ctx, r.timeout-elapsed))
+}
+
+// admitAttempt reports whether a hedge or a retry may follow an attempt on previous.
+func (r *Read) admitAttempt(previous *Peer) bool {
+	wasAdmitted := r.isHedgeAdmitted
+	r.isHedgeAdmitted = false
+	return wasAdmitted || !previous.isOverloaded() && r.pool.RetryBudget.AdmitRetry()
+}
+
 // WaitForReply waits until the first peer replies, fails or is overdue. reply is empty unless it has replied.
-func (r *Read) WaitForReply(ctx context.Context) (reply []byte, sentAt clock.Time) {
-	switch canceled := ctx.Done(); {
+func (r *Read) WaitForReply() (reply []byte, sentAt clock.Time) {
+	switch canceled := r.ctx.Done(); {
 	case r.hasOutcome || r.caller == nil:
-	case canceled == nil || r.request.AlarmDelay <= maxCancellationDelay && limitTimeout(ctx, maxCancellationDelay) == maxCancellationDelay:
+	case canceled == nil || r.request.AlarmDelay <= maxCancellationDelay && limitTimeout(r.ctx, maxCancellationDelay) == maxCancellationDelay:
 		r.outcome, r.hasOutcome = <-r.outcomes, true
 	default:
 		select {
@@ -167,13 +191,19 @@ func (r *Read) Accept() {
 	r.release()
 }
 
+// AcceptOverload is Accept for a reply that refuses every key with lookup.CodeOverloaded.
+func (r *Read) AcceptOverload() {
+	r.peer.recordOverload()
+	r.release()
+}
+
 // FinishWithoutRetry is Finish if the first peer's reply is punctual and final. Otherwise it reports false.
-func (r *Read) FinishWithoutRetry(ctx context.Context, batch *lookup.Batch, itemIndexes []int) bool {
-	if r.WaitForReply(ctx); !r.hasOutcome {
+func (r *Read) FinishWithoutRetry(batch *lookup.Batch, itemIndexes []int) bool {
+	if r.WaitForReply(); !r.hasOutcome {
 		return false
 	}
 	r.outcome.sentAt = r.sentAt
-	switch r.mergeReply(&r.outcome, batch, itemIndexes); r.outcome.progress {
+	switch r.mergeReply(r.peer, &r.outcome, batch, itemIndexes); r.outcome.progress {
 	case progressAnswered:
 		r.Accept()
 	case progressRefused:
@@ -185,12 +215,12 @@ func (r *Read) FinishWithoutRetry(ctx context.Context, batch *lookup.Batch, item
 }
 
 // Finish waits until the items of batch at itemIndexes, which must be those of the request, are answered or refused.
-func (r *Read) Finish(ctx context.Context, batch *lookup.Batch, itemIndexes []int) {
-	if r.FinishWithoutRetry(ctx, batch, itemIndexes) {
+func (r *Read) Finish(batch *lookup.Batch, itemIndexes []int) {
+	if r.FinishWithoutRetry(batch, itemIndexes) {
 		return
 	}
 	h := hedger{Read: r, batch: batch, itemIndexes: itemIndexes}
-	h.run(ctx)
+	h.run(r.ctx)
 	if r.caller == nil || !h.attempts[0].isOpen {
 		r.release()
 	} else {
@@ -209,7 +239,7 @@ func (r *Read) release() {
 }
 
 // mergeReply gives each item the better of its answer and that of reply, and sets reply.progress or reply.err.
-func (r *Read) mergeReply(reply *outcome, batch *lookup.Batch, itemIndexes []int) {
+func (r *Read) mergeReply(peer *Peer, reply *outcome, batch *lookup.Batch, itemIndexes []int) {
 	if reply.err != nil || reply.progress != progressUnknown {
 		return
 	}
@@ -234,6 +264,9 @@ func (r *Read) mergeReply(reply *outcome, batch *lookup.Batch, itemIndexes []int
 			if candidate.State == lookup.StateAnswered && candidate.Moment >= previous.Moment {
 				item.Answer = candidate
 			}
+		}
+		if candidate.Code == lookup.CodeOverloaded && result == progressAnswered {
+			peer.recordOverload()
 		}
 		if isFinalRefusal(&candidate) {
 			result = max(result, progressRefused)

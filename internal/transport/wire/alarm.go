@@ -10,7 +10,8 @@ import (
 var ErrOverdue = errors.New("call is overdue")
 
 const (
-	// minAlarmInterval bounds how often the open calls of a slow connection are scanned.
+	// The open calls of a slow connection are scanned at most every minAlarmInterval, plus intervalPerSlot for each.
+	intervalPerSlot  = 100 * time.Nanosecond
 	minAlarmInterval = time.Millisecond
 	// StallDuration is how late a timer fires after a stall of this process. Replies may then be waiting in
 	// the socket, so the peer gets as long again before it is blamed.
@@ -32,8 +33,8 @@ func (c *Caller) raiseDueAlarms() {
 	now := time.Since(c.origin)
 	if c.isAlarmPostponed = !c.isAlarmPostponed && now-c.nextAlarmAt > StallDuration; c.isAlarmPostponed {
 		c.setAlarmTimerLocked(now + StallDuration)
-	} else if c.nextAlarmAt = c.calls.raiseAlarms(now); c.nextAlarmAt != 0 {
-		c.setAlarmTimerLocked(max(c.nextAlarmAt, now+minAlarmInterval))
+	} else if c.nextAlarmAt = c.calls.raiseAlarms(now, true); c.nextAlarmAt != 0 {
+		c.setAlarmTimerLocked(max(c.nextAlarmAt, now+minAlarmInterval+time.Duration(len(c.calls.slots))*intervalPerSlot))
 	}
 }
 
@@ -41,13 +42,17 @@ func (c *Caller) raiseDueAlarms() {
 func (c *Caller) RaiseAlarms() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.calls.raiseAlarms(math.MaxInt64)
+	c.calls.raiseAlarms(math.MaxInt64, false)
 }
 
 // raiseAlarms signals the calls that are due at now. It returns the time of the next alarm, or zero.
-func (t *callTable) raiseAlarms(now time.Duration) (nextAlarmAt time.Duration) {
+func (t *callTable) raiseAlarms(now time.Duration, mayPostpone bool) (nextAlarmAt time.Duration) {
 	for i := range t.slots {
-		switch slot := &t.slots[i]; {
+		slot := &t.slots[i]
+		if mayPostpone && slot.alarmAt != 0 && slot.alarmAt <= now && slot.postponeAlarm != nil {
+			slot.alarmAt = now + slot.postponeAlarm()
+		}
+		switch {
 		case slot.alarmAt == 0:
 		case slot.alarmAt <= now:
 			slot.alarmAt = 0

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"cmp"
 	"runtime"
 	"time"
 
@@ -25,9 +24,6 @@ const (
 	// FirstServiceMethod starts the methods that only one service uses.
 	FirstServiceMethod Kind = 32
 )
-
-// maxReplyHoldTime bounds how long inline replies wait for the later reads of the same input.
-const maxReplyHoldTime = time.Millisecond
 
 // Call is a received request. It is a small value that may be copied to reply later.
 type Call struct {
@@ -90,19 +86,15 @@ func ServeCalls(conn *Conn, handle func(Call)) { ServeCallGroups(conn, handle, f
 // ServeCallGroups is ServeCalls for a handle that gathers the requests that arrived together. Their
 // payloads stay valid until endGroup returns, which runs before the socket is read again.
 func ServeCallGroups(conn *Conn, handle func(Call), endGroup func()) {
-	// workStartedAt is when the first read since the last flush was taken up, or zero.
-	var queueingDelay, workStartedAt time.Duration
+	var queueingDelay time.Duration
 	for {
 		method, id, payload, err := readCallFrame(conn)
 		if err != nil {
 			return
 		}
-		isHoldOver := false
 		switch call := (Call{Method: method, Payload: payload, QueueingDelay: queueingDelay, conn: conn, id: id}); method {
 		case kindSendTime:
-			now := max(1, time.Since(conn.arrivals.origin))
-			queueingDelay, workStartedAt = now-conn.arrivals.estimateArrival(time.Duration(id)), cmp.Or(workStartedAt, now)
-			isHoldOver = now-workStartedAt >= maxReplyHoldTime
+			queueingDelay = time.Since(conn.arrivals.origin) - conn.arrivals.estimateArrival(time.Duration(id))
 		case MethodPing:
 			call.ReplyInline(nil)
 		default:
@@ -112,10 +104,8 @@ func ServeCallGroups(conn *Conn, handle func(Call), endGroup func()) {
 		if isGroupComplete {
 			endGroup()
 		}
-		if isGroupComplete || isHoldOver || conn.hasLargeOutput.Load() {
-			if workStartedAt = 0; conn.flush() != nil {
-				return
-			}
+		if (isGroupComplete || conn.hasLargeOutput.Load()) && conn.Flush() != nil {
+			return
 		}
 		if isGroupComplete && conn.arrivals.hasBacklog {
 			// A connection with endless input would keep its processor from the streams for 10 ms at a time.

@@ -25,7 +25,8 @@ type callSlot struct {
 
 // openCall is zero in a free slot. Its times count from Caller.origin.
 type openCall struct {
-	callback Callback
+	callback      Callback
+	postponeAlarm func() time.Duration
 	// alarmAt is zero if the call has no alarm, or has had it. sentAt is zero unless it is a read or a ping.
 	alarmAt, sentAt time.Duration
 }

@@ -169,7 +169,7 @@ func (c *Conn) Write(kind Kind, encode Encoder) error {
 	if err != nil {
 		return err
 	}
-	return c.flush()
+	return c.Flush()
 }
 
 // GetReplyMemory returns the Server.ReplyMemory of an accepted connection.
@@ -211,8 +211,8 @@ func (c *Conn) appendFrameLocked(kind Kind, id CallID, encode Encoder) error {
 	return nil
 }
 
-// flush writes all queued frames, unless another goroutine is already doing so.
-func (c *Conn) flush() error {
+// Flush writes all queued frames on the calling goroutine, unless another goroutine is already doing so.
+func (c *Conn) Flush() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isFlushRequested = false; c.isFlushing {
@@ -252,7 +252,7 @@ func (c *Conn) runFlusher() {
 		case <-c.flushRequests:
 			// The goroutines that are ready to run usually add frames, which then share the write call.
 			runtime.Gosched()
-			if c.flush() != nil {
+			if c.Flush() != nil {
 				return
 			}
 		case <-c.closed:

@@ -12,6 +12,8 @@ type ReadRequest struct {
 	Callback Callback
 	// AlarmDelay, unless it is zero, is how long after it is sent the Callback gets ErrOverdue.
 	AlarmDelay time.Duration
+	// PostponeAlarm, if set, runs under the connection's lock when the alarm is due. A positive result delays it.
+	PostponeAlarm func() time.Duration
 
 	next *ReadRequest
 	id   CallID
@@ -50,7 +52,7 @@ func (c *Caller) startQueuedReadsLocked() {
 	for oldest != nil {
 		request := oldest
 		oldest, request.next = request.next, nil
-		call := openCall{callback: request.Callback, sentAt: now}
+		call := openCall{callback: request.Callback, postponeAlarm: request.PostponeAlarm, sentAt: now}
 		if request.AlarmDelay > 0 {
 			call.alarmAt = now + request.AlarmDelay
 		}
