@@ -20,8 +20,6 @@ const (
 	catchUpDuration = time.Second
 	// minImprovement is how much younger a healthy candidate must be than an unhealthy upstream.
 	minImprovement = 50 * time.Millisecond
-	// replicaSearchDuration is how long a lagging bypass stream considers only replicas.
-	replicaSearchDuration = 250 * time.Millisecond
 	// starvationBackoff is how long a bypass stream that has lacked bandwidth does not return to a member.
 	starvationBackoff = time.Minute
 	// resetDelay is how long a reset waits for a candidate whose log reaches the position.
@@ -74,8 +72,17 @@ func (s *selector) isYoung(o *observation) bool {
 
 func (s *selector) isHealthy() bool { return s.isYoung(s.current) }
 
-func (s *selector) isBypassLagging() bool {
-	return usesBypass(s.self.Role) && s.current.Node.Role == topology.RoleSource && !s.isHealthy()
+// isStarved reports whether a member does not send a bypass stream fast enough.
+func (s *selector) isStarved() bool {
+	return s.current != nil && s.current.Node.Role == topology.RoleSource && usesBypass(s.self.Role) &&
+		!s.isHealthy() && (s.isThrottled || s.current.Position > s.position)
+}
+
+// isExcluded keeps a starved stream from the other members, which have the same limit, while a replica may be young.
+func (s *selector) isExcluded(o *observation) bool {
+	return o == s.current || o.Node.Role == topology.RoleSource && s.isStarved() && slices.ContainsFunc(s.observations, func(other *observation) bool {
+		return other.Node.Role != topology.RoleSource && (other.replyCount == 0 || other.wasYoung)
+	})
 }
 
 // isClearlyYounger is the hysteresis that keeps a Follower from flapping, also when every candidate lags.
@@ -112,7 +119,7 @@ func (s *selector) selectUpstream(state streamState) bool {
 	if s.current != nil {
 		if s.isReturnDue(selected) {
 			s.returnedAt, s.returnDelay = s.now, min(2*s.returnDelay, maxReturnDelay)
-		} else if s.isBypassLagging() && (s.isThrottled || s.current.Position > s.position) {
+		} else if s.isStarved() {
 			s.starvedAt = s.now
 		}
 		s.current.discardStatus()
@@ -158,21 +165,11 @@ func (s *selector) selectContinuing() *observation {
 	if best != nil && best.IsLastResort && best.Position <= s.position {
 		best = nil
 	}
-	compareCandidates := func(includesMembers bool) {
-		for _, o := range s.observations {
-			isEligible := o != s.current && !o.IsLastResort && (includesMembers || o.Node.Role != topology.RoleSource)
-			if isEligible && s.canContinue(o) && (best == nil || s.isBetter(o, best)) {
-				best = o
-			}
+	for _, o := range s.observations {
+		if !s.isExcluded(o) && !o.IsLastResort && s.canContinue(o) && (best == nil || s.isBetter(o, best)) {
+			best = o
 		}
 	}
-	// A bypass stream may lag for lack of bandwidth. Every member has the same limit, so replicas come first.
-	if best != nil && s.isBypassLagging() {
-		if compareCandidates(false); best != s.current || s.now.Sub(s.searchStartedAt) < replicaSearchDuration {
-			return best
-		}
-	}
-	compareCandidates(true)
 	return cmp.Or(best, s.current)
 }
 

@@ -26,6 +26,8 @@ type observation struct {
 	// replyCount includes failed calls.
 	replyCount int
 	isPending  bool
+	// wasYoung says that the last reply was within the lag threshold, and had the log.
+	wasYoung bool
 	// isStopped says that the last two replies had the same position.
 	isStopped                    bool
 	askedAt, repliedAt, failedAt time.Time
@@ -63,6 +65,7 @@ func (s *selector) recordStatus(o *observation, status Status, now time.Time) {
 	}
 	o.isStopped = status.Position == o.Position
 	o.Status, o.isPending, o.repliedAt = status, false, now
+	o.wasYoung = o.HasLog && s.isYoung(o)
 	o.replyCount++
 }
 
@@ -90,7 +93,7 @@ func (s *selector) updateSearch() {
 }
 
 func (s *selector) mayPoll(o *observation) bool {
-	return o != s.current && (!o.IsLastResort || s.needsLastResort) && s.now.Sub(o.failedAt) >= failureBackoff
+	return !s.isExcluded(o) && (!o.IsLastResort || s.needsLastResort) && s.now.Sub(o.failedAt) >= failureBackoff
 }
 
 // isSurveyComplete reports whether every candidate but the last resorts has had time to answer in this search.
