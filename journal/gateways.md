@@ -19,8 +19,17 @@ latencies mean little, and no comparison of CPU time was usable.
 Socket reads, writes and dials of the caches' streams, against calm (`TestFleetWideFaultsAddNoTraffic`):
 replica lag: 1.000; start of a gateway lag: 0.262; gateway lag: 1.010; source outage: 0.061.
 
-Replicas now get a frame every 20 ms in place of 4 ms, because no cache waits for them. One concurrent pair of write-only runs gave 0.23
-and 0.24 cores for six replicas, 14% and 12% of all roles, on a machine too busy to hold the rate. That shows nothing; the frame count is the argument.
+The streams of views, builders and shard replicas now carry their changes with the next watermark. Each cell is before and after in one
+concurrent pair of 21 processes, with 6,000 reads and 3,000 writes a second.
+
+| streams that wait for the watermark | TCP segments/s on the builders' ports | on the gateways', commits included | cores |
+| --- | --- | --- | --- |
+| All but the gateways' | 2,132, 1,123 | 3,780, 2,780 | 3.00, 2.69 |
+| All but those and the caches' base streams | 1,992, 1,138 | 3,422, 2,996 | 2.41, 2.32 |
+
+The first row made snapshots across lagging shards slower (`TestBusyKeysOfLaggingShardsAreReadAtOneAsOf` failed 7 of 40 runs), and delays the
+visibility of every write. Heads were exempted after the second: changes that wait at a member are lost with it, and no node could then supply
+a position that a cache had already served.
 The first version lengthened the tick, so the sender also read its log later, and a log shorter than 20 ms of writes cost a snapshot. It now reads at the usual tick.
 
 ## The bandwidth limit

@@ -21,6 +21,7 @@ func (c *tree) startWithLongIntervals(name, table string, upstreams ...*relay) *
 	r := c.newRelay(name, 0)
 	r.follower = c.newFollower(r, stream.ResetToPosition, upstreams...)
 	r.follower.Request.Filter.Tables = []string{table}
+	r.follower.Request.NeedsEveryTick = true
 	r.follower.Request.IdleInterval = stream.ComputeIdleInterval(time.Hour)
 	r.stop = testenv.Serve(c.t, r.env, r.follower.Run)
 	time.Sleep(time.Second)
@@ -41,7 +42,7 @@ func (r *relay) countAdvances() (count int) {
 func TestOnlyChangesAreSentAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)
-		require.InDelta(t, 50, c.startWithLongIntervals("busy", "a", c.first).countAdvances(), 1)
+		require.InDelta(t, 50, c.startWithLongIntervals("busy", "a", c.source).countAdvances(), 1)
 		leaf := c.startWithLongIntervals("lower", "other", c.startWithLongIntervals("upper", "other", c.first))
 		idleInterval := leaf.follower.Request.IdleInterval
 		require.InDelta(t, int(time.Second/idleInterval), leaf.countAdvances(), 1)
@@ -96,7 +97,6 @@ func TestLargeFramesNeedNoLongerLog(t *testing.T) {
 			return nil
 		})
 		follower := c.newFollower(r, stream.ResetToPosition, source)
-		follower.Request.PrefersLargeFrames = true
 		testenv.Serve(t, r.env, follower.Run)
 		time.Sleep(time.Second)
 		require.InDelta(t, 25, r.countAdvances(), 1)

@@ -110,6 +110,7 @@ func (c *tree) newFollower(r *relay, reset stream.ResetMode, upstreams ...*relay
 func (c *tree) startRelay(name string, upstreams ...*relay) *relay {
 	r := c.newRelay(name, 0)
 	r.follower = c.newFollower(r, stream.ResetToPosition, upstreams...)
+	r.follower.Request.NeedsEveryTick = true
 	r.stop = testenv.Serve(c.t, r.env, r.follower.Run)
 	time.Sleep(time.Second)
 	return r

@@ -50,10 +50,10 @@ type Request struct {
 	// From is the subscriber's position. Zero asks for a reset.
 	From  freshness.CommitIndex
 	Reset ResetMode
-	// IdleInterval is the time between frames without changes. Zero stands for ComputeIdleInterval of Budget.
+	// IdleInterval is the time between two watermarks. Zero stands for ComputeIdleInterval of Budget.
 	IdleInterval time.Duration
-	// PrefersLargeFrames holds changes back until the next watermark is due, unless a position is demanded.
-	PrefersLargeFrames bool
+	// NeedsEveryTick asks for changes without the wait for a watermark.
+	NeedsEveryTick bool
 	// Budget is the tightest budget that depends on the stream. It is the priority of a bypass stream.
 	Budget time.Duration
 	// IsBypass marks the request of a cache or a view builder, to which a source member applies max_bypass_bandwidth.
@@ -65,7 +65,7 @@ func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {
 	buffer = appendFilter(buffer, r.Filter)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.From), r.Reset)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.IdleInterval), r.Budget)
-	return codec.AppendBool(codec.AppendBool(buffer, r.IsBypass), r.PrefersLargeFrames)
+	return codec.AppendBool(codec.AppendBool(buffer, r.IsBypass), r.NeedsEveryTick)
 }
 
 func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err error) {
@@ -77,7 +77,7 @@ func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err erro
 	request.From = readIndex(&decoder)
 	request.Reset = ResetMode(decoder.ReadBoundedUint(uint64(ResetToPosition)))
 	request.IdleInterval, request.Budget = decoder.ReadDuration(), decoder.ReadDuration()
-	request.IsBypass, request.PrefersLargeFrames = decoder.ReadBool(), decoder.ReadBool()
+	request.IsBypass, request.NeedsEveryTick = decoder.ReadBool(), decoder.ReadBool()
 	return request, sentAt, decoder.Finish()
 }
 

@@ -133,7 +133,8 @@ type publication struct {
 	probe      atomic.Pointer[receivedProbe]
 	demand     *watch.Value[freshness.Demand]
 	// pending holds what has been selected and not sent.
-	pending change.Segment
+	pending       change.Segment
+	changesSentAt time.Time
 	// hasCaughtUp exempts the frames from the bulk limiter, so they never wait behind a snapshot.
 	hasCaughtUp bool
 }

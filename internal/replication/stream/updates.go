@@ -16,15 +16,18 @@ import (
 )
 
 const (
-	// A busy subscription that has caught up gets one frame for each tick, so frames carry many
-	// transactions. A tick lasts one frameInterval for each subscribersPerInterval subscribers of the node
-	// or each budgetPerInterval of the stream's budget, up to maxTickInterval (journal/stream-pacing.md).
+	// A busy subscription that has caught up reads the log once a tick, and sends what it has read with its next
+	// watermark, unless it has Request.NeedsEveryTick.
+	// A tick lasts one frameInterval for each subscribersPerInterval subscribers of the node
+	// or each budgetPerInterval of the stream's budget, up to maxTickInterval (journal/gateways.md).
 	frameInterval          = 4 * time.Millisecond
-	subscribersPerInterval = 20
+	subscribersPerInterval = 10
 	budgetPerInterval      = 2500 * time.Millisecond
 	maxTickInterval        = 12 * frameInterval
-	// Frames without changes are at least minIdleTickCount ticks apart.
-	minIdleTickCount = 3
+	// Watermarks are at least minIdleTickCount ticks apart.
+	minIdleTickCount = 2
+	// A change is sent at once after pauseIntervalCount idle intervals without one.
+	pauseIntervalCount = 2
 )
 
 func (s *publication) computeIntervals() (tick, idle time.Duration) {
@@ -34,11 +37,13 @@ func (s *publication) computeIntervals() (tick, idle time.Duration) {
 	return tick, min(max(idle, minIdleTickCount*tick), maxIdleInterval)
 }
 
-func (s *publication) areChangesDue() bool {
-	return len(s.pending.Changes) >= targetFrameBytes || len(s.pending.Changes) > 0 && !s.request.PrefersLargeFrames
+// areChangesDue reports whether the pending changes go before the next watermark.
+func (s *publication) areChangesDue(idleInterval time.Duration) bool {
+	byteCount := len(s.pending.Changes)
+	return byteCount >= targetFrameBytes || byteCount > 0 && (s.request.NeedsEveryTick || time.Since(s.changesSentAt) > pauseIntervalCount*idleInterval)
 }
 
-// sendUpdates sends a frame for selected changes, for a demanded position, for the first watermark of
+// sendUpdates sends a frame for changes that are due, for a demanded position, for the first watermark of
 // each idle interval, and otherwise only to show that the connection works.
 func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracker) error {
 	timer := time.NewTimer(keepAliveInterval)
@@ -77,7 +82,7 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
 		period := watermark.Moment / freshness.Moment(idleInterval)
 		switch {
-		case isBehind || s.areChangesDue() || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
+		case isBehind || s.areChangesDue(idleInterval) || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
 			if err := s.sendPending(ctx, watermark); err != nil {
 				return err
 			}
@@ -107,6 +112,9 @@ func waitForEvent(ctx context.Context, timer *time.Timer, deadline time.Time, pr
 
 func (s *publication) sendPending(ctx context.Context, watermark freshness.Watermark) error {
 	segment := s.pending
+	if len(segment.Changes) > 0 {
+		s.changesSentAt = time.Now()
+	}
 	s.pending = change.Segment{From: segment.Through, Through: segment.Through, Changes: segment.Changes[:0]}
 	// The probe and the watermark are loaded before the one clock reading that measures both.
 	probe := s.probe.Load()

@@ -157,7 +157,7 @@ func buildInputRoute(route tableRoute) *tableRoute {
 // addDataset adds the dataset of view, or of the base tables if view is nil, to next.
 func (c *Cache) addDataset(previous, next *layout, view *config.View, budget time.Duration) *dataset {
 	request := stream.Request{
-		Dataset: stream.BaseDataset, Reset: stream.ResetToPosition, IdleInterval: stream.ComputeIdleInterval(budget),
+		Dataset: stream.BaseDataset, Reset: stream.ResetToPosition, NeedsEveryTick: view == nil,
 	}
 	request.Filter.Slots = next.self.Slots
 	role := topology.RoleReplica

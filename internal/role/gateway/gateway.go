@@ -50,7 +50,7 @@ func New(env *environment.Environment) *Gateway {
 		log: &recentLog{Tail: change.NewTail(0, maxLogBytes), tracker: freshness.NewTracker(0)},
 	}
 	g.follower = stream.NewFollower(env, stream.FollowerOptions{
-		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: stream.ResetToPosition},
+		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: stream.ResetToPosition, NeedsEveryTick: true},
 		ListCandidates: g.listCandidates,
 		GetBudget:      func() time.Duration { return env.Config.Load().Paths[0].Limits.Budget },
 		Pool:           g.pool, Sink: g.log, Tracker: g.log.tracker,

@@ -134,8 +134,9 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 // followUpstream returns nil when ctx ends.
 func (s *shard) followUpstream(ctx context.Context, store *storage.Store) error {
 	r := s.replica
+	// A head must not trail the caches, because in a source outage the other nodes get the last changes from it.
 	follower := stream.NewFollower(r.env, stream.FollowerOptions{
-		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: change.Filter{Slots: s.slots}, Reset: stream.ResetToSnapshot, PrefersLargeFrames: true},
+		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: change.Filter{Slots: s.slots}, Reset: stream.ResetToSnapshot, NeedsEveryTick: r.env.Self.IsHead},
 		ListCandidates: s.listCandidates,
 		GetBudget:      r.getTightestBudget,
 		Pool:           r.pool,
