@@ -89,6 +89,8 @@ ceiling of a restored row is above that of every branch that started from it.
 
 ## DDL
 
+[postgres-table-isolation.md](postgres-table-isolation.md) has since replaced the single hash, and the next section.
+
 Relation messages arrive only with the next row, and never for a rewrite, an enum rename or a table swap. An event
 trigger needs a superuser. Each heartbeat instead hashes the `xmin` of the catalog rows that matter, which also
 catches a change that was undone. `relfilenode` is left out, or `TRUNCATE` and `VACUUM FULL` would reload.
