@@ -122,10 +122,13 @@ func (c *cluster) checkAvailability(ctx context.Context) {
 				series.Name, series.FreshCount, series.DegradedCount, series.RefusedCount, series.Refusal))
 		}
 	}
-	if len(failures) > 0 && c.waitUntilReady() == nil && c.processCount.Load() != processCount {
+	if len(failures) == 0 {
+		return
+	}
+	if err := c.waitUntilReady(); err == nil && c.processCount.Load() != processCount {
 		c.checkAvailability(ctx)
-	} else if len(failures) > 0 {
-		c.addFailure("%w", errors.Join(failures...))
+	} else {
+		c.addFailure("%w", errors.Join(append(failures, err)...))
 	}
 }
 
