@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	statusTimeout = 2 * time.Second
 	// listInterval separates two calls of ListCandidates under one topology, which they scan.
 	listInterval = time.Second
-	// failureLogInterval is how long after a failed subscription the candidate's next one is not logged.
+	// failureLogInterval is how long after a failed subscription the candidate's next one is logged only at the debug level.
 	failureLogInterval = 10 * time.Second
 )
 
@@ -124,6 +125,7 @@ func (s *supervisor) updateSubscription(ctx context.Context, state streamState) 
 	} else if request.Reset == ResetNever {
 		return change.ErrTruncated
 	}
+	s.env.Logger.Debug("subscription started", "dataset", request.Dataset, "upstream", selected.Node.Name, "from", request.From, "has_log", selected.HasLog)
 	s.subscription = s.startSubscription(ctx, selected.Node, request)
 	return nil
 }
@@ -138,9 +140,11 @@ func (s *supervisor) stopSubscription() {
 
 func (s *supervisor) failSubscription(cause error) {
 	s.stopSubscription()
-	if failed := s.selector.current; time.Since(failed.failedAt) > failureLogInterval {
-		s.env.Logger.Info("subscription ended", "dataset", s.Request.Dataset, "upstream", failed.Node.Name, "error", cause)
+	failed, level := s.selector.current, slog.LevelDebug
+	if time.Since(failed.failedAt) > failureLogInterval {
+		level = slog.LevelInfo
 	}
+	s.env.Logger.Log(context.Background(), level, "subscription ended", "dataset", s.Request.Dataset, "upstream", failed.Node.Name, "error", cause)
 	s.selector.recordFailure(time.Now())
 }
 

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -169,11 +170,15 @@ func (h processHandler) Enabled(ctx context.Context, level slog.Level) bool {
 	if level >= slog.LevelError {
 		h.process.failDisk()
 	}
-	return !h.process.isTerminated.Load() && h.Handler.Enabled(ctx, level)
+	return !h.process.isTerminated.Load() && h.Handler.Enabled(ctx, max(level, slog.LevelInfo))
 }
 
 // Handle fails the run at a false report of a corrupt store, which a replica rebuilds without an exit.
 func (h processHandler) Handle(ctx context.Context, record slog.Record) error {
+	// Of the debug level, only the changes of upstream help to explain a failure.
+	if record.Level < slog.LevelInfo && !strings.HasPrefix(record.Message, "subscription") {
+		return nil
+	}
 	m := h.process.machine
 	for attribute := range record.Attrs {
 		if err, isError := attribute.Value.Any().(error); isError && errors.Is(err, storage.ErrCorrupt) && !h.process.hasCorruptedDisk {
