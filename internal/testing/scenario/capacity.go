@@ -55,13 +55,14 @@ func (r *run) pinNodes() {
 	}
 }
 
-// findCapacity returns the highest multiple of start that the cluster sustains, and what was measured at it.
-func (r *run) findCapacity(start workload.Rates) (capacity workload.Rates, peak *workload.Interval) {
-	lower, upper, peak := 0.0, math.Inf(1), &workload.Interval{}
+// findCapacity returns the highest multiple of start that the cluster sustains, and every interval that it measured.
+func (r *run) findCapacity(start workload.Rates) (capacity workload.Rates, probes []*workload.Interval) {
+	lower, upper := 0.0, math.Inf(1)
 	for factor := 1.0; upper > searchPrecision*lower && r.ctx.Err() == nil; {
 		rates := scaleRates(start, factor)
-		if interval := r.probeLoad(rates); interval != nil {
-			lower, capacity, peak = factor, rates, interval
+		interval, isSustained := r.probeLoad(rates)
+		if probes = append(probes, interval); isSustained {
+			lower, capacity = factor, rates
 		} else {
 			upper = factor
 		}
@@ -77,27 +78,27 @@ func (r *run) findCapacity(start workload.Rates) (capacity workload.Rates, peak 
 			r.fail(fmt.Errorf("found no capacity between rates=%+v and rates=%+v", start, rates))
 		}
 	}
-	return capacity, peak
+	return capacity, probes
 }
 
-// probeLoad returns nil if the cluster sustains rates in neither of two intervals, and then lets its queues drain.
-func (r *run) probeLoad(rates workload.Rates) *workload.Interval {
+// probeLoad reports whether the cluster sustains rates in one of two intervals. If not, it lets the queues drain.
+func (r *run) probeLoad(rates workload.Rates) (interval *workload.Interval, isSustained bool) {
 	r.setRates(rates)
 	r.sleep(time.Second)
 	for range 2 {
-		interval := r.observe(func() { r.sleep(2 * time.Second) }).Summarize()
+		interval = r.observe(func() { r.sleep(2 * time.Second) }).Summarize()
 		reads, writes := &interval.Reads, &interval.Writes
 		servedCount := reads.FreshCount + writes.FreshCount + writes.ConflictCount
 		if float64(servedCount) >= minFreshShare*float64(reads.CountRequests()+writes.CountRequests()) &&
 			interval.ComputeRate(servedCount) >= computeMinRate(rates.Reads+rates.Writes, interval) &&
 			reads.P99 <= maxCapacityReadLatency && writes.P99 <= maxCapacityWriteLatency {
-			return interval
+			return interval, true
 		}
 	}
 	r.setRates(workload.Rates{})
 	r.sleep(2 * time.Second)
 	r.waitUntilCurrent(regions...)
-	return nil
+	return interval, false
 }
 
 // computeMinRate returns the rate that Poisson arrivals at offeredRate exceed in 999 of 1,000 such intervals,
@@ -147,7 +148,11 @@ func (r *run) overloadWith(kind string, start workload.Rates, selectSeries func(
 	computeGoodput := func(interval *workload.Interval) float64 {
 		return interval.ComputeRate(selectSeries(interval).FreshCount + selectSeries(interval).ConflictCount)
 	}
-	capacity, peak := r.findCapacity(start)
+	capacity, probes := r.findCapacity(start)
+	var peakGoodput float64
+	for _, probe := range probes {
+		peakGoodput = max(peakGoodput, computeGoodput(probe))
+	}
 	measureAt := func(factor float64, delay, duration time.Duration) *workload.Interval {
 		r.setRates(scaleRates(capacity, factor))
 		r.sleep(delay)
@@ -157,8 +162,8 @@ func (r *run) overloadWith(kind string, start workload.Rates, selectSeries func(
 	overload := measureAt(2, 0, r.getDuration(20*time.Second))
 	recovered := selectSeries(measureAt(capacityShare, 2*time.Second, calmDuration))
 	label := "twice the capacity in " + kind
-	r.reportValue("peak goodput of "+kind, computeGoodput(peak), formatCount)
-	r.expectAtLeast(label+": goodput / peak", computeGoodput(overload)/computeGoodput(peak), 0.9, formatShare)
+	r.reportValue("peak goodput of "+kind, peakGoodput, formatCount)
+	r.expectAtLeast(label+": goodput / peak", computeGoodput(overload)/peakGoodput, 0.9, formatShare)
 	r.expectRatio(label+": answered p99", selectSeries(overload).AnsweredP99, calm.AnsweredP99, 3)
 	r.reportValue(label+": never sent by the generator", selectSeries(overload).ComputeShare(selectSeries(overload).DroppedCount), formatShare)
 	r.expectAtLeast(label+", 2-7 s later: served", recovered.ComputeShare(recovered.FreshCount+recovered.ConflictCount), minFreshShare, formatShare)
