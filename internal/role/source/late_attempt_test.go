@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -72,16 +73,22 @@ func (c *cluster) requireLaterWriteSurvives() {
 	require.Equal(c.t, commit.OutcomeCommitted, commitRequest(c.caches[1], guarded).Outcome)
 }
 
+// serveClients returns the addresses at which the caches take commits of the Go client.
+func (c *cluster) serveClients() []string {
+	var addresses []string
+	for _, running := range c.caches {
+		env := testenv.New(c.t, c.network, c.placement, running.env.Self.Name, config.Default())
+		env.Server, env.Self.NodeAddress = clientapi.NewServer(env, nil, running), env.Self.RESPAddress
+		testenv.Serve(c.t, env)
+		addresses = append(addresses, env.Self.RESPAddress)
+	}
+	return addresses
+}
+
 func TestAttemptDelayedBeforeCacheDoesNotCommitAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		var addresses []string
-		for _, running := range c.caches {
-			env := testenv.New(t, c.network, c.placement, running.env.Self.Name, config.Default())
-			env.Server, env.Self.NodeAddress = clientapi.NewServer(env, nil, running), env.Self.RESPAddress
-			testenv.Serve(t, env)
-			addresses = append(addresses, env.Self.RESPAddress)
-		}
+		addresses := c.serveClients()
 		network := &congestedNetwork{Network: c.network}
 		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), freshpath.Options{Addresses: addresses[:1], DialContext: network.Dial})
 		require.NoError(t, err)
@@ -112,5 +119,38 @@ func TestRetryDelayedBeforeSourceDoesNotCommitAgain(t *testing.T) {
 		// An earlier write would make the batch's KnownIndex reveal its age.
 		time.Sleep(congestionDuration - 10*time.Second)
 		c.requireLaterWriteSurvives()
+	})
+}
+
+func TestCommitsFailWithinTimeoutWhileSourceIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commitCount, commitTimeout = 3000, 5 * time.Second
+		c := startClusterWithRelays(t, relayNames)
+		options := freshpath.Options{Addresses: c.serveClients(), DialContext: c.network.Dial, CommitTimeout: commitTimeout}
+		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), options)
+		require.NoError(t, err)
+		for _, running := range c.members {
+			running.stop()
+		}
+		time.Sleep(time.Second)
+		durations, errs := make([]time.Duration, commitCount), make([]error, commitCount)
+		var commits sync.WaitGroup
+		for i := range commitCount {
+			commits.Go(func() {
+				start := time.Now()
+				_, errs[i] = client.NewSession().Commit(t.Context(), freshpath.Set("price:1", nil))
+				durations[i] = time.Since(start)
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		commits.Wait()
+		require.NoError(t, client.Close())
+		for _, err := range errs {
+			require.ErrorIs(t, err, freshpath.ErrUnavailable)
+		}
+		slices.Sort(durations)
+		t.Logf("median=%v slowest=%v", durations[commitCount/2], durations[commitCount-1])
+		require.LessOrEqual(t, durations[commitCount/2], 2100*time.Millisecond)
+		require.LessOrEqual(t, durations[commitCount-1], commitTimeout)
 	})
 }
