@@ -34,6 +34,8 @@ type Caller struct {
 	// The fields below are guarded by Conn.mutex, so that starting a call takes one lock.
 	calls     callTable
 	repliedAt time.Duration
+	// unansweredCount includes abandoned calls.
+	unansweredCount int
 	// alarmTimer serves every call. It is set for nextAlarmAt, unless that is zero.
 	alarmTimer       *time.Timer
 	nextAlarmAt      time.Duration
@@ -98,6 +100,7 @@ func (c *Caller) startCallLocked(method Kind, encode Encoder, call openCall) (Ca
 		c.recordFinishedCalls(1)
 		return noCallID, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
+	c.unansweredCount++
 	if call.alarmAt != 0 && (c.nextAlarmAt == 0 || call.alarmAt < c.nextAlarmAt) {
 		c.setAlarmTimerLocked(call.alarmAt)
 	}
@@ -186,6 +189,7 @@ func (c *Caller) takeCallbacks(replies []receivedReply) {
 		}
 	}
 	c.repliedAt = now
+	c.unansweredCount -= len(replies)
 	c.latency.store(latency)
 	c.recordFinishedCalls(finishedCount)
 }

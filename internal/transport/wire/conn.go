@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 )
 
 const (
@@ -57,6 +58,8 @@ type Conn struct {
 	// arrivals is set on an accepted connection, and pacer on one that a client has dialed.
 	arrivals *arrivalEstimator
 	pacer    *pacer
+	// hasSendBuffer says that the socket is the kernel's, so a small write to an empty one does not block.
+	hasSendBuffer bool
 
 	mutex         sync.Mutex
 	output, spare []byte
@@ -75,15 +78,31 @@ type Conn struct {
 }
 
 func newConn(socket net.Conn) *Conn {
+	var input io.Reader = socket
+	if encrypted, isEncrypted := socket.(*tlsconn.Conn); isEncrypted {
+		input = recordReader{encrypted}
+	}
 	c := &Conn{
 		socket:        socket,
-		reader:        bufio.NewReaderSize(socket, readBufferBytes),
+		reader:        bufio.NewReaderSize(input, readBufferBytes),
 		payloadLimit:  maxHelloBytes,
 		flushRequests: make(chan struct{}, 1),
 		closed:        make(chan struct{}),
 	}
 	go c.runFlusher()
 	return c
+}
+
+// recordReader returns all TLS records that have been received, and not only the first, so that their calls form one group.
+type recordReader struct{ *tlsconn.Conn }
+
+func (r recordReader) Read(plaintext []byte) (int, error) {
+	firstCount, err := r.Conn.Read(plaintext)
+	if err != nil {
+		return firstCount, err
+	}
+	restCount, err := r.ReadFed(plaintext[firstCount:])
+	return firstCount + restCount, err
 }
 
 // ReadFrame returns the next frame. The payload is valid until the next call.
@@ -220,21 +239,26 @@ func (c *Conn) Flush() error {
 	}
 	c.isFlushing = true
 	for len(c.output) > 0 && c.closeCause == nil {
-		frames := c.output
-		c.output, c.spare, c.writingBytes = c.spare[:0], nil, len(frames)
-		c.hasLargeOutput.Store(false)
-		c.mutex.Unlock()
-		c.writeFrames(frames)
-		c.mutex.Lock()
-		if c.writingBytes = 0; c.closeCause == nil {
-			c.outputMemory.Resize(len(c.output))
-		}
-		if cap(frames) <= 2*maxRetainedBytes {
-			c.spare = frames
-		}
+		c.writeOutputLocked()
 	}
 	c.isFlushing = false
 	return c.closeCause
+}
+
+// writeOutputLocked releases the lock during one write call. The caller has set isFlushing.
+func (c *Conn) writeOutputLocked() {
+	frames := c.output
+	c.output, c.spare, c.writingBytes = c.spare[:0], nil, len(frames)
+	c.hasLargeOutput.Store(false)
+	c.mutex.Unlock()
+	c.writeFrames(frames)
+	c.mutex.Lock()
+	if c.writingBytes = 0; c.closeCause == nil {
+		c.outputMemory.Resize(len(c.output))
+	}
+	if cap(frames) <= 2*maxRetainedBytes {
+		c.spare = frames
+	}
 }
 
 func (c *Conn) writeFrames(frames []byte) {
