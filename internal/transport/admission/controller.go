@@ -30,7 +30,7 @@ const (
 	backlogInterval  = 100 * time.Millisecond
 	// It ends after an overloadInterval with fewer than one refusal in minRefusalDivisor reads, or in which
 	// most reads were punctual.
-	overloadInterval  = 500 * time.Millisecond
+	overloadInterval  = 250 * time.Millisecond
 	minRefusalDivisor = 16
 	// Growth is gradual up to burstLoad times the capacity. Beyond that, it is a burst or a pause.
 	burstLoad = 8
@@ -115,7 +115,7 @@ func (c *Controller) detectOverload(elapsed time.Duration) bool {
 	m := &c.current
 	if c.isOverloaded || !m.isStanding() || !c.previous.isStanding() {
 		c.standingTime, c.peakDelay, c.gradualGrowth = interval, 0, 0
-		return elapsed < 2*overloadInterval && m.refusedCount*minRefusalDivisor > m.readCount && 2*m.lateCount > m.readCount
+		return elapsed < maxStandingDelay && m.refusedCount*minRefusalDivisor > m.readCount && 2*m.lateCount > m.readCount
 	}
 	if c.standingTime += min(elapsed, 2*interval); c.standingTime >= backlogInterval && 2*m.backlogCount > m.readCount {
 		return true

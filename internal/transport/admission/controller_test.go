@@ -90,3 +90,18 @@ func TestQuietConnectionIsServedAndDoesNotHideOverload(t *testing.T) {
 		require.Equal(t, 10, s.refusalCount)
 	})
 }
+
+func TestQueueThatGrowsByRepeatedStallsIsAnOverload(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *modelServer) {
+		const stall = 100 * time.Millisecond
+		var delays []time.Duration
+		for range 100 {
+			time.Sleep(stall)
+			s.offerLoad(0.8, 200*time.Millisecond)
+			delays = append(delays, s.delays...)
+		}
+		require.Less(t, slices.Max(delays), 3*stall)
+		// The stalls leave half of the 20 s.
+		require.Greater(t, len(delays), 80_000)
+	})
+}

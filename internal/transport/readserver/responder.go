@@ -66,9 +66,10 @@ type responder struct {
 	asyncReader lookup.AsyncReader
 	replyMemory *memory.Budget
 	// group gathers calls. It is nil without any.
-	group *callGroup
+	group          *callGroup
+	groupStartedAt time.Time
 	// holdStartedAt is when the first unsent reply was queued, if isHolding.
-	holdStartedAt clock.Time
+	holdStartedAt time.Time
 	isHolding     bool
 
 	// pendingCalls reaches only a worker that is idle.
@@ -108,8 +109,12 @@ func (g *callGroup) release() {
 func (r *responder) addCall(call wire.Call) {
 	decoder := codec.NewDecoder(call.Payload)
 	header, keyCount := lookup.ReadRequestHeader(&decoder)
-	timeout := cmp.Or(header.Timeout, lookup.MaxDuration) - call.QueueingDelay
-	if !r.Admission.AdmitReads(call.QueueingDelay, 1) {
+	if r.group == nil {
+		r.groupStartedAt = time.Now()
+	}
+	queueingDelay := r.groupStartedAt.Sub(call.ArrivedAt)
+	timeout := cmp.Or(header.Timeout, lookup.MaxDuration) - queueingDelay
+	if !r.Admission.AdmitReads(queueingDelay, 1) {
 		refuseCall(call, keyCount, lookup.CodeOverloaded, admission.RefusalReason)
 		return
 	}
@@ -119,7 +124,8 @@ func (r *responder) addCall(call wire.Call) {
 	}
 	if header.Timeout = 0; r.group != nil && (header != r.group.batch.GetHeader() || len(r.group.batch.Items)+keyCount > maxGroupKeys) {
 		r.answerGroup()
-		r.flushHeldReplies()
+		r.groupStartedAt = time.Now()
+		r.flushHeldReplies(r.groupStartedAt)
 	}
 	if r.group == nil {
 		r.group = newCallGroup(header)
@@ -139,8 +145,8 @@ func (r *responder) addCall(call wire.Call) {
 	r.group.calls = append(r.group.calls, groupedCall{Call: call, start: start, end: len(batch.Items), timeout: timeout})
 }
 
-func (r *responder) flushHeldReplies() {
-	if now := r.Clock.Now(); !r.isHolding {
+func (r *responder) flushHeldReplies(now time.Time) {
+	if !r.isHolding {
 		r.holdStartedAt, r.isHolding = now, true
 	} else if now.Sub(r.holdStartedAt) >= maxReplyHoldTime {
 		// A failure closes the connection, which the next read reports.

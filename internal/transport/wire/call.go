@@ -30,8 +30,8 @@ type Call struct {
 	Method Kind
 	// Payload is valid only until the handler returns.
 	Payload []byte
-	// QueueingDelay is how long a MethodRead call has waited in the socket and for a processor.
-	QueueingDelay time.Duration
+	// ArrivedAt estimates when a MethodRead call reached this host.
+	ArrivedAt time.Time
 
 	conn *Conn
 	id   CallID
@@ -86,15 +86,15 @@ func ServeCalls(conn *Conn, handle func(Call)) { ServeCallGroups(conn, handle, f
 // ServeCallGroups is ServeCalls for a handle that gathers the requests that arrived together. Their
 // payloads stay valid until endGroup returns, which runs before the socket is read again.
 func ServeCallGroups(conn *Conn, handle func(Call), endGroup func()) {
-	var queueingDelay time.Duration
+	arrivedAt := time.Now()
 	for {
 		method, id, payload, err := readCallFrame(conn)
 		if err != nil {
 			return
 		}
-		switch call := (Call{Method: method, Payload: payload, QueueingDelay: queueingDelay, conn: conn, id: id}); method {
+		switch call := (Call{Method: method, Payload: payload, ArrivedAt: arrivedAt, conn: conn, id: id}); method {
 		case kindSendTime:
-			queueingDelay = time.Since(conn.arrivals.origin) - conn.arrivals.estimateArrival(time.Duration(id))
+			arrivedAt = conn.arrivals.estimateArrival(time.Duration(id))
 		case MethodPing:
 			call.ReplyInline(nil)
 		default:

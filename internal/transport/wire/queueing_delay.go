@@ -59,8 +59,8 @@ func (e *arrivalEstimator) Read(data []byte) (int, error) {
 	return byteCount, err
 }
 
-// estimateArrival returns how long after origin the reads that were sent at sendTime arrived.
-func (e *arrivalEstimator) estimateArrival(sendTime time.Duration) time.Duration {
+// estimateArrival returns when the reads that were sent at sendTime arrived.
+func (e *arrivalEstimator) estimateArrival(sendTime time.Duration) time.Time {
 	arrivedAt := sendTime + e.offset
 	switch {
 	case e.sendTime == 0:
@@ -70,7 +70,7 @@ func (e *arrivalEstimator) estimateArrival(sendTime time.Duration) time.Duration
 	}
 	arrivedAt = min(max(arrivedAt, e.notBefore), e.notAfter)
 	e.sendTime, e.offset, e.hasEmptied = sendTime, arrivedAt-sendTime, false
-	return arrivedAt
+	return e.origin.Add(arrivedAt)
 }
 
 // appendSendTimeLocked dates the reads that follow. Their own frames report a failure of the connection.
