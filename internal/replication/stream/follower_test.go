@@ -334,3 +334,18 @@ func TestFeedAboveBypassBandwidthMovesToReplica(t *testing.T) {
 		})
 	}
 }
+
+// The tightest budget less its delivery reserve is 1.75 s.
+func TestStoppedStreamCrossesGapWithinBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.first.env.InjectedLag.Store(time.Minute)
+		time.Sleep(100 * time.Millisecond)
+		synctest.Wait()
+		c.second.Reset(c.second.tracker.Load().Position)
+		for range 40 {
+			time.Sleep(100 * time.Millisecond)
+			require.Less(t, c.leaf.computeAge(), 1750*time.Millisecond)
+		}
+	})
+}

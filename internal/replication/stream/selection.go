@@ -189,12 +189,14 @@ func (s *selector) isBetter(o, best *observation) bool {
 }
 
 // selectAcrossGap returns a candidate to reset from, or a last resort. It returns nil unless continuing is
-// nil, or is past the budget while a younger candidate lacks the log after the position.
+// nil, or has stopped or is past the budget while a younger candidate lacks the log after the position.
 func (s *selector) selectAcrossGap(continuing *observation) (best *observation) {
 	isImprovement := func(o *observation) bool {
 		return (o.HasLog || o.Position > s.position) && (continuing == nil || s.isClearlyYounger(o, continuing))
 	}
-	hasGap := (continuing == nil || s.computeAge(continuing) > s.budget && continuing.Position <= s.position) &&
+	isExhausted := continuing == nil ||
+		continuing.Position <= s.position && (s.computeAge(continuing) > s.budget || s.isStopped && s.computeAge(continuing) > s.getThreshold())
+	hasGap := isExhausted &&
 		slices.ContainsFunc(s.observations, func(o *observation) bool { return !o.IsLastResort && !o.HasLog && isImprovement(o) })
 	if !hasGap {
 		s.gapSince = time.Time{}
