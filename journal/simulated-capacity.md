@@ -36,3 +36,6 @@ Without gateways, just before commit da11104:
 | Fresh | 100%, also in the catch-up | 100% from 1 s after the watermark |
 | Read p99 | 46 ms (calm: 48 ms) | 69 ms (calm: 66 ms) |
 | Other | No role's packets above 1.0x of calm | 305 writes a second from 2 s after the watermark |
+
+With gateways and the earlier hedging code, the one run of the lag still collapsed: a p99 of 6.6x, and 78% fresh in the catch-up, with a replica and a cache
+saturated. I did not trace it. Since the rewrite of routing around one retry budget (2e0b2d2), nine seeds of nine pass.

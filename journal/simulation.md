@@ -103,6 +103,12 @@ has since stopped committing batches: it ingests tables, and a row stays in its 
 | b32d680 | 1 to 10,000 | 3: the panic during `Open` (7091, 7764) and the half-open connection (6804). Both are fixed. |
 | fd0f2fa | 1 to 4,643 | 0. The run ended at its time limit. |
 
+## What it found in the design with gateways
+| fault | cause |
+| --- | --- |
+| A healthy cluster without gateways refuses reads if `max_bypass_bandwidth` is too low (4 of 400 seeds) | A cache stayed for seconds on a member whose frames waited for bandwidth. The member now says so, and the cache moves to a replica. |
+| Reads are refused for 2 s after a burst larger than the log | Two heads followed each other, and crossed the gap only after the whole budget. A stream that has stopped now crosses it at the lag threshold. |
+
 ## Open
 No failure is without a diagnosis, but 10,000 seeds have yet to pass on one commit.
 
