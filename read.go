@@ -132,7 +132,7 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 		return err
 	}
 	c := s.client
-	c.hotSlots.sampleRead(keys, 1)
+	c.hotSlots.sampleRead(keys, len(c.routes.Load().routes))
 	var option ReadOption
 	for _, next := range options {
 		option.budget, option.scope = cmp.Or(next.budget, option.budget), max(next.scope, option.scope)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -82,19 +81,7 @@ func (c *Client) buildRouteTable(description *discovery.Description) (*routeTabl
 		next.rotations = rotateFallbacks(next.readOptions)
 		table.routes = append(table.routes, next)
 	}
-	table.restrictToSubset(int(subsetCount.Add(1)))
 	return table, nil
-}
-
-const subsetSize = 2
-
-var subsetCount atomic.Int64
-
-// restrictToSubset sends every slot to one of subsetSize caches, which forward the keys of other shards.
-func (t *routeTable) restrictToSubset(subsetIndex int) {
-	for slot := range t.routeIndexes {
-		t.routeIndexes[slot] = uint16((subsetIndex*subsetSize + slot*subsetSize/len(t.routeIndexes)) % len(t.routes))
-	}
 }
 
 func rotateFallbacks(options routing.ReadOptions) []routing.ReadOptions {
