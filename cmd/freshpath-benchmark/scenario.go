@@ -6,7 +6,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/testing/benchmark"
+	"github.com/betterfield/freshpath/internal/testing/executable"
 	"github.com/betterfield/freshpath/internal/testing/scenario"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
@@ -48,7 +48,7 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 	}
 	defer func() { _ = os.RemoveAll(directory) }()
 	if c.Executable == "" {
-		if c.Executable, err = benchmark.BuildExecutable(ctx, directory); err != nil {
+		if c.Executable, err = executable.Build(ctx, directory); err != nil {
 			return err
 		}
 	}

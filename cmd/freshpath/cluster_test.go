@@ -20,7 +20,7 @@ func writeConfig(t *testing.T, budget string) string {
 
 func (c *testCluster) waitForValue(key, expected string) {
 	c.t.Helper()
-	waitUntil(c.t, key+" had the value "+expected, func() bool {
+	poller.WaitUntil(c.t, key+" had the value "+expected, func() bool {
 		output, _ := c.runCommand("get --raw " + key)
 		return output == expected
 	})
@@ -38,7 +38,7 @@ func TestConfigApplyNamesHazardsAndUnconfirmedNodes(t *testing.T) {
 	cluster.requireSuccess("fault kill cache")
 	cluster.requireFailure("config apply --timeout 5s "+writeConfig(t, "8s"), "cache-r1-0: down")
 	cluster.requireSuccess("fault restart cache")
-	waitUntil(t, "the cache had the new configuration", func() bool { return cluster.fetchStatus("cache-r1-0").Config == 3 })
+	poller.WaitUntil(t, "the cache had the new configuration", func() bool { return cluster.fetchStatus("cache-r1-0").Config == 3 })
 }
 
 func TestRestartAppliesConfigurationAndPorts(t *testing.T) {
@@ -74,7 +74,7 @@ func TestNodesJoinFromASeedAndTakeOver(t *testing.T) {
 	cluster.requireFailure("topology apply "+writeFile(t, original), "start from `freshpath topology show`")
 	cluster.joinNode(topology.RoleReplica, "r1", "replica-r1-0")
 	member, _ := cluster.joinNode(topology.RoleSource, "r1", "source-r1-0")
-	waitUntil(t, "the new member was the only voter", func() bool {
+	poller.WaitUntil(t, "the new member was the only voter", func() bool {
 		voters, _ := cluster.fetchStatus(member.Name).Details["voters"].([]any)
 		return len(voters) == 1 && voters[0] == member.Name
 	})
@@ -100,7 +100,7 @@ func TestHostsRunOneGeneratedTopology(t *testing.T) {
 		startProcess(t, "cluster", "host", "--topology", topologyFile, "--host", host, "--dir", cluster.directory)
 	}
 	waitUntilReady := func() {
-		waitUntil(t, "every node was ready", func() bool {
+		poller.WaitUntil(t, "every node was ready", func() bool {
 			output, _ := cluster.runCommand("status")
 			return strings.Contains(output, "4 of 4 nodes are ready")
 		})
@@ -119,7 +119,7 @@ func TestHostsRunOneGeneratedTopology(t *testing.T) {
 	process, err := os.FindProcess(pid)
 	require.NoError(t, err)
 	require.NoError(t, process.Kill())
-	waitUntil(t, "the replica had a new process", func() bool { return findReplicaPID() != pid })
+	poller.WaitUntil(t, "the replica had a new process", func() bool { return findReplicaPID() != pid })
 	waitUntilReady()
 	cluster.waitForValue("price:a", "1")
 }

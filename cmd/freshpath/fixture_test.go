@@ -3,10 +3,8 @@ package main
 import (
 	"bytes"
 	"context"
-	"errors"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,14 +18,14 @@ import (
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
-const (
-	// runsCommandVariable makes the test binary act as freshpath. Child processes inherit it.
-	runsCommandVariable = "FRESHPATH_TEST_RUNS_COMMAND"
-	// waitTimeout is generous because other packages' tests share the cores.
-	waitTimeout = 2 * time.Minute
-)
+// runsCommandVariable makes the test binary act as freshpath. Child processes inherit it.
+const runsCommandVariable = "FRESHPATH_TEST_RUNS_COMMAND"
+
+var poller = testenv.Poller{Timeout: testcluster.WaitTimeout, Interval: 50 * time.Millisecond}
 
 func TestMain(m *testing.M) {
 	if os.Getenv(runsCommandVariable) != "" {
@@ -48,12 +46,9 @@ func newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 // runProcess returns standard output and standard error together.
 func runProcess(t *testing.T, arguments ...string) (output string, exitCode int) {
 	t.Helper()
-	content, err := newCommand(t, arguments...).CombinedOutput()
-	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
-		return string(content), exit.ExitCode()
-	}
+	executable, err := os.Executable()
 	require.NoError(t, err)
-	return string(content), 0
+	return testcluster.RunProgram(t, executable, arguments...)
 }
 
 // startProcess returns a function that stops the process, which also runs when the test ends.
@@ -75,18 +70,8 @@ func startProcess(t *testing.T, arguments ...string) (stop func()) {
 	return stop
 }
 
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(50 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timeout=%v passed before %s", waitTimeout, description)
-	}
-}
-
 func writeFile(t *testing.T, content string) string {
-	t.Helper()
-	fileName := filepath.Join(t.TempDir(), "input.yaml")
-	require.NoError(t, os.WriteFile(fileName, []byte(content), 0o600))
-	return fileName
+	return testcluster.WriteFile(t, "input.yaml", content)
 }
 
 func findFreePort(t *testing.T, portCount int) string {
@@ -109,10 +94,7 @@ func startCluster(t *testing.T, options localcluster.Options) *testCluster {
 		options.Directory = t.TempDir()
 	}
 	options.AllowsFaults = true
-	cluster, err := localcluster.Start(t.Context(), options)
-	require.NoError(t, err)
-	t.Cleanup(cluster.Stop)
-	return &testCluster{Cluster: cluster, t: t, directory: options.Directory, options: options}
+	return &testCluster{Cluster: testcluster.Start(t, options), t: t, directory: options.Directory, options: options}
 }
 
 // restartSupervisor stops the cluster and starts it on the same directory, as `cluster up` does.
@@ -171,7 +153,7 @@ func (c *testCluster) joinNode(role topology.Role, region, replacedName string) 
 	expected := topology.Node{Role: role}
 	basePort, _ := strconv.Atoi(port)
 	expected.AssignAddresses("localhost", basePort)
-	waitUntil(c.t, "the new "+string(role)+" was active", func() bool {
+	poller.WaitUntil(c.t, "the new "+string(role)+" was active", func() bool {
 		placement := c.fetchTopology()
 		_, hasReplaced := placement.FindNode(replacedName)
 		joined, _ = settings.FindByAddress(placement, expected.NodeAddress)

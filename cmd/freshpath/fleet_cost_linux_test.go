@@ -19,6 +19,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
@@ -96,12 +97,10 @@ func BenchmarkFleetCost(b *testing.B) {
 		shape.Sources, shape.Regions, shape.Replicas, shape.Caches = 5, 3, 3, 10
 		b.Run(fmt.Sprint(shape.CountNodes(), "_nodes"), func(b *testing.B) {
 			startedAt := time.Now()
-			cluster, err := localcluster.Start(b.Context(), localcluster.Options{
+			cluster := testcluster.Start(b, localcluster.Options{
 				Directory: b.TempDir(), Shape: shape, ReadyTimeout: time.Minute, AllowsFaults: true,
 				RoundTrips: []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 80 * time.Millisecond},
 			})
-			require.NoError(b, err)
-			defer cluster.Stop()
 			fmt.Printf("\n%d nodes are ready after %.1fs\n", shape.CountNodes(), time.Since(startedAt).Seconds())
 			manifest := cluster.GetManifest()
 			printCosts(b, "idle", manifest)
@@ -111,7 +110,7 @@ func BenchmarkFleetCost(b *testing.B) {
 			load := startLoad(b, manifest, workload.Rates{Reads: 2000, Writes: 500})
 			defer load.stop()
 			printLoadedCosts(b, "load", manifest, load.driver)
-			_, err = cluster.InjectFault(b.Context(), localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica", Duration: time.Minute})
+			_, err := cluster.InjectFault(b.Context(), localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica", Duration: time.Minute})
 			require.NoError(b, err)
 			printLoadedCosts(b, "bypass", manifest, load.driver)
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 // frontEnd reads keys, or writes value to each of them in one transaction.
@@ -25,7 +26,7 @@ type frontEnd struct {
 
 func listFrontEnds(t *testing.T, cache localcluster.ManifestNode) map[string]frontEnd {
 	ctx := t.Context()
-	redisClient := redis.NewClient(&redis.Options{Addr: cache.RESPAddress, MaxRetries: -1, ReadTimeout: waitTimeout, WriteTimeout: waitTimeout})
+	redisClient := redis.NewClient(&redis.Options{Addr: cache.RESPAddress, MaxRetries: -1, ReadTimeout: testcluster.WaitTimeout, WriteTimeout: testcluster.WaitTimeout})
 	t.Cleanup(func() { _ = redisClient.Close() })
 	client, err := freshpath.Dial(ctx, freshpath.Options{Addresses: []string{cache.RESPAddress}})
 	require.NoError(t, err)
@@ -94,7 +95,7 @@ func TestEveryFrontEndHasTheSameLimits(t *testing.T) {
 	reply := sendRequest(t, security.Access{}, c.GetManifest().Nodes[0].HTTPAddress, "GET /healthz", "", "Cookie", strings.Repeat("c", 72<<10))
 	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, reply.statusCode)
 	// The condition shows that no refused transaction has written its first key.
-	waitUntil(t, "the condition was decided", func() bool {
+	poller.WaitUntil(t, "the condition was decided", func() bool {
 		output, exitCode := c.runCommand("delete rec:0 --if-version 0")
 		require.NotEqual(t, exitConflict, exitCode, output)
 		return exitCode == 0

@@ -112,7 +112,7 @@ func (r *loadRun) checkHistory() {
 }
 
 func (c *testCluster) findLeader() (name string) {
-	waitUntil(c.t, "the source had a leader", func() bool {
+	poller.WaitUntil(c.t, "the source had a leader", func() bool {
 		return slices.ContainsFunc(c.fetchTopology().ListHolders(topology.RoleSource, keyspace.AllSlots), func(member topology.Node) bool {
 			name = member.Name
 			return c.fetchStatus(name).IsLeader()
@@ -142,7 +142,7 @@ func TestMembershipUnderLoad(t *testing.T) {
 			run.runStep(fmt.Sprint("drain and activate a ", role), func() {
 				cluster.requireSuccess("topology drain " + name)
 				cluster.requireSuccess("fault restart " + name)
-				waitUntil(t, name+" was ready", func() bool { return cluster.fetchStatus(name).IsReady })
+				poller.WaitUntil(t, name+" was ready", func() bool { return cluster.fetchStatus(name).IsReady })
 				require.EqualValues(t, topology.StateDrained, cluster.fetchStatus(name).State)
 				cluster.requireSuccess("topology activate " + name)
 			})
@@ -157,7 +157,7 @@ func TestMembershipUnderLoad(t *testing.T) {
 				name = cluster.findLeader()
 			}
 			joined, _ := cluster.joinNode(role, "r2", name)
-			waitUntil(t, name+" did not vote", func() bool {
+			poller.WaitUntil(t, name+" did not vote", func() bool {
 				voters, _ := cluster.fetchStatus(joined.Name).Details["voters"].([]any)
 				return !slices.Contains(voters, any(name))
 			})
@@ -168,7 +168,7 @@ func TestMembershipUnderLoad(t *testing.T) {
 	run.runStep("kill a head and replace it", func() {
 		head := cluster.fetchStatus("replica-r1-2").Details["upstream"].(string)
 		cluster.requireSuccess("fault kill " + head)
-		waitUntil(t, "the replica followed another head", func() bool {
+		poller.WaitUntil(t, "the replica followed another head", func() bool {
 			upstream, _ := cluster.fetchStatus("replica-r1-2").Details["upstream"].(string)
 			return upstream != "" && upstream != head
 		})

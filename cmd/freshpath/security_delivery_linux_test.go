@@ -33,7 +33,7 @@ func TestExpiredReplyIsDroppedUnderTLS(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			// A busy machine can refuse the read, and such a short reply is delivered.
-			waitUntil(t, "the connection was reset", func() bool {
+			poller.WaitUntil(t, "the connection was reset", func() bool {
 				socket, err := tls.Dial("tcp", client.address, c.clientConfig)
 				require.NoError(t, err)
 				defer func() { _ = socket.Close() }()

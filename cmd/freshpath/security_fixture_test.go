@@ -17,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 // securedCluster runs each command through --address, so that it has only the access of its token.
@@ -89,7 +90,7 @@ func (c *securedCluster) addCredential(t *testing.T, arguments string) (token st
 
 func (c *securedCluster) dialRedis(t *testing.T, options redis.Options) *redis.Client {
 	options.Addr, options.TLSConfig, options.MaxRetries = c.cache.RESPAddress, c.clientConfig, -1
-	options.DialTimeout, options.ReadTimeout, options.WriteTimeout = waitTimeout, waitTimeout, waitTimeout
+	options.DialTimeout, options.ReadTimeout, options.WriteTimeout = testcluster.WaitTimeout, testcluster.WaitTimeout, testcluster.WaitTimeout
 	client := redis.NewClient(&options)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
@@ -131,7 +132,7 @@ func sendRequest(t *testing.T, access security.Access, address, line, body strin
 // retryUntilSuccess repeats a request that a busy machine may refuse as stale or unavailable.
 func retryUntilSuccess(t *testing.T, request func() error) {
 	t.Helper()
-	waitUntil(t, "a request succeeded", func() bool {
+	poller.WaitUntil(t, "a request succeeded", func() bool {
 		err := request()
 		if err != nil {
 			require.NotRegexp(t, "NOAUTH|NOPERM", err.Error())

@@ -23,6 +23,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -96,7 +97,7 @@ func checkRedisAccess(t *testing.T, c *securedCluster, shopToken string) {
 func exchangeText(t *testing.T, socket net.Conn, input string) string {
 	t.Helper()
 	defer func() { _ = socket.Close() }()
-	require.NoError(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testcluster.WaitTimeout)))
 	_, err := io.WriteString(socket, input)
 	require.NoError(t, err)
 	output, err := io.ReadAll(socket)
@@ -109,7 +110,7 @@ func checkRedisCLI(t *testing.T, c *securedCluster, shopToken string) {
 		t.Skip("no redis-cli with TLS is on PATH")
 	}
 	host, port, _ := net.SplitHostPort(c.cache.RESPAddress)
-	waitUntil(t, "redis-cli read the value", func() bool {
+	poller.WaitUntil(t, "redis-cli read the value", func() bool {
 		command := exec.Command("redis-cli", "--tls", "--cacert", c.getSecurityPath(security.AuthorityFileName), "-h", host, "-p", port, "GET", "price:a")
 		command.Env = append(os.Environ(), "REDISCLI_AUTH="+shopToken)
 		output, err := command.CombinedOutput()
@@ -172,12 +173,12 @@ func checkHTTPAccess(t *testing.T, c *securedCluster, shopToken, monitorToken st
 		require.True(t, reply.statusCode == http.StatusOK || strings.Contains(reply.body, map[int]string{401: `"code":"NOAUTH"`, 403: `"code":"NOPERM"`}[reply.statusCode]), reply.body)
 	}
 	shop := security.Access{TLSConfig: c.clientConfig, Token: shopToken}
-	waitUntil(t, "HTTP served the value", func() bool {
+	poller.WaitUntil(t, "HTTP served the value", func() bool {
 		reply := sendRequest(t, shop, c.cache.HTTPAddress, "GET /v1/keys/price:a", "")
 		require.Equal(t, "no-store", reply.header.Get("Cache-Control"))
 		return reply.body == "349"
 	})
-	waitUntil(t, "HTTP saved a value", func() bool {
+	poller.WaitUntil(t, "HTTP saved a value", func() bool {
 		return sendRequest(t, shop, c.cache.HTTPAddress, "PUT /v1/keys/order:4", "x").statusCode == http.StatusOK
 	})
 	require.NotContains(t, sendRequest(t, shop, c.cache.HTTPAddress, "GET /v1/settings", "").body, "token_sha256")
@@ -262,10 +263,10 @@ func checkRevocation(t *testing.T, c *securedCluster, shopToken string) {
 	c.adminToken = c.addCredential(t, "operator --admin")
 	c.requireAllowed(t, c.adminToken, "credential revoke --timeout 1m shop")
 	c.requireAllowed(t, c.adminToken, "credential revoke --timeout 1m admin")
-	require.NoError(t, socket.SetReadDeadline(time.Now().Add(waitTimeout)))
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(testcluster.WaitTimeout)))
 	_, err = socket.Read(make([]byte, 1))
 	require.True(t, err != nil && !errors.Is(err, os.ErrDeadlineExceeded), "the idle connection stayed open: %v", err)
-	waitUntil(t, "the Go client reported the revocation", func() bool {
+	poller.WaitUntil(t, "the Go client reported the revocation", func() bool {
 		_, err := shop.Get(t.Context(), "price:a")
 		require.Error(t, err)
 		return errors.Is(err, freshpath.ErrUnauthorized)
@@ -280,7 +281,7 @@ func checkRevocation(t *testing.T, c *securedCluster, shopToken string) {
 func checkJoin(t *testing.T, c *securedCluster) {
 	startProcess(t, "node", "--seed", "https://"+c.cache.HTTPAddress, "--name", "joined", "--role", "cache", "--region", "r1",
 		"--base-port", findFreePort(t, 3), "--data-dir", t.TempDir(), "--identity-dir", c.GetManifest().IdentityDirectory)
-	waitUntil(t, "the node had joined", func() bool {
+	poller.WaitUntil(t, "the node had joined", func() bool {
 		for line := range strings.Lines(c.requireAllowed(t, c.adminToken, "status")) {
 			if strings.HasPrefix(line, "joined") && strings.Contains(line, " ready") && !strings.Contains(line, "not ready") && !strings.Contains(line, "joining") {
 				return true

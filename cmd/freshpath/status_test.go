@@ -32,7 +32,7 @@ func TestMonitoringOnSecuredCluster(t *testing.T) {
 	})
 	t.Run("page", func(t *testing.T) {
 		require.Equal(t, http.StatusUnauthorized, sendRequest(t, c.loadAccess(t, ""), c.cache.HTTPAddress, "GET /", "").statusCode)
-		waitUntil(t, "the page had surveyed every node over TLS", func() bool {
+		poller.WaitUntil(t, "the page had surveyed every node over TLS", func() bool {
 			page := sendRequest(t, monitorAccess, c.cache.HTTPAddress, "GET /", "")
 			require.Equal(t, http.StatusOK, page.statusCode, page.body)
 			return strings.Contains(page.body, "No failure found")

@@ -13,13 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
-	"github.com/betterfield/freshpath/internal/store/volatile"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 func startRedis(t *testing.T) *redis.Client {
-	if _, err := exec.LookPath("redis-server"); err != nil {
-		t.Skip("redis-server is not on PATH")
-	}
+	testcluster.RequireProgram(t, "redis-server")
 	socket := filepath.Join(t.TempDir(), "socket")
 	server := exec.CommandContext(t.Context(), "redis-server", "--port", "0", "--unixsocket", socket, "--save", "")
 	require.NoError(t, server.Start())
@@ -53,22 +51,13 @@ func TestMigration(t *testing.T) {
 	var rows bytes.Buffer
 	require.NoError(t, exporter{client: original}.exportTables(ctx, []string{"price", "stock"}, &rows))
 
-	directory, executable := t.TempDir(), filepath.Join(t.TempDir(), "freshpath")
-	output, err := exec.CommandContext(ctx, "go", "build", "-o", executable, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		Directory: directory, Executable: executable, Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1},
-	})
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		cluster.Stop()
-		if store, err := volatile.OpenStore(); err == nil {
-			require.NoError(t, store.Remove(cluster.GetManifest().SelectNodes("source", "")[0].DataDirectory))
-		}
+	directory, executable := t.TempDir(), testcluster.BuildExecutable(t)
+	cluster := testcluster.Start(t, localcluster.Options{
+		Directory: directory, Executable: executable, Shape: testcluster.SmallestShape,
 	})
 	command := exec.CommandContext(ctx, executable, "import", "-", "--format", "jsonl", "--dir", directory, "--checkpoint-dir", t.TempDir())
 	command.Stdin = &rows
-	output, err = command.CombinedOutput()
+	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
 	// A connection's write puts its later reads of those paths after the import.

@@ -19,17 +19,10 @@ import (
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
-	"github.com/betterfield/freshpath/internal/store/volatile"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 var formField = regexp.MustCompile(`<input type="\w+" name="(\w+)" value="([^"]*)"`)
-
-func buildBinary(t *testing.T) string {
-	executable := filepath.Join(t.TempDir(), "freshpath")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return executable
-}
 
 // browser is one shopper of a shop on a running cluster.
 type browser struct {
@@ -42,16 +35,9 @@ type browser struct {
 
 func startShop(t *testing.T, executable, configFile, postgresURL string, isSecure bool) *browser {
 	directory := t.TempDir()
-	cluster, err := localcluster.Start(t.Context(), localcluster.Options{
-		Directory: directory, IsSecure: isSecure, Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1},
+	cluster := testcluster.Start(t, localcluster.Options{
+		Directory: directory, IsSecure: isSecure, Shape: testcluster.SmallestShape,
 		ConfigFile: configFile, AllowsFaults: true, Executable: executable, NodeEnvironment: []string{"FRESHPATH_POSTGRES_URL=" + postgresURL},
-	})
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		cluster.Stop()
-		if store, err := volatile.OpenStore(); err == nil {
-			require.NoError(t, store.Remove(cluster.GetManifest().SelectNodes("source", "")[0].DataDirectory))
-		}
 	})
 	var caFile, tokenFile string
 	if isSecure {
@@ -61,6 +47,7 @@ func startShop(t *testing.T, executable, configFile, postgresURL string, isSecur
 		require.NoError(t, os.WriteFile(tokenFile, token, 0o600))
 	}
 	b := &browser{t: t, cluster: cluster}
+	var err error
 	b.options, err = loadOptions(cluster.GetManifest().ListRESPAddresses(""), caFile, tokenFile)
 	require.NoError(t, err)
 	handler, closeShop, err := openShop(t.Context(), b.options, postgresURL)
@@ -144,7 +131,7 @@ func (b *browser) checkCheckout(changePrice func(cents string)) {
 }
 
 func TestCheckoutOnEmbeddedSource(t *testing.T) {
-	executable := buildBinary(t)
+	executable := testcluster.BuildExecutable(t)
 	t.Run("plaintext", func(t *testing.T) { checkEmbeddedCheckout(t, executable, false) })
 	t.Run("secured", func(t *testing.T) { checkEmbeddedCheckout(t, executable, true) })
 }
@@ -162,7 +149,7 @@ func checkEmbeddedCheckout(t *testing.T, executable string, isSecure bool) {
 
 // TestCheckoutOnPostgres follows README.md.
 func TestCheckoutOnPostgres(t *testing.T) {
-	server, executable := pgtest.StartServer(t, "wal_level = logical"), buildBinary(t)
+	server, executable := pgtest.StartServer(t, "wal_level = logical"), testcluster.BuildExecutable(t)
 	postgresURL := pgtest.FormatURL(server) + "&password=secret"
 	schema, err := os.ReadFile("schema.sql")
 	require.NoError(t, err)

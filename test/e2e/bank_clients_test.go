@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 const bankRequestTimeout = time.Second
@@ -201,7 +202,7 @@ func listBankPrograms(t *testing.T) map[string][]string {
 		t.Logf("Python and TypeScript take part only with %s=1", requiresClientsVariable)
 		return nil
 	}
-	output, exitCode := runProgram(t, "node", "../../clients/typescript/node_modules/typescript/bin/tsc", "--project", "../../clients/typescript")
+	output, exitCode := testcluster.RunProgram(t, "node", "../../clients/typescript/node_modules/typescript/bin/tsc", "--project", "../../clients/typescript")
 	require.Zero(t, exitCode, output)
 	return map[string][]string{
 		"python":     {"python3", "../../clients/python/tests/bank.py"},

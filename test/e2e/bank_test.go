@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 var (
@@ -86,7 +87,7 @@ func (l *bankLog) hasEnoughRecords(clientName, bankName string) bool {
 }
 
 func TestBankTransfersKeepTheTotal(t *testing.T) {
-	c := startCluster(t, t.TempDir(), "--config", writeFile(t, "freshpath.yaml", bankConfig), "--faults",
+	c := startCluster(t, t.TempDir(), "--config", testcluster.WriteFile(t, "freshpath.yaml", bankConfig), "--faults",
 		"--regions", "1", "--shards", "3", "--replicas", "1", "--caches", "2", "--views", "0", "--gateways", "2")
 	banks := []bank{newBank("prices", "price"), newBank("stock", "stock"), newBank("mixed", "price", "stock", "order")}
 	session := c.dialSession()
@@ -101,7 +102,7 @@ func TestBankTransfersKeepTheTotal(t *testing.T) {
 		require.NoError(t, err)
 	}
 	for _, node := range c.listNodes("") {
-		waitUntil(t, node.Name+" had the accounts", func() bool { return fetchStatus(t.Context(), node).AppliedIndex >= openedAt })
+		poller.WaitUntil(t, node.Name+" had the accounts", func() bool { return fetchStatus(t.Context(), node).AppliedIndex >= openedAt })
 	}
 
 	log := &bankLog{t: t, auditCounts: map[string]int{}, transferCounts: map[string]int{}, wrongSums: map[string][]int{}}
@@ -130,7 +131,7 @@ func TestBankTransfersKeepTheTotal(t *testing.T) {
 	c.injectRandomFaults(rand.New(rand.NewPCG(*bankSeedFlag, 0)), *bankDurationFlag)
 	for _, name := range clientNames {
 		for _, b := range banks {
-			waitUntil(t, name+" had used bank "+b.Name, func() bool { return t.Failed() || log.hasEnoughRecords(name, b.Name) })
+			poller.WaitUntil(t, name+" had used bank "+b.Name, func() bool { return t.Failed() || log.hasEnoughRecords(name, b.Name) })
 		}
 	}
 }

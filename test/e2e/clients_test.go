@@ -8,6 +8,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 // longBudgets keep a slow machine from refusing reads in tests that are not about time.
@@ -19,7 +21,7 @@ paths:
 `
 
 func TestStockClientsReadAndWrite(t *testing.T) {
-	c := startCluster(t, t.TempDir(), "--config", writeFile(t, "freshpath.yaml", longBudgets),
+	c := startCluster(t, t.TempDir(), "--config", testcluster.WriteFile(t, "freshpath.yaml", longBudgets),
 		"--sources", "1", "--regions", "1", "--shards", "2", "--replicas", "1", "--caches", "1")
 	cache := c.listNodes("cache")[0]
 
@@ -57,11 +59,11 @@ func checkGoRedis(t *testing.T, client redis.UniversalClient, prefix string) {
 }
 
 func checkRedisCLI(t *testing.T, cache manifestNode, flags []string) {
-	requireProgram(t, "redis-cli")
+	testcluster.RequireProgram(t, "redis-cli")
 	host, port, err := net.SplitHostPort(cache.RESPAddress)
 	require.NoError(t, err)
 	runRedisCLI := func(arguments ...string) []string {
-		output, exitCode := runProgram(t, "redis-cli", append(append([]string{"-h", host, "-p", port}, flags...), arguments...)...)
+		output, exitCode := testcluster.RunProgram(t, "redis-cli", append(append([]string{"-h", host, "-p", port}, flags...), arguments...)...)
 		require.Zero(t, exitCode, output)
 		return strings.Fields(output)
 	}
@@ -69,22 +71,22 @@ func checkRedisCLI(t *testing.T, cache manifestNode, flags []string) {
 	require.Equal(t, []string{"OK"}, runRedisCLI("SET", key, "1"))
 	index := runRedisCLI("FCOMMIT", "SET", key, "2")[0]
 	require.Equal(t, []string{"fresh", "2", index}, runRedisCLI("FGET", key, "AFTER", index)[:3])
-	waitUntil(t, "GET returned the new value", func() bool { return strings.Join(runRedisCLI("GET", key), "") == "2" })
+	poller.WaitUntil(t, "GET returned the new value", func() bool { return strings.Join(runRedisCLI("GET", key), "") == "2" })
 }
 
 func checkCurl(t *testing.T, cache manifestNode) {
-	requireProgram(t, "curl")
+	testcluster.RequireProgram(t, "curl")
 	url := "http://" + cache.HTTPAddress + "/v1/keys/price:curl"
 	runCurl := func(arguments ...string) string {
-		output, exitCode := runProgram(t, "curl", append([]string{"-si", "--noproxy", "*", url}, arguments...)...)
+		output, exitCode := testcluster.RunProgram(t, "curl", append([]string{"-si", "--noproxy", "*", url}, arguments...)...)
 		require.Zero(t, exitCode, output)
 		return output
 	}
 	require.Regexp(t, `^HTTP/1.1 20\d`, runCurl("-X", "PUT", "-d", "349"))
-	waitUntil(t, "GET returned the value", func() bool { return strings.HasSuffix(runCurl(), "\r\n\r\n349") })
+	poller.WaitUntil(t, "GET returned the value", func() bool { return strings.HasSuffix(runCurl(), "\r\n\r\n349") })
 	require.Regexp(t, `(?s)Age: \d+\r\n.*Cache-Control: .*s-maxage=\d+`, runCurl())
 	require.Regexp(t, `^HTTP/1.1 20\d`, runCurl("-X", "DELETE"))
-	waitUntil(t, "GET returned 404", func() bool { return strings.HasPrefix(runCurl(), "HTTP/1.1 404") })
+	poller.WaitUntil(t, "GET returned 404", func() bool { return strings.HasPrefix(runCurl(), "HTTP/1.1 404") })
 }
 
 func checkCommandLine(t *testing.T, c *cluster) {
@@ -96,7 +98,7 @@ func checkCommandLine(t *testing.T, c *cluster) {
 	}
 	requireExit(3, "absent", "get", "price:command")
 	requireExit(0, "committed at index", "set", "price:command", "5")
-	waitUntil(t, "get returned the value", func() bool {
+	poller.WaitUntil(t, "get returned the value", func() bool {
 		output, _ := c.runCommand("get", "--raw", "price:command")
 		return output == "5"
 	})

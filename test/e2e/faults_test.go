@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 const shortBudgets = `
@@ -20,7 +21,7 @@ paths:
 
 func startFaultCluster(t *testing.T, directory string) *cluster {
 	t.Helper()
-	return startCluster(t, directory, "--faults", "--config", writeFile(t, "freshpath.yaml", shortBudgets),
+	return startCluster(t, directory, "--faults", "--config", testcluster.WriteFile(t, "freshpath.yaml", shortBudgets),
 		"--regions", "1", "--replicas", "1", "--caches", "1")
 }
 
@@ -43,7 +44,7 @@ func TestSourceOutageAppliesEachPolicyAndLosesNothing(t *testing.T) {
 	_, err := session.Get(t.Context(), "order:1")
 	require.ErrorIs(t, err, freshpath.ErrStale)
 	time.Sleep(time.Second)
-	waitUntil(t, "stock was answered", func() bool {
+	poller.WaitUntil(t, "stock was answered", func() bool {
 		outageDuration := time.Since(killedAt)
 		stock, err := session.Get(t.Context(), "stock:1")
 		if errors.Is(err, freshpath.ErrStale) {
@@ -67,7 +68,7 @@ func TestSourceOutageAppliesEachPolicyAndLosesNothing(t *testing.T) {
 	}
 
 	restarted := startFaultCluster(t, directory).dialSession()
-	waitUntil(t, "the restarted cluster served the last write", func() bool {
+	poller.WaitUntil(t, "the restarted cluster served the last write", func() bool {
 		result, err := restarted.Get(t.Context(), "order:1")
 		return err == nil && string(result.Value) == "b"
 	})
@@ -84,7 +85,7 @@ func TestFaultActionsTakeEffectAndEnd(t *testing.T) {
 		return -1
 	}
 	waitForReplica := func() {
-		waitUntil(t, "the replica was current", func() bool { age := getReplicaAge(); return age >= 0 && age < 500*time.Millisecond })
+		poller.WaitUntil(t, "the replica was current", func() bool { age := getReplicaAge(); return age >= 0 && age < 500*time.Millisecond })
 	}
 	for _, fault := range [][2]string{
 		{"lag replica 2s", "lag replica 0"},
@@ -94,7 +95,7 @@ func TestFaultActionsTakeEffectAndEnd(t *testing.T) {
 	} {
 		waitForReplica()
 		c.injectFault(fault[0])
-		waitUntil(t, fault[0]+" aged the replica", func() bool { return getReplicaAge() > time.Second })
+		poller.WaitUntil(t, fault[0]+" aged the replica", func() bool { return getReplicaAge() > time.Second })
 		c.injectFault(fault[1])
 	}
 	waitForReplica()
@@ -113,8 +114,8 @@ func TestFaultActionsTakeEffectAndEnd(t *testing.T) {
 }
 
 func TestConfigurationErrorNamesFileLineAndField(t *testing.T) {
-	file := writeFile(t, "bad.yaml", "paths:\n  prices: {tables: [price], budget: soon, policy: escalate}\n")
-	output, exitCode := runProgram(t, getBinary(t), "cluster", "up", "--dir", t.TempDir(), "--config", file)
+	file := testcluster.WriteFile(t, "bad.yaml", "paths:\n  prices: {tables: [price], budget: soon, policy: escalate}\n")
+	output, exitCode := testcluster.RunProgram(t, getBinary(t), "cluster", "up", "--dir", t.TempDir(), "--config", file)
 	require.Equal(t, 1, exitCode)
 	require.Regexp(t, `bad\.yaml:2.*paths\.prices\.budget`, output)
 }

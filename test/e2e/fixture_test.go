@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -19,23 +17,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/testing/executable"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
-const (
-	// waitTimeout is generous because other packages' tests share the cores.
-	waitTimeout = 2 * time.Minute
-	pollPeriod  = 20 * time.Millisecond
-)
+var poller = testenv.Poller{Timeout: testcluster.WaitTimeout, Interval: 20 * time.Millisecond}
 
 var (
 	buildDirectory string
-	buildBinary    = sync.OnceValues(func() (string, error) {
-		binary := filepath.Join(buildDirectory, "freshpath")
-		if output, err := exec.CommandContext(context.Background(), "go", "build", "-o", binary, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput(); err != nil {
-			return "", fmt.Errorf("go build: %w: %s", err, output)
-		}
-		return binary, nil
-	})
+	buildBinary    = sync.OnceValues(func() (string, error) { return executable.Build(context.Background(), buildDirectory) })
 )
 
 func TestMain(m *testing.M) {
@@ -52,38 +43,6 @@ func getBinary(t *testing.T) string {
 	binary, err := buildBinary()
 	require.NoError(t, err)
 	return binary
-}
-
-// runProgram returns the program's standard output and standard error together.
-func runProgram(t *testing.T, program string, arguments ...string) (output string, exitCode int) {
-	t.Helper()
-	content, err := exec.CommandContext(t.Context(), program, arguments...).CombinedOutput()
-	if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited {
-		return string(content), exit.ExitCode()
-	}
-	require.NoError(t, err)
-	return string(content), 0
-}
-
-func requireProgram(t *testing.T, program string) {
-	t.Helper()
-	if _, err := exec.LookPath(program); err != nil {
-		t.Skipf("%s is not on PATH", program)
-	}
-}
-
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isDone(); time.Sleep(pollPeriod) {
-		require.True(t, time.Now().Before(deadline), "timeout=%v passed before %s", waitTimeout, description)
-	}
-}
-
-func writeFile(t *testing.T, name, content string) string {
-	t.Helper()
-	path := filepath.Join(t.TempDir(), name)
-	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	return path
 }
 
 // manifestNode is an element of cluster.json.
@@ -114,7 +73,7 @@ func startCluster(t *testing.T, directory string, flags ...string) *cluster {
 	require.NoError(t, c.supervisor.Start())
 	go func() { c.exited <- c.supervisor.Wait(); close(c.exited) }()
 	t.Cleanup(c.stop)
-	waitUntil(t, "cluster.json was written", func() bool {
+	poller.WaitUntil(t, "cluster.json was written", func() bool {
 		if len(c.exited) > 0 {
 			t.Fatalf("cluster up exited: %s", &c.output)
 		}
@@ -148,7 +107,7 @@ func (c *cluster) listNodes(role string) (nodes []manifestNode) {
 // runCommand runs a subcommand of freshpath against the cluster.
 func (c *cluster) runCommand(subcommand string, arguments ...string) (output string, exitCode int) {
 	c.t.Helper()
-	return runProgram(c.t, getBinary(c.t), append([]string{subcommand, "--dir", c.directory}, arguments...)...)
+	return testcluster.RunProgram(c.t, getBinary(c.t), append([]string{subcommand, "--dir", c.directory}, arguments...)...)
 }
 
 func (c *cluster) injectFault(action string) {
@@ -159,12 +118,9 @@ func (c *cluster) injectFault(action string) {
 
 func (c *cluster) dialSession() *freshpath.Session {
 	c.t.Helper()
-	client, err := freshpath.Dial(c.t.Context(), freshpath.Options{
+	return testcluster.DialClient(c.t, freshpath.Options{
 		Addresses: []string{c.listNodes("cache")[0].RESPAddress}, CommitTimeout: 30 * time.Second,
-	})
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = client.Close() })
-	return client.NewSession()
+	}).NewSession()
 }
 
 // nodeStatus is the document of /v1/status.
@@ -190,7 +146,7 @@ func fetchStatus(ctx context.Context, node manifestNode) (status nodeStatus) {
 // waitForValue waits until key is answered fresh, and requires the value expected.
 func waitForValue(t *testing.T, session *freshpath.Session, key, expected string) {
 	t.Helper()
-	waitUntil(t, key+" was fresh", func() bool {
+	poller.WaitUntil(t, key+" was fresh", func() bool {
 		result, err := session.Get(t.Context(), key)
 		if err == nil {
 			require.Equal(t, expected, string(result.Value))

@@ -13,11 +13,13 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 func startCaches(t *testing.T, cacheCount int, configuration string) *cluster {
 	t.Helper()
-	return startCluster(t, t.TempDir(), "--faults", "--config", writeFile(t, "freshpath.yaml", configuration),
+	return startCluster(t, t.TempDir(), "--faults", "--config", testcluster.WriteFile(t, "freshpath.yaml", configuration),
 		"--sources", "1", "--regions", "1", "--replicas", "1", "--caches", fmt.Sprint(cacheCount))
 }
 
@@ -25,7 +27,7 @@ func dialSocket(t *testing.T, address string) net.Conn {
 	t.Helper()
 	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
 	require.NoError(t, err)
-	require.NoError(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testcluster.WaitTimeout)))
 	t.Cleanup(func() { _ = socket.Close() })
 	return socket
 }
@@ -76,7 +78,7 @@ func TestWriteInPausedCacheDoesNotOverwriteLaterOne(t *testing.T) {
 	for _, socket := range waiting {
 		require.Regexp(t, "^-UNAVAILABLE|^HTTP/1.1 503", readLine(t, socket))
 	}
-	waitUntil(t, "the resumed cache committed", func() bool { return readLine(t, sendText(t, respSocket, "SET price:other 1\r\n")) == "+OK\r\n" })
+	poller.WaitUntil(t, "the resumed cache committed", func() bool { return readLine(t, sendText(t, respSocket, "SET price:other 1\r\n")) == "+OK\r\n" })
 	require.Equal(t, "+OK\r\n", readLine(t, sendText(t, session, "SET price:other 2\r\n")))
 	reply, err := io.ReadAll(sendText(t, session, "GET price:k\r\nQUIT\r\n"))
 	require.NoError(t, err)

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 // requiresClientsVariable turns a skipped library into a failure. .ci/clients sets it.
@@ -31,7 +32,7 @@ func requireInstalled(t *testing.T, description string, command ...string) {
 }
 
 func startLibraryCluster(t *testing.T, flags ...string) *cluster {
-	return startCluster(t, t.TempDir(), append(flags, "--config", writeFile(t, "freshpath.yaml", longBudgets),
+	return startCluster(t, t.TempDir(), append(flags, "--config", testcluster.WriteFile(t, "freshpath.yaml", longBudgets),
 		"--sources", "1", "--regions", "1", "--shards", "2", "--replicas", "1", "--caches", "1", "--faults")...)
 }
 
@@ -105,7 +106,7 @@ func checkRedisBenchmark(t *testing.T, c *cluster, address string) {
 	host, port, err := net.SplitHostPort(address)
 	require.NoError(t, err)
 	runBenchmark := func(arguments string) (string, int) {
-		return runProgram(t, "redis-benchmark", append([]string{"-h", host, "-p", port, "-q", "-n", "200"}, strings.Fields(arguments)...)...)
+		return testcluster.RunProgram(t, "redis-benchmark", append([]string{"-h", host, "-p", port, "-q", "-n", "200"}, strings.Fields(arguments)...)...)
 	}
 	for _, arguments := range []string{"-t ping", "SET price:benchmark 5", "-r 100 GET price:__rand_int__", "--cluster -P 4 -r 100 FGET price:{tag}:__rand_int__"} {
 		output, exitCode := runBenchmark(arguments)
@@ -113,7 +114,7 @@ func checkRedisBenchmark(t *testing.T, c *cluster, address string) {
 		require.Contains(t, output, "requests per second")
 		require.NotContains(t, output, "WARNING")
 	}
-	waitUntil(t, "the benchmark's write was read", func() bool {
+	poller.WaitUntil(t, "the benchmark's write was read", func() bool {
 		output, _ := c.runCommand("get", "--raw", "price:benchmark")
 		return output == "5"
 	})

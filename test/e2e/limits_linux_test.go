@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -51,10 +52,10 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 		for range connectionCount {
 			sendRequest()
 		}
-		waitUntil(t, "a client that does not read was dropped", func() bool { return !slices.Equal(earlierMetrics, readDropMetrics()) })
+		poller.WaitUntil(t, "a client that does not read was dropped", func() bool { return !slices.Equal(earlierMetrics, readDropMetrics()) })
 		time.Sleep(2 * time.Second)
 		waitForValue(t, session, "price:small", "1")
-		waitUntil(t, "a client that reads got a large reply", func() bool {
+		poller.WaitUntil(t, "a client that reads got a large reply", func() bool {
 			results, err := session.GetMany(t.Context(), keys)
 			return err == nil && !slices.ContainsFunc(results, func(result freshpath.Result) bool { return len(result.Value) != 1<<20 })
 		})
@@ -69,11 +70,11 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 
 func TestIdleConnectionsLeaveDescriptorsForStorageAndPeers(t *testing.T) {
 	const descriptorLimit = 256
-	c := startCluster(t, t.TempDir(), "--secure", "--faults", "--config", writeFile(t, "freshpath.yaml", longBudgets),
+	c := startCluster(t, t.TempDir(), "--secure", "--faults", "--config", testcluster.WriteFile(t, "freshpath.yaml", longBudgets),
 		"--sources", "1", "--regions", "1", "--replicas", "1", "--caches", "1")
 	require.NoError(t, unix.Prlimit(c.supervisor.Process.Pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil))
 	writeAndRead := func(value string) {
-		waitUntil(t, "value="+value+" was written and read", func() bool {
+		poller.WaitUntil(t, "value="+value+" was written and read", func() bool {
 			_, exitCode := c.runCommand("set", "price:a", value)
 			output, _ := c.runCommand("get", "--raw", "price:a")
 			return exitCode == 0 && output == value

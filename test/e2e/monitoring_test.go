@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 var runsAlertTest = flag.Bool("alerts", false, "run TestFailuresFireAlerts, which takes about 2 minutes")
@@ -149,7 +150,7 @@ func writeFeedBatch(ctx context.Context, session *freshpath.Session) {
 }
 
 func startMonitoredCluster(t *testing.T) *cluster {
-	c := startCluster(t, t.TempDir(), "--faults", "--gateways", "1", "--replicas", "1", "--caches", "1", "--config", writeFile(t, "config.yaml", monitoringConfig))
+	c := startCluster(t, t.TempDir(), "--faults", "--gateways", "1", "--replicas", "1", "--caches", "1", "--config", testcluster.WriteFile(t, "config.yaml", monitoringConfig))
 	session := c.dialSession()
 	_, err := session.Commit(t.Context(), freshpath.Set("price:a", []byte("1")), freshpath.Set("stock:a", []byte("2")))
 	require.NoError(t, err)
@@ -174,7 +175,7 @@ func runFailureCase(t *testing.T, c *cluster, failure failureCase, check func())
 	for i := 0; i < 16 && failure.sendRequest != nil; i++ {
 		session := c.dialSession()
 		senders.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(pollPeriod) {
+			for ; ctx.Err() == nil; time.Sleep(poller.Interval) {
 				failure.sendRequest(ctx, session)
 			}
 		})
@@ -187,7 +188,7 @@ func waitForOutput(t *testing.T, c *cluster, commandLine, pattern string) {
 	var output string
 	defer func() { t.Logf("freshpath %s\n%s", commandLine, output) }()
 	arguments := strings.Fields(commandLine)
-	waitUntil(t, commandLine+" printed "+pattern, func() bool {
+	poller.WaitUntil(t, commandLine+" printed "+pattern, func() bool {
 		output, _ = c.runCommand(arguments[0], arguments[1:]...)
 		return regexp.MustCompile(pattern).MatchString(output)
 	})
@@ -243,10 +244,10 @@ func TestFailuresFireAlerts(t *testing.T) {
 	if !*runsAlertTest {
 		t.Skip("it needs -alerts")
 	}
-	requireProgram(t, "prometheus")
+	testcluster.RequireProgram(t, "prometheus")
 	c := startMonitoredCluster(t)
 	server := startPrometheus(t, c)
-	waitUntil(t, "no alert was pending or firing", func() bool { return server.countSeries(t, "ALERTS") == 0 })
+	poller.WaitUntil(t, "no alert was pending or firing", func() bool { return server.countSeries(t, "ALERTS") == 0 })
 	for _, failure := range failureCases {
 		hasStates := func(alertNames []string, isFiring bool) bool {
 			for _, name := range alertNames {
@@ -257,13 +258,13 @@ func TestFailuresFireAlerts(t *testing.T) {
 			return true
 		}
 		// A restart is a change between two samples, so Prometheus needs one of each repaired node first.
-		waitUntil(t, "every node was current before "+failure.name, func() bool {
+		poller.WaitUntil(t, "every node was current before "+failure.name, func() bool {
 			return failure.continuesPrecedingFault || server.countSeries(t, "freshpath:node_current == 1") == len(c.listNodes(""))
 		})
-		waitUntil(t, fmt.Sprintf("alerts=%v were resolved", failure.expectedAlerts), func() bool { return hasStates(failure.expectedAlerts, false) })
+		poller.WaitUntil(t, fmt.Sprintf("alerts=%v were resolved", failure.expectedAlerts), func() bool { return hasStates(failure.expectedAlerts, false) })
 		startedAt := time.Now()
 		runFailureCase(t, c, failure, func() {
-			waitUntil(t, fmt.Sprintf("%s fired alerts=%v without alerts=%v", failure.name, failure.expectedAlerts, failure.absentAlerts), func() bool {
+			poller.WaitUntil(t, fmt.Sprintf("%s fired alerts=%v without alerts=%v", failure.name, failure.expectedAlerts, failure.absentAlerts), func() bool {
 				return hasStates(failure.expectedAlerts, true) && hasStates(failure.absentAlerts, false)
 			})
 			t.Logf("%s fired %v after %.1fs", failure.name, failure.expectedAlerts, time.Since(startedAt).Seconds())
@@ -271,7 +272,7 @@ func TestFailuresFireAlerts(t *testing.T) {
 	}
 	server.checkDashboardQueries(t)
 	causeViewFailures(t, c, func(alertName, _ string) {
-		waitUntil(t, alertName+" fired", func() bool { return server.isFiring(t, alertName) })
+		poller.WaitUntil(t, alertName+" fired", func() bool { return server.isFiring(t, alertName) })
 	})
 	require.Zero(t, server.countSeries(t, `ALERTS{alertname="FreshpathSourceOutage"}`))
 	require.NotContains(t, fetchURL(t.Context(), "http://"+string(server)+"/api/v1/rules").body, `"health":"err"`)

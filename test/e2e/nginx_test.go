@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 // nginxConfig takes a directory, the listen address and the cache's address. It has one process, which
@@ -28,15 +29,15 @@ http {
 }`
 
 func TestNginxServesNoHitPastBudget(t *testing.T) {
-	requireProgram(t, "nginx")
+	testcluster.RequireProgram(t, "nginx")
 	const budget = 4 * time.Second
-	configFile := writeFile(t, "config.yaml", fmt.Sprintf("paths: {prices: {tables: [price], budget: %[1]v, policy: escalate}, stock_levels: {tables: [stock], budget: %[1]v, policy: degrade}}", budget))
+	configFile := testcluster.WriteFile(t, "config.yaml", fmt.Sprintf("paths: {prices: {tables: [price], budget: %[1]v, policy: escalate}, stock_levels: {tables: [stock], budget: %[1]v, policy: degrade}}", budget))
 	c := startCluster(t, t.TempDir(), "--faults", "--regions", "1", "--sources", "1", "--replicas", "1", "--caches", "1", "--config", configFile)
 	directory, address := t.TempDir(), findFreeAddress(t)
 	nginxConfigFile := filepath.Join(directory, "nginx.conf")
 	require.NoError(t, os.WriteFile(nginxConfigFile, fmt.Appendf(nil, nginxConfig, directory, address, c.listNodes("cache")[0].HTTPAddress), 0o600))
 	startProgram(t, "nginx", "-e", "stderr", "-p", directory, "-c", nginxConfigFile)
-	waitUntil(t, "nginx answered", func() bool { return fetchURL(t.Context(), "http://"+address+"/healthz").statusCode == http.StatusOK })
+	poller.WaitUntil(t, "nginx answered", func() bool { return fetchURL(t.Context(), "http://"+address+"/healthz").statusCode == http.StatusOK })
 
 	// Write i stores the value i. supersededAt[i] is when write i+1 was acknowledged.
 	var supersededAt []time.Time
@@ -77,11 +78,11 @@ func TestNginxServesNoHitPastBudget(t *testing.T) {
 		}
 	}
 	writeNextValue()
-	waitUntil(t, "the cache had applied the first write", func() bool {
+	poller.WaitUntil(t, "the cache had applied the first write", func() bool {
 		return fetchURL(t.Context(), "http://"+c.listNodes("cache")[0].HTTPAddress+"/v1/keys/price:a").statusCode == http.StatusOK
 	})
 	writesEnd := time.Now().Add(budget + time.Second)
-	waitUntil(t, "nginx served hits during writes", func() bool {
+	poller.WaitUntil(t, "nginx served hits during writes", func() bool {
 		writeNextValue()
 		readKeys()
 		return time.Now().After(writesEnd) && supersededHitCount > 0
@@ -89,7 +90,7 @@ func TestNginxServesNoHitPastBudget(t *testing.T) {
 
 	c.injectFault("kill source")
 	outageStart = time.Now()
-	waitUntil(t, "the outage outlasted the budget", func() bool {
+	poller.WaitUntil(t, "the outage outlasted the budget", func() bool {
 		readKeys()
 		return time.Since(outageStart) > budget+time.Second
 	})
@@ -99,7 +100,7 @@ func TestNginxServesNoHitPastBudget(t *testing.T) {
 	c.injectFault("restart source")
 	outageStart = time.Time{}
 	hitCount := counts["price:a HIT fresh"]
-	waitUntil(t, "nginx served hits again", func() bool {
+	poller.WaitUntil(t, "nginx served hits again", func() bool {
 		readKeys()
 		return counts["price:a HIT fresh"] > hitCount
 	})

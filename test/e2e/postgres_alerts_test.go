@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/role/source/postgres"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 const connectorConfig = `
@@ -21,7 +22,7 @@ postgres:
 `
 
 func TestConnectorFailuresAreNamedAndFireAlerts(t *testing.T) {
-	requireProgram(t, "prometheus")
+	testcluster.RequireProgram(t, "prometheus")
 	database := pgtest.StartServer(t, pgtest.ConnectorSettings...)
 	database.Execute("CREATE TABLE prices (id integer PRIMARY KEY, note text); CREATE TABLE orders (id integer PRIMARY KEY)")
 	configuration, err := config.Parse("config.yaml", []byte(connectorConfig))
@@ -30,16 +31,16 @@ func TestConnectorFailuresAreNamedAndFireAlerts(t *testing.T) {
 	require.NoError(t, err)
 	database.RunScript(catalog.FormatScript(findings))
 	t.Setenv(postgres.URLVariable, pgtest.FormatURL(database))
-	c := startCluster(t, t.TempDir(), "--regions", "1", "--sources", "1", "--replicas", "1", "--caches", "1", "--config", writeFile(t, "config.yaml", connectorConfig))
+	c := startCluster(t, t.TempDir(), "--regions", "1", "--sources", "1", "--replicas", "1", "--caches", "1", "--config", testcluster.WriteFile(t, "config.yaml", connectorConfig))
 	server := startPrometheus(t, c)
 	waitForOutput(t, c, "status", `4 of 4 nodes are ready[^\n]*\n$`)
-	waitUntil(t, "no alert was pending or firing", func() bool { return server.countSeries(t, "ALERTS or freshpath:node_current == 0") == 0 })
+	poller.WaitUntil(t, "no alert was pending or firing", func() bool { return server.countSeries(t, "ALERTS or freshpath:node_current == 0") == 0 })
 	for _, name := range regexp.MustCompile(`freshpath_postgres_\w+`).FindAllString(readFile(t, monitoringDirectory+"alerts.yaml"), -1) {
-		waitUntil(t, name+" had data", func() bool { return server.countSeries(t, name) > 0 })
+		poller.WaitUntil(t, name+" had data", func() bool { return server.countSeries(t, name) > 0 })
 	}
 	check := func(alertName, statusPattern string) {
 		waitForOutput(t, c, "status", statusPattern)
-		waitUntil(t, alertName+" fired", func() bool { return server.isFiring(t, alertName) })
+		poller.WaitUntil(t, alertName+" fired", func() bool { return server.isFiring(t, alertName) })
 	}
 	database.Execute("INSERT INTO prices VALUES (1, repeat('a', 7000000))")
 	check("RowsFailed", `(?s)prices +fresh.*Cause: failed rows: price has 1 on source-r1-0`)

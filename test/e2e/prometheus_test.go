@@ -17,6 +17,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 const monitoringDirectory = "../../deploy/monitoring/"
@@ -80,12 +82,12 @@ type prometheusServer string
 func startPrometheus(t *testing.T, c *cluster) prometheusServer {
 	rules := regexp.MustCompile(`for: \w+`).ReplaceAllString(readFile(t, monitoringDirectory+"alerts.yaml"), "for: 1s")
 	rules = regexp.MustCompile(`\[\d+[sm]\]`).ReplaceAllString(rules, "[10s]")
-	configuration := strings.NewReplacer("5s", "1s", "alerts.yaml", writeFile(t, "alerts.yaml", rules), "127.0.0.1:7002", c.listNodes("cache")[0].HTTPAddress).
+	configuration := strings.NewReplacer("5s", "1s", "alerts.yaml", testcluster.WriteFile(t, "alerts.yaml", rules), "127.0.0.1:7002", c.listNodes("cache")[0].HTTPAddress).
 		Replace(readFile(t, monitoringDirectory+"prometheus.yaml"))
 	server := prometheusServer(findFreeAddress(t))
-	startProgram(t, "prometheus", "--config.file", writeFile(t, "prometheus.yaml", configuration),
+	startProgram(t, "prometheus", "--config.file", testcluster.WriteFile(t, "prometheus.yaml", configuration),
 		"--storage.tsdb.path", filepath.Join(t.TempDir(), "data"), "--web.listen-address", string(server))
-	waitUntil(t, "Prometheus scraped every node", func() bool { return server.countSeries(t, "freshpath:node_current") == len(c.listNodes("")) })
+	poller.WaitUntil(t, "Prometheus scraped every node", func() bool { return server.countSeries(t, "freshpath:node_current") == len(c.listNodes("")) })
 	return server
 }
 
@@ -116,7 +118,7 @@ func (p prometheusServer) checkDashboardQueries(t *testing.T) {
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			query := strings.NewReplacer("$job", "freshpath", "$__rate_interval", "1m").Replace(target.Expr)
-			waitUntil(t, query+" had data", func() bool { return p.countSeries(t, query) > 0 })
+			poller.WaitUntil(t, query+" had data", func() bool { return p.countSeries(t, query) > 0 })
 		}
 	}
 }

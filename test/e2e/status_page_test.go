@@ -15,6 +15,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 var screenshotDirectory = flag.String("screenshots", "", "the directory in which TestStatusPageInBrowser saves screenshots")
@@ -53,7 +55,7 @@ func (b browserTab) evaluateScript(expression string) string {
 func (b browserTab) waitForText(pattern string) (text string) {
 	b.t.Helper()
 	defer func() { b.t.Log(text) }()
-	waitUntil(b.t, "the page matched "+pattern, func() bool {
+	poller.WaitUntil(b.t, "the page matched "+pattern, func() bool {
 		text = b.evaluateScript(`document.title + "\n" + document.body.innerText`)
 		return regexp.MustCompile(pattern).MatchString(text)
 	})
@@ -109,7 +111,7 @@ func startLossyProxy(t *testing.T, target string, isDropping *atomic.Bool) strin
 }
 
 func TestStatusPageInBrowser(t *testing.T) {
-	requireProgram(t, "chromium")
+	testcluster.RequireProgram(t, "chromium")
 	c := startCluster(t, t.TempDir(), "--faults", "--regions", "1", "--sources", "1", "--gateways", "2", "--caches", "1")
 	var isDropping atomic.Bool
 	tab := openBrowser(t, "http://"+startLossyProxy(t, c.listNodes("cache")[0].HTTPAddress, &isDropping)+"/")
@@ -120,7 +122,7 @@ func TestStatusPageInBrowser(t *testing.T) {
 	waitForRefresh := func() {
 		const getTime = `document.querySelector("time").textContent`
 		previous := tab.evaluateScript(getTime)
-		waitUntil(t, "the page was refreshed", func() bool { return tab.evaluateScript(getTime) != previous })
+		poller.WaitUntil(t, "the page was refreshed", func() bool { return tab.evaluateScript(getTime) != previous })
 	}
 	tab.runActions(chromedp.KeyEvent("\tleader"))
 	waitForRefresh()

@@ -18,6 +18,8 @@ import (
 	"github.com/redis/rueidis"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 const stockReadsPattern = `freshpath_resp_keys_total\{path="stock_levels",status="fresh"\} [1-9].*`
@@ -127,7 +129,7 @@ func startStockTraffic(t *testing.T, address string) (waitForCleanRounds func() 
 		for _, counts := range traffic {
 			counts.cleanRoundCount.Store(0)
 		}
-		waitUntil(t, "every client used every slot range without an error", func() bool {
+		poller.WaitUntil(t, "every client used every slot range without an error", func() bool {
 			for name, counts := range traffic {
 				if _, isDone := errorCounts[name]; !isDone && counts.cleanRoundCount.Load() > counts.loopCount {
 					errorCounts[name] = counts.errorCount.Load()
@@ -162,12 +164,12 @@ func TestDeadCacheIsOmittedWithoutSource(t *testing.T) {
 	c.injectFault("kill source")
 	c.injectFault("pause " + caches[1].Name)
 	pausedAt := time.Now()
-	waitUntil(t, "the paused cache was omitted", func() bool {
+	poller.WaitUntil(t, "the paused cache was omitted", func() bool {
 		return !isAdvertised(t.Context(), caches[0], caches[1]) && !isAdvertised(t.Context(), caches[2], caches[1])
 	})
 	t.Logf("omitted after %v", time.Since(pausedAt))
 	c.injectFault("resume " + caches[1].Name)
-	waitUntil(t, "the resumed cache was advertised", func() bool { return isAdvertised(t.Context(), caches[0], caches[1]) })
+	poller.WaitUntil(t, "the resumed cache was advertised", func() bool { return isAdvertised(t.Context(), caches[0], caches[1]) })
 }
 
 func TestStockClientsLoseNoRequestInPlannedRemoval(t *testing.T) {
@@ -175,7 +177,7 @@ func TestStockClientsLoseNoRequestInPlannedRemoval(t *testing.T) {
 	caches := c.listNodes("cache")
 	waitForCleanRounds := startStockTraffic(t, caches[0].RESPAddress)
 	waitForCleanRounds()
-	output, exitCode := runProgram(t, getBinary(t), "topology", "remove", "--dir", c.directory, caches[1].Name)
+	output, exitCode := testcluster.RunProgram(t, getBinary(t), "topology", "remove", "--dir", c.directory, caches[1].Name)
 	require.Zero(t, exitCode, output)
 	waitForCleanRounds()
 	earlierReads := findMetrics(t, caches[1], stockReadsPattern)

@@ -13,7 +13,7 @@ func TestNodesEndWithSupervisor(t *testing.T) {
 	require.Error(t, <-c.exited)
 	// An orphan keeps its pid until it is reaped, so the test observes its listener.
 	for _, node := range c.listNodes("") {
-		waitUntil(t, node.Name+" closed its listener", func() bool {
+		poller.WaitUntil(t, node.Name+" closed its listener", func() bool {
 			socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", node.HTTPAddress)
 			if err == nil {
 				_ = socket.Close()

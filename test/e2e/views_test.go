@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 const userViews = `
@@ -50,7 +51,7 @@ views:
 // startViewCluster starts two shards, each with two builders.
 func startViewCluster(t *testing.T, configText string) *cluster {
 	t.Helper()
-	return startCluster(t, t.TempDir(), "--faults", "--config", writeFile(t, "freshpath.yaml", configText),
+	return startCluster(t, t.TempDir(), "--faults", "--config", testcluster.WriteFile(t, "freshpath.yaml", configText),
 		"--regions", "1", "--sources", "1", "--shards", "2", "--replicas", "1", "--caches", "1", "--views", "4")
 }
 
@@ -103,11 +104,11 @@ func TestViewsOfEveryKindFollowWritesStallsAndRestarts(t *testing.T) {
 		"listing:{b}:x": `{"cents":0.2,"brand":"acme"}`, "listing:{a}:z": `{"cents":500,"brand":null}`,
 		"card:untagged": fmt.Sprintf(`{"price":"text","price_version":%d,"stock":null,"stock_version":0}`, index),
 	})
-	waitUntil(t, "the row error was counted", func() bool {
+	poller.WaitUntil(t, "the row error was counted", func() bool {
 		return strings.Contains(fetchMetrics(t, c.listNodes("view")[0]), `freshpath_view_row_errors_total{reason="expression",view="listing"} 1`)
 	})
 	for _, key := range []string{"listing:{b}:y", "brand_prices:acme"} {
-		waitUntil(t, key+" is refused with its cause", func() bool {
+		poller.WaitUntil(t, key+" is refused with its cause", func() bool {
 			_, err := session.Get(t.Context(), key)
 			return err != nil && strings.Contains(err.Error(), `key="price:{b}:y": operand "free" is not a number`)
 		})
@@ -130,7 +131,7 @@ func TestViewsOfEveryKindFollowWritesStallsAndRestarts(t *testing.T) {
 	c.injectFault("resume view")
 	waitForValues(t, session, expected)
 	for _, node := range c.listNodes("view") {
-		waitUntil(t, node.Name+" wrote its checkpoints", func() bool {
+		poller.WaitUntil(t, node.Name+" wrote its checkpoints", func() bool {
 			return !regexp.MustCompile(`freshpath_view_checkpoints_total\S+ 0`).MatchString(fetchMetrics(t, node))
 		})
 	}
@@ -138,7 +139,7 @@ func TestViewsOfEveryKindFollowWritesStallsAndRestarts(t *testing.T) {
 	commitValues(t, session, map[string]string{"price:{b}:y": ""})
 	waitForValues(t, session, expected)
 	for _, node := range c.listNodes("view") {
-		waitUntil(t, node.Name+" caught up", func() bool { return fetchStatus(t.Context(), node).AgeMilliseconds != nil })
+		poller.WaitUntil(t, node.Name+" caught up", func() bool { return fetchStatus(t.Context(), node).AgeMilliseconds != nil })
 		require.NotRegexp(t, `freshpath_view_backfills_total\S+ [1-9]`, fetchMetrics(t, node), "the state must come from the disk")
 	}
 
@@ -232,7 +233,7 @@ func TestFanOutIsAtomicAndAgesNoOtherView(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		indexes = append(indexes, commitValues(t, session, map[string]string{"product:p": fmt.Sprint(number)}))
 	}
-	waitUntil(t, "the last change was read", func() bool { return lastChangeAnswerCount.Load() >= rowCount })
+	poller.WaitUntil(t, "the last change was read", func() bool { return lastChangeAnswerCount.Load() >= rowCount })
 	stopListings()
 	stopOtherView()
 
@@ -265,7 +266,7 @@ func (c *cluster) applyListingView(label string) {
 		text = fmt.Sprintf(changingViews, "listings: {tables: [listing], budget: 5s, policy: degrade}", fmt.Sprintf(
 			`listing: {from: "price:{<store>}:<sku>", join: {product: "product:<row.product>"}, key: "listing:{<store>}:<sku>", select: '"%s"'}`, label))
 	}
-	output, exitCode := runProgram(c.t, getBinary(c.t), "config", "apply", writeFile(c.t, "freshpath.yaml", text), "--dir", c.directory, "--force")
+	output, exitCode := testcluster.RunProgram(c.t, getBinary(c.t), "config", "apply", testcluster.WriteFile(c.t, "freshpath.yaml", text), "--dir", c.directory, "--force")
 	require.Zero(c.t, exitCode, output)
 }
 
@@ -296,7 +297,7 @@ func TestViewIsAddedChangedAndRemovedUnderLoad(t *testing.T) {
 			continue
 		}
 		refusalCount := 0
-		waitUntil(t, "every row was answered", func() bool {
+		poller.WaitUntil(t, "every row was answered", func() bool {
 			previousCount := refusalCount
 			for batch := range slices.Chunk(keys, 2000) {
 				results, err := session.GetMany(t.Context(), batch)

@@ -25,6 +25,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/testing/sqlstore"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
@@ -64,7 +65,7 @@ type source struct {
 // BenchmarkSources offers the same reads and the same price changes to both sources. Run it with -benchtime 1x.
 func BenchmarkSources(b *testing.B) {
 	defer workload.RelaxGarbageCollector()()
-	executable, catalog := buildBinary(b), workload.NewCatalog(200_000, 20)
+	executable, catalog := testcluster.BuildExecutable(b), workload.NewCatalog(200_000, 20)
 	sources := []*source{startPostgresSource(b, executable, catalog), startEmbeddedSource(b, executable, catalog)}
 	var readers sync.WaitGroup
 	for _, s := range sources {
@@ -82,7 +83,7 @@ func BenchmarkSources(b *testing.B) {
 // read path, and pgbench with the connectors killed. Run it with -benchtime 1x.
 func BenchmarkConnector(b *testing.B) {
 	defer workload.RelaxGarbageCollector()()
-	s := startPostgresSource(b, buildBinary(b), workload.NewCatalog(200_000, 20))
+	s := startPostgresSource(b, testcluster.BuildExecutable(b), workload.NewCatalog(200_000, 20))
 	for range *roundCount {
 		b.Run("streaming", func(b *testing.B) { s.measure(b) })
 		b.Run("killed", s.measureCatchUp)

@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/testing/sqlstore"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
@@ -49,7 +50,7 @@ func runFaults(t *testing.T, crashesPrimary bool) {
 	r.database, err = sqlstore.Create(t.Context(), pgtest.FormatURL(r.servers[0]), shape.Sources)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, r.database.Remove()) })
-	r.cluster = startCluster(t, buildBinary(t), shape, r.database.Config, pgtest.FormatURL(r.servers...))
+	r.cluster = startCluster(t, testcluster.BuildExecutable(t), shape, r.database.Config, pgtest.FormatURL(r.servers...))
 	var checkHistory func()
 	r.driver, checkHistory = startWorkload(t, r.cluster, r.database, workload.NewCatalog(4000, 4), rates)
 	summary := r.driver.RunDuring(t.Context(), func(context.Context) {

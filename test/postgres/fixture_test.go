@@ -2,9 +2,6 @@ package postgres
 
 import (
 	"bytes"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,24 +13,11 @@ import (
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/role/source/postgres"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
-	"github.com/betterfield/freshpath/internal/store/volatile"
 	"github.com/betterfield/freshpath/internal/testing/history"
 	"github.com/betterfield/freshpath/internal/testing/sqlstore"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
-
-func buildBinary(t testing.TB) string {
-	executable := filepath.Join(t.TempDir(), "freshpath")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return executable
-}
-
-func writeConfig(t testing.TB, text string) string {
-	file := filepath.Join(t.TempDir(), "config.yaml")
-	require.NoError(t, os.WriteFile(file, []byte(text), 0o600))
-	return file
-}
 
 func waitUntilReady(t testing.TB, httpAddress string) {
 	require.Eventually(t, func() bool {
@@ -44,39 +28,18 @@ func waitUntilReady(t testing.TB, httpAddress string) {
 
 // startCluster uses the embedded source if url is empty.
 func startCluster(t testing.TB, executable string, shape localcluster.Shape, cfg *config.Config, url string) *localcluster.Cluster {
-	return startClusterWithOptions(t, newClusterOptions(t, executable, shape, cfg, url))
+	return testcluster.Start(t, newClusterOptions(t, executable, shape, cfg, url))
 }
 
 func newClusterOptions(t testing.TB, executable string, shape localcluster.Shape, cfg *config.Config, url string) localcluster.Options {
 	return localcluster.Options{
-		Directory: t.TempDir(), Shape: shape, ConfigFile: writeConfig(t, cfg.Text), AllowsFaults: true, Executable: executable,
+		Directory: t.TempDir(), Shape: shape, ConfigFile: testcluster.WriteFile(t, "config.yaml", cfg.Text), AllowsFaults: true, Executable: executable,
 		NodeEnvironment: []string{postgres.URLVariable + "=" + url},
 	}
 }
 
-func startClusterWithOptions(t testing.TB, options localcluster.Options) *localcluster.Cluster {
-	cluster, err := localcluster.Start(t.Context(), options)
-	require.NoError(t, err)
-	t.Cleanup(func() {
-		cluster.Stop()
-		store, storeErr := volatile.OpenStore()
-		for _, node := range cluster.GetManifest().Nodes {
-			if content, _ := os.ReadFile(node.LogFile); t.Failed() && node.Role == "source" {
-				t.Logf("the log of %s:\n%s", node.Name, content)
-			}
-			if storeErr == nil {
-				require.NoError(t, store.Remove(node.DataDirectory))
-			}
-		}
-	})
-	return cluster
-}
-
 func dialCluster(t testing.TB, cluster *localcluster.Cluster) *freshpath.Client {
-	client, err := freshpath.Dial(t.Context(), freshpath.Options{Addresses: cluster.GetManifest().ListRESPAddresses("")})
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = client.Close() })
-	return client
+	return testcluster.DialClient(t, freshpath.Options{Addresses: cluster.GetManifest().ListRESPAddresses("")})
 }
 
 // startWorkload loads the catalog of the Betterfield mix with SQL. checkHistory ends the run, and requires that the checker accepts it.

@@ -24,6 +24,7 @@ import (
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/testing/sqlstore"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
@@ -75,7 +76,7 @@ func TestMigrations(t *testing.T) {
 		shape.Sources, rates, r.rowCount = 3, workload.Rates{Reads: 2000, Writes: 300}, 500_000
 		settings = append(settings, "fsync = on", "shared_buffers = 1GB", "max_wal_size = 8GB")
 	}
-	executable := buildBinary(t)
+	executable := testcluster.BuildExecutable(t)
 	r.createDatabase(settings, shape.Sources)
 	cfg := r.prepareConfig("", "")
 	r.cluster = startCluster(t, executable, shape, cfg, pgtest.FormatURL(r.server))
@@ -136,7 +137,7 @@ func (r *migrationRun) runEvents(executable string) {
 	runSQL("ADD VALUE, SET STATISTICS, SET DEFAULT and a column GRANT",
 		"ALTER TYPE unit ADD VALUE 'kg'; ALTER TABLE products ALTER cents SET STATISTICS 500, ALTER cents SET DEFAULT 0; GRANT SELECT (cents) ON products TO PUBLIC", false, listProducts(1))
 	r.runEvent("mapping a new table", func() {
-		file := writeConfig(r.t, r.prepareConfig(`    - {from: flags, key: "flag:id"}`, ", flag").Text)
+		file := testcluster.WriteFile(r.t, "config.yaml", r.prepareConfig(`    - {from: flags, key: "flag:id"}`, ", flag").Text)
 		address := r.cluster.GetManifest().SelectNodes("source", "")[0].HTTPAddress
 		output, err := exec.CommandContext(r.t.Context(), executable, "config", "apply", file, "--address", address).CombinedOutput()
 		require.NoError(r.t, err, "%s", output)

@@ -13,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/testing/sqlstore"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 var previousExecutable = flag.String("previous", "", "binary of an earlier release, from which TestUpgrade starts")
@@ -54,30 +55,30 @@ func TestUpgrade(t *testing.T) {
 		t.Skip("-previous names no binary")
 	}
 	r := newRestartRun(t, *previousExecutable)
-	cluster := startClusterWithOptions(t, r.options)
+	cluster := testcluster.Start(t, r.options)
 	r.insertPrice("before")
 	version, offsetSQL := r.readVersion(cluster, "before"), "SELECT index_offset FROM "+r.database.Name+".state"
 	offset := pgtest.Query[int64](r.server, offsetSQL)
 	cluster.Stop()
 	r.insertPrice("between")
 
-	r.options.Executable = buildBinary(t)
-	cluster = startClusterWithOptions(t, r.options)
+	r.options.Executable = testcluster.BuildExecutable(t)
+	cluster = testcluster.Start(t, r.options)
 	require.Equal(t, version, r.readVersion(cluster, "before"))
 	require.Greater(t, r.readVersion(cluster, "between"), version)
 	require.Equal(t, offset, pgtest.Query[int64](r.server, offsetSQL), "the connectors must continue from their checkpoints")
 }
 
 func TestNewClusterDoesNotAdoptTheSettingsOfAnOldOne(t *testing.T) {
-	r := newRestartRun(t, buildBinary(t))
-	startClusterWithOptions(t, r.options).Stop()
+	r := newRestartRun(t, testcluster.BuildExecutable(t))
+	testcluster.Start(t, r.options).Stop()
 	r.insertPrice("a")
 
-	r.options.Directory, r.options.ConfigFile = t.TempDir(), writeConfig(t, r.database.Config.Text+"escalation: {max_rate: 1000}\n")
+	r.options.Directory, r.options.ConfigFile = t.TempDir(), testcluster.WriteFile(t, "config.yaml", r.database.Config.Text+"escalation: {max_rate: 1000}\n")
 	r.options.ReadyTimeout = 15 * time.Second
 	_, err := localcluster.Start(t.Context(), r.options)
 	require.ErrorContains(t, err, "the database holds the settings of an earlier cluster")
 	r.server.Execute(regexp.MustCompile("DELETE [^`]*").FindString(err.Error()))
 	r.options.ReadyTimeout = 0
-	r.readVersion(startClusterWithOptions(t, r.options), "a")
+	r.readVersion(testcluster.Start(t, r.options), "a")
 }

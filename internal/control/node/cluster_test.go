@@ -19,7 +19,6 @@ import (
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -27,29 +26,25 @@ const testConfigText = "paths: {prices: {tables: [price], budget: 5s, policy: re
 
 // testCluster runs nodes on the virtual time of a testing/synctest bubble.
 type testCluster struct {
-	t         *testing.T
-	network   *simnet.Network
-	placement *topology.Map
-	disks     map[string]vfs.FS
-	stops     map[string]func()
+	*testenv.Cluster
+	disks map[string]vfs.FS
+	stops map[string]func()
 }
 
 // newTestCluster plans a source, a head and a cache, and starts none.
 func newTestCluster(t *testing.T) *testCluster {
-	head := testenv.NewNode("head", topology.RoleReplica)
-	head.IsHead = true
-	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("source", topology.RoleSource), head, testenv.NewNode("cache", topology.RoleCache)}}
-	return &testCluster{t: t, network: simnet.New(), placement: placement, disks: map[string]vfs.FS{}, stops: map[string]func(){}}
+	cluster := testenv.NewCluster(t, testenv.NewNode("source", topology.RoleSource), testenv.NewHead("head"), testenv.NewNode("cache", topology.RoleCache))
+	return &testCluster{Cluster: cluster, disks: map[string]vfs.FS{}, stops: map[string]func(){}}
 }
 
 func (c *testCluster) newOptions(name string) Options {
 	configuration, err := config.Parse("test.yaml", []byte(testConfigText))
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	c.disks[name] = cmp.Or[vfs.FS](c.disks[name], vfs.NewMem())
 	return Options{
-		Name: name, Topology: c.placement, Config: configuration, DataDirectory: "/data", VolatileDirectory: "/volatile",
-		Clock: clock.NewRuntime(), Network: c.network, FileSystem: c.disks[name], VolatileFileSystem: c.disks[name],
-		Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
+		Name: name, Topology: c.Placement, Config: configuration, DataDirectory: "/data", VolatileDirectory: "/volatile",
+		Clock: clock.NewRuntime(), Network: c.Network, FileSystem: c.disks[name], VolatileFileSystem: c.disks[name],
+		Logger: slog.New(slog.NewTextHandler(c.T.Output(), nil)),
 	}
 }
 
@@ -68,9 +63,9 @@ func (c *testCluster) startNode(name string, options Options) {
 	}()
 	c.stops[name] = func() {
 		cancel()
-		require.NoError(c.t, <-ended, name)
+		require.NoError(c.T, <-ended, name)
 	}
-	c.t.Cleanup(c.stops[name])
+	c.T.Cleanup(c.stops[name])
 }
 
 func (c *testCluster) stopNodes(names ...string) {
@@ -80,62 +75,62 @@ func (c *testCluster) stopNodes(names ...string) {
 }
 
 func (c *testCluster) dialAddress(ctx context.Context, _, address string) (net.Conn, error) {
-	return c.network.Dial(ctx, address)
+	return c.Network.Dial(ctx, address)
 }
 
 // fetchPage returns the status code zero if the node does not answer.
 func (c *testCluster) fetchPage(name, path string) (statusCode int, body string) {
-	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, "http://"+name+":2"+path, nil)
-	require.NoError(c.t, err)
+	request, err := http.NewRequestWithContext(c.T.Context(), http.MethodGet, "http://"+name+":2"+path, nil)
+	require.NoError(c.T, err)
 	response, err := (&http.Transport{DialContext: c.dialAddress, DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return 0, ""
 	}
 	defer func() { _ = response.Body.Close() }()
 	content, err := io.ReadAll(response.Body)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	return response.StatusCode, string(content)
 }
 
 func (c *testCluster) fetchStatus(name string) (status Status) {
 	if statusCode, body := c.fetchPage(name, "/v1/status"); statusCode != 0 {
-		require.NoError(c.t, json.Unmarshal([]byte(body), &status))
+		require.NoError(c.T, json.Unmarshal([]byte(body), &status))
 	}
 	return status
 }
 
 // waitForVersions waits until each of names is ready and serves with expected.
 func (c *testCluster) waitForVersions(expected settings.Versions, names ...string) {
-	c.t.Helper()
+	c.T.Helper()
 	deadline := time.Now().Add(20 * time.Second)
 	for _, name := range names {
 		for status := c.fetchStatus(name); !status.IsReady || status.Versions != expected; status = c.fetchStatus(name) {
-			require.True(c.t, time.Now().Before(deadline), "node=%s has status=%+v, expected versions=%+v", name, status, expected)
+			require.True(c.T, time.Now().Before(deadline), "node=%s has status=%+v, expected versions=%+v", name, status, expected)
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
 }
 
 func (c *testCluster) submitChange(change settings.Change) (*settings.Document, error) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	ctx, cancel := context.WithTimeout(c.T.Context(), 5*time.Second)
 	defer cancel()
-	return settings.SubmitChange(ctx, c.network, c.placement, change)
+	return settings.SubmitChange(ctx, c.Network, c.Placement, change)
 }
 
 func (c *testCluster) applyChange(change settings.Change) settings.Versions {
-	c.t.Helper()
+	c.T.Helper()
 	document, err := c.submitChange(change)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	return document.GetVersions()
 }
 
 func (c *testCluster) dialSession(cacheName string) *freshpath.Session {
-	client, err := freshpath.Dial(clock.WithClock(c.t.Context(), clock.NewRuntime()), freshpath.Options{
+	client, err := freshpath.Dial(clock.WithClock(c.T.Context(), clock.NewRuntime()), freshpath.Options{
 		Addresses:   []string{cacheName + ":3"},
-		DialContext: func(ctx context.Context, address string) (net.Conn, error) { return c.network.Dial(ctx, address) },
+		DialContext: func(ctx context.Context, address string) (net.Conn, error) { return c.Network.Dial(ctx, address) },
 	})
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { _ = client.Close() })
+	require.NoError(c.T, err)
+	c.T.Cleanup(func() { _ = client.Close() })
 	return client.NewSession()
 }
 
@@ -149,10 +144,10 @@ func startTestCluster(t *testing.T) *testCluster {
 }
 
 func (c *testCluster) writePrice(session *freshpath.Session) {
-	c.t.Helper()
-	_, err := session.Commit(c.t.Context(), freshpath.Set("price:a", []byte("1")))
-	require.NoError(c.t, err)
-	result, err := session.Get(c.t.Context(), "price:a")
-	require.NoError(c.t, err)
-	require.Equal(c.t, "1", string(result.Value))
+	c.T.Helper()
+	_, err := session.Commit(c.T.Context(), freshpath.Set("price:a", []byte("1")))
+	require.NoError(c.T, err)
+	result, err := session.Get(c.T.Context(), "price:a")
+	require.NoError(c.T, err)
+	require.Equal(c.T, "1", string(result.Value))
 }

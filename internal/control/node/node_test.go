@@ -77,15 +77,15 @@ func TestRunNamesWhatIsWrong(t *testing.T) {
 func TestRestartRequestEndsRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTestCluster(t)
-		head, _ := c.placement.FindNode("head")
-		require.ErrorContains(t, settings.RequestRestart(t.Context(), c.network, head), "not offered")
+		head, _ := c.Placement.FindNode("head")
+		require.ErrorContains(t, settings.RequestRestart(t.Context(), c.Network, head), "not offered")
 
 		c.stopNodes("head")
 		options, ended := c.newOptions("head"), make(chan error)
 		options.AllowsRestart = true
 		go func() { ended <- Run(t.Context(), options) }()
 		c.waitForVersions(firstVersions, "head")
-		require.NoError(t, settings.RequestRestart(t.Context(), c.network, head))
+		require.NoError(t, settings.RequestRestart(t.Context(), c.Network, head))
 		require.ErrorIs(t, <-ended, ErrRestartRequested)
 	})
 }

@@ -23,10 +23,10 @@ func newBudgetChange(budget string) settings.Change {
 }
 
 func (c *testCluster) requireBudget(session *freshpath.Session, expected time.Duration) {
-	c.t.Helper()
-	result, err := session.Get(c.t.Context(), "price:a")
-	require.NoError(c.t, err)
-	require.InDelta(c.t, expected, result.Age+result.TTL, float64(2*time.Millisecond))
+	c.T.Helper()
+	result, err := session.Get(c.T.Context(), "price:a")
+	require.NoError(c.T, err)
+	require.InDelta(c.T, expected, result.Age+result.TTL, float64(2*time.Millisecond))
 }
 
 func TestTightenedBudgetAppliesToCachedEntries(t *testing.T) {
@@ -67,20 +67,20 @@ func TestRestartedNodeUsesStoredSettings(t *testing.T) {
 		c := startTestCluster(t)
 		c.writePrice(c.dialSession("cache"))
 		// The files list only the head that is now replaced, and another budget.
-		filePlacement, change := c.placement, newBudgetChange("1m")
-		c.placement = c.placement.Clone()
+		filePlacement, change := c.Placement, newBudgetChange("1m")
+		c.Placement = c.Placement.Clone()
 		newHead := testenv.NewNode("new-head", topology.RoleReplica)
 		newHead.IsHead = true
-		c.placement.AddNode(newHead)
+		c.Placement.AddNode(newHead)
 		c.startNodes("new-head")
-		change.Topology = c.placement
+		change.Topology = c.Placement
 		c.waitForVersions(c.applyChange(change), "new-head")
 		versions := c.applyChange(settings.Change{Remove: []string{"head"}})
 		c.waitForVersions(versions, "cache", "head")
 		require.Equal(t, StateUnlisted, c.fetchStatus("head").State)
 
 		c.stopNodes("source", "head", "cache")
-		c.placement = filePlacement
+		c.Placement = filePlacement
 		c.startNodes("cache")
 		c.waitForVersions(versions, "cache")
 		c.requireBudget(c.dialSession("cache"), time.Minute)
@@ -156,12 +156,12 @@ func TestForcedTopologyMovesAStoppedCluster(t *testing.T) {
 		c.writePrice(c.dialSession("cache"))
 		c.waitForVersions(c.applyChange(newBudgetChange("1m")), "source", "head", "cache")
 		c.stopNodes("source", "head", "cache")
-		c.placement = c.placement.Clone()
-		c.placement.Version = 3
-		for i := range c.placement.Nodes {
-			c.placement.Nodes[i].NodeAddress = c.placement.Nodes[i].Name + ":9"
+		c.Placement = c.Placement.Clone()
+		c.Placement.Version = 3
+		for i := range c.Placement.Nodes {
+			c.Placement.Nodes[i].NodeAddress = c.Placement.Nodes[i].Name + ":9"
 		}
-		for _, member := range c.placement.Nodes {
+		for _, member := range c.Placement.Nodes {
 			options := c.newOptions(member.Name)
 			options.ForcesTopology = true
 			c.startNode(member.Name, options)
@@ -191,7 +191,7 @@ func TestConcurrentJoinsAllTakeEffect(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, document.Topology.Standby, joinCount)
 
-		c.placement = document.Topology
+		c.Placement = document.Topology
 		c.startNodes("added-3")
 		c.waitForVersions(settings.Versions{Config: 1, Topology: 1 + joinCount + 1}, "added-3", "cache")
 		require.Equal(t, StateActive, c.fetchStatus("added-3").State)

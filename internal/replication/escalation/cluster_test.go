@@ -11,28 +11,18 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/stretchr/testify/require"
-
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/environment"
-	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
-	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
 // cluster is three members, some gateways and some caches, dealt to three regions, on virtual time.
 type cluster struct {
-	t                        *testing.T
-	cfg                      *config.Config
-	network                  *simnet.Network
-	placement                *topology.Map
-	faults                   *watch.Value[*fault.State]
+	*testenv.Cluster
 	members                  [3]*member
 	clients                  []*Client
 	proxies                  []*Proxy
@@ -75,17 +65,9 @@ func (m *member) issueWatermarks(ctx context.Context) error {
 	return nil
 }
 
-func (m *member) sumCounter(name string) (sum int) {
-	families, err := m.env.Metrics.(*prometheus.Registry).Gather()
-	require.NoError(m.cluster.t, err)
-	for _, family := range families {
-		for _, metric := range family.GetMetric() {
-			if family.GetName() == name {
-				sum += int(metric.GetCounter().GetValue())
-			}
-		}
-	}
-	return sum
+func (m *member) sumCounter(name string) int {
+	sum, _ := testenv.SumMetric(m.cluster.T, m.env, name)
+	return int(sum)
 }
 
 // startCluster returns once the members' tokens are free. Regions are 60 ms apart.
@@ -106,26 +88,25 @@ func runWithAndWithoutGateways(t *testing.T, test func(t *testing.T, gatewayCoun
 func startClusterWithGateways(t *testing.T, maxRate, cacheCount, gatewayCount int) *cluster {
 	cfg := *config.Default()
 	cfg.Escalation.MaxRate = maxRate
-	c := &cluster{t: t, cfg: &cfg, network: simnet.New(), placement: &topology.Map{}, startedAt: time.Now()}
+	c := &cluster{Cluster: testenv.NewCluster(t), startedAt: time.Now()}
+	c.Config = &cfg
 	for role, count := range map[topology.Role]int{topology.RoleSource: len(c.members), topology.RoleCache: cacheCount, topology.RoleGateway: gatewayCount} {
 		for i := range count {
-			node := testenv.NewNode(fmt.Sprintf("%s-%d", role, i), role)
-			node.Region = fmt.Sprint("r", i%3)
-			c.placement.Nodes = append(c.placement.Nodes, node)
+			c.AddNode(fmt.Sprintf("%s-%d", role, i), role, fmt.Sprint("r", i%3))
 		}
 	}
-	c.faults = watch.NewValue(fault.State{}.WithRoundTrips(c.placement, []time.Duration{60 * time.Millisecond}))
+	c.SetRoundTrips(60 * time.Millisecond)
 	for i := range c.members {
 		c.startMember(i)
 	}
 	for i := range gatewayCount {
-		env, runInjector := c.newEnvironment(fmt.Sprint("gateway-", i))
+		env, runInjector := c.NewEnvironmentWithFaults(fmt.Sprint("gateway-", i))
 		c.proxies = append(c.proxies, NewProxy(env))
 		c.stopProxies = append(c.stopProxies, testenv.Serve(t, env, runInjector, c.proxies[i].Run))
 		c.gatewayNames = append(c.gatewayNames, env.Self.Name)
 	}
 	for i := range cacheCount {
-		env, runInjector := c.newEnvironment(fmt.Sprint("cache-", i))
+		env, runInjector := c.NewEnvironmentWithFaults(fmt.Sprint("cache-", i))
 		c.clients, c.cacheNames = append(c.clients, NewClient(env)), append(c.cacheNames, env.Self.Name)
 		testenv.Serve(t, env, runInjector, c.clients[i].Run)
 	}
@@ -133,21 +114,11 @@ func startClusterWithGateways(t *testing.T, maxRate, cacheCount, gatewayCount in
 	return c
 }
 
-func (c *cluster) newEnvironment(name string) (*environment.Environment, func(context.Context) error) {
-	env := testenv.New(c.t, c.network, c.placement, name, c.cfg)
-	injector := fault.NewInjector(name, c.faults, env.Clock)
-	env.Clock, env.Endpoint.Network = injector, injector.WrapNetwork(c.network, env.Topology)
-	return env, func(ctx context.Context) error {
-		injector.Run(ctx)
-		return nil
-	}
-}
-
 func (c *cluster) startMember(index int) {
-	env, runInjector := c.newEnvironment(fmt.Sprint("source-", index))
+	env, runInjector := c.NewEnvironmentWithFaults(fmt.Sprint("source-", index))
 	m := &member{cluster: c, tracker: freshness.NewTracker(1)}
 	m.Server = NewServer(env, func() (serving.Dataset, error) { return m, nil })
-	m.stop = testenv.Serve(c.t, env, runInjector, m.Run, m.issueWatermarks)
+	m.stop = testenv.Serve(c.T, env, runInjector, m.Run, m.issueWatermarks)
 	c.members[index] = m
 }
 
@@ -209,7 +180,7 @@ func (c *cluster) startReads(keyCount int, interval time.Duration, read func() r
 	ctx, cancel := context.WithCancel(context.Background())
 	var goroutines sync.WaitGroup
 	l := &load{stop: func() { cancel(); goroutines.Wait() }}
-	c.t.Cleanup(l.stop)
+	c.T.Cleanup(l.stop)
 	goroutines.Go(func() {
 		for watch.Sleep(ctx, interval) {
 			goroutines.Go(func() {
@@ -217,7 +188,7 @@ func (c *cluster) startReads(keyCount int, interval time.Duration, read func() r
 				l.askedCount.Add(int64(keyCount))
 				l.answeredCount.Add(int64(outcome.answeredCount))
 				if outcome.elapsed >= 500*time.Millisecond || outcome.last.State == lookup.StatePending {
-					c.t.Errorf("a read took %v and ended in state=%d", outcome.elapsed, outcome.last.State)
+					c.T.Errorf("a read took %v and ended in state=%d", outcome.elapsed, outcome.last.State)
 				}
 			})
 		}

@@ -27,7 +27,7 @@ func TestCapHoldsThroughDelaysAndRestarts(t *testing.T) {
 				if gatewayCount > 0 {
 					holderNames = c.gatewayNames
 				}
-				c.faults.Store(c.faults.Load().WithClock(sourceNames, fault.ClockSkew{DriftPPM: 1000}))
+				c.SkewClocks(sourceNames, fault.ClockSkew{DriftPPM: 1000})
 				var loads []*load
 				for _, client := range c.clients {
 					loads = append(loads, c.startLoad(client, "price", maxRate/20+1, 25*time.Millisecond))
@@ -43,15 +43,15 @@ func TestCapHoldsThroughDelaysAndRestarts(t *testing.T) {
 						c.members[index].stop()
 						c.startMember(index)
 					case 1:
-						c.faults.Store(c.faults.Load().WithPartition([]string{holderNames[index]}))
+						c.PartitionNodes(holderNames[index])
 					case 2:
-						c.faults.Store(c.faults.Load().WithDelay(holderNames[index:], sourceNames, fault.Delay{Duration: time.Duration(random.IntN(1500)) * time.Millisecond}))
+						c.DelayLinks(holderNames[index:], sourceNames, fault.Delay{Duration: time.Duration(random.IntN(1500)) * time.Millisecond})
 					default:
-						c.faults.Store(c.faults.Load().WithoutFaults())
+						c.HealFaults()
 					}
 					time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 				}
-				c.faults.Store(c.faults.Load().WithoutFaults())
+				c.HealFaults()
 				time.Sleep(4 * time.Second)
 				healedCount := c.countArrivals()
 				time.Sleep(5 * time.Second)
@@ -96,7 +96,7 @@ func TestTokensFollowDemand(t *testing.T) {
 	for _, share := range []int{50, 300} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t, 6000, 12)
-			c.faults.Store(c.faults.Load().WithPartition(c.cacheNames[9:]))
+			c.PartitionNodes(c.cacheNames[9:]...)
 			busy := c.startLoad(c.clients[0], "price", 6000*share/100/500, 2*time.Millisecond)
 			quiet := c.startLoad(c.clients[1], "order", 1, 50*time.Millisecond)
 			time.Sleep(5 * time.Second)
@@ -123,7 +123,7 @@ func TestRefusalDeadlines(t *testing.T) {
 		require.Less(t, outcome.elapsed, 50*time.Millisecond)
 
 		time.Sleep(5 * time.Second)
-		c.faults.Store(c.faults.Load().WithDelay(append(c.gatewayNames, c.cacheNames...), sourceNames, fault.Delay{Duration: time.Second}))
+		c.DelayLinks(append(c.gatewayNames, c.cacheNames...), sourceNames, fault.Delay{Duration: time.Second})
 		outcome = readKeys(c.clients[0], "price", 1)
 		require.Contains(t, outcome.last.Reason, "did not answer")
 		require.Less(t, outcome.elapsed, 500*time.Millisecond)
@@ -142,7 +142,7 @@ func TestStaleOrSilentMemberIsAvoided(t *testing.T) {
 		answering := string(readKeys(c.clients[0], "order", 1).last.Value)
 		require.Contains(t, sourceNames[1:], answering)
 
-		c.faults.Store(c.faults.Load().WithPartition([]string{answering}))
+		c.PartitionNodes(answering)
 		require.Contains(t, sourceNames[1:], string(readKeys(c.clients[0], "order", 1).last.Value))
 
 		c.members[1].isStalled.Store(true)
@@ -171,7 +171,7 @@ func TestTightBudgetWaitsForWatermark(t *testing.T) {
 func TestReducedRateVoidsHeldTokens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 50_000, 3)
-		reduced := *c.cfg
+		reduced := *c.Config
 		reduced.Escalation.MaxRate = 30
 		for _, m := range c.members {
 			m.env.Config.Store(&reduced)
@@ -197,7 +197,7 @@ func TestCapHoldsWhileMemberMissesChange(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		// source-2 is cut off from the other members, which remove it. It still serves its region.
 		c.members[2].isStalled.Store(true)
-		next := &topology.Map{Version: 2, Nodes: c.placement.SelectNodes(func(node *topology.Node) bool { return node.Name != "source-2" })}
+		next := &topology.Map{Version: 2, Nodes: c.Placement.SelectNodes(func(node *topology.Node) bool { return node.Name != "source-2" })}
 		c.members[0].env.Topology.Store(next)
 		c.members[1].env.Topology.Store(next)
 		time.Sleep(7 * time.Second)

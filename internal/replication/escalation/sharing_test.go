@@ -18,7 +18,7 @@ import (
 
 // delayReplies keeps each call open for delay.
 func (c *cluster) delayReplies(delay time.Duration) {
-	c.faults.Store(c.faults.Load().WithDelay(sourceNames[:1], append(c.gatewayNames, c.cacheNames...), fault.Delay{Duration: delay}))
+	c.DelayLinks(sourceNames[:1], append(c.gatewayNames, c.cacheNames...), fault.Delay{Duration: delay})
 	synctest.Wait()
 }
 
@@ -118,7 +118,7 @@ func TestShortageKeepsReadsFromGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxRate, seconds, keysPerSecond = 3000, 4, 200_000
 		c := startClusterWithGateways(t, maxRate, 1, 3)
-		client, prices := c.clients[0], c.cfg.FindTable([]byte("price")).Path
+		client, prices := c.clients[0], c.Config.FindTable([]byte("price")).Path
 		running := c.startReads(10, 10*time.Second/keysPerSecond, func() readOutcome {
 			if code, reason := client.FindRefusal(prices); reason != "" {
 				assert.Equal(t, lookup.CodeNoToken, code)
@@ -146,7 +146,7 @@ func TestFindRefusalFollowsOutageAndRecovery(t *testing.T) {
 		requireReason := func(delay time.Duration, expected string) {
 			t.Helper()
 			time.Sleep(delay)
-			_, actual := c.clients[0].FindRefusal(c.cfg.Paths[0])
+			_, actual := c.clients[0].FindRefusal(c.Config.Paths[0])
 			require.Equal(t, expected, actual)
 		}
 		requireReason(0, "")
@@ -164,10 +164,10 @@ func TestFindRefusalFollowsOutageAndRecovery(t *testing.T) {
 func TestFailedGatewayCostsNoRefusal(t *testing.T) {
 	for name, injectFault := range map[string]func(*cluster){
 		"killed":        func(c *cluster) { c.stopProxies[0]() },
-		"silent":        func(c *cluster) { c.faults.Store(c.faults.Load().WithPartition([]string{"gateway-0"})) },
-		"region silent": func(c *cluster) { c.faults.Store(c.faults.Load().WithPartition([]string{"gateway-0", "gateway-3"})) },
+		"silent":        func(c *cluster) { c.PartitionNodes("gateway-0") },
+		"region silent": func(c *cluster) { c.PartitionNodes("gateway-0", "gateway-3") },
 		"slow": func(c *cluster) {
-			c.faults.Store(c.faults.Load().WithDelay([]string{"gateway-0"}, append(c.cacheNames, sourceNames...), fault.Delay{Duration: time.Second}))
+			c.DelayLinks([]string{"gateway-0"}, append(c.cacheNames, sourceNames...), fault.Delay{Duration: time.Second})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -27,7 +27,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/stream"
-	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -280,7 +279,7 @@ func (s *fakeSource) Read(ctx context.Context, batch *lookup.Batch, itemIndexes 
 
 // testCluster is caches over two replicas, two view builders and a source that all serve one model.
 type testCluster struct {
-	t         *testing.T
+	*testenv.Cluster
 	model     *model
 	source    *fakeSource
 	sourceLog *fakeUpstream
@@ -297,25 +296,25 @@ func parseConfig(t testing.TB, settings string) *config.Config {
 
 // startCluster runs one cache for each of cacheSlots. It must be called inside a synctest bubble.
 func startCluster(t *testing.T, settings string, cacheSlots ...keyspace.SlotRange) *testCluster {
-	configuration, network, sharedClock := parseConfig(t, settings), simnet.New(), clock.NewRuntime()
-	c := &testCluster{t: t, model: &model{
+	configuration, sharedClock := parseConfig(t, settings), clock.NewRuntime()
+	c := &testCluster{model: &model{
 		clock: sharedClock, config: configuration,
 		rows: map[string][]modelRow{}, changes: make([]change.Batch, 2), committedAt: make([]clock.Time, 2),
 	}}
-	placement := &topology.Map{Nodes: []topology.Node{
+	c.Cluster = testenv.NewCluster(t,
 		testenv.NewNode("source", topology.RoleSource),
 		testenv.NewNode("replica-0", topology.RoleReplica), testenv.NewNode("replica-1", topology.RoleReplica),
-		testenv.NewNode("view-0", topology.RoleView), testenv.NewNode("view-1", topology.RoleView),
-	}}
+		testenv.NewNode("view-0", topology.RoleView), testenv.NewNode("view-1", topology.RoleView))
+	c.Config = configuration
 	c.source = &fakeSource{model: c.model}
 	c.source.hasTokens.Store(true)
 	for i, slots := range cacheSlots {
 		node := testenv.NewNode(fmt.Sprint("cache-", i), topology.RoleCache)
 		node.Slots = slots
-		placement.Nodes = append(placement.Nodes, node)
+		c.Placement.Nodes = append(c.Placement.Nodes, node)
 	}
-	for _, node := range placement.Nodes {
-		env := testenv.New(t, network, placement, node.Name, configuration)
+	for _, node := range c.Placement.Nodes {
+		env := c.NewEnvironment(node.Name)
 		env.Clock = sharedClock
 		switch node.Role {
 		case topology.RoleSource:
@@ -347,7 +346,7 @@ func (c *testCluster) startUpstream(env *environment.Environment, tables ...stri
 		return u, nil
 	})
 	serving.RegisterReadService(env, publisher, u)
-	testenv.Serve(c.t, env, u.followModel)
+	testenv.Serve(c.T, env, u.followModel)
 	return u
 }
 
@@ -371,21 +370,21 @@ type outcome struct {
 // readBatch reads from one cache and checks every answer against the model. It is safe on any goroutine.
 func (c *testCluster) readBatch(cacheIndex int, batch *lookup.Batch) (outcomes []outcome) {
 	startedAt, asOfs := time.Now(), map[uint16]freshness.CommitIndex{}
-	lookup.Read(c.t.Context(), c.caches[cacheIndex], batch)
+	lookup.Read(c.T.Context(), c.caches[cacheIndex], batch)
 	for i := range batch.Items {
 		item := &batch.Items[i]
 		switch item.State {
 		case lookup.StatePending:
-			c.t.Errorf("key=%s is still pending", item.Key)
+			c.T.Errorf("key=%s is still pending", item.Key)
 		case lookup.StateAnswered:
 			if err := c.model.checkAnswer(item); err != nil {
-				c.t.Error(err)
+				c.T.Error(err)
 			}
 		}
 		if table := c.model.config.FindTable(keyspace.GetTable(item.Key)); table != nil && item.State == lookup.StateAnswered && len(batch.RequestEnds) == 0 {
 			group := batch.Scope.SelectGroup(table.Index, table.View != nil)
 			if asOfs[group] = cmp.Or(asOfs[group], item.AsOf); asOfs[group] != item.AsOf {
-				c.t.Errorf("key=%s as_of=%d, expected %d", item.Key, item.AsOf, asOfs[group])
+				c.T.Errorf("key=%s as_of=%d, expected %d", item.Key, item.AsOf, asOfs[group])
 			}
 		}
 		status, _ := item.Classify(c.model.clock.Now(), batch.Reserve)
@@ -401,8 +400,8 @@ func (c *testCluster) readKey(cacheIndex int, key string, floor freshness.Commit
 }
 
 func (c *testCluster) requireFresh(cacheIndex int, key string, floor freshness.CommitIndex) outcome {
-	c.t.Helper()
+	c.T.Helper()
 	actual := c.readKey(cacheIndex, key, floor)
-	require.Equal(c.t, freshness.StatusFresh, actual.status, "key=%s reason=%s", key, actual.Reason)
+	require.Equal(c.T, freshness.StatusFresh, actual.status, "key=%s reason=%s", key, actual.Reason)
 	return actual
 }

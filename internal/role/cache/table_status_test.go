@@ -13,10 +13,10 @@ import (
 const withPostgres = `postgres: {tables: [{from: t, key: "order:id"}, {from: t, key: "price:id"}, {from: t, key: "stock:id"}, {from: t, key: "strict:id"}]}` + "\n"
 
 func (c *testCluster) requireUnavailable(key, expected string) {
-	c.t.Helper()
+	c.T.Helper()
 	actual := c.readKey(0, key, 0)
-	require.Equal(c.t, lookup.CodeRowFailed, actual.Code, "key=%s", key)
-	require.Contains(c.t, actual.Reason, expected)
+	require.Equal(c.T, lookup.CodeRowFailed, actual.Code, "key=%s", key)
+	require.Contains(c.T, actual.Reason, expected)
 }
 
 func TestUnavailableTableIsRefusedWithItsViews(t *testing.T) {

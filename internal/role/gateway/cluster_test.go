@@ -9,12 +9,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
-	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -22,7 +19,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/stream"
-	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -32,10 +28,7 @@ const commitInterval = 5 * time.Millisecond
 
 // cluster has two regions, 60 ms apart, of two gateways each. The first also has the source, a head and the caches.
 type cluster struct {
-	t         *testing.T
-	network   *simnet.Network
-	placement *topology.Map
-	faults    *watch.Value[*fault.State]
+	*testenv.Cluster
 	sourceLog *change.Tail
 	nodes     map[string]*testNode
 	caches    []*testNode
@@ -88,16 +81,14 @@ var gatewayNames = []string{"gateway-0", "gateway-1", "gateway-2", "gateway-3"}
 
 func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, network: simnet.New(), sourceLog: change.NewTail(1, maxLogBytes), nodes: map[string]*testNode{}}
-		c.placement = &topology.Map{Nodes: []topology.Node{testenv.NewNode("source", topology.RoleSource), testenv.NewNode("head", topology.RoleReplica)}}
-		c.placement.Nodes[1].IsHead = true
+		c := &cluster{sourceLog: change.NewTail(1, maxLogBytes), nodes: map[string]*testNode{}}
+		c.Cluster = testenv.NewCluster(t, testenv.NewNode("source", topology.RoleSource), testenv.NewHead("head"))
 		for i, name := range gatewayNames {
-			gateway, cache := testenv.NewNode(name, topology.RoleGateway), testenv.NewNode(fmt.Sprint("cache-", i), topology.RoleCache)
-			gateway.Region = fmt.Sprint("r", 1+i/2)
-			c.placement.Nodes = append(c.placement.Nodes, gateway, cache)
+			c.AddNode(name, topology.RoleGateway, fmt.Sprint("r", 1+i/2))
+			c.AddNode(fmt.Sprint("cache-", i), topology.RoleCache, "r1")
 		}
-		c.faults = watch.NewValue(fault.State{}.WithRoundTrips(c.placement, []time.Duration{60 * time.Millisecond}))
-		for _, node := range c.placement.Nodes {
+		c.SetRoundTrips(60 * time.Millisecond)
+		for _, node := range c.Placement.Nodes {
 			if started := c.startNode(node.Name, 0); node.Role == topology.RoleCache {
 				c.caches = append(c.caches, started)
 			}
@@ -112,10 +103,9 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 }
 
 func (c *cluster) startNode(name string, position freshness.CommitIndex) *testNode {
-	env := testenv.New(c.t, c.network, c.placement, name, config.Default())
+	env, runInjector := c.NewEnvironmentWithFaults(name)
 	n := &testNode{env: env, recentLog: &recentLog{Tail: change.NewTail(position, maxLogBytes), tracker: freshness.NewTracker(position)}}
-	injector := fault.NewInjector(name, c.faults, env.Clock)
-	env.Endpoint.Network = countingNetwork{Network: injector.WrapNetwork(c.network, env.Topology), count: &n.transferCount}
+	env.Endpoint.Network = countingNetwork{Network: env.Endpoint.Network, count: &n.transferCount}
 	run := n.commitChanges
 	switch env.Self.Role {
 	case topology.RoleSource:
@@ -125,7 +115,7 @@ func (c *cluster) startNode(name string, position freshness.CommitIndex) *testNo
 		n.recentLog, n.follower, run = g.log, g.follower, g.Run
 	default:
 		pool := routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)
-		c.t.Cleanup(pool.Close)
+		c.T.Cleanup(pool.Close)
 		n.follower = stream.NewFollower(env, stream.FollowerOptions{
 			Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: stream.ResetToPosition},
 			ListCandidates: func() []stream.Candidate { return stream.ListBaseCandidates(env, keyspace.AllSlots) },
@@ -137,10 +127,7 @@ func (c *cluster) startNode(name string, position freshness.CommitIndex) *testNo
 	if env.Self.Role != topology.RoleGateway {
 		serving.RegisterReadService(env, stream.NewPublisher(env, func(*stream.Request) (stream.Feed, error) { return n, nil }), nil)
 	}
-	c.nodes[name], n.stop = n, testenv.Serve(c.t, env, run, func(ctx context.Context) error {
-		injector.Run(ctx)
-		return nil
-	})
+	c.nodes[name], n.stop = n, testenv.Serve(c.T, env, run, runInjector)
 	return n
 }
 
@@ -153,37 +140,29 @@ func (n *testNode) commitChanges(ctx context.Context) error {
 }
 
 func (c *cluster) countSourceSubscribers() int {
-	families, err := c.nodes["source"].env.Metrics.(prometheus.Gatherer).Gather()
-	require.NoError(c.t, err)
-	for _, family := range families {
-		if family.GetName() == "freshpath_stream_subscribers" {
-			return int(family.GetMetric()[0].GetGauge().GetValue())
-		}
-	}
-	require.Fail(c.t, "the source does not report its subscribers")
-	return 0
+	return int(testenv.RequireMetric(c.T, c.nodes["source"].env, "freshpath_stream_subscribers"))
 }
 
 // requireFresh checks for duration that no cache is older than maxAge or has been reset, and that only
 // gateways follow the source. It then checks that every cache has every change.
 func (c *cluster) requireFresh(duration, maxAge time.Duration) {
-	c.t.Helper()
+	c.T.Helper()
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		require.LessOrEqual(c.t, c.countSourceSubscribers(), len(gatewayNames))
+		require.LessOrEqual(c.T, c.countSourceSubscribers(), len(gatewayNames))
 		for _, cache := range c.caches {
-			require.Less(c.t, cache.computeAge(), maxAge, cache.env.Self.Name)
-			require.Zero(c.t, cache.resetCount.Load())
+			require.Less(c.T, cache.computeAge(), maxAge, cache.env.Self.Name)
+			require.Zero(c.T, cache.resetCount.Load())
 		}
 	}
 	for _, cache := range c.caches {
 		expected, through := cache.GetBounds()
-		require.NoError(c.t, cache.ReadChanges(expected, func(segment change.Segment) bool {
+		require.NoError(c.T, cache.ReadChanges(expected, func(segment change.Segment) bool {
 			for received := range segment.Changes.All() {
 				expected++
-				require.Equal(c.t, expected, received.Index)
+				require.Equal(c.T, expected, received.Index)
 			}
 			return true
 		}))
-		require.GreaterOrEqual(c.t, expected, through)
+		require.GreaterOrEqual(c.T, expected, through)
 	}
 }

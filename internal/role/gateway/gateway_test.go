@@ -26,12 +26,12 @@ func TestGatewayFaultsStayOffTheSource(t *testing.T) {
 			}
 		},
 		"silent": func(c *cluster, names []string) func() {
-			c.faults.Store(c.faults.Load().WithPartition(names))
-			return c.healNetwork
+			c.PartitionNodes(names...)
+			return c.HealFaults
 		},
 		"slow link to the source": func(c *cluster, names []string) func() {
-			c.faults.Store(c.faults.Load().WithDelay([]string{"source"}, names, fault.Delay{Duration: 2 * time.Second}))
-			return c.healNetwork
+			c.DelayLinks([]string{"source"}, names, fault.Delay{Duration: 2 * time.Second})
+			return c.HealFaults
 		},
 		"lagging": func(c *cluster, names []string) func() {
 			c.setLag(names, 8*time.Second)
@@ -55,8 +55,6 @@ func TestGatewayFaultsStayOffTheSource(t *testing.T) {
 		}
 	}
 }
-
-func (c *cluster) healNetwork() { c.faults.Store(c.faults.Load().WithoutFaults()) }
 
 func (c *cluster) setLag(names []string, lag time.Duration) {
 	for _, name := range names {
@@ -98,14 +96,14 @@ func TestFleetWideFaultsAddNoTraffic(t *testing.T) {
 func TestRestartDuringSourceOutage(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		// The source's last changes reach only the other region.
-		c.faults.Store(c.faults.Load().WithDelay([]string{"source"}, gatewayNames[:2], fault.Delay{Duration: 10 * time.Second}))
+		c.DelayLinks([]string{"source"}, gatewayNames[:2], fault.Delay{Duration: 10 * time.Second})
 		time.Sleep(100 * time.Millisecond)
 		c.nodes["source"].stop()
 		time.Sleep(2 * time.Second)
 		for _, cache := range c.caches {
 			require.Equal(t, c.nodes["gateway-2"].tracker.Load().Position, cache.tracker.Load().Position)
 		}
-		c.healNetwork()
+		c.HealFaults()
 		c.nodes["gateway-0"].stop()
 		restarted := c.startNode("gateway-0", 0)
 		time.Sleep(18 * time.Second)

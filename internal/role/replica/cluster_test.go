@@ -13,10 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -28,7 +26,6 @@ import (
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/store/storage"
 	"github.com/betterfield/freshpath/internal/testing/crashfs"
-	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -57,12 +54,6 @@ func computeRow(keyIndex int, asOf freshness.CommitIndex) (value string, version
 	return fmt.Sprintf("%300d", last), freshness.CommitIndex(last)
 }
 
-func newHead(name string) topology.Node {
-	node := testenv.NewNode(name, topology.RoleReplica)
-	node.IsHead = true
-	return node
-}
-
 func newShardReplica(name string, slots keyspace.SlotRange) topology.Node {
 	node := testenv.NewNode(name, topology.RoleReplica)
 	node.Slots = slots
@@ -71,11 +62,9 @@ func newShardReplica(name string, slots keyspace.SlotRange) topology.Node {
 
 // testCluster is a fake source and real replicas on a simulated network.
 type testCluster struct {
-	t         *testing.T
-	network   *simnet.Network
-	placement *topology.Map
-	client    *environment.Environment
-	pool      *routing.Pool
+	*testenv.Cluster
+	client *environment.Environment
+	pool   *routing.Pool
 
 	source      *environment.Environment
 	sourceStore *storage.Store
@@ -85,7 +74,7 @@ type testCluster struct {
 func runCluster(t *testing.T, replicas []topology.Node, test func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := append(slices.Clone(replicas), testenv.NewNode("source", topology.RoleSource), testenv.NewNode("client", topology.RoleCache))
-		c := &testCluster{t: t, network: simnet.New(), placement: &topology.Map{Nodes: nodes}}
+		c := &testCluster{Cluster: testenv.NewCluster(t, nodes...)}
 		c.client = c.newEnvironment("client")
 		c.pool = routing.NewPool(c.client.Endpoint, wire.ServiceRead, c.client.Clock)
 		t.Cleanup(c.pool.Close)
@@ -102,7 +91,7 @@ func runCluster(t *testing.T, replicas []topology.Node, test func(t *testing.T, 
 }
 
 func (c *testCluster) newEnvironment(name string) *environment.Environment {
-	env := testenv.New(c.t, c.network, c.placement, name, config.Default())
+	env := c.NewEnvironment(name)
 	env.FileSystem = crashfs.New()
 	return env
 }
@@ -111,7 +100,7 @@ func (c *testCluster) startSource() {
 	env, store := c.newEnvironment("source"), c.sourceStore
 	env.Clock = c.client.Clock // The store's Tracker outlives a restart, so its moments need one clock.
 	serving.RegisterReadService(env, stream.NewPublisher(env, func(*stream.Request) (stream.Feed, error) { return store, nil }), nil)
-	c.source, c.stopSource = env, testenv.Serve(c.t, env, func(ctx context.Context) error {
+	c.source, c.stopSource = env, testenv.Serve(c.T, env, func(ctx context.Context) error {
 		for watch.Sleep(ctx, commitInterval) {
 			index := store.GetPosition() + 1
 			keyIndex := int(index % testKeyCount)
@@ -142,14 +131,14 @@ func (c *testCluster) newReplica(name string, disk vfs.FS) *testReplica {
 		env.FileSystem = disk
 	}
 	replica, err := New(env)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	replica.storeSizes = testStoreSizes
 	return &testReplica{Replica: replica, cluster: c}
 }
 
 func (c *testCluster) startReplica(name string, disk vfs.FS) *testReplica {
 	r := c.newReplica(name, disk)
-	r.stop = testenv.Serve(c.t, r.env, r.Run)
+	r.stop = testenv.Serve(c.T, r.env, r.Run)
 	return r
 }
 
@@ -175,7 +164,7 @@ func (r *testReplica) read(floor freshness.CommitIndex, keys ...[]byte) []lookup
 	}
 	pool := r.cluster.pool
 	peers := []*routing.Peer{pool.GetPeer(r.env.Self.NodeAddress)}
-	pool.Read(r.cluster.t.Context(), &batch, itemIndexes, &routing.ReadOptions{Peers: peers, Timeout: time.Second, HedgeDelay: time.Second, MaxReplies: 1})
+	pool.Read(r.cluster.T.Context(), &batch, itemIndexes, &routing.ReadOptions{Peers: peers, Timeout: time.Second, HedgeDelay: time.Second, MaxReplies: 1})
 	return batch.Items
 }
 
@@ -186,7 +175,7 @@ func (r *testReplica) countFreshKeys() (freshCount int) {
 	for keyIndex := range testKeyCount {
 		keys = append(keys, formatKey(keyIndex))
 	}
-	t, sourcePosition := r.cluster.t, r.cluster.sourceStore.GetPosition()
+	t, sourcePosition := r.cluster.T, r.cluster.sourceStore.GetPosition()
 	for keyIndex, item := range r.read(0, keys...) {
 		if item.State != lookup.StateAnswered {
 			continue
@@ -215,33 +204,17 @@ func countKeysIn(slots keyspace.SlotRange) (keyCount int) {
 
 // waitUntilFresh verifies every answer until exactly the keys of the assigned slots are fresh.
 func (r *testReplica) waitUntilFresh(timeout time.Duration) {
-	r.cluster.t.Helper()
+	r.cluster.T.Helper()
 	expectedCount := countKeysIn(r.findSelf(r.env.Topology.Load()).Slots)
-	waitUntil(r.cluster.t, timeout, func() bool { return r.countFreshKeys() == expectedCount && r.GetStatus().IsReady })
+	newPoller(timeout).WaitUntil(r.cluster.T, "every assigned key was fresh", func() bool { return r.countFreshKeys() == expectedCount && r.GetStatus().IsReady })
 }
 
-func waitUntil(t *testing.T, timeout time.Duration, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(timeout); !isDone(); time.Sleep(commitInterval) {
-		require.False(t, time.Now().After(deadline), "the condition does not hold after timeout=%v", timeout)
-	}
-}
-
-// readMetric returns the value of the counter or gauge called name.
-func readMetric(t *testing.T, env *environment.Environment, name string) float64 {
-	families, err := env.Metrics.(prometheus.Gatherer).Gather()
-	require.NoError(t, err)
-	for _, family := range families {
-		if family.GetName() == name {
-			return family.GetMetric()[0].GetCounter().GetValue() + family.GetMetric()[0].GetGauge().GetValue()
-		}
-	}
-	require.Failf(t, "missing metric", "name=%s", name)
-	return 0
+func newPoller(timeout time.Duration) testenv.Poller {
+	return testenv.Poller{Timeout: timeout, Interval: commitInterval}
 }
 
 func countSentSnapshots(t *testing.T, env *environment.Environment) int {
-	return int(readMetric(t, env, "freshpath_stream_snapshots_sent_total"))
+	return int(testenv.RequireMetric(t, env, "freshpath_stream_snapshots_sent_total"))
 }
 
 // rewriteFiles replaces the content of every file under directory whose name ends with suffix, and

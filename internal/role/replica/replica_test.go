@@ -21,10 +21,10 @@ import (
 )
 
 var (
-	oneHead  = []topology.Node{newHead("head1")}
-	twoHeads = []topology.Node{newHead("head1"), newHead("head2")}
+	oneHead  = []topology.Node{testenv.NewHead("head1")}
+	twoHeads = []topology.Node{testenv.NewHead("head1"), testenv.NewHead("head2")}
 	// headsAndShard has a shard replica below two heads.
-	headsAndShard = []topology.Node{newHead("head1"), newHead("head2"), newShardReplica("shard", lowerSlots)}
+	headsAndShard = []topology.Node{testenv.NewHead("head1"), testenv.NewHead("head2"), newShardReplica("shard", lowerSlots)}
 )
 
 func TestBootstrapAndFollow(t *testing.T) {
@@ -46,18 +46,18 @@ func TestBootstrapAndFollow(t *testing.T) {
 		floor := c.sourceStore.GetPosition() + 2
 		require.GreaterOrEqual(t, head.read(floor, formatKey(1))[0].AsOf, floor)
 		require.Equal(t, 1, countSentSnapshots(t, c.source))
-		require.GreaterOrEqual(t, readMetric(t, head.env, "freshpath_replica_applied_index"), float64(floor))
-		require.InDelta(t, 0.05, readMetric(t, head.env, "freshpath_replica_age_seconds"), 0.05)
-		require.Equal(t, 1.0, readMetric(t, head.env, "freshpath_replica_upstream"))
+		require.GreaterOrEqual(t, testenv.RequireMetric(t, head.env, "freshpath_replica_applied_index"), float64(floor))
+		require.InDelta(t, 0.05, testenv.RequireMetric(t, head.env, "freshpath_replica_age_seconds"), 0.05)
+		require.Equal(t, 1.0, testenv.RequireMetric(t, head.env, "freshpath_replica_upstream"))
 	})
 }
 
 func TestReplicasStackToAnyDepth(t *testing.T) {
-	nodes := []topology.Node{newHead("head1"), newShardReplica("half", lowerSlots), newShardReplica("quarter", lowerSlots.GetPart(0, 2))}
+	nodes := []topology.Node{testenv.NewHead("head1"), newShardReplica("half", lowerSlots), newShardReplica("quarter", lowerSlots.GetPart(0, 2))}
 	runCluster(t, nodes, func(t *testing.T, c *testCluster) {
 		c.startReplica("head1", nil).waitUntilFresh(time.Second)
 		c.startReplica("half", nil).waitUntilFresh(time.Second)
-		c.placement = &topology.Map{Nodes: nodes[1:]}
+		c.Placement = &topology.Map{Nodes: nodes[1:]}
 		quarter := c.startReplica("quarter", nil)
 		time.Sleep(5 * time.Second)
 		quarter.waitUntilFresh(0)
@@ -87,7 +87,7 @@ func TestRefusesWhatItDoesNotHold(t *testing.T) {
 		}
 
 		c.startReplica("head1", nil)
-		waitUntil(t, 5*time.Second, func() bool { return shard.getUpstreamName() == "head1" })
+		newPoller(5*time.Second).WaitUntil(t, "the upstream was head1", func() bool { return shard.getUpstreamName() == "head1" })
 	})
 }
 
@@ -111,9 +111,9 @@ func TestRestartNeedsNoSnapshot(t *testing.T) {
 			runCluster(t, headsAndShard, func(t *testing.T, c *testCluster) {
 				head := c.startReplica("head1", nil)
 				head.waitUntilFresh(time.Second)
-				c.placement = &topology.Map{Nodes: headsAndShard}
+				c.Placement = &topology.Map{Nodes: headsAndShard}
 				shard := c.startReplica("shard", nil)
-				c.placement = head.env.Topology.Load()
+				c.Placement = head.env.Topology.Load()
 				time.Sleep(4 * time.Second)
 				disk := getDisk(t, head)
 				head.stop()
@@ -143,7 +143,7 @@ func TestTruncatedLogFetchesSnapshotFromPeer(t *testing.T) {
 		head2.waitUntilFresh(2 * time.Second)
 		require.Equal(t, 2, countSentSnapshots(t, head1.env))
 		require.Equal(t, 1, countSentSnapshots(t, c.source))
-		waitUntil(t, 5*time.Second, func() bool { return head2.getUpstreamName() == "source" })
+		newPoller(5*time.Second).WaitUntil(t, "the upstream was source", func() bool { return head2.getUpstreamName() == "source" })
 	})
 }
 
@@ -156,7 +156,7 @@ func TestRestartDuringSourceOutage(t *testing.T) {
 		time.Sleep(10 * time.Second)
 
 		head1 = c.startReplica("head1", head1.env.FileSystem)
-		waitUntil(t, time.Second, func() bool { return head1.GetStatus().IsReady })
+		newPoller(time.Second).WaitUntil(t, "head1 was ready", func() bool { return head1.GetStatus().IsReady })
 		require.GreaterOrEqual(t, head1.computeAge(), 10*time.Second)
 		require.Less(t, head1.computeAge(), 11*time.Second)
 
@@ -188,7 +188,7 @@ func TestEjectsLaggingUpstream(t *testing.T) {
 		require.InDelta(t, 8, heads[preferredName].computeAge().Seconds(), 0.2)
 
 		heads[preferredName].env.InjectedLag.Store(0)
-		waitUntil(t, 5*time.Second, func() bool { return shard.getUpstreamName() == preferredName })
+		newPoller(5*time.Second).WaitUntil(t, "the upstream was the preferred one", func() bool { return shard.getUpstreamName() == preferredName })
 		require.Equal(t, 3, countSentSnapshots(t, heads["head1"].env)+countSentSnapshots(t, heads["head2"].env)+countSentSnapshots(t, c.source), "one snapshot for each replica")
 	})
 }
@@ -205,7 +205,7 @@ func TestRebuildsCorruptStore(t *testing.T) {
 		}))
 		head = c.startReplica("head1", disk)
 		head.waitUntilFresh(minRebuildInterval / 2)
-		require.Equal(t, 1.0, readMetric(t, head.env, "freshpath_replica_rebuilds_total"))
+		require.Equal(t, 1.0, testenv.RequireMetric(t, head.env, "freshpath_replica_rebuilds_total"))
 		require.Equal(t, 2, countSentSnapshots(t, c.source))
 	})
 }
@@ -240,9 +240,9 @@ func TestSlotChangeRebuildsBesideOldShard(t *testing.T) {
 		shard := c.startReplica("shard", nil)
 		shard.waitUntilFresh(time.Second)
 		for _, slots := range []keyspace.SlotRange{keyspace.AllSlots, lowerSlots} {
-			c.placement = &topology.Map{Nodes: slices.Clone(c.placement.Nodes)}
-			c.placement.Nodes[2].Slots = slots
-			shard.env.Topology.Store(c.placement)
+			c.Placement = &topology.Map{Nodes: slices.Clone(c.Placement.Nodes)}
+			c.Placement.Nodes[2].Slots = slots
+			shard.env.Topology.Store(c.Placement)
 			for range 500 {
 				require.GreaterOrEqual(t, shard.countFreshKeys(), countKeysIn(lowerSlots))
 				time.Sleep(time.Millisecond)
@@ -254,8 +254,8 @@ func TestSlotChangeRebuildsBesideOldShard(t *testing.T) {
 		}
 
 		shard.stop()
-		c.placement = &topology.Map{Nodes: slices.Clone(c.placement.Nodes)}
-		c.placement.Nodes[2].Slots = keyspace.AllSlots
+		c.Placement = &topology.Map{Nodes: slices.Clone(c.Placement.Nodes)}
+		c.Placement.Nodes[2].Slots = keyspace.AllSlots
 		c.startReplica("shard", shard.env.FileSystem).waitUntilFresh(time.Second)
 	})
 }
@@ -264,7 +264,7 @@ func TestRankCandidates(t *testing.T) {
 	placement := &topology.Map{}
 	for _, region := range []string{"r1", "r2"} {
 		for _, node := range []topology.Node{
-			testenv.NewNode("source", topology.RoleSource), newHead("head"), newShardReplica("a", lowerSlots),
+			testenv.NewNode("source", topology.RoleSource), testenv.NewHead("head"), newShardReplica("a", lowerSlots),
 			newShardReplica("b", lowerSlots), newShardReplica("upper", keyspace.AllSlots.GetPart(1, 2)), testenv.NewNode("cache", topology.RoleCache),
 		} {
 			node.Name, node.Region = region+"-"+node.Name, region

@@ -21,7 +21,7 @@ func TestSnapshotsBelowGateway(t *testing.T) {
 		requireGateway := func(r *testReplica) *testReplica {
 			t.Helper()
 			r.waitUntilFresh(2 * time.Second)
-			waitUntil(t, 2*time.Second, func() bool { return r.getUpstreamName() == "gateway" })
+			newPoller(2*time.Second).WaitUntil(t, "the upstream was gateway", func() bool { return r.getUpstreamName() == "gateway" })
 			return r
 		}
 		stopGateway := startGateway()
@@ -30,7 +30,7 @@ func TestSnapshotsBelowGateway(t *testing.T) {
 
 		stopGateway()
 		time.Sleep(3 * time.Second)
-		require.Zero(t, readMetric(t, c.source, "freshpath_stream_subscribers"), "a failed gateway sends no replica to the source")
+		require.Zero(t, testenv.RequireMetric(t, c.source, "freshpath_stream_subscribers"), "a failed gateway sends no replica to the source")
 
 		// Without a head, the gateway's log starts above both replicas. Only the source has the changes in between.
 		head.stop()

@@ -10,29 +10,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
-	"github.com/betterfield/freshpath/internal/control/fault"
-	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
 	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/role/source"
-	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 var memberNames = []string{"source-0", "source-1", "source-2"}
 
+var poller = testenv.Poller{Timeout: 30 * time.Second, Interval: 5 * time.Millisecond}
+
 // cluster is three members, two caches and a replica on virtual time. Only one goroutine changes it.
 type cluster struct {
-	t          *testing.T
-	network    *simnet.Network
-	placement  *topology.Map
-	faults     *watch.Value[*fault.State]
+	*testenv.Cluster
 	members    map[string]*member
 	caches     []*cache
 	relayStops map[string]func()
@@ -56,11 +50,9 @@ func startCluster(t *testing.T, roundTrips ...time.Duration) *cluster {
 
 // startClusterWithRelays adds gateways that relay only commits, two in each region.
 func startClusterWithRelays(t *testing.T, relayNames []string, roundTrips ...time.Duration) *cluster {
-	c := &cluster{t: t, network: simnet.New(), placement: &topology.Map{}, members: map[string]*member{}, relayStops: map[string]func(){}}
+	c := &cluster{Cluster: testenv.NewCluster(t), members: map[string]*member{}, relayStops: map[string]func(){}}
 	addNode := func(name string, role topology.Role, regionIndex int) {
-		node := testenv.NewNode(name, role)
-		node.Region = fmt.Sprintf("r%d", regionIndex+1)
-		c.placement.Nodes = append(c.placement.Nodes, node)
+		c.AddNode(name, role, fmt.Sprintf("r%d", regionIndex+1))
 	}
 	for i, name := range memberNames {
 		addNode(name, topology.RoleSource, i)
@@ -71,7 +63,7 @@ func startClusterWithRelays(t *testing.T, relayNames []string, roundTrips ...tim
 	for i, name := range relayNames {
 		addNode(name, topology.RoleGateway, i/2)
 	}
-	c.faults = watch.NewValue(fault.State{}.WithRoundTrips(c.placement, append(roundTrips, time.Millisecond)))
+	c.SetRoundTrips(append(roundTrips, time.Millisecond)...)
 	for _, name := range memberNames {
 		c.startMember(name, vfs.NewCrashableMem(), vfs.NewMem())
 	}
@@ -88,29 +80,26 @@ func startClusterWithRelays(t *testing.T, relayNames []string, roundTrips ...tim
 	return c
 }
 
+// newEnvironment returns an environment without a cluster ID, which the members choose.
 func (c *cluster) newEnvironment(name string) (*environment.Environment, func(context.Context) error) {
-	env := testenv.New(c.t, c.network, c.placement, name, config.Default())
-	injector := fault.NewInjector(name, c.faults, clock.NewRuntime())
-	env.Clock, env.Logger = injector, slog.New(slog.DiscardHandler)
-	env.Endpoint = &wire.Endpoint{Network: injector.WrapNetwork(c.network, env.Topology), Self: env.Self}
+	env, runInjector := c.NewEnvironmentWithFaults(name)
+	env.Logger = slog.New(slog.DiscardHandler)
+	env.Endpoint = &wire.Endpoint{Network: env.Endpoint.Network, Self: env.Self}
 	env.Server = wire.NewServer(env.Endpoint)
-	return env, func(ctx context.Context) error {
-		injector.Run(ctx)
-		return nil
-	}
+	return env, runInjector
 }
 
 func (c *cluster) startMember(name string, disk, volatile vfs.FS) {
 	env, runInjector := c.newEnvironment(name)
 	env.FileSystem, env.VolatileFileSystem = disk, volatile
 	role, err := source.New(env)
-	require.NoError(c.t, err)
-	c.members[name] = &member{Source: role, env: env, stop: testenv.Serve(c.t, env, runInjector, role.Run)}
+	require.NoError(c.T, err)
+	c.members[name] = &member{Source: role, env: env, stop: testenv.Serve(c.T, env, runInjector, role.Run)}
 }
 
 func (c *cluster) startRelay(name string) {
 	env, runInjector := c.newEnvironment(name)
-	c.relayStops[name] = testenv.Serve(c.t, env, runInjector, forwarding.NewRelay(env).Run)
+	c.relayStops[name] = testenv.Serve(c.T, env, runInjector, forwarding.NewRelay(env).Run)
 }
 
 func (c *cluster) restartMember(name string, isWiped bool) {
@@ -122,22 +111,15 @@ func (c *cluster) restartMember(name string, isWiped bool) {
 	c.startMember(name, previous.env.FileSystem, previous.env.VolatileFileSystem)
 }
 
-func (c *cluster) waitUntil(description string, isDone func() bool) {
-	c.t.Helper()
-	for start := time.Now(); !isDone(); time.Sleep(5 * time.Millisecond) {
-		require.Less(c.t, time.Since(start), 30*time.Second, "timeout: %s", description)
-	}
-}
-
 func (c *cluster) waitUntilReady() {
-	c.t.Helper()
+	c.T.Helper()
 	for name, running := range c.members {
-		c.waitUntil(name+" is ready", func() bool { return running.GetStatus().IsReady })
+		poller.WaitUntil(c.T, name+" is ready", func() bool { return running.GetStatus().IsReady })
 	}
 }
 
 func (c *cluster) waitForLeader() (name string) {
-	c.waitUntil("a leader", func() bool {
+	poller.WaitUntil(c.T, "a leader", func() bool {
 		for _, name = range memberNames {
 			if c.members[name].GetStatus().Details["is_leader"] == true {
 				return true
@@ -147,12 +129,6 @@ func (c *cluster) waitForLeader() (name string) {
 	})
 	return name
 }
-
-func (c *cluster) partitionNodes(names ...string) {
-	c.faults.Store(c.faults.Load().WithPartition(names))
-}
-
-func (c *cluster) healFaults() { c.faults.Store(c.faults.Load().WithoutFaults()) }
 
 func commitRequest(committer commit.Committer, request commit.Request) commit.Result {
 	results := make(chan commit.Result, 1)

@@ -66,20 +66,20 @@ func (s *congestedSocket) Close() error {
 // requireLaterWriteSurvives overwrites price:1, and requires that it is unchanged after the congestion.
 func (c *cluster) requireLaterWriteSurvives() {
 	later := commitRequest(c.caches[1], newSet("price:1", "later"))
-	require.Equal(c.t, commit.OutcomeCommitted, later.Outcome)
+	require.Equal(c.T, commit.OutcomeCommitted, later.Outcome)
 	time.Sleep(congestionDuration + 5*time.Second)
 	guarded := newSet("price:2", "")
 	guarded.Conditions = []commit.Condition{{Key: []byte("price:1"), Version: later.Index}}
-	require.Equal(c.t, commit.OutcomeCommitted, commitRequest(c.caches[1], guarded).Outcome)
+	require.Equal(c.T, commit.OutcomeCommitted, commitRequest(c.caches[1], guarded).Outcome)
 }
 
 // serveClients returns the addresses at which the caches take commits of the Go client.
 func (c *cluster) serveClients() []string {
 	var addresses []string
 	for _, running := range c.caches {
-		env := testenv.New(c.t, c.network, c.placement, running.env.Self.Name, config.Default())
+		env := testenv.New(c.T, c.Network, c.Placement, running.env.Self.Name, config.Default())
 		env.Server, env.Self.NodeAddress = clientapi.NewServer(env, nil, running), env.Self.RESPAddress
-		testenv.Serve(c.t, env)
+		testenv.Serve(c.T, env)
 		addresses = append(addresses, env.Self.RESPAddress)
 	}
 	return addresses
@@ -89,7 +89,7 @@ func TestAttemptDelayedBeforeCacheDoesNotCommitAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		addresses := c.serveClients()
-		network := &congestedNetwork{Network: c.network}
+		network := &congestedNetwork{Network: c.Network}
 		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), freshpath.Options{Addresses: addresses[:1], DialContext: network.Dial})
 		require.NoError(t, err)
 		for range 2 {
@@ -105,7 +105,7 @@ func TestAttemptDelayedBeforeCacheDoesNotCommitAgain(t *testing.T) {
 func TestRetryDelayedBeforeSourceDoesNotCommitAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		network := &congestedNetwork{Network: c.network}
+		network := &congestedNetwork{Network: c.Network}
 		env, _ := c.newEnvironment("cache-0")
 		env.Endpoint.Network, env.Self.NodeAddress = network, "congested:1"
 		forwarder := forwarding.New(env)
@@ -126,7 +126,7 @@ func TestCommitsFailWithinTimeoutWhileSourceIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const commitCount, commitTimeout = 3000, 5 * time.Second
 		c := startClusterWithRelays(t, relayNames)
-		options := freshpath.Options{Addresses: c.serveClients(), DialContext: c.network.Dial, CommitTimeout: commitTimeout}
+		options := freshpath.Options{Addresses: c.serveClients(), DialContext: c.Network.Dial, CommitTimeout: commitTimeout}
 		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), options)
 		require.NoError(t, err)
 		for _, running := range c.members {

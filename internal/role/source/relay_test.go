@@ -16,7 +16,7 @@ import (
 var relayNames = []string{"gateway-0", "gateway-1", "gateway-2", "gateway-3"}
 
 func (c *cluster) delayLinks(senders, receivers []string, duration time.Duration) {
-	c.faults.Store(c.faults.Load().WithDelay(senders, receivers, fault.Delay{Duration: duration}))
+	c.DelayLinks(senders, receivers, fault.Delay{Duration: duration})
 }
 
 func (c *cluster) injectGatewayFault(random *rand.Rand) {
@@ -26,7 +26,7 @@ func (c *cluster) injectGatewayFault(random *rand.Rand) {
 		c.relayStops[name]()
 		c.startRelay(name)
 	case 1:
-		c.partitionNodes(name)
+		c.PartitionNodes(name)
 	case 2:
 		c.delayLinks([]string{name}, memberNames, delay)
 	case 3:
@@ -49,7 +49,7 @@ func TestSequencesSurviveGatewayFaults(t *testing.T) {
 							time.Sleep(300*time.Millisecond + duration/3)
 						}
 					})
-					c.healFaults()
+					c.HealFaults()
 					time.Sleep(3 * time.Second)
 				})
 			})
@@ -79,7 +79,7 @@ func TestDelayedWriteNeverOverwritesLaterOne(t *testing.T) {
 				later := commitRequest(c.caches[1], newSet("price:1", "300"))
 				require.Equal(t, commit.OutcomeCommitted, later.Outcome)
 				time.Sleep(time.Second)
-				c.healFaults()
+				c.HealFaults()
 				time.Sleep(5 * time.Second)
 				guarded := newSet("price:2", "")
 				guarded.Conditions = []commit.Condition{{Key: []byte("price:1"), Version: later.Index}}

@@ -57,15 +57,15 @@ func (s *recordingSink) Abort()                     {}
 func (c *cluster) startRecording() (*recordingSink, *freshness.Tracker) {
 	env, runInjector := c.newEnvironment("replica-0")
 	sink, tracker, pool := &recordingSink{}, freshness.NewTracker(0), routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)
-	c.t.Cleanup(pool.Close)
+	c.T.Cleanup(pool.Close)
 	follower := stream.NewFollower(env, stream.FollowerOptions{
 		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: stream.ResetToPosition},
-		ListCandidates: func() []stream.Candidate { return stream.NewCandidates(members.List(c.placement)) },
+		ListCandidates: func() []stream.Candidate { return stream.NewCandidates(members.List(c.Placement)) },
 		GetBudget:      func() time.Duration { return 2 * time.Second },
 		Pool:           pool, Sink: sink, Tracker: tracker,
 	})
-	testenv.Serve(c.t, env, runInjector, follower.Run)
-	c.waitUntil("a subscription", func() bool { return tracker.Load().Position > 0 })
+	testenv.Serve(c.T, env, runInjector, follower.Run)
+	poller.WaitUntil(c.T, "a subscription", func() bool { return tracker.Load().Position > 0 })
 	return sink, tracker
 }
 
@@ -83,18 +83,18 @@ func (c *cluster) injectRandomFaults(random *rand.Rand, faultCount int, afterEac
 			c.waitUntilReady()
 			c.restartMember(name, true)
 		case 3:
-			c.partitionNodes(name)
+			c.PartitionNodes(name)
 		case 4:
-			c.partitionNodes(name, "cache-0")
+			c.PartitionNodes(name, "cache-0")
 		case 5:
-			c.faults.Store(c.faults.Load().WithDelay([]string{"cache-0", "cache-1"}, []string{name}, fault.Delay{Duration: 3 * time.Second}))
+			c.DelayLinks([]string{"cache-0", "cache-1"}, []string{name}, fault.Delay{Duration: 3 * time.Second})
 		case 6:
-			c.faults.Store(c.faults.Load().WithDelay([]string{name}, []string{"cache-0", "cache-1"}, fault.Delay{Duration: time.Second, Jitter: time.Second}))
+			c.DelayLinks([]string{name}, []string{"cache-0", "cache-1"}, fault.Delay{Duration: time.Second, Jitter: time.Second})
 			time.Sleep(300 * time.Millisecond)
 			c.restartMember(name, false)
 		}
 		afterEach(time.Duration(random.IntN(3500)) * time.Millisecond)
-		c.healFaults()
+		c.HealFaults()
 		afterEach(time.Duration(random.IntN(700)) * time.Millisecond)
 	}
 	c.waitUntilReady()
@@ -161,7 +161,7 @@ func (c *cluster) checkSequences(t *testing.T, injectFaults func()) {
 	time.Sleep(3 * time.Second)
 	last := commitRequest(c.caches[0], newSet("order:last", ""))
 	require.Equal(t, commit.OutcomeCommitted, last.Outcome, last.Reason)
-	c.waitUntil("the stream", func() bool { return tracker.Load().Position >= last.Index })
+	poller.WaitUntil(c.T, "the stream", func() bool { return tracker.Load().Position >= last.Index })
 	sink.mutex.Lock()
 	defer sink.mutex.Unlock()
 	for _, w := range writers {
@@ -213,9 +213,9 @@ func TestWatermarksCoverAcknowledgedWrites(t *testing.T) {
 				}
 			}
 		}
-		c.partitionNodes(c.waitForLeader())
+		c.PartitionNodes(c.waitForLeader())
 		checkMembers(3 * time.Second)
-		c.healFaults()
+		c.HealFaults()
 		c.injectRandomFaults(rand.New(rand.NewPCG(1, 1)), 5, checkMembers)
 		require.Greater(t, freshCount, 500)
 	})
@@ -233,7 +233,7 @@ func TestRequestIDIsRememberedForAMinute(t *testing.T) {
 		removal := commit.Request{Writes: []commit.Write{{Key: []byte("order:a"), IsDelete: true}, {Key: []byte("order:b"), IsDelete: true}}}
 		require.Equal(t, 1, commitRequest(c.caches[0], removal).DeletedCount)
 
-		c.faults.Store(c.faults.Load().WithClock(memberNames, fault.ClockSkew{Offset: time.Hour, DriftPPM: 1000}))
+		c.SkewClocks(memberNames, fault.ClockSkew{Offset: time.Hour, DriftPPM: 1000})
 		c.restartMember(c.waitForLeader(), true)
 		c.waitUntilReady()
 		time.Sleep(time.Minute - time.Since(start))
@@ -249,12 +249,12 @@ func TestForwarderLeavesSilentLeader(t *testing.T) {
 		c := startCluster(t, 30*time.Millisecond)
 		require.Equal(t, commit.OutcomeCommitted, commitRequest(c.caches[0], newSet("order:a", "1")).Outcome)
 		previous := c.waitForLeader()
-		c.partitionNodes(previous)
+		c.PartitionNodes(previous)
 		var outcome atomic.Int32
 		request := newSet("order:a", "2")
 		c.caches[0].NewSequence().Submit(&request, func(result commit.Result) { outcome.Store(int32(result.Outcome)) })
 		delete(c.members, previous)
-		c.waitUntil("an election", func() bool {
+		poller.WaitUntil(c.T, "an election", func() bool {
 			for _, running := range c.members {
 				if running.GetStatus().Details["is_leader"] == true {
 					return true
@@ -277,7 +277,7 @@ func TestRestartedMemberWaitsToCatchUp(t *testing.T) {
 			c.caches[0].escalations.Read(t.Context(), &batch, []int{0})
 			return batch.Items[0].Answer
 		}
-		c.partitionNodes("source-0", "cache-0")
+		c.PartitionNodes("source-0", "cache-0")
 		c.restartMember("source-0", false)
 		time.Sleep(6 * time.Second)
 		status := c.members["source-0"].GetStatus()
@@ -290,7 +290,7 @@ func TestRestartedMemberWaitsToCatchUp(t *testing.T) {
 		_, err := stream.FetchStatus(t.Context(), env.Clock, pool.GetPeer(c.members["source-0"].env.Self.NodeAddress), &stream.Request{})
 		require.ErrorContains(t, err, "has not caught up")
 
-		c.healFaults()
+		c.HealFaults()
 		c.waitUntilReady()
 		time.Sleep(time.Second)
 		answer := readEscalated()

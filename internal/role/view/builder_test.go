@@ -187,7 +187,7 @@ func TestBuilderServesOnlyItsSlotsAndDefinitions(t *testing.T) {
 		_, err = upper.findFeed(&request)
 		require.ErrorContains(t, err, "do not cover")
 
-		placement := &topology.Map{Nodes: slices.Clone(c.placement.Nodes)}
+		placement := &topology.Map{Nodes: slices.Clone(c.Placement.Nodes)}
 		placement.Nodes[len(placement.Nodes)-1].Slots = keyspace.AllSlots
 		upper.env.Topology.Store(placement)
 		time.Sleep(time.Second)

@@ -28,7 +28,6 @@ import (
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
-	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -38,14 +37,11 @@ const commitInterval = 50 * time.Millisecond
 
 // testCluster is a fake source and head replica, real builders and a client on a simulated network.
 type testCluster struct {
-	t             *testing.T
-	network       *simnet.Network
-	placement     *topology.Map
-	configuration *config.Config
-	history       *viewtest.History
-	client        *environment.Environment
-	pool          *routing.Pool
-	source, head  *fakeUpstream
+	*testenv.Cluster
+	history      *viewtest.History
+	client       *environment.Environment
+	pool         *routing.Pool
+	source, head *fakeUpstream
 
 	// mutex orders commits and snapshots.
 	mutex    sync.Mutex
@@ -127,16 +123,14 @@ func runCluster(t *testing.T, seed uint64, configYAML string, test func(t *testi
 	t.Parallel()
 	configuration := parseWithBuiltViews(t, configYAML)
 	synctest.Test(t, func(t *testing.T) {
-		head, upper := testenv.NewNode("head", topology.RoleReplica), testenv.NewNode("upper", topology.RoleView)
-		head.IsHead, upper.Slots = true, keyspace.AllSlots.GetPart(1, 2)
-		c := &testCluster{
-			t: t, network: simnet.New(), configuration: configuration, history: viewtest.NewHistory(), position: 1, tail: change.NewTail(1, 64<<10),
-			placement: &topology.Map{Nodes: []topology.Node{
-				testenv.NewNode("source", topology.RoleSource), head, testenv.NewNode("client", topology.RoleCache),
-				testenv.NewNode("a", topology.RoleView), testenv.NewNode("b", topology.RoleView), upper,
-			}},
-		}
-		c.client = c.newEnvironment("client")
+		upper := testenv.NewNode("upper", topology.RoleView)
+		upper.Slots = keyspace.AllSlots.GetPart(1, 2)
+		c := &testCluster{history: viewtest.NewHistory(), position: 1, tail: change.NewTail(1, 64<<10)}
+		c.Cluster = testenv.NewCluster(t,
+			testenv.NewNode("source", topology.RoleSource), testenv.NewHead("head"), testenv.NewNode("client", topology.RoleCache),
+			testenv.NewNode("a", topology.RoleView), testenv.NewNode("b", topology.RoleView), upper)
+		c.Config = configuration
+		c.client = c.NewEnvironment("client")
 		c.pool = routing.NewPool(c.client.Endpoint, wire.ServiceRead, c.client.Clock)
 		t.Cleanup(c.pool.Close)
 		c.source, c.head = c.startUpstream("source"), c.startUpstream("head")
@@ -151,14 +145,10 @@ func runCluster(t *testing.T, seed uint64, configYAML string, test func(t *testi
 	})
 }
 
-func (c *testCluster) newEnvironment(name string) *environment.Environment {
-	return testenv.New(c.t, c.network, c.placement, name, c.configuration)
-}
-
 func (c *testCluster) startUpstream(name string) *fakeUpstream {
-	u := &fakeUpstream{testCluster: c, env: c.newEnvironment(name), tracker: freshness.NewTracker(1)}
+	u := &fakeUpstream{testCluster: c, env: c.NewEnvironment(name), tracker: freshness.NewTracker(1)}
 	serving.RegisterReadService(u.env, stream.NewPublisher(u.env, func(*stream.Request) (stream.Feed, error) { return u, nil }), nil)
-	u.stop = testenv.Serve(c.t, u.env)
+	u.stop = testenv.Serve(c.T, u.env)
 	return u
 }
 
@@ -184,13 +174,13 @@ type testBuilder struct {
 }
 
 func (c *testCluster) startBuilder(name string, fileSystem vfs.FS) *testBuilder {
-	env := c.newEnvironment(name)
+	env := c.NewEnvironment(name)
 	if fileSystem != nil {
 		env.FileSystem = fileSystem
 	}
 	builder, err := New(env)
-	require.NoError(c.t, err)
-	return &testBuilder{Builder: builder, stop: testenv.Serve(c.t, env, builder.Run)}
+	require.NoError(c.T, err)
+	return &testBuilder{Builder: builder, stop: testenv.Serve(c.T, env, builder.Run)}
 }
 
 func (b *testBuilder) getViewStatus(name string) viewStatus {
@@ -223,7 +213,7 @@ func (c *testCluster) readDefinition(b *testBuilder, fingerprint string, keys ..
 		batch.AddKey([]byte(key), 0)
 		itemIndexes = append(itemIndexes, i)
 	}
-	c.pool.Read(c.t.Context(), batch, itemIndexes, &routing.ReadOptions{
+	c.pool.Read(c.T.Context(), batch, itemIndexes, &routing.ReadOptions{
 		Peers: []*routing.Peer{c.pool.GetPeer(b.env.Self.NodeAddress)}, Timeout: time.Second, HedgeDelay: time.Second, MaxReplies: 1,
 	})
 	return batch.Items
@@ -233,7 +223,7 @@ func (c *testCluster) readDefinition(b *testBuilder, fingerprint string, keys ..
 func (c *testCluster) checkReads(b *testBuilder) (answerCount int) {
 	for _, item := range c.readKeys(b, slices.Sorted(maps.Keys(c.history.GetKeys()))...) {
 		if item.State == lookup.StateAnswered {
-			c.history.CheckRow(c.t, string(item.Key), item.Value, item.Version, item.AsOf)
+			c.history.CheckRow(c.T, string(item.Key), item.Value, item.Version, item.AsOf)
 			answerCount++
 		}
 	}
@@ -251,8 +241,8 @@ type subscriber struct {
 }
 
 func (c *testCluster) startSubscriber(viewName string, builderNames ...string) *subscriber {
-	s := &subscriber{cluster: c, view: c.configuration.FindTable([]byte(viewName)).View, tracker: freshness.NewTracker(0)}
-	nodes := c.placement.SelectNodes(func(node *topology.Node) bool { return slices.Contains(builderNames, node.Name) })
+	s := &subscriber{cluster: c, view: c.Config.FindTable([]byte(viewName)).View, tracker: freshness.NewTracker(0)}
+	nodes := c.Placement.SelectNodes(func(node *topology.Node) bool { return slices.Contains(builderNames, node.Name) })
 	follower := stream.NewFollower(c.client, stream.FollowerOptions{
 		Request: stream.Request{
 			Dataset: viewName, Definition: s.view.Fingerprint, Filter: change.Filter{Slots: keyspace.AllSlots},
@@ -265,9 +255,9 @@ func (c *testCluster) startSubscriber(viewName string, builderNames ...string) *
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- follower.Run(ctx) }()
-	c.t.Cleanup(func() {
+	c.T.Cleanup(func() {
 		cancel()
-		require.NoError(c.t, <-result)
+		require.NoError(c.T, <-result)
 	})
 	return s
 }

@@ -162,7 +162,7 @@ func TestViewPastMemoryLimitIsRefusedAndOthersAreServed(t *testing.T) {
 
 func TestViewThatCachesComputeIsNotBuilt(t *testing.T) {
 	runCluster(t, 1, "", func(t *testing.T, c *testCluster) {
-		c.configuration = config.Default()
+		c.Config = config.Default()
 		a := c.startBuilder("a", nil)
 		time.Sleep(time.Second)
 		require.NotContains(t, a.getWorkers(), "card")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 var loadFlags = flag.String("load", "--read-rate 10000 --write-rate 10000", "flags of the `freshpath load` that runs during BenchmarkCommitToVisible")
@@ -61,18 +61,11 @@ func (p probe) measureLatencies(b *testing.B, client *freshpath.Client, start ti
 // BenchmarkCommitToVisible runs the default local cluster under load, without network delay, and probes
 // every region. Use -benchtime 1x.
 func BenchmarkCommitToVisible(b *testing.B) {
-	executable, directory := filepath.Join(b.TempDir(), "freshpath"), b.TempDir()
-	output, err := exec.CommandContext(b.Context(), "go", "build", "-o", executable, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput()
-	require.NoError(b, err, "%s", output)
-	cluster, err := localcluster.Start(b.Context(), localcluster.Options{Directory: directory, Shape: localcluster.DefaultShape(), Executable: executable})
-	require.NoError(b, err)
-	defer cluster.Stop()
+	executable, directory := testcluster.BuildExecutable(b), b.TempDir()
+	cluster := testcluster.Start(b, localcluster.Options{Directory: directory, Shape: localcluster.DefaultShape(), Executable: executable})
 	var clients []*freshpath.Client
 	for _, region := range []string{"r1", "r2", "r3"} {
-		client, err := freshpath.Dial(b.Context(), freshpath.Options{Addresses: cluster.GetManifest().ListRESPAddresses(region)})
-		require.NoError(b, err)
-		defer func() { _ = client.Close() }()
-		clients = append(clients, client)
+		clients = append(clients, testcluster.DialClient(b, freshpath.Options{Addresses: cluster.GetManifest().ListRESPAddresses(region)}))
 	}
 	load := exec.CommandContext(b.Context(), executable, append(strings.Fields(*loadFlags), "--dir", directory, "--no-check", "--duration", (warmupDelay+probeDuration).String())...)
 	load.Args = slices.Insert(load.Args, 1, "load")

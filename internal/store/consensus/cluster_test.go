@@ -25,7 +25,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -37,14 +36,11 @@ const convergenceTimeout = 20 * time.Second
 
 // testCluster runs members in a synctest bubble, in three regions 30 to 80 ms apart.
 type testCluster struct {
-	t         *testing.T
-	network   *simnet.Network
-	faults    *watch.Value[*fault.State]
-	placement *watch.Value[*topology.Map]
-	// allNodes also lists the members that placement has not added yet or has removed.
-	allNodes *topology.Map
-	members  []*testMember
-	history  *history
+	*testenv.Cluster
+	// membership is the topology that the members see. Placement also lists those not added yet, or removed.
+	membership *watch.Value[*topology.Map]
+	members    []*testMember
+	history    *history
 }
 
 type testMember struct {
@@ -67,16 +63,15 @@ type testProcess struct {
 // runCluster starts the first memberCount of nodeCount members and calls test.
 func runCluster(t *testing.T, memberCount, nodeCount int, test func(c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, network: simnet.New(), allNodes: &topology.Map{}, history: &history{}}
+		c := &testCluster{Cluster: testenv.NewCluster(t), history: &history{}}
 		for i := range nodeCount {
-			node := testenv.NewNode(fmt.Sprintf("source-%d", i), topology.RoleSource)
-			node.Region = fmt.Sprintf("r%d", i%3+1)
-			c.allNodes.Nodes = append(c.allNodes.Nodes, node)
-			c.members = append(c.members, &testMember{name: node.Name, disk: vfs.NewCrashableMem(), volatile: vfs.NewMem()})
+			name := fmt.Sprintf("source-%d", i)
+			c.AddNode(name, topology.RoleSource, fmt.Sprintf("r%d", i%3+1))
+			c.members = append(c.members, &testMember{name: name, disk: vfs.NewCrashableMem(), volatile: vfs.NewMem()})
 			c.members[i].syncDelay.Store(int64(5 * time.Millisecond))
 		}
-		c.placement = watch.NewValue(&topology.Map{Nodes: c.allNodes.Nodes[:memberCount]})
-		c.faults = watch.NewValue(fault.State{}.WithRoundTrips(c.allNodes, []time.Duration{30 * time.Millisecond, 60 * time.Millisecond, 80 * time.Millisecond}))
+		c.membership = watch.NewValue(&topology.Map{Nodes: c.Placement.Nodes[:memberCount]})
+		c.SetRoundTrips(30*time.Millisecond, 60*time.Millisecond, 80*time.Millisecond)
 		defer func() {
 			c.kill(c.members...)
 			time.Sleep(time.Minute) // Delayed bytes drain.
@@ -99,33 +94,33 @@ func (m *testMember) injectDiskFault(operation errorfs.Op) error {
 
 func (c *testCluster) start(members ...*testMember) {
 	for _, m := range members {
-		require.NoError(c.t, c.tryStart(m))
+		require.NoError(c.T, c.tryStart(m))
 	}
 }
 
 func (c *testCluster) tryStart(m *testMember) error {
 	m.diskError.Store(nil)
-	self, _ := c.allNodes.FindNode(m.name)
-	injector := fault.NewInjector(m.name, c.faults, clock.NewRuntime())
-	endpoint := &wire.Endpoint{Network: injector.WrapNetwork(c.network, watch.NewValue(c.allNodes)), Self: self}
+	self, _ := c.Placement.FindNode(m.name)
+	injector := fault.NewInjector(m.name, c.Faults, clock.NewRuntime())
+	endpoint := &wire.Endpoint{Network: injector.WrapNetwork(c.Network, watch.NewValue(c.Placement)), Self: self}
 	logger := slog.New(slog.DiscardHandler)
 	if os.Getenv("FRESHPATH_TEST_LOG") != "" {
-		logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", m.name)
+		logger = slog.New(slog.NewTextHandler(c.T.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", m.name)
 	}
 	env := &environment.Environment{
-		Self: self, Endpoint: endpoint, Server: wire.NewServer(endpoint), Topology: c.placement,
+		Self: self, Endpoint: endpoint, Server: wire.NewServer(endpoint), Topology: c.membership,
 		FileSystem: errorfs.Wrap(m.disk, errorfs.InjectorFunc(m.injectDiskFault)), DataDirectory: "/",
 		VolatileFileSystem: m.volatile, VolatileDirectory: "/", Logger: logger, Metrics: prometheus.NewRegistry(),
 	}
 	machine, err := openListMachine(m.name, c.history, env.FileSystem)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	node, err := newNode(env, machine, testLimits)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	listener, err := endpoint.Network.Listen(ctx, self.NodeAddress)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	var goroutines sync.WaitGroup
 	var runError error
 	process := &testProcess{Node: node, machine: machine, ended: make(chan struct{}), stop: func() error {
@@ -155,7 +150,7 @@ func (c *testCluster) kill(members ...*testMember) {
 	for _, m := range members {
 		if process := m.process.Swap(nil); process != nil {
 			if err := process.stop(); err != nil && !errors.Is(err, syscall.ECANCELED) {
-				c.t.Errorf("member=%s failed: %v", m.name, err)
+				c.T.Errorf("member=%s failed: %v", m.name, err)
 			}
 		}
 	}
@@ -206,34 +201,33 @@ func listNames(members ...*testMember) (names []string) {
 }
 
 func (c *testCluster) partition(members ...*testMember) {
-	c.faults.Store(c.faults.Load().WithPartition(listNames(members...)))
+	c.PartitionNodes(listNames(members...)...)
 }
 
-func (c *testCluster) heal() { c.faults.Store(c.faults.Load().WithoutFaults()) }
+func (c *testCluster) heal() { c.HealFaults() }
 
 func (c *testCluster) setSources(members ...*testMember) {
-	nodes := c.allNodes.SelectNodes(func(node *topology.Node) bool { return slices.Contains(listNames(members...), node.Name) })
-	c.placement.Store(&topology.Map{Version: c.placement.Load().Version + 1, Nodes: nodes})
+	nodes := c.Placement.SelectNodes(func(node *topology.Node) bool { return slices.Contains(listNames(members...), node.Name) })
+	c.membership.Store(&topology.Map{Version: c.membership.Load().Version + 1, Nodes: nodes})
 }
 
 func (c *testCluster) listOthers(excluded ...*testMember) []*testMember {
 	return slices.DeleteFunc(slices.Clone(c.members), func(m *testMember) bool { return slices.Contains(excluded, m) })
 }
 
-// waitUntil returns how long it took until condition held.
-func (c *testCluster) waitUntil(description string, condition func() bool) time.Duration {
-	c.t.Helper()
-	start := time.Now()
-	for !condition() {
-		if time.Since(start) > convergenceTimeout {
-			for _, m := range c.members {
-				c.t.Logf("member=%s status=%+v", m.name, m.getStatus())
-			}
-			c.t.Fatalf("timeout=%s expired before %s; violations=%v", convergenceTimeout, description, c.history.listViolations())
-		}
-		time.Sleep(10 * time.Millisecond)
+// waitUntil returns the time until isDone held.
+func (c *testCluster) waitUntil(description string, isDone func() bool) time.Duration {
+	c.T.Helper()
+	poller := testenv.Poller{Timeout: convergenceTimeout, Interval: 10 * time.Millisecond, DescribeState: c.describeState}
+	return poller.WaitUntil(c.T, description, isDone)
+}
+
+func (c *testCluster) describeState() string {
+	description := fmt.Sprintf("violations=%v", c.history.listViolations())
+	for _, m := range c.members {
+		description += fmt.Sprintf("\nmember=%s status=%+v", m.name, m.getStatus())
 	}
-	return time.Since(start)
+	return description
 }
 
 // findLeader returns the member that leads in the highest term, or nil.
@@ -263,13 +257,13 @@ func (c *testCluster) isCommitted(entry Entry) bool {
 	if entry.Index > uint64(len(entries)) || entries[entry.Index-1].Term != entry.Term {
 		return false
 	}
-	require.Equal(c.t, entry, entries[entry.Index-1])
+	require.Equal(c.T, entry, entries[entry.Index-1])
 	return true
 }
 
 // commit proposes data every 10 ms until one of these entries is committed, and returns the duration.
 func (c *testCluster) commit(data string) time.Duration {
-	c.t.Helper()
+	c.T.Helper()
 	var proposed []Entry
 	return c.waitUntil("a commit", func() bool {
 		if entry, err := c.propose(data); err == nil {
@@ -292,7 +286,7 @@ func (c *testCluster) commitBeyondRetention() {
 
 // waitForConvergence commits an entry and waits until members have recovered and hold all entries.
 func (c *testCluster) waitForConvergence(members ...*testMember) {
-	c.t.Helper()
+	c.T.Helper()
 	c.commit("barrier")
 	expected := c.history.listEntries()
 	for _, m := range members {
@@ -300,7 +294,7 @@ func (c *testCluster) waitForConvergence(members ...*testMember) {
 		c.waitUntil(m.name+" caught up", func() bool {
 			return !process.GetStatus().IsRecovering && process.machine.GetAppliedIndex() >= uint64(len(expected))
 		})
-		require.True(c.t, slices.EqualFunc(expected, process.machine.listEntries()[:len(expected)], func(a, b Entry) bool {
+		require.True(c.T, slices.EqualFunc(expected, process.machine.listEntries()[:len(expected)], func(a, b Entry) bool {
 			return a.Term == b.Term && slices.Equal(a.Data, b.Data)
 		}), "member=%s holds other entries", m.name)
 	}
@@ -322,14 +316,14 @@ func (c *testCluster) confirmRead(m *testMember) error {
 
 // requireNoCommit proposes for five seconds and expects no entry to be applied and no read confirmed.
 func (c *testCluster) requireNoCommit() {
-	c.t.Helper()
+	c.T.Helper()
 	time.Sleep(time.Second)
 	expectedCount := len(c.history.listEntries())
 	for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		_, _ = c.propose("uncommitted")
 		for _, m := range c.members {
-			require.Error(c.t, c.confirmRead(m), "member=%s", m.name)
+			require.Error(c.T, c.confirmRead(m), "member=%s", m.name)
 		}
 	}
-	require.Len(c.t, c.history.listEntries(), expectedCount)
+	require.Len(c.T, c.history.listEntries(), expectedCount)
 }

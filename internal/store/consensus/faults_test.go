@@ -133,7 +133,7 @@ func (f *randomFaults) injectNext() {
 		f.partition(target, other)
 	case 4:
 		delay := fault.Delay{Duration: time.Duration(f.random.IntN(900)) * time.Millisecond}
-		f.faults.Store(f.faults.Load().WithDelay(listNames(target), listNames(f.listOthers(other)...), delay))
+		f.Faults.Store(f.Faults.Load().WithDelay(listNames(target), listNames(f.listOthers(other)...), delay))
 	case 5:
 		f.heal()
 	case 6, 7:

@@ -22,15 +22,15 @@ func runForEachSize(t *testing.T, memberCounts []int, test func(c *testCluster))
 
 func TestBootstrapCommitAndRead(t *testing.T) {
 	runForEachSize(t, []int{1, 2, 3, 5}, func(c *testCluster) {
-		require.Less(c.t, c.commit("first"), 2*time.Second)
+		require.Less(c.T, c.commit("first"), 2*time.Second)
 		c.waitForConvergence(c.members...)
 		clusterID := c.members[0].process.Load().env.Endpoint.GetClusterID()
-		require.NotEmpty(c.t, clusterID)
+		require.NotEmpty(c.T, clusterID)
 		for _, m := range c.members {
-			require.NoError(c.t, c.confirmRead(m))
-			require.Equal(c.t, clusterID, m.process.Load().env.Endpoint.GetClusterID())
-			require.Equal(c.t, listNames(c.members...), m.getStatus().Voters)
-			require.Equal(c.t, c.findLeader().name, m.getStatus().Leader)
+			require.NoError(c.T, c.confirmRead(m))
+			require.Equal(c.T, clusterID, m.process.Load().env.Endpoint.GetClusterID())
+			require.Equal(c.T, listNames(c.members...), m.getStatus().Voters)
+			require.Equal(c.T, c.findLeader().name, m.getStatus().Leader)
 		}
 	})
 }
@@ -41,23 +41,23 @@ func TestProposeReportsWhatItDidNotAppend(t *testing.T) {
 		leader := c.findLeader()
 		node, term := leader.process.Load(), leader.getStatus().Term
 		_, err := c.listOthers(leader)[0].process.Load().Propose(term, []byte("rejected"))
-		require.ErrorIs(c.t, err, ErrNotLeader)
+		require.ErrorIs(c.T, err, ErrNotLeader)
 		_, err = node.Propose(term-1, []byte("rejected"))
-		require.ErrorIs(c.t, err, ErrNotLeader)
+		require.ErrorIs(c.T, err, ErrNotLeader)
 		_, err = node.Propose(term, nil)
-		require.ErrorContains(c.t, err, "length=0")
+		require.ErrorContains(c.T, err, "length=0")
 		c.waitForConvergence(c.members...)
-		require.False(c.t, slices.ContainsFunc(c.history.listEntries(), func(entry Entry) bool { return string(entry.Data) == "rejected" }))
+		require.False(c.T, slices.ContainsFunc(c.history.listEntries(), func(entry Entry) bool { return string(entry.Data) == "rejected" }))
 
 		time.Sleep(time.Second)
 		c.kill(c.listOthers(leader)...)
 		_, err = node.Propose(term, make([]byte, maxUnappliedBytes-1))
-		require.NoError(c.t, err)
+		require.NoError(c.T, err)
 		_, err = node.Propose(term, []byte("rejected"))
-		require.ErrorIs(c.t, err, ErrOverloaded)
+		require.ErrorIs(c.T, err, ErrOverloaded)
 		c.kill(leader)
 		_, err = node.Propose(term, []byte("rejected"))
-		require.ErrorIs(c.t, err, ErrStopped)
+		require.ErrorIs(c.T, err, ErrStopped)
 	})
 }
 
@@ -70,8 +70,8 @@ func TestWholeClusterRestart(t *testing.T) {
 				time.Sleep(20 * time.Second)
 				c.start(c.members...)
 				duration := c.waitUntil("a read", func() bool { return c.confirmRead(c.members[0]) == nil })
-				c.t.Logf("first read index after %s", duration)
-				require.Less(c.t, duration, 2*time.Second)
+				c.T.Logf("first read index after %s", duration)
+				require.Less(c.T, duration, 2*time.Second)
 				c.waitForConvergence(c.members...)
 			})
 		})
@@ -87,11 +87,11 @@ func TestLaggingMemberGetsSnapshotAndLogStaysBounded(t *testing.T) {
 		c.commitBeyondRetention()
 		time.Sleep(2 * time.Second)
 		segments, err := leader.disk.List("/" + logDirectoryName)
-		require.NoError(c.t, err)
-		require.LessOrEqual(c.t, len(segments), 4)
+		require.NoError(c.T, err)
+		require.LessOrEqual(c.T, len(segments), 4)
 		c.start(lagging)
 		c.waitForConvergence(c.members...)
-		require.Equal(c.t, 1, lagging.process.Load().machine.getRestoreCount())
+		require.Equal(c.T, 1, lagging.process.Load().machine.getRestoreCount())
 		c.cutPower(c.members...)
 		c.start(c.members...)
 		c.waitForConvergence(c.members...)
@@ -105,7 +105,7 @@ func TestSnapshotConvergesWhenItOutlastsTheLog(t *testing.T) {
 		rebuilt := c.listOthers(leader)[0]
 		leader.process.Load().machine.chunkDelay.Store(int64(500 * time.Millisecond))
 		// The feed fills maxRetainedBytes in about a second, and the snapshot takes at least five.
-		ctx, cancel := context.WithCancel(c.t.Context())
+		ctx, cancel := context.WithCancel(c.T.Context())
 		defer cancel()
 		go func() {
 			for watch.Sleep(ctx, 10*time.Millisecond) {
@@ -118,19 +118,19 @@ func TestSnapshotConvergesWhenItOutlastsTheLog(t *testing.T) {
 		c.setSources(c.members...) // A membership change is among the spooled entries.
 		process, snapshotIndex := leader.process.Load(), uint64(len(c.history.listEntries()))
 		c.waitUntil("the leader has truncated its log past the snapshot", func() (isTruncated bool) {
-			require.NoError(c.t, process.callLoop(func() error {
+			require.NoError(c.T, process.callLoop(func() error {
 				isTruncated = process.log.GetBase().Index > snapshotIndex
 				return nil
 			}))
 			return isTruncated
 		})
-		require.Zero(c.t, rebuilt.process.Load().machine.getRestoreCount())
+		require.Zero(c.T, rebuilt.process.Load().machine.getRestoreCount())
 		c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering })
-		require.Equal(c.t, 1, rebuilt.process.Load().machine.getRestoreCount())
-		require.Len(c.t, rebuilt.getStatus().Learners, 1)
+		require.Equal(c.T, 1, rebuilt.process.Load().machine.getRestoreCount())
+		require.Len(c.T, rebuilt.getStatus().Learners, 1)
 		c.waitForConvergence(rebuilt)
 		_, err := rebuilt.disk.Stat("/" + spoolFileName)
-		require.ErrorIs(c.t, err, fs.ErrNotExist)
+		require.ErrorIs(c.T, err, fs.ErrNotExist)
 		c.cutPower(rebuilt)
 		c.start(rebuilt)
 		c.waitForConvergence(rebuilt)
@@ -148,7 +148,7 @@ func TestEveryMemberLearnsOfTheLastCommitOfABurst(t *testing.T) {
 		duration := c.waitUntil("every member has applied the burst", func() bool {
 			return !slices.ContainsFunc(c.members, func(m *testMember) bool { return m.process.Load().machine.GetAppliedIndex() < last.Index })
 		})
-		require.LessOrEqual(c.t, duration, 80*time.Millisecond, "a round trip to the nearer member, and half of one to the other")
+		require.LessOrEqual(c.T, duration, 80*time.Millisecond, "a round trip to the nearer member, and half of one to the other")
 	})
 }
 
@@ -190,9 +190,9 @@ func TestFailoverDuration(t *testing.T) {
 					}
 				}
 				slices.Sort(writeDurations)
-				c.t.Logf("writes: median=%s max=%s; read indexes: max=%s", writeDurations[10], writeDurations[19], slices.Max(readDurations))
-				require.Less(c.t, writeDurations[10], time.Second)
-				require.Less(c.t, slices.Max(readDurations), 1500*time.Millisecond)
+				c.T.Logf("writes: median=%s max=%s; read indexes: max=%s", writeDurations[10], writeDurations[19], slices.Max(readDurations))
+				require.Less(c.T, writeDurations[10], time.Second)
+				require.Less(c.T, slices.Max(readDurations), 1500*time.Millisecond)
 			})
 		})
 	}
@@ -203,8 +203,8 @@ func TestCutOffLeaderConfirmsNoRead(t *testing.T) {
 		c.waitForConvergence(c.members...)
 		leader := c.findLeader()
 		c.partition(leader)
-		require.ErrorIs(c.t, c.confirmRead(leader), ErrNoQuorum)
-		require.False(c.t, leader.getStatus().IsLeader)
+		require.ErrorIs(c.T, c.confirmRead(leader), ErrNoQuorum)
+		require.False(c.T, leader.getStatus().IsLeader)
 	})
 }
 
@@ -221,7 +221,7 @@ func TestRejoiningMemberDoesNotDisturbLeader(t *testing.T) {
 		c.cutPower(follower)
 		c.start(follower)
 		c.waitForConvergence(c.members...)
-		require.Equal(c.t, expected, leader.getStatus())
+		require.Equal(c.T, expected, leader.getStatus())
 	})
 }
 
@@ -251,7 +251,7 @@ func TestMembershipFollowsTopology(t *testing.T) {
 		c.setSources(c.members[:3]...)
 		c.waitUntil("two learners", func() bool { return len(c.members[0].getStatus().Learners) == 2 })
 		c.commit("nodes that never started do not count")
-		require.Len(c.t, c.members[0].getStatus().Voters, 1)
+		require.Len(c.T, c.members[0].getStatus().Voters, 1)
 		c.start(c.members[1:3]...)
 		requireVoters(c.members[:3]...)
 
@@ -275,7 +275,7 @@ func TestUnlistedLeaderHandsOverBeforeItsRemoval(t *testing.T) {
 		listed := c.listOthers(leader)
 		c.setSources(listed...)
 		c.waitUntil("a listed leader", func() bool { return listed[0].getStatus().IsLeader || listed[1].getStatus().IsLeader })
-		require.Len(c.t, leader.getStatus().Voters, 3)
+		require.Len(c.T, leader.getStatus().Voters, 3)
 	})
 }
 
@@ -290,10 +290,10 @@ func TestHandOverCostsNoElectionTimeout(t *testing.T) {
 		for range 6 {
 			c.waitUntilHealthy()
 			leader, startedAt := c.findLeader(), time.Now()
-			leader.process.Load().HandOver(c.t.Context())
-			require.Less(c.t, time.Since(startedAt), 300*time.Millisecond)
+			leader.process.Load().HandOver(c.T.Context())
+			require.Less(c.T, time.Since(startedAt), 300*time.Millisecond)
 			c.kill(leader)
-			require.NotNil(c.t, c.findLeader())
+			require.NotNil(c.T, c.findLeader())
 			c.start(leader)
 		}
 	})
@@ -303,10 +303,10 @@ func TestHandOverWithoutSuccessorReturns(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		c.waitUntilHealthy()
 		leader, startedAt := c.findLeader(), time.Now()
-		c.listOthers(leader)[0].process.Load().HandOver(c.t.Context())
-		require.Zero(c.t, time.Since(startedAt), "a follower has nothing to hand over")
+		c.listOthers(leader)[0].process.Load().HandOver(c.T.Context())
+		require.Zero(c.T, time.Since(startedAt), "a follower has nothing to hand over")
 		c.partition(leader)
-		leader.process.Load().HandOver(c.t.Context())
-		require.Equal(c.t, maxHandOverDuration, time.Since(startedAt))
+		leader.process.Load().HandOver(c.T.Context())
+		require.Equal(c.T, maxHandOverDuration, time.Since(startedAt))
 	})
 }

@@ -13,9 +13,9 @@ import (
 )
 
 func (c *testCluster) requireWaitingFor(m *testMember, expected string) {
-	c.t.Helper()
-	require.True(c.t, m.getStatus().IsRecovering, "member=%s", m.name)
-	require.Contains(c.t, m.getStatus().WaitingFor, expected)
+	c.T.Helper()
+	require.True(c.T, m.getStatus().IsRecovering, "member=%s", m.name)
+	require.Contains(c.T, m.getStatus().WaitingFor, expected)
 }
 
 // diskLosses replace a stopped member's disk, given an old copy of it.
@@ -38,12 +38,12 @@ var diskLosses = map[string]func(c *testCluster, m *testMember, oldCopy *vfs.Mem
 // corruptLog inverts a byte of the first segment's header.
 func (c *testCluster) corruptLog(m *testMember) {
 	names, err := m.disk.List("/" + logDirectoryName)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	path := "/" + logDirectoryName + "/" + slices.Min(names)
 	content, err := readFile(m.disk, path)
-	require.NoError(c.t, err)
+	require.NoError(c.T, err)
 	content[0] ^= 0xFF
-	require.NoError(c.t, writeFile(m.disk, path, content))
+	require.NoError(c.T, writeFile(m.disk, path, content))
 }
 
 func runForEachDiskLoss(t *testing.T, memberCount int, test func(c *testCluster, loseDisk func(*testMember))) {
@@ -68,9 +68,9 @@ func TestFollowerRecoversUnderTheSameLeader(t *testing.T) {
 		follower, expected := c.listOthers(c.findLeader())[0], c.findLeader().getStatus()
 		loseDisk(follower)
 		c.start(follower)
-		require.True(c.t, follower.getStatus().IsRecovering)
+		require.True(c.T, follower.getStatus().IsRecovering)
 		c.waitUntil("the recovery of an idle cluster", func() bool { return !follower.getStatus().IsRecovering })
-		require.Equal(c.t, expected, c.findLeader().getStatus(), "a lost disk costs no election")
+		require.Equal(c.T, expected, c.findLeader().getStatus(), "a lost disk costs no election")
 		c.kill(c.findLeader())
 		c.waitForConvergence(follower)
 	})
@@ -124,8 +124,8 @@ func TestIntactMemberRejoinsWithRegionDown(t *testing.T) {
 			c.waitForConvergence(survivors...)
 			c.kill(m)
 			c.start(m)
-			require.False(c.t, m.getStatus().IsRecovering)
-			require.Less(c.t, c.commit("after the restart"), 1500*time.Millisecond)
+			require.False(c.T, m.getStatus().IsRecovering)
+			require.Less(c.T, c.commit("after the restart"), 1500*time.Millisecond)
 		}
 	})
 }
@@ -138,7 +138,7 @@ func TestEmptyMajorityDoesNotBootstrap(t *testing.T) {
 		c.wipe(c.members[:2]...)
 		c.start(c.members[:2]...)
 		time.Sleep(time.Second)
-		require.NoError(c.t, c.members[0].process.Load().DeclareLost("source-2"))
+		require.NoError(c.T, c.members[0].process.Load().DeclareLost("source-2"))
 		c.requireNoCommit()
 		c.requireWaitingFor(c.members[0], "members=source-2")
 		c.start(c.members[2])
@@ -154,7 +154,7 @@ func TestEmptyClusterIgnoresEvidenceOfEarlierCluster(t *testing.T) {
 		c.history = &history{}
 		c.start(c.members...)
 		c.waitForConvergence(c.members...)
-		require.NotEqual(c.t, earlierID, c.members[0].process.Load().env.Endpoint.GetClusterID())
+		require.NotEqual(c.T, earlierID, c.members[0].process.Load().env.Endpoint.GetClusterID())
 	})
 }
 
@@ -177,10 +177,10 @@ func TestDeclareLostEndsTheWait(t *testing.T) {
 		c.cutPower(c.members...)
 		c.start(c.members[1:]...)
 		c.requireNoCommit()
-		require.ErrorContains(c.t, c.members[1].process.Load().DeclareLost("source-9"), `member="source-9" is unknown`)
+		require.ErrorContains(c.T, c.members[1].process.Load().DeclareLost("source-9"), `member="source-9" is unknown`)
 		for _, m := range c.members[1:] {
 			c.requireWaitingFor(m, "members=source-0")
-			require.NoError(c.t, m.process.Load().DeclareLost("source-0"))
+			require.NoError(c.T, m.process.Load().DeclareLost("source-0"))
 		}
 		c.waitForConvergence(c.members[1:]...)
 		c.wipe(c.members[0])
@@ -199,7 +199,7 @@ func TestRollbackOfEveryMemberNeedsTheOperator(t *testing.T) {
 			oldCopies = append(oldCopies, m.copyDisk())
 		}
 		entry, err := c.propose("lost")
-		require.NoError(c.t, err)
+		require.NoError(c.T, err)
 		c.waitUntil("the commit", func() bool { return c.isCommitted(entry) })
 		c.kill(c.members...)
 		for i, m := range c.members {
@@ -212,7 +212,7 @@ func TestRollbackOfEveryMemberNeedsTheOperator(t *testing.T) {
 			c.requireWaitingFor(m, fmt.Sprintf("index=%d was committed", entry.Index))
 		}
 		for _, m := range c.members {
-			require.NoError(c.t, m.process.Load().DeclareLost(m.name))
+			require.NoError(c.T, m.process.Load().DeclareLost(m.name))
 		}
 		c.waitForConvergence(c.members...)
 	})
@@ -227,13 +227,13 @@ func TestFullDiskNeverAcknowledges(t *testing.T) {
 			m.diskError.Store(new(error(syscall.ENOSPC)))
 		}
 		entry, err := c.propose("not saved")
-		require.NoError(c.t, err)
+		require.NoError(c.T, err)
 		time.Sleep(3 * time.Second)
-		require.False(c.t, c.isCommitted(entry))
+		require.False(c.T, c.isCommitted(entry))
 		for _, m := range followers {
 			process := m.process.Swap(nil)
 			<-process.ended
-			require.ErrorIs(c.t, process.stop(), syscall.ENOSPC)
+			require.ErrorIs(c.T, process.stop(), syscall.ENOSPC)
 		}
 		c.start(followers...)
 		c.waitForConvergence(c.members...)
@@ -245,7 +245,7 @@ func TestSoleMemberRefusesCorruptedLog(t *testing.T) {
 		c.waitForConvergence(c.members...)
 		c.kill(c.members...)
 		c.corruptLog(c.members[0])
-		require.ErrorContains(c.t, c.tryStart(c.members[0]), "raft log is corrupted")
+		require.ErrorContains(c.T, c.tryStart(c.members[0]), "raft log is corrupted")
 	})
 }
 
@@ -253,7 +253,7 @@ func TestMemberWithoutStateRecovers(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		c.commitBeyondRetention()
 		c.kill(c.members[1])
-		require.NoError(c.t, c.members[1].disk.Remove(machinePath))
+		require.NoError(c.T, c.members[1].disk.Remove(machinePath))
 		c.start(c.members[1])
 		c.waitForConvergence(c.members...)
 	})
@@ -274,14 +274,14 @@ func TestLearnerWithUncommittedPromotionDoesNotBlockRecovery(t *testing.T) {
 		process := learner.process.Load()
 		c.waitUntil("the promotion is in the learner's log", func() bool {
 			var last *membership
-			require.NoError(c.t, process.callLoop(func() error {
+			require.NoError(c.T, process.callLoop(func() error {
 				state, err := process.readAppliedState(process.log.GetLastPosition().Index)
 				last = state.membership
 				return err
 			}))
 			return last.countVoters() == 2
 		})
-		require.Len(c.t, leader.getStatus().Voters, 1)
+		require.Len(c.T, leader.getStatus().Voters, 1)
 		cutPower()
 		c.start(leader)
 		c.waitForConvergence(c.members...)

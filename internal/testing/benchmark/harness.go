@@ -13,7 +13,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -23,6 +22,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/testing/executable"
 )
 
 // Case is a subcommand. Command points to a struct of kong flags with the method
@@ -113,20 +113,11 @@ func (h *Harness) reservePorts(portCount int) (int, error) {
 	return h.nextPort - portCount, nil
 }
 
-func (h *Harness) buildExecutable(ctx context.Context) (executable string, err error) {
+func (h *Harness) buildExecutable(ctx context.Context) (path string, err error) {
 	if h.Executable == "" {
-		h.Executable, err = BuildExecutable(ctx, h.workDirectory)
+		h.Executable, err = executable.Build(ctx, h.workDirectory)
 	}
 	return h.Executable, err
-}
-
-// BuildExecutable builds the freshpath binary into directory, from the module in the working directory.
-func BuildExecutable(ctx context.Context, directory string) (string, error) {
-	executable := filepath.Join(directory, "freshpath")
-	if output, err := exec.CommandContext(ctx, "go", "build", "-o", executable, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build freshpath, or pass --executable: %w: %s", err, output)
-	}
-	return executable, nil
 }
 
 // coreSet lists processor numbers. String returns the syntax of taskset.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -14,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 // observedOutput collects the demo's text, and the process IDs of its cluster after each fault.
@@ -47,9 +47,7 @@ func runDemo(ctx context.Context, t *testing.T, outage time.Duration, output *ob
 	if testing.Short() {
 		t.Skip("it builds the binary and starts a cluster")
 	}
-	executable := filepath.Join(t.TempDir(), "freshpath")
-	buildOutput, err := exec.CommandContext(ctx, "go", "build", "-o", executable, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput()
-	require.NoError(t, err, "%s", buildOutput)
+	executable := testcluster.BuildExecutable(t)
 	output.temporaryDirectory = t.TempDir()
 	t.Setenv("TMPDIR", output.temporaryDirectory)
 

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 // runSmall runs a scenario at a load that fits two cores, and requires that it passes and leaves no file.
@@ -17,9 +19,7 @@ func runSmall(t *testing.T, options Options) (output string) {
 	if testing.Short() {
 		t.Skip("it builds the binary and starts a cluster")
 	}
-	options.Executable = filepath.Join(t.TempDir(), "freshpath")
-	buildOutput, err := exec.CommandContext(t.Context(), "go", "build", "-o", options.Executable, "github.com/betterfield/freshpath/cmd/freshpath").CombinedOutput()
-	require.NoError(t, err, "%s", buildOutput)
+	options.Executable = testcluster.BuildExecutable(t)
 	temporaryDirectory := t.TempDir()
 	t.Setenv("TMPDIR", temporaryDirectory)
 	var text strings.Builder

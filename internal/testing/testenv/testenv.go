@@ -1,4 +1,4 @@
-// Package testenv builds the environment of a node for tests of single roles.
+// Package testenv is the fixture of tests whose nodes are goroutines, usually on virtual time.
 package testenv
 
 import (
@@ -30,6 +30,13 @@ func NewNode(name string, role topology.Role) topology.Node {
 	if role == topology.RoleCache {
 		node.RESPAddress = name + ":3"
 	}
+	return node
+}
+
+// NewHead returns the result of NewNode for a head replica.
+func NewHead(name string) topology.Node {
+	node := NewNode(name, topology.RoleReplica)
+	node.IsHead = true
 	return node
 }
 

@@ -152,9 +152,8 @@ func (f *fixture) startConnector(name string) *runningConnector {
 
 func (c *runningConnector) waitUntil(description string, isDone func() bool) {
 	c.f.t.Helper()
-	for deadline := time.Now().Add(pgtest.WaitTimeout); !isDone(); time.Sleep(5 * time.Millisecond) {
-		require.False(c.f.t, time.Now().After(deadline), "timeout waiting for %s: details=%v", description, c.GetDetails())
-	}
+	describeState := func() string { return fmt.Sprint("details=", c.GetDetails()) }
+	testenv.Poller{Timeout: pgtest.WaitTimeout, Interval: 5 * time.Millisecond, DescribeState: describeState}.WaitUntil(c.f.t, description, isDone)
 }
 
 // waitUntilFresh waits for a watermark that covers every write acknowledged so far.
