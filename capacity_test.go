@@ -65,7 +65,8 @@ func (c *modelCache) answerItems(items []lookup.Item) {
 func (c *modelCache) ReadResident(batch *lookup.Batch) bool {
 	var cost time.Duration
 	for items := range batch.IterateRequests() {
-		if cost += ownReadCost; !c.ownedSlots.Contains(keyspace.ComputeSlot(items[0].Key)) {
+		cost += ownReadCost
+		if !c.ownedSlots.Contains(keyspace.ComputeSlot(items[0].Key)) {
 			cost += ownReadCost
 		}
 		if c.readCount.Add(1)%missInterval != 0 {

@@ -178,8 +178,11 @@ func (r *commitRetrier) run(ctx context.Context, firstPeer *routing.Peer, waitFo
 	defer timer.Stop()
 	if firstPeer == nil {
 		r.startAttempt(ctx)
-	} else if r.watchAttempt(ctx, firstPeer, r.startedAt, waitForFirst); firstPeer.IsSilent() {
-		r.startAttempt(ctx)
+	} else {
+		r.watchAttempt(ctx, firstPeer, r.startedAt, waitForFirst)
+		if firstPeer.IsSilent() {
+			r.startAttempt(ctx)
+		}
 	}
 	var cause error
 	for attemptedAt, retryDelay := r.startedAt, commitRetryDelay; ; {

@@ -56,7 +56,8 @@ func (c *Client) WrapHandler(next http.Handler, options CookieOptions) http.Hand
 				continue
 			}
 			writer.receivedNames = append(writer.receivedNames, cookie.Name)
-			if signer.mergeCookie(writer.session, cookie.Value); !options.AcceptsUnsigned {
+			signer.mergeCookie(writer.session, cookie.Value)
+			if !options.AcceptsUnsigned {
 				continue
 			}
 			if received, err := c.ResumeSession(cookie.Value); err == nil {
@@ -101,14 +102,16 @@ func (w *cookieWriter) setCookie() {
 		w.addCookie(&current)
 	}
 	for _, name := range w.receivedNames {
-		if expired.Name = name; name != current.Name {
+		expired.Name = name
+		if name != current.Name {
 			w.addCookie(&expired)
 		}
 	}
 }
 
 func (w *cookieWriter) addCookie(cookie *http.Cookie) {
-	if http.SetCookie(w.ResponseWriter, cookie); w.Header().Get("Cache-Control") == "" {
+	http.SetCookie(w.ResponseWriter, cookie)
+	if w.Header().Get("Cache-Control") == "" {
 		w.Header().Set("Cache-Control", "private")
 	}
 }

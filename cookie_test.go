@@ -32,7 +32,8 @@ func serveWithOptions(t *testing.T, client *Client, options CookieOptions, cooki
 	}
 	client.WrapHandler(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		session := GetSession(request.Context())
-		if floor = session.GetFloor("prices"); index > 0 {
+		floor = session.GetFloor("prices")
+		if index > 0 {
 			session.raiseFloor("prices", freshness.CommitIndex(index))
 		}
 		respond(response)
@@ -119,7 +120,8 @@ func FuzzMergeCookie(f *testing.F) {
 	f.Add(signer.encodeSession(seed))
 	f.Fuzz(func(t *testing.T, value string) {
 		session := client.NewSession()
-		if signer.mergeCookie(session, value); len(session.floors) > 0 {
+		signer.mergeCookie(session, value)
+		if len(session.floors) > 0 {
 			require.Equal(t, seed.floors, session.floors)
 		}
 	})

@@ -48,7 +48,8 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 	d.floor = freshness.CommitIndex(s.GetFloor(d.table.Path))
 	d.read = s.client.pool.StartRead(ctx, d.options, d.options.Timeout, replyBuffer, func(buffer []byte, timeout time.Duration) []byte {
 		header := lookup.RequestHeader{Budget: option.budget, Reserve: requestedReserve, Timeout: timeout}
-		if buffer = lookup.AppendUniformRequest(buffer, header, keys, d.floor); d.table.Definition != "" {
+		buffer = lookup.AppendUniformRequest(buffer, header, keys, d.floor)
+		if d.table.Definition != "" {
 			buffer = lookup.AppendWriteFloors(buffer, s.appendWriteFloors(nil, d.floor))
 		}
 		return buffer
@@ -78,7 +79,8 @@ func (s *Session) decodeFreshReply(d *directRead, results []Result) bool {
 			first = answer
 		}
 		isUniform = isUniform && answer.State == lookup.StateAnswered && answer.AsOf == first.AsOf && answer.Moment == first.Moment && answer.Limits == first.Limits
-		if results[i].setValue(&answer); answer.Code == lookup.CodeOverloaded {
+		results[i].setValue(&answer)
+		if answer.Code == lookup.CodeOverloaded {
 			d.overloadedCount++
 		}
 	})
@@ -104,7 +106,8 @@ func (s *Session) resumeRead(ctx context.Context, d *directRead, keys []string, 
 	state := readStatePool.Get().(*readState)
 	defer readStatePool.Put(state)
 	_, sentAt := d.read.WaitForReply()
-	if state.reset(option, sentAt); d.table.Definition != "" {
+	state.reset(option, sentAt)
+	if d.table.Definition != "" {
 		state.batch.WriteFloors = s.appendWriteFloors(state.batch.WriteFloors, d.floor)
 	}
 	for i, key := range keys {

@@ -164,7 +164,8 @@ func (s *Session) readOnce(ctx context.Context, state *readState, keys []string,
 	if err := s.prepareRead(ctx, state, keys, usesLocalCache); err != nil {
 		return err
 	}
-	if s.client.readGroups(ctx, &state.batch, state.groups, state.ownsValues); usesLocalCache && len(state.groups) > 0 {
+	s.client.readGroups(ctx, &state.batch, state.groups, state.ownsValues)
+	if usesLocalCache && len(state.groups) > 0 {
 		s.client.updateLocalCache(state, keys)
 	}
 	s.client.completeSnapshots(ctx, state)
@@ -233,7 +234,8 @@ func (s *Session) finishRead(ctx context.Context, state *readState, keys []strin
 	var asOf freshness.CommitIndex
 	for i := range items {
 		// The as-of of an item without an answer is zero.
-		if asOf = max(asOf, items[i].AsOf); i == len(items)-1 || state.tables[i+1] != state.tables[i] {
+		asOf = max(asOf, items[i].AsOf)
+		if i == len(items)-1 || state.tables[i+1] != state.tables[i] {
 			s.raiseFloorLocked(state.tables[i].Path, asOf)
 			asOf = 0
 		}

@@ -22,7 +22,8 @@ func (c *fakeCluster) setPositions(positions map[string]freshness.CommitIndex, m
 				asOf = item.Floor
 			}
 			item.Version, item.ValidFrom, item.AsOf, item.ValidThrough = asOf/10*10, asOf/10*10, asOf, asOf
-			if item.Value = fmt.Append(nil, item.Version); asOf == 0 || batch.IsPinned && asOf > maxIndex {
+			item.Value = fmt.Append(nil, item.Version)
+			if asOf == 0 || batch.IsPinned && asOf > maxIndex {
 				item.RefuseWithCode(lookup.CodeFloorNotReached, "behind")
 			}
 		}

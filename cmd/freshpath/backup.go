@@ -103,7 +103,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	}); err != nil {
 		return fmt.Errorf("nothing was restored from %s: %w", c.File, err)
 	}
-	if printSnapshotSummary(&verified, reader.Header); c.DryRun {
+	printSnapshotSummary(&verified, reader.Header)
+	if c.DryRun {
 		return nil
 	}
 	state := backup.RestoreState{
@@ -119,7 +120,8 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		err = c.writeRows(ctx, cluster, input, &restored)
 	}
 	var finished config.Restore
-	if state.IsComplete = true; err == nil {
+	state.IsComplete = true
+	if err == nil {
 		finished.Floor, err = backup.StoreRestoreState(ctx, listSourceMembers(cluster.Document.Topology), state, c.Timeout)
 	}
 	if err == nil {

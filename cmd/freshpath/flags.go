@@ -42,7 +42,8 @@ type countFlags struct {
 
 func (f countFlags) buildShape(regionCount int) localcluster.Shape {
 	shape := localcluster.Shape{Sources: f.Sources, Regions: regionCount, Shards: f.Shards, Replicas: f.Replicas, Views: f.Views, Caches: f.Caches, ExtraReplicas: f.ExtraReplicas}
-	if shape.Gateways = shape.CountNeededGateways(); f.Gateways != nil {
+	shape.Gateways = shape.CountNeededGateways()
+	if f.Gateways != nil {
 		shape.Gateways = *f.Gateways
 	}
 	return shape

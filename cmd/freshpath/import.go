@@ -181,7 +181,8 @@ func (c *importCommand) writeRows(ctx context.Context, client *freshpath.Client,
 	skippedCount, visitedCount := imported.rowCount, 0
 	writer := bulk.NewWriter(client.NewSession(), bulk.Options{RowsPerSecond: int(c.Rate), OnCommit: saveCheckpoint})
 	err = rowfile.ReadRows(input.newReader(), plan.options, func(row rowfile.Row) error {
-		if visitedCount++; row.Err != nil {
+		visitedCount++
+		if row.Err != nil {
 			return fmt.Errorf("the file has changed: line %d: %w", row.Line, row.Err)
 		} else if visitedCount <= skippedCount {
 			return context.Cause(ctx)

@@ -74,7 +74,8 @@ func (r *generatorRun) reportInterval(interval *workload.Interval) {
 	if !interval.IsPartial() {
 		fmt.Println(interval.FormatLine())
 	}
-	if reads := interval.Reads; r.Region != "" {
+	reads := interval.Reads
+	if r.Region != "" {
 		reads.Name = workload.RegionSeriesPrefix + r.Region
 		interval.Series = append(interval.Series, reads)
 	}

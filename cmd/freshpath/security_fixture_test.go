@@ -61,7 +61,8 @@ func (c *securedCluster) runWithToken(t *testing.T, token, address, commandLine 
 	var standardError strings.Builder
 	command.Env, command.Stderr = append(os.Environ(), tokenVariable+"="+token), &standardError
 	content, err := command.Output()
-	if c.outputs = append(c.outputs, standardError.String()); !strings.HasPrefix(commandLine, "credential add") {
+	c.outputs = append(c.outputs, standardError.String())
+	if !strings.HasPrefix(commandLine, "credential add") {
 		c.outputs = append(c.outputs, string(content))
 	}
 	return string(content), string(content) + standardError.String(), err

@@ -32,7 +32,8 @@ type exporter struct {
 func main() {
 	dropsExpiry := flag.Bool("drop-expiry", false, "export keys that have a TTL, which then never expire")
 	flag.Parse()
-	if log.SetFlags(0); flag.NArg() == 0 {
+	log.SetFlags(0)
+	if flag.NArg() == 0 {
 		log.Fatal("usage: [REDIS_URL=redis://HOST:PORT] redis-export [--drop-expiry] TABLE... > rows.jsonl")
 	}
 	options, err := redis.ParseURL(cmp.Or(os.Getenv("REDIS_URL"), "redis://127.0.0.1:6379"))

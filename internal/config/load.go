@@ -68,7 +68,8 @@ func Parse(fileName string, content []byte) (*Config, error) {
 	}
 	b.linkTables()
 	for _, table := range b.config.Tables {
-		if table.BaseTables = []string{table.Name}; table.View != nil {
+		table.BaseTables = []string{table.Name}
+		if table.View != nil {
 			table.BaseTables = table.View.BaseTables
 		}
 	}

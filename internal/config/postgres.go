@@ -105,7 +105,8 @@ func parsePostgresTable(field yamlfile.Field) PostgresTable {
 		table.Columns = append(table.Columns, column)
 	}
 	if fields["value"].IsSet() {
-		if table.ValueColumn = fields["value"].ParseString(); fields["columns"].IsSet() {
+		table.ValueColumn = fields["value"].ParseString()
+		if fields["columns"].IsSet() {
 			fields["value"].Fail("set either value or columns, not both")
 		}
 	}

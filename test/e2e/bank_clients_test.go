@@ -224,7 +224,8 @@ func runBankProgram(ctx context.Context, log *bankLog, name string, arguments []
 		var event, bankName string
 		var number int
 		_, err := fmt.Sscan(lines.Text(), &event, &bankName, &number)
-		if assert.NoError(log.t, err, lines.Text()); event == "transfer" {
+		assert.NoError(log.t, err, lines.Text())
+		if event == "transfer" {
 			log.recordTransfer(name, bankName)
 		} else {
 			log.recordAudit(name, bankName, number)

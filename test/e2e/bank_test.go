@@ -68,7 +68,8 @@ func (l *bankLog) recordAudit(clientName, bankName string, sum int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	name := clientName + " " + bankName
-	if l.auditCounts[name]++; sum != accountCount*initialBalance && len(l.wrongSums[name]) < 3 {
+	l.auditCounts[name]++
+	if sum != accountCount*initialBalance && len(l.wrongSums[name]) < 3 {
 		l.wrongSums[name] = append(l.wrongSums[name], sum)
 	}
 }

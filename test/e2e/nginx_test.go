@@ -60,7 +60,8 @@ func TestNginxServesNoHitPastBudget(t *testing.T) {
 			if response.statusCode == http.StatusServiceUnavailable {
 				status = "refused"
 			}
-			if counts[key+" "+cacheStatus+" "+status]++; status != "fresh" {
+			counts[key+" "+cacheStatus+" "+status]++
+			if status != "fresh" {
 				require.NotEqual(t, "HIT", cacheStatus, "%s: status=%s was cached", key, status)
 				continue
 			}

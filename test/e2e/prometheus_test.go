@@ -47,7 +47,8 @@ func startProgram(t *testing.T, program string, arguments ...string) {
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM)
-		if err := command.Wait(); t.Failed() {
+		err := command.Wait()
+		if t.Failed() {
 			t.Logf("%s ended with error=%v:\n%s", program, err, &output)
 		}
 	})

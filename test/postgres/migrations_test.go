@@ -175,7 +175,8 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 		require.NoError(r.t, err)
 		isRefused = false
 		for i, result := range results {
-			if isRefused = isRefused || result.Err != nil; result.Err == nil {
+			isRefused = isRefused || result.Err != nil
+			if result.Err == nil {
 				require.Equal(r.t, expected[keys[i]], string(result.Value), "%s: key=%s", name, keys[i])
 			} else {
 				require.Less(r.t, time.Since(endedAt), pgtest.WaitTimeout, "%s: %v", name, result.Err)

@@ -74,7 +74,8 @@ type authenticatingTransport struct {
 
 func (t *authenticatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	request = request.Clone(request.Context())
-	if request.URL.Scheme = "https"; t.token != "" {
+	request.URL.Scheme = "https"
+	if t.token != "" {
 		request.Header.Set("Authorization", "Bearer "+t.token)
 	}
 	return t.Transport.RoundTrip(request)

@@ -75,7 +75,8 @@ func TestOnlyNodeCertificateIsNode(t *testing.T) {
 	} {
 		certificate, identityDirectory := issueCertificate(t, expected.authorityDirectory, expected.template)
 		require.True(t, expected.principal == presentCertificate(t, guard, certificate), name)
-		if _, err := LoadIdentity(identityDirectory); expected.loadError == "" {
+		_, err := LoadIdentity(identityDirectory)
+		if expected.loadError == "" {
 			require.NoError(t, err, name)
 		} else {
 			require.ErrorContains(t, err, expected.loadError, name)

@@ -120,7 +120,8 @@ func TestRouteAccess(t *testing.T) {
 	} {
 		for i, token := range tokens {
 			request := httptest.NewRequest(http.MethodGet, route, nil)
-			if request.TLS = (&tls.ConnectionState{}); token != "" {
+			request.TLS = (&tls.ConnectionState{})
+			if token != "" {
 				request.SetBasicAuth("", token)
 			}
 			require.Equal(t, expected[i], serveRequest(guard, request), "route=%s credential=%d", route, i)

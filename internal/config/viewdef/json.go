@@ -113,7 +113,8 @@ func decodeContainer(value gjson.Result, elementCount *int) (result any, err err
 	array, object := []any{}, map[string]any{}
 	value.ForEach(func(key, member gjson.Result) bool {
 		var element any
-		if element, err = decodeOperand(member, elementCount); value.IsArray() {
+		element, err = decodeOperand(member, elementCount)
+		if value.IsArray() {
 			array = append(array, element)
 		} else if _, isDuplicate := object[key.Str]; !isDuplicate {
 			object[key.Str] = element

@@ -240,7 +240,8 @@ func (p *definitionParser) parseAggregates(field yamlfile.Field) {
 			continue
 		}
 		aggregate := Aggregate{Prefix: formatPrefix(i, entry.Name), Function: Function(strings.ToLower(call[1]))}
-		if argument := strings.TrimSpace(call[2]); aggregate.Function != FunctionCount {
+		argument := strings.TrimSpace(call[2])
+		if aggregate.Function != FunctionCount {
 			aggregate.argument = p.compileSource(entry, argument)
 		} else if argument != "" && argument != "*" {
 			entry.Fail("count() takes no argument; use where, or sum(CONDITION ? 1 : 0)")

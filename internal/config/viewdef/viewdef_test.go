@@ -186,7 +186,8 @@ func TestRankOrderMatchesValueOrder(t *testing.T) {
 		var ranks [2][]byte
 		isDescending := rapid.Bool().Draw(t, "isDescending")
 		for i := range values {
-			if values[i] = gjson.Parse(drawNumber(t)); rapid.Bool().Draw(t, "isString") {
+			values[i] = gjson.Parse(drawNumber(t))
+			if rapid.Bool().Draw(t, "isString") {
 				values[i] = gjson.Result{Type: gjson.String, Str: string(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xFF}), 0, 3).Draw(t, "text"))}
 			}
 			var err error

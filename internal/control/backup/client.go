@@ -87,7 +87,8 @@ func callNode(ctx context.Context, method, target string, body []byte) (io.ReadC
 	}
 	defer func() { _ = response.Body.Close() }()
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-	if err = errors.New(string(bytes.TrimSpace(message))); response.StatusCode < http.StatusInternalServerError {
+	err = errors.New(string(bytes.TrimSpace(message)))
+	if response.StatusCode < http.StatusInternalServerError {
 		return nil, refusal{err}
 	}
 	return nil, err

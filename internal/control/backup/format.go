@@ -167,7 +167,8 @@ func (r *Reader) readFrame() ([]byte, error) {
 func (r *Reader) readBytes(count int) ([]byte, error) {
 	content := make([]byte, count)
 	readCount, err := io.ReadFull(r.input, content)
-	if r.offset += int64(readCount); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	r.offset += int64(readCount)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, fmt.Errorf("the backup is truncated at offset=%d", r.offset)
 	}
 	return content, err

@@ -92,7 +92,8 @@ func (w *Writer) commitRows(ctx context.Context) error {
 			if existingKeys[row.key] {
 				continue
 			}
-			if operations = append(operations, freshpath.Set(row.key, row.value)); w.options.IsRestore {
+			operations = append(operations, freshpath.Set(row.key, row.value))
+			if w.options.IsRestore {
 				operations = append(operations, freshpath.IfVersion(row.key, 0))
 			}
 		}

@@ -59,7 +59,8 @@ func (n *network) waitForRoundTrip(ctx context.Context, peer string) error {
 		applied, replaced := n.injector.watchState()
 		outbound, inbound := applied.state.getLink(n.injector.name, peer), applied.state.getLink(peer, n.injector.name)
 		var due <-chan time.Time
-		if remaining := outbound.Duration + inbound.Duration - time.Since(startedAt); !outbound.isCut {
+		remaining := outbound.Duration + inbound.Duration - time.Since(startedAt)
+		if !outbound.isCut {
 			if remaining <= 0 {
 				return nil
 			}
@@ -118,7 +119,8 @@ func (c *conn) Read(data []byte) (int, error) {
 			return byteCount, err
 		}
 		c.inbound.push(data[:byteCount], err)
-		if c.isReceiving = true; err == nil {
+		c.isReceiving = true
+		if err == nil {
 			go c.receive()
 		}
 	}
@@ -139,7 +141,8 @@ func (c *conn) receive() {
 		if err == nil && c.inbound.isHealthy() && c.inbound.isEmpty() {
 			err = errLinkHealed
 		}
-		if c.inbound.push(buffer[:byteCount], err); err != nil {
+		c.inbound.push(buffer[:byteCount], err)
+		if err != nil {
 			return
 		}
 	}

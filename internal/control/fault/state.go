@@ -161,7 +161,8 @@ func replaceValues[T comparable](values map[string]T, names []string, value T) m
 	result := map[string]T{}
 	maps.Copy(result, values)
 	for _, name := range names {
-		if result[name] = value; value == zero {
+		result[name] = value
+		if value == zero {
 			delete(result, name)
 		}
 	}

@@ -111,7 +111,8 @@ func PlanMachines(shape Shape, machines []Machine, basePort int) (*topology.Map,
 		host := pools[pool][dealtCounts[pool]%len(pools[pool])]
 		dealtCounts[pool]++
 		nextPort := nodes[i].AssignAddresses(host, basePort+usedPorts[host])
-		if usedPorts[host] = nextPort - basePort; basePort < 1 || nextPort-1 > math.MaxUint16 {
+		usedPorts[host] = nextPort - basePort
+		if basePort < 1 || nextPort-1 > math.MaxUint16 {
 			return nil, fmt.Errorf("--base-port=%d: the nodes of host %s do not fit the ports from 1 to %d", basePort, host, math.MaxUint16)
 		}
 	}

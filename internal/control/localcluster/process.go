@@ -109,7 +109,8 @@ func (l *launcher) startProcess(node topology.Node, arguments []string, logFile 
 	p := &process{command: command, logFile: logFile, exited: make(chan struct{})}
 	go func() {
 		defer close(p.exited)
-		if _ = command.Wait(); !p.isExitExpected.Load() {
+		_ = command.Wait()
+		if !p.isExitExpected.Load() {
 			l.logger.Warn("node exited", "node", node.Name, "status", command.ProcessState.String(), "log_file", logFile)
 		}
 	}()

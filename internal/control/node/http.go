@@ -78,7 +78,8 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 	}))
 	routes.HandleFunc("GET /v1/settings", func(response http.ResponseWriter, request *http.Request) {
 		document := *n.settings.GetDocument()
-		if document.Credentials = document.GetCredentials(n.env.Guard); n.env.Guard.GetPrincipal(request.Context()).CheckAdmin() != nil {
+		document.Credentials = document.GetCredentials(n.env.Guard)
+		if n.env.Guard.GetPrincipal(request.Context()).CheckAdmin() != nil {
 			document.Credentials = nil
 		}
 		writeJSON(response, &document)

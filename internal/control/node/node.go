@@ -179,7 +179,8 @@ func newNode(ctx context.Context, options Options, directory *dataDirectory) (*n
 	if options.ForcesTopology {
 		forcedTopology = options.Topology
 	}
-	if n.settings = settings.NewStore(n.env, forcedTopology); stored != nil {
+	n.settings = settings.NewStore(n.env, forcedTopology)
+	if stored != nil {
 		err = n.settings.Adopt(stored)
 	}
 	return n, err

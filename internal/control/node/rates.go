@@ -34,7 +34,8 @@ func takeCounterSample(metrics prometheus.Gatherer) counterSample {
 			for _, label := range metric.GetLabel() {
 				labels[label.GetName()] = label.GetValue()
 			}
-			switch value := metric.GetCounter().GetValue(); family.GetName() {
+			value := metric.GetCounter().GetValue()
+			switch family.GetName() {
 			case "freshpath_source_escalations_total":
 				totals.Escalations += value
 			case "freshpath_source_bypass_bytes_total":

@@ -96,7 +96,8 @@ func (m *mapping) readCSV(input io.Reader, visit func(Row) error) error {
 			return fmt.Errorf("after line %d: %w", line, err)
 		} else {
 			recordLine, _ := reader.FieldPos(0)
-			if line = header.line + recordLine; !slices.ContainsFunc(fields, hasText) {
+			line = header.line + recordLine
+			if !slices.ContainsFunc(fields, hasText) {
 				continue
 			}
 			for i, field := range fields {

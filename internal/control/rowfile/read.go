@@ -81,7 +81,8 @@ func ReadRows(input io.Reader, options Options, visit func(Row) error) error {
 		m.keyColumns = append(m.keyColumns, normalizeName(name))
 		return ""
 	})
-	if m.ValueColumn = normalizeName(m.ValueColumn); len(m.keyColumns) == 0 {
+	m.ValueColumn = normalizeName(m.ValueColumn)
+	if len(m.keyColumns) == 0 {
 		return fmt.Errorf("key template %q names no column, expected $name or ${name} in it", options.KeyTemplate)
 	}
 	if options.Format == FormatCSV {

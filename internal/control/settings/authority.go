@@ -91,7 +91,8 @@ func (a *Authority) applyChange(ctx context.Context, change *Change) error {
 	}
 	voters, _ := a.database.GetDetails()["voters"].([]string)
 	next, err := change.applyTo(current, voters)
-	if guard := a.store.env.Guard; err == nil && !change.isEmpty() {
+	guard := a.store.env.Guard
+	if err == nil && !change.isEmpty() {
 		// The row has been read, so this sees every revocation.
 		caller := guard.GetPrincipal(ctx)
 		if err = caller.CheckAdmin(); err == nil {

@@ -21,7 +21,8 @@ var (
 func newNode(name string, slots keyspace.SlotRange) topology.Node {
 	role, _, _ := strings.Cut(name, "-")
 	node := testenv.NewNode(name, topology.Role(role))
-	if node.Slots = slots; role == "head" {
+	node.Slots = slots
+	if role == "head" {
 		node.Role, node.IsHead = topology.RoleReplica, true
 	}
 	return node

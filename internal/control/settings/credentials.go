@@ -30,7 +30,8 @@ func (c *Change) applyCredentials(current *Document, guard *security.Guard, call
 	previous := current.GetCredentials(guard)
 	credentials := slices.DeleteFunc(slices.Clone(previous), func(credential security.Credential) bool { return credential.Name == c.RevokeCredential })
 	isChanged := len(credentials) < len(previous)
-	if remainingCount := len(credentials); c.AddCredential != nil {
+	remainingCount := len(credentials)
+	if c.AddCredential != nil {
 		configuration, err := current.ParseConfig()
 		if err == nil {
 			credentials, err = security.AddCredential(credentials, *c.AddCredential, configuration)

@@ -109,7 +109,8 @@ func (s *Service) followUpstream(ctx context.Context, upstream topology.Node) (w
 	}
 	defer caller.Close()
 	for s.Store.callWatch(ctx, caller, true) {
-		if wasCurrent = true; s.Authority != nil || !slices.Contains(s.Store.listUpstreams(), upstream) {
+		wasCurrent = true
+		if s.Authority != nil || !slices.Contains(s.Store.listUpstreams(), upstream) {
 			break
 		}
 	}

@@ -46,7 +46,8 @@ func startFixture(t testing.TB, network wire.Network, configure func(*Server)) *
 	f := &fixture{t: t, env: testenv.New(t, network, placement, "cache", config.Default())}
 	f.cache = fakecache.New(f.env)
 	f.server = NewServer(f.env, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }))
-	if f.server.EnableKeyRoutes(f.cache, f.cache); configure != nil {
+	f.server.EnableKeyRoutes(f.cache, f.cache)
+	if configure != nil {
 		configure(f.server)
 	}
 	listener, err := network.Listen(t.Context(), "127.0.0.1:0")

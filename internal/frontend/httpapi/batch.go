@@ -60,7 +60,8 @@ func (a *api) newBatchRead(cfg *config.Config) *batchRead {
 }
 
 func (b *batchRead) release() {
-	if b.batch.Reset(); max(cap(b.body), cap(b.batch.Storage)) <= maxPooledBytes {
+	b.batch.Reset()
+	if max(cap(b.body), cap(b.batch.Storage)) <= maxPooledBytes {
 		b.paths, b.body = b.paths[:0], b.body[:0]
 		batchReadPool.Put(b)
 	}
@@ -234,7 +235,8 @@ func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time
 			expiresAt = min(expiresAt, delivery.ComputeExpiry(now, label.status, label.age, label.limits, reserve))
 		}
 		label.keyCount++
-		if body = append(body, label.prefix...); label.status == freshness.StatusRefused {
+		body = append(body, label.prefix...)
+		if label.status == freshness.StatusRefused {
 			body = append(append(body, `,"found":false,"value":null,"refusal_code":"`...), answer.GetRefusalCode().String()...)
 			body = gjson.AppendJSONString(append(body, `","reason":`...), answer.DescribeRefusal(label.age))
 			body = append(body, `,"version":0,"as_of":0,"age_ms":0,"ttl_ms":0},`...)

@@ -50,7 +50,8 @@ func (c *connection) readBody(maxBytes int) ([]byte, error) {
 	}
 	c.nextTimeout, c.hasUnreadBody = bodyTimeout, false
 	err := c.request.ContinueReadBody(c.reader, maxBytes, false)
-	if c.isClosing = c.isClosing || err != nil; errors.Is(err, fasthttp.ErrBodyTooLarge) {
+	c.isClosing = c.isClosing || err != nil
+	if errors.Is(err, fasthttp.ErrBodyTooLarge) {
 		return nil, newSizeFailure(maxBytes)
 	} else if err != nil {
 		return nil, fmt.Errorf("reading the body: %w", err)

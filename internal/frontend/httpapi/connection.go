@@ -66,7 +66,8 @@ func (c *connection) serve() {
 			c.endRequest()
 		}
 	}
-	if c.flushOutput(); c.isClosing && c.readErr == nil && c.writeErr == nil {
+	c.flushOutput()
+	if c.isClosing && c.readErr == nil && c.writeErr == nil {
 		c.socket.Linger()
 	}
 	if stopAborting() {
@@ -97,7 +98,8 @@ func (c *connection) negotiateTLS() (isEstablished bool) {
 
 // Read sends the replies so far before it waits for input.
 func (c *connection) Read(buffer []byte) (byteCount int, _ error) {
-	if c.flushOutput(); c.nextTimeout != 0 && (c.nextTimeout != c.currentTimeout || time.Since(c.deadlineSetAt) > deadlineSlack) {
+	c.flushOutput()
+	if c.nextTimeout != 0 && (c.nextTimeout != c.currentTimeout || time.Since(c.deadlineSetAt) > deadlineSlack) {
 		c.currentTimeout, c.deadlineSetAt = c.nextTimeout, time.Now()
 		_ = c.socket.SetReadDeadline(c.deadlineSetAt.Add(c.currentTimeout))
 	}
@@ -143,7 +145,8 @@ func (c *connection) endRequest() {
 	c.request.ReleaseBody(maxSmallBodyBytes)
 	isPipelined := c.reader.Buffered() > 0
 	c.socket.EndRequest(isPipelined)
-	switch c.turnRequestCount++; {
+	c.turnRequestCount++
+	switch {
 	case !isPipelined:
 		c.turnBytes, c.turnRequestCount, c.isShedding = 0, 0, false
 	case c.turnBytes-c.reader.Buffered() >= delivery.ReadBufferBytes:

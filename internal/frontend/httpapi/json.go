@@ -99,7 +99,8 @@ func cutPlainKeys(body []byte) (keys [][]byte, rest []byte, isPlain bool) {
 		if length < 0 || !isPlainText(rest[:length]) {
 			break
 		}
-		if keys, rest = append(keys, rest[:length:length]), rest[length+1:]; !cutToken(",") {
+		keys, rest = append(keys, rest[:length:length]), rest[length+1:]
+		if !cutToken(",") {
 			isPlain = cutToken("]")
 			break
 		}

@@ -23,7 +23,8 @@ func FuzzDecodeKeys(f *testing.F) {
 		var expected, actual readRequest
 		expectedKeys, expectedErr := expected.decodeKeys([]byte("\t" + body))
 		actualKeys, actualErr := actual.decodeKeys([]byte(body))
-		if require.Equal(t, expectedErr == nil, actualErr == nil, "expected=%v actual=%v", expectedErr, actualErr); actualErr == nil {
+		require.Equal(t, expectedErr == nil, actualErr == nil, "expected=%v actual=%v", expectedErr, actualErr)
+		if actualErr == nil {
 			require.Equal(t, expectedKeys, actualKeys)
 			require.Equal(t, expected.Encoding == encodingBase64, actual.Encoding == encodingBase64)
 			expected.Keys, expected.Encoding = actual.Keys, actual.Encoding

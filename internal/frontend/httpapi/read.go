@@ -71,7 +71,8 @@ func (a *api) serveGet(c *connection, key, query []byte) error {
 	} else {
 		c.addHeader("Cache-Control", "no-store")
 	}
-	switch expiresAt := delivery.ComputeExpiry(now, status, age, answer.Limits, batch.Reserve); {
+	expiresAt := delivery.ComputeExpiry(now, status, age, answer.Limits, batch.Reserve)
+	switch {
 	case !answer.Found:
 		c.writeExpiringReply(http.StatusNotFound, nil, expiresAt)
 	case isTagged && hasLifetime && hasEntityTag(c.getHeader("If-None-Match"), answer.Version):

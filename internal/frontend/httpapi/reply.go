@@ -76,14 +76,18 @@ func (c *connection) writeExpiringReply(status int, body []byte, expiresAt clock
 	c.appendOutput([]byte("HTTP/1.1 "))
 	head := append(append(append(strconv.AppendInt(*c.output, int64(status), 10), ' '), http.StatusText(status)...), "\r\n"...)
 	*c.output = append(append(append(head, c.headerLines...), c.getDateLine()...), "\r\n"...)
-	if c.headerLines, c.expiresAt = c.headerLines[:0], min(c.expiresAt, expiresAt); c.isHead {
+	c.headerLines, c.expiresAt = c.headerLines[:0], min(c.expiresAt, expiresAt)
+	if c.isHead {
 		body = nil
 	}
 	if len(body) > maxJoinedBytes {
 		c.flushOutput()
 		c.writeSocket(body, expiresAt)
-	} else if c.appendOutput(body); len(*c.output) >= maxJoinedBytes {
-		c.flushOutput()
+	} else {
+		c.appendOutput(body)
+		if len(*c.output) >= maxJoinedBytes {
+			c.flushOutput()
+		}
 	}
 }
 

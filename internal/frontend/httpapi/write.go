@@ -105,7 +105,8 @@ func (a *api) serveCommit(c *connection) error {
 	if c.getHeader("If-Match") != "" || c.getHeader("If-None-Match") != "" {
 		return errors.New("a commit takes no If-Match or If-None-Match header: use the field conditions")
 	}
-	if id := c.getHeader(headerIdempotencyKey); document.ID == "" {
+	id := c.getHeader(headerIdempotencyKey)
+	if document.ID == "" {
 		document.ID = id
 	} else if id != "" && id != document.ID {
 		return fmt.Errorf("id=%.80q differs from %s=%.80q", document.ID, headerIdempotencyKey, id)

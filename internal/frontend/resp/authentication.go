@@ -61,10 +61,12 @@ func (s *Server) negotiateProtocol(ctx context.Context, socket net.Conn) (_ cont
 }
 
 func (c *connection) setPrincipal(principal *security.Principal) {
-	if c.stopWatchingPrincipal(); !principal.IsAnonymous() {
+	c.stopWatchingPrincipal()
+	if !principal.IsAnonymous() {
 		descriptors.GetSlot(c.ctx).MarkAuthenticated()
 	}
-	switch c.principal = principal; {
+	c.principal = principal
+	switch {
 	case principal.IsAnonymous():
 		c.stopDisconnect = time.AfterFunc(authenticationTimeout, func() { c.disconnect("unauthenticated") }).Stop
 	case principal != nil:

@@ -131,7 +131,8 @@ func executeClient(c *connection, arguments [][]byte) error {
 	case isKeyword(name, "SETNAME") && len(options) == 1:
 		err = c.setClientName(options[0])
 	case isKeyword(name, "GETNAME") && len(options) == 0:
-		if reply = nil; c.clientName != "" {
+		reply = nil
+		if c.clientName != "" {
 			reply = c.clientName
 		}
 	case isKeyword(name, "ID") && len(options) == 0:

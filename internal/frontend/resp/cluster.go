@@ -91,7 +91,8 @@ func describeShards(assignments []topology.Assignment) (shards []any) {
 		var slots, nodes []any
 		var caches []topology.Node
 		for _, assignment := range owned {
-			if slots = append(slots, int(assignment.Slots.Start), int(assignment.Slots.End)-1); len(assignment.Caches) > len(caches) {
+			slots = append(slots, int(assignment.Slots.Start), int(assignment.Slots.End)-1)
+			if len(assignment.Caches) > len(caches) {
 				caches = assignment.Caches
 			}
 		}

@@ -158,16 +158,20 @@ func (c *connection) parseInput() {
 			c.failInput("protocol_error", fmt.Errorf("Protocol error: %w", err)) //nolint:staticcheck // Clients match Redis's capitalization.
 		} else if length == 0 {
 			break
-		} else if unparsed = unparsed[length:]; len(arguments) > 0 {
-			c.isSingleCommand = length == len(input.data)
-			c.executeCommand(arguments)
+		} else {
+			unparsed = unparsed[length:]
+			if len(arguments) > 0 {
+				c.isSingleCommand = length == len(input.data)
+				c.executeCommand(arguments)
+			}
 		}
 		if c.transaction == nil {
 			c.socket.EndRequest(len(unparsed) > 0)
 		}
 	}
 	// The job aliases the input until it is dispatched.
-	if c.dispatchJob(); len(unparsed) == 0 || c.inputErr != nil {
+	c.dispatchJob()
+	if len(unparsed) == 0 || c.inputErr != nil {
 		c.releaseInput()
 	} else {
 		c.retainInput(unparsed)
@@ -177,7 +181,8 @@ func (c *connection) parseInput() {
 // WaitForSpace implements delivery.Receiver. It also starts the commands that had to wait.
 func (c *connection) WaitForSpace() error {
 	for c.isQueueFull && c.inputErr == nil {
-		if c.isQueueFull, c.inputErr = false, c.queue.waitForSpace(c.ctx); c.input != nil {
+		c.isQueueFull, c.inputErr = false, c.queue.waitForSpace(c.ctx)
+		if c.input != nil {
 			c.parseInput()
 		}
 	}
@@ -282,7 +287,8 @@ func (c *connection) dispatchJob() {
 	j.startedAt = c.server.env.Clock.Now()
 	if !c.queue.isDraining.Load() {
 		isFinished, err := c.writer.writeWithoutWaiting(j)
-		if c.inputErr = cmp.Or(err, c.inputErr); err != nil || isFinished {
+		c.inputErr = cmp.Or(err, c.inputErr)
+		if err != nil || isFinished {
 			j.release()
 			return
 		}

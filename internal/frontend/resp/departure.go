@@ -131,7 +131,8 @@ func (c *connection) receiveCommands() error {
 func (c *connection) setLibrary(name string) {
 	name, _, _ = strings.Cut(name, "(")
 	c.isNodeRedis, c.refreshError = name == "node-redis", map[string]string{"rueidis": rueidisError, "go-redis": goRedisError}[name]
-	if c.unannounced = nil; c.refreshError != "" {
+	c.unannounced = nil
+	if c.refreshError != "" {
 		c.watchDeparture()
 	}
 }

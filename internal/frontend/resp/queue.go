@@ -170,7 +170,8 @@ func (q *queue) accountValues(j *job) {
 
 // discardReplies returns the memory of a connection whose goroutines have ended.
 func (c *connection) discardReplies() {
-	if c.queue.memory.Resize(0); c.writer.hasOutput() {
+	c.queue.memory.Resize(0)
+	if c.writer.hasOutput() {
 		c.writer.releaseOutput()
 	}
 }

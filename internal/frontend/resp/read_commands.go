@@ -97,7 +97,8 @@ func (c *connection) shedRead(kind commandKind, keyCount int) {
 // openReadJob returns a job whose batch has options and room for keyCount keys.
 func (c *connection) openReadJob(keyCount int, options batchOptions) *job {
 	j := c.openJob()
-	if batch := &j.batch; j.isTransaction {
+	batch := &j.batch
+	if j.isTransaction {
 		options = options.mergeWith(getBatchOptions(batch))
 	} else if len(batch.Items) > 0 && (getBatchOptions(batch) != options || len(batch.Items)+keyCount > maxBatchedKeys) {
 		c.dispatchJob()
@@ -118,7 +119,8 @@ func (j *job) addRead(added command, keys [][]byte, after freshness.CommitIndex,
 		return err
 	}
 	added.end = int32(len(j.batch.Items))
-	if j.commands = append(j.commands, added); !j.isTransaction {
+	j.commands = append(j.commands, added)
+	if !j.isTransaction {
 		j.batch.EndRequest()
 	}
 	return nil

@@ -107,7 +107,8 @@ func (w *replyWriter) appendValues(j *job, c *command, checkedFloors pathFloors,
 		// An answer that is younger than a fresh one is fresh too, and expires later.
 		path := &output.paths[id]
 		if answer.Moment < path.moment || answer.Limits != path.limits || path.status != freshness.StatusFresh {
-			if output.updateLabel(&path.label, answer, now, j.batch.Reserve); path.status != freshness.StatusFresh {
+			output.updateLabel(&path.label, answer, now, j.batch.Reserve)
+			if path.status != freshness.StatusFresh {
 				break
 			}
 		}
@@ -167,7 +168,8 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 		case path.status == freshness.StatusDegraded:
 			data = append(data, "*6\r\n$8\r\ndegraded\r\n"...)
 		default:
-			if data = append(data, "*6\r\n$5\r\nfresh\r\n"...); freshCount == i {
+			data = append(data, "*6\r\n$5\r\nfresh\r\n"...)
+			if freshCount == i {
 				path.keyCounts[freshness.StatusFresh]++
 				freshCount++
 			}

@@ -150,7 +150,8 @@ func (r *repeater) collectCommand(j *job, c *command, floors *pathFloors, now cl
 	}
 	if len(groups) > 0 {
 		for i := c.start; i < c.end; i++ {
-			if item := &j.batch.Items[i]; slices.Contains(groups, j.routes[i].group) {
+			item := &j.batch.Items[i]
+			if slices.Contains(groups, j.routes[i].group) {
 				r.batch.AddKey(item.Key, getFloor(i))
 				r.targets = append(r.targets, repeatTarget{job: j, command: c, item: item})
 			}

@@ -71,7 +71,8 @@ func (w *replyWriter) writeWithoutWaiting(j *job) (isFinished bool, err error) {
 	for now := j.startedAt; ; now = w.server.env.Clock.Now() {
 		w.allowsReferences = w.socket.CanWriteParts()
 		state := w.encodeJob(j, false, now)
-		if w.allowsReferences = false; !w.hasOutput() {
+		w.allowsReferences = false
+		if !w.hasOutput() {
 			return state == stateEncoded, nil
 		}
 		w.socket.SetExpiry(w.output.expiresAt)

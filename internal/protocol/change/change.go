@@ -120,7 +120,8 @@ func decodeUint(b Batch, offset int) (value uint64, end int) {
 	for shift := 0; offset < len(b) && shift < 63; shift += 7 {
 		next := b[offset]
 		offset++
-		if value |= uint64(next&0x7f) << (shift & 63); next < 0x80 {
+		value |= uint64(next&0x7f) << (shift & 63)
+		if next < 0x80 {
 			return value, offset
 		}
 	}

@@ -171,7 +171,8 @@ func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Durati
 
 // AppendRefusal encodes the response that refuses all keyCount keys, in a size that does not depend on their number.
 func AppendRefusal(buffer []byte, keyCount int, code Code, reason string) []byte {
-	if buffer = AppendAnswers(buffer, nil, 0, 0); keyCount == 0 {
+	buffer = AppendAnswers(buffer, nil, 0, 0)
+	if keyCount == 0 {
 		return buffer
 	}
 	return codec.AppendBytes(append(buffer, byte(StateRefused)|byte(code)<<codeShift|flagRefusesRest), reason)
@@ -197,7 +198,8 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 			if decoder.IsMalformed() || state == StatePending || refusal.Code >= CodeCount {
 				return codec.ErrMalformed
 			}
-			if visit(position, refusal); flags&flagRefusesRest == 0 {
+			visit(position, refusal)
+			if flags&flagRefusesRest == 0 {
 				continue
 			}
 			for rest := position + 1; rest < answerCount; rest++ {
@@ -211,7 +213,8 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 		}
 		// An answer without an interval is valid at its as-of.
 		bounded := answer
-		if bounded.ValidThrough = max(answer.ValidThrough, answer.AsOf); answer.ValidFrom == 0 {
+		bounded.ValidThrough = max(answer.ValidThrough, answer.AsOf)
+		if answer.ValidFrom == 0 {
 			bounded.ValidFrom = answer.AsOf
 		}
 		visit(position, bounded)

@@ -75,7 +75,8 @@ func ComputeIntersection(items []Item, group uint16) Intersection {
 			common.AddInterval(&items[i])
 		}
 	}
-	if common.group = group; common.HighestAsOf <= common.Through {
+	common.group = group
+	if common.HighestAsOf <= common.Through {
 		common.Moment = common.youngest
 		return common
 	}
@@ -117,7 +118,8 @@ func visitIntersections(items []Item, visit func(Intersection)) {
 // AlignSnapshots gives each group one as-of where that makes no answer older, and reports whether
 // every group has one.
 func AlignSnapshots(items []Item) (isAligned bool) {
-	if isAligned = true; len(items) > 1 && !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
+	isAligned = true
+	if len(items) > 1 && !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
 		visitIntersections(items, func(common Intersection) {
 			if common.HighestAsOf <= common.Through {
 				common.StampItems(items)

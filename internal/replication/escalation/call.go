@@ -90,7 +90,8 @@ func (c *Client) addToCall(l *link, r *read, now time.Time) *call {
 	}
 	c.sentCount.Add(float64(len(unsent.keys) - previousCount))
 	c.coalescedCount.Add(float64(len(r.keys) - (len(unsent.keys) - previousCount)))
-	if unsent.floor = max(unsent.floor, r.floor); unsent.id == 0 {
+	unsent.floor = max(unsent.floor, r.floor)
+	if unsent.id == 0 {
 		c.startCall(l, unsent, r.isExclusive)
 	}
 	return unsent

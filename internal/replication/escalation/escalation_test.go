@@ -38,7 +38,8 @@ func TestCapHoldsThroughDelaysAndRestarts(t *testing.T) {
 				require.GreaterOrEqual(t, calmCount, maxRate*4, "the cap is used")
 				random := rand.New(rand.NewPCG(uint64(maxRate), 0))
 				for range 24 {
-					switch index := random.IntN(3); random.IntN(5) {
+					index := random.IntN(3)
+					switch random.IntN(5) {
 					case 0:
 						c.members[index].stop()
 						c.startMember(index)

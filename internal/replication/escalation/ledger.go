@@ -142,7 +142,8 @@ func (l *ledger) setDemand(holder *account, class string, weight int, limit uint
 		demand = &claim{account: holder, class: class}
 		holder.claims[class] = demand
 	}
-	if demand.limit = limit; demand.isQueued || limit <= demand.total {
+	demand.limit = limit
+	if demand.isQueued || limit <= demand.total {
 		return
 	}
 	queue := l.getQueue(class)
@@ -213,7 +214,8 @@ func (l *ledger) grantTokens(now clock.Time, onGrant func(holder *account, class
 	queue := l.selectQueue()
 	for ; queue != nil && l.credit >= 1 && l.getFreeCount() >= l.computeGrantSize(queue); queue = l.selectQueue() {
 		count := l.serveClaim(queue, l.computeGrantSize(queue), onGrant)
-		if l.credit -= float64(count); queue != &l.lowPriority {
+		l.credit -= float64(count)
+		if queue != &l.lowPriority {
 			l.virtualTime = queue.virtualTime
 			queue.virtualTime += float64(count) / float64(queue.weight)
 		}

@@ -203,7 +203,8 @@ func (c *Client) recordStatus(l *link, status statusFrame) {
 			l.typicalRoundTrip = l.lastRoundTrip
 		}
 		l.typicalRoundTrip = min(l.lastRoundTrip, (7*l.typicalRoundTrip+l.lastRoundTrip)/8)
-		if l.unansweredSince = now; status.demandSentAt == l.lastSentAt {
+		l.unansweredSince = now
+		if status.demandSentAt == l.lastSentAt {
 			l.unansweredSince = time.Time{}
 		}
 	}

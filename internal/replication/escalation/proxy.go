@@ -48,7 +48,8 @@ func (p *Proxy) serveConnection(ctx context.Context, conn *wire.Conn) {
 			for i := range itemIndexes {
 				itemIndexes[i] = i
 			}
-			if p.client.Read(ctx, batch, itemIndexes); ctx.Err() != nil {
+			p.client.Read(ctx, batch, itemIndexes)
+			if ctx.Err() != nil {
 				// The gateway is stopping. Without a reply, the caller asks another.
 				conn.Close()
 			} else if batch.Items[0].Code == lookup.CodeNoToken {
@@ -63,7 +64,8 @@ func (p *Proxy) sendStatus(conn *wire.Conn, status statusFrame) {
 	c, now := p.client, time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if status.age = c.computeSourceAge(now); status.isEcho {
+	status.age = c.computeSourceAge(now)
+	if status.isEcho {
 		c.markActive(now)
 	}
 	for class, demand := range c.classes {

@@ -117,7 +117,8 @@ func (s *Server) Run(ctx context.Context) error {
 			s.reviewHolders(age)
 		}
 		if s.mayGrant() {
-			if s.sendGrants(); s.ledger.selectQueue() != nil {
+			s.sendGrants()
+			if s.ledger.selectQueue() != nil {
 				grantDue = time.After(grantInterval)
 			}
 		}

@@ -78,7 +78,8 @@ func (s *Server) loadSettings() {
 	for _, node := range members.List(placement) {
 		names = append(names, node.Name)
 	}
-	if slices.Sort(names); !slices.Equal(names, s.memberNames) {
+	slices.Sort(names)
+	if !slices.Equal(names, s.memberNames) {
 		s.memberNames, s.membersKnownSince = names, time.Time{}
 	}
 }

@@ -70,7 +70,8 @@ func TestHighFloorDelaysNoOtherRead(t *testing.T) {
 				// The members are at index 1.
 				var batch lookup.Batch
 				batch.AddKey([]byte("price:hot"), freshness.CommitIndex(2-i%3))
-				if outcome := readBatch(c.clients[0], &batch); i%3 == 0 {
+				outcome := readBatch(c.clients[0], &batch)
+				if i%3 == 0 {
 					assert.Equal(t, lookup.StateRefused, outcome.last.State)
 				} else {
 					assert.Equal(t, 1, outcome.answeredCount)

@@ -152,7 +152,8 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 		return commit.Result{Code: commit.CodeOverloaded, Reason: reason}
 	}
 	isFirst := len(target.queued) == 0
-	if target.addRequest(encodedRequest, len(request.Conditions)+len(request.Writes), entry, deadline, now); isFirst {
+	target.addRequest(encodedRequest, len(request.Conditions)+len(request.Writes), entry, deadline, now)
+	if isFirst {
 		f.scheduleSend(now)
 	}
 	return commit.Result{}

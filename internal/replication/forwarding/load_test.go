@@ -69,7 +69,8 @@ func (c *fleet) offerLoad(rate, rowCount int, duration time.Duration) *loadPhase
 			defer phase.pending.Done()
 			phase.mutex.Lock()
 			defer phase.mutex.Unlock()
-			if phase.outcomeCounts[result.Outcome]++; result.Outcome == commit.OutcomeCommitted {
+			phase.outcomeCounts[result.Outcome]++
+			if result.Outcome == commit.OutcomeCommitted {
 				phase.latencies = append(phase.latencies, time.Since(sentAt))
 			}
 		})

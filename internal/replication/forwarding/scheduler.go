@@ -127,7 +127,8 @@ func (s *scheduler) hasQueuedAttempts() bool {
 func (s *scheduler) startAttempts() {
 	for !s.isStarting && s.hasQueuedAttempts() {
 		now := s.clock.Now()
-		if s.selectAttempts(now); len(s.starting) == 0 {
+		s.selectAttempts(now)
+		if len(s.starting) == 0 {
 			delay := busyStepInterval
 			if now < s.nextBulkAt {
 				delay = min(delay, s.nextBulkAt.Sub(now))

@@ -215,7 +215,8 @@ func (f *Forwarder) recordReply(reply *attemptReply) *pendingBatch {
 	if reply.Verdict != VerdictApplied && batch.mayCommit() {
 		return nil
 	}
-	if l.resolveBatch(batch); f.hasQueued() {
+	l.resolveBatch(batch)
+	if f.hasQueued() {
 		f.scheduleSend(now)
 	}
 	return batch

@@ -180,7 +180,8 @@ func (u *uplink) selectLink(term uint64, now clock.Time) *link {
 	var current *link
 	for _, l := range u.links {
 		if l.status.term == term {
-			if bestLatency = min(bestLatency, l.computeLatency(now)); l == u.route.link {
+			bestLatency = min(bestLatency, l.computeLatency(now))
+			if l == u.route.link {
 				current = l
 			}
 		}

@@ -56,7 +56,8 @@ func (w *window) computePacingDelay(cost int, baseLatency time.Duration) time.Du
 
 func (w *window) recordReply(cost int, startedAt, now clock.Time, baseLatency time.Duration) {
 	w.startedCost -= cost
-	if w.roundCost += cost; cost > 0 && startedAt >= w.roundStartedAt {
+	w.roundCost += cost
+	if cost > 0 && startedAt >= w.roundStartedAt {
 		w.rate = max(w.rate*3/4, float64(w.roundCost)/float64(max(time.Millisecond, now.Sub(w.roundStartedAt))))
 		w.roundStartedAt, w.roundCost = now, 0
 	}

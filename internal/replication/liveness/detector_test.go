@@ -84,7 +84,8 @@ func TestLargeRegionOmitsExactlyTheDeadCaches(t *testing.T) {
 		var dead []int
 		for i, c := range startRegion(t, 20, 10) {
 			c.requireOmitted(t)
-			if c.isStale.Store(true); i < 10 || i%4 == 0 {
+			c.isStale.Store(true)
+			if i < 10 || i%4 == 0 {
 				c.host.PowerOff()
 				dead = append(dead, i)
 			} else {

@@ -46,7 +46,8 @@ type deletingDataset interface {
 
 // stampItem completes an item that was read from dataset at asOf.
 func stampItem(dataset Dataset, item *lookup.Item, asOf freshness.CommitIndex) {
-	if item.ValidFrom, item.AsOf, item.ValidThrough = item.Version, asOf, asOf; item.Found {
+	item.ValidFrom, item.AsOf, item.ValidThrough = item.Version, asOf, asOf
+	if item.Found {
 		return
 	}
 	item.ValidFrom = asOf
@@ -89,7 +90,8 @@ func (r *Reader) visitGroups(batch *lookup.Batch, visit func(*keyGroup)) {
 		if item.State != lookup.StatePending && item.State != lookup.StateAnswered {
 			continue
 		}
-		if item.Answer = (lookup.Answer{}); keyspace.IsPrivate(item.Key) {
+		item.Answer = (lookup.Answer{})
+		if keyspace.IsPrivate(item.Key) {
 			item.Answer = lookup.Answer{State: lookup.StateInvalid, Reason: "invalid key: it starts with a zero byte"}
 			continue
 		}
@@ -144,12 +146,14 @@ func readCachedRows(dataset CachedDataset, batch *lookup.Batch, group *keyGroup)
 			return
 		}
 		item.State, item.Moment = lookup.StateAnswered, progress.Newest.Moment
-		if answerCount++; version != 0 {
+		answerCount++
+		if version != 0 {
 			item.Found, item.Value, item.Version = true, batch.CopyBytes(value), version
 		}
 	})
 	for _, i := range group.itemIndexes {
-		if item := &batch.Items[i]; !group.hasReadStatuses() {
+		item := &batch.Items[i]
+		if !group.hasReadStatuses() {
 			item.Answer, answerCount = lookup.Answer{}, 0
 		} else if item.State == lookup.StateAnswered {
 			stampItem(dataset, item, asOf)

@@ -32,7 +32,8 @@ func (c *tree) startWithLongIntervals(name, table string, upstreams ...*relay) *
 func (r *relay) countAdvances() (count int) {
 	for range 1000 {
 		position := r.tracker.Load().Position
-		if time.Sleep(time.Millisecond); r.tracker.Load().Position > position {
+		time.Sleep(time.Millisecond)
+		if r.tracker.Load().Position > position {
 			count++
 		}
 	}

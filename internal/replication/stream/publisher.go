@@ -167,7 +167,8 @@ func (s *publication) run(ctx context.Context) error {
 	}
 	s.partition, release = s.acquirePartition(feed, s.request.Filter)
 	defer release()
-	if s.pending = (change.Segment{From: s.request.From, Through: s.request.From}); !hasLogAfter(feed, s.request.From) {
+	s.pending = (change.Segment{From: s.request.From, Through: s.request.From})
+	if !hasLogAfter(feed, s.request.From) {
 		if err := s.sendReset(ctx, feed); err != nil {
 			return err
 		}

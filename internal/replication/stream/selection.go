@@ -101,7 +101,8 @@ func (s *selector) canContinue(o *observation) bool {
 
 // selectUpstream updates s.current, and reports whether it has changed.
 func (s *selector) selectUpstream(state streamState) bool {
-	if s.streamState = state; s.current != nil {
+	s.streamState = state
+	if s.current != nil {
 		s.current.Status = Status{Position: state.watermark.Index, Moment: state.watermark.Moment, HasLog: true}
 		s.updateHysteresis()
 	}
@@ -225,7 +226,8 @@ func (s *selector) compareResetCost(a, b *observation) int {
 	computeCost := func(o *observation) (cost int) {
 		isSnapshot := s.resetMode == ResetToSnapshot
 		for _, isCostly := range []bool{o.IsLastResort, o.Node.Region != s.self.Region, isSnapshot && o.Node.Role == topology.RoleSource, isSnapshot && o.Node.IsHead} {
-			if cost *= 2; isCostly {
+			cost *= 2
+			if isCostly {
 				cost++
 			}
 		}

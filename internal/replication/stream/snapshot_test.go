@@ -35,7 +35,8 @@ func (s slowSnapshot) GetIndex() freshness.CommitIndex { return s.index }
 func (slowSnapshot) Close() error                      { return nil }
 
 func (s slowSnapshot) ReadRows(int) (change.Batch, error) {
-	if time.Sleep(50 * time.Millisecond); time.Now().After(s.endsAt) {
+	time.Sleep(50 * time.Millisecond)
+	if time.Now().After(s.endsAt) {
 		return nil, io.EOF
 	}
 	return nil, nil

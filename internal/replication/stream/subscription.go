@@ -76,7 +76,8 @@ func (s *subscription) markBusy(duration time.Duration) {
 func (s *subscription) recordFrame(watermark freshness.Watermark, now clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.reception.lastFrameAt, s.reception.isThrottled = now, false; watermark.Moment > s.reception.watermark.Moment {
+	s.reception.lastFrameAt, s.reception.isThrottled = now, false
+	if watermark.Moment > s.reception.watermark.Moment {
 		s.reception.watermark = watermark
 	}
 }
@@ -89,7 +90,8 @@ func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node
 	go func() {
 		defer close(s.ended)
 		defer f.upstream.Store(nil)
-		if s.err = s.run(ctx, upstream.NodeAddress, &request); s.resetIndex != 0 {
+		s.err = s.run(ctx, upstream.NodeAddress, &request)
+		if s.resetIndex != 0 {
 			f.queue.push(event{kind: eventResetAbort})
 		}
 		if s.spool != nil {
@@ -167,14 +169,16 @@ func (s *subscription) receiveFrame() error {
 		s.enqueueEvent(received, now)
 		err = s.waitForApplier()
 	}
-	if s.recordFrame(received.watermark, s.env.Clock.Now()); err == nil && now.Sub(s.probedAt) >= probeInterval {
+	s.recordFrame(received.watermark, s.env.Clock.Now())
+	if err == nil && now.Sub(s.probedAt) >= probeInterval {
 		s.probedAt, err = now, s.sendProbe(0)
 	}
 	return err
 }
 
 func (s *subscription) enqueueEvent(received event, now clock.Time) {
-	if s.queue.push(received); received.segment.Through > s.getReceivedPosition() {
+	s.queue.push(received)
+	if received.segment.Through > s.getReceivedPosition() {
 		s.setReceivedPosition(received.segment.Through, now)
 	}
 }
@@ -206,7 +210,8 @@ func (s *subscription) spoolUpdate(received event, now clock.Time) error {
 		if err != nil {
 			return err
 		}
-		if s.enqueueEvent(event{kind: eventUpdate, segment: segment, watermark: received.watermark}, now); isLast {
+		s.enqueueEvent(event{kind: eventUpdate, segment: segment, watermark: received.watermark}, now)
+		if isLast {
 			s.spool.close()
 			s.spool = nil
 			s.markBusy(busyGrace)

@@ -58,13 +58,15 @@ func (s *supervisor) run(ctx context.Context) error {
 				return err
 			}
 			polled, pollDelay := s.selector.selectPoll()
-			if delay = min(delay, pollDelay); polled != nil {
+			delay = min(delay, pollDelay)
+			if polled != nil {
 				address := polled.Node.NodeAddress
 				calls.Go(func() { s.pollCandidate(ctx, polled, address) })
 			}
 		}
 		var ended <-chan struct{}
-		if timer.Reset(delay); s.subscription != nil {
+		timer.Reset(delay)
+		if s.subscription != nil {
 			ended = s.subscription.ended
 		}
 		select {

@@ -75,7 +75,8 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 			return err
 		}
 		isBehind, hasChanges := pending.Through < progress.Position, len(pending.Changes) > 0
-		if s.hasCaughtUp = s.hasCaughtUp || !isBehind; !isBehind || !holdsWatermark {
+		s.hasCaughtUp = s.hasCaughtUp || !isBehind
+		if !isBehind || !holdsWatermark {
 			watermark = progress.Newest
 		}
 		tickInterval, idleInterval := s.computeIntervals()
@@ -92,7 +93,8 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 		}
 		if hasAdvanced && !isBehind {
 			scanAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, frameInterval))
-			if tickAt = scanAt; hasChanges {
+			tickAt = scanAt
+			if hasChanges {
 				tickAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, tickInterval))
 			}
 		}

@@ -65,7 +65,8 @@ func BenchmarkHit(b *testing.B) {
 				b.RunParallel(func(iterations *testing.PB) {
 					batch := &lookup.Batch{}
 					for position := int(workerCount.Add(1)) * 100_003; iterations.Next(); position++ {
-						if batch.AddKey(trace[position%traceLength*benchmarkKeyBytes:][:benchmarkKeyBytes], 0); len(batch.Items) == batchSize {
+						batch.AddKey(trace[position%traceLength*benchmarkKeyBytes:][:benchmarkKeyBytes], 0)
+						if len(batch.Items) == batchSize {
 							if !c.ReadResident(batch) {
 								b.Error("expected only hits")
 							}

@@ -75,7 +75,8 @@ func (m *model) commitWrite(keysAndValues ...string) freshness.CommitIndex {
 	index := freshness.CommitIndex(len(m.changes))
 	var batch change.Batch
 	addWrite := func(key, value string) {
-		if m.rows[key] = append(m.rows[key], modelRow{index: index, value: value}); value == "" {
+		m.rows[key] = append(m.rows[key], modelRow{index: index, value: value})
+		if value == "" {
 			batch = batch.AppendDelete(index, []byte(key))
 		} else {
 			batch = batch.AppendSet(index, []byte(key), []byte(value))
@@ -156,7 +157,8 @@ func (m *model) issueWatermark(lag time.Duration) freshness.Watermark {
 func (m *model) setDown(isDown bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.confirmedUntil = nil; isDown {
+	m.confirmedUntil = nil
+	if isDown {
 		m.confirmedUntil = new(m.clock.Now())
 	}
 }
@@ -230,11 +232,13 @@ func (u *fakeUpstream) followModel(ctx context.Context) error {
 			u.model.mutex.Lock()
 			changes := u.model.changes[position+1]
 			u.model.mutex.Unlock()
-			if u.Append(change.Segment{From: position, Through: position + 1, Changes: u.filter.AppendMatches(nil, changes, 0)}); u.skipsLog.Load() {
+			u.Append(change.Segment{From: position, Through: position + 1, Changes: u.filter.AppendMatches(nil, changes, 0)})
+			if u.skipsLog.Load() {
 				u.Reset(position + 1)
 			}
 		}
-		if u.tracker.Advance(watermark.Index, watermark); !watch.Sleep(ctx, tickInterval) {
+		u.tracker.Advance(watermark.Index, watermark)
+		if !watch.Sleep(ctx, tickInterval) {
 			return nil
 		}
 	}

@@ -117,7 +117,8 @@ func (d *dataset) startGeneration(position freshness.CommitIndex) {
 	d.store.lastGeneration++
 	d.generation.Store(d.store.lastGeneration)
 	d.window = newWindow(position)
-	if d.statuses.Store(nil); d.cache.env.Config.Load().Postgres != nil {
+	d.statuses.Store(nil)
+	if d.cache.env.Config.Load().Postgres != nil {
 		d.window.minKnownIndex = position
 	}
 }
@@ -164,7 +165,8 @@ func (d *dataset) storeEntry(hash uint64, key []byte, entry entrytable.Entry) {
 	entry.Generation = d.generation.Load()
 	var resident entrytable.Entry
 	if d.store.table.Peek(hash, key, &resident) {
-		if d.cache.metrics.refilledEntries.Inc(); resident.Generation == entry.Generation && resident.GetKnownIndex() > entry.GetKnownIndex() {
+		d.cache.metrics.refilledEntries.Inc()
+		if resident.Generation == entry.Generation && resident.GetKnownIndex() > entry.GetKnownIndex() {
 			return
 		}
 	}

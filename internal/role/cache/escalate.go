@@ -35,7 +35,8 @@ func (t *tableRead) escalateKeys() {
 	for i, task := range tasks {
 		answer := &batch.Items[i].Answer
 		entry, isCovered := d.coverAnswer(task, answer)
-		if task.acceptAnswer(answer, &entry, isCovered); isCovered && (entry.ValidFrom <= d.window.through || t.isEscalatedByAll(task.item.Key)) {
+		task.acceptAnswer(answer, &entry, isCovered)
+		if isCovered && (entry.ValidFrom <= d.window.through || t.isEscalatedByAll(task.item.Key)) {
 			d.storeEntry(task.hash, task.item.Key, entry)
 		}
 	}

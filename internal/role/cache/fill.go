@@ -56,10 +56,12 @@ func (d *dataset) startFills(t *tableRead) bool {
 			continue
 		}
 		// A floor makes the upstream hold the whole call, so only an answer from before the window causes one.
-		if task.fillLease = (fillLease{deadline: t.parent.deadline}); task.item.State == lookup.StateAnswered {
+		task.fillLease = (fillLease{deadline: t.parent.deadline})
+		if task.item.State == lookup.StateAnswered {
 			task.floor, task.isExhausted = d.window.from, true
 		}
-		if t.openFillCount++; queue.acquireLease(task) {
+		t.openFillCount++
+		if queue.acquireLease(task) {
 			queue.unsent = append(queue.unsent, task)
 		}
 	}
@@ -77,7 +79,8 @@ func (d *dataset) dispatchCalls(isDue bool) {
 	if len(queue.unsent) == 0 || queue.hasTimer {
 		return
 	}
-	if queue.hasTimer = true; queue.batchTimer != nil {
+	queue.hasTimer = true
+	if queue.batchTimer != nil {
 		queue.batchTimer.Reset(maxBatchDelay)
 		return
 	}

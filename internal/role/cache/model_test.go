@@ -51,7 +51,8 @@ func (r *faultRun) injectFaults(random *rand.Rand) {
 	upstreams := slices.Concat(r.replicas, r.builders)
 	lags := []time.Duration{0, 0, 30 * time.Millisecond, time.Second, 8 * time.Second}
 	for ; time.Now().Before(r.deadline); time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond) {
-		switch target := upstreams[random.IntN(len(upstreams))]; random.IntN(7) {
+		target := upstreams[random.IntN(len(upstreams))]
+		switch random.IntN(7) {
 		case 0:
 			target.lag.Store(int64(lags[random.IntN(len(lags))]))
 		case 1, 2:
@@ -91,7 +92,8 @@ func (r *faultRun) readKeys(random *rand.Rand) {
 			batch.AddKey([]byte(drawKey(random, "order", "price", "stock", "strict", "card", "label", "copy")), floor)
 		}
 		for _, actual := range r.readBatch(random.IntN(len(r.caches)), batch) {
-			if sessionFloor = max(sessionFloor, actual.AsOf); actual.status == freshness.StatusFresh {
+			sessionFloor = max(sessionFloor, actual.AsOf)
+			if actual.status == freshness.StatusFresh {
 				r.freshCount.Add(1)
 			}
 		}

@@ -50,7 +50,8 @@ func (c *Cache) startRead(current *layout, batch *lookup.Batch, startedAt, deadl
 		}
 	}
 	for _, t := range p.tables {
-		if p.openPartCount.Add(1); t.route.isComputed {
+		p.openPartCount.Add(1)
+		if t.route.isComputed {
 			t.startComputation()
 		} else {
 			t.advance()
@@ -72,7 +73,8 @@ func (p *pendingRead) addRequest(items []lookup.Item) {
 		if t == nil {
 			continue
 		}
-		if item.Group = p.batch.Scope.SelectGroup(t.route.Index, t.route.View != nil); p.layout.holdsKey(item.Key) {
+		item.Group = p.batch.Scope.SelectGroup(t.route.Index, t.route.View != nil)
+		if p.layout.holdsKey(item.Key) {
 			t.tasks = append(t.tasks, keyTask{read: t, item: item, hash: entrytable.ComputeHash(item.Key)})
 		} else if item.State == lookup.StatePending {
 			foreignItems = append(foreignItems, item)

@@ -61,7 +61,8 @@ func (s *tableState) applyPolicy(batch *lookup.Batch, item *lookup.Item, cause f
 	}
 	next := refusal{moment: item.Moment, cause: cause, outcome: s.refusal.outcome}
 	if item.State != lookup.StateAnswered {
-		if next.moment = s.progress.Newest.Moment; item.Floor > s.progress.Position {
+		next.moment = s.progress.Newest.Moment
+		if item.Floor > s.progress.Position {
 			next.floor = item.Floor
 		}
 	}

@@ -112,7 +112,8 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 				continue
 			}
 		}
-		if item.Group = state.group; state.route.isComputed {
+		item.Group = state.group
+		if state.route.isComputed {
 			continue
 		}
 		isResident := table.GetAt(cursors[i], item.Key, &entry, copyValue) && entry.Generation == state.generation
@@ -139,7 +140,8 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 // finishMiss applies the policy to item if no action can improve its answer, or else leaves it pending
 // and returns false.
 func (r *readState) finishMiss(state *tableState, item *lookup.Item, isResident bool) bool {
-	if state.missCount++; item.AsOf > item.ValidThrough {
+	state.missCount++
+	if item.AsOf > item.ValidThrough {
 		item.Answer = lookup.Answer{}
 	}
 	observed := situation{

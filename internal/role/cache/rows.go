@@ -48,7 +48,8 @@ func (r *rowComputation) addRow(view *config.View, row *lookup.Item) {
 func (r *rowComputation) computeRows(view *config.View, batch *lookup.Batch) (isComplete bool) {
 	isComplete = true
 	for i, row := range r.rows {
-		if r.combineInputs(row, i*(1+len(view.Joins)), 1+len(view.Joins)); row.State != lookup.StateAnswered {
+		r.combineInputs(row, i*(1+len(view.Joins)), 1+len(view.Joins))
+		if row.State != lookup.StateAnswered {
 			isComplete = isComplete && row.State != lookup.StatePending
 		} else if r.buffer, row.Found = view.AppendRow(r.buffer[:0], row.Key, r.values); row.Found && batch.ReserveValue(&row.Answer, len(r.buffer)) {
 			row.Value, row.Version = batch.CopyBytes(r.buffer), row.ValidFrom

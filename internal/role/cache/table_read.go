@@ -142,7 +142,8 @@ func (t *tableRead) rewindAnswers() {
 		}
 	}
 	for i, version := range versions {
-		if item := t.tasks[i].item; version != nil {
+		item := t.tasks[i].item
+		if version != nil {
 			t.answerItem(item, new(version.convertToEntry()), 0)
 			item.ValidThrough = item.Floor
 		}
@@ -179,7 +180,8 @@ func (t *tableRead) finish() {
 		case common.IsEmpty():
 			item.Answer = lookup.Answer{}
 		default:
-			if item.AsOf, item.Moment = common.GetAsOf(), common.Moment; !isOnTarget {
+			item.AsOf, item.Moment = common.GetAsOf(), common.Moment
+			if !isOnTarget {
 				t.applyPolicy(t.parent.batch, item, t.cause, 0)
 			}
 		}
@@ -199,7 +201,8 @@ func (t *tableRead) release() {
 		}
 	}
 	clear(t.tasks)
-	if t.memory.Reset(); cap(t.memory.Storage)+cap(t.rows.inputs.Storage) > maxPooledBytes {
+	t.memory.Reset()
+	if cap(t.memory.Storage)+cap(t.rows.inputs.Storage) > maxPooledBytes {
 		t.memory, t.rows = lookup.Batch{}, rowComputation{}
 	}
 	t.tableState, t.tasks, t.hasEscalated, t.cause = tableState{}, t.tasks[:0], false, failure{}
@@ -223,7 +226,8 @@ func (k *keyTask) acceptAnswer(answer *lookup.Answer, entry *entrytable.Entry, i
 // coverAnswer returns the entry of an upstream's answer, and reports whether it is valid through the
 // stream's position. Otherwise the answer may be used only with its own stamp. The caller holds store.mutex.
 func (d *dataset) coverAnswer(task *keyTask, answer *lookup.Answer) (entry entrytable.Entry, isCovered bool) {
-	if entry = convertAnswer(answer); answer.State != lookup.StateAnswered {
+	entry = convertAnswer(answer)
+	if answer.State != lookup.StateAnswered {
 		return entry, false
 	}
 	if isCovered = d.window.patchEntry(task.hash, task.item.Key, answer.ValidThrough, &entry); !isCovered {

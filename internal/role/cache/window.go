@@ -124,7 +124,8 @@ func (w *window) iterateChanges(hash uint64, key []byte, after freshness.CommitI
 	return func(yield func(*windowChange) bool) {
 		for link := *w.getBucket(hash); link.index > max(after, w.from); {
 			found := w.getChange(link.number)
-			if link = found.previous; found.hash == hash && string(found.key) == string(key) && !yield(found) {
+			link = found.previous
+			if found.hash == hash && string(found.key) == string(key) && !yield(found) {
 				return
 			}
 		}
@@ -154,7 +155,8 @@ func (w *window) patchEntry(hash uint64, key []byte, knownIndex freshness.Commit
 		return false
 	}
 	for found := range w.iterateChanges(hash, key, knownIndex) {
-		if *entry = found.convertToEntry(); !negativecontrol.IsEnabled(negativecontrol.StaleWindowFills) {
+		*entry = found.convertToEntry()
+		if !negativecontrol.IsEnabled(negativecontrol.StaleWindowFills) {
 			return true
 		}
 	}

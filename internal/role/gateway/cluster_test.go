@@ -89,7 +89,8 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 		}
 		c.SetRoundTrips(60 * time.Millisecond)
 		for _, node := range c.Placement.Nodes {
-			if started := c.startNode(node.Name, 0); node.Role == topology.RoleCache {
+			started := c.startNode(node.Name, 0)
+			if node.Role == topology.RoleCache {
 				c.caches = append(c.caches, started)
 			}
 		}

@@ -94,7 +94,8 @@ func (s *shard) run(ctx context.Context) error {
 		case isDiskFull(err):
 			env.Logger.Error("the disk is full, so the store stays closed until it can be written", "slots", s.slots, "error", err)
 			s.replica.metrics.diskFullCount.Inc()
-			if s.diskFailure.Store(&err); !watch.Sleep(ctx, diskFullRetryDelay) && !errors.Is(context.Cause(ctx), errRetired) {
+			s.diskFailure.Store(&err)
+			if !watch.Sleep(ctx, diskFullRetryDelay) && !errors.Is(context.Cause(ctx), errRetired) {
 				return nil
 			}
 			continue

@@ -98,7 +98,8 @@ func (b *bypassLimiter) findClassIndex(budget time.Duration) (index int) {
 func (b *bypassLimiter) CheckCapacity(budget time.Duration) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.update(); b.bytesPerSecond == 0 {
+	b.update()
+	if b.bytesPerSecond == 0 {
 		return errBypassOff
 	}
 	index := b.findClassIndex(budget)
@@ -136,7 +137,8 @@ func (b *bypassLimiter) waitForBytes(ctx context.Context, byteCount, classIndex 
 	for remaining, isFirst := float64(byteCount), true; ; isFirst = false {
 		b.mutex.Lock()
 		b.update()
-		if class := &b.classes[classIndex]; isFirst {
+		class := &b.classes[classIndex]
+		if isFirst {
 			class.bytesPerSecond = min(class.bytesPerSecond+remaining/float64(class.streamCount)/rateTimeConstant.Seconds(), maxRateFactor*b.bytesPerSecond)
 		}
 		taken, isOff := min(remaining, max(0, b.level-b.bytesPerSecond*burstShare*reservedShare)), b.bytesPerSecond == 0

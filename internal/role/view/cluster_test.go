@@ -279,7 +279,8 @@ func (s *subscriber) ApplySegment(segment change.Segment) error {
 	outputs := slices.Collect(segment.Changes.All())
 	for index := segment.From + 1; index <= segment.Through; index++ {
 		for ; len(outputs) > 0 && outputs[0].Index == index; outputs = outputs[1:] {
-			if s.rows[string(outputs[0].Key)] = viewtest.NormalizeRow(outputs[0].Value); outputs[0].Kind == change.KindDelete {
+			s.rows[string(outputs[0].Key)] = viewtest.NormalizeRow(outputs[0].Value)
+			if outputs[0].Kind == change.KindDelete {
 				delete(s.rows, string(outputs[0].Key))
 			}
 		}

@@ -69,7 +69,8 @@ func BenchmarkCommitToVisible(b *testing.B) {
 	}
 	load := exec.CommandContext(b.Context(), executable, append(strings.Fields(*loadFlags), "--dir", directory, "--no-check", "--duration", (warmupDelay+probeDuration).String())...)
 	load.Args = slices.Insert(load.Args, 1, "load")
-	if load.Stderr = os.Stderr; testing.Verbose() {
+	load.Stderr = os.Stderr
+	if testing.Verbose() {
 		load.Stdout = os.Stdout
 	}
 	require.NoError(b, load.Start())

@@ -191,7 +191,8 @@ func (m *model) isQuorum(s *modelState, observer *modelMember, isCounted func(i 
 	voterCount, count := 0, 0
 	for i := range m.memberCount {
 		if s.members[i].isVoterFor(observer) {
-			if voterCount++; isCounted(i) {
+			voterCount++
+			if isCounted(i) {
 				count++
 			}
 		}
@@ -214,7 +215,8 @@ func (m *model) visitChange(s, next *modelState, i int, visit modelVisitor) {
 	if m.change != 0 && !s.members[i].knowsChange && s.holdsCommittedEntry(&s.members[i], m.changeIndex) {
 		*next = *s
 		changed := &next.members[i]
-		if changed.knowsChange = true; changed.isLearner() {
+		changed.knowsChange = true
+		if changed.isLearner() {
 			changed.isLeader, changed.voters = false, 0
 			m.abortRounds(next, i)
 		}
@@ -275,7 +277,8 @@ func (m *model) visitElectionSteps(s, next *modelState, i int, visit modelVisito
 		changed.vote, changed.voters, next.highestTerm = bit, bit, max(s.highestTerm, term)
 		visit(modelStep{"campaign", i, term, 0}, next)
 	}
-	if term := current.term; m.isQuorum(s, current, func(j int) bool { return current.voters&(1<<j) != 0 }) {
+	if m.isQuorum(s, current, func(j int) bool { return current.voters&(1<<j) != 0 }) {
+		term := current.term
 		*next = *s
 		changed.voters, changed.isLeader = 0, true
 		next.terms[term] = modelTerm{hasLeader: true, inherited: current.log, length: current.log.index}
@@ -407,7 +410,8 @@ func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisito
 			changed.floor = floor
 		}
 		if current.phase == phaseUntrusted && m.defect != skipAbstention {
-			if changed.advanceTerm(current.reportedTerm); changed.vote == 0 {
+			changed.advanceTerm(current.reportedTerm)
+			if changed.vote == 0 {
 				changed.vote = modelAbstention
 			}
 		}

@@ -185,7 +185,8 @@ func TestFailoverDuration(t *testing.T) {
 					for range len(c.members) - 1 {
 						readDurations = append(readDurations, <-reads)
 					}
-					if c.heal(); kind == "kill" {
+					c.heal()
+					if kind == "kill" {
 						c.start(leader)
 					}
 				}

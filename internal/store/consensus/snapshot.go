@@ -69,7 +69,8 @@ func (s *snapshotTransfers) startSending(request *raftpb.Message) {
 		defer cancel()
 		outcome := raft.SnapshotFinish
 		if err := s.sendSnapshot(ctx, target, request); err != nil {
-			if outcome = raft.SnapshotFailure; ctx.Err() == nil {
+			outcome = raft.SnapshotFailure
+			if ctx.Err() == nil {
 				n.env.Logger.Warn("sending a raft snapshot failed", "member", target.name, "error", err)
 			}
 			watch.Sleep(ctx, snapshotRetryDelay)

@@ -65,7 +65,8 @@ func TestReplacedEntryNeverReturns(t *testing.T) {
 			if wasResident != wasFound || table.Peek(ComputeHash(key), key, &previous) != isStored {
 				t.Fatalf("seed=%d step=%d key=%s found=%t resident=%t stored=%t", seed, step, key, wasFound, wasResident, isStored)
 			}
-			if delete(latest, number); isStored {
+			delete(latest, number)
+			if isStored {
 				latest[number] = entry
 			}
 			if step%500 == 0 {

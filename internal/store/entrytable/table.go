@@ -124,7 +124,8 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 			t.endWrite(tag)
 			return true
 		}
-		if frequency = slot & frequencyMask; h.layout&flagMainQueue != 0 {
+		frequency = slot & frequencyMask
+		if h.layout&flagMainQueue != 0 {
 			queue = &t.main
 		}
 		t.removeEntry(position, slot)

@@ -82,7 +82,8 @@ func TestConcurrentReadersSeeWholeEntries(t *testing.T) {
 				number := rand.IntN(1 + rand.IntN(1+rand.IntN(keyCount)))
 				minVersion := freshness.CommitIndex(versions[number].Load())
 				if entry, isFound := getEntry(table, number); isFound {
-					if hitCount.Add(1); entry.ValidFrom < minVersion || !bytes.Equal(entry.Value, buildValue(number, entry.ValidFrom)) {
+					hitCount.Add(1)
+					if entry.ValidFrom < minVersion || !bytes.Equal(entry.Value, buildValue(number, entry.ValidFrom)) {
 						t.Errorf("key=%d version=%d minimum=%d is stale or torn", number, entry.ValidFrom, minVersion)
 						return
 					}

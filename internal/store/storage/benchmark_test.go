@@ -61,7 +61,8 @@ func (s *benchmarkStore) restoreRows(rowCount int) {
 	require.NoError(s.b, err)
 	var rows change.Batch
 	for keyIndex := range rowCount {
-		if rows = s.appendRow(rows, 1, keyIndex); keyIndex%restoreRowCount == 0 || keyIndex == rowCount-1 {
+		rows = s.appendRow(rows, 1, keyIndex)
+		if keyIndex%restoreRowCount == 0 || keyIndex == rowCount-1 {
 			require.NoError(s.b, restore.AddRows(rows))
 			rows = rows[:0]
 		}

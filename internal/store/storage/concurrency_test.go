@@ -100,7 +100,8 @@ func TestReadsAreAtomic(t *testing.T) {
 	runUnderReaders(t, func(store *Store) {
 		var syncers errgroup.Group
 		for index := range freshness.CommitIndex(6000) {
-			if applyPairedSegment(t, store, index+3); index%100 == 0 {
+			applyPairedSegment(t, store, index+3)
+			if index%100 == 0 {
 				syncers.Go(store.Sync)
 			}
 		}

@@ -40,7 +40,8 @@ func (f *keyFilter) addKeys(hashes ...uint64) {
 		missingBits[i] = mask &^ word.Load()
 	}
 	for i, hash := range hashes {
-		if word, _ := f.locateBits(hash); missingBits[i] != 0 {
+		word, _ := f.locateBits(hash)
+		if missingBits[i] != 0 {
 			word.Or(missingBits[i])
 		}
 	}

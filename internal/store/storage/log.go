@@ -103,7 +103,8 @@ func (l *changeLog) writeRecord(changes change.Batch) error {
 
 func (l *changeLog) closeOutput() error {
 	output := l.output
-	if l.output = nil; output == nil {
+	l.output = nil
+	if output == nil {
 		return nil
 	}
 	return output.Close()

@@ -49,7 +49,8 @@ func (l *changeLog) locate(after freshness.CommitIndex) (file *logFile, start se
 	if count == 0 || after >= l.writtenPosition {
 		return nil, seekPoint{}, 0
 	}
-	if file, end = l.files[count-1], l.writtenPosition; count < len(l.files) {
+	file, end = l.files[count-1], l.writtenPosition
+	if count < len(l.files) {
 		end = l.files[count].from
 	}
 	return file, file.findSeekPoint(after), end

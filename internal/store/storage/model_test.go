@@ -59,7 +59,8 @@ func (m *model) generateSegment() change.Segment {
 	for range 1 + m.random.IntN(3) {
 		m.position += freshness.CommitIndex(1 + m.random.IntN(2))
 		for range max(0, m.random.IntN(8)-3) {
-			if key := []byte(m.generateKey()); m.random.IntN(5) == 0 {
+			key := []byte(m.generateKey())
+			if m.random.IntN(5) == 0 {
 				segment.Changes = segment.Changes.AppendDelete(m.position, key)
 			} else {
 				segment.Changes = segment.Changes.AppendSet(m.position, key, []byte(strings.Repeat(fmt.Sprint(m.random.Uint32()), m.random.IntN(60))))

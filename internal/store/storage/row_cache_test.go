@@ -103,7 +103,8 @@ func TestReadLargerThanBuffer(t *testing.T) {
 		var keys [][]byte
 		var changes change.Batch
 		for i := range 8 {
-			if keys = append(keys, fmt.Appendf(nil, "rec:%d", i)); i%2 == 0 {
+			keys = append(keys, fmt.Appendf(nil, "rec:%d", i))
+			if i%2 == 0 {
 				changes = changes.AppendSet(1, keys[i], value)
 			}
 		}

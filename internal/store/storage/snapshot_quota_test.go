@@ -44,7 +44,8 @@ func TestStalledSnapshotsCannotFillTheDisk(t *testing.T) {
 				position := store.GetPosition()
 				changes := change.Batch{}.AppendSet(position+1, fmt.Append(nil, "price:", i*37%rowCount), make([]byte, 4<<10))
 				require.NoError(t, store.ApplySegment(change.Segment{From: position, Through: position + 1, Changes: changes}))
-				if synctest.Wait(); i%64 == 0 {
+				synctest.Wait()
+				if i%64 == 0 {
 					usage, _ := disk.GetDiskUsage("/")
 					require.Positive(t, usage.AvailBytes)
 				}

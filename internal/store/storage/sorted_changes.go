@@ -87,7 +87,8 @@ func (s *sortedChanges) sortNextRun() bool {
 	if len(s.scratch.rows) > 0 {
 		heap.Push(&s.runs, s.buildRun(list))
 	}
-	if s.sortedCount = end; end == len(list.entries) {
+	s.sortedCount = end
+	if end == len(list.entries) {
 		s.unsorted, s.sortedCount = s.unsorted[1:], 0
 	}
 	return len(s.unsorted) > 0

@@ -147,7 +147,8 @@ func TestLogIsTrimmedToRetention(t *testing.T) {
 		defer func() { require.NoError(t, store.Close()) }()
 		var recentIndex freshness.CommitIndex
 		for i := range 1500 {
-			if history.applySegments(t, store, 1); i == 1450 {
+			history.applySegments(t, store, 1)
+			if i == 1450 {
 				recentIndex = history.position
 			}
 			synctest.Wait()

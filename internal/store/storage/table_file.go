@@ -54,7 +54,8 @@ func (f *sequentialFile) ReadAt(output []byte, offset int64) (int, error) {
 		}
 		f.buffer = slices.Grow(f.buffer[:0], tableReadBytes)
 		byteCount, err := f.File.ReadAt(f.buffer[:tableReadBytes], offset)
-		if f.buffer, f.bufferOffset, start = f.buffer[:byteCount], offset, 0; byteCount < len(output) {
+		f.buffer, f.bufferOffset, start = f.buffer[:byteCount], offset, 0
+		if byteCount < len(output) {
 			return copy(output, f.buffer), err
 		}
 	}

@@ -73,7 +73,8 @@ func (w *tableWriter) startTable() error {
 // finishTable syncs and closes the open table, if there is one.
 func (w *tableWriter) finishTable() error {
 	writer := w.writer
-	if w.writer, w.tableBytes = nil, 0; writer == nil {
+	w.writer, w.tableBytes = nil, 0
+	if writer == nil {
 		return nil
 	}
 	return writer.Close()

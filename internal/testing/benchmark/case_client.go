@@ -150,7 +150,8 @@ func newClientRead(client *freshpath.Client, expected *contents, renewsSession b
 	session := client.NewSession()
 	var keys []string
 	return func(ctx context.Context, keyIndexes []uint32) error {
-		if keys = formatKeys(keys, keyIndexes); renewsSession {
+		keys = formatKeys(keys, keyIndexes)
+		if renewsSession {
 			session = client.NewSession()
 		}
 		if len(keys) == 1 {

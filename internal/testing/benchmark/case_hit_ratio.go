@@ -67,7 +67,8 @@ func replayTrace(t trace, keyCount int, isDrifting bool, readKey func(key []byte
 				nextScanIndex++
 			}
 		}
-		if key = appendKey(key[:0], keyIndex); isDrifting {
+		key = appendKey(key[:0], keyIndex)
+		if isDrifting {
 			key[0] += byte((i/scanPeriod + int(keyIndex%8)) / 8)
 		}
 		if readKey(key) && i >= warmupCount {

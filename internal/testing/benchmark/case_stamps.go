@@ -130,7 +130,8 @@ func (t *sessionTotals) recordRead(latency time.Duration, ageMilliseconds int, i
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	_ = t.latencies.RecordValue(latency.Microseconds())
-	if t.ageMilliseconds += ageMilliseconds; isRefused {
+	t.ageMilliseconds += ageMilliseconds
+	if isRefused {
 		t.refusedCount++
 	}
 }

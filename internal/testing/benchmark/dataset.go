@@ -130,7 +130,8 @@ type trace struct {
 func newTrace(distribution string, keyCount int) trace {
 	weights, totalWeight := make([]float64, keyCount), 0.0
 	for rank := range weights {
-		if weights[rank] = 1; distribution != "uniform" {
+		weights[rank] = 1
+		if distribution != "uniform" {
 			weights[rank] = math.Pow(float64(rank+1), -zipfExponent)
 		}
 		totalWeight += weights[rank]

@@ -130,7 +130,8 @@ func (h *Harness) measureReads(ctx context.Context, s *server, load readLoad) (r
 			if err := load.mode.verifyReply(c, keyIndexes); err != nil {
 				return err
 			}
-			if keyCount.Add(int64(len(keyIndexes))); isFirst {
+			keyCount.Add(int64(len(keyIndexes)))
+			if isFirst {
 				answeredConnectionCount.Add(1)
 			}
 		}

@@ -266,7 +266,8 @@ func (c *connection) readHTTPBody() ([]byte, error) {
 	defer func() { _ = response.Body.Close() }()
 	body := bytes.NewBuffer(c.scratch[:0])
 	_, err = body.ReadFrom(response.Body)
-	switch c.scratch = body.Bytes(); {
+	c.scratch = body.Bytes()
+	switch {
 	case err != nil || response.StatusCode == http.StatusOK:
 		return c.scratch, err
 	case response.StatusCode == http.StatusServiceUnavailable:

@@ -83,7 +83,8 @@ func Start(ctx context.Context, options Options) (*Store, error) {
 func (s *Store) SetFaults(state *fault.State) (err error) {
 	s.faults.Store(state)
 	for _, running := range slices.Concat(s.regions...) {
-		if offset := state.Clocks[running.cacheName].Offset; running.offsetFile != "" {
+		offset := state.Clocks[running.cacheName].Offset
+		if running.offsetFile != "" {
 			err = errors.Join(err, writeClockOffset(running.offsetFile, offset))
 		} else if offset != 0 {
 			return fmt.Errorf("clock offset=%v reaches Valkey only with --faketime", offset)

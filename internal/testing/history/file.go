@@ -174,7 +174,8 @@ func (f *file) scanLane(ctx context.Context, laneIndex int, visit func(*sessionR
 	for _, b := range f.sessionLanes[laneIndex] {
 		var err error
 		buffer, err = f.decodeBlock(b, buffer, func(d *decoder) {
-			if d.readSessionRecord(&record, f.offset, len(f.header.Tables)); !d.hasFailed {
+			d.readSessionRecord(&record, f.offset, len(f.header.Tables))
+			if !d.hasFailed {
 				visit(&record)
 			}
 		})

@@ -154,7 +154,8 @@ type transaction struct {
 func (d *decoder) readTransaction(offset time.Duration) *transaction {
 	t := &transaction{outcome: Outcome(d.readByte())}
 	t.start, t.end = d.readInterval(offset)
-	if index := d.readUvarint(); t.outcome == OutcomeCommitted {
+	index := d.readUvarint()
+	if t.outcome == OutcomeCommitted {
 		t.index = index
 	}
 	for count := d.readCount(); count > 0 && !d.hasFailed; count-- {

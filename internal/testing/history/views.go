@@ -56,7 +56,8 @@ func buildViewTable(newView func() viewEvaluator, applied []*transaction, unreso
 			value, isSelfContained := view.renderRow(key)
 			line := table.findOrCreate(key)
 			next, current := revision{t.index, computeChecksum(value), value != nil, isSelfContained}, line.findRevision(noIndex)
-			if current.index = t.index; next != current {
+			current.index = t.index
+			if next != current {
 				line.appendRevision(next)
 			}
 		}

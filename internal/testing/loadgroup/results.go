@@ -19,7 +19,8 @@ func gatherValues[T any](ctx context.Context, m *Member, name artifactName, own 
 		return err
 	}
 	m.publish(name, encoded.Bytes())
-	if add(own); !m.IsFirst() {
+	add(own)
+	if !m.IsFirst() {
 		return nil
 	}
 	var mutex sync.Mutex

@@ -61,7 +61,8 @@ func (r *run) findCapacity(start workload.Rates) (capacity workload.Rates, probe
 	for factor := 1.0; upper > searchPrecision*lower && r.ctx.Err() == nil; {
 		rates := scaleRates(start, factor)
 		interval, isSustained := r.probeLoad(rates)
-		if probes = append(probes, interval); isSustained {
+		probes = append(probes, interval)
+		if isSustained {
 			lower, capacity = factor, rates
 		} else {
 			upper = factor

@@ -108,7 +108,8 @@ func (r *run) copyDisk(n localcluster.ManifestNode) {
 
 // restartWith kills the node, calls change, which describes what it did to the disk, and starts the node.
 func (r *run) restartWith(n localcluster.ManifestNode, change func() (description string, err error)) {
-	if r.apply(localcluster.ActionKill, n.Name); r.ctx.Err() != nil {
+	r.apply(localcluster.ActionKill, n.Name)
+	if r.ctx.Err() != nil {
 		return
 	}
 	description, err := change()

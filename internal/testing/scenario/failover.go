@@ -34,7 +34,8 @@ func runFailovers(r *run, begin, end localcluster.ActionKind) {
 		})
 		commitGaps = append(commitGaps, round.FindSeries(workload.SeriesWrite).MaxCommitGap)
 		roundRefusedCount := round.countRefusedReads()
-		if refusedCount += roundRefusedCount; roundRefusedCount == 0 {
+		refusedCount += roundRefusedCount
+		if roundRefusedCount == 0 {
 			cleanCount++
 		}
 		r.printEvent("no commits for %s, %d reads refused", workload.FormatDuration(commitGaps[len(commitGaps)-1]), roundRefusedCount)

@@ -128,7 +128,8 @@ func runLagWithDelayedLinks(r *run) {
 		label, delayed := fmt.Sprintf("delay %v", delay), r.measure(func() {
 			r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: readPathRoles, To: roleSource, Duration: delay})
 			r.inject(localcluster.Action{Kind: localcluster.ActionDelay, Nodes: roleSource, To: readPathRoles, Duration: delay})
-			if r.sleep(lagHoldDuration); delay == longLinkDelay {
+			r.sleep(lagHoldDuration)
+			if delay == longLinkDelay {
 				// The replicas run out of changes only after their lag.
 				r.sleep(shortLag)
 			}

@@ -59,7 +59,8 @@ func runOutage(r *run, readFactor float64) {
 	r.expectAtLeast("resident entries, all caches", residentCount, peakResidentCount*r.options.Scale, formatCount)
 	r.expectFresh("outage", outage.Interval)
 	r.endOutage()
-	if rates := r.options.computeRates(); readFactor != 1 {
+	rates := r.options.computeRates()
+	if readFactor != 1 {
 		rates.Reads *= readFactor
 		r.setRates(rates)
 	}

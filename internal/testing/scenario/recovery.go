@@ -55,7 +55,8 @@ func runDiskFaults(r *run, role topology.Role) {
 func (r *run) recoverFromCorruption(n localcluster.ManifestNode) {
 	r.restartWithCorruption(n)
 	r.waitUntil(n.Name+" exits or catches up", func() bool { return !r.isRunning(n.Name) || r.isCurrent(n) })
-	if r.sleep(calmDuration); !r.isRunning(n.Name) {
+	r.sleep(calmDuration)
+	if !r.isRunning(n.Name) {
 		r.restartWiped(n)
 	}
 }

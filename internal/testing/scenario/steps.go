@@ -115,7 +115,8 @@ func (r *run) selectNodes(selectors ...string) []localcluster.ManifestNode {
 func (r *run) waitUntil(description string, isDone func() bool) time.Duration {
 	startedAt := time.Now()
 	for r.ctx.Err() == nil && !isDone() {
-		if r.sleep(statusPollPeriod); time.Since(startedAt) > recoveryTimeout {
+		r.sleep(statusPollPeriod)
+		if time.Since(startedAt) > recoveryTimeout {
 			r.printStatuses()
 			r.fail(fmt.Errorf("timeout after %v: expected that %s", recoveryTimeout, description))
 		}

@@ -40,7 +40,8 @@ func (r *run) runTraffic() (err error) {
 		Config: r.config, Catalog: r.options.computeCatalog(), Rates: r.options.computeRates(), Seed: r.options.Seed, History: historyFile,
 		HotStoreShare: r.scenario.setup.hotStoreShare, WideReadShare: r.scenario.setup.wideReadShare,
 		OnInterval: func(interval *workload.Interval) {
-			if timeline.WriteInterval(interval); !interval.IsPartial() {
+			timeline.WriteInterval(interval)
+			if !interval.IsPartial() {
 				r.observeSecond(interval)
 			}
 		},
@@ -109,7 +110,8 @@ func (r *run) runScript() {
 // expectCapInEveryWindow adds up the members' own peaks, which bounds every one-second window of the cluster.
 func (r *run) expectCapInEveryWindow() {
 	peakCount, maxRate := r.monitor.takeSnapshot(r.ctx, monitorPeriod).sumMetric(metricPeakEscalations, roleSource), r.config.Escalation.MaxRate
-	if r.expectAtMost("escalations in any second, upper bound", peakCount, float64(maxRate), formatCount); peakCount > float64(maxRate) {
+	r.expectAtMost("escalations in any second, upper bound", peakCount, float64(maxRate), formatCount)
+	if peakCount > float64(maxRate) {
 		r.fail(fmt.Errorf("the source members' peaks of escalations add up to %.0f, above max_rate=%d", peakCount, maxRate))
 	}
 }
@@ -127,7 +129,8 @@ func (r *run) observeSecond(interval *workload.Interval) {
 		line += "  generator stalled " + workload.FormatDuration(stall)
 	}
 	r.printLine("%s", line)
-	if t := &r.totals; interval.End > warmUpDuration+time.Second {
+	t := &r.totals
+	if interval.End > warmUpDuration+time.Second {
 		t.peakLoad.sourceCoreCount = max(t.peakLoad.sourceCoreCount, load.sourceCoreCount)
 		t.peakLoad.fetchedKeyCount = max(t.peakLoad.fetchedKeyCount, load.fetchedKeyCount)
 		t.peakEscalationCount = max(t.peakEscalationCount, interval.EscalationCount)

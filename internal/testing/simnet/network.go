@@ -65,7 +65,8 @@ func (n *Network) SetLinks(hostNames []string, getLink func(from, to string) Lin
 		for _, from := range hostNames {
 			for _, to := range hostNames {
 				current, next := n.getLink(from, to), getLink(from, to)
-				if next.changedAt = current.Load().changedAt; next != *current.Load() {
+				next.changedAt = current.Load().changedAt
+				if next != *current.Load() {
 					next.changedAt = time.Now()
 					current.Store(&next)
 				}

@@ -157,7 +157,8 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 // Sync takes time before it has any effect. On the standard runtime only the raft log's does, because
 // other callers may hold a mutex, which would stop virtual time.
 func (f *file) Sync() error {
-	if process := f.disk.process; !f.disk.isVolatile && (hasPatchedRuntime || strings.Contains(f.name, "/raft/")) {
+	process := f.disk.process
+	if !f.disk.isVolatile && (hasPatchedRuntime || strings.Contains(f.name, "/raft/")) {
 		watch.Sleep(process.diskCtx, process.machine.getSyncLatency())
 	}
 	return f.disk.applyChange("sync", f.name, false, f.File.Sync)

@@ -96,7 +96,8 @@ func (d *Database) runTransaction(ctx context.Context, writeID uint64, write *hi
 	}
 	batch := &pgx.Batch{}
 	for _, mutation := range write.Mutations {
-		if name, id, _ := strings.Cut(mutation.Key, ":"); mutation.IsDelete {
+		name, id, _ := strings.Cut(mutation.Key, ":")
+		if mutation.IsDelete {
 			batch.Queue("DELETE FROM "+d.formatTable(name)+" WHERE id = $1", id)
 		} else {
 			batch.Queue("INSERT INTO "+d.formatTable(name)+" VALUES ($1, $2, $3) ON CONFLICT (id) DO UPDATE SET value = $2, write_id = $3", id, mutation.Value, writeID)

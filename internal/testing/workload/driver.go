@@ -225,7 +225,8 @@ func (d *Driver) reportIntervals(ctx context.Context, open *Window) *Window {
 		select {
 		case <-ticker.C:
 			closed := open
-			if open = d.replaceWindow(closed, true); d.options.OnInterval != nil {
+			open = d.replaceWindow(closed, true)
+			if d.options.OnInterval != nil {
 				d.options.OnInterval(closed.Summarize())
 			}
 		case <-ctx.Done():

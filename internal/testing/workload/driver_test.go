@@ -117,14 +117,16 @@ func TestMixMatchesSpecification(t *testing.T) {
 			stores := map[string]bool{}
 			for _, answer := range answers {
 				stores[strings.Split(answer.Key, ":")[1]] = true
-				if keyCount++; strings.HasSuffix(answer.Key, "x") {
+				keyCount++
+				if strings.HasSuffix(answer.Key, "x") {
 					absentCount++
 				}
 			}
 			require.Len(t, stores, 1)
 		}
 		store.onCommit = func(write *history.Write) {
-			if valueBytes = max(valueBytes, float64(len(write.Mutations[0].Value))); write.Mutations[0].IsDelete {
+			valueBytes = max(valueBytes, float64(len(write.Mutations[0].Value)))
+			if write.Mutations[0].IsDelete {
 				deleteCount++
 			}
 		}

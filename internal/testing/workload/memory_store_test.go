@@ -91,7 +91,8 @@ func (s *memoryStore) Commit(_ context.Context, write *history.Write) error {
 	}
 	s.index++
 	for _, mutation := range write.Mutations {
-		if s.rows[mutation.Key] = (memoryRow{string(mutation.Value), s.index}); mutation.IsDelete {
+		s.rows[mutation.Key] = (memoryRow{string(mutation.Value), s.index})
+		if mutation.IsDelete {
 			delete(s.rows, mutation.Key)
 		}
 	}

@@ -232,7 +232,8 @@ func retryUntilTimeout(ctx context.Context, attempt func() error) error {
 		if time.Since(start) >= retryTimeout {
 			return fmt.Errorf("still failing after %v: %w", retryTimeout, err)
 		}
-		if watch.Sleep(ctx, retryDelay); ctx.Err() != nil {
+		watch.Sleep(ctx, retryDelay)
+		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 	}

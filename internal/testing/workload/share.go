@@ -67,7 +67,8 @@ func (o *Options) applyShare() (ownCatalog Catalog) {
 	}
 	hotStore := o.Catalog.FirstStore
 	o.Catalog = o.Catalog.selectPart(stores, s.Index%s.GroupCount, s.GroupCount)
-	if o.HotStoreShare *= float64(s.GroupCount); o.Catalog.FirstStore != hotStore {
+	o.HotStoreShare *= float64(s.GroupCount)
+	if o.Catalog.FirstStore != hotStore {
 		o.HotStoreShare = 0
 	}
 	return o.Catalog.selectPart(o.Catalog.selectedStores, s.Index/s.GroupCount, s.GeneratorCount/s.GroupCount)

@@ -234,7 +234,8 @@ func (a *accumulator) buildSeries(name string, isWrite, keepsHistogram bool) Ser
 	series.Name, series.IsWrite = name, isWrite
 	var all histogram
 	all.merge(&a.answered)
-	if all.merge(&a.refused); all.isEmpty() {
+	all.merge(&a.refused)
+	if all.isEmpty() {
 		return series
 	}
 	series.P50, series.P99, series.P999 = all.findPercentile(50, a.MaxLatency), all.findPercentile(99, a.MaxLatency), all.findPercentile(99.9, a.MaxLatency)

@@ -97,7 +97,8 @@ func (c *Controller) decideAdmission(delay time.Duration, readCount int, isBackl
 	m.totalDelay += time.Duration(readCount) * delay
 	m.totalElapsed += time.Duration(readCount) * now.Sub(m.startedAt)
 	if delay >= TargetDelay {
-		if m.lateCount += readCount; isBacklog {
+		m.lateCount += readCount
+		if isBacklog {
 			m.backlogCount += readCount
 		}
 		c.isMeasuring.Store(true)

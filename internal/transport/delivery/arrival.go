@@ -72,7 +72,8 @@ func (r *requestArrival) GetArrivalTime() clock.Time {
 
 // EndRequest follows each request. hasMoreInput says that the last read also holds a part of the next.
 func (r *requestArrival) EndRequest(hasMoreInput bool) {
-	if r.longestWait = 0; hasMoreInput {
+	r.longestWait = 0
+	if hasMoreInput {
 		r.longestWait = r.lastWait
 	}
 }

@@ -108,10 +108,12 @@ func (c *Conn) TryWriteParts(parts [][]byte) (int, error) {
 
 // endWrite records that the socket took byteCount of the offeredCount bytes of beginWrite.
 func (c *Conn) endWrite(byteCount, offeredCount int, err error) {
-	if writtenBytes := c.writtenBytes.Add(uint64(byteCount)); byteCount < offeredCount {
+	writtenBytes := c.writtenBytes.Add(uint64(byteCount))
+	if byteCount < offeredCount {
 		c.guard.truncateMarks(writtenBytes)
 	}
-	if c.socket.recordWrite(byteCount, byteCount < offeredCount); errors.Is(err, ErrExpired) {
+	c.socket.recordWrite(byteCount, byteCount < offeredCount)
+	if errors.Is(err, ErrExpired) {
 		c.dropConnection(DropExpiredReply)
 	}
 }
@@ -142,7 +144,8 @@ func (c *Conn) writeSocket(data []byte) (totalCount int, err error) {
 		_ = c.SetWriteDeadline(time.Now().Add(min(lifetime, scarceStallTimeout)))
 		byteCount, err := c.writeUntilDeadline(data[totalCount:])
 		_ = c.SetWriteDeadline(time.Time{})
-		switch totalCount += byteCount; {
+		totalCount += byteCount
+		switch {
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return totalCount, err
 		case byteCount > 0 || lifetime < scarceStallTimeout:

@@ -74,7 +74,8 @@ func (p *connPair) fillSocket(t *testing.T) (writtenCount int64) {
 	for data := make([]byte, 64<<10); ; {
 		byteCount, err := p.server.TryWrite(data)
 		require.NoError(t, err)
-		if writtenCount += int64(byteCount); byteCount == 0 {
+		writtenCount += int64(byteCount)
+		if byteCount == 0 {
 			time.Sleep(50 * time.Millisecond)
 			if sentBytes, _ := p.server.socket.readProgress(uint64(writtenCount)); int64(sentBytes) < writtenCount {
 				return writtenCount

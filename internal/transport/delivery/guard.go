@@ -167,12 +167,14 @@ func (c *Conn) deferClose() bool {
 		c.removeDeliveredMarks()
 	}
 	if len(g.marks) == 0 || g.isStopped {
-		if g.isStopped = true; g.timer != nil {
+		g.isStopped = true
+		if g.timer != nil {
 			g.timer.Stop()
 		}
 		return false
 	}
-	if now := c.clock.Now(); !g.isClosing {
+	now := c.clock.Now()
+	if !g.isClosing {
 		g.isClosing, g.closeBy = true, now.Add(stallTimeout)
 		c.scheduleCheck(g.marks[0].checkAt, now)
 	}

@@ -55,7 +55,8 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	}
 	c.buffer = buffer
 	err := c.raw.Read(c.attemptRead)
-	if c.buffer = nil; err != nil {
+	c.buffer = nil
+	if err != nil {
 		return 0, err
 	}
 	return c.readCount, c.readErr

@@ -100,7 +100,8 @@ func (l *Listener) sweepSockets() {
 	}
 	for i, c := range l.polled {
 		if events := l.descriptors[i].Revents; events != 0 || err != nil {
-			if c.observeUnreadBytes(); events&endEvents != 0 {
+			c.observeUnreadBytes()
+			if events&endEvents != 0 {
 				c.socket.wakeReader()
 			}
 			continue

@@ -69,7 +69,8 @@ func transferBytes(trap, fd uintptr, data unsafe.Pointer, thirdArgument, fourthA
 func (s *socket) tryWrite(data []byte) (int, error) {
 	s.output, s.outputCount, s.outputErr = data, 0, nil
 	err := s.raw.Control(s.sendOnce)
-	if s.output, s.message = nil, nil; err != nil {
+	s.output, s.message = nil, nil
+	if err != nil {
 		return 0, err
 	}
 	return s.outputCount, s.outputErr
@@ -87,7 +88,8 @@ func (s *socket) tryWriteParts(parts [][]byte) (int, error) {
 }
 
 func (s *socket) recordWrite(byteCount int, isPartial bool) {
-	if s.unsent.writtenBytes += byteCount; isPartial && s.unsent.updateLimit(time.Now()) {
+	s.unsent.writtenBytes += byteCount
+	if isPartial && s.unsent.updateLimit(time.Now()) {
 		s.setOption(unix.TCP_NOTSENT_LOWAT, s.unsent.byteCount)
 	}
 }

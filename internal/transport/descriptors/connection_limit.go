@@ -77,7 +77,8 @@ func (s *Slot) moveTo(queue *list.List) {
 	if s.queue != nil {
 		s.queue.Remove(s.element)
 	}
-	if s.queue = queue; queue != nil {
+	s.queue = queue
+	if queue != nil {
 		s.element = queue.PushBack(s)
 	}
 }

@@ -52,7 +52,8 @@ func (r *responder) startPendingCall(g *callGroup, call groupedCall, receivedAt 
 			item.Value = batch.CopyBytes(item.Value)
 		}
 	}
-	if r.pendingCount.Add(1); r.asyncReader != nil {
+	r.pendingCount.Add(1)
+	if r.asyncReader != nil {
 		r.asyncReader.StartRead(batch, p.onDone)
 		return true
 	}
@@ -69,7 +70,8 @@ func (p *pendingCall) sendReply() {
 	p.Reply(func(buffer []byte) []byte { return p.batch.AppendResponse(buffer, now, now.Sub(p.receivedAt)) })
 	p.responder.pendingCount.Add(-1)
 	clear(p.batch.Items)
-	if p.batch.Reset(); cap(p.batch.Storage) <= maxPooledBytes {
+	p.batch.Reset()
+	if cap(p.batch.Storage) <= maxPooledBytes {
 		p.Call, p.responder = wire.Call{}, nil
 		pendingCallPool.Put(p)
 	}
@@ -83,7 +85,8 @@ func (r *responder) runWorker(p *pendingCall) {
 	for p != nil {
 		r.reader.ReadPending(ctx, &p.batch)
 		p.sendReply()
-		if p = nil; r.idleWorkerCount.Add(1) <= maxIdleWorkers {
+		p = nil
+		if r.idleWorkerCount.Add(1) <= maxIdleWorkers {
 			select {
 			case p = <-r.pendingCalls:
 			case <-ctx.Done():

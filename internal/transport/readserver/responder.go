@@ -122,7 +122,8 @@ func (r *responder) addCall(call wire.Call) {
 		refuseCall(call, keyCount, lookup.CodeDeadlineExceeded, "the timeout of the read ended while it waited in the node's queue")
 		return
 	}
-	if header.Timeout = 0; r.group != nil && (header != r.group.batch.GetHeader() || len(r.group.batch.Items)+keyCount > maxGroupKeys) {
+	header.Timeout = 0
+	if r.group != nil && (header != r.group.batch.GetHeader() || len(r.group.batch.Items)+keyCount > maxGroupKeys) {
 		r.answerGroup()
 		r.groupStartedAt = time.Now()
 		r.flushHeldReplies(r.groupStartedAt)
@@ -133,7 +134,8 @@ func (r *responder) addCall(call wire.Call) {
 	}
 	batch := &r.group.batch
 	start := len(batch.Items)
-	if batch.ReadKeys(&decoder, keyCount); r.RaiseFloors != nil {
+	batch.ReadKeys(&decoder, keyCount)
+	if r.RaiseFloors != nil {
 		lookup.ReadWriteFloors(&decoder, batch.Items[start:], r.RaiseFloors)
 	}
 	if err := decoder.Finish(); err != nil {
@@ -160,7 +162,8 @@ func refuseCall(call wire.Call, keyCount int, code lookup.Code, reason string) {
 
 func (r *responder) answerGroup() {
 	g := r.group
-	if r.group = nil; g == nil {
+	r.group = nil
+	if g == nil {
 		return
 	}
 	r.reader.ReadResident(&g.batch)

@@ -135,7 +135,8 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	latest, isOverdue := h.attempts[len(h.attempts)-1], elapsed >= h.hedgeAt
 	if isOverdue {
 		// An attempt that is denied now is considered again with exponential backoff.
-		if h.hedgeAt = 2*elapsed + max(h.options.HedgeDelay, time.Millisecond); latest.isOpen {
+		h.hedgeAt = 2*elapsed + max(h.options.HedgeDelay, time.Millisecond)
+		if latest.isOpen {
 			latest.peer.ReportOverdue()
 		}
 	}
@@ -208,14 +209,16 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	}
 	ended, earlier := &h.attempts[result.attemptIndex], h.attempts[:result.attemptIndex]
 	ended.isOpen = false
-	if h.mergeReply(ended.peer, result, h.batch, ended.itemIndexes); result.err != nil {
+	h.mergeReply(ended.peer, result, h.batch, ended.itemIndexes)
+	if result.err != nil {
 		h.failure = result.err
 		return false
 	}
 	ended.hasReplied = true
 	// A peer that was asked earlier may still answer what this one refuses.
 	awaitsEarlierPeer := slices.ContainsFunc(earlier, attempt.mayReply)
-	if h.replyCount++; h.options.RequiresFresh && !awaitsEarlierPeer {
+	h.replyCount++
+	if h.options.RequiresFresh && !awaitsEarlierPeer {
 		h.timeout = min(h.timeout, maxRefusalLatency)
 	}
 	if ended.isRetry {

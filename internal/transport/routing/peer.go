@@ -145,8 +145,11 @@ func (p *Peer) maintainConnection() {
 		if lost := p.link.Load(); lost.caller != nil && !lost.isSilent && time.Since(dialedAt) >= redialDelay {
 			// The connection may have been half-open since a reboot of the node's host.
 			p.link.Store(link{isSilent: true})
-		} else if p.link.Store(link{err: err, isSilent: true}); !watch.Sleep(ctx, redialDelay) {
-			return
+		} else {
+			p.link.Store(link{err: err, isSilent: true})
+			if !watch.Sleep(ctx, redialDelay) {
+				return
+			}
 		}
 		if p.isInUse.Swap(false) {
 			lastUse = time.Now()

@@ -199,11 +199,13 @@ func (r *Read) AcceptOverload() {
 
 // FinishWithoutRetry is Finish if the first peer's reply is punctual and final. Otherwise it reports false.
 func (r *Read) FinishWithoutRetry(batch *lookup.Batch, itemIndexes []int) bool {
-	if r.WaitForReply(); !r.hasOutcome {
+	r.WaitForReply()
+	if !r.hasOutcome {
 		return false
 	}
 	r.outcome.sentAt = r.sentAt
-	switch r.mergeReply(r.peer, &r.outcome, batch, itemIndexes); r.outcome.progress {
+	r.mergeReply(r.peer, &r.outcome, batch, itemIndexes)
+	switch r.outcome.progress {
 	case progressAnswered:
 		r.Accept()
 	case progressRefused:
@@ -233,7 +235,8 @@ func (r *Read) release() {
 	if r.replyBuffer != nil && r.hasOutcome {
 		*r.replyBuffer = r.outcome.payload
 	}
-	if r.replyMemory, r.readState = nil, (readState{}); cap(r.request.Payload) <= maxPooledRequestBytes {
+	r.replyMemory, r.readState = nil, (readState{})
+	if cap(r.request.Payload) <= maxPooledRequestBytes {
 		r.pool.idleReads.Put(r)
 	}
 }
@@ -254,11 +257,13 @@ func (r *Read) mergeReply(peer *Peer, reply *outcome, batch *lookup.Batch, itemI
 		}
 		// A final answer replaces even a younger one, so that the keys of one reply keep their common as-of.
 		previous := item.Answer
-		if item.Answer = candidate; isFinal(item) {
+		item.Answer = candidate
+		if isFinal(item) {
 			return
 		}
 		if previous.State == lookup.StateAnswered {
-			if item.Answer = previous; isFinal(item) {
+			item.Answer = previous
+			if isFinal(item) {
 				return
 			}
 			if candidate.State == lookup.StateAnswered && candidate.Moment >= previous.Moment {

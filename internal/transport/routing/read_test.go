@@ -44,7 +44,8 @@ func (n *fakeNode) ReadResident(*lookup.Batch) bool {
 }
 
 func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
-	if n.readCount.Add(1); n.refusalCode.Load() != 0 {
+	n.readCount.Add(1)
+	if n.refusalCode.Load() != 0 {
 		batch.Items[0].Answer = lookup.Answer{State: lookup.StateRefused, Code: lookup.Code(n.refusalCode.Load())}
 		return
 	}
@@ -148,7 +149,8 @@ func TestFinalRefusalIsNeverRetried(t *testing.T) {
 		first, second, readKey := startNodes(t)
 		for code := lookup.CodeBudgetExceeded; code <= lookup.CodeUnauthorized; code++ {
 			first.refusalCode.Store(int64(code))
-			if answer, _ := readKey(0); code.IsFinal() {
+			answer, _ := readKey(0)
+			if code.IsFinal() {
 				require.Equal(t, code, answer.Code)
 				require.Zero(t, second.readCount.Load(), "code=%v", code)
 			} else {

@@ -20,7 +20,8 @@ const (
 
 func (c *Caller) setAlarmTimerLocked(alarmAt time.Duration) {
 	delay := alarmAt - time.Since(c.origin)
-	if c.nextAlarmAt = alarmAt; c.alarmTimer == nil {
+	c.nextAlarmAt = alarmAt
+	if c.alarmTimer == nil {
 		c.alarmTimer = time.AfterFunc(delay, c.raiseDueAlarms)
 	} else {
 		c.alarmTimer.Reset(delay)

@@ -92,7 +92,8 @@ func ServeCallGroups(conn *Conn, handle func(Call), endGroup func()) {
 		if err != nil {
 			return
 		}
-		switch call := (Call{Method: method, Payload: payload, ArrivedAt: arrivedAt, conn: conn, id: id}); method {
+		call := Call{Method: method, Payload: payload, ArrivedAt: arrivedAt, conn: conn, id: id}
+		switch method {
 		case kindSendTime:
 			arrivedAt = conn.arrivals.estimateArrival(time.Duration(id))
 		case MethodPing:

@@ -78,7 +78,8 @@ func (c *Caller) StartCallWithAlarm(method Kind, encode Encoder, callback Callba
 	id, err := c.startCallLocked(method, encode, call)
 	byteCount := len(c.output) - start
 	c.mutex.Unlock()
-	if c.scheduleRequest(byteCount); method == MethodPing {
+	c.scheduleRequest(byteCount)
+	if method == MethodPing {
 		c.sendHeldRequests()
 	}
 	return id, err
@@ -182,7 +183,8 @@ func (c *Caller) takeCallbacks(replies []receivedReply) {
 	latency, finishedCount := c.GetLatency(), 0
 	for i := range replies {
 		if call := c.calls.find(replies[i].id); call != nil {
-			if finishedCount++; call.sentAt != 0 {
+			finishedCount++
+			if call.sentAt != 0 {
 				latency.addSample(max(1, now-call.sentAt))
 			}
 			replies[i].callback = c.calls.remove(replies[i].id)

@@ -234,7 +234,8 @@ func (c *Conn) appendFrameLocked(kind Kind, id CallID, encode Encoder) error {
 func (c *Conn) Flush() error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isFlushRequested = false; c.isFlushing {
+	c.isFlushRequested = false
+	if c.isFlushing {
 		return c.closeCause
 	}
 	c.isFlushing = true
@@ -253,7 +254,8 @@ func (c *Conn) writeOutputLocked() {
 	c.mutex.Unlock()
 	c.writeFrames(frames)
 	c.mutex.Lock()
-	if c.writingBytes = 0; c.closeCause == nil {
+	c.writingBytes = 0
+	if c.closeCause == nil {
 		c.outputMemory.Resize(len(c.output))
 	}
 	if cap(frames) <= 2*maxRetainedBytes {

@@ -73,7 +73,8 @@ func (p *pacer) startHoldLocked() {
 		return
 	}
 	p.releaseCount.Store(p.releasedCount + p.peakOpenCount/heldShareDivisor)
-	if p.isHolding = true; p.timer == nil {
+	p.isHolding = true
+	if p.timer == nil {
 		p.timer = time.AfterFunc(remaining, p.handleTimeout)
 	} else {
 		p.timer.Reset(remaining)

@@ -48,7 +48,8 @@ func (e *arrivalEstimator) Read(data []byte) (int, error) {
 	now := time.Now()
 	readAt := now.Sub(e.origin)
 	e.hasEmptied = e.hasEmptied || e.emptyAt != e.notBefore
-	if e.notBefore, e.notAfter = e.emptyAt, readAt; e.timer != nil {
+	e.notBefore, e.notAfter = e.emptyAt, readAt
+	if e.timer != nil {
 		if arrivedAt := e.timer.GetArrivalTime(); !arrivedAt.IsZero() {
 			e.notAfter = max(readAt-max(0, now.Sub(arrivedAt)), e.notBefore)
 		}

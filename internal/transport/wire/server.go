@@ -134,7 +134,8 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, isMagicByteRe
 	handlerCtx := ctx
 	handler, rejection := s.acceptHello(conn)
 	token := conn.Peer.Token
-	if conn.Peer.Token = ""; rejection == nil && s.Guard != nil {
+	conn.Peer.Token = ""
+	if rejection == nil && s.Guard != nil {
 		if handlerCtx, rejection = s.Guard.AdmitConnection(ctx, conn, token); rejection != nil {
 			rejection = UnauthorizedError(rejection.Error())
 		}

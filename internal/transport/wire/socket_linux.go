@@ -82,7 +82,8 @@ func (s *rawSocket) Write(data []byte) (int, error) { return s.output.run(s.raw.
 func (t *transfer) run(poll func(func(uintptr) bool) error, data []byte, name string) (int, error) {
 	t.data, t.count, t.errno = data, 0, 0
 	err := poll(t.attempt)
-	if t.data = nil; err == nil && t.errno != 0 {
+	t.data = nil
+	if err == nil && t.errno != 0 {
 		err = os.NewSyscallError(name, t.errno)
 	}
 	return t.count, err

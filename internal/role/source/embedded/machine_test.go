@@ -126,7 +126,8 @@ func describeEffect(request commit.Request) string {
 		conditions[fmt.Sprint(condition)]++
 	}
 	for _, write := range request.Writes {
-		if writes[string(write.Key)] = strconv.Quote(string(write.Value)); write.IsDelete {
+		writes[string(write.Key)] = strconv.Quote(string(write.Value))
+		if write.IsDelete {
 			writes[string(write.Key)] = "deleted"
 		}
 	}
@@ -152,7 +153,8 @@ func (m *model) executeRequest(request commit.Request) commit.Result {
 	if result.Outcome == commit.OutcomeCommitted {
 		before := maps.Clone(m.rows)
 		for _, write := range request.Writes {
-			if m.rows[string(write.Key)] = (modelRow{string(write.Value), m.position}); write.IsDelete {
+			m.rows[string(write.Key)] = (modelRow{string(write.Value), m.position})
+			if write.IsDelete {
 				delete(m.rows, string(write.Key))
 			}
 		}

@@ -36,7 +36,8 @@ func TestDataOfEarlierReleasesOpensAndReplays(t *testing.T) {
 				require.NoError(t, err)
 				directory := t.TempDir()
 				require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
-				if rows := filepath.Join(directory, "rows"); isReplayed {
+				if isReplayed {
+					rows := filepath.Join(directory, "rows")
 					require.NoError(t, errors.Join(os.RemoveAll(rows), os.Rename(filepath.Join(directory, "earlier-rows"), rows)))
 				}
 				var expected struct {

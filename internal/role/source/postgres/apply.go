@@ -113,8 +113,11 @@ func (d *decoder) writeEntries(index freshness.CommitIndex, log *changeLog) erro
 func (d *decoder) writeRow(index freshness.CommitIndex, table *tableState, key string, value []byte) {
 	if value != nil {
 		d.pending = d.pending.AppendSet(index, []byte(key), value)
-	} else if d.pending = d.pending.AppendDelete(index, []byte(key)); table != nil && table.isLoading() {
-		d.pending = d.pending.AppendSet(index, formatPrivateKey(tombstoneKeyPrefix, []byte(key)), nil)
+	} else {
+		d.pending = d.pending.AppendDelete(index, []byte(key))
+		if table != nil && table.isLoading() {
+			d.pending = d.pending.AppendSet(index, formatPrivateKey(tombstoneKeyPrefix, []byte(key)), nil)
+		}
 	}
 	if !d.failedRows.recordValue(key, value) {
 		return

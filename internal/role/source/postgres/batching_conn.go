@@ -90,7 +90,8 @@ func (c *batchingConn) readAvailable(descriptor int, buffer []byte) (int, error)
 
 func (c *batchingConn) setPolling(descriptor int, isPolling bool) error {
 	lowWaterBytes := 1
-	if c.isPolling = isPolling; isPolling {
+	c.isPolling = isPolling
+	if isPolling {
 		lowWaterBytes = pollingLowWaterBytes
 	}
 	return syscall.SetsockoptInt(descriptor, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, lowWaterBytes)

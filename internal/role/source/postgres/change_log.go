@@ -98,7 +98,8 @@ func (l *changeLog) appendEntry(entry logEntry) {
 func (l *changeLog) removeEntries(sequence int) {
 	for last := len(l.entries) - 1; last >= 0 && l.entries[last].sequence >= sequence; last-- {
 		entry := l.entries[last]
-		if delete(l.lastNumbers, entry.key); entry.previousNumber != 0 {
+		delete(l.lastNumbers, entry.key)
+		if entry.previousNumber != 0 {
 			l.lastNumbers[entry.key], l.entries[entry.previousNumber-1].isSuperseded = entry.previousNumber, false
 		}
 		l.entries, l.byteCount = slices.Delete(l.entries, last, last+1), l.byteCount-entry.computeSize()

@@ -144,7 +144,8 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 				isWinner := winner == s
 				mutex.Unlock()
 				if !isWinner {
-					if s.close(); s.catalog != nil && s.catalog.GetError() != nil {
+					s.close()
+					if s.catalog != nil && s.catalog.GetError() != nil {
 						watch.Sleep(raceCtx, setupRetryDelay)
 					}
 					watch.Sleep(raceCtx, reconnectDelay)
@@ -152,7 +153,8 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 			}
 		})
 	}
-	if attempts.Wait(); winner == nil {
+	attempts.Wait()
+	if winner == nil {
 		return nil, ctx.Err()
 	}
 	return winner, nil

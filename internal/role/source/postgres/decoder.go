@@ -104,7 +104,8 @@ func (d *decoder) handleLogicalMessage(message *pglogrepl.LogicalDecodingMessage
 		return
 	}
 	t := d.current
-	if t.hasOwnMessage = true; len(message.Content) > heartbeatBytes {
+	t.hasOwnMessage = true
+	if len(message.Content) > heartbeatBytes {
 		t.patch = slices.Clone(message.Content)
 	} else if len(message.Content) == heartbeatBytes && binary.LittleEndian.Uint64(message.Content) == d.nonce {
 		t.heartbeatLSN, t.moment = message.LSN, freshness.Moment(binary.LittleEndian.Uint64(message.Content[8:]))

@@ -58,7 +58,8 @@ func (s *session) runLoaders(ctx context.Context) error {
 		tables, changed := s.tables.Watch()
 		ended := maps.Clone(stopFunctions)
 		for _, table := range tables {
-			if delete(ended, table.Token); stopFunctions[table.Token] == nil {
+			delete(ended, table.Token)
+			if stopFunctions[table.Token] == nil {
 				workerCtx, cancel := context.WithCancel(ctx)
 				stopFunctions[table.Token] = cancel
 				workers.Go(func() { s.maintainTable(workerCtx, table.name, table.Token, connections) })
@@ -88,7 +89,8 @@ func (s *session) maintainTable(ctx context.Context, name, token string, connect
 			err = (&loader{session: s, table: table}).run(ctx)
 			connections.Release(1)
 		}
-		if delay = min(max(2*delay, minLoadRetryDelay), maxLoadRetryDelay); err == nil {
+		delay = min(max(2*delay, minLoadRetryDelay), maxLoadRetryDelay)
+		if err == nil {
 			delay = loadPollInterval
 		} else if ctx.Err() == nil && !errors.Is(err, errLoadedElsewhere) {
 			s.env.Logger.Warn("the load of a table failed, and will be repeated", "table", name, "error", err)

@@ -171,7 +171,8 @@ func TestReloadIsConsistentUnderWrites(t *testing.T) {
 			})
 		}
 		f.server.Execute(fmt.Sprintf("ALTER TABLE prices ADD extra%d integer DEFAULT 1", round))
-		if restarted := connectors[round%2].waitUntilFresh(); round >= 2 {
+		restarted := connectors[round%2].waitUntilFresh()
+		if round >= 2 {
 			time.Sleep(100 * time.Millisecond)
 			restarted.stop()
 			connectors[round%2] = f.startConnector(restarted.env.Self.Name)

@@ -118,7 +118,8 @@ func (b *binding) logChange(log *changeLog, sequence int, oldTuple, newTuple *pg
 			return err
 		}
 		b.table.Shape.VisitLabels(b.row, log.noteFact)
-		if next.key = string(b.key); isComplete {
+		next.key = string(b.key)
+		if isComplete {
 			next.value = b.table.Shape.EncodeValue(b.key, b.row, nil)
 		} else {
 			next.partial = log.newPartialRow(cmp.Or(oldKey, next.key), b.row)

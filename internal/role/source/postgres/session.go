@@ -77,7 +77,8 @@ func (s *session) run(ctx context.Context) error {
 		err = s.followStream(ctx)
 	}
 	if cause, isInvalid := errors.AsType[*invalidation](err); isInvalid {
-		if s.invalidation = cause; cause.isDiverged {
+		s.invalidation = cause
+		if cause.isDiverged {
 			s.isServing.Store(false)
 		}
 	}

@@ -35,7 +35,8 @@ func Evaluate(state State) map[string]string {
 	e := evaluation{state: state, rows: map[string]string{}, groups: map[string][]member{}}
 	for _, key := range slices.Sorted(maps.Keys(state)) {
 		table, id, _ := strings.Cut(key, ":")
-		switch row := state[key]; table {
+		row := state[key]
+		switch table {
 		case "price":
 			e.addPrice(id, row)
 		case "stock":

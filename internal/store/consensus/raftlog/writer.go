@@ -54,7 +54,8 @@ func (w *Writer) GetLastChecksum() uint64 { return w.lastChecksum }
 // Close closes the segment file.
 func (w *Writer) Close() error {
 	file := w.file
-	if w.file = nil; file == nil {
+	w.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

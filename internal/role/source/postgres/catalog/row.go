@@ -277,7 +277,8 @@ func appendHstore(buffer, text []byte) []byte {
 		if i > 0 {
 			buffer = append(buffer, ',')
 		}
-		if buffer = append(appendString(buffer, []byte(name)), ':'); pairs[name] == nil {
+		buffer = append(appendString(buffer, []byte(name)), ':')
+		if pairs[name] == nil {
 			buffer = append(buffer, "null"...)
 		} else {
 			buffer = appendString(buffer, []byte(*pairs[name]))

@@ -53,7 +53,8 @@ func StartServer(t testing.TB, settings ...string) *Server {
 	t.Helper()
 	output, err := exec.Command("initdb", "--version").Output()
 	var version int
-	if _, _ = fmt.Sscanf(string(output), "initdb (PostgreSQL) %d", &version); version < minVersion {
+	_, _ = fmt.Sscanf(string(output), "initdb (PostgreSQL) %d", &version)
+	if version < minVersion {
 		message := fmt.Sprintf("PostgreSQL %d or later is absent from PATH: initdb --version gives output=%q error=%v", minVersion, output, err)
 		require.Empty(t, os.Getenv(RequiredVariable), message)
 		t.Skip(message)
@@ -78,7 +79,8 @@ func newServer(t testing.TB, name string) *Server {
 	require.NoError(t, listener.Close())
 	t.Cleanup(func() {
 		s.Crash()
-		if content, _ := os.ReadFile(s.getLogFile()); t.Failed() {
+		content, _ := os.ReadFile(s.getLogFile())
+		if t.Failed() {
 			t.Logf("the end of the log of server %s:\n%s", name, content[max(0, len(content)-3000):])
 		}
 		require.NoError(t, os.RemoveAll(directory))
