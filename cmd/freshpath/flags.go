@@ -30,14 +30,14 @@ func (f clusterFlags) listCacheAddresses() ([]string, error) {
 
 // countFlags count the nodes of a cluster.
 type countFlags struct {
-	Sources  int `default:"3" help:"Source members, dealt to the regions in turn."`
+	Sources  int `default:"3" help:"Source members, assigned to the regions in turn."`
 	Shards   int `default:"1" help:"Slot ranges."`
 	Replicas int `default:"2" help:"Replicas per shard per region."`
 	Views    int `default:"1" help:"View builders per region."`
 	Caches   int `default:"2" help:"Caches per shard per region."`
 
 	Gateways      *int `help:"Gateways per region (default: none up to 12 replicas, builders and caches a region, and otherwise 2 or more)." placeholder:"N"`
-	ExtraReplicas int  `help:"Further replicas, dealt to the regions and their shards in turn."`
+	ExtraReplicas int  `help:"Further replicas, assigned to the regions and their shards in turn."`
 }
 
 func (f countFlags) buildShape(regionCount int) localcluster.Shape {

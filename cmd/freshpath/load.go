@@ -52,7 +52,7 @@ type loadCommand struct {
 type generatorFlags struct {
 	Generators     []string      `placeholder:"HOST:PORT" help:"The address of every generator, in the same order on each. Rates, keys and stores are then totals."`
 	GeneratorIndex int           `help:"This generator's index in --generators. Generator 0 reports the whole run."`
-	StoreGroups    int           `default:"1" help:"Split the stores into this many groups, dealt to the generators in turn. Each generator's checker holds the rows of one group."`
+	StoreGroups    int           `default:"1" help:"Split the stores into this many groups, assigned to the generators in turn. Each generator's checker holds the rows of one group."`
 	GroupBySlot    bool          `help:"Give each group the stores of adjacent slots, so that a generator uses few caches."`
 	ListenHost     string        `placeholder:"HOST" help:"Listen on this host, such as 0.0.0.0, in place of that of the address. Beyond loopback it needs --identity-dir."`
 	PeerTimeout    time.Duration `default:"2m" help:"How long another generator may be unreachable before and after the load."`

@@ -11,7 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
-func TestSplitCanBeRerunAndOutlastsClusterUp(t *testing.T) {
+func TestSplitCanBeRerunAndPersistsAcrossClusterUp(t *testing.T) {
 	shape := localcluster.Shape{Sources: 1, Regions: 2, Shards: 1, Replicas: 2, Caches: 2}
 	c := startCluster(t, localcluster.Options{Shape: shape})
 	interrupted := c.fetchTopology()

@@ -32,7 +32,7 @@ const (
 	minAuditCount, minTransferCount = 30, 5
 )
 
-// bankConfig has budgets that a fault outlasts, so that some sums are of escalated or degraded answers.
+// bankConfig has budgets that a fault exceeds, so that some sums are of escalated or degraded answers.
 const bankConfig = `
 paths:
   order_status: {tables: [order], budget: 1s, policy: escalate}

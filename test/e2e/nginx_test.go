@@ -91,7 +91,7 @@ func TestNginxServesNoHitPastBudget(t *testing.T) {
 
 	c.injectFault("kill source")
 	outageStart = time.Now()
-	poller.WaitUntil(t, "the outage outlasted the budget", func() bool {
+	poller.WaitUntil(t, "the outage exceeded the budget", func() bool {
 		readKeys()
 		return time.Since(outageStart) > budget+time.Second
 	})

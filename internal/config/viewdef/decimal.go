@@ -13,7 +13,7 @@ import (
 
 const (
 	fractionDigitCount = 18
-	// maxNumberBits admits 100 integer digits, and leaves room for any sum within the 127 bytes that the
+	// maxNumberBits admits 100 integer digits, and leaves space for any sum within the 127 bytes that the
 	// encoding can hold.
 	maxNumberBits = 400
 

@@ -95,10 +95,10 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 	}
 	f.Document = document
 	f.printLine("stored %s", document.GetVersions().Describe())
-	stragglers, nodeCount := WaitForConfirmation(ctx, document, f.Timeout), len(document.Topology.ListAllNodes())
-	f.printLine("%d of %d nodes have confirmed", nodeCount-len(stragglers), nodeCount)
-	if len(stragglers) > 0 {
-		return fmt.Errorf("%w; these adopt the settings once they reach the cluster:\n%s", ErrUnconfirmed, formatStragglers(stragglers))
+	pendingNodes, nodeCount := WaitForConfirmation(ctx, document, f.Timeout), len(document.Topology.ListAllNodes())
+	f.printLine("%d of %d nodes have confirmed", nodeCount-len(pendingNodes), nodeCount)
+	if len(pendingNodes) > 0 {
+		return fmt.Errorf("%w; these adopt the settings once they reach the cluster:\n%s", ErrUnconfirmed, formatPendingNodes(pendingNodes))
 	}
 	if change.Topology != nil || len(change.Remove) > 0 {
 		if err := f.waitForSourceRemovals(ctx); err != nil {
@@ -112,7 +112,7 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 // has not applied a removal can need the removed one for an election or a recovery.
 func (f *Fleet) waitForSourceRemovals(ctx context.Context) error {
 	members := listSources(f.Document.Topology)
-	stragglers := waitForStatuses(ctx, members, f.Timeout, 0, func(_ topology.Node, status node.Status) string {
+	pendingNodes := waitForStatuses(ctx, members, f.Timeout, 0, func(_ topology.Node, status node.Status) string {
 		for _, field := range []string{"voters", "learners"} {
 			names, _ := status.Details[field].([]any)
 			for _, name := range names {
@@ -123,8 +123,8 @@ func (f *Fleet) waitForSourceRemovals(ctx context.Context) error {
 		}
 		return ""
 	})
-	if len(stragglers) > 0 {
-		return fmt.Errorf("the source has not removed the members yet, so keep them running:\n%s", formatStragglers(stragglers))
+	if len(pendingNodes) > 0 {
+		return fmt.Errorf("the source has not removed the members yet, so keep them running:\n%s", formatPendingNodes(pendingNodes))
 	}
 	return nil
 }
@@ -177,8 +177,8 @@ func (f *Fleet) SplitShard(ctx context.Context, shard keyspace.SlotRange) error 
 			changed := next.SelectNodes(func(member *topology.Node) bool {
 				return member.Role == role && member.Region == region && shard.Covers(member.Slots)
 			})
-			if stragglers := waitForStatuses(ctx, changed, f.Timeout, 0, describeUnready); len(stragglers) > 0 {
-				return fmt.Errorf("the split has stopped; run it again once these nodes are ready:\n%s", formatStragglers(stragglers))
+			if pendingNodes := waitForStatuses(ctx, changed, f.Timeout, 0, describeUnready); len(pendingNodes) > 0 {
+				return fmt.Errorf("the split has stopped; run it again once these nodes are ready:\n%s", formatPendingNodes(pendingNodes))
 			}
 		}
 	}

@@ -26,20 +26,20 @@ func serveStatus(t *testing.T, role topology.Role, status node.Status) topology.
 	return topology.Node{Name: status.Name, Role: role, Slots: keyspace.AllSlots, HTTPAddress: server.Listener.Addr().String()}
 }
 
-func TestWaitForConfirmationNamesEachStraggler(t *testing.T) {
+func TestWaitForConfirmationNamesEachPendingNode(t *testing.T) {
 	placement := &topology.Map{Version: 2}
 	for _, status := range []node.Status{
 		{Name: "later", Versions: settings.Versions{Config: 4, Topology: 2}},
 		{Name: "earlier", Versions: settings.Versions{Config: 4, Topology: 1}},
 		{Name: "failing", SettingsError: "no space left on device"},
-		{Name: "stranger", Versions: settings.Versions{Config: 3, Topology: 2}},
+		{Name: "other", Versions: settings.Versions{Config: 3, Topology: 2}},
 	} {
 		placement.AddNode(serveStatus(t, topology.RoleCache, status))
 	}
 	placement.Nodes[3].Name = "absent"
-	stragglers := WaitForConfirmation(t.Context(), &settings.Document{ConfigVersion: 3, Topology: placement}, 100*time.Millisecond)
+	pendingNodes := WaitForConfirmation(t.Context(), &settings.Document{ConfigVersion: 3, Topology: placement}, 100*time.Millisecond)
 	require.Equal(t, "  earlier: it has configuration version 4 and topology version 1\n"+
-		"  failing: no space left on device\n  absent: node stranger answers at its address", formatStragglers(stragglers))
+		"  failing: no space left on device\n  absent: node other answers at its address", formatPendingNodes(pendingNodes))
 }
 
 func TestCheckReadinessKeepsAReadyAlternative(t *testing.T) {

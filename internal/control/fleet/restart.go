@@ -64,29 +64,29 @@ func takeBatch(nodes []topology.Node, maxParallel int) (batch, remaining []topol
 func (f *Fleet) restartBatch(ctx context.Context, batch []topology.Node) error {
 	for _, member := range batch {
 		alternatives, neededCount := listAlternatives(f.Document.Topology, member)
-		if stragglers := waitForStatuses(ctx, alternatives, f.Timeout, max(0, len(alternatives)-neededCount), describeUnready); len(stragglers) > 0 {
-			return fmt.Errorf("too few ready nodes would remain without %s:\n%s", member.Name, formatStragglers(stragglers))
+		if pendingNodes := waitForStatuses(ctx, alternatives, f.Timeout, max(0, len(alternatives)-neededCount), describeUnready); len(pendingNodes) > 0 {
+			return fmt.Errorf("too few ready nodes would remain without %s:\n%s", member.Name, formatPendingNodes(pendingNodes))
 		}
 	}
 	startIDs := map[string]string{}
-	if stragglers := findStragglers(ctx, batch, func(member topology.Node, status node.Status) string {
+	if pendingNodes := findPendingNodes(ctx, batch, func(member topology.Node, status node.Status) string {
 		startIDs[member.Name] = status.StartID
 		return ""
-	}); len(stragglers) > 0 {
-		return fmt.Errorf("only a running node can restart itself:\n%s", formatStragglers(stragglers))
+	}); len(pendingNodes) > 0 {
+		return fmt.Errorf("only a running node can restart itself:\n%s", formatPendingNodes(pendingNodes))
 	}
 	for _, member := range batch {
 		if err := settings.RequestRestart(ctx, wire.TCP{}, member); err != nil {
 			return fmt.Errorf("%s: %w", member.Name, err)
 		}
 	}
-	if stragglers := waitForStatuses(ctx, batch, f.Timeout, 0, func(member topology.Node, status node.Status) string {
+	if pendingNodes := waitForStatuses(ctx, batch, f.Timeout, 0, func(member topology.Node, status node.Status) string {
 		if status.StartID == startIDs[member.Name] {
 			return "it has not stopped"
 		}
 		return describeUnready(member, status)
-	}); len(stragglers) > 0 {
-		return fmt.Errorf("these nodes are not ready after %v:\n%s", f.Timeout, formatStragglers(stragglers))
+	}); len(pendingNodes) > 0 {
+		return fmt.Errorf("these nodes are not ready after %v:\n%s", f.Timeout, formatPendingNodes(pendingNodes))
 	}
 	return nil
 }

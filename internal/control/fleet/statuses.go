@@ -14,16 +14,16 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
-// Straggler is a node that has not reached an expected state.
-type Straggler struct {
+// PendingNode is a node that has not reached an expected state.
+type PendingNode struct {
 	topology.Node
 	Reason string
 }
 
-func formatStragglers(stragglers []Straggler) string {
+func formatPendingNodes(pendingNodes []PendingNode) string {
 	var lines []string
-	for _, straggler := range stragglers {
-		lines = append(lines, fmt.Sprintf("  %s: %s", straggler.Name, straggler.Reason))
+	for _, pending := range pendingNodes {
+		lines = append(lines, fmt.Sprintf("  %s: %s", pending.Name, pending.Reason))
 	}
 	return strings.Join(lines, "\n")
 }
@@ -31,14 +31,14 @@ func formatStragglers(stragglers []Straggler) string {
 // statusCheck returns why a node's status is not as expected, or "". Calls do not overlap.
 type statusCheck func(topology.Node, node.Status) string
 
-// findStragglers fetches the status of each of nodes once.
-func findStragglers(ctx context.Context, nodes []topology.Node, check statusCheck) []Straggler {
+// findPendingNodes fetches the status of each of nodes once.
+func findPendingNodes(ctx context.Context, nodes []topology.Node, check statusCheck) []PendingNode {
 	return waitForStatuses(ctx, nodes, 0, 0, check)
 }
 
 // waitForStatuses returns nil once all but toleratedCount of nodes have passed check, and the others at
 // timeout. It polls each node by itself, so a silent one does not hold up the rest.
-func waitForStatuses(ctx context.Context, nodes []topology.Node, timeout time.Duration, toleratedCount int, check statusCheck) []Straggler {
+func waitForStatuses(ctx context.Context, nodes []topology.Node, timeout time.Duration, toleratedCount int, check statusCheck) []PendingNode {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
@@ -71,17 +71,17 @@ func waitForStatuses(ctx context.Context, nodes []topology.Node, timeout time.Du
 		})
 	}
 	pollers.Wait()
-	var stragglers []Straggler
+	var pendingNodes []PendingNode
 	for i, reason := range reasons {
 		if reason != "" && pendingCount > toleratedCount {
-			stragglers = append(stragglers, Straggler{Node: nodes[i], Reason: reason})
+			pendingNodes = append(pendingNodes, PendingNode{Node: nodes[i], Reason: reason})
 		}
 	}
-	return stragglers
+	return pendingNodes
 }
 
 // WaitForConfirmation returns the nodes of document that do not serve with it, or a later one, within timeout.
-func WaitForConfirmation(ctx context.Context, document *settings.Document, timeout time.Duration) []Straggler {
+func WaitForConfirmation(ctx context.Context, document *settings.Document, timeout time.Duration) []PendingNode {
 	return waitForStatuses(ctx, document.Topology.ListAllNodes(), timeout, 0, func(_ topology.Node, status node.Status) string {
 		switch {
 		case status.Covers(document.GetVersions()):
@@ -109,18 +109,18 @@ func describeUnready(_ topology.Node, status node.Status) string {
 // alternatives are not.
 func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 	arrivals := slices.DeleteFunc(listDepartures(next, previous), func(member topology.Node) bool { return member.Role == topology.RoleSource })
-	if stragglers := findStragglers(ctx, arrivals, describeUnready); len(stragglers) > 0 {
-		return fmt.Errorf("these nodes would be used before they are ready; start them first, or pass --force:\n%s", formatStragglers(stragglers))
+	if pendingNodes := findPendingNodes(ctx, arrivals, describeUnready); len(pendingNodes) > 0 {
+		return fmt.Errorf("these nodes would be used before they are ready; start them first, or pass --force:\n%s", formatPendingNodes(pendingNodes))
 	}
 	departures := listDepartures(previous, next)
-	unready := findStragglers(ctx, departures, describeUnready)
+	unready := findPendingNodes(ctx, departures, describeUnready)
 	for _, departure := range departures {
-		if slices.ContainsFunc(unready, func(straggler Straggler) bool { return straggler.Name == departure.Name }) {
+		if slices.ContainsFunc(unready, func(pending PendingNode) bool { return pending.Name == departure.Name }) {
 			continue
 		}
 		alternatives, neededCount := listAlternatives(next, departure)
-		if stragglers := findStragglers(ctx, alternatives, describeUnready); len(stragglers) > 0 && len(alternatives)-len(stragglers) < neededCount {
-			return fmt.Errorf("too few ready nodes would remain without %s; repair these first, or pass --force:\n%s", departure.Name, formatStragglers(stragglers))
+		if pendingNodes := findPendingNodes(ctx, alternatives, describeUnready); len(pendingNodes) > 0 && len(alternatives)-len(pendingNodes) < neededCount {
+			return fmt.Errorf("too few ready nodes would remain without %s; repair these first, or pass --force:\n%s", departure.Name, formatPendingNodes(pendingNodes))
 		}
 	}
 	return nil

@@ -70,7 +70,7 @@ type Machine struct {
 	Role topology.Role
 }
 
-// PlanMachines deals the nodes of shape to the machines of their region in turn, so the copies of a
+// PlanMachines assigns the nodes of shape to the machines of their region in turn, so the copies of a
 // shard share a machine only where there are too few. It ignores shape.Regions. The ports of each
 // host start at basePort.
 func PlanMachines(shape Shape, machines []Machine, basePort int) (*topology.Map, error) {
@@ -96,7 +96,7 @@ func PlanMachines(shape Shape, machines []Machine, basePort int) (*topology.Map,
 		pool := Machine{Region: machine.Region, Role: machine.Role}
 		pools[pool] = append(pools[pool], machine.Host)
 	}
-	usedPorts, dealtCounts := map[string]int{}, map[Machine]int{}
+	usedPorts, assignedCounts := map[string]int{}, map[Machine]int{}
 	for i := range nodes {
 		pool := Machine{Region: nodes[i].Region, Role: nodes[i].Role}
 		if pools[pool] == nil {
@@ -108,8 +108,8 @@ func PlanMachines(shape Shape, machines []Machine, basePort int) (*topology.Map,
 		if pools[pool] == nil {
 			return nil, fmt.Errorf("region %s has no host for role %s", nodes[i].Region, nodes[i].Role)
 		}
-		host := pools[pool][dealtCounts[pool]%len(pools[pool])]
-		dealtCounts[pool]++
+		host := pools[pool][assignedCounts[pool]%len(pools[pool])]
+		assignedCounts[pool]++
 		nextPort := nodes[i].AssignAddresses(host, basePort+usedPorts[host])
 		usedPorts[host] = nextPort - basePort
 		if basePort < 1 || nextPort-1 > math.MaxUint16 {

@@ -28,7 +28,7 @@ type Shape struct {
 	Replicas, Caches int
 	// Views and Gateways count per region.
 	Views, Gateways int
-	// ExtraReplicas are dealt to the regions in turn, and there to the shards, those of the heads first.
+	// ExtraReplicas are assigned to the regions in turn, and there to the shards, those of the heads first.
 	ExtraReplicas int
 }
 
@@ -125,7 +125,7 @@ type planner struct {
 	nodes   []topology.Node
 }
 
-// getShard deals nodes to the shards in turn, so the two heads replace replicas of different shards.
+// getShard assigns nodes to the shards in turn, so the two heads replace replicas of different shards.
 func (p *planner) getShard(nodeIndex int) keyspace.SlotRange {
 	return keyspace.AllSlots.GetPart(nodeIndex%p.shape.Shards, p.shape.Shards)
 }

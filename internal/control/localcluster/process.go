@@ -23,8 +23,8 @@ const (
 	// percentage to save memory.
 	manyNodes       = 100
 	maxLogTailBytes = 2 << 10
-	// crowdedTimerSlack keeps the Go runtime's monitor thread, which sleeps 20 µs at a time, from taking a fifth of the CPU time.
-	crowdedTimerSlack = time.Millisecond
+	// oversubscribedTimerSlack keeps the Go runtime's monitor thread, which sleeps 20 µs at a time, from taking a fifth of the CPU time.
+	oversubscribedTimerSlack = time.Millisecond
 )
 
 // launcher starts children that end with this process. Each reads a pipe that closes when this
@@ -98,7 +98,7 @@ func (l *launcher) startProcess(node topology.Node, arguments []string, logFile 
 	started := make(chan error)
 	l.calls <- func() {
 		if l.nodeCount >= manyNodes && node.Role != topology.RoleSource && node.Role != topology.RoleGateway && !node.IsHead {
-			setTimerSlack(crowdedTimerSlack)
+			setTimerSlack(oversubscribedTimerSlack)
 			defer setTimerSlack(0)
 		}
 		started <- command.Start()

@@ -161,8 +161,8 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 	}
 	supervised := *document
 	supervised.Topology = &topology.Map{Version: document.Topology.Version, Nodes: c.placement.Nodes}
-	if stragglers := fleet.WaitForConfirmation(ctx, &supervised, electionTimeout); len(stragglers) > 0 {
-		return fmt.Errorf("node %s: %s", stragglers[0].Name, stragglers[0].Reason)
+	if pendingNodes := fleet.WaitForConfirmation(ctx, &supervised, electionTimeout); len(pendingNodes) > 0 {
+		return fmt.Errorf("node %s: %s", pendingNodes[0].Name, pendingNodes[0].Reason)
 	}
 	configuration, err := document.ParseConfig()
 	if err != nil {

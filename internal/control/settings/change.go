@@ -87,7 +87,7 @@ func (c *Change) checkTopology(previous, next *topology.Map, voters []string) er
 	if err := errors.Join(checkSourceChange(previous, next, voters), checkNodeChanges(previous, next)); err != nil || c.IsForced {
 		return err
 	}
-	return suggestForce(listTopologyHazards(previous, next))
+	return suggestForce(listTopologyRisks(previous, next))
 }
 
 func (c *Change) checkConfig(previous, next *Document) error {
@@ -99,7 +99,7 @@ func (c *Change) checkConfig(previous, next *Document) error {
 	if err != nil {
 		return err
 	}
-	return suggestForce(listConfigHazards(before, after, next.Topology))
+	return suggestForce(listConfigRisks(before, after, next.Topology))
 }
 
 // EditTopology returns the topology that c makes of current, without checking it.

@@ -95,7 +95,7 @@ func TestRefusesUnsafeTopologyChanges(t *testing.T) {
 	}
 }
 
-func TestSuccessiveEditsCannotOutrunTheVoters(t *testing.T) {
+func TestSuccessiveEditsCannotRemoveVoterMajority(t *testing.T) {
 	document, err := (&Change{Remove: []string{"source-0"}}).applyTo(newDocument(), testVoters)
 	require.NoError(t, err)
 	second := &Change{Remove: []string{"source-1"}}

@@ -11,15 +11,15 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
-func suggestForce(hazards []string) error {
-	if len(hazards) == 0 {
+func suggestForce(risks []string) error {
+	if len(risks) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s; --force accepts that", strings.Join(hazards, "; "))
+	return fmt.Errorf("%s; --force accepts that", strings.Join(risks, "; "))
 }
 
-// listConfigHazards names what a running client or session would not survive.
-func listConfigHazards(previous, next *config.Config, placement *topology.Map) (hazards []string) {
+// listConfigRisks names what a running client or session would not survive.
+func listConfigRisks(previous, next *config.Config, placement *topology.Map) (risks []string) {
 	for _, before := range previous.Tables {
 		var effect string
 		switch after := next.FindTable([]byte(before.Name)); {
@@ -34,14 +34,14 @@ func listConfigHazards(previous, next *config.Config, placement *topology.Map) (
 		default:
 			continue
 		}
-		hazards = append(hazards, fmt.Sprintf("table %s %s", before.Name, effect))
+		risks = append(risks, fmt.Sprintf("table %s %s", before.Name, effect))
 	}
 	for _, after := range next.Tables {
 		if after.View != nil && previous.FindTable([]byte(after.Name)) == nil && !placement.HasRole(topology.RoleView) {
-			hazards = append(hazards, fmt.Sprintf("view %s is new, and the topology has no view builder", after.Name))
+			risks = append(risks, fmt.Sprintf("view %s is new, and the topology has no view builder", after.Name))
 		}
 	}
-	return hazards
+	return risks
 }
 
 // checkSourceChange keeps the members that hold the data listed. Caches reach only listed members,
@@ -88,25 +88,25 @@ func checkNodeChanges(previous, next *topology.Map) (err error) {
 	return err
 }
 
-// listTopologyHazards names what would be unavailable, at least until nodes have rebuilt their data.
-func listTopologyHazards(previous, next *topology.Map) (hazards []string) {
+// listTopologyRisks names what would be unavailable, at least until nodes have rebuilt their data.
+func listTopologyRisks(previous, next *topology.Map) (risks []string) {
 	hasData := func(after topology.Node) bool {
 		before, isFound := previous.FindNode(after.Name)
 		return isFound && before.Slots == after.Slots
 	}
 	if !slices.ContainsFunc(next.Nodes, func(node topology.Node) bool { return node.IsHead && hasData(node) }) {
-		hazards = append(hazards, "every head replica is new, so none has the data yet")
+		risks = append(risks, "every head replica is new, so none has the data yet")
 	}
 	for _, shard := range next.ListShards(topology.RoleCache, "") {
 		if previous.HasRole(topology.RoleView) && !slices.ContainsFunc(next.ListHolders(topology.RoleView, shard), hasData) {
-			hazards = append(hazards, fmt.Sprintf("no view builder that has built the slots %s remains, so their views are refused", shard))
+			risks = append(risks, fmt.Sprintf("no view builder that has built the slots %s remains, so their views are refused", shard))
 			break
 		}
 	}
 	for _, region := range previous.ListRegions() {
 		if previous.ListShards(topology.RoleCache, region) != nil && next.ListShards(topology.RoleCache, region) == nil {
-			hazards = append(hazards, fmt.Sprintf("region %s loses its last cache, so its clients have none to use", region))
+			risks = append(risks, fmt.Sprintf("region %s loses its last cache, so its clients have none to use", region))
 		}
 	}
-	return hazards
+	return risks
 }

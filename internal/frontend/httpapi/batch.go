@@ -36,8 +36,8 @@ type readRequest struct {
 const (
 	// maxPooledBytes bounds the size of a buffer that a pool keeps for reuse.
 	maxPooledBytes = 2 << 20
-	// usualLabelBytes is the text of a result without its value.
-	usualLabelBytes = 160
+	// estimatedLabelBytes is the text of a result without its value.
+	estimatedLabelBytes = 160
 )
 
 var errReplyMemory = newRefusal(lookup.CodeOverloaded, lookup.ReplyMemoryReason)
@@ -221,7 +221,7 @@ func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time
 	if !read.batch.Memory.TryResize(2 * valueBytes) {
 		return 0, errReplyMemory
 	}
-	body = slices.Grow(body, valueBytes+len(read.paths)*usualLabelBytes)
+	body = slices.Grow(body, valueBytes+len(read.paths)*estimatedLabelBytes)
 	for i, path := range read.paths {
 		answer := &read.batch.Items[i].Answer
 		if answer.State == lookup.StateInvalid {

@@ -14,7 +14,7 @@ import (
 const (
 	// chunkedLength is fasthttp's content length of a chunked body.
 	chunkedLength = -1
-	// maxJSONBytes leaves room for a transaction of the largest size in base64.
+	// maxJSONBytes leaves space for a transaction of the largest size in base64.
 	maxJSONBytes      = 2 * keyspace.MaxTransactionBytes
 	maxSmallBodyBytes = 64 << 10
 	// maxLargeBodyBytes bounds the sum of the larger bodies that are arriving.

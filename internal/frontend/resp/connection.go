@@ -137,7 +137,7 @@ func (c *connection) ConsumeInput(byteCount int, queueingDelay time.Duration) (i
 	return c.isQueueFull, c.inputErr
 }
 
-// parseInput starts the complete commands, as far as the queue has room.
+// parseInput starts the complete commands, as far as the queue has space.
 func (c *connection) parseInput() {
 	input := c.input
 	unparsed := input.data
@@ -189,7 +189,7 @@ func (c *connection) WaitForSpace() error {
 	return c.inputErr
 }
 
-// retainInput moves an incomplete command to the start of a buffer that has room for more.
+// retainInput moves an incomplete command to the start of a buffer that has space for more.
 func (c *connection) retainInput(unparsed []byte) {
 	data := c.input.data
 	switch {

@@ -8,7 +8,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
-// The limits of one command. They leave room above those of keyspace, which are reported without
+// The limits of one command. They leave space above those of keyspace, which are reported without
 // closing the connection.
 const (
 	maxArgumentCount = 16 * keyspace.MaxBatchKeys

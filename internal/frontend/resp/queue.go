@@ -62,7 +62,7 @@ func (q *queue) isFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return len(q.jobs) >= maxQueuedJobs || q.writeCost >= maxQueuedWriteCost || q.byteCount >= maxQueuedBytes ||
-		q.byteCount > memory.UnchargedBytes && q.memory.Budget.IsScarce()
+		q.byteCount > memory.UnchargedBytes && q.memory.Budget.IsUnderPressure()
 }
 
 func (q *queue) waitForSpace(ctx context.Context) error {
@@ -158,7 +158,7 @@ func (q *queue) accountValues(j *job) {
 	valueBytes := countValueBytes(&j.batch)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.valueBytes >= maxQueuedValueBytes || q.valueBytes > memory.UnchargedBytes && q.memory.Budget.IsScarce() {
+	if q.valueBytes >= maxQueuedValueBytes || q.valueBytes > memory.UnchargedBytes && q.memory.Budget.IsUnderPressure() {
 		j.discardAnswers()
 	} else {
 		j.valueBytes = valueBytes

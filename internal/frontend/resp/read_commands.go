@@ -94,7 +94,7 @@ func (c *connection) shedRead(kind commandKind, keyCount int) {
 	j.commands = append(j.commands, command{kind: kindShedResults, end: int32(keyCount)})
 }
 
-// openReadJob returns a job whose batch has options and room for keyCount keys.
+// openReadJob returns a job whose batch has options and space for keyCount keys.
 func (c *connection) openReadJob(keyCount int, options batchOptions) *job {
 	j := c.openJob()
 	batch := &j.batch

@@ -65,7 +65,7 @@ func (w *replyWriter) adoptCatalog(current *catalog) {
 
 func (w *replyWriter) hasOutput() bool { return w.output != nil }
 
-// writeWithoutWaiting writes the leading replies of j that are ready, as far as the socket has room.
+// writeWithoutWaiting writes the leading replies of j that are ready, as far as the socket has space.
 // It reports whether that was all of them.
 func (w *replyWriter) writeWithoutWaiting(j *job) (isFinished bool, err error) {
 	for now := j.startedAt; ; now = w.server.env.Clock.Now() {

@@ -17,8 +17,8 @@ type Budget struct{ usedBytes atomic.Int64 }
 // GetUsedBytes returns the sum of all reservations.
 func (b *Budget) GetUsedBytes() int { return int(b.usedBytes.Load()) }
 
-// IsScarce reports whether memory must be taken back from clients that do not read. b may be nil.
-func (b *Budget) IsScarce() bool { return b != nil && b.GetUsedBytes() > MaxReplyBytes/2 }
+// IsUnderPressure reports whether memory must be taken back from clients that do not read. b may be nil.
+func (b *Budget) IsUnderPressure() bool { return b != nil && b.GetUsedBytes() > MaxReplyBytes/2 }
 
 // Reservation is one owner's part of Budget. With a nil Budget it is unlimited.
 type Reservation struct {

@@ -20,7 +20,7 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
-// cluster is three members, some gateways and some caches, dealt to three regions, on virtual time.
+// cluster is three members, some gateways and some caches, assigned to three regions, on virtual time.
 type cluster struct {
 	*testenv.Cluster
 	members                  [3]*member

@@ -12,7 +12,7 @@ import (
 // The settings are data in the source, so a member's age bounds how old its settings can be. Members
 // learn of a change at different times, and these limits keep their shares within max_rate meanwhile.
 const (
-	// maxSettingsAge is the age above which a member voids its tokens and grants none. It outlasts an election.
+	// maxSettingsAge is the age above which a member voids its tokens and grants none. It exceeds an election.
 	maxSettingsAge = 3 * time.Second
 	// settingsDelay is how long a member may take to load the settings that it has applied.
 	settingsDelay = 400 * time.Millisecond

@@ -74,7 +74,7 @@ func (q *attemptQueue) pushAttempt(added *queuedAttempt) {
 	q.sessions[added.Session] = added.arrivedAt
 }
 
-// popAttempt removes the first attempt if it must be canceled, or if mayStart and the window has room. Otherwise it returns nil.
+// popAttempt removes the first attempt if it must be canceled, or if mayStart and the window has space. Otherwise it returns nil.
 func (q *attemptQueue) popAttempt(now clock.Time, mayStart bool) *queuedAttempt {
 	if len(q.attempts) == 0 {
 		return nil

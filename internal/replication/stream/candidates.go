@@ -12,9 +12,9 @@ import (
 // Candidate is a node that a Follower may subscribe to.
 type Candidate struct {
 	Node topology.Node
-	// IsLastResort excludes the node however far the other candidates lag. It is used to reach the log of a
+	// IsFallback excludes the node however far the other candidates lag. It is used to reach the log of a
 	// gateway, and, without gateways, while no other candidate is reachable.
-	IsLastResort bool
+	IsFallback bool
 }
 
 // OrderByPreference returns nodes with those of self's region first. Each part is rotated by self's
@@ -55,18 +55,18 @@ func NewCandidates(nodes []topology.Node) []Candidate {
 	return candidates
 }
 
-// ListLastResorts returns the source members as candidates with IsLastResort.
-func ListLastResorts(placement *topology.Map, self topology.Node) []Candidate {
+// ListFallbacks returns the source members as candidates with IsFallback.
+func ListFallbacks(placement *topology.Map, self topology.Node) []Candidate {
 	candidates := NewCandidates(OrderByPreference(placement, self, members.List(placement)))
 	for i := range candidates {
-		candidates[i].IsLastResort = true
+		candidates[i].IsFallback = true
 	}
 	return candidates
 }
 
 // ListBaseCandidates returns the upstreams of a cache or a view builder for the base tables of slots: the
 // gateways unless bypass is off, and then the replicas. Gateways have no snapshots, so below them a builder
-// has the source as its last resort.
+// has the source as its fallback.
 func ListBaseCandidates(env *environment.Environment, slots keyspace.SlotRange) []Candidate {
 	placement := env.Topology.Load()
 	candidates := NewCandidates(OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleReplica, slots)))
@@ -74,7 +74,7 @@ func ListBaseCandidates(env *environment.Environment, slots keyspace.SlotRange) 
 		return candidates
 	}
 	if env.Self.Role == topology.RoleView && placement.HasRole(topology.RoleGateway) {
-		candidates = append(candidates, ListLastResorts(placement, env.Self)...)
+		candidates = append(candidates, ListFallbacks(placement, env.Self)...)
 	}
 	return append(NewCandidates(OrderByPreference(placement, env.Self, placement.ListGateways())), candidates...)
 }

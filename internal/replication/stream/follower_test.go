@@ -95,7 +95,7 @@ func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
 func (c *tree) newFollower(r *relay, reset stream.ResetMode, upstreams ...*relay) *stream.Follower {
 	var candidates []stream.Candidate
 	for _, upstream := range upstreams {
-		candidates = append(candidates, stream.Candidate{Node: upstream.env.Self, IsLastResort: len(upstreams) > 1 && upstream == c.source})
+		candidates = append(candidates, stream.Candidate{Node: upstream.env.Self, IsFallback: len(upstreams) > 1 && upstream == c.source})
 	}
 	pool := routing.NewPool(r.env.Endpoint, wire.ServiceRead, r.env.Clock)
 	c.t.Cleanup(pool.Close)
@@ -185,7 +185,7 @@ func TestFollowerKeepsUpstreamWhenAllLag(t *testing.T) {
 	})
 }
 
-func TestFollowerUsesLastResortOnlyWithoutOthers(t *testing.T) {
+func TestFollowerUsesFallbackOnlyWithoutOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)
 		c.first.stop()

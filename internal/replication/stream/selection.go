@@ -52,8 +52,8 @@ type selector struct {
 
 	searchStartedAt, unhealthyAt, polledAt time.Time
 	// gapSince is when the only candidates worth following were first found to lack the log after position.
-	gapSince        time.Time
-	needsLastResort bool
+	gapSince      time.Time
+	needsFallback bool
 
 	peakAge       time.Duration
 	catchUpEndsAt time.Time
@@ -163,11 +163,11 @@ func (s *selector) isReturnDue(o *observation) bool {
 // selectContinuing returns the best of the upstream and the candidates that can continue, or nil.
 func (s *selector) selectContinuing() *observation {
 	best := s.current
-	if best != nil && best.IsLastResort && best.Position <= s.position {
+	if best != nil && best.IsFallback && best.Position <= s.position {
 		best = nil
 	}
 	for _, o := range s.observations {
-		if !s.isExcluded(o) && !o.IsLastResort && s.canContinue(o) && (best == nil || s.isBetter(o, best)) {
+		if !s.isExcluded(o) && !o.IsFallback && s.canContinue(o) && (best == nil || s.isBetter(o, best)) {
 			best = o
 		}
 	}
@@ -189,7 +189,7 @@ func (s *selector) isBetter(o, best *observation) bool {
 	return hasLastChanges || s.isClearlyYounger(o, best)
 }
 
-// selectAcrossGap returns a candidate to reset from, or a last resort. It returns nil unless continuing is
+// selectAcrossGap returns a candidate to reset from, or a fallback. It returns nil unless continuing is
 // nil, or has stopped or is past the budget while a younger candidate lacks the log after the position.
 func (s *selector) selectAcrossGap(continuing *observation) (best *observation) {
 	isImprovement := func(o *observation) bool {
@@ -198,13 +198,13 @@ func (s *selector) selectAcrossGap(continuing *observation) (best *observation) 
 	isExhausted := continuing == nil ||
 		continuing.Position <= s.position && (s.computeAge(continuing) > s.budget || s.isStopped && s.computeAge(continuing) > s.getThreshold())
 	hasGap := isExhausted &&
-		slices.ContainsFunc(s.observations, func(o *observation) bool { return !o.IsLastResort && !o.HasLog && isImprovement(o) })
+		slices.ContainsFunc(s.observations, func(o *observation) bool { return !o.IsFallback && !o.HasLog && isImprovement(o) })
 	if !hasGap {
 		s.gapSince = time.Time{}
 	} else if s.gapSince.IsZero() {
 		s.gapSince = s.now
 	}
-	s.needsLastResort = false
+	s.needsFallback = false
 	// The nodes below failed gateways must not move to the source.
 	hasGateways := slices.ContainsFunc(s.observations, func(o *observation) bool { return o.Node.Role == topology.RoleGateway })
 	if !hasGap && (continuing != nil || hasGateways) || s.position > 0 && s.now.Sub(s.gapSince) < resetDelay || !s.isSurveyComplete() {
@@ -212,11 +212,11 @@ func (s *selector) selectAcrossGap(continuing *observation) (best *observation) 
 	}
 	for _, o := range slices.SortedStableFunc(slices.Values(s.observations), s.compareResetCost) {
 		lacksRows := s.resetMode == ResetToSnapshot && o.Node.Role == topology.RoleGateway
-		if isImprovement(o) && !lacksRows && (best == nil || o.IsLastResort == best.IsLastResort && s.isClearlyYounger(o, best)) {
+		if isImprovement(o) && !lacksRows && (best == nil || o.IsFallback == best.IsFallback && s.isClearlyYounger(o, best)) {
 			best = o
 		}
 	}
-	s.needsLastResort = best == nil
+	s.needsFallback = best == nil
 	return best
 }
 
@@ -225,7 +225,7 @@ func (s *selector) selectAcrossGap(continuing *observation) (best *observation) 
 func (s *selector) compareResetCost(a, b *observation) int {
 	computeCost := func(o *observation) (cost int) {
 		isSnapshot := s.resetMode == ResetToSnapshot
-		for _, isCostly := range []bool{o.IsLastResort, o.Node.Region != s.self.Region, isSnapshot && o.Node.Role == topology.RoleSource, isSnapshot && o.Node.IsHead} {
+		for _, isCostly := range []bool{o.IsFallback, o.Node.Region != s.self.Region, isSnapshot && o.Node.Role == topology.RoleSource, isSnapshot && o.Node.IsHead} {
 			cost *= 2
 			if isCostly {
 				cost++

@@ -53,7 +53,7 @@ func TestSnapshotOutlastsUpstreamLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSlowSource(t)
 		r := c.newRelay("empty", 0)
-		// Applying the spooled changes outlasts the log too.
+		// Applying the spooled changes exceeds the log too.
 		r.applyDelay.Store(int64(200 * time.Millisecond))
 		testenv.Serve(t, r.env, c.newFollower(r, stream.ResetToSnapshot, c.source).Run)
 		time.Sleep(3 * snapshotDuration)

@@ -13,7 +13,7 @@ import (
 const spoolRecordBytes = 1 << 20
 
 // spool is a FIFO queue of the segments that arrive while a snapshot loads. Upstream's log then need not
-// outlast the snapshot. The file is unlinked, so a crash leaves nothing behind.
+// exceed the snapshot. The file is unlinked, so a crash leaves nothing behind.
 type spool struct {
 	fileSystem vfs.FS
 	directory  string

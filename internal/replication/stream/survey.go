@@ -93,13 +93,13 @@ func (s *selector) updateSearch() {
 }
 
 func (s *selector) mayPoll(o *observation) bool {
-	return !s.isExcluded(o) && (!o.IsLastResort || s.needsLastResort) && s.now.Sub(o.failedAt) >= failureBackoff
+	return !s.isExcluded(o) && (!o.IsFallback || s.needsFallback) && s.now.Sub(o.failedAt) >= failureBackoff
 }
 
-// isSurveyComplete reports whether every candidate but the last resorts has had time to answer in this search.
+// isSurveyComplete reports whether every candidate but the fallbacks has had time to answer in this search.
 func (s *selector) isSurveyComplete() bool {
 	return !slices.ContainsFunc(s.observations, func(o *observation) bool {
-		return !o.IsLastResort && s.mayPoll(o) && o.replyCount == 0 && (!o.isPending || s.now.Sub(o.askedAt) < surveyTimeout)
+		return !o.IsFallback && s.mayPoll(o) && o.replyCount == 0 && (!o.isPending || s.now.Sub(o.askedAt) < surveyTimeout)
 	})
 }
 

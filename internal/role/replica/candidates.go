@@ -22,13 +22,13 @@ func rankCandidates(placement *topology.Map, self topology.Node, slots keyspace.
 		})))
 	}
 	gateways := stream.NewCandidates(stream.OrderByPreference(placement, self, placement.ListGateways()))
-	lastResorts := stream.ListLastResorts(placement, self)
+	fallbacks := stream.ListFallbacks(placement, self)
 	switch {
 	case placement.HasRole(topology.RoleGateway):
 	case self.IsHead:
-		lastResorts = nil
+		fallbacks = nil
 	default:
 		gateways = nil
 	}
-	return slices.Concat(gateways, listReplicas(true), listReplicas(false), lastResorts)
+	return slices.Concat(gateways, listReplicas(true), listReplicas(false), fallbacks)
 }

@@ -16,7 +16,7 @@ func isDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// probeDisk fails if the disk of directory has no room to open a store. Pebble would retry its first
+// probeDisk fails if the disk of directory has no space to open a store. Pebble would retry its first
 // flush forever. Other errors are left for the store to report.
 func probeDisk(fileSystem vfs.FS, directory string) error {
 	name := fileSystem.PathJoin(directory, probeFileName)

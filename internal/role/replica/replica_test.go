@@ -70,7 +70,7 @@ func TestRefusesWhatItDoesNotHold(t *testing.T) {
 	runCluster(t, headsAndShard, func(t *testing.T, c *testCluster) {
 		shard := c.startReplica("shard", nil)
 		shard.waitUntilFresh(time.Second)
-		require.Equal(t, "source", shard.getUpstreamName(), "the source is the last resort while both heads are down")
+		require.Equal(t, "source", shard.getUpstreamName(), "the source is the fallback while both heads are down")
 		for keyIndex := range testKeyCount {
 			if key := formatKey(keyIndex); !lowerSlots.Contains(keyspace.ComputeSlot(key)) {
 				require.Contains(t, shard.read(0, key)[0].Reason, "does not hold slots=")
@@ -287,7 +287,7 @@ func TestRankCandidates(t *testing.T) {
 		var actual []string
 		for _, candidate := range rankCandidates(testCase.placement, self, self.Slots) {
 			actual = append(actual, candidate.Node.Name)
-			require.Equal(t, (!self.IsHead || testCase.placement == withGateway) && candidate.Node.Role == topology.RoleSource, candidate.IsLastResort)
+			require.Equal(t, (!self.IsHead || testCase.placement == withGateway) && candidate.Node.Role == topology.RoleSource, candidate.IsFallback)
 		}
 		require.Equal(t, testCase.expected, actual)
 	}

@@ -68,7 +68,7 @@ type modelMember struct {
 	reportedLog  modelPosition
 
 	// voters is the set of members that have voted for this candidate, and acknowledged what this
-	// member has told the leader of each term. Both outlast the sender's disk.
+	// member has told the leader of each term. Both exceed the sender's disk.
 	voters       uint8
 	acknowledged [modelMaxTerm + 1]uint8
 

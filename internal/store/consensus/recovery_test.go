@@ -86,18 +86,18 @@ func TestRestartNonceSufficesWithoutEveryMember(t *testing.T) {
 	})
 }
 
-// Only the leader and the forgetful member hold the last entries. Plain Raft elects the third member.
+// Only the leader and the member that loses its disk hold the last entries. Plain Raft elects the third member.
 func TestRolledBackMemberDoesNotVote(t *testing.T) {
 	runForEachDiskLoss(t, 3, func(c *testCluster, loseDisk func(*testMember)) {
 		leader := c.findLeader()
-		forgetful, lagging := c.listOthers(leader)[0], c.listOthers(leader)[1]
+		rolledBack, lagging := c.listOthers(leader)[0], c.listOthers(leader)[1]
 		c.kill(lagging)
 		c.commit("acknowledged")
 		c.kill(leader)
-		loseDisk(forgetful)
-		c.start(forgetful, lagging)
+		loseDisk(rolledBack)
+		c.start(rolledBack, lagging)
 		c.requireNoCommit()
-		c.requireWaitingFor(forgetful, "members="+leader.name)
+		c.requireWaitingFor(rolledBack, "members="+leader.name)
 		c.start(leader)
 		c.waitForConvergence(c.members...)
 	})

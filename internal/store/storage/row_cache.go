@@ -103,7 +103,7 @@ func (c *rowCache) applyGroup(group []change.Change) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.table.Prefetch(hashes[:len(group)])
-	hasRoom := c.table.GetStatistics().ResidentBytes < c.admissionBytes
+	hasFreeMemory := c.table.GetStatistics().ResidentBytes < c.admissionBytes
 	for i := range group {
 		next := &group[i]
 		c.changedAt[hashes[i]%stripeCount].Store(uint64(next.Index))
@@ -112,7 +112,7 @@ func (c *rowCache) applyGroup(group []change.Change) {
 			entry = entrytable.Entry{Value: next.Value, ValidFrom: next.Index, Found: true}
 		}
 		wasResident, isStored := c.table.Overwrite(hashes[i], next.Key, &entry)
-		if !isStored && (wasResident || hasRoom) && len(entry.Value) <= maxAdmittedValueBytes && !keyspace.IsPrivate(next.Key) {
+		if !isStored && (wasResident || hasFreeMemory) && len(entry.Value) <= maxAdmittedValueBytes && !keyspace.IsPrivate(next.Key) {
 			c.table.Put(hashes[i], next.Key, &entry)
 		}
 	}

@@ -27,7 +27,7 @@ type snapshot struct {
 
 // OpenSnapshot implements stream.Feed. A read of the snapshot can return no rows before io.EOF. It
 // fails with ErrClosed once a reset has replaced the content, or the Store is closed, and with
-// scratch.ErrQuotaExceeded once the disk has no room for the obsolete tables that it keeps.
+// scratch.ErrQuotaExceeded once the disk has no space for the obsolete tables that it keeps.
 func (s *Store) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
 	g, err := s.acquireGeneration()
 	if err != nil {

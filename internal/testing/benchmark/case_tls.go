@@ -99,8 +99,8 @@ func (h *Harness) startSecuredCache(ctx context.Context) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if stragglers := fleet.WaitForConfirmation(ctx, document, startTimeout); len(stragglers) > 0 {
-		return nil, fmt.Errorf("node %s: %s", stragglers[0].Name, stragglers[0].Reason)
+	if pendingNodes := fleet.WaitForConfirmation(ctx, document, startTimeout); len(pendingNodes) > 0 {
+		return nil, fmt.Errorf("node %s: %s", pendingNodes[0].Name, pendingNodes[0].Reason)
 	}
 	return s, nil
 }

@@ -106,7 +106,7 @@ func (s *server) writeInitialValues(c *connection, keyIndexes []uint32) (err err
 	return err
 }
 
-// visitAllKeys deals batches of consecutive keys to loadConnectionCount connections in turn.
+// visitAllKeys assigns batches of consecutive keys to loadConnectionCount connections in turn.
 func (s *server) visitAllKeys(ctx context.Context, address string, visit func(c *connection, keyIndexes []uint32) error) error {
 	keyCount, batchKeys := s.contents.keyCount, min(1000, max(1, loadBatchBytes/s.contents.minValueBytes), max(1, 32*loadBatchBytes/s.contents.maxValueBytes))
 	workers, ctx := errgroup.WithContext(ctx)

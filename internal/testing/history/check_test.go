@@ -205,7 +205,7 @@ func TestInheritedState(t *testing.T) {
 	requireOnlyViolation(t, check(newAnswer(priceKey, "new", 105, 110)), RuleState, "no recorded write")
 }
 
-func TestReturnDelayExcusesOnlyTheEndOfARead(t *testing.T) {
+func TestReturnDelayExcludesOnlyTheEndOfARead(t *testing.T) {
 	check := func(start, age time.Duration) *Report {
 		s := newValidScript(t)
 		s.session.Begin()

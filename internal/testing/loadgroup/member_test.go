@@ -108,10 +108,10 @@ func TestRunIsMergedAndAccepted(t *testing.T) {
 
 	anonymous, err := security.LoadAccess(filepath.Join(directory, security.AuthorityFileName), "")
 	require.NoError(t, err)
-	stranger := &peer{address: generators[0].options.Addresses[0], member: &Member{
+	foreignPeer := &peer{address: generators[0].options.Addresses[0], member: &Member{
 		options: generators[0].options, client: &http.Client{Transport: anonymous.WrapTransport(&http.Transport{})},
 	}}
-	_, err = stranger.requestArtifact(t.Context(), artifactJoined)
+	_, err = foreignPeer.requestArtifact(t.Context(), artifactJoined)
 	require.Error(t, err)
 	require.NotErrorIs(t, err, errRefused, "a client without a certificate gets no reply at all")
 

@@ -11,7 +11,7 @@ import (
 
 const (
 	failoverCount = 20
-	// failoverDuration outlasts the tightest budget, so a slow failover shows as refusals.
+	// failoverDuration exceeds the tightest budget, so a slow failover shows as refusals.
 	failoverDuration = 3500 * time.Millisecond
 	// failoverPeriod is the time of one round, for converting --duration to rounds.
 	failoverPeriod    = 6 * time.Second

@@ -12,7 +12,7 @@ import (
 
 const (
 	maxFaultsPerEpisode = 3
-	// One episode in longEpisodePeriod outlasts the budget of stock and the timeout of a commit.
+	// One episode in longEpisodePeriod exceeds the budget of stock and the timeout of a commit.
 	longEpisodePeriod = 15
 )
 
@@ -121,7 +121,7 @@ func (e *episode) drawDamagedNode() localcluster.ManifestNode {
 	}
 }
 
-// runRandomFaults deals the kinds from a shuffled list, so that a short run has many of them. The seed
+// runRandomFaults takes the kinds from a shuffled list, so that a short run has many of them. The seed
 // determines the faults and their order.
 func runRandomFaults(r *run) {
 	var kinds []string

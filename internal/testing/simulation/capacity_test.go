@@ -26,7 +26,7 @@ var (
 )
 
 const (
-	// calmUtilization is the busy share of the busiest node of each role before the fault. It leaves room
+	// calmUtilization is the busy share of the busiest node of each role before the fault. It leaves capacity
 	// for a failure that costs 1.15 times as much as health, and none for one that costs 1.25 times as much.
 	calmUtilization = 0.8
 	minFreshShare   = 0.999

@@ -38,27 +38,27 @@ func (c *cluster) dialClients(ctx context.Context) (*workload.ClientStore, error
 	return workload.DialClients(clock.WithClock(ctx, fault.NewInjector(clientPrefix+c.regions[0], c.faults, clock.NewRuntime())), regions)
 }
 
-// roamingStore moves sessions between regions far more often than the workload does. If it has
+// regionSwitchingStore moves sessions between regions far more often than the workload does. If it has
 // redisClients, half of its sessions read through them.
-type roamingStore struct {
+type regionSwitchingStore struct {
 	workload.Store
 	config       *config.Config
 	redisClients []*redis.Client
 }
 
-func (s roamingStore) NewSession(regionIndex int) workload.Session {
+func (s regionSwitchingStore) NewSession(regionIndex int) workload.Session {
 	if len(s.redisClients) > 0 && rand.IntN(2) == 0 {
 		return &redisSession{Session: s.Store.NewSession(regionIndex), config: s.config, clients: s.redisClients, floors: map[*config.Path]uint64{}}
 	}
-	return roamingSession{Session: s.Store.NewSession(regionIndex), regionCount: s.CountRegions()}
+	return regionSwitchingSession{Session: s.Store.NewSession(regionIndex), regionCount: s.CountRegions()}
 }
 
-type roamingSession struct {
+type regionSwitchingSession struct {
 	workload.Session
 	regionCount int
 }
 
-func (s roamingSession) Read(ctx context.Context, answers []history.Answer) (time.Time, error) {
+func (s regionSwitchingSession) Read(ctx context.Context, answers []history.Answer) (time.Time, error) {
 	if rand.IntN(regionMovePeriod) == 0 {
 		if err := s.MoveTo(rand.IntN(s.regionCount)); err != nil {
 			return time.Time{}, err
@@ -67,6 +67,6 @@ func (s roamingSession) Read(ctx context.Context, answers []history.Answer) (tim
 	return s.Session.Read(ctx, answers)
 }
 
-func (s roamingSession) ReadSnapshot(ctx context.Context, answers []history.Answer) (history.Scope, time.Time, error) {
+func (s regionSwitchingSession) ReadSnapshot(ctx context.Context, answers []history.Answer) (history.Scope, time.Time, error) {
 	return s.Session.(workload.SnapshotReader).ReadSnapshot(ctx, answers)
 }

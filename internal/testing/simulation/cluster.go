@@ -150,9 +150,9 @@ func (c *cluster) listRole(roles ...topology.Role) []*machine {
 	return c.selectMachines(func(m *machine) bool { return slices.Contains(roles, m.node.Role) })
 }
 
-// canSpare reports whether a majority of the source members remains without m and those that have not
+// keepsMajorityWithout reports whether a majority of the source members remains without m and those that have not
 // recovered. A member that was removed counts among them, because it may not vote yet. It needs the mutex.
-func (c *cluster) canSpare(m *machine) bool {
+func (c *cluster) keepsMajorityWithout(m *machine) bool {
 	lostSources := c.selectMachines(func(other *machine) bool {
 		return other.node.Role == topology.RoleSource && (other == m || other.lossNumber.Load() != 0 || other.wasRemoved)
 	})
@@ -163,7 +163,7 @@ func (c *cluster) canSpare(m *machine) bool {
 func (c *cluster) allowDataLoss(m *machine) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if m.wasRemoved || !c.canSpare(m) {
+	if m.wasRemoved || !c.keepsMajorityWithout(m) {
 		return false
 	}
 	m.lossNumber.Store(c.lossCount.Add(1))
@@ -174,7 +174,7 @@ func (c *cluster) allowDataLoss(m *machine) bool {
 func (c *cluster) allowRemoval(m *machine) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if m.wasRemoved || m.lossNumber.Load() != 0 || !c.canSpare(m) {
+	if m.wasRemoved || m.lossNumber.Load() != 0 || !c.keepsMajorityWithout(m) {
 		return false
 	}
 	m.wasRemoved = true

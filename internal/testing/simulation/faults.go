@@ -251,7 +251,7 @@ func (i *injection) injectResets() {
 	})
 }
 
-// injectClockSkew steps wall clocks and changes the rate of both clocks. The skew outlasts the fault phase.
+// injectClockSkew steps wall clocks and changes the rate of both clocks. The skew persists after the fault phase.
 func (i *injection) injectClockSkew() {
 	for _, name := range i.pickHosts() {
 		skew := fault.ClockSkew{

@@ -67,7 +67,7 @@ func (m *machine) start() {
 	m.cluster.supervisors.Go(func() { m.supervise(started) })
 }
 
-// supervise restarts a process that exits by itself. Only a disk fault excuses that, and for a
+// supervise restarts a process that exits by itself. Only a disk fault permits that, and for a
 // corrupted disk the documented remedy is an empty one.
 func (m *machine) supervise(p *process) {
 	<-p.exited

@@ -75,7 +75,7 @@ func drawPlan(random *rand.Rand) plan {
 	return p
 }
 
-// drawPromises returns budgets that are short enough for a fault to outlast them. It has the card
+// drawPromises returns budgets that are short enough for a fault to exceed them. It has the card
 // view, and each other default view in one seed of three.
 func drawPromises(random *rand.Rand) string {
 	includeSometimes := func(text string) string { return pickOne(random, text, "", "") }

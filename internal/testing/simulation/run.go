@@ -65,7 +65,7 @@ func (c *cluster) runWorkload(ctx context.Context, seed uint64, recorded io.Writ
 	if err != nil {
 		return err
 	}
-	store := roamingStore{Store: clients, config: c.config}
+	store := regionSwitchingStore{Store: clients, config: c.config}
 	if c.plan.usesRedisClients {
 		store.redisClients = c.newRedisClients()
 	}

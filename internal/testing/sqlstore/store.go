@@ -14,7 +14,7 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
-// indexTimeout outlasts an outage that begins between a commit and its decoding.
+// indexTimeout exceeds an outage that begins between a commit and its decoding.
 const indexTimeout = 30 * time.Second
 
 // lockSQL locks absent keys too. A few hundred buckets fit PostgreSQL's lock table, and their order prevents deadlocks.

@@ -31,7 +31,7 @@ var tableNames = [tableCount]string{"price", "stock", "rec", "order", "card", "o
 const (
 	aisleCount       = 20
 	ordersPerShopper = 4
-	// minItemCount leaves room to draw the distinct keys of the largest request.
+	// minItemCount leaves space to draw the distinct keys of the largest request.
 	minItemCount           = 2 * maxRequestKeyCount
 	minRecommendationBytes = 20
 	maxRecommendationBytes = 4096

@@ -37,8 +37,8 @@ type workerPool struct {
 	idleInboxes  []chan arrival
 	minIdleCount int
 	trimmedAt    time.Duration
-	// newWorkerDebt rises by one with each new worker, and falls with each arrival.
-	newWorkerDebt float64
+	// recentWorkerCount rises by one with each new worker, and falls with each arrival.
+	recentWorkerCount float64
 	// startedCount includes the workers that have ended.
 	workerCount, maxWorkerCount, startingCount, startedCount int
 	isClosed                                                 bool
@@ -46,7 +46,7 @@ type workerPool struct {
 
 func (p *workerPool) dispatch(next arrival, rate float64) {
 	p.mutex.Lock()
-	p.newWorkerDebt = max(0, p.newWorkerDebt-max(1.0/arrivalsPerNewWorker, minNewWorkerRate/rate))
+	p.recentWorkerCount = max(0, p.recentWorkerCount-max(1.0/arrivalsPerNewWorker, minNewWorkerRate/rate))
 	p.maxWorkerCount = max(p.stream.baseWorkerCount, int(rate*inFlightDuration.Seconds()))
 	isDropped := len(p.queue) >= queueFactor*p.stream.baseWorkerCount
 	if !isDropped {
@@ -66,7 +66,7 @@ func (p *workerPool) dispatch(next arrival, rate float64) {
 
 // startWorkers hands queued arrivals to idle or new workers. The caller holds the mutex.
 func (p *workerPool) startWorkers() {
-	for len(p.queue) > 0 && p.startingCount < maxStartingCount && (len(p.idleInboxes) > 0 || p.workerCount < p.maxWorkerCount && p.newWorkerDebt < newWorkerBurst) {
+	for len(p.queue) > 0 && p.startingCount < maxStartingCount && (len(p.idleInboxes) > 0 || p.workerCount < p.maxWorkerCount && p.recentWorkerCount < newWorkerBurst) {
 		p.startingCount++
 		if last := len(p.idleInboxes) - 1; last >= 0 {
 			p.idleInboxes[last] <- p.takeArrival()
@@ -74,7 +74,7 @@ func (p *workerPool) startWorkers() {
 			continue
 		}
 		p.workerCount++
-		p.newWorkerDebt++
+		p.recentWorkerCount++
 		p.startedCount++
 		inbox, workerIndex := make(chan arrival, 1), p.startedCount
 		inbox <- p.takeArrival()

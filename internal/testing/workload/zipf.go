@@ -23,12 +23,12 @@ func newZipfSampler(rankCount int, exponent float64) zipfSampler {
 		sum += heights[rank]
 	}
 	columns := make(zipfSampler, rankCount)
-	var short, tall []int
+	var underfull, overfull []int
 	classify := func(rank int) {
 		if heights[rank] < 1 {
-			short = append(short, rank)
+			underfull = append(underfull, rank)
 		} else {
-			tall = append(tall, rank)
+			overfull = append(overfull, rank)
 		}
 	}
 	for rank := range heights {
@@ -36,12 +36,12 @@ func newZipfSampler(rankCount int, exponent float64) zipfSampler {
 		columns[rank].alias = uint32(rank)
 		classify(rank)
 	}
-	for len(short) > 0 && len(tall) > 0 {
-		receiver, donor := short[len(short)-1], tall[len(tall)-1]
-		short, tall = short[:len(short)-1], tall[:len(tall)-1]
-		columns[receiver] = aliasColumn{threshold: uint32(heights[receiver] * math.MaxUint32), alias: uint32(donor)}
-		heights[donor] -= 1 - heights[receiver]
-		classify(donor)
+	for len(underfull) > 0 && len(overfull) > 0 {
+		small, large := underfull[len(underfull)-1], overfull[len(overfull)-1]
+		underfull, overfull = underfull[:len(underfull)-1], overfull[:len(overfull)-1]
+		columns[small] = aliasColumn{threshold: uint32(heights[small] * math.MaxUint32), alias: uint32(large)}
+		heights[large] -= 1 - heights[small]
+		classify(large)
 	}
 	return columns
 }

@@ -20,7 +20,7 @@ const (
 	RefusalReason = "reads arrive faster than this node can answer them"
 
 	// A queue is standing during an interval in which late reads outnumber the others by lateRatio. CoDel's
-	// minimum would not do: connections take turns, so a quiet one is punctual in any overload.
+	// minimum would not do: connections take turns, so a quiet one is on time in any overload.
 	interval  = 30 * time.Millisecond
 	lateRatio = 4
 	// An overload begins when gradual growth has made half of a standing queue's delay, or that has reached
@@ -29,7 +29,7 @@ const (
 	minQueueLength   = 256
 	backlogInterval  = 100 * time.Millisecond
 	// It ends after an overloadInterval with fewer than one refusal in minRefusalDivisor reads, or in which
-	// most reads were punctual.
+	// most reads were on time.
 	overloadInterval  = 250 * time.Millisecond
 	minRefusalDivisor = 16
 	// Growth is gradual up to burstLoad times the capacity. Beyond that, it is a burst or a pause.

@@ -18,9 +18,9 @@ import (
 const (
 	// stallTimeout is how long a write may make no progress, whatever its expiry.
 	stallTimeout = 30 * time.Second
-	// scarceStallTimeout replaces it while the memory of replies is scarce.
-	scarceStallTimeout = time.Second
-	lingerTimeout      = time.Second
+	// pressureStallTimeout replaces it while the memory of replies is under pressure.
+	pressureStallTimeout = time.Second
+	lingerTimeout        = time.Second
 )
 
 // ErrExpired reports that the connection was reset because a reply was not delivered in time.
@@ -141,16 +141,16 @@ func (c *Conn) writeSocket(data []byte) (totalCount int, err error) {
 		if err != nil {
 			return totalCount, err
 		}
-		_ = c.SetWriteDeadline(time.Now().Add(min(lifetime, scarceStallTimeout)))
+		_ = c.SetWriteDeadline(time.Now().Add(min(lifetime, pressureStallTimeout)))
 		byteCount, err := c.writeUntilDeadline(data[totalCount:])
 		_ = c.SetWriteDeadline(time.Time{})
 		totalCount += byteCount
 		switch {
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return totalCount, err
-		case byteCount > 0 || lifetime < scarceStallTimeout:
+		case byteCount > 0 || lifetime < pressureStallTimeout:
 			progressedAt = time.Now()
-		case time.Since(progressedAt) >= stallTimeout || c.listener.replyMemory.IsScarce():
+		case time.Since(progressedAt) >= stallTimeout || c.listener.replyMemory.IsUnderPressure():
 			c.dropConnection(DropUnreadReply)
 			return totalCount, err
 		}

@@ -69,7 +69,7 @@ func (p *connPair) setLifetime(lifetime time.Duration) {
 	p.server.SetExpiry(p.server.clock.Now().Add(lifetime))
 }
 
-// fillSocket writes until the kernel holds bytes that the client has no room for.
+// fillSocket writes until the kernel holds bytes that the client has no space for.
 func (p *connPair) fillSocket(t *testing.T) (writtenCount int64) {
 	for data := make([]byte, 64<<10); ; {
 		byteCount, err := p.server.TryWrite(data)

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// echoReceiver returns its input. It is full while the socket has no room for that.
+// echoReceiver returns its input. It is full while the socket has no space for that.
 type echoReceiver struct {
 	conn           *Conn
 	buffer, output []byte

@@ -99,8 +99,8 @@ func (s *socket) wakeReader() {
 	_ = s.raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_RD) })
 }
 
-// growReceiveBuffer relies on tcp_set_rcvlowat, which makes room for the low-water mark and keeps that
-// room when the mark is lowered. SO_RCVBUF is usually limited to 208 KiB, and ends the kernel's own tuning.
+// growReceiveBuffer relies on tcp_set_rcvlowat, which makes space for the low-water mark and keeps that
+// space when the mark is lowered. SO_RCVBUF is usually limited to 208 KiB, and ends the kernel's own tuning.
 func (s *socket) growReceiveBuffer(byteCount int) {
 	if byteCount > s.receiveBufferBytes+s.receiveBufferBytes/2 {
 		s.receiveBufferBytes = byteCount

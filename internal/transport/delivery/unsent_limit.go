@@ -12,7 +12,7 @@ const (
 )
 
 // unsentLimit bounds what waits in the kernel behind a slow reader, where it would age. The rest of a
-// pipeline is labeled only when the socket has room for it. A fast reader gets more room, because every
+// pipeline is labeled only when the socket has space for it. A fast reader gets more space, because every
 // partial write costs a goroutine and further system calls (journal/event-loop.md).
 type unsentLimit struct {
 	byteCount int

@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-// The shares of a process whose limit is ample.
+// The shares of a process whose limit is high enough for all.
 const (
 	maxReservedDescriptors = 8192
 	// maxNodeConnections leaves several for each node of the largest topology.

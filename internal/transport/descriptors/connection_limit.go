@@ -11,7 +11,7 @@ import (
 const refusalDivisor = 16
 
 // ConnectionLimit bounds the open sockets of one listener. At the limit, a new connection replaces the
-// oldest that has not authenticated, so idle strangers keep no peer or client out.
+// oldest that has not authenticated, so idle unauthenticated sockets keep no peer or client out.
 type ConnectionLimit struct {
 	maxCount int
 

@@ -231,8 +231,8 @@ func (p *Peer) detectSilence(caller *wire.Caller) error {
 			return err
 		case <-time.After(delay):
 		}
-		silence, isPunctual := min(caller.MeasureSilence(), time.Since(pingedAt)), time.Since(startedAt) <= delay+wire.StallDuration
-		if isPunctual && (silence >= timeout && (p.lossScore.Load() > 0 || p.isEjected.Load()) || silence >= timeout+maxSilence) {
+		silence, isOnTime := min(caller.MeasureSilence(), time.Since(pingedAt)), time.Since(startedAt) <= delay+wire.StallDuration
+		if isOnTime && (silence >= timeout && (p.lossScore.Load() > 0 || p.isEjected.Load()) || silence >= timeout+maxSilence) {
 			p.link.Store(link{caller: caller, isSilent: true})
 		}
 	}

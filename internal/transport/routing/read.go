@@ -51,7 +51,7 @@ func (p *Pool) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []int,
 type Read struct {
 	pool    *Pool
 	request wire.ReadRequest
-	// outcomes has room for the alarm and the reply.
+	// outcomes has space for the alarm and the reply.
 	outcomes chan outcome
 	// replyMemory belongs to the request's callback until that has had the reply.
 	replyMemory []byte
@@ -110,7 +110,7 @@ func appendRequest(buffer []byte, batch *lookup.Batch, itemIndexes []int, timeou
 	return lookup.AppendWriteFloors(request.AppendRequest(buffer, itemIndexes), batch.WriteFloors)
 }
 
-// limitTimeout returns a positive timeout that does not outlast ctx.
+// limitTimeout returns a positive timeout that ends by the deadline of ctx.
 func limitTimeout(ctx context.Context, timeout time.Duration) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline))
@@ -197,7 +197,7 @@ func (r *Read) AcceptOverload() {
 	r.release()
 }
 
-// FinishWithoutRetry is Finish if the first peer's reply is punctual and final. Otherwise it reports false.
+// FinishWithoutRetry is Finish if the first peer's reply is on time and final. Otherwise it reports false.
 func (r *Read) FinishWithoutRetry(batch *lookup.Batch, itemIndexes []int) bool {
 	r.WaitForReply()
 	if !r.hasOutcome {

@@ -84,7 +84,7 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 		} else if log.table == d.systemTable && log.problem != "" {
 			return &invalidation{offset: d.offset, reason: log.problem}
 		} else if log.table != d.systemTable && (log.problem != "" || log.newFacts != nil) {
-			d.doubts = append(d.doubts, doubt{table: log.table, problem: log.problem, newFacts: log.newFacts})
+			d.reloadHints = append(d.reloadHints, reloadHint{table: log.table, problem: log.problem, newFacts: log.newFacts})
 		}
 	}
 	return nil

@@ -49,8 +49,8 @@ type Connector struct {
 	// tables is as of the Store's position.
 	tables     *watch.Value[map[string]*tableState]
 	failedRows failedRows
-	// loadObstacles describes, by token, what keeps this connector's load of a table from ending.
-	loadObstacles sync.Map
+	// loadDelayCauses describes, by token, what keeps this connector's load of a table from ending.
+	loadDelayCauses sync.Map
 	// invalidation is a reason for a new snapshot that the next session must record in the database.
 	invalidation *invalidation
 	// commitMutex is held by the one commit of a system row in progress.

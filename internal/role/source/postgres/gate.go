@@ -39,10 +39,10 @@ type gate struct {
 	pendingCommits []pendingCommit
 	state          checkpoint
 	tableStates    map[string]*tableState
-	// Before pending is published, acknowledged must reach requiredLSN, see pendingXIDs, and settle doubts.
+	// Before pending is published, acknowledged must reach requiredLSN, see pendingXIDs, and resolve reloadHints.
 	requiredLSN pglogrepl.LSN
 	pendingXIDs []uint32
-	doubts      []doubt
+	reloadHints []reloadHint
 	// statuses holds the value of each status row that the session has written.
 	statuses map[string]string
 }
@@ -53,8 +53,8 @@ type pendingCommit struct {
 	offset int
 }
 
-// doubt is evidence from the stream that a table's load may no longer hold.
-type doubt struct {
+// reloadHint is evidence from the stream that a table's load may no longer hold.
+type reloadHint struct {
 	table    *tableState
 	problem  string
 	newFacts map[catalog.Fact]bool
@@ -140,21 +140,21 @@ func (g *gate) publishWatermark(ctx context.Context, lsn pglogrepl.LSN, moment f
 	return nil
 }
 
-// findReloadCauses returns the doubts that records, which are from after the pending commits, leave open.
+// findReloadCauses returns the reloadHints that records, which are from after the pending commits, leave open.
 func (g *gate) findReloadCauses(records map[string]*record) map[string]string {
 	causes := map[string]string{}
-	for _, doubt := range g.doubts {
-		current := records[doubt.table.name]
-		if current.getToken() != doubt.table.Token {
+	for _, hint := range g.reloadHints {
+		current := records[hint.table.name]
+		if current.getToken() != hint.table.Token {
 			continue
 		}
-		for fact := range doubt.newFacts {
+		for fact := range hint.newFacts {
 			if !current.facts[fact] {
 				causes[current.Token] = fact.DescribeChange()
 			}
 		}
-		if doubt.problem != "" {
-			causes[current.Token] = doubt.problem
+		if hint.problem != "" {
+			causes[current.Token] = hint.problem
 		}
 	}
 	return causes
@@ -225,8 +225,8 @@ func (g *gate) publishPending(ctx context.Context) error {
 		return err
 	}
 	// Until the stream has shown the peers' commits, a subscriber may be on a branch that these changes are not part of.
-	isInDoubt := !g.isVerified && len(g.expected) > 0
-	if isInDoubt {
+	isUnverified := !g.isVerified && len(g.expected) > 0
+	if isUnverified {
 		g.isServing.Store(false)
 	}
 	state, index := g.state, g.pendingCommits[len(g.pendingCommits)-1].index
@@ -239,12 +239,12 @@ func (g *gate) publishPending(ctx context.Context) error {
 	if err := g.ApplySegment(segment); err != nil {
 		return err
 	}
-	g.pending, g.pendingCommits, g.pendingXIDs, g.doubts = nil, g.pendingCommits[:0], g.pendingXIDs[:0], nil
+	g.pending, g.pendingCommits, g.pendingXIDs, g.reloadHints = nil, g.pendingCommits[:0], g.pendingXIDs[:0], nil
 	g.checkpoint.Store(&state)
 	if !maps.Equal(g.tables.Load(), g.tableStates) {
 		g.tables.Store(g.tableStates)
 	}
-	if !isInDoubt {
+	if !isUnverified {
 		g.GetTracker().Advance(index, freshness.Watermark{})
 	}
 	return nil

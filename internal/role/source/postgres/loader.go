@@ -79,7 +79,7 @@ func (s *session) runLoaders(ctx context.Context) error {
 
 // maintainTable completes the load with token, and then reads incomplete rows again.
 func (s *session) maintainTable(ctx context.Context, name, token string, connections *semaphore.Weighted) {
-	defer s.loadObstacles.Delete(token)
+	defer s.loadDelayCauses.Delete(token)
 	for delay := time.Duration(0); watch.Sleep(ctx, delay); {
 		table, err := s.tables.Load()[name], error(nil)
 		if table.getRecord().getToken() != token {
@@ -94,7 +94,7 @@ func (s *session) maintainTable(ctx context.Context, name, token string, connect
 			delay = loadPollInterval
 		} else if ctx.Err() == nil && !errors.Is(err, errLoadedElsewhere) {
 			s.env.Logger.Warn("the load of a table failed, and will be repeated", "table", name, "error", err)
-			s.loadObstacles.Store(token, err.Error())
+			s.loadDelayCauses.Store(token, err.Error())
 		}
 	}
 }

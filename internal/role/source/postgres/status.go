@@ -44,8 +44,8 @@ func (c *Connector) listTableStatuses() (statuses []tableStatus) {
 			status.State, status.Cause = stateBlocked, table.Cause
 		case !table.IsLoaded:
 			status.State, status.Cause = stateLoading, table.Cause
-			if obstacle, isKnown := c.loadObstacles.Load(table.Token); isKnown {
-				status.Cause += "; " + obstacle.(string)
+			if delayCause, isKnown := c.loadDelayCauses.Load(table.Token); isKnown {
+				status.Cause += "; " + delayCause.(string)
 			}
 		}
 		statuses = append(statuses, status)

@@ -48,7 +48,7 @@ func convertRows(result *pgconn.ResultReader, shape *catalog.Shape, encoding tex
 // waitForWriters returns once the transactions that wrote to the table before the load began have ended. Their earlier
 // changes reach the Store only through the load. No other transaction matters.
 func (l *loader) waitForWriters(ctx context.Context) error {
-	defer l.loadObstacles.Delete(l.table.Token)
+	defer l.loadDelayCauses.Delete(l.table.Token)
 	var writers []string
 	for {
 		var processIDs string
@@ -56,7 +56,7 @@ func (l *loader) waitForWriters(ctx context.Context) error {
 		if err != nil || len(writers) == 0 {
 			return err
 		}
-		l.loadObstacles.Store(l.table.Token, "it waits for open transactions that have written to the table, with pid "+processIDs)
+		l.loadDelayCauses.Store(l.table.Token, "it waits for open transactions that have written to the table, with pid "+processIDs)
 		watch.Sleep(ctx, loadPollInterval/4)
 	}
 }
