@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// maxOversubscription bounds the scheduler threads of all nodes, as a multiple of the cores.
-	maxOversubscription = 3
+	// threadsPerCore gives the scheduler threads of all nodes together.
+	threadsPerCore = 1.125
 	// manyNodes is the size from which a cluster starts in stages, and its nodes keep Go's default GC
 	// percentage to save memory.
 	manyNodes       = 100
@@ -67,13 +68,15 @@ func (l *launcher) close() {
 	_ = errors.Join(l.pipeReader.Close(), l.pipeWriter.Close())
 }
 
-// computeThreadCount gives most nodes of a large cluster one scheduler thread, which saves a third of their idle CPU time.
+// computeThreadCount divides the cores among the nodes. Ten caches on four cores take less than half of the
+// CPU time with one scheduler thread each as with two (journal/scheduler-threads.md).
 func (l *launcher) computeThreadCount(node topology.Node) int {
-	coreCount, minThreadCount := l.coreCount, 2
-	if l.nodeCount >= manyNodes && (node.Role == topology.RoleCache || node.Role == topology.RoleReplica && !node.IsHead) {
-		minThreadCount = 1
+	threadCount := int(math.Ceil(threadsPerCore * float64(l.coreCount) / float64(l.nodeCount)))
+	if node.Role == topology.RoleSource || node.IsHead {
+		// A compaction must not delay the stream of every node below.
+		threadCount = max(threadCount, 2)
 	}
-	return min(coreCount, max(minThreadCount, maxOversubscription*coreCount/l.nodeCount))
+	return min(l.coreCount, threadCount)
 }
 
 // process is one run of a node.
