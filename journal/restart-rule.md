@@ -45,8 +45,19 @@ five concurrent rounds of reports multiply. With one round at a time, 5,1,1,1 (2
 ## Evidence
 A term and an index do not tell two copies of one origin apart. The evidence is the checksum of the last
 synced record, seeded by a random salt per segment. It is written after the fsync and before the
-acknowledgement, and cleared on an untrusted start. The leader's `Match` is reset by a new term, only when
-a member rejects an index that it had acknowledged, so a reboot with an intact disk costs no election.
+acknowledgement, and cleared on an untrusted start. The leader's `Match` is reset only when
+a member rejects an index that it had acknowledged.
+
+That reset used to be a new term, which explains the 6 s without commits of random seed 4102 as far as I can without its logs: the
+election needs fsyncs on two members, and times out and starts again while they are slow. The leader now removes the member from raft's
+memory and adds it again, beside a placeholder voter that keeps the quorum's size. Longest time without a commit after a
+follower's wipe, on virtual time, median and maximum of 25 runs:
+
+| fsync of up to | new term | same term |
+| --- | --- | --- |
+| 5 ms | 150, 160 ms | 40, 50 ms |
+| 300 ms | 1.1, 2.3 s | 0.45, 0.82 s |
+| 1 s | 3.4, 6.7 s | 1.3, 2.4 s |
 
 ## Learners
 The simulation found that a learner can hold entries that the crashed leader never synced. They raised the floor, no voter could
@@ -67,15 +78,25 @@ acknowledgement can be part of the majority that removed it.
 In the model the entry at index 1 is the promotion, and each member learns of its commit at any later time. 3,1,2,1 with a learner
 runs in every test run (0.6 to 0.8 M states). Once: 3,2,2,1 with a learner (36.8 M).
 
+`TestLearnerWithUncommittedPromotionDoesNotBlockRecovery` failed 3 of 1,800 runs. Its stalled fsync took a uniform time from 0 to 30 s, and
+so sometimes ended within the 50 ms of the scenario. It now takes 30 s, and 3,000 runs passed.
+
 ## Removed members
 The simulation found the same stall with a removed member. A leader applies a removal only after its own fsync, and one with a slow
 disk kept sending entries for 2 s. After power losses the removed member had the longest log, and it cannot campaign.
 
 | Rule | Result |
 | --- | --- |
-| Its log never raises the floor | Unsafe by argument: the leader still counts its acknowledgements. Not built. |
-| It acknowledges and reports nothing after its removal | Changes the restart rule, so the model would need removals. Not built. |
-| **The leader that proposes a removal sends that member nothing after it** | Only withholds messages, which Raft tolerates. `TestRemovedMemberDoesNotBlockRecovery` fails 10 of 10 runs without it. |
+| The proposing leader sends that member nothing after the removal | Released in 0b00a3f. A successor that has not applied the removal stalls in the same way. |
+| Its log never raises the floor | The model loses an entry: a leader commits with it and a member that is then rolled back. |
+| And it acknowledges only committed entries from its removal on | The model has two leaders in a term: it holds the only trace of an election, and recoveries no longer ask it. |
+| And it becomes a learner first, whose report is required | The model finds no possible leader with 2 members: only the learner knows that the change is committed, and it refuses the shorter log. |
+| And pre-vote responses carry the commit index | The model finds a leader with its own demotion pending, which commits between two reports and then reports no log. |
+| **And a member that becomes a learner restarts the round of reports** | No violation. |
 
-One case remains. A successor that is elected before it has applied the removal may need that member to commit its first entry, so it
-withholds nothing. If only the removed member then keeps an entry and a voter reboots, the operator has to stop that member and declare it lost.
+The limit on acknowledgements applies only if an even number of voters remains. Otherwise every former majority holds a majority of the
+remaining voters, and the limit would stop a removal from 2 members. `TestRandomFaultsWithRemovals` found one more stall: a recovering
+member waited for its nonce from a quorum that included the leaving one.
+
+Checked once, with collectors as the fifth bound: 3,2,2,1,1 (22.6 M states), 4,1,2,1,1 (47.9 M), 3,2,1,1,0 (1.8 M), and
+3,1,3,1,1 with the demotion at index 2 (4.5 M). Removals from 5 members are covered only by the random tests.
