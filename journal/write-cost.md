@@ -40,3 +40,14 @@ scheduler. The views wait for memory and evaluate expressions; a join evaluates 
 
 Not built: one input stream for each builder instead of one for each view. Publishing is under a tenth of a replica's time, and views
 would then age each other.
+
+## Empty appends
+Raft follows each commit, and each heartbeat response, with an append that has no entries, and the member answers it. Under load the next
+proposal carries the same commit index. The leader now withholds such an append while later entries are uncommitted, except for one a
+tick. At 250 entries and 150 read indexes a second, on virtual time, the members sent 1,976 messages a second instead of 3,599.
+The Raft loop, its receivers and the delayed sends went from 16% to 11% of the members' profile (one run each). In cores that is
+inside the noise of a machine at load 60 to 95: 1.17-1.27 without and 0.94-1.38 with, beside 0.95-1.19 for 0b00a3f.
+
+The rest of that profile: executing transactions 15%, the log's writes and fsyncs 11%, applying to the store 11%, flushes 10%,
+publishing 10%, and the generator's 20 scrapes of `/metrics` a second 9%. On replicas, 60% of the time of fills is Pebble's `Get`. In
+these short runs that is probably first reads of rows over 256 bytes, which only a longer warm-up would remove.
