@@ -33,8 +33,9 @@ type subscription struct {
 	*Follower
 	cancel context.CancelFunc
 	// ended is closed after err is set.
-	ended chan struct{}
-	err   error
+	ended         chan struct{}
+	err           error
+	probeRequests chan struct{}
 
 	// These belong to the receiver.
 	conn     *wire.Conn
@@ -83,7 +84,7 @@ func (s *subscription) recordFrame(watermark freshness.Watermark, now clock.Time
 }
 
 func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node, request Request) *subscription {
-	s := &subscription{Follower: f, ended: make(chan struct{}), nextFrom: request.From}
+	s := &subscription{Follower: f, ended: make(chan struct{}), probeRequests: make(chan struct{}, 1), nextFrom: request.From}
 	ctx, s.cancel = context.WithCancel(ctx)
 	s.markBusy(silenceTimeout)
 	f.upstream.Store(&upstream)
@@ -131,6 +132,8 @@ func (s *subscription) sendDemands(ctx context.Context) {
 		case <-s.conn.Closed():
 			return
 		case <-changed:
+		case <-s.probeRequests:
+			_ = s.sendProbe(0) // A failure closes the connection.
 		}
 	}
 }

@@ -104,6 +104,10 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 		silence := state.reading.Sub(received.lastFrameAt)
 		state.watermark, state.isThrottled = received.watermark, received.isThrottled
 		state.isSilent = silence > stallTimeout || state.isThrottled
+		if silence > stallTimeout {
+			// A host that has rebooted resets the connection only when it receives something.
+			signal(s.subscription.probeRequests)
+		}
 		if silence > silenceTimeout {
 			s.failSubscription(fmt.Errorf("no frame for %v", silence.Round(time.Millisecond)))
 		} else {

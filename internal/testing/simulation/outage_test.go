@@ -67,3 +67,25 @@ func TestIdleClientReadsAfterCachesReboot(t *testing.T) {
 		readEveryShard()
 	})
 }
+
+// A rebooted host resets a connection only when its peer sends, and no other builder can replace this one.
+func TestStreamResumesAfterItsOnlyUpstreamReboots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shape := localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 1, Views: 1}
+		c, err := startCluster(plan{shape: shape, syncLatency: time.Millisecond, diskBytes: 1 << 40}, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		defer c.stop()
+		require.NoError(t, c.waitUntilReady())
+		builder := c.listRole(topology.RoleView)[0]
+		builder.process.terminate(true)
+		builder.waitForExit()
+		builder.process.host.Reboot()
+		builder.start()
+		for range 40 {
+			time.Sleep(100 * time.Millisecond)
+			status, err := c.fetchStatus(c.listRole(topology.RoleCache)[0])
+			require.NoError(t, err)
+			require.Less(t, *status.AgeMilliseconds, int64(1500))
+		}
+	})
+}
