@@ -21,11 +21,11 @@ import (
 )
 
 var (
-	seedFlag      = flag.Uint64("seed", 1, "first seed of the faults and the requests; an even one has two shards")
-	seedCountFlag = flag.Uint64("seed-count", 1, "number of consecutive seeds, each with a new cluster")
+	seedFlag      = flag.Uint64("seed", 1, "first seed of the faults and the requests; it also selects the numbers of shards and gateways")
+	seedCountFlag = flag.Uint64("seed-count", 2, "number of consecutive seeds, each with a new cluster")
 	durationFlag  = flag.Duration("duration", time.Second, "time after which a seed starts no further episode of faults")
 	pauseFlag     = flag.Duration("pause", 10*time.Millisecond, "mean pause between the requests of each of the 26 sessions")
-	cachesFlag    = flag.Int("caches", 2, "caches of each shard in each region; a region with 10 has bypass relays")
+	cachesFlag    = flag.Int("caches", 2, "caches of each shard in each region")
 	directoryFlag = flag.String("dir", "", "directory in which each seed's cluster and logs are kept")
 	binaryFlag    = flag.String("binary", "", "absolute path of the executable to check; the default builds it")
 )
@@ -42,7 +42,7 @@ func TestPromises(t *testing.T) {
 				require.NoError(t, os.MkdirAll(directory, 0o700))
 			}
 			random := rand.New(rand.NewPCG(seed, 0))
-			c := startCluster(t, binary, directory, makeRandomConfig(random, false), int(2-seed%2))
+			c := startCluster(t, binary, directory, makeRandomConfig(random, false), []int{3, 1, 2}[seed%3], []int{2, 0, 2, 1}[seed%4])
 			r := recordRun(c, random)
 			resolveTransactions(c, r)
 			c.checkLogsForCrashes()
@@ -67,7 +67,7 @@ func recordRun(c *cluster, random *rand.Rand) *record {
 		clients.Go(func() { r.recordArrivals(ctx, member) })
 	}
 	startShopper := func(run func(*shopper)) {
-		s := &shopper{record: r, random: rand.New(rand.NewPCG(random.Uint64(), 0)), caches: c.caches}
+		s := &shopper{record: r, random: rand.New(rand.NewPCG(random.Uint64(), 0)), caches: c.caches, impossibleFloorShare: 0.003}
 		s.resetFloors()
 		clients.Go(func() { run(s) })
 	}
@@ -100,9 +100,9 @@ func recordRun(c *cluster, random *rand.Rand) *record {
 
 // resolveTransactions reads every marker from the source's disks alone, and records a last read of every key.
 func resolveTransactions(c *cluster, r *record) {
-	c.injectFault("kill source,replica,view,cache")
+	c.injectFault("kill %s", strings.Join(c.listRoles(), ","))
 	c.injectFault("restart source")
-	c.injectFault("restart replica,view,cache --wipe")
+	c.injectFault("restart %s --wipe", strings.Join(c.listRoles()[1:], ","))
 	session := c.dialClients(0)[0].NewSession()
 	var barrier uint64
 	waitUntil(c.t, "a commit succeeded after the restart", func() bool {
@@ -124,7 +124,7 @@ func resolveTransactions(c *cluster, r *record) {
 	versions := map[string]uint64{}
 	for batch := range slices.Chunk(slices.Collect(maps.Keys(keys)), 1000) {
 		waitUntil(c.t, "the final state was read", func() bool {
-			start := readClock()
+			start, request := readClock(), int(lastID.Add(1))
 			results, err := session.GetMany(c.t.Context(), batch)
 			require.NoError(c.t, err)
 			var refusedKeys []string
@@ -133,7 +133,7 @@ func resolveTransactions(c *cluster, r *record) {
 					refusedKeys = append(refusedKeys, batch[i])
 					continue
 				}
-				answer := read{interval: interval{start, readClock()}, interfaceName: interfaceGo, key: batch[i], floor: barrier}
+				answer := read{interval: interval{start, readClock()}, interfaceName: interfaceGo, key: batch[i], floor: barrier, request: request}
 				answer.setGoResult(&result)
 				r.reads = append(r.reads, answer)
 			}
@@ -150,13 +150,18 @@ func reportVerdict(t *testing.T, r *record, result verdict) {
 	counts := map[string]int{"stalls of the recorder": len(r.stalls)}
 	for i := range r.reads {
 		counts["keys "+r.reads[i].interfaceName+" "+r.reads[i].status]++
+		if code := r.reads[i].refusalCode; code != "" {
+			counts["refusals "+code]++
+		}
 		if r.reads[i].cacheLifetime > 0 {
 			counts["keys http with s-maxage"]++
 		}
 	}
 	for _, transaction := range r.transactions {
 		for _, a := range transaction.attempts {
-			counts["commits "+string(a.outcome)]++
+			if counts["commits "+string(a.outcome)]++; a.sentAt != 0 && a.end-a.sentAt > maxReplyTime {
+				counts["commits held by a paused cache, "+string(a.outcome)]++
+			}
 		}
 	}
 	for _, arrival := range r.arrivals {

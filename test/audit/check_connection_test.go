@@ -78,15 +78,8 @@ func findLaterWrite(commands []*command, answer *read) uint64 {
 func (c *checker) checkPlainAnswer(answer *read, floor, laterWriteIndex uint64) uint64 {
 	futureIndex, budget := c.findFutureIndex(answer.end), c.findBudget(answer)
 	states := c.getTimeline(answer.key)
-	findIndex := func(lowestIndex uint64) (index uint64, isFound bool) {
-		for _, s := range states[states.findPosition(lowestIndex):] {
-			if s.index >= futureIndex {
-				break
-			} else if s.digest == answer.digest {
-				return max(s.index, lowestIndex), true
-			}
-		}
-		return 0, false
+	findIndex := func(lowestIndex uint64) (uint64, bool) {
+		return states.findIndex(answer.digest, lowestIndex, futureIndex)
 	}
 	freshIndex := c.findAcknowledgedIndex(answer.start - budget)
 	_, isFresh := findIndex(freshIndex)

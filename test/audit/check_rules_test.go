@@ -21,7 +21,7 @@ func makeValidRecord() *record {
 	for i, at := range []instant{time.Second, 5 * time.Second, 20 * time.Second} {
 		index := uint64(10 * (i + 1))
 		r.transactions = append(r.transactions, &transaction{
-			writes: []write{{exampleKey, encodeJSON(index)}}, index: index, attempts: []attempt{{interval{at - time.Millisecond, at}, outcomeCommitted, index}},
+			writes: []write{{exampleKey, encodeJSON(index)}}, index: index, attempts: []attempt{{interval{at - time.Millisecond, at}, outcomeCommitted, index, at}},
 		})
 	}
 	const start = 10 * time.Second
@@ -29,7 +29,9 @@ func makeValidRecord() *record {
 		interval: interval{start, start + time.Millisecond}, interfaceName: interfaceFGet, node: "cache", key: exampleKey, measuredAfter: start, deliveredAfter: start,
 		status: statusFresh, digest: computeDigest(exampleKey, "20"), version: 20, asOf: 25, age: time.Second, ttl: 2 * time.Second,
 	}
-	r.reads = []read{answer, answer, answer, answer}
+	for answer.request = range 4 {
+		r.reads = append(r.reads, answer)
+	}
 	r.reads[1].key, r.reads[1].digest = exampleCard, computeDigest(exampleCard, `{"stock":null,"stock_version":0,"price":20,"price_version":20}`)
 	for i := 2; i < 4; i++ {
 		r.reads[i].interfaceName, r.reads[i].connection, r.reads[i].sequence = interfacePlain, 1, i
@@ -44,7 +46,8 @@ func returnFirstValue(answer *read) {
 
 // acknowledgeSecondWriteAt moves the second write, so that the first value stays within the budget for longer.
 func acknowledgeSecondWriteAt(r *record, at instant) {
-	r.transactions[1].attempts[0].interval = interval{at - time.Millisecond, at}
+	moved := &r.transactions[1].attempts[0]
+	moved.interval, moved.sentAt = interval{at - time.Millisecond, at}, at
 }
 
 func deliverLate(r *record) {
@@ -95,6 +98,23 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 		{"expired on delivery", []string{ruleLastHop}, deliverLate},
 		{"expired on delivery from a paused cache", nil, func(r *record) { deliverLate(r); r.recordPause("cache", r.reads[0].interval) }},
 		{"cap exceeded", []string{ruleCap}, func(r *record) { r.arrivals[1].end = time.Second }},
+		{"two tables at two as-ofs", nil, func(r *record) { r.reads[1].request, r.reads[1].asOf = 0, 26 }},
+		{"snapshot at two as-ofs", []string{ruleSnapshot}, func(r *record) {
+			r.reads[1].request, r.reads[1].asOf, r.reads[0].isSnapshot, r.reads[1].isSnapshot = 0, 26, true, true
+		}},
+		{"table at two as-ofs", []string{ruleSnapshot}, func(r *record) { r.reads[1] = r.reads[0]; r.reads[1].asOf = 26 }},
+		{"MGET with half of a transaction", []string{rulePlainSnapshot}, func(r *record) {
+			acknowledgeSecondWriteAt(r, 9900*time.Millisecond)
+			r.transactions[1].writes = append(r.transactions[1].writes, write{"marker:a", "1"})
+			r.reads[3] = r.reads[2]
+			r.reads[3].key, r.reads[3].digest = "marker:a", 0
+		}},
+		{"refusal without a code", []string{ruleRefusalCode}, func(r *record) { r.reads[0].status = statusRefused; r.reads[0].setRefusal("too old") }},
+		{"real floor called invalid", []string{ruleRefusalCode}, func(r *record) { r.reads[0].status = statusRefused; r.reads[0].setRefusal("invalid_floor") }},
+		{"late write", []string{ruleLateWrite}, func(r *record) {
+			late := &r.transactions[2].attempts[0]
+			late.start, late.sentAt = 2*time.Second, 2*time.Second
+		}},
 		{"late reply", []string{ruleReplyTime}, func(r *record) { r.exchanges = []exchange{{interval{0, 4 * time.Second}, "cache"}} }},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -19,6 +19,10 @@ const (
 	ruleAge            = "P4 an age is an upper bound"
 	ruleLabel          = "P4 status, age, ttl and s-maxage agree with the path's limits"
 	ruleCap            = "P5 escalations stay within max_rate"
+	ruleSnapshot       = "P6 the keys of a table, or of a snapshot, have one as-of"
+	rulePlainSnapshot  = "P6 the values of an MGET or a MULTI were one state"
+	ruleRefusalCode    = "a refusal has a documented code that can be true"
+	ruleLateWrite      = "a write takes its position within 2 s of reaching the cache's host, or never"
 	ruleValue          = "a value and its version are the state at its as-of"
 	ruleFutureRead     = "an as-of precedes the transactions that start later"
 	rulePhantomWrite   = "a conflict or an unavailable transaction writes nothing"
@@ -28,6 +32,8 @@ const (
 	ruleMalformedReply = "a reply has the documented shape"
 
 	maxReplyTime = 3 * time.Second
+	// maxOrderingDelay includes the injected drift of 1,000 ppm.
+	maxOrderingDelay = 2002 * time.Millisecond
 	// localCacheDelay is how long a Go client's local cache may keep a budget that has been tightened.
 	localCacheDelay = 2 * time.Second
 )
@@ -58,8 +64,11 @@ func checkRecord(r *record) verdict {
 	for i := range r.reads {
 		if answer := &r.reads[i]; answer.status != statusRefused && answer.interfaceName != interfacePlain {
 			c.checkAnswer(answer)
+		} else if answer.refusalCode != "" {
+			c.checkRefusal(answer)
 		}
 	}
+	c.checkSnapshots()
 	c.checkConnections()
 	c.checkCap()
 	for _, e := range r.exchanges {
@@ -158,11 +167,29 @@ func (c *checker) checkTransactions() {
 		if t.index != 0 {
 			c.applyRule(ruleCommitOrder, !usedIndexes[t.index] && t.index > c.findAcknowledgedIndex(t.attempts[0].start), t)
 			usedIndexes[t.index] = true
+			c.checkOrderingDelay(t)
 			if len(t.conditions) > 0 {
 				c.applyRule(ruleCondition, c.holdThroughout(t.conditions, t.index-1, t.index-1), t)
 			}
 		}
 	}
+}
+
+// checkOrderingDelay requires that t precedes every transaction that was first sent after the deadline of t's last attempt.
+func (c *checker) checkOrderingDelay(t *transaction) {
+	if sentAt := t.attempts[len(t.attempts)-1].sentAt; sentAt != 0 {
+		// net/http reports a request as written just before it flushes it.
+		c.applyTimingRule(ruleLateWrite, t.index < c.findFutureIndex(sentAt+maxOrderingDelay), "", interval{sentAt, sentAt + stallThreshold}, t)
+	}
+}
+
+// checkRefusal accepts neither row_failed, too_large nor unauthorized, for which the workload gives no cause.
+func (c *checker) checkRefusal(answer *read) {
+	codes := []string{"unavailable", "budget_exceeded", "floor_not_reached", "no_snapshot", "no_token", "overloaded", "deadline_exceeded"}
+	if answer.floor == impossibleFloor {
+		codes = append(codes, "invalid_floor")
+	}
+	c.applyRule(ruleRefusalCode, slices.Contains(codes, answer.refusalCode), answer, answer.refusalCode)
 }
 
 func (c *checker) holdThroughout(conditions []condition, firstIndex, lastIndex uint64) bool {

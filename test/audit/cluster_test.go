@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -62,12 +63,13 @@ func waitUntil(t *testing.T, description string, isDone func() bool) {
 	}
 }
 
-func startCluster(t *testing.T, binary, directory, configuration string, shardCount int) *cluster {
+func startCluster(t *testing.T, binary, directory, configuration string, shardCount, gatewayCount int) *cluster {
 	c := &cluster{t: t, binary: binary, directory: filepath.Join(directory, "cluster")}
 	configFile := filepath.Join(directory, "start.yaml")
 	require.NoError(t, os.WriteFile(configFile, []byte(configuration), 0o600))
 	supervisor := exec.CommandContext(context.Background(), binary, "cluster", "up", "--dir", c.directory, "--config", configFile,
-		"--base-port", "0", "--faults", "--regions", "2", "--shards", strconv.Itoa(shardCount), "--caches", strconv.Itoa(*cachesFlag))
+		"--base-port", "0", "--faults", "--regions", "2", "--shards", strconv.Itoa(shardCount), "--caches", strconv.Itoa(*cachesFlag),
+		"--gateways", strconv.Itoa(gatewayCount))
 	var output strings.Builder
 	supervisor.Stdout, supervisor.Stderr = &output, &output
 	require.NoError(t, supervisor.Start())
@@ -98,6 +100,11 @@ func (c *cluster) selectNodes(selector string) (nodes []node) {
 		}
 	}
 	return nodes
+}
+
+// listRoles returns the roles that the cluster has, the source first.
+func (c *cluster) listRoles() []string {
+	return slices.DeleteFunc([]string{"source", "replica", "view", "cache", "gateway"}, func(role string) bool { return len(c.selectNodes(role)) == 0 })
 }
 
 func (c *cluster) runCommand(arguments ...string) error {

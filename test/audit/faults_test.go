@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -55,7 +57,7 @@ func (s *schedule) runEpisodes(duration time.Duration) {
 		var faults sync.WaitGroup
 		for range 2 + s.random.IntN(3) {
 			if len(remaining) == 0 {
-				remaining = s.listFaults()
+				remaining = append(s.listFaults(), s.listGatewayFaults()...)
 				s.random.Shuffle(len(remaining), func(i, j int) { remaining[i], remaining[j] = remaining[j], remaining[i] })
 			}
 			next, random := remaining[0], rand.New(rand.NewPCG(s.random.Uint64(), 0))
@@ -123,7 +125,7 @@ func (s *schedule) listFaults() []fault {
 			hold()
 		},
 		func(random *rand.Rand, hold func()) {
-			for _, role := range []string{"source", "replica", "view", "cache"} {
+			for _, role := range s.listRoles() {
 				s.injectFault("clock %s --offset=%s --drift-ppm=%d --slew-ppm=%d", pick(random, role, pick(random, s.selectNodes(role)...).Name),
 					pick(random, "1h", "-1h", "300ms", "-300ms"), pick(random, -1000, 1000), pick(random, 0, -100000, 100000))
 			}
@@ -131,6 +133,55 @@ func (s *schedule) listFaults() []fault {
 		},
 		func(random *rand.Rand, hold func()) {
 			s.injectFault("full-disk %s", pick(random, s.nodes...).Name)
+			hold()
+		},
+	}
+}
+
+func (s *schedule) listGatewayFaults() []fault {
+	gateways := s.selectNodes("gateway")
+	if len(gateways) == 0 {
+		return nil
+	}
+	// pickGateways returns one gateway, those of a region, or all.
+	pickGateways := func(random *rand.Rand) string {
+		selected := pick(random, gateways...)
+		var names []string
+		for _, n := range gateways {
+			if n.Region == selected.Region {
+				names = append(names, n.Name)
+			}
+		}
+		return pick(random, selected.Name, strings.Join(names, ","), "gateway")
+	}
+	return []fault{
+		func(random *rand.Rand, hold func()) {
+			s.injectFault("lag gateway %v", pickDuration(random, time.Second, 6*time.Second))
+			hold()
+			hold()
+		},
+		// No cache leaves a gateway for so short a lag, so the shards of one batch have different positions.
+		func(random *rand.Rand, hold func()) {
+			s.injectFault("lag %s %v", pick(random, gateways...).Name, pickDuration(random, 30*time.Millisecond, 300*time.Millisecond))
+			hold()
+			hold()
+		},
+		func(random *rand.Rand, hold func()) {
+			s.pauseNodes(pick(random, "gateway", pick(random, gateways...).Name), hold)
+		},
+		func(random *rand.Rand, hold func()) {
+			selector := pickGateways(random)
+			s.injectFault("kill %s", selector)
+			hold()
+			s.restartNodes(selector)
+		},
+		func(random *rand.Rand, hold func()) {
+			s.injectFault("partition %s", pickGateways(random))
+			hold()
+		},
+		func(random *rand.Rand, hold func()) {
+			link := fmt.Sprintf(pick(random, "cache %s", "%s cache", "source %s", "%s source"), pickGateways(random))
+			s.injectFault("delay %s %v --jitter 100ms", link, pickDuration(random, 100*time.Millisecond, 3*time.Second))
 			hold()
 		},
 	}

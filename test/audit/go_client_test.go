@@ -41,13 +41,25 @@ func (g *goClient) sendRead(keyCount int) {
 	if reads[0].budget > 0 {
 		options = append(options, freshpath.WithBudget(reads[0].budget))
 	}
+	if reads[0].isSnapshot {
+		options = append(options, freshpath.WithSnapshot())
+	}
+	session := g.session
+	if reads[0].floor == impossibleFloor {
+		session = pick(g.random, g.clients...).NewSession()
+		for name, floor := range g.selectReadFloors(reads) {
+			if err := session.RaiseFloor(name, floor); err != nil {
+				g.reportMalformed("RaiseFloor: %v", err)
+			}
+		}
+	}
 	var results []freshpath.Result
 	var err error
 	start := readClock()
 	if g.isDrawn(0.5) {
-		results, err = g.session.GetMany(context.Background(), keys, options...)
+		results, err = session.GetMany(context.Background(), keys, options...)
 	} else {
-		results, err = g.session.GetManyInto(context.Background(), &g.buffer, keys, options...)
+		results, err = session.GetManyInto(context.Background(), &g.buffer, keys, options...)
 	}
 	returnedAt := readClock()
 	if err != nil {
@@ -56,8 +68,11 @@ func (g *goClient) sendRead(keyCount int) {
 	for i, result := range results {
 		answer := &reads[i]
 		if result.Err != nil {
-			if !errors.Is(result.Err, freshpath.ErrStale) || result.Found || result.AsOf != 0 {
+			refusal, isTyped := errors.AsType[*freshpath.RefusalError](result.Err)
+			if !isTyped || !errors.Is(result.Err, freshpath.ErrStale) || result.Found || result.AsOf != 0 {
 				g.reportMalformed("refusal=%+v", result)
+			} else {
+				answer.setRefusal(string(refusal.Code))
 			}
 			continue
 		}
@@ -108,7 +123,7 @@ func (g *goClient) sendCommit(t *transaction) {
 	case !errors.Is(err, freshpath.ErrUnknownOutcome):
 		g.reportMalformed("Commit: %v", err)
 	}
-	g.recordAttempt(t, start, result, index)
+	g.recordAttempt(t, start, 0, result, index)
 }
 
 // delayedSocket sometimes holds a reply that the cache has already sent.

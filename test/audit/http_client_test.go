@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,11 +28,16 @@ type httpReply struct {
 	statusCode int
 	header     http.Header
 	body       []byte
+	// sentAt is zero unless the request was written.
+	sentAt instant
 }
 
 // sendHTTP returns a zero statusCode if no whole reply arrived.
-func sendHTTP(method string, cache node, target, body string) httpReply {
-	request, _ := http.NewRequestWithContext(context.Background(), method, "http://"+cache.HTTPAddress+target, strings.NewReader(body))
+func sendHTTP(method string, cache node, target, body string) (reply httpReply) {
+	var sentAt atomic.Int64
+	defer func() { reply.sentAt = instant(sentAt.Load()) }()
+	ctx := httptrace.WithClientTrace(context.Background(), &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { sentAt.Store(int64(readClock())) }})
+	request, _ := http.NewRequestWithContext(ctx, method, "http://"+cache.HTTPAddress+target, strings.NewReader(body))
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return httpReply{}
@@ -40,7 +47,19 @@ func sendHTTP(method string, cache node, target, body string) httpReply {
 	if err != nil {
 		return httpReply{}
 	}
-	return httpReply{response.StatusCode, response.Header, content}
+	return httpReply{statusCode: response.StatusCode, header: response.Header, body: content}
+}
+
+// decodeRefusal reports whether r refuses the whole request.
+func (r httpReply) decodeRefusal(answer *read) bool {
+	var document struct {
+		RefusalCode string `json:"refusal_code"`
+	}
+	if r.statusCode != http.StatusServiceUnavailable || r.header.Get("Retry-After") == "" || json.Unmarshal(r.body, &document) != nil {
+		return false
+	}
+	answer.setRefusal(document.RefusalCode)
+	return true
 }
 
 func (webClient) startSession() {}
@@ -62,7 +81,7 @@ func (w webClient) readKey(cache node, answer *read) {
 		target += fmt.Sprintf("&budget_ms=%d", answer.budget.Milliseconds())
 	}
 	reply := sendHTTP(http.MethodGet, cache, target, "")
-	if reply.statusCode == 0 || reply.statusCode == http.StatusServiceUnavailable && reply.header.Get("Retry-After") != "" {
+	if reply.statusCode == 0 || reply.decodeRefusal(answer) {
 		return
 	}
 	isWellFormed := reply.statusCode == http.StatusOK || reply.statusCode == http.StatusNotFound
@@ -90,17 +109,21 @@ func (w webClient) readBatch(cache node, reads []read) {
 	for i := range reads {
 		keys[i] = reads[i].key
 	}
-	request := map[string]any{"keys": keys, "floors": w.readFloors, "wrote": w.writeFloors}
+	request := map[string]any{"keys": keys, "floors": w.selectReadFloors(reads), "wrote": w.writeFloors}
+	if reads[0].isSnapshot {
+		request["snapshot"] = true
+	}
 	if reads[0].budget > 0 {
 		request["budget_ms"] = reads[0].budget.Milliseconds()
 	}
 	reply := sendHTTP(http.MethodPost, cache, "/v1/read", encodeJSON(request))
-	if reply.statusCode == 0 || reply.statusCode == http.StatusServiceUnavailable {
+	if reply.statusCode == 0 || reply.decodeRefusal(&reads[0]) {
 		return
 	}
 	var document struct {
 		Results []struct {
 			Status, Value string
+			RefusalCode   string `json:"refusal_code"`
 			Found         bool
 			Version       uint64
 			AsOf          uint64 `json:"as_of"`
@@ -115,6 +138,9 @@ func (w webClient) readBatch(cache node, reads []read) {
 	for i, result := range document.Results {
 		answer := &reads[i]
 		answer.status, answer.version, answer.asOf = result.Status, result.Version, result.AsOf
+		if result.Status == statusRefused {
+			answer.setRefusal(result.RefusalCode)
+		}
 		if answer.age, answer.ttl = time.Duration(result.Age)*time.Millisecond, time.Duration(result.TTL)*time.Millisecond; result.Found {
 			answer.digest = computeDigest(answer.key, result.Value)
 		}
@@ -146,5 +172,5 @@ func (w webClient) sendCommit(t *transaction) {
 	if result == "" {
 		w.reportMalformed("POST /v1/commit: status=%d body=%.200s", reply.statusCode, reply.body)
 	}
-	w.recordAttempt(t, start, cmp.Or(result, outcomeUnknown), document.CommitIndex)
+	w.recordAttempt(t, start, reply.sentAt, cmp.Or(result, outcomeUnknown), document.CommitIndex)
 }

@@ -20,6 +20,18 @@ func (t timeline) findPosition(index uint64) int {
 	return sort.Search(len(t), func(i int) bool { return t[i].index > index }) - 1
 }
 
+// findIndex returns the lowest index, from lowestIndex on, whose state has digest and began before endIndex.
+func (t timeline) findIndex(digest, lowestIndex, endIndex uint64) (index uint64, isFound bool) {
+	for _, s := range t[t.findPosition(lowestIndex):] {
+		if s.index >= endIndex {
+			break
+		} else if s.digest == digest {
+			return max(s.index, lowestIndex), true
+		}
+	}
+	return 0, false
+}
+
 func (s state) getVersion() uint64 {
 	if s.digest == 0 {
 		return 0

@@ -1,7 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"context"
+	"strings"
 	"sync"
 	"time"
 )
@@ -45,8 +47,13 @@ type read struct {
 	budget time.Duration
 	// connection identifies a Redis connection, and sequence the command on it.
 	connection, sequence int
+	// request is equal for the keys of one request. isSnapshot says that it asks for one as-of over all tables.
+	request    int
+	isSnapshot bool
 
 	status string
+	// refusalCode is empty unless a reply has refused the key.
+	refusalCode string
 	// digest is zero for an absent key.
 	digest        uint64
 	version, asOf uint64
@@ -55,6 +62,12 @@ type read struct {
 	cacheLifetime time.Duration
 	// The age was true at or after measuredAfter, and the caller got the answer at or after deliveredAfter.
 	measuredAfter, deliveredAfter instant
+}
+
+// setRefusal takes the code from the first word of reason.
+func (r *read) setRefusal(reason string) {
+	code, _, _ := strings.Cut(reason, " ")
+	r.refusalCode = cmp.Or(code, "missing")
 }
 
 type outcome string
@@ -71,6 +84,8 @@ type attempt struct {
 	interval
 	outcome outcome
 	index   uint64
+	// sentAt is when the whole request had reached the cache's host, or zero if that is unknown.
+	sentAt instant
 }
 
 // write sets key to value, or deletes it if value is empty.

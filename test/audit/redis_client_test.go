@@ -11,11 +11,13 @@ const maxPipelineDepth = 12
 
 // redisCommand is a read or a write in a pipeline.
 type redisCommand struct {
+	// preamble holds MULTI and the commands that it queues, if arguments is EXEC.
+	preamble    [][]string
 	arguments   []string
 	reads       []read
 	transaction *transaction
-	// isExpired says that this attempt must write nothing, whatever its reply.
-	isExpired bool
+	// isInvalid marks an attempt that has expired or reuses a request ID. It must get an error and write nothing.
+	isInvalid bool
 }
 
 // runPipelines sends pipelines until ctx ends. The session of FGET and FMGET outlives its connections.
@@ -54,7 +56,11 @@ func (s *shopper) makeCommand(nodeName string, writeShare float64, isSlow bool) 
 		return s.makeReadCommand(s.makeReads(interfaceSlow, nodeName, 200))
 	case s.isDrawn(writeShare / 20):
 		command := makeCommitCommand(s.makeTransaction(1, false))
-		command.arguments, command.isExpired = append(command.arguments, "EXPIRES", "0:0"), true
+		command.arguments, command.isInvalid = append(command.arguments, "EXPIRES", "0:0"), true
+		return command
+	case s.lastCommit != nil && s.lastCommit.hasRecentID() && s.isDrawn(writeShare/20):
+		command := makeCommitCommand(s.makeTransaction(1, false))
+		command.arguments[2], command.isInvalid = s.lastCommit.marker, true
 		return command
 	case s.isDrawn(writeShare / 2):
 		return makeCommitCommand(s.makeTransaction(min(keyCount, 4), false))
@@ -74,7 +80,7 @@ func (s *shopper) makeReadCommand(reads []read) redisCommand {
 	for _, r := range reads {
 		keys = append(keys, r.key)
 	}
-	for name, index := range s.readFloors {
+	for name, index := range s.selectReadFloors(reads) {
 		floors = append(floors, "FLOOR", name, fmt.Sprint(index))
 	}
 	for table, index := range s.writeFloors {
@@ -84,12 +90,21 @@ func (s *shopper) makeReadCommand(reads []read) redisCommand {
 	switch isPlain := reads[0].interfaceName == interfacePlain; {
 	case isPlain && len(keys) == 1:
 		arguments = []string{"GET", keys[0]}
+	case isPlain && s.isDrawn(0.2):
+		command := redisCommand{preamble: [][]string{{"MULTI"}}, arguments: []string{"EXEC"}, reads: reads}
+		for _, key := range keys {
+			command.preamble = append(command.preamble, []string{"GET", key})
+		}
+		return command
 	case isPlain:
 		arguments = append([]string{"MGET"}, keys...)
 	case len(keys) == 1:
 		arguments = []string{"FGET", keys[0], "AFTER", fmt.Sprint(reads[0].floor)}
 	default:
 		arguments = append(append([]string{"FMGET", fmt.Sprint(len(keys))}, keys...), floors...)
+		if reads[0].isSnapshot {
+			arguments = append(arguments, "SNAPSHOT")
+		}
 	}
 	if reads[0].budget > 0 {
 		arguments = append(arguments, "BUDGET", fmt.Sprint(reads[0].budget.Milliseconds()))
@@ -117,17 +132,24 @@ func makeCommitCommand(t *transaction) redisCommand {
 func (s *shopper) exchangeCommands(connection *redisConnection, commands []redisCommand, isSlow bool) (transactions []*transaction, err error) {
 	var arguments [][]string
 	for _, command := range commands {
-		arguments = append(arguments, command.arguments)
+		arguments = append(append(arguments, command.preamble...), command.arguments)
 	}
 	if isSlow {
 		_ = connection.socket.SetReadBuffer(64 << 10)
 	}
 	start := readClock()
-	if err = connection.sendCommands(arguments...); isSlow {
+	var sentAt instant
+	if err = connection.sendCommands(arguments...); err == nil {
+		sentAt = readClock()
+	}
+	if isSlow {
 		time.Sleep(pickDuration(s.random, 0, 2500*time.Millisecond))
 	}
 	for _, command := range commands {
 		var reply any
+		for i := 0; i < len(command.preamble) && err == nil; i++ {
+			_, err = connection.readReply()
+		}
 		if connection.sequence++; err == nil {
 			if reply, err = connection.readReply(); !isSlow {
 				appendLocked(s.record, &s.exchanges, exchange{interval{start, readClock()}, connection.cache.Name})
@@ -136,9 +158,9 @@ func (s *shopper) exchangeCommands(connection *redisConnection, commands []redis
 		if err != nil {
 			reply = errorReply("UNKNOWN " + err.Error())
 		}
-		if command.isExpired {
+		if command.isInvalid {
 			if _, isError := reply.(errorReply); !isError {
-				s.reportMalformed("reply=%v to an expired write", reply)
+				s.reportMalformed("reply=%v to an invalid write", reply)
 			}
 			reply = errorReply("UNAVAILABLE")
 		}
@@ -146,7 +168,7 @@ func (s *shopper) exchangeCommands(connection *redisConnection, commands []redis
 			if transactions = append(transactions, t); len(t.attempts) == 0 {
 				t.connection, t.sequence = connection.id, connection.sequence
 			}
-			s.recordCommitReply(t, start, reply)
+			s.recordCommitReply(t, start, sentAt, reply)
 		} else if err == nil {
 			s.decodeAnswers(connection, command, reply)
 			s.recordReads(command.reads, start)
@@ -155,7 +177,7 @@ func (s *shopper) exchangeCommands(connection *redisConnection, commands []redis
 	return transactions, err
 }
 
-func (s *shopper) recordCommitReply(t *transaction, start instant, reply any) {
+func (s *shopper) recordCommitReply(t *transaction, start, sentAt instant, reply any) {
 	index, _ := reply.(uint64)
 	message, _ := reply.(errorReply)
 	result := outcomeUnknown
@@ -169,13 +191,14 @@ func (s *shopper) recordCommitReply(t *transaction, start instant, reply any) {
 	case code != "UNKNOWN":
 		s.reportMalformed("reply=%v to a write", reply)
 	}
-	s.recordAttempt(t, start, result, index)
+	s.recordAttempt(t, start, sentAt, result, index)
 }
 
 func (s *shopper) decodeAnswers(connection *redisConnection, command redisCommand, reply any) {
 	isPlain := command.reads[0].interfaceName == interfacePlain
 	message, isError := reply.(errorReply)
-	if isPlain && strings.HasPrefix(string(message), "STALE") {
+	if reason, isRefusal := strings.CutPrefix(string(message), "STALE "); isPlain && isRefusal {
+		command.reads[0].setRefusal(reason)
 		return
 	}
 	elements, _ := reply.([]any)
@@ -189,7 +212,9 @@ func (s *shopper) decodeAnswers(connection *redisConnection, command redisComman
 	for i, element := range elements {
 		answer := &command.reads[i]
 		answer.connection, answer.sequence, answer.deliveredAfter = connection.id, connection.sequence, connection.arrivedAfter
-		if isPlain {
+		if message, isError := element.(errorReply); isError && command.preamble != nil {
+			answer.setRefusal(strings.TrimPrefix(string(message), "STALE "))
+		} else if isPlain {
 			answer.status = statusFresh
 			if value, isFound := element.(string); isFound {
 				answer.digest = computeDigest(answer.key, value)
@@ -215,6 +240,7 @@ func decodeResult(element any, answer *read) bool {
 	}
 	value, isFound := fields[1].(string)
 	if fields[0] != statusFresh && fields[0] != statusDegraded {
+		answer.setRefusal(value)
 		return fields[0] == statusRefused && value != "" && numbers == [4]uint64{}
 	}
 	answer.status, answer.version, answer.asOf = fields[0].(string), numbers[0], numbers[1]

@@ -15,9 +15,11 @@ const (
 	requestTimeout = 8 * time.Second
 	// largePaddingBytes exceeds the size from which a Redis reply sends a value without a copy.
 	largePaddingBytes = 9 << 10
+	// impossibleFloor exceeds every commit index, as the floor of an edited session token can.
+	impossibleFloor = 1 << 62
 )
 
-// lastID numbers the transactions and the connections.
+// lastID numbers the transactions, the reads and the connections.
 var lastID atomic.Int64
 
 // shopper generates the requests of one session at a time, and tracks its floors.
@@ -25,6 +27,8 @@ type shopper struct {
 	*record
 	random *rand.Rand
 	caches []node
+	// impossibleFloorShare is the probability that a read has impossibleFloor.
+	impossibleFloorShare float64
 	// floors, by path, is what the checker requires. A batch read sends only readFloors, by path, and
 	// writeFloors, by table, from which the cache must derive it.
 	floors, readFloors, writeFloors map[string]uint64
@@ -32,6 +36,8 @@ type shopper struct {
 	seen condition
 	// recentKey is the last key that was written.
 	recentKey string
+	// lastCommit is the last acknowledged transaction whose request ID is its marker.
+	lastCommit *transaction
 }
 
 // pickSkewed returns a number below count, and 0 most often.
@@ -66,14 +72,34 @@ func (s *shopper) makeReads(interfaceName, nodeName string, keyCount int) []read
 	if interfaceName != interfacePlain && s.isDrawn(0.2) {
 		budget = pickDuration(s.random, 40*time.Millisecond, 4*time.Second)
 	}
+	request, hasOptions := int(lastID.Add(1)), interfaceName != interfacePlain
+	isSnapshot := hasOptions && s.isDrawn(0.3)
 	for i := range reads {
 		key := s.pickKey(tables...)
 		if s.recentKey != "" && s.isDrawn(0.1) {
 			key = s.recentKey
 		}
 		reads[i] = read{interfaceName: interfaceName, node: nodeName, key: key, floor: s.floors[findPath(key).name], budget: budget, status: statusRefused}
+		reads[i].request, reads[i].isSnapshot = request, isSnapshot
+	}
+	if hasOptions && s.isDrawn(s.impossibleFloorShare) {
+		for i := range reads {
+			reads[i].floor = impossibleFloor
+		}
 	}
 	return reads
+}
+
+// selectReadFloors returns the floors, by path, that the request of reads sends.
+func (s *shopper) selectReadFloors(reads []read) map[string]uint64 {
+	if reads[0].floor != impossibleFloor {
+		return s.readFloors
+	}
+	floors := map[string]uint64{}
+	for _, p := range paths {
+		floors[p.name] = impossibleFloor
+	}
+	return floors
 }
 
 // recordReads completes and records the reads of a request that was sent at start and has just ended.
@@ -129,8 +155,11 @@ func (s *shopper) makeTransaction(keyCount int, isPlain bool) *transaction {
 	return t
 }
 
-func (s *shopper) recordAttempt(t *transaction, start instant, result outcome, index uint64) {
-	t.attempts = append(t.attempts, attempt{interval{start, readClock()}, result, index})
+func (s *shopper) recordAttempt(t *transaction, start, sentAt instant, result outcome, index uint64) {
+	t.attempts = append(t.attempts, attempt{interval{start, readClock()}, result, index, sentAt})
+	if result == outcomeCommitted && !t.hasGeneratedID {
+		s.lastCommit = t
+	}
 	for _, name := range listAffectedPaths(t.writes) {
 		raiseFloor(s.floors, name, index)
 	}
@@ -139,10 +168,13 @@ func (s *shopper) recordAttempt(t *transaction, start instant, result outcome, i
 	}
 }
 
+// hasRecentID reports whether a request that is sent now is well within the lifetime of t's request ID.
+func (t *transaction) hasRecentID() bool { return readClock()-t.attempts[0].start < 20*time.Second }
+
 // needsRetry reports whether to send t again: usually after an unknown outcome, and sometimes after a final one.
 func (s *shopper) needsRetry(t *transaction) bool {
 	last := t.attempts[len(t.attempts)-1]
-	return !t.hasGeneratedID && len(t.attempts) < 3 && readClock()-t.attempts[0].start < 20*time.Second &&
+	return !t.hasGeneratedID && len(t.attempts) < 3 && t.hasRecentID() &&
 		(s.isDrawn(0.1) || last.outcome == outcomeUnknown && s.isDrawn(0.7))
 }
 
