@@ -132,6 +132,9 @@ func (d *dataset) fetchLeases(leases []*keyTask, batch *lookup.Batch) {
 		batch.AddKey(lease.item.Key, lease.floor)
 		batch.Timeout = max(batch.Timeout, min(lease.deadline.Sub(now), fillTimeout))
 	}
+	for i := 0; i < len(leases) && batch.Timeout < fillTimeout; i++ {
+		leases[i].endsAtDeadline = true
+	}
 	d.store.mutex.Unlock()
 	if batch.Timeout == 0 {
 		batch.RefusePending("the read's deadline passed before its fill was sent")

@@ -12,7 +12,9 @@ const leaseBucketCount = 1 << 13
 type fillLease struct {
 	floor freshness.CommitIndex
 	// deadline is the latest of the readers'.
-	deadline                 clock.Time
+	deadline clock.Time
+	// endsAtDeadline says that the call has been sent with a timeout below fillTimeout, so no later read may join.
+	endsAtDeadline           bool
 	nextInBucket, nextJoined *keyTask
 }
 
@@ -30,7 +32,8 @@ func (x *leaseIndex) acquireLease(task *keyTask) bool {
 	}
 	head := &x.buckets[task.hash%leaseBucketCount]
 	for lease := *head; lease != nil; lease = lease.nextInBucket {
-		if lease.hash == task.hash && lease.floor >= task.floor && string(lease.item.Key) == string(task.item.Key) {
+		if lease.hash == task.hash && lease.floor >= task.floor && (!lease.endsAtDeadline || task.deadline <= lease.deadline) &&
+			string(lease.item.Key) == string(task.item.Key) {
 			task.nextJoined, lease.nextJoined, lease.deadline = lease.nextJoined, task, max(lease.deadline, task.deadline)
 			return false
 		}

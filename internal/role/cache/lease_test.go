@@ -56,3 +56,30 @@ func TestSilentReplicasBoundEveryRead(t *testing.T) {
 		c.requireFresh(0, "order:0", 0)
 	})
 }
+
+func TestShortTimeoutFailsNoReadThatSharesItsFill(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(5 * time.Millisecond))
+		}
+		for _, key := range []string{"strict:a", "order:a"} {
+			batch := buildBatch(0, key)
+			batch.Timeout = 2 * time.Millisecond
+			go c.readBatch(0, batch)
+			time.Sleep(time.Millisecond)
+			c.requireFresh(0, key, 0)
+		}
+		require.Zero(t, c.source.keyCount.Load())
+	})
+}
+
+func TestAnswerThatAgedDuringItsFillIsRenewed(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		for _, replica := range c.replicas {
+			replica.replyDelay.Store(int64(150 * time.Millisecond))
+		}
+		batch := buildBatch(0, "strict:a")
+		batch.Budget = 100 * time.Millisecond
+		require.Equal(t, freshness.StatusFresh, c.readBatch(0, batch)[0].status)
+	})
+}

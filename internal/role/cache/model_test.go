@@ -9,15 +9,19 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
-var seedCount = flag.Int("seeds", 8, "number of seeds of TestAnswersMatchModelUnderFaults")
+var seedCount = flag.Int("seeds", 8, "number of seeds of each test against the model")
 
 func TestAnswersMatchModelUnderFaults(t *testing.T) {
 	bypassSettings := []string{withoutBypass, "", "", ""}
@@ -32,6 +36,26 @@ func TestAnswersMatchModelUnderFaults(t *testing.T) {
 				}
 				workers.Wait()
 				require.Greater(t, run.freshCount.Load(), int64(500))
+			})
+		})
+	}
+}
+
+// Each transaction spans the shards, and the reads have every option and a floor for each path.
+func TestSnapshotsMatchModelAcrossShards(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				slots := keyspace.AllSlots
+				c := startCluster(t, []string{withoutBypass, ""}[seed%2]+"cache: {max_memory: 64KiB}\n", slots.GetPart(0, 3), slots.GetPart(1, 3), slots.GetPart(2, 3))
+				run := &faultRun{testCluster: c, deadline: time.Now().Add(10 * time.Second)}
+				var workers sync.WaitGroup
+				for i, work := range []func(*rand.Rand){run.injectFaults, run.writeTransactions, run.readSnapshots, run.readSnapshots, run.readSnapshots, run.readSnapshots} {
+					workers.Go(func() { work(rand.New(rand.NewPCG(seed, uint64(i)))) })
+				}
+				workers.Wait()
+				require.Greater(t, run.freshCount.Load(), int64(200))
 			})
 		})
 	}
@@ -96,6 +120,48 @@ func (r *faultRun) readKeys(random *rand.Rand) {
 			if actual.status == freshness.StatusFresh {
 				r.freshCount.Add(1)
 			}
+		}
+	}
+}
+
+func (r *faultRun) writeTransactions(random *rand.Rand) {
+	for i := 0; time.Now().Before(r.deadline); i++ {
+		var writes []string
+		for _, id := range random.Perm(30)[:6] {
+			key, value := fmt.Sprint([]string{"order:", "price:", "stock:", "strict:"}[random.IntN(4)], id), ""
+			if random.IntN(5) > 0 {
+				value = fmt.Sprint(i, strings.Repeat("v", random.IntN(2000)))
+			}
+			writes = append(writes, key, value)
+		}
+		r.lastIndex.Store(int64(r.model.commitWrite(writes...)))
+		time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond)
+	}
+}
+
+func (r *faultRun) readSnapshots(random *rand.Rand) {
+	floors := map[*config.Path]freshness.CommitIndex{}
+	getPath := func(key []byte) *config.Path { return r.model.config.FindTable(keyspace.GetTable(key)).Path }
+	drawDuration := func() time.Duration { return []time.Duration{0, 0, 0, 20, 300}[random.IntN(5)] * time.Millisecond }
+	for ; time.Now().Before(r.deadline); time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond) {
+		batch := &lookup.Batch{Scope: lookup.Scope(random.IntN(3)), Budget: drawDuration(), Timeout: drawDuration(), RequiresFresh: random.IntN(4) == 0}
+		for range 1 + random.IntN(16) {
+			key := []byte(drawKey(random, "order", "price", "stock", "strict", "card", "label", "copy"))
+			if random.IntN(100) == 0 {
+				floors[getPath(key)] = freshness.CommitIndex(r.lastIndex.Load())
+			}
+			batch.AddKey(key, floors[getPath(key)])
+		}
+		for i, actual := range r.readBatch(random.IntN(len(r.caches)), batch) {
+			assert.NotEqual(r.T, lookup.CodeInvalidFloor, actual.Code, actual.Reason)
+			assert.LessOrEqual(r.T, actual.latency, lookup.MaxDuration+reviewInterval)
+			path := getPath(batch.Items[i].Key)
+			if floors[path] = max(floors[path], actual.AsOf); actual.status == freshness.StatusFresh {
+				r.freshCount.Add(1)
+			}
+		}
+		if random.IntN(4) == 0 {
+			clear(floors)
 		}
 	}
 }

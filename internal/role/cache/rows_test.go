@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,5 +68,33 @@ func TestInputsOfNamesOnlyInputs(t *testing.T) {
 		for _, actual := range c.readBatch(0, batch) {
 			require.Equal(t, lookup.StateInvalid, actual.State)
 		}
+	})
+}
+
+func TestFloorAheadOfStalledBuilderIsMetFromInputs(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		c.requireFresh(0, "label:a", 0)
+		setLag(c.builders, time.Hour)
+		index := c.model.commitWrite("price:a", "1")
+		actual := c.requireFresh(0, "label:a", index)
+		require.Equal(t, index, actual.Version)
+		require.LessOrEqual(t, actual.latency, c.caches[0].layout.Load().currentAge+reviewInterval)
+		require.Zero(t, c.source.keyCount.Load())
+	})
+}
+
+func TestViewRowIsComputedFromInputsWhileBuildersAreSilent(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		for _, builder := range c.builders {
+			builder.replyDelay.Store(int64(time.Hour))
+		}
+		var readers sync.WaitGroup
+		for i := range 100 {
+			time.Sleep(10 * time.Millisecond)
+			readers.Go(func() { c.readKey(0, fmt.Sprint("label:", i), 0) })
+		}
+		require.LessOrEqual(t, c.requireFresh(0, "label:a", c.model.commitWrite("price:a", "1")).latency, fillTimeout+reviewInterval)
+		readers.Wait()
+		require.Zero(t, c.source.keyCount.Load())
 	})
 }

@@ -3,13 +3,16 @@ package cache
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -77,4 +80,41 @@ func TestRequestsOfOneBatchShareNoFloor(t *testing.T) {
 		require.Equal(t, lookup.CodeInvalidFloor, outcomes[0].Code)
 		require.Equal(t, freshness.StatusFresh, outcomes[1].status)
 	})
+}
+
+// Hits take no lock, so they can see a part of a segment. Virtual time and the simulation rarely interleave them so.
+func TestHitsDuringSegmentSeeWholeTransactions(t *testing.T) {
+	s, keys := newFillScript(t), make([]string, 40)
+	for i := range keys {
+		keys[i] = fmt.Sprint([]string{"price:", "stock:"}[i%2], i/2)
+		s.key = []byte(keys[i])
+		s.beginFill()
+		s.completeFill("10", 10, 10)
+	}
+	var isDone atomic.Bool
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer isDone.Store(true)
+	writer.Go(func() {
+		for index := freshness.CommitIndex(11); !isDone.Load(); index++ {
+			var changes change.Batch
+			for _, key := range keys {
+				changes = changes.AppendSet(index, []byte(key), fmt.Append(nil, index))
+			}
+			assert.NoError(t, s.ApplySegment(change.Segment{From: index - 1, Through: index, Changes: changes}))
+			s.publishPosition()
+			s.window.discardThrough(index)
+		}
+	})
+	for range 50_000 {
+		batch := buildBatch(0, keys[0], keys[len(keys)-1], "card:10", keys[2])
+		if batch.Scope = lookup.ScopeBatch; !s.cache.ReadResident(batch) {
+			continue
+		}
+		for _, item := range batch.Items {
+			if item.State == lookup.StateAnswered && (item.Version != item.AsOf || item.AsOf != batch.Items[0].AsOf) {
+				t.Fatalf("key=%s version=%d as_of=%d, expected %d", item.Key, item.Version, item.AsOf, batch.Items[0].AsOf)
+			}
+		}
+	}
 }

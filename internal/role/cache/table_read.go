@@ -2,6 +2,7 @@ package cache
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -49,7 +50,7 @@ type keyTask struct {
 
 // resume follows a fill or an escalation, which usually completes the read without the lock.
 func (t *tableRead) resume() {
-	t.now = t.parent.cache.env.Clock.Now()
+	t.now, t.onTargetMoment = t.parent.cache.env.Clock.Now(), math.MaxUint64
 	if common, isAnswered := t.computeIntersection(); isAnswered && t.isOnTarget(common.Moment) && !t.parent.batch.IsPinned {
 		t.finish()
 	} else {

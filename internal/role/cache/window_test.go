@@ -84,3 +84,33 @@ func TestTruncatedWindowProvesNothing(t *testing.T) {
 		require.Equal(t, freshness.StatusDegraded, c.readKey(0, "stock:a", 0).status)
 	})
 }
+
+func TestGapInStreamRenewsNoEntry(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		c.requireFresh(0, "strict:a", 0)
+		setLag(c.replicas, time.Minute)
+		c.sourceLog.skipsLog.Store(true)
+		time.Sleep(tickInterval)
+		c.model.commitWrite("strict:a", "1")
+		time.Sleep(5 * time.Second)
+		require.Less(t, c.caches[0].GetBaseAge(), time.Second)
+		require.Equal(t, lookup.StateRefused, c.readKey(0, "strict:a", 0).State)
+	})
+}
+
+func TestEscalatedEntryIgnoresOlderChanges(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		setLag(c.replicas, 3*time.Second)
+		time.Sleep(4 * time.Second)
+		c.model.commitWrite("order:set", "old", "order:deleted", "old")
+		time.Sleep(2500 * time.Millisecond)
+		c.model.commitWrite("order:set", "new", "order:deleted", "")
+		// The stream brings the first transaction between the two rounds.
+		for range 2 {
+			require.Equal(t, "new", string(c.requireFresh(0, "order:set", 0).Value))
+			require.False(t, c.requireFresh(0, "order:deleted", 0).Found)
+			time.Sleep(time.Second)
+		}
+		require.EqualValues(t, 2, c.source.keyCount.Load())
+	})
+}
