@@ -22,7 +22,7 @@ func (n *node) startHTTP() error {
 	startingRoutes := n.newCommonRoutes()
 	startingRoutes.HandleFunc("/", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Retry-After", "1")
-		writeText(response, http.StatusServiceUnavailable, "the node is starting")
+		writeText(response, http.StatusServiceUnavailable, httpapi.StartingReason)
 	})
 	routes := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if started := n.started.Load(); started != nil {

@@ -285,3 +285,9 @@ func FuzzJSONBodies(f *testing.F) {
 		}
 	})
 }
+
+func TestStartingCacheRefusesWithCodes(t *testing.T) {
+	f := startFixture(t, simnet.New(), func(s *Server) { s.keyRoutes.Store(nil) })
+	require.Contains(t, f.requireStatus(503, "GET /v1/keys/price:a", "").body, `"code":"STALE","refusal_code":"unavailable"`)
+	require.Contains(t, f.requireStatus(503, "PUT /v1/keys/price:a", "1").body, `"code":"UNAVAILABLE"`)
+}

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 
 	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 const (
@@ -16,6 +17,9 @@ const (
 	readRoute   = "/v1/read"
 	commitRoute = "/v1/commit"
 )
+
+// StartingReason is the text of every refusal before the node's role runs.
+const StartingReason = "the node is starting"
 
 // serveRequest writes a reply, or returns an error before it has written anything.
 func (c *connection) serveRequest() error {
@@ -33,8 +37,7 @@ func (c *connection) serveRequest() error {
 	}
 	path, query, hasQuery := bytes.Cut(target, []byte("?"))
 	key, isKeyRoute := bytes.CutPrefix(path, []byte(keysPrefix))
-	a := c.server.keyRoutes.Load()
-	if a == nil || !isKeyRoute && string(path) != readRoute && string(path) != commitRoute {
+	if !isKeyRoute && string(path) != readRoute && string(path) != commitRoute {
 		return c.serveOtherRoute(string(target))
 	}
 	header := &c.request.Header
@@ -48,7 +51,11 @@ func (c *connection) serveRequest() error {
 	if err := c.authenticateRequest(isRead); err != nil {
 		return err
 	}
-	switch {
+	switch a := c.server.keyRoutes.Load(); {
+	case a == nil && isRead:
+		return newRefusal(lookup.CodeUnavailable, StartingReason)
+	case a == nil:
+		return &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: StartingReason}
 	case hasQuery && !isGet:
 		// A misplaced floor or condition must not be ignored.
 		return fmt.Errorf("query=%.80q: this request takes no parameters; write a ? in a key as %%3F", query)
