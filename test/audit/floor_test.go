@@ -32,7 +32,7 @@ func TestImpossibleFloorCostsNoEscalation(t *testing.T) {
 			sessions.Go(func() {
 				defer func() { _ = connection.socket.Close() }()
 				keyCount := pick(s.random, 1, 12)
-				(&goClient{shopper: s, interfaceName: interfaceGo, clients: clients}).sendRead(keyCount)
+				(&goClient{shopper: s, interfaceName: interfaceGo, clients: clients, session: clients[0].NewSession()}).sendRead(keyCount)
 				webClient{s}.sendRead(keyCount)
 				_, err := s.exchangeCommands(connection, []redisCommand{s.makeReadCommand(s.makeReads(interfaceFGet, "", keyCount))}, false)
 				assert.NoError(t, err)
