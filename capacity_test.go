@@ -204,6 +204,7 @@ func computeQuantile(latencies []time.Duration, quantile float64) time.Duration 
 }
 
 func TestLossOfOneCacheKeepsTheTail(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(*modelCache){
 		"killed":  func(c *modelCache) { c.stop() },
 		"paused":  func(c *modelCache) { c.core <- struct{}{} },
@@ -224,6 +225,7 @@ func TestLossOfOneCacheKeepsTheTail(t *testing.T) {
 }
 
 func TestOneSlowCacheKeepsTheTail(t *testing.T) {
+	t.Parallel()
 	for _, clientCount := range []int{1, 30} {
 		runWithFleet(t, 10, clientCount, func(t *testing.T, f *modelFleet) {
 			calm := f.offerLoad(0.6, time.Second)
@@ -237,6 +239,7 @@ func TestOneSlowCacheKeepsTheTail(t *testing.T) {
 }
 
 func TestTwiceTheCapacityKeepsGoodput(t *testing.T) {
+	t.Parallel()
 	for _, clientCount := range []int{1, *clientCountFlag} {
 		runWithFleet(t, 2, clientCount, func(t *testing.T, f *modelFleet) {
 			calm := f.offerLoad(0.9, 3*time.Second)

@@ -35,3 +35,4 @@ A read does not `select` on its context while its alarm is under 200 ms away. In
 ## `Options.BatchDelay`
 On small virtual machines a packet costs about 90 us, and a client with many caches has too few open calls on each for pacing to begin.
 The option spaces the writes to one cache. It is off by default, because it delays a caller that has the connection to itself.
+It was replaced by [adaptive batching](adaptive-batching.md).

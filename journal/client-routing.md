@@ -42,3 +42,36 @@ With a replica paused or cut off at peak, the region's p99.9 over 5 s was 52 and
 replica was the head that the view builder followed. Card reads after a session's own write then refilled from another region's builder and lost
 their hedges, which ejected both local caches, and all paths crossed regions. Such a row is now computed from its inputs first, and a loss by a cache that
 answers other reads counts a quarter. With both, the p99.9 over 10 s is 14 ms. A cache that returns still refills from another region until it has caught up.
+
+## The rewrite around one retry budget
+The sections above describe the design up to 0b00a3f. Its shedder is replaced by [admission.md](admission.md).
+
+Unless a row says otherwise, the figures below are from `capacity_test.go`: the real client, protocol and admission on virtual time, against model caches
+of one core on which another owner's key costs double.
+
+| question | tried | result |
+| --- | --- | --- |
+| Can one budget replace the retry gate? | By arithmetic | No. With a quarter of all reads refused, a tenth of the requests is a fifth of the refusals that cross regions, and the refusal p99 is 80 ms. The gate stays, as a circuit breaker. A stale region needs more than a tenth, so a retry that succeeds is refunded. |
+| When is a node silent? | After 15 ms without a reply to a ping | 1,200 callers on a busy cache were copied to all three caches. Silence now also needs a read that another node won, or a full second. |
+| Which latency postpones hedges? | The 75th percentile | Rejected on paper: a cache whose misses hang would look busy. The 20th rises only with a queue. |
+| One cache in ten at a third of its speed, at 60% load | Divert a share of its reads while its 75th percentile is twice a sibling's | p99 1.8 times calm with one client, 1.6 with 30. In the first 2 s it is 150 and 22 ms. Earlier hedges were rejected on paper: each is a miss elsewhere. |
+| 3,000 clients at twice the capacity | The budget alone | Goodput 76%: ten retries for each small client exceed a tenth. With no hedges for 5 s after an overload refusal, 99%. |
+| A generator short of CPU (real processes) | Wake each overdue read to ask the budget | 36% of its time went to overdue reads. The alarm now asks the budget, and lets the read sleep. |
+| A cache resumes after 10 s (real processes) | Readmit it at its first ping | 97.4% fresh during its return: it escalated until no token was left, which is final. It now ranks last for a quarter of its silence. |
+| 3,000 idle clients on one cache (real processes, three runs) | No keepalives, a redial after a reset, routes every 20 s | From 16.5-17.0% of a core to 0.02-0.34%. |
+
+With one of ten caches killed, paused or without upstream, p99.9 is 7, 21 and 23 ms, and no read is refused.
+
+## The owner, or a subset of caches for each client
+Commit 5db3b64 sends each client's reads to two caches. Five clients, ten caches of 2 MiB, 200,000 keys, 15,000 requests/s; three
+alternating runs on a machine at a load average of 85, so only counts and CPU time mean anything.
+
+| shape | routing | client packets a request | cache µs a request | client µs a request |
+| --- | --- | --- | --- | --- |
+| ten shards of one cache | owner | 0.45, 0.59, 0.59 | 95, 103, 94 | 55, 58, 57 |
+| | subset, which forwards | 0.27, 0.23, 0.30 | 166, 134, 160 | 51, 44, 50 |
+| one shard of ten caches | owner | 0.37, 0.60, 0.57 | 95, 119, 105 | 63, 60, 56 |
+| | subset, which fills | 0.12, 0.20, 0.27 | 93, 91, 107 | 86, 48, 53 |
+
+The owner stays. Across shards a subset costs 30 to 75% more in the caches. Within a shard the two overlap, with caches so small that most requests
+need a fill either way; a subset would store each key five times. Neither was measured on machines with expensive packets.

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ const (
 	// lost a read. Without a loss that takes maxSilence, because the other nodes may be as busy.
 	minSilence = 15 * time.Millisecond
 	maxSilence = time.Second
+	// A node that was silent has missed as much of its stream, and stays ejected for 1/catchUpDivisor of that time.
+	catchUpDivisor = 4
 	// idleTimeout closes the connection of a Peer that nobody uses.
 	idleTimeout = 2 * time.Minute
 	// An ejection lasts minEjection, doubled up to maxEjection while the next one follows within
@@ -41,6 +44,10 @@ type Peer struct {
 	isEjected, isEjectedRepeatedly atomic.Bool
 	ejections, overdueSignals      chan struct{}
 	ranking
+
+	// These belong to the goroutine of maintainConnection. silentAt is zero unless the node is silent.
+	silentAt      time.Time
+	ejectionEnded <-chan time.Time
 }
 
 // link is a connection or the cause of its absence. Both are nil while a dial is worth waiting for.
@@ -142,6 +149,7 @@ func (p *Peer) maintainConnection() {
 		if errors.Is(err, errIdle) {
 			break
 		}
+		p.silentAt = cmp.Or(p.silentAt, time.Now())
 		if lost := p.link.Load(); lost.caller != nil && !lost.isSilent && time.Since(dialedAt) >= redialDelay {
 			// The connection may have been half-open since a reboot of the node's host.
 			p.link.Store(link{isSilent: true})
@@ -156,6 +164,7 @@ func (p *Peer) maintainConnection() {
 		}
 	}
 	p.endEjection()
+	p.silentAt = time.Time{}
 	p.isRunning.Store(false)
 	p.link.Store(link{})
 }
@@ -163,6 +172,18 @@ func (p *Peer) maintainConnection() {
 func (p *Peer) endEjection() {
 	p.lossScore.Store(0)
 	p.isEjected.Store(false)
+}
+
+func (p *Peer) endSilence(caller *wire.Caller) {
+	if ejection := min(time.Since(p.silentAt)/catchUpDivisor, maxEjection); !p.silentAt.IsZero() && ejection > minEjection {
+		p.isEjected.Store(true)
+		p.ejectionEnded = time.After(ejection)
+		if len(p.ejections) > 0 {
+			<-p.ejections
+		}
+	}
+	p.silentAt = time.Time{}
+	p.link.Store(link{caller: caller})
 }
 
 func (p *Peer) runConnection(ctx context.Context) error {
@@ -176,10 +197,10 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	defer context.AfterFunc(ctx, caller.Close)()
 	defer p.isEjectedRepeatedly.Store(false)
 	p.endEjection()
-	p.link.Store(link{caller: caller})
+	p.endSilence(caller)
 	idleCheck := time.NewTicker(idleTimeout)
 	defer idleCheck.Stop()
-	var ejectionEnded, backoffEnded <-chan time.Time
+	var backoffEnded <-chan time.Time
 	ejection := minEjection
 	for err = p.sendPing(caller); err == nil; {
 		select {
@@ -193,9 +214,9 @@ func (p *Peer) runConnection(ctx context.Context) error {
 			err = p.detectSilence(caller)
 		case <-p.ejections:
 			p.isEjectedRepeatedly.Store(ejection > minEjection)
-			ejectionEnded, backoffEnded = time.After(ejection), nil
+			p.ejectionEnded, backoffEnded = time.After(ejection), nil
 			err = p.detectSilence(caller)
-		case <-ejectionEnded:
+		case <-p.ejectionEnded:
 			p.endEjection()
 			ejection, backoffEnded = min(2*ejection, maxEjection), time.After(backoffResetDelay)
 		case <-backoffEnded:
@@ -233,13 +254,14 @@ func (p *Peer) detectSilence(caller *wire.Caller) error {
 		}
 		silence, isOnTime := min(caller.MeasureSilence(), time.Since(pingedAt)), time.Since(startedAt) <= delay+wire.StallDuration
 		if isOnTime && (silence >= timeout && (p.lossScore.Load() > 0 || p.isEjected.Load()) || silence >= timeout+maxSilence) {
+			p.silentAt = pingedAt
 			p.link.Store(link{caller: caller, isSilent: true})
 		}
 	}
 	caller.RaiseAlarms()
 	err := <-pingErrors
 	if err == nil {
-		p.link.Store(link{caller: caller})
+		p.endSilence(caller)
 	}
 	return err
 }

@@ -2,6 +2,7 @@ package routing_test
 
 import (
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -66,6 +67,7 @@ func startNodes(t *testing.T) (first, second *fakeNode, readKey func(floor fresh
 		node.asOf.Store(10)
 		env := testenv.New(t, network, &topology.Map{Nodes: []topology.Node{testenv.NewNode(node.name, topology.RoleReplica)}}, node.name, nil)
 		serving.RegisterReadService(env, nil, node)
+		env.Server.Guard = node
 		node.stop = testenv.Serve(t, env)
 		options.Peers = append(options.Peers, pool.GetPeer(env.Self.NodeAddress))
 	}
@@ -229,4 +231,32 @@ func TestLeavingPausedPeerNeedsNoBudget(t *testing.T) {
 		defer first.isPaused.Store(false)
 		require.LessOrEqual(t, slices.Max(offerReads(t, time.Second, readKey)), 3*hedgeDelay)
 	})
+}
+
+func TestResumedPeerGetsTimeToCatchUp(t *testing.T) {
+	for _, pause := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			first, _, readKey := startNodes(t)
+			readKey(0)
+			first.isPaused.Store(true)
+			readKey(0)
+			time.Sleep(pause)
+			first.isPaused.Store(false)
+			for _, expected := range []string{"second", "first"} {
+				time.Sleep(pause / 5)
+				answer, _ := readKey(0)
+				require.Equal(t, expected, string(answer.Value), "pause=%v", pause)
+			}
+		})
+	}
+}
+
+// AdmitConnection holds handshakes while the node is paused.
+func (n *fakeNode) AdmitConnection(ctx context.Context, _ *wire.Conn, _ string) (context.Context, error) {
+	n.ReadResident(nil)
+	return ctx, nil
+}
+
+func (*fakeNode) RequireTLS(serve func(context.Context, net.Conn)) func(context.Context, net.Conn) {
+	return serve
 }
