@@ -101,6 +101,9 @@ func (s *Server) newCommand(program string, arguments ...string) *exec.Cmd {
 }
 
 func (s *Server) runProgram(program string, arguments ...string) {
+	// The program ends with the thread that started it, which the goroutine of another server must not lock and end.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	output, err := s.newCommand(program, arguments...).CombinedOutput()
 	require.NoError(s.t, err, "%s: %s", program, output)
 }
