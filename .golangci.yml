@@ -18,7 +18,7 @@ linters:
     - unparam
     - usestdlibvars
   settings:
-    # Imports point only downward in the list of layers in docs/architecture.md.
+    # Imports point only downward in the list of layers in docs/internals/architecture.md.
     depguard:
       rules:
         control:

@@ -13,7 +13,7 @@ side by side on one machine.
 | hashes | 23.3% | 70.8% | 98.4% | 100% | 86 ms | 2,124 | 1.6 |
 | **values** | 100% | 100% | 100% | 100% | 11 ms | 5 | 2.4 |
 
-docs/cache.md has the figures at peak. A simulation of single keys had predicted 84-99.8% for hashes. Here a request has 10 keys and the hot keys are also
+figures-0b00a3f/README.md has the figures at peak. A simulation of single keys had predicted 84-99.8% for hashes. Here a request has 10 keys and the hot keys are also
 written, so nearly every request has a changed key. Each change of a hot key costs a token in each region, and an escalated value soon falls below
 the floors. Hashes save only a third of the bytes, because view builders need values either way.
 

@@ -19,5 +19,5 @@ checker reports P3 violations in 6 of seeds 1-12 (a plan with one region has no 
 
 ## Why it is off by default
 Answers are up to a whole budget old instead of about 100 ms. And a session that reads often gains little: each
-answer from a cache lifts its floor above the older entries of that path. docs/client-performance.md has the
+answer from a cache lifts its floor above the older entries of that path. figures-0b00a3f/client-performance.md has the
 figures for new sessions.

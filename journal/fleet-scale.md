@@ -1,6 +1,6 @@
 # The whole fleet on real machines
 
-[docs/scale.md](../docs/scale.md) has the current figures. Each figure here is from one run.
+[scale.md](figures-0b00a3f/scale.md) has the figures of 0b00a3f. Each figure here is from one run.
 
 ## Packets are the limit
 The first run had one shard in each region, each cache on its own one-core machine. A twentieth of the target is 100,000 requests/s. It was 98.8% fresh

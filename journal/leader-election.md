@@ -25,4 +25,4 @@ Raft's own timer was rejected by that arithmetic, not measured, and the parts we
 | silent partition | 3 | 750 ms | 760 ms | 879 ms |
 | silent partition | 5 | 580 ms | 600 ms | 650 ms |
 
-`docs/source.md` has the figures for real processes, which are 85 to 195 ms higher. Not measured: flapping on a loaded 2-core machine. Check-quorum needs round trips under 1 s.
+`figures-0b00a3f/README.md` has the figures for real processes, which are 85 to 195 ms higher. Not measured: flapping on a loaded 2-core machine. Check-quorum needs round trips under 1 s.

@@ -42,7 +42,7 @@ no HTTP/2, because a reset would end every stream of the connection.
 
 ## Cost
 
-A secured cache serves about three quarters of the keys per CPU second ([figures](../docs/security.md#the-cost-of-tls)). TLS and the
+A secured cache serves about three quarters of the keys per CPU second ([figures](figures-0b00a3f/README.md#from-securitymd)). TLS and the
 permission check were not measured apart. In a profile on a busy machine, system calls took half of the time, reading records 9% and
 encrypting 5%; the permission check was not among the first 25 functions. Kernel TLS was not tried, because crypto/tls does not support it.
 

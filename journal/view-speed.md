@@ -27,7 +27,7 @@ they shared the last-level cache and the noise. Each line includes the changes a
 - **One update of a group for each batch, not built:** a cache may stamp any index of a stream as an as-of, so the
   output must be exact at every transaction.
 
-The comparison of 1 M with 10 M rows in docs/views.md is one run on a quiet machine, with the huge page advice still in.
+The comparison of 1 M with 10 M rows in figures-0b00a3f/README.md is one run on a quiet machine, with the huge page advice still in.
 Two more runs exceeded their time limit in the restart phase. Without the advice, on a busy machine, `card` gave 234 k
 to 254 k at 1 M rows and 216 k at 10 M.
 

@@ -1,5 +1,5 @@
 // Command freshpath-benchmark runs failure scenarios and compares freshpath with other servers. It is a
-// separate program, so that their client libraries stay out of the freshpath binary. docs/performance.md has its results.
+// separate program, so that their client libraries stay out of the freshpath binary. docs/evidence/performance.md has its results.
 package main
 
 import (

@@ -1,4 +1,4 @@
-// Command freshpath runs and operates a freshpath cluster. docs/cli.md describes its commands.
+// Command freshpath runs and operates a freshpath cluster. docs/start/getting-started.md introduces its commands.
 package main
 
 import (
@@ -45,7 +45,7 @@ type commands struct {
 	Restore    restoreCommand    `cmd:"" help:"Load a backup into a new cluster."`
 	Fault      faultCommand      `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
 	Load       loadCommand       `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
-	Check      checkCommand      `cmd:"" help:"Check the five promises on recorded histories."`
+	Check      checkCommand      `cmd:"" help:"Check the six promises on recorded histories."`
 	Timeline   timelineCommand   `cmd:"" help:"Summarize and plot the phases of a timeline that load recorded."`
 	Source     sourceCommand     `cmd:"" help:"Operate the source."`
 	Config     configCommand     `cmd:"" help:"Check, show and apply the configuration."`

@@ -45,7 +45,7 @@ func TestMonitoringOnSecuredCluster(t *testing.T) {
 		for _, member := range c.GetManifest().Nodes {
 			exposition += sendRequest(t, monitorAccess, member.HTTPAddress, "GET /metrics", "").body
 		}
-		for _, fileName := range []string{"deploy/monitoring/alerts.yaml", "deploy/monitoring/grafana-dashboard.json", "docs/monitoring.md", "docs/runbook.md"} {
+		for _, fileName := range []string{"deploy/monitoring/alerts.yaml", "deploy/monitoring/grafana-dashboard.json", "docs/operate/monitoring.md", "docs/operate/runbook.md"} {
 			content, err := os.ReadFile("../../" + fileName)
 			require.NoError(t, err)
 			names := regexp.MustCompile(`\bfreshpath_\w+`).FindAllString(string(content), -1)

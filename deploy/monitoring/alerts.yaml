@@ -1,5 +1,5 @@
 # One job, whose name starts with "freshpath", is one cluster. Its targets need the labels node, role
-# and region, as in prometheus.yaml. docs/runbook.md has an entry for each alert.
+# and region, as in prometheus.yaml. docs/operate/runbook.md has an entry for each alert.
 groups:
   - name: freshpath
     rules:
@@ -29,7 +29,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No source member has a recent watermark. Writes fail and every path ages."
-          runbook: docs/runbook.md#freshpathsourceoutage
+          runbook: docs/operate/runbook.md#freshpathsourceoutage
 
       - alert: FreshpathNoLeader
         expr: |-
@@ -38,7 +38,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A majority of the source members runs, but no leader confirms watermarks."
-          runbook: docs/runbook.md#freshpathnoleader
+          runbook: docs/operate/runbook.md#freshpathnoleader
 
       - alert: FreshpathLeaderChanged
         expr: |-
@@ -46,7 +46,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "The source held an election in the last 5 minutes."
-          runbook: docs/runbook.md#freshpathleaderchanged
+          runbook: docs/operate/runbook.md#freshpathleaderchanged
 
       - alert: FreshpathMemberRecovering
         expr: |-
@@ -55,7 +55,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} cannot trust its disk and waits to recover."
-          runbook: docs/runbook.md#freshpathmemberrecovering
+          runbook: docs/operate/runbook.md#freshpathmemberrecovering
 
       - alert: FreshpathMemberLagging
         expr: |-
@@ -66,7 +66,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} has no recent watermark, while another member has."
-          runbook: docs/runbook.md#freshpathmemberlagging
+          runbook: docs/operate/runbook.md#freshpathmemberlagging
 
       - alert: FreshpathRegionCutOff
         expr: |-
@@ -75,7 +75,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No node of {{ $labels.region }} is current, while other regions are."
-          runbook: docs/runbook.md#freshpathregioncutoff
+          runbook: docs/operate/runbook.md#freshpathregioncutoff
 
       - alert: FreshpathGatewayLagging
         expr: |-
@@ -86,7 +86,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} lags, although the source is current."
-          runbook: docs/runbook.md#freshpathgatewaylagging
+          runbook: docs/operate/runbook.md#freshpathgatewaylagging
 
       - alert: FreshpathReplicasLagging
         expr: |-
@@ -97,7 +97,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} replicas of {{ $labels.region }} lag, and subscribers eject them."
-          runbook: docs/runbook.md#freshpathreplicaslagging
+          runbook: docs/operate/runbook.md#freshpathreplicaslagging
 
       - alert: FreshpathViewBuilderStalled
         expr: |-
@@ -108,7 +108,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} lags, although a replica is current."
-          runbook: docs/runbook.md#freshpathviewbuilderstalled
+          runbook: docs/operate/runbook.md#freshpathviewbuilderstalled
 
       - alert: FreshpathCacheLagging
         expr: |-
@@ -118,7 +118,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} lags, although a replica of its region is current."
-          runbook: docs/runbook.md#freshpathcachelagging
+          runbook: docs/operate/runbook.md#freshpathcachelagging
 
       - alert: FreshpathCapReached
         expr: |-
@@ -130,7 +130,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanize }} keys a second get no escalation token."
-          runbook: docs/runbook.md#freshpathcapreached
+          runbook: docs/operate/runbook.md#freshpathcapreached
 
       - alert: FreshpathPathStale
         expr: |-
@@ -139,7 +139,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.path }} is past its budget on {{ $value }} caches of {{ $labels.region }}."
-          runbook: docs/runbook.md#freshpathpathstale
+          runbook: docs/operate/runbook.md#freshpathpathstale
 
       - alert: FreshpathReadsRefused
         expr: |-
@@ -149,7 +149,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the keys of {{ $labels.path }} are refused."
-          runbook: docs/runbook.md#freshpathreadsrefused
+          runbook: docs/operate/runbook.md#freshpathreadsrefused
 
       - alert: FreshpathRowsFailed
         expr: |-
@@ -159,7 +159,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} rows of {{ $labels.view }}{{ $labels.table }} cannot be evaluated or converted."
-          runbook: docs/runbook.md#freshpathrowsfailed
+          runbook: docs/operate/runbook.md#freshpathrowsfailed
 
       - alert: FreshpathViewMemoryHigh
         expr: |-
@@ -168,7 +168,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The views on {{ $labels.node }} use {{ $value | humanizePercentage }} of builder.max_memory."
-          runbook: docs/runbook.md#freshpathviewmemoryhigh
+          runbook: docs/operate/runbook.md#freshpathviewmemoryhigh
 
       - alert: FreshpathViewOutOfMemory
         expr: |-
@@ -176,7 +176,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} has dropped {{ $labels.view }}, which does not fit builder.max_memory."
-          runbook: docs/runbook.md#freshpathviewoutofmemory
+          runbook: docs/operate/runbook.md#freshpathviewoutofmemory
 
       - alert: FreshpathConnectorNotStreaming
         expr: |-
@@ -185,7 +185,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} receives no changes from PostgreSQL."
-          runbook: docs/runbook.md#freshpathconnectornotstreaming
+          runbook: docs/operate/runbook.md#freshpathconnectornotstreaming
 
       - alert: FreshpathTableBlocked
         expr: |-
@@ -194,7 +194,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.table }} and its views are refused until its schema or its mapping is repaired."
-          runbook: docs/runbook.md#freshpathtableblocked
+          runbook: docs/operate/runbook.md#freshpathtableblocked
 
       - alert: FreshpathTableLoading
         expr: |-
@@ -203,7 +203,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.table }} and its views are refused while it is loaded from PostgreSQL."
-          runbook: docs/runbook.md#freshpathtableloading
+          runbook: docs/operate/runbook.md#freshpathtableloading
 
       - alert: FreshpathWALRetained
         expr: |-
@@ -212,7 +212,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Replication slot {{ $labels.slot }} retains {{ $value | humanize1024 }}B of WAL."
-          runbook: docs/runbook.md#freshpathwalretained
+          runbook: docs/operate/runbook.md#freshpathwalretained
 
       - alert: FreshpathWritesFailing
         expr: |-
@@ -221,7 +221,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanize }} transactions a second are unavailable or have an unknown outcome."
-          runbook: docs/runbook.md#freshpathwritesfailing
+          runbook: docs/operate/runbook.md#freshpathwritesfailing
 
       - alert: FreshpathWriteBackPressure
         expr: |-
@@ -230,7 +230,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanize1024 }}B of transactions wait on {{ $labels.node }}."
-          runbook: docs/runbook.md#freshpathwritebackpressure
+          runbook: docs/operate/runbook.md#freshpathwritebackpressure
 
       - alert: FreshpathCacheOverloaded
         expr: |-
@@ -239,7 +239,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} sheds {{ $value | humanize }} reads a second."
-          runbook: docs/runbook.md#freshpathcacheoverloaded
+          runbook: docs/operate/runbook.md#freshpathcacheoverloaded
 
       - alert: FreshpathNodeDown
         expr: |-
@@ -248,7 +248,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} does not answer."
-          runbook: docs/runbook.md#freshpathnodedown
+          runbook: docs/operate/runbook.md#freshpathnodedown
 
       - alert: FreshpathNodeRestarted
         expr: |-
@@ -256,7 +256,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.node }} restarted in the last 5 minutes."
-          runbook: docs/runbook.md#freshpathnoderestarted
+          runbook: docs/operate/runbook.md#freshpathnoderestarted
 
       - alert: FreshpathClockOffset
         expr: |-
@@ -265,7 +265,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "The wall clock of {{ $labels.node }} differs from that of Prometheus by {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#freshpathclockoffset
+          runbook: docs/operate/runbook.md#freshpathclockoffset
 
       - alert: FreshpathDiskFailure
         expr: |-
@@ -275,7 +275,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.node }} is full, failing or corrupt."
-          runbook: docs/runbook.md#freshpathdiskfailure
+          runbook: docs/operate/runbook.md#freshpathdiskfailure
 
       - alert: FreshpathCertificateExpiring
         expr: |-
@@ -283,7 +283,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A node certificate expires in {{ $value | humanizeDuration }}."
-          runbook: docs/runbook.md#freshpathcertificateexpiring
+          runbook: docs/operate/runbook.md#freshpathcertificateexpiring
 
       - alert: FreshpathAuthenticationFailures
         expr: |-
@@ -292,4 +292,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanize }} tokens or handshakes a second are refused."
-          runbook: docs/runbook.md#freshpathauthenticationfailures
+          runbook: docs/operate/runbook.md#freshpathauthenticationfailures

@@ -1,4 +1,4 @@
-# Scrapes `freshpath cluster up` on its default ports. docs/monitoring.md has the settings for a secured cluster.
+# Scrapes `freshpath cluster up` on its default ports. docs/operate/monitoring.md has the settings for a secured cluster.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

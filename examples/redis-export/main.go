@@ -1,5 +1,5 @@
 // Command redis-export prints string keys of one Redis or Valkey server as JSON Lines for
-// `freshpath import`. docs/redis-migration.md has the whole procedure.
+// `freshpath import`. docs/build/protocols.md#moving-from-redis has the whole procedure.
 package main
 
 import (

@@ -39,7 +39,7 @@ func TestRefusals(t *testing.T) {
 	require.JSONEq(t, `{"key_base64": "cHJpY2U6YQ==", "value_base64": "MQ=="}`, output.String())
 }
 
-// TestMigration follows docs/redis-migration.md.
+// TestMigration follows docs/build/protocols.md#moving-from-redis.
 func TestMigration(t *testing.T) {
 	ctx, original := t.Context(), startRedis(t)
 	expected := map[string]string{"stock:line\nbreak": "\xff\x00", "stock:empty": ""}

@@ -1,4 +1,4 @@
-# Betterfield's views. docs/views.md describes the fields.
+# Betterfield's views. docs/build/views.md describes the fields.
 paths:
   open_orders:  {tables: [open_orders],             budget: 2s,  policy: refuse}
   aisle_stock:  {tables: [aisle_stock],             budget: 30s, policy: degrade, max_stale: 1h}

@@ -133,6 +133,6 @@ func TestEveryAlertHasRunbookEntry(t *testing.T) {
 	}
 	alertNames := listNames(`- alert: (\w+)`, monitoringDirectory+"alerts.yaml")
 	require.NotEmpty(t, alertNames)
-	require.Equal(t, alertNames, listNames(`(?m)^### (\w+)`, "../../docs/runbook.md"))
+	require.Equal(t, alertNames, listNames(`(?m)^### (\w+)`, "../../docs/operate/runbook.md"))
 	require.Equal(t, strings.Fields(strings.ToLower(strings.Join(alertNames, " "))), listNames(`runbook\.md#(\w+)`, monitoringDirectory+"alerts.yaml"))
 }

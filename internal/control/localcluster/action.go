@@ -30,7 +30,7 @@ var ErrFaultsDisabled = errors.New("fault injection is off; start the cluster wi
 // ActionKind names a fault action.
 type ActionKind string
 
-// The fault actions. docs/cli.md describes them.
+// The fault actions. docs/start/getting-started.md describes them.
 const (
 	ActionKill      ActionKind = "kill"
 	ActionPause     ActionKind = "pause"

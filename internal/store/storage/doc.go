@@ -1,6 +1,6 @@
 // Package storage is the durable dataset of source members, replicas and view builders: versioned
 // rows in memtables and in Pebble, a position, and a change log that is also the write-ahead log.
-// docs/storage.md describes the files.
+// docs/internals/source.md#storage describes the files.
 //
 // Invariants, with the tests that check them:
 //   - A read sees the state at exactly the index that it returns (TestReadsAreAtomic,

@@ -16,5 +16,5 @@
 //   - A history with too few answers is rejected (TestInsufficientHistoriesAreRejected).
 //   - A damaged file is an error, never a verdict (TestDamagedHistoryIsAnError, FuzzCheck).
 //
-// docs/testing.md describes the format, each check and its limits.
+// docs/evidence/testing.md describes the format, each check and its limits.
 package history

@@ -19,7 +19,7 @@ type Scenario struct {
 	script        func(*run)
 }
 
-// List returns every scenario. docs/failures.md describes them.
+// List returns every scenario. docs/evidence/testing.md describes them.
 func List() []Scenario {
 	withGateways := localcluster.Shape{Gateways: 2}
 	return []Scenario{

@@ -6,6 +6,6 @@
 // or does not stop, or if any request is refused or degraded after the faults have ended (TestSeeds).
 // Each deliberate defect of package negativecontrol makes a run fail (TestNegativeControls).
 //
-// The faults stay inside the assumptions of docs/recovery.md: only a minority of the source members has
+// The faults stay inside the assumptions of docs/operate/data.md#recover-a-source-member: only a minority of the source members has
 // lost data and not yet recovered.
 package simulation
