@@ -29,6 +29,22 @@ func AppendBool(buffer []byte, value bool) []byte {
 	return append(buffer, 0)
 }
 
+// CutUint returns the varint that starts input, and the rest. It is inlined and checks nothing, so input
+// must have been encoded by this process.
+func CutUint(input []byte) (value uint64, rest []byte) {
+	for i := 0; ; i++ {
+		if value |= uint64(input[i]&0x7f) << (7 * i & 63); input[i] < 0x80 {
+			return value, input[i+1:]
+		}
+	}
+}
+
+// CutBytes is as CutUint, for a length-prefixed byte string.
+func CutBytes(input []byte) (value, rest []byte) {
+	length, rest := CutUint(input)
+	return rest[:length:length], rest[length:]
+}
+
 // Decoder reads fields in order. After the first malformed field it returns zero values, so a
 // caller checks Finish once. Byte strings alias the input.
 type Decoder struct {

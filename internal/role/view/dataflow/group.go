@@ -40,8 +40,13 @@ type group struct {
 }
 
 func decodeGroup(encoded []byte) group {
-	decoder := codec.NewDecoder(encoded)
-	return group{output: decoder.ReadBytes(), memberCount: int(decoder.ReadUint()), id: decoder.ReadUint(), summary: decoder.ReadRemaining()}
+	if len(encoded) == 0 {
+		return group{}
+	}
+	output, rest := codec.CutBytes(encoded)
+	memberCount, rest := codec.CutUint(rest)
+	id, summary := codec.CutUint(rest)
+	return group{output: output, memberCount: int(memberCount), id: id, summary: summary}
 }
 
 // groupSet combines the contributions that share an output key.

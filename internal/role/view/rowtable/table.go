@@ -72,8 +72,10 @@ func (t *Table) locateKey(key []byte) (s *shard, tag uint64) {
 // Get returns the row at key.
 func (t *Table) Get(key []byte) Row {
 	s, tag := t.locateKey(key)
-	_, row, _ := s.findRow(key, tag)
-	return row
+	if position, byteCount := s.findRow(key, tag); byteCount > 0 {
+		return s.decodeRow(s.index[position])
+	}
+	return Row{}
 }
 
 // Put stores a copy of row, whose Version must not be zero, and returns the copy of its value.
@@ -89,7 +91,7 @@ func (t *Table) Put(row Row) []byte {
 
 // allocateBody returns at least usedBytes of memory for the row at key: that which it has, or else new.
 func (s *shard) allocateBody(key []byte, tag uint64, usedBytes int) []byte {
-	position, _, previousBytes := s.findRow(key, tag)
+	position, previousBytes := s.findRow(key, tag)
 	capacity := usedBytes
 	if previousBytes > 0 {
 		body, _ := s.getBody(s.index[position])
@@ -100,7 +102,7 @@ func (s *shard) allocateBody(key []byte, tag uint64, usedBytes int) []byte {
 		}
 	}
 	s.reserveSpace(binary.MaxVarintLen32+capacity, tag)
-	if position, _, _ = s.findRow(key, tag); previousBytes == 0 {
+	if position, _ = s.findRow(key, tag); previousBytes == 0 {
 		s.rowCount++
 	}
 	offset := len(s.arena)
@@ -114,7 +116,7 @@ func (s *shard) allocateBody(key []byte, tag uint64, usedBytes int) []byte {
 // Delete removes the row at key, if there is one.
 func (t *Table) Delete(key []byte) {
 	s, tag := t.locateKey(key)
-	vacant, _, byteCount := s.findRow(key, tag)
+	vacant, byteCount := s.findRow(key, tag)
 	if byteCount == 0 {
 		return
 	}
@@ -152,7 +154,7 @@ func (t *Table) All() iter.Seq[Row] {
 				if entry == 0 {
 					continue
 				}
-				if row, _ := t.shards[i].decodeRow(entry); !yield(row) {
+				if !yield(t.shards[i].decodeRow(entry)) {
 					return
 				}
 			}
@@ -177,21 +179,22 @@ func (t *Table) GetMemoryBytes() (byteCount int) {
 	return byteCount
 }
 
-// findRow returns the index position of key with its row and that row's size, or else a vacant position.
-func (s *shard) findRow(key []byte, tag uint64) (position uint64, row Row, byteCount int) {
+// findRow returns the index position of key with its row's size, or else a vacant position and zero.
+func (s *shard) findRow(key []byte, tag uint64) (position uint64, byteCount int) {
 	if len(s.index) == 0 {
-		return 0, Row{}, 0
+		return 0, 0
 	}
 	mask := uint64(len(s.index) - 1)
 	for position = tag & mask; s.index[position] != 0; position = (position + 1) & mask {
 		if s.index[position]&tagMask != tag {
 			continue
 		}
-		if row, byteCount = s.decodeRow(s.index[position]); bytes.Equal(row.Key, key) {
-			return position, row, byteCount
+		body, byteCount := s.getBody(s.index[position])
+		if storedKey, _ := codec.CutBytes(body); bytes.Equal(storedKey, key) {
+			return position, byteCount
 		}
 	}
-	return position, Row{}, 0
+	return position, 0
 }
 
 func getOffset(entry uint64) int { return int(entry>>tagBitCount) - 1 }
@@ -199,15 +202,16 @@ func getOffset(entry uint64) int { return int(entry>>tagBitCount) - 1 }
 // getBody also returns the size of the body with its length prefix.
 func (s *shard) getBody(entry uint64) (body []byte, byteCount int) {
 	encoded := s.arena[getOffset(entry):]
-	decoder := codec.NewDecoder(encoded)
-	body = decoder.ReadBytes()
-	return body, len(encoded) - len(decoder.GetRemaining())
+	body, rest := codec.CutBytes(encoded)
+	return body, len(encoded) - len(rest)
 }
 
-func (s *shard) decodeRow(entry uint64) (row Row, byteCount int) {
-	body, byteCount := s.getBody(entry)
-	decoder := codec.NewDecoder(body)
-	return Row{Key: decoder.ReadBytes(), Version: freshness.CommitIndex(decoder.ReadUint()), Value: decoder.ReadBytes()}, byteCount
+func (s *shard) decodeRow(entry uint64) Row {
+	_, rest := codec.CutUint(s.arena[getOffset(entry):])
+	key, rest := codec.CutBytes(rest)
+	version, rest := codec.CutUint(rest)
+	value, _ := codec.CutBytes(rest)
+	return Row{Key: key, Value: value, Version: freshness.CommitIndex(version)}
 }
 
 func (s *shard) unshareIndex() {
