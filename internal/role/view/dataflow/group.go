@@ -67,14 +67,15 @@ func newGroupSet(s *stage) *groupSet {
 	return &groupSet{stage: s, sums: make([]viewdef.Decimal, len(s.view.Aggregates))}
 }
 
-func (g *groupSet) addDelta(fromKey []byte, contribution viewdef.Contribution, isRetraction bool) {
-	if len(contribution) > 0 {
-		outputKey, terms := contribution.Split()
-		g.deltas = append(g.deltas, delta{
-			outputKey: outputKey, fromKey: fromKey, terms: terms,
-			isRetraction: isRetraction, isFailure: contribution.GetExtent() != viewdef.ExtentNotFailed,
-		})
+func appendDelta(deltas []delta, fromKey []byte, contribution viewdef.Contribution, isRetraction bool) []delta {
+	if len(contribution) == 0 {
+		return deltas
 	}
+	outputKey, terms := contribution.Split()
+	return append(deltas, delta{
+		outputKey: outputKey, fromKey: fromKey, terms: terms,
+		isRetraction: isRetraction, isFailure: contribution.GetExtent() != viewdef.ExtentNotFailed,
+	})
 }
 
 // applyDeltas updates each group once. Retractions come first, since an addition can reuse their entry.
@@ -84,7 +85,7 @@ func (g *groupSet) applyDeltas(index freshness.CommitIndex) {
 	})
 	for remaining := g.deltas; len(remaining) > 0; {
 		length := 1
-		for length < len(remaining) && bytes.Equal(remaining[length].outputKey, remaining[0].outputKey) {
+		for length < len(remaining) && !startsGroup(remaining, length) {
 			length++
 		}
 		g.updateGroup(index, remaining[:length])
@@ -248,12 +249,16 @@ func (g *groupSet) updateList(current *group, deltas []delta, hasFailedMember bo
 
 // updateEntry leaves the entry's key in g.entryKey.
 func (g *groupSet) updateEntry(groupID uint64, d *delta, termNumber int, rank, value []byte) {
-	g.entryKey = append(append(appendEntryPrefix(g.entryKey[:0], groupID, termNumber), rank...), d.fromKey...)
-	if d.isRetraction {
-		g.entries.Delete(g.entryKey)
+	if key := g.buildEntryKey(groupID, d, termNumber, rank); d.isRetraction {
+		g.entries.Delete(key)
 	} else {
-		g.entries.Put(g.entryKey, value)
+		g.entries.Put(key, value)
 	}
+}
+
+func (g *groupSet) buildEntryKey(groupID uint64, d *delta, termNumber int, rank []byte) []byte {
+	g.entryKey = append(append(appendEntryPrefix(g.entryKey[:0], groupID, termNumber), rank...), d.fromKey...)
+	return g.entryKey
 }
 
 func appendEntryPrefix(buffer []byte, groupID uint64, termNumber int) []byte {

@@ -1,7 +1,8 @@
 package dataflow
 
 import (
-	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"bytes"
+
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
 )
@@ -13,6 +14,7 @@ const prefetchLength = 128
 type prefetcher struct {
 	rowtable.Prefetcher
 	fromKey, joinedKey []byte
+	deltas             []delta
 }
 
 // addFromRow schedules the row at fromKey and the joined rows whose keys follow from it.
@@ -42,25 +44,49 @@ func (p *prefetcher) addInput(s *stage, key []byte) {
 	}
 }
 
-// loadContributions loads the rows that pending changes of a stage without joins replace, and then the
-// groups that those leave or enter.
+// loadContributions loads the rows that pending changes of a stage without joins replace, then the groups
+// that those leave or enter, and then their ordered entries.
 func (p *prefetcher) loadContributions(s *stage, pending []change.Change) {
 	for i := range pending {
 		p.AddKey(s.rows, pending[i].Key)
-		p.addGroup(s, pending[i].Value)
+	}
+	if p.Flush(); s.groups == nil {
+		return
+	}
+	for i := range pending {
+		if stored := s.rows.Get(pending[i].Key).Value; !bytes.Equal(stored, pending[i].Value) {
+			p.deltas = appendDelta(appendDelta(p.deltas, pending[i].Key, stored, true), pending[i].Key, pending[i].Value, false)
+		}
+	}
+	for i := range p.deltas {
+		if startsGroup(p.deltas, i) {
+			p.AddKey(s.outputs, p.deltas[i].outputKey)
+		}
 	}
 	p.Flush()
-	for i := 0; i < len(pending) && s.outputs != nil; i++ {
-		p.addGroup(s, s.rows.Get(pending[i].Key).Value)
-	}
-	p.Flush()
+	s.groups.prefetchEntries(p.deltas)
+	clear(p.deltas)
+	p.deltas = p.deltas[:0]
 }
 
-func (p *prefetcher) addGroup(s *stage, contribution viewdef.Contribution) {
-	if len(contribution) > 0 && s.outputs != nil {
-		outputKey, _ := contribution.Split()
-		p.AddKey(s.outputs, outputKey)
+func startsGroup(deltas []delta, index int) bool {
+	return index == 0 || !bytes.Equal(deltas[index].outputKey, deltas[index-1].outputKey)
+}
+
+// prefetchEntries consumes the terms of deltas.
+func (g *groupSet) prefetchEntries(deltas []delta) {
+	aggregates, groupID := g.stage.view.Aggregates, uint64(0)
+	for i := 0; i < len(deltas) && g.entries.GetMemoryBytes() > 0; i++ {
+		if startsGroup(deltas, i) {
+			groupID = decodeGroup(g.stage.outputs.Get(deltas[i].outputKey).Value).id
+		}
+		for number := range max(1, len(aggregates)) {
+			if rank, value := deltas[i].terms.ReadNext(); len(value) > 0 && groupID != 0 {
+				g.entries.PrefetchKey(g.buildEntryKey(groupID, &deltas[i], number, rank))
+			}
+		}
 	}
+	g.entries.FlushPrefetch()
 }
 
 // prefetchInputs covers the stages with joins.

@@ -183,8 +183,7 @@ func (s *stage) replaceContribution(index freshness.CommitIndex, fromKey []byte,
 	switch {
 	case len(previous) == 0 && len(current) == 0:
 	case s.groups != nil:
-		s.groups.addDelta(fromKey, previous, true)
-		s.groups.addDelta(fromKey, current, false)
+		s.groups.deltas = appendDelta(appendDelta(s.groups.deltas, fromKey, previous, true), fromKey, current, false)
 	case len(current) == 0:
 		outputKey, _ := previous.Split()
 		s.emit(change.Change{Index: index, Kind: change.KindDelete, Key: outputKey})

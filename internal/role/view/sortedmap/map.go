@@ -1,19 +1,16 @@
 // Package sortedmap is an ordered in-memory map of byte strings for view state.
 //
-// Entries are packed into leaves of about a kilobyte, and a B-tree indexes only the leaves. So an entry
-// costs no allocation and no pointer, and neighboring entries share their cache misses.
-// TestMapMatchesSortedSlice checks it against a slice.
+// Entries are packed into leaves, so an entry costs no allocation and no pointer. The leaves form a sorted
+// list of blocks. Unlike a library's B-tree, that can be searched for many keys at once with overlapping
+// cache misses (journal/view-speed.md). TestMapMatchesSortedSlice checks it against a slice.
 package sortedmap
 
 import (
 	"bytes"
 	"encoding/binary"
 	"iter"
-	"runtime"
 	"slices"
 	"unsafe"
-
-	"github.com/tidwall/btree"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 )
@@ -24,90 +21,92 @@ const (
 	minLeafBytes = maxLeafBytes / 4
 	// spareLeafBytes is the capacity that a leaf gets beyond its entries.
 	spareLeafBytes = maxLeafBytes / 8
-	cacheLineBytes = 64
+	maxBlockLength = 128
 )
 
 // Map is used by one goroutine, also for reads. The zero value is empty.
 type Map struct {
-	// leaves holds the lower bound of each leaf. That of the first is empty.
-	leaves *btree.BTreeG[separator]
-	// recent is the last leaf found, which the next call often needs too.
-	recent      *leaf
-	recentBound separator
-	encoded     []byte
-	entryBytes  int
+	// blocks each have the lower bound of their first leaf. That of the first block is empty.
+	blocks []block
+	// blockIndex and leafIndex locate the last leaf found, which the next call often needs too.
+	blockIndex, leafIndex int
+	encoded               []byte
+	entryBytes            int
+	prefetcher            prefetcher
 }
 
-// leaf holds the keys from its separator up to, but not including, upperBound.
-type leaf struct {
-	// upperBound is the separator of the next leaf, or zero.
-	upperBound separator
-	// entries are length-prefixed keys and values, in ascending key order.
-	entries []byte
+// node holds the keys from its lowerBound up to, but not including, that of the next node.
+type node[T any] struct {
+	lowerBound separator
+	content    []T
 }
+
+type (
+	// The content of a leaf is length-prefixed keys and values, in ascending key order.
+	leaf  = node[byte]
+	block = node[leaf]
+)
 
 // separator is a key with its first 16 bytes inline, so that most comparisons follow no pointer.
 type separator struct {
 	high, low uint64
 	key       string
-	leaf      *leaf
 }
 
-func newSeparator(key string, l *leaf) separator {
+// newSeparator aliases key.
+func newSeparator(key []byte) separator {
 	var prefix [16]byte
 	copy(prefix[:], key)
-	return separator{high: binary.BigEndian.Uint64(prefix[:]), low: binary.BigEndian.Uint64(prefix[8:]), key: key, leaf: l}
+	return separator{high: binary.BigEndian.Uint64(prefix[:]), low: binary.BigEndian.Uint64(prefix[8:]), key: unsafe.String(unsafe.SliceData(key), len(key))}
 }
 
-func isBefore(a, b separator) bool {
-	if a.high != b.high {
-		return a.high < b.high
+func (s *separator) isBefore(other *separator) bool {
+	if s.high != other.high {
+		return s.high < other.high
 	}
-	return a.low < b.low || a.low == b.low && a.key < b.key
+	return s.low < other.low || s.low == other.low && s.key < other.key
 }
 
+// findNode returns the index of the node that covers pivot.
+func findNode[T any](nodes []node[T], pivot *separator) (index int) {
+	for length := len(nodes); length > 1; length -= length / 2 {
+		if !pivot.isBefore(&nodes[index+length/2].lowerBound) {
+			index += length / 2
+		}
+	}
+	return index
+}
+
+// findLeaf sets blockIndex and leafIndex.
 func (m *Map) findLeaf(key []byte) *leaf {
-	if m.recent == nil {
-		m.recent, m.leaves = &leaf{}, btree.NewBTreeGOptions(isBefore, btree.Options{NoLocks: true})
-		m.leaves.Set(newSeparator("", m.recent))
+	if m.blocks == nil {
+		m.blocks = []block{{content: []leaf{{}}}}
 	}
-	pivot := newSeparator(unsafe.String(unsafe.SliceData(key), len(key)), nil)
-	if isBefore(pivot, m.recentBound) || m.recent.upperBound.leaf != nil && !isBefore(pivot, m.recent.upperBound) {
-		m.leaves.Descend(pivot, func(found separator) bool {
-			m.recent, m.recentBound = found.leaf, found
-			return false
-		})
-		m.recent.prefetchEntries()
+	pivot, recent := newSeparator(key), m.blocks[m.blockIndex].content[m.leafIndex:]
+	if len(recent) < 2 || pivot.isBefore(&recent[0].lowerBound) || !pivot.isBefore(&recent[1].lowerBound) {
+		m.blockIndex = findNode(m.blocks, &pivot)
+		m.leafIndex = findNode(m.blocks[m.blockIndex].content, &pivot)
 	}
-	return m.recent
+	return &m.blocks[m.blockIndex].content[m.leafIndex]
 }
 
-// prefetchEntries overlaps the cache misses that a scan would take one after another.
-func (l *leaf) prefetchEntries() {
-	var checksum byte
-	for offset := 0; offset < len(l.entries); offset += cacheLineBytes {
-		checksum += l.entries[offset]
-	}
-	runtime.KeepAlive(checksum)
-}
-
-func (l *leaf) decodeEntry(offset int) (key, value []byte, end int) {
-	decoder := codec.NewDecoder(l.entries[offset:])
-	key, value = decoder.ReadBytes(), decoder.ReadBytes()
-	return key, value, len(l.entries) - len(decoder.GetRemaining())
+func cutEntry(entries []byte) (key, value, rest []byte) {
+	key, rest = codec.CutBytes(entries)
+	value, rest = codec.CutBytes(rest)
+	return key, value, rest
 }
 
 // findEntry returns the byte range of the entry at key, or else the empty range where it belongs.
-func (l *leaf) findEntry(key []byte) (start, end int) {
-	for start < len(l.entries) {
-		entryKey, _, end := l.decodeEntry(start)
+func findEntry(entries, key []byte) (start, end int) {
+	for ; start < len(entries); start = end {
+		entryKey, _, rest := cutEntry(entries[start:])
+		end = len(entries) - len(rest)
 		switch order := bytes.Compare(entryKey, key); {
 		case order == 0:
 			return start, end
 		case order > 0:
 			return start, start
 		}
-		start = end
 	}
 	return start, start
 }
@@ -119,71 +118,79 @@ func copyEntries(entries []byte, extraBytes int) []byte {
 // Put stores copies of key and value.
 func (m *Map) Put(key, value []byte) {
 	l := m.findLeaf(key)
-	start, end := l.findEntry(key)
+	start, end := findEntry(l.content, key)
 	m.encoded = codec.AppendBytes(codec.AppendBytes(m.encoded[:0], key), value)
-	if growth := len(m.encoded) - (end - start); growth > cap(l.entries)-len(l.entries) {
-		l.entries = copyEntries(l.entries, growth)
+	if growth := len(m.encoded) - (end - start); growth > cap(l.content)-len(l.content) {
+		l.content = copyEntries(l.content, growth)
 	}
 	m.entryBytes += len(m.encoded) - (end - start)
-	l.entries = slices.Replace(l.entries, start, end, m.encoded...)
-	m.splitLeaf(l)
+	l.content = slices.Replace(l.content, start, end, m.encoded...)
+	if len(l.content) <= maxLeafBytes {
+		return
+	}
+	leaves := splitLeaf(m.blocks[m.blockIndex].content, m.leafIndex)
+	if middle := len(leaves) / 2; len(leaves) > maxBlockLength {
+		m.blocks = slices.Insert(m.blocks, m.blockIndex+1, block{lowerBound: leaves[middle].lowerBound, content: slices.Clone(leaves[middle:])})
+		leaves, m.leafIndex = slices.Clone(leaves[:middle]), 0
+	}
+	m.blocks[m.blockIndex].content = leaves
 }
 
-// splitLeaf halves l at an entry boundary until each part is small enough.
-func (m *Map) splitLeaf(l *leaf) {
-	if len(l.entries) <= maxLeafBytes {
-		return
-	}
-	boundary := 0
-	for boundary < len(l.entries)/2 {
-		_, _, end := l.decodeEntry(boundary)
-		if end == len(l.entries) {
+// splitLeaf halves the leaf at index, at an entry boundary, until each part is small enough.
+func splitLeaf(leaves []leaf, index int) []leaf {
+	entries, boundary := leaves[index].content, 0
+	for len(entries) > maxLeafBytes && boundary < len(entries)/2 {
+		_, _, rest := cutEntry(entries[boundary:])
+		if len(rest) == 0 {
 			break
 		}
-		boundary = end
+		boundary = len(entries) - len(rest)
 	}
 	if boundary == 0 {
-		return
+		return leaves
 	}
-	key, _, _ := l.decodeEntry(boundary)
-	upper := &leaf{upperBound: l.upperBound, entries: copyEntries(l.entries[boundary:], 0)}
-	l.upperBound, l.entries = newSeparator(string(key), upper), copyEntries(l.entries[:boundary], 0)
-	m.leaves.Set(l.upperBound)
-	m.splitLeaf(l)
-	m.splitLeaf(upper)
+	key, _, _ := cutEntry(entries[boundary:])
+	leaves[index].content = copyEntries(entries[:boundary], 0)
+	leaves = slices.Insert(leaves, index+1, leaf{lowerBound: newSeparator(slices.Clone(key)), content: copyEntries(entries[boundary:], 0)})
+	return splitLeaf(splitLeaf(leaves, index+1), index)
 }
 
 // Delete removes the entry at key, if there is one.
 func (m *Map) Delete(key []byte) {
 	l := m.findLeaf(key)
-	start, end := l.findEntry(key)
+	start, end := findEntry(l.content, key)
 	m.entryBytes -= end - start
-	l.entries = slices.Delete(l.entries, start, end)
-	switch bound, next := l.upperBound, l.upperBound.leaf; {
-	case next != nil && len(l.entries) == 0:
-		l.upperBound, l.entries = next.upperBound, next.entries
-		m.leaves.Delete(bound)
-	case next != nil && len(l.entries) < minLeafBytes && len(l.entries)+len(next.entries) <= maxLeafBytes:
-		l.upperBound, l.entries = next.upperBound, append(copyEntries(l.entries, len(next.entries)), next.entries...)
-		m.leaves.Delete(bound)
-	case cap(l.entries) > 2*(len(l.entries)+maxLeafBytes):
-		l.entries = copyEntries(l.entries, 0)
+	l.content = slices.Delete(l.content, start, end)
+	b, next := &m.blocks[m.blockIndex], m.leafIndex+1
+	switch {
+	case next < len(b.content) && (len(l.content) == 0 || len(l.content) < minLeafBytes && len(l.content)+len(b.content[next].content) <= maxLeafBytes):
+		l.content = append(copyEntries(l.content, len(b.content[next].content)), b.content[next].content...)
+		if b.content = slices.Delete(b.content, next, next+1); len(b.content) < cap(b.content)/4 {
+			b.content = slices.Clone(b.content)
+		}
+	case cap(l.content) > 2*(len(l.content)+minLeafBytes):
+		l.content = copyEntries(l.content, 0)
+	}
+	if m.blockIndex > 0 && len(b.content) == 1 && len(b.content[0].content) == 0 {
+		m.blocks, m.blockIndex = slices.Delete(m.blocks, m.blockIndex, m.blockIndex+1), 0
 	}
 }
 
-// GetMemoryBytes estimates the map's memory. Spare capacity and the tree add about half to the entries.
+// GetMemoryBytes estimates the map's memory. Spare capacity and the blocks add about half to the entries.
 func (m *Map) GetMemoryBytes() int { return m.entryBytes + m.entryBytes/2 }
 
 // ListPrefix yields the entries whose key starts with prefix, in ascending order. They are valid
 // until the next write.
 func (m *Map) ListPrefix(prefix []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		l := m.findLeaf(prefix)
-		for offset, _ := l.findEntry(prefix); l != nil; l, offset = l.upperBound.leaf, 0 {
-			for offset < len(l.entries) {
-				var key, value []byte
-				if key, value, offset = l.decodeEntry(offset); !bytes.HasPrefix(key, prefix) || !yield(key, value) {
-					return
+		offset, _ := findEntry(m.findLeaf(prefix).content, prefix)
+		for blockIndex, leafIndex := m.blockIndex, m.leafIndex; blockIndex < len(m.blocks); blockIndex, leafIndex = blockIndex+1, 0 {
+			for leaves := m.blocks[blockIndex].content; leafIndex < len(leaves); leafIndex, offset = leafIndex+1, 0 {
+				for entries := leaves[leafIndex].content[offset:]; len(entries) > 0; {
+					var key, value []byte
+					if key, value, entries = cutEntry(entries); !bytes.HasPrefix(key, prefix) || !yield(key, value) {
+						return
+					}
 				}
 			}
 		}

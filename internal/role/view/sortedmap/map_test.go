@@ -13,9 +13,11 @@ import (
 
 func TestMapMatchesSortedSlice(t *testing.T) {
 	random, actual, expected := rand.New(rand.NewPCG(1, 1)), &Map{}, map[string]string{}
+	maxBlockCount := 0
 	for _, deletePercent := range []int{0, 30, 95, 50, 100, 100, 10} {
 		for range 10_000 {
 			key := fmt.Sprint(random.IntN(3000))
+			actual.PrefetchKey([]byte(key))
 			if random.IntN(100) < deletePercent {
 				actual.Delete([]byte(key))
 				delete(expected, key)
@@ -42,9 +44,13 @@ func TestMapMatchesSortedSlice(t *testing.T) {
 			require.Equal(t, expectedEntries, actualEntries, "prefix=%q", prefix)
 		}
 		capacity := 0
-		for _, bound := range actual.leaves.Items() {
-			capacity, liveBytes = capacity+cap(bound.leaf.entries), liveBytes+len(bound.leaf.entries)
+		for _, b := range actual.blocks {
+			for _, l := range b.content {
+				capacity, liveBytes = capacity+cap(l.content), liveBytes+len(l.content)
+			}
 		}
+		maxBlockCount = max(maxBlockCount, len(actual.blocks))
 		require.LessOrEqual(t, capacity, 5*(liveBytes+2*maxLeafBytes), "memory must follow the live entries")
 	}
+	require.Greater(t, maxBlockCount, 3)
 }
