@@ -21,8 +21,6 @@ type Filter struct {
 	Partition Partition
 	// IncludesPrivate selects private keys too, whatever their slot. It never crosses a subscription.
 	IncludesPrivate bool
-	// HashesOnly replaces each selected change by one of KindKeyHash.
-	HashesOnly bool
 }
 
 // Partition excludes the keys of Tables that have a hash tag and lie outside Slots. A view builder

@@ -85,7 +85,7 @@ type tree struct {
 
 func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
 	c.placement.Nodes = append(c.placement.Nodes, testenv.NewNode(name, topology.RoleReplica))
-	r := &relay{Tail: change.NewTail(position, c.logBytes), tracker: freshness.NewTracker(position), env: testenv.New(c.t, c.network, c.placement.Clone(), name, config.Default())}
+	r := &relay{Tail: change.NewTail(position, c.logBytes), tracker: freshness.NewTracker(position), env: testenv.New(c.t, c.network.NewHost(name), c.placement.Clone(), name, config.Default())}
 	publisher := stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil })
 	serving.RegisterReadService(r.env, publisher, nil)
 	r.publisher = publisher
@@ -347,5 +347,24 @@ func TestStoppedStreamCrossesGapWithinBudget(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			require.Less(t, c.leaf.computeAge(), 1750*time.Millisecond)
 		}
+	})
+}
+
+func TestLargeTransactionCrossesSlowLinkOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		c.logBytes = 64 << 20
+		c.first, c.second = c.startRelay("first", c.source), c.startRelay("second", c.source)
+		// The socket buffers limit these links to about 3 MB/s, so the transaction takes over 4 s.
+		c.network.SetLinks([]string{"first", "second", "leaf"}, func(_, _ string) simnet.Link { return simnet.Link{Delay: 80 * time.Millisecond} })
+		c.leaf = c.startRelay("leaf", c.first, c.second)
+		c.requireLeaf(time.Second+time.Millisecond, "first")
+		c.valueBytes.Store(14 << 20)
+		time.Sleep(20 * time.Millisecond)
+		c.valueBytes.Store(0)
+		for range 60 {
+			c.requireLeaf(100*time.Millisecond, "first")
+		}
+		require.Less(t, c.leaf.computeAge(), 300*time.Millisecond)
 	})
 }

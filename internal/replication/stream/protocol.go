@@ -23,6 +23,8 @@ const (
 	kindFailure
 	// kindThrottled says that the next frame waits for bandwidth.
 	kindThrottled
+	// kindPart is an update with an empty index range. Its bytes precede the changes of the next kindUpdate.
+	kindPart
 )
 
 // BaseDataset names the base tables. Each view is a dataset under its own name.
@@ -121,7 +123,7 @@ func (u *update) appendHeader(buffer []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
 }
 
-// decodeUpdate returns an update whose changes alias payload.
+// decodeUpdate returns an update whose changes alias payload, and are not validated.
 func decodeUpdate(payload []byte) (u update, err error) {
 	decoder := codec.NewDecoder(payload)
 	u.segment.From, u.segment.Through = readIndex(&decoder), readIndex(&decoder)
@@ -129,10 +131,7 @@ func decodeUpdate(payload []byte) (u update, err error) {
 	u.echo.ProbeSentAt, u.echo.Held = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()
 	u.segment.Changes = decoder.ReadRemaining()
-	if err := decoder.Finish(); err != nil {
-		return u, err
-	}
-	return u, u.segment.Validate()
+	return u, decoder.Finish()
 }
 
 func readIndex(decoder *codec.Decoder) freshness.CommitIndex {

@@ -26,6 +26,8 @@ const (
 	// A frame ends at the first segment boundary after targetFrameBytes of output or maxScanBytes of input.
 	targetFrameBytes = 256 << 10
 	maxScanBytes     = 4 << 20
+	// A segment above largeSegmentBytes is sent in parts, and its memory is not reused.
+	largeSegmentBytes = 4 * targetFrameBytes
 	// bulkBytesPerSecond bounds the snapshots and the catch-up that one node serves, all together.
 	bulkBytesPerSecond = 256 << 20
 	// throttleNoticeDelay is how long a frame waits for bandwidth before its subscriber is told.
@@ -135,6 +137,8 @@ type publication struct {
 	// pending holds what has been selected and not sent.
 	pending       change.Segment
 	changesSentAt time.Time
+	// watermark is that of the latest frame, and zero until the end of a reset.
+	watermark freshness.Watermark
 	// hasCaughtUp exempts the frames from the bulk limiter, so they never wait behind a snapshot.
 	hasCaughtUp bool
 }
@@ -225,7 +229,7 @@ func (s *publication) sendReset(ctx context.Context, feed Feed) error {
 		// The changes that follow the snapshot go between its rows, so the log need not be kept for it.
 		for target := feed.GetTracker().Load().Position; err == nil && s.pending.Through < target; {
 			if err = s.partition.extendSegment(&s.pending, target); err == nil {
-				err = s.sendPending(ctx, freshness.Watermark{})
+				err = s.sendPending(ctx, true)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	// The receiver answers a frame with a probe once probeInterval has passed, so probes need no timer.
 	probeInterval  = 200 * time.Millisecond
 	connectTimeout = 2 * time.Second
+	// maxSegmentBytes is above the size of any transaction.
+	maxSegmentBytes = 2 * wire.MaxPayloadBytes
 	// busyGrace is how long after a connect or a full queue an upstream's age is not judged.
 	busyGrace = 300 * time.Millisecond
 )
@@ -43,6 +46,9 @@ type subscription struct {
 	probedAt clock.Time
 	// nextFrom is where the next segment must start.
 	nextFrom freshness.CommitIndex
+	// parts holds the bytes of the kindPart frames since the last kindUpdate, partBytes in all.
+	parts     [][]byte
+	partBytes int
 	// resetIndex is the index of the reset in progress, or zero.
 	resetIndex freshness.CommitIndex
 	// spool exists from the start of a reset until the queue has taken the changes that followed it.
@@ -226,8 +232,8 @@ func (s *subscription) spoolUpdate(received event, now clock.Time) error {
 func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Time) (event, error) {
 	isResetting := s.resetIndex != 0
 	switch {
-	case kind == kindUpdate:
-		return s.decodeUpdateEvent(payload, now)
+	case kind == kindUpdate || kind == kindPart:
+		return s.decodeUpdateEvent(kind, payload, now)
 	case kind == kindResetBegin && !isResetting && s.spool == nil:
 		decoder := codec.NewDecoder(payload)
 		index := readIndex(&decoder)
@@ -250,7 +256,7 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 	}
 }
 
-func (s *subscription) decodeUpdateEvent(payload []byte, now clock.Time) (event, error) {
+func (s *subscription) decodeUpdateEvent(kind wire.Kind, payload []byte, now clock.Time) (event, error) {
 	frame, err := decodeUpdate(payload)
 	if err != nil {
 		return event{}, err
@@ -258,9 +264,18 @@ func (s *subscription) decodeUpdateEvent(payload []byte, now clock.Time) (event,
 	if frame.segment.From != s.nextFrom || s.nextFrom == 0 {
 		return event{}, fmt.Errorf("gap in stream: segment from=%d, expected %d", frame.segment.From, s.nextFrom)
 	}
-	s.nextFrom, frame.segment.Changes = frame.segment.Through, slices.Clone(frame.segment.Changes)
+	if kind == kindPart {
+		s.parts, s.partBytes = append(s.parts, slices.Clone(frame.segment.Changes)), s.partBytes+len(payload)
+		frame.segment = change.Segment{From: s.nextFrom, Through: s.nextFrom}
+	} else {
+		frame.segment.Changes = bytes.Join(append(s.parts, frame.segment.Changes), nil)
+		s.nextFrom, s.parts, s.partBytes = frame.segment.Through, nil, 0
+	}
+	if s.partBytes > maxSegmentBytes {
+		return event{}, fmt.Errorf("%w: a segment exceeds the limit of %d bytes", codec.ErrMalformed, maxSegmentBytes)
+	}
 	watermark := freshness.Watermark{Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID}
-	return event{kind: eventUpdate, segment: frame.segment, watermark: watermark}, nil
+	return event{kind: eventUpdate, segment: frame.segment, watermark: watermark}, frame.segment.Validate()
 }
 
 func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshness.Moment {

@@ -16,6 +16,7 @@ func FuzzDecodeEvent(f *testing.F) {
 	const position, resetIndex = 5, 9
 	rows := change.Batch(nil).AppendSet(6, []byte("a:b"), []byte("value"))
 	f.Add(uint8(kindUpdate), false, (&update{segment: change.Segment{From: position, Through: 6, Changes: rows}}).appendTo(nil))
+	f.Add(uint8(kindPart), false, (&update{segment: change.Segment{From: position, Through: position, Changes: rows[:3]}}).appendTo(nil))
 	f.Add(uint8(kindResetBegin), false, codec.AppendUint(nil, freshness.CommitIndex(resetIndex)))
 	f.Add(uint8(kindResetRows), true, []byte(rows))
 	f.Add(uint8(kindResetEnd), true, []byte{})

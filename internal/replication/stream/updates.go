@@ -49,7 +49,6 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 	timer := time.NewTimer(keepAliveInterval)
 	defer timer.Stop()
 	var keepAliveAt, scanAt, tickAt time.Time
-	var watermark freshness.Watermark
 	var sentPeriod freshness.Moment
 	for pending := &s.pending; ctx.Err() == nil; {
 		// A feed that was replaced or withdrawn stops being served.
@@ -69,22 +68,22 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 			waitForEvent(ctx, timer, tickAt, nil, demandChanged)
 			continue
 		}
-		// A stream that lacks bandwidth repeats a watermark until it has reached it, so its subscriber measures the lag.
-		holdsWatermark := s.throttle != nil && watermark.Index > pending.Through
 		if err := s.partition.extendSegment(pending, progress.Position); err != nil {
 			return err
 		}
 		isBehind, hasChanges := pending.Through < progress.Position, len(pending.Changes) > 0
 		s.hasCaughtUp = s.hasCaughtUp || !isBehind
-		if !isBehind || !holdsWatermark {
-			watermark = progress.Newest
-		}
 		tickInterval, idleInterval := s.computeIntervals()
 		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
-		period := watermark.Moment / freshness.Moment(idleInterval)
+		period := progress.Newest.Moment / freshness.Moment(idleInterval)
 		switch {
 		case isBehind || s.areChangesDue(idleInterval) || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
-			if err := s.sendPending(ctx, watermark); err != nil {
+			// A stream that lacks bandwidth repeats a watermark until it has reached it, so its subscriber measures the lag.
+			holdsWatermark := isBehind && s.throttle != nil && s.watermark.Index > pending.From
+			if !holdsWatermark {
+				s.watermark = progress.Newest
+			}
+			if err := s.sendPending(ctx, holdsWatermark); err != nil {
 				return err
 			}
 			sentPeriod, keepAliveAt = period, time.Now().Add(keepAliveInterval)
@@ -112,27 +111,48 @@ func waitForEvent(ctx context.Context, timer *time.Timer, deadline time.Time, pr
 	}
 }
 
-func (s *publication) sendPending(ctx context.Context, watermark freshness.Watermark) error {
+// sendPending sends a large transaction in parts, each with the newest watermark unless holdsWatermark. A
+// subscriber would take the transfer of one frame for a stall, and start it again at another upstream.
+func (s *publication) sendPending(ctx context.Context, holdsWatermark bool) error {
 	segment := s.pending
+	isLarge := len(segment.Changes) > largeSegmentBytes
 	if len(segment.Changes) > 0 {
 		s.changesSentAt = time.Now()
 	}
-	s.pending = change.Segment{From: segment.Through, Through: segment.Through, Changes: segment.Changes[:0]}
+	s.pending = change.Segment{From: segment.Through, Through: segment.Through}
+	if cap(segment.Changes) <= largeSegmentBytes {
+		s.pending.Changes = segment.Changes[:0]
+	}
+	var header [8 * binary.MaxVarintLen64]byte
+	frame := s.buildUpdate(segment)
+	err := s.waitForBandwidth(ctx, len(frame.appendHeader(header[:0]))+len(segment.Changes)+len(segment.Changes)/targetFrameBytes*len(header))
+	for isLarge && len(segment.Changes) > targetFrameBytes && err == nil {
+		frame.segment = change.Segment{From: segment.From, Through: segment.From, Changes: segment.Changes[:targetFrameBytes]}
+		err = s.conn.Write(kindPart, frame.appendTo)
+		if !holdsWatermark {
+			s.watermark = s.partition.feed.GetTracker().Load().Newest
+		}
+		segment.Changes = segment.Changes[targetFrameBytes:]
+		frame = s.buildUpdate(segment)
+	}
+	if err != nil {
+		return err
+	}
+	return s.conn.Write(kindUpdate, frame.appendTo)
+}
+
+func (s *publication) buildUpdate(segment change.Segment) update {
 	// The probe and the watermark are loaded before the one clock reading that measures both.
 	probe := s.probe.Load()
 	now := s.clock.Now()
-	frame := update{segment: segment, watermarkIndex: watermark.Index, watermarkID: watermark.ID, echo: freshness.Echo{
+	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, echo: freshness.Echo{
 		ProbeSentAt: probe.sentAt,
 		Held:        max(0, now.Sub(probe.receivedAt)),
-		Age:         watermark.Moment.ComputeAge(now),
+		Age:         s.watermark.Moment.ComputeAge(now),
 		Elapsed:     max(0, now.Sub(s.acceptedAt)),
 	}}
 	if negativecontrol.IsEnabled(negativecontrol.AgeFromWallClock) {
 		frame.echo.ProbeSentAt = clock.Time(s.clock.ReadWallTime().UnixNano())
 	}
-	var buffer [8 * binary.MaxVarintLen64]byte
-	if err := s.waitForBandwidth(ctx, len(frame.appendHeader(buffer[:0]))+len(segment.Changes)); err != nil {
-		return err
-	}
-	return s.conn.Write(kindUpdate, frame.appendTo)
+	return frame
 }

@@ -23,6 +23,10 @@ const (
 	// burstShare of a second's bytes may be sent at once, and the rate is lower by as much.
 	burstShare            = 0.05
 	bandwidthPollInterval = 2 * time.Millisecond
+	// A frame of the tightest path that exceeds that burst does not wait either, if it fits in
+	// largeFrameShare of its second. Bytes that are sent within sentGroupInterval leave that second together.
+	largeFrameShare   = 0.75
+	sentGroupInterval = 10 * time.Millisecond
 	// A stream is admitted while it and those of at least its priority need at most admittedShare of the rate.
 	admittedShare = 0.8
 	// The rate of a class's streams is averaged over rateTimeConstant. Once all of them have left, the
@@ -52,6 +56,14 @@ type bypassLimiter struct {
 	updatedAt             time.Time
 	// classes are indexed by the number of paths that are tighter than their streams.
 	classes []streamClass
+	// sentGroups are those of the last second, and hold recentBytes in all.
+	sentGroups  []sentGroup
+	recentBytes float64
+}
+
+type sentGroup struct {
+	endsAt    time.Time
+	byteCount float64
 }
 
 type streamClass struct {
@@ -75,6 +87,9 @@ func (b *bypassLimiter) update() {
 	now, burst := time.Now(), b.bytesPerSecond*burstShare
 	seconds := now.Sub(b.updatedAt).Seconds()
 	b.level, b.updatedAt = min(burst, b.level+seconds*(b.bytesPerSecond-burst)), now
+	for len(b.sentGroups) > 0 && now.Sub(b.sentGroups[0].endsAt) > time.Second {
+		b.recentBytes, b.sentGroups = b.recentBytes-b.sentGroups[0].byteCount, b.sentGroups[1:]
+	}
 	for i := range b.classes {
 		timeConstant := rateTimeConstant
 		if b.classes[i].streamCount == 0 {
@@ -132,6 +147,21 @@ func (b *bypassLimiter) OpenThrottle(budget time.Duration) (_ stream.Throttle, r
 	}
 }
 
+// takeBytes returns how many of byteCount bytes may be sent now, and counts them as sent.
+func (b *bypassLimiter) takeBytes(byteCount, reservedShare float64) float64 {
+	burst := b.bytesPerSecond * burstShare
+	if reservedShare > 0 || byteCount <= burst || b.recentBytes+byteCount > largeFrameShare*b.bytesPerSecond {
+		byteCount = max(0, min(byteCount, min(b.level, b.bytesPerSecond-b.recentBytes)-burst*reservedShare))
+		b.level -= byteCount
+	}
+	if len(b.sentGroups) == 0 || b.updatedAt.After(b.sentGroups[len(b.sentGroups)-1].endsAt) {
+		b.sentGroups = append(b.sentGroups, sentGroup{endsAt: b.updatedAt.Add(sentGroupInterval)})
+	}
+	b.sentGroups[len(b.sentGroups)-1].byteCount += byteCount
+	b.recentBytes += byteCount
+	return byteCount
+}
+
 // waitForBytes takes the tokens of a frame before it is sent, in parts if it exceeds the bucket.
 func (b *bypassLimiter) waitForBytes(ctx context.Context, byteCount, classIndex int, reservedShare float64) error {
 	for remaining, isFirst := float64(byteCount), true; ; isFirst = false {
@@ -141,8 +171,8 @@ func (b *bypassLimiter) waitForBytes(ctx context.Context, byteCount, classIndex 
 		if isFirst {
 			class.bytesPerSecond = min(class.bytesPerSecond+remaining/float64(class.streamCount)/rateTimeConstant.Seconds(), maxRateFactor*b.bytesPerSecond)
 		}
-		taken, isOff := min(remaining, max(0, b.level-b.bytesPerSecond*burstShare*reservedShare)), b.bytesPerSecond == 0
-		b.level, remaining = b.level-taken, remaining-taken
+		remaining -= b.takeBytes(remaining, reservedShare)
+		isOff := b.bytesPerSecond == 0
 		b.mutex.Unlock()
 		switch {
 		case isOff:

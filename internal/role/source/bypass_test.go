@@ -59,3 +59,18 @@ func TestBandwidthPrefersTightPaths(t *testing.T) {
 		require.ErrorIs(t, throttle(t.Context(), 1), errBypassOff)
 	})
 }
+
+func TestLargeFrameUsesUnspentBandwidthOfItsSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		env := testenv.New(t, simnet.New(), &topology.Map{Nodes: []topology.Node{testenv.NewNode("source", topology.RoleSource)}}, "source", config.Default())
+		limiter, share := newBypassLimiter(env), int(config.Default().Escalation.MaxBypassBandwidth)
+		throttle, _ := limiter.OpenThrottle(2 * time.Second)
+		startedAt := time.Now()
+		require.NoError(t, throttle(t.Context(), share*6/10))
+		require.Zero(t, time.Since(startedAt))
+		for sentBytes := share * 6 / 10; time.Since(startedAt) <= time.Second; sentBytes += 16 << 10 {
+			require.LessOrEqual(t, sentBytes, share)
+			require.NoError(t, throttle(t.Context(), 16<<10))
+		}
+	})
+}
