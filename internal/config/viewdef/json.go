@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"strings"
 	"unsafe"
 
 	"github.com/tidwall/gjson"
@@ -75,7 +74,10 @@ func appendValue(buffer []byte, value gjson.Result) []byte {
 
 // extractField returns the field at path of a valid JSON document, or the document if path is empty.
 func extractField(document, path string) gjson.Result {
-	trimmed := strings.TrimLeft(document, " \t\r\n")
+	trimmed := document
+	for trimmed != "" && trimmed[0] <= ' ' {
+		trimmed = trimmed[1:]
+	}
 	isContainer := trimmed != "" && (trimmed[0] == '{' || trimmed[0] == '[')
 	switch {
 	case path == "" && isContainer:
