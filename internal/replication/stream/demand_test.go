@@ -22,7 +22,7 @@ func (c *tree) startWithLongIntervals(name, table string, upstreams ...*relay) *
 	r.follower = c.newFollower(r, stream.ResetToPosition, upstreams...)
 	r.follower.Request.Filter.Tables = []string{table}
 	r.follower.Request.NeedsEveryTick = true
-	r.follower.Request.IdleInterval = stream.ComputeIdleInterval(time.Hour)
+	r.follower.GetBudget = func() time.Duration { return time.Hour }
 	r.stop = testenv.Serve(c.t, r.env, r.follower.Run)
 	time.Sleep(time.Second)
 	return r
@@ -45,7 +45,7 @@ func TestOnlyChangesAreSentAtOnce(t *testing.T) {
 		c := startTree(t)
 		require.InDelta(t, 50, c.startWithLongIntervals("busy", "a", c.source).countAdvances(), 1)
 		leaf := c.startWithLongIntervals("lower", "other", c.startWithLongIntervals("upper", "other", c.first))
-		idleInterval := leaf.follower.Request.IdleInterval
+		const idleInterval = 120 * time.Millisecond
 		require.InDelta(t, int(time.Second/idleInterval), leaf.countAdvances(), 1)
 		for range 1000 {
 			time.Sleep(3 * time.Millisecond)

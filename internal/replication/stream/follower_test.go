@@ -100,7 +100,7 @@ func (c *tree) newFollower(r *relay, reset stream.ResetMode, upstreams ...*relay
 	pool := routing.NewPool(r.env.Endpoint, wire.ServiceRead, r.env.Clock)
 	c.t.Cleanup(pool.Close)
 	return stream.NewFollower(r.env, stream.FollowerOptions{
-		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: reset, IdleInterval: stream.ComputeIdleInterval(budget)},
+		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: reset},
 		ListCandidates: func() []stream.Candidate { return candidates },
 		GetBudget:      func() time.Duration { return budget },
 		Pool:           pool, Sink: r, Tracker: r.tracker,

@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	minIdleInterval = 10 * time.Millisecond
-	maxIdleInterval = 120 * time.Millisecond
+	// Two watermarks are the stream's budget over idleIntervalDivisor apart, within these limits.
+	idleIntervalDivisor = 100
+	minIdleInterval     = 10 * time.Millisecond
+	maxIdleInterval     = 120 * time.Millisecond
 	// keepAliveInterval separates the frames of a stream that has no new watermark.
 	keepAliveInterval = 150 * time.Millisecond
 	// After stallTimeout without a frame a Follower looks for another upstream, and after silenceTimeout it
@@ -27,9 +29,4 @@ func ComputeLagThreshold(budget time.Duration) time.Duration {
 // that of the tightest path, because a session that has just written needs a recent index on every path.
 func ComputeEjectionThreshold(configuration *config.Config) time.Duration {
 	return ComputeLagThreshold(configuration.Paths[0].Limits.Budget)
-}
-
-// ComputeIdleInterval returns the Request.IdleInterval for a stream with this budget.
-func ComputeIdleInterval(budget time.Duration) time.Duration {
-	return min(max(budget/100, minIdleInterval), maxIdleInterval)
 }

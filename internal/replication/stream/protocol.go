@@ -52,8 +52,6 @@ type Request struct {
 	// From is the subscriber's position. Zero asks for a reset.
 	From  freshness.CommitIndex
 	Reset ResetMode
-	// IdleInterval is the time between two watermarks. Zero stands for ComputeIdleInterval of Budget.
-	IdleInterval time.Duration
 	// NeedsEveryTick asks for changes without the wait for a watermark.
 	NeedsEveryTick bool
 	// Budget is the tightest budget that depends on the stream. It is the priority of a bypass stream.
@@ -66,7 +64,7 @@ func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {
 	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(buffer, sentAt), r.Dataset), r.Definition)
 	buffer = appendFilter(buffer, r.Filter)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, r.From), r.Reset)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, r.IdleInterval), r.Budget)
+	buffer = codec.AppendUint(buffer, r.Budget)
 	return codec.AppendBool(codec.AppendBool(buffer, r.IsBypass), r.NeedsEveryTick)
 }
 
@@ -78,7 +76,7 @@ func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err erro
 	request.Filter.Partition.Slots, request.Filter.Partition.Tables = readSelection(&decoder)
 	request.From = readIndex(&decoder)
 	request.Reset = ResetMode(decoder.ReadBoundedUint(uint64(ResetToPosition)))
-	request.IdleInterval, request.Budget = decoder.ReadDuration(), decoder.ReadDuration()
+	request.Budget = decoder.ReadDuration()
 	request.IsBypass, request.NeedsEveryTick = decoder.ReadBool(), decoder.ReadBool()
 	return request, sentAt, decoder.Finish()
 }

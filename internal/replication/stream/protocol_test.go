@@ -12,7 +12,7 @@ import (
 )
 
 func FuzzDecode(f *testing.F) {
-	request := Request{Dataset: "card", Filter: change.Filter{Slots: keyspace.AllSlots, Tables: []string{"price"}}, From: 7, IdleInterval: time.Second}
+	request := Request{Dataset: "card", Filter: change.Filter{Slots: keyspace.AllSlots, Tables: []string{"price"}}, From: 7, Budget: time.Second}
 	f.Add(request.appendTo(nil, -5))
 	frame := update{segment: change.Segment{From: 1, Through: 2, Changes: change.Batch(nil).AppendDelete(2, []byte("a:b"))}, echo: freshness.Echo{ProbeSentAt: -5, Age: freshness.UnknownAge}}
 	f.Add(frame.appendTo(nil))

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,23 +17,25 @@ import (
 const (
 	// A busy subscription that has caught up reads the log once a tick, and sends what it has read with its next
 	// watermark, unless it has Request.NeedsEveryTick.
-	// A tick lasts one frameInterval for each subscribersPerInterval subscribers of the node
-	// or each budgetPerInterval of the stream's budget, up to maxTickInterval (journal/gateways.md).
+	// A tick lasts one frameInterval for each subscribersPerInterval subscribers of the node, up to
+	// maxTickInterval (journal/gateways.md).
 	frameInterval          = 4 * time.Millisecond
 	subscribersPerInterval = 10
-	budgetPerInterval      = 2500 * time.Millisecond
 	maxTickInterval        = 12 * frameInterval
-	// Watermarks are at least minIdleTickCount ticks apart.
+	// Watermarks are at least minIdleTickCount ticks apart, and at most maxIdleTickCount if changes wait for them.
 	minIdleTickCount = 2
+	maxIdleTickCount = 5
 	// A change is sent at once after pauseIntervalCount idle intervals without one.
 	pauseIntervalCount = 2
 )
 
 func (s *publication) computeIntervals() (tick, idle time.Duration) {
-	intervalCount := max(1+s.subscriberCount.Load()/subscribersPerInterval, int64(s.request.Budget/budgetPerInterval))
-	tick = min(time.Duration(intervalCount)*frameInterval, maxTickInterval)
-	idle = cmp.Or(s.request.IdleInterval, ComputeIdleInterval(s.request.Budget))
-	return tick, min(max(idle, minIdleTickCount*tick), maxIdleInterval)
+	tick = min(time.Duration(1+s.subscriberCount.Load()/subscribersPerInterval)*frameInterval, maxTickInterval)
+	idle = min(max(s.request.Budget/idleIntervalDivisor, minIdleInterval, minIdleTickCount*tick), maxIdleInterval)
+	if !s.request.NeedsEveryTick {
+		tick = max(tick, idle/maxIdleTickCount)
+	}
+	return tick, idle
 }
 
 // areChangesDue reports whether the pending changes go before the next watermark.

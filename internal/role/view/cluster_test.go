@@ -246,7 +246,7 @@ func (c *testCluster) startSubscriber(viewName string, builderNames ...string) *
 	follower := stream.NewFollower(c.client, stream.FollowerOptions{
 		Request: stream.Request{
 			Dataset: viewName, Definition: s.view.Fingerprint, Filter: change.Filter{Slots: keyspace.AllSlots},
-			Reset: stream.ResetToSnapshot, IdleInterval: 20 * time.Millisecond,
+			Reset: stream.ResetToSnapshot,
 		},
 		ListCandidates: func() []stream.Candidate { return stream.NewCandidates(nodes) },
 		GetBudget:      func() time.Duration { return 2 * time.Second },

@@ -60,7 +60,7 @@ func (w *worker) start(ctx context.Context, fail func(error)) {
 		follower := stream.NewFollower(w.builder.env, stream.FollowerOptions{
 			Request: stream.Request{
 				Dataset: stream.BaseDataset, Filter: w.dataset.options.BuildInputFilter(),
-				Reset: stream.ResetToSnapshot, IdleInterval: stream.ComputeIdleInterval(w.getBudget()),
+				Reset: stream.ResetToSnapshot,
 			},
 			ListCandidates: w.listCandidates, GetBudget: w.getBudget,
 			Pool: w.builder.pool, Sink: w.dataset, Tracker: w.dataset.tracker,
