@@ -18,6 +18,8 @@ const (
 	resendDelay = 100 * time.Millisecond
 	// batchIntervalPerSession keeps all sessions together below 30,000 frames a second.
 	batchIntervalPerSession = time.Second / 30_000
+	// maxFrameBulkCost ends a frame, so that a large credit does not become a burst in front of the next checkout.
+	maxFrameBulkCost = 512 << 10
 
 	// At the lag threshold all bulk sessions together may send laggingBulkRate cost units per second. The rate
 	// halves with each further quarter of the threshold, down to minBulkRate.
@@ -133,7 +135,12 @@ func (f *Forwarder) sendBatches(now clock.Time) {
 	for len(interactive.queued) > 0 && interactive.sentCost < granted.credits[laneInteractive].window {
 		f.addAttempt(interactive.numberBatch())
 	}
+	frameLimit := bulk.sentCost + maxFrameBulkCost
 	for len(interactive.queued) == 0 && len(bulk.queued) > 0 && bulk.sentCost < granted.credits[laneBulk].window {
+		if bulk.sentCost >= frameLimit {
+			f.scheduleStep(now, now)
+			break
+		}
 		dueAt := f.bulkSentAt.Add(f.computeLagDelay())
 		if now < dueAt {
 			f.scheduleStep(dueAt, now)

@@ -56,14 +56,16 @@ func (w *window) computePacingDelay(cost int, baseLatency time.Duration) time.Du
 
 func (w *window) recordReply(cost int, startedAt, now clock.Time, baseLatency time.Duration) {
 	w.startedCost -= cost
+	latency, target := float64(now.Sub(startedAt)), latencyFactor*float64(baseLatency)+float64(w.margin)
 	w.roundCost += cost
 	if cost > 0 && startedAt >= w.roundStartedAt {
-		w.rate = max(w.rate*3/4, float64(w.roundCost)/float64(max(time.Millisecond, now.Sub(w.roundStartedAt))))
+		// Late replies arrive in bursts, whose rate must not raise the limit.
+		rate := float64(w.roundCost) / float64(max(time.Millisecond, now.Sub(w.roundStartedAt)))
+		w.rate = max(w.rate*3/4, rate*target/max(target, latency))
 		w.roundStartedAt, w.roundCost = now, 0
 	}
-	target := latencyFactor*float64(baseLatency) + float64(w.margin)
 	minLimit := float64(w.minLimit)
-	if float64(now.Sub(startedAt)) > 2*target {
+	if latency > 2*target {
 		// For a very slow Database, minLimit is seconds of work.
 		minLimit = min(minLimit, max(minWindow, w.rate*(target+float64(stallTimeout))))
 	}

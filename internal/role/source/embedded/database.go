@@ -45,7 +45,7 @@ func Open(env *environment.Environment) (*Database, error) {
 	}
 	d := &Database{
 		Store: store, env: env,
-		proposals:  proposalQueue{wakeups: make(chan struct{}, 1), proposed: map[uint64]*proposal{}},
+		proposals:  proposalQueue{wakeups: make(chan struct{}, 1), fullEntries: make(chan struct{}, 1), proposed: map[uint64]*proposal{}},
 		watermarks: watermarkQueue{tracker: store.GetTracker()},
 	}
 	d.machine.store, d.machine.onStarted = store, d.latencies.recordApplyStart

@@ -51,6 +51,6 @@ func (e *latencyEstimator) recordProposal(createdAt time.Time) {
 
 func (e *latencyEstimator) getLatencies() forwarding.Latencies {
 	quorumLatency := time.Duration(e.quorumLatency.Load())
-	base := min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+forwarding.ComputeGroupingDelay(quorumLatency)+maxDiskLatency)
+	base := min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+forwarding.ComputeGroupingDelay(quorumLatency)/2+maxDiskLatency)
 	return forwarding.Latencies{Base: base, LogDelay: max(0, time.Duration(e.peakLatency.Load())-base)}
 }

@@ -36,7 +36,8 @@ func (p *proposal) answerAll(verdict forwarding.Verdict) {
 
 // proposalQueue holds each batch from its arrival until its reply. No waiter runs under its mutex.
 type proposalQueue struct {
-	wakeups chan struct{}
+	// wakeups signals a new proposal, and fullEntries one that follows a full one.
+	wakeups, fullEntries chan struct{}
 
 	mutex       sync.Mutex
 	isStopped   bool
@@ -67,9 +68,8 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(forwarding.Re
 	}
 	if len(q.queued) == 0 || len(q.queued[len(q.queued)-1].batches) >= targetEntryBytes {
 		q.queued = append(q.queued, &proposal{createdAt: time.Now()})
-		select {
-		case q.wakeups <- struct{}{}:
-		default:
+		if sendSignal(q.wakeups); len(q.queued) > 1 {
+			sendSignal(q.fullEntries)
 		}
 	}
 	if onReply != nil {
@@ -78,6 +78,23 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(forwarding.Re
 		q.queuedBytes += len(encodedBatch)
 	}
 	return true
+}
+
+func sendSignal(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
+
+// waitForFullEntry pauses for at most timeout. A longer pause would turn a feed into bursts, and save no entry.
+func (q *proposalQueue) waitForFullEntry(timeout time.Duration) {
+	if timeout > 0 {
+		select {
+		case <-time.After(timeout):
+		case <-q.fullEntries:
+		}
+	}
 }
 
 // startProposal moves the oldest queued proposal to the proposed ones, because it can be applied
@@ -149,7 +166,7 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 		for d.proposeEntry(proposalID, leadership.Term) {
 			proposalID++
 		}
-		time.Sleep(forwarding.ComputeGroupingDelay(time.Duration(d.latencies.quorumLatency.Load())))
+		d.proposals.waitForFullEntry(forwarding.ComputeGroupingDelay(time.Duration(d.latencies.quorumLatency.Load())))
 	}
 	return nil
 }
