@@ -106,3 +106,5 @@ My first guess, that the caches lacked processor time, was wrong: the clients di
 The miss of 3.96 comes from about seven seconds in which commits took 380 to 610 ms while reads stayed fast, which suggests the shared disk. The run on tmpfs
 was meant to confirm that, and did not: without the disk's limit the feed ran faster, and reads were refused. So the back-pressure does not
 yet protect reads when processors, shared by every node and the clients, are the only bottleneck.
+
+The window now runs on the leader, without the rule on scheduling delay; see commit-path.md.

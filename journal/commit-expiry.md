@@ -16,3 +16,5 @@ while a retry committed, and it reached the source after the ID was forgotten. A
 - **Stock clients** send no expiry. A cache can only see its own pause, and then refuses requests with an ID for 3 s.
 - **Cache to source.** The leadership watch on the same connection is a ping-pong, which already bounds when a batch was sent.
 - **A paused member** does not count the pause toward the retention.
+
+Stock clients and the hop from cache to source now use the deadline of commit-path.md.

@@ -57,3 +57,5 @@ The applying goroutine is the limit. In its profile Pebble's memtable insert tak
 transactions with their ID lookups 26%. Next steps: sort each segment by key before the insert, and execute the next
 segment while the previous one is inserted. A condition reads the store on that goroutine: on the loaded machine
 `BenchmarkApply` took 5.0 µs for a blind write, 8.3 µs with an ID, and 20.6 µs with an ID and a condition.
+
+Each lane now has its own session; see commit-path.md.

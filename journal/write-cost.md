@@ -51,3 +51,43 @@ inside the noise of a machine at load 60 to 95: 1.17-1.27 without and 0.94-1.38 
 The rest of that profile: executing transactions 15%, the log's writes and fsyncs 11%, applying to the store 11%, flushes 10%,
 publishing 10%, and the generator's 20 scrapes of `/metrics` a second 9%. On replicas, 60% of the time of fills is Pebble's `Get`. In
 these short runs that is probably first reads of rows over 256 bytes, which only a longer warm-up would remove.
+
+## The roofline of one write on the commit path
+A write of about 200 bytes, at 30,000 a second, with three members. The unit costs are estimates: 5 us for a system call with its wakeup, 100 us of
+processor time for a sync, 0.1 us for a cache miss.
+
+| role | for each write | for each group | bound at 30,000 writes/s |
+| --- | --- | --- | --- |
+| The cache that takes it | two copies and a validation: 0.5 us | a read and a write toward the client, a frame up and one down: 20 us | 6 caches x 250 groups/s: 0.05 cores |
+| Gateway | two copies: 0.05 us | a read and a write for each cache's frame | 0.02 cores |
+| Each member | four copies and four misses (ID index, memtable, row cache, key filter): 1 us | a sync and about 12 system calls: 160 us | 3 members x 65 entries/s: 0.12 cores |
+
+The profile of the members at 250 entries/s had 28% in system calls, 13% in the scheduler, and 25% in `Apply`, which is 3.6 us a write on each. On the caches `Submit` was 5%.
+So the number of entries was the largest cost, and the ID index, at 7%, the largest for each write.
+
+**Entries.** Each one wakes every node. `freshpath-benchmark scenario calm --scale 0.02 --read-rate 20 --write-rate 2000 --duration 6s --no-check` shows that fixed cost alone.
+Three alternating runs at a load average of 48 to 83 on 32 cores. A starved run groups by itself, so it uses less.
+
+| leader's pause | cores of all roles | write p50, ms |
+| --- | --- | --- |
+| 4 ms | 3.61, 3.39, 1.94 | 68, 69, 80 |
+| 7 ms | 2.50, 2.71, 2.46 | 73, 71, 73 |
+| 7 ms, and a watermark every 50 ms in place of 20 | 2.41, 1.92, 2.64 | 72, 78, 72 |
+| 16 ms, with 8 ms on the caches | 2.24, 1.81, 1.92 | 78, 85, 82 |
+
+The pause is now 15 ms for a quorum 30 ms away, with 4 ms on caches and gateways. Fewer watermarks gained nothing beyond the noise.
+
+**ID index.** Linear probing with overlapped misses and no deletes replaced two Go maps, together with reused buffers. At 30,000 writes/s the members went from 1.25 to 1.16 and from 2.12 to 1.85 cores, in
+the two pairs of runs with a similar load average. `BenchmarkApply/id` took 3.0, 2.7 and 3.6 us before, and 2.8, 2.9 and 2.5 us after.
+
+**Together** with the new cache, streams and builders, at 30,000 writes/s, alternating with commit 0b00a3f at a load average of 48 to 84:
+
+| cores | 0b00a3f | after |
+| --- | --- | --- |
+| source members | 1.13, 1.28, 1.51 | 1.13, 0.92, 0.93 |
+| replicas | 0.81, 1.08, 1.12 | 0.74, 0.78, 0.80 |
+| view builders | 1.52, 1.67, 1.80 | 1.30, 1.29, 1.33 |
+| caches | 0.96, 1.30, 1.61 | 1.65, 1.26, 1.26 |
+| all | 4.42, 5.32, 6.04 | 4.82, 4.24, 4.32 |
+
+The target of 2.5 is missed. Most of the rest is applying each change on 15 nodes, and the 3,000 reads a second of the mix's checkouts.

@@ -13,10 +13,11 @@
 //
 //   - Results and rows depend only on the log, not on how it is split into Apply calls, nor on
 //     restarts or snapshots (TestStateMachineMatchesModel).
-//   - A request ID gets its first result until an entry expires it (TestStateMachineMatchesModel), which
-//     takes at least a minute (TestTimelineWithholdsExpiry).
+//   - A request ID gets its first result and refuses a different transaction, until an entry expires it
+//     (TestStateMachineMatchesModel), which takes commit.IDRetention (TestTimelineWithholdsExpiry).
 //   - A session's batches apply once each and in order, even after the session has expired
 //     (TestSessionOrder, TestExpiredSessionRejectsOldBatch).
+//   - A batch applies only in its term (TestBatchAppliesOnlyInItsTermAndAfterItsPredecessor).
 //   - A watermark's moment is read before its index is confirmed, and it is published after that index
 //     is applied (TestWatermarksCoverAcknowledgedWrites in package source).
 package embedded
