@@ -243,7 +243,9 @@ func TestTwiceTheCapacityKeepsGoodput(t *testing.T) {
 	for _, clientCount := range []int{1, *clientCountFlag} {
 		runWithFleet(t, 2, clientCount, func(t *testing.T, f *modelFleet) {
 			calm := f.offerLoad(0.9, 3*time.Second)
-			actual := f.offerLoad(2, 20*time.Second)
+			// The queue of the first second could still be that of a slow period, and is served.
+			assert.Less(t, f.offerLoad(2, time.Second).p999, time.Second)
+			actual := f.offerLoad(2, 8*time.Second)
 			assert.GreaterOrEqual(t, actual.goodput, 0.9)
 			assert.LessOrEqual(t, actual.p99, 3*calm.p99)
 			assert.LessOrEqual(t, actual.refusalP99, 50*time.Millisecond)

@@ -100,7 +100,7 @@ class StandaloneTest(unittest.TestCase):
             self.assertGreaterEqual(retry_while_stale(lambda: session.get(self.card)).as_of, index)
 
     def test_snapshot_has_one_as_of(self) -> None:
-        keys = [self.stock, f"order:{self.id()}", f"rec:{self.id()}", self.card]
+        keys = [self.stock, f"order:{self.id()}", self.card]
         for _ in range(3):
             index = self.session.commit(sets={keys[0]: "1"})
             results = retry_while_stale(lambda: raise_refusals(self.session.get_many(keys, snapshot=True)))

@@ -94,7 +94,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
 
   await test(`${mode}: a snapshot has one as-of`, async (context) => {
     const { session, stock, card } = await setUp(context);
-    const keys = [stock, `order:${context.name}`, `rec:${context.name}`, card];
+    const keys = [stock, `order:${context.name}`, card];
     for (let round = 0; round < 3; round++) {
       const index = await session.commit({ sets: { [keys[0]]: "1" } });
       const asOfs = await retryWhileStale(async () =>

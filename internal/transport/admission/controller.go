@@ -23,17 +23,17 @@ const (
 	// minimum would not do: connections take turns, so a quiet one is on time in any overload.
 	interval  = 30 * time.Millisecond
 	lateRatio = 4
-	// An overload begins when gradual growth has made half of a standing queue's delay, or that has reached
-	// maxStandingDelay. The queue must exceed minQueueLength reads: fewer callers are better served by waiting.
+	// A queue may stand for gracePeriod, which covers a slow period of a virtual machine. It is then an overload
+	// if its delay grows by half of its peak so far, or reaches maxStandingDelay. The backlog of a pause does
+	// neither, nor does a fixed set of callers. Up to minQueueLength reads are always better served by waiting.
+	gracePeriod      = 500 * time.Millisecond
 	maxStandingDelay = time.Second
 	minQueueLength   = 256
 	backlogInterval  = 100 * time.Millisecond
 	// It ends after an overloadInterval with fewer than one refusal in minRefusalDivisor reads, or in which
 	// most reads were on time.
-	overloadInterval  = 250 * time.Millisecond
+	overloadInterval  = time.Second
 	minRefusalDivisor = 16
-	// Growth is gradual up to burstLoad times the capacity. Beyond that, it is a burst or a pause.
-	burstLoad = 8
 )
 
 // Controller is shared by every connection and protocol of a process. Its zero value is ready for use,
@@ -43,27 +43,21 @@ type Controller struct {
 	isMeasuring  atomic.Bool
 	refusedCount atomic.Uint64
 
-	mutex             sync.Mutex
-	current, previous measurement
-	// In the standingTime of the queue, peakDelay is its highest mean delay, and gradualGrowth a part of that.
-	standingTime, peakDelay, gradualGrowth time.Duration
-	isOverloaded                           bool
+	mutex   sync.Mutex
+	current measurement
+	// peakDelay is the highest mean delay in the gracePeriod of the standingTime of the queue.
+	standingTime, peakDelay time.Duration
+	isOverloaded            bool
 }
 
 // measurement sums the reads of one interval.
 type measurement struct {
 	startedAt                                        time.Time
 	readCount, lateCount, backlogCount, refusedCount int
-	// totalElapsed sums the times since startedAt.
-	totalDelay, totalElapsed time.Duration
+	totalDelay                                       time.Duration
 }
 
 func (m *measurement) isStanding() bool { return m.lateCount > lateRatio*(m.readCount-m.lateCount) }
-
-func (m *measurement) computeMeans() (delay time.Duration, arrivedAt time.Time) {
-	count := time.Duration(m.readCount)
-	return m.totalDelay / count, m.startedAt.Add((m.totalElapsed - m.totalDelay) / count)
-}
 
 // GetRefusedCount returns the number of refused reads.
 func (c *Controller) GetRefusedCount() uint64 { return c.refusedCount.Load() }
@@ -91,11 +85,10 @@ func (c *Controller) decideAdmission(delay time.Duration, readCount int, isBackl
 	if elapsed := now.Sub(m.startedAt); elapsed >= overloadInterval || elapsed >= interval && !c.isOverloaded {
 		c.isOverloaded = c.detectOverload(elapsed)
 		c.isMeasuring.Store(m.lateCount > 0)
-		c.previous, *m = *m, measurement{startedAt: now}
+		*m = measurement{startedAt: now}
 	}
 	m.readCount += readCount
 	m.totalDelay += time.Duration(readCount) * delay
-	m.totalElapsed += time.Duration(readCount) * now.Sub(m.startedAt)
 	if delay >= TargetDelay {
 		m.lateCount += readCount
 		if isBacklog {
@@ -114,25 +107,19 @@ func (c *Controller) decideAdmission(delay time.Duration, readCount int, isBackl
 // detectOverload judges the current interval, which has lasted for elapsed.
 func (c *Controller) detectOverload(elapsed time.Duration) bool {
 	m := &c.current
-	if c.isOverloaded || !m.isStanding() || !c.previous.isStanding() {
-		c.standingTime, c.peakDelay, c.gradualGrowth = interval, 0, 0
-		return elapsed < maxStandingDelay && m.refusedCount*minRefusalDivisor > m.readCount && 2*m.lateCount > m.readCount
+	if c.isOverloaded || !m.isStanding() {
+		c.standingTime, c.peakDelay = 0, 0
+		return elapsed < 2*overloadInterval && m.refusedCount*minRefusalDivisor > m.readCount && 2*m.lateCount > m.readCount
 	}
+	// A pause of the process counts as little standing time.
 	if c.standingTime += min(elapsed, 2*interval); c.standingTime >= backlogInterval && 2*m.backlogCount > m.readCount {
 		return true
 	}
-	delay, arrivedAt := m.computeMeans()
-	previousDelay, previousArrivedAt := c.previous.computeMeans()
-	arrivalPeriod := arrivedAt.Sub(previousArrivedAt)
-	// The delay of a fixed set of callers stays below its peak, and that of the backlog of a pause falls. That
-	// of one burst rises, but its reads all arrived at once.
-	if c.peakDelay = max(c.peakDelay, previousDelay); delay > c.peakDelay {
-		if growth := delay - c.peakDelay; growth < (burstLoad-1)*arrivalPeriod {
-			c.gradualGrowth += growth
-		}
-		c.peakDelay = delay
+	delay := m.totalDelay / time.Duration(m.readCount)
+	if c.standingTime < gracePeriod {
+		c.peakDelay = max(c.peakDelay, delay)
+		return false
 	}
-	// Little's law gives the length of the queue from the rate of arrivals, which in a burst has no bound.
-	queueLength := m.totalDelay / max(arrivalPeriod, elapsed/2)
-	return (2*c.gradualGrowth >= c.peakDelay || delay >= maxStandingDelay) && queueLength > minQueueLength
+	// Little's law gives the length of the queue.
+	return delay >= min(c.peakDelay+c.peakDelay/2, maxStandingDelay) && m.totalDelay/elapsed > minQueueLength
 }

@@ -45,12 +45,13 @@ func runWithServer(t *testing.T, test func(*testing.T, *modelServer)) {
 }
 
 func TestOverloadKeepsGoodputAndShortDelayAndEnds(t *testing.T) {
-	for load, maxP99 := range map[float64]time.Duration{1.05: 3 * MaxOverloadDelay, 1.3: MaxOverloadDelay, 2: MaxOverloadDelay, 6: MaxOverloadDelay, 10: maxStandingDelay} {
+	for _, load := range []float64{1.1, 1.3, 2, 6, 10} {
 		runWithServer(t, func(t *testing.T, s *modelServer) {
+			s.offerLoad(load, time.Second)
 			s.offerLoad(load, 20*time.Second)
 			slices.Sort(s.delays)
-			require.InEpsilon(t, 200_000, len(s.delays), 0.06, "load=%v", load)
-			require.LessOrEqual(t, s.delays[len(s.delays)*99/100], maxP99, "load=%v", load)
+			require.InEpsilon(t, 200_000, len(s.delays), 0.01, "load=%v", load)
+			require.LessOrEqual(t, s.delays[len(s.delays)*99/100], MaxOverloadDelay, "load=%v", load)
 
 			s.offerLoad(0.5, 2*time.Second)
 			time.Sleep(100 * time.Millisecond)
@@ -83,7 +84,7 @@ func TestFixedSetOfCallersIsServed(t *testing.T) {
 
 func TestQuietConnectionIsServedAndDoesNotHideOverload(t *testing.T) {
 	runWithServer(t, func(t *testing.T, s *modelServer) {
-		for range 500 {
+		for range 1500 {
 			s.offerLoad(2, time.Millisecond)
 			require.True(t, s.controller.AdmitReads(0, 1))
 		}
@@ -95,13 +96,26 @@ func TestQueueThatGrowsByRepeatedStallsIsAnOverload(t *testing.T) {
 	runWithServer(t, func(t *testing.T, s *modelServer) {
 		const stall = 100 * time.Millisecond
 		var delays []time.Duration
-		for range 100 {
+		for i := range 110 {
 			time.Sleep(stall)
 			s.offerLoad(0.8, 200*time.Millisecond)
-			delays = append(delays, s.delays...)
+			if i >= 10 {
+				delays = append(delays, s.delays...)
+			}
 		}
 		require.Less(t, slices.Max(delays), 3*stall)
 		// The stalls leave half of the 20 s.
 		require.Greater(t, len(delays), 80_000)
+	})
+}
+
+func TestShortExcessIsServed(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *modelServer) {
+		for _, load := range []float64{0.5, 0.9} {
+			s.offerLoad(2, 250*time.Millisecond)
+			require.Zero(t, s.refusalCount)
+			s.offerLoad(load, 5*time.Second)
+			require.Zero(t, s.refusalCount)
+		}
 	})
 }
