@@ -109,6 +109,7 @@ has since stopped committing batches: it ingests tables, and a row stays in its 
 | A healthy cluster without gateways refuses reads if `max_bypass_bandwidth` is too low (4 of 400 seeds) | A cache stayed for seconds on a member whose frames waited for bandwidth. The member now says so, and the cache moves to a replica. |
 | Reads are refused for 2 s after a burst larger than the log | Two heads followed each other, and crossed the gap only after the whole budget. A stream that has stopped now crosses it at the lag threshold. |
 | A view is refused 3 s after its only builder has rebooted | Probes only answered frames, so nothing was sent on the half-open connection. A silent stream now sends probes. |
+| A new `max_memory` empties a cache 5 s after it was confirmed | The same kind of connection held its watch of the settings. A watch now lasts 1 s, and an overdue one sends pings. |
 
 ## Open
 No failure is without a diagnosis, but 10,000 seeds have yet to pass on one commit.

@@ -19,6 +19,8 @@ import (
 const (
 	// callTimeout bounds a dial, and a call beyond the time that its upstream may hold it.
 	callTimeout = 2 * time.Second
+	// pingInterval separates two pings during a watch that is overdue.
+	pingInterval = 200 * time.Millisecond
 	// A starting node asks startupUpstreamCount upstreams at once, for at most startupTimeout.
 	startupUpstreamCount = 3
 	startupTimeout       = 500 * time.Millisecond
@@ -135,6 +137,7 @@ func (s *Store) callWatch(ctx context.Context, caller *wire.Caller, waits bool) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	defer time.AfterFunc(watchDuration+pingInterval, func() { sendPings(ctx, caller) }).Stop()
 	known := s.GetDocument().GetVersions()
 	request := codec.AppendBool(codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, known.Config), known.Topology), known.Credentials), waits)
 	reply, err := caller.Call(ctx, methodWatch, wire.EncodeBytes(request))
@@ -150,6 +153,16 @@ func (s *Store) callWatch(ctx context.Context, caller *wire.Caller, waits bool) 
 		s.env.AwaitsSettings.Store(false)
 	}
 	return isCurrent
+}
+
+// sendPings runs until ctx ends. A host that has rebooted resets the connection only when it receives something.
+func sendPings(ctx context.Context, caller *wire.Caller) {
+	for ctx.Err() == nil {
+		pingCtx, cancel := context.WithTimeout(ctx, pingInterval)
+		_, _ = caller.Call(pingCtx, wire.MethodPing, nil) // A reset fails the watch too.
+		<-pingCtx.Done()
+		cancel()
+	}
 }
 
 func (s *Store) adoptCompressed(compressed []byte) error {

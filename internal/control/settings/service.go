@@ -24,7 +24,7 @@ const (
 	methodRestart
 )
 
-const watchDuration = 3 * time.Second
+const watchDuration = time.Second
 
 // Service distributes the Document of a Store.
 type Service struct {

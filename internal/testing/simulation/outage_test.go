@@ -12,6 +12,7 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
@@ -68,24 +69,41 @@ func TestIdleClientReadsAfterCachesReboot(t *testing.T) {
 	})
 }
 
-// A rebooted host resets a connection only when its peer sends, and no other builder can replace this one.
-func TestStreamResumesAfterItsOnlyUpstreamReboots(t *testing.T) {
+// runAfterReboot reboots the only node of role. Its host resets a connection only when the peer sends.
+func runAfterReboot(t *testing.T, role topology.Role, test func(t *testing.T, c *cluster, cache *machine)) {
 	synctest.Test(t, func(t *testing.T) {
-		shape := localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 1, Views: 1}
+		shape := localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 1, Views: 1, Gateways: 1}
 		c, err := startCluster(plan{shape: shape, syncLatency: time.Millisecond, diskBytes: 1 << 40}, slog.New(slog.DiscardHandler))
 		require.NoError(t, err)
 		defer c.stop()
 		require.NoError(t, c.waitUntilReady())
-		builder := c.listRole(topology.RoleView)[0]
-		builder.process.terminate(true)
-		builder.waitForExit()
-		builder.process.host.Reboot()
-		builder.start()
+		m := c.listRole(role)[0]
+		m.process.terminate(true)
+		m.waitForExit()
+		m.process.host.Reboot()
+		m.start()
+		test(t, c, c.listRole(topology.RoleCache)[0])
+	})
+}
+
+func TestStreamResumesAfterItsOnlyUpstreamReboots(t *testing.T) {
+	runAfterReboot(t, topology.RoleView, func(t *testing.T, c *cluster, cache *machine) {
 		for range 40 {
 			time.Sleep(100 * time.Millisecond)
-			status, err := c.fetchStatus(c.listRole(topology.RoleCache)[0])
+			status, err := c.fetchStatus(cache)
 			require.NoError(t, err)
 			require.Less(t, *status.AgeMilliseconds, int64(1500))
 		}
+	})
+}
+
+func TestSettingsArriveAfterTheirUpstreamReboots(t *testing.T) {
+	runAfterReboot(t, topology.RoleGateway, func(t *testing.T, c *cluster, cache *machine) {
+		document, err := settings.SubmitChange(t.Context(), c.network, c.placement, settings.Change{ConfigText: new("escalation: {max_rate: 100}")})
+		require.NoError(t, err)
+		time.Sleep(1500 * time.Millisecond)
+		status, err := c.fetchStatus(cache)
+		require.NoError(t, err)
+		require.Equal(t, document.GetVersions().Config, status.Config)
 	})
 }
