@@ -142,7 +142,7 @@ func (r *faultRun) writeTransactions(random *rand.Rand) {
 func (r *faultRun) readSnapshots(random *rand.Rand) {
 	floors := map[*config.Path]freshness.CommitIndex{}
 	getPath := func(key []byte) *config.Path { return r.model.config.FindTable(keyspace.GetTable(key)).Path }
-	drawDuration := func() time.Duration { return []time.Duration{0, 0, 0, 20, 300}[random.IntN(5)] * time.Millisecond }
+	drawDuration := func() time.Duration { return time.Duration([]int{0, 0, 0, 20, 300}[random.IntN(5)]) * time.Millisecond }
 	for ; time.Now().Before(r.deadline); time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond) {
 		batch := &lookup.Batch{Scope: lookup.Scope(random.IntN(3)), Budget: drawDuration(), Timeout: drawDuration(), RequiresFresh: random.IntN(4) == 0}
 		for range 1 + random.IntN(16) {
