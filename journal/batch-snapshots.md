@@ -1,0 +1,21 @@
+# A batch at one as-of, without a coordinator
+
+**Problem.** One transaction set 20 prices, and 0.5% of the reads of those 20 within a shard, and 45% across two, returned some old and some new.
+
+Every answer now carries its validity interval. If the intervals of a group intersect, any common index is its as-of, and its age is that of the
+youngest answer stamped at or before that index. Stamps are held back by 100 ms, so most groups intersect at once.
+
+| second round, when they do not | result |
+| --- | --- |
+| Read the early keys again with a floor | Rejected on paper. A key written 1,000 times a second has a newer version on every round, so the rounds never end. |
+| Ask only for the changes between two indexes | It always ends, but needs an answer without a value, and a computed row needs the values of its unchanged inputs. |
+| **Read the early keys again, pinned to the highest as-of** | The window has every change of the last second, and each change of a resident key keeps the version that it replaced. That costs one copy for each such change. |
+
+Two faults of the first version, both found by `TestBusyKeysOfLaggingShardsAreReadAtOneAsOf`:
+
+- A pinned read that could rewind only some of its keys had no common as-of, and escalated. It now rewinds all or none.
+- A hot key whose fill is always ahead of the stream never becomes resident, so a pinned read must take it from the window. That was lost in an
+  optimization (a1328cb), and 19 of 20 runs then needed further rounds.
+
+Front ends merge the requests of one socket read into one batch. Aligning that batch as a whole would have passed one session's floor to the
+others, so a batch names where each request ends.
