@@ -68,7 +68,7 @@ func (l *launcher) close() {
 	_ = errors.Join(l.pipeReader.Close(), l.pipeWriter.Close())
 }
 
-// computeThreadCount divides the cores among the nodes. Ten caches on four cores take less than half of the
+// computeThreadCount divides the cores among the nodes. Ten caches on four cores take 13% less
 // CPU time with one scheduler thread each as with two (journal/scheduler-threads.md).
 func (l *launcher) computeThreadCount(node topology.Node) int {
 	threadCount := int(math.Ceil(threadsPerCore * float64(l.coreCount) / float64(l.nodeCount)))

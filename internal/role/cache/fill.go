@@ -37,9 +37,10 @@ type fillQueue struct {
 	// unsent holds the leases that wait for a call, the oldest first.
 	unsent []*keyTask
 	// Each worker has one call in flight.
-	workerCount int
-	batchTimer  *time.Timer
-	hasTimer    bool
+	workerCount      int
+	isWorkerStarting bool
+	batchTimer       *time.Timer
+	hasTimer         bool
 }
 
 // startFills gives the keys of t that lack a value a lease, or joins them to another read's. It reports false
@@ -69,14 +70,19 @@ func (d *dataset) startFills(t *tableRead) bool {
 	return true
 }
 
-// dispatchCalls starts a worker for each full call, and for a partial one if isDue. The caller holds store.mutex.
+// dispatchCalls starts a worker for a full call, or for a partial one if isDue. The worker takes its leases only
+// once it runs, so the reads that arrived together share its call. The caller holds store.mutex.
 func (d *dataset) dispatchCalls(isDue bool) {
 	queue := &d.fills
-	for ; queue.workerCount < maxFillCalls && (len(queue.unsent) >= maxCallKeys || isDue && len(queue.unsent) > 0); queue.workerCount++ {
-		leases := queue.takeLeases(nil)
-		d.cache.startWork(func() { d.sendCalls(leases) })
+	if len(queue.unsent) == 0 || queue.isWorkerStarting {
+		return
 	}
-	if len(queue.unsent) == 0 || queue.hasTimer {
+	if queue.workerCount < maxFillCalls && (isDue || len(queue.unsent) >= maxCallKeys) {
+		queue.workerCount, queue.isWorkerStarting = queue.workerCount+1, true
+		d.cache.startWork(d.sendCalls)
+		return
+	}
+	if queue.hasTimer {
 		return
 	}
 	queue.hasTimer = true
@@ -92,7 +98,11 @@ func (d *dataset) dispatchCalls(isDue bool) {
 	})
 }
 
+// takeLeases returns the next call of a worker, which must end if that is empty.
 func (q *fillQueue) takeLeases(leases []*keyTask) []*keyTask {
+	if len(q.unsent) == 0 {
+		q.workerCount--
+	}
 	leases = append(leases, q.unsent[:min(len(q.unsent), maxCallKeys)]...)
 	if q.unsent = slices.Delete(q.unsent, 0, len(leases)); len(q.unsent) == 0 && q.hasTimer {
 		q.hasTimer = !q.batchTimer.Stop()
@@ -100,8 +110,13 @@ func (q *fillQueue) takeLeases(leases []*keyTask) []*keyTask {
 	return leases
 }
 
-// sendCalls fetches leases and then the unsent ones, one call at a time, and completes their reads.
-func (d *dataset) sendCalls(leases []*keyTask) {
+// sendCalls fetches the unsent leases, one call at a time, and completes their reads.
+func (d *dataset) sendCalls() {
+	d.store.mutex.Lock()
+	leases := d.fills.takeLeases(nil)
+	d.fills.isWorkerStarting = false
+	d.dispatchCalls(true)
+	d.store.mutex.Unlock()
 	batch := fillBatches.Get().(*lookup.Batch)
 	defer fillBatches.Put(batch)
 	var resumed []*tableRead
@@ -115,9 +130,7 @@ func (d *dataset) sendCalls(leases []*keyTask) {
 			t.resume()
 		}
 		d.store.mutex.Lock()
-		if leases = d.fills.takeLeases(leases[:0]); len(leases) == 0 {
-			d.fills.workerCount--
-		}
+		leases = d.fills.takeLeases(leases[:0])
 		d.store.mutex.Unlock()
 	}
 }
