@@ -68,3 +68,48 @@ such tables. It no longer sets `max_slot_wal_keep_size` beside another slot eith
 `TestRandomStatementsMatchSQL` passed 60 seeds of 150 steps. Nine faults were then inserted one at a time: the patch's version check, tombstones, the repeated
 status, the facts of the stream, subtransaction aborts, a partition's file, the LSN rule, stale TOAST sources, and the cache's `minKnownIndex`. The tests
 found eight. The stale TOAST source needed a test of its own.
+
+## Results
+
+Commit 53433ca, PostgreSQL 18 with `fsync` on, on one 32-core AMD EPYC virtual machine that ran nothing else.
+
+`TestMigrations -long` has 1.5 million rows, seven views, three connectors, 2,000 reads/s and 300 writes/s. These are the ranges of six runs, alternately with
+two gateways and with none. The checker found no violation in any. The delays are the longest from an order's commit until it was readable, or received.
+
+| event | refused reads of the mix | delay of orders | of `pg_recvlogical` | affected keys served after |
+| --- | --- | --- | --- | --- |
+| none | 0 | 7-13 ms | 1 ms | 11-21 ms |
+| `ADD COLUMN` on 50 rows | 0 | 12-23 ms | 0-3 ms | 73-122 ms |
+| the same beside an open write transaction | 0 | 12-21 ms | 0-3 ms | 73-128 ms |
+| `ADD VALUE`, `SET STATISTICS`, `SET DEFAULT`, `GRANT` | 0 | 13-16 ms | 0-2 ms | 23-31 ms, never refused |
+| mapping a new table | 0 | 12-25 ms | 0-3 ms | 12-18 ms after `config apply` |
+| a row over the size limit | 0 | 12-73 ms | 1-54 ms | 0.75-0.84 s for its view, whose stream is reset |
+| a byte that is not UTF-8 | 0 | 12-17 ms | 0-4 ms | 13-19 ms, never refused |
+| 5 million rows into an unmapped table | 0 in five runs, **18 of 18,425 in one** | 0.17-1.84 s | 0.17-1.87 s | 0.12-1.96 s |
+| `UPDATE` of 500,000 prices, with gateways | 0 | **1.00, 1.03, 1.81 s** | 2.25, 1.65, 0.69 s | 3.1-5.7 s for a sum over them |
+| the same without gateways | 0 | **1.31, 1.54, 1.56 s** | 1.65, 1.02, 1.70 s | 3.4-4.3 s |
+| a rewrite of 500,000 rows | 0 | 165-288 ms | 160-320 ms | 5.5-6.6 s |
+
+The refusals came in the run in which `pg_recvlogical` lagged by 1.87 s, against a budget of 2 s, and that run failed the test. `logical_decoding_work_mem` does not
+help: from 64 kB to 64 MB, decoding 2 million such rows through SQL took 0.44-0.69 s of CPU time.
+
+The `UPDATE` misses its target of 1 s, and not only through PostgreSQL. In one trace without gateways, at a load average of 118, the commit was decoded after
+0.41 s, the connector built the segment in 0.07 s, its Store took 0.49 s (log 0.17, row cache 0.21, memtable 0.10), the frame reached a cache in 0.36 s,
+and the cache applied it in 0.24 s. Each layer receives a whole transaction before it applies it, and applies it before it sends it. Not tried: overlapping these.
+
+`BenchmarkSources` offers 20,000 reads/s of 10 keys and 30,000 changed rows/s, with two synchronous standbys. Three alternating runs of 10 s, all 100% fresh.
+The host took CPU time from the third run.
+
+| | PostgreSQL | embedded |
+| --- | --- | --- |
+| changed rows/s | 30,125, 30,006, 29,778 | 29,995, 29,993, 29,746 |
+| cores of one source node | 0.39, 0.40, 0.41 | 0.80, 0.78, 0.45 |
+| commit to visible, p50 | 5.9, 5.8, 6.1 ms | 4.8, 5.4, 5.4 ms |
+| commit to visible, p99 | 58, 13, 37 ms | 10, 9, 25 ms |
+| commit to `pg_recvlogical`, p99 | 69, 3, 6 ms | |
+| read of the session's own write, p99 | 21, 14, 21 ms | 8, 7, 20 ms |
+| read, p50 | 1.10, 1.18, 1.11 ms | 1.09, 1.07, 4.45 ms |
+| read, p99 | 2.8, 3.2, 3.0 ms | 4.2, 2.9, 38.7 ms |
+
+`TestFaults -long` ran once on a busy machine. The checker found no violation in 2.4 million answers. Every read stayed fresh through the four kills, and all were
+fresh again within 0.52 s of the end of each outage, and within 1.54 s of the failover.
