@@ -1,6 +1,6 @@
 // Package postgres is a source.Database in front of PostgreSQL. Every source node is a Connector with
 // its own replication slot and its own copy of the mapped rows, from which it serves streams and
-// escalations. docs/postgresql.md describes its operation.
+// escalations. docs/build/postgresql.md describes its operation.
 //
 // A commit index is the end LSN of the commit record plus an offset that the database stores. Each
 // snapshot raises the offset, so its index exceeds all that were published before.
