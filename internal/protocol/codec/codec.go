@@ -33,7 +33,8 @@ func AppendBool(buffer []byte, value bool) []byte {
 // must have been encoded by this process.
 func CutUint(input []byte) (value uint64, rest []byte) {
 	for i := 0; ; i++ {
-		if value |= uint64(input[i]&0x7f) << (7 * i & 63); input[i] < 0x80 {
+		value |= uint64(input[i]&0x7f) << (7 * i & 63)
+		if input[i] < 0x80 {
 			return value, input[i+1:]
 		}
 	}

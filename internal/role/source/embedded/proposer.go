@@ -68,7 +68,8 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(forwarding.Re
 	}
 	if len(q.queued) == 0 || len(q.queued[len(q.queued)-1].batches) >= targetEntryBytes {
 		q.queued = append(q.queued, &proposal{createdAt: time.Now()})
-		if sendSignal(q.wakeups); len(q.queued) > 1 {
+		sendSignal(q.wakeups)
+		if len(q.queued) > 1 {
 			sendSignal(q.fullEntries)
 		}
 	}

@@ -129,7 +129,8 @@ func (m *Map) Put(key, value []byte) {
 		return
 	}
 	leaves := splitLeaf(m.blocks[m.blockIndex].content, m.leafIndex)
-	if middle := len(leaves) / 2; len(leaves) > maxBlockLength {
+	middle := len(leaves) / 2
+	if len(leaves) > maxBlockLength {
 		m.blocks = slices.Insert(m.blocks, m.blockIndex+1, block{lowerBound: leaves[middle].lowerBound, content: slices.Clone(leaves[middle:])})
 		leaves, m.leafIndex = slices.Clone(leaves[:middle]), 0
 	}
