@@ -1,0 +1,2 @@
+// Package manual tests the references in the documentation, and those to it.
+package manual
