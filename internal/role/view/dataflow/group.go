@@ -249,7 +249,8 @@ func (g *groupSet) updateList(current *group, deltas []delta, hasFailedMember bo
 
 // updateEntry leaves the entry's key in g.entryKey.
 func (g *groupSet) updateEntry(groupID uint64, d *delta, termNumber int, rank, value []byte) {
-	if key := g.buildEntryKey(groupID, d, termNumber, rank); d.isRetraction {
+	key := g.buildEntryKey(groupID, d, termNumber, rank)
+	if d.isRetraction {
 		g.entries.Delete(key)
 	} else {
 		g.entries.Put(key, value)

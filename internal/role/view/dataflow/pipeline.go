@@ -132,7 +132,8 @@ func (p *Pipeline) loadBatch(rows change.Batch, isState bool) {
 	// Rows that others join on a field are loaded one by one, which bounds the fan-out held in memory.
 	canFanOut := slices.ContainsFunc(p.stages, func(s *stage) bool { return s.dependents != nil })
 	for row := range rows.All() {
-		if p.routeChange(row); canFanOut {
+		p.routeChange(row)
+		if canFanOut {
 			p.applyPending(p.Index)
 		}
 	}

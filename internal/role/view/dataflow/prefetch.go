@@ -50,7 +50,8 @@ func (p *prefetcher) loadContributions(s *stage, pending []change.Change) {
 	for i := range pending {
 		p.AddKey(s.rows, pending[i].Key)
 	}
-	if p.Flush(); s.groups == nil {
+	p.Flush()
+	if s.groups == nil {
 		return
 	}
 	for i := range pending {

@@ -79,7 +79,8 @@ func (t *stageTables) convertRow(buffer *[]byte, row rowtable.Row) (outputKey, v
 		defer t.view.ReleaseEvaluator(evaluator)
 		*buffer, _ = evaluator.Evaluate((*buffer)[:0], row.Key, viewdef.Input{Value: row.Value, Version: row.Version}, func(_ int, key []byte) viewdef.Input {
 			joined := t.getInput(key)
-			if version = max(version, joined.Version); joined.Version == 0 {
+			version = max(version, joined.Version)
+			if joined.Version == 0 {
 				version = max(version, t.lastDeleteIndex)
 			}
 			return joined
