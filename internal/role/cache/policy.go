@@ -21,6 +21,10 @@ func (s *tableState) planAction(current *layout, observed situation, cause *fail
 	age := s.progress.ComputeAge(s.now)
 	observed.isStreamUsable = age <= max(s.targetAge, s.limits.MaxStale) && s.progress.Position > 0
 	observed.isStreamCurrent, observed.isStreamWithinBudgets = age <= current.currentAge, age <= current.config.Paths[0].Limits.Budget
+	if s.route.dataset.view != nil && observed.mayEscalate {
+		// Computing a row from its inputs costs the source nothing, so a builder gets only minFloorWait.
+		observed.isStreamCurrent = false
+	}
 	observed.lacksToken = cause.code == lookup.CodeNoToken
 	next, d := selectAction(observed), s.route.dataset
 	if next == actionEscalate && d.view == nil {

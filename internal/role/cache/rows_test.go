@@ -78,7 +78,7 @@ func TestFloorAheadOfStalledBuilderIsMetFromInputs(t *testing.T) {
 		index := c.model.commitWrite("price:a", "1")
 		actual := c.requireFresh(0, "label:a", index)
 		require.Equal(t, index, actual.Version)
-		require.LessOrEqual(t, actual.latency, c.caches[0].layout.Load().currentAge+reviewInterval)
+		require.LessOrEqual(t, actual.latency, minFloorWait+reviewInterval)
 		require.Zero(t, c.source.keyCount.Load())
 	})
 }
