@@ -94,19 +94,28 @@ func TestPrefetchedTokensServeDistantCache(t *testing.T) {
 }
 
 func TestTokensFollowDemand(t *testing.T) {
-	for _, share := range []int{50, 300} {
+	for _, test := range []struct {
+		keyCount     int
+		interval     time.Duration
+		expectedRate int
+	}{
+		{30, 10 * time.Millisecond, 3000},
+		{36, 2 * time.Millisecond, 5700},
+		// One member answers a whole read, so each of the three can be left with the tokens of almost one.
+		{180, 10 * time.Millisecond, 6000 - 3*180},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t, 6000, 12)
 			c.PartitionNodes(c.cacheNames[9:]...)
-			busy := c.startLoad(c.clients[0], "price", 6000*share/100/500, 2*time.Millisecond)
+			busy := c.startLoad(c.clients[0], "price", test.keyCount, test.interval)
 			quiet := c.startLoad(c.clients[1], "order", 1, 50*time.Millisecond)
 			time.Sleep(5 * time.Second)
 			for _, counter := range []*atomic.Int64{&busy.answeredCount, &quiet.askedCount, &quiet.answeredCount} {
 				counter.Store(0)
 			}
 			time.Sleep(5 * time.Second)
-			t.Logf("demand=%d%% of the cap: busy=%d/s quiet=%d of %d", share, busy.answeredCount.Load()/5, quiet.answeredCount.Load(), quiet.askedCount.Load())
-			require.Greater(t, int(busy.answeredCount.Load())/5, 6000*min(share, 95)/100*95/100, "one cache can use the tokens of all members and of idle or cut-off caches")
+			t.Logf("key_count=%d: busy=%d/s quiet=%d of %d", test.keyCount, busy.answeredCount.Load()/5, quiet.answeredCount.Load(), quiet.askedCount.Load())
+			require.Greater(t, int(busy.answeredCount.Load())/5, test.expectedRate*95/100, "one cache can use the tokens of all members and of idle or cut-off caches")
 			require.Greater(t, quiet.answeredCount.Load(), quiet.askedCount.Load()*95/100, "a path below its share is served")
 		})
 	}

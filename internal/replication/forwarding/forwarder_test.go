@@ -163,6 +163,25 @@ func TestLagSlowsBulkFeed(t *testing.T) {
 	})
 }
 
+func TestLaggingFeedRateDoesNotGrowWithFleet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var committedRowCount atomic.Int64
+		database := &fakeDatabase{latency: time.Millisecond, timePerRow: 4 * time.Microsecond}
+		forwarders, _ := startForwarders(t, database, 10, func() time.Duration { return time.Minute })
+		ctx, stopFeeds := context.WithCancel(t.Context())
+		var feeds sync.WaitGroup
+		defer feeds.Wait()
+		defer stopFeeds()
+		for _, forwarder := range forwarders {
+			feeds.Go(func() { runFeed(ctx, forwarder, 2, 400, &committedRowCount) })
+		}
+		time.Sleep(time.Second)
+		committedRowCount.Store(0)
+		time.Sleep(4 * time.Second)
+		require.InDelta(t, 14_500, committedRowCount.Load()/4, 2000)
+	})
+}
+
 func TestSequenceKeepsOrderAcrossLanes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		forwarders, _ := startForwarders(t, &fakeDatabase{latency: 10 * time.Millisecond}, 1, nil)

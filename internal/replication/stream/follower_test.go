@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -168,6 +169,22 @@ func TestFollowerEjectsLaggingUpstreamAndReturns(t *testing.T) {
 		}
 		c.requireLeaf(0, "second")
 		c.requireLeaf(5*time.Second, "first")
+	})
+}
+
+func TestFollowerReturnsAfterFetchingLastChangeWhenAllLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.first.env.InjectedLag.Store(8 * time.Second)
+		time.Sleep(30 * time.Millisecond)
+		c.second.env.InjectedLag.Store(7500 * time.Millisecond)
+		var names []string
+		for range 400 {
+			time.Sleep(50 * time.Millisecond)
+			synctest.Wait()
+			names = append(names, c.leaf.follower.GetUpstream().Name)
+		}
+		require.Equal(t, []string{"first", "second", "first"}, slices.Compact(names))
 	})
 }
 

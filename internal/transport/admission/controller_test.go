@@ -119,3 +119,25 @@ func TestShortExcessIsServed(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyLastingBacklogIsShed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var controller Controller
+		countRefusals := func(delay, duration time.Duration) (refusalCount int) {
+			for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				if !controller.AdmitBacklog(delay, 1) {
+					refusalCount++
+				}
+			}
+			return refusalCount
+		}
+		const longDelay, burstDuration = 10 * MaxOverloadDelay, backlogInterval * 9 / 10
+		require.Zero(t, countRefusals(0, time.Second), "a bulk reader on an idle node")
+		require.Zero(t, countRefusals(time.Minute, time.Millisecond)+countRefusals(0, time.Second), "a pause")
+		require.Zero(t, countRefusals(longDelay, burstDuration), "a burst")
+		countRefusals(longDelay, backlogInterval)
+		require.Equal(t, 1000, countRefusals(longDelay, time.Second), "a lasting backlog")
+		require.Zero(t, countRefusals(MaxOverloadDelay, 10*time.Second), "a short backlog")
+		require.Zero(t, countRefusals(0, time.Second)+countRefusals(longDelay, burstDuration), "a later burst")
+	})
+}
