@@ -22,8 +22,9 @@ import (
 // harness is a Pipeline with a subscriber's copy of its rows, and with what it would have on disk.
 type harness struct {
 	*dataflow.Pipeline
-	subscriberRows map[string]string
-	errorCounts    map[viewdef.Reason]int
+	// lastOutputs is subscriberRows with the cause of each failure.
+	subscriberRows, lastOutputs map[string]string
+	errorCounts                 map[viewdef.Reason]int
 
 	checkpoint      *dataflow.Snapshot
 	checkpointIndex freshness.CommitIndex
@@ -31,7 +32,7 @@ type harness struct {
 }
 
 func newHarness(view *config.View, slots keyspace.SlotRange) *harness {
-	h := &harness{subscriberRows: map[string]string{}, errorCounts: map[viewdef.Reason]int{}}
+	h := &harness{subscriberRows: map[string]string{}, lastOutputs: map[string]string{}, errorCounts: map[viewdef.Reason]int{}}
 	h.Pipeline = dataflow.New(dataflow.Options{View: view, Slots: slots, Index: 1, ReportError: func(_ []byte, rowError *viewdef.RowError) {
 		h.errorCounts[rowError.Reason]++
 	}})
@@ -86,7 +87,8 @@ func (h *harness) applyTransaction(t *testing.T, changes change.Batch) int {
 		require.False(t, changedKeys[key], "key=%q changes twice in one transaction", key)
 		require.Equal(t, inputs[0].Index, output.Index)
 		require.Equal(t, keyspace.ComputeSlot(output.Key), output.Slot)
-		require.NotEqual(t, h.subscriberRows[key], string(output.Value), "the change of key=%q has no effect", key)
+		require.NotEqual(t, h.lastOutputs[key], string(output.Value), "the change of key=%q has no effect", key)
+		h.lastOutputs[key] = string(output.Value)
 		changedKeys[key], h.subscriberRows[key] = true, viewtest.NormalizeRow(output.Value)
 		if output.Kind == change.KindDelete {
 			delete(h.subscriberRows, key)
