@@ -95,3 +95,66 @@ At seed 9111, `unguarded-fills` gave 49 violations, `age-from-receive-time` 191 
 
 Reading found one fault: a Redis connection stopped with complete commands in its buffer if its full queue shrank between two jobs of one
 read (`TestParsingResumesIfFullQueueShrinksBeforeLastJob`). The recorder's pipelines of 12 commands never fill that queue.
+
+## Third audit
+
+A third model that wrote none of the product read the redesign after c8f533c: the window, snapshots, gateways, streams, escalation and commit
+deadlines. It found no wrong answer.
+
+### The promises and their checks
+
+| promise | check |
+| --- | --- |
+| P1 to P5; a value is the state at its as-of; labels, the delivery reserve and `s-maxage` | The rules above, now on 1 to 3 shards and 0 to 2 gateways a region, which lag, pause, die, and are delayed and cut off |
+| P6: one as-of for each table, or for a whole snapshot | Go, its local cache, `FMGET` and HTTP |
+| P6: `MGET` and `MULTI` are atomic | The values must have been one state of the model |
+| A refusal has a code; a real floor is never `invalid_floor` | Every refusal of every interface |
+| An impossible floor gets no answer, and in health costs no escalation | 0.3% of reads; `TestImpossibleFloorCostsNoEscalation` |
+| A write is ordered within 2 s of reaching the host, or never | Every RESP and HTTP commit |
+| Conditions, connection order, request IDs and their reuse, `EXPIRES`, `UNAVAILABLE` writes nothing, a reply within 3 s | Every transaction and command |
+| Not in the recorder | PostgreSQL, row failures, security, Python and TypeScript, size limits, `max_bypass_bandwidth`, token weights, speed targets |
+
+| `-duration 70s`, on 32 overloaded cores | seeds 31100-31111 | after the last fix: 31200-31207, and 31211 with `-race` |
+| --- | --- | --- |
+| Acknowledged commits | 123,952 | 128,116 |
+| Fresh answers | 6,147,960 | 6,299,124 |
+| Groups checked for P6 | 1,028,071 | 1,069,118 |
+| Refusal codes checked | 698,280 | 797,359 |
+| Violations | 0 | 0 |
+| Replies after 3 s that a pause or a stall excused | 122 | 188 |
+
+At seed 31102, `mixed-snapshots` gave 13,299 mixed groups and 82 mixed `MGET` or `MULTI` replies. A build that ignored the wait in the socket
+gave 3 late writes. Only about two writes of a seed wait that long in a paused cache, so that rule has little evidence.
+
+### Findings
+
+| fault, now fixed | test |
+| --- | --- |
+| A read that joined a fill in flight inherited its sender's timeout. In a healthy cluster it then escalated, or was refused. | `TestShortTimeoutFailsNoReadThatSharesItsFill` |
+| After a fill that outlasted the budget, a read kept the watermark from before it, and was refused although the stream was current. | `TestAnswerThatAgedDuringItsFillIsRenewed` |
+| A floor waited 500 ms for a stalled builder before the row was computed from its inputs. It now waits 150 ms; the old design took under 41 ms. | `TestFloorAheadOfStalledBuilderIsMetFromInputs` |
+| A starting cache refused HTTP requests in plain text, without a code (three of the seeds 31002-31004 and 31008). | `TestStartingCacheRefusesWithCodes` |
+
+Two remain:
+
+- A pipeline of 300 KB or more to a paused cache keeps its end in the client's kernel. If the client repeats the last `SET` elsewhere and leaves
+  the connection open, that `SET` later overwrites a newer one (6 of 6; 0 of 6 after a close). Letting input inherit the wait until the socket is idle
+  would refuse the whole rest of a feed after one stall, so clients must close the connection.
+- A miss on a view that builders maintain waits 800 ms for builders that answer no read before it is computed from its inputs. The old design took under 20 ms.
+
+### Changed tests since c8f533c
+
+| looser or lost | now |
+| --- | --- |
+| `TestFillInterleavings` lost the entries that are ahead of the stream, which escalations still create. It and the model test passed without that guard of P2. | `TestEscalatedEntryIgnoresOlderChanges` |
+| The deleted bypass tests included a gap under a resident entry, and reads in the middle of a segment. | `TestGapInStreamRenewsNoEntry`, `TestHitsDuringSegmentSeeWholeTransactions`, `TestSnapshotsMatchModelAcrossShards` |
+| `TestTokensFollowDemand` got smaller reads. With the original 180 keys it fails: 5,364 keys/s against 5,415. One member answers a whole read, which strands tokens. | Restored, with a limit of 5,187 that allows one stranded read a member |
+| `TestOnlyLastingBacklogIsShed` was deleted, and `AdmitBacklog` had no test of what it admits. | Restored for today's interval, which is shorter than the old 900 ms |
+| `TestFollowerKeepsUpstreamWhenAllLag` excludes upstreams that stop at different positions. | A second test allows exactly one switch and one return |
+| The tests of stalled and silent builders, and of a lagging feed's rate in a large fleet, were deleted. | Restored; the first two with the latencies above |
+| The view oracle is stricter about failures, but the check for changes without effect no longer saw them. | Restored |
+| `TestFeedGetsBackPressure` expects `UNAVAILABLE` from a slow source where it expected `OK`. | Left: it is the price of the 2 s deadline |
+| An overload refusal may take 100 ms instead of none, hedges are 10% instead of 5%, and a builder with bypass off no longer falls back to the source. | Left: each follows the design |
+| No test covers the spacing of a large fleet's batches, a hot key that fills the window, or escalations at a source's return. | Left: their mechanisms were replaced or deleted |
+
+`TestReducedRateVoidsHeldTokens` has smaller reads but is as strict: it fails if tokens are not voided.
