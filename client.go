@@ -128,7 +128,7 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	}
 	_, _ = rand.Read(c.requestIDPrefix[:])
 	c.pool = routing.NewPool(c.endpoint, wire.ServiceClient, c.clock)
-	if err := c.refreshRoutes(ctx, 0); err != nil {
+	if err := c.refreshRoutes(ctx); err != nil {
 		c.pool.Close()
 		return nil, err
 	}

@@ -42,7 +42,7 @@ func (c *Client) refreshPeriodically(ctx context.Context) {
 		requestCount := c.pool.RetryBudget.GetRequestCount()
 		isDue := c.localCache != nil || requestCount-refreshedCount >= minRequestsPerRefresh || time.Since(refreshedAt) >= idleRefreshInterval
 		// The previous routes stay in use if no cache answers.
-		if isDue && c.refreshRoutes(ctx, minRefreshInterval) == nil {
+		if isDue && c.refreshRoutes(ctx) == nil {
 			refreshedAt, refreshedCount = time.Now(), requestCount
 		}
 	}
@@ -56,20 +56,24 @@ type describeReply struct {
 	err     error
 }
 
-// refreshRoutes fetches the description, unless that was done within maxAge.
-func (c *Client) refreshRoutes(ctx context.Context, maxAge time.Duration) error {
+// refreshRoutes returns after a refresh that began after the call. Concurrent calls share one.
+func (c *Client) refreshRoutes(ctx context.Context) error {
+	calledAt := time.Now()
 	select {
 	case c.refreshLock <- struct{}{}:
 		defer func() { <-c.refreshLock }()
 	case <-ctx.Done():
 		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
-	if time.Since(c.refreshedAt) < maxAge {
+	if c.refreshedAt.After(calledAt) {
 		return nil
 	}
+	if !watch.Sleep(ctx, minRefreshInterval-time.Since(c.refreshedAt)) {
+		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+	c.refreshedAt = time.Now()
 	requestedAt := c.clock.Now()
 	reply, err := c.fetchDescription(ctx)
-	c.refreshedAt = time.Now()
 	if err == nil && (len(reply.payload) > 0 || c.routes.Load() == nil) {
 		err = c.adoptDescription(&reply)
 	}

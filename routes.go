@@ -158,7 +158,7 @@ func (c *Client) resolveTable(ctx context.Context, key []byte) (*discovery.Table
 	if table := c.routes.Load().findTable(name); table != nil {
 		return table, nil
 	}
-	err := c.refreshRoutes(ctx, minRefreshInterval)
+	err := c.refreshRoutes(ctx)
 	if table := c.routes.Load().findTable(name); table != nil {
 		return table, nil
 	}

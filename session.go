@@ -119,7 +119,7 @@ func (s *Session) RaiseFloor(path string, index uint64) error {
 	if !slices.ContainsFunc(s.client.routes.Load().tables, isOnPath) {
 		ctx, cancel := context.WithTimeout(context.Background(), s.client.options.ReadTimeout)
 		defer cancel()
-		err := s.client.refreshRoutes(ctx, minRefreshInterval)
+		err := s.client.refreshRoutes(ctx)
 		if !slices.ContainsFunc(s.client.routes.Load().tables, isOnPath) {
 			return cmp.Or(err, fmt.Errorf("%w: unknown path %.80q", ErrInvalid, path))
 		}

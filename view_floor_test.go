@@ -69,3 +69,13 @@ func TestRaiseFloorCoversViewsOnOtherPaths(t *testing.T) {
 		require.ErrorIs(t, session.RaiseFloor("order", 30), freshpath.ErrInvalid)
 	})
 }
+
+func TestViewIsReadableRightAfterItWasUnknown(t *testing.T) {
+	runWithOptions(t, freshpath.Options{}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		_, err := client.NewSession().Get(t.Context(), "copy:1")
+		require.ErrorIs(t, err, freshpath.ErrInvalid)
+		cluster.setViewInput(t, "order")
+		_, err = client.NewSession().Get(t.Context(), "copy:1")
+		require.NoError(t, err)
+	})
+}

@@ -52,7 +52,11 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 		for range connectionCount {
 			sendRequest()
 		}
-		poller.WaitUntil(t, "a client that does not read was dropped", func() bool { return !slices.Equal(earlierMetrics, readDropMetrics()) })
+		poller.WaitUntil(t, "a client that does not read was dropped", func() bool {
+			// Concurrent reads can all be refused for memory, and then no reply is left to expire.
+			sendRequest()
+			return !slices.Equal(earlierMetrics, readDropMetrics())
+		})
 		time.Sleep(2 * time.Second)
 		waitForValue(t, session, "price:small", "1")
 		poller.WaitUntil(t, "a client that reads got a large reply", func() bool {
