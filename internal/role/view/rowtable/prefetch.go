@@ -1,9 +1,14 @@
 package rowtable
 
-import "runtime"
+import (
+	"runtime"
+
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+)
 
 const (
-	cacheLineBytes = 64
+	cacheLineBytes     = 64
+	maxPrefetchedBytes = 8 * cacheLineBytes
 	// prefetchBatchLength is about the number of cache misses that a core can have outstanding.
 	prefetchBatchLength = 32
 )
@@ -56,6 +61,12 @@ func (p *Prefetcher) Flush() {
 	}
 	for _, row := range rows[:rowCount] {
 		checksum += uint64(row[0]) + uint64(row[min(cacheLineBytes, len(row)-1)])
+	}
+	for _, row := range rows[:rowCount] {
+		body, _ := codec.CutBytes(row)
+		for offset := min(len(body), maxPrefetchedBytes) - 1; offset >= cacheLineBytes; offset -= cacheLineBytes {
+			checksum += uint64(body[offset])
+		}
 	}
 	p.count, p.checksum = 0, checksum
 }
