@@ -99,6 +99,10 @@ func (c *rowCache) applyGroup(group []change.Change) {
 	for i := range group {
 		hashes[i] = entrytable.ComputeHash(group[i].Key)
 	}
+	for _, hash := range hashes[:len(group)] {
+		// These loads overlap their cache misses, which the atomic stores below cannot.
+		c.changedAt[hash%stripeCount].Load()
+	}
 	c.keys.addKeys(hashes[:len(group)]...)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
