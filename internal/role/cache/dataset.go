@@ -130,6 +130,7 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 	d.decoded.decodeBatch(segment.Changes)
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
+	d.window.prefetchBuckets(d.decoded.hashes)
 	for hash, committed := range d.decoded.iteratePrefetched(d.store.table) {
 		if table, isStatus := keyspace.CutTableStatusKey(committed.Key); isStatus {
 			d.applyTableStatus(table, committed)

@@ -2,6 +2,8 @@ package cache
 
 import (
 	"iter"
+	"runtime"
+	"sync"
 	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -36,6 +38,9 @@ type window struct {
 	buckets   []changeLink
 	byteCount int
 }
+
+// chunkPool holds chunks whose changes have all been discarded.
+var chunkPool = sync.Pool{New: func() any { return new([chunkLength]windowChange) }}
 
 // changeLink refers to a change. Its index ends most searches without a visit to that change.
 type changeLink struct {
@@ -78,10 +83,19 @@ func (w *window) getChange(number int) *windowChange {
 
 func (w *window) getBucket(hash uint64) *changeLink { return &w.buckets[hash&uint64(len(w.buckets)-1)] }
 
+// prefetchBuckets overlaps the cache misses that addChange would take one after another.
+func (w *window) prefetchBuckets(hashes []uint64) {
+	checksum := 0
+	for _, hash := range hashes[:min(len(hashes), minBucketCount)] {
+		checksum += w.getBucket(hash).number
+	}
+	runtime.KeepAlive(checksum)
+}
+
 // addChange appends next. The caller advances through.
 func (w *window) addChange(next *windowChange) {
 	if w.end%chunkLength == 0 {
-		w.chunks = append(w.chunks, new([chunkLength]windowChange))
+		w.chunks = append(w.chunks, chunkPool.Get().(*[chunkLength]windowChange))
 	}
 	*w.getChange(w.end) = *next
 	w.linkChange(w.end)
@@ -110,6 +124,7 @@ func (w *window) discardThrough(index freshness.CommitIndex) bool {
 		oldest := w.getChange(w.first)
 		w.from, w.byteCount, *oldest = oldest.index, w.byteCount-oldest.countBytes(), windowChange{}
 		if w.first++; w.first%chunkLength == 0 {
+			chunkPool.Put(w.chunks[0])
 			w.chunks[0], w.chunks = nil, w.chunks[1:]
 		}
 	}
