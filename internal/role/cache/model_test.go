@@ -156,7 +156,8 @@ func (r *faultRun) readSnapshots(random *rand.Rand) {
 			assert.NotEqual(r.T, lookup.CodeInvalidFloor, actual.Code, actual.Reason)
 			assert.LessOrEqual(r.T, actual.latency, lookup.MaxDuration+reviewInterval)
 			path := getPath(batch.Items[i].Key)
-			if floors[path] = max(floors[path], actual.AsOf); actual.status == freshness.StatusFresh {
+			floors[path] = max(floors[path], actual.AsOf)
+			if actual.status == freshness.StatusFresh {
 				r.freshCount.Add(1)
 			}
 		}

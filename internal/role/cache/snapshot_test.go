@@ -108,7 +108,8 @@ func TestHitsDuringSegmentSeeWholeTransactions(t *testing.T) {
 	})
 	for range 50_000 {
 		batch := buildBatch(0, keys[0], keys[len(keys)-1], "card:10", keys[2])
-		if batch.Scope = lookup.ScopeBatch; !s.cache.ReadResident(batch) {
+		batch.Scope = lookup.ScopeBatch
+		if !s.cache.ReadResident(batch) {
 			continue
 		}
 		for _, item := range batch.Items {

@@ -102,7 +102,8 @@ func (s *shard) allocateBody(key []byte, tag uint64, usedBytes int) []byte {
 		}
 	}
 	s.reserveSpace(binary.MaxVarintLen32+capacity, tag)
-	if position, _ = s.findRow(key, tag); previousBytes == 0 {
+	position, _ = s.findRow(key, tag)
+	if previousBytes == 0 {
 		s.rowCount++
 	}
 	offset := len(s.arena)

@@ -31,7 +31,8 @@ func TestTableMatchesMap(t *testing.T) {
 			key := fmt.Appendf(nil, "key%d", random.IntN(10_000))
 			_, isPresent := expected[string(key)]
 			require.Equal(t, isPresent, table.Get(key).Version != 0)
-			if version++; random.IntN(100) < deletePercent {
+			version++
+			if random.IntN(100) < deletePercent {
 				table.Delete(key)
 				delete(expected, string(key))
 			} else {
