@@ -127,9 +127,22 @@ func (d *dataset) startGeneration(position freshness.CommitIndex) {
 
 // ApplySegment implements stream.Sink.
 func (d *dataset) ApplySegment(segment change.Segment) error {
-	d.decoded.decodeBatch(segment.Changes)
+	remaining := d.decoded.decodeBatch(segment.Changes)
 	d.store.mutex.Lock()
 	defer d.store.mutex.Unlock()
+	d.applyDecodedChanges()
+	for len(remaining) > 0 {
+		remaining = d.decoded.decodeBatch(remaining)
+		d.applyDecodedChanges()
+	}
+	d.window.through = segment.Through
+	for d.window.byteCount > d.store.maxWindowBytes && d.window.discardThrough(segment.Through) {
+		d.cache.metrics.windowTruncations.WithLabelValues(d.getLabel()).Inc()
+	}
+	return nil
+}
+
+func (d *dataset) applyDecodedChanges() {
 	d.window.prefetchBuckets(d.decoded.hashes)
 	for hash, committed := range d.decoded.iteratePrefetched(d.store.table) {
 		if table, isStatus := keyspace.CutTableStatusKey(committed.Key); isStatus {
@@ -140,11 +153,6 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 		d.updateEntry(&next)
 		d.window.addChange(&next)
 	}
-	d.window.through = segment.Through
-	for d.window.byteCount > d.store.maxWindowBytes && d.window.discardThrough(segment.Through) {
-		d.cache.metrics.windowTruncations.WithLabelValues(d.getLabel()).Inc()
-	}
-	return nil
 }
 
 // updateEntry applies next to the key's entry, if it has an older one. It keeps the replaced version for

@@ -2,7 +2,6 @@ package cache
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
@@ -15,11 +14,18 @@ type decodedChanges struct {
 	hashes  []uint64
 }
 
-func (c *decodedChanges) decodeBatch(batch change.Batch) {
-	c.changes, c.hashes = slices.AppendSeq(c.changes[:0], batch.All()), c.hashes[:0]
-	for i := range c.changes {
-		c.hashes = append(c.hashes, change.ComputeKeyHash(c.changes[i].Key))
+// maxDecodedCount keeps the scratch memory of a large transaction small.
+const maxDecodedCount = 4096
+
+// decodeBatch decodes up to maxDecodedCount changes, and returns the others.
+func (c *decodedChanges) decodeBatch(batch change.Batch) (remaining change.Batch) {
+	c.changes, c.hashes = c.changes[:0], c.hashes[:0]
+	for len(batch) > 0 && len(c.changes) < maxDecodedCount {
+		var next change.Change
+		next, batch = batch.CutFirst()
+		c.changes, c.hashes = append(c.changes, next), append(c.hashes, change.ComputeKeyHash(next.Key))
 	}
+	return batch
 }
 
 // iteratePrefetched yields each hash and change, and overlaps the cache misses of their entries in table.

@@ -86,7 +86,7 @@ func (w *window) getBucket(hash uint64) *changeLink { return &w.buckets[hash&uin
 // prefetchBuckets overlaps the cache misses that addChange would take one after another.
 func (w *window) prefetchBuckets(hashes []uint64) {
 	checksum := 0
-	for _, hash := range hashes[:min(len(hashes), minBucketCount)] {
+	for _, hash := range hashes {
 		checksum += w.getBucket(hash).number
 	}
 	runtime.KeepAlive(checksum)
