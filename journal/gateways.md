@@ -46,6 +46,19 @@ The wrong guess was that admission alone would stop the hopping. A cache went fr
 The remaining peaks came from returns to a member, so a starved stream now stays on its replica for a minute: 1.0 s and no refusal.
 Simulation seed 6, with a share of 16 KiB/s and no escalations, still refused reads in the 400 ms until a stall was noticed. A member now announces a frame that has waited 50 ms: 0.33 s.
 
+## One large transaction
+
+After a PostgreSQL `UPDATE` of 500,000 rows (23 MB), orders were visible only after 1.8 s. The bandwidth limit was the suspect. A trace showed three causes:
+
+| cause | change |
+| --- | --- |
+| The transaction was one frame. Any subscriber, replicas included, took its transfer for a stall, discarded it and started again elsewhere. | It travels in parts of 256 KiB, each with the upstream's newest watermark (`TestLargeTransactionCrossesSlowLinkOnce`). |
+| A cache's 11 MB were paced for over half a second, although they fit in the member's share of that second. | The limiter also sums the last second, and passes a large frame of the tightest path that fits in 75% of it. Smaller frames stay paced, or a catch-up would use up the second and stop the other streams. |
+| A cache decoded all changes into one growing slice: 230 to 270 ms. | It decodes 4,096 at a time: 42 to 82 ms. |
+
+With the first two, one run at a load average of 32 gave 1.5 s: both caches had moved to the member that finished first, where only one frame fits.
+With all three, three updates at a load average of 21 gave 0.55, 0.60 and 0.53 s, of which the connector took 0.4 to 0.5 s.
+
 ## Escalation
 
 Reads get all of their tokens or none, because one member must answer them at one index. With grants of a fixed size, every holder could

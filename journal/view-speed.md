@@ -49,9 +49,27 @@ Thousands of changes per CPU second at 1 M rows, three alternating runs, the fou
 At peak the three builders went from 3.0 to 2.4 cores, reads included (one run each; an earlier run of the old code gave 2.75). I had expected
 the apply time to halve. In a cluster even the shards' headers miss, because each batch wakes on a core that ran another process.
 
+## Third pass, with `card` no longer built
+The guess was that streams, wakeups and checkpoints took three quarters of a builder. They take a fifth. At 30 k writes/s the dataflow is 80%:
+ordered entries 22%, row tables 23% and evaluation 16%. Publishing is 5%, and checkpoints, the collector and decimal sums are 3% each.
+
+Thousands of changes per CPU second at 1 M rows, in two rounds of all combinations at once, at a load average of 140. Each line includes those above it.
+
+| | `aisle_stock` | `open_orders` | `best_sellers` |
+| --- | --- | --- | --- |
+| Before | 206, 229 | 173, 188 | 83, 88 |
+| Inlined varints without checks | 261, 218 | 189, 207 | 86, 85 |
+| A list of blocks in place of the B-tree, searched for 32 keys together; no prefetch for an unchanged row | 259, 257 | 230, 243 | 102, 102 |
+| No `strings.TrimLeft` for each field | 279, 297 | 207, 250 | 105, 106 |
+| Prefetch of whole rows, not two cache lines | 299, 259 | 250, 258 | 115, 101 |
+| Leaves of 512 bytes, not kept | 263, 251 | 210, 222 | 99, 95 |
+
+That is 27 to 41% more, but three builders in a cluster on a quiet machine gained only 8% (write-cost.md).
+Not built: `sku_sales` is computed twice, as a view and inside `best_sellers`. Sharing it would save an estimated fifth, and one view would then age the other.
+
 ## Memory
 Rows cost 87 to 125 B each in the heap. Go's default would let garbage double that, so a builder's GC percentage is 25.
-The arenas hold no pointers, and the leaves one for each kilobyte, so marking stays cheap.
+The arenas hold no pointers, and the leaves two for each kilobyte, so marking stays cheap.
 
 ## What remains
 `best_sellers` is the slowest: an order changes up to two `sku_sales` rows, and each is a delete and an insert

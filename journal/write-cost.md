@@ -91,3 +91,23 @@ the two pairs of runs with a similar load average. `BenchmarkApply/id` took 3.0,
 | all | 4.42, 5.32, 6.04 | 4.82, 4.24, 4.32 |
 
 The target of 2.5 is missed. Most of the rest is applying each change on 15 nodes, and the 3,000 reads a second of the mix's checkouts.
+
+## Streams are not what remains
+`freshpath-benchmark scenario calm --read-rate 100 --duration 6s --no-check` on a quiet machine, three alternating runs, in cores. The checkouts add
+3,000 reads a second. `max_bypass_bandwidth` was raised, because the initial load otherwise moves the streams to replicas for a minute.
+Each line includes those above it. The target was 2.5 cores, and is missed.
+
+| | source | replicas | builders | caches | all |
+| --- | --- | --- | --- | --- | --- |
+| 24cf4c7 | 0.85, 0.82, 0.90 | 0.79, 0.65, 0.75 | 1.04, 0.94, 0.97 | 1.32, 1.22, 1.28 | 4.00, 3.63, 3.91 |
+| The third pass of view-speed.md, and two prefetches | 1.00, 0.91, 1.02 | 0.70, 0.63, 0.67 | 0.97, 0.88, 0.89 | 1.26, 1.22, 1.23 | 3.93, 3.64, 3.80 |
+| Ticks of 12 ms in place of 4, not kept | 1.07, 0.98, 0.90 | 0.62, 0.76, 1.08 | 0.92, 0.96, 0.92 | 1.25, 1.30, 1.24 | 3.85, 4.00, 4.15 |
+| Frames of `open_orders` 80 ms apart in place of 20, not kept | 0.78, 1.10, 0.77 | 0.72, 0.71, 0.65 | 0.83, 0.81, 0.80 | 1.18, 1.19, 1.15 | 3.51, 3.81, 3.38 |
+
+- The source's figure varies by more than any gain, and the cause is not known.
+- The last line delays that view by up to 60 ms more. It also fails `TestFleetWideFaultsAddNoTraffic`, because the status calls of a lag become 12% of the smaller calm traffic.
+- The prefetches, from one concurrent pair of profiles: `rowCache.applyGroup` went from 7.8% to 7.2% of a store's process, and the cache's `ApplySegment`, with
+  reused window chunks, from 12.3% to 11.1%.
+- A cache spends under a fifth of its time on receiving and applying streams. System calls and futexes are two fifths, mostly for commits, replies and fills.
+- Waking idle cores is the largest item. With `GOMAXPROCS=1` on every node, one concurrent pair took 3.51 cores against 4.35. On a saturated machine, where
+  batches grow and no core sleeps, the same rate took 2.6 to 2.7.
