@@ -46,6 +46,9 @@ The wrong guess was that admission alone would stop the hopping. A cache went fr
 The remaining peaks came from returns to a member, so a starved stream now stays on its replica for a minute: 1.0 s and no refusal.
 Simulation seed 6, with a share of 16 KiB/s and no escalations, still refused reads in the 400 ms until a stall was noticed. A member now announces a frame that has waited 50 ms: 0.33 s.
 
+At the full feed rate (`scenario feed --read-rate 20000 --duration 66s`, one run at a load average of 22) every path stayed 100% fresh, at an age of at most 0.77 s,
+and 97,004 rows/s were committed. The streams' return to the members after a minute cost 3,803 escalations, and a read p99 of 86 ms for that second.
+
 ## One large transaction
 
 After a PostgreSQL `UPDATE` of 500,000 rows (23 MB), orders were visible only after 1.8 s. The bandwidth limit was the suspect. A trace showed three causes:
