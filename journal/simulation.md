@@ -102,6 +102,8 @@ has since stopped committing batches: it ingests tables, and a row stays in its 
 | --- | --- | --- |
 | b32d680 | 1 to 10,000 | 3: the panic during `Open` (7091, 7764) and the half-open connection (6804). Both are fixed. |
 | fd0f2fa | 1 to 4,643 | 0. The run ended at its time limit. |
+| 8396917 | about 2,500, from 2,700 | 3: two late changes of the settings (below), and a deadlock of the simulation's backup with a link in Pebble's in-memory file system. It now uses `crashfs`. |
+| adc1db3 | about 4,100, from 4,900 | 0 |
 
 ## What it found in the design with gateways
 | fault | cause |
@@ -131,3 +133,5 @@ counted a bypass request, so that request got the time of a later read, and the 
 | Read it at each clock reading, or after `synctest.Wait` | Still a later event: a pause between the count and that event moves the arrival. Not built. |
 | Decode the frames on the simulated link | A second copy of the protocol. Not built. |
 | **Intercept the counter when it is registered** | The increment itself appends the time. Source members now stall in every seed that has stalls. |
+
+The seed itself proves nothing any more: after the packages moved, it passed 24 of 24 runs with either log. `TestArrivalIsDatedWhenItIsCounted` covers the dating.

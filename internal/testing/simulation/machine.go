@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/crashfs"
 )
 
 const (
@@ -22,9 +23,9 @@ type machine struct {
 	cluster *cluster
 	node    topology.Node
 	// claim holds a value while a fault or the supervisor uses the fields below it.
-	claim                          chan struct{}
-	fileSystem, volatileFileSystem *vfs.MemFS
-	backup                         *vfs.MemFS
+	claim              chan struct{}
+	fileSystem, backup *crashfs.FileSystem
+	volatileFileSystem vfs.FS
 	// isCorrupted says that the disk has a flipped bit, which the node may find at any time.
 	isCorrupted bool
 	process     *process
@@ -41,7 +42,7 @@ type machine struct {
 }
 
 func newMachine(c *cluster, self topology.Node) *machine {
-	return &machine{cluster: c, node: self, claim: make(chan struct{}, 1), fileSystem: vfs.NewCrashableMem(), volatileFileSystem: vfs.NewMem()}
+	return &machine{cluster: c, node: self, claim: make(chan struct{}, 1), fileSystem: crashfs.New(), volatileFileSystem: vfs.NewMem()}
 }
 
 func (m *machine) tryClaim() bool {
@@ -84,7 +85,7 @@ func (m *machine) supervise(p *process) {
 		return
 	case p.hasSeenDiskError.Load():
 	case m.isCorrupted:
-		m.replaceDisk(vfs.NewCrashableMem())
+		m.replaceDisk(crashfs.New())
 	default:
 		m.cluster.addFailure("node=%s exited without a disk fault: %v", m.node.Name, p.exitErr)
 		return
@@ -115,7 +116,7 @@ func (m *machine) takeBackup() {
 }
 
 // replaceDisk follows cluster.allowDataLoss, or replaces a corrupted disk.
-func (m *machine) replaceDisk(replacement *vfs.MemFS) {
+func (m *machine) replaceDisk(replacement *crashfs.FileSystem) {
 	m.fileSystem, m.isCorrupted = replacement, false
 	lossNumber := m.cluster.lossCount.Add(1)
 	m.lossNumber.Store(lossNumber)

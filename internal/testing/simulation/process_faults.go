@@ -12,6 +12,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/testing/crashfs"
 )
 
 // runOnClaimed runs inject concurrently on those machines that no other fault holds.
@@ -92,7 +93,7 @@ func (i *injection) loseData(m *machine, changeDisk func()) {
 }
 
 func (i *injection) injectWipe() {
-	i.runOnClaimed(i.pickMachines(), func(i *injection, m *machine) { i.loseData(m, func() { m.replaceDisk(vfs.NewCrashableMem()) }) })
+	i.runOnClaimed(i.pickMachines(), func(i *injection, m *machine) { i.loseData(m, func() { m.replaceDisk(crashfs.New()) }) })
 }
 
 func (m *machine) restoreBackup() { m.replaceDisk(m.backup.CrashClone(vfs.CrashCloneCfg{})) }
