@@ -2,6 +2,7 @@ package readserver
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -12,10 +13,11 @@ import (
 // maxPooledBytes bounds the memory that an unused pendingCall keeps.
 const maxPooledBytes = 256 << 10
 
-// pendingCall is a read that waits, with a batch of its own.
+// pendingCall is a read that waits, with a batch of its part of the group's items.
 type pendingCall struct {
 	wire.Call
 	responder  *responder
+	group      *callGroup
 	batch      lookup.Batch
 	receivedAt clock.Time
 	// onDone is sendReply, bound once.
@@ -41,16 +43,14 @@ func (r *responder) startPendingCall(g *callGroup, call groupedCall, receivedAt 
 		p = new(pendingCall)
 		p.onDone = p.sendReply
 	}
-	p.Call, p.responder, p.receivedAt = call.Call, r, receivedAt
+	p.Call, p.responder, p.group, p.receivedAt = call.Call, r, g, receivedAt
+	g.userCount.Add(1)
 	batch := &p.batch
 	batch.SetHeader(g.batch.GetHeader())
-	batch.Items, batch.Timeout = append(batch.Items, items...), call.timeout
+	batch.Items, batch.Timeout = slices.Clip(items), call.timeout
 	batch.Memory.Budget = r.replyMemory
-	batch.RetainKeys()
-	for i := range batch.Items {
-		if item := &batch.Items[i]; item.Found {
-			item.Value = batch.CopyBytes(item.Value)
-		}
+	for i := range items {
+		items[i].Key = g.batch.CopyBytes(items[i].Key)
 	}
 	r.pendingCount.Add(1)
 	if r.asyncReader != nil {
@@ -69,7 +69,8 @@ func (p *pendingCall) sendReply() {
 	now := p.responder.Clock.Now()
 	p.Reply(func(buffer []byte) []byte { return p.batch.AppendResponse(buffer, now, now.Sub(p.receivedAt)) })
 	p.responder.pendingCount.Add(-1)
-	clear(p.batch.Items)
+	p.group.release()
+	p.group, p.batch.Items = nil, nil
 	p.batch.Reset()
 	if cap(p.batch.Storage) <= maxPooledBytes {
 		p.Call, p.responder = wire.Call{}, nil

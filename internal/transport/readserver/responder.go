@@ -82,6 +82,8 @@ type responder struct {
 type callGroup struct {
 	batch lookup.Batch
 	calls []groupedCall
+	// userCount counts the pending calls, which keep their items and values in batch, and the responder.
+	userCount atomic.Int32
 }
 
 // groupedCall is a call whose keys are those of the batch from start up to end.
@@ -96,10 +98,14 @@ var callGroupPool = sync.Pool{New: func() any { return new(callGroup) }}
 func newCallGroup(header lookup.RequestHeader) *callGroup {
 	g := callGroupPool.Get().(*callGroup)
 	g.batch.SetHeader(header)
+	g.userCount.Store(1)
 	return g
 }
 
 func (g *callGroup) release() {
+	if g.userCount.Add(-1) > 0 {
+		return
+	}
 	g.batch.Reset()
 	clear(g.calls)
 	g.calls = g.calls[:0]
