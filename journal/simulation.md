@@ -103,7 +103,8 @@ has since stopped committing batches: it ingests tables, and a row stays in its 
 | b32d680 | 1 to 10,000 | 3: the panic during `Open` (7091, 7764) and the half-open connection (6804). Both are fixed. |
 | fd0f2fa | 1 to 4,643 | 0. The run ended at its time limit. |
 | 8396917 | about 2,500, from 2,700 | 3: two late changes of the settings (below), and a deadlock of the simulation's backup with a link in Pebble's in-memory file system. It now uses `crashfs`. |
-| adc1db3 | about 4,100, from 4,900 | 0 |
+| adc1db3 | 4,281, from 4,900 | 0 |
+| c7f964f | 1 to 600 | 0, at 1.38 CPU seconds a seed |
 
 ## What it found in the design with gateways
 | fault | cause |
