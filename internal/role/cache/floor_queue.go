@@ -37,18 +37,19 @@ func (q *floorQueue) countThrough(position freshness.CommitIndex) int {
 // reviewInterval. No read joins the queue after the dataset has ended.
 func (d *dataset) serveFloorQueue() {
 	defer d.advanceWaitingReads(freshness.MaxCommitIndex)
-	review := time.NewTicker(reviewInterval)
-	defer review.Stop()
+	var reviewDue <-chan time.Time
 	for d.ctx.Err() == nil {
 		progress, changed := d.tracker.Watch()
-		reviewDue := review.C
 		if d.advanceWaitingReads(progress.Position) == 0 {
 			changed, reviewDue = nil, nil
+		} else if reviewDue == nil {
+			reviewDue = time.After(reviewInterval)
 		}
 		select {
 		case <-d.floors.added:
 		case <-changed:
 		case <-reviewDue:
+			reviewDue = nil
 			d.advanceWaitingReads(freshness.MaxCommitIndex)
 		case <-d.ctx.Done():
 		}
