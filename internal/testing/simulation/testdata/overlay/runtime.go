@@ -20,7 +20,7 @@ var simulation struct {
 	maxStalls      [1 << 12]int64
 	nextStallTimes [1 << 16]int64
 
-wakeupCounts, unlockCounts [1 << 12]int64
+	wakeupCounts, unlockCounts [1 << 12]int64
 }
 
 func SeedSimulation(seed uint64) { simulation.randomState, simulation.switchCount = seed, 0 }
@@ -54,7 +54,7 @@ func holdIfPaused(gp *g) bool {
 }
 
 func CountSimulatedEvents(id int) (wakeupCount, unlockCount int64) {
-return simulation.wakeupCounts[id], simulation.unlockCounts[id]
+	return simulation.wakeupCounts[id], simulation.unlockCounts[id]
 }
 
 func StallSimulatedProcess(id int, maxStall int64) { simulation.maxStalls[id] = maxStall }
