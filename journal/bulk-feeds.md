@@ -108,3 +108,50 @@ was meant to confirm that, and did not: without the disk's limit the feed ran fa
 yet protect reads when processors, shared by every node and the clients, are the only bottleneck.
 
 The window now runs on the leader, without the rule on scheduling delay; see commit-path.md.
+
+## Queues outside the leader's window
+On the leader the window measures only the log and the state machine. The cache's window had also covered the cache, the network and the leader's
+input, where both lanes share one connection, and the new credit put up to 16 MiB there.
+
+Each link already measured its round trip. An attempt now carries the sum of its links' excess over their minimum. The leader divides the bulk
+window by the mean of that, over a target. The bulk credit follows the delivery rate. Rejected by reasoning: a rule on each cache (the leader's
+queue hides it, and 600 floors add up), and admission's delay (it sees no gateway or member).
+
+`TestFeedBeyondCapacity`, 40,000 rows/s offered, from the second second, seed 1. The cost is half of the feed that a saturated node would carry.
+
+| saturated role | write p99 / calm, before | after | feed rows/s, before | after |
+| --- | --- | --- | --- | --- |
+| members | 18.0 | 1.3 | 20,900 | 10,400 |
+| gateways | 9.1, with refused reads | 1.9 | 26,400 | 9,800 |
+| caches | 12.1 | **4.3** | 40,200 | 15,800 |
+
+The caches miss the target, probably because they still receive all that the clients send. The gateways' ratio varies: 1.5, 1.6 and 3.1 on three seeds of a close variant.
+
+Real processes on 8 cores of a shared machine, a tenth of the peak, 150,000 rows/s offered. Phases of 6 s in one run, with a calm checkout p99 of 125 ms:
+
+| rule | feed rows/s | checkout p99, ms |
+| --- | --- | --- |
+| none | 117,000, 106,000 | 655, 405 |
+| the smaller credit alone | 106,000 | 471 |
+| with 5 ms of the disk in the base latency, in place of 15 | 94,000 | 557 |
+| the credit and a target of 8 ms | 93,000 | 296 |
+| 4 ms | 83,000, 78,000 | 253, 220 |
+| **3 ms** | 82,000 | 208 |
+| 2 ms | 57,000 | 163 |
+
+A fixed target would hold a feed at its floor on a network with jitter, so the target rises to twice the delay that remains without the feed. The first
+version learned that from the feed's own backlog, and the gateways' ratio reached 6.4. Larger equal shares of the credit gained too little to keep.
+
+### On an idle machine the limit is the disk
+I expected processors to explain the regression at full peak too. On 32 idle cores, with three runs of consecutive phases of 6 to 7 s:
+
+| version | checkout p99 / calm at 100,000 rows/s | at 1,000,000 offered | rows/s committed of those |
+| --- | --- | --- | --- |
+| c8f533c, the window on the caches | 1.45, 1.55, 1.33 | 3.5, 1.8, 2.8 | 115,000, 130,000, 128,000 |
+| the window on the leader | 1.73, 1.69, 1.45 | 4.2, 2.7, 2.7 | 49,000, 121,000, 64,000 |
+| with a fixed target of 3 ms | 2.39, 1.31, 1.75 | 2.6, 3.4, 2.1 | 45,000, 88,000, 123,000 |
+
+The overloads began 6, 30 and 12 s into the feed, so the rows are not comparable. In the slow ones half of the cores were idle, the mean route delay
+was 1.5 ms, and the log took 80 to 110 ms at the median and 240 to 420 ms at p99. That points to the one disk under nine stores.
+Dividing the window by the log's delay as well gave 1.7x at 83,000 rows/s (over 12 ms) and 2.0x at 115,000 (over 25 ms), beside 2.0x at 105,000 without.
+That was one run on a busy machine, so it is not adopted.

@@ -19,4 +19,6 @@
 //   - Queues are bounded in bytes and time (TestFullQueueRefusesAtOnce, TestOverloadKeepsGoodputAndLatency).
 //   - Bulk transactions never wait in front of interactive ones (TestBulkFeedDoesNotDelayCheckout), and
 //     lag slows them without stopping them (TestLagSlowsBulkFeed).
+//   - A feed is slowed before it saturates a node on the route (TestFeedBeyondCapacity in package simulation),
+//     but not by a delay that it does not cause (TestUnrelatedDelayDoesNotSlowBulkFeed).
 package forwarding

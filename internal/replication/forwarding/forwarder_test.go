@@ -3,7 +3,9 @@ package forwarding
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
 func TestTimeoutOutcomes(t *testing.T) {
@@ -133,6 +136,43 @@ func TestBulkFeedDoesNotDelayCheckout(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestUnrelatedDelayDoesNotSlowBulkFeed(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		cachePrefix  string
+		link         simnet.Link
+		recoveryTime time.Duration
+	}{
+		"jitter":         {"cache-", simnet.Link{Jitter: 10 * time.Millisecond}, 2 * idleDelayTimeConstant},
+		"longer path":    {"cache-", simnet.Link{Delay: 40 * time.Millisecond}, minRoundTripLifetime + 2*time.Second},
+		"one slow cache": {"cache-9", simnet.Link{Jitter: 300 * time.Millisecond}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				const capacity, measuredSeconds = 50_000, 2
+				c := startFleet(t, &fakeDatabase{latency: 40 * time.Millisecond, timePerRow: time.Second / capacity}, 2, 20, nil)
+				ctx, stopFeed := context.WithCancel(t.Context())
+				var committedRowCount atomic.Int64
+				var feed sync.WaitGroup
+				defer feed.Wait()
+				defer stopFeed()
+				feed.Go(func() { runFeed(ctx, c.forwarders[0], 60, 250, &committedRowCount) })
+				c.offerLoad(1000, 1, time.Second)
+				c.network.SetLinks(slices.Collect(maps.Keys(c.hosts)), func(from, to string) (link simnet.Link) {
+					if strings.HasPrefix(from, testCase.cachePrefix) || strings.HasPrefix(to, testCase.cachePrefix) {
+						link = testCase.link
+					}
+					return link
+				})
+				c.offerLoad(1000, 1, testCase.recoveryTime)
+				committedRowCount.Store(0)
+				c.offerLoad(1000, 1, measuredSeconds*time.Second)
+				require.Greater(t, committedRowCount.Load(), int64(0.9*capacity*measuredSeconds))
+			})
+		})
 	}
 }
 

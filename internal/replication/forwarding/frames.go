@@ -27,6 +27,8 @@ type attempt struct {
 	cost    int
 	// deadline is on the clock of the node that holds the attempt.
 	deadline clock.Time
+	// routeDelay is the sum of the queueing delays of the links that the attempt has crossed.
+	routeDelay time.Duration
 }
 
 // cancel removes the transactions. The empty Batch still takes its Number, so the session's later batches apply.
@@ -36,7 +38,7 @@ func (a *attempt) isCanceled() bool { return len(a.Requests) == 0 }
 
 // appendTo takes the time at which the frame's echoed probe was received.
 func (a *attempt) appendTo(buffer []byte, probeReceivedAt clock.Time) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, a.ordinal), a.cost)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, a.ordinal), a.cost), a.routeDelay)
 	buffer = codec.AppendUint(buffer, subtractDrift(a.deadline.Sub(probeReceivedAt)))
 	header := a.appendHeader(make([]byte, 0, 64))
 	return append(append(codec.AppendUint(buffer, len(header)+len(a.Requests)), header...), a.Requests...)
@@ -53,7 +55,7 @@ func decodeAttempts(payload []byte, attempts []attempt) (probe clock.Time, _ []a
 	probe, echo := clock.Time(decoder.ReadUint()), clock.Time(decoder.ReadUint())
 	for len(decoder.GetRemaining()) > 0 {
 		next := attempt{
-			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)),
+			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)), routeDelay: decoder.ReadDuration(),
 			deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError),
 		}
 		if next.Decode(decoder.ReadBytes()) != nil || next.cost < len(next.Requests) {

@@ -10,6 +10,9 @@ import (
 const (
 	// laneBudget is the cost of unanswered batches that the credits of one lane share.
 	laneBudget = 16 << 20
+	// The bulk lane's credits share only its window and what it commits in bulkCreditDuration, which covers the
+	// round trip to a distant cache. More would wait in the links, in front of interactive batches.
+	bulkCreditDuration = 200 * time.Millisecond
 	// maxQueuedCost cancels the attempts that many sessions sent at once, on credits from before their arrival.
 	maxQueuedCost = 4 * laneBudget
 	// sessionLifetime is how long after its last attempt a session counts in the credits.
@@ -107,11 +110,11 @@ func (q *attemptQueue) exceedsPermittedDelay(delay time.Duration, now clock.Time
 }
 
 // computeCredit grants every session the unused budget, and at least an equal share.
-func (q *attemptQueue) computeCredit(now clock.Time) credit {
+func (q *attemptQueue) computeCredit(budget int, now clock.Time) credit {
 	if now.Sub(q.sweptAt) > sessionLifetime/4 {
 		q.sweptAt = now
 		maps.DeleteFunc(q.sessions, func(_ uint64, seenAt clock.Time) bool { return now.Sub(seenAt) > sessionLifetime })
 	}
 	sessionCount := max(1, len(q.sessions))
-	return credit{window: max(laneBudget/sessionCount, laneBudget-q.queuedCost-q.startedCost), sessionCount: sessionCount}
+	return credit{window: max(budget/sessionCount, budget-q.queuedCost-q.startedCost), sessionCount: sessionCount}
 }

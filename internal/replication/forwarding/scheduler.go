@@ -60,6 +60,7 @@ type scheduler struct {
 	timer  *time.Timer
 	// progressAt is when the Database last answered or was idle.
 	nextBulkAt, progressAt clock.Time
+	congestion             congestionEstimator
 	// isStarting says that a goroutine is in startAttempts. It owns the two buffers.
 	isStarting   bool
 	starting     []*queuedAttempt
@@ -69,7 +70,7 @@ type scheduler struct {
 // RegisterService serves wire.ServiceCommit from database.
 func RegisterService(env *environment.Environment, database Database) {
 	now := env.Clock.Now()
-	s := &scheduler{clock: env.Clock, database: database, nextBulkAt: now, queues: [laneCount]attemptQueue{
+	s := &scheduler{clock: env.Clock, database: database, nextBulkAt: now, congestion: congestionEstimator{updatedAt: now}, queues: [laneCount]attemptQueue{
 		laneInteractive: newAttemptQueue(newWindow(minInteractiveWindow, interactiveMargin, now), now),
 		laneBulk:        newAttemptQueue(newWindow(minWindow, bulkMargin, now), now),
 	}}
@@ -87,9 +88,9 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 	current = status{term: leadership.Term, position: s.database.GetPosition(), groupingDelay: ComputeGroupingDelay(s.database.GetLatencies().Base) / 4}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for i := range s.queues {
-		current.credits[i] = s.queues[i].computeCredit(s.clock.Now())
-	}
+	now, bulk := s.clock.Now(), &s.queues[laneBulk]
+	current.credits[laneInteractive] = s.queues[laneInteractive].computeCredit(laneBudget, now)
+	current.credits[laneBulk] = bulk.computeCredit(min(laneBudget, bulk.limit+int(bulk.rate*float64(bulkCreditDuration))), now)
 	return current, changed
 }
 
@@ -97,9 +98,10 @@ func (s *scheduler) addAttempts(origin *downlink, attempts []attempt) {
 	queued := make([]queuedAttempt, len(attempts))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := s.clock.Now()
+	now, bulk := s.clock.Now(), &s.queues[laneBulk]
 	for i := range attempts {
 		queued[i] = queuedAttempt{attempt: attempts[i], origin: origin, arrivedAt: now}
+		s.congestion.recordDelay(attempts[i].routeDelay, bulk.startedCost == 0 || bulk.limit == minWindow, now)
 		s.queues[attempts[i].getLane()].pushAttempt(&queued[i])
 	}
 	s.startAttempts()
@@ -110,11 +112,13 @@ func (s *scheduler) finishAttempt(finished *queuedAttempt, reply Reply) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.progressAt = s.clock.Now()
-	latencies := s.database.GetLatencies()
+	queue, latencies := &s.queues[finished.getLane()], s.database.GetLatencies()
 	if finished.getLane() == laneBulk {
-		latencies.LogDelay = 0
+		queue.recordReply(finished.cost, finished.startedAt, s.progressAt, latencies.Base)
+		queue.reduceLimit(s.congestion.computeRatio())
+	} else {
+		queue.recordReply(finished.cost, finished.startedAt, s.progressAt, latencies.Base+latencies.LogDelay)
 	}
-	s.queues[finished.getLane()].recordReply(finished.cost, finished.startedAt, s.progressAt, latencies.Base+latencies.LogDelay)
 	s.startAttempts()
 }
 

@@ -54,6 +54,11 @@ func (w *window) computePacingDelay(cost int, baseLatency time.Duration) time.Du
 	return time.Duration(float64(baseLatency) * min(1, float64(cost)/float64(w.limit)) / latencyFactor)
 }
 
+// reduceLimit divides the limit that recordReply has set. The delivery rate follows it, so the reductions of successive round trips compound.
+func (w *window) reduceLimit(divisor float64) {
+	w.limit = max(minWindow, int(float64(w.limit)/max(1, divisor)))
+}
+
 func (w *window) recordReply(cost int, startedAt, now clock.Time, baseLatency time.Duration) {
 	w.startedCost -= cost
 	latency, target := float64(now.Sub(startedAt)), latencyFactor*float64(baseLatency)+float64(w.margin)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"os"
@@ -21,8 +22,8 @@ import (
 )
 
 var (
-	capacityFlag      = flag.Bool("capacity", false, "run TestFailuresNearCapacity, on the patched runtime")
-	childScenarioFlag = flag.String("child-scenario", "", "run this scenario of TestFailuresNearCapacity in this process")
+	capacityFlag      = flag.Bool("capacity", false, "run TestFailuresNearCapacity and TestFeedBeyondCapacity, on the patched runtime")
+	childScenarioFlag = flag.String("child-scenario", "", "run this scenario of a capacity test in this process")
 )
 
 const (
@@ -42,14 +43,19 @@ var capacityScenarios = map[string]struct {
 
 // TestFailuresNearCapacity requires that a cluster without spare CPU survives the failures that it exists for.
 func TestFailuresNearCapacity(t *testing.T) {
+	runChildScenarios(t, "TestCapacityChild", maps.Keys(capacityScenarios))
+}
+
+// runChildScenarios runs childTest in one process for each of names.
+func runChildScenarios(t *testing.T, childTest string, names iter.Seq[string]) {
 	if !*capacityFlag {
 		t.Skip("pass -capacity")
 	}
 	binary := buildPatchedBinary(t)
-	for name := range capacityScenarios {
+	for name := range names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			output, err := buildChildCommand(t.Context(), binary, "-test.run=^TestCapacityChild$", "-child-scenario="+name).CombinedOutput()
+			output, err := buildChildCommand(t.Context(), binary, "-test.run=^"+childTest+"$", "-child-scenario="+name).CombinedOutput()
 			for line := range strings.Lines(string(output)) {
 				if strings.HasPrefix(line, phaseMarker) {
 					t.Log(strings.TrimSpace(line))
