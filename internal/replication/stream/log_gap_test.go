@@ -2,15 +2,21 @@ package stream_test
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -48,5 +54,72 @@ func TestFollowerPassesGapInsideUpstreamLog(t *testing.T) {
 		time.Sleep(time.Second)
 		require.EqualValues(t, 1, r.resetCount.Load())
 		require.Less(t, r.computeAge(), 100*time.Millisecond)
+	})
+}
+
+// Each layer learns of a gap only when its upstream has reset, so the delays of the layers add up.
+func TestGapCrossesSixLayersWithinLagThreshold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feedWithGap{Feed: feed, gapIndex: 400} })
+		last := c.source
+		for i := range 6 {
+			last = c.startRelay(fmt.Sprint("layer-", i), last)
+		}
+		for range 400 {
+			time.Sleep(10 * time.Millisecond)
+			require.Less(t, last.computeAge(), stream.ComputeEjectionThreshold(config.Default()))
+		}
+		require.EqualValues(t, 2, last.resetCount.Load())
+	})
+}
+
+func TestStarvedStreamThatLosesItsLogResetsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		c.logBytes = 16 << 10
+		member, replica := c.startRelay("member", c.source), c.startRelay("replica", c.source)
+		member.publisher.BypassLimiter = slowLimiter{48 << 10}
+		nodes := []topology.Node{member.env.Self, replica.env.Self}
+		nodes[0].Role = topology.RoleSource
+		builder := c.newRelay("builder", 0)
+		builder.env.Self.Role = topology.RoleView
+		follower := c.newFollower(builder, stream.ResetToPosition)
+		follower.ListCandidates = func() []stream.Candidate { return stream.NewCandidates(nodes) }
+		testenv.Serve(t, builder.env, follower.Run)
+		cache := c.startRelay("cache", builder)
+		time.Sleep(time.Millisecond)
+		require.Equal(t, "member", follower.GetUpstream().Name)
+		// The first transaction waits 400 ms for bandwidth, and the next two replace it in every log.
+		c.valueBytes.Store(20_000)
+		time.Sleep(60 * time.Millisecond)
+		c.valueBytes.Store(0)
+		for range 200 {
+			time.Sleep(10 * time.Millisecond)
+			require.Less(t, cache.computeAge(), 300*time.Millisecond)
+		}
+		require.EqualValues(t, 2, cache.resetCount.Load())
+	})
+}
+
+func TestResetWaitsForFailedUpstreamThatHasLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shouldFail atomic.Bool
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		c.first, c.second = c.startRelay("first", c.source), c.startRelay("second", c.source)
+		c.first.publisher.FindFeed = func(*stream.Request) (stream.Feed, error) {
+			if shouldFail.Swap(false) {
+				return nil, errors.New("injected failure")
+			}
+			return c.first, nil
+		}
+		c.second.publisher.FindFeed = func(request *stream.Request) (stream.Feed, error) {
+			return feedWithGap{Feed: c.second, gapIndex: request.From}, nil
+		}
+		// The delay lets the second relay advance past the leaf before it reports its status.
+		c.network.SetLinks([]string{"second", "leaf"}, func(_, _ string) simnet.Link { return simnet.Link{Delay: 30 * time.Millisecond} })
+		c.leaf = c.startRelay("leaf", c.first, c.second)
+		shouldFail.Store(true)
+		c.requireLeaf(time.Second, "first")
+		require.False(t, shouldFail.Load())
 	})
 }

@@ -25,6 +25,8 @@ const (
 	kindThrottled
 	// kindPart is an update with an empty index range. Its bytes precede the changes of the next kindUpdate.
 	kindPart
+	// kindTruncated replaces kindFailure if the log lacks the next segment.
+	kindTruncated
 )
 
 // BaseDataset names the base tables. Each view is a dataset under its own name.

@@ -118,8 +118,12 @@ func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
 	defer p.subscriberCount.Add(-1)
 	s := publication{Publisher: p, conn: conn, acceptedAt: p.clock.Now(), demand: watch.NewValue(freshness.Demand{})}
 	err := s.run(ctx)
+	kind := kindFailure
+	if errors.Is(err, change.ErrTruncated) {
+		kind = kindTruncated
+	}
 	// Closing with probes unread would reset the connection and discard the frame, so the subscriber closes.
-	if conn.Write(kindFailure, wire.EncodeBytes([]byte(err.Error()))) == nil {
+	if conn.Write(kind, wire.EncodeBytes([]byte(err.Error()))) == nil {
 		watch.Sleep(ctx, time.Second)
 	}
 }

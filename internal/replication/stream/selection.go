@@ -22,8 +22,6 @@ const (
 	minImprovement = 50 * time.Millisecond
 	// starvationBackoff is how long a bypass stream that has lacked bandwidth does not return to a member.
 	starvationBackoff = time.Minute
-	// resetDelay is how long a reset waits for a candidate whose log reaches the position.
-	resetDelay = 500 * time.Millisecond
 )
 
 // streamState is a selector's input: one Follower at one instant.
@@ -190,12 +188,12 @@ func (s *selector) isBetter(o, best *observation) bool {
 }
 
 // selectAcrossGap returns a candidate to reset from, or a fallback. It returns nil unless continuing is
-// nil, or has stopped or is past the budget while a younger candidate lacks the log after the position.
+// nil, or is throttled, stopped or past the budget while a younger candidate lacks the log after the position.
 func (s *selector) selectAcrossGap(continuing *observation) (best *observation) {
 	isImprovement := func(o *observation) bool {
 		return (o.HasLog || o.Position > s.position) && (continuing == nil || s.isClearlyYounger(o, continuing))
 	}
-	isExhausted := continuing == nil ||
+	isExhausted := continuing == nil || continuing == s.current && s.isThrottled ||
 		continuing.Position <= s.position && (s.computeAge(continuing) > s.budget || s.isStopped && s.computeAge(continuing) > s.getThreshold())
 	hasGap := isExhausted &&
 		slices.ContainsFunc(s.observations, func(o *observation) bool { return !o.IsFallback && !o.HasLog && isImprovement(o) })
@@ -203,11 +201,14 @@ func (s *selector) selectAcrossGap(continuing *observation) (best *observation) 
 		s.gapSince = time.Time{}
 	} else if s.gapSince.IsZero() {
 		s.gapSince = s.now
+		if s.isConfirmingGap() {
+			s.restartSurvey()
+		}
 	}
 	s.needsFallback = false
 	// The nodes below failed gateways must not move to the source.
 	hasGateways := slices.ContainsFunc(s.observations, func(o *observation) bool { return o.Node.Role == topology.RoleGateway })
-	if !hasGap && (continuing != nil || hasGateways) || s.position > 0 && s.now.Sub(s.gapSince) < resetDelay || !s.isSurveyComplete() {
+	if !hasGap && (continuing != nil || hasGateways) || !s.isSurveyComplete() {
 		return nil
 	}
 	for _, o := range slices.SortedStableFunc(slices.Values(s.observations), s.compareResetCost) {

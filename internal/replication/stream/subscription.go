@@ -249,6 +249,8 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 		commit := event{kind: eventResetCommit, segment: change.Segment{Through: s.resetIndex}}
 		s.resetIndex = 0
 		return commit, nil
+	case kind == kindTruncated:
+		return event{}, fmt.Errorf("%w: index=%d", change.ErrTruncated, s.nextFrom)
 	case kind == kindFailure:
 		return event{}, errors.New(string(payload))
 	default:

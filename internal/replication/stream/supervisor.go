@@ -151,7 +151,7 @@ func (s *supervisor) failSubscription(cause error) {
 		level = slog.LevelInfo
 	}
 	s.env.Logger.Log(context.Background(), level, "subscription ended", "dataset", s.Request.Dataset, "upstream", failed.Node.Name, "error", cause)
-	s.selector.recordFailure(time.Now())
+	s.selector.recordFailure(cause, time.Now())
 }
 
 func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, address string) {

@@ -1,8 +1,11 @@
 package stream
 
 import (
+	"errors"
 	"slices"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
 )
 
 const (
@@ -31,6 +34,8 @@ type observation struct {
 	// isStopped says that the last two replies had the same position.
 	isStopped                    bool
 	askedAt, repliedAt, failedAt time.Time
+	// retryAt ends the failureBackoff.
+	retryAt time.Time
 	// acceptableSince is the first of the consecutive replies that were good enough to return to the candidate.
 	acceptableSince time.Time
 }
@@ -69,8 +74,12 @@ func (s *selector) recordStatus(o *observation, status Status, now time.Time) {
 	o.replyCount++
 }
 
-// recordFailure ends the current subscription, and starts a new search.
-func (s *selector) recordFailure(now time.Time) {
+// recordFailure ends the current subscription, and starts a new search. An upstream that only lacks the
+// log gets no backoff, because it is often the best one to reset from.
+func (s *selector) recordFailure(cause error, now time.Time) {
+	if !errors.Is(cause, change.ErrTruncated) {
+		s.current.retryAt = now.Add(failureBackoff)
+	}
 	s.current.failedAt, s.unhealthyAt = now, time.Time{}
 	s.current = nil
 }
@@ -93,13 +102,24 @@ func (s *selector) updateSearch() {
 }
 
 func (s *selector) mayPoll(o *observation) bool {
-	return !s.isExcluded(o) && (!o.IsFallback || s.needsFallback) && s.now.Sub(o.failedAt) >= failureBackoff
+	return !s.isExcluded(o) && (!o.IsFallback || s.needsFallback) && !s.now.Before(o.retryAt)
+}
+
+// isConfirmingGap reports whether the survey precedes a reset that discards content. Every candidate must
+// then answer after gapSince, even one in its failureBackoff, in case its log reaches the position.
+func (s *selector) isConfirmingGap() bool { return s.position > 0 && !s.gapSince.IsZero() }
+
+func (s *selector) restartSurvey() {
+	for _, o := range s.observations {
+		o.replyCount, o.askedAt = 0, s.now
+	}
 }
 
 // isSurveyComplete reports whether every candidate but the fallbacks has had time to answer in this search.
 func (s *selector) isSurveyComplete() bool {
 	return !slices.ContainsFunc(s.observations, func(o *observation) bool {
-		return !o.IsFallback && s.mayPoll(o) && o.replyCount == 0 && (!o.isPending || s.now.Sub(o.askedAt) < surveyTimeout)
+		isRequired := s.mayPoll(o) || s.isConfirmingGap() && !s.isExcluded(o)
+		return !o.IsFallback && isRequired && o.replyCount == 0 && (!o.isPending || s.now.Sub(o.askedAt) < surveyTimeout)
 	})
 }
 
