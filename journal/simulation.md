@@ -105,6 +105,8 @@ has since stopped committing batches: it ingests tables, and a row stays in its 
 | 8396917 | about 2,500, from 2,700 | 3: two late changes of the settings (below), and a deadlock of the simulation's backup with a link in Pebble's in-memory file system. It now uses `crashfs`. |
 | adc1db3 | 4,281, from 4,900 | 0 |
 | c7f964f | 1 to 600 | 0, at 1.38 CPU seconds a seed |
+| 00f8c78 | 1 to 10,000 | 4, all of availability after the faults: 3284, 5325, 5889 and 5902 (below). |
+| 4233fe3 | 1 to 500, and 299 others with a 256 KiB disk and a feed, those four included | 0 |
 
 ## What it found in the design with gateways
 | fault | cause |
@@ -113,6 +115,23 @@ has since stopped committing batches: it ingests tables, and a row stays in its 
 | Reads are refused for 2 s after a burst larger than the log | Two heads followed each other, and crossed the gap only after the whole budget. A stream that has stopped now crosses it at the lag threshold. |
 | A view is refused 3 s after its only builder has rebooted | Probes only answered frames, so nothing was sent on the half-open connection. A silent stream now sends probes. |
 | A new `max_memory` empties a cache 5 s after it was confirmed | The same kind of connection held its watch of the settings. A watch now lasts 1 s, and an overdue one sends pings. |
+
+## A gap in the log cost 500 ms in each layer
+Seeds 3284, 5325, 5889 and 5902 all have a 256 KiB disk and a feed, so a burst can exceed every log. The first guess was a stream that returns to a
+member without bandwidth, but 5889 has gateways and 5902 no bypass.
+
+| seeds | cause | change | regression test |
+| --- | --- | --- | --- |
+| All four | A reset waited 500 ms for a candidate with the log, and a node sees the gap only when its upstream has reset. Two gateways, a head, a replica, a builder and a cache added up to over 3 s. | The delay is gone: every candidate is asked once more instead. An upstream that reports a truncated log gets no 250 ms backoff. | `TestGapCrossesSixLayersWithinLagThreshold` |
+| 5325 | A builder's frame waited for bypass bandwidth, and no replica had the log any more. The stream stayed until the lag threshold, or until the member's log had gone too. | A throttled stream crosses the gap like a stopped one. | `TestStarvedStreamThatLosesItsLogResetsAtOnce` |
+
+A few commits later all four seeds passed without a fix, so their passing proves nothing. The fix was therefore applied to 00f8c78 behind a temporary switch on
+virtual time. With it off, 3284, 5325 and 5902 failed, and with it on after the faults they passed. That build gave 5889 another schedule, which passed either way,
+so its diagnosis rests on its log. In 5325 the first caches of all regions had resumed `aisle_stock` at 18.46 s without a change, at 17.54 s with the first, and at 17.16 s with both.
+
+The second survey takes 25 ms a candidate, so with over 20 candidates it is slower than the delay was. A candidate that does not answer still costs 500 ms in each layer.
+A throttled stream now resets where waiting might have kept its content, but only if no replica has its log.
+Counting the delay from the stream's last advance was not built: after a long partition it would reset on the first reply.
 
 ## Open
 No failure is without a diagnosis, but 10,000 seeds have yet to pass on one commit.
