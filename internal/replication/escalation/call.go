@@ -80,6 +80,11 @@ func (c *Client) addToCall(l *link, r *read, now time.Time) *call {
 			return nil
 		}
 	}
+	for class, keyCount := range keyCounts {
+		if !l.needsTokens() {
+			c.paceClass(class, keyCount, now)
+		}
+	}
 	previousCount := len(unsent.keys)
 	for _, key := range r.keys {
 		name := string(key.item.Key)

@@ -28,6 +28,7 @@ const (
 	// wait for no grant for exhaustionDuration.
 	shortageDuration   = 25 * time.Millisecond
 	exhaustionDuration = time.Second
+	oversubscription   = 2
 	// Each holder prefetches its part of max_rate / prefetchDivisor from each of prefetchLinkCount members.
 	prefetchDivisor   = 8
 	prefetchLinkCount = 2
@@ -42,6 +43,8 @@ type classDemand struct {
 	// readSize is the key count of the latest read.
 	readSize                int
 	recordedAt, exhaustedAt time.Time
+	// pacedUntil is when the keys that were sent to gateways during a shortage are paid for.
+	pacedUntil time.Time
 }
 
 func (d *classDemand) estimateKeyCount(now time.Time) float64 {
@@ -55,7 +58,24 @@ func (d *classDemand) computeTarget(now time.Time) int {
 	return max(d.readSize, int(math.Ceil(d.estimateKeyCount(now))))
 }
 
-func (d *classDemand) isShort(now time.Time) bool { return now.Sub(d.exhaustedAt) < shortageDuration }
+func (d *classDemand) isShort(now time.Time) bool {
+	return now.Sub(d.exhaustedAt) < shortageDuration || now.Before(d.pacedUntil)
+}
+
+// paceClass limits an exhausted class to oversubscription times this cache's share of max_rate. The reads that
+// reach the gateways in a shortage then depend on the cap, and not on the load or the number of caches.
+func (c *Client) paceClass(class string, keyCount int, now time.Time) {
+	demand := c.getClass(class)
+	if now.Sub(demand.exhaustedAt) >= exhaustionDuration {
+		return
+	}
+	keyRate := oversubscription * max(1, c.env.Config.Load().Escalation.MaxRate)
+	cost := min(time.Duration(keyCount*c.holderCount)*time.Second/time.Duration(keyRate), demandHorizon)
+	demand.pacedUntil = now.Add(max(demand.pacedUntil.Sub(now), -demandHorizon) + cost)
+	if demand.pacedUntil.After(now) {
+		c.publishRefusals(now)
+	}
+}
 
 func (c *Client) getClass(name string) *classDemand {
 	if c.classes[name] == nil {
@@ -70,7 +90,7 @@ func (c *Client) recordDemand(class string, keyCount int, now time.Time) {
 }
 
 func (c *Client) recordShortage(class string, now time.Time) {
-	if demand := c.getClass(class); !demand.isShort(now) {
+	if demand := c.getClass(class); now.Sub(demand.exhaustedAt) >= shortageDuration {
 		demand.exhaustedAt = now
 		c.publishRefusals(now)
 	}

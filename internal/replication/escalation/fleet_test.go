@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 )
 
@@ -40,5 +41,23 @@ func TestLargeFleetUsesTheCapWithFewDemands(t *testing.T) {
 		t.Logf("demands per second of one cache=%d arrivals per second=%d", demandRate, arrivalRate)
 		require.LessOrEqual(t, demandRate, 7*len(c.members))
 		require.Greater(t, arrivalRate, maxRate*7/10)
+	})
+}
+
+func TestLoadOnGatewayInShortageFollowsTheCap(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const maxRate, seconds = 6000, 3
+		c := startClusterWithGateways(t, maxRate, 60, 1)
+		for _, client := range c.clients {
+			c.startLoad(client, "price", 10, 5*time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		arrivalCount, refusedCount := c.countArrivals(), testutil.ToFloat64(c.proxies[0].client.noTokenCount)
+		time.Sleep(seconds * time.Second)
+		refusedRate := int(testutil.ToFloat64(c.proxies[0].client.noTokenCount)-refusedCount) / seconds
+		t.Logf("keys per second that the gateway refuses=%d", refusedRate)
+		require.Less(t, refusedRate, maxRate*5/4)
+		require.Greater(t, (c.countArrivals()-arrivalCount)/seconds, maxRate*8/10)
 	})
 }

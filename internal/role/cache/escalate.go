@@ -9,7 +9,7 @@ import (
 // escalateKeys reads all keys of t at one index: from the source or, if they are a view's, from their inputs.
 func (t *tableRead) escalateKeys() {
 	p, d := t.parent, t.route.dataset
-	batch := &lookup.Batch{Budget: t.limits.Budget, Timeout: p.computeTimeout()}
+	batch := &lookup.Batch{Budget: t.limits.Budget, Timeout: p.computeTimeout(), InputsOf: p.batch.InputsOf}
 	batch.HasLowPriority = t.limits.Budget < t.route.Path.Limits.Budget && t.progress.ComputeAge(t.now) <= t.route.Path.Limits.Budget/2
 	var tasks []*keyTask
 	for i := range t.tasks {
