@@ -20,6 +20,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 // runsCommandVariable makes the test binary act as freshpath. Child processes inherit it.
@@ -75,7 +76,7 @@ func writeFile(t *testing.T, content string) string {
 }
 
 func findFreePort(t *testing.T, portCount int) string {
-	port, err := localcluster.FindFreePorts(portCount)
+	port, err := loopback.FindFreePorts(portCount)
 	require.NoError(t, err)
 	return strconv.Itoa(port)
 }

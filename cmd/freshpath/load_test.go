@@ -11,11 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 func TestLoadFromSeveralGenerators(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 2, Views: 1}})
-	port, err := localcluster.FindFreePorts(4)
+	port, err := loopback.FindFreePorts(4)
 	require.NoError(t, err)
 	directory := t.TempDir()
 	var outputs [4]string

@@ -26,6 +26,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 const (
@@ -134,7 +135,7 @@ func (o *Options) planTopology() (placement *topology.Map, err error) {
 		return o.Host.loadTopology()
 	}
 	if err = o.Shape.Validate(); err == nil && o.BasePort == 0 {
-		o.BasePort, err = FindFreePorts(o.Shape.CountPorts())
+		o.BasePort, err = loopback.FindFreePorts(o.Shape.CountPorts())
 	}
 	if err != nil {
 		return nil, err

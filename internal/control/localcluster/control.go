@@ -14,6 +14,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 const (
@@ -34,7 +36,7 @@ func (c *Cluster) serveFaults() error {
 	if c.options.Host == nil {
 		port = c.options.BasePort + c.options.Shape.CountPorts() - 1
 	}
-	listener, err := net.Listen("tcp", formatAddress(port))
+	listener, err := net.Listen("tcp", loopback.FormatAddress(port))
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/volatile"
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 const (
@@ -77,7 +78,7 @@ func openDirectory(options Options, placement *topology.Map) (_ *clusterDirector
 
 func (d *clusterDirectory) prepare(options Options, placement *topology.Map) error {
 	if options.Host == nil {
-		if err := checkPorts(options.BasePort, options.Shape.CountPorts()); err != nil {
+		if err := loopback.CheckPorts(options.BasePort, options.Shape.CountPorts()); err != nil {
 			return err
 		}
 	}

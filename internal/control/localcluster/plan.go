@@ -154,5 +154,3 @@ func (p *planner) addNode(role topology.Role, regionIndex, nodeIndex int, slots 
 	}
 	p.nodes = append(p.nodes, node)
 }
-
-func formatAddress(port int) string { return fmt.Sprintf("%s:%d", loopbackHost, port) }

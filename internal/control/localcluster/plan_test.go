@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 func TestEveryShapeGivesAValidTopology(t *testing.T) {
@@ -25,7 +26,7 @@ func TestEveryShapeGivesAValidTopology(t *testing.T) {
 		require.Equal(t, placement, parsed)
 		require.Len(t, placement.Nodes, shape.CountNodes())
 		// The last port is for fault injection.
-		require.Equal(t, formatAddress(7001+shape.CountPorts()-2), placement.Nodes[len(placement.Nodes)-1].NodeAddress)
+		require.Equal(t, loopback.FormatAddress(7001+shape.CountPorts()-2), placement.Nodes[len(placement.Nodes)-1].NodeAddress)
 	})
 }
 

@@ -21,8 +21,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/testing/executable"
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 // Case is a subcommand. Command points to a struct of kong flags with the method
@@ -107,7 +107,7 @@ func (h *Harness) printf(format string, arguments ...any) {
 // reservePorts returns the first of portCount consecutive ports.
 func (h *Harness) reservePorts(portCount int) (int, error) {
 	if h.BasePort == 0 {
-		return localcluster.FindFreePorts(portCount)
+		return loopback.FindFreePorts(portCount)
 	}
 	h.nextPort += portCount
 	return h.nextPort - portCount, nil

@@ -20,6 +20,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/workload"
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -120,7 +121,7 @@ type server struct {
 }
 
 func startServer(ctx context.Context, options *Options, cacheName string) (*server, error) {
-	port, err := localcluster.FindFreePorts(1)
+	port, err := loopback.FindFreePorts(1)
 	if err != nil {
 		return nil, err
 	}

@@ -1,9 +1,11 @@
-package localcluster
+// Package loopback finds free ports on this machine.
+package loopback
 
 import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"strconv"
 	"sync"
 )
 
@@ -36,12 +38,12 @@ func reservePorts(basePort, portCount int) (err error) {
 	var sockets []net.PacketConn
 	for port := basePort; port < basePort+portCount && err == nil; port += portsPerBlock {
 		var socket net.PacketConn
-		if socket, err = net.ListenPacket("udp", formatAddress(port)); err == nil {
+		if socket, err = net.ListenPacket("udp", FormatAddress(port)); err == nil {
 			sockets = append(sockets, socket)
 		}
 	}
 	if err == nil {
-		err = checkPorts(basePort, portCount)
+		err = CheckPorts(basePort, portCount)
 	}
 	if err == nil {
 		reservations.Store(basePort, sockets)
@@ -53,9 +55,10 @@ func reservePorts(basePort, portCount int) (err error) {
 	return err
 }
 
-func checkPorts(basePort, portCount int) error {
+// CheckPorts fails unless the ports are free now.
+func CheckPorts(basePort, portCount int) error {
 	for port := basePort; port < basePort+portCount; port++ {
-		listener, err := net.Listen("tcp", formatAddress(port))
+		listener, err := net.Listen("tcp", FormatAddress(port))
 		if err != nil {
 			return fmt.Errorf("the cluster needs the ports %d-%d; choose others with --base-port: %w", basePort, basePort+portCount-1, err)
 		}
@@ -63,3 +66,6 @@ func checkPorts(basePort, portCount int) error {
 	}
 	return nil
 }
+
+// FormatAddress returns the address of a loopback port.
+func FormatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

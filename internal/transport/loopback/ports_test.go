@@ -1,4 +1,4 @@
-package localcluster
+package loopback
 
 import (
 	"testing"
@@ -9,7 +9,7 @@ import (
 func TestFoundPortsAreReservedWhileUnbound(t *testing.T) {
 	basePort, err := FindFreePorts(portsPerBlock + 1)
 	require.NoError(t, err)
-	require.NoError(t, checkPorts(basePort, portsPerBlock+1))
+	require.NoError(t, CheckPorts(basePort, portsPerBlock+1))
 	require.Error(t, reservePorts(basePort, 1))
 	require.Error(t, reservePorts(basePort+portsPerBlock, 1))
 }

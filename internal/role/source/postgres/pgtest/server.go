@@ -5,7 +5,6 @@ package pgtest
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 const (
@@ -73,10 +74,9 @@ func newServer(t testing.TB, name string) *Server {
 	if os.Geteuid() == 0 {
 		require.NoError(t, os.Chown(directory, unprivilegedID, unprivilegedID))
 	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	port, err := loopback.FindFreePorts(1)
 	require.NoError(t, err)
-	s := &Server{Name: name, Database: "postgres", Port: listener.Addr().(*net.TCPAddr).Port, t: t, directory: directory}
-	require.NoError(t, listener.Close())
+	s := &Server{Name: name, Database: "postgres", Port: port, t: t, directory: directory}
 	t.Cleanup(func() {
 		s.Crash()
 		content, _ := os.ReadFile(s.getLogFile())
