@@ -155,3 +155,7 @@ The overloads began 6, 30 and 12 s into the feed, so the rows are not comparable
 was 1.5 ms, and the log took 80 to 110 ms at the median and 240 to 420 ms at p99. That points to the one disk under nine stores.
 Dividing the window by the log's delay as well gave 1.7x at 83,000 rows/s (over 12 ms) and 2.0x at 115,000 (over 25 ms), beside 2.0x at 105,000 without.
 That was one run on a busy machine, so it is not adopted.
+
+The final rule has no run on an idle machine. `freshpath-benchmark scenario feed --duration 45s --no-check` at a load average of 40 gave 90,000 rows/s, 99.95% fresh
+and 2.09x. Three runs on a virtual machine whose processors waited 156 to 313 s for its host gave 59,000, 36,000 and 84,000 rows/s at 8.5x, 4.1x and 1.6x, and
+then 2.6x, 2.3x and 3.5x in the overload. The worst phase was 95.4% fresh. So neither scenario is shown to meet its targets.
