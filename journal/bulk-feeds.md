@@ -159,3 +159,6 @@ That was one run on a busy machine, so it is not adopted.
 The final rule has no run on an idle machine. `freshpath-benchmark scenario feed --duration 45s --no-check` at a load average of 40 gave 90,000 rows/s, 99.95% fresh
 and 2.09x. Three runs on a virtual machine whose processors waited 156 to 313 s for its host gave 59,000, 36,000 and 84,000 rows/s at 8.5x, 4.1x and 1.6x, and
 then 2.6x, 2.3x and 3.5x in the overload. The worst phase was 95.4% fresh. So neither scenario is shown to meet its targets.
+
+On a machine that already refused 2.7% of the calm reads, the feed kept 59,000 rows/s while reads fell to 72% fresh. Probably the calm queue passed for jitter
+and raised the target. In `feed-overload` there, the feed fell to 8,000 rows/s in the worst seconds, and the ratio was 3.6.
