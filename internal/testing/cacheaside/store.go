@@ -109,20 +109,32 @@ func (s *session) fill(ctx context.Context, owner *server, slot int, misses []*h
 	}
 	s.store.missCount.Add(int64(len(misses)))
 	var batch lookup.Batch
-	peers, itemIndexes := owner.replicas, make([]int, len(misses))
-	if table.View != nil {
-		peers, batch.Definition = owner.builders, table.View.Fingerprint
+	peers, view := owner.replicas, table.View
+	isComputed := view != nil && view.IsComputedOnRead()
+	if view != nil && !isComputed {
+		peers, batch.Definition = owner.builders, view.Fingerprint
 	}
-	for i, miss := range misses {
-		batch.AddKey([]byte(miss.Key), 0)
+	for _, miss := range misses {
+		if !isComputed {
+			batch.AddKey([]byte(miss.Key), 0)
+		} else if err := addInputKeys(&batch, view, miss.Key); err != nil {
+			return err
+		}
+	}
+	itemIndexes := make([]int, len(batch.Items))
+	for i := range itemIndexes {
 		itemIndexes[i] = i
 	}
 	first := slot / len(s.servers) % len(peers)
 	owner.pool.Read(ctx, &batch, itemIndexes, &routing.ReadOptions{
 		Peers: slices.Concat(peers[first:], peers[:first]), HedgeDelay: 100 * time.Millisecond, Timeout: lookup.MaxDuration, MaxReplies: len(peers),
 	})
+	items := batch.Items
+	if isComputed {
+		items = computeRows(view, misses, items)
+	}
 	var commands rueidis.Commands
-	for i, item := range batch.Items {
+	for i, item := range items {
 		if item.State != lookup.StateAnswered {
 			err = errors.New(item.Reason)
 			continue

@@ -51,6 +51,7 @@ func TestValkeyServesOldButRealValues(t *testing.T) {
 	output := runSmall(t, Options{Name: "calm", Duration: time.Second, ValkeyExecutable: executable})
 	require.Regexp(t, `behind their session +[1-9]`, output)
 	require.Regexp(t, `never were the source's state +0 `, output)
+	require.Regexp(t, `degraded or refused +0\.000%`, output)
 }
 
 func TestFiguresAreComparedWithTargets(t *testing.T) {
