@@ -33,7 +33,9 @@ type call struct {
 	keys  []string
 	// keyIndexes gives each key's index in keys and answers.
 	keyIndexes map[string]int
-	sentAt     clock.Time
+	// pacedKeyCounts has the keys of each class, if the call goes to a gateway.
+	pacedKeyCounts map[*classDemand]int
+	sentAt         clock.Time
 	// answers is nil if the link has failed.
 	answers []lookup.Answer
 	done    chan struct{}
@@ -69,7 +71,7 @@ func (c *Client) addToCall(l *link, r *read, now time.Time) *call {
 	kind := l.computeCallKind(r)
 	unsent := l.unsentCalls[kind]
 	if unsent == nil || r.isExclusive || len(unsent.keys)+len(r.keys) > min(maxMergedKeyCount, c.computeMemberShare()/burstDivisor) {
-		unsent = &call{kind: kind, keyIndexes: map[string]int{}, done: make(chan struct{})}
+		unsent = &call{kind: kind, keyIndexes: map[string]int{}, pacedKeyCounts: map[*classDemand]int{}, done: make(chan struct{})}
 	}
 	keyCounts := r.countKeysByClass(unsent.lacksKey)
 	if l.needsTokens() && !l.takeTokens(keyCounts) {
@@ -83,6 +85,7 @@ func (c *Client) addToCall(l *link, r *read, now time.Time) *call {
 	for class, keyCount := range keyCounts {
 		if !l.needsTokens() {
 			c.paceClass(class, keyCount, now)
+			unsent.pacedKeyCounts[c.getClass(class)] += keyCount
 		}
 	}
 	previousCount := len(unsent.keys)
@@ -140,6 +143,11 @@ func (l *link) receiveReply(payload []byte) error {
 		answers[index], l.knownPosition = answer, max(l.knownPosition, answer.AsOf)
 	}); err != nil {
 		return err
+	}
+	for demand, keyCount := range answered.pacedKeyCounts {
+		if answers[0].State == lookup.StateAnswered {
+			demand.recordAnswers(keyCount, time.Now())
+		}
 	}
 	l.finishCall(answered, answers)
 	return nil

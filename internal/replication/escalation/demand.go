@@ -29,6 +29,8 @@ const (
 	shortageDuration   = 25 * time.Millisecond
 	exhaustionDuration = time.Second
 	oversubscription   = 2
+	// answerRateGain is below oversubscription, so caches with equal loads converge on equal shares.
+	answerRateGain = 1.25
 	// Each holder prefetches its part of max_rate / prefetchDivisor from each of prefetchLinkCount members.
 	prefetchDivisor   = 8
 	prefetchLinkCount = 2
@@ -45,6 +47,18 @@ type classDemand struct {
 	recordedAt, exhaustedAt time.Time
 	// pacedUntil is when the keys that were sent to gateways during a shortage are paid for.
 	pacedUntil time.Time
+	// answerRate is the keys per second that gateways answered, as of answeredAt.
+	answerRate float64
+	answeredAt time.Time
+}
+
+// estimateAnswerRate averages over a second, because tokens are reissued with that period.
+func (d *classDemand) estimateAnswerRate(now time.Time) float64 {
+	return d.answerRate * math.Exp(-now.Sub(d.answeredAt).Seconds())
+}
+
+func (d *classDemand) recordAnswers(keyCount int, now time.Time) {
+	d.answerRate, d.answeredAt = d.estimateAnswerRate(now)+float64(keyCount), now
 }
 
 func (d *classDemand) estimateKeyCount(now time.Time) float64 {
@@ -62,15 +76,17 @@ func (d *classDemand) isShort(now time.Time) bool {
 	return now.Sub(d.exhaustedAt) < shortageDuration || now.Before(d.pacedUntil)
 }
 
-// paceClass limits an exhausted class to oversubscription times this cache's share of max_rate. The reads that
+// paceClass limits an exhausted class to oversubscription times this cache's share of max_rate, or answerRateGain
+// times its answerRate if that is higher, so a busy cache gets the tokens that the others leave. The reads that
 // reach the gateways in a shortage then depend on the cap, and not on the load or the number of caches.
 func (c *Client) paceClass(class string, keyCount int, now time.Time) {
 	demand := c.getClass(class)
 	if now.Sub(demand.exhaustedAt) >= exhaustionDuration {
 		return
 	}
-	keyRate := oversubscription * max(1, c.env.Config.Load().Escalation.MaxRate)
-	cost := min(time.Duration(keyCount*c.holderCount)*time.Second/time.Duration(keyRate), demandHorizon)
+	equalShare := float64(max(1, c.env.Config.Load().Escalation.MaxRate)) / float64(c.holderCount)
+	keyRate := max(oversubscription*equalShare, answerRateGain*demand.estimateAnswerRate(now))
+	cost := min(time.Duration(float64(keyCount)/keyRate*float64(time.Second)), demandHorizon)
 	demand.pacedUntil = now.Add(max(demand.pacedUntil.Sub(now), -demandHorizon) + cost)
 	if demand.pacedUntil.After(now) {
 		c.publishRefusals(now)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 // countDemands returns the demands that client sends during duration.
@@ -60,4 +62,27 @@ func TestLoadOnGatewayInShortageFollowsTheCap(t *testing.T) {
 		require.Less(t, refusedRate, maxRate*5/4)
 		require.Greater(t, (c.countArrivals()-arrivalCount)/seconds, maxRate*8/10)
 	})
+}
+
+func TestBusyCacheBehindGatewaysUsesSharesOfIdleCaches(t *testing.T) {
+	t.Parallel()
+	const maxRate, seconds, readsPerSecond = 6000, 4, 500
+	for keyCount, expectedRate := range map[int]int{10: 4900, 36: 5200} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClusterWithGateways(t, maxRate, 30, 6)
+			client, prices := c.clients[0], c.Config.FindTable([]byte("price")).Path
+			c.startReads(keyCount, time.Second/readsPerSecond, func() readOutcome {
+				if _, reason := client.FindRefusal(prices); reason != "" {
+					return readOutcome{last: lookup.Answer{State: lookup.StateRefused}}
+				}
+				return readKeys(client, "price", keyCount)
+			})
+			time.Sleep(3 * time.Second)
+			arrivalCount := c.countArrivals()
+			time.Sleep(seconds * time.Second)
+			arrivalRate := (c.countArrivals() - arrivalCount) / seconds
+			t.Logf("offered_rate=%d arrival_rate=%d", keyCount*readsPerSecond, arrivalRate)
+			require.Greater(t, arrivalRate, expectedRate)
+		})
+	}
 }
