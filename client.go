@@ -71,9 +71,12 @@ type Client struct {
 
 	secondRoundCount, noSnapshotCount atomic.Int64
 
-	// refreshLock is a mutex that a waiter can abandon. It guards refreshedAt and seedAddresses.
+	// refreshLock is a mutex that a waiter can abandon. It guards the other refresh fields and seedAddresses.
 	refreshLock chan struct{}
-	refreshedAt time.Time
+	// refreshStartedAt is the start of the latest refresh. refreshedAt and refreshErr are the start and the
+	// result of the latest one that its caller did not abandon.
+	refreshStartedAt, refreshedAt time.Time
+	refreshErr                    error
 	// seedAddresses maps a cache's name to the address in Options that reached it, which then
 	// replaces its advertised address.
 	seedAddresses map[string]string

@@ -56,7 +56,7 @@ type describeReply struct {
 	err     error
 }
 
-// refreshRoutes returns after a refresh that began after the call. Concurrent calls share one.
+// refreshRoutes returns the result of a refresh that began after the call. Concurrent calls share one.
 func (c *Client) refreshRoutes(ctx context.Context) error {
 	calledAt := time.Now()
 	select {
@@ -66,12 +66,12 @@ func (c *Client) refreshRoutes(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
 	if c.refreshedAt.After(calledAt) {
-		return nil
+		return c.refreshErr
 	}
-	if !watch.Sleep(ctx, minRefreshInterval-time.Since(c.refreshedAt)) {
+	if !watch.Sleep(ctx, minRefreshInterval-time.Since(c.refreshStartedAt)) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
-	c.refreshedAt = time.Now()
+	c.refreshStartedAt = time.Now()
 	requestedAt := c.clock.Now()
 	reply, err := c.fetchDescription(ctx)
 	if err == nil && (len(reply.payload) > 0 || c.routes.Load() == nil) {
@@ -79,6 +79,9 @@ func (c *Client) refreshRoutes(ctx context.Context) error {
 	}
 	if err == nil {
 		c.describedAt.Store(int64(requestedAt))
+	}
+	if err == nil || ctx.Err() == nil {
+		c.refreshedAt, c.refreshErr = c.refreshStartedAt, err
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package freshpath_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -76,6 +77,20 @@ func TestViewIsReadableRightAfterItWasUnknown(t *testing.T) {
 		require.ErrorIs(t, err, freshpath.ErrInvalid)
 		cluster.setViewInput(t, "order")
 		_, err = client.NewSession().Get(t.Context(), "copy:1")
+		require.NoError(t, err)
+	})
+}
+
+func TestFailedRefreshDoesNotMakeNewViewInvalid(t *testing.T) {
+	runWithOptions(t, freshpath.Options{}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.setViewInput(t, "order")
+		cluster.update(func() { cluster.replyDelay = 50 * time.Millisecond })
+		// The first read starts its refresh after 100 ms, and abandons it while the second read waits for it.
+		ctx, cancel := context.WithTimeout(t.Context(), 120*time.Millisecond)
+		defer cancel()
+		go func() { _, _ = client.NewSession().Get(ctx, "copy:1") }()
+		time.Sleep(time.Millisecond)
+		_, err := client.NewSession().Get(t.Context(), "copy:1")
 		require.NoError(t, err)
 	})
 }
