@@ -245,7 +245,7 @@ func TestTwiceTheCapacityKeepsGoodput(t *testing.T) {
 			calm := f.offerLoad(0.9, 3*time.Second)
 			// The queue of the first second could still be that of a slow period, and is served.
 			assert.Less(t, f.offerLoad(2, time.Second).p999, time.Second)
-			actual := f.offerLoad(2, 8*time.Second)
+			actual := f.offerLoad(2, 20*time.Second)
 			assert.GreaterOrEqual(t, actual.goodput, 0.9)
 			assert.LessOrEqual(t, actual.p99, 3*calm.p99)
 			assert.LessOrEqual(t, actual.refusalP99, 50*time.Millisecond)

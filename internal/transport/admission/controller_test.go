@@ -45,13 +45,19 @@ func runWithServer(t *testing.T, test func(*testing.T, *modelServer)) {
 }
 
 func TestOverloadKeepsGoodputAndShortDelayAndEnds(t *testing.T) {
-	for _, load := range []float64{1.1, 1.3, 2, 6, 10} {
+	for _, load := range []float64{1.05, 1.1, 1.3, 2, 6, 10} {
 		runWithServer(t, func(t *testing.T, s *modelServer) {
+			maxP99 := MaxOverloadDelay
+			if (1-1/load)*minRefusalDivisor < 1 {
+				// Such an overload ends after each overloadInterval, and its queue grows again for a gracePeriod.
+				maxP99 = 5 * MaxOverloadDelay
+			}
 			s.offerLoad(load, time.Second)
+			require.Less(t, slices.Max(s.delays), maxStandingDelay, "load=%v", load)
 			s.offerLoad(load, 20*time.Second)
 			slices.Sort(s.delays)
 			require.InEpsilon(t, 200_000, len(s.delays), 0.01, "load=%v", load)
-			require.LessOrEqual(t, s.delays[len(s.delays)*99/100], MaxOverloadDelay, "load=%v", load)
+			require.LessOrEqual(t, s.delays[len(s.delays)*99/100], maxP99, "load=%v", load)
 
 			s.offerLoad(0.5, 2*time.Second)
 			time.Sleep(100 * time.Millisecond)
@@ -99,6 +105,7 @@ func TestQueueThatGrowsByRepeatedStallsIsAnOverload(t *testing.T) {
 		for i := range 110 {
 			time.Sleep(stall)
 			s.offerLoad(0.8, 200*time.Millisecond)
+			require.Less(t, slices.Max(append(s.delays, 0)), maxStandingDelay)
 			if i >= 10 {
 				delays = append(delays, s.delays...)
 			}
