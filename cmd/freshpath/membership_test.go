@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// membershipVariable enables TestMembershipUnderLoad, which needs about 8 cores for two minutes. The value
-	// "fleet" runs it on 835 nodes, with about 24 cores for five minutes.
+	// membershipVariable enables TestMembershipUnderLoad, which needs about 12 cores for two minutes. The value
+	// "fleet" runs it on 841 nodes, with about 24 cores for five minutes.
 	membershipVariable = "FRESHPATH_MEMBERSHIP_TEST"
 	// maxUnfreshShare bounds the reads of any one second that are refused or degraded.
 	maxUnfreshShare = 0.001
@@ -125,15 +125,28 @@ func TestMembershipUnderLoad(t *testing.T) {
 	if os.Getenv(membershipVariable) == "" {
 		t.Skipf("set %s=1 to run it", membershipVariable)
 	}
-	shape, rates := localcluster.Shape{Sources: 3, Regions: 2, Shards: 1, Replicas: 4, Views: 1, Caches: 2}, workload.Rates{Reads: 5000, Writes: 1000}
 	if os.Getenv(membershipVariable) == "fleet" {
-		shape, rates = localcluster.FleetShape(), workload.Rates{Reads: 2000, Writes: 300}
+		changeMembership(t, localcluster.FleetShape(), workload.Rates{Reads: 2000, Writes: 300})
+		return
 	}
+	for _, gatewayCount := range []int{0, 2} {
+		t.Run(fmt.Sprint("gateways=", gatewayCount), func(t *testing.T) {
+			t.Parallel()
+			shape := localcluster.Shape{Sources: 3, Regions: 2, Gateways: gatewayCount, Shards: 1, Replicas: 4, Views: 1, Caches: 2}
+			changeMembership(t, shape, workload.Rates{Reads: 5000, Writes: 1000})
+		})
+	}
+}
+
+func changeMembership(t *testing.T, shape localcluster.Shape, rates workload.Rates) {
 	cluster := startCluster(t, localcluster.Options{Shape: shape})
 	run := startLoad(t, cluster.GetManifest(), rates)
 	run.runStep("no change", func() { time.Sleep(settleDelay) })
 
 	for _, role := range diagnosis.Roles {
+		if role == topology.RoleGateway && shape.Gateways == 0 {
+			continue
+		}
 		var joined topology.Node
 		var stop func()
 		run.runStep(fmt.Sprint("add a ", role), func() { joined, stop = cluster.joinNode(role, "r1", "") })
@@ -165,15 +178,19 @@ func TestMembershipUnderLoad(t *testing.T) {
 		})
 	}
 
-	run.runStep("kill a head and replace it", func() {
-		head := cluster.fetchStatus("replica-r1-2").Details["upstream"].(string)
-		cluster.requireSuccess("fault kill " + head)
-		poller.WaitUntil(t, "the replica followed another head", func() bool {
+	upstreamRole := topology.RoleReplica
+	if shape.Gateways > 0 {
+		upstreamRole = topology.RoleGateway
+	}
+	run.runStep("kill and replace an upstream", func() {
+		killed := cluster.fetchStatus("replica-r1-2").Details["upstream"].(string)
+		cluster.requireSuccess("fault kill " + killed)
+		poller.WaitUntil(t, "the replica followed another upstream", func() bool {
 			upstream, _ := cluster.fetchStatus("replica-r1-2").Details["upstream"].(string)
-			return upstream != "" && upstream != head
+			return upstream != "" && upstream != killed
 		})
-		joined, _ := cluster.joinNode(topology.RoleReplica, "r1", head)
-		require.True(t, joined.IsHead)
+		joined, _ := cluster.joinNode(upstreamRole, "r1", killed)
+		require.Equal(t, upstreamRole == topology.RoleReplica, joined.IsHead)
 	})
 	run.runStep("split the shard", func() {
 		shard := keyspace.AllSlots.GetPart(shape.Shards-1, shape.Shards)
