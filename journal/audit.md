@@ -158,3 +158,36 @@ Two remain:
 | No test covers the spacing of a large fleet's batches, a hot key that fills the window, or escalations at a source's return. | Left: their mechanisms were replaced or deleted |
 
 `TestReducedRateVoidsHeldTokens` has smaller reads but is as strict: it fails if tokens are not voided.
+
+## Fourth audit
+
+A fourth model that wrote none of the product read the changes from 1dc569c to 4258420, and ran the recorder again. The review is model-labelled.
+It found no violation of P1 to P6. That model also wrote the three fixes below, and no other has reviewed them.
+
+| `-duration 70s`, on 12 to 16 shared cores | 4258420, seeds 32000-32011 | e8f31df, 32100-32107 | 24df112, after the last fix: 32200-32203, and 32005 three times |
+| --- | --- | --- | --- |
+| Acknowledged commits | 182,682 | 110,940 | 106,109 |
+| Fresh answers | 7,157,045 | 4,375,903 | 4,127,671 |
+| Groups checked for P6 | 1,189,943 | 730,146 | 682,170 |
+| Refusal codes checked | 691,253 | 442,870 | 281,748 |
+| Violations of P1 to P6 | 0 | 0 | 0 |
+| Replies after 3 s without an excuse | 5, at seed 32005 | 0 | 0 |
+| Replies after 3 s that a pause or a stall excused | 157 | 242 | 76 |
+
+| fault, now fixed | test |
+| --- | --- |
+| With slow replicas, Redis replies took up to 3.4 s. A pipelined read that is repeated can join a fill that outlasts its deadline. It is now abandoned at 2.85 s. The record does not show the cause; the test reproduces this one. | `TestRepeatThatJoinsSlowFillIsAnsweredInTime` |
+| Pacing by an equal share held one busy cache behind gateways to 1,900 to 3,100 keys/s of a cap of 6,000. Offered 5,000, it got 2,900. A cache may now also send 1.25 times its own rate of answers, and gets about 5,500 and 5,000. Under an even load the gateway refuses 6,800 keys/s instead of 6,600; factors of 1.5 and 2 gave 7,400 and 9,200. All on virtual time. | `TestBusyCacheBehindGatewaysUsesSharesOfIdleCaches` |
+| A Go caller that waited for another's failed refresh of the routes got `ErrInvalid` for a new table. | `TestFailedRefreshDoesNotMakeNewViewInvalid` |
+
+One remains: inside a cache, a read that shares a fill ends with it, up to 800 ms after its own deadline (799 ms for a timeout of 100 ms).
+
+| changed test | weaker? |
+| --- | --- |
+| `TestFixedSetOfCallersWaitsAndIsNotRefused` uses one cache instead of three. | Yes. With three it fails 3 of 10 runs ([admission](admission.md#what-remains)). Not fixed. |
+| `TestOverloadKeepsGoodputAndShortDelayAndEnds` lost the load of 1.05. | Yes. Its p99 is 49 ms against the old limit of 30 ms. The case is back, with 50 ms. The limits of goodput and of the load of 10 are stricter than before. |
+| The overload tests exclude their first second, or first ten stalls. | Yes, as the grace period requires. That part now has a limit of 1 s in each. Its goodput, 60% with 500 clients, has none. |
+| `TestTwiceTheCapacityKeepsGoodput` ran 8 s instead of 20 s. | Restored. |
+| `TestClientsThatNeverReadHoldBoundedMemory` adds clients until one is dropped. | Its memory limit is the same, under more load. It no longer shows that one of the first 200 is dropped: without the addition, none was in 2 minutes. |
+| The Python and TypeScript snapshot tests lost a key. | No. Their cluster has no such table. |
+| 4233fe3, d43cb29 and 52df6d5 | They loosen no test. The new `TestFeedBeyondCapacity` allows saturated caches 6 times the calm write p99, against a target of 2. |
