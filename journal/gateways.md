@@ -73,3 +73,20 @@ interval. Of 200,000 keys/s against a cap of 3,000, 2.7% reached the gateway. Th
 
 Two bugs that the gateway fault test found: a stopping gateway refused its open reads in place of closing their connection, and a slow
 gateway's late shortage report refused reads that had already moved to another.
+
+## A shortage on 600 caches
+
+The refusal that a cache believes for one interval did not scale. With all gateways 8 s behind on 827 nodes, each cache sent its whole load between two reports. A gateway
+used 3.6 cores, and under 3,000 of 50,000 tokens a second were used. A cache now paces a short class at twice its share of the cap (52df6d5).
+
+One run at 1.2 M requests/s, with a first form of that rule in which a read cost at most 500 ms, had no violation in 1.09 billion answers:
+
+| | before | with pacing |
+| --- | --- | --- |
+| Escalations a second, late in the lag | under 3,000 | 47,000 |
+| A gateway's cores | 3.6 | 1.5 |
+| Refusal p99, without a token and otherwise | 549 and 893 ms | 422 to 453 ms |
+| Fresh from 2 s after the lag | 99.2% | 99.995% |
+| Fresh 1, 2 and 3 s after a partition healed | 91.9%, 97.0%, 99.7% | 96.1%, 99.6%, 99.999% |
+
+[The fourth audit](audit.md) then found that one busy cache was held to its equal share. The corrected rule has run on 60 caches, not on 600.
