@@ -22,15 +22,8 @@ others, so a batch names where each request ends.
 
 ## Cost
 
-The target is a goodput of the mix within 5% of that without snapshots. **It is not shown.** A build with `-tags negativecontrol` and `FRESHPATH_NEGATIVE_CONTROL=mixed-snapshots`
-skips the alignment in the nodes and the client, but still carries the intervals. It ran in the rounds of [computed-views](computed-views.md#numbers), in which the hypervisor
-withheld CPU time, and no round completed both sides.
-
-| round | snapshots | read p99, ms | fresh requests/s per core |
-| --- | --- | --- | --- |
-| 1 | off | 10.6 | 15,600 |
-| 2 | on | 219 | 13,700 |
-| 3 | off | 156 | 13,900 |
+The target is a goodput of the mix within 5% of that without snapshots. They landed with the new cache, so no commit differs by them alone. The `mixed-snapshots` control
+skips the alignment in the nodes and the client, but still carries the intervals. [Against it](../docs/evidence/performance.md#the-cost-of-snapshots), the difference is below the noise.
 
 Against 0b00a3f, which has no snapshots, the mix serves 1.3 times the requests per core. The hit path alone is slower: relative to Valkey, `GetMany` of 32 lost 13 to 20%, and `MGET` of 1,000 lost 22%.
 These comparisons include every other change since that release.

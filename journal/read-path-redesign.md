@@ -53,8 +53,8 @@ paths would otherwise evict the entries that the next watermark renews.
 
 | miss | what is known |
 | --- | --- |
-| Refusals take 450 ms at p99 in a shortage | A read that is sent to a gateway waits there for tokens. Those that the cache refuses itself are fast. |
+| Refusals take 450 ms at p99 in a shortage | Those with the code `no_token` took 45 to 104 ms on 101 nodes. The others are not traced. |
 | Refusals of up to 3 s while writes fail | In `lag-delayed` only `prices` has them. A checkout's read is timed from the checkout's schedule, and so includes its wait for one of the generator's write workers. |
 | Reads are fresh 2 s after an outage, not 1 s | On 101 nodes the region farthest from the new leader was last. Its only member learned of the leader 0.5 s after the others. The rest is not traced. |
 | The p99 in an overload | Admission lets a queue stand for 500 ms, because shedding sooner refused up to 0.3% of calm reads on machines that stall ([admission](admission.md)). |
-| Code size | Without tests, cache, stream, escalation, forwarding, routing and relay went from 9,265 to about 9,550 lines. The cache fell from 3,221 to 2,635, and forwarding grew from 1,133 to 1,775. |
+| Code size | Without tests, cache, stream, escalation, forwarding, routing and relay went from 9,265 to 9,525 lines. The cache fell from 3,221 to 2,635, and forwarding grew from 1,133 to 1,775. |
