@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,8 @@ func (c *Cluster) retryCheck(ctx context.Context, check func(context.Context) er
 	}
 }
 
-// checkStatuses reports the node that is furthest upstream among the started ones that are not ready.
+// checkStatuses reports the node that is furthest upstream among the started ones that are not ready. It reports
+// all such source nodes, because one may only be waiting for another.
 func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
 	started := c.placement.SelectNodes(func(member *topology.Node) bool { return c.processes[member.Name] != nil })
 	var addresses []string
@@ -111,13 +113,19 @@ func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
 	}
 	statuses, failures := node.FetchStatuses(ctx, addresses)
 	var joined node.Status
+	var sourceFailure error
 	for i, member := range started {
 		status := statuses[i]
+		var nodeFailure error
 		switch {
 		case failures[i] != nil:
-			failure = fmt.Errorf("node %s: %w", member.Name, failures[i])
+			nodeFailure = fmt.Errorf("node %s: %w", member.Name, failures[i])
 		case !status.IsReady && status.DescribeWait() != config.RestoringReason:
-			failure = fmt.Errorf("node %s: %s (log: %s)", member.Name, status.DescribeWait(), c.directory.getLogFile(member.Name))
+			nodeFailure = fmt.Errorf("node %s: %s (log: %s)", member.Name, status.DescribeWait(), c.directory.getLogFile(member.Name))
+		}
+		failure = cmp.Or(nodeFailure, failure)
+		if member.Role == topology.RoleSource {
+			sourceFailure = errors.Join(sourceFailure, nodeFailure)
 		}
 		if status.ClusterID == "" {
 			continue
@@ -128,7 +136,7 @@ func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
 		}
 		joined = status
 	}
-	return failure
+	return cmp.Or(sourceFailure, failure)
 }
 
 // checkSettings applies Options.ConfigFile if the cluster has stored another configuration, and
