@@ -142,6 +142,9 @@ Real processes on 8 cores of a shared machine, a tenth of the peak, 150,000 rows
 A fixed target would hold a feed at its floor on a network with jitter, so the target rises to twice the delay that remains without the feed. The first
 version learned that from the feed's own backlog, and the gateways' ratio reached 6.4. Larger equal shares of the credit gained too little to keep.
 
+Learning only at the exact minimum window left a feed under 10 ms of jitter at 33 to 68% of its rate in 12 of 128 runs. Learning at up to four times that window cured it,
+but raised the gateways' ratio to 4.1. The bound now grows with the target: all 128 runs keep 97%, and the ratios above are unchanged.
+
 ### On an idle machine the limit is the disk
 I expected processors to explain the regression at full peak too. On 32 idle cores, with three runs of consecutive phases of 6 to 7 s:
 

@@ -24,7 +24,7 @@ type congestionEstimator struct {
 	updatedAt            clock.Time
 }
 
-// recordDelay takes one attempt's routeDelay. isBulkMinimal says that the bulk lane is idle or has its least window.
+// recordDelay takes one attempt's routeDelay. isBulkMinimal says that the bulk lane is idle or within computeIdleWindow.
 func (e *congestionEstimator) recordDelay(routeDelay time.Duration, isBulkMinimal bool, now clock.Time) {
 	e.meanDelay += (min(routeDelay, maxRouteDelaySample) - e.meanDelay) / routeDelaySampleCount
 	if isBulkMinimal {
@@ -42,4 +42,10 @@ func (e *congestionEstimator) computeRatio() float64 {
 
 func (e *congestionEstimator) computeTarget() time.Duration {
 	return min(max(minRouteDelayTarget, 2*e.idleDelay), maxRouteDelayTarget)
+}
+
+// computeIdleWindow returns the largest bulk window that causes no delay. It grows with the target, because a window
+// that jitter holds down leaves its exact minimum as soon as the target nears the mean.
+func (e *congestionEstimator) computeIdleWindow() int {
+	return minWindow * int(e.computeTarget()/minRouteDelayTarget)
 }

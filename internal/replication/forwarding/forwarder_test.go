@@ -170,6 +170,7 @@ func TestUnrelatedDelayDoesNotSlowBulkFeed(t *testing.T) {
 				c.offerLoad(1000, 1, testCase.recoveryTime)
 				committedRowCount.Store(0)
 				c.offerLoad(1000, 1, measuredSeconds*time.Second)
+				t.Logf("committed rows=%d", committedRowCount.Load())
 				require.Greater(t, committedRowCount.Load(), int64(0.9*capacity*measuredSeconds))
 			})
 		})

@@ -101,7 +101,7 @@ func (s *scheduler) addAttempts(origin *downlink, attempts []attempt) {
 	now, bulk := s.clock.Now(), &s.queues[laneBulk]
 	for i := range attempts {
 		queued[i] = queuedAttempt{attempt: attempts[i], origin: origin, arrivedAt: now}
-		s.congestion.recordDelay(attempts[i].routeDelay, bulk.startedCost == 0 || bulk.limit == minWindow, now)
+		s.congestion.recordDelay(attempts[i].routeDelay, bulk.startedCost == 0 || bulk.limit <= s.congestion.computeIdleWindow(), now)
 		s.queues[attempts[i].getLane()].pushAttempt(&queued[i])
 	}
 	s.startAttempts()
