@@ -2,7 +2,6 @@ package forwarding
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 
 	reasonStopped = "the cache is stopping"
 )
-
-var errSilentLeader = errors.New("the leader does not answer")
 
 // failure is a batch that ends without a reply.
 type failure struct {
@@ -107,9 +104,6 @@ func (f *Forwarder) expireBatches(now time.Time) []failure {
 		return nil
 	}
 	f.nextExpiryAt = now.Add(expiryInterval)
-	if len(f.inFlight) > 0 && f.leader.caller != nil && now.Sub(f.lastReplyAt) > silenceTimeout {
-		f.leader.caller.CloseWithCause(errSilentLeader)
-	}
 	var failures []failure
 	for _, batch := range f.inFlight {
 		if !batch.isResolved && (f.isStopped || now.Sub(batch.createdAt) >= resultTimeout) {
