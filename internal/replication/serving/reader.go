@@ -35,6 +35,24 @@ type CachedDataset interface {
 	ReadCachedRows(keys [][]byte, visit func(keyIndex int, value []byte, version freshness.CommitIndex)) freshness.CommitIndex
 }
 
+// deletingDataset is a Dataset that knows since when a key is absent. An absence that is valid only at its
+// as-of would raise the floor of each session that reads it.
+type deletingDataset interface {
+	// GetLastDelete returns an index at or after the last delete of key that a finished read has seen.
+	GetLastDelete(key []byte) freshness.CommitIndex
+}
+
+// stampItem completes an item that was read from dataset at asOf.
+func stampItem(dataset Dataset, item *lookup.Item, asOf freshness.CommitIndex) {
+	if item.ValidFrom, item.AsOf, item.ValidThrough = item.Version, asOf, asOf; item.Found {
+		return
+	}
+	item.ValidFrom = asOf
+	if deletes, isKnown := dataset.(deletingDataset); isKnown {
+		item.ValidFrom = min(asOf, max(1, deletes.GetLastDelete(item.Key)))
+	}
+}
+
 // Reader is a lookup.Reader of stored datasets. It applies no policy: it reports each answer's age,
 // and the caller checks it. The keys of one batch and one dataset are read at the same index.
 type Reader struct {
@@ -119,7 +137,7 @@ func readCachedRows(dataset CachedDataset, batch *lookup.Batch, group *keyGroup)
 	})
 	for _, i := range group.itemIndexes {
 		if item := &batch.Items[i]; item.State == lookup.StateAnswered {
-			item.AsOf = asOf
+			stampItem(dataset, item, asOf)
 		}
 	}
 	return answerCount
@@ -143,7 +161,7 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 	asOf, err := dataset.ReadRows(group.keys, func(position int, value []byte, version freshness.CommitIndex) {
 		item := &batch.Items[itemIndexes[position]]
 		if valueBytes += len(value); valueBytes > keyspace.MaxReadBytes {
-			item.Refuse(fmt.Sprintf("the values of one read exceed the limit of %d bytes", keyspace.MaxReadBytes))
+			item.RefuseWithCode(lookup.CodeTooLarge, fmt.Sprintf("the values of one read exceed the limit of %d bytes", keyspace.MaxReadBytes))
 			return
 		}
 		item.Found, item.Value, item.Version = true, batch.CopyBytes(value), version
@@ -156,9 +174,10 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 		case progress.Position == 0:
 			item.Refuse("the node has no data yet")
 		case asOf < item.Floor:
-			item.Refuse(fmt.Sprintf("as_of=%d is below the session's floor=%d", asOf, item.Floor))
+			item.RefuseWithCode(lookup.CodeFloorNotReached, fmt.Sprintf("as_of=%d is below the session's floor=%d", asOf, item.Floor))
 		default:
-			item.State, item.AsOf, item.Moment = lookup.StateAnswered, asOf, progress.Newest.Moment
+			item.State, item.Moment = lookup.StateAnswered, progress.Newest.Moment
+			stampItem(dataset, item, asOf)
 		}
 	}
 }

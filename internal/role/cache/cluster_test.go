@@ -88,6 +88,15 @@ func (m *model) commitWrite(key, value string) freshness.CommitIndex {
 	return index
 }
 
+func (m *model) getLastChange(key []byte) freshness.CommitIndex {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if rows := m.rows[string(key)]; len(rows) > 0 {
+		return rows[len(rows)-1].index
+	}
+	return 1
+}
+
 // findRow returns the zero modelRow if the key is absent at index.
 func findRow(rows []modelRow, index freshness.CommitIndex) modelRow {
 	for i := len(rows) - 1; i >= 0; i-- {
@@ -248,7 +257,7 @@ func (s *fakeSource) Read(ctx context.Context, batch *lookup.Batch, itemIndexes 
 	for _, i := range itemIndexes {
 		row := s.model.readRow(batch.Items[i].Key, watermark.Index)
 		batch.Items[i].Answer = lookup.Answer{
-			State: lookup.StateAnswered, Found: row.index != 0, Value: []byte(row.value), Version: row.index, AsOf: watermark.Index, Moment: watermark.Moment,
+			State: lookup.StateAnswered, Found: row.index != 0, Value: []byte(row.value), Version: row.index, ValidFrom: s.model.getLastChange(batch.Items[i].Key), AsOf: watermark.Index, Moment: watermark.Moment,
 		}
 	}
 	watch.Sleep(ctx, 2*time.Millisecond+time.Duration(s.extraDelay.Load()))

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -87,5 +88,5 @@ func getValidFrom(answer *lookup.Answer) freshness.CommitIndex {
 	if answer.Found {
 		return answer.Version
 	}
-	return answer.AsOf
+	return cmp.Or(answer.ValidFrom, answer.AsOf)
 }

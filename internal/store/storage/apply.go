@@ -42,6 +42,7 @@ func (g *generation) applySegment(segment change.Segment) error {
 	if err != nil {
 		return fmt.Errorf("append to the change log: %w", err)
 	}
+	g.deletes.recordDeletes(segment.Changes)
 	g.rowCache.applyChanges(segment.Changes)
 	g.tail.Append(segment)
 	g.getActiveMemtable().addSegment(segment)

@@ -30,6 +30,7 @@ type generation struct {
 	log       *changeLog
 	tail      *change.Tail
 	rowCache  *rowCache
+	deletes   *deleteIndex
 
 	writerOptions sstable.WriterOptions
 	state         atomic.Pointer[readState]
@@ -100,6 +101,7 @@ func (g *generation) load(ingestedPaths []string) error {
 	}
 	g.flushedPosition.Store(uint64(flushedPosition))
 	g.tail = change.NewTail(g.log.position, int(g.options.TailBytes))
+	g.deletes = newDeleteIndex(g.log.position)
 	g.publishState(active)
 	return g.startKeyScan()
 }
