@@ -38,7 +38,7 @@ const (
 	idleTimeout   = 2 * time.Second
 	// A stream that is older than starvationFactor ejection thresholds ends, and is retried after retryDelay.
 	starvationFactor = 3
-	retryDelay       = 10 * time.Second
+	retryDelay       = 250 * time.Millisecond
 )
 
 var errNoReset = errors.New("a relay has no snapshots")
