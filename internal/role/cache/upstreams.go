@@ -66,7 +66,7 @@ func (d *dataset) orderPeers(prefersYoungest bool) []*routing.Peer {
 	upstreams, current, measured := *d.upstreams.Load(), d.follower.GetUpstream(), d.survey.Load()
 	peers := make([]*routing.Peer, 0, len(upstreams))
 	for _, candidate := range upstreams {
-		if current != nil && candidate.node.Name == current.Name {
+		if prefersYoungest && current != nil && candidate.node.Name == current.Name {
 			peers = slices.Insert(peers, 0, candidate.peer)
 		} else {
 			peers = append(peers, candidate.peer)
