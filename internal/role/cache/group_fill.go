@@ -53,7 +53,7 @@ func (p *pendingRead) planFills(listener chan struct{}) {
 		}
 		// A key that is off target or below its floor may be resident, and need another step.
 		state, task := p.findTableState(item), keyTask{item: item}
-		if state != nil && item.Floor <= state.progress.Position && state.isOnTarget(state.progress.Newest.Moment) &&
+		if state != nil && item.Floor <= state.getLeadingProgress().Position && state.isOnTarget(state.getLeadingProgress().Newest.Moment) &&
 			(holdsAllSlots || p.layout.holdsKey(item.Key)) && p.selectStep(state, &task) == step(fetchFill) {
 			task.hash, item.IsFilling = entrytable.ComputeHash(item.Key), true
 			p.tasks = append(p.tasks, task)
