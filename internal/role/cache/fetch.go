@@ -15,7 +15,7 @@ const (
 	// A fill, a refill and an escalation together fit in lookup.MaxDuration.
 	fillTimeout   = 800 * time.Millisecond
 	refillTimeout = 600 * time.Millisecond
-	ownerTimeout  = 480 * time.Millisecond
+	ownerTimeout  = 900 * time.Millisecond
 	// maxUpstreamReplies is how many replicas or view builders may answer one call insufficiently.
 	maxUpstreamReplies = 3
 	anyKnownAge        = freshness.UnknownAge - 1
