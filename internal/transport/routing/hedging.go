@@ -148,7 +148,7 @@ func (r *HedgedRead) selectPeer(isRetry bool) (selected *Peer) {
 		switch {
 		case slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.peer == peer }):
 		case !peer.IsEjected():
-			if !isSelective || peer.retries.admitRetry() {
+			if !isSelective || peer.retries.admitRetry() && r.pool.admitHedge() {
 				return peer
 			}
 		case selected == nil && !isSelective:
