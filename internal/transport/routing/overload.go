@@ -19,7 +19,7 @@ const (
 	// A fixed set of callers slows down by itself, and is better served by waiting. So an overload also
 	// needs minOverloadReads open reads, whose number grows or has reached severeReadCount, or whose delay
 	// has reached severeDelay. A backlog that has shrunk by a quarter is that of a stall, and ends by itself.
-	minOverloadReads = 1024
+	minOverloadReads = 128
 	severeReadCount  = 4096
 	severeDelay      = time.Second
 	// The limit of open reads then follows targetDelay, until none has been refused for recoveryDuration.
