@@ -181,7 +181,7 @@ func (c *connection) parseInput() {
 // WaitForSpace implements delivery.Receiver. It also starts the commands that had to wait.
 func (c *connection) WaitForSpace() error {
 	for c.isQueueFull && c.inputErr == nil {
-		c.isQueueFull, c.inputErr = false, c.queue.waitForSpace(c.ctx)
+		c.isQueueFull, c.inputErr = false, c.queue.waitForSpace(c.ctx, c.server.env.Clock.Now().Sub(c.socket.GetArrivalTime()))
 		if c.input != nil {
 			c.parseInput()
 		}
@@ -296,5 +296,5 @@ func (c *connection) dispatchJob() {
 	}
 	c.enqueueJob(j, isComplete)
 	// Only WaitForSpace clears it, because that also parses the input that was left.
-	c.isQueueFull = c.isQueueFull || c.queue.isFull()
+	c.isQueueFull = c.isQueueFull || c.queue.isFull(true)
 }

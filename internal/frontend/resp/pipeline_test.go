@@ -186,16 +186,27 @@ func TestQueuedValuesAreBounded(t *testing.T) {
 	})
 }
 
-// The feed is submitted in three parts. With the longer delay, the third has waited past its deadline in the socket.
 func TestFeedGetsBackPressure(t *testing.T) {
-	for delay, expected := range map[time.Duration][]string{900 * time.Millisecond: {"OK"}, time.Second: {"OK", "-UNAVAILABLE the deadline has passed"}} {
+	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+		const commandCount = 12_000
+		f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(time.Second)})
+		go c.sendCommands(slices.Repeat([]string{"SET price:a 1"}, commandCount)...)
+		time.Sleep(1500 * time.Millisecond)
+		require.InDelta(t, 4096, int(f.cache.GetIndex()), 1100)
+		require.Equal(t, []string{"OK"}, slices.Compact(c.readReplies(commandCount)))
+	})
+}
+
+// The feed takes many times commit.MaxOrderingDelay, and most of it must wait in the client.
+func TestLongFeedIsSlowedAtAnyCommitLatency(t *testing.T) {
+	for _, delay := range []time.Duration{time.Second, 1400 * time.Millisecond, 2400 * time.Millisecond} {
 		runSimulated(t, func(t *testing.T, f *fixture, c *client) {
-			const commandCount = 12_000
+			const commandCount = 80_000
 			f.cache.SetBehavior(fakecache.Behavior{GetCommitDelay: delayCommits(delay)})
+			startedAt := time.Now()
 			go c.sendCommands(slices.Repeat([]string{"SET price:a 1"}, commandCount)...)
-			time.Sleep(1500 * time.Millisecond)
-			require.InDelta(t, 4096, int(f.cache.GetIndex()), 1100)
-			require.Equal(t, expected, slices.Compact(c.readReplies(commandCount)))
+			require.Equal(t, []string{"OK"}, slices.Compact(c.readReplies(commandCount)), "delay=%v", delay)
+			require.Greater(t, time.Since(startedAt), 10*time.Second)
 		})
 	}
 }

@@ -17,6 +17,9 @@ const (
 	// maxQueuedWriteCost is about 4,096 small writes. It slows a pipelining feed to the pace of the
 	// source before its commits time out in the forwarder's queue.
 	maxQueuedWriteCost = 1 << 20
+	// maxInputWait ends that limit for input that has reached the host. Its deadline runs, so a longer
+	// wait would only fail writes that a source with a high latency can still order.
+	maxInputWait = commit.MaxOrderingDelay * 3 / 4
 	// maxQueuedValueBytes bounds the values that wait for their turn. Further ones are read again then.
 	maxQueuedValueBytes = 16 << 20
 )
@@ -58,16 +61,20 @@ func (q *queue) appendFloors(floors pathFloors) pathFloors {
 	return append(floors, q.floors...)
 }
 
-func (q *queue) isFull() bool {
+func (q *queue) isFull(limitsWrites bool) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return len(q.jobs) >= maxQueuedJobs || q.writeCost >= maxQueuedWriteCost || q.byteCount >= maxQueuedBytes ||
+	return len(q.jobs) >= maxQueuedJobs || limitsWrites && q.writeCost >= maxQueuedWriteCost || q.byteCount >= maxQueuedBytes ||
 		q.byteCount > memory.UnchargedBytes && q.memory.Budget.IsUnderPressure()
 }
 
-func (q *queue) waitForSpace(ctx context.Context) error {
-	for q.isFull() {
+// waitForSpace takes how long the next input can have waited already.
+func (q *queue) waitForSpace(ctx context.Context, inputWait time.Duration) error {
+	overdue := time.After(maxInputWait - inputWait)
+	for limitsWrites := inputWait < maxInputWait; q.isFull(limitsWrites); {
 		select {
+		case <-overdue:
+			limitsWrites = false
 		case <-q.shrank:
 		case <-ctx.Done():
 			return ctx.Err()
