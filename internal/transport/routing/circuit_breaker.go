@@ -15,7 +15,7 @@ const (
 	resetDelay    = time.Second
 )
 
-// circuitBreaker admits the retries of refused reads on one peer while they tend to succeed. In an outage
+// circuitBreaker admits the retries of refused reads while they tend to succeed. In an outage
 // that every peer shares, the RetryBudget alone would delay a tenth of the refusals by another region's round trip.
 type circuitBreaker struct {
 	mutex              sync.Mutex
@@ -40,11 +40,12 @@ func (b *circuitBreaker) admitRetry() bool {
 	return true
 }
 
-func (b *circuitBreaker) recordOutcome(isSuccess bool) {
+// recordOutcome takes that of a read's latest retry. A success also cancels the read's earlier failures.
+func (b *circuitBreaker) recordOutcome(isSuccess bool, retryCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if isSuccess {
-		b.failureCount = max(0, b.failureCount-1)
+		b.failureCount = max(0, b.failureCount-retryCount)
 	} else {
 		b.failureCount, b.failedAt = min(maxFailureCount, b.failureCount+1), time.Now()
 	}

@@ -20,7 +20,7 @@ var errNoPeer = errors.New("no node holds the key")
 // hedger continues a read whose first attempt was late, failed, or was not final. A further attempt is one of:
 //   - a failover from a peer that has failed or is silent, which adds no load and is free;
 //   - a hedge of an overdue attempt, which the RetryBudget must admit;
-//   - a retry after a reply, which the next peer's circuitBreaker must admit too. If it succeeds, the read
+//   - a retry after a reply, which the circuitBreaker must admit too. If it succeeds, the read
 //     has only moved off a stale node, and the budget is refunded.
 type hedger struct {
 	*Read
@@ -150,7 +150,8 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	}
 	isFailover := !latest.hasReplied && (!latest.isOpen || latest.peer.IsSilent() && !next.IsSilent())
 	if !isFailover {
-		if next.isOverloaded() || !h.admitAttempt(latest.peer) {
+		isFirstRetry := isRetry && h.retryCount == 0 && h.options.RequiresFresh
+		if next.isOverloaded() || isFirstRetry && !h.pool.breaker.admitRetry() || !h.admitAttempt(latest.peer) {
 			return false
 		}
 		if isRetry {
@@ -169,9 +170,7 @@ func (h *hedger) selectPeer(isRetry bool) (reconnected *Peer) {
 		switch i := slices.IndexFunc(h.attempts, isSamePeer); {
 		case isRetry && peer.IsEjected():
 		case i < 0:
-			if !isRetry || !h.options.RequiresFresh || peer.breaker.admitRetry() {
-				return peer
-			}
+			return peer
 		case reconnected == nil && !h.attempts[i].isOpen && !h.attempts[i].hasReplied && !slices.ContainsFunc(h.attempts[i+1:], isSamePeer):
 			if peer.link.Load().err == nil {
 				reconnected = peer
@@ -222,7 +221,7 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 		h.timeout = min(h.timeout, maxRefusalLatency)
 	}
 	if ended.isRetry {
-		ended.peer.breaker.recordOutcome(result.progress == progressAnswered)
+		h.pool.breaker.recordOutcome(result.progress == progressAnswered, h.retryCount)
 	}
 	if result.progress != progressAnswered {
 		h.isRefused = h.isRefused || result.progress == progressRefused

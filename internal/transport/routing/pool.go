@@ -29,6 +29,7 @@ type Pool struct {
 
 	// idleReads holds *Read values.
 	idleReads sync.Pool
+	breaker   circuitBreaker
 }
 
 // NewPool returns a Pool that connects on demand.

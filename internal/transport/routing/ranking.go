@@ -47,7 +47,6 @@ type ranking struct {
 	balancedAt atomic.Int64
 	// overloadedAt is the freshness.Moment of the last refusal with lookup.CodeOverloaded.
 	overloadedAt atomic.Uint64
-	breaker      circuitBreaker
 }
 
 func (p *Peer) recordWin() {
