@@ -69,3 +69,8 @@ different positions, so a remote one wins the refills for floors, and the cache 
 
 All or nothing for every read up to a standing grant failed: the tokens that each cache held while it collected enough lowered the use of a cap of 3,000
 from 2,713 to 2,083 a second. It also starved a cache that had not yet learned of a lower cap, so it needs a recent read that was covered.
+
+## Reads of 180 keys
+One member answers a whole read, so a share of 2,000 serves 11 such reads in each cycle of its tokens, or 10 beside another cache. A cycle is the reissue delay, the round trip, and the wait
+for the next read. `TestTokensFollowDemand` reached 5,364 keys/s against its original limit of 5,415. Rounding demands or grants to whole reads changed nothing, and keeping
+partial balances through a recall gave 5,184. The reissue delay was 1.01 s, where the tolerated drift needs 1.0045 s. With that, the original limit holds.

@@ -90,3 +90,7 @@ One run at 1.2 M requests/s, with a first form of that rule in which a read cost
 | Fresh 1, 2 and 3 s after a partition healed | 91.9%, 97.0%, 99.7% | 96.1%, 99.6%, 99.999% |
 
 [The fourth audit](audit.md) then found that one busy cache was held to its equal share. The corrected rule has run on 60 caches, not on 600.
+
+A rule without the cache count was built to replace it: each key sent in a shortage costs a credit, each answered key earns two, and a cache without credit probes every 200 ms.
+One refused call of merged reads then ends a busy cache's credit. It used 5,085 keys/s of 6,000 against 5,500, and 2,332 of 3,000. Probing sooner on a cache that had been
+answered more gave 5,265 to 5,481, but starved reads of low priority and needed as many constants as the pacing. It was dropped.

@@ -101,8 +101,7 @@ func TestTokensFollowDemand(t *testing.T) {
 	}{
 		{30, 10 * time.Millisecond, 3000},
 		{36, 2 * time.Millisecond, 5700},
-		// One member answers a whole read, so each of the three can be left with the tokens of almost one.
-		{180, 10 * time.Millisecond, 6000 - 3*180},
+		{180, 10 * time.Millisecond, 5700},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t, 6000, 12)

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 const (
 	// reissueDelay is at least one true second on a clock that runs fast by freshness.MaxDrift.
-	reissueDelay = 1010 * time.Millisecond
+	reissueDelay = time.Duration(1e9*(1+freshness.MaxDrift)) + 2*clock.MaxReadingError
 	// reissueStep merges the tokens that are spent together, which bounds the list of them.
 	reissueStep = time.Millisecond
 	// burstDivisor gives the share of the capacity that is granted at once. The rest is paced, so that
