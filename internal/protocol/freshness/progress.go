@@ -35,6 +35,13 @@ type Progress struct {
 // ComputeAge returns the age of the state at Position.
 func (p *Progress) ComputeAge(now clock.Time) time.Duration { return p.Newest.Moment.ComputeAge(now) }
 
+// IsFarBehind reports whether the stream, at its latest rate, needs over four times holdBack to reach index.
+// It is false for a stream that had no change, whose rate is unknown.
+func (p *Progress) IsFarBehind(index CommitIndex) bool {
+	recentCount := p.Newest.Index - p.HeldBack.Index
+	return recentCount > 0 && index > p.Position+4*recentCount
+}
+
 // SelectBase returns the watermark that ComputeStamp starts from. The held-back one keeps session
 // floors low enough that other caches need not wait; it is used while it costs under a quarter of
 // the budget. now only selects between two true stamps, so it may be a stale reading.

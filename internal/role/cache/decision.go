@@ -22,8 +22,8 @@ type situation struct {
 	isAhead bool
 	// needsFill says that a key has no value that the stream covers, and may still be asked for.
 	needsFill bool
-	// hasWaited says that the read has lasted minFloorWait.
-	hasWaited bool
+	// hasWaited says that the read has lasted minFloorWait, and isFarAhead that the stream would need much longer.
+	hasWaited, isFarAhead bool
 	// mayEscalate says that the policy allows an escalation, and none has been tried.
 	mayEscalate bool
 	lacksToken  bool
@@ -41,7 +41,7 @@ func selectAction(s situation) action {
 	switch {
 	case s.isComplete || s.isTerminated:
 		return actionFinish
-	case s.isAhead && (s.isStreamCurrent || s.isStreamUsable && !s.hasWaited):
+	case s.isAhead && (s.isStreamCurrent || s.isStreamUsable && !s.hasWaited && !s.isFarAhead):
 		return actionWait
 	case !s.isAhead && s.needsFill && s.isStreamUsable:
 		return actionFill

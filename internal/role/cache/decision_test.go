@@ -18,6 +18,9 @@ func TestSelectAction(t *testing.T) {
 		"ahead escalate waited current":             actionWait, // a tightened budget must not let an impossible floor escalate
 		"ahead escalate usable":                     actionWait,
 		"ahead escalate usable waited":              actionEscalate,
+		"ahead far escalate usable":                 actionEscalate,
+		"ahead far escalate current usable":         actionWait,
+		"ahead far usable no-token":                 actionFinish,
 		"ahead usable waited budgets":               actionWait, // a change of leader
 		"ahead usable waited budgets no-token":      actionFinish,
 		"ahead usable waited":                       actionFinish,
@@ -28,7 +31,7 @@ func TestSelectAction(t *testing.T) {
 		has := func(word string) bool { return slices.Contains(strings.Fields(script), word) }
 		require.Equal(t, expected, selectAction(situation{
 			isComplete: has("complete"), isTerminated: has("terminated"), isAhead: has("ahead"), needsFill: has("fill"), hasWaited: has("waited"),
-			mayEscalate: has("escalate"), lacksToken: has("no-token"),
+			isFarAhead: has("far"), mayEscalate: has("escalate"), lacksToken: has("no-token"),
 			isStreamUsable: has("usable"), isStreamCurrent: has("current"), isStreamWithinBudgets: has("budgets"),
 		}), script)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
@@ -27,6 +28,22 @@ func TestFloorBeyondEveryReplicaCausesNoFill(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, lookup.CodeFloorNotReached, c.readKey(0, "price:missing", c.model.commitWrite("price:a", "1")).Code)
 		require.Zero(t, c.countReplicaReads())
+	})
+}
+
+func TestLaggingStreamIsAwaitedOnlyForNearFloor(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		c.source.hasTokens.Store(false)
+		setLag(c.replicas, 3*time.Second)
+		var latest freshness.CommitIndex
+		for range 400 {
+			time.Sleep(10 * time.Millisecond)
+			latest = c.model.commitWrite("price:a", "1")
+		}
+		refused := c.readKey(0, "price:a", latest)
+		require.Equal(t, lookup.CodeFloorNotReached, refused.Code)
+		require.Zero(t, refused.latency)
+		require.Positive(t, c.requireFresh(0, "price:a", c.caches[0].layout.Load().getBaseDataset().tracker.Load().Position+10).latency)
 	})
 }
 

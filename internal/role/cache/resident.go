@@ -145,7 +145,8 @@ func (r *readState) finishMiss(state *tableState, item *lookup.Item, isResident 
 		item.Answer = lookup.Answer{}
 	}
 	observed := situation{
-		isAhead: item.Floor > state.progress.Position, needsFill: !isResident, mayEscalate: state.mayEscalate(item.Moment != freshness.UnknownMoment),
+		isAhead: item.Floor > state.progress.Position, isFarAhead: state.progress.IsFarBehind(item.Floor),
+		needsFill: !isResident, mayEscalate: state.mayEscalate(item.Moment != freshness.UnknownMoment),
 	}
 	var cause failure
 	if state.planAction(r.layout, observed, &cause) != actionFinish || !isResident && !r.layout.holdsKey(item.Key) {

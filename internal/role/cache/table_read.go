@@ -98,7 +98,7 @@ func (t *tableRead) observeKeys() situation {
 	t.requiredIndex = max(floor, common.From)
 	observed.isComplete, observed.isAhead = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment), !isAnswered && t.requiredIndex > d.window.through
 	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment != freshness.UnknownMoment)
-	observed.hasWaited = t.now.Sub(p.startedAt) >= minFloorWait
+	observed.hasWaited, observed.isFarAhead = t.now.Sub(p.startedAt) >= minFloorWait, t.progress.IsFarBehind(t.requiredIndex)
 	switch {
 	case t.now >= p.deadline:
 		t.cause = failure{lookup.CodeDeadlineExceeded, cmp.Or(t.cause.reason, "the read's deadline has passed")}
