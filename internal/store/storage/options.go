@@ -26,7 +26,7 @@ type Options struct {
 	Directory string
 	Logger    *slog.Logger
 
-	// CacheBytes supplies the defaults of RowCacheBytes, two thirds of it, and of BlockCacheBytes.
+	// CacheBytes supplies the defaults of RowCacheBytes, seven eighths of it, and of BlockCacheBytes.
 	CacheBytes int64
 	// RowCacheBytes limits the cache of rows, its index included.
 	RowCacheBytes int64
@@ -43,8 +43,8 @@ type Options struct {
 func (o Options) fillDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.CacheBytes = cmp.Or(o.CacheBytes, DefaultCacheBytes)
-	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, o.CacheBytes/3*2)
-	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, o.CacheBytes/3)
+	o.RowCacheBytes = cmp.Or(o.RowCacheBytes, o.CacheBytes/8*7)
+	o.BlockCacheBytes = cmp.Or(o.BlockCacheBytes, o.CacheBytes/8)
 	// The default retention must not fill a small disk.
 	diskBytes := int64(math.MaxInt64)
 	if usage, err := o.FileSystem.GetDiskUsage(o.FileSystem.PathDir(o.Directory)); err == nil && usage.TotalBytes > 0 {

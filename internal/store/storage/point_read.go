@@ -46,14 +46,19 @@ func (s *Store) ReadCachedRows(keys [][]byte, visit func(keyIndex int, value []b
 	defer g.release()
 	buffer := rowBufferPool.Get().(*rowBuffer)
 	defer buffer.release()
-	position := g.getPosition()
+	state, position := g.acquireState()
+	defer state.release()
 	for i, key := range keys {
 		hash := buffer.prefetchKey(g.rowCache, keys, i)
 		var version freshness.CommitIndex
 		var isCached bool
 		buffer.value, version, isCached = g.rowCache.appendValueAt(buffer.value[:0], hash, key, position)
+		value := buffer.value
+		if !isCached {
+			value, version, isCached = state.findRecentValue(key, position)
+		}
 		if isCached && !isReserved(key) {
-			visit(i, buffer.value, version)
+			visit(i, value, version)
 		}
 	}
 	return position

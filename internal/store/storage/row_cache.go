@@ -13,9 +13,13 @@ import (
 // stripeCount makes it unlikely that a read shares a stripe with a segment that is being applied.
 const stripeCount = 1 << 14
 
-// maxAdmittedValueBytes leaves larger rows to their next read. They save the fewest table lookups per byte,
-// and a feed that changes their sizes would push every other row out.
-const maxAdmittedValueBytes = 256
+const (
+	// maxSmallValueBytes separates the rows that save the most table lookups per byte. A larger row that was
+	// only written gets unused memory, and is evicted first.
+	maxSmallValueBytes = 256
+	// rowOverheadBytes bounds a row's header, padding and share of the index.
+	rowOverheadBytes = 48
+)
 
 // rowCache holds rows and absences outside the Go heap. Lookups take no lock. It also tells which keys
 // may have changed since an index, which lets a read of many keys prove that it saw one state.
@@ -32,6 +36,8 @@ type rowCache struct {
 	changedAt [stripeCount]atomic.Uint64
 	// mutex serializes the writers of table.
 	mutex sync.Mutex
+	// claimedBytes sums the rows that were ever added, except for large ones that were only written.
+	claimedBytes int64
 }
 
 func newRowCache(maxBytes int64) (*rowCache, error) {
@@ -76,11 +82,16 @@ func (c *rowCache) fill(hash uint64, key, value []byte, version, position freshn
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.mayHaveChanged(hash, position) {
-		c.table.Put(hash, key, &entrytable.Entry{Value: value, ValidFrom: version, Found: version != 0})
+		c.addRow(hash, key, &entrytable.Entry{Value: value, ValidFrom: version, Found: version != 0})
 	}
 }
 
-// applyChanges updates the keys that are cached. It admits others only into unused memory.
+func (c *rowCache) addRow(hash uint64, key []byte, entry *entrytable.Entry) {
+	c.table.Put(hash, key, entry)
+	c.claimedBytes += int64(rowOverheadBytes + len(key) + len(entry.Value))
+}
+
+// applyChanges updates the keys that are cached. It admits others only into memory that no read or small row has claimed.
 func (c *rowCache) applyChanges(changes change.Batch) {
 	var group [entrytable.PrefetchCount]change.Change
 	count := 0
@@ -107,7 +118,6 @@ func (c *rowCache) applyGroup(group []change.Change) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.table.Prefetch(hashes[:len(group)])
-	hasFreeMemory := c.table.GetStatistics().ResidentBytes < c.admissionBytes
 	for i := range group {
 		next := &group[i]
 		c.changedAt[hashes[i]%stripeCount].Store(uint64(next.Index))
@@ -115,9 +125,16 @@ func (c *rowCache) applyGroup(group []change.Change) {
 		if next.Kind != change.KindDelete {
 			entry = entrytable.Entry{Value: next.Value, ValidFrom: next.Index, Found: true}
 		}
-		wasResident, isStored := c.table.Overwrite(hashes[i], next.Key, &entry)
-		if !isStored && (wasResident || hasFreeMemory) && len(entry.Value) <= maxAdmittedValueBytes && !keyspace.IsPrivate(next.Key) {
-			c.table.Put(hashes[i], next.Key, &entry)
+		switch wasResident, isStored := c.table.Overwrite(hashes[i], next.Key, &entry); {
+		case isStored || keyspace.IsPrivate(next.Key):
+		case len(entry.Value) > maxSmallValueBytes:
+			if c.table.GetStatistics().ResidentBytes < c.admissionBytes {
+				c.table.Put(hashes[i], next.Key, &entry)
+			}
+		case wasResident || c.claimedBytes < c.admissionBytes:
+			c.addRow(hashes[i], next.Key, &entry)
+			// This counts as a read, so the row survives the eviction of the large rows beside it.
+			c.table.Get(hashes[i], next.Key, &entry, func([]byte) []byte { return nil })
 		}
 	}
 }

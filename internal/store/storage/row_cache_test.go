@@ -34,7 +34,7 @@ func TestRowCacheAdmitsWritesOnlyIntoUnusedMemory(t *testing.T) {
 	require.Zero(t, cache.table.GetStatistics().EvictionCount)
 }
 
-func TestFeedOfResizedRowsEvictsNothing(t *testing.T) {
+func TestFeedOfResizedRowsKeepsSmallRows(t *testing.T) {
 	cache, value := newTestRowCache(t, 4<<20), make([]byte, 4096)
 	cache.applyChanges(change.Batch{}.AppendSet(1, []byte("price:unread"), value[:50]))
 	for i := range 50_000 {
@@ -42,7 +42,23 @@ func TestFeedOfResizedRowsEvictsNothing(t *testing.T) {
 	}
 	_, isCached := lookUpCachedRow(cache, []byte("price:unread"))
 	require.True(t, isCached)
-	require.Zero(t, cache.table.GetStatistics().EvictionCount)
+}
+
+func TestLargeWrittenRowsYieldTheirMemoryToSmallOnes(t *testing.T) {
+	const rowCount = 20_000
+	cache, value := newTestRowCache(t, 4<<20), make([]byte, 1000)
+	for i := range rowCount {
+		index := freshness.CommitIndex(i + 1)
+		cache.applyChanges(change.Batch{}.AppendSet(index, fmt.Appendf(nil, "price:%d", i), value[:50]).AppendSet(index, fmt.Appendf(nil, "rec:%d", i), value))
+		if i == rowCount/10 {
+			row, _ := lookUpCachedRow(cache, []byte("rec:0"))
+			require.Equal(t, testRow{string(value), 1}, row)
+		}
+	}
+	for i := range rowCount {
+		_, isCached := lookUpCachedRow(cache, fmt.Appendf(nil, "price:%d", i))
+		require.True(t, isCached, "row=%d", i)
+	}
 }
 
 func TestRowCacheRejectsFillThatRacedWithChange(t *testing.T) {

@@ -47,14 +47,22 @@ func (s *readState) release() {
 
 // appendValue appends the value of key at index to output. An absent key has version zero.
 func (s *readState) appendValue(output, key []byte, index freshness.CommitIndex) (_ []byte, version freshness.CommitIndex, err error) {
-	for _, m := range s.memtables {
-		if found, isFound := m.findChange(key, index); isFound && found.Kind == change.KindDelete {
-			return output, 0, nil
-		} else if isFound {
-			return append(output, found.Value...), found.Index, nil
-		}
+	if value, version, isFound := s.findRecentValue(key, index); isFound {
+		return append(output, value...), version, nil
 	}
 	return appendStoredValue(s.tables, output, key)
+}
+
+// findRecentValue returns the state of key at index, if a memtable has it.
+func (s *readState) findRecentValue(key []byte, index freshness.CommitIndex) (value []byte, version freshness.CommitIndex, isFound bool) {
+	for _, m := range s.memtables {
+		if found, isFound := m.findChange(key, index); isFound && found.Kind == change.KindDelete {
+			return nil, 0, true
+		} else if isFound {
+			return found.Value, found.Index, true
+		}
+	}
+	return nil, 0, false
 }
 
 func appendStoredValue(tables pebble.Reader, output, key []byte) (_ []byte, version freshness.CommitIndex, err error) {
