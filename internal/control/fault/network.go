@@ -168,6 +168,14 @@ func (c *conn) Write(data []byte) (writtenBytes int, err error) {
 	return writtenBytes, nil
 }
 
+// TryWrite implements wire.TryWriter.
+func (c *conn) TryWrite(data []byte) (int, error) {
+	if c.userContext.Err() != nil || c.unsentBytes.Load() > 0 || !c.outbound.isHealthy() {
+		return 0, nil
+	}
+	return wire.TryWrite(c.Conn, data)
+}
+
 func (c *conn) startSender() { c.senderOnce.Do(func() { go c.send() }) }
 
 // send delivers due output. After a write error it discards output, and the reader sees the peer's

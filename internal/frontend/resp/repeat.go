@@ -19,8 +19,6 @@ const (
 	maxAgeRepeats = 2
 	// ageRepeatSlack lets the first repeat for age cover the answers that would soon need their own.
 	ageRepeatSlack = 50 * time.Millisecond
-	// maxReadOverrun is how long after its deadline a repeated read is abandoned.
-	maxReadOverrun = 50 * time.Millisecond
 )
 
 // getShownIndex returns the lowest index at which the answer is known to be the source's state. A GET
@@ -90,7 +88,7 @@ func (r *repeater) repeatReads(c *connection, jobs []*job) {
 	ctx, cancel := context.WithDeadline(c.ctx, head.deadline)
 	defer cancel()
 	if !c.server.reader.ReadResident(&r.batch) && ctx.Err() == nil {
-		r.readPending(ctx, c, head.deadline.Add(maxReadOverrun))
+		c.server.reader.ReadPending(ctx, &r.batch)
 	}
 	r.batch.RefusePending("the read timed out behind earlier commands of this connection")
 	isShared := r.targets[0].command != r.targets[len(r.targets)-1].command && isOversized(&r.batch)
@@ -110,29 +108,6 @@ func (r *repeater) repeatReads(c *connection, jobs []*job) {
 			target.command.repeatCount++
 		}
 		previous = target.command
-	}
-}
-
-// readPending leaves every item pending if the read lasts until abandonAt. One that shares a fill with other
-// reads ends with that fill, even after its own deadline.
-func (r *repeater) readPending(ctx context.Context, c *connection, abandonAt time.Time) {
-	r.batch.RetainKeys()
-	batch, finished := r.batch, make(chan struct{})
-	abandonCtx, cancel := context.WithDeadline(c.ctx, abandonAt)
-	defer cancel()
-	c.goroutines.Go(func() {
-		c.server.reader.ReadPending(ctx, &batch)
-		select {
-		case finished <- struct{}{}:
-		case <-abandonCtx.Done():
-			batch.Reset()
-		}
-	})
-	select {
-	case <-finished:
-		r.batch = batch
-	case <-abandonCtx.Done():
-		r.batch = lookup.Batch{Items: make([]lookup.Item, len(r.targets))}
 	}
 }
 

@@ -9,16 +9,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/fakecache"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
-// sharedFillReader outlasts the deadline of a read, as a cache does if that joins the fill of another read.
+// sharedFillReader waits as a cache does for a read that joins the slow fill of another (cache.TestReadEndsAtItsOwnDeadline).
 type sharedFillReader struct{ lookup.Reader }
 
 func (r sharedFillReader) ReadPending(ctx context.Context, batch *lookup.Batch) {
-	time.Sleep(800 * time.Millisecond)
-	r.Reader.ReadPending(context.WithoutCancel(ctx), batch)
+	if watch.Sleep(ctx, 800*time.Millisecond) {
+		r.Reader.ReadPending(ctx, batch)
+	}
+	batch.RefusePending("the read's deadline has passed")
 }
 
 func TestRepeatThatJoinsSlowFillIsAnsweredInTime(t *testing.T) {

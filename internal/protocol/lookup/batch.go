@@ -31,8 +31,16 @@ type Reader interface {
 type AsyncReader interface {
 	Reader
 	// StartRead is ReadPending without blocking. It calls onDone once, on any goroutine and possibly before it
-	// returns. onDone must not block.
-	StartRead(batch *Batch, onDone func())
+	// returns. onDone must not block. output, unless it is nil, is corked while several reads complete together.
+	StartRead(batch *Batch, output Output, onDone func())
+	// SendFills must follow StartRead, before the caller waits. The reads since the last call share their fills.
+	SendFills()
+}
+
+// Output is a connection that can send several replies together.
+type Output interface {
+	Cork()
+	Uncork()
 }
 
 // Read answers or refuses every key of batch.

@@ -73,6 +73,8 @@ type dataset struct {
 func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *dataset {
 	d := &dataset{cache: c, store: s, request: request, view: view, tracker: freshness.NewTracker(0), floors: floorQueue{added: make(chan struct{}, 1)}}
 	d.ctx, d.cancel = context.WithCancel(c.ctx)
+	// Cache.SendFills no longer reaches a dataset that has left the layout.
+	context.AfterFunc(d.ctx, d.sendAllFills)
 	d.startGeneration(0)
 	// The series starts at zero, so that its first increase shows in a rate.
 	c.metrics.windowTruncations.WithLabelValues(d.getLabel())

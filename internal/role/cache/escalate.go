@@ -34,7 +34,7 @@ func (t *tableRead) escalateKeys() {
 	d.store.mutex.Lock()
 	for i, task := range tasks {
 		answer := &batch.Items[i].Answer
-		entry, isCovered := d.coverAnswer(task, answer)
+		entry, isCovered := d.coverAnswer(task.hash, &batch.Items[i])
 		task.acceptAnswer(answer, &entry, isCovered)
 		if isCovered && (entry.ValidFrom <= d.window.through || t.isEscalatedByAll(task.item.Key)) {
 			d.storeEntry(task.hash, task.item.Key, entry)

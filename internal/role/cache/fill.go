@@ -1,210 +1,164 @@
 package cache
 
 import (
-	"slices"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 )
 
 const (
-	maxCallKeys = 128
-	// While a fill is in flight, new keys share the next one. It is sent when any fill ends, when it is
-	// full, or after maxBatchDelay. So an idle cache adds no delay, and calls grow with the load.
-	maxBatchDelay = time.Millisecond
-	// At most maxFillCalls fills are in flight, and maxQueuedKeys wait for them.
-	maxFillCalls  = 128
-	maxQueuedKeys = 512 * maxCallKeys
-
+	maxCallKeys = 256
 	hedgeDelay  = 10 * time.Millisecond
 	fillTimeout = 800 * time.Millisecond
 	// maxUpstreamReplies is how many replicas or view builders may answer one call insufficiently.
 	maxUpstreamReplies = 3
-
-	// maxProtectionAge is the age of the stream up to which admitsEntries protects the expired entries.
-	maxProtectionAge = 5 * time.Minute
+	noDeadline         = clock.Time(math.MaxInt64)
 )
 
-var fillBatches = sync.Pool{New: func() any { return new(lookup.Batch) }}
+// fillCall fetches the keys of up to maxCallKeys leases. It is sent by the goroutine that received the reads, and
+// completed by the one that receives its reply (journal/run-to-completion.md).
+type fillCall struct {
+	dataset *dataset
+	// batch has an item for each lease. Its answers belong to the routing.Pool while the call is in flight.
+	batch       lookup.Batch
+	itemIndexes []int
+	options     routing.ReadOptions
+	resumed     []*tableRead
 
-// fillQueue holds the leases of one dataset. It is guarded by store.mutex.
-type fillQueue struct {
-	leaseIndex
-	// unsent holds the leases that wait for a call, the oldest first.
-	unsent []*keyTask
-	// Each worker has one call in flight.
-	workerCount      int
-	isWorkerStarting bool
-	batchTimer       *time.Timer
-	hasTimer         bool
+	// These are guarded by store.mutex. The deadlines are those of the readers.
+	firstDeadline, lastDeadline clock.Time
+	// endsAtDeadline says that the call has been sent with a timeout below fillTimeout, so no later read may join.
+	endsAtDeadline bool
+	leases         [maxCallKeys]fillLease
 }
 
-// startFills gives the keys of t that lack a value a lease, or joins them to another read's. It reports false
-// if the queue is full. The caller holds store.mutex.
-func (d *dataset) startFills(t *tableRead) bool {
-	queue := &d.fills
-	if len(queue.unsent) >= maxQueuedKeys {
-		t.cause = failure{lookup.CodeOverloaded, "overloaded: too many fills are waiting"}
-		return false
-	}
-	for i := 0; i < len(t.tasks) && t.openFillCount < maxFillKeys; i++ {
-		task := &t.tasks[i]
-		if !task.needsFill() {
-			continue
-		}
-		// A floor makes the upstream hold the whole call, so only an answer from before the window causes one.
-		task.fillLease = (fillLease{deadline: t.parent.deadline})
-		if task.item.State == lookup.StateAnswered {
-			task.floor, task.isExhausted = d.window.from, true
-		}
-		t.openFillCount++
-		if queue.acquireLease(task) {
-			queue.unsent = append(queue.unsent, task)
-		}
-	}
-	d.dispatchCalls(queue.workerCount == 0)
-	return true
+var fillCallPool = sync.Pool{New: func() any { return new(fillCall) }}
+
+func newFillCall(d *dataset, deadline clock.Time) *fillCall {
+	call := fillCallPool.Get().(*fillCall)
+	call.dataset, call.batch.Definition = d, d.request.Definition
+	call.firstDeadline, call.lastDeadline, call.endsAtDeadline = deadline, deadline, false
+	return call
 }
 
-// dispatchCalls starts a worker for a full call, or for a partial one if isDue. The worker takes its leases only
-// once it runs, so the reads that arrived together share its call. The caller holds store.mutex.
-func (d *dataset) dispatchCalls(isDue bool) {
-	queue := &d.fills
-	if len(queue.unsent) == 0 || queue.isWorkerStarting {
-		return
-	}
-	if queue.workerCount < maxFillCalls && (isDue || len(queue.unsent) >= maxCallKeys) {
-		queue.workerCount, queue.isWorkerStarting = queue.workerCount+1, true
-		d.cache.startWork(d.sendCalls)
-		return
-	}
-	if queue.hasTimer {
-		return
-	}
-	queue.hasTimer = true
-	if queue.batchTimer != nil {
-		queue.batchTimer.Reset(maxBatchDelay)
-		return
-	}
-	queue.batchTimer = time.AfterFunc(maxBatchDelay, func() {
-		d.store.mutex.Lock()
-		defer d.store.mutex.Unlock()
-		queue.hasTimer = false
-		d.dispatchCalls(true)
-	})
+func (f *fillCall) isFull() bool { return len(f.batch.Items) == maxCallKeys }
+
+func (f *fillCall) addKey(task *keyTask, floor freshness.CommitIndex) *fillLease {
+	i := len(f.batch.Items)
+	f.batch.AddKey(f.batch.CopyBytes(task.item.Key), floor)
+	f.itemIndexes, f.leases[i] = append(f.itemIndexes, i), fillLease{call: f, itemIndex: i, hash: task.hash}
+	return &f.leases[i]
 }
 
-// takeLeases returns the next call of a worker, which must end if that is empty.
-func (q *fillQueue) takeLeases(leases []*keyTask) []*keyTask {
-	if len(q.unsent) == 0 {
-		q.workerCount--
-	}
-	leases = append(leases, q.unsent[:min(len(q.unsent), maxCallKeys)]...)
-	if q.unsent = slices.Delete(q.unsent, 0, len(leases)); len(q.unsent) == 0 && q.hasTimer {
-		q.hasTimer = !q.batchTimer.Stop()
-	}
-	return leases
-}
-
-// sendCalls fetches the unsent leases, one call at a time, and completes their reads.
-func (d *dataset) sendCalls() {
-	d.store.mutex.Lock()
-	leases := d.fills.takeLeases(nil)
-	d.fills.isWorkerStarting = false
-	d.dispatchCalls(true)
-	d.store.mutex.Unlock()
-	batch := fillBatches.Get().(*lookup.Batch)
-	defer fillBatches.Put(batch)
-	var resumed []*tableRead
-	for len(leases) > 0 {
-		// Answers alias the reply, so only the items are reused.
-		*batch = lookup.Batch{Items: batch.Items[:0], Definition: d.request.Definition}
-		d.fetchLeases(leases, batch)
-		resumed = d.completeLeases(leases, batch, resumed[:0])
-		clear(batch.Items)
-		for _, t := range resumed {
-			t.resume()
-		}
-		d.store.mutex.Lock()
-		leases = d.fills.takeLeases(leases[:0])
-		d.store.mutex.Unlock()
-	}
-}
-
-// fetchLeases gives batch an answered or refused item for each lease. It asks nobody if no reader still waits.
-func (d *dataset) fetchLeases(leases []*keyTask, batch *lookup.Batch) {
-	c := d.cache
-	now := c.env.Clock.Now()
-	d.store.mutex.Lock()
-	windowStart := d.window.from
-	for _, lease := range leases {
-		batch.AddKey(lease.item.Key, lease.floor)
-		batch.Timeout = max(batch.Timeout, min(lease.deadline.Sub(now), fillTimeout))
-	}
-	for i := 0; i < len(leases) && batch.Timeout < fillTimeout; i++ {
-		leases[i].endsAtDeadline = true
-	}
-	d.store.mutex.Unlock()
-	if batch.Timeout == 0 {
-		batch.RefusePending("the read's deadline passed before its fill was sent")
-		return
-	}
-	c.metrics.countFetch(fetchFill, len(leases))
-	c.pool.Read(c.ctx, batch, listItemIndexes(batch), &routing.ReadOptions{
-		Peers: d.upstreams.Load().peers, HedgeDelay: hedgeDelay, Timeout: batch.Timeout, MaxReplies: maxUpstreamReplies,
+// seal sets the options of a call that takes no more keys. The caller holds store.mutex.
+func (f *fillCall) seal() {
+	d := f.dataset
+	now, windowStart := d.cache.env.Clock.Now(), d.window.from
+	f.options = routing.ReadOptions{
+		Peers: d.upstreams.Load().peers, HedgeDelay: hedgeDelay, Timeout: min(f.lastDeadline.Sub(now), fillTimeout), MaxReplies: maxUpstreamReplies,
 		IsFinal: func(item *lookup.Item) bool {
 			return item.AsOf >= windowStart || item.Moment.ComputeAge(now) <= d.getBudget()
 		},
+	}
+	f.endsAtDeadline = f.options.Timeout < fillTimeout
+}
+
+// send does not block. It asks nobody if no reader still waits.
+func (f *fillCall) send() {
+	c := f.dataset.cache
+	if f.options.Timeout <= 0 {
+		f.batch.RefusePending("the read's deadline passed before its fill was sent")
+		c.startWork(f.complete)
+		return
+	}
+	c.metrics.countFetch(fetchFill, len(f.itemIndexes))
+	c.pool.StartAsyncRead(c.ctx, &f.batch, f.itemIndexes, &f.options, func(isInline bool) {
+		if isInline && f.dataset.fills.sentCount.Load() > 1 {
+			// The replies of the other calls must not wait behind this one.
+			c.startWork(f.complete)
+		} else {
+			f.complete()
+		}
 	})
 }
 
-// completeLeases stores the answers, passes them to their tasks, and appends the reads that wait for no other fill.
-// A failure leaves the key's entry as it is.
-func (d *dataset) completeLeases(leases []*keyTask, batch *lookup.Batch, resumed []*tableRead) []*tableRead {
+// complete follows the outcome of every item.
+func (f *fillCall) complete() {
+	d := f.dataset
+	d.store.mutex.Lock()
+	d.fills.removeCall(f)
+	f.completeLeases()
+	d.unlockAndSendCalls(true)
+	resumeReads(f.resumed)
+
+	// Answers alias the reply, which they would keep alive.
+	clear(f.batch.Items)
+	f.batch.Reset()
+	f.dataset, f.itemIndexes, f.resumed = nil, f.itemIndexes[:0], f.resumed[:0]
+	fillCallPool.Put(f)
+}
+
+// completeLeases stores the answers, passes them to their tasks, and collects the reads that wait for no other fill.
+// A failure leaves the key's entry as it is. The caller holds store.mutex.
+func (f *fillCall) completeLeases() {
+	d, leases := f.dataset, f.leases[:len(f.batch.Items)]
 	admitsEntries := d.admitsEntries(d.cache.env.Clock.Now())
 	var hashes [maxCallKeys]uint64
-	for i, lease := range leases {
-		hashes[i] = lease.hash
+	for i := range leases {
+		hashes[i] = leases[i].hash
 	}
-	d.store.mutex.Lock()
-	defer d.store.mutex.Unlock()
-	for i, lease := range leases {
+	for i := range leases {
 		if i%entrytable.PrefetchCount == 0 {
 			d.store.table.Prefetch(hashes[i:len(leases)])
 		}
+		lease, item := &leases[i], &f.batch.Items[i]
 		d.fills.removeLease(lease)
-		answer := &batch.Items[i].Answer
-		if answer.Code == lookup.CodeDeadlineExceeded {
+		if item.Code == lookup.CodeDeadlineExceeded {
 			// That deadline was the fill's, and the read may have time left.
-			answer.Code = lookup.CodeUnavailable
+			item.Code = lookup.CodeUnavailable
 		}
-		entry, isCovered := d.coverAnswer(lease, answer)
+		entry, isCovered := d.coverAnswer(lease.hash, item)
 		// The stream brings a later version into the window soon, and until then other reads would have to wait for it.
-		if isCovered && admitsEntries && entry.ValidFrom <= d.window.through {
-			d.storeEntry(lease.hash, lease.item.Key, entrytable.Entry{Value: entry.Value, ValidFrom: entry.ValidFrom, Found: entry.Found})
+		if isCovered && entry.ValidFrom <= d.window.through && admitsEntries {
+			d.storeEntry(lease.hash, item.Key, entrytable.Entry{Value: entry.Value, ValidFrom: entry.ValidFrom, Found: entry.Found})
 		}
-		for task := lease; task != nil; task = task.nextJoined {
+		for task := lease.firstTask; task != nil; task = task.nextInLease {
 			// The limit of a reply applies to the call, which several reads share, so such a key is asked for again.
-			if answer.Code != lookup.CodeTooLarge {
-				task.acceptAnswer(answer, &entry, isCovered)
-				task.isExhausted = task.isExhausted || answer.State != lookup.StateAnswered
+			if item.Code != lookup.CodeTooLarge {
+				task.acceptAnswer(&item.Answer, &entry, isCovered)
+				task.isExhausted = task.isExhausted || item.State != lookup.StateAnswered
 			}
-			if task.read.openFillCount--; task.read.openFillCount == 0 {
-				resumed = append(resumed, task.read)
-			}
+			f.resumed = task.leaveLease(f.resumed)
 		}
+		lease.firstTask = nil
+	}
+}
+
+// leaveLease appends the task's read to resumed if that waits for no other fill.
+func (k *keyTask) leaveLease(resumed []*tableRead) []*tableRead {
+	if k.read.openFillCount--; k.read.openFillCount == 0 {
+		return append(resumed, k.read)
 	}
 	return resumed
 }
 
-// admitsEntries is false while the table is full and the stream is past its tightest budget. Only loose paths are
-// filled then, and they would evict the entries of the tight paths, which the next watermark renews.
-func (d *dataset) admitsEntries(now clock.Time) bool {
-	base := d.cache.layout.Load().getBaseDataset()
-	age := base.tracker.Load().ComputeAge(now)
-	return age <= base.getBudget() || age > maxProtectionAge || d.store.table.GetStatistics().EvictionCount == 0
+// removeExpiredTasks appends the reads that it has removed from their last lease. The caller holds store.mutex.
+func (f *fillCall) removeExpiredTasks(now clock.Time, expired []*tableRead) []*tableRead {
+	f.firstDeadline = noDeadline
+	for i := range f.itemIndexes {
+		for link := &f.leases[i].firstTask; *link != nil; {
+			if task := *link; task.read.parent.deadline <= now {
+				*link, expired = task.nextInLease, task.leaveLease(expired)
+			} else {
+				link, f.firstDeadline = &task.nextInLease, min(f.firstDeadline, task.read.parent.deadline)
+			}
+		}
+	}
+	return expired
 }

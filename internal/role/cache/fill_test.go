@@ -20,7 +20,7 @@ import (
 type fillScript struct {
 	*dataset
 	key        []byte
-	lease      *keyTask
+	lease      *fillCall
 	leaseCount int
 }
 
@@ -55,10 +55,12 @@ func (s *fillScript) streamWrite(index freshness.CommitIndex, value string) {
 
 // beginFill takes a lease that no other shares.
 func (s *fillScript) beginFill() {
-	s.lease = s.newTask(s.key)
-	s.lease.floor = s.window.through + freshness.CommitIndex(s.leaseCount)
+	task := s.newTask(s.key)
+	// The read also waits for a fill that never ends, so it is not resumed.
+	task.read.openFillCount++
+	s.fills.joinLease(task, s.window.through+freshness.CommitIndex(s.leaseCount), 0)
 	s.leaseCount++
-	s.fills.acquireLease(s.lease)
+	s.lease = s.fills.takeCall()
 }
 
 func (s *fillScript) newTask(key []byte) *keyTask {
@@ -73,7 +75,8 @@ func (s *fillScript) completeFill(value string, version, asOf freshness.CommitIn
 }
 
 func (s *fillScript) deliverAnswer(answer lookup.Answer) {
-	s.completeLeases([]*keyTask{s.lease}, &lookup.Batch{Items: []lookup.Item{{Answer: answer}}}, nil)
+	s.lease.batch.Items[0].Answer = answer
+	s.lease.complete()
 }
 
 // evictKey replaces the entry by one that does not fit.

@@ -8,41 +8,46 @@ import (
 // leaseBucketCount keeps the chains short even when the fill queue is full.
 const leaseBucketCount = 1 << 13
 
-// fillLease makes a keyTask the one fetch of its key. Concurrent reads of the key join it.
+// fillLease is the one fetch of a key. It belongs to its call, so that any of its readers can leave.
 type fillLease struct {
-	floor freshness.CommitIndex
-	// deadline is the latest of the readers'.
-	deadline clock.Time
-	// endsAtDeadline says that the call has been sent with a timeout below fillTimeout, so no later read may join.
-	endsAtDeadline           bool
-	nextInBucket, nextJoined *keyTask
+	call         *fillCall
+	itemIndex    int
+	hash         uint64
+	nextInBucket *fillLease
+	// firstTask starts the list of the readers.
+	firstTask *keyTask
 }
 
 // leaseIndex finds the lease of a key. With a map each lookup would miss the processor's cache once an
 // overload had grown it.
 type leaseIndex struct {
 	// buckets is nil before the first lease.
-	buckets *[leaseBucketCount]*keyTask
+	buckets *[leaseBucketCount]*fillLease
 }
 
-// acquireLease reports whether task has become the lease of its key. Otherwise it has joined that lease.
-func (x *leaseIndex) acquireLease(task *keyTask) bool {
+// findLease returns a lease of task's key that has at least floor, and whose call lasts until deadline, or nil.
+func (x *leaseIndex) findLease(task *keyTask, floor freshness.CommitIndex, deadline clock.Time) *fillLease {
 	if x.buckets == nil {
-		x.buckets = new([leaseBucketCount]*keyTask)
+		x.buckets = new([leaseBucketCount]*fillLease)
 	}
-	head := &x.buckets[task.hash%leaseBucketCount]
-	for lease := *head; lease != nil; lease = lease.nextInBucket {
-		if lease.hash == task.hash && lease.floor >= task.floor && (!lease.endsAtDeadline || task.deadline <= lease.deadline) &&
-			string(lease.item.Key) == string(task.item.Key) {
-			task.nextJoined, lease.nextJoined, lease.deadline = lease.nextJoined, task, max(lease.deadline, task.deadline)
-			return false
+	for lease := x.buckets[task.hash%leaseBucketCount]; lease != nil; lease = lease.nextInBucket {
+		if lease.hash != task.hash || lease.call.endsAtDeadline && deadline > lease.call.lastDeadline {
+			continue
+		}
+		if item := &lease.call.batch.Items[lease.itemIndex]; item.Floor >= floor && string(item.Key) == string(task.item.Key) {
+			return lease
 		}
 	}
-	task.nextInBucket, *head = *head, task
-	return true
+	return nil
 }
 
-func (x *leaseIndex) removeLease(lease *keyTask) {
+// addLease follows findLease.
+func (x *leaseIndex) addLease(lease *fillLease) {
+	head := &x.buckets[lease.hash%leaseBucketCount]
+	lease.nextInBucket, *head = *head, lease
+}
+
+func (x *leaseIndex) removeLease(lease *fillLease) {
 	link := &x.buckets[lease.hash%leaseBucketCount]
 	for *link != lease {
 		link = &(*link).nextInBucket

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -82,4 +83,37 @@ func TestAnswerThatAgedDuringItsFillIsRenewed(t *testing.T) {
 		batch.Budget = 100 * time.Millisecond
 		require.Equal(t, freshness.StatusFresh, c.readBatch(0, batch)[0].status)
 	})
+}
+
+func TestReadEndsAtItsOwnDeadline(t *testing.T) {
+	for name, blockedKeyCount := range map[string]int{"in a call of another read": 1, "behind the limit of calls": maxFillCalls * maxCallKeys} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+				for _, replica := range c.replicas {
+					replica.replyDelay.Store(int64(fillTimeout - 100*time.Millisecond))
+				}
+				keys := make([]string, blockedKeyCount)
+				for i := range keys {
+					keys[i] = fmt.Sprint("order:", i)
+				}
+				var readers sync.WaitGroup
+				for part := range slices.Chunk(keys, maxCallKeys) {
+					readers.Go(func() { assert.Equal(t, freshness.StatusFresh, c.readBatch(0, buildBatch(0, part...))[0].status) })
+				}
+				time.Sleep(time.Millisecond)
+				for _, timeout := range []time.Duration{300 * time.Millisecond, 60 * time.Millisecond, 50 * time.Millisecond} {
+					readers.Go(func() {
+						batch := buildBatch(0, "order:0", "order:other")
+						batch.Timeout = timeout
+						for _, actual := range c.readBatch(0, batch) {
+							assert.Equal(t, lookup.CodeDeadlineExceeded, actual.Code)
+							assert.GreaterOrEqual(t, actual.latency, timeout)
+							assert.LessOrEqual(t, actual.latency, timeout+reviewInterval)
+						}
+					})
+				}
+				readers.Wait()
+			})
+		})
+	}
 }

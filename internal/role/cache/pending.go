@@ -18,6 +18,7 @@ type pendingRead struct {
 	layout              *layout
 	batch               *lookup.Batch
 	startedAt, deadline clock.Time
+	output              lookup.Output
 	onDone              func()
 	// tables keeps its elements beyond its length for the next read.
 	tables        []*tableRead
@@ -26,23 +27,30 @@ type pendingRead struct {
 
 // ReadPending implements lookup.Reader.
 func (c *Cache) ReadPending(ctx context.Context, batch *lookup.Batch) {
-	timeout, now, done := batch.GetTimeout(), c.env.Clock.Now(), make(chan struct{})
+	timeout, now := batch.GetTimeout(), c.env.Clock.Now()
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	c.startRead(c.layout.Load(), batch, now, now.Add(timeout), func() { close(done) })
+	c.waitForRead(c.layout.Load(), batch, now, now.Add(timeout))
+}
+
+func (c *Cache) waitForRead(current *layout, batch *lookup.Batch, startedAt, deadline clock.Time) {
+	done := make(chan struct{})
+	c.startRead(current, batch, startedAt, deadline, nil, func() { close(done) })
+	current.sendFills()
 	<-done
 }
 
 // StartRead implements lookup.AsyncReader.
-func (c *Cache) StartRead(batch *lookup.Batch, onDone func()) {
+func (c *Cache) StartRead(batch *lookup.Batch, output lookup.Output, onDone func()) {
 	now := c.env.Clock.Now()
-	c.startRead(c.layout.Load(), batch, now, now.Add(batch.GetTimeout()), onDone)
+	c.startRead(c.layout.Load(), batch, now, now.Add(batch.GetTimeout()), output, onDone)
 }
 
-func (c *Cache) startRead(current *layout, batch *lookup.Batch, startedAt, deadline clock.Time, onDone func()) {
+// startRead leaves it to the caller to send the fills.
+func (c *Cache) startRead(current *layout, batch *lookup.Batch, startedAt, deadline clock.Time, output lookup.Output, onDone func()) {
 	p := c.pendingReads.Get().(*pendingRead)
-	p.layout, p.batch, p.startedAt, p.deadline, p.onDone = current, batch, startedAt, deadline, onDone
+	p.layout, p.batch, p.startedAt, p.deadline, p.output, p.onDone = current, batch, startedAt, deadline, output, onDone
 	p.openPartCount.Store(1)
 	for items := range batch.IterateRequests() {
 		if lookup.HasPendingItem(items) {
@@ -54,7 +62,7 @@ func (c *Cache) startRead(current *layout, batch *lookup.Batch, startedAt, deadl
 		if t.route.isComputed {
 			t.startComputation()
 		} else {
-			t.advance()
+			t.takeAction()
 		}
 	}
 	p.finishPart()
@@ -152,9 +160,7 @@ func (p *pendingRead) countRefusal(item *lookup.Item, codes ...lookup.Code) {
 
 // readNested reads batch from this cache, within the remaining time.
 func (p *pendingRead) readNested(batch *lookup.Batch) {
-	done := make(chan struct{})
-	p.cache.startRead(p.layout, batch, p.cache.env.Clock.Now(), p.deadline, func() { close(done) })
-	<-done
+	p.cache.waitForRead(p.layout, batch, p.cache.env.Clock.Now(), p.deadline)
 }
 
 func (p *pendingRead) computeTimeout() time.Duration {
@@ -172,7 +178,7 @@ func (p *pendingRead) complete() {
 	for _, t := range p.tables {
 		t.release()
 	}
-	p.layout, p.batch, p.onDone, p.tables = nil, nil, nil, p.tables[:0]
+	p.layout, p.batch, p.output, p.onDone, p.tables = nil, nil, nil, nil, p.tables[:0]
 	p.cache.pendingReads.Put(p)
 	onDone()
 }

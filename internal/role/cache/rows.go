@@ -115,7 +115,7 @@ func (t *tableRead) startComputation() {
 			t.rows.addRow(view, item)
 		}
 	}
-	p.cache.startRead(p.layout, &t.rows.inputs, p.startedAt, p.deadline, func() {
+	p.cache.startRead(p.layout, &t.rows.inputs, p.startedAt, p.deadline, p.output, func() {
 		t.rows.computeRows(view, &t.memory)
 		t.finish()
 	})

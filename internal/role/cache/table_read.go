@@ -45,7 +45,7 @@ type keyTask struct {
 	hash uint64
 	// isExhausted says that a further fill would not help.
 	isExhausted bool
-	fillLease
+	nextInLease *keyTask
 }
 
 // resume follows a fill or an escalation, which usually completes the read without the lock.
@@ -60,6 +60,13 @@ func (t *tableRead) resume() {
 
 // advance takes the next action. It does not block, and t must not be used afterwards.
 func (t *tableRead) advance() {
+	d := t.route.dataset
+	t.takeAction()
+	d.sendFills()
+}
+
+// takeAction is advance for a caller that sends the fills later.
+func (t *tableRead) takeAction() {
 	p, d := t.parent, t.route.dataset
 	d.store.mutex.Lock()
 	t.load(t.route, p.batch, p.cache.env.Clock.Now())
@@ -68,7 +75,7 @@ func (t *tableRead) advance() {
 	case actionWait:
 		d.floors.addRead(t)
 	case actionFill:
-		if !d.startFills(t) {
+		if !d.queueFills(t) {
 			next = actionFinish
 		}
 	}
@@ -226,12 +233,12 @@ func (k *keyTask) acceptAnswer(answer *lookup.Answer, entry *entrytable.Entry, i
 
 // coverAnswer returns the entry of an upstream's answer, and reports whether it is valid through the
 // stream's position. Otherwise the answer may be used only with its own stamp. The caller holds store.mutex.
-func (d *dataset) coverAnswer(task *keyTask, answer *lookup.Answer) (entry entrytable.Entry, isCovered bool) {
-	entry = convertAnswer(answer)
-	if answer.State != lookup.StateAnswered {
+func (d *dataset) coverAnswer(hash uint64, item *lookup.Item) (entry entrytable.Entry, isCovered bool) {
+	entry = convertAnswer(&item.Answer)
+	if item.State != lookup.StateAnswered {
 		return entry, false
 	}
-	if isCovered = d.window.patchEntry(task.hash, task.item.Key, answer.ValidThrough, &entry); !isCovered {
+	if isCovered = d.window.patchEntry(hash, item.Key, item.ValidThrough, &entry); !isCovered {
 		d.cache.metrics.uncoveredFills.Inc()
 	}
 	return entry, isCovered

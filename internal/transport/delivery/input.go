@@ -111,6 +111,14 @@ type detachedConn struct{ *Conn }
 
 func (c detachedConn) Read(buffer []byte) (int, error) { return c.Conn.Conn.Read(buffer) }
 
+// TryWrite implements wire.TryWriter.
+func (c detachedConn) TryWrite(data []byte) (int, error) {
+	if c.socket == nil {
+		return 0, nil
+	}
+	return c.Conn.TryWrite(data)
+}
+
 // GetArrivalTime implements wire.ArrivalTimer.
 func (c detachedConn) GetArrivalTime() time.Time {
 	if timer, hasTimestamps := c.Conn.Conn.(wire.ArrivalTimer); hasTimestamps {

@@ -54,7 +54,7 @@ func (r *responder) startPendingCall(g *callGroup, call groupedCall, receivedAt 
 	}
 	r.pendingCount.Add(1)
 	if r.asyncReader != nil {
-		r.asyncReader.StartRead(batch, p.onDone)
+		r.asyncReader.StartRead(batch, r.conn, p.onDone)
 		return true
 	}
 	select {

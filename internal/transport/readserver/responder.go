@@ -53,6 +53,9 @@ func (s Server) ServeReads(ctx context.Context, conn *wire.Conn, reader lookup.R
 		}
 	}, func() {
 		r.answerGroup()
+		if r.asyncReader != nil && r.pendingCount.Load() > 0 {
+			r.asyncReader.SendFills()
+		}
 		r.isHolding = false
 	})
 }

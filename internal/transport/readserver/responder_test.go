@@ -39,7 +39,9 @@ func (r *echoReader) ReadResident(batch *lookup.Batch) bool {
 	return !lookup.HasPendingItem(batch.Items)
 }
 
-func (r *echoReader) StartRead(batch *lookup.Batch, onDone func()) {
+func (*echoReader) SendFills() {}
+
+func (r *echoReader) StartRead(batch *lookup.Batch, _ lookup.Output, onDone func()) {
 	go func() {
 		defer onDone()
 		r.ReadPending(context.Background(), batch)

@@ -71,6 +71,8 @@ type readState struct {
 	hasOutcome bool
 	// isHedgeAdmitted says that the RetryBudget has admitted the next attempt.
 	isHedgeAdmitted bool
+	// onOutcome, if set, follows the first outcome of request.
+	onOutcome func(isReply bool)
 }
 
 // outcome is the reply (payload), or the alarm or failure (err), of an attempt.
@@ -121,6 +123,14 @@ func limitTimeout(ctx context.Context, timeout time.Duration) time.Duration {
 // StartRead sends the request that encode appends, with the lookup.Batch.Timeout that it is given. If
 // replyBuffer is not nil, values can alias it, and it keeps the memory for the next read.
 func (p *Pool) StartRead(ctx context.Context, options *ReadOptions, timeout time.Duration, replyBuffer *[]byte, encode func([]byte, time.Duration) []byte) *Read {
+	r := p.prepareRead(ctx, options, timeout, replyBuffer, encode)
+	if r.caller != nil {
+		r.caller.QueueRead(&r.request)
+	}
+	return r
+}
+
+func (p *Pool) prepareRead(ctx context.Context, options *ReadOptions, timeout time.Duration, replyBuffer *[]byte, encode func([]byte, time.Duration) []byte) *Read {
 	p.RetryBudget.RecordRequest()
 	r, _ := p.idleReads.Get().(*Read)
 	if r == nil {
@@ -140,12 +150,16 @@ func (p *Pool) StartRead(ctx context.Context, options *ReadOptions, timeout time
 	}
 	r.request.Payload = encode(r.request.Payload[:0], limitTimeout(ctx, timeout))
 	r.request.AlarmDelay = max(1, min(options.HedgeDelay+estimateMaxLatency(r.caller), timeout))
-	r.caller.QueueRead(&r.request)
 	return r
 }
 
 func (r *Read) receiveOutcome(payload []byte, err error) {
+	onOutcome := r.onOutcome
+	r.onOutcome = nil
 	r.outcomes <- outcome{payload: append(r.replyMemory, payload...), err: err}
+	if onOutcome != nil {
+		onOutcome(err == nil)
+	}
 }
 
 // postponeAlarm lets an overdue read sleep while it may not be hedged. In a client that is short of CPU every

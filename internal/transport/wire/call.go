@@ -51,7 +51,7 @@ func (c Call) Fail(err error) { c.sendResponse(kindError, EncodeBytes([]byte(err
 func (c Call) sendResponse(kind Kind, encode Encoder, isInline bool) {
 	c.conn.mutex.Lock()
 	err := c.conn.appendFrameLocked(kind, c.id, encode)
-	if isInline {
+	if isInline || c.conn.corkCount > 0 {
 		c.conn.mutex.Unlock()
 	} else {
 		c.conn.unlockAndRequestFlush()

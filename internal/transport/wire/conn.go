@@ -58,8 +58,11 @@ type Conn struct {
 	// arrivals is set on an accepted connection, and pacer on one that a client has dialed.
 	arrivals *arrivalEstimator
 	pacer    *pacer
-	// hasSendBuffer says that the socket is the kernel's, so a small write to an empty one does not block.
-	hasSendBuffer bool
+	// transport is the socket below any encryption, or nil if that is no TryWriter.
+	transport TryWriter
+	encrypted *tlsconn.Conn
+	// ciphertext belongs to the goroutine that has set isFlushing.
+	ciphertext []byte
 
 	mutex         sync.Mutex
 	output, spare []byte
@@ -69,6 +72,7 @@ type Conn struct {
 	// isFlushRequested says that the flusher has been woken and has yet to start.
 	isFlushing, isFlushRequested bool
 	closeCause                   error
+	corkCount                    int
 
 	// hasLargeOutput says, without the mutex, that output exceeds maxRetainedBytes.
 	hasLargeOutput atomic.Bool
@@ -79,10 +83,15 @@ type Conn struct {
 
 func newConn(socket net.Conn) *Conn {
 	var input io.Reader = socket
-	if encrypted, isEncrypted := socket.(*tlsconn.Conn); isEncrypted {
+	transport, _ := socket.(TryWriter)
+	encrypted, isEncrypted := socket.(*tlsconn.Conn)
+	if isEncrypted {
 		input = recordReader{encrypted}
+		transport, _ = encrypted.Conn.(TryWriter)
 	}
 	c := &Conn{
+		transport:     transport,
+		encrypted:     encrypted,
 		socket:        socket,
 		reader:        bufio.NewReaderSize(input, readBufferBytes),
 		payloadLimit:  maxHelloBytes,
@@ -169,7 +178,7 @@ func (c *Conn) Send(kind Kind, encode Encoder) error {
 
 // unlockAndRequestFlush wakes the flusher, unless the queued frames are already certain to be written.
 func (c *Conn) unlockAndRequestFlush() {
-	needsWakeup := !c.isFlushRequested && !c.isFlushing
+	needsWakeup := len(c.output) > 0 && !c.isFlushRequested && !c.isFlushing
 	c.isFlushRequested = c.isFlushRequested || needsWakeup
 	c.mutex.Unlock()
 	if needsWakeup {
@@ -240,19 +249,24 @@ func (c *Conn) Flush() error {
 	}
 	c.isFlushing = true
 	for len(c.output) > 0 && c.closeCause == nil {
-		c.writeOutputLocked()
+		frames := c.takeOutputAndUnlock()
+		c.writeBytes(c.socket.Write, frames)
+		c.lockAndEndWrite(frames)
 	}
 	c.isFlushing = false
 	return c.closeCause
 }
 
-// writeOutputLocked releases the lock during one write call. The caller has set isFlushing.
-func (c *Conn) writeOutputLocked() {
-	frames := c.output
+// takeOutputAndUnlock starts a write. The caller has set isFlushing.
+func (c *Conn) takeOutputAndUnlock() (frames []byte) {
+	frames = c.output
 	c.output, c.spare, c.writingBytes = c.spare[:0], nil, len(frames)
 	c.hasLargeOutput.Store(false)
 	c.mutex.Unlock()
-	c.writeFrames(frames)
+	return frames
+}
+
+func (c *Conn) lockAndEndWrite(frames []byte) {
 	c.mutex.Lock()
 	c.writingBytes = 0
 	if c.closeCause == nil {
@@ -263,13 +277,17 @@ func (c *Conn) writeOutputLocked() {
 	}
 }
 
-func (c *Conn) writeFrames(frames []byte) {
+// writeBytes returns what write has left of data. A failure closes the connection and leaves nothing.
+func (c *Conn) writeBytes(write func([]byte) (int, error), data []byte) (remaining []byte) {
 	if c.pacer != nil {
 		defer c.pacer.recordWrite(time.Now())
 	}
-	if _, err := c.socket.Write(frames); err != nil {
+	byteCount, err := write(data)
+	if err != nil {
 		c.CloseWithCause(err)
+		return nil
 	}
+	return data[byteCount:]
 }
 
 func (c *Conn) runFlusher() {

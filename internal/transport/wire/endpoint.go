@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -143,7 +142,6 @@ func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*
 	if err != nil {
 		return nil, err
 	}
-	_, hasSendBuffer := socket.(syscall.Conn)
 	var token string
 	if e.TLSConfig != nil {
 		if socket, err = tlsconn.Connect(ctx, socket, address, e.TLSConfig); err != nil {
@@ -152,7 +150,6 @@ func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*
 		token = e.Token
 	}
 	conn := newConn(socket)
-	conn.hasSendBuffer = hasSendBuffer
 	stop := context.AfterFunc(ctx, func() { conn.CloseWithCause(ctx.Err()) })
 	conn.output = append(conn.output, MagicByte)
 	if err = e.sendHello(conn, service, token, nil); err == nil {

@@ -20,8 +20,6 @@ const (
 	minPacedCalls    = 8
 	// maxHeldBytes ends the hold of one connection.
 	maxHeldBytes = 16 << 10
-	// A read of up to maxDirectWriteBytes that has its connection to itself is written without waking the flusher.
-	maxDirectWriteBytes = 2 << 10
 )
 
 // pacer holds back the requests of a busy client, so that they share one write call here, one wakeup and
@@ -128,14 +126,10 @@ func (c *Caller) sendHeldRequests() {
 	c.queue.heldBytes.Store(0)
 	hasOnlyReads := len(c.output) == 0
 	c.startQueuedReadsLocked()
-	if hasOnlyReads && c.unansweredCount == 1 && c.hasSendBuffer && !c.isFlushing && len(c.output) > 0 && len(c.output) <= maxDirectWriteBytes {
-		c.isFlushing = true
-		c.writeOutputLocked()
-		c.isFlushing = false
+	// A read that has the connection to itself has no other with which to share a write call.
+	if hasOnlyReads && c.unansweredCount == 1 {
+		c.unlockAndTryFlush()
+	} else {
+		c.unlockAndRequestFlush()
 	}
-	if len(c.output) == 0 {
-		c.mutex.Unlock()
-		return
-	}
-	c.unlockAndRequestFlush()
 }

@@ -60,6 +60,9 @@ func (e *arrivalEstimator) Read(data []byte) (int, error) {
 	return byteCount, err
 }
 
+// TryWrite implements TryWriter.
+func (e *arrivalEstimator) TryWrite(data []byte) (int, error) { return TryWrite(e.Conn, data) }
+
 // estimateArrival returns when the reads that were sent at sendTime arrived.
 func (e *arrivalEstimator) estimateArrival(sendTime time.Duration) time.Time {
 	arrivedAt := sendTime + e.offset

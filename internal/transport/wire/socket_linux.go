@@ -42,6 +42,7 @@ type transfer struct {
 	data    []byte
 	count   int
 	errno   syscall.Errno
+	mayWait bool
 	attempt func(descriptor uintptr) (isDone bool)
 }
 
@@ -77,7 +78,16 @@ func (s *rawSocket) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func (s *rawSocket) Write(data []byte) (int, error) { return s.output.run(s.raw.Write, data, "write") }
+func (s *rawSocket) Write(data []byte) (int, error) {
+	s.output.mayWait = true
+	return s.output.run(s.raw.Write, data, "write")
+}
+
+// TryWrite implements TryWriter.
+func (s *rawSocket) TryWrite(data []byte) (int, error) {
+	s.output.mayWait = false
+	return s.output.run(s.raw.Write, data, "write")
+}
 
 func (t *transfer) run(poll func(func(uintptr) bool) error, data []byte, name string) (int, error) {
 	t.data, t.count, t.errno = data, 0, 0
@@ -141,7 +151,7 @@ func (t *transfer) attemptWrite(descriptor uintptr) (isDone bool) {
 		switch errno {
 		case syscall.EINTR:
 		case syscall.EAGAIN:
-			return false
+			return !t.mayWait
 		case 0:
 			t.count += int(count)
 		default:
