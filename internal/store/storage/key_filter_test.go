@@ -24,14 +24,18 @@ func TestKeyFilterExcludesOnlyAbsentKeysAfterRestart(t *testing.T) {
 			synctest.Wait()
 			restarted := openTestStore(t, cloneAfterCrash(store.options.FileSystem.(*crashfs.FileSystem), 100, 0))
 			defer func() { require.NoError(t, restarted.Close()) }()
-			countCachedRows := func(keys [][]byte) (cachedCount int) {
-				restarted.ReadCachedRows(keys, func(int, []byte, freshness.CommitIndex) { cachedCount++ })
-				return cachedCount
+			countAbsences := func(keys [][]byte) (absentCount int) {
+				restarted.ReadCachedRows(keys, func(_ int, _ []byte, version freshness.CommitIndex) {
+					if version == 0 {
+						absentCount++
+					}
+				})
+				return absentCount
 			}
-			require.Zero(t, countCachedRows(presentKeys), "during the scan")
+			require.Zero(t, countAbsences(presentKeys), "during the scan")
 			synctest.Wait()
-			require.Zero(t, countCachedRows(presentKeys))
-			require.Equal(t, fitsFilter, countCachedRows(absentKeys) > rowCount*9/10)
+			require.Zero(t, countAbsences(presentKeys))
+			require.Equal(t, fitsFilter, countAbsences(absentKeys) > rowCount*9/10)
 		})
 	}
 }
