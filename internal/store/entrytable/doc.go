@@ -1,7 +1,7 @@
 // Package entrytable stores cache entries outside the Go heap, under a byte limit.
 //
 // One writer at a time, serialized by the caller, runs beside any number of lock-free readers.
-// Entries are appended to pages, which form the two queues of S3-FIFO. An open-addressing index maps
+// Entries are appended to pages, which form the queues of S3-FIFO. An open-addressing index maps
 // hashes to entries. journal/cache-memory-layout.md has the alternatives and their measurements.
 //
 // Invariants, each with the test that checks it:
@@ -11,6 +11,8 @@
 //     TestTableMatchesModel).
 //   - Pages and index together stay within the byte limit (TestTableMatchesModel).
 //   - Keys that are read once do not displace keys that are read often (TestScanKeepsFrequentKeys).
+//   - A record must be read in proportion to its size to stay (TestLargeRecordsDoNotDisplaceEquallyPopularSmallOnes,
+//     TestFrequentLargeRecordStaysAmongSmallOnes).
 //   - Get allocates nothing, and stops writing to shared memory once an entry's frequency has
 //     saturated (TestGetDoesNotAllocate).
 //

@@ -1,10 +1,17 @@
 package entrytable
 
-import "cmp"
+import (
+	"cmp"
+	"math/rand/v2"
+)
 
 const (
 	// smallQueueDivisor gives the small queue a tenth of the pages once memory is full.
 	smallQueueDivisor = 10
+	// transientQueueDivisor does the same for the transient queue.
+	transientQueueDivisor = 64
+	// maxRelativeSize bounds the weighting by size, because the cost of a larger miss grows with its bytes.
+	maxRelativeSize = 64
 	// sparePageCount pages stay free for the records that survive the eviction of a page.
 	sparePageCount = 1
 	// maxEvictedPages bounds the work of one Put. If that frees nothing, the entry is not stored.
@@ -23,8 +30,10 @@ type pageQueue struct {
 
 // pageAllocator holds the queues of S3-FIFO. A new key enters the small queue, and moves to the main
 // queue if it is read again before it reaches the end, or if it returns while its ghost remains.
+// Only the accesses that sampleAccess selects count. After any other miss, the key enters the transient
+// queue, which is shorter and leaves no ghost.
 type pageAllocator struct {
-	small, main pageQueue
+	transient, small, main pageQueue
 	// freePages are resident and releasedPages are not. Both hold start offsets.
 	freePages, releasedPages []int
 	// unusedOffset starts the pages that were never used.
@@ -32,7 +41,40 @@ type pageAllocator struct {
 	hasEvicted, isClosed bool
 }
 
-func (t *Table) countUsedPages() int { return len(t.small.pages) + len(t.main.pages) }
+// sampleAccess selects one in n accesses to a record of n times the mean size, so that the table retains
+// the records with the most hits per byte (journal/size-aware-eviction.md).
+func (t *Table) sampleAccess(recordBytes int) bool {
+	meanBytes := int(t.meanRecordBytes.Load())
+	return recordBytes <= meanBytes || rand.IntN(min(recordBytes, maxRelativeSize*meanBytes)) < meanBytes
+}
+
+// selectQueue returns the queue of a key that is not in the main queue.
+func (t *Table) selectQueue(hash uint64, recordBytes int) *pageQueue {
+	if !t.sampleAccess(recordBytes) {
+		return &t.transient
+	}
+	if ghost, fingerprint := t.index.Load().getGhost(hash); t.hasEvicted && *ghost == fingerprint {
+		*ghost = 0
+		return &t.main
+	}
+	return &t.small
+}
+
+// selectVictimQueue returns a queue that is not empty.
+func (t *Table) selectVictimQueue() *pageQueue {
+	switch usedCount := t.countUsedPages(); {
+	case len(t.transient.pages) > max(1, usedCount/transientQueueDivisor) || len(t.transient.pages) == usedCount:
+		return &t.transient
+	case len(t.small.pages) > max(1, usedCount/smallQueueDivisor) || len(t.main.pages) == 0:
+		return &t.small
+	default:
+		return &t.main
+	}
+}
+
+func (t *Table) countUsedPages() int {
+	return len(t.transient.pages) + len(t.small.pages) + len(t.main.pages)
+}
 
 func (t *Table) countAllowedPages() int {
 	return (t.maxBytes - len(t.index.Load().memory.bytes)) / t.pageBytes
@@ -82,7 +124,7 @@ func (t *Table) allocatePage() (start int) {
 	}
 	t.updateResidentBytes()
 	meanBytes := t.countUsedPages() * t.pageBytes / max(1, int(t.entryCount.Load()))
-	t.prefetchStride.Store(int32(min(cacheLineBytes, (cmp.Or(meanBytes, t.pageBytes)-1)/3)))
+	t.meanRecordBytes.Store(int64(cmp.Or(meanBytes, t.pageBytes)))
 	return start
 }
 
@@ -103,10 +145,7 @@ func (t *Table) updateResidentBytes() {
 // evictPage frees the oldest page of one queue. Its records that were read move to the main queue,
 // which takes at most one new page.
 func (t *Table) evictPage() {
-	queue := &t.main
-	if len(t.small.pages) > max(1, t.countUsedPages()/smallQueueDivisor) || len(t.main.pages) == 0 {
-		queue = &t.small
-	}
+	queue := t.selectVictimQueue()
 	victim := queue.pages[0]
 	queue.pages, t.hasEvicted = queue.pages[1:], true
 	var hashes [PrefetchCount]uint64

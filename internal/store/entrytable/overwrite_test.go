@@ -16,7 +16,7 @@ import (
 func requireOneRecordPerKey(t *testing.T, table *Table) {
 	t.Helper()
 	current, recordCount, slotCount := table.index.Load(), 0, 0
-	for _, used := range slices.Concat(table.small.pages, table.main.pages) {
+	for _, used := range slices.Concat(table.transient.pages, table.small.pages, table.main.pages) {
 		for offset := used.start; offset < used.end; offset += table.getHeader(offset).layout.getRecordBytes() {
 			if table.getHeader(offset).layout&flagRemoved != 0 {
 				continue

@@ -42,7 +42,7 @@ func (t *Table) GetAt(cursor uint64, key []byte, entry *Entry, copyValue func([]
 		if sequence.Load() != before {
 			continue
 		}
-		if slot&frequencyMask != frequencyMask {
+		if slot&frequencyMask != frequencyMask && t.sampleAccess(t.getHeader(getOffset(slot)).layout.getRecordBytes()) {
 			current.slots[position].CompareAndSwap(slot, slot+frequencyUnit)
 		}
 		runtime.KeepAlive(current)
@@ -84,7 +84,8 @@ func (t *Table) Locate(hashes []uint64) {
 		hashes[i], offsets[i] = tag, current.getHome(tag)*slotBytes
 	}
 	prefetchLines(unsafe.Pointer(&slots[0]), offsets)
-	stride := int(t.prefetchStride.Load())
+	// The four addresses of prefetchRecord span a record of the mean size.
+	stride := min(cacheLineBytes, int(t.meanRecordBytes.Load()-1)/3)
 	for i, tag := range hashes {
 		position := offsets[i] / slotBytes
 		slot := slots[position].Load()

@@ -39,8 +39,8 @@ type Table struct {
 	multiplier uint64
 	index      atomic.Pointer[index]
 	sequences  *[stripeCount]atomic.Uint32
-	// prefetchStride makes the four addresses of prefetchRecord span a record of the mean size.
-	prefetchStride atomic.Int32
+	// meanRecordBytes is positive, and changes only when a page is allocated.
+	meanRecordBytes atomic.Int64
 
 	// The fields below change with every write, so they do not share a cache line with those above.
 	_        [2 * cacheLineBytes]byte
@@ -68,6 +68,7 @@ func New(maxBytes int64) (*Table, error) {
 	}
 	t.records = t.memory.bytes
 	t.main.flags = flagMainQueue
+	t.meanRecordBytes.Store(int64(t.pageBytes))
 	return t, nil
 }
 
@@ -114,7 +115,8 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 		return false
 	}
 	tag, recordBytes := t.computeTag(hash), computeRecordBytes(key, entry)
-	queue, frequency := &t.small, uint64(0)
+	var isInMainQueue bool
+	var frequency uint64
 	var previous Entry
 	if position, slot := t.findEntry(t.index.Load(), tag, key, &previous); slot != 0 {
 		h := t.getHeader(getOffset(slot))
@@ -124,13 +126,12 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 			t.endWrite(tag)
 			return true
 		}
-		frequency = slot & frequencyMask
-		if h.layout&flagMainQueue != 0 {
-			queue = &t.main
-		}
+		frequency, isInMainQueue = slot&frequencyMask, h.layout&flagMainQueue != 0
 		t.removeEntry(position, slot)
-	} else if ghost, fingerprint := t.index.Load().getGhost(hash); t.hasEvicted && *ghost == fingerprint {
-		queue, *ghost = &t.main, 0
+	}
+	queue := &t.main
+	if !isInMainQueue {
+		queue = t.selectQueue(hash, recordBytes)
 	}
 	if recordBytes > t.pageBytes || len(key) > math.MaxUint16 || !t.reserveSlot() || !t.reserveBytes(queue, recordBytes) {
 		return false

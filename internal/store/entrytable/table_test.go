@@ -117,6 +117,38 @@ func TestScanKeepsFrequentKeys(t *testing.T) {
 	}
 }
 
+func TestLargeRecordsDoNotDisplaceEquallyPopularSmallOnes(t *testing.T) {
+	const keyCount, readCount = 20_000, 200_000
+	table, random, smallMissCount := newTable(t, 4<<20), rand.New(rand.NewPCG(1, 1)), 0
+	values := [][]byte{make([]byte, 50), make([]byte, 4000)}
+	for step := range readCount {
+		number := random.IntN(keyCount)
+		if _, isFound := getEntry(table, number); !isFound {
+			putEntry(table, number, Entry{Value: values[number%2]})
+			if number%2 == 0 && step >= readCount/2 {
+				smallMissCount++
+			}
+		}
+	}
+	// The small records need a quarter of the memory. A policy that ignores sizes misses 90% of their reads.
+	require.Less(t, float64(smallMissCount)/(readCount/4), 0.25)
+}
+
+func TestFrequentLargeRecordStaysAmongSmallOnes(t *testing.T) {
+	table, missCount := newTable(t, 4<<20), 0
+	for number := 1; number < 100_000; number++ {
+		putEntry(table, number, Entry{Value: make([]byte, 100)})
+		if _, isFound := getEntry(table, 0); !isFound && number > 50_000 {
+			missCount++
+			putEntry(table, 0, Entry{Value: make([]byte, 20_000)})
+		}
+		if number%100 == 0 {
+			putEntry(table, -number, Entry{Value: make([]byte, 1000)})
+		}
+	}
+	require.Less(t, missCount, 5)
+}
+
 func TestGetDoesNotAllocate(t *testing.T) {
 	table, key := newTable(t, MinBytes), formatKey(1)
 	putEntry(table, 1, Entry{Value: []byte("value")})
