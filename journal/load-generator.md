@@ -32,3 +32,25 @@ back to back on a shared machine:
 | context per worker | 965,000 | 97% | 28,700 |
 
 A 15 s run with a recorded history reached 836,000 keys/s and 84% fresh, so that load is still past a limit, which [scenarios.md](scenarios.md) locates.
+
+## The generator's own queue
+While commits hung, a checkout waited up to 3 s for a write worker, and its read was charged with that wait: "refusals" of 3 s that the cluster had made at once.
+Reads queued too, beyond 500 ms in flight or one new worker for four arrivals, but by at most 8,192 arrivals. At a fleet's 31,000 a second for each stream that is
+about 260 ms, so on paper it does not explain a p99 of 2.4 s, which is the client's read timeout.
+
+Now the limit is 3 s of arrivals, above that timeout, and an arrival beyond it is dropped and never waits. 35,000 reads/s with every cache paused for 500 ms, read p99 of 6 s:
+
+| new workers | generator on two cores | on one, which that load nearly saturates |
+| --- | --- | --- |
+| Before: one for four arrivals, 500 ms in flight | 508 ms | 0.66, 0.91, 0.83 and 1.09 s |
+| Always | 541 ms | 8.6 and 9.2 s; 52% and 6% fresh |
+| Whenever the dispatcher is under 5 ms late | 655 ms, on a busier machine | 10.7 and 0.76 s. A timer puts the dispatcher first in a run queue, so it is on time in a collapse. |
+| **The same, and under 256 goroutines are runnable** | 518 ms | 3.7, 1.15 and 2.1 s; 84% to 100% fresh |
+
+A saturated generator is thus worse than before, since it sends what it used to hold back. Its lateness is now a series, so such a run can be recognized: the p99 was
+1.7 s in the two bad runs of the last row, and 35 ms on two cores.
+
+## Sessions that wrote
+In a lag of every stream, a session that has written a path needs an escalation to read it. Scenarios moved those reads to another series for a set time after the write,
+which hid them from the path's total and needed the lag as a parameter. Each path now tallies its reads by the second of the session's last write, so any phase can subtract
+the sessions that wrote since its start. With gateways 8 s behind, stock was 96.8% fresh in all, and 100% without them.

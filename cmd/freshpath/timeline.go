@@ -50,6 +50,7 @@ func (c *timelineCommand) Run() error {
 			return fmt.Errorf("%s: %w", c.File, err)
 		}
 	}
+	printRecoveries(intervals)
 	if c.SVG == "" {
 		return nil
 	}
@@ -63,22 +64,37 @@ func (c *timelineCommand) Run() error {
 	return os.WriteFile(c.SVG, figure.RenderSVG(), 0o666)
 }
 
+// printRecoveries describes the seconds after each outage of the source.
+func printRecoveries(intervals []*workload.Interval) {
+	var sum workload.IntervalSum
+	for _, interval := range intervals {
+		sum.Add(interval)
+	}
+	end := intervals[len(intervals)-1].End
+	whole := sum.Summarize(end, end)
+	for _, interval := range intervals {
+		if interval.FirstWatermarkAt > 0 {
+			fmt.Print(whole.FormatRecovery(interval.FirstWatermarkAt))
+		}
+	}
+}
+
 // printSummary combines the intervals whose middle is in p.
 func (p *phase) printSummary(intervals []*workload.Interval) error {
 	var sum workload.IntervalSum
-	var duration time.Duration
+	var end, duration time.Duration
 	for _, interval := range intervals {
-		if reads := &interval.Reads; reads.Histogram == nil && reads.CountRequests() > reads.DroppedCount {
+		if reads := &interval.Reads; reads.Histogram == nil && reads.RefusalHistogram == nil && reads.CountRequests() > reads.DroppedCount {
 			return errors.New("it has no latency histograms; 'load --timeline' records them")
 		}
 		if middle := interval.FindMiddle(); p.start <= middle && middle < p.end {
 			sum.Add(interval)
-			duration += interval.Duration
+			end, duration = interval.End, duration+interval.Duration
 		}
 	}
 	if duration == 0 {
 		return fmt.Errorf("it has no interval from %v to %v", p.start, p.end)
 	}
-	fmt.Printf("%s, %v to %v\n%s\n", p.name, p.start, p.end.Round(time.Millisecond), sum.Summarize(p.end, duration).FormatTable())
+	fmt.Printf("%s, %v to %v\n%s\n", p.name, p.start, p.end.Round(time.Millisecond), sum.Summarize(end, duration).FormatTable())
 	return nil
 }

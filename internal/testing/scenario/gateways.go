@@ -17,12 +17,11 @@ func runGatewayLag(r *run) {
 		{Kind: localcluster.ActionLag, Nodes: roleGateway, Duration: lag},
 		{Kind: localcluster.ActionDelay, Nodes: roleSource, To: roleGateway, Duration: lag},
 	} {
-		r.driver.SetOwnReadWindow(lag + time.Second)
 		label, lagging := describeAction(action), r.measure(func() {
 			r.inject(action)
 			r.sleep(lag + lagHoldDuration)
 		})
-		r.expectFresh(label, lagging.Interval, pathStock, pathRecommendations)
+		r.expectLoosePathsFresh(label, lagging.Interval)
 		r.expectQuickRefusals(label, lagging)
 		r.reportSourceLoad(label, lagging)
 		r.expectFresh(label+", catch-up", r.measureRecovery())

@@ -100,11 +100,10 @@ func runLagWithoutBypass(r *run) {
 	r.measureCalm()
 	var previousLag time.Duration
 	for _, lag := range r.listLags() {
-		r.driver.SetOwnReadWindow(lag + time.Second)
 		label, lagging := fmt.Sprintf("lag %.0fs", lag.Seconds()), r.measureLag(lag, previousLag)
 		previousLag = lag
 		if lag <= shortLag {
-			r.expectFresh(label, lagging.Interval, pathStock, pathRecommendations)
+			r.expectLoosePathsFresh(label, lagging.Interval)
 		} else {
 			r.expectFresh(label, lagging.Interval)
 		}
@@ -112,6 +111,17 @@ func runLagWithoutBypass(r *run) {
 		r.reportSourceLoad(label, lagging)
 	}
 	r.expectFresh("catch-up", r.measureRecovery())
+}
+
+// expectLoosePathsFresh is for an interval from whose start every stream lags. It reports all reads of each path too.
+func (r *run) expectLoosePathsFresh(label string, interval *workload.Interval) {
+	r.expectFresh(label, interval)
+	for _, path := range []string{pathStock, pathRecommendations} {
+		series := interval.FindSeries(path)
+		counts := interval.CountWithoutWriters(series)
+		r.expectAtLeast(fmt.Sprintf("%s: %s fresh without its writers (%d of %d reads)", label, path, counts.Total, series.CountRequests()),
+			counts.ComputeServedShare(), minFreshShare, formatShare)
+	}
 }
 
 // runLagWithDelayedLinks ends the delay at once, so that the held escalations arrive together.

@@ -47,7 +47,6 @@ type run struct {
 	startedAt atomic.Pointer[time.Time]
 	figures   []figure
 	totals    totals
-	stalls    stallDetector
 	// cacheAside is nil unless Valkey serves the reads.
 	cacheAside  *cacheaside.Store
 	exits       exitLog

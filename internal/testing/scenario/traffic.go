@@ -24,6 +24,12 @@ type totals struct {
 	peakEscalationCount uint64
 }
 
+// countReads includes the reads that follow an own write.
+func (t *totals) countReads() workload.Counts {
+	reads, ownReads := &t.summary.Reads, t.summary.FindSeries(workload.SeriesOwnRead)
+	return workload.Counts{Total: reads.CountRequests() + ownReads.CountRequests(), Served: reads.FreshCount + ownReads.FreshCount}
+}
+
 func (r *run) runTraffic() (err error) {
 	created, err := os.Create(r.getPath(historyFileName))
 	if err != nil {
@@ -94,9 +100,6 @@ func (r *run) runScript() {
 		r.cacheAside.SetEnabled(true)
 		defer r.cacheAside.SetEnabled(false)
 	}
-	ctx, cancel := context.WithCancel(r.ctx)
-	defer cancel()
-	go r.stalls.run(ctx)
 	r.startedAt.Store(new(time.Now()))
 	r.totals.summary = r.driver.RunDuring(r.ctx, func(context.Context) { r.scenario.script(r) })
 	r.profiles.Wait()
@@ -105,6 +108,7 @@ func (r *run) runScript() {
 		// The targets assume labels and the caches' metrics, and Valkey has neither.
 		r.figures = nil
 	}
+	r.reportValue("run: fresh requests", r.totals.countReads().ComputeServedShare(), formatShare)
 }
 
 // expectCapInEveryWindow adds up the members' own peaks, which bounds every one-second window of the cluster.
@@ -124,9 +128,6 @@ func (r *run) observeSecond(interval *workload.Interval) {
 	line := fmt.Sprintf("%s  source %.1f cores", interval.FormatLine(), load.sourceCoreCount)
 	if load.bypassBytes > 0 {
 		line += fmt.Sprintf("  bypass %s/s", formatBytes(load.bypassBytes))
-	}
-	if stall := r.stalls.takeLongest(); stall >= minPrintedStall {
-		line += "  generator stalled " + workload.FormatDuration(stall)
 	}
 	r.printLine("%s", line)
 	t := &r.totals
@@ -162,12 +163,11 @@ func (r *run) checkHistory() error {
 }
 
 func (r *run) reportTotals(report *history.Report) {
-	reads, ownReads := &r.totals.summary.Reads, r.totals.summary.FindSeries(workload.SeriesOwnRead)
-	readCount := float64(reads.CountRequests() + ownReads.CountRequests())
-	r.reportValue("run: read requests", readCount, formatCount)
+	reads := r.totals.countReads()
+	r.reportValue("run: read requests", float64(reads.Total), formatCount)
 	r.reportValue("run: silently stale", float64(report.OverwrittenReadCount), formatCount)
-	r.reportValue("run: fresh and not stale", float64(reads.FreshCount+ownReads.FreshCount-report.OverwrittenReadCount)/readCount, formatShare)
-	r.reportValue("run: degraded or refused", 1-float64(reads.FreshCount+ownReads.FreshCount)/readCount, formatShare)
+	r.reportValue("run: fresh and not stale", float64(reads.Served-report.OverwrittenReadCount)/float64(reads.Total), formatShare)
+	r.reportValue("run: degraded or refused", 1-reads.ComputeServedShare(), formatShare)
 	r.reportValue("run: peak source cores", r.totals.peakLoad.sourceCoreCount, formatNumber)
 	r.reportValue("run: peak escalations/s", float64(r.totals.peakEscalationCount), formatCount)
 	r.reportValue("run: peak keys/s fetched by the caches", r.totals.peakLoad.fetchedKeyCount, formatCount)

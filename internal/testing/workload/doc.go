@@ -8,7 +8,7 @@
 //
 //   - The requests have the shares, sizes and skew of the mix (TestMixMatchesSpecification).
 //   - Arrivals do not depend on the Store's latency, and latency counts from the scheduled time
-//     (TestSlowStoreDoesNotSlowArrivals).
+//     (TestSlowStoreDoesNotSlowArrivals). Commits that hang delay no read (TestHangingCommitsDelayNoRead).
 //   - A run against a correct Store passes the checker, also on the data of an earlier run
 //     (TestRunIsAccepted, TestRunOnExistingDataIsAccepted); one against a stale Store fails it
 //     (TestStaleStoreIsRejected).

@@ -48,9 +48,11 @@ type Options struct {
 	// EscalationCounters are by source node. They are read every SamplePeriod during Run.
 	EscalationCounters map[string]Counter
 	SamplePeriod       time.Duration
+	// FetchWatermarkAge, if set, is polled for each node of EscalationCounters, to find Interval.FirstWatermarkAt.
+	FetchWatermarkAge func(ctx context.Context, node string) (age time.Duration, isKnown bool)
 	// Share is this generator's part of a run by several. The catalog and all rates are then those of the whole run.
 	Share Share
-	// KeepsHistograms fills Series.Histogram, which IntervalSum needs.
+	// KeepsHistograms fills the histograms of each Series, which IntervalSum needs.
 	KeepsHistograms bool
 	// OnInterval is called once a second during Run, from one goroutine.
 	OnInterval func(*Interval)
@@ -69,7 +71,6 @@ type Driver struct {
 	runCount uint64
 	// arrivalsEndAt is the time at which the current Run stops offering load.
 	arrivalsEndAt atomic.Int64
-	ownReadWindow atomic.Int64
 	// isConfigured and pathIndexes are by table.
 	isConfigured [tableCount]bool
 	pathIndexes  [tableCount]int
@@ -164,10 +165,6 @@ func (d *Driver) SetRates(rates Rates) error {
 	return err
 }
 
-// SetOwnReadWindow makes a read count in SeriesOwnRead if its session has updated its table within window.
-// It is safe during Run.
-func (d *Driver) SetOwnReadWindow(window time.Duration) { d.ownReadWindow.Store(int64(window)) }
-
 // Run offers load for duration, waits for the requests in flight, and returns the totals. The end of
 // ctx cancels them instead. Run can be called again, but not concurrently.
 func (d *Driver) Run(ctx context.Context, duration time.Duration) *Interval {
@@ -191,6 +188,9 @@ func (d *Driver) run(ctx context.Context, maxDuration time.Duration, script func
 	d.collector.mutex.Unlock()
 	for node, counter := range d.options.EscalationCounters {
 		observers.Go(func() { d.sampleCounter(observerCtx, node, counter) })
+		if d.options.FetchWatermarkAge != nil {
+			observers.Go(func() { d.watchWatermarks(observerCtx, node) })
+		}
 	}
 	observers.Go(func() { second = d.reportIntervals(observerCtx, second) })
 	observers.Go(func() { d.applySteps(observerCtx, start) })

@@ -183,26 +183,50 @@ func TestSlowStoreDoesNotSlowArrivals(t *testing.T) {
 			store := newMemoryStore()
 			store.readLatency = readLatency
 			options := newTestOptions(t, store)
-			options.Rates = Rates{Reads: 1000}
-			driver := newDriver(t, options)
-			// One worker, and the usual queue factor, make a small load exceed the limits.
-			s := driver.listStreams()[2]
-			s.baseWorkerCount = 1
-			window := driver.OpenWindow()
-			driver.arrivalsEndAt.Store(int64(4 * time.Second))
-			driver.scheduleStream(t.Context(), s, rand.New(rand.NewPCG(1, 1)), 0)
-			window.Close()
-			reads = window.Summarize().Reads
+			options.Rates = Rates{Reads: 6000}
+			reads = newDriver(t, options).Run(t.Context(), 4*time.Second).Reads
 		})
 		return reads
 	}
-	fast, slow := run(time.Millisecond), run(time.Second)
+	const readTimeout = 2500 * time.Millisecond
+	fast, slow, hanging := run(time.Millisecond), run(readTimeout), run(10*time.Second)
 	require.Equal(t, fast.CountRequests(), slow.CountRequests())
-	require.Zero(t, fast.RefusedCount)
+	require.Equal(t, fast.CountRequests(), hanging.CountRequests())
+	require.Zero(t, fast.RefusedCount+slow.RefusedCount)
 	require.Equal(t, time.Millisecond, fast.MaxLatency)
-	require.Positive(t, slow.DroppedCount)
-	require.Equal(t, slow.DroppedCount, slow.RefusedCount)
-	require.Greater(t, slow.MaxLatency, 1500*time.Millisecond, "time in the queue counts")
+	require.Equal(t, readTimeout, slow.MaxLatency)
+	require.Equal(t, 10*time.Second, hanging.MaxLatency)
+	require.Positive(t, hanging.DroppedCount)
+	require.Equal(t, hanging.DroppedCount, hanging.RefusedCount)
+}
+
+func TestLateStartCountsAsLatencyAndLateness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		driver := newDriver(t, newTestOptions(t, newMemoryStore()))
+		window := driver.OpenWindow()
+		driver.arrivalsEndAt.Store(int64(2 * time.Second))
+		time.Sleep(time.Second)
+		driver.scheduleStream(t.Context(), driver.listStreams()[2], rand.New(rand.NewPCG(1, 1)), 0)
+		window.Close()
+		summary := window.Summarize()
+		require.Greater(t, summary.Reads.MaxLatency, 900*time.Millisecond)
+		require.Equal(t, summary.Reads.MaxLatency, summary.FindSeries(SeriesLateness).MaxLatency)
+		require.Contains(t, summary.FormatLine(), "generator late by")
+	})
+}
+
+func TestHangingCommitsDelayNoRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newMemoryStore()
+		store.commitLatency = 10 * time.Second
+		options := newTestOptions(t, store)
+		options.Rates = Rates{Writes: 1500}
+		summary := newDriver(t, options).Run(t.Context(), 12*time.Second)
+		require.Positive(t, summary.Writes.DroppedCount)
+		require.Positive(t, summary.Reads.FreshCount)
+		require.Zero(t, summary.Reads.MaxLatency)
+		require.Zero(t, summary.FindSeries(SeriesLateness).MaxLatency)
+	})
 }
 
 func TestStepChangesRateInTimeline(t *testing.T) {

@@ -22,8 +22,8 @@ type memoryStore struct {
 	rows  map[string]memoryRow
 	index uint64
 	// frozen, if set, answers the reads in place of the current state.
-	frozen      *memoryStore
-	readLatency time.Duration
+	frozen                     *memoryStore
+	readLatency, commitLatency time.Duration
 	// losesReplies makes every tenth commit report an unknown outcome.
 	losesReplies bool
 	onRead       func([]history.Answer)
@@ -31,7 +31,9 @@ type memoryStore struct {
 	moveCount    int
 }
 
-func newMemoryStore() *memoryStore { return &memoryStore{rows: map[string]memoryRow{}} }
+func newMemoryStore() *memoryStore {
+	return &memoryStore{rows: map[string]memoryRow{}, commitLatency: 5 * time.Millisecond}
+}
 
 func (s *memoryStore) CountRegions() int      { return 3 }
 func (s *memoryStore) NewSession(int) Session { return s }
@@ -77,7 +79,7 @@ func (s *memoryStore) Read(_ context.Context, answers []history.Answer) (time.Ti
 }
 
 func (s *memoryStore) Commit(_ context.Context, write *history.Write) error {
-	time.Sleep(5 * time.Millisecond)
+	time.Sleep(s.commitLatency)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.onCommit != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
-	"time"
 
 	"github.com/betterfield/freshpath/internal/testing/history"
 )
@@ -120,13 +119,7 @@ func (w *worker) planAggregateRead() int {
 }
 
 func (w *worker) executeRead(ctx context.Context) {
-	w.runAsShopper(func(u user) {
-		seriesIndex := w.seriesIndex
-		if window := time.Duration(w.ownReadWindow.Load()); window > 0 && u.commitTimes[w.rows[0].table] > max(0, w.scheduledAt-window) {
-			seriesIndex = w.collector.findSeries(SeriesOwnRead)
-		}
-		w.measureRead(ctx, u, seriesIndex)
-	})
+	w.runAsShopper(func(u user) { w.measureRead(ctx, u, w.seriesIndex) })
 }
 
 func (w *worker) planWrite() int {
@@ -160,14 +153,22 @@ func (w *worker) writeRow(ctx context.Context, u user) bool {
 		w.addNewValue(w.rows[0])
 	}
 	isCommitted := w.measureWrite(ctx, u)
-	if isCommitted && w.rows[0].table == tableOrder {
-		w.announceOrder(w.rows[0])
+	if isCommitted {
+		w.recordCommit(u, w.rows[0])
 	}
 	return isCommitted
 }
 
-func (w *worker) announceOrder(order row) {
-	w.recentOrders[w.orderChangeCount.Add(1)%recentOrderCount].Store(int64(w.options.Catalog.findOrdinal(order)) + 1)
+// recordCommit marks u as a writer of the path, and has a written order polled.
+func (w *worker) recordCommit(u user, written row) {
+	for t := range tableCount {
+		if w.pathIndexes[t] == w.pathIndexes[written.table] {
+			u.commitTimes[t] = w.write.End
+		}
+	}
+	if written.table == tableOrder {
+		w.recentOrders[w.orderChangeCount.Add(1)%recentOrderCount].Store(int64(w.options.Catalog.findOrdinal(written)) + 1)
+	}
 }
 
 // writeAndRead reads the written row, or its card, as soon as the commit is acknowledged.
@@ -176,7 +177,6 @@ func (w *worker) writeAndRead(ctx context.Context, u user) {
 		return
 	}
 	first := &w.rows[0]
-	u.commitTimes[first.table] = w.write.End
 	if first.table == tablePrice && w.isConfigured[tableCard] && w.random.IntN(2) == 0 {
 		first.table = tableCard
 	}
@@ -188,7 +188,7 @@ func (w *worker) writeAndRead(ctx context.Context, u user) {
 // checkOut reads a cart and places an order on the condition that its prices are still current.
 func (w *worker) checkOut(ctx context.Context, u user) {
 	if !w.measureRead(ctx, u, w.pathIndexes[w.rows[0].table]) {
-		w.recordResult(w.seriesIndex, &result{status: history.StatusRefused, latency: w.read.End - w.scheduledAt})
+		w.recordResult(w.seriesIndex, &result{status: history.StatusRefused, latency: w.read.End - w.scheduledAt, endedAt: w.read.End})
 		return
 	}
 	w.scheduledAt = w.read.End
@@ -208,7 +208,7 @@ func (w *worker) checkOut(ctx context.Context, u user) {
 	w.buffer = w.appendOrder(w.buffer, w.rows[0].item, orderStatuses[0])
 	w.addMutation(order, w.buffer)
 	if w.measureWrite(ctx, u) {
-		w.announceOrder(order)
+		w.recordCommit(u, order)
 	}
 }
 

@@ -12,24 +12,29 @@ const (
 	// Each region has its own streams, so that one whose requests hang does not delay the others.
 	// readStreamCount splits a region's reads, because one goroutine cannot dispatch a peak.
 	readStreamCount = 2
-	// A stream has at most baseWorkerCount requests in flight, or inFlightDuration of its arrivals if
-	// that is more. Without this bound a stall of the generator feeds itself (journal/load-generator.md).
-	baseWorkerCount     = 2048
-	feedBaseWorkerCount = 64
-	inFlightDuration    = 500 * time.Millisecond
-	// queueFactor times the base count of arrivals wait for a worker, which counts as latency. Further
-	// ones, and those that have waited for maxQueueDuration, are dropped and count as refused.
-	queueFactor      = 4
-	maxQueueDuration = 3 * time.Second
 	// maxArrivalGap bounds the time until a stream notices a change of its rate.
 	maxArrivalGap = 50 * time.Millisecond
 )
 
+// flightLimit bounds the memory of a stream. It has at most duration of its arrivals in flight, or minCount if that
+// is more. Then backlogCount arrivals wait, and further ones are dropped at once and count as refused.
+type flightLimit struct {
+	duration               time.Duration
+	minCount, backlogCount int
+}
+
+var (
+	// requestLimit exceeds the client's read timeout, so only commits that hang reach it. No request waits for another.
+	requestLimit = flightLimit{duration: 3 * time.Second, minCount: 2048}
+	// feedLimit is that of a producer that accepts back-pressure.
+	feedLimit = flightLimit{duration: 500 * time.Millisecond, minCount: 64, backlogCount: 256}
+)
+
 // stream is a Poisson process of one kind of request.
 type stream struct {
-	regionIndex     int
-	computeRate     func(*Rates) float64
-	baseWorkerCount int
+	regionIndex int
+	computeRate func(*Rates) float64
+	flightLimit
 	// plan draws a request and returns its series. It is all that a dropped arrival executes.
 	plan    func(*worker) (seriesIndex int)
 	execute func(*worker, context.Context)
@@ -38,23 +43,23 @@ type stream struct {
 func (d *Driver) listStreams() (streams []stream) {
 	regionCount := d.options.Store.CountRegions()
 	for regionIndex := range regionCount {
-		addStream := func(computeTotalRate func(*Rates) float64, workerCount int, plan func(*worker) int, execute func(*worker, context.Context)) {
+		addStream := func(computeTotalRate func(*Rates) float64, limit flightLimit, plan func(*worker) int, execute func(*worker, context.Context)) {
 			computeRate := func(r *Rates) float64 { return computeTotalRate(r) / float64(regionCount) }
-			streams = append(streams, stream{regionIndex, computeRate, workerCount, plan, execute})
+			streams = append(streams, stream{regionIndex, computeRate, limit, plan, execute})
 		}
-		addStream(func(r *Rates) float64 { return r.Writes }, baseWorkerCount, (*worker).planWrite, (*worker).executeWrite)
-		addStream(func(r *Rates) float64 { return r.FeedRows / feedRowCount }, feedBaseWorkerCount, (*worker).planFeed, (*worker).executeFeed)
+		addStream(func(r *Rates) float64 { return r.Writes }, requestLimit, (*worker).planWrite, (*worker).executeWrite)
+		addStream(func(r *Rates) float64 { return r.FeedRows / feedRowCount }, feedLimit, (*worker).planFeed, (*worker).executeFeed)
 		for range readStreamCount {
-			addStream(func(r *Rates) float64 { return (r.Reads - r.computeOwnReadRate()) / readStreamCount }, baseWorkerCount, (*worker).planRead, (*worker).executeRead)
+			addStream(func(r *Rates) float64 { return (r.Reads - r.computeOwnReadRate()) / readStreamCount }, requestLimit, (*worker).planRead, (*worker).executeRead)
 		}
 		if len(d.aggregates) > 0 {
-			addStream(func(r *Rates) float64 { return r.Reads * aggregateShare }, baseWorkerCount, (*worker).planAggregateRead, (*worker).executeRead)
+			addStream(func(r *Rates) float64 { return r.Reads * aggregateShare }, requestLimit, (*worker).planAggregateRead, (*worker).executeRead)
 		}
 	}
 	// The first region's client has the hot batch.
 	return append(streams,
-		stream{0, func(r *Rates) float64 { return r.HotBatchReads }, baseWorkerCount, (*worker).planHotRead, (*worker).executeRead},
-		stream{0, func(r *Rates) float64 { return r.HotKeyWrites * HotBatchKeyCount / hotWriteKeyCount }, baseWorkerCount, (*worker).planHotWrite, (*worker).executeHotWrite})
+		stream{0, func(r *Rates) float64 { return r.HotBatchReads }, requestLimit, (*worker).planHotRead, (*worker).executeRead},
+		stream{0, func(r *Rates) float64 { return r.HotKeyWrites * HotBatchKeyCount / hotWriteKeyCount }, requestLimit, (*worker).planHotWrite, (*worker).executeHotWrite})
 }
 
 // arrival determines one request.

@@ -22,6 +22,9 @@ const (
 	SeriesOtherRefusal = "refusal:other"
 	// SeriesSecondRound repeats the answered reads that needed a second round to reach one as-of.
 	SeriesSecondRound = "read:second_round"
+	// SeriesLateness repeats every sent request but those of a feed. Its latency is the time from the scheduled to
+	// the actual start, which is the generator's own share of the other latencies.
+	SeriesLateness = "generator:lateness"
 	// SeriesWrite has the updates and deletes of one row.
 	SeriesWrite = "write:row"
 	// SeriesCheckout has the conditional commits, timed from the read of the cart.
@@ -31,7 +34,7 @@ const (
 	RegionSeriesPrefix = "region:"
 )
 
-var extraSeriesNames = []string{SeriesOwnRead, SeriesNoToken, SeriesOtherRefusal, SeriesSecondRound, SeriesWrite, SeriesCheckout, SeriesFeed}
+var extraSeriesNames = []string{SeriesOwnRead, SeriesNoToken, SeriesOtherRefusal, SeriesSecondRound, SeriesLateness, SeriesWrite, SeriesCheckout, SeriesFeed}
 
 var errDropped = errors.New("the load generator reached its limit of requests in flight")
 
@@ -54,8 +57,14 @@ type Series struct {
 	P99        time.Duration `json:"p99_ns"`
 	P999       time.Duration `json:"p999_ns"`
 	MaxLatency time.Duration `json:"max_latency_ns"`
-	// These split the latencies by outcome. Only a Window has them.
-	AnsweredP99, RefusalP99, MaxRefusalLatency time.Duration `json:"-"`
+	// These split the latencies by outcome.
+	AnsweredP99       time.Duration `json:"answered_p99_ns"`
+	RefusalP99        time.Duration `json:"refusal_p99_ns"`
+	MaxRefusalLatency time.Duration `json:"max_refusal_latency_ns"`
+	// ByEnd splits the requests by the endResolution in which they ended.
+	ByEnd Tally `json:"by_end,omitempty"`
+	// ByLastWrite has the reads whose session had committed to their path, by the second of that acknowledgement.
+	ByLastWrite Tally `json:"by_last_write,omitempty"`
 	// MaxAge is the largest reported age.
 	MaxAge time.Duration `json:"max_age_ns"`
 	// MaxCommitGap is the longest time between two commits of one region's clients, in SeriesWrite.
@@ -63,14 +72,18 @@ type Series struct {
 	// Refusal is the error of one refused request.
 	Refusal string `json:"refusal,omitempty"`
 	// Histogram has two numbers for each occupied latency bucket: its distance from the previous one in
-	// microseconds, and its count. It is nil without Options.KeepsHistograms.
-	Histogram []int64 `json:"histogram,omitempty"`
+	// microseconds, and its count. It has the answers, and RefusalHistogram the refusals. Both are nil without
+	// Options.KeepsHistograms.
+	Histogram        []int64 `json:"histogram,omitempty"`
+	RefusalHistogram []int64 `json:"refusal_histogram,omitempty"`
 }
 
 // CountRequests returns the number of requests of every outcome.
 func (s *Series) CountRequests() int64 {
 	return s.FreshCount + s.DegradedCount + s.ConflictCount + s.RefusedCount
 }
+
+func (s *Series) isPath() bool { return !strings.Contains(s.Name, ":") }
 
 // isRepetition reports whether the requests of s also count in another series.
 func (s *Series) isRepetition() bool {
@@ -93,6 +106,8 @@ func (s *Series) addCounts(other *Series) {
 	s.MaxAge, s.MaxLatency = max(s.MaxAge, other.MaxAge), max(s.MaxLatency, other.MaxLatency)
 	s.Refusal = cmp.Or(s.Refusal, other.Refusal)
 	s.MaxCommitGap = max(s.MaxCommitGap, other.MaxCommitGap)
+	s.ByEnd.merge(other.ByEnd)
+	s.ByLastWrite.merge(other.ByLastWrite)
 }
 
 // Interval measures one second of a run, all of it, or a Window.
@@ -108,6 +123,8 @@ type Interval struct {
 	Writes Series `json:"writes"`
 	// EscalationCount is the growth of the sampled counters.
 	EscalationCount uint64 `json:"escalations"`
+	// FirstWatermarkAt counts as End does. It is zero unless an outage of the source ended in the interval.
+	FirstWatermarkAt time.Duration `json:"first_watermark_ns,omitempty"`
 }
 
 // FindSeries returns the series of a path, or one of the Series constants, or nil.
@@ -136,12 +153,14 @@ func (i *Interval) isEmpty() bool {
 
 // result is the end of one request.
 type result struct {
-	status          history.Status
-	isConflict      bool
-	keyCount        int
-	latency, maxAge time.Duration
-	commitGap       time.Duration
-	err             error
+	status                history.Status
+	isConflict, isDropped bool
+	keyCount              int
+	latency, maxAge       time.Duration
+	commitGap             time.Duration
+	// endedAt and lastWriteAt are times of the history. Zero keeps the request out of Series.ByEnd or Series.ByLastWrite.
+	endedAt, lastWriteAt time.Duration
+	err                  error
 }
 
 const maxRecordedLatency = 10 * time.Minute
@@ -184,9 +203,26 @@ func (h *histogram) findPercentile(percentile float64, maxLatency time.Duration)
 	return min(maxLatency, time.Duration(h.counts.ValueAtQuantile(percentile))*time.Microsecond)
 }
 
-func (a *accumulator) addResult(r *result) {
+func (a *accumulator) addResult(r *result, runStart time.Duration) {
+	counts := Counts{Total: 1}
+	if r.isConflict || r.status == history.StatusFresh {
+		counts.Served = 1
+	}
+	if r.endedAt > runStart {
+		a.ByEnd.addCounts(int((r.endedAt-runStart)/endResolution), counts)
+	}
+	if r.lastWriteAt > max(runStart, r.endedAt-maxWriteAge) {
+		a.ByLastWrite.addCounts(int((r.lastWriteAt-runStart)/time.Second), counts)
+	}
+	if a.Refusal == "" && r.err != nil {
+		a.Refusal = r.err.Error()
+	}
 	latencies := &a.answered
 	switch {
+	case r.isDropped:
+		a.RefusedCount++
+		a.DroppedCount++
+		return
 	case r.isConflict:
 		a.ConflictCount++
 	case r.status == history.StatusFresh:
@@ -199,17 +235,8 @@ func (a *accumulator) addResult(r *result) {
 		a.RefusedCount++
 		latencies = &a.refused
 	}
-	if a.Refusal == "" && r.err != nil {
-		a.Refusal = r.err.Error()
-	}
 	a.MaxAge, a.MaxLatency, a.MaxCommitGap = max(a.MaxAge, r.maxAge), max(a.MaxLatency, r.latency), max(a.MaxCommitGap, r.commitGap)
 	_ = latencies.getCounts().RecordValue(min(r.latency, maxRecordedLatency).Microseconds()) // The value is in range.
-}
-
-func (a *accumulator) addDrop() {
-	a.RefusedCount++
-	a.DroppedCount++
-	a.Refusal = cmp.Or(a.Refusal, errDropped.Error())
 }
 
 func (a *accumulator) merge(other *accumulator) {
@@ -242,7 +269,7 @@ func (a *accumulator) buildSeries(name string, isWrite, keepsHistogram bool) Ser
 	series.AnsweredP99 = a.answered.findPercentile(99, a.MaxLatency)
 	series.RefusalP99, series.MaxRefusalLatency = a.refused.findPercentile(99, a.MaxLatency), a.refused.findPercentile(100, a.MaxLatency)
 	if keepsHistogram {
-		series.Histogram = all.encodeBuckets()
+		series.Histogram, series.RefusalHistogram = a.answered.encodeBuckets(), a.refused.encodeBuckets()
 	}
 	return series
 }

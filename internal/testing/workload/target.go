@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
@@ -32,6 +33,15 @@ func NewLocalTarget(manifest localcluster.Manifest) Target {
 		target.SourceAddresses = append(target.SourceAddresses, source.HTTPAddress)
 	}
 	return target
+}
+
+// FetchWatermarkAge is an Options.FetchWatermarkAge for the HTTP addresses of a Target.
+func FetchWatermarkAge(ctx context.Context, address string) (age time.Duration, isKnown bool) {
+	status, err := node.FetchStatus(ctx, address)
+	if err != nil || status.AgeMilliseconds == nil {
+		return 0, false
+	}
+	return time.Duration(*status.AgeMilliseconds) * time.Millisecond, true
 }
 
 // Connect sets the Store and EscalationCounters of options. A commitTimeout of zero is the longest.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/testing/history"
 )
 
 // shardsPerRegion spreads the locking of one region's workers.
@@ -20,9 +21,11 @@ type collector struct {
 	regions         []regionShards
 
 	// mutex is taken before a shard's.
-	mutex    sync.Mutex
-	runStart time.Duration
-	windows  []*Window
+	mutex sync.Mutex
+	// runStart changes only while no worker runs.
+	runStart        time.Duration
+	lastWatermarkAt time.Duration
+	windows         []*Window
 }
 
 type regionShards struct {
@@ -53,16 +56,17 @@ func (c *collector) findSeries(name string) int {
 	return c.pathCount + slices.Index(extraSeriesNames, name)
 }
 
-// recordResult counts r in the worker's region. A nil r is a dropped arrival.
+// recordResult counts r in the worker's region.
 func (w *worker) recordResult(seriesIndex int, r *result) {
 	shard := &w.collector.regions[w.regionIndex].shards[w.index%shardsPerRegion]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if r == nil {
-		shard.accumulators[seriesIndex].addDrop()
-	} else {
-		shard.accumulators[seriesIndex].addResult(r)
-	}
+	shard.accumulators[seriesIndex].addResult(r, w.collector.runStart)
+}
+
+// recordDrop counts an arrival that is never sent.
+func (w *worker) recordDrop(seriesIndex int) {
+	w.recordResult(seriesIndex, &result{status: history.StatusRefused, isDropped: true, endedAt: w.recorder.Now(), err: errDropped})
 }
 
 // measureCommitGap returns the time from the region's previous commit until now.
@@ -101,11 +105,12 @@ func (c *collector) drainShards() {
 
 // Window measures the requests that end between its opening and its closing. Windows may overlap.
 type Window struct {
-	driver          *Driver
-	start, end      time.Duration
-	runStart        time.Duration
-	regions         [][]accumulator
-	escalationCount uint64
+	driver           *Driver
+	start, end       time.Duration
+	runStart         time.Duration
+	regions          [][]accumulator
+	escalationCount  uint64
+	firstWatermarkAt time.Duration
 }
 
 // OpenWindow starts a measurement. It is safe during Run.
@@ -138,7 +143,7 @@ func (d *Driver) replaceWindow(previous *Window, opensNext bool) (next *Window) 
 // Summarize returns the figures of a closed window, for the clients of regionIndexes or else for all.
 func (w *Window) Summarize(regionIndexes ...int) *Interval {
 	c, keepsHistograms := w.driver.collector, w.driver.options.KeepsHistograms
-	interval := &Interval{End: w.end - w.runStart, Duration: w.end - w.start, EscalationCount: w.escalationCount}
+	interval := &Interval{End: w.end - w.runStart, Duration: w.end - w.start, EscalationCount: w.escalationCount, FirstWatermarkAt: w.firstWatermarkAt}
 	var reads, writes accumulator
 	for i, name := range c.names {
 		var sum accumulator

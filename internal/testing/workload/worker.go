@@ -16,7 +16,7 @@ import (
 type user struct {
 	session Session
 	record  history.Session
-	// commitTimes holds the end of the last own write to each table, or zero.
+	// commitTimes holds the end of the last own write to the path of each table, or zero.
 	commitTimes *[tableCount]time.Duration
 }
 
@@ -136,6 +136,7 @@ func (w *worker) sendRead(ctx context.Context, u user) result {
 func (w *worker) measureRead(ctx context.Context, u user, seriesIndex int) bool {
 	w.prepareRead()
 	outcome := w.sendRead(ctx, u)
+	outcome.endedAt, outcome.lastWriteAt = w.read.End, u.commitTimes[w.rows[0].table]
 	w.recordResult(seriesIndex, &outcome)
 	if outcome.status != history.StatusRefused {
 		if client, isClient := u.session.(*clientSession); isClient && client.neededSecondRound {
@@ -187,7 +188,7 @@ func (w *worker) sendWrite(ctx context.Context, u user) error {
 // measureWrite commits w.write, counts it in the worker's series, and reports whether it committed.
 func (w *worker) measureWrite(ctx context.Context, u user) bool {
 	err := w.sendWrite(ctx, u)
-	outcome := result{status: history.StatusRefused, keyCount: len(w.write.Mutations), latency: w.write.End - w.scheduledAt}
+	outcome := result{status: history.StatusRefused, keyCount: len(w.write.Mutations), latency: w.write.End - w.scheduledAt, endedAt: w.write.End}
 	switch w.write.Outcome {
 	case history.OutcomeCommitted:
 		outcome.status = history.StatusFresh

@@ -2,22 +2,29 @@ package workload
 
 import (
 	"context"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/testing/history"
 )
 
 const (
 	// maxStartingCount bounds the workers that have been woken and have yet to run. Beyond it the
 	// generator lacks processor time, which more goroutines would only consume.
 	maxStartingCount = 128
-	// Beyond a burst of newWorkerBurst, one arrival in arrivalsPerNewWorker may start a new worker. Its
-	// fresh memory costs as much processor time as ten requests, so without a limit a stall of 20 ms
-	// saturates the generator. The other arrivals wait for a worker, which counts as latency.
-	newWorkerBurst       = 512
-	arrivalsPerNewWorker = 4
-	// minNewWorkerRate, per second, exempts a slow stream from that limit.
-	minNewWorkerRate = 2000
+	// Further arrivals start late. They are dropped beyond maxLateCount of them, or after maxLateness.
+	maxLateCount = 8192
+	maxLateness  = 3 * time.Second
+	// maxDispatchDelay is the lateness of a dispatcher that shows the same.
+	maxDispatchDelay = 5 * time.Millisecond
+	// While the generator has processor time, every arrival gets a worker. A new worker's memory costs as much as ten requests,
+	// so otherwise, beyond a burst of newWorkerBurst, only one arrival in arrivalsPerNewWorker may start one, and only
+	// for saturatedFlightDuration of arrivals. Without that a stall feeds itself (journal/load-generator.md).
+	newWorkerBurst          = 512
+	arrivalsPerNewWorker    = 4
+	saturatedFlightDuration = 500 * time.Millisecond
 	// workerIdleTimeout ends the workers that a burst has left, whose stacks every garbage collection scans.
 	workerIdleTimeout = time.Second
 )
@@ -46,9 +53,15 @@ type workerPool struct {
 
 func (p *workerPool) dispatch(next arrival, rate float64) {
 	p.mutex.Lock()
-	p.recentWorkerCount = max(0, p.recentWorkerCount-max(1.0/arrivalsPerNewWorker, minNewWorkerRate/rate))
-	p.maxWorkerCount = max(p.stream.baseWorkerCount, int(rate*inFlightDuration.Seconds()))
-	isDropped := len(p.queue) >= queueFactor*p.stream.baseWorkerCount
+	if p.recentWorkerCount == 0 || p.hasProcessorTime(next) {
+		// The second worker is for an arrival of the queue.
+		p.recentWorkerCount = max(0, p.recentWorkerCount-2)
+	} else if p.workerCount < max(p.stream.minCount, int(rate*saturatedFlightDuration.Seconds())) {
+		p.recentWorkerCount = max(0, p.recentWorkerCount-1.0/arrivalsPerNewWorker)
+	}
+	p.maxWorkerCount = max(p.stream.minCount, int(rate*p.stream.duration.Seconds()))
+	pendingCount := p.workerCount - len(p.idleInboxes) + len(p.queue)
+	isDropped := len(p.queue) >= maxLateCount || pendingCount >= p.maxWorkerCount+p.stream.backlogCount
 	if !isDropped {
 		p.queue = append(p.queue, next)
 	}
@@ -60,8 +73,18 @@ func (p *workerPool) dispatch(next arrival, rate float64) {
 	p.mutex.Unlock()
 	if isDropped {
 		p.dropper.beginRequest(next)
-		p.dropper.recordResult(p.stream.plan(p.dropper), nil)
+		p.dropper.recordDrop(p.stream.plan(p.dropper))
 	}
+}
+
+func (p *workerPool) hasProcessorTime(next arrival) bool {
+	if p.driver.recorder.Now()-next.scheduledAt > maxDispatchDelay {
+		return false
+	}
+	// A timer puts the dispatcher at the head of a run queue, so it can be on time while others wait.
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(runnable)
+	return runnable[0].Value.Uint64() <= 2*maxStartingCount
 }
 
 // startWorkers hands queued arrivals to idle or new workers. The caller holds the mutex.
@@ -115,6 +138,7 @@ func (p *workerPool) runWorker(workerIndex int, inbox chan arrival) {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
 	w := p.driver.newWorker(workerIndex, p.stream.regionIndex)
+	latenessIndex := w.collector.findSeries(SeriesLateness)
 	for next := range inbox {
 		p.mutex.Lock()
 		p.startingCount--
@@ -123,11 +147,15 @@ func (p *workerPool) runWorker(workerIndex int, inbox chan arrival) {
 		for hasNext := true; hasNext; next, hasNext = p.takeArrivalOrIdle(inbox) {
 			w.beginRequest(next)
 			w.seriesIndex = p.stream.plan(w)
-			if ctx.Err() == nil && p.driver.recorder.Now()-next.scheduledAt < maxQueueDuration {
-				p.stream.execute(w, ctx)
-			} else {
-				w.recordResult(w.seriesIndex, nil)
+			lateness := p.driver.recorder.Now() - next.scheduledAt
+			if ctx.Err() != nil || lateness >= maxLateness {
+				w.recordDrop(w.seriesIndex)
+				continue
 			}
+			if p.stream.backlogCount == 0 {
+				w.recordResult(latenessIndex, &result{status: history.StatusFresh, latency: lateness})
+			}
+			p.stream.execute(w, ctx)
 		}
 	}
 }
