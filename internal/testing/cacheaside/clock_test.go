@@ -14,7 +14,7 @@ import (
 )
 
 func setClockOffset(running *server, offset time.Duration) error {
-	store := &Store{faults: watch.NewValue(&fault.State{}), regions: [][]*server{{running}}}
+	store := &Store{faults: watch.NewValue(&fault.State{}), servers: []*server{running}}
 	return store.SetFaults(fault.State{}.WithClock([]string{running.cacheName}, fault.ClockSkew{Offset: offset}))
 }
 

@@ -4,21 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/redis/rueidis"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
 	"github.com/betterfield/freshpath/internal/transport/routing"
@@ -39,7 +44,7 @@ type Options struct {
 	Manifest localcluster.Manifest
 	// Config gives the budgets, and each server the memory of a cache.
 	Config *config.Config
-	// Database takes the writes. Its regions are in the order of the manifest's caches.
+	// Database loads the catalog and reads it back. Its regions are in the order of the manifest's caches.
 	Database workload.Store
 	// FaketimeLibrary is libfaketime.so.1, through which clock offsets reach the servers.
 	FaketimeLibrary string
@@ -61,16 +66,23 @@ func Start(ctx context.Context, options Options) (*Store, error) {
 	var regionNames []string
 	for _, cache := range options.Manifest.SelectNodes(topology.RoleCache, "") {
 		if !slices.Contains(regionNames, cache.Region) {
-			regionNames, s.regions = append(regionNames, cache.Region), append(s.regions, nil)
+			regionNames, s.regions = append(regionNames, cache.Region), append(s.regions, &region{stopForwarder: func() {}})
 		}
 		started, err := startServer(ctx, &options, cache.Name)
 		if err == nil {
-			regionIndex := slices.Index(regionNames, cache.Region)
-			s.regions[regionIndex] = append(s.regions[regionIndex], started)
+			home := s.regions[slices.Index(regionNames, cache.Region)]
+			home.servers, s.servers = append(home.servers, started), append(s.servers, started)
 			endpoint := &wire.Endpoint{Network: fault.NewInjector(cache.Name, s.faults, clock.NewRuntime()).WrapNetwork(wire.TCP{}, watch.NewValue(document.Topology))}
 			started.pool = routing.NewPool(endpoint, wire.ServiceRead, clock.NewRuntime())
 			started.replicas, started.builders = started.listPeers(document.Topology, topology.RoleReplica, cache.Region), started.listPeers(document.Topology, topology.RoleView, cache.Region)
 			err = endpoint.AdoptClusterID(status.ClusterID)
+			if home.forwarder == nil {
+				self, _ := document.Topology.FindNode(cache.Name)
+				home.startForwarder(ctx, &environment.Environment{
+					Self: self, Clock: clock.NewRuntime(), Endpoint: endpoint, Config: watch.NewValue(options.Config),
+					Topology: watch.NewValue(document.Topology), Logger: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+				})
+			}
 		}
 		if err != nil {
 			s.Stop()
@@ -80,10 +92,21 @@ func Start(ctx context.Context, options Options) (*Store, error) {
 	return s, nil
 }
 
-// SetFaults gives each server the clock offset of the cache that it replaces, and its fills that cache's links.
+func (r *region) startForwarder(ctx context.Context, env *environment.Environment) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	r.forwarder = forwarding.New(env)
+	running.Go(func() { _ = r.forwarder.Run(ctx) }) // It ends only with ctx.
+	r.stopForwarder = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// SetFaults gives each server the clock offset of the cache that it replaces, and its fills and commits that cache's links.
 func (s *Store) SetFaults(state *fault.State) (err error) {
 	s.faults.Store(state)
-	for _, running := range slices.Concat(s.regions...) {
+	for _, running := range s.servers {
 		offset := state.Clocks[running.cacheName].Offset
 		if running.offsetFile != "" {
 			err = errors.Join(err, writeClockOffset(running.offsetFile, offset))
@@ -103,7 +126,10 @@ func (s *server) listPeers(placement *topology.Map, role topology.Role, regionNa
 
 // Stop returns after every server has exited.
 func (s *Store) Stop() {
-	for _, running := range slices.Concat(s.regions...) {
+	for _, home := range s.regions {
+		home.stopForwarder()
+	}
+	for _, running := range s.servers {
 		running.pool.Close()
 		running.client.Close()
 		running.kill()

@@ -21,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/testing/history"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 	"github.com/betterfield/freshpath/internal/transport/routing"
@@ -29,18 +30,29 @@ import (
 // stampBytes precede a cached value: its as-of and its version, which only the checker uses.
 const stampBytes = 16
 
-// Store is a workload.Store. Writes go to the database and do not touch Valkey.
+// Store is a workload.Store. While it is enabled it needs no cache. Writes go to the source and do not touch Valkey.
 type Store struct {
-	database workload.Store
-	config   *config.Config
-	faults   *watch.Value[*fault.State]
-	// regions holds the servers of each region.
-	regions   [][]*server
+	database  workload.Store
+	config    *config.Config
+	faults    *watch.Value[*fault.State]
+	regions   []*region
+	servers   []*server
 	isEnabled atomic.Bool
 	missCount atomic.Int64
 }
 
-// SetEnabled switches the reads between Valkey and the database, which loads and reads back the catalog.
+// region is what the applications of one region connect to.
+type region struct {
+	servers []*server
+	// forwarder is their database driver.
+	forwarder     *forwarding.Forwarder
+	stopForwarder func()
+}
+
+// IsEnabled reports the last argument of SetEnabled.
+func (s *Store) IsEnabled() bool { return s.isEnabled.Load() }
+
+// SetEnabled switches between Valkey and Options.Database.
 func (s *Store) SetEnabled(isEnabled bool) { s.isEnabled.Store(isEnabled) }
 
 // TakeMissCount returns the number of keys that were read from replicas since the last call.
@@ -51,17 +63,17 @@ func (s *Store) CountRegions() int { return len(s.regions) }
 
 // NewSession implements workload.Store.
 func (s *Store) NewSession(regionIndex int) workload.Session {
-	return &session{Session: s.database.NewSession(regionIndex), store: s, servers: s.regions[regionIndex]}
+	return &session{Session: s.database.NewSession(regionIndex), store: s, region: s.regions[regionIndex]}
 }
 
 type session struct {
 	workload.Session
-	store   *Store
-	servers []*server
+	store  *Store
+	region *region
 }
 
 func (s *session) MoveTo(regionIndex int) error {
-	s.servers = s.store.regions[regionIndex]
+	s.region = s.store.regions[regionIndex]
 	return s.Session.MoveTo(regionIndex)
 }
 
@@ -75,7 +87,7 @@ func (s *session) Read(ctx context.Context, answers []history.Answer) (time.Time
 		keys[i], answers[i].Status = answers[i].Key, history.StatusRefused
 	}
 	slot := int(keyspace.ComputeSlot([]byte(keys[0])))
-	owner := s.servers[slot%len(s.servers)]
+	owner := s.region.servers[slot%len(s.region.servers)]
 	client := owner.client
 	// A context without cancellation spares the client a goroutine per call. Its connections have timeouts.
 	replies, err := client.Do(context.WithoutCancel(ctx), client.B().Mget().Key(keys...).Build()).ToArray()
@@ -125,7 +137,7 @@ func (s *session) fill(ctx context.Context, owner *server, slot int, misses []*h
 	for i := range itemIndexes {
 		itemIndexes[i] = i
 	}
-	first := slot / len(s.servers) % len(peers)
+	first := slot / len(s.region.servers) % len(peers)
 	owner.pool.Read(ctx, &batch, itemIndexes, &routing.ReadOptions{
 		Peers: slices.Concat(peers[first:], peers[:first]), HedgeDelay: 100 * time.Millisecond, Timeout: lookup.MaxDuration, MaxReplies: len(peers),
 	})

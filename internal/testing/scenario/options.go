@@ -137,8 +137,7 @@ func (s setup) computeDiskBytes(options *Options) uint64 {
 // formatConfig returns the configuration file of the scenario's cluster.
 func (s setup) formatConfig(options *Options) string {
 	escalation := config.Default().Escalation
-	// Beside Valkey the caches only forward writes, and their bypass streams would count as source load.
-	if s.hasNoBypass || options.ValkeyExecutable != "" {
+	if s.hasNoBypass {
 		escalation.MaxBypassBandwidth = 0
 	}
 	// Each source member needs a token for each of the caches.

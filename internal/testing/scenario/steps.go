@@ -14,6 +14,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
@@ -57,6 +58,11 @@ func (r *run) inject(action localcluster.Action) []string {
 	}
 	if r.cacheAside != nil {
 		r.require(r.cacheAside.SetFaults(r.cluster.GetFaults()))
+		affectsProcess := slices.Contains([]localcluster.ActionKind{localcluster.ActionKill, localcluster.ActionPause, localcluster.ActionRestart}, action.Kind)
+		isCache := func(n localcluster.ManifestNode) bool { return n.Role == topology.RoleCache }
+		if r.cacheAside.IsEnabled() && affectsProcess && slices.ContainsFunc(r.selectNodes(names...), isCache) {
+			r.fail(fmt.Errorf("%s: --valkey cannot apply a fault of a cache's process to Valkey", describeAction(action)))
+		}
 	}
 	if action.Nodes == "leader" {
 		action.Nodes += " " + strings.Join(names, ",")

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/testing/cacheaside"
 	"github.com/betterfield/freshpath/internal/testing/history"
 	"github.com/betterfield/freshpath/internal/testing/workload"
@@ -80,12 +81,27 @@ func (r *run) runPhases(catalog workload.Catalog) error {
 		return err
 	}
 	r.printLine("loaded %d keys in %s", catalog.CountKeys(), workload.FormatDuration(time.Since(loadStart)))
+	restoreCaches := r.replaceCaches()
 	r.runScript()
 	r.printText("\n" + r.totals.summary.FormatTable())
 	if r.ctx.Err() != nil || r.options.SkipsCheck && r.options.Directory == "" {
 		return context.Cause(r.ctx)
 	}
+	restoreCaches()
 	return r.driver.ReadBack(r.ctx)
+}
+
+// replaceCaches stops the caches if Valkey serves the reads, so that no node spends anything on their streams.
+func (r *run) replaceCaches() (restore func()) {
+	if r.cacheAside == nil {
+		return func() {}
+	}
+	r.apply(localcluster.ActionKill, roleCache)
+	r.cacheAside.SetEnabled(true)
+	return func() {
+		r.cacheAside.SetEnabled(false)
+		r.restartAndWait([]string{roleCache})
+	}
 }
 
 func (r *run) runScript() {
@@ -96,10 +112,6 @@ func (r *run) runScript() {
 	peakRates := r.options.computeRates()
 	peakRates.Reads *= 2
 	defer workload.PrepareHeap(peakRates)()
-	if r.cacheAside != nil {
-		r.cacheAside.SetEnabled(true)
-		defer r.cacheAside.SetEnabled(false)
-	}
 	r.startedAt.Store(new(time.Now()))
 	r.totals.summary = r.driver.RunDuring(r.ctx, func(context.Context) { r.scenario.script(r) })
 	r.profiles.Wait()
