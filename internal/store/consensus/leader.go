@@ -38,6 +38,7 @@ type followerState struct {
 	nonceTick         int
 	// appendTick is when the last append was sent.
 	appendTick int
+	sentCommit uint64
 }
 
 func (n *Node) getLeadership() *leadershipState {
@@ -59,14 +60,14 @@ func (n *Node) observeFollowerMessage(message *raftpb.Message) {
 	n.getFollower(message.GetFrom()).responsiveEndTick = n.tickCount + responsiveTicks
 }
 
-// admitAppend withholds an append without entries while later ones are uncommitted, if the member has had an
-// append in this tick. The next proposal, commit or heartbeat causes another (journal/write-cost.md).
+// admitAppend withholds an append that has neither entries nor a new commit index, if the member has had an append
+// in this tick. A new commit index never waits, because a read after its session's write does (journal/write-cost.md).
 func (n *Node) admitAppend(message *raftpb.Message) bool {
 	follower := n.getFollower(message.GetTo())
-	if len(message.GetEntries()) == 0 && message.GetIndex() > message.GetCommit() && follower.appendTick == n.tickCount {
+	if len(message.GetEntries()) == 0 && message.GetIndex() > message.GetCommit() && message.GetCommit() == follower.sentCommit && follower.appendTick == n.tickCount {
 		return n.getProgress(message.GetTo()).State != tracker.StateReplicate
 	}
-	follower.appendTick = n.tickCount
+	follower.appendTick, follower.sentCommit = n.tickCount, message.GetCommit()
 	return true
 }
 
