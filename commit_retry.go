@@ -3,6 +3,7 @@ package freshpath
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -66,11 +67,15 @@ func newFirstAttempt() *firstAttempt {
 }
 
 // selectCommitRoute sends a run of commits to the owner of the run's first key, which forwards them in few batches.
+// A bulk transaction is a batch by itself, and a run of those would saturate one cache.
 func (c *Client) selectCommitRoute(request *commit.Request) *route {
+	routes := c.routes.Load()
+	if request.ComputeBulkBytes() > 0 {
+		return &routes.routes[routes.routeIndexes[rand.N(keyspace.SlotCount)]]
+	}
 	if c.commitCount.Add(1)%commitRunLength == 1 && len(request.Writes) > 0 {
 		c.commitSlot.Store(uint32(keyspace.ComputeSlot(request.Writes[0].Key)))
 	}
-	routes := c.routes.Load()
 	return &routes.routes[routes.routeIndexes[c.commitSlot.Load()]]
 }
 
@@ -107,9 +112,9 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeD
 			retrier.nextPeerIndex = 0
 			return retrier.run(ctx, nil, nil)
 		}
-		if reply.cause == nil {
+		if reply.cause == nil || reply.result.Code.IsFinal() && request.IsFirstAttempt {
 			c.idleAttempts.Put(first)
-			return reply.result, nil
+			return reply.result, reply.cause
 		}
 		if errors.Is(reply.cause, wire.ErrOverdue) {
 			peer.ReportOverdue()

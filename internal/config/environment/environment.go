@@ -35,7 +35,8 @@ type Environment struct {
 	// ReplyMemory is shared by all client protocols.
 	ReplyMemory memory.Budget
 	// Admission decides for the reads of every protocol.
-	Admission admission.Controller
+	Admission  admission.Controller
+	WriteDelay WriteDelay
 
 	FileSystem    vfs.FS
 	DataDirectory string

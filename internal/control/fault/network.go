@@ -133,6 +133,14 @@ func (c *conn) Read(data []byte) (int, error) {
 	return byteCount, err
 }
 
+// GetArrivalTime implements wire.ArrivalTimer. Delayed input has no time, because its delay stands for the network's.
+func (c *conn) GetArrivalTime() time.Time {
+	if timer, hasTimestamps := c.Conn.(wire.ArrivalTimer); hasTimestamps && !c.isReceiving {
+		return timer.GetArrivalTime()
+	}
+	return time.Time{}
+}
+
 // receive timestamps bytes as they arrive. Once the link is healthy it returns the socket to Read.
 func (c *conn) receive() {
 	buffer := make([]byte, transferBytes)

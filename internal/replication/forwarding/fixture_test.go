@@ -47,7 +47,7 @@ func (d *fakeDatabase) CommitBatch(encodedBatch []byte, onReply func(Reply)) {
 		return
 	}
 	if d.isRejected.Load() || batch.Decode(encodedBatch) != nil {
-		onReply(Reply{Verdict: VerdictRejected})
+		go onReply(Reply{Verdict: VerdictRejected})
 		return
 	}
 	d.mutex.Lock()

@@ -32,8 +32,7 @@ var (
 
 // Forwarder is the commit.Committer of a cache. No result is reported under its mutex.
 type Forwarder struct {
-	// GetStreamAge, if set before Run, returns the age of the cache's base stream. Bulk
-	// transactions are slowed, never stopped, while it is high.
+	// GetStreamAge, if set before Run, returns the age of the cache's base stream.
 	GetStreamAge func() time.Duration
 
 	*uplink
@@ -47,13 +46,15 @@ type Forwarder struct {
 
 	isStopped bool
 	lanes     [laneCount]lane
-	sender
+	// needsResend says that the route does not carry the unresolved batches.
+	needsResend bool
+	attempts    []attempt
 }
 
 // New returns a Forwarder that connects in Run.
 func New(env *environment.Environment) *Forwarder {
 	now, session := env.Clock.Now(), rand.Uint64()
-	f := &Forwarder{clockID: session | 1, startedAt: now, sender: sender{nextSendAt: now, bulkSentAt: now, measuredAt: now}}
+	f := &Forwarder{clockID: session | 1, startedAt: now}
 	f.uplink = newUplink(env, f.handleReplies)
 	f.lanes[laneInteractive].session, f.lanes[laneBulk].session = session&^laneBulk, session|laneBulk
 	f.registerMetrics()

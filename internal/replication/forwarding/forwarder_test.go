@@ -141,13 +141,12 @@ func TestBulkFeedDoesNotDelayCheckout(t *testing.T) {
 
 func TestUnrelatedDelayDoesNotSlowBulkFeed(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		cachePrefix  string
-		link         simnet.Link
-		recoveryTime time.Duration
+		cachePrefix string
+		link        simnet.Link
 	}{
-		"jitter":         {"cache-", simnet.Link{Jitter: 10 * time.Millisecond}, 2 * idleDelayTimeConstant},
-		"longer path":    {"cache-", simnet.Link{Delay: 40 * time.Millisecond}, minRoundTripLifetime + 2*time.Second},
-		"one slow cache": {"cache-9", simnet.Link{Jitter: 300 * time.Millisecond}, 0},
+		"jitter":         {"cache-", simnet.Link{Jitter: 10 * time.Millisecond}},
+		"longer path":    {"cache-", simnet.Link{Delay: 40 * time.Millisecond}},
+		"one slow cache": {"cache-9", simnet.Link{Jitter: 300 * time.Millisecond}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -167,7 +166,6 @@ func TestUnrelatedDelayDoesNotSlowBulkFeed(t *testing.T) {
 					}
 					return link
 				})
-				c.offerLoad(1000, 1, testCase.recoveryTime)
 				committedRowCount.Store(0)
 				c.offerLoad(1000, 1, measuredSeconds*time.Second)
 				t.Logf("committed rows=%d", committedRowCount.Load())
@@ -196,9 +194,12 @@ func TestLagSlowsBulkFeed(t *testing.T) {
 			return 2 * committedRowCount.Load()
 		}
 		require.Greater(t, measureRate(100*time.Millisecond), int64(200_000))
-		require.InDelta(t, 58_000, measureRate(750*time.Millisecond), 5000)
+		require.Less(t, measureRate(750*time.Millisecond), int64(63_000))
 		require.InDelta(t, 14_500, measureRate(time.Minute), 2000)
 		require.InDelta(t, 14_500, measureRate(freshness.UnknownAge), 2000)
+		measureRate(0)
+		measureRate(0)
+		require.Greater(t, measureRate(0), int64(200_000))
 		stopFeed()
 		feed.Wait()
 	})

@@ -27,8 +27,8 @@ type attempt struct {
 	cost    int
 	// deadline is on the clock of the node that holds the attempt.
 	deadline clock.Time
-	// routeDelay is the sum of the queueing delays of the links that the attempt has crossed.
-	routeDelay time.Duration
+	// writeDelay is the longest environment.WriteDelay of the nodes that the attempt has passed.
+	writeDelay time.Duration
 }
 
 // cancel removes the transactions. The empty Batch still takes its Number, so the session's later batches apply.
@@ -38,7 +38,7 @@ func (a *attempt) isCanceled() bool { return len(a.Requests) == 0 }
 
 // appendTo takes the time at which the frame's echoed probe was received.
 func (a *attempt) appendTo(buffer []byte, probeReceivedAt clock.Time) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, a.ordinal), a.cost), a.routeDelay)
+	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, a.ordinal), a.cost), a.writeDelay)
 	buffer = codec.AppendUint(buffer, subtractDrift(a.deadline.Sub(probeReceivedAt)))
 	header := a.appendHeader(make([]byte, 0, 64))
 	return append(append(codec.AppendUint(buffer, len(header)+len(a.Requests)), header...), a.Requests...)
@@ -55,7 +55,7 @@ func decodeAttempts(payload []byte, attempts []attempt) (probe clock.Time, _ []a
 	probe, echo := clock.Time(decoder.ReadUint()), clock.Time(decoder.ReadUint())
 	for len(decoder.GetRemaining()) > 0 {
 		next := attempt{
-			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)), routeDelay: decoder.ReadDuration(),
+			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)), writeDelay: decoder.ReadDuration(),
 			deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError),
 		}
 		if next.Decode(decoder.ReadBytes()) != nil || next.cost < len(next.Requests) {
@@ -74,14 +74,9 @@ type status struct {
 	position    freshness.CommitIndex
 	// groupingDelay is the least time between two frames of attempts.
 	groupingDelay time.Duration
-	credits       [laneCount]credit
-}
-
-// credit is what the leader grants to each session of a lane. Gateways pass it on unchanged.
-type credit struct {
-	// window is the cost of unanswered batches at which a session stops sending.
-	window int
-	// sessionCount is the number of sessions that share the lane.
+	// credits are the cost of unanswered batches at which a session stops sending, and sessionCount is the
+	// number of interactive sessions. Gateways pass both on unchanged.
+	credits      [laneCount]int
 	sessionCount int
 }
 
@@ -96,10 +91,7 @@ func (h *replyHeader) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.probe), h.echo), h.held)
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.term), h.epoch), h.roundTrip)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.position), h.groupingDelay)
-	for _, granted := range h.credits {
-		buffer = codec.AppendUint(codec.AppendUint(buffer, granted.window), granted.sessionCount)
-	}
-	return buffer
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.credits[laneInteractive]), h.credits[laneBulk]), h.sessionCount)
 }
 
 // attemptReply is a Reply with the attempt that it answers.
@@ -123,8 +115,8 @@ func decodeReplies(payload []byte, replies []attemptReply) (replyHeader, []attem
 	header := replyHeader{probe: clock.Time(decoder.ReadUint()), echo: clock.Time(decoder.ReadUint()), held: decoder.ReadDuration()}
 	header.term, header.epoch, header.roundTrip = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadDuration()
 	header.position, header.groupingDelay = readIndex(&decoder), decoder.ReadDuration()
-	for i := range header.credits {
-		header.credits[i] = credit{window: int(decoder.ReadBoundedUint(math.MaxInt32)), sessionCount: int(decoder.ReadBoundedUint(math.MaxInt32))}
+	for _, count := range []*int{&header.credits[laneInteractive], &header.credits[laneBulk], &header.sessionCount} {
+		*count = int(decoder.ReadBoundedUint(math.MaxInt32))
 	}
 	for len(decoder.GetRemaining()) > 0 {
 		next := attemptReply{session: decoder.ReadUint(), number: decoder.ReadUint(), ordinal: decoder.ReadUint()}

@@ -18,8 +18,6 @@ const (
 	pingTimeout = 3 * time.Second
 	// maxBacklogBytes of unsent output cancel further attempts.
 	maxBacklogBytes = 32 << 20
-	// minRoundTripLifetime is how soon a longer network path stops counting as a queue.
-	minRoundTripLifetime = 10 * time.Second
 )
 
 var errPingTimeout = errors.New("no frame arrived within the ping timeout")
@@ -36,10 +34,7 @@ type link struct {
 	busySince       clock.Time
 	unansweredCount int
 	isPinging       bool
-	// The excess of roundTrip over minRoundTrip is the link's queueing delay: the time
-	// that frames wait for the network and for the processors of both ends.
-	roundTrip, minRoundTrip time.Duration
-	minRoundTripAt          clock.Time
+	roundTrip       time.Duration
 }
 
 // sendAttempts sends one frame. It closes a connection that cannot take it.
@@ -56,7 +51,6 @@ func (l *link) sendAttempts(attempts []attempt, now clock.Time) {
 			if now >= next.deadline || backlogBytes >= maxBacklogBytes {
 				next.cancel()
 			}
-			next.routeDelay += l.roundTrip - l.minRoundTrip
 			backlogBytes += len(next.Requests)
 			buffer = next.appendTo(buffer, l.probeReceivedAt)
 		}
@@ -88,9 +82,6 @@ func (l *link) recordFrame(header *replyHeader, replyCount int, now clock.Time) 
 		l.unansweredCount = 0
 	}
 	l.status, l.receivedAt, l.roundTrip = header.status, now, max(0, now.Sub(header.echo)-header.held)
-	if l.probe == 0 || l.roundTrip <= l.minRoundTrip || now.Sub(l.minRoundTripAt) > minRoundTripLifetime {
-		l.minRoundTrip, l.minRoundTripAt = l.roundTrip, now
-	}
 	l.isPinging = l.isPinging && header.echo < l.pingSentAt
 	// A probe that was delayed would shorten every timeout by its delay, so the previous one stays. A delay
 	// above the round trip is impossible: the peer's clock has stood still, and the previous probe is void.

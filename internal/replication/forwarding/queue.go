@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"maps"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -15,8 +14,6 @@ const (
 	bulkCreditDuration = 200 * time.Millisecond
 	// maxQueuedCost cancels the attempts that many sessions sent at once, on credits from before their arrival.
 	maxQueuedCost = 4 * laneBudget
-	// sessionLifetime is how long after its last attempt a session counts in the credits.
-	sessionLifetime = 10 * time.Second
 
 	// An interactive batch that waits longer than targetDelay is late. If the queue has not drained overloadInterval
 	// after a late one started, it is a standing queue (CoDel). The permitted delay then falls from that batch's
@@ -54,18 +51,15 @@ func (a *queuedAttempt) sendReply(reply Reply) {
 // attemptQueue is one lane of a scheduler.
 type attemptQueue struct {
 	window
+	rateLimit
 	attempts   []*queuedAttempt
 	queuedCost int
+	// nextStartAt paces the lane, which may make up for pacingCredit in which it started nothing.
+	nextStartAt  clock.Time
+	pacingCredit time.Duration
 	// lateSince and lateDelay describe the first late start since the queue drained. lateDelay is zero without one.
 	lateDelay time.Duration
 	lateSince clock.Time
-	// sessions holds the time of each session's last attempt.
-	sessions map[uint64]clock.Time
-	sweptAt  clock.Time
-}
-
-func newAttemptQueue(limits window, now clock.Time) attemptQueue {
-	return attemptQueue{window: limits, sessions: map[uint64]clock.Time{}, sweptAt: now}
 }
 
 func (q *attemptQueue) pushAttempt(added *queuedAttempt) {
@@ -74,18 +68,18 @@ func (q *attemptQueue) pushAttempt(added *queuedAttempt) {
 	}
 	q.attempts = append(q.attempts, added)
 	q.queuedCost += added.cost
-	q.sessions[added.Session] = added.arrivedAt
+	q.recordDelay(added.Session, added.writeDelay, added.arrivedAt)
 }
 
-// popAttempt removes the first attempt if it must be canceled, or if mayStart and the window has space. Otherwise it returns nil.
-func (q *attemptQueue) popAttempt(now clock.Time, mayStart bool) *queuedAttempt {
+// popAttempt removes the first attempt if it must be canceled, or if mayStart and both limits allow it. Otherwise it returns nil.
+func (q *attemptQueue) popAttempt(now clock.Time, mayStart bool, baseLatency time.Duration) *queuedAttempt {
 	if len(q.attempts) == 0 {
 		return nil
 	}
 	first := q.attempts[0]
 	delay := now.Sub(first.arrivedAt)
 	isRefused := first.isCanceled() || now >= first.deadline || first.getLane() == laneInteractive && q.exceedsPermittedDelay(delay, now)
-	if !isRefused && (!mayStart || q.startedCost >= q.limit) {
+	if !isRefused && (!mayStart || q.startedCost >= q.limit || now < q.nextStartAt) {
 		return nil
 	}
 	q.attempts[0] = nil
@@ -101,6 +95,9 @@ func (q *attemptQueue) popAttempt(now clock.Time, mayStart bool) *queuedAttempt 
 	}
 	first.startedAt = now
 	q.startedCost += first.cost
+	q.intervalCost += first.cost
+	pause := max(q.computePacingDelay(first.cost, baseLatency), time.Duration(float64(first.cost)/q.allowedRate*float64(time.Second)))
+	q.nextStartAt = max(q.nextStartAt, now.Add(-q.pacingCredit)).Add(min(pause, stallTimeout))
 	return first
 }
 
@@ -110,11 +107,6 @@ func (q *attemptQueue) exceedsPermittedDelay(delay time.Duration, now clock.Time
 }
 
 // computeCredit grants every session the unused budget, and at least an equal share.
-func (q *attemptQueue) computeCredit(budget int, now clock.Time) credit {
-	if now.Sub(q.sweptAt) > sessionLifetime/4 {
-		q.sweptAt = now
-		maps.DeleteFunc(q.sessions, func(_ uint64, seenAt clock.Time) bool { return now.Sub(seenAt) > sessionLifetime })
-	}
-	sessionCount := max(1, len(q.sessions))
-	return credit{window: max(budget/sessionCount, budget-q.queuedCost-q.startedCost), sessionCount: sessionCount}
+func (q *attemptQueue) computeCredit(budget int) int {
+	return max(budget/max(1, len(q.reports)), budget-q.queuedCost-q.startedCost)
 }

@@ -19,16 +19,15 @@ type Relay struct {
 	origins    map[uint64]*downlink
 	queued     []attempt
 	queuedCost int
-	nextSendAt clock.Time
 }
 
 // NewRelay registers wire.ServiceCommit and returns a Relay that connects in Run.
 func NewRelay(env *environment.Environment) *Relay {
-	r := &Relay{epoch: watch.NewValue[uint64](0), origins: map[uint64]*downlink{}, nextSendAt: env.Clock.Now()}
+	r := &Relay{epoch: watch.NewValue[uint64](0), origins: map[uint64]*downlink{}}
 	r.uplink = newUplink(env, r.relayReplies)
 	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) {
 		accepted := newDownlink(conn)
-		accepted.serveAttempts(env.Clock, r)
+		accepted.serveAttempts(env, r)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		maps.DeleteFunc(r.origins, func(_ uint64, origin *downlink) bool { return origin == accepted })

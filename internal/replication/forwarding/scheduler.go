@@ -12,20 +12,29 @@ import (
 )
 
 const (
-	// minInteractiveWindow lets a new leader take its backlog in a few round trips.
-	minInteractiveWindow = 2 << 20
-	interactiveMargin    = 15 * time.Millisecond
-	bulkMargin           = 2 * time.Millisecond
 	// stallTimeout is how long, beyond its base latency, a Database may answer nothing before attempts
 	// stop starting. One that waits can still be refused; one that has started can only time out.
 	stallTimeout = 500 * time.Millisecond
 )
 
+// The interactive minLimit lets a new leader take its backlog in a few round trips, and its pacingCredit that of
+// a pause. Bulk transactions have the lower targets, so they give way first.
+var laneSettings = [laneCount]attemptQueue{
+	laneInteractive: {
+		window: window{minLimit: 2 << 20, margin: 15 * time.Millisecond}, pacingCredit: 200 * time.Millisecond,
+		rateLimit: rateLimit{delayTarget: 8 * time.Millisecond, usualRate: peakRate},
+	},
+	laneBulk: {
+		window: window{minLimit: minWindow, margin: 2 * time.Millisecond}, pacingCredit: 5 * time.Millisecond,
+		rateLimit: rateLimit{delayTarget: 2 * time.Millisecond},
+	},
+}
+
 // Database is the source's end of a Forwarder.
 type Database interface {
 	// CommitBatch starts one attempt to commit an encoded Batch, which is well formed and which it must
 	// not retain. It does not block. Attempts are applied in the order of the calls. onReply is called
-	// once, on any goroutine; it does not block and does not retain the Reply.
+	// once, on another goroutine; it does not block and does not retain the Reply.
 	CommitBatch(encodedBatch []byte, onReply func(Reply))
 	// WatchLeadership returns this member's Leadership and a channel that is closed when it may differ.
 	WatchLeadership() (Leadership, <-chan struct{})
@@ -52,31 +61,29 @@ type Leadership struct {
 // scheduler is the only queue between the caches and a member's Database. An attempt takes its position in the
 // commit order when it leaves the queue, which is where its deadline is checked for the last time.
 type scheduler struct {
-	clock    clock.Clock
+	env      *environment.Environment
 	database Database
 
 	mutex  sync.Mutex
 	queues [laneCount]attemptQueue
 	timer  *time.Timer
 	// progressAt is when the Database last answered or was idle.
-	nextBulkAt, progressAt clock.Time
-	congestion             congestionEstimator
-	// isStarting says that a goroutine is in startAttempts. It owns the two buffers.
-	isStarting   bool
-	starting     []*queuedAttempt
+	progressAt   clock.Time
 	encodedBatch []byte
 }
 
 // RegisterService serves wire.ServiceCommit from database.
 func RegisterService(env *environment.Environment, database Database) {
 	now := env.Clock.Now()
-	s := &scheduler{clock: env.Clock, database: database, nextBulkAt: now, congestion: congestionEstimator{updatedAt: now}, queues: [laneCount]attemptQueue{
-		laneInteractive: newAttemptQueue(newWindow(minInteractiveWindow, interactiveMargin, now), now),
-		laneBulk:        newAttemptQueue(newWindow(minWindow, bulkMargin, now), now),
-	}}
+	s := &scheduler{env: env, database: database}
+	for lane, queue := range laneSettings {
+		queue.limit, queue.allowedRate, queue.reports = queue.minLimit, maxRate, map[uint64]delayReport{}
+		queue.roundStartedAt, queue.updatedAt, queue.nextStartAt = now, now, now
+		s.queues[lane] = queue
+	}
 	s.timer = time.AfterFunc(time.Hour, func() { s.addAttempts(nil, nil) })
 	s.timer.Stop()
-	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) { newDownlink(conn).serveAttempts(env.Clock, s) })
+	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) { newDownlink(conn).serveAttempts(env, s) })
 }
 
 func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
@@ -88,9 +95,9 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 	current = status{term: leadership.Term, position: s.database.GetPosition(), groupingDelay: ComputeGroupingDelay(s.database.GetLatencies().Base) / 4}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, bulk := s.clock.Now(), &s.queues[laneBulk]
-	current.credits[laneInteractive] = s.queues[laneInteractive].computeCredit(laneBudget, now)
-	current.credits[laneBulk] = bulk.computeCredit(min(laneBudget, bulk.limit+int(bulk.rate*float64(bulkCreditDuration))), now)
+	interactive, bulk := &s.queues[laneInteractive], &s.queues[laneBulk]
+	current.credits[laneInteractive], current.sessionCount = interactive.computeCredit(laneBudget), len(interactive.reports)
+	current.credits[laneBulk] = bulk.computeCredit(min(laneBudget, bulk.limit+int(bulk.rate*float64(bulkCreditDuration))))
 	return current, changed
 }
 
@@ -98,10 +105,9 @@ func (s *scheduler) addAttempts(origin *downlink, attempts []attempt) {
 	queued := make([]queuedAttempt, len(attempts))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, bulk := s.clock.Now(), &s.queues[laneBulk]
+	now := s.env.Clock.Now()
 	for i := range attempts {
 		queued[i] = queuedAttempt{attempt: attempts[i], origin: origin, arrivedAt: now}
-		s.congestion.recordDelay(attempts[i].routeDelay, bulk.startedCost == 0 || bulk.limit <= s.congestion.computeIdleWindow(), now)
 		s.queues[attempts[i].getLane()].pushAttempt(&queued[i])
 	}
 	s.startAttempts()
@@ -111,62 +117,34 @@ func (s *scheduler) finishAttempt(finished *queuedAttempt, reply Reply) {
 	finished.sendReply(reply)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.progressAt = s.clock.Now()
+	s.progressAt = s.env.Clock.Now()
 	queue, latencies := &s.queues[finished.getLane()], s.database.GetLatencies()
-	if finished.getLane() == laneBulk {
-		queue.recordReply(finished.cost, finished.startedAt, s.progressAt, latencies.Base)
-		queue.reduceLimit(s.congestion.computeRatio())
-	} else {
-		queue.recordReply(finished.cost, finished.startedAt, s.progressAt, latencies.Base+latencies.LogDelay)
+	if finished.getLane() == laneInteractive {
+		latencies.Base += latencies.LogDelay
 	}
+	queue.recordReply(finished.cost, finished.startedAt, s.progressAt, latencies.Base)
 	s.startAttempts()
 }
 
-func (s *scheduler) hasQueuedAttempts() bool {
-	return len(s.queues[laneInteractive].attempts)+len(s.queues[laneBulk].attempts) > 0
-}
-
-// startAttempts passes every attempt that may leave its queue to the Database. The caller holds the mutex, which
-// is released meanwhile, because the Database may answer at once.
+// startAttempts passes every attempt that may leave its queue to the Database. The caller holds the mutex.
 func (s *scheduler) startAttempts() {
-	for !s.isStarting && s.hasQueuedAttempts() {
-		now := s.clock.Now()
-		s.selectAttempts(now)
-		if len(s.starting) == 0 {
-			delay := busyStepInterval
-			if now < s.nextBulkAt {
-				delay = min(delay, s.nextBulkAt.Sub(now))
-			}
-			s.timer.Reset(delay)
-			return
-		}
-		s.isStarting = true
-		s.mutex.Unlock()
-		for _, started := range s.starting {
-			s.encodedBatch, started.Requests = started.AppendTo(recycleBuffer(s.encodedBatch)), nil
-			s.database.CommitBatch(s.encodedBatch, func(reply Reply) { s.finishAttempt(started, reply) })
-		}
-		s.mutex.Lock()
-		clear(s.starting)
-		s.isStarting, s.starting = false, s.starting[:0]
-	}
-}
-
-// selectAttempts fills starting. No bulk attempt starts while an interactive one waits, which may be its Predecessor.
-func (s *scheduler) selectAttempts(now clock.Time) {
-	interactive, bulk, baseLatency := &s.queues[laneInteractive], &s.queues[laneBulk], s.database.GetLatencies().Base
-	if interactive.startedCost+bulk.startedCost == 0 {
+	now, baseLatency := s.env.Clock.Now(), s.database.GetLatencies().Base
+	if s.queues[laneInteractive].startedCost+s.queues[laneBulk].startedCost == 0 {
 		s.progressAt = now
 	}
-	mayStart := now.Sub(s.progressAt) < baseLatency+stallTimeout
-	for {
-		next := interactive.popAttempt(now, mayStart)
-		if next == nil {
-			if next = bulk.popAttempt(now, mayStart && len(interactive.attempts) == 0 && now >= s.nextBulkAt); next == nil {
-				return
-			}
-			s.nextBulkAt = max(s.nextBulkAt, now.Add(-maxPacingCredit)).Add(bulk.computePacingDelay(next.cost, baseLatency))
+	mayStart, delay := now.Sub(s.progressAt) < baseLatency+stallTimeout, busyStepInterval
+	for lane := range s.queues {
+		queue := &s.queues[lane]
+		for next := queue.popAttempt(now, mayStart, baseLatency); next != nil; next = queue.popAttempt(now, mayStart, baseLatency) {
+			s.encodedBatch, next.Requests = next.AppendTo(recycleBuffer(s.encodedBatch)), nil
+			s.database.CommitBatch(s.encodedBatch, func(reply Reply) { s.finishAttempt(next, reply) })
 		}
-		s.starting = append(s.starting, next)
+		if len(queue.attempts) > 0 {
+			// No bulk attempt starts while an interactive one waits, which may be its Predecessor.
+			if mayStart = false; now < queue.nextStartAt {
+				delay = min(delay, queue.nextStartAt.Sub(now))
+			}
+			s.timer.Reset(delay)
+		}
 	}
 }

@@ -2,7 +2,6 @@ package forwarding
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -18,26 +17,9 @@ const (
 	resendDelay = 100 * time.Millisecond
 	// batchIntervalPerSession keeps all sessions together below 30,000 frames a second.
 	batchIntervalPerSession = time.Second / 30_000
-	// maxFrameBulkCost ends a frame, so that a large credit does not become a burst in front of the next checkout.
-	maxFrameBulkCost = 512 << 10
-
-	// At the lag threshold all bulk sessions together may send laggingBulkRate cost units per second. The rate
-	// halves with each further quarter of the threshold, down to minBulkRate.
-	laggingBulkRate = 32 << 20
-	minBulkRate     = 2 << 20
+	// maxFrameCost ends a lane's part of a frame, so that a large credit does not become a burst in front of the next checkout.
+	maxFrameCost = 128 << 10
 )
-
-// sender is the part of a Forwarder that decides when batches leave.
-type sender struct {
-	// needsResend says that the route does not carry the unresolved batches.
-	needsResend            bool
-	nextSendAt, bulkSentAt clock.Time
-	lastBulkCost           int
-	attempts               []attempt
-	// Only runStep uses these.
-	streamAge  time.Duration
-	measuredAt clock.Time
-}
 
 // failure is a batch that ends without results from the source.
 type failure struct {
@@ -53,16 +35,12 @@ func (f *Forwarder) runStep() {
 		f.needsResend, f.nextSendAt = true, now
 	}
 	failures := f.expireBatches(now)
-	hasBulk := len(f.lanes[laneBulk].queued) > 0
 	if f.route.link != nil {
 		f.sendBatches(now)
 	}
 	f.mutex.Unlock()
 	for _, failed := range failures {
 		f.reportBatchFailure(failed)
-	}
-	if hasBulk && f.GetStreamAge != nil && now.Sub(f.measuredAt) >= busyStepInterval {
-		f.streamAge, f.measuredAt = f.GetStreamAge(), now
 	}
 }
 
@@ -123,7 +101,7 @@ func (f *Forwarder) sendBatches(now clock.Time) {
 		}
 		return
 	}
-	interactive, bulk, granted := &f.lanes[laneInteractive], &f.lanes[laneBulk], &f.route.status
+	granted := &f.route.status
 	for i := 0; f.needsResend && i < laneCount; i++ {
 		for _, batch := range f.lanes[i].sent {
 			// A resolved batch has no Requests, and only fills its Number.
@@ -132,22 +110,17 @@ func (f *Forwarder) sendBatches(now clock.Time) {
 		}
 	}
 	f.needsResend = false
-	for len(interactive.queued) > 0 && interactive.sentCost < granted.credits[laneInteractive].window {
-		f.addAttempt(interactive.numberBatch())
-	}
-	frameLimit := bulk.sentCost + maxFrameBulkCost
-	for len(interactive.queued) == 0 && len(bulk.queued) > 0 && bulk.sentCost < granted.credits[laneBulk].window {
-		if bulk.sentCost >= frameLimit {
-			f.scheduleStep(now, now)
+	for i := range f.lanes {
+		l := &f.lanes[i]
+		for limit := min(granted.credits[i], l.sentCost+maxFrameCost); len(l.queued) > 0 && l.sentCost < limit; {
+			f.addAttempt(l.numberBatch())
+		}
+		if len(l.queued) > 0 {
+			if l.sentCost < granted.credits[i] {
+				f.scheduleStep(now, now)
+			}
 			break
 		}
-		dueAt := f.bulkSentAt.Add(f.computeLagDelay())
-		if now < dueAt {
-			f.scheduleStep(dueAt, now)
-			break
-		}
-		f.bulkSentAt, f.lastBulkCost = max(dueAt, now.Add(-maxPacingCredit)), bulk.queued[0].cost
-		f.addAttempt(bulk.numberBatch())
 	}
 	if len(f.attempts) == 0 {
 		return
@@ -155,20 +128,17 @@ func (f *Forwarder) sendBatches(now clock.Time) {
 	f.route.sendAttempts(f.attempts, now)
 	clear(f.attempts)
 	f.attempts = f.attempts[:0]
-	if pause := max(granted.groupingDelay, time.Duration(granted.credits[laneInteractive].sessionCount)*batchIntervalPerSession); pause >= minGroupingDelay {
+	if pause := max(granted.groupingDelay, time.Duration(granted.sessionCount)*batchIntervalPerSession); pause >= minGroupingDelay {
 		f.nextSendAt = now.Add(pause)
 	}
 }
 
-// computeLagDelay returns the pause after the last bulk batch, which lets lagging streams catch up.
-func (f *Forwarder) computeLagDelay() time.Duration {
-	lagThreshold := stream.ComputeLagThreshold(f.env.Config.Load().Paths[0].Limits.Budget)
-	if f.streamAge <= lagThreshold {
-		return 0
+// measureWriteDelay includes the lag of the cache's stream, whose cause can be a node that reports to no leader.
+func (f *Forwarder) measureWriteDelay() time.Duration {
+	if f.GetStreamAge == nil {
+		return f.env.WriteDelay.GetOwn()
 	}
-	halvingCount := 4 * float64(f.streamAge-lagThreshold) / float64(lagThreshold)
-	rate := max(minBulkRate, laggingBulkRate*math.Exp2(-halvingCount)) / float64(f.route.status.credits[laneBulk].sessionCount)
-	return time.Duration(float64(f.lastBulkCost) / rate * float64(time.Second))
+	return max(f.env.WriteDelay.GetOwn(), f.GetStreamAge()-stream.ComputeEjectionThreshold(f.env.Config.Load()))
 }
 
 func (f *Forwarder) addAttempt(batch *pendingBatch) {
@@ -179,6 +149,7 @@ func (f *Forwarder) addAttempt(batch *pendingBatch) {
 		batch.ordinal++
 	}
 	next := batch.attempt
+	next.writeDelay = f.measureWriteDelay()
 	next.Term, next.FirstPending = f.route.term, f.lanes[batch.getLane()].sent[0].Number
 	if interactive := &f.lanes[laneInteractive]; batch.getLane() == laneBulk && len(interactive.sent) > 0 {
 		next.Predecessor = interactive.lastNumber

@@ -3,8 +3,11 @@ package forwarding
 import (
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -31,11 +34,11 @@ func newDownlink(conn *wire.Conn) *downlink {
 }
 
 // serveAttempts returns when the connection has closed.
-func (d *downlink) serveAttempts(nodeClock clock.Clock, target backend) {
+func (d *downlink) serveAttempts(env *environment.Environment, target backend) {
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer d.conn.Close()
-	writer.Go(func() { d.writeReplies(nodeClock, target) })
+	writer.Go(func() { d.writeReplies(env.Clock, target) })
 	var probe clock.Time
 	var attempts []attempt
 	for {
@@ -47,11 +50,15 @@ func (d *downlink) serveAttempts(nodeClock clock.Clock, target backend) {
 			return
 		}
 		d.mutex.Lock()
-		d.probe, d.probeReceivedAt = probe, nodeClock.Now()
+		d.probe, d.probeReceivedAt = probe, env.Clock.Now()
 		d.mutex.Unlock()
 		if len(attempts) == 0 {
-			sendWakeup(d.wakeups)
+			watch.SendSignal(d.wakeups)
 			continue
+		}
+		env.WriteDelay.RecordWait(d.conn.MeasureFrameWait(time.Duration(probe)))
+		for i := range attempts {
+			attempts[i].writeDelay = max(attempts[i].writeDelay, env.WriteDelay.GetLongest())
 		}
 		target.addAttempts(d, attempts)
 		clear(attempts)
@@ -65,7 +72,7 @@ func (d *downlink) sendReply(reply attemptReply) {
 	d.encodedReplies = reply.appendTo(d.encodedReplies)
 	d.mutex.Unlock()
 	if backlogBytes == 0 {
-		sendWakeup(d.wakeups)
+		watch.SendSignal(d.wakeups)
 	} else if backlogBytes > maxBacklogBytes {
 		d.conn.CloseWithCause(wire.ErrBacklogged)
 	}

@@ -45,13 +45,13 @@ type uplink struct {
 	// mutex also guards the Forwarder or Relay.
 	mutex sync.Mutex
 	// links are in the order of preference.
-	links              []*link
-	route              route
-	selectedAt, stepAt clock.Time
+	links                          []*link
+	route                          route
+	selectedAt, stepAt, nextSendAt clock.Time
 }
 
 func newUplink(env *environment.Environment, onReplies func([]attemptReply)) *uplink {
-	return &uplink{env: env, onReplies: onReplies, wakeups: make(chan struct{}, 1), timer: time.NewTimer(0)}
+	return &uplink{env: env, onReplies: onReplies, wakeups: make(chan struct{}, 1), timer: time.NewTimer(0), nextSendAt: env.Clock.Now()}
 }
 
 func (u *uplink) listNodes(placement *topology.Map) []topology.Node {
@@ -77,17 +77,10 @@ func (u *uplink) run(ctx context.Context, step func()) {
 // scheduleStep makes sure that a step follows by dueAt. The caller holds the mutex.
 func (u *uplink) scheduleStep(dueAt, now clock.Time) {
 	if dueAt <= now {
-		sendWakeup(u.wakeups)
+		watch.SendSignal(u.wakeups)
 	} else if dueAt < u.stepAt {
 		u.stepAt = dueAt
 		u.timer.Reset(dueAt.Sub(now))
-	}
-}
-
-func sendWakeup(wakeups chan<- struct{}) {
-	select {
-	case wakeups <- struct{}{}:
-	default:
 	}
 }
 
@@ -118,7 +111,7 @@ func (u *uplink) receiveFrames(ctx context.Context, l *link) {
 		}
 		u.mutex.Lock()
 		if header.term != l.status.term || header.epoch != l.status.epoch {
-			sendWakeup(u.wakeups)
+			watch.SendSignal(u.wakeups)
 		}
 		l.recordFrame(&header, len(replies), u.env.Clock.Now())
 		u.mutex.Unlock()
@@ -146,7 +139,7 @@ func (u *uplink) removeLink(removed *link) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.links = slices.DeleteFunc(u.links, func(l *link) bool { return l == removed })
-	sendWakeup(u.wakeups)
+	watch.SendSignal(u.wakeups)
 }
 
 // beginStep checks the links and reports whether the route has changed. The caller holds the mutex.

@@ -10,8 +10,6 @@ const (
 	// A window aims at a latency of latencyFactor times the base latency, plus its margin.
 	latencyFactor = 1.4
 	minWindow     = 2 * targetBatchCost
-	// maxPacingCredit is how much lateness of its timer a paced lane may make up for.
-	maxPacingCredit = 5 * time.Millisecond
 
 	// The grouping delay is two thirds of the base latency above localLatency.
 	localLatency = 8 * time.Millisecond
@@ -45,18 +43,9 @@ type window struct {
 	rate float64
 }
 
-func newWindow(minLimit int, margin time.Duration, now clock.Time) window {
-	return window{minLimit: minLimit, margin: margin, limit: minLimit, roundStartedAt: now}
-}
-
 // computePacingDelay spreads one window over the base latency, so that it never starts as a burst.
 func (w *window) computePacingDelay(cost int, baseLatency time.Duration) time.Duration {
 	return time.Duration(float64(baseLatency) * min(1, float64(cost)/float64(w.limit)) / latencyFactor)
-}
-
-// reduceLimit divides the limit that recordReply has set. The delivery rate follows it, so the reductions of successive round trips compound.
-func (w *window) reduceLimit(divisor float64) {
-	w.limit = max(minWindow, int(float64(w.limit)/max(1, divisor)))
 }
 
 func (w *window) recordReply(cost int, startedAt, now clock.Time, baseLatency time.Duration) {

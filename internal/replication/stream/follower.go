@@ -53,7 +53,7 @@ type Follower struct {
 
 // NewFollower returns a Follower that is idle until Run.
 func NewFollower(env *environment.Environment, options FollowerOptions) *Follower {
-	return &Follower{FollowerOptions: options, env: env, queue: newEventQueue(env.InjectedLag)}
+	return &Follower{FollowerOptions: options, env: env, queue: &eventQueue{env: env, pushed: make(chan struct{}, 1), popped: make(chan struct{}, 1)}}
 }
 
 func (f *Follower) getReceivedPosition() freshness.CommitIndex {
@@ -96,33 +96,30 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 			restore.Abort()
 		}
 	}()
-	var events []event
 	for {
-		if events = f.queue.pop(ctx, events); len(events) == 0 {
+		next, ok := f.queue.pop(ctx)
+		if !ok {
 			return nil
 		}
 		var err error
-		switch next := &events[0]; next.kind {
-		case eventUpdate:
-			if segment := mergeSegments(events); segment.Through > segment.From {
-				err = f.Sink.ApplySegment(segment)
+		switch next.kind {
+		case kindUpdate:
+			if next.segment.Through > next.segment.From {
+				err = f.Sink.ApplySegment(next.segment)
 			}
-		case eventResetBegin:
+		case kindResetBegin:
 			restore, err = f.Sink.BeginReset(next.resetIndex)
-		case eventResetRows:
+		case kindResetRows:
 			err = restore.AddRows(next.segment.Changes)
-		case eventResetCommit:
+		case kindResetEnd:
 			err, restore = restore.Commit(), nil
-		case eventResetAbort:
+		case kindFailure:
 			restore.Abort()
 			restore = nil
 		}
 		if err != nil {
 			return err
 		}
-		for i := range events {
-			f.Tracker.Advance(events[len(events)-1].segment.Through, events[i].watermark)
-		}
-		clear(events)
+		f.Tracker.Advance(next.segment.Through, next.watermark)
 	}
 }

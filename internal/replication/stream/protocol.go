@@ -14,7 +14,7 @@ import (
 // The frames of wire.ServiceStream. The subscriber sends a request and then probes; the publisher sends the others.
 const (
 	kindRequest wire.Kind = iota + 1
-	// kindProbe carries the subscriber's clock reading, and the index of a demand or zero.
+	// kindProbe carries the subscriber's clock reading, its environment.WriteDelay, and the index of a demand or zero.
 	kindProbe
 	kindUpdate
 	kindResetBegin

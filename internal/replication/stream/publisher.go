@@ -18,6 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -64,8 +65,7 @@ type Publisher struct {
 	// BypassLimiter is nil except on a source member.
 	BypassLimiter BandwidthLimiter
 
-	clock           clock.Clock
-	nodeName        string
+	env             *environment.Environment
 	bulkLimiter     *rate.Limiter
 	sentBytes       prometheus.Counter
 	snapshotCount   prometheus.Counter
@@ -73,6 +73,9 @@ type Publisher struct {
 
 	mutex      sync.Mutex
 	partitions map[partitionKey]*partition
+	// delays holds the subscribers' reports since delaysClearedAt, by role and name.
+	delays          map[topology.Role]map[string]time.Duration
+	delaysClearedAt time.Time
 }
 
 // NewPublisher returns a Publisher and registers it for wire.ServiceStream.
@@ -81,8 +84,8 @@ func NewPublisher(env *environment.Environment, findFeed func(*Request) (Feed, e
 	p := &Publisher{
 		FindFeed:      findFeed,
 		partitions:    map[partitionKey]*partition{},
-		clock:         env.Clock,
-		nodeName:      env.Self.Name,
+		env:           env,
+		delays:        map[topology.Role]map[string]time.Duration{},
 		bulkLimiter:   rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
 		sentBytes:     metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_sent_bytes_total", Help: "Bytes of changes, watermarks and snapshots sent to subscribers."}),
 		snapshotCount: metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_snapshots_sent_total", Help: "Snapshots that subscribers started to fetch."}),
@@ -116,7 +119,8 @@ func hasLogAfter(feed Feed, position freshness.CommitIndex) bool {
 func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
 	p.subscriberCount.Add(1)
 	defer p.subscriberCount.Add(-1)
-	s := publication{Publisher: p, conn: conn, acceptedAt: p.clock.Now(), demand: watch.NewValue(freshness.Demand{})}
+	defer p.env.WriteDelay.SetSubscribers(0)
+	s := publication{Publisher: p, conn: conn, acceptedAt: p.env.Clock.Now(), demand: watch.NewValue(freshness.Demand{})}
 	err := s.run(ctx)
 	kind := kindFailure
 	if errors.Is(err, change.ErrTruncated) {
@@ -159,7 +163,7 @@ func (s *publication) run(ctx context.Context) error {
 	}
 	var sentAt clock.Time
 	s.request, sentAt, err = decodeRequest(payload)
-	s.probe.Store(&receivedProbe{sentAt: sentAt, receivedAt: s.clock.Now()})
+	s.probe.Store(&receivedProbe{sentAt: sentAt, receivedAt: s.env.Clock.Now()})
 	go s.receiveProbes(watchdog)
 	if err != nil {
 		return err
@@ -192,7 +196,8 @@ func (s *publication) receiveProbes(watchdog *time.Timer) {
 			return
 		}
 		decoder := codec.NewDecoder(payload)
-		probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: s.clock.Now()}
+		probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: s.env.Clock.Now()}
+		s.recordDelay(&s.conn.Peer, decoder.ReadDuration())
 		if index := readIndex(&decoder); index > 0 {
 			s.demand.Store(freshness.NewDemand(index))
 		}

@@ -2,13 +2,14 @@ package stream
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -22,29 +23,22 @@ const (
 	maxMergedBytes = 256 << 10
 )
 
-type eventKind uint8
-
-const (
-	eventUpdate eventKind = iota
-	eventResetBegin
-	eventResetRows
-	eventResetCommit
-	eventResetAbort
-)
-
-// event is a received frame. segment.Through is the position after it, or zero if that is unchanged.
+// event is a received frame, or a kindFailure that ends a reset. segment.Through is the position after it, or
+// zero if that is unchanged.
 type event struct {
-	kind       eventKind
+	kind       wire.Kind
 	segment    change.Segment
 	watermark  freshness.Watermark
 	resetIndex freshness.CommitIndex
-	receivedAt time.Time
+	// sendTime is on the clock of the subscription, or zero.
+	sendTime  time.Duration
+	arrivedAt time.Time
 }
 
 // eventQueue connects one receiver to one applier. It outlives subscriptions, so a change of
 // upstream loses nothing that was received.
 type eventQueue struct {
-	injectedLag *watch.Value[time.Duration]
+	env *environment.Environment
 
 	mutex          sync.Mutex
 	events         []event
@@ -52,50 +46,51 @@ type eventQueue struct {
 	pushed, popped chan struct{}
 }
 
-func newEventQueue(injectedLag *watch.Value[time.Duration]) *eventQueue {
-	return &eventQueue{injectedLag: injectedLag, pushed: make(chan struct{}, 1), popped: make(chan struct{}, 1)}
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
-
-func (q *eventQueue) push(e event) {
-	e.receivedAt = time.Now()
+// push takes an event that has already waited for wait. It merges consecutive updates.
+func (q *eventQueue) push(added event, wait time.Duration) {
+	defer watch.SendSignal(q.pushed)
 	q.mutex.Lock()
-	q.events = append(q.events, e)
-	q.byteCount += len(e.segment.Changes) + eventOverheadBytes
-	q.mutex.Unlock()
-	signal(q.pushed)
+	defer q.mutex.Unlock()
+	q.byteCount += len(added.segment.Changes)
+	if len(q.events) > 0 && added.kind == kindUpdate && q.env.InjectedLag.Load() == 0 {
+		if last := &q.events[len(q.events)-1]; last.kind == kindUpdate && len(last.segment.Changes)+len(added.segment.Changes) <= maxMergedBytes {
+			last.segment.Through, last.segment.Changes = added.segment.Through, append(last.segment.Changes, added.segment.Changes...)
+			if added.watermark.Moment > last.watermark.Moment {
+				last.watermark = added.watermark
+			}
+			return
+		}
+	}
+	added.arrivedAt = time.Now().Add(-wait)
+	q.events = append(q.events, added)
 }
 
 func (q *eventQueue) isFull() bool {
-	limit := maxQueueBytes
-	if q.injectedLag.Load() > 0 {
-		limit = maxLaggedQueueBytes
-	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.byteCount > limit
+	byteCount := q.byteCount + len(q.events)*eventOverheadBytes
+	return byteCount > maxLaggedQueueBytes || byteCount > maxQueueBytes && q.env.InjectedLag.Load() == 0
 }
 
-// pop returns the oldest event once the injected lag has passed, or nothing when ctx ends. An update
-// comes with the updates that follow it, up to maxMergedBytes. The result reuses the memory of events.
-func (q *eventQueue) pop(ctx context.Context, events []event) []event {
+// pop returns the oldest event once the injected lag has passed, or false when ctx ends.
+func (q *eventQueue) pop(ctx context.Context) (next event, ok bool) {
 	for ctx.Err() == nil {
-		lag, lagChanged := q.injectedLag.Watch()
-		var wait time.Duration
-		if events, wait = q.takeDueEvents(events[:0], lag); len(events) > 0 {
-			signal(q.popped)
-			return events
-		}
+		lag, lagChanged := q.env.InjectedLag.Watch()
 		pushed, due := q.pushed, (<-chan time.Time)(nil)
-		if wait > 0 {
-			pushed, due = nil, time.After(wait)
+		q.mutex.Lock()
+		if len(q.events) > 0 {
+			wait := time.Since(q.events[0].arrivedAt) - lag
+			if wait >= 0 {
+				next, q.events[0] = q.events[0], event{}
+				q.events, q.byteCount = q.events[1:], q.byteCount-len(next.segment.Changes)
+				q.mutex.Unlock()
+				watch.SendSignal(q.popped)
+				q.env.WriteDelay.RecordWait(wait)
+				return next, true
+			}
+			pushed, due = nil, time.After(-wait)
 		}
+		q.mutex.Unlock()
 		select {
 		case <-pushed:
 		case <-due:
@@ -103,38 +98,5 @@ func (q *eventQueue) pop(ctx context.Context, events []event) []event {
 		case <-ctx.Done():
 		}
 	}
-	return nil
-}
-
-func (q *eventQueue) takeDueEvents(taken []event, lag time.Duration) (_ []event, wait time.Duration) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for takenBytes := 0; len(q.events) > 0; {
-		next := q.events[0]
-		byteCount := len(next.segment.Changes) + eventOverheadBytes
-		if len(taken) > 0 && (taken[0].kind != eventUpdate || next.kind != eventUpdate || takenBytes+byteCount > maxMergedBytes) {
-			break
-		}
-		if lag > 0 {
-			if wait = lag - time.Since(next.receivedAt); wait > 0 {
-				break
-			}
-		}
-		taken, takenBytes = append(taken, next), takenBytes+byteCount
-		q.events[0] = event{}
-		q.events, q.byteCount = q.events[1:], q.byteCount-byteCount
-	}
-	return taken, wait
-}
-
-// mergeSegments returns one segment that covers consecutive updates.
-func mergeSegments(updates []event) change.Segment {
-	if len(updates) == 1 {
-		return updates[0].segment
-	}
-	parts := make([]change.Batch, len(updates))
-	for i := range updates {
-		parts[i] = updates[i].segment.Changes
-	}
-	return change.Segment{From: updates[0].segment.From, Through: updates[len(updates)-1].segment.Through, Changes: slices.Concat(parts...)}
+	return event{}, false
 }

@@ -46,6 +46,6 @@ func (p *Publisher) ServeStatus(call wire.Call) {
 	}
 	hasLog, progress := hasLogAfter(feed, request.From), feed.GetTracker().Load()
 	call.ReplyInline(func(buffer []byte) []byte {
-		return codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.ComputeAge(p.clock.Now())), hasLog)
+		return codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.ComputeAge(p.env.Clock.Now())), hasLog)
 	})
 }

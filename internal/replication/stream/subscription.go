@@ -99,7 +99,7 @@ func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node
 		defer f.upstream.Store(nil)
 		s.err = s.run(ctx, upstream.NodeAddress, &request)
 		if s.resetIndex != 0 {
-			f.queue.push(event{kind: eventResetAbort})
+			f.queue.push(event{kind: kindFailure}, 0)
 		}
 		if s.spool != nil {
 			s.spool.close()
@@ -146,7 +146,7 @@ func (s *subscription) sendDemands(ctx context.Context) {
 
 func (s *subscription) sendProbe(demandedIndex freshness.CommitIndex) error {
 	return s.conn.Write(kindProbe, func(buffer []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(buffer, s.env.Clock.Now()), demandedIndex)
+		return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, s.env.Clock.Now()), s.env.WriteDelay.GetOwn()), demandedIndex)
 	})
 }
 
@@ -166,13 +166,13 @@ func (s *subscription) receiveFrame() error {
 	if err != nil {
 		return err
 	}
-	if received.kind == eventResetBegin {
+	if received.kind == kindResetBegin {
 		s.spool = &spool{fileSystem: s.env.FileSystem, directory: s.env.DataDirectory, newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
 	}
 	if s.spool != nil {
 		s.markBusy(silenceTimeout)
 	}
-	if received.kind == eventUpdate && s.spool != nil {
+	if received.kind == kindUpdate && s.spool != nil {
 		err = s.spoolUpdate(received, now)
 	} else {
 		s.enqueueEvent(received, now)
@@ -186,7 +186,11 @@ func (s *subscription) receiveFrame() error {
 }
 
 func (s *subscription) enqueueEvent(received event, now clock.Time) {
-	s.queue.push(received)
+	var wait time.Duration
+	if received.sendTime > 0 {
+		wait = s.conn.MeasureFrameWait(received.sendTime)
+	}
+	s.queue.push(received, wait)
 	if received.segment.Through > s.getReceivedPosition() {
 		s.setReceivedPosition(received.segment.Through, now)
 	}
@@ -219,7 +223,7 @@ func (s *subscription) spoolUpdate(received event, now clock.Time) error {
 		if err != nil {
 			return err
 		}
-		s.enqueueEvent(event{kind: eventUpdate, segment: segment, watermark: received.watermark}, now)
+		s.enqueueEvent(event{kind: kindUpdate, segment: segment, watermark: received.watermark}, now)
 		if isLast {
 			s.spool.close()
 			s.spool = nil
@@ -241,12 +245,12 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 			return event{}, fmt.Errorf("%w: reset to index=%d at position=%d", codec.ErrMalformed, index, s.nextFrom)
 		}
 		s.resetIndex, s.nextFrom = index, index
-		return event{kind: eventResetBegin, resetIndex: index}, nil
+		return event{kind: kindResetBegin, resetIndex: index}, nil
 	case kind == kindResetRows && isResetting:
 		rows := change.Batch(slices.Clone(payload))
-		return event{kind: eventResetRows, segment: change.Segment{Changes: rows}}, rows.Validate()
+		return event{kind: kindResetRows, segment: change.Segment{Changes: rows}}, rows.Validate()
 	case kind == kindResetEnd && isResetting:
-		commit := event{kind: eventResetCommit, segment: change.Segment{Through: s.resetIndex}}
+		commit := event{kind: kindResetEnd, segment: change.Segment{Through: s.resetIndex}}
 		s.resetIndex = 0
 		return commit, nil
 	case kind == kindTruncated:
@@ -277,7 +281,7 @@ func (s *subscription) decodeUpdateEvent(kind wire.Kind, payload []byte, now clo
 		return event{}, fmt.Errorf("%w: a segment exceeds the limit of %d bytes", codec.ErrMalformed, maxSegmentBytes)
 	}
 	watermark := freshness.Watermark{Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID}
-	return event{kind: eventUpdate, segment: frame.segment, watermark: watermark}, frame.segment.Validate()
+	return event{kind: kindUpdate, segment: frame.segment, watermark: watermark, sendTime: frame.echo.Elapsed}, frame.segment.Validate()
 }
 
 func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshness.Moment {

@@ -30,14 +30,14 @@ func FuzzDecodeEvent(f *testing.F) {
 			return
 		}
 		require.NoError(t, decoded.segment.Changes.Validate())
-		if decoded.kind != eventUpdate {
-			require.Equal(t, isResetting, decoded.kind != eventResetBegin)
+		if decoded.kind != kindUpdate {
+			require.Equal(t, isResetting, decoded.kind != kindResetBegin)
 		}
 		switch decoded.kind {
-		case eventUpdate:
+		case kindUpdate:
 			require.EqualValues(t, position, decoded.segment.From)
 			require.GreaterOrEqual(t, decoded.segment.Through, decoded.segment.From)
-		case eventResetBegin:
+		case kindResetBegin:
 			require.Greater(t, decoded.resetIndex, freshness.CommitIndex(position))
 		}
 	})

@@ -106,7 +106,7 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 		state.isSilent = silence > stallTimeout || state.isThrottled
 		if silence > stallTimeout {
 			// A host that has rebooted resets the connection only when it receives something.
-			signal(s.subscription.probeRequests)
+			watch.SendSignal(s.subscription.probeRequests)
 		}
 		if silence > silenceTimeout {
 			s.failSubscription(fmt.Errorf("no frame for %v", silence.Round(time.Millisecond)))

@@ -92,10 +92,10 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
 		}
 		if hasAdvanced && !isBehind {
-			scanAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, frameInterval))
+			scanAt = time.Now().Add(watch.ComputeTickDelay(s.env.Self.Name, frameInterval))
 			tickAt = scanAt
 			if hasChanges {
-				tickAt = time.Now().Add(watch.ComputeTickDelay(s.nodeName, tickInterval))
+				tickAt = time.Now().Add(watch.ComputeTickDelay(s.env.Self.Name, tickInterval))
 			}
 		}
 	}
@@ -145,7 +145,7 @@ func (s *publication) sendPending(ctx context.Context, holdsWatermark bool) erro
 func (s *publication) buildUpdate(segment change.Segment) update {
 	// The probe and the watermark are loaded before the one clock reading that measures both.
 	probe := s.probe.Load()
-	now := s.clock.Now()
+	now := s.env.Clock.Now()
 	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, echo: freshness.Echo{
 		ProbeSentAt: probe.sentAt,
 		Held:        max(0, now.Sub(probe.receivedAt)),
@@ -153,7 +153,7 @@ func (s *publication) buildUpdate(segment change.Segment) update {
 		Elapsed:     max(0, now.Sub(s.acceptedAt)),
 	}}
 	if negativecontrol.IsEnabled(negativecontrol.AgeFromWallClock) {
-		frame.echo.ProbeSentAt = clock.Time(s.clock.ReadWallTime().UnixNano())
+		frame.echo.ProbeSentAt = clock.Time(s.env.Clock.ReadWallTime().UnixNano())
 	}
 	return frame
 }

@@ -17,17 +17,14 @@ type feedScenario struct {
 	role         topology.Role
 	slowdown     float64
 	gatewayCount int
-	// maxLatencyRatio bounds the write p99 as a multiple of the calm one.
-	maxLatencyRatio float64
 }
 
 const offeredFeedRate, minFeedRate = 40_000, 4000
 
 var feedScenarios = map[string]feedScenario{
-	"source":  {topology.RoleSource, 2, 0, 2},
-	"gateway": {topology.RoleGateway, 3, 2, 2},
-	// A cache misses the target of 2. It receives all that the clients send, including what it later refuses.
-	"cache": {topology.RoleCache, 8, 0, 6},
+	"source":  {topology.RoleSource, 2, 0},
+	"gateway": {topology.RoleGateway, 3, 2},
+	"cache":   {topology.RoleCache, 8, 0},
 }
 
 // TestFeedBeyondCapacity requires back-pressure on a feed that the log could commit, but the processors cannot carry.
@@ -66,7 +63,7 @@ func (c *cluster) runFeed(scenario feedScenario) error {
 	c.expectFreshReads(c.measurePhase("0-1 s of the feed", time.Second))
 	feeding := c.measurePhase("1-4 s of the feed", 3*time.Second)
 	c.expectFreshReads(feeding)
-	c.expectRatio(feeding, "write p99", feeding.Writes.P99.Seconds(), calm.Writes.P99.Seconds(), scenario.maxLatencyRatio)
+	c.expectRatio(feeding, "write p99", feeding.Writes.P99.Seconds(), calm.Writes.P99.Seconds(), 2)
 	feedRate := feeding.ComputeRate(feeding.FindSeries(workload.SeriesFeed).KeyCount)
 	fmt.Printf("%s%s: feed_rows_per_second=%.0f\n", phaseMarker, feeding.name, feedRate)
 	if feedRate < minFeedRate {

@@ -55,6 +55,8 @@ type Conn struct {
 	reader       *bufio.Reader
 	payloadLimit int
 	largePayload []byte
+	// sendTimeOrigin is when a frame with the sendTime zero would have arrived; see MeasureFrameWait.
+	sendTimeOrigin time.Time
 	// arrivals is set on an accepted connection, and pacer on one that a client has dialed.
 	arrivals *arrivalEstimator
 	pacer    *pacer

@@ -8,6 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/forwarding"
 )
 
@@ -55,7 +56,7 @@ func (d *Database) CommitBatch(encodedBatch []byte, onReply func(forwarding.Repl
 	}
 	if isFull || !d.proposals.addBatch(encodedBatch, onReply) {
 		d.rejectionCount.Inc()
-		onReply(forwarding.Reply{Verdict: forwarding.VerdictRejected})
+		go onReply(forwarding.Reply{Verdict: forwarding.VerdictRejected})
 	}
 }
 
@@ -68,9 +69,9 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(forwarding.Re
 	}
 	if len(q.queued) == 0 || len(q.queued[len(q.queued)-1].batches) >= targetEntryBytes {
 		q.queued = append(q.queued, &proposal{createdAt: time.Now()})
-		sendSignal(q.wakeups)
+		watch.SendSignal(q.wakeups)
 		if len(q.queued) > 1 {
-			sendSignal(q.fullEntries)
+			watch.SendSignal(q.fullEntries)
 		}
 	}
 	if onReply != nil {
@@ -79,13 +80,6 @@ func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(forwarding.Re
 		q.queuedBytes += len(encodedBatch)
 	}
 	return true
-}
-
-func sendSignal(signals chan<- struct{}) {
-	select {
-	case signals <- struct{}{}:
-	default:
-	}
 }
 
 // waitForFullEntry pauses for at most timeout. A longer pause would turn a feed into bursts, and save no entry.

@@ -29,12 +29,12 @@ func (c *Connector) CommitBatch(encodedBatch []byte, onReply func(forwarding.Rep
 	}
 	var request commit.Request
 	if len(encodedRequests) != 1 || request.Decode(encodedRequests[0]) != nil || !isSystemWrite(&request) {
-		reply(commit.Result{Outcome: commit.OutcomeInvalid, Reason: config.ErrPostgresSource.Error()})
+		go reply(commit.Result{Outcome: commit.OutcomeInvalid, Reason: config.ErrPostgresSource.Error()})
 		return
 	}
 	s := c.streaming.Load()
 	if s == nil || !c.commitMutex.TryLock() {
-		onReply(forwarding.Reply{Verdict: forwarding.VerdictRejected})
+		go onReply(forwarding.Reply{Verdict: forwarding.VerdictRejected})
 		return
 	}
 	go func() {

@@ -1,0 +1,33 @@
+package environment
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	writeDelaySampleCount = 8
+	// maxWriteDelaySample bounds the effect of a pause, or of a step of the wall clock that dates packets.
+	maxWriteDelaySample = 200 * time.Millisecond
+)
+
+// WriteDelay is how long changes and commits wait between their arrival at a host and the start of their
+// processing. It contains no network delay. The leader limits the write rate by it.
+type WriteDelay struct{ own, subscribers atomic.Int64 }
+
+// RecordWait adds a sample of this node. A lost update between two goroutines is harmless.
+func (d *WriteDelay) RecordWait(wait time.Duration) {
+	mean := d.GetOwn()
+	d.own.Store(int64(mean + (min(wait, maxWriteDelaySample)-mean)/writeDelaySampleCount))
+}
+
+// GetOwn returns the mean of this node's recent samples.
+func (d *WriteDelay) GetOwn() time.Duration { return time.Duration(d.own.Load()) }
+
+// SetSubscribers records the delay that is typical of this node's subscribers.
+func (d *WriteDelay) SetSubscribers(delay time.Duration) { d.subscribers.Store(int64(delay)) }
+
+// GetLongest returns the longer of this node's delay and its subscribers'.
+func (d *WriteDelay) GetLongest() time.Duration {
+	return time.Duration(max(d.own.Load(), d.subscribers.Load()))
+}
