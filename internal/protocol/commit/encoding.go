@@ -57,7 +57,7 @@ func (r *Result) Decode(payload []byte) error {
 	decoder := codec.NewDecoder(payload)
 	*r = Result{
 		Outcome:      Outcome(decoder.ReadBoundedUint(uint64(OutcomeInvalid))),
-		Index:        readIndex(&decoder),
+		Index:        freshness.ReadIndex(&decoder),
 		DeletedCount: int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys)),
 		Conflicts:    readConditions(&decoder, nil),
 		Reason:       decoder.ReadString(),
@@ -81,11 +81,7 @@ func appendConditions(buffer []byte, conditions []Condition) []byte {
 
 func readConditions(decoder *codec.Decoder, conditions []Condition) []Condition {
 	for count := decoder.ReadBoundedUint(keyspace.MaxBatchKeys); count > 0 && !decoder.IsMalformed(); count-- {
-		conditions = append(conditions, Condition{Key: decoder.ReadBytes(), Version: readIndex(decoder)})
+		conditions = append(conditions, Condition{Key: decoder.ReadBytes(), Version: freshness.ReadIndex(decoder)})
 	}
 	return conditions
-}
-
-func readIndex(decoder *codec.Decoder) freshness.CommitIndex {
-	return freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex)))
 }

@@ -12,7 +12,7 @@ const (
 )
 
 // Demand is a position that a read waits for. Until a subscription has reached it, the publisher sends
-// each advance of its position, with or without changes, at the shortest tick.
+// each advance of its position, with or without changes, at once.
 type Demand struct {
 	Index      CommitIndex
 	recordedAt time.Time

@@ -17,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/members"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // ReasonNoMember refuses a key that no member could answer.
@@ -68,10 +69,7 @@ func NewClient(env *environment.Environment) *Client {
 func (c *Client) Run(ctx context.Context) error {
 	var links sync.WaitGroup
 	defer links.Wait()
-	listUpstreams := func(placement *topology.Map) []topology.Node {
-		return members.ListUpstreams(placement, c.env.Self.Role)
-	}
-	links.Go(func() { members.RunForEach(ctx, c.env.Topology, listUpstreams, c.maintainLink) })
+	links.Go(func() { members.ConnectUpstreams(ctx, c.env, wire.ServiceEscalation, c.runLink) })
 	timer := time.NewTimer(idleUpdateInterval)
 	defer timer.Stop()
 	for {

@@ -1,7 +1,6 @@
 package escalation
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -11,16 +10,11 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
-	dialTimeout = 3 * time.Second
-	// redialDelay is shorter than an election, so a restarted member is known before it acknowledges a write.
-	redialDelay = 100 * time.Millisecond
 	// silenceTimeout ends a connection whose upstream does not answer a demand.
 	silenceTimeout = 4 * time.Second
 	// maxRoundTrip is the slowest link on which a read can still be answered within readTimeout.
@@ -114,27 +108,11 @@ func (l *link) sendDemand(demand demandFrame, now time.Time) {
 	sendFrame(l.conn, kindDemand, demand.appendTo)
 }
 
-func (c *Client) maintainLink(ctx context.Context, node topology.Node) {
-	for {
-		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, err := c.env.Endpoint.Dial(dialCtx, node.NodeAddress, wire.ServiceEscalation)
-		cancel()
-		if err == nil {
-			c.runLink(ctx, node, conn)
-		}
-		if !watch.Sleep(ctx, redialDelay) {
-			return
-		}
-	}
-}
-
-func (c *Client) runLink(ctx context.Context, node topology.Node, conn *wire.Conn) {
-	defer context.AfterFunc(ctx, conn.Close)()
-	placement := c.env.Topology.Load()
+func (c *Client) runLink(node topology.Node, conn *wire.Conn) {
 	l := &link{
 		node: node, conn: conn, balances: map[string]*balance{}, reportedAge: freshness.UnknownAge,
 		calls: map[uint64]*call{}, callsByKey: map[string]*call{}, unsentCalls: map[callKind]*call{},
-		preference: slices.Index(stream.OrderByPreference(placement, c.env.Self, members.ListUpstreams(placement, c.env.Self.Role)), node),
+		preference: stream.RankUpstream(c.env, node),
 	}
 	c.mutex.Lock()
 	c.links = append(c.links, l)

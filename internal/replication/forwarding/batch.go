@@ -47,7 +47,7 @@ func (b *Batch) Decode(payload []byte) error {
 	decoder := codec.NewDecoder(payload)
 	*b = Batch{
 		Term: decoder.ReadUint(), Predecessor: decoder.ReadUint(),
-		Session: decoder.ReadUint(), Number: decoder.ReadUint(), FirstPending: decoder.ReadUint(), KnownIndex: readIndex(&decoder),
+		Session: decoder.ReadUint(), Number: decoder.ReadUint(), FirstPending: decoder.ReadUint(), KnownIndex: freshness.ReadIndex(&decoder),
 	}
 	b.Requests = decoder.GetRemaining()
 	for len(decoder.GetRemaining()) > 0 {
@@ -91,8 +91,4 @@ type Reply struct {
 	Verdict Verdict
 	// Results lists an encoded commit.Result for each request of an applied Batch; see SplitList.
 	Results []byte
-}
-
-func readIndex(decoder *codec.Decoder) freshness.CommitIndex {
-	return freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex)))
 }

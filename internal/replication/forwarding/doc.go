@@ -19,6 +19,6 @@
 //   - Queues are bounded in bytes and time (TestFullQueueRefusesAtOnce, TestOverloadKeepsGoodputAndLatency).
 //   - Bulk transactions never wait in front of interactive ones (TestBulkFeedDoesNotDelayCheckout), and
 //     lag slows them without stopping them (TestLagSlowsBulkFeed).
-//   - A feed is slowed before it saturates a node on the route (TestFeedBeyondCapacity in package simulation),
-//     but not by a delay that it does not cause (TestUnrelatedDelayDoesNotSlowBulkFeed).
+//   - Writes are limited to what the fleet can apply (TestWritesFollowWhatCachesCanApply, TestFeedBeyondCapacity in
+//     package simulation), but not by the network or one node (TestUnrelatedDelayDoesNotSlowBulkFeed, TestOneSlowCacheLimitsNoWrite).
 package forwarding

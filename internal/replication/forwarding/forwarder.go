@@ -55,7 +55,7 @@ type Forwarder struct {
 func New(env *environment.Environment) *Forwarder {
 	now, session := env.Clock.Now(), rand.Uint64()
 	f := &Forwarder{clockID: session | 1, startedAt: now}
-	f.uplink = newUplink(env, f.handleReplies)
+	f.uplink = newUplink(env, f.handleReply)
 	f.lanes[laneInteractive].session, f.lanes[laneBulk].session = session&^laneBulk, session|laneBulk
 	f.registerMetrics()
 	return f
@@ -145,7 +145,7 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 	}
 	switch {
 	case now >= deadline:
-		return commit.Result{Code: commit.CodeExpired, Reason: reasonDeadline}
+		return refusals[verdictExpired]
 	case f.isStopped:
 		return commit.Result{Code: commit.CodeNoLeader, Reason: reasonStopped}
 	case target.queuedCost >= maxLaneCost:

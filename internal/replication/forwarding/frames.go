@@ -114,7 +114,7 @@ func decodeReplies(payload []byte, replies []attemptReply) (replyHeader, []attem
 	decoder := codec.NewDecoder(payload)
 	header := replyHeader{probe: clock.Time(decoder.ReadUint()), echo: clock.Time(decoder.ReadUint()), held: decoder.ReadDuration()}
 	header.term, header.epoch, header.roundTrip = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadDuration()
-	header.position, header.groupingDelay = readIndex(&decoder), decoder.ReadDuration()
+	header.position, header.groupingDelay = freshness.ReadIndex(&decoder), decoder.ReadDuration()
 	for _, count := range []*int{&header.credits[laneInteractive], &header.credits[laneBulk], &header.sessionCount} {
 		*count = int(decoder.ReadBoundedUint(math.MaxInt32))
 	}

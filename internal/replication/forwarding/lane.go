@@ -46,6 +46,8 @@ type pendingBatch struct {
 	// failedCount is the number of attempts that never take effect.
 	failedCount uint64
 	isResolved  bool
+	// failure has a Code if the batch ends without results from the source.
+	failure commit.Result
 }
 
 // mayCommit reports whether an attempt has taken effect or still can.
@@ -116,8 +118,8 @@ func (l *lane) findUnresolved(number uint64) *pendingBatch {
 	return nil
 }
 
-// resolveBatch releases what batch holds. The caller reports its results after unlocking.
-func (l *lane) resolveBatch(batch *pendingBatch) {
+// resolveBatch releases what batch holds, and returns it. The caller reports its results after unlocking.
+func (l *lane) resolveBatch(batch *pendingBatch) *pendingBatch {
 	batch.isResolved, batch.Requests = true, nil
 	for _, entry := range batch.submissions {
 		entry.sequence.pendingCounts[batch.getLane()]--
@@ -129,4 +131,5 @@ func (l *lane) resolveBatch(batch *pendingBatch) {
 		l.sent[0] = nil
 		l.sent = l.sent[1:]
 	}
+	return batch
 }

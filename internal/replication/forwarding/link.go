@@ -6,6 +6,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -24,7 +25,7 @@ var errPingTimeout = errors.New("no frame arrived within the ping timeout")
 
 // link is one connection to a gateway or a member. The mutex of its uplink guards it.
 type link struct {
-	name   string
+	node   topology.Node
 	conn   *wire.Conn
 	status status
 	// probe is a reading of the peer's clock from before probeReceivedAt.

@@ -14,7 +14,7 @@ const (
 	maxRateFactor = 16
 	// These are in cost units per second. peakRate is that of 30,000 ordinary writes.
 	minRate, peakRate, maxRate = 2 << 20, 6 << 20, 1 << 30
-	usualRateIntervalCount     = 100
+	usualRateSampleCount       = 40
 	// sessionLifetime is how long after its last attempt a session counts in the credits.
 	sessionLifetime = 10 * time.Second
 )
@@ -58,7 +58,7 @@ func (r *rateLimit) recordDelay(session uint64, delay time.Duration, now clock.T
 	} else if factor < 1 {
 		r.allowedRate, factor = min(r.allowedRate, 1.25*rate), factor*factor
 	} else if r.usualRate > 0 && r.allowedRate > 2*rate {
-		r.usualRate += (rate - r.usualRate) / usualRateIntervalCount
+		r.usualRate += (rate - r.usualRate) / usualRateSampleCount
 	}
 	r.allowedRate *= math.Pow(min(factor, maxRateFactor), elapsed.Seconds())
 	r.allowedRate = min(max(r.allowedRate, minRate, 1.1*r.usualRate), maxRate)

@@ -24,10 +24,9 @@ type Relay struct {
 // NewRelay registers wire.ServiceCommit and returns a Relay that connects in Run.
 func NewRelay(env *environment.Environment) *Relay {
 	r := &Relay{epoch: watch.NewValue[uint64](0), origins: map[uint64]*downlink{}}
-	r.uplink = newUplink(env, r.relayReplies)
+	r.uplink = newUplink(env, r.relayReply)
 	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) {
-		accepted := newDownlink(conn)
-		accepted.serveAttempts(env, r)
+		accepted := serveDownlink(env, conn, r)
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		maps.DeleteFunc(r.origins, func(_ uint64, origin *downlink) bool { return origin == accepted })
@@ -67,8 +66,10 @@ func (r *Relay) sendQueued(now clock.Time) {
 	switch {
 	case len(r.queued) == 0:
 	case r.route.link == nil:
-		for i := range r.queued {
-			r.relayReply(r.queued[i].newReply(Reply{Verdict: VerdictRejected}))
+		for _, rejected := range r.queued {
+			if origin := r.origins[rejected.Session]; origin != nil {
+				origin.sendReply(rejected.newReply(Reply{Verdict: VerdictRejected}))
+			}
 		}
 	case now < r.nextSendAt && r.queuedCost < targetBatchCost:
 		r.scheduleStep(r.nextSendAt, now)
@@ -82,17 +83,11 @@ func (r *Relay) sendQueued(now clock.Time) {
 	r.queued, r.queuedCost = r.queued[:0], 0
 }
 
-func (r *Relay) relayReplies(replies []attemptReply) {
+func (r *Relay) relayReply(reply *attemptReply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, reply := range replies {
-		r.relayReply(reply)
-	}
-}
-
-func (r *Relay) relayReply(reply attemptReply) {
 	if origin := r.origins[reply.session]; origin != nil {
-		origin.sendReply(reply)
+		origin.sendReply(*reply)
 	}
 }
 

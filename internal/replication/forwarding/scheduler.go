@@ -22,7 +22,7 @@ const (
 var laneSettings = [laneCount]attemptQueue{
 	laneInteractive: {
 		window: window{minLimit: 2 << 20, margin: 15 * time.Millisecond}, pacingCredit: 200 * time.Millisecond,
-		rateLimit: rateLimit{delayTarget: 8 * time.Millisecond, usualRate: peakRate},
+		rateLimit: rateLimit{delayTarget: 5 * time.Millisecond, usualRate: peakRate},
 	},
 	laneBulk: {
 		window: window{minLimit: minWindow, margin: 2 * time.Millisecond}, pacingCredit: 5 * time.Millisecond,
@@ -83,7 +83,7 @@ func RegisterService(env *environment.Environment, database Database) {
 	}
 	s.timer = time.AfterFunc(time.Hour, func() { s.addAttempts(nil, nil) })
 	s.timer.Stop()
-	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) { newDownlink(conn).serveAttempts(env, s) })
+	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) { serveDownlink(env, conn, s) })
 }
 
 func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {

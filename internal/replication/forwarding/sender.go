@@ -21,12 +21,6 @@ const (
 	maxFrameCost = 128 << 10
 )
 
-// failure is a batch that ends without results from the source.
-type failure struct {
-	*pendingBatch
-	result commit.Result
-}
-
 // runStep is the only function that numbers and sends batches. Submissions that arrive between two steps share a batch.
 func (f *Forwarder) runStep() {
 	f.mutex.Lock()
@@ -34,13 +28,13 @@ func (f *Forwarder) runStep() {
 	if f.beginStep(now, f.hasSent() || f.hasQueued()) {
 		f.needsResend, f.nextSendAt = true, now
 	}
-	failures := f.expireBatches(now)
+	expired := f.expireBatches(now)
 	if f.route.link != nil {
 		f.sendBatches(now)
 	}
 	f.mutex.Unlock()
-	for _, failed := range failures {
-		f.reportBatchFailure(failed)
+	for _, batch := range expired {
+		f.reportResults(batch, nil)
 	}
 }
 
@@ -61,23 +55,20 @@ func (f *Forwarder) scheduleSend(now clock.Time) {
 }
 
 // expireBatches resolves the batches whose time has run out, or all of them once the Forwarder stops.
-func (f *Forwarder) expireBatches(now clock.Time) (failures []failure) {
+func (f *Forwarder) expireBatches(now clock.Time) (expired []*pendingBatch) {
 	for i := range f.lanes {
-		for l := &f.lanes[i]; ; {
-			var batch *pendingBatch
-			if len(l.sent) > 0 && (f.isStopped || now.Sub(l.sent[0].createdAt) >= resultTimeout) {
-				batch = l.sent[0]
-			} else if len(l.queued) > 0 && (f.isStopped || l.queued[0].isTooOldToSend(now)) {
-				batch = l.popQueued()
-			}
-			if batch == nil {
-				break
-			}
-			l.resolveBatch(batch)
-			failures = append(failures, failure{batch, f.describeTimeout(batch)})
+		l := &f.lanes[i]
+		for len(l.sent) > 0 && (f.isStopped || now.Sub(l.sent[0].createdAt) >= resultTimeout) {
+			expired = append(expired, l.resolveBatch(l.sent[0]))
+		}
+		for len(l.queued) > 0 && (f.isStopped || l.queued[0].isTooOldToSend(now)) {
+			expired = append(expired, l.resolveBatch(l.popQueued()))
 		}
 	}
-	return failures
+	for _, batch := range expired {
+		batch.failure = f.describeTimeout(batch)
+	}
+	return expired
 }
 
 func (f *Forwarder) describeTimeout(batch *pendingBatch) commit.Result {
@@ -157,18 +148,15 @@ func (f *Forwarder) addAttempt(batch *pendingBatch) {
 	f.attempts = append(f.attempts, next)
 }
 
-func (f *Forwarder) handleReplies(replies []attemptReply) {
-	for i := range replies {
-		reply := &replies[i]
-		switch batch := f.recordReply(reply); {
-		case batch == nil:
-		case reply.Verdict == verdictExpired:
-			f.reportBatchFailure(failure{batch, commit.Result{Code: commit.CodeExpired, Reason: reasonDeadline}})
-		case reply.Verdict == verdictOverloaded:
-			f.reportBatchFailure(failure{batch, commit.Result{Code: commit.CodeOverloaded, Reason: "overloaded: the source receives more transactions than it can commit"}})
-		default:
-			f.reportResults(batch, reply.Results)
-		}
+var refusals = map[Verdict]commit.Result{
+	verdictExpired:    {Code: commit.CodeExpired, Reason: reasonDeadline},
+	verdictOverloaded: {Code: commit.CodeOverloaded, Reason: "overloaded: the cluster receives more transactions than it can commit and apply"},
+}
+
+func (f *Forwarder) handleReply(reply *attemptReply) {
+	if batch := f.recordReply(reply); batch != nil {
+		batch.failure = refusals[reply.Verdict]
+		f.reportResults(batch, reply.Results)
 	}
 }
 
@@ -200,16 +188,14 @@ func (f *Forwarder) recordReply(reply *attemptReply) *pendingBatch {
 	return batch
 }
 
-func (f *Forwarder) reportBatchFailure(failed failure) {
-	for _, entry := range failed.submissions {
-		f.reportFailure(entry, failed.mayCommit(), failed.result)
-	}
-}
-
 func (f *Forwarder) reportResults(batch *pendingBatch, encodedResults []byte) {
 	decoder := codec.NewDecoder(encodedResults)
 	for _, entry := range batch.submissions {
-		var result commit.Result
+		result := batch.failure
+		if result.Code != commit.CodeNone {
+			f.reportFailure(entry, batch.mayCommit(), result)
+			continue
+		}
 		if err := result.Decode(decoder.ReadBytes()); err != nil {
 			result = commit.Result{Code: commit.CodeUnconfirmed, Reason: "the source's reply has a " + err.Error()}
 		}

@@ -29,12 +29,9 @@ type downlink struct {
 	encodedReplies         []byte
 }
 
-func newDownlink(conn *wire.Conn) *downlink {
-	return &downlink{conn: conn, wakeups: make(chan struct{}, 1)}
-}
-
-// serveAttempts returns when the connection has closed.
-func (d *downlink) serveAttempts(env *environment.Environment, target backend) {
+// serveDownlink returns the downlink of conn when that has closed.
+func serveDownlink(env *environment.Environment, conn *wire.Conn, target backend) *downlink {
+	d := &downlink{conn: conn, wakeups: make(chan struct{}, 1)}
 	var writer sync.WaitGroup
 	defer writer.Wait()
 	defer d.conn.Close()
@@ -47,7 +44,7 @@ func (d *downlink) serveAttempts(env *environment.Environment, target backend) {
 			probe, attempts, err = decodeAttempts(slices.Clone(payload), attempts[:0])
 		}
 		if err != nil || kind != kindAttempts {
-			return
+			return d
 		}
 		d.mutex.Lock()
 		d.probe, d.probeReceivedAt = probe, env.Clock.Now()

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
-	redialDelay = 100 * time.Millisecond
 	// Steps are at most busyStepInterval apart while transactions wait, and otherwise idleStepInterval.
 	busyStepInterval = 25 * time.Millisecond
 	idleStepInterval = time.Second
@@ -37,10 +35,10 @@ type route struct {
 // a change of its status at once, so a new leader is known within one network delay, however silent the previous one is.
 type uplink struct {
 	env *environment.Environment
-	// onReplies runs without the mutex, and must not retain replies.
-	onReplies func(replies []attemptReply)
-	wakeups   chan struct{}
-	timer     *time.Timer
+	// onReply runs without the mutex, and must not retain reply.
+	onReply func(reply *attemptReply)
+	wakeups chan struct{}
+	timer   *time.Timer
 
 	// mutex also guards the Forwarder or Relay.
 	mutex sync.Mutex
@@ -50,19 +48,15 @@ type uplink struct {
 	selectedAt, stepAt, nextSendAt clock.Time
 }
 
-func newUplink(env *environment.Environment, onReplies func([]attemptReply)) *uplink {
-	return &uplink{env: env, onReplies: onReplies, wakeups: make(chan struct{}, 1), timer: time.NewTimer(0), nextSendAt: env.Clock.Now()}
-}
-
-func (u *uplink) listNodes(placement *topology.Map) []topology.Node {
-	return members.ListUpstreams(placement, u.env.Self.Role)
+func newUplink(env *environment.Environment, onReply func(*attemptReply)) *uplink {
+	return &uplink{env: env, onReply: onReply, wakeups: make(chan struct{}, 1), timer: time.NewTimer(0), nextSendAt: env.Clock.Now()}
 }
 
 // run calls step, which must call beginStep, whenever one is scheduled, until ctx ends.
 func (u *uplink) run(ctx context.Context, step func()) {
 	var dialers sync.WaitGroup
 	defer dialers.Wait()
-	dialers.Go(func() { members.RunForEach(ctx, u.env.Topology, u.listNodes, u.maintainLink) })
+	dialers.Go(func() { members.ConnectUpstreams(ctx, u.env, wire.ServiceCommit, u.runLink) })
 	for {
 		select {
 		case <-u.wakeups:
@@ -84,30 +78,23 @@ func (u *uplink) scheduleStep(dueAt, now clock.Time) {
 	}
 }
 
-func (u *uplink) maintainLink(ctx context.Context, node topology.Node) {
-	for isRunning := true; isRunning; isRunning = watch.Sleep(ctx, watch.ComputeTickDelay(u.env.Self.Name, redialDelay)) {
-		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-		conn, err := u.env.Endpoint.Dial(dialCtx, node.NodeAddress, wire.ServiceCommit)
-		cancel()
-		if err == nil {
-			u.receiveFrames(ctx, &link{name: node.Name, conn: conn})
-		}
-	}
-}
-
-func (u *uplink) receiveFrames(ctx context.Context, l *link) {
-	defer context.AfterFunc(ctx, l.conn.Close)()
-	u.addLink(l)
-	defer u.removeLink(l)
+func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
+	now := u.env.Clock.Now()
+	l := &link{conn: conn, node: node, sentAt: now, receivedAt: now}
+	u.mutex.Lock()
+	u.links = append(u.links, l)
+	slices.SortFunc(u.links, func(a, b *link) int { return stream.RankUpstream(u.env, a.node) - stream.RankUpstream(u.env, b.node) })
+	l.sendPing(now)
+	u.mutex.Unlock()
 	var header replyHeader
 	var replies []attemptReply
 	for {
-		kind, payload, err := l.conn.ReadFrame()
+		kind, payload, err := conn.ReadFrame()
 		if err == nil {
 			header, replies, err = decodeReplies(payload, replies[:0])
 		}
 		if err != nil || kind != kindReplies {
-			return
+			break
 		}
 		u.mutex.Lock()
 		if header.term != l.status.term || header.epoch != l.status.epoch {
@@ -115,30 +102,13 @@ func (u *uplink) receiveFrames(ctx context.Context, l *link) {
 		}
 		l.recordFrame(&header, len(replies), u.env.Clock.Now())
 		u.mutex.Unlock()
-		u.onReplies(replies)
-	}
-}
-
-func (u *uplink) addLink(added *link) {
-	placement := u.env.Topology.Load()
-	ranks := map[string]int{}
-	for rank, node := range stream.OrderByPreference(placement, u.env.Self, u.listNodes(placement)) {
-		ranks[node.Name] = rank
+		for i := range replies {
+			u.onReply(&replies[i])
+		}
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.links = append(u.links, added)
-	slices.SortFunc(u.links, func(a, b *link) int { return ranks[a.name] - ranks[b.name] })
-	now := u.env.Clock.Now()
-	added.sentAt, added.receivedAt = now, now
-	added.sendPing(now)
-}
-
-func (u *uplink) removeLink(removed *link) {
-	removed.conn.Close()
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.links = slices.DeleteFunc(u.links, func(l *link) bool { return l == removed })
+	u.links = slices.DeleteFunc(u.links, func(other *link) bool { return other == l })
 	watch.SendSignal(u.wakeups)
 }
 

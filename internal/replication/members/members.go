@@ -5,9 +5,12 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // List returns the source members of placement, in map order.
@@ -68,4 +71,28 @@ func ListUpstreams(placement *topology.Map, role topology.Role) []topology.Node 
 		return List(placement)
 	}
 	return placement.ListGateways()
+}
+
+const (
+	dialTimeout = 3 * time.Second
+	// redialDelay is shorter than an election, so a restarted member is known before it acknowledges a write.
+	redialDelay = 100 * time.Millisecond
+)
+
+// ConnectUpstreams keeps a connection for service to each node of ListUpstreams until ctx ends. serve uses one until it fails.
+func ConnectUpstreams(ctx context.Context, env *environment.Environment, service wire.Service, serve func(topology.Node, *wire.Conn)) {
+	listNodes := func(placement *topology.Map) []topology.Node { return ListUpstreams(placement, env.Self.Role) }
+	RunForEach(ctx, env.Topology, listNodes, func(ctx context.Context, node topology.Node) {
+		for isRunning := true; isRunning; isRunning = watch.Sleep(ctx, watch.ComputeTickDelay(env.Self.Name, redialDelay)) {
+			dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+			conn, err := env.Endpoint.Dial(dialCtx, node.NodeAddress, service)
+			cancel()
+			if err == nil {
+				stopClosing := context.AfterFunc(ctx, conn.Close)
+				serve(node, conn)
+				stopClosing()
+				conn.Close()
+			}
+		}
+	})
 }

@@ -20,7 +20,12 @@ type Candidate struct {
 // OrderByPreference returns nodes with those of self's region first. Each part is rotated by self's
 // position among the nodes of its role and region, which spreads subscribers evenly. It omits self.
 func OrderByPreference(placement *topology.Map, self topology.Node, nodes []topology.Node) []topology.Node {
-	rotation := findSiblingIndex(placement, &self)
+	rotation := 0
+	for i := range max(0, slices.IndexFunc(placement.Nodes, func(node topology.Node) bool { return node.Name == self.Name })) {
+		if node := &placement.Nodes[i]; node.Role == self.Role && node.Region == self.Region {
+			rotation++
+		}
+	}
 	var ordered []topology.Node
 	for _, isLocal := range []bool{true, false} {
 		part := slices.DeleteFunc(slices.Clone(nodes), func(node topology.Node) bool {
@@ -33,17 +38,10 @@ func OrderByPreference(placement *topology.Map, self topology.Node, nodes []topo
 	return ordered
 }
 
-// findSiblingIndex returns self's position among the active nodes of its role and region, or zero.
-func findSiblingIndex(placement *topology.Map, self *topology.Node) (index int) {
-	for i := range placement.Nodes {
-		if node := &placement.Nodes[i]; node.Role == self.Role && node.Region == self.Region {
-			if node.Name == self.Name {
-				return index
-			}
-			index++
-		}
-	}
-	return 0
+// RankUpstream returns the preference for node among those that take this node's commits and escalations.
+func RankUpstream(env *environment.Environment, node topology.Node) int {
+	placement := env.Topology.Load()
+	return slices.Index(OrderByPreference(placement, env.Self, members.ListUpstreams(placement, env.Self.Role)), node)
 }
 
 // NewCandidates returns an ordinary Candidate for each node.

@@ -30,7 +30,7 @@ type partitionKey struct {
 }
 
 func (p *Publisher) acquirePartition(feed Feed, filter change.Filter) (_ *partition, release func()) {
-	key := partitionKey{tracker: feed.GetTracker(), filter: string(appendFilter(nil, filter))}
+	key := partitionKey{tracker: feed.GetTracker(), filter: fmt.Sprintf("%#v", filter)}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	shared := p.partitions[key]

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -63,45 +64,17 @@ type Request struct {
 }
 
 func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {
-	buffer = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(buffer, sentAt), r.Dataset), r.Definition)
-	buffer = appendFilter(buffer, r.Filter)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, r.From), r.Reset)
-	buffer = codec.AppendUint(buffer, r.Budget)
-	return codec.AppendBool(codec.AppendBool(buffer, r.IsBypass), r.NeedsEveryTick)
+	encoded, _ := json.Marshal(r) // Strings and numbers cannot fail.
+	return append(codec.AppendUint(buffer, sentAt), encoded...)
 }
 
 func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err error) {
 	decoder := codec.NewDecoder(payload)
-	sentAt = clock.Time(decoder.ReadUint())
-	request.Dataset, request.Definition = decoder.ReadString(), decoder.ReadString()
-	request.Filter.Slots, request.Filter.Tables = readSelection(&decoder)
-	request.Filter.Partition.Slots, request.Filter.Partition.Tables = readSelection(&decoder)
-	request.From = readIndex(&decoder)
-	request.Reset = ResetMode(decoder.ReadBoundedUint(uint64(ResetToPosition)))
-	request.Budget = decoder.ReadDuration()
-	request.IsBypass, request.NeedsEveryTick = decoder.ReadBool(), decoder.ReadBool()
-	return request, sentAt, decoder.Finish()
-}
-
-func appendFilter(buffer []byte, filter change.Filter) []byte {
-	return appendSelection(appendSelection(buffer, filter.Slots, filter.Tables), filter.Partition.Slots, filter.Partition.Tables)
-}
-
-func appendSelection(buffer []byte, slots keyspace.SlotRange, tables []string) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, slots.Start), slots.End), len(tables))
-	for _, table := range tables {
-		buffer = codec.AppendBytes(buffer, table)
+	sentAt, err = clock.Time(decoder.ReadUint()), json.Unmarshal(decoder.ReadRemaining(), &request)
+	if filter := &request.Filter; filter.IncludesPrivate || max(filter.Slots.Start, filter.Slots.End) > keyspace.SlotCount || request.From > freshness.MaxCommitIndex {
+		return Request{}, 0, codec.ErrMalformed
 	}
-	return buffer
-}
-
-func readSelection(decoder *codec.Decoder) (slots keyspace.SlotRange, tables []string) {
-	slots.Start = keyspace.Slot(decoder.ReadBoundedUint(keyspace.SlotCount))
-	slots.End = keyspace.Slot(decoder.ReadBoundedUint(keyspace.SlotCount))
-	for range decoder.ReadCount() {
-		tables = append(tables, decoder.ReadString())
-	}
-	return slots, tables
+	return request, sentAt, err
 }
 
 // update is a segment with the publisher's newest watermark, whose age is in echo.
@@ -126,14 +99,10 @@ func (u *update) appendHeader(buffer []byte) []byte {
 // decodeUpdate returns an update whose changes alias payload, and are not validated.
 func decodeUpdate(payload []byte) (u update, err error) {
 	decoder := codec.NewDecoder(payload)
-	u.segment.From, u.segment.Through = readIndex(&decoder), readIndex(&decoder)
-	u.watermarkIndex, u.watermarkID = readIndex(&decoder), decoder.ReadUint()
+	u.segment.From, u.segment.Through = freshness.ReadIndex(&decoder), freshness.ReadIndex(&decoder)
+	u.watermarkIndex, u.watermarkID = freshness.ReadIndex(&decoder), decoder.ReadUint()
 	u.echo.ProbeSentAt, u.echo.Held = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()
 	u.segment.Changes = decoder.ReadRemaining()
 	return u, decoder.Finish()
-}
-
-func readIndex(decoder *codec.Decoder) freshness.CommitIndex {
-	return freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex)))
 }

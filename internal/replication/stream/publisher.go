@@ -198,7 +198,7 @@ func (s *publication) receiveProbes(watchdog *time.Timer) {
 		decoder := codec.NewDecoder(payload)
 		probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: s.env.Clock.Now()}
 		s.recordDelay(&s.conn.Peer, decoder.ReadDuration())
-		if index := readIndex(&decoder); index > 0 {
+		if index := freshness.ReadIndex(&decoder); index > 0 {
 			s.demand.Store(freshness.NewDemand(index))
 		}
 		if err := decoder.Finish(); err != nil {

@@ -29,7 +29,7 @@ func FetchStatus(ctx context.Context, nodeClock clock.Clock, peer *routing.Peer,
 		return Status{}, err
 	}
 	decoder := codec.NewDecoder(payload)
-	status := Status{Position: readIndex(&decoder), Moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration()), HasLog: decoder.ReadBool()}
+	status := Status{Position: freshness.ReadIndex(&decoder), Moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration()), HasLog: decoder.ReadBool()}
 	return status, decoder.Finish()
 }
 

@@ -240,7 +240,7 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 		return s.decodeUpdateEvent(kind, payload, now)
 	case kind == kindResetBegin && !isResetting && s.spool == nil:
 		decoder := codec.NewDecoder(payload)
-		index := readIndex(&decoder)
+		index := freshness.ReadIndex(&decoder)
 		if decoder.Finish() != nil || index <= s.nextFrom {
 			return event{}, fmt.Errorf("%w: reset to index=%d at position=%d", codec.ErrMalformed, index, s.nextFrom)
 		}

@@ -49,7 +49,7 @@ func (s *publication) areChangesDue(idleInterval time.Duration) bool {
 func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracker) error {
 	timer := time.NewTimer(keepAliveInterval)
 	defer timer.Stop()
-	var keepAliveAt, scanAt, tickAt time.Time
+	var keepAliveAt, tickAt time.Time
 	var sentPeriod freshness.Moment
 	for pending := &s.pending; ctx.Err() == nil; {
 		// A feed that was replaced or withdrawn stops being served.
@@ -62,17 +62,16 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 		isDemanded := requested.IsOpenAt(pending.From)
 		if isDemanded {
 			tracker.RequestPosition(requested.Index)
-			tickAt = scanAt
 		}
 		// Waiting before a frame, and not after one, spares a stream with few changes a wakeup.
-		if hasAdvanced && time.Now().Before(tickAt) {
+		if hasAdvanced && !isDemanded && time.Now().Before(tickAt) {
 			waitForEvent(ctx, timer, tickAt, nil, demandChanged)
 			continue
 		}
 		if err := s.partition.extendSegment(pending, progress.Position); err != nil {
 			return err
 		}
-		isBehind, hasChanges := pending.Through < progress.Position, len(pending.Changes) > 0
+		isBehind := pending.Through < progress.Position
 		s.hasCaughtUp = s.hasCaughtUp || !isBehind
 		tickInterval, idleInterval := s.computeIntervals()
 		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
@@ -92,11 +91,7 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
 		}
 		if hasAdvanced && !isBehind {
-			scanAt = time.Now().Add(watch.ComputeTickDelay(s.env.Self.Name, frameInterval))
-			tickAt = scanAt
-			if hasChanges {
-				tickAt = time.Now().Add(watch.ComputeTickDelay(s.env.Self.Name, tickInterval))
-			}
+			tickAt = time.Now().Add(watch.ComputeTickDelay(s.env.Self.Name, tickInterval))
 		}
 	}
 	return ctx.Err()
