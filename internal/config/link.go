@@ -28,6 +28,7 @@ func (b *builder) linkTables() {
 		b.attachView(declaration)
 	}
 	b.rejectCycles()
+	b.config.Postgres = parsePostgres(b.postgres, b.config.Tables)
 	b.linkViews()
 	b.computeAffectedPaths()
 }

@@ -73,7 +73,6 @@ func Parse(fileName string, content []byte) (*Config, error) {
 			table.BaseTables = table.View.BaseTables
 		}
 	}
-	b.config.Postgres = parsePostgres(b.postgres, b.config.Tables)
 	for _, document := range b.documents {
 		if err := document.GetError(); err != nil {
 			return nil, err

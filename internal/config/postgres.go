@@ -55,6 +55,11 @@ func (t *PostgresTable) GetName() string {
 	return name
 }
 
+// mapsColumns reports whether each row of the base table called name is a JSON object of SQL columns.
+func (p *Postgres) mapsColumns(name string) bool {
+	return slices.ContainsFunc(p.Tables, func(table PostgresTable) bool { return table.GetName() == name && table.ValueColumn == "" })
+}
+
 // parsePostgres returns nil for an omitted section. tables are those of the linked configuration.
 func parsePostgres(field yamlfile.Field, tables []*Table) *Postgres {
 	if field.Node == nil {

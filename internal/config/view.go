@@ -82,12 +82,15 @@ func (b *builder) linkView(view *View) {
 	if view.stageCount > 0 {
 		return
 	}
-	view.stageCount, view.CanBaseRowsFail = 1, b.postgres.Node != nil
+	view.stageCount, view.CanBaseRowsFail = 1, b.config.Postgres != nil
 	text := fmt.Appendf(nil, "%d;%s", viewSemanticsVersion, view.CanonicalText)
 	for _, name := range view.Inputs {
 		input := b.findTable(name).View
 		if input == nil {
 			view.BaseTables = append(view.BaseTables, name)
+			if b.config.Postgres != nil && b.config.Postgres.mapsColumns(name) {
+				view.ColumnTables, text = append(view.ColumnTables, name), fmt.Appendf(text, "columns of %s;", name)
+			}
 			continue
 		}
 		b.linkView(input)

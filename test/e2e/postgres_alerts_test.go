@@ -17,6 +17,10 @@ const connectorConfig = `
 paths:
   prices: {tables: [price], budget: 2s}
   orders: {tables: [order], budget: 2s}
+  notes: {tables: [note, note_count], budget: 2s, policy: refuse}
+views:
+  note: {from: "order:<id>", key: "note:<id>", select: row.note}
+  note_count: {from: "order:<id>", key: "note_count:<row.note>", aggregate: {n: count()}}
 postgres:
   tables: [{from: prices, key: "price:id"}, {from: orders, key: "order:id"}]
 `
@@ -24,7 +28,7 @@ postgres:
 func TestConnectorFailuresAreNamedAndFireAlerts(t *testing.T) {
 	testcluster.RequireProgram(t, "prometheus")
 	database := pgtest.StartServer(t, pgtest.ConnectorSettings...)
-	database.Execute("CREATE TABLE prices (id integer PRIMARY KEY, note text); CREATE TABLE orders (id integer PRIMARY KEY)")
+	database.Execute("CREATE TABLE prices (id integer PRIMARY KEY, note text); CREATE TABLE orders (id integer PRIMARY KEY, note text)", "INSERT INTO orders VALUES (1, 'a')")
 	configuration, err := config.Parse("config.yaml", []byte(connectorConfig))
 	require.NoError(t, err)
 	findings, err := postgres.Check(t.Context(), pgtest.FormatURL(database), configuration, 1)
@@ -42,6 +46,22 @@ func TestConnectorFailuresAreNamedAndFireAlerts(t *testing.T) {
 		waitForOutput(t, c, "status", statusPattern)
 		poller.WaitUntil(t, alertName+" fired", func() bool { return server.isFiring(t, alertName) })
 	}
+	session, notes := c.dialSession(), map[string]string{"note:1": `"a"`, "note_count:a": `{"n":1}`}
+	renameColumn := func(clause string) {
+		database.Execute("ALTER TABLE orders RENAME " + clause)
+		require.NoError(t, session.RaiseFloor("orders", pgtest.Query[uint64](database, "SELECT freshpath.get_floor()")))
+	}
+	waitForValues(t, session, notes)
+	renameColumn("note TO remark")
+	waitForValue(t, session, "order:1", `{"id":1,"remark":"a"}`)
+	waitForOutput(t, c, "status", `(?s)notes +refused.*orders +fresh.*table blocked: note on source-r1-0: view note reads the field "note", which is no mapped column of table public.orders`)
+	for key := range notes {
+		_, err := session.Get(t.Context(), key)
+		require.Regexp(t, "no mapped column of table order|has a failed input row", err, "key=%s", key)
+	}
+	renameColumn("remark TO note")
+	waitForValues(t, session, notes)
+
 	database.Execute("INSERT INTO prices VALUES (1, repeat('a', 7000000))")
 	check("RowsFailed", `(?s)prices +fresh.*Cause: failed rows: price has 1 on source-r1-0`)
 	database.Execute("DROP TABLE prices")

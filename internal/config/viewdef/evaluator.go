@@ -72,7 +72,7 @@ func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(j
 	case errors.Is(err, errNullKeyPart):
 		return buffer, newRowError(ReasonKey, err)
 	case isValueUnknown(err):
-		extent = ExtentPrefix
+		extent, rowError = ExtentPrefix, cmp.Or(rowError, newRowError(ReasonInput, err))
 	default:
 		extent, rowError = ExtentNoKey, newRowError(ReasonKey, err)
 	}
@@ -254,7 +254,11 @@ func (e *Evaluator) resolveReference(target *reference) (gjson.Result, error) {
 	case row.Version == 0:
 		return gjson.Result{}, nil
 	default:
-		return extractField(aliasString(row.Value), target.path), nil
+		value := extractField(aliasString(row.Value), target.path)
+		if !value.Exists() && target.field != "" {
+			return value, e.definition.checkColumn(target, row.Value)
+		}
+		return value, nil
 	}
 }
 

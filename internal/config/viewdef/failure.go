@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -23,7 +24,7 @@ const (
 	ReasonKey Reason = "key"
 	// ReasonRowSize: the output exceeds MaxRowBytes.
 	ReasonRowSize Reason = "row_size"
-	// ReasonInput: an input row has failed.
+	// ReasonInput: an input row has failed, or lacks a column.
 	ReasonInput Reason = "input"
 	// ReasonDuplicateKey: two rows project to one output key. The lowest input key wins.
 	ReasonDuplicateKey Reason = "duplicate_key"
@@ -109,7 +110,7 @@ func decodeFailedRow(failure []byte) *failedRow {
 
 func (r *failedRow) resolveReference(target *reference) (gjson.Result, error) {
 	switch {
-	case r.state == fieldsComplete, target.field != "" && extractField(r.knownFields, gjson.Escape(target.field)).Exists():
+	case r.state == fieldsComplete, target.field != "" && hasField(r.knownFields, target.field):
 		return extractField(r.knownFields, target.path), nil
 	case target.field == "" && r.knownFields != "":
 		// The expression might have used only the fields that have a value.
@@ -117,6 +118,27 @@ func (r *failedRow) resolveReference(target *reference) (gjson.Result, error) {
 	default:
 		return gjson.Result{}, r
 	}
+}
+
+// checkColumn fails if row is of one of the ColumnTables, and lacks the field of target.
+func (d *Definition) checkColumn(target *reference, row []byte) error {
+	table := d.FromTable
+	if target.index > 0 {
+		table = d.Joins[target.index-1].Table
+	}
+	if !slices.Contains(d.ColumnTables, table) || hasField(aliasString(row), target.field) {
+		return nil
+	}
+	return &failedRow{cause: d.DescribeMissingColumn(target.field, table), state: fieldsUnknown}
+}
+
+// DescribeMissingColumn returns the cause of a failure to read field from table.
+func (d *Definition) DescribeMissingColumn(field, table string) string {
+	return fmt.Sprintf("view %s reads the field %q, which is no mapped column of table %s", d.Name, field, table)
+}
+
+func hasField(document, field string) bool {
+	return extractField(document, gjson.Escape(field)).Exists()
 }
 
 // isValueUnknown reports whether an expression that failed with err has a value that is not available.

@@ -15,16 +15,16 @@ func (f *Fleet) diagnoseTables() (findings []Finding) {
 	}
 	builders, members := f.listActive(topology.RoleView, ""), selectNodes(f.listActive(topology.RoleSource, ""), f.IsCurrent)
 	for _, table := range f.Config.Tables {
-		if table.View == nil {
-			findings = append(findings, f.diagnoseBaseTable(table.Name, members)...)
-		} else {
+		if reported := f.diagnoseTableProblem(table.Name, members); reported != nil {
+			findings = append(findings, reported...)
+		} else if table.View != nil {
 			findings = append(findings, f.diagnoseView(table.Name, builders)...)
 		}
 	}
 	return findings
 }
 
-func (f *Fleet) diagnoseBaseTable(table string, members []*Node) []Finding {
+func (f *Fleet) diagnoseTableProblem(table string, members []*Node) []Finding {
 	for _, member := range members {
 		index := slices.IndexFunc(member.TableProblems, func(problem TableProblem) bool { return problem.Table == table })
 		if index < 0 {

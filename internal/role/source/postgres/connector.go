@@ -49,6 +49,8 @@ type Connector struct {
 	// tables is as of the Store's position.
 	tables     *watch.Value[map[string]*tableState]
 	failedRows failedRows
+	// viewProblems is catalog.Catalog.ViewProblems of the last inspection.
+	viewProblems *watch.Value[map[string]string]
 	// loadDelayCauses describes, by token, what keeps this connector's load of a table from ending.
 	loadDelayCauses sync.Map
 	// invalidation is a reason for a new snapshot that the next session must record in the database.
@@ -75,7 +77,7 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 	}
 	c := &Connector{
 		env: env, name: env.Config.Load().Postgres.Name, settings: settings, hosts: hosts,
-		streaming: watch.NewValue[*session](nil), tables: watch.NewValue(map[string]*tableState{}),
+		streaming: watch.NewValue[*session](nil), tables: watch.NewValue(map[string]*tableState{}), viewProblems: watch.NewValue(map[string]string{}),
 	}
 	directory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-rows")
 	if c.Store, err = storage.Open(storage.Options{

@@ -241,8 +241,11 @@ func TestViewFieldsAreCheckedAgainstTheSchema(t *testing.T) {
 	require.ErrorContains(t, c.CheckConfig(f.cfg, parseWithView("cnets"), false), expected)
 
 	f.server.Execute("ALTER TABLE prices RENAME cents TO amount")
-	c.requireRefusal(`view cheap reads the field "cents"`)
-	require.NoError(t, c.CheckConfig(f.cfg, parseWithView("amount"), false))
-	f.applyConfig(parseWithView("amount"))
 	c.requireRows("price:s1:a", `{"store_id":"s1","sku":"a","amount":100}`)
+	require.Regexp(t, `^\[\{cheap blocked view cheap reads the field "cents", which is no mapped column of table public.prices`, fmt.Sprint(c.GetDetails()["table_problems"]))
+	require.NoError(t, c.CheckConfig(f.cfg, parseWithView("amount"), false))
+	position := c.GetPosition()
+	f.applyConfig(parseWithView("amount"))
+	c.requireNoRefusal("price", position)
+	require.Empty(t, c.GetDetails()["table_problems"])
 }

@@ -67,6 +67,7 @@ func (r *reconciler) reconcileRecords(ctx context.Context, reloadCauses map[stri
 		}
 		if err == nil && isConfirmed {
 			r.agreed = next
+			r.reportViewProblems(next.catalog.ViewProblems)
 			return nil
 		} else if err != nil && !errors.Is(err, errRecordConflict) {
 			return err

@@ -19,7 +19,7 @@ const (
 )
 
 var (
-	tableStateMetric = prometheus.NewDesc("freshpath_postgres_table_state", "1 for the state of each mapped table: ready, loading or blocked.", []string{"table", "state"}, nil)
+	tableStateMetric = prometheus.NewDesc("freshpath_postgres_table_state", "1 for the state of each mapped table: ready, loading or blocked. A view appears only while it is blocked.", []string{"table", "state"}, nil)
 	failedRowsMetric = prometheus.NewDesc("freshpath_postgres_failed_rows", "Rows whose keys are refused, because they cannot be converted.", []string{"table"}, nil)
 	streamingMetric  = prometheus.NewDesc("freshpath_postgres_streaming", "1 while the connector follows its slot.", nil, nil)
 )
@@ -50,7 +50,23 @@ func (c *Connector) listTableStatuses() (statuses []tableStatus) {
 		}
 		statuses = append(statuses, status)
 	}
+	problems := c.viewProblems.Load()
+	for _, view := range slices.Sorted(maps.Keys(problems)) {
+		// A base table can have had the same name under the previous configuration.
+		if table := tables[view]; table == nil || table.IsUnmapped {
+			statuses = append(statuses, tableStatus{Table: view, State: stateBlocked, Cause: problems[view]})
+		}
+	}
 	return statuses
+}
+
+func (c *Connector) reportViewProblems(problems map[string]string) {
+	for view, cause := range problems {
+		if c.viewProblems.Load()[view] != cause {
+			c.env.Logger.Error("a view is refused until its problem is repaired", "view", view, "cause", cause)
+		}
+	}
+	c.viewProblems.Store(problems)
 }
 
 func (c *Connector) collectMetrics(output chan<- prometheus.Metric) {

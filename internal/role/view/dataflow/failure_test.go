@@ -1,6 +1,7 @@
 package dataflow_test
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -95,6 +96,44 @@ func TestBaseValueIsFailureOnlyOnPostgres(t *testing.T) {
 		require.True(t, found)
 		require.Equal(t, expected, string(actual))
 	}
+}
+
+func TestMissingColumnFailsOnlyTheViewsThatReadIt(t *testing.T) {
+	const content = `
+paths: {all: {tables: [price, product, selected, filtered, grouped, joined, above, nested, counted], budget: 2s, policy: refuse}}
+postgres: {tables: [{from: prices, key: "price:id"%s}, {from: products, key: "product:id"}]}
+views:
+  selected: {from: "price:<id>", key: "selected:<id>", select: {cents: row.cents}}
+  filtered: {from: "price:<id>", key: "filtered:<id>", where: row.cents == 1}
+  grouped:  {from: "price:<id>", key: "grouped:<row.cents>", aggregate: {n: count()}}
+  joined:   {from: "product:<id>", join: {price: "price:<row.price>"}, key: "joined:<id>", select: price.cents}
+  above:    {from: "selected:<id>", key: "above:<row.cents>", aggregate: {n: count()}}
+  nested:   {from: "price:<id>", key: "nested:<id>", select: {absent: row.details.absent, note: row.note.absent}}
+  counted:  {from: "price:<id>", key: "counted:<id>", aggregate: {n: count()}}
+`
+	configuration := viewtest.ParseConfig(t, fmt.Sprintf(content, ""))
+	for name, isAffected := range map[string]bool{"selected": true, "filtered": true, "grouped": true, "joined": true, "above": true, "nested": false, "counted": false} {
+		h, key := newHarness(configuration.FindTable([]byte(name)).View, keyspace.AllSlots), name+":1"
+		h.writeRows(t, 2, "price:1", `{"cents":1,"details":{},"note":null}`, "product:1", `{"price":1}`)
+		expected := h.readRow(key)
+		require.True(t, viewdef.IsValidJSON([]byte(expected)), "key=%s value=%q", key, expected)
+		h.writeRows(t, 3, "price:1", `{"amount":1,"details":{},"note":null}`)
+		if isAffected {
+			h.requireFailure(t, key, "price")
+		} else {
+			require.Equal(t, expected, h.readRow(key))
+		}
+		h.writeRows(t, 4, "price:1", `{"cents":1,"details":{},"note":null}`)
+		require.Equal(t, expected, h.readRow(key))
+	}
+
+	overDocuments := viewtest.ParseConfig(t, fmt.Sprintf(content, ", value: document")).FindTable([]byte("selected")).View
+	overColumns, inputs := configuration.FindTable([]byte("selected")).View, []viewdef.Input{{Value: []byte("{}"), Version: 2}}
+	require.NotEqual(t, overColumns.Fingerprint, overDocuments.Fingerprint)
+	actual, _ := overDocuments.AppendRow(nil, []byte("selected:1"), inputs)
+	require.Equal(t, `{"cents":null}`, string(actual))
+	actual, _ = overColumns.AppendRow(nil, []byte("selected:1"), inputs)
+	require.Equal(t, lookup.EncodeRowFailure(`view selected reads the field "cents", which is no mapped column of table price`), actual)
 }
 
 // The pipelines get some rows as failures, and the history gets their values.

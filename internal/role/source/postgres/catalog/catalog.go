@@ -41,6 +41,8 @@ type Catalog struct {
 	// Shapes holds the base tables whose changes the stream carries, and Problems the cause for each other one.
 	Shapes   map[string]*Shape
 	Problems map[string]string
+	// ViewProblems holds the cause for each view that reads a column which its input lacks.
+	ViewProblems map[string]string
 	// System is the shape of SystemTable.
 	System *Shape
 	// StandbyNames is synchronous_standby_names.
@@ -64,7 +66,7 @@ type Catalog struct {
 // Inspect reads the settings of the database, the objects called name, and the tables that cfg maps. cfg may be
 // nil. tx must have one snapshot for all its statements. Inspect changes nothing, and locks no mapped table.
 func Inspect(ctx context.Context, tx pgx.Tx, name string, cfg *config.Config) (*Catalog, error) {
-	c := &Catalog{name: name, schema: QuoteName(name), Shapes: map[string]*Shape{}, Problems: map[string]string{}}
+	c := &Catalog{name: name, schema: QuoteName(name), Shapes: map[string]*Shape{}, Problems: map[string]string{}, ViewProblems: map[string]string{}}
 	mappings := []config.PostgresTable{{
 		From: c.schema + ".system_rows", KeyLiterals: []string{SystemTable + ":", ""}, KeyColumns: []string{"name"}, ValueColumn: "value",
 	}}

@@ -95,7 +95,8 @@ func (t *tableCheck) classifyColumn(attribute *attribute) Column {
 	return column
 }
 
-// checkViewFields requires a value column for each field that a view reads by name.
+// checkViewFields requires a value column for each field that a view reads by name. It leaves the shape valid: the
+// view's own evaluation refuses the rows that need a missing one.
 func (t *tableCheck) checkViewFields(tables []*config.Table) {
 	if t.shape.IsSingleValue {
 		return
@@ -110,7 +111,8 @@ func (t *tableCheck) checkViewFields(tables []*config.Table) {
 		}
 		for _, field := range table.View.ListFields(t.mapping.GetName()) {
 			if !slices.Contains(fields, field) {
-				t.refuseTable("view %s reads the field %q, which is no mapped column of table %s; %s", table.Name, field, t.root.Name, yamlfile.SuggestName(field, fields))
+				t.ViewProblems[table.Name] = table.View.DescribeMissingColumn(field, t.root.Name) + "; " + yamlfile.SuggestName(field, fields)
+				t.refuseTable("%s", t.ViewProblems[table.Name])
 			}
 		}
 	}

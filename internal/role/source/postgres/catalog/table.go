@@ -30,7 +30,7 @@ func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation, tables 
 	if r == nil {
 		t.refuseTable("table %s does not exist", mapping.From)
 	} else {
-		t.buildShape(tables)
+		t.buildShape()
 	}
 	// A statement for a table that is refused could break the application, as its publication without a replica identity does.
 	hasSQL := func(finding Finding) bool { return finding.SQL != "" }
@@ -44,6 +44,7 @@ func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation, tables 
 	}
 	if len(refusals) == 0 {
 		t.checkAccess(t.shape.Columns)
+		t.checkViewFields(tables)
 	}
 	for _, finding := range t.findings {
 		if name := mapping.GetName(); name != SystemTable {
@@ -67,7 +68,7 @@ func (t *tableCheck) refuseTable(format string, arguments ...any) {
 	t.requireSQL("", format, arguments...)
 }
 
-func (t *tableCheck) buildShape(tables []*config.Table) {
+func (t *tableCheck) buildShape() {
 	t.root = &t.Members[0]
 	for _, member := range t.Members {
 		if member.Kind != "r" && member.Kind != "p" || t.root.isLeaf() && len(t.Members) > 1 {
@@ -82,7 +83,6 @@ func (t *tableCheck) buildShape(tables []*config.Table) {
 	if !t.resolveColumns() || !t.checkKey() {
 		return
 	}
-	t.checkViewFields(tables)
 	for i := range t.Members {
 		if member := &t.Members[i]; member.isLeaf() {
 			t.shape.Leaves[member.OID] = t.buildLeaf(member)
