@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -24,7 +23,6 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
-	"github.com/betterfield/freshpath/internal/testing/sqlstore"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
@@ -133,17 +131,12 @@ func startPostgresSource(b *testing.B, executable string, catalog workload.Catal
 		servers = append(servers, pgtest.StartServer(b, append(settings, pgtest.ConnectorSettings...)...))
 	}
 	url := pgtest.FormatURL(servers[0])
-	database, err := sqlstore.Create(b.Context(), url, benchmarkShape.Sources)
-	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, database.Remove()) })
+	database, pool := createDatabase(b, servers[0], benchmarkShape.Sources)
 	s := &source{name: "postgres"}
 	s.connect(b, startCluster(b, executable, benchmarkShape, database.Config, url), workload.Options{Config: database.Config, Catalog: catalog},
 		func(clients workload.Store) workload.Store { return database.WrapStore(clients, time.Minute) })
 	servers[0].Execute("VACUUM ANALYZE")
 	s.receiver = startReceiver(b, servers[0], database.Name)
-	pool, err := pgxpool.New(b.Context(), url)
-	require.NoError(b, err)
-	b.Cleanup(pool.Close)
 	s.writePrice = func(session *freshpath.Session, id string, value []byte) error {
 		var floor uint64
 		_, err := pool.Exec(b.Context(), "INSERT INTO "+database.Name+".price VALUES ($1, $2, 0) ON CONFLICT (id) DO UPDATE SET value = $2", id, value)

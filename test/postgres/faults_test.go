@@ -15,7 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
-var isLong = flag.Bool("long", false, "run TestFaults with 20 s outages, three regions, more load, and both kinds of failover, and TestMigrations with 1.5 million rows")
+var isLong = flag.Bool("long", false, "run TestFaults with 20 s outages, three regions, more load, and both kinds of failover, TestMigrations with 1.5 million rows, and TestViewIsolation with 1 million")
 
 const (
 	// tightestPath has a budget of 2 s.
@@ -46,10 +46,7 @@ func runFaults(t *testing.T, crashesPrimary bool) {
 	if *isLong {
 		shape.Sources, shape.Regions, rates, r.outage = 3, 3, workload.Rates{Reads: 2000, Writes: 300, FeedRows: 500}, 20*time.Second
 	}
-	var err error
-	r.database, err = sqlstore.Create(t.Context(), pgtest.FormatURL(r.servers[0]), shape.Sources)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, r.database.Remove()) })
+	r.database, _ = createDatabase(t, r.servers[0], shape.Sources)
 	r.cluster = startCluster(t, testcluster.BuildExecutable(t), shape, r.database.Config, pgtest.FormatURL(r.servers...))
 	var checkHistory func()
 	r.driver, checkHistory = startWorkload(t, r.cluster, r.database, workload.NewCatalog(4000, 4), rates)

@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"maps"
-	"os/exec"
 	"slices"
 	"sync"
 	"testing"
@@ -20,15 +19,13 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/role/source/postgres"
-	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/testing/sqlstore"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
-var gatewayCount = flag.Int("gateways", 0, "gateways of TestMigrations")
+var gatewayCount = flag.Int("gateways", 0, "gateways of TestMigrations and TestViewIsolation")
 
 // migrationSchema takes the schema, and the number of products. A product's cents are its id times a factor.
 const migrationSchema = `CREATE TYPE unit AS ENUM ('each'); CREATE TABLE stores (id integer PRIMARY KEY, name text); CREATE TABLE flags (id integer PRIMARY KEY);
@@ -39,15 +36,7 @@ const migrationSchema = `CREATE TYPE unit AS ENUM ('each'); CREATE TABLE stores 
 // migrationConfig follows the mappings of sqlstore. It takes further mappings, and further tables of the path catalog.
 const migrationConfig = `    - {from: stores, key: "store:id"}
     - {from: products, key: "product:id", columns: [id, cents, unit, note]}
-%s
-paths:
-  order_status:    {tables: [order], budget: 2s, policy: escalate}
-  prices:          {tables: [price, card], budget: 5s, policy: escalate}
-  stock_levels:    {tables: [stock], budget: 30s, policy: degrade, max_stale: 1h}
-  recommendations: {tables: [rec], budget: 10m, policy: degrade, max_stale: 24h}
-  open_orders:     {tables: [open_orders], budget: 2s, policy: refuse}
-  aisle_stock:     {tables: [aisle_stock], budget: 30s, policy: degrade, max_stale: 1h}
-  best_sellers:    {tables: [sku_sales, best_sellers], budget: 10m, policy: degrade, max_stale: 24h}
+%s` + mixPaths + `
   price_totals:    {tables: [price_total], budget: 5s, policy: refuse}
   catalog:         {tables: [store, product, unit_total%s], budget: 5s, policy: escalate}
 views:
@@ -92,24 +81,12 @@ func (r *migrationRun) createDatabase(settings []string, connectorCount int) {
 	r.server = pgtest.StartServer(r.t, settings...)
 	r.server.Execute("CREATE DATABASE shop TEMPLATE template0 ENCODING sql_ascii")
 	r.server.Database = "shop"
-	var err error
-	r.database, err = sqlstore.Create(r.t.Context(), pgtest.FormatURL(r.server), connectorCount)
-	require.NoError(r.t, err)
-	r.t.Cleanup(func() { require.NoError(r.t, r.database.Remove()) })
+	r.database, r.pool = createDatabase(r.t, r.server, connectorCount)
 	r.server.Execute(fmt.Sprintf(migrationSchema, r.database.Name, r.rowCount))
-	r.pool, err = pgxpool.New(r.t.Context(), pgtest.FormatURL(r.server))
-	require.NoError(r.t, err)
-	r.t.Cleanup(r.pool.Close)
 }
 
-// prepareConfig runs the SQL that `freshpath postgres check` prints for the returned configuration.
 func (r *migrationRun) prepareConfig(mappings, tables string) *config.Config {
-	cfg, err := config.Parse("migration.yaml", fmt.Appendf([]byte(r.database.Config.Text), migrationConfig, mappings, tables))
-	require.NoError(r.t, err)
-	findings, err := postgres.Check(r.t.Context(), pgtest.FormatURL(r.server), cfg, 3)
-	require.NoError(r.t, err)
-	r.server.RunScript(catalog.FormatScript(findings))
-	return cfg
+	return prepareDatabase(r.t, r.server, r.database.Config.Text+fmt.Sprintf(migrationConfig, mappings, tables))
 }
 
 func (r *migrationRun) runEvents(executable string) {
@@ -137,10 +114,7 @@ func (r *migrationRun) runEvents(executable string) {
 	runSQL("ADD VALUE, SET STATISTICS, SET DEFAULT and a column GRANT",
 		"ALTER TYPE unit ADD VALUE 'kg'; ALTER TABLE products ALTER cents SET STATISTICS 500, ALTER cents SET DEFAULT 0; GRANT SELECT (cents) ON products TO PUBLIC", false, listProducts(1))
 	r.runEvent("mapping a new table", func() {
-		file := testcluster.WriteFile(r.t, "config.yaml", r.prepareConfig(`    - {from: flags, key: "flag:id"}`, ", flag").Text)
-		address := r.cluster.GetManifest().SelectNodes("source", "")[0].HTTPAddress
-		output, err := exec.CommandContext(r.t.Context(), executable, "config", "apply", file, "--address", address).CombinedOutput()
-		require.NoError(r.t, err, "%s", output)
+		applyConfig(r.t, executable, r.cluster, r.prepareConfig(`    - {from: flags, key: "flag:id"}`, ", flag").Text)
 	}, true, map[string]string{"flag:1": `{"id":1}`})
 	r.runEvent("a row over the size limit, soon repaired", func() {
 		r.server.Execute("UPDATE products SET note = repeat('x', 5000000) WHERE id = 1")

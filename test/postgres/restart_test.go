@@ -28,10 +28,7 @@ type restartRun struct {
 
 func newRestartRun(t *testing.T, executable string) *restartRun {
 	r := &restartRun{t: t, server: pgtest.StartServer(t, pgtest.ConnectorSettings...)}
-	var err error
-	r.database, err = sqlstore.Create(t.Context(), pgtest.FormatURL(r.server), 2)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, r.database.Remove()) })
+	r.database, _ = createDatabase(t, r.server, 2)
 	r.options = newClusterOptions(t, executable, localcluster.Shape{Sources: 2, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}, r.database.Config, pgtest.FormatURL(r.server))
 	return r
 }
