@@ -124,7 +124,10 @@ func (d *dataset) splitSegment(segment change.Segment, apply func(from, through 
 		changes = append(changes, input)
 	}
 	apply(from, segment.Through, changes)
-	d.decoded = changes
+	// After a large transaction the slice would keep its memory, and that of the segment.
+	if d.decoded = changes; cap(changes) > 16*maxLockedChangeCount {
+		d.decoded = nil
+	}
 }
 
 // publishOutput appends result to the tail. Output that no frame could carry truncates

@@ -41,8 +41,11 @@ func listPrices(index freshness.CommitIndex, priceCount int, cents string) (rows
 func newFanOutDataset(t testing.TB, viewName string, priceCount int) *dataset {
 	view := viewtest.ParseConfig(t, fanOutYAML).FindTable([]byte(viewName)).View
 	d := newDataset(view, keyspace.AllSlots, newViewMetrics(prometheus.NewRegistry(), slog.New(slog.DiscardHandler), viewName))
-	rows := listPrices(2, priceCount, "1").AppendSet(2, []byte("product:p"), []byte(`{"rate":2}`))
-	require.NoError(t, d.ApplySegment(change.Segment{Through: 2, Changes: rows}))
+	restore, err := d.BeginReset(2)
+	require.NoError(t, err)
+	require.NoError(t, restore.AddRows(change.Batch(nil).AppendSet(2, []byte("product:p"), []byte(`{"rate":2}`))))
+	require.NoError(t, restore.AddRows(listPrices(2, priceCount, "1")))
+	require.NoError(t, restore.Commit())
 	return d
 }
 

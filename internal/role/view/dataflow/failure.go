@@ -36,7 +36,7 @@ func (t *stageTables) encodeScopeFailure() []byte {
 }
 
 // countFailure adds sign to the counts that contribution is in. It returns contribution, or nil if that has no output key.
-func (s *stage) countFailure(index freshness.CommitIndex, contribution viewdef.Contribution, sign int) viewdef.Contribution {
+func (s *stage) countFailure(contribution viewdef.Contribution, sign int) viewdef.Contribution {
 	extent := contribution.GetExtent()
 	if extent == viewdef.ExtentNotFailed {
 		return contribution
@@ -47,7 +47,7 @@ func (s *stage) countFailure(index freshness.CommitIndex, contribution viewdef.C
 	}
 	if extent == viewdef.ExtentPrefix {
 		prefix, _ := contribution.Split()
-		s.pipeline.countScope(index, s.findScope(prefix), sign)
+		s.pipeline.countScope(s.index, s.findScope(prefix), sign)
 	}
 	return nil
 }

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"strconv"
 
 	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
 	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
 )
@@ -57,6 +57,8 @@ type groupSet struct {
 	entries sortedmap.Map
 	deltas  []delta
 	lastID  uint64
+	// initialOutputs holds, for each group that a transaction of several chunks has changed, its output before that.
+	initialOutputs map[string][]byte
 
 	sums                               []viewdef.Decimal
 	term                               viewdef.Decimal
@@ -79,7 +81,10 @@ func appendDelta(deltas []delta, fromKey []byte, contribution viewdef.Contributi
 }
 
 // applyDeltas updates each group once. Retractions come first, since an addition can reuse their entry.
-func (g *groupSet) applyDeltas(index freshness.CommitIndex) {
+func (g *groupSet) applyDeltas(endsTransaction bool) {
+	if !endsTransaction && g.initialOutputs == nil {
+		g.initialOutputs = map[string][]byte{}
+	}
 	slices.SortFunc(g.deltas, func(a, b delta) int {
 		return cmp.Or(bytes.Compare(a.outputKey, b.outputKey), a.getSign()-b.getSign())
 	})
@@ -88,11 +93,28 @@ func (g *groupSet) applyDeltas(index freshness.CommitIndex) {
 		for length < len(remaining) && !startsGroup(remaining, length) {
 			length++
 		}
-		g.updateGroup(index, remaining[:length])
+		g.updateGroup(remaining[:length])
 		remaining = remaining[length:]
 	}
 	clear(g.deltas)
 	g.deltas = resetSlice(g.deltas)
+	if !endsTransaction || g.initialOutputs == nil {
+		return
+	}
+	for _, key := range slices.Sorted(maps.Keys(g.initialOutputs)) {
+		if output := decodeGroup(g.stage.outputs.Get([]byte(key)).Value).output; !bytes.Equal(output, g.initialOutputs[key]) {
+			g.emitOutput([]byte(key), output)
+		}
+	}
+	g.initialOutputs = nil
+}
+
+func (g *groupSet) emitOutput(outputKey, output []byte) {
+	if len(output) == 0 {
+		g.stage.emit(change.Change{Index: g.stage.index, Kind: change.KindDelete, Key: outputKey})
+	} else {
+		g.stage.emit(change.Change{Index: g.stage.index, Kind: change.KindSet, Key: outputKey, Value: output})
+	}
 }
 
 func (d *delta) getSign() int {
@@ -102,7 +124,7 @@ func (d *delta) getSign() int {
 	return 1
 }
 
-func (g *groupSet) updateGroup(index freshness.CommitIndex, deltas []delta) {
+func (g *groupSet) updateGroup(deltas []delta) {
 	s, outputKey := g.stage, deltas[0].outputKey
 	row := s.outputs.Get(outputKey)
 	previous := decodeGroup(row.Value)
@@ -123,7 +145,10 @@ func (g *groupSet) updateGroup(index freshness.CommitIndex, deltas []delta) {
 	}
 	hasChanged := !bytes.Equal(previous.output, current.output)
 	if hasChanged || row.Version == 0 {
-		row.Version = index
+		row.Version = s.index
+	}
+	if hasChanged && g.initialOutputs != nil && g.initialOutputs[string(outputKey)] == nil {
+		g.initialOutputs[string(outputKey)] = append([]byte{}, previous.output...)
 	}
 	if current.memberCount == 0 {
 		s.outputs.Delete(outputKey)
@@ -132,10 +157,8 @@ func (g *groupSet) updateGroup(index freshness.CommitIndex, deltas []delta) {
 		g.encoded = append(codec.AppendUint(g.encoded, current.id), current.summary...)
 		current = decodeGroup(s.outputs.Put(rowtable.Row{Key: outputKey, Value: g.encoded, Version: row.Version}))
 	}
-	if hasChanged && len(current.output) == 0 {
-		s.emit(change.Change{Index: index, Kind: change.KindDelete, Key: outputKey})
-	} else if hasChanged {
-		s.emit(change.Change{Index: index, Kind: change.KindSet, Key: outputKey, Value: current.output})
+	if hasChanged && g.initialOutputs == nil {
+		g.emitOutput(outputKey, current.output)
 	}
 }
 

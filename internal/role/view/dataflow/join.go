@@ -4,17 +4,17 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sort"
+	"sync"
 
 	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
 )
 
-// parallelChunkLength is how many affected rows one goroutine evaluates at a time.
-const parallelChunkLength = 8192
+// maxWorkerCount is how many goroutines can share a chunk of affected rows.
+const maxWorkerCount = 8
 
 // affectedRow is a `from` row whose contribution the current transaction can change.
 type affectedRow struct {
@@ -29,112 +29,145 @@ type joinedEvaluation struct {
 	rowError   *viewdef.RowError
 }
 
-// applyJoinedChanges evaluates each affected row before and after the writes. That costs less than
-// storing contributions beside the rows, which for a card would double the memory.
-func (s *stage) applyJoinedChanges(index freshness.CommitIndex) {
-	s.collectAffectedRows()
-	s.evaluateAffectedRows()
+// applyJoinedChanges evaluates each affected row without and with the pending changes. Stored contributions
+// would double the memory, and a fan-out would rewrite them all.
+func (s *stage) applyJoinedChanges() {
+	slices.SortFunc(s.pending, func(a, b change.Change) int { return bytes.Compare(a.Key, b.Key) })
+	s.collectAffectedKeys()
+	for keys := range slices.Chunk(s.affectedKeys, s.pipeline.ChunkLength) {
+		s.affected = s.affected[:0]
+		for _, key := range keys {
+			s.affected = append(s.affected, affectedRow{key: key})
+		}
+		s.evaluateAffectedRows()
+		for i := range s.affected {
+			s.applyEvaluations(&s.affected[i])
+		}
+		clear(s.affected)
+		if s.groups != nil && len(keys) < len(s.affectedKeys) {
+			s.groups.applyDeltas(false)
+		}
+	}
 	for i := range s.pending {
 		s.writeRow(&s.pending[i])
 	}
-	s.evaluateAffectedRows()
-	if s.consumer != nil {
-		s.consumer.pending = slices.Grow(s.consumer.pending, len(s.affected))
-	}
-	for i := range s.affected {
-		key, previous, current := s.affected[i].key, &s.affected[i].previous, &s.affected[i].current
-		previous.contribution, current.contribution = s.selectNeeded(previous.contribution), s.selectNeeded(current.contribution)
-		s.reportError(key, current.rowError)
-		if !bytes.Equal(previous.joinedKeys, current.joinedKeys) {
-			s.dependents.replaceEntries(key, previous.joinedKeys, current.joinedKeys)
-		}
-		if !bytes.Equal(previous.contribution, current.contribution) {
-			s.replaceContribution(index, key, previous.contribution, current.contribution)
-		}
-	}
-	clear(s.affected)
-	s.affected = resetSlice(s.affected)
+	clear(s.affectedKeys)
+	s.affectedKeys = resetSlice(s.affectedKeys)
 }
 
-func (s *stage) collectAffectedRows() {
+func (s *stage) applyEvaluations(row *affectedRow) {
+	s.reportError(row.key, row.current.rowError)
+	if !bytes.Equal(row.previous.joinedKeys, row.current.joinedKeys) {
+		s.dependents.replaceEntries(row.key, row.previous.joinedKeys, row.current.joinedKeys)
+	}
+	if previous, current := s.selectNeeded(row.previous.contribution), s.selectNeeded(row.current.contribution); !bytes.Equal(previous, current) {
+		s.replaceContribution(row.key, previous, current)
+	}
+}
+
+func (s *stage) collectAffectedKeys() {
 	for i := range s.pending {
 		key := s.pending[i].Key
 		if s.evaluator.MatchKey(key) {
-			s.affected = append(s.affected, affectedRow{key: key})
+			s.affectedKeys = append(s.affectedKeys, key)
 		}
 		for _, join := range s.view.Joins {
 			if join.Mapping == nil {
 				continue
 			}
-			if extended, isMapped := join.Mapping.AppendFromKey(s.scratch, key); isMapped {
-				s.affected = append(s.affected, affectedRow{key: extended[len(s.scratch):]})
-				s.scratch = extended
+			var isMapped bool
+			if s.mappedKey, isMapped = join.Mapping.AppendFromKey(s.mappedKey[:0], key); isMapped {
+				s.addAffectedKey(s.mappedKey)
 			}
 		}
 		if s.dependents != nil {
-			s.dependents.visitFromKeys(key, func(fromKey []byte) {
-				s.scratch = append(s.scratch, fromKey...)
-				s.affected = append(s.affected, affectedRow{key: s.scratch[len(s.scratch)-len(fromKey):]})
-				if len(s.affected)%minLargeChangeCount == 0 {
-					s.pipeline.checkChangeCount(len(s.affected))
-					if cap(s.affected)-len(s.affected) < minLargeChangeCount {
-						// append grows a large slice by only a quarter.
-						s.affected = slices.Grow(s.affected, 2*len(s.affected))
-					}
-				}
-			})
+			s.dependents.visitFromKeys(key, s.addAffectedKey)
 		}
 	}
-	slices.SortFunc(s.affected, func(a, b affectedRow) int { return bytes.Compare(a.key, b.key) })
-	s.affected = slices.CompactFunc(s.affected, func(a, b affectedRow) bool { return bytes.Equal(a.key, b.key) })
+	slices.SortFunc(s.affectedKeys, bytes.Compare)
+	s.affectedKeys = slices.CompactFunc(s.affectedKeys, bytes.Equal)
 }
 
-// evaluateAffectedRows moves each current evaluation to previous, and replaces it. It only reads the
-// tables, so a large fan-out uses every processor but one.
+// addAffectedKey copies key.
+func (s *stage) addAffectedKey(key []byte) {
+	if len(s.scratch)+len(key) > maxRetainedLength {
+		s.scratch = make([]byte, 0, maxRetainedLength)
+	}
+	s.scratch = append(s.scratch, key...)
+	s.affectedKeys = append(growByDoubling(s.affectedKeys, 1), s.scratch[len(s.scratch)-len(key):])
+	if len(s.affectedKeys)%minLargeChangeCount == 0 {
+		s.pipeline.checkChangeCount(len(s.affectedKeys))
+	}
+}
+
+// evaluateAffectedRows only reads the tables, so a full chunk uses every processor but one.
 func (s *stage) evaluateAffectedRows() {
-	if len(s.affected) <= parallelChunkLength {
-		s.scratch = s.evaluateJoinedRows(s.scratch, s.evaluator, s.affected)
+	if len(s.affected) < s.pipeline.ChunkLength {
+		worker := joinWorker{stage: s, evaluator: s.evaluator, contributions: s.scratch, joinedKeys: s.joinedKeys[:0]}
+		worker.evaluateRows(s.affected)
+		s.scratch, s.joinedKeys = worker.contributions, worker.joinedKeys
 		return
 	}
-	var chunks errgroup.Group
-	chunks.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
-	for rows := range slices.Chunk(s.affected, parallelChunkLength) {
-		chunks.Go(func() error {
+	workerCount := min(max(1, runtime.GOMAXPROCS(0)-1), maxWorkerCount)
+	var workers sync.WaitGroup
+	for rows := range slices.Chunk(s.affected, len(s.affected)/workerCount+1) {
+		workers.Go(func() {
 			// The evaluator is not released, because reads expect those of the pool to be unmodified.
-			evaluator := s.view.AcquireEvaluator()
-			evaluator.KeepsKnownFields = s.evaluator.KeepsKnownFields
+			worker := joinWorker{stage: s, evaluator: s.view.AcquireEvaluator()}
+			worker.evaluator.KeepsKnownFields = s.evaluator.KeepsKnownFields
 			var loader prefetcher
-			var buffer []byte
 			for batch := range slices.Chunk(rows, prefetchLength) {
 				for i := range batch {
 					loader.addFromRow(&s.stageTables, batch[i].key)
 				}
 				loader.Flush()
-				buffer = s.evaluateJoinedRows(make([]byte, 0, len(buffer)+len(buffer)/8), evaluator, batch)
+				worker.contributions, worker.joinedKeys = replaceBuffer(worker.contributions), replaceBuffer(worker.joinedKeys)
+				worker.evaluateRows(batch)
 			}
-			return nil
 		})
 	}
-	_ = chunks.Wait()
+	workers.Wait()
 }
 
-// evaluateJoinedRows appends the contributions to buffer.
-func (s *stage) evaluateJoinedRows(buffer []byte, evaluator *viewdef.Evaluator, rows []affectedRow) []byte {
+// joinWorker evaluates rows on one goroutine, and appends the results to its buffers.
+type joinWorker struct {
+	stage                     *stage
+	evaluator                 *viewdef.Evaluator
+	contributions, joinedKeys []byte
+}
+
+func (w *joinWorker) evaluateRows(rows []affectedRow) {
 	for i := range rows {
-		var evaluation joinedEvaluation
-		if row := s.getInput(rows[i].key); row.Version != 0 {
-			start := len(buffer)
-			buffer, evaluation.rowError = evaluator.Evaluate(buffer, rows[i].key, row, func(joinIndex int, joinedKey []byte) viewdef.Input {
-				if s.view.Joins[joinIndex].Mapping == nil {
-					evaluation.joinedKeys = codec.AppendBytes(evaluation.joinedKeys, joinedKey)
-				}
-				return s.getInput(joinedKey)
-			})
-			evaluation.contribution = buffer[start:]
-		}
-		rows[i].previous, rows[i].current = rows[i].current, evaluation
+		rows[i].previous, rows[i].current = w.evaluateRow(rows[i].key, w.stage.getInput), w.evaluateRow(rows[i].key, w.stage.getPendingInput)
 	}
-	return buffer
+}
+
+func (w *joinWorker) evaluateRow(key []byte, getInput func(key []byte) viewdef.Input) (evaluation joinedEvaluation) {
+	row := getInput(key)
+	if row.Version == 0 {
+		return evaluation
+	}
+	contributionStart, keysStart := len(w.contributions), len(w.joinedKeys)
+	w.contributions, evaluation.rowError = w.evaluator.Evaluate(w.contributions, key, row, func(joinIndex int, joinedKey []byte) viewdef.Input {
+		if w.stage.view.Joins[joinIndex].Mapping == nil {
+			w.joinedKeys = codec.AppendBytes(w.joinedKeys, joinedKey)
+		}
+		return getInput(joinedKey)
+	})
+	evaluation.contribution, evaluation.joinedKeys = w.contributions[contributionStart:], w.joinedKeys[keysStart:]
+	return evaluation
+}
+
+// getPendingInput returns the row at key after the pending changes, which must be sorted by key.
+func (s *stage) getPendingInput(key []byte) viewdef.Input {
+	switch i, isChanged := sort.Find(len(s.pending), func(i int) int { return bytes.Compare(key, s.pending[i].Key) }); {
+	case !isChanged:
+		return s.getInput(key)
+	case s.pending[i].Kind == change.KindSet:
+		return viewdef.Input{Value: s.pending[i].Value, Version: s.pending[i].Index}
+	default:
+		return viewdef.Input{}
+	}
 }
 
 // dependentIndex finds the `from` rows that look up a key, whether or not that key exists.

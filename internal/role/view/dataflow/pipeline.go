@@ -12,6 +12,8 @@
 package dataflow
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -24,6 +26,8 @@ import (
 const (
 	// MaxOutputBytes bounds the output changes of one call, well below the size of a stream frame.
 	MaxOutputBytes = 128 << 20
+	// defaultChunkLength keeps the scratch memory of a chunk to a few megabytes.
+	defaultChunkLength = 4096
 	// maxRetainedLength bounds the scratch slices that are kept after a large transaction.
 	maxRetainedLength = 1 << 18
 	// A change is large if it has minLargeChangeCount rows, which take about 10 ms, and one for each
@@ -40,6 +44,8 @@ type Options struct {
 	Slots keyspace.SlotRange
 	// Index is the commit index of the rows or the state that will be loaded.
 	Index freshness.CommitIndex
+	// ChunkLength is how many rows of a transaction a stage applies at a time. Zero selects the default.
+	ChunkLength int
 	// ReportError is called for each evaluation that fails. key is valid during the call.
 	ReportError func(key []byte, rowError *viewdef.RowError)
 	// BeginLargeChange, if set, is called at most once during ApplyChanges, with the view's rows after
@@ -86,6 +92,7 @@ type Pipeline struct {
 
 // New returns an empty Pipeline. Fill it with LoadRows or LoadState.
 func New(options Options) *Pipeline {
+	options.ChunkLength = cmp.Or(options.ChunkLength, defaultChunkLength)
 	p := &Pipeline{Options: options}
 	var isNeeded func(outputKey []byte) bool
 	if options.Slots != keyspace.AllSlots {
@@ -117,7 +124,7 @@ func (p *Pipeline) appendOutput(output change.Change) {
 		return
 	}
 	output.Slot = keyspace.ComputeSlot(output.Key)
-	p.result.Output = p.result.Output.Append(output)
+	p.result.Output = appendChange(p.result.Output, output)
 	p.result.NeedsReset = len(p.result.Output) > MaxOutputBytes
 }
 
@@ -175,7 +182,7 @@ func (p *Pipeline) routeChange(input change.Change) {
 	for _, s := range p.stages {
 		switch {
 		case p.isRestoring && input.Slot == s.number:
-			s.pending = append(s.pending, input)
+			s.addPending(input)
 		case !p.isRestoring && s.readsBaseTable(input.Key):
 			s.receiveChange(input)
 		}
@@ -243,4 +250,19 @@ func resetSlice[S ~[]E, E any](slice S) S {
 		return nil
 	}
 	return slice[:0]
+}
+
+// replaceBuffer returns an empty buffer for about as much as the previous one, which results still alias.
+func replaceBuffer(previous []byte) []byte { return make([]byte, 0, len(previous)+len(previous)/8) }
+
+// growByDoubling makes room for count elements. append grows a large slice by a quarter, and so allocates five times its final size.
+func growByDoubling[S ~[]E, E any](slice S, count int) S {
+	if count <= cap(slice)-len(slice) {
+		return slice
+	}
+	return append(make(S, 0, 2*len(slice)+count), slice...)
+}
+
+func appendChange(batch change.Batch, next change.Change) change.Batch {
+	return growByDoubling(batch, 4*binary.MaxVarintLen64+len(next.Key)+len(next.Value)).Append(next)
 }

@@ -116,7 +116,7 @@ func (h *harness) checkRows(t *testing.T, history *viewtest.History, index fresh
 
 func TestPipelineMatchesEvaluationFromScratch(t *testing.T) {
 	configuration := viewtest.ParseConfig(t, viewtest.ConfigYAML)
-	for seed := range uint64(3) {
+	for seed := range uint64(7) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			random, history := rand.New(rand.NewPCG(seed, 1)), viewtest.NewHistory()
@@ -125,6 +125,10 @@ func TestPipelineMatchesEvaluationFromScratch(t *testing.T) {
 				if table.View != nil {
 					harnesses = append(harnesses, newHarness(table.View, keyspace.AllSlots.GetPart(int(seed%3)/2, 1+min(1, int(seed%3)))))
 				}
+			}
+			for _, h := range harnesses {
+				h.ChunkLength = []int{0, 1, 3}[seed/3]
+				h.resetPipeline(1)
 			}
 			outputCount := 0
 			for index := freshness.CommitIndex(2); index < 600; index += 2 {

@@ -33,16 +33,20 @@ type stage struct {
 	// pending holds the changes to apply, with values as they are stored. They are of one transaction,
 	// unless no stage has joins.
 	pending []change.Change
+	// index is that of the transaction that the stage applies, or applied last.
+	index freshness.CommitIndex
 	// scratch backs the contributions and keys of the pending changes.
-	scratch   []byte
-	affected  []affectedRow
-	mappedKey []byte
+	scratch []byte
+	// affected holds one chunk of affectedKeys.
+	affectedKeys          [][]byte
+	affected              []affectedRow
+	mappedKey, joinedKeys []byte
 }
 
 func newStage(pipeline *Pipeline, view *config.View, isNeeded func([]byte) bool, emit func(change.Change)) *stage {
 	s := &stage{
 		stageTables: stageTables{view: view, rows: rowtable.New(rand.Uint64()), minVersion: pipeline.Index},
-		pipeline:    pipeline, evaluator: view.AcquireEvaluator(), isNeeded: isNeeded, emit: emit,
+		pipeline:    pipeline, index: pipeline.Index, evaluator: view.AcquireEvaluator(), isNeeded: isNeeded, emit: emit,
 	}
 	for _, table := range view.Inputs {
 		if !slices.ContainsFunc(view.InputViews, func(input *config.View) bool { return input.Name == table }) {
@@ -102,7 +106,20 @@ func (s *stage) receiveChange(input change.Change) {
 			input.Kind = change.KindDelete
 		}
 	}
-	s.pending = append(s.pending, input)
+	s.addPending(input)
+}
+
+// addPending first applies a full chunk, unless the stage has joins, which need the whole transaction.
+func (s *stage) addPending(input change.Change) {
+	if len(s.pending) >= s.pipeline.ChunkLength && len(s.view.Joins) == 0 {
+		s.applyContributions()
+		if s.groups != nil {
+			s.groups.applyDeltas(false)
+		}
+		clear(s.pending)
+		s.pending, s.scratch = s.pending[:0], replaceBuffer(s.scratch)
+	}
+	s.pending = append(growByDoubling(s.pending, 1), input)
 }
 
 // selectNeeded returns contribution, or nil if it has an output key that is not needed.
@@ -125,40 +142,38 @@ func (s *stage) reportError(key []byte, rowError *viewdef.RowError) {
 // change for each transaction and output key.
 func (s *stage) applyPending(index freshness.CommitIndex) {
 	if len(s.view.Joins) > 0 {
-		s.applyJoinedChanges(index)
-		s.applyDeltas(index)
+		s.index = index
+		s.applyJoinedChanges()
 	} else {
-		s.applyContributions(index)
+		s.applyContributions()
 	}
+	s.finishTransaction()
 	clear(s.pending)
 	s.pending = resetSlice(s.pending)
 }
 
-func (s *stage) applyContributions(index freshness.CommitIndex) {
-	if s.groups != nil {
-		s.groups.deltas = slices.Grow(s.groups.deltas, 2*len(s.pending))
-	}
+// applyContributions leaves the last of the pending transactions unfinished.
+func (s *stage) applyContributions() {
 	for i := range s.pending {
 		if i%prefetchLength == 0 {
 			s.pipeline.prefetcher.loadContributions(s, s.pending[i:min(i+prefetchLength, len(s.pending))])
 		}
 		input := &s.pending[i]
-		if input.Index != index && !s.pipeline.isLoading {
-			s.applyDeltas(index)
-			index = input.Index
+		if input.Index != s.index && !s.pipeline.isLoading {
+			s.finishTransaction()
+			s.index = input.Index
 		}
 		if stored := s.rows.Get(input.Key).Value; !bytes.Equal(stored, input.Value) {
 			s.scratch = append(s.scratch, stored...)
 			s.writeRow(input)
-			s.replaceContribution(index, input.Key, s.scratch[len(s.scratch)-len(stored):], input.Value)
+			s.replaceContribution(input.Key, s.scratch[len(s.scratch)-len(stored):], input.Value)
 		}
 	}
-	s.applyDeltas(index)
 }
 
-func (s *stage) applyDeltas(index freshness.CommitIndex) {
+func (s *stage) finishTransaction() {
 	if s.groups != nil {
-		s.groups.applyDeltas(index)
+		s.groups.applyDeltas(true)
 	}
 }
 
@@ -171,25 +186,25 @@ func (s *stage) writeRow(input *change.Change) {
 	}
 	if p := s.pipeline; !p.isLoading && !p.isRestoring && s.readsBaseTable(input.Key) {
 		input.Slot = s.number
-		p.result.StateChanges = p.result.StateChanges.Append(*input)
+		p.result.StateChanges = appendChange(p.result.StateChanges, *input)
 	}
 }
 
 // replaceContribution records that the contribution of the row at fromKey has changed.
-func (s *stage) replaceContribution(index freshness.CommitIndex, fromKey []byte, previous, current viewdef.Contribution) {
+func (s *stage) replaceContribution(fromKey []byte, previous, current viewdef.Contribution) {
 	// The addition comes first, so that a scope of both does not end in between.
-	current = s.countFailure(index, current, 1)
-	previous = s.countFailure(index, previous, -1)
+	current = s.countFailure(current, 1)
+	previous = s.countFailure(previous, -1)
 	switch {
 	case len(previous) == 0 && len(current) == 0:
 	case s.groups != nil:
 		s.groups.deltas = appendDelta(appendDelta(s.groups.deltas, fromKey, previous, true), fromKey, current, false)
 	case len(current) == 0:
 		outputKey, _ := previous.Split()
-		s.emit(change.Change{Index: index, Kind: change.KindDelete, Key: outputKey})
+		s.emit(change.Change{Index: s.index, Kind: change.KindDelete, Key: outputKey})
 	default:
 		outputKey, value := splitProjection(current)
-		s.emit(change.Change{Index: index, Kind: change.KindSet, Key: outputKey, Value: value})
+		s.emit(change.Change{Index: s.index, Kind: change.KindSet, Key: outputKey, Value: value})
 	}
 }
 
