@@ -99,16 +99,16 @@ func (d *Decimal) DecodeBinary(encoded []byte) {
 
 // appendRank appends a prefix-free encoding of a number or a string whose byte order is the order
 // of the values, or its reverse if isDescending. It leaves a number in d.
-func (d *Decimal) appendRank(buffer []byte, value gjson.Result, isDescending bool) ([]byte, error) {
+func (d *Decimal) appendRank(buffer []byte, value jsonValue, isDescending bool) ([]byte, error) {
 	start := len(buffer)
-	switch value.Type {
+	switch value.kind {
 	case gjson.Number:
-		if err := d.parse(value.Raw); err != nil {
+		if err := d.parse(value.text); err != nil {
 			return buffer, err
 		}
 		buffer = d.AppendBinary(buffer)
 	case gjson.String:
-		buffer = append(append(buffer, stringTag), strings.ReplaceAll(value.Str, "\x00", "\x00\xFF")...)
+		buffer = append(append(buffer, stringTag), strings.ReplaceAll(value.decodeString(), "\x00", "\x00\xFF")...)
 		buffer = append(buffer, 0, 0)
 	default:
 		return buffer, fmt.Errorf("cannot order by %.40s, expected a number or a string", appendValue(nil, value))

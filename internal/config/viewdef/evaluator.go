@@ -122,10 +122,10 @@ func (e *Evaluator) evaluateFilter() (bool, error) {
 		return true, nil
 	}
 	value, err := e.evaluateExpression(e.definition.where)
-	if err == nil && !value.IsBool() && value.Type != gjson.Null {
+	if err == nil && value.kind != gjson.True && value.kind != gjson.False && value.kind != gjson.Null {
 		err = fmt.Errorf("where is %.40s, expected a boolean", appendValue(nil, value))
 	}
-	return value.Type == gjson.True, err
+	return value.kind == gjson.True, err
 }
 
 func (e *Evaluator) appendTerms(buffer []byte) ([]byte, error) {
@@ -189,25 +189,25 @@ func (e *Evaluator) evaluateAggregate(aggregate *Aggregate) error {
 		return nil
 	}
 	value, err := e.evaluateExpression(aggregate.argument)
-	if err != nil || value.Type == gjson.Null {
+	if err != nil || value.kind == gjson.Null {
 		return err
 	}
-	if aggregate.Function == FunctionSum && value.Type != gjson.Number {
+	if aggregate.Function == FunctionSum && value.kind != gjson.Number {
 		return fmt.Errorf("cannot sum %.40s, expected a number", appendValue(nil, value))
 	}
 	if e.rank, err = e.number.appendRank(e.rank, value, aggregate.Function == FunctionMax); err != nil || aggregate.Function == FunctionSum {
 		return err
 	}
-	if value.Type == gjson.Number {
+	if value.kind == gjson.Number {
 		e.value = e.number.AppendJSON(e.value)
 	} else {
-		e.value = appendJSONString(e.value, value.Str)
+		e.value = appendJSONString(e.value, value.decodeString())
 	}
 	return nil
 }
 
-// evaluateExpression returns a value that is valid until its next call. Num is not set reliably.
-func (e *Evaluator) evaluateExpression(compiled *expression) (gjson.Result, error) {
+// evaluateExpression returns a value that is valid until its next call.
+func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) {
 	if compiled.program == nil {
 		return e.resolveReference(&compiled.variables[0].reference)
 	}
@@ -219,32 +219,35 @@ func (e *Evaluator) evaluateExpression(compiled *expression) (gjson.Result, erro
 		elementCount := 0
 		operand, err := decodeOperand(value, &elementCount)
 		if err != nil {
-			return gjson.Result{}, err
+			return jsonValue{}, err
 		}
 		e.variables[compiled.variables[i].name] = operand
 	}
 	result, err := e.machine.Run(compiled.program, e.variables)
 	if err != nil {
-		return gjson.Result{}, shortenError(err)
+		return jsonValue{}, shortenError(err)
 	}
 	switch typed := result.(type) {
 	case bool:
-		return gjson.Parse(strconv.FormatBool(typed)), nil
+		if typed {
+			return jsonValue{text: "true", kind: gjson.True}, nil
+		}
+		return jsonValue{text: "false", kind: gjson.False}, nil
 	case int:
 		return e.formatInteger(int64(typed)), nil
 	case exactNumber:
-		return gjson.Result{Type: gjson.Number, Raw: typed.String()}, nil
+		return jsonValue{kind: gjson.Number, text: typed.String()}, nil
 	case string:
-		return gjson.Result{Type: gjson.String, Str: typed}, nil
+		return newStringValue(typed), nil
 	default:
 		e.text, err = appendEncodedJSON(e.text[:0], result)
-		return gjson.Parse(aliasString(e.text)), err
+		return parseValue(aliasString(e.text)), err
 	}
 }
 
-func (e *Evaluator) resolveReference(target *reference) (gjson.Result, error) {
+func (e *Evaluator) resolveReference(target *reference) (jsonValue, error) {
 	if target.kind == referenceKeyPart {
-		return gjson.Result{Type: gjson.String, Str: e.parts[target.index]}, nil
+		return newStringValue(e.parts[target.index]), nil
 	}
 	switch row := &e.rows[target.index]; {
 	case IsFailure(row.Value):
@@ -252,17 +255,17 @@ func (e *Evaluator) resolveReference(target *reference) (gjson.Result, error) {
 	case target.kind == referenceVersion:
 		return e.formatInteger(int64(row.Version)), nil
 	case row.Version == 0:
-		return gjson.Result{}, nil
+		return jsonValue{}, nil
 	default:
 		value := extractField(aliasString(row.Value), target.path)
-		if !value.Exists() && target.field != "" {
+		if value.text == "" && target.field != "" {
 			return value, e.definition.checkColumn(target, row.Value)
 		}
 		return value, nil
 	}
 }
 
-func (e *Evaluator) formatInteger(integer int64) gjson.Result {
+func (e *Evaluator) formatInteger(integer int64) jsonValue {
 	e.text = strconv.AppendInt(e.text[:0], integer, 10)
-	return gjson.Result{Type: gjson.Number, Raw: aliasString(e.text)}
+	return jsonValue{kind: gjson.Number, text: aliasString(e.text)}
 }

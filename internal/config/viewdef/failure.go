@@ -108,15 +108,15 @@ func decodeFailedRow(failure []byte) *failedRow {
 	return &failedRow{cause: cause, state: suffix[0], knownFields: suffix[1:]}
 }
 
-func (r *failedRow) resolveReference(target *reference) (gjson.Result, error) {
+func (r *failedRow) resolveReference(target *reference) (jsonValue, error) {
 	switch {
 	case r.state == fieldsComplete, target.field != "" && hasField(r.knownFields, target.field):
 		return extractField(r.knownFields, target.path), nil
 	case target.field == "" && r.knownFields != "":
 		// The expression might have used only the fields that have a value.
-		return gjson.Result{}, &failedRow{cause: r.cause, state: fieldsUnknown}
+		return jsonValue{}, &failedRow{cause: r.cause, state: fieldsUnknown}
 	default:
-		return gjson.Result{}, r
+		return jsonValue{}, r
 	}
 }
 
@@ -138,7 +138,7 @@ func (d *Definition) DescribeMissingColumn(field, table string) string {
 }
 
 func hasField(document, field string) bool {
-	return extractField(document, gjson.Escape(field)).Exists()
+	return extractField(document, gjson.Escape(field)).text != ""
 }
 
 // isValueUnknown reports whether an expression that failed with err has a value that is not available.

@@ -2,8 +2,10 @@ package viewdef
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"unsafe"
 
 	"github.com/tidwall/gjson"
@@ -60,52 +62,75 @@ func appendEncodedJSON(buffer []byte, value any) ([]byte, error) {
 	return output.Bytes()[:output.Len()-1], nil
 }
 
-// appendValue appends the JSON text of value. Key parts and computed strings have no Raw text.
-func appendValue(buffer []byte, value gjson.Result) []byte {
+// jsonValue is null if it is zero. Unlike a gjson.Result, it is passed in registers.
+type jsonValue struct {
+	// text is JSON or, if isDecoded, the content of a string. It is empty JSON for a missing field.
+	text      string
+	kind      gjson.Type
+	isDecoded bool
+}
+
+func newStringValue(content string) jsonValue {
+	return jsonValue{text: content, kind: gjson.String, isDecoded: true}
+}
+
+func parseValue(text string) jsonValue {
+	result := gjson.Parse(text)
+	return jsonValue{text: result.Raw, kind: result.Type}
+}
+
+// decodeString requires a string.
+func (v jsonValue) decodeString() string {
 	switch {
-	case value.Raw != "":
-		return append(buffer, value.Raw...)
-	case value.Type == gjson.String:
-		return appendJSONString(buffer, value.Str)
+	case v.isDecoded:
+		return v.text
+	case strings.IndexByte(v.text, '\\') < 0:
+		return v.text[1 : len(v.text)-1]
 	default:
-		return append(buffer, "null"...)
+		return gjson.Parse(v.text).Str
 	}
 }
 
+// appendValue appends the JSON text of value.
+func appendValue(buffer []byte, value jsonValue) []byte {
+	if value.isDecoded {
+		return appendJSONString(buffer, value.text)
+	}
+	return append(buffer, cmp.Or(value.text, "null")...)
+}
+
 // extractField returns the field at path of a valid JSON document, or the document if path is empty.
-func extractField(document, path string) gjson.Result {
+func extractField(document, path string) jsonValue {
 	trimmed := document
 	for trimmed != "" && trimmed[0] <= ' ' {
 		trimmed = trimmed[1:]
 	}
-	isContainer := trimmed != "" && (trimmed[0] == '{' || trimmed[0] == '[')
 	switch {
-	case path == "" && isContainer:
-		return gjson.Result{Type: gjson.JSON, Raw: trimmed}
 	case path == "":
-		return gjson.Parse(trimmed)
-	case isContainer:
-		return gjson.Get(trimmed, path)
+		return parseValue(trimmed)
+	case trimmed != "" && (trimmed[0] == '{' || trimmed[0] == '['):
+		result := gjson.Get(trimmed, path)
+		return jsonValue{text: result.Raw, kind: result.Type}
 	default:
 		// gjson.Get would search for a brace inside a string.
-		return gjson.Result{}
+		return jsonValue{}
 	}
 }
 
 // decodeOperand converts value for the expression library, and counts its nested values in elementCount.
-func decodeOperand(value gjson.Result, elementCount *int) (any, error) {
-	if *elementCount++; *elementCount > maxElementCount || len(value.Raw) > maxOperandBytes {
+func decodeOperand(value jsonValue, elementCount *int) (any, error) {
+	if *elementCount++; *elementCount > maxElementCount || len(value.text) > maxOperandBytes {
 		return nil, fmt.Errorf("an operand exceeds the limit of %d elements or %d bytes", maxElementCount, maxOperandBytes)
 	}
-	switch value.Type {
+	switch value.kind {
 	case gjson.String:
-		return value.Str, nil
+		return value.decodeString(), nil
 	case gjson.True, gjson.False:
-		return value.Type == gjson.True, nil
+		return value.kind == gjson.True, nil
 	case gjson.Number:
-		return parseOperand(value.Raw)
+		return parseOperand(value.text)
 	case gjson.JSON:
-		return decodeContainer(value, elementCount)
+		return decodeContainer(gjson.Parse(value.text), elementCount)
 	default:
 		return nil, nil
 	}
@@ -115,7 +140,7 @@ func decodeContainer(value gjson.Result, elementCount *int) (result any, err err
 	array, object := []any{}, map[string]any{}
 	value.ForEach(func(key, member gjson.Result) bool {
 		var element any
-		element, err = decodeOperand(member, elementCount)
+		element, err = decodeOperand(jsonValue{text: member.Raw, kind: member.Type}, elementCount)
 		if value.IsArray() {
 			array = append(array, element)
 		} else if _, isDuplicate := object[key.Str]; !isDuplicate {

@@ -89,16 +89,16 @@ func (t *template) render(buffer []byte, evaluator *Evaluator) ([]byte, error) {
 		if err != nil {
 			return buffer, err
 		}
-		switch value.Type {
+		switch value.kind {
 		case gjson.String:
-			buffer = append(buffer, value.Str...)
+			buffer = append(buffer, value.decodeString()...)
 		case gjson.Number:
-			if err := evaluator.number.parse(value.Raw); err != nil {
+			if err := evaluator.number.parse(value.text); err != nil {
 				return buffer, err
 			}
 			buffer = evaluator.number.AppendJSON(buffer)
 		case gjson.True, gjson.False:
-			buffer = append(buffer, value.Raw...)
+			buffer = append(buffer, value.text...)
 		case gjson.Null:
 			return buffer, errNullKeyPart
 		case gjson.JSON:

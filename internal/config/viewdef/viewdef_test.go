@@ -182,23 +182,23 @@ func TestDecimalSumIsExact(t *testing.T) {
 
 func TestRankOrderMatchesValueOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var values [2]gjson.Result
+		var values [2]jsonValue
 		var ranks [2][]byte
 		isDescending := rapid.Bool().Draw(t, "isDescending")
 		for i := range values {
-			values[i] = gjson.Parse(drawNumber(t))
+			values[i] = parseValue(drawNumber(t))
 			if rapid.Bool().Draw(t, "isString") {
-				values[i] = gjson.Result{Type: gjson.String, Str: string(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xFF}), 0, 3).Draw(t, "text"))}
+				values[i] = newStringValue(string(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xFF}), 0, 3).Draw(t, "text")))
 			}
 			var err error
 			ranks[i], err = new(Decimal).appendRank(nil, values[i], isDescending)
 			require.NoError(t, err)
 		}
-		expected := int(values[0].Type - values[1].Type)
-		if expected == 0 && values[0].Type == gjson.Number {
-			expected = mustParseRatio(t, values[0].Raw).Cmp(mustParseRatio(t, values[1].Raw))
+		expected := int(values[0].kind - values[1].kind)
+		if expected == 0 && values[0].kind == gjson.Number {
+			expected = mustParseRatio(t, values[0].text).Cmp(mustParseRatio(t, values[1].text))
 		} else if expected == 0 {
-			expected = strings.Compare(values[0].Str, values[1].Str)
+			expected = strings.Compare(values[0].text, values[1].text)
 		}
 		if isDescending {
 			expected = -expected
