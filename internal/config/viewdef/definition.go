@@ -90,6 +90,8 @@ type Definition struct {
 
 	// fields holds the result of ListFields by table, with duplicates.
 	fields map[string][]string
+	// references are those of all expressions, without duplicates.
+	references []reference
 	// isConcatenation says that a row consists of whole inputs and their versions, and has no filter.
 	isConcatenation bool
 	from, key       *template

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"unsafe"
 
 	"github.com/expr-lang/expr/vm"
 	"github.com/tidwall/gjson"
@@ -16,10 +17,15 @@ import (
 type Evaluator struct {
 	// KeepsKnownFields is for output that another view reads. See StripKnownFields.
 	KeepsKnownFields bool
+	// AreRowsImmutable says that the memory of an input never changes, so evaluations can share its extracted fields.
+	AreRowsImmutable bool
 
 	definition *Definition
 	parts      []string
 	rows       []Input
+	// fields holds, by variable.fieldIndex, the field in the last two rows. An entry counts only in its generation.
+	fields     [][2]extractedField
+	generation uint64
 
 	machine   vm.VM
 	variables map[string]any
@@ -28,9 +34,15 @@ type Evaluator struct {
 	text, key, fromKey, rank, value []byte
 }
 
+type extractedField struct {
+	row        *byte
+	generation uint64
+	value      jsonValue
+}
+
 func newEvaluator(definition *Definition) *Evaluator {
 	return &Evaluator{
-		definition: definition, rows: make([]Input, 1+len(definition.Joins)),
+		definition: definition, rows: make([]Input, 1+len(definition.Joins)), fields: make([][2]extractedField, len(definition.references)),
 		machine: vm.VM{MemoryBudget: 10 * maxElementCount}, variables: map[string]any{},
 	}
 }
@@ -59,6 +71,9 @@ func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(j
 		return buffer, nil
 	}
 	defer clear(e.rows)
+	if !e.AreRowsImmutable {
+		e.generation++
+	}
 	rowError := e.bindRows(key, row, findJoinedRow)
 	isSelected, err := e.evaluateFilter()
 	if err == nil && !isSelected {
@@ -209,10 +224,10 @@ func (e *Evaluator) evaluateAggregate(aggregate *Aggregate) error {
 // evaluateExpression returns a value that is valid until its next call.
 func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) {
 	if compiled.program == nil {
-		return e.resolveReference(&compiled.variables[0].reference)
+		return e.resolveReference(&compiled.variables[0])
 	}
 	for i := range compiled.variables {
-		value, err := e.resolveReference(&compiled.variables[i].reference)
+		value, err := e.resolveReference(&compiled.variables[i])
 		if err != nil {
 			return value, err
 		}
@@ -245,24 +260,35 @@ func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) 
 	}
 }
 
-func (e *Evaluator) resolveReference(target *reference) (jsonValue, error) {
+func (e *Evaluator) resolveReference(target *variable) (jsonValue, error) {
 	if target.kind == referenceKeyPart {
 		return newStringValue(e.parts[target.index]), nil
 	}
 	switch row := &e.rows[target.index]; {
 	case IsFailure(row.Value):
-		return decodeFailedRow(row.Value).resolveReference(target)
+		return decodeFailedRow(row.Value).resolveReference(&target.reference)
 	case target.kind == referenceVersion:
 		return e.formatInteger(int64(row.Version)), nil
 	case row.Version == 0:
 		return jsonValue{}, nil
 	default:
-		value := extractField(aliasString(row.Value), target.path)
-		if value.text == "" && target.field != "" {
-			return value, e.definition.checkColumn(target, row.Value)
-		}
-		return value, nil
+		return e.readField(target, row.Value)
 	}
+}
+
+func (e *Evaluator) readField(target *variable, row []byte) (jsonValue, error) {
+	recent := &e.fields[target.fieldIndex]
+	for i := range recent {
+		if recent[i].row == unsafe.SliceData(row) && recent[i].generation == e.generation {
+			return recent[i].value, nil
+		}
+	}
+	value := extractField(aliasString(row), target.path)
+	if value.text == "" && target.field != "" {
+		return value, e.definition.checkColumn(&target.reference, row)
+	}
+	recent[0], recent[1] = extractedField{row: unsafe.SliceData(row), generation: e.generation, value: value}, recent[0]
+	return value, nil
 }
 
 func (e *Evaluator) formatInteger(integer int64) jsonValue {

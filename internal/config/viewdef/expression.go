@@ -53,6 +53,8 @@ type reference struct {
 type variable struct {
 	name string
 	reference
+	// fieldIndex is that of reference in Definition.references.
+	fieldIndex int
 }
 
 // expression is compiled source. Without a program it is its only variable, copied without decoding.

@@ -170,7 +170,11 @@ func (p *definitionParser) compileSource(field yamlfile.Field, source string) *e
 		field.Fail("%w", err)
 		return &expression{}
 	}
-	for _, v := range compiled.variables {
+	for i, v := range compiled.variables {
+		if !slices.Contains(p.definition.references, v.reference) {
+			p.definition.references = append(p.definition.references, v.reference)
+		}
+		compiled.variables[i].fieldIndex = slices.Index(p.definition.references, v.reference)
 		if v.field != "" {
 			p.definition.fields[p.tables[v.index]] = append(p.definition.fields[p.tables[v.index]], v.field)
 		}

@@ -114,7 +114,7 @@ func (s *stage) evaluateAffectedRows() {
 		workers.Go(func() {
 			// The evaluator is not released, because reads expect those of the pool to be unmodified.
 			worker := joinWorker{stage: s, evaluator: s.view.AcquireEvaluator()}
-			worker.evaluator.KeepsKnownFields = s.evaluator.KeepsKnownFields
+			worker.evaluator.KeepsKnownFields, worker.evaluator.AreRowsImmutable = s.evaluator.KeepsKnownFields, true
 			var loader prefetcher
 			for batch := range slices.Chunk(rows, prefetchLength) {
 				for i := range batch {
