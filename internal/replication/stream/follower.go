@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,8 @@ type Follower struct {
 	env      *environment.Environment
 	queue    *eventQueue
 	upstream atomic.Pointer[topology.Node]
+	// statusFailure is the error of the last status call, or nil.
+	statusFailure atomic.Pointer[string]
 	// receivedPosition is the position that the Sink will have once the queue is empty, and advancedAt the
 	// clock.Time of its last rise.
 	receivedPosition atomic.Uint64
@@ -77,6 +80,14 @@ func (f *Follower) buildRequest() Request {
 
 // GetUpstream returns the node of the current subscription, or nil.
 func (f *Follower) GetUpstream() *topology.Node { return f.upstream.Load() }
+
+// DescribeFailure returns what the last candidate refused with while there is no subscription, or "". f may be nil.
+func (f *Follower) DescribeFailure() string {
+	if f == nil || f.GetUpstream() != nil {
+		return ""
+	}
+	return *cmp.Or(f.statusFailure.Load(), new(string))
+}
 
 // Run follows until ctx ends, when it returns nil, or the Sink fails. With ResetNever it returns
 // change.ErrTruncated when no reachable candidate can continue from the position. It may be called once.

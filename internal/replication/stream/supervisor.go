@@ -160,6 +160,9 @@ func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, add
 	reply, request := statusReply{observation: polled}, s.buildRequest()
 	if status, err := FetchStatus(callCtx, s.env.Clock, s.Pool.GetPeer(address), &request); err == nil {
 		reply.status = status
+		s.statusFailure.Store(nil)
+	} else {
+		s.statusFailure.Store(new(err.Error()))
 	}
 	select {
 	case s.replies <- reply:

@@ -98,7 +98,15 @@ func (s *tableState) describeRefusal(refused refusal) failure {
 		code = refused.cause.code
 	}
 	return failure{code, prefix + ": path=" + s.route.Path.Name + " age=" + age + " budget=" + s.limits.Budget.String() +
-		" policy=" + string(s.route.Path.Policy) + details + ": " + cmp.Or(refused.cause.reason, "no upstream is recent enough")}
+		" policy=" + string(s.route.Path.Policy) + details + ": " + cmp.Or(refused.cause.reason, "no upstream is recent enough"+s.describeBuilderFailure())}
+}
+
+// describeBuilderFailure returns a suffix that says why a view has no stream, such as builder.max_memory.
+func (s *tableState) describeBuilderFailure() string {
+	if cause := s.route.dataset.follower.Load().DescribeFailure(); cause != "" && s.route.dataset.view != nil {
+		return ": " + cause
+	}
+	return ""
 }
 
 // refuseFailedRow refuses an item whose value stands for a row that could not be computed or converted.
