@@ -5,16 +5,12 @@ import (
 	"runtime"
 	"slices"
 	"sort"
-	"sync"
 
 	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
 )
-
-// maxWorkerCount is how many goroutines can share a chunk of affected rows.
-const maxWorkerCount = 8
 
 // affectedRow is a `from` row whose contribution the current transaction can change.
 type affectedRow struct {
@@ -34,25 +30,43 @@ type joinedEvaluation struct {
 func (s *stage) applyJoinedChanges() {
 	slices.SortFunc(s.pending, func(a, b change.Change) int { return bytes.Compare(a.Key, b.Key) })
 	s.collectAffectedKeys()
-	for keys := range slices.Chunk(s.affectedKeys, s.pipeline.ChunkLength) {
-		s.affected = s.affected[:0]
-		for _, key := range keys {
-			s.affected = append(s.affected, affectedRow{key: key})
+	if len(s.affectedKeys) <= s.pipeline.ChunkLength {
+		worker := joinWorker{stage: s, evaluator: s.evaluator, contributions: s.scratch, joinedKeys: s.joinedKeys[:0]}
+		for _, key := range s.affectedKeys {
+			row := worker.evaluateRow(key)
+			s.applyEvaluations(&row)
 		}
-		s.evaluateAffectedRows()
-		for i := range s.affected {
-			s.applyEvaluations(&s.affected[i])
-		}
-		clear(s.affected)
-		if s.groups != nil && len(keys) < len(s.affectedKeys) {
-			s.groups.applyDeltas(false)
-		}
+		s.scratch, s.joinedKeys = worker.contributions, worker.joinedKeys
+	} else {
+		s.applyChunks()
 	}
 	for i := range s.pending {
 		s.writeRow(&s.pending[i])
 	}
 	clear(s.affectedKeys)
 	s.affectedKeys = resetSlice(s.affectedKeys)
+}
+
+// applyChunks applies the affected rows in order, while other goroutines evaluate the next chunks.
+func (s *stage) applyChunks() {
+	results := make(chan chan []affectedRow, runtime.GOMAXPROCS(0)-1)
+	go func() {
+		defer close(results)
+		for keys := range slices.Chunk(s.affectedKeys, s.pipeline.ChunkLength) {
+			result := make(chan []affectedRow, 1)
+			results <- result
+			go func() { result <- s.evaluateChunk(keys) }()
+		}
+	}()
+	for result := range results {
+		rows := <-result
+		for i := range rows {
+			s.applyEvaluations(&rows[i])
+		}
+		if s.groups != nil {
+			s.groups.applyDeltas(false)
+		}
+	}
 }
 
 func (s *stage) applyEvaluations(row *affectedRow) {
@@ -100,33 +114,23 @@ func (s *stage) addAffectedKey(key []byte) {
 	}
 }
 
-// evaluateAffectedRows only reads the tables, so a full chunk uses every processor but one.
-func (s *stage) evaluateAffectedRows() {
-	if len(s.affected) < s.pipeline.ChunkLength {
-		worker := joinWorker{stage: s, evaluator: s.evaluator, contributions: s.scratch, joinedKeys: s.joinedKeys[:0]}
-		worker.evaluateRows(s.affected)
-		s.scratch, s.joinedKeys = worker.contributions, worker.joinedKeys
-		return
+// evaluateChunk only reads s.rows and s.pending.
+func (s *stage) evaluateChunk(keys [][]byte) []affectedRow {
+	// The evaluator is not released, because reads expect those of the pool to be unmodified.
+	worker, rows := joinWorker{stage: s, evaluator: s.view.AcquireEvaluator()}, make([]affectedRow, 0, len(keys))
+	worker.evaluator.KeepsKnownFields, worker.evaluator.AreRowsImmutable = s.evaluator.KeepsKnownFields, true
+	var loader prefetcher
+	for batch := range slices.Chunk(keys, prefetchLength) {
+		for _, key := range batch {
+			loader.addFromRow(&s.stageTables, key)
+		}
+		loader.Flush()
+		worker.contributions, worker.joinedKeys = replaceBuffer(worker.contributions), replaceBuffer(worker.joinedKeys)
+		for _, key := range batch {
+			rows = append(rows, worker.evaluateRow(key))
+		}
 	}
-	workerCount := min(max(1, runtime.GOMAXPROCS(0)-1), maxWorkerCount)
-	var workers sync.WaitGroup
-	for rows := range slices.Chunk(s.affected, len(s.affected)/workerCount+1) {
-		workers.Go(func() {
-			// The evaluator is not released, because reads expect those of the pool to be unmodified.
-			worker := joinWorker{stage: s, evaluator: s.view.AcquireEvaluator()}
-			worker.evaluator.KeepsKnownFields, worker.evaluator.AreRowsImmutable = s.evaluator.KeepsKnownFields, true
-			var loader prefetcher
-			for batch := range slices.Chunk(rows, prefetchLength) {
-				for i := range batch {
-					loader.addFromRow(&s.stageTables, batch[i].key)
-				}
-				loader.Flush()
-				worker.contributions, worker.joinedKeys = replaceBuffer(worker.contributions), replaceBuffer(worker.joinedKeys)
-				worker.evaluateRows(batch)
-			}
-		})
-	}
-	workers.Wait()
+	return rows
 }
 
 // joinWorker evaluates rows on one goroutine, and appends the results to its buffers.
@@ -136,13 +140,11 @@ type joinWorker struct {
 	contributions, joinedKeys []byte
 }
 
-func (w *joinWorker) evaluateRows(rows []affectedRow) {
-	for i := range rows {
-		rows[i].previous, rows[i].current = w.evaluateRow(rows[i].key, w.stage.getInput), w.evaluateRow(rows[i].key, w.stage.getPendingInput)
-	}
+func (w *joinWorker) evaluateRow(key []byte) affectedRow {
+	return affectedRow{key: key, previous: w.evaluateInputs(key, w.stage.getInput), current: w.evaluateInputs(key, w.stage.getPendingInput)}
 }
 
-func (w *joinWorker) evaluateRow(key []byte, getInput func(key []byte) viewdef.Input) (evaluation joinedEvaluation) {
+func (w *joinWorker) evaluateInputs(key []byte, getInput func(key []byte) viewdef.Input) (evaluation joinedEvaluation) {
 	row := getInput(key)
 	if row.Version == 0 {
 		return evaluation

@@ -36,10 +36,8 @@ type stage struct {
 	// index is that of the transaction that the stage applies, or applied last.
 	index freshness.CommitIndex
 	// scratch backs the contributions and keys of the pending changes.
-	scratch []byte
-	// affected holds one chunk of affectedKeys.
+	scratch               []byte
 	affectedKeys          [][]byte
-	affected              []affectedRow
 	mappedKey, joinedKeys []byte
 }
 
