@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/transport/routing"
@@ -34,8 +35,9 @@ type Cache struct {
 	layout  atomic.Pointer[layout]
 	// awaitsSettings follows that of env, and is cleared only after layout has the cluster's settings.
 	awaitsSettings atomic.Bool
-	// readStates holds *readState values, and pendingReads holds *pendingRead values.
-	readStates, pendingReads sync.Pool
+	// readStates holds *readState values.
+	readStates   sync.Pool
+	pendingReads prefetch.Pool[pendingRead]
 
 	// ctx ends when Run does. Fetches run under it, because several reads can share one.
 	ctx            context.Context
@@ -54,7 +56,6 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.metrics = newMetrics(c)
 	c.readStates.New = func() any { return &readState{stripeIndex: c.metrics.assignStripe()} }
-	c.pendingReads.New = func() any { return &pendingRead{cache: c} }
 	c.awaitsSettings.Store(env.AwaitsSettings.Load())
 	first, err := c.buildLayout(&layout{}, env.Config.Load(), env.Topology.Load())
 	if err != nil {

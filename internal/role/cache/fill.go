@@ -8,6 +8,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 )
@@ -108,6 +109,7 @@ func (f *fillCall) complete() {
 // A failure leaves the key's entry as it is. The caller holds store.mutex.
 func (f *fillCall) completeLeases() {
 	d, leases := f.dataset, f.leases[:len(f.batch.Items)]
+	f.prefetchReads()
 	admitsEntries := d.admitsEntries(d.cache.env.Clock.Now())
 	var hashes [maxCallKeys]uint64
 	for i := range leases {
@@ -137,6 +139,29 @@ func (f *fillCall) completeLeases() {
 			f.resumed = task.leaveLease(f.resumed)
 		}
 		lease.firstTask = nil
+	}
+}
+
+// prefetchReads overlaps the cache misses of the waiting reads, one level of pointers at a time.
+func (f *fillCall) prefetchReads() {
+	leases, reads := f.leases[:len(f.batch.Items)], make([]*tableRead, 0, maxCallKeys)
+	for i := range leases {
+		prefetch.Load(leases[i].firstTask)
+		prefetch.Load(f.dataset.fills.getBucket(leases[i].hash))
+	}
+	for i := range leases {
+		if task := leases[i].firstTask; task != nil && (len(reads) == 0 || reads[len(reads)-1] != task.read) {
+			reads = append(reads, task.read)
+			prefetch.Load(task.read)
+		}
+	}
+	for _, t := range reads {
+		prefetch.LoadSlice(t.tasks)
+		prefetch.Load(&t.parent.pendingRequest)
+	}
+	for _, t := range reads {
+		prefetch.Load(t.parent.batch)
+		prefetch.LoadSlice(t.parent.items)
 	}
 }
 

@@ -21,16 +21,14 @@ type fillLease struct {
 // leaseIndex finds the lease of a key. With a map each lookup would miss the processor's cache once an
 // overload had grown it.
 type leaseIndex struct {
-	// buckets is nil before the first lease.
-	buckets *[leaseBucketCount]*fillLease
+	buckets [leaseBucketCount]*fillLease
 }
+
+func (x *leaseIndex) getBucket(hash uint64) **fillLease { return &x.buckets[hash%leaseBucketCount] }
 
 // findLease returns a lease of task's key that has at least floor, and whose call lasts until deadline, or nil.
 func (x *leaseIndex) findLease(task *keyTask, floor freshness.CommitIndex, deadline clock.Time) *fillLease {
-	if x.buckets == nil {
-		x.buckets = new([leaseBucketCount]*fillLease)
-	}
-	for lease := x.buckets[task.hash%leaseBucketCount]; lease != nil; lease = lease.nextInBucket {
+	for lease := *x.getBucket(task.hash); lease != nil; lease = lease.nextInBucket {
 		if lease.hash != task.hash || lease.call.endsAtDeadline && deadline > lease.call.lastDeadline {
 			continue
 		}
@@ -41,14 +39,13 @@ func (x *leaseIndex) findLease(task *keyTask, floor freshness.CommitIndex, deadl
 	return nil
 }
 
-// addLease follows findLease.
 func (x *leaseIndex) addLease(lease *fillLease) {
-	head := &x.buckets[lease.hash%leaseBucketCount]
+	head := x.getBucket(lease.hash)
 	lease.nextInBucket, *head = *head, lease
 }
 
 func (x *leaseIndex) removeLease(lease *fillLease) {
-	link := &x.buckets[lease.hash%leaseBucketCount]
+	link := x.getBucket(lease.hash)
 	for *link != lease {
 		link = &(*link).nextInBucket
 	}

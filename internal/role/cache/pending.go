@@ -8,15 +8,26 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 )
 
 // pendingRead is a batch that has to wait. It holds no goroutine: each of its parts, a table or the keys of
 // another shard, continues where its fill or its index arrives, and the last one completes the batch.
 type pendingRead struct {
-	cache               *Cache
-	layout              *layout
-	batch               *lookup.Batch
+	pendingRequest
+	// The usual read, of a few keys of one table, is one block of memory.
+	tableArray [2]*tableRead
+	firstTable tableRead
+	taskArray  [usualKeyCount]keyTask
+}
+
+type pendingRequest struct {
+	cache  *Cache
+	layout *layout
+	batch  *lookup.Batch
+	// items are those of batch.
+	items               []lookup.Item
 	startedAt, deadline clock.Time
 	output              lookup.Output
 	onDone              func()
@@ -24,6 +35,8 @@ type pendingRead struct {
 	tables        []*tableRead
 	openPartCount atomic.Int32
 }
+
+const usualKeyCount = 40
 
 // ReadPending implements lookup.Reader.
 func (c *Cache) ReadPending(ctx context.Context, batch *lookup.Batch) {
@@ -49,8 +62,13 @@ func (c *Cache) StartRead(batch *lookup.Batch, output lookup.Output, onDone func
 
 // startRead leaves it to the caller to send the fills.
 func (c *Cache) startRead(current *layout, batch *lookup.Batch, startedAt, deadline clock.Time, output lookup.Output, onDone func()) {
-	p := c.pendingReads.Get().(*pendingRead)
+	p := c.pendingReads.Get()
+	if p.cache == nil {
+		p.cache, p.tables, p.tableArray[0], p.firstTable.parent = c, p.tableArray[:0], &p.firstTable, p
+		p.firstTable.tasks = p.taskArray[:0]
+	}
 	p.layout, p.batch, p.startedAt, p.deadline, p.output, p.onDone = current, batch, startedAt, deadline, output, onDone
+	p.items = batch.Items
 	p.openPartCount.Store(1)
 	for items := range batch.IterateRequests() {
 		if lookup.HasPendingItem(items) {
@@ -83,7 +101,10 @@ func (p *pendingRead) addRequest(items []lookup.Item) {
 		}
 		item.Group = p.batch.Scope.SelectGroup(t.route.Index, t.route.View != nil)
 		if p.layout.holdsKey(item.Key) {
-			t.tasks = append(t.tasks, keyTask{read: t, item: item, hash: entrytable.ComputeHash(item.Key)})
+			hash := entrytable.ComputeHash(item.Key)
+			if t.tasks = append(t.tasks, keyTask{read: t, item: item, hash: hash}); item.State == lookup.StatePending {
+				prefetch.Load(t.route.dataset.fills.getBucket(hash))
+			}
 		} else if item.State == lookup.StatePending {
 			foreignItems = append(foreignItems, item)
 			t.route.counters.add(0, counterForwarded, 1)
@@ -172,13 +193,14 @@ func (p *pendingRead) complete() {
 	batch.ReleaseValues()
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.Found {
+			prefetch.LoadSlice(item.Value)
 			batch.ReserveValue(&item.Answer, len(item.Value))
 		}
 	}
 	for _, t := range p.tables {
 		t.release()
 	}
-	p.layout, p.batch, p.output, p.onDone, p.tables = nil, nil, nil, nil, p.tables[:0]
+	p.layout, p.batch, p.items, p.output, p.onDone, p.tables = nil, nil, nil, nil, nil, p.tables[:0]
 	p.cache.pendingReads.Put(p)
 	onDone()
 }

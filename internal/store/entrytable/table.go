@@ -22,7 +22,7 @@ const (
 	// smallPageBytes of records do not use huge pages, so that a nearly empty table stays small.
 	smallPageBytes = 4 << 20
 
-	stripeCount    = 4096
+	stripeCount    = 256
 	cacheLineBytes = 64
 )
 

@@ -3,10 +3,10 @@ package readserver
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -24,7 +24,7 @@ type pendingCall struct {
 	onDone func()
 }
 
-var pendingCallPool sync.Pool
+var pendingCallPool prefetch.Pool[pendingCall]
 
 // startPendingCall continues call apart from its group. If too many wait already, it refuses the pending
 // items and returns false.
@@ -38,9 +38,8 @@ func (r *responder) startPendingCall(g *callGroup, call groupedCall, receivedAt 
 		}
 		return false
 	}
-	p, isPooled := pendingCallPool.Get().(*pendingCall)
-	if !isPooled {
-		p = new(pendingCall)
+	p := pendingCallPool.Get()
+	if p.onDone == nil {
 		p.onDone = p.sendReply
 	}
 	p.Call, p.responder, p.group, p.receivedAt = call.Call, r, g, receivedAt
