@@ -7,6 +7,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/routing"
 )
@@ -41,6 +42,7 @@ func (d *directRead) findCommonRoute(c *Client, keys []string) bool {
 
 // readDirectly reports false if it has done nothing. The values alias replyBuffer unless that is nil.
 func (s *Session) readDirectly(ctx context.Context, keys []string, results []Result, option ReadOption, replyBuffer *[]byte) (isDone bool, err error) {
+	prefetch.Load(s)
 	var d directRead
 	if len(keys) == 0 || s.client.localCache != nil || !d.findCommonRoute(s.client, keys) {
 		return false, nil
@@ -72,6 +74,11 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 // the floor first, so that the age check is the last step.
 func (s *Session) decodeFreshReply(d *directRead, results []Result) bool {
 	reply, sentAt := d.read.WaitForReply()
+	// The goroutine has usually woken on another core.
+	prefetch.LoadSlice(reply)
+	prefetch.LoadSlice(results)
+	prefetch.Load(s)
+	prefetch.Load(d.read)
 	var first lookup.Answer
 	isUniform := true
 	err := lookup.DecodeResponse(reply, len(results), sentAt, func(i int, answer lookup.Answer) {

@@ -31,6 +31,8 @@ type Session struct {
 
 	mutex  sync.Mutex
 	floors []pathFloor
+	// floorArray is the first memory of floors, so that a read can prefetch them with the Session.
+	floorArray [11]pathFloor
 }
 
 // pathFloor is the largest as-of that a session has seen on a path, or a write floor.
@@ -146,6 +148,9 @@ func (s *Session) raiseFloorLocked(path string, index freshness.CommitIndex) {
 			s.floors[i].index = max(s.floors[i].index, index)
 			return
 		}
+	}
+	if s.floors == nil {
+		s.floors = s.floorArray[:0]
 	}
 	s.floors = append(s.floors, pathFloor{path: path, index: index})
 }

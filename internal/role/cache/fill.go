@@ -117,7 +117,7 @@ func (f *fillCall) completeLeases() {
 	}
 	for i := range leases {
 		if i%entrytable.PrefetchCount == 0 {
-			d.store.table.Prefetch(hashes[i:len(leases)])
+			d.store.table.PrefetchInsertions(hashes[i:len(leases)])
 		}
 		lease, item := &leases[i], &f.batch.Items[i]
 		d.fills.removeLease(lease)

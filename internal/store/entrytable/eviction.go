@@ -3,6 +3,8 @@ package entrytable
 import (
 	"cmp"
 	"math/rand/v2"
+
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	sparePageCount = 1
 	// maxEvictedPages bounds the work of one Put. If that frees nothing, the entry is not stored.
 	maxEvictedPages = 2
+	// appendPrefetchBytes after a new record are loaded for the next ones.
+	appendPrefetchBytes = 4 * cacheLineBytes
 )
 
 // page is a run of records.
@@ -108,6 +112,7 @@ func (t *Table) appendRecord(queue *pageQueue, recordBytes int) int {
 	last := &queue.pages[len(queue.pages)-1]
 	offset := last.end
 	last.end += recordBytes
+	prefetch.LoadSlice(t.records[last.end:][:appendPrefetchBytes])
 	t.getHeader(offset).layout = layout(recordBytes)<<recordBytesShift | queue.flags
 	return offset
 }
@@ -151,6 +156,7 @@ func (t *Table) evictPage() {
 	var hashes [PrefetchCount]uint64
 	var offsets [PrefetchCount]int
 	for offset := victim.start; offset < victim.end; {
+		prefetch.LoadSlice(t.records[offset:victim.end])
 		count := 0
 		for ; count < PrefetchCount && offset < victim.end; offset += t.getHeader(offset).layout.getRecordBytes() {
 			if t.getHeader(offset).layout&flagRemoved == 0 {
@@ -186,4 +192,13 @@ func (t *Table) evictRecord(hash uint64, offset int, isInSmallQueue bool) {
 	t.beginWrite(tag)
 	current.slots[position].Store(replaceOffset(slot-frequencyUnit, newOffset))
 	t.endWrite(tag)
+}
+
+// PrefetchInsertions is Prefetch for a writer that is about to add the keys.
+func (t *Table) PrefetchInsertions(hashes []uint64) {
+	for _, hash := range hashes[:min(len(hashes), PrefetchCount)] {
+		ghost, _ := t.index.Load().getGhost(hash)
+		prefetch.Load(ghost)
+	}
+	t.Prefetch(hashes)
 }
