@@ -97,7 +97,7 @@ func TestConvertedDeadlineIsNeverLater(t *testing.T) {
 		}
 		deadline := now + drawDuration("timeout")
 		sent := attempt{Batch: Batch{Number: 1, FirstPending: 1}, deadline: readSender(deadline)}
-		_, received, err := decodeAttempts(sent.appendTo(codec.AppendUint([]byte{0}, l.probe), l.probeReceivedAt), nil)
+		_, received, err := decodeAttempts(sent.appendTo(codec.AppendUint([]byte{0}, l.probe), l.probeReceivedAt))
 		require.NoError(t, err)
 		require.Less(t, received[0].deadline, readReceiver(deadline))
 	})

@@ -116,7 +116,7 @@ func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result))
 		bufferPool.Put(buffer)
 	}
 	if refusal.Code != commit.CodeNone {
-		f.reportFailure(entry, false, refusal)
+		f.reportResult(entry, false, refusal)
 	}
 }
 
@@ -152,35 +152,31 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 		reason := fmt.Sprintf("overloaded: queued_bytes=%d wait for the source on this cache, the limit is %d", target.queuedCost, maxLaneCost)
 		return commit.Result{Code: commit.CodeOverloaded, Reason: reason}
 	}
-	isFirst := len(target.queued) == 0
-	target.addRequest(encodedRequest, len(request.Conditions)+len(request.Writes), entry, deadline, now)
-	if isFirst {
+	if !target.hasQueued() {
 		f.scheduleSend(now)
 	}
+	target.addRequest(encodedRequest, len(request.Conditions)+len(request.Writes), entry, deadline, now)
 	return commit.Result{}
 }
 
-// reportFailure reports result, whose Outcome stays unknown unless no attempt can commit.
-func (f *Forwarder) reportFailure(entry submission, mayCommit bool, result commit.Result) {
-	if entry.isLimitedByExpiry && result.Code == commit.CodeExpired {
-		result.CacheTime = f.readCacheTime()
+// reportResult takes a result from the source, or a failure, whose Outcome stays unknown unless no attempt can commit.
+func (f *Forwarder) reportResult(entry submission, mayCommit bool, result commit.Result) {
+	isExpired := entry.isLimitedByExpiry && result.Code == commit.CodeExpired
+	if entry.isLimitedByExpiry {
+		result.CacheTime = commit.CacheTime{ClockID: f.clockID, Milliseconds: f.env.Clock.Now().Sub(f.startedAt).Milliseconds()}
+	}
+	if isExpired {
 		result.Reason = reasonExpiry + result.CacheTime.String()
 	}
-	switch {
-	case mayCommit:
-	case entry.mayBeRetry:
+	if !mayCommit && entry.mayBeRetry {
 		result.Reason += "; this attempt wrote nothing, but an earlier one with the same ID may have"
-	default:
+	} else if !mayCommit {
 		result.Outcome = commit.OutcomeUnavailable
 	}
-	if result.CacheTime.ClockID != 0 && !mayCommit {
+	if isExpired {
 		f.expiredCount.Inc()
 	} else {
 		f.outcomeCounts[result.Outcome].Inc()
 	}
 	entry.onResult(result)
-}
-
-func (f *Forwarder) readCacheTime() commit.CacheTime {
-	return commit.CacheTime{ClockID: f.clockID, Milliseconds: f.env.Clock.Now().Sub(f.startedAt).Milliseconds()}
 }

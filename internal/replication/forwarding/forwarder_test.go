@@ -244,23 +244,23 @@ func TestSequenceKeepsOrderAcrossLanes(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	sample := attempt{Batch: Batch{Session: 1, Number: 2, FirstPending: 1, Requests: codec.AppendBytes(nil, newRequest(1, 1).AppendTo(nil))}, cost: 100}
-	reply := sample.newReply(Reply{Verdict: VerdictApplied, Results: []byte{0}})
+	reply := attemptReply{Reply: Reply{Verdict: VerdictApplied, Results: []byte{0}}, session: 1, number: 2}
 	f.Add(sample.appendTo([]byte{1, 2}, 0))
 	f.Add(reply.appendTo(new(replyHeader).appendTo(nil)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if _, attempts, err := decodeAttempts(payload, nil); err == nil {
+		if _, attempts, err := decodeAttempts(payload); err == nil {
 			for _, decoded := range attempts {
 				var second Batch
 				require.NoError(t, second.Decode(decoded.AppendTo(nil)))
 				require.Equal(t, decoded.Batch, second)
 			}
 		}
-		if header, replies, err := decodeReplies(payload, nil); err == nil {
+		if header, replies, err := decodeReplies(payload); err == nil {
 			encoded := header.appendTo(nil)
 			for i := range replies {
 				encoded = replies[i].appendTo(encoded)
 			}
-			secondHeader, secondReplies, err := decodeReplies(encoded, nil)
+			secondHeader, secondReplies, err := decodeReplies(encoded)
 			require.Equal(t, []any{header, replies, nil}, []any{secondHeader, secondReplies, err})
 		}
 	})

@@ -29,6 +29,9 @@ type attempt struct {
 	deadline clock.Time
 	// writeDelay is the longest environment.WriteDelay of the nodes that the attempt has passed.
 	writeDelay time.Duration
+	// origin is where a gateway or a member received the attempt, and nil once it is answered.
+	origin    *downlink
+	arrivedAt clock.Time
 }
 
 // cancel removes the transactions. The empty Batch still takes its Number, so the session's later batches apply.
@@ -49,8 +52,8 @@ func subtractDrift(duration time.Duration) time.Duration {
 	return max(0, time.Duration((1-2*freshness.MaxDrift)*float64(duration)))
 }
 
-// decodeAttempts appends to attempts, which alias payload.
-func decodeAttempts(payload []byte, attempts []attempt) (probe clock.Time, _ []attempt, _ error) {
+// decodeAttempts returns attempts that alias payload.
+func decodeAttempts(payload []byte) (probe clock.Time, attempts []attempt, _ error) {
 	decoder := codec.NewDecoder(payload)
 	probe, echo := clock.Time(decoder.ReadUint()), clock.Time(decoder.ReadUint())
 	for len(decoder.GetRemaining()) > 0 {
@@ -100,19 +103,15 @@ type attemptReply struct {
 	session, number, ordinal uint64
 }
 
-func (a *attempt) newReply(reply Reply) attemptReply {
-	return attemptReply{Reply: reply, session: a.Session, number: a.Number, ordinal: a.ordinal}
-}
-
 func (r *attemptReply) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.session), r.number), r.ordinal)
 	return codec.AppendBytes(codec.AppendUint(buffer, r.Verdict), r.Results)
 }
 
-// decodeReplies appends to replies, which alias payload.
-func decodeReplies(payload []byte, replies []attemptReply) (replyHeader, []attemptReply, error) {
+// decodeReplies returns replies that alias payload.
+func decodeReplies(payload []byte) (header replyHeader, replies []attemptReply, _ error) {
 	decoder := codec.NewDecoder(payload)
-	header := replyHeader{probe: clock.Time(decoder.ReadUint()), echo: clock.Time(decoder.ReadUint()), held: decoder.ReadDuration()}
+	header = replyHeader{probe: clock.Time(decoder.ReadUint()), echo: clock.Time(decoder.ReadUint()), held: decoder.ReadDuration()}
 	header.term, header.epoch, header.roundTrip = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadDuration()
 	header.position, header.groupingDelay = freshness.ReadIndex(&decoder), decoder.ReadDuration()
 	for _, count := range []*int{&header.credits[laneInteractive], &header.credits[laneBulk], &header.sessionCount} {

@@ -53,83 +53,62 @@ type pendingBatch struct {
 // mayCommit reports whether an attempt has taken effect or still can.
 func (b *pendingBatch) mayCommit() bool { return b.ordinal > b.failedCount }
 
-func (b *pendingBatch) isTooOldToSend(now clock.Time) bool {
+func (b *pendingBatch) hasExpired(now clock.Time) bool {
+	if b.ordinal > 0 {
+		return now.Sub(b.createdAt) >= resultTimeout
+	}
 	return now >= b.deadline || b.getLane() == laneBulk && now.Sub(b.createdAt) >= maxBulkWait
 }
 
 // lane is one session of a Forwarder.
 type lane struct {
 	session, lastNumber uint64
-	// queued batches have no Number yet. sent batches have consecutive ones, and the first is unresolved.
-	queued, sent         []*pendingBatch
-	queuedCost, sentCost int
-	// The next batch starts with the capacity that the last sent one needed.
-	lastByteCount, lastSubmissionCount int
+	// batches have consecutive Numbers, and the first is unresolved. sentCount of them have been sent.
+	batches                         []*pendingBatch
+	sentCount, queuedCost, sentCost int
 }
+
+func (l *lane) hasQueued() bool { return len(l.batches) > l.sentCount }
 
 func (l *lane) addRequest(encodedRequest []byte, keyCount int, entry submission, deadline, now clock.Time) {
 	var batch *pendingBatch
-	if len(l.queued) > 0 {
-		batch = l.queued[len(l.queued)-1]
+	if l.hasQueued() {
+		batch = l.batches[len(l.batches)-1]
 	}
-	cost := keyCount * costPerKey
-	if batch == nil || batch.cost+cost+len(encodedRequest) > targetBatchCost ||
-		max(deadline, batch.latestDeadline).Sub(min(deadline, batch.deadline)) > maxDeadlineSpread {
-		batch = &pendingBatch{attempt: attempt{Batch: Batch{Session: l.session}, deadline: deadline}, createdAt: now, latestDeadline: deadline}
-		batch.Requests, batch.submissions = make([]byte, 0, l.lastByteCount), make([]submission, 0, l.lastSubmissionCount)
-		l.lastByteCount, l.lastSubmissionCount = 0, 0
-		l.queued = append(l.queued, batch)
+	cost := keyCount*costPerKey + len(encodedRequest)
+	if batch == nil || batch.isResolved || batch.cost+cost > targetBatchCost || max(deadline, batch.latestDeadline).Sub(min(deadline, batch.deadline)) > maxDeadlineSpread {
+		l.lastNumber++
+		batch = &pendingBatch{attempt: attempt{Batch: Batch{Session: l.session, Number: l.lastNumber}, deadline: deadline}, createdAt: now, latestDeadline: deadline}
+		l.batches = append(l.batches, batch)
 	}
-	cost -= len(batch.Requests)
-	batch.Requests = codec.AppendBytes(batch.Requests, encodedRequest)
-	cost += len(batch.Requests)
+	batch.Requests, batch.submissions = codec.AppendBytes(batch.Requests, encodedRequest), append(batch.submissions, entry)
 	batch.deadline, batch.latestDeadline = min(deadline, batch.deadline), max(deadline, batch.latestDeadline)
-	batch.submissions = append(batch.submissions, entry)
 	batch.cost += cost
 	l.queuedCost += cost
 	entry.sequence.pendingCounts[batch.getLane()]++
 }
 
-// popQueued removes the oldest queued batch, which must exist.
-func (l *lane) popQueued() *pendingBatch {
-	batch := l.queued[0]
-	l.queued[0] = nil
-	l.queued = l.queued[1:]
-	l.queuedCost -= batch.cost
-	return batch
-}
-
-// numberBatch moves the oldest queued batch to the sent ones.
-func (l *lane) numberBatch() *pendingBatch {
-	batch := l.popQueued()
-	l.lastByteCount, l.lastSubmissionCount = min(len(batch.Requests), targetBatchCost), len(batch.submissions)
-	l.lastNumber++
-	batch.Number = l.lastNumber
-	l.sent = append(l.sent, batch)
-	l.sentCost += batch.cost
-	return batch
-}
-
 // findUnresolved returns the sent batch with number, or nil if it is resolved.
 func (l *lane) findUnresolved(number uint64) *pendingBatch {
-	if index := number + uint64(len(l.sent)) - l.lastNumber - 1; index < uint64(len(l.sent)) && !l.sent[index].isResolved {
-		return l.sent[index]
+	if index := number + uint64(len(l.batches)) - l.lastNumber - 1; index < uint64(l.sentCount) && !l.batches[index].isResolved {
+		return l.batches[index]
 	}
 	return nil
 }
 
-// resolveBatch releases what batch holds, and returns it. The caller reports its results after unlocking.
-func (l *lane) resolveBatch(batch *pendingBatch) *pendingBatch {
-	batch.isResolved, batch.Requests = true, nil
+// resolveBatch cancels batch, which from then on only fills its Number. The caller reports its results after unlocking.
+func (l *lane) resolveBatch(batch *pendingBatch, failure commit.Result) {
 	for _, entry := range batch.submissions {
 		entry.sequence.pendingCounts[batch.getLane()]--
 	}
-	if batch.Number != 0 {
+	if batch.ordinal > 0 {
 		l.sentCost -= batch.cost
+	} else {
+		l.queuedCost -= batch.cost
 	}
-	for len(l.sent) > 0 && l.sent[0].isResolved {
-		l.sent[0] = nil
-		l.sent = l.sent[1:]
+	batch.isResolved, batch.failure = true, failure
+	batch.cancel()
+	for len(l.batches) > 0 && l.batches[0].isResolved {
+		l.batches, l.sentCount = l.batches[1:], max(0, l.sentCount-1)
 	}
-	return batch
 }

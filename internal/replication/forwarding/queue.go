@@ -23,16 +23,8 @@ const (
 	drainFactor      = 4
 )
 
-// queuedAttempt is an attempt from its arrival at a member until its reply.
-type queuedAttempt struct {
-	attempt
-	// origin is nil once the attempt is answered.
-	origin               *downlink
-	arrivedAt, startedAt clock.Time
-}
-
 // refuse cancels the attempt, and answers it without waiting for the Database.
-func (a *queuedAttempt) refuse(now clock.Time) {
+func (a *attempt) refuse(now clock.Time) {
 	reply := Reply{Verdict: verdictOverloaded}
 	if now >= a.deadline {
 		reply.Verdict = verdictExpired
@@ -41,9 +33,9 @@ func (a *queuedAttempt) refuse(now clock.Time) {
 	a.cancel()
 }
 
-func (a *queuedAttempt) sendReply(reply Reply) {
+func (a *attempt) sendReply(reply Reply) {
 	if a.origin != nil {
-		a.origin.sendReply(a.newReply(reply))
+		a.origin.sendReply(&attemptReply{Reply: reply, session: a.Session, number: a.Number, ordinal: a.ordinal})
 		a.origin = nil
 	}
 }
@@ -52,7 +44,7 @@ func (a *queuedAttempt) sendReply(reply Reply) {
 type attemptQueue struct {
 	window
 	rateLimit
-	attempts   []*queuedAttempt
+	attempts   []*attempt
 	queuedCost int
 	// nextStartAt paces the lane, which may make up for pacingCredit in which it started nothing.
 	nextStartAt  clock.Time
@@ -62,7 +54,7 @@ type attemptQueue struct {
 	lateSince clock.Time
 }
 
-func (q *attemptQueue) pushAttempt(added *queuedAttempt) {
+func (q *attemptQueue) pushAttempt(added *attempt) {
 	if q.queuedCost >= maxQueuedCost || added.isCanceled() || added.arrivedAt >= added.deadline {
 		added.refuse(added.arrivedAt)
 	}
@@ -72,7 +64,7 @@ func (q *attemptQueue) pushAttempt(added *queuedAttempt) {
 }
 
 // popAttempt removes the first attempt if it must be canceled, or if mayStart and both limits allow it. Otherwise it returns nil.
-func (q *attemptQueue) popAttempt(now clock.Time, mayStart bool, baseLatency time.Duration) *queuedAttempt {
+func (q *attemptQueue) popAttempt(now clock.Time, mayStart bool, baseLatency time.Duration) *attempt {
 	if len(q.attempts) == 0 {
 		return nil
 	}
@@ -93,7 +85,6 @@ func (q *attemptQueue) popAttempt(now clock.Time, mayStart bool, baseLatency tim
 	case delay > targetDelay && q.lateDelay == 0:
 		q.lateSince, q.lateDelay = now, delay
 	}
-	first.startedAt = now
 	q.startedCost += first.cost
 	q.intervalCost += first.cost
 	pause := max(q.computePacingDelay(first.cost, baseLatency), time.Duration(float64(first.cost)/q.allowedRate*float64(time.Second)))

@@ -47,7 +47,7 @@ func (r *rateLimit) recordDelay(session uint64, delay time.Duration, now clock.T
 	for reporter, report := range r.reports {
 		if now.Sub(report.receivedAt) > sessionLifetime {
 			delete(r.reports, reporter)
-		} else if report.receivedAt >= r.updatedAt {
+		} else if now.Sub(report.receivedAt) <= elapsed {
 			delays = append(delays, report.delay)
 		}
 	}

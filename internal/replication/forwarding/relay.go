@@ -50,11 +50,11 @@ func (r *Relay) runStep() {
 	r.sendQueued(now)
 }
 
-func (r *Relay) addAttempts(origin *downlink, attempts []attempt) {
+func (r *Relay) addAttempts(attempts []attempt) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for i := range attempts {
-		r.origins[attempts[i].Session] = origin
+		r.origins[attempts[i].Session] = attempts[i].origin
 		r.queuedCost += attempts[i].cost
 	}
 	r.queued = append(r.queued, attempts...)
@@ -67,9 +67,7 @@ func (r *Relay) sendQueued(now clock.Time) {
 	case len(r.queued) == 0:
 	case r.route.link == nil:
 		for _, rejected := range r.queued {
-			if origin := r.origins[rejected.Session]; origin != nil {
-				origin.sendReply(rejected.newReply(Reply{Verdict: VerdictRejected}))
-			}
+			rejected.sendReply(Reply{Verdict: VerdictRejected})
 		}
 	case now < r.nextSendAt && r.queuedCost < targetBatchCost:
 		r.scheduleStep(r.nextSendAt, now)
@@ -87,7 +85,7 @@ func (r *Relay) relayReply(reply *attemptReply) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if origin := r.origins[reply.session]; origin != nil {
-		origin.sendReply(*reply)
+		origin.sendReply(reply)
 	}
 }
 

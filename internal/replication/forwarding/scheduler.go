@@ -81,7 +81,7 @@ func RegisterService(env *environment.Environment, database Database) {
 		queue.roundStartedAt, queue.updatedAt, queue.nextStartAt = now, now, now
 		s.queues[lane] = queue
 	}
-	s.timer = time.AfterFunc(time.Hour, func() { s.addAttempts(nil, nil) })
+	s.timer = time.AfterFunc(time.Hour, func() { s.addAttempts(nil) })
 	s.timer.Stop()
 	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) { serveDownlink(env, conn, s) })
 }
@@ -101,19 +101,16 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 	return current, changed
 }
 
-func (s *scheduler) addAttempts(origin *downlink, attempts []attempt) {
-	queued := make([]queuedAttempt, len(attempts))
+func (s *scheduler) addAttempts(attempts []attempt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := s.env.Clock.Now()
 	for i := range attempts {
-		queued[i] = queuedAttempt{attempt: attempts[i], origin: origin, arrivedAt: now}
-		s.queues[attempts[i].getLane()].pushAttempt(&queued[i])
+		s.queues[attempts[i].getLane()].pushAttempt(&attempts[i])
 	}
 	s.startAttempts()
 }
 
-func (s *scheduler) finishAttempt(finished *queuedAttempt, reply Reply) {
+func (s *scheduler) finishAttempt(finished *attempt, startedAt clock.Time, reply Reply) {
 	finished.sendReply(reply)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -122,7 +119,7 @@ func (s *scheduler) finishAttempt(finished *queuedAttempt, reply Reply) {
 	if finished.getLane() == laneInteractive {
 		latencies.Base += latencies.LogDelay
 	}
-	queue.recordReply(finished.cost, finished.startedAt, s.progressAt, latencies.Base)
+	queue.recordReply(finished.cost, startedAt, s.progressAt, latencies.Base)
 	s.startAttempts()
 }
 
@@ -137,7 +134,7 @@ func (s *scheduler) startAttempts() {
 		queue := &s.queues[lane]
 		for next := queue.popAttempt(now, mayStart, baseLatency); next != nil; next = queue.popAttempt(now, mayStart, baseLatency) {
 			s.encodedBatch, next.Requests = next.AppendTo(recycleBuffer(s.encodedBatch)), nil
-			s.database.CommitBatch(s.encodedBatch, func(reply Reply) { s.finishAttempt(next, reply) })
+			s.database.CommitBatch(s.encodedBatch, func(reply Reply) { s.finishAttempt(next, now, reply) })
 		}
 		if len(queue.attempts) > 0 {
 			// No bulk attempt starts while an interactive one waits, which may be its Predecessor.

@@ -21,11 +21,11 @@ const (
 	maxFrameCost = 128 << 10
 )
 
-// runStep is the only function that numbers and sends batches. Submissions that arrive between two steps share a batch.
+// runStep is the only function that sends batches. Submissions that arrive between two steps share a batch.
 func (f *Forwarder) runStep() {
 	f.mutex.Lock()
 	now := f.env.Clock.Now()
-	if f.beginStep(now, f.hasSent() || f.hasQueued()) {
+	if f.beginStep(now, len(f.lanes[laneInteractive].batches)+len(f.lanes[laneBulk].batches) > 0) {
 		f.needsResend, f.nextSendAt = true, now
 	}
 	expired := f.expireBatches(now)
@@ -38,17 +38,13 @@ func (f *Forwarder) runStep() {
 	}
 }
 
-func (f *Forwarder) hasSent() bool {
-	return len(f.lanes[laneInteractive].sent)+len(f.lanes[laneBulk].sent) > 0
-}
-
 func (f *Forwarder) hasQueued() bool {
-	return len(f.lanes[laneInteractive].queued)+len(f.lanes[laneBulk].queued) > 0
+	return f.lanes[laneInteractive].hasQueued() || f.lanes[laneBulk].hasQueued()
 }
 
 // scheduleSend never delays a caller that waits for each result (Nagle's algorithm).
 func (f *Forwarder) scheduleSend(now clock.Time) {
-	if !f.hasSent() {
+	if f.lanes[laneInteractive].sentCount+f.lanes[laneBulk].sentCount == 0 {
 		f.nextSendAt = now
 	}
 	f.scheduleStep(f.nextSendAt, now)
@@ -57,16 +53,12 @@ func (f *Forwarder) scheduleSend(now clock.Time) {
 // expireBatches resolves the batches whose time has run out, or all of them once the Forwarder stops.
 func (f *Forwarder) expireBatches(now clock.Time) (expired []*pendingBatch) {
 	for i := range f.lanes {
-		l := &f.lanes[i]
-		for len(l.sent) > 0 && (f.isStopped || now.Sub(l.sent[0].createdAt) >= resultTimeout) {
-			expired = append(expired, l.resolveBatch(l.sent[0]))
+		for _, batch := range f.lanes[i].batches {
+			if !batch.isResolved && (f.isStopped || batch.hasExpired(now)) {
+				f.lanes[i].resolveBatch(batch, f.describeTimeout(batch))
+				expired = append(expired, batch)
+			}
 		}
-		for len(l.queued) > 0 && (f.isStopped || l.queued[0].isTooOldToSend(now)) {
-			expired = append(expired, l.resolveBatch(l.popQueued()))
-		}
-	}
-	for _, batch := range expired {
-		batch.failure = f.describeTimeout(batch)
 	}
 	return expired
 }
@@ -94,8 +86,7 @@ func (f *Forwarder) sendBatches(now clock.Time) {
 	}
 	granted := &f.route.status
 	for i := 0; f.needsResend && i < laneCount; i++ {
-		for _, batch := range f.lanes[i].sent {
-			// A resolved batch has no Requests, and only fills its Number.
+		for _, batch := range f.lanes[i].batches[:f.lanes[i].sentCount] {
 			f.resendCount.Inc()
 			f.addAttempt(batch)
 		}
@@ -103,10 +94,12 @@ func (f *Forwarder) sendBatches(now clock.Time) {
 	f.needsResend = false
 	for i := range f.lanes {
 		l := &f.lanes[i]
-		for limit := min(granted.credits[i], l.sentCost+maxFrameCost); len(l.queued) > 0 && l.sentCost < limit; {
-			f.addAttempt(l.numberBatch())
+		for limit := min(granted.credits[i], l.sentCost+maxFrameCost); l.hasQueued() && l.sentCost < limit; l.sentCount++ {
+			batch := l.batches[l.sentCount]
+			l.queuedCost, l.sentCost = l.queuedCost-batch.cost, l.sentCost+batch.cost
+			f.addAttempt(batch)
 		}
-		if len(l.queued) > 0 {
+		if l.hasQueued() {
 			if l.sentCost < granted.credits[i] {
 				f.scheduleStep(now, now)
 			}
@@ -141,9 +134,9 @@ func (f *Forwarder) addAttempt(batch *pendingBatch) {
 	}
 	next := batch.attempt
 	next.writeDelay = f.measureWriteDelay()
-	next.Term, next.FirstPending = f.route.term, f.lanes[batch.getLane()].sent[0].Number
-	if interactive := &f.lanes[laneInteractive]; batch.getLane() == laneBulk && len(interactive.sent) > 0 {
-		next.Predecessor = interactive.lastNumber
+	next.Term, next.FirstPending = f.route.term, f.lanes[batch.getLane()].batches[0].Number
+	if interactive := &f.lanes[laneInteractive]; batch.getLane() == laneBulk && interactive.sentCount > 0 {
+		next.Predecessor = interactive.batches[interactive.sentCount-1].Number
 	}
 	f.attempts = append(f.attempts, next)
 }
@@ -155,7 +148,6 @@ var refusals = map[Verdict]commit.Result{
 
 func (f *Forwarder) handleReply(reply *attemptReply) {
 	if batch := f.recordReply(reply); batch != nil {
-		batch.failure = refusals[reply.Verdict]
 		f.reportResults(batch, reply.Results)
 	}
 }
@@ -181,7 +173,7 @@ func (f *Forwarder) recordReply(reply *attemptReply) *pendingBatch {
 	if reply.Verdict != VerdictApplied && batch.mayCommit() {
 		return nil
 	}
-	l.resolveBatch(batch)
+	l.resolveBatch(batch, refusals[reply.Verdict])
 	if f.hasQueued() {
 		f.scheduleSend(now)
 	}
@@ -192,17 +184,10 @@ func (f *Forwarder) reportResults(batch *pendingBatch, encodedResults []byte) {
 	decoder := codec.NewDecoder(encodedResults)
 	for _, entry := range batch.submissions {
 		result := batch.failure
-		if result.Code != commit.CodeNone {
-			f.reportFailure(entry, batch.mayCommit(), result)
-			continue
+		if result.Code == commit.CodeNone && result.Decode(decoder.ReadBytes()) != nil {
+			result = commit.Result{Code: commit.CodeUnconfirmed, Reason: "the source's reply has a malformed result"}
 		}
-		if err := result.Decode(decoder.ReadBytes()); err != nil {
-			result = commit.Result{Code: commit.CodeUnconfirmed, Reason: "the source's reply has a " + err.Error()}
-		}
-		if entry.isLimitedByExpiry {
-			result.CacheTime = f.readCacheTime()
-		}
-		f.outcomeCounts[result.Outcome].Inc()
-		entry.onResult(result)
+		f.reportResult(entry, batch.failure.Code == commit.CodeNone || batch.mayCommit(), result)
 	}
+	batch.submissions = nil
 }

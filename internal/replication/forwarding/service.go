@@ -13,8 +13,7 @@ import (
 
 // backend serves wire.ServiceCommit: a scheduler on a member, a Relay on a gateway. No method blocks.
 type backend interface {
-	// addAttempts may retain the attempts' Requests, but not the slice.
-	addAttempts(origin *downlink, attempts []attempt)
+	addAttempts(attempts []attempt)
 	// watchStatus returns a channel that is closed when the term or the epoch may have changed.
 	watchStatus() (status, <-chan struct{})
 }
@@ -36,34 +35,29 @@ func serveDownlink(env *environment.Environment, conn *wire.Conn, target backend
 	defer writer.Wait()
 	defer d.conn.Close()
 	writer.Go(func() { d.writeReplies(env.Clock, target) })
-	var probe clock.Time
-	var attempts []attempt
 	for {
-		kind, payload, err := d.conn.ReadFrame()
-		if err == nil {
-			probe, attempts, err = decodeAttempts(slices.Clone(payload), attempts[:0])
-		}
-		if err != nil || kind != kindAttempts {
+		kind, payload, readErr := conn.ReadFrame()
+		probe, attempts, err := decodeAttempts(slices.Clone(payload))
+		if readErr != nil || err != nil || kind != kindAttempts {
 			return d
 		}
+		now := env.Clock.Now()
 		d.mutex.Lock()
-		d.probe, d.probeReceivedAt = probe, env.Clock.Now()
+		d.probe, d.probeReceivedAt = probe, now
 		d.mutex.Unlock()
 		if len(attempts) == 0 {
 			watch.SendSignal(d.wakeups)
-			continue
 		}
-		env.WriteDelay.RecordWait(d.conn.MeasureFrameWait(time.Duration(probe)))
-		for i := range attempts {
-			attempts[i].writeDelay = max(attempts[i].writeDelay, env.WriteDelay.GetLongest())
+		env.WriteDelay.RecordWait(conn.MeasureFrameWait(time.Duration(probe)))
+		for i, next := range attempts {
+			attempts[i].origin, attempts[i].arrivedAt, attempts[i].writeDelay = d, now, max(next.writeDelay, env.WriteDelay.GetLongest())
 		}
-		target.addAttempts(d, attempts)
-		clear(attempts)
+		target.addAttempts(attempts)
 	}
 }
 
 // sendReply does not block. Replies that are queued during one write share the next frame.
-func (d *downlink) sendReply(reply attemptReply) {
+func (d *downlink) sendReply(reply *attemptReply) {
 	d.mutex.Lock()
 	backlogBytes := len(d.encodedReplies)
 	d.encodedReplies = reply.appendTo(d.encodedReplies)

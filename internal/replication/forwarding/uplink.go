@@ -37,7 +37,6 @@ type uplink struct {
 	env *environment.Environment
 	// onReply runs without the mutex, and must not retain reply.
 	onReply func(reply *attemptReply)
-	wakeups chan struct{}
 	timer   *time.Timer
 
 	// mutex also guards the Forwarder or Relay.
@@ -49,7 +48,7 @@ type uplink struct {
 }
 
 func newUplink(env *environment.Environment, onReply func(*attemptReply)) *uplink {
-	return &uplink{env: env, onReply: onReply, wakeups: make(chan struct{}, 1), timer: time.NewTimer(0), nextSendAt: env.Clock.Now()}
+	return &uplink{env: env, onReply: onReply, timer: time.NewTimer(0), nextSendAt: env.Clock.Now()}
 }
 
 // run calls step, which must call beginStep, whenever one is scheduled, until ctx ends.
@@ -59,7 +58,6 @@ func (u *uplink) run(ctx context.Context, step func()) {
 	dialers.Go(func() { members.ConnectUpstreams(ctx, u.env, wire.ServiceCommit, u.runLink) })
 	for {
 		select {
-		case <-u.wakeups:
 		case <-u.timer.C:
 		case <-ctx.Done():
 			return
@@ -70,9 +68,7 @@ func (u *uplink) run(ctx context.Context, step func()) {
 
 // scheduleStep makes sure that a step follows by dueAt. The caller holds the mutex.
 func (u *uplink) scheduleStep(dueAt, now clock.Time) {
-	if dueAt <= now {
-		watch.SendSignal(u.wakeups)
-	} else if dueAt < u.stepAt {
+	if dueAt <= now || dueAt < u.stepAt {
 		u.stepAt = dueAt
 		u.timer.Reset(dueAt.Sub(now))
 	}
@@ -86,21 +82,17 @@ func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
 	slices.SortFunc(u.links, func(a, b *link) int { return stream.RankUpstream(u.env, a.node) - stream.RankUpstream(u.env, b.node) })
 	l.sendPing(now)
 	u.mutex.Unlock()
-	var header replyHeader
-	var replies []attemptReply
 	for {
-		kind, payload, err := conn.ReadFrame()
-		if err == nil {
-			header, replies, err = decodeReplies(payload, replies[:0])
-		}
-		if err != nil || kind != kindReplies {
+		kind, payload, readErr := conn.ReadFrame()
+		header, replies, err := decodeReplies(payload)
+		if readErr != nil || err != nil || kind != kindReplies {
 			break
 		}
 		u.mutex.Lock()
-		if header.term != l.status.term || header.epoch != l.status.epoch {
-			watch.SendSignal(u.wakeups)
+		if now = u.env.Clock.Now(); header.term != l.status.term || header.epoch != l.status.epoch {
+			u.scheduleStep(now, now)
 		}
-		l.recordFrame(&header, len(replies), u.env.Clock.Now())
+		l.recordFrame(&header, len(replies), now)
 		u.mutex.Unlock()
 		for i := range replies {
 			u.onReply(&replies[i])
@@ -109,7 +101,7 @@ func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	u.links = slices.DeleteFunc(u.links, func(other *link) bool { return other == l })
-	watch.SendSignal(u.wakeups)
+	u.scheduleStep(now, now)
 }
 
 // beginStep checks the links and reports whether the route has changed. The caller holds the mutex.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
-	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/routing"
@@ -48,10 +47,8 @@ type Follower struct {
 	upstream atomic.Pointer[topology.Node]
 	// statusFailure is the error of the last status call, or nil.
 	statusFailure atomic.Pointer[string]
-	// receivedPosition is the position that the Sink will have once the queue is empty, and advancedAt the
-	// clock.Time of its last rise.
+	// receivedPosition is the position that the Sink will have once the queue is empty.
 	receivedPosition atomic.Uint64
-	advancedAt       atomic.Int64
 }
 
 // NewFollower returns a Follower that is idle until Run.
@@ -61,11 +58,6 @@ func NewFollower(env *environment.Environment, options FollowerOptions) *Followe
 
 func (f *Follower) getReceivedPosition() freshness.CommitIndex {
 	return freshness.CommitIndex(f.receivedPosition.Load())
-}
-
-func (f *Follower) setReceivedPosition(position freshness.CommitIndex, now clock.Time) {
-	f.receivedPosition.Store(uint64(position))
-	f.advancedAt.Store(int64(now))
 }
 
 func usesBypass(role topology.Role) bool {
@@ -92,7 +84,7 @@ func (f *Follower) DescribeFailure() string {
 // Run follows until ctx ends, when it returns nil, or the Sink fails. With ResetNever it returns
 // change.ErrTruncated when no reachable candidate can continue from the position. It may be called once.
 func (f *Follower) Run(ctx context.Context) error {
-	f.setReceivedPosition(f.Tracker.Load().Position, f.env.Clock.Now())
+	f.receivedPosition.Store(uint64(f.Tracker.Load().Position))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.applyEvents(groupCtx) })
 	group.Go(func() error { return newSupervisor(f).run(groupCtx) })

@@ -16,41 +16,17 @@ const partitionTailBytes = 4 * targetFrameBytes
 // partition is the part of a feed that one filter selects. All subscribers with that filter share it, so
 // the feed is scanned once for each shard, however many nodes hold the shard.
 type partition struct {
-	feed            Feed
-	filter          change.Filter
-	subscriberCount atomic.Int64
+	feed     Feed
+	filter   change.Filter
+	isShared atomic.Bool
 
 	mutex sync.Mutex
 	tail  *change.Tail
 }
 
-type partitionKey struct {
-	tracker *freshness.Tracker
-	filter  string
-}
-
-func (p *Publisher) acquirePartition(feed Feed, filter change.Filter) (_ *partition, release func()) {
-	key := partitionKey{tracker: feed.GetTracker(), filter: fmt.Sprintf("%#v", filter)}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	shared := p.partitions[key]
-	if shared == nil {
-		shared = &partition{feed: feed, filter: filter, tail: change.NewTail(0, partitionTailBytes)}
-		p.partitions[key] = shared
-	}
-	shared.subscriberCount.Add(1)
-	return shared, func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		if shared.subscriberCount.Add(-1) == 0 {
-			delete(p.partitions, key)
-		}
-	}
-}
-
 // extendSegment adds the selected changes that follow segment, up to about target or the size of a frame.
 func (p *partition) extendSegment(segment *change.Segment, target freshness.CommitIndex) error {
-	if segment.Through >= target || p.subscriberCount.Load() > 1 && p.extendFromTail(segment, target) {
+	if segment.Through >= target || p.isShared.Load() && p.extendFromTail(segment, target) {
 		return nil
 	}
 	return p.extendFromFeed(segment, target)

@@ -40,7 +40,7 @@ func (f *countingFeed) appendSegment(changeCount int) (segment change.Segment) {
 func newSharedPartition(tailBytes int) (*partition, *countingFeed) {
 	feed := &countingFeed{tail: change.NewTail(1, 1<<20)}
 	shared := &partition{feed: feed, filter: change.Filter{Slots: keyspace.AllSlots.GetPart(0, 3)}, tail: change.NewTail(0, tailBytes)}
-	shared.subscriberCount.Store(2)
+	shared.isShared.Store(true)
 	return shared, feed
 }
 

@@ -18,6 +18,7 @@ const (
 	// kindProbe carries the subscriber's clock reading, its environment.WriteDelay, and the index of a demand or zero.
 	kindProbe
 	kindUpdate
+	// A reset is an update over the gap, updates with an empty index range that carry rows, and an empty one.
 	kindResetBegin
 	kindResetRows
 	kindResetEnd
@@ -86,14 +87,10 @@ type update struct {
 }
 
 func (u *update) appendTo(buffer []byte) []byte {
-	return append(u.appendHeader(buffer), u.segment.Changes...)
-}
-
-func (u *update) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.segment.From), u.segment.Through)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.watermarkIndex), u.watermarkID)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
-	return codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
+	return append(codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed), u.segment.Changes...)
 }
 
 // decodeUpdate returns an update whose changes alias payload, and are not validated.

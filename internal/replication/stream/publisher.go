@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -27,6 +27,7 @@ const (
 	// A frame ends at the first segment boundary after targetFrameBytes of output or maxScanBytes of input.
 	targetFrameBytes = 256 << 10
 	maxScanBytes     = 4 << 20
+	frameHeaderBytes = 48
 	// A segment above largeSegmentBytes is sent in parts, and its memory is not reused.
 	largeSegmentBytes = 4 * targetFrameBytes
 	// bulkBytesPerSecond bounds the snapshots and the catch-up that one node serves, all together.
@@ -65,17 +66,14 @@ type Publisher struct {
 	// BypassLimiter is nil except on a source member.
 	BypassLimiter BandwidthLimiter
 
-	env             *environment.Environment
-	bulkLimiter     *rate.Limiter
-	sentBytes       prometheus.Counter
-	snapshotCount   prometheus.Counter
-	subscriberCount atomic.Int64
+	env           *environment.Environment
+	bulkLimiter   *rate.Limiter
+	sentBytes     prometheus.Counter
+	snapshotCount prometheus.Counter
+	delayUpdates  rate.Sometimes
 
-	mutex      sync.Mutex
-	partitions map[partitionKey]*partition
-	// delays holds the subscribers' reports since delaysClearedAt, by role and name.
-	delays          map[topology.Role]map[string]time.Duration
-	delaysClearedAt time.Time
+	mutex       sync.Mutex
+	subscribers []*publication
 }
 
 // NewPublisher returns a Publisher and registers it for wire.ServiceStream.
@@ -83,15 +81,14 @@ func NewPublisher(env *environment.Environment, findFeed func(*Request) (Feed, e
 	metrics := promauto.With(env.Metrics)
 	p := &Publisher{
 		FindFeed:      findFeed,
-		partitions:    map[partitionKey]*partition{},
 		env:           env,
-		delays:        map[topology.Role]map[string]time.Duration{},
+		delayUpdates:  rate.Sometimes{Interval: probeInterval / 2},
 		bulkLimiter:   rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
 		sentBytes:     metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_sent_bytes_total", Help: "Bytes of changes, watermarks and snapshots sent to subscribers."}),
 		snapshotCount: metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_snapshots_sent_total", Help: "Snapshots that subscribers started to fetch."}),
 	}
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_stream_subscribers", Help: "Open subscriptions to this node."}, func() float64 {
-		return float64(p.subscriberCount.Load())
+		return float64(p.countSubscribers())
 	})
 	env.Server.Handle(wire.ServiceStream, p.serveConnection)
 	return p
@@ -117,9 +114,6 @@ func hasLogAfter(feed Feed, position freshness.CommitIndex) bool {
 }
 
 func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
-	p.subscriberCount.Add(1)
-	defer p.subscriberCount.Add(-1)
-	defer p.env.WriteDelay.SetSubscribers(0)
 	s := publication{Publisher: p, conn: conn, acceptedAt: p.env.Clock.Now(), demand: watch.NewValue(freshness.Demand{})}
 	err := s.run(ctx)
 	kind := kindFailure
@@ -138,20 +132,23 @@ type publication struct {
 	conn       *wire.Conn
 	acceptedAt clock.Time
 	request    Request
+	tracker    *freshness.Tracker
 	partition  *partition
 	throttle   Throttle
 	probe      atomic.Pointer[receivedProbe]
 	demand     *watch.Value[freshness.Demand]
 	// pending holds what has been selected and not sent.
-	pending       change.Segment
-	changesSentAt time.Time
+	pending change.Segment
 	// watermark is that of the latest frame, and zero until the end of a reset.
 	watermark freshness.Watermark
 	// hasCaughtUp exempts the frames from the bulk limiter, so they never wait behind a snapshot.
 	hasCaughtUp bool
 }
 
-type receivedProbe struct{ sentAt, receivedAt clock.Time }
+type receivedProbe struct {
+	sentAt, receivedAt clock.Time
+	writeDelay         time.Duration
+}
 
 // run returns why the subscription ended, which is never nil.
 func (s *publication) run(ctx context.Context) error {
@@ -172,20 +169,20 @@ func (s *publication) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var release func()
 	if s.isLimited(&s.request) {
+		var release func()
 		s.throttle, release = s.BypassLimiter.OpenThrottle(s.request.Budget)
 		defer release()
 	}
-	s.partition, release = s.acquirePartition(feed, s.request.Filter)
-	defer release()
-	s.pending = (change.Segment{From: s.request.From, Through: s.request.From})
+	s.tracker, s.pending = feed.GetTracker(), change.Segment{From: s.request.From, Through: s.request.From}
+	s.addSubscriber(s, feed)
+	defer s.removeSubscriber(s)
 	if !hasLogAfter(feed, s.request.From) {
 		if err := s.sendReset(ctx, feed); err != nil {
 			return err
 		}
 	}
-	return s.sendUpdates(ctx, feed.GetTracker())
+	return s.sendUpdates(ctx)
 }
 
 func (s *publication) receiveProbes(watchdog *time.Timer) {
@@ -196,8 +193,7 @@ func (s *publication) receiveProbes(watchdog *time.Timer) {
 			return
 		}
 		decoder := codec.NewDecoder(payload)
-		probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: s.env.Clock.Now()}
-		s.recordDelay(&s.conn.Peer, decoder.ReadDuration())
+		probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: s.env.Clock.Now(), writeDelay: decoder.ReadDuration()}
 		if index := freshness.ReadIndex(&decoder); index > 0 {
 			s.demand.Store(freshness.NewDemand(index))
 		}
@@ -206,6 +202,7 @@ func (s *publication) receiveProbes(watchdog *time.Timer) {
 			return
 		}
 		s.probe.Store(probe)
+		s.delayUpdates.Do(s.updateSubscriberDelay)
 		watchdog.Reset(subscriberTimeout)
 	}
 }
@@ -227,13 +224,14 @@ func (s *publication) sendReset(ctx context.Context, feed Feed) error {
 	case ResetToPosition:
 	}
 	s.pending = change.Segment{From: position, Through: position}
-	err := s.sendResetFrame(ctx, kindResetBegin, codec.AppendUint(nil, position))
+	err := s.sendFrame(kindResetBegin, change.Segment{From: s.request.From, Through: position})
 	for err == nil {
-		var rows change.Batch
-		if rows, err = readRows(targetFrameBytes); err == nil {
-			err = s.sendResetFrame(ctx, kindResetRows, rows)
-		} else if errors.Is(err, io.EOF) {
-			return s.sendResetFrame(ctx, kindResetEnd, nil)
+		rows := s.pending
+		if rows.Changes, err = readRows(targetFrameBytes); errors.Is(err, io.EOF) {
+			return s.sendFrame(kindResetEnd, s.pending)
+		}
+		if err = cmp.Or(err, s.waitForBandwidth(ctx, len(rows.Changes))); err == nil {
+			err = s.sendFrame(kindResetRows, rows)
 		}
 		// The changes that follow the snapshot go between its rows, so the log need not be kept for it.
 		for target := feed.GetTracker().Load().Position; err == nil && s.pending.Through < target; {
@@ -245,14 +243,8 @@ func (s *publication) sendReset(ctx context.Context, feed Feed) error {
 	return err
 }
 
-func (s *publication) sendResetFrame(ctx context.Context, kind wire.Kind, payload []byte) error {
-	if err := s.waitForBandwidth(ctx, len(payload)); err != nil {
-		return err
-	}
-	return s.conn.Write(kind, wire.EncodeBytes(payload))
-}
-
 func (s *publication) waitForBandwidth(ctx context.Context, byteCount int) (err error) {
+	byteCount += (1 + byteCount/targetFrameBytes) * frameHeaderBytes
 	if !s.hasCaughtUp {
 		err = s.bulkLimiter.WaitN(ctx, min(byteCount, s.bulkLimiter.Burst()))
 	}

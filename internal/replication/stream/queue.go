@@ -30,7 +30,7 @@ type event struct {
 	segment    change.Segment
 	watermark  freshness.Watermark
 	resetIndex freshness.CommitIndex
-	// sendTime is on the clock of the subscription, or zero.
+	// sendTime is on the clock of the subscription.
 	sendTime  time.Duration
 	arrivedAt time.Time
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
@@ -31,8 +32,6 @@ type streamState struct {
 	// budget is that of the tightest path.
 	budget   time.Duration
 	position freshness.CommitIndex
-	// isStopped says that position has not advanced for the lag threshold.
-	isStopped bool
 	// watermark is the newest that the upstream has sent. Its Index exceeds position during a catch-up.
 	watermark freshness.Watermark
 	// A throttled upstream counts as silent.
@@ -48,7 +47,7 @@ type selector struct {
 	// current is the upstream, or nil.
 	current *observation
 
-	searchStartedAt, unhealthyAt, polledAt time.Time
+	advancedAt, searchStartedAt, unhealthyAt, polledAt time.Time
 	// gapSince is when the only candidates worth following were first found to lack the log after position.
 	gapSince      time.Time
 	needsFallback bool
@@ -67,6 +66,8 @@ func (s *selector) computeAge(o *observation) time.Duration { return o.Moment.Co
 func (s *selector) isYoung(o *observation) bool {
 	return o != nil && s.computeAge(o) <= s.getThreshold() && (o != s.current || !s.isSilent)
 }
+
+func (s *selector) isStopped() bool { return s.now.Sub(s.advancedAt) > s.getThreshold()-pollInterval }
 
 func (s *selector) isHealthy() bool { return s.isYoung(s.current) }
 
@@ -99,6 +100,9 @@ func (s *selector) canContinue(o *observation) bool {
 
 // selectUpstream updates s.current, and reports whether it has changed.
 func (s *selector) selectUpstream(state streamState) bool {
+	if state.position != s.position {
+		s.advancedAt = state.now
+	}
 	s.streamState = state
 	if s.current != nil {
 		s.current.Status = Status{Position: state.watermark.Index, Moment: state.watermark.Moment, HasLog: true}
@@ -183,7 +187,7 @@ func (s *selector) isBetter(o, best *observation) bool {
 		}
 	}
 	// When the source fails, its last changes have reached only some nodes, and sessions hold floors on them.
-	hasLastChanges := s.isStopped && o.isStopped && !s.isYoung(best) && o.Position > max(s.position, best.Position)
+	hasLastChanges := s.isStopped() && o.isStopped && !s.isYoung(best) && o.Position > max(s.position, best.Position)
 	return hasLastChanges || s.isClearlyYounger(o, best)
 }
 
@@ -194,7 +198,7 @@ func (s *selector) selectAcrossGap(continuing *observation) (best *observation) 
 		return (o.HasLog || o.Position > s.position) && (continuing == nil || s.isClearlyYounger(o, continuing))
 	}
 	isExhausted := continuing == nil || continuing == s.current && s.isThrottled ||
-		continuing.Position <= s.position && (s.computeAge(continuing) > s.budget || s.isStopped && s.computeAge(continuing) > s.getThreshold())
+		continuing.Position <= s.position && (s.computeAge(continuing) > s.budget || s.isStopped() && s.computeAge(continuing) > s.getThreshold())
 	hasGap := isExhausted &&
 		slices.ContainsFunc(s.observations, func(o *observation) bool { return !o.IsFallback && !o.HasLog && isImprovement(o) })
 	if !hasGap {
@@ -224,15 +228,12 @@ func (s *selector) selectAcrossGap(continuing *observation) (best *observation) 
 // compareResetCost takes a snapshot inside the region if possible, because one connection between regions
 // can be slower than the writes, and there from the lowest layer.
 func (s *selector) compareResetCost(a, b *observation) int {
-	computeCost := func(o *observation) (cost int) {
+	listCosts := func(o *observation) (costs []byte) {
 		isSnapshot := s.resetMode == ResetToSnapshot
 		for _, isCostly := range []bool{o.IsFallback, o.Node.Region != s.self.Region, isSnapshot && o.Node.Role == topology.RoleSource, isSnapshot && o.Node.IsHead} {
-			cost *= 2
-			if isCostly {
-				cost++
-			}
+			costs = codec.AppendBool(costs, isCostly)
 		}
-		return cost
+		return costs
 	}
-	return computeCost(a) - computeCost(b)
+	return slices.Compare(listCosts(a), listCosts(b))
 }

@@ -30,7 +30,10 @@ func FetchStatus(ctx context.Context, nodeClock clock.Clock, peer *routing.Peer,
 	}
 	decoder := codec.NewDecoder(payload)
 	status := Status{Position: freshness.ReadIndex(&decoder), Moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration()), HasLog: decoder.ReadBool()}
-	return status, decoder.Finish()
+	if err := decoder.Finish(); err != nil {
+		return Status{}, err
+	}
+	return status, nil
 }
 
 // ServeStatus answers a wire.MethodStatus call. It must run inside the handler of wire.ServeCalls.

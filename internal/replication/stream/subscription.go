@@ -2,11 +2,12 @@ package stream
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -46,16 +47,15 @@ type subscription struct {
 	probedAt clock.Time
 	// nextFrom is where the next segment must start.
 	nextFrom freshness.CommitIndex
-	// parts holds the bytes of the kindPart frames since the last kindUpdate, partBytes in all.
-	parts     [][]byte
-	partBytes int
+	// parts holds the bytes of the kindPart frames since the last kindUpdate.
+	parts [][]byte
 	// resetIndex is the index of the reset in progress, or zero.
 	resetIndex freshness.CommitIndex
 	// spool exists from the start of a reset until the queue has taken the changes that followed it.
 	spool *spool
 
-	mutex     sync.Mutex
-	reception reception
+	reception   atomic.Pointer[reception]
+	isThrottled atomic.Bool
 }
 
 // reception is what the receiver tells the supervisor.
@@ -64,33 +64,19 @@ type reception struct {
 	watermark freshness.Watermark
 	// lastFrameAt also advances while the receiver waits for the applier.
 	lastFrameAt, busyUntil clock.Time
-	isThrottled            bool
-}
-
-func (s *subscription) getReception() reception {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.reception
 }
 
 func (s *subscription) markBusy(duration time.Duration) {
-	now := s.env.Clock.Now()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.reception.lastFrameAt, s.reception.busyUntil = now, now.Add(duration)
-}
-
-func (s *subscription) recordFrame(watermark freshness.Watermark, now clock.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.reception.lastFrameAt, s.reception.isThrottled = now, false
-	if watermark.Moment > s.reception.watermark.Moment {
-		s.reception.watermark = watermark
+	if s.spool != nil {
+		duration = silenceTimeout
 	}
+	now := s.env.Clock.Now()
+	s.reception.Store(&reception{watermark: s.reception.Load().watermark, lastFrameAt: now, busyUntil: now.Add(duration)})
 }
 
 func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node, request Request) *subscription {
 	s := &subscription{Follower: f, ended: make(chan struct{}), probeRequests: make(chan struct{}, 1), nextFrom: request.From}
+	s.reception.Store(&reception{})
 	ctx, s.cancel = context.WithCancel(ctx)
 	s.markBusy(silenceTimeout)
 	f.upstream.Store(&upstream)
@@ -156,10 +142,7 @@ func (s *subscription) receiveFrame() error {
 		return err
 	}
 	now := s.env.Clock.Now()
-	if kind == kindThrottled {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.reception.isThrottled = s.spool == nil
+	if s.isThrottled.Store(kind == kindThrottled && s.spool == nil); kind == kindThrottled {
 		return nil
 	}
 	received, err := s.decodeEvent(kind, payload, now)
@@ -173,27 +156,25 @@ func (s *subscription) receiveFrame() error {
 		s.markBusy(silenceTimeout)
 	}
 	if received.kind == kindUpdate && s.spool != nil {
-		err = s.spoolUpdate(received, now)
+		err = s.spoolUpdate(received)
 	} else {
-		s.enqueueEvent(received, now)
+		s.enqueueEvent(received, s.conn.MeasureFrameWait(received.sendTime))
 		err = s.waitForApplier()
 	}
-	s.recordFrame(received.watermark, s.env.Clock.Now())
+	latest := *s.reception.Load()
+	if latest.lastFrameAt = s.env.Clock.Now(); received.watermark.Moment > latest.watermark.Moment {
+		latest.watermark = received.watermark
+	}
+	s.reception.Store(&latest)
 	if err == nil && now.Sub(s.probedAt) >= probeInterval {
 		s.probedAt, err = now, s.sendProbe(0)
 	}
 	return err
 }
 
-func (s *subscription) enqueueEvent(received event, now clock.Time) {
-	var wait time.Duration
-	if received.sendTime > 0 {
-		wait = s.conn.MeasureFrameWait(received.sendTime)
-	}
+func (s *subscription) enqueueEvent(received event, wait time.Duration) {
 	s.queue.push(received, wait)
-	if received.segment.Through > s.getReceivedPosition() {
-		s.setReceivedPosition(received.segment.Through, now)
-	}
+	s.receivedPosition.Store(uint64(max(received.segment.Through, s.getReceivedPosition())))
 }
 
 func (s *subscription) waitForApplier() error {
@@ -204,17 +185,13 @@ func (s *subscription) waitForApplier() error {
 		case <-s.conn.Closed():
 			return s.conn.GetCloseCause()
 		}
-		if s.spool != nil {
-			s.markBusy(silenceTimeout)
-		} else {
-			s.markBusy(busyGrace)
-		}
+		s.markBusy(busyGrace)
 	}
 	return nil
 }
 
 // spoolUpdate never waits for the applier, so the subscription stays at the end of upstream's log.
-func (s *subscription) spoolUpdate(received event, now clock.Time) error {
+func (s *subscription) spoolUpdate(received event) error {
 	if err := s.spool.push(received.segment); err != nil {
 		return err
 	}
@@ -223,7 +200,7 @@ func (s *subscription) spoolUpdate(received event, now clock.Time) error {
 		if err != nil {
 			return err
 		}
-		s.enqueueEvent(event{kind: kindUpdate, segment: segment, watermark: received.watermark}, now)
+		s.enqueueEvent(event{kind: kindUpdate, segment: segment, watermark: received.watermark}, 0)
 		if isLast {
 			s.spool.close()
 			s.spool = nil
@@ -234,54 +211,37 @@ func (s *subscription) spoolUpdate(received event, now clock.Time) error {
 }
 
 func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Time) (event, error) {
-	isResetting := s.resetIndex != 0
+	frame, err := decodeUpdate(payload)
 	switch {
-	case kind == kindUpdate || kind == kindPart:
-		return s.decodeUpdateEvent(kind, payload, now)
-	case kind == kindResetBegin && !isResetting && s.spool == nil:
-		decoder := codec.NewDecoder(payload)
-		index := freshness.ReadIndex(&decoder)
-		if decoder.Finish() != nil || index <= s.nextFrom {
-			return event{}, fmt.Errorf("%w: reset to index=%d at position=%d", codec.ErrMalformed, index, s.nextFrom)
-		}
-		s.resetIndex, s.nextFrom = index, index
-		return event{kind: kindResetBegin, resetIndex: index}, nil
-	case kind == kindResetRows && isResetting:
-		rows := change.Batch(slices.Clone(payload))
-		return event{kind: kindResetRows, segment: change.Segment{Changes: rows}}, rows.Validate()
-	case kind == kindResetEnd && isResetting:
-		commit := event{kind: kindResetEnd, segment: change.Segment{Through: s.resetIndex}}
-		s.resetIndex = 0
-		return commit, nil
 	case kind == kindTruncated:
 		return event{}, fmt.Errorf("%w: index=%d", change.ErrTruncated, s.nextFrom)
 	case kind == kindFailure:
 		return event{}, errors.New(string(payload))
+	case err != nil || frame.segment.From != s.nextFrom || s.nextFrom == 0 && kind != kindResetBegin:
+		return event{}, cmp.Or(err, fmt.Errorf("gap in stream: segment from=%d, expected %d", frame.segment.From, s.nextFrom))
+	}
+	decoded, isResetting := event{kind: kind, sendTime: frame.echo.Elapsed}, s.resetIndex != 0
+	switch {
+	case kind == kindUpdate:
+		decoded.segment = frame.segment
+		decoded.segment.Changes, s.nextFrom, s.parts = bytes.Join(append(s.parts, frame.segment.Changes), nil), frame.segment.Through, nil
+	case kind == kindPart && len(frame.segment.Changes) <= targetFrameBytes && len(s.parts) < maxSegmentBytes/targetFrameBytes:
+		decoded.kind, decoded.segment = kindUpdate, change.Segment{From: s.nextFrom, Through: s.nextFrom}
+		s.parts = append(s.parts, slices.Clone(frame.segment.Changes))
+	case kind == kindResetBegin && !isResetting && s.spool == nil && frame.segment.Through > s.nextFrom:
+		decoded.resetIndex, s.resetIndex, s.nextFrom = frame.segment.Through, frame.segment.Through, frame.segment.Through
+		return decoded, nil
+	case kind == kindResetRows && isResetting:
+		decoded.segment.Changes = slices.Clone(frame.segment.Changes)
+		return decoded, decoded.segment.Changes.Validate()
+	case kind == kindResetEnd && isResetting:
+		decoded.segment.Through, s.resetIndex = s.resetIndex, 0
+		return decoded, nil
 	default:
-		return event{}, fmt.Errorf("%w: unexpected frame kind=%d", codec.ErrMalformed, kind)
+		return event{}, fmt.Errorf("%w: unexpected frame kind=%d at position=%d", codec.ErrMalformed, kind, s.nextFrom)
 	}
-}
-
-func (s *subscription) decodeUpdateEvent(kind wire.Kind, payload []byte, now clock.Time) (event, error) {
-	frame, err := decodeUpdate(payload)
-	if err != nil {
-		return event{}, err
-	}
-	if frame.segment.From != s.nextFrom || s.nextFrom == 0 {
-		return event{}, fmt.Errorf("gap in stream: segment from=%d, expected %d", frame.segment.From, s.nextFrom)
-	}
-	if kind == kindPart {
-		s.parts, s.partBytes = append(s.parts, slices.Clone(frame.segment.Changes)), s.partBytes+len(payload)
-		frame.segment = change.Segment{From: s.nextFrom, Through: s.nextFrom}
-	} else {
-		frame.segment.Changes = bytes.Join(append(s.parts, frame.segment.Changes), nil)
-		s.nextFrom, s.parts, s.partBytes = frame.segment.Through, nil, 0
-	}
-	if s.partBytes > maxSegmentBytes {
-		return event{}, fmt.Errorf("%w: a segment exceeds the limit of %d bytes", codec.ErrMalformed, maxSegmentBytes)
-	}
-	watermark := freshness.Watermark{Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID}
-	return event{kind: kindUpdate, segment: frame.segment, watermark: watermark, sendTime: frame.echo.Elapsed}, frame.segment.Validate()
+	decoded.watermark = freshness.Watermark{Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID}
+	return decoded, decoded.segment.Validate()
 }
 
 func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshness.Moment {

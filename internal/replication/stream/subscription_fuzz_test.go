@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
-	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -17,9 +16,9 @@ func FuzzDecodeEvent(f *testing.F) {
 	rows := change.Batch(nil).AppendSet(6, []byte("a:b"), []byte("value"))
 	f.Add(uint8(kindUpdate), false, (&update{segment: change.Segment{From: position, Through: 6, Changes: rows}}).appendTo(nil))
 	f.Add(uint8(kindPart), false, (&update{segment: change.Segment{From: position, Through: position, Changes: rows[:3]}}).appendTo(nil))
-	f.Add(uint8(kindResetBegin), false, codec.AppendUint(nil, freshness.CommitIndex(resetIndex)))
-	f.Add(uint8(kindResetRows), true, []byte(rows))
-	f.Add(uint8(kindResetEnd), true, []byte{})
+	for _, kind := range []wire.Kind{kindResetBegin, kindResetRows, kindResetEnd} {
+		f.Add(uint8(kind), kind != kindResetBegin, (&update{segment: change.Segment{From: position, Through: resetIndex, Changes: rows}}).appendTo(nil))
+	}
 	f.Fuzz(func(t *testing.T, kind uint8, isResetting bool, payload []byte) {
 		s := &subscription{nextFrom: position}
 		if isResetting {

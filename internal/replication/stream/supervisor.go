@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
-	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
@@ -28,18 +27,13 @@ type supervisor struct {
 	selector selector
 	// subscription is that of selector.current.
 	subscription *subscription
-	replies      chan statusReply
+	replies      chan func()
 	placement    *topology.Map
 	listedAt     time.Time
 }
 
-type statusReply struct {
-	observation *observation
-	status      Status
-}
-
 func newSupervisor(f *Follower) *supervisor {
-	return &supervisor{Follower: f, selector: selector{self: f.env.Self, resetMode: f.Request.Reset}, replies: make(chan statusReply)}
+	return &supervisor{Follower: f, selector: selector{self: f.env.Self, resetMode: f.Request.Reset}, replies: make(chan func())}
 }
 
 func (s *supervisor) run(ctx context.Context) error {
@@ -72,8 +66,8 @@ func (s *supervisor) run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
-		case reply := <-s.replies:
-			s.selector.recordStatus(reply.observation, reply.status, time.Now())
+		case recordStatus := <-s.replies:
+			recordStatus()
 		case <-ended:
 			if ctx.Err() == nil {
 				s.failSubscription(s.subscription.err)
@@ -100,9 +94,9 @@ func (s *supervisor) updateCandidates() {
 func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 	state = streamState{now: time.Now(), reading: s.env.Clock.Now(), budget: s.env.Config.Load().Paths[0].Limits.Budget}
 	if s.subscription != nil {
-		received := s.subscription.getReception()
+		received := s.subscription.reception.Load()
 		silence := state.reading.Sub(received.lastFrameAt)
-		state.watermark, state.isThrottled = received.watermark, received.isThrottled
+		state.watermark, state.isThrottled = received.watermark, s.subscription.isThrottled.Load()
 		state.isSilent = silence > stallTimeout || state.isThrottled
 		if silence > stallTimeout {
 			// A host that has rebooted resets the connection only when it receives something.
@@ -115,7 +109,6 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 		}
 	}
 	state.position = s.getReceivedPosition()
-	state.isStopped = state.reading.Sub(clock.Time(s.advancedAt.Load())) > ComputeLagThreshold(state.budget)
 	return state, isBusy
 }
 
@@ -157,15 +150,14 @@ func (s *supervisor) failSubscription(cause error) {
 func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, address string) {
 	callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	reply, request := statusReply{observation: polled}, s.buildRequest()
-	if status, err := FetchStatus(callCtx, s.env.Clock, s.Pool.GetPeer(address), &request); err == nil {
-		reply.status = status
-		s.statusFailure.Store(nil)
-	} else {
-		s.statusFailure.Store(new(err.Error()))
+	status, err := FetchStatus(callCtx, s.env.Clock, s.Pool.GetPeer(address), new(s.buildRequest()))
+	var failure *string
+	if err != nil {
+		failure = new(err.Error())
 	}
+	s.statusFailure.Store(failure)
 	select {
-	case s.replies <- reply:
+	case s.replies <- func() { s.selector.recordStatus(polled, status, time.Now()) }:
 	case <-ctx.Done():
 	}
 }

@@ -153,7 +153,7 @@ func (s *selector) selectPoll() (selected *observation, delay time.Duration) {
 			continue
 		}
 		// A second reply shows whether a higher position has stopped too.
-		if o.replyCount == 0 || o.replyCount == 1 && s.isStopped && o.Position > s.position {
+		if o.replyCount == 0 || o.replyCount == 1 && s.isStopped() && o.Position > s.position {
 			selected = o
 			break
 		}

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -25,12 +25,10 @@ const (
 	// Watermarks are at least minIdleTickCount ticks apart, and at most maxIdleTickCount if changes wait for them.
 	minIdleTickCount = 2
 	maxIdleTickCount = 5
-	// A change is sent at once after pauseIntervalCount idle intervals without one.
-	pauseIntervalCount = 2
 )
 
 func (s *publication) computeIntervals() (tick, idle time.Duration) {
-	tick = min(time.Duration(1+s.subscriberCount.Load()/subscribersPerInterval)*frameInterval, maxTickInterval)
+	tick = min(time.Duration(1+s.countSubscribers()/subscribersPerInterval)*frameInterval, maxTickInterval)
 	idle = min(max(s.request.Budget/idleIntervalDivisor, minIdleInterval, minIdleTickCount*tick), maxIdleInterval)
 	if !s.request.NeedsEveryTick {
 		tick = max(tick, idle/maxIdleTickCount)
@@ -38,30 +36,24 @@ func (s *publication) computeIntervals() (tick, idle time.Duration) {
 	return tick, idle
 }
 
-// areChangesDue reports whether the pending changes go before the next watermark.
-func (s *publication) areChangesDue(idleInterval time.Duration) bool {
-	byteCount := len(s.pending.Changes)
-	return byteCount >= targetFrameBytes || byteCount > 0 && (s.request.NeedsEveryTick || time.Since(s.changesSentAt) > pauseIntervalCount*idleInterval)
-}
-
 // sendUpdates sends a frame for changes that are due, for a demanded position, for the first watermark of
 // each idle interval, and otherwise only to show that the connection works.
-func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracker) error {
+func (s *publication) sendUpdates(ctx context.Context) error {
 	timer := time.NewTimer(keepAliveInterval)
 	defer timer.Stop()
 	var keepAliveAt, tickAt time.Time
 	var sentPeriod freshness.Moment
 	for pending := &s.pending; ctx.Err() == nil; {
 		// A feed that was replaced or withdrawn stops being served.
-		if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != tracker {
+		if feed, err := s.FindFeed(&s.request); err != nil || feed.GetTracker() != s.tracker {
 			return errors.Join(err, fmt.Errorf("dataset=%q is no longer served", s.request.Dataset))
 		}
-		progress, progressChanged := tracker.Watch()
+		progress, progressChanged := s.tracker.Watch()
 		hasAdvanced := progress.Position > pending.Through
 		requested, demandChanged := s.demand.Watch()
 		isDemanded := requested.IsOpenAt(pending.From)
 		if isDemanded {
-			tracker.RequestPosition(requested.Index)
+			s.tracker.RequestPosition(requested.Index)
 		}
 		// Waiting before a frame, and not after one, spares a stream with few changes a wakeup.
 		if hasAdvanced && !isDemanded && time.Now().Before(tickAt) {
@@ -76,8 +68,9 @@ func (s *publication) sendUpdates(ctx context.Context, tracker *freshness.Tracke
 		tickInterval, idleInterval := s.computeIntervals()
 		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
 		period := progress.Newest.Moment / freshness.Moment(idleInterval)
+		areChangesDue := len(pending.Changes) >= targetFrameBytes || len(pending.Changes) > 0 && s.request.NeedsEveryTick
 		switch {
-		case isBehind || s.areChangesDue(idleInterval) || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
+		case isBehind || areChangesDue || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
 			// A stream that lacks bandwidth repeats a watermark until it has reached it, so its subscriber measures the lag.
 			holdsWatermark := isBehind && s.throttle != nil && s.watermark.Index > pending.From
 			if !holdsWatermark {
@@ -111,36 +104,27 @@ func waitForEvent(ctx context.Context, timer *time.Timer, deadline time.Time, pr
 // subscriber would take the transfer of one frame for a stall, and start it again at another upstream.
 func (s *publication) sendPending(ctx context.Context, holdsWatermark bool) error {
 	segment := s.pending
-	isLarge := len(segment.Changes) > largeSegmentBytes
-	if len(segment.Changes) > 0 {
-		s.changesSentAt = time.Now()
-	}
 	s.pending = change.Segment{From: segment.Through, Through: segment.Through}
 	if cap(segment.Changes) <= largeSegmentBytes {
 		s.pending.Changes = segment.Changes[:0]
 	}
-	var header [8 * binary.MaxVarintLen64]byte
-	frame := s.buildUpdate(segment)
-	err := s.waitForBandwidth(ctx, len(frame.appendHeader(header[:0]))+len(segment.Changes)+len(segment.Changes)/targetFrameBytes*len(header))
-	for isLarge && len(segment.Changes) > targetFrameBytes && err == nil {
-		frame.segment = change.Segment{From: segment.From, Through: segment.From, Changes: segment.Changes[:targetFrameBytes]}
-		err = s.conn.Write(kindPart, frame.appendTo)
-		if !holdsWatermark {
-			s.watermark = s.partition.feed.GetTracker().Load().Newest
-		}
-		segment.Changes = segment.Changes[targetFrameBytes:]
-		frame = s.buildUpdate(segment)
-	}
-	if err != nil {
+	if err := s.waitForBandwidth(ctx, len(segment.Changes)); err != nil {
 		return err
 	}
-	return s.conn.Write(kindUpdate, frame.appendTo)
+	for isLarge := len(segment.Changes) > largeSegmentBytes; isLarge && len(segment.Changes) > targetFrameBytes; segment.Changes = segment.Changes[targetFrameBytes:] {
+		if err := s.sendFrame(kindPart, change.Segment{From: segment.From, Through: segment.From, Changes: segment.Changes[:targetFrameBytes]}); err != nil {
+			return err
+		}
+		if !holdsWatermark {
+			s.watermark = s.tracker.Load().Newest
+		}
+	}
+	return s.sendFrame(kindUpdate, segment)
 }
 
-func (s *publication) buildUpdate(segment change.Segment) update {
+func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 	// The probe and the watermark are loaded before the one clock reading that measures both.
-	probe := s.probe.Load()
-	now := s.env.Clock.Now()
+	probe, now := s.probe.Load(), s.env.Clock.Now()
 	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, echo: freshness.Echo{
 		ProbeSentAt: probe.sentAt,
 		Held:        max(0, now.Sub(probe.receivedAt)),
@@ -150,5 +134,5 @@ func (s *publication) buildUpdate(segment change.Segment) update {
 	if negativecontrol.IsEnabled(negativecontrol.AgeFromWallClock) {
 		frame.echo.ProbeSentAt = clock.Time(s.env.Clock.ReadWallTime().UnixNano())
 	}
-	return frame
+	return s.conn.Write(kind, frame.appendTo)
 }

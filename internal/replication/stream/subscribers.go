@@ -1,0 +1,63 @@
+package stream
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+func (p *Publisher) addSubscriber(added *publication, feed Feed) {
+	added.partition = &partition{feed: feed, filter: added.request.Filter, tail: change.NewTail(0, partitionTailBytes)}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, other := range p.subscribers {
+		if other.tracker == added.tracker && reflect.DeepEqual(other.request.Filter, added.request.Filter) {
+			added.partition = other.partition
+			added.partition.isShared.Store(true)
+		}
+	}
+	p.subscribers = append(p.subscribers, added)
+}
+
+func (p *Publisher) removeSubscriber(removed *publication) {
+	p.mutex.Lock()
+	p.subscribers = slices.DeleteFunc(p.subscribers, func(other *publication) bool { return other == removed })
+	p.mutex.Unlock()
+	p.updateSubscriberDelay()
+}
+
+func (p *Publisher) countSubscribers() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.subscribers)
+}
+
+// updateSubscriberDelay takes the highest median of a role's environment.WriteDelay. A role with one node does not
+// count, so no single subscriber slows the writes.
+func (p *Publisher) updateSubscriberDelay() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var highest time.Duration
+	for _, role := range []topology.Role{topology.RoleReplica, topology.RoleView, topology.RoleCache} {
+		delays := map[string]time.Duration{}
+		for _, s := range p.subscribers {
+			if s.conn.Peer.Role == role {
+				delays[s.conn.Peer.Name] = s.probe.Load().writeDelay
+			}
+		}
+		if len(delays) > 1 {
+			highest = max(highest, ComputeMedian(slices.Collect(maps.Values(delays))))
+		}
+	}
+	p.env.WriteDelay.SetSubscribers(highest)
+}
+
+// ComputeMedian sorts delays, which must not be empty, and returns their lower median.
+func ComputeMedian(delays []time.Duration) time.Duration {
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
