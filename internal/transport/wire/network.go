@@ -3,6 +3,10 @@ package wire
 import (
 	"context"
 	"net"
+	"sync"
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 // Network opens byte streams. Fault injection wraps it, and the simulation replaces it.
@@ -16,8 +20,38 @@ type TCP struct{}
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := connectRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
 	return AccelerateSocket(socket), err
+}
+
+// reconnectInterval is above the round trip between two regions.
+const reconnectInterval = 250 * time.Millisecond
+
+// connectRepeatedly returns the first outcome of connect. The kernel repeats a lost SYN only after 1 s and 3 s,
+// so a short attempt starts in each reconnectInterval, while the first one continues for a slow link.
+func connectRepeatedly(ctx context.Context, connect func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var repeated net.Conn
+	var repeater sync.WaitGroup
+	repeater.Go(func() {
+		for delay := reconnectInterval; repeated == nil && watch.Sleep(ctx, delay); {
+			deadline := time.Now().Add(reconnectInterval)
+			attemptCtx, cancelAttempt := context.WithDeadline(ctx, deadline)
+			repeated, _ = connect(attemptCtx) // The first attempt reports a failure.
+			cancelAttempt()
+			delay = time.Until(deadline)
+		}
+		cancel()
+	})
+	socket, err := connect(ctx)
+	cancel()
+	if repeater.Wait(); repeated == nil {
+		return socket, err
+	}
+	if err == nil {
+		_ = socket.Close()
+	}
+	return repeated, nil
 }
 
 // Listen implements Network.
