@@ -224,6 +224,9 @@ func (s *publication) sendReset(ctx context.Context, feed Feed) error {
 	case ResetToPosition:
 	}
 	s.pending = change.Segment{From: position, Through: position}
+	if err := s.waitForBandwidth(ctx, frameHeaderBytes); err != nil {
+		return err
+	}
 	err := s.sendFrame(kindResetBegin, change.Segment{From: s.request.From, Through: position})
 	for err == nil {
 		rows := s.pending
