@@ -19,6 +19,7 @@ type scenarioCommand struct {
 	Keys       int           `help:"Keys in the catalog, in place of the scaled peak."`
 	MaxRate    int           `help:"escalation.max_rate, in place of the scenario's share of the keys read."`
 	Gateways   int           `help:"Gateways in each region, in place of the scenario's."`
+	Shards     int           `help:"Shards of a fleet scenario, each of about 40 nodes, in place of 20."`
 	Cores      int           `help:"Pin the nodes to this many CPUs and the generator to the others. Without a rate, the load is then 90% of the measured capacity."`
 	Duration   time.Duration `help:"Length of the main phase. In the lag scenarios it is the only lag."`
 	Seed       uint64        `default:"1" help:"Seed of the arrivals, keys and random faults."`
@@ -55,6 +56,6 @@ func (c *scenarioCommand) Run(ctx context.Context) error {
 	return scenario.Run(ctx, scenario.Options{
 		Executable: c.Executable, Name: c.Name, Scale: c.Scale, ReadRate: c.ReadRate, WriteRate: c.WriteRate, KeyCount: c.Keys, Duration: c.Duration, Seed: c.Seed, CoreCount: c.Cores, GatewayCount: c.Gateways,
 		OmitsRegionDelay: !c.Delay, SkipsCheck: !c.Check, Directory: c.Dir, TimelineFile: c.Timeline, TakesProfiles: c.Profile,
-		MaxRate: c.MaxRate, ValkeyExecutable: c.Valkey, FaketimeLibrary: c.Faketime, BasePort: c.BasePort, Output: os.Stdout,
+		FleetShardCount: c.Shards, MaxRate: c.MaxRate, ValkeyExecutable: c.Valkey, FaketimeLibrary: c.Faketime, BasePort: c.BasePort, Output: os.Stdout,
 	})
 }

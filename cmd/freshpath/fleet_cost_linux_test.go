@@ -88,13 +88,14 @@ func measureRoles(b *testing.B, manifest localcluster.Manifest) (usages []proces
 }
 
 // BenchmarkFleetCost prints the mean cost of a node of each role: idle, under a load that is the same for
-// each size, and under that load with bypass streams. It also prints the times in which all nodes confirm a
+// each size, and under that load with every replica behind. It also prints the times in which all nodes confirm a
 // new configuration and recover from a source outage. It needs a quiet machine, with about 24 cores for the
 // last size. Egress is too low if connections close meanwhile.
 func BenchmarkFleetCost(b *testing.B) {
 	shapes := []localcluster.Shape{{Shards: 1, Views: 2}, {Shards: 4, Views: 6, ExtraReplicas: 21}, localcluster.FleetShape()}
+	baseline := sourceBaseline{}
 	for _, shape := range shapes {
-		shape.Sources, shape.Regions, shape.Replicas, shape.Caches = 5, 3, 3, 10
+		shape.Sources, shape.Regions, shape.Replicas, shape.Caches, shape.Gateways = 5, 3, 3, 10, 2
 		b.Run(fmt.Sprint(shape.CountNodes(), "_nodes"), func(b *testing.B) {
 			startedAt := time.Now()
 			cluster := testcluster.Start(b, localcluster.Options{
@@ -103,28 +104,42 @@ func BenchmarkFleetCost(b *testing.B) {
 			})
 			fmt.Printf("\n%d nodes are ready after %.1fs\n", shape.CountNodes(), time.Since(startedAt).Seconds())
 			manifest := cluster.GetManifest()
-			printCosts(b, "idle", manifest)
+			baseline.printCosts(b, "idle", manifest)
 			measureConfirmation(b, manifest)
 			measureRecovery(b, cluster)
 			manifest = cluster.GetManifest()
 			load := startLoad(b, manifest, workload.Rates{Reads: 2000, Writes: 500})
 			defer load.stop()
-			printLoadedCosts(b, "load", manifest, load.driver)
+			baseline.printLoadedCosts(b, "load", manifest, load.driver)
 			_, err := cluster.InjectFault(b.Context(), localcluster.Action{Kind: localcluster.ActionLag, Nodes: "replica", Duration: time.Minute})
 			require.NoError(b, err)
-			printLoadedCosts(b, "bypass", manifest, load.driver)
+			baseline.printLoadedCosts(b, "lag", manifest, load.driver)
 		})
 	}
 }
 
-func printLoadedCosts(b *testing.B, label string, manifest localcluster.Manifest, driver *workload.Driver) {
+// sourceBaseline has the cost of a source member in the first fleet that ran, by the label of the phase.
+type sourceBaseline map[string]nodeCost
+
+type nodeCost struct{ cpuShare, bytesPerSecond float64 }
+
+func (s sourceBaseline) printGrowth(label string, cost nodeCost) {
+	first, isKnown := s[label]
+	if !isKnown {
+		s[label] = cost
+		return
+	}
+	fmt.Printf("%-7s source / that of the smallest fleet: cpu=%.2f egress=%.2f (target: nearly 1)\n", label, cost.cpuShare/first.cpuShare, cost.bytesPerSecond/first.bytesPerSecond)
+}
+
+func (s sourceBaseline) printLoadedCosts(b *testing.B, label string, manifest localcluster.Manifest, driver *workload.Driver) {
 	window := driver.OpenWindow()
-	printCosts(b, label, manifest)
+	s.printCosts(b, label, manifest)
 	window.Close()
 	fmt.Printf("%-7s %s\n", label, window.Summarize().FormatLine())
 }
 
-func printCosts(b *testing.B, label string, manifest localcluster.Manifest) {
+func (s sourceBaseline) printCosts(b *testing.B, label string, manifest localcluster.Manifest) {
 	time.Sleep(phaseWarmup)
 	before, beforeTimes := measureRoles(b, manifest)
 	time.Sleep(phaseDuration)
@@ -137,9 +152,13 @@ func printCosts(b *testing.B, label string, manifest localcluster.Manifest) {
 		}
 		processSeconds := count * afterTimes[i].Sub(beforeTimes[i]).Seconds()
 		cpuShare := (after[i].cpuSeconds - before[i].cpuSeconds) / processSeconds
+		bytesPerSecond := (after[i].sentBytes - before[i].sentBytes) / processSeconds
 		coreCount += count * cpuShare
 		fmt.Printf("%-7s %-8s count=%-4.0f cpu=%5.2f%% memory=%5.1fMiB sockets=%-6.1f egress=%.1fKiB/s\n", label, role, count, 100*cpuShare,
-			after[i].anonymousBytes/count/(1<<20), after[i].socketCount/count, (after[i].sentBytes-before[i].sentBytes)/processSeconds/1024)
+			after[i].anonymousBytes/count/(1<<20), after[i].socketCount/count, bytesPerSecond/1024)
+		if role == topology.RoleSource {
+			s.printGrowth(label, nodeCost{cpuShare, bytesPerSecond})
+		}
 	}
 	fmt.Printf("%-7s all      cores=%.1f\n", label, coreCount)
 }
@@ -162,7 +181,7 @@ func measureRecovery(b *testing.B, cluster *localcluster.Cluster) {
 	injectFault(localcluster.ActionKill)
 	survivors := cluster.GetManifest()
 	survivors.Nodes = slices.DeleteFunc(survivors.Nodes, func(member localcluster.ManifestNode) bool { return member.Role == topology.RoleSource })
-	printCosts(b, "outage", survivors)
+	sourceBaseline{}.printCosts(b, "outage", survivors)
 	startedAt := time.Now()
 	injectFault(localcluster.ActionRestart)
 	for len(caches) > 0 {

@@ -192,6 +192,13 @@ func changeMembership(t *testing.T, shape localcluster.Shape, rates workload.Rat
 		joined, _ := cluster.joinNode(upstreamRole, "r1", killed)
 		require.Equal(t, upstreamRole == topology.RoleReplica, joined.IsHead)
 	})
+	if shape.Gateways > 0 {
+		run.runStep("kill and replace a head", func() {
+			cluster.requireSuccess("fault kill replica-r1-0")
+			joined, _ := cluster.joinNode(topology.RoleReplica, "r1", "replica-r1-0")
+			require.True(t, joined.IsHead)
+		})
+	}
 	run.runStep("split the shard", func() {
 		shard := keyspace.AllSlots.GetPart(shape.Shards-1, shape.Shards)
 		cluster.requireSuccess(fmt.Sprintf("topology split %s --timeout 1m", shard))

@@ -57,7 +57,12 @@ func runFleet(r *run) {
 	}
 	r.loseNodes("10% of the caches", lostCaches...)
 	r.loseNodes("a head of r1 and both of r2", "replica-r1-0", "replica-r2-0", "replica-r2-1")
-	r.loseNodes("a builder and a shard's replicas", "view-r1-0", "replica-r3-9", "replica-r3-29", "replica-r3-49")
+	shape, lostNodes := r.scenario.setup.computeShape(&r.options), []string{"view-r1-0"}
+	for i := range shape.Replicas {
+		lostNodes = append(lostNodes, fmt.Sprint("replica-r3-", (i+1)*shape.Shards-1))
+	}
+	r.loseNodes("a builder and a shard's replicas", lostNodes...)
+	r.loseNodes("a gateway of r1 and both of r2", "gateway-r1-0", "gateway-r2-0", "gateway-r2-1")
 	r.expectFreshDuring("a head paused", calmDuration, func() { r.apply(localcluster.ActionPause, "replica-r3-0") })
 	r.apply(localcluster.ActionResume, "replica-r3-0")
 	r.waitUntilCurrent("replica-r3-0")
@@ -66,6 +71,13 @@ func runFleet(r *run) {
 		r.inject(localcluster.Action{Kind: localcluster.ActionLag, Nodes: string(topology.RoleReplica), Duration: shortLag})
 	})
 	r.expectFreshDuring("catch-up", calmDuration, r.heal)
+	r.expectLoosePathsFresh("every gateway 8 s behind", r.observe(func() {
+		r.inject(localcluster.Action{Kind: localcluster.ActionLag, Nodes: roleGateway, Duration: shortLag})
+		r.sleep(shortLag + calmDuration)
+	}).Summarize())
+	r.heal()
+	r.sleep(time.Second)
+	r.expectFreshDuring("1-6 s after the gateways' lag", calmDuration, func() {})
 
 	r.cutOffLeadersRegion()
 
@@ -76,8 +88,7 @@ func runFleet(r *run) {
 		r.sleep(outageDuration / 2)
 	}).Summarize(), pathStock)
 	r.endOutage()
-	r.reportValue("0-2 s after the watermark: fresh, worst path", r.findLowestFreshShare(r.observe(func() { r.sleep(2 * time.Second) }).Summarize()), formatShare)
-	r.expectFreshDuring("2-7 s after the watermark", calmDuration, func() {})
+	r.expectRecovery(0, 1, 2)
 }
 
 func (r *run) restartAndWait(names []string) {
@@ -99,7 +110,8 @@ func (r *run) cutOffLeadersRegion() {
 	r.expectAllFresh("the leader's region cut off, other regions", cut.Summarize((regionIndex+1)%len(regions), (regionIndex+2)%len(regions)))
 	r.expectFresh("cut-off region", cut.Summarize(regionIndex), pathStock)
 	r.heal()
-	r.sleep(calmDuration)
+	r.waitForWatermark("gateway-" + regions[regionIndex] + "-0")
+	r.expectRecovery(regionIndex)
 	r.expectFreshDuring("5-7 s after the partition", 2*time.Second, func() {})
 }
 
@@ -131,8 +143,9 @@ func runHotStore(r *run) {
 	for _, cache := range r.selectNodes(roleCache) {
 		busiestCount = max(busiestCount, p.computeGrowth(metricHits, cache.Name)+p.computeGrowth(metricMisses, cache.Name))
 	}
-	evenShare := hotStoreShare / float64(localcluster.FleetShape().Caches)
-	r.expectAtMost("the busiest cache's share of its region's keys", busiestCount*float64(len(regions))/p.countCacheLookups(), 1.5*evenShare, formatShare)
+	shape := r.scenario.setup.computeShape(&r.options)
+	evenShare := (hotStoreShare + (1-hotStoreShare)/float64(shape.Shards)) / float64(shape.Caches)
+	r.expectAtMost("the busiest cache's share of its region's keys", busiestCount*float64(len(regions))/p.countCacheLookups(), 1.25*evenShare, formatShare)
 	r.reportBusiestNodes("hot store", p)
 }
 

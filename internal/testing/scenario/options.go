@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
@@ -28,6 +29,8 @@ const (
 	keysPerRequest = 10
 	// A fleet has ten stores for each cache of a region.
 	fleetStoreCount, minFleetKeyCount = 2000, 400_000
+	// minFleetShardCount leaves a shard none of whose replicas is a head.
+	minFleetShardCount = topology.HeadCount + 1
 	// defaultCapShare is max_rate as a share of the keys read per second.
 	defaultCapShare = 0.025
 	// cachedShare is the share of the data that the caches of one region hold.
@@ -55,6 +58,8 @@ type Options struct {
 	CoreCount int
 	// GatewayCount, for each region, replaces the scenario's unless it is zero.
 	GatewayCount int
+	// FleetShardCount replaces that of a fleet scenario unless it is zero.
+	FleetShardCount int
 	// OmitsRegionDelay leaves the regions at loopback distance.
 	OmitsRegionDelay bool
 	// Directory keeps the logs, the history and the profiles. Otherwise a temporary one is used.
@@ -83,6 +88,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("--scale=%v must be positive", o.Scale)
 	case o.Duration < 0 || o.KeyCount < 0 || o.MaxRate < 0 || o.CoreCount < 0:
 		return fmt.Errorf("--duration=%v, --keys=%d, --max-rate=%d and --cores=%d must not be negative", o.Duration, o.KeyCount, o.MaxRate, o.CoreCount)
+	case o.FleetShardCount != 0 && (!o.isFleet || o.FleetShardCount < minFleetShardCount):
+		return fmt.Errorf("--shards=%d needs a fleet scenario, and must be at least %d", o.FleetShardCount, minFleetShardCount)
 	case o.FaketimeLibrary != "" && o.ValkeyExecutable == "":
 		return errors.New("--faketime needs --valkey")
 	case o.TakesProfiles && o.Directory == "":
@@ -119,6 +126,9 @@ func (s setup) computeShape(options *Options) localcluster.Shape {
 	shape := localcluster.DefaultShape()
 	if s.isFleet {
 		shape = localcluster.FleetShape()
+		if count := options.FleetShardCount; count != 0 {
+			shape.Shards, shape.ExtraReplicas, shape.Views = count, shape.ExtraReplicas*count/shape.Shards, max(2, shape.Views*count/shape.Shards)
+		}
 	}
 	shape.Sources, shape.Regions = cmp.Or(s.shape.Sources, shape.Sources), cmp.Or(s.shape.Regions, shape.Regions)
 	shape.Shards, shape.Replicas = cmp.Or(s.shape.Shards, shape.Shards), cmp.Or(s.shape.Replicas, shape.Replicas)

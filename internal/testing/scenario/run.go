@@ -63,7 +63,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	r.options.isFleet, r.options.CoreCount = r.scenario.setup.isFleet, cmp.Or(options.CoreCount, r.scenario.setup.coreCount)
-	if err := cmp.Or(options.validate(), ctx.Err()); err != nil {
+	if err := cmp.Or(r.options.validate(), ctx.Err()); err != nil {
 		return err
 	}
 	if err := r.createDirectory(); err != nil {

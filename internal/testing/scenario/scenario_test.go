@@ -87,14 +87,15 @@ func TestInvalidOptionsNameTheCause(t *testing.T) {
 	occupied := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(occupied, "file"), nil, 0o600))
 	for expected, options := range map[string]Options{
-		`"leader-kill"`:         {Name: "leader-kil", Scale: 1},
-		"--scale=0":             {Name: "calm"},
-		"--duration=-1s":        {Name: "calm", Scale: 1, Duration: -time.Second},
-		"reads=-1":              {Name: "calm", Scale: 1, ReadRate: -1},
-		"--profile needs --dir": {Name: "calm", Scale: 1, TakesProfiles: true},
-		"--max-rate=-1":         {Name: "calm", Scale: 1, MaxRate: -1},
-		"needs --valkey":        {Name: "calm", Scale: 1, FaketimeLibrary: "library"},
-		"is not empty":          {Name: "calm", Scale: 1, Directory: occupied},
+		`"leader-kill"`:          {Name: "leader-kil", Scale: 1},
+		"--scale=0":              {Name: "calm"},
+		"--duration=-1s":         {Name: "calm", Scale: 1, Duration: -time.Second},
+		"reads=-1":               {Name: "calm", Scale: 1, ReadRate: -1},
+		"--profile needs --dir":  {Name: "calm", Scale: 1, TakesProfiles: true},
+		"--max-rate=-1":          {Name: "calm", Scale: 1, MaxRate: -1},
+		"needs a fleet scenario": {Name: "calm", Scale: 1, FleetShardCount: 4},
+		"needs --valkey":         {Name: "calm", Scale: 1, FaketimeLibrary: "library"},
+		"is not empty":           {Name: "calm", Scale: 1, Directory: occupied},
 	} {
 		require.ErrorContains(t, Run(t.Context(), options), expected)
 	}
