@@ -7,6 +7,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/routing"
@@ -85,6 +86,11 @@ func (s *Session) decodeFreshReply(d *directRead, results []Result) bool {
 		if i == 0 {
 			first = answer
 		}
+		if negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) && answer.AsOf >= d.floor {
+			// The control is also the baseline of the cost of snapshots, so it must stay on this path.
+			results[i].AsOf, first.AsOf, first.Moment = uint64(answer.AsOf), max(first.AsOf, answer.AsOf), min(first.Moment, answer.Moment)
+			answer.AsOf, answer.Moment = first.AsOf, first.Moment
+		}
 		isUniform = isUniform && answer.State == lookup.StateAnswered && answer.AsOf == first.AsOf && answer.Moment == first.Moment && answer.Limits == first.Limits
 		results[i].setValue(&answer)
 		if answer.Code == lookup.CodeOverloaded {
@@ -103,6 +109,9 @@ func (s *Session) decodeFreshReply(d *directRead, results []Result) bool {
 	measuredAt, now := s.client.readClocks()
 	status, age := first.Classify(now, 0)
 	for i := range results {
+		if negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
+			first.AsOf = freshness.CommitIndex(results[i].AsOf)
+		}
 		results[i].setLabel(&first, status, age, measuredAt)
 	}
 	return status == freshness.StatusFresh

@@ -27,3 +27,7 @@ skips the alignment in the nodes and the client, but still carries the intervals
 
 Against 0b00a3f, which has no snapshots, the mix serves 1.3 times the requests per core. The hit path alone is slower: relative to Valkey, `GetMany` of 32 lost 13 to 20%, and `MGET` of 1,000 lost 22%.
 These comparisons include every other change since that release.
+
+That control was incomplete. A cache still waited for a common as-of of one table's keys, escalated all of them together and copied replaced versions, and the client
+left its direct path for every mixed reply, which flattered the snapshots. It now judges and escalates each key alone, or the inputs of one card, and the client stays on that path.
+In `lag-no-bypass` at 2% of the peak, 48,745 of 59,292 batches are then mixed, no other rule is broken, and 77.91% of the requests are fresh, against 77.90% with snapshots.

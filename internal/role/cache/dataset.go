@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 )
@@ -164,7 +165,9 @@ func (d *dataset) updateEntry(next *windowChange) {
 	if !d.peekEntry(next.hash, next.key, &resident) || next.index <= resident.GetKnownIndex() {
 		return
 	}
-	next.replaced = keyVersion{resident.ValidFrom, d.replacedValues.CopyBytes(resident.Value), resident.Found}
+	if !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
+		next.replaced = keyVersion{resident.ValidFrom, d.replacedValues.CopyBytes(resident.Value), resident.Found}
+	}
 	d.store.table.Put(next.hash, next.key, &entrytable.Entry{Value: next.value, ValidFrom: next.index, Generation: resident.Generation, Found: next.isFound})
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 )
 
 // escalateKeys reads all keys of t at one index: from the source or, if they are a view's, from their inputs.
@@ -13,6 +14,9 @@ func (t *tableRead) escalateKeys() {
 	batch.HasLowPriority = t.limits.Budget < t.route.Path.Limits.Budget && t.progress.ComputeAge(t.now) <= t.route.Path.Limits.Budget/2
 	var tasks []*keyTask
 	for i := range t.tasks {
+		if negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) && t.isSnapshotComplete(t.getSnapshotTasks(i)) {
+			continue
+		}
 		if task := &t.tasks[i]; task.item.State != lookup.StateRefused {
 			tasks = append(tasks, task)
 			batch.AddKey(task.item.Key, task.item.Floor)

@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 )
 
@@ -109,7 +110,7 @@ func (t *tableRead) startComputation() {
 	t.load(t.route, p.batch, p.startedAt)
 	t.rows.reset(view, p.batch)
 	// Inputs that have to be escalated are all read at one index.
-	isEscalated := !t.isOnTarget(t.progress.Newest.Moment)
+	isEscalated := !t.isOnTarget(t.progress.Newest.Moment) && !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots)
 	for i := range t.tasks {
 		if item := t.tasks[i].item; item.State == lookup.StatePending || isEscalated {
 			t.rows.addRow(view, item)

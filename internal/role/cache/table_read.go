@@ -3,6 +3,7 @@ package cache
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -51,7 +52,7 @@ type keyTask struct {
 // resume follows a fill or an escalation, which usually completes the read without the lock.
 func (t *tableRead) resume() {
 	t.now, t.onTargetMoment = t.parent.cache.env.Clock.Now(), math.MaxUint64
-	if common, isAnswered := t.computeIntersection(); isAnswered && t.isOnTarget(common.Moment) && !t.parent.batch.IsPinned {
+	if t.isSnapshotComplete(t.selectOpenTasks()) && !t.parent.batch.IsPinned {
 		t.finish()
 	} else {
 		t.advance()
@@ -101,7 +102,7 @@ func (t *tableRead) observeKeys() situation {
 	if p.batch.IsPinned {
 		t.rewindAnswers()
 	}
-	common, isAnswered := t.computeIntersection()
+	common, isAnswered := computeIntersection(t.selectOpenTasks())
 	t.requiredIndex = max(floor, common.From)
 	observed.isComplete, observed.isAhead = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment), !isAnswered && t.requiredIndex > d.window.through
 	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment != freshness.UnknownMoment)
@@ -164,24 +165,31 @@ func (k *keyTask) needsFill() bool {
 }
 
 // computeIntersection also reports whether every key that is not refused is answered within it.
-func (t *tableRead) computeIntersection() (common lookup.Intersection, isAnswered bool) {
+func computeIntersection(tasks []keyTask) (common lookup.Intersection, isAnswered bool) {
 	common, isAnswered = lookup.NewIntersection(), true
-	for i := range t.tasks {
-		common.AddInterval(t.tasks[i].item)
-		isAnswered = isAnswered && t.tasks[i].item.State != lookup.StatePending
+	for i := range tasks {
+		common.AddInterval(tasks[i].item)
+		isAnswered = isAnswered && tasks[i].item.State != lookup.StatePending
 	}
-	for i := range t.tasks {
-		common.AddMoment(t.tasks[i].item)
+	for i := range tasks {
+		common.AddMoment(tasks[i].item)
 	}
 	return common, isAnswered && !common.IsEmpty()
 }
 
 // finish gives every key its outcome.
 func (t *tableRead) finish() {
-	common, _ := t.computeIntersection()
+	for tasks := range slices.Chunk(t.tasks, t.getSnapshotLength()) {
+		t.finishSnapshot(tasks)
+	}
+	t.parent.finishPart()
+}
+
+func (t *tableRead) finishSnapshot(tasks []keyTask) {
+	common, _ := computeIntersection(tasks)
 	isOnTarget := t.isOnTarget(common.Moment)
-	for i := range t.tasks {
-		item := t.tasks[i].item
+	for i := range tasks {
+		item := tasks[i].item
 		switch {
 		case item.State != lookup.StateAnswered || t.route.isComputed:
 			// The policy has judged the inputs of a computed row, and the batch as a whole aligns those rows.
@@ -198,7 +206,6 @@ func (t *tableRead) finish() {
 		}
 		t.route.refuseFailedRow(item)
 	}
-	t.parent.finishPart()
 }
 
 // release moves the values out of the memory of t, and makes it reusable.
