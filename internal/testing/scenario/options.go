@@ -28,7 +28,7 @@ const (
 	minKeyCount    = 20_000
 	keysPerRequest = 10
 	// A fleet has ten stores for each cache of a region.
-	fleetStoreCount, minFleetKeyCount = 2000, 400_000
+	storesPerShard, minKeysPerShard = 100, 20_000
 	// minFleetShardCount leaves a shard none of whose replicas is a head.
 	minFleetShardCount = topology.HeadCount + 1
 	// defaultCapShare is max_rate as a share of the keys read per second.
@@ -104,7 +104,8 @@ func (o *Options) computeRates() workload.Rates {
 
 func (o *Options) computeCatalog() workload.Catalog {
 	if o.isFleet {
-		return workload.NewCatalog(cmp.Or(o.KeyCount, max(minFleetKeyCount, int(peakKeyCount*o.Scale))), fleetStoreCount)
+		shardCount := cmp.Or(o.FleetShardCount, localcluster.FleetShape().Shards)
+		return workload.NewCatalog(cmp.Or(o.KeyCount, max(shardCount*minKeysPerShard, int(peakKeyCount*o.Scale))), shardCount*storesPerShard)
 	}
 	return workload.NewCatalog(cmp.Or(o.KeyCount, max(minKeyCount, int(peakKeyCount*o.Scale))), storeCount)
 }
@@ -115,7 +116,7 @@ type setup struct {
 	shape                      localcluster.Shape
 	capShare                   float64
 	hasNoBypass, hasSmallDisks bool
-	// isFleet selects localcluster.FleetShape, with fleetStoreCount stores.
+	// isFleet selects localcluster.FleetShape, with storesPerShard.
 	isFleet                      bool
 	hotStoreShare, wideReadShare float64
 	// coreCount is the default of Options.CoreCount.
