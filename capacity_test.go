@@ -49,7 +49,9 @@ type modelCache struct {
 	ownedSlots keyspace.SlotRange
 	stop       func()
 	// core is a lock that is held from a read of a socket until the next.
-	core                chan struct{}
+	core chan struct{}
+	// lookupLock also charges the core for deferred reads, which follow no read of a socket.
+	lookupLock          chan struct{}
 	slowdown, readCount atomic.Int64
 	// hasNoUpstream makes every miss wait until it is refused.
 	hasNoUpstream atomic.Bool
@@ -73,7 +75,9 @@ func (c *modelCache) ReadResident(batch *lookup.Batch) bool {
 			c.answerItems(items)
 		}
 	}
+	c.lookupLock <- struct{}{}
 	time.Sleep(cost * time.Duration(max(1, c.slowdown.Load())))
+	<-c.lookupLock
 	return !lookup.HasPendingItem(batch.Items)
 }
 
@@ -146,7 +150,7 @@ func runWithFleet(t *testing.T, cacheCount, clientCount int, test func(*testing.
 			placement.Nodes = append(placement.Nodes, testenv.NewNode(fmt.Sprint("cache", i), topology.RoleCache))
 		}
 		for _, assignment := range placement.ListAssignments("r1") {
-			c := &modelCache{ownedSlots: assignment.Slots, core: make(chan struct{}, 1)}
+			c := &modelCache{ownedSlots: assignment.Slots, core: make(chan struct{}, 1), lookupLock: make(chan struct{}, 1)}
 			c.env = testenv.New(t, network, placement, assignment.Caches[0].Name, config.Default())
 			c.startServer(t)
 			f.caches = append(f.caches, c)
@@ -164,8 +168,10 @@ func runWithFleet(t *testing.T, cacheCount, clientCount int, test func(*testing.
 type loadResult struct {
 	// goodput is the rate of answers as a share of the capacity.
 	goodput, answeredShare float64
-	// The first two are of the answered reads.
-	p99, p999, refusalP99 time.Duration
+	// p99 and p999 are of the answered reads.
+	p99, p999 time.Duration
+	// refusalP99 omits the reads of the first second, which are deferred until their queue is known not to drain.
+	refusalP99, maxRefusalLatency time.Duration
 }
 
 // offerLoad offers Poisson arrivals at a multiple of the fleet's capacity.
@@ -173,6 +179,7 @@ func (f *modelFleet) offerLoad(load float64, duration time.Duration) loadResult 
 	var mutex sync.Mutex
 	var reads sync.WaitGroup
 	latencies := map[bool][]time.Duration{}
+	var laterRefusals []time.Duration
 	readInterval := ownReadCost / time.Duration(len(f.caches))
 	for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(time.Duration(f.random.ExpFloat64() * float64(readInterval) / load)) {
 		client, key := f.clients[f.random.IntN(len(f.clients))], fmt.Sprintf("stock:{%d}", f.random.Uint32())
@@ -183,13 +190,17 @@ func (f *modelFleet) offerLoad(load float64, duration time.Duration) loadResult 
 			mutex.Lock()
 			defer mutex.Unlock()
 			latencies[isAnswered] = append(latencies[isAnswered], time.Since(sentAt))
+			if !isAnswered && sentAt.Sub(startedAt) >= time.Second {
+				laterRefusals = append(laterRefusals, time.Since(sentAt))
+			}
 		})
 	}
 	reads.Wait()
 	answers, refusals := latencies[true], latencies[false]
 	result := loadResult{
 		goodput: float64(len(answers)) / float64(duration/readInterval), answeredShare: float64(len(answers)) / float64(len(answers)+len(refusals)),
-		p99: computeQuantile(answers, 0.99), p999: computeQuantile(answers, 0.999), refusalP99: computeQuantile(refusals, 0.99),
+		p99: computeQuantile(answers, 0.99), p999: computeQuantile(answers, 0.999),
+		refusalP99: computeQuantile(laterRefusals, 0.99), maxRefusalLatency: slices.Max(append(refusals, 0)),
 	}
 	f.t.Logf("load=%v goodput=%.3f answered=%.4f p99=%v p99.9=%v refusal_p99=%v", load, result.goodput, result.answeredShare, result.p99, result.p999, result.refusalP99)
 	return result
@@ -243,12 +254,11 @@ func TestTwiceTheCapacityKeepsGoodput(t *testing.T) {
 	for _, clientCount := range []int{1, *clientCountFlag} {
 		runWithFleet(t, 2, clientCount, func(t *testing.T, f *modelFleet) {
 			calm := f.offerLoad(0.9, 3*time.Second)
-			// The queue of the first second could still be that of a slow period, and is served.
-			assert.Less(t, f.offerLoad(2, time.Second).p999, time.Second)
 			actual := f.offerLoad(2, 20*time.Second)
 			assert.GreaterOrEqual(t, actual.goodput, 0.9)
 			assert.LessOrEqual(t, actual.p99, 3*calm.p99)
 			assert.LessOrEqual(t, actual.refusalP99, 50*time.Millisecond)
+			assert.Less(t, actual.maxRefusalLatency, time.Second)
 			f.offerLoad(0.9, 2*time.Second)
 			assert.EqualValues(t, 1, f.offerLoad(0.9, time.Second).answeredShare)
 		})

@@ -44,7 +44,7 @@ type fakeCluster struct {
 	// ages replace age for single caches, and readCounts count their keys.
 	ages       map[string]time.Duration
 	readCounts map[string]int
-	// readCost is how long each key occupies a cache's connection.
+	// readCost is how long each key occupies a cache's core.
 	readCost time.Duration
 	// silentAddress receives nothing that the client sends.
 	silentAddress string
@@ -64,11 +64,14 @@ func (c *fakeCluster) update(modify func()) {
 type fakeCache struct {
 	*fakeCluster
 	env *environment.Environment
+	// core is a lock.
+	core chan struct{}
 }
 
 func (c fakeCache) ReadResident(batch *lookup.Batch) bool {
 	var cost time.Duration
-	defer func() { time.Sleep(cost) }()
+	c.core <- struct{}{}
+	defer func() { time.Sleep(cost); <-c.core }()
 	c.update(func() {
 		c.readCounts[c.env.Self.Name] += len(batch.Items)
 		cost = time.Duration(len(batch.Items)) * c.readCost
@@ -151,7 +154,7 @@ func runWithOptions(t *testing.T, options freshpath.Options, test func(*testing.
 		}
 		placement.Nodes[2].Region = "other"
 		for _, node := range placement.Nodes {
-			cache := fakeCache{cluster, testenv.New(t, cluster.network, placement, node.Name, config.Default())}
+			cache := fakeCache{cluster, testenv.New(t, cluster.network, placement, node.Name, config.Default()), make(chan struct{}, 1)}
 			cache.env.Server, cache.env.Self.NodeAddress = clientapi.NewServer(cache.env, cache, cache), node.RESPAddress
 			cluster.environments = append(cluster.environments, cache.env)
 			cluster.stops = append(cluster.stops, testenv.Serve(t, cache.env))

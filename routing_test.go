@@ -124,7 +124,8 @@ func TestOnlyHotSlotIsSpreadOverItsGroup(t *testing.T) {
 
 func TestOverloadIsRefusedQuicklyAndEnds(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
-		// offerLoad returns the fresh reads that took under 100 ms, and the refusals that took under 100 ms.
+		// offerLoad returns the fresh reads that took under 100 ms, and the refusals that waited only for
+		// the group of reads that the cache was serving and for their own. At twice the capacity each takes 20 ms.
 		offerLoad := func(interval, duration time.Duration) (freshCount, refusalCount int64) {
 			var fresh, refused atomic.Int64
 			var reads sync.WaitGroup
@@ -133,7 +134,7 @@ func TestOverloadIsRefusedQuicklyAndEnds(t *testing.T) {
 					startedAt := time.Now()
 					if _, err := client.NewSession().Get(t.Context(), fmt.Sprint("stock:", i)); err == nil && time.Since(startedAt) < 100*time.Millisecond {
 						fresh.Add(1)
-					} else if getRefusalCode(err) == freshpath.RefusalOverloaded && time.Since(startedAt) < 100*time.Millisecond {
+					} else if getRefusalCode(err) == freshpath.RefusalOverloaded && time.Since(startedAt) <= 42*time.Millisecond {
 						refused.Add(1)
 					}
 				})
@@ -160,8 +161,6 @@ func TestOverloadIsRefusedQuicklyAndEnds(t *testing.T) {
 
 func TestFixedSetOfCallersWaitsAndIsNotRefused(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
-		cluster.stops[1]()
-		cluster.stops[2]()
 		cluster.update(func() { cluster.readCost = 400 * time.Microsecond })
 		var callers sync.WaitGroup
 		for range 1200 {

@@ -160,6 +160,9 @@ func (n *node) registerMetrics() {
 	n.env.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "freshpath_node_shed_reads_total", Help: "Reads refused without a lookup because the node was overloaded, on any protocol.",
 	}, func() float64 { return float64(n.env.Admission.GetRefusedCount()) }))
+	n.env.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "freshpath_node_deferred_reads_total", Help: "Late reads that waited behind newer ones because the node's queue was growing.",
+	}, func() float64 { return float64(n.env.Admission.GetDeferredCount()) }))
 	n.env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_node_info", Help: "Always 1. The labels identify the node.",
 		ConstLabels: prometheus.Labels{"name": n.env.Self.Name, "role": string(n.env.Self.Role), "region": n.env.Self.Region, "version": GetVersion()},

@@ -14,8 +14,9 @@ const (
 	// While a fill is in flight, new keys share the next one. It is sent when any fill ends, when it is
 	// full, or after maxBatchDelay. So an idle cache adds no delay, and calls grow with the load.
 	maxBatchDelay = time.Millisecond
-	// At most maxFillCalls fills are in flight, and maxQueuedCalls wait for them.
-	maxFillCalls   = 128
+	// At most maxFillCalls fills are in flight, and maxQueuedCalls wait for them. The first covers fillTimeout at one call in
+	// each maxBatchDelay, so a queue grows at the upstream, whose admission can see it.
+	maxFillCalls   = 1024
 	maxQueuedCalls = 256
 )
 

@@ -1,8 +1,9 @@
-// Package admission decides which reads a process refuses in an overload, from their queueing delay.
+// Package admission decides in which order a process serves reads, and which it refuses, from their queueing delay.
 //
-// It is CoDel as Facebook applies it to servers: a queue that drains by itself only delays reads, and one
-// that does not gets a short timeout. Only reads are refused, so streams, watermarks and commits keep
-// their share of the processors. journal/admission.md has the measurements.
+// A growing queue does not show whether it will drain. So when the delay of a standing queue has doubled, late
+// reads are deferred, and served newest first as far as the capacity goes. After a stall or a burst they drain,
+// and with a fixed set of callers their number stays the same. Only if it keeps growing are late reads refused.
+// Streams, watermarks and commits are never shed. journal/admission.md has the measurements.
 package admission
 
 import (
@@ -12,114 +13,170 @@ import (
 )
 
 const (
-	// TargetDelay is the queueing delay from which a read is late.
-	TargetDelay = 5 * time.Millisecond
-	// MaxOverloadDelay is the queueing delay above which an overloaded process refuses a read.
+	// MaxOverloadDelay is the queueing delay above which a queue is standing, and a read can be refused.
 	MaxOverloadDelay = 2 * TargetDelay
+	// TargetDelay is that above which a read can be deferred.
+	TargetDelay = 5 * time.Millisecond
 	// RefusalReason is the text of a refusal with lookup.CodeOverloaded.
 	RefusalReason = "reads arrive faster than this node can answer them"
 
-	// A queue is standing during an interval in which late reads outnumber the others by lateRatio. CoDel's
-	// minimum would not do: connections take turns, so a quiet one is on time in any overload.
-	interval  = 30 * time.Millisecond
-	lateRatio = 4
-	// A queue may stand for gracePeriod, which covers a slow period of a virtual machine. It is then an overload
-	// if its delay grows by half of its peak so far, or reaches maxStandingDelay. The backlog of a pause does
-	// neither, nor does a fixed set of callers. Up to minQueueLength reads are always better served by waiting.
-	gracePeriod      = 500 * time.Millisecond
-	maxStandingDelay = time.Second
-	minQueueLength   = 256
-	backlogInterval  = 100 * time.Millisecond
-	// It ends after an overloadInterval with fewer than one refusal in minRefusalDivisor reads, or in which
-	// most reads were on time.
-	overloadInterval  = time.Second
-	minRefusalDivisor = 16
+	// While reads are served in order, their mean delay is measured in each delayInterval.
+	delayInterval = 50 * time.Millisecond
+	// Otherwise the level rises with each excessInterval in which over one read in minExcessDivisor stays
+	// unserved, and falls with any other. The way from firstLevel to maxLevel outlasts a slow period of a virtual machine.
+	excessInterval       = 150 * time.Millisecond
+	minExcessDivisor     = 32
+	firstLevel, maxLevel = 2, 7
 )
 
-// Controller is shared by every connection and protocol of a process. Its zero value is ready for use,
-// and it has no goroutine or timer.
+// Decision is what becomes of a read.
+type Decision uint8
+
+// A read with DecisionDefer must be passed to DeferReads.
+const (
+	DecisionServe Decision = iota
+	DecisionDefer
+	DecisionRefuse
+)
+
+// Controller is shared by every connection and protocol of a process. Its zero value is ready for use.
 type Controller struct {
-	// isMeasuring is false until a read is late, and after an interval without a late read.
-	isMeasuring  atomic.Bool
-	refusedCount atomic.Uint64
+	// isMeasuring is false until a read is late, and after an interval without a standing queue.
+	isMeasuring                 atomic.Bool
+	deferredCount, refusedCount atomic.Uint64
 
 	mutex   sync.Mutex
 	current measurement
-	// peakDelay is the highest mean delay in the gracePeriod of the standingTime of the queue.
-	standingTime, peakDelay time.Duration
-	isOverloaded            bool
+	// firstDelay is the mean delay in the first interval of a standing queue, or zero.
+	firstDelay time.Duration
+	// level is zero while reads are served in order. Below maxLevel, late ones are deferred.
+	level int
+	// isOverloaded lasts from maxLevel to zero. Deferred reads then have a short timeout.
+	isOverloaded bool
+	deferred     deferredQueue
 }
 
 // measurement sums the reads of one interval.
 type measurement struct {
-	startedAt                                        time.Time
-	readCount, lateCount, backlogCount, refusedCount int
-	totalDelay                                       time.Duration
+	startedAt time.Time
+	// queuedCount is of those that waited over TargetDelay, and backlogCount of those of AdmitBacklog.
+	readCount, queuedCount, backlogCount int
+	// unservedCount is that of the late reads, less the deferred ones that were served.
+	unservedCount int
+	totalDelay    time.Duration
 }
 
-func (m *measurement) isStanding() bool { return m.lateCount > lateRatio*(m.readCount-m.lateCount) }
+// GetDeferredCount returns the number of deferred reads.
+func (c *Controller) GetDeferredCount() uint64 { return c.deferredCount.Load() }
 
 // GetRefusedCount returns the number of refused reads.
 func (c *Controller) GetRefusedCount() uint64 { return c.refusedCount.Load() }
 
-// AdmitReads reports whether to serve readCount reads that have waited for delay in socket buffers and
-// for a processor. While no read is late it costs one atomic load.
-func (c *Controller) AdmitReads(delay time.Duration, readCount int) bool {
-	return c.decideAdmission(delay, readCount, false)
-}
-
-// AdmitBacklog is AdmitReads for input behind which the socket stays full. The growth of that queue is hidden
-// in the sender, so it is an overload once it has been standing for backlogInterval.
-func (c *Controller) AdmitBacklog(delay time.Duration, readCount int) bool {
-	return c.decideAdmission(delay, readCount, true)
-}
-
-func (c *Controller) decideAdmission(delay time.Duration, readCount int, isBacklog bool) (isAdmitted bool) {
-	if delay < TargetDelay && !c.isMeasuring.Load() {
-		return true
+// AdmitRead decides on a read that has waited for delay in socket buffers and for a processor. One that another
+// node has too (isHedge) is shed like a late one. While no read is late it costs one atomic load.
+func (c *Controller) AdmitRead(delay time.Duration, isHedge bool) Decision {
+	if delay <= MaxOverloadDelay && !c.isMeasuring.Load() {
+		return DecisionServe
 	}
-	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	m := &c.current
-	if elapsed := now.Sub(m.startedAt); elapsed >= overloadInterval || elapsed >= interval && !c.isOverloaded {
-		c.isOverloaded = c.detectOverload(elapsed)
-		c.isMeasuring.Store(m.lateCount > 0)
+	if !isHedge {
+		c.recordReads(delay, 1, c.isLate(delay))
+	}
+	switch {
+	case c.level == 0 || !c.isLate(delay) && !isHedge:
+		return DecisionServe
+	case c.level < maxLevel && c.deferred.byteCount < maxDeferredBytes:
+		return DecisionDefer
+	}
+	c.refusedCount.Add(1)
+	return DecisionRefuse
+}
+
+// AdmitBacklog reports whether to serve readCount reads of a protocol whose replies keep their order, behind
+// which the socket stays full. They cannot be deferred, and the growth of their queue is hidden in the sender.
+// So they are refused once it has been standing for two intervals.
+func (c *Controller) AdmitBacklog(delay time.Duration, readCount int) bool {
+	if delay <= MaxOverloadDelay && !c.isMeasuring.Load() {
+		return true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recordReads(delay, readCount, delay > MaxOverloadDelay)
+	c.current.backlogCount += readCount
+	if c.level < maxLevel || delay <= MaxOverloadDelay {
+		return true
+	}
+	c.refusedCount.Add(uint64(readCount))
+	return false
+}
+
+func (c *Controller) isLate(delay time.Duration) bool {
+	return delay > MaxOverloadDelay || delay > TargetDelay && c.level < maxLevel
+}
+
+func (c *Controller) recordReads(delay time.Duration, readCount int, isLate bool) {
+	now, m := time.Now(), &c.current
+	if c.level == 0 && (!c.isMeasuring.Load() || now.Sub(m.startedAt) >= delayInterval) {
+		c.judgeDelay(now)
 		*m = measurement{startedAt: now}
+		if c.isMeasuring.Store(c.firstDelay > 0 || delay > MaxOverloadDelay); !c.isMeasuring.Load() {
+			return
+		}
+	}
+	if c.level > 0 && c.level < maxLevel && delay > now.Sub(c.deferred.startedAt) {
+		// The earlier backlog does not show whether the excess lasts.
+		return
 	}
 	m.readCount += readCount
 	m.totalDelay += time.Duration(readCount) * delay
-	if delay >= TargetDelay {
-		m.lateCount += readCount
-		if isBacklog {
-			m.backlogCount += readCount
-		}
-		c.isMeasuring.Store(true)
+	if delay > TargetDelay {
+		m.queuedCount += readCount
 	}
-	if c.isOverloaded && delay > MaxOverloadDelay {
-		m.refusedCount += readCount
-		c.refusedCount.Add(uint64(readCount))
-		return false
+	if isLate {
+		m.unservedCount += readCount
 	}
-	return true
 }
 
-// detectOverload judges the current interval, which has lasted for elapsed.
-func (c *Controller) detectOverload(elapsed time.Duration) bool {
+// judgeDelay ends a delayInterval.
+func (c *Controller) judgeDelay(now time.Time) {
 	m := &c.current
-	if c.isOverloaded || !m.isStanding() {
-		c.standingTime, c.peakDelay = 0, 0
-		return elapsed < 2*overloadInterval && m.refusedCount*minRefusalDivisor > m.readCount && 2*m.lateCount > m.readCount
+	switch delay := m.totalDelay / time.Duration(max(1, m.readCount)); {
+	case delay <= MaxOverloadDelay && c.deferred.readCount == 0:
+		c.firstDelay = 0
+	case c.firstDelay == 0:
+		c.firstDelay = delay
+	case 2*m.backlogCount > m.readCount && delay > MaxOverloadDelay:
+		c.level = maxLevel
+	case delay >= c.firstDelay+min(c.firstDelay, excessInterval):
+		c.level, c.deferred.startedAt = firstLevel, now
 	}
-	// A pause of the process counts as little standing time.
-	if c.standingTime += min(elapsed, 2*interval); c.standingTime >= backlogInterval && 2*m.backlogCount > m.readCount {
-		return true
+	if c.level > 0 {
+		time.AfterFunc(excessInterval, c.judgeExcess)
 	}
-	delay := m.totalDelay / time.Duration(m.readCount)
-	if c.standingTime < gracePeriod {
-		c.peakDelay = max(c.peakDelay, delay)
-		return false
+}
+
+// judgeExcess ends an excessInterval.
+func (c *Controller) judgeExcess() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	m := c.current
+	c.current = measurement{startedAt: time.Now()}
+	// Refusals leave spare capacity unused. It then shows in the short delay of most reads.
+	if minExcessDivisor*m.unservedCount > m.readCount && (c.level < maxLevel || 2*m.queuedCount > m.readCount) {
+		c.level = min(c.level+1, maxLevel)
+	} else {
+		c.level--
 	}
-	// Little's law gives the length of the queue.
-	return delay >= min(c.peakDelay+c.peakDelay/2, maxStandingDelay) && m.totalDelay/elapsed > minQueueLength
+	if c.level == maxLevel && !c.isOverloaded {
+		c.isOverloaded = true
+		c.scheduleRefusals()
+	}
+	if c.level > 0 {
+		time.AfterFunc(excessInterval, c.judgeExcess)
+		return
+	}
+	c.isOverloaded = false
+	// By Little's law, this is the delay of a fixed set of callers once the deferred ones have returned.
+	c.firstDelay = MaxOverloadDelay + excessInterval*time.Duration(c.deferred.readCount)/time.Duration(max(m.readCount, -m.unservedCount, 1))
 }

@@ -12,48 +12,81 @@ import (
 // serviceTime gives the modelled server a capacity of 10,000 reads a second.
 const serviceTime = 100 * time.Microsecond
 
-// modelServer serves reads in order of arrival. A refusal costs it nothing.
+// modelServer has one core, and receives reads in order of arrival. A refusal costs it nothing.
 type modelServer struct {
-	controller    Controller
+	controller Controller
+	// core is a lock that guards the other fields. The test holds it, except while it yields to deferred reads.
+	core          chan struct{}
 	nextArrivalAt time.Time
-	// delays are those of the admitted reads.
-	delays       []time.Duration
-	refusalCount int
+	// delays and replyTimes are those of the admitted reads.
+	delays                      []time.Duration
+	replyTimes                  []time.Time
+	refusalCount, deferredCount int
+
+	extraServiceTime time.Duration
+	readBytes        int
 }
 
-func (s *modelServer) serveRead(arrivedAt time.Time) {
-	time.Sleep(time.Until(arrivedAt))
-	if delay := time.Since(arrivedAt); s.controller.AdmitReads(delay, 1) {
-		s.delays = append(s.delays, delay)
-		time.Sleep(serviceTime)
-	} else {
-		s.refusalCount++
+func (s *modelServer) yieldCore(duration time.Duration) {
+	<-s.core
+	time.Sleep(duration)
+	s.core <- struct{}{}
+}
+
+func (s *modelServer) receiveRead(arrivedAt time.Time) {
+	if idleTime := time.Until(arrivedAt); idleTime > 0 {
+		s.yieldCore(idleTime)
 	}
+	switch s.controller.AdmitRead(time.Since(arrivedAt), false) {
+	case DecisionServe:
+		s.finishRead(arrivedAt, true)
+		s.yieldCore(0)
+	case DecisionRefuse:
+		s.finishRead(arrivedAt, false)
+	case DecisionDefer:
+		s.deferredCount++
+		s.controller.DeferReads(&DeferredReads{ReadCount: 1, ByteCount: s.readBytes, Finish: func(isAdmitted bool) {
+			s.core <- struct{}{}
+			s.finishRead(arrivedAt, isAdmitted)
+			s.deferredCount--
+			<-s.core
+		}})
+	}
+}
+
+func (s *modelServer) finishRead(arrivedAt time.Time, isAdmitted bool) {
+	if !isAdmitted {
+		s.refusalCount++
+		return
+	}
+	s.delays = append(s.delays, time.Since(arrivedAt))
+	time.Sleep(serviceTime + s.extraServiceTime)
+	s.replyTimes = append(s.replyTimes, time.Now())
 }
 
 // offerLoad offers a multiple of the capacity, and resets the counts before it.
 func (s *modelServer) offerLoad(load float64, duration time.Duration) {
 	s.delays, s.refusalCount = nil, 0
 	for end := s.nextArrivalAt.Add(duration); s.nextArrivalAt.Before(end); {
-		s.serveRead(s.nextArrivalAt)
+		s.receiveRead(s.nextArrivalAt)
 		s.nextArrivalAt = s.nextArrivalAt.Add(time.Duration(float64(serviceTime) / load))
 	}
 }
 
 func runWithServer(t *testing.T, test func(*testing.T, *modelServer)) {
-	synctest.Test(t, func(t *testing.T) { test(t, &modelServer{nextArrivalAt: time.Now()}) })
+	synctest.Test(t, func(t *testing.T) {
+		s := &modelServer{core: make(chan struct{}, 1), nextArrivalAt: time.Now()}
+		s.core <- struct{}{}
+		defer s.yieldCore(time.Minute)
+		test(t, s)
+	})
 }
 
 func TestOverloadKeepsGoodputAndShortDelayAndEnds(t *testing.T) {
-	for _, load := range []float64{1.05, 1.1, 1.3, 2, 6, 10} {
+	for load, maxP99 := range map[float64]time.Duration{
+		1.05: 3 * MaxOverloadDelay, 1.1: MaxOverloadDelay, 1.3: MaxOverloadDelay, 2: MaxOverloadDelay, 6: MaxOverloadDelay, 10: MaxOverloadDelay,
+	} {
 		runWithServer(t, func(t *testing.T, s *modelServer) {
-			maxP99 := MaxOverloadDelay
-			if (1-1/load)*minRefusalDivisor < 1 {
-				// Such an overload ends after each overloadInterval, and its queue grows again for a gracePeriod.
-				maxP99 = 5 * MaxOverloadDelay
-			}
-			s.offerLoad(load, time.Second)
-			require.Less(t, slices.Max(s.delays), maxStandingDelay, "load=%v", load)
 			s.offerLoad(load, 20*time.Second)
 			slices.Sort(s.delays)
 			require.InEpsilon(t, 200_000, len(s.delays), 0.01, "load=%v", load)
@@ -78,11 +111,17 @@ func TestBacklogOfPauseIsServed(t *testing.T) {
 func TestFixedSetOfCallersIsServed(t *testing.T) {
 	for _, callerCount := range []int{300, 1000, 1150, 4000} {
 		runWithServer(t, func(t *testing.T, s *modelServer) {
-			arrivals := slices.Repeat([]time.Time{time.Now()}, callerCount)
-			for i := range 20_000 {
-				s.serveRead(arrivals[i%callerCount])
-				arrivals[i%callerCount] = time.Now()
+			s.replyTimes = slices.Repeat([]time.Time{time.Now()}, callerCount)
+			for len(s.delays) < 20_000 && s.refusalCount == 0 {
+				if len(s.replyTimes) == 0 {
+					s.yieldCore(serviceTime)
+					continue
+				}
+				arrivedAt := s.replyTimes[0]
+				s.replyTimes = s.replyTimes[1:]
+				s.receiveRead(arrivedAt)
 			}
+			t.Log(callerCount, slices.Max(s.delays))
 			require.Zero(t, s.refusalCount, "caller count=%d", callerCount)
 		})
 	}
@@ -90,9 +129,12 @@ func TestFixedSetOfCallersIsServed(t *testing.T) {
 
 func TestQuietConnectionIsServedAndDoesNotHideOverload(t *testing.T) {
 	runWithServer(t, func(t *testing.T, s *modelServer) {
-		for range 1500 {
+		for i := range 2000 {
 			s.offerLoad(2, time.Millisecond)
-			require.True(t, s.controller.AdmitReads(0, 1))
+			if i >= 500 {
+				require.LessOrEqual(t, slices.Max(s.delays), MaxOverloadDelay)
+			}
+			require.Equal(t, DecisionServe, s.controller.AdmitRead(0, false))
 		}
 		require.Equal(t, 10, s.refusalCount)
 	})
@@ -102,13 +144,10 @@ func TestQueueThatGrowsByRepeatedStallsIsAnOverload(t *testing.T) {
 	runWithServer(t, func(t *testing.T, s *modelServer) {
 		const stall = 100 * time.Millisecond
 		var delays []time.Duration
-		for i := range 110 {
+		for range 100 {
 			time.Sleep(stall)
 			s.offerLoad(0.8, 200*time.Millisecond)
-			require.Less(t, slices.Max(append(s.delays, 0)), maxStandingDelay)
-			if i >= 10 {
-				delays = append(delays, s.delays...)
-			}
+			delays = append(delays, s.delays...)
 		}
 		require.Less(t, slices.Max(delays), 3*stall)
 		// The stalls leave half of the 20 s.
@@ -127,6 +166,32 @@ func TestShortExcessIsServed(t *testing.T) {
 	})
 }
 
+func TestSlowPeriodAtHalfLoadIsServed(t *testing.T) {
+	for _, slowdown := range []int{3, 4, 10, 100} {
+		runWithServer(t, func(t *testing.T, s *modelServer) {
+			s.extraServiceTime = time.Duration(slowdown-1) * serviceTime
+			for startedAt := time.Now(); time.Since(startedAt) < 700*time.Millisecond; {
+				s.offerLoad(0.5, time.Millisecond)
+				require.Zero(t, s.refusalCount, "slowdown=%d", slowdown)
+			}
+			s.extraServiceTime = 0
+			s.offerLoad(0.5, 2*time.Second)
+			require.Zero(t, s.refusalCount, "slowdown=%d", slowdown)
+			require.Zero(t, s.deferredCount, "slowdown=%d", slowdown)
+			t.Log(slices.Max(s.delays))
+		})
+	}
+}
+
+func TestDeferredReadsHoldBoundedMemory(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *modelServer) {
+		s.readBytes = 1 << 20
+		s.offerLoad(2, maxDeferral/2)
+		require.InDelta(t, maxDeferredBytes/s.readBytes, s.deferredCount, 1)
+		require.Positive(t, s.refusalCount)
+	})
+}
+
 func TestOnlyLastingBacklogIsShed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var controller Controller
@@ -138,6 +203,7 @@ func TestOnlyLastingBacklogIsShed(t *testing.T) {
 			}
 			return refusalCount
 		}
+		const backlogInterval = 100 * time.Millisecond
 		const longDelay, burstDuration = 10 * MaxOverloadDelay, backlogInterval * 9 / 10
 		require.Zero(t, countRefusals(0, time.Second), "a bulk reader on an idle node")
 		require.Zero(t, countRefusals(time.Minute, time.Millisecond)+countRefusals(0, time.Second), "a pause")

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// maxPendingCalls bounds the calls of one connection that wait for an upstream or a disk.
-	maxPendingCalls = 4096
+	// maxPendingCalls bounds the calls of one connection that wait for an upstream or a disk. It must not
+	// be reached while an upstream defers reads, or that would take the cache for a fixed set of callers.
+	maxPendingCalls = 32768
 	// maxIdleWorkers bounds the goroutines that a connection keeps, with their grown stacks.
 	maxIdleWorkers = 64
 	// maxGroupKeys bounds a batch of several calls, so that it stays in the processor's cache.
@@ -39,46 +40,59 @@ type Server struct {
 // and every other through handleOther. Reads that arrive together share one ReadResident, which overlaps
 // their memory accesses. One that is still pending then continues on its own.
 func (s Server) ServeReads(ctx context.Context, conn *wire.Conn, reader lookup.Reader, handleOther func(wire.Call)) {
-	r := &responder{Server: s, conn: conn, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}
+	r := &responder{connection: &connection{Server: s, conn: conn, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}}
 	r.asyncReader, _ = reader.(lookup.AsyncReader)
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
 	r.ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
 	wire.ServeCallGroups(conn, func(call wire.Call) {
-		if call.Method == wire.MethodRead && reader != nil {
-			r.addCall(call)
+		if (call.Method == wire.MethodRead || call.Method == wire.MethodHedge) && reader != nil {
+			r.admitCall(call)
 		} else {
 			handleOther(call)
 		}
-	}, func() {
-		r.answerGroup()
-		if r.asyncReader != nil && r.pendingCount.Load() > 0 {
-			r.asyncReader.SendFills()
-		}
-		r.isHolding = false
-	})
+	}, r.endGroup)
 }
 
-// responder answers the reads of one connection.
-type responder struct {
+func (r *responder) endGroup() {
+	r.deferLateCalls()
+	r.answerGroup()
+	if r.asyncReader != nil && r.pendingCount.Load() > 0 {
+		r.asyncReader.SendFills()
+	}
+	r.isHolding = false
+}
+
+// connection holds what the reads of one wire.Conn share.
+type connection struct {
 	Server
 	conn        *wire.Conn
 	ctx         context.Context
 	reader      lookup.Reader
 	asyncReader lookup.AsyncReader
 	replyMemory *memory.Budget
+
+	// pendingCalls reaches only a worker that is idle.
+	pendingCalls                  chan *pendingCall
+	pendingCount, idleWorkerCount atomic.Int32
+	workers                       sync.WaitGroup
+}
+
+// responder answers reads of a connection on one goroutine.
+type responder struct {
+	*connection
 	// group gathers calls. It is nil without any.
 	group          *callGroup
 	groupStartedAt time.Time
 	// holdStartedAt is when the first unsent reply was queued, if isHolding.
 	holdStartedAt time.Time
 	isHolding     bool
-
-	// pendingCalls reaches only a worker that is idle.
-	pendingCalls                  chan *pendingCall
-	pendingCount, idleWorkerCount atomic.Int32
-	workers                       sync.WaitGroup
+	// isCorked says that the replies are written only at the end.
+	isCorked bool
+	// lateCalls have lateKeyCount keys, and have yet to be passed to Admission.
+	lateCalls    []wire.Call
+	lateKeyCount int
 }
 
 // callGroup holds unanswered calls that have the same options.
@@ -115,18 +129,25 @@ func (g *callGroup) release() {
 	callGroupPool.Put(g)
 }
 
-func (r *responder) addCall(call wire.Call) {
-	decoder := codec.NewDecoder(call.Payload)
-	header, keyCount := lookup.ReadRequestHeader(&decoder)
+func (r *responder) admitCall(call wire.Call) {
 	if r.group == nil {
 		r.groupStartedAt = time.Now()
 	}
-	queueingDelay := r.groupStartedAt.Sub(call.ArrivedAt)
-	timeout := cmp.Or(header.Timeout, lookup.MaxDuration) - queueingDelay
-	if !r.Admission.AdmitReads(queueingDelay, 1) {
+	r.addCall(call, r.Admission.AdmitRead(r.groupStartedAt.Sub(call.ArrivedAt), call.Method == wire.MethodHedge))
+}
+
+func (r *responder) addCall(call wire.Call, decision admission.Decision) {
+	decoder := codec.NewDecoder(call.Payload)
+	header, keyCount := lookup.ReadRequestHeader(&decoder)
+	if decision == admission.DecisionDefer {
+		r.deferCall(call, keyCount)
+		return
+	}
+	if decision == admission.DecisionRefuse {
 		refuseCall(call, keyCount, lookup.CodeOverloaded, admission.RefusalReason)
 		return
 	}
+	timeout := cmp.Or(header.Timeout, lookup.MaxDuration) - r.groupStartedAt.Sub(call.ArrivedAt)
 	if timeout <= 0 {
 		refuseCall(call, keyCount, lookup.CodeDeadlineExceeded, "the timeout of the read ended while it waited in the node's queue")
 		return
@@ -159,7 +180,7 @@ func (r *responder) addCall(call wire.Call) {
 func (r *responder) flushHeldReplies(now time.Time) {
 	if !r.isHolding {
 		r.holdStartedAt, r.isHolding = now, true
-	} else if now.Sub(r.holdStartedAt) >= maxReplyHoldTime {
+	} else if !r.isCorked && now.Sub(r.holdStartedAt) >= maxReplyHoldTime {
 		// A failure closes the connection, which the next read reports.
 		r.holdStartedAt, _ = now, r.conn.Flush()
 	}

@@ -21,7 +21,7 @@ var errNoPeer = errors.New("no node holds the key")
 //   - a failover from a peer that has failed or is silent, which adds no load and is free;
 //   - a hedge of an overdue attempt, which the RetryBudget must admit;
 //   - a retry after a reply, which the circuitBreaker must admit too. If it succeeds, the read
-//     has only moved off a stale node, and the budget is refunded.
+//     has only moved off a stale node, and the budget is refunded. Otherwise it is charged twice.
 type hedger struct {
 	*Read
 	batch       *lookup.Batch
@@ -35,22 +35,22 @@ type hedger struct {
 	startedAt              time.Time
 	replyCount, retryCount int
 	// isRefused says that a reply has forbidden further attempts.
-	isRefused bool
+	isRefused, isAnswered bool
 	// failure is the cause to give for items that no peer has answered or refused.
 	failure error
 }
 
 type attempt struct {
-	peer        *Peer
-	itemIndexes []int
-	// cancel is nil for the request of Read.
-	cancel                      context.CancelFunc
+	peer                        *Peer
+	itemIndexes                 []int
 	isOpen, isRetry, hasReplied bool
 }
 
 func (a attempt) mayReply() bool { return a.isOpen && !a.peer.IsSilent() }
 
 func (h *hedger) run(ctx context.Context) {
+	ctx, cancelAttempts := context.WithCancel(ctx)
+	defer cancelAttempts()
 	h.startedAt, h.failure = time.Now().Add(-h.pool.clock.Now().Sub(h.sentAt)), errNoPeer
 	if h.caller != nil {
 		h.attempts = []attempt{{peer: h.peer, itemIndexes: h.itemIndexes, isOpen: true}}
@@ -60,11 +60,7 @@ func (h *hedger) run(ctx context.Context) {
 	for isEnded := h.peer == nil || h.hasOutcome && h.recordOutcome(&h.outcome); !isEnded; {
 		isEnded = h.advance(ctx)
 	}
-	for _, attempt := range h.attempts {
-		if attempt.cancel != nil {
-			attempt.cancel()
-		}
-	}
+	h.pool.RetryBudget.settleRetries(h.retryCount, h.isAnswered)
 	for _, i := range h.itemIndexes {
 		if item := &h.batch.Items[i]; item.State == lookup.StatePending {
 			item.RefuseWithCode(classifyFailure(h.failure), h.failure.Error())
@@ -188,16 +184,19 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 	itemIndexes := slices.DeleteFunc(slices.Clone(h.itemIndexes), func(i int) bool { return isRetry && isFinalRefusal(&h.batch.Items[i].Answer) })
 	elapsed := time.Since(h.startedAt)
 	request := appendRequest(nil, h.batch, itemIndexes, limitTimeout(ctx, h.timeout-elapsed))
-	ctx, cancel := context.WithCancel(ctx)
+	method := wire.MethodRead
+	if slices.ContainsFunc(h.attempts, attempt.mayReply) {
+		method = wire.MethodHedge
+	}
 	go func(result outcome, outcomes chan<- outcome) {
 		var caller *wire.Caller
 		if caller, result.err = peer.GetCaller(ctx); result.err == nil {
 			result.sentAt = peer.pool.clock.Now()
-			result.payload, result.err = caller.Call(ctx, wire.MethodRead, wire.EncodeBytes(request))
+			result.payload, result.err = caller.Call(ctx, method, wire.EncodeBytes(request))
 		}
 		outcomes <- result
 	}(outcome{attemptIndex: len(h.attempts)}, h.laterOutcomes)
-	h.attempts = append(h.attempts, attempt{peer: peer, itemIndexes: itemIndexes, cancel: cancel, isOpen: true, isRetry: isRetry})
+	h.attempts = append(h.attempts, attempt{peer: peer, itemIndexes: itemIndexes, isOpen: true, isRetry: isRetry})
 	h.hedgeAt = elapsed + h.options.HedgeDelay + estimateMaxLatency(peer.FindCaller())
 }
 
@@ -228,9 +227,7 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 		return h.isRefused && !awaitsEarlierPeer
 	}
 	ended.peer.recordWin()
-	if h.retryCount > 0 {
-		h.pool.RetryBudget.refundRetries(h.retryCount)
-	}
+	h.isAnswered = true
 	// A win by a peer that was late too is a sign of an overload, which an ejection would make worse.
 	if !h.options.IsSearch && h.pool.clock.Now().Sub(result.sentAt) <= h.options.HedgeDelay+ended.peer.GetRoundTrip() {
 		for _, loser := range earlier {

@@ -135,14 +135,14 @@ func TestReadFailsOverAtOnceAndRefusesWithoutPeers(t *testing.T) {
 func TestHedgesAreBoundedWhenEveryPeerRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, second, readKey := startNodes(t)
-		for range 200 {
+		for range 6000 {
 			readKey(11)
 		}
 		before := second.readCount.Load()
 		for range 1000 {
 			readKey(11)
 		}
-		require.InDelta(t, 100, second.readCount.Load()-before, 2)
+		require.InDelta(t, 50, second.readCount.Load()-before, 2)
 	})
 }
 

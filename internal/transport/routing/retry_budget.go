@@ -52,9 +52,12 @@ func (b *RetryBudget) AdmitRetry() bool {
 	return true
 }
 
-// refundRetries takes back count calls of AdmitRetry.
-func (b *RetryBudget) refundRetries(count int) {
+// settleRetries takes back count calls of AdmitRetry if they led to an answer, and otherwise counts them again.
+func (b *RetryBudget) settleRetries(count int, isAnswered bool) {
+	if isAnswered {
+		count = -count
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.retryCount = max(0, b.retryCount-int64(count))
+	b.retryCount = max(0, b.retryCount+int64(count))
 }

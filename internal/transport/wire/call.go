@@ -21,6 +21,8 @@ const (
 	MethodStatus
 	// MethodCommit carries the Expiry of a commit.Request, and then the request.
 	MethodCommit
+	// MethodHedge is a MethodRead whose caller still waits for another node's reply to the same request.
+	MethodHedge
 	// FirstServiceMethod starts the methods that only one service uses.
 	FirstServiceMethod Kind = 32
 )

@@ -72,7 +72,7 @@ func (c *Caller) StartCallWithAlarm(method Kind, encode Encoder, callback Callba
 	}
 	c.mutex.Lock()
 	start := len(c.output)
-	if method == MethodRead || method == MethodPing {
+	if method == MethodRead || method == MethodHedge || method == MethodPing {
 		call.sentAt = c.appendSendTimeLocked()
 	}
 	id, err := c.startCallLocked(method, encode, call)
