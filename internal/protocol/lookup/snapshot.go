@@ -45,6 +45,8 @@ type Intersection struct {
 	// youngest is the Moment at HighestAsOf.
 	youngest freshness.Moment
 	group    uint16
+	// hasOtherGroup says that ComputeIntersection has skipped an item.
+	hasOtherGroup bool
 }
 
 func (i *Item) isAnsweredIn(group uint16) bool { return i.State == StateAnswered && i.Group == group }
@@ -73,6 +75,8 @@ func ComputeIntersection(items []Item, group uint16) Intersection {
 	for i := range items {
 		if items[i].Group == group {
 			common.AddInterval(&items[i])
+		} else {
+			common.hasOtherGroup = true
 		}
 	}
 	common.group = group
@@ -110,7 +114,10 @@ func visitIntersections(items []Item, visit func(Intersection)) {
 	for i := range items {
 		if item := &items[i]; item.State == StateAnswered && !slices.Contains(visited, item.Group) {
 			visited = append(visited, item.Group)
-			visit(ComputeIntersection(items[i:], item.Group))
+			common := ComputeIntersection(items[i:], item.Group)
+			if visit(common); !common.hasOtherGroup {
+				return
+			}
 		}
 	}
 }
@@ -118,16 +125,17 @@ func visitIntersections(items []Item, visit func(Intersection)) {
 // AlignSnapshots gives each group one as-of where that makes no answer older, and reports whether
 // every group has one.
 func AlignSnapshots(items []Item) (isAligned bool) {
-	isAligned = true
-	if len(items) > 1 && !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
-		visitIntersections(items, func(common Intersection) {
-			if common.HighestAsOf <= common.Through {
-				common.StampItems(items)
-			} else {
-				isAligned = false
-			}
-		})
+	if len(items) <= 1 || negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
+		return true
 	}
+	isAligned = true
+	visitIntersections(items, func(common Intersection) {
+		if common.HighestAsOf <= common.Through {
+			common.StampItems(items)
+		} else {
+			isAligned = false
+		}
+	})
 	return isAligned
 }
 

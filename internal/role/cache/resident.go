@@ -40,7 +40,7 @@ func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
 	// This reading only selects among true answers. The caller classifies them with a later one.
 	isComplete = c.readEntries(current, batch, c.env.Clock.Now())
 	for items := range batch.IterateRequests() {
-		isComplete = lookup.AlignOrReopen(items) && isComplete
+		isComplete = (len(items) == 1 || lookup.AlignOrReopen(items)) && isComplete
 	}
 	return isComplete
 }
