@@ -107,7 +107,7 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 		if item.State != lookup.StatePending {
 			continue
 		}
-		if state == nil || !state.route.hasKey(item.Key) {
+		if state == nil || !state.route.keyPrefix.HasKey(item.Key) {
 			if state = r.findTableState(item); state == nil {
 				continue
 			}

@@ -61,7 +61,8 @@ func (s *tableState) isOnTarget(moment freshness.Moment) bool {
 // entry's own stamp comes last, because its as-of would raise the session's floor beyond what the streams can
 // serve. Under a floor above both indexes, the item's AsOf exceeds its ValidThrough, and it must not be returned.
 func (s *tableState) answerItem(item *lookup.Item, entry *entrytable.Entry, knownIndex freshness.CommitIndex) {
-	if s.refuseIfUnavailable(item) {
+	// The first test saves a call for each hit.
+	if s.route.dataset.statuses.Load() != nil && s.refuseIfUnavailable(item) {
 		return
 	}
 	validFrom := max(entry.ValidFrom, s.status.index)

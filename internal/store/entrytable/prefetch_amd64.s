@@ -10,6 +10,7 @@ TEXT ·prefetchLines(SB), NOSPLIT, $0-32
 next:
 	MOVQ       (SI), DX
 	PREFETCHT0 (AX)(DX*1)
+	PREFETCHT0 40(AX)(DX*1)
 	ADDQ       $8, SI
 
 test:
