@@ -3,7 +3,7 @@ package entrytable
 import "sync/atomic"
 
 // A slot holds, from the top: a tag, a frequency, and a record's offset in units of recordAlignment.
-// The tag's top bits are the slot's home position, so the index grows without reading a record.
+// The slot's home position is proportional to its tag, so the index grows without reading a record.
 // Zero is an empty slot; no tag is zero.
 const (
 	tagBitCount    = 28
@@ -13,7 +13,8 @@ const (
 	frequencyMask  = 3 << frequencyShift
 	offsetMask     = frequencyUnit - 1
 
-	minIndexBitCount = 8
+	minSlotCount = 256
+	maxSlotCount = 1 << tagBitCount
 	// maxProbeCount bounds the work that keys with colliding hashes cause. Further keys are not stored.
 	maxProbeCount = 1024
 	slotBytes     = 8
@@ -33,27 +34,37 @@ type index struct {
 	slots  []atomic.Uint64
 	// ghosts are fingerprints of keys that recently left the small queue. A later one overwrites an
 	// earlier one, which approximates S3-FIFO's ghost queue without any order.
-	ghosts    []uint16
-	homeShift uint8
+	ghosts []uint16
 }
 
-func newIndex(bitCount int) (*index, error) {
-	slotCount := 1 << bitCount
+func newIndex(slotCount int) (*index, error) {
 	memory, err := newMapping(slotCount*indexBytesPerSlot, 0)
 	if err != nil {
 		return nil, err
 	}
 	return &index{
-		memory:    memory,
-		slots:     getArray[atomic.Uint64](memory, 0, slotCount),
-		ghosts:    getArray[uint16](memory, slotCount*slotBytes, slotCount/2),
-		homeShift: uint8(tagBitCount - bitCount),
+		memory: memory,
+		slots:  getArray[atomic.Uint64](memory, 0, slotCount),
+		ghosts: getArray[uint16](memory, slotCount*slotBytes, slotCount/2),
 	}, nil
 }
 
-func (x *index) getHome(tag uint64) int { return int(tag >> (x.homeShift & 63)) }
+func (x *index) getHome(tag uint64) int { return int(tag * uint64(len(x.slots)) >> tagBitCount) }
 
-func (x *index) getNext(position int) int { return (position + 1) & (len(x.slots) - 1) }
+func (x *index) getNext(position int) int {
+	if position+1 == len(x.slots) {
+		return 0
+	}
+	return position + 1
+}
+
+// countProbes returns how many calls of getNext lead from start to end.
+func (x *index) countProbes(start, end int) int {
+	if end < start {
+		end += len(x.slots)
+	}
+	return end - start
+}
 
 // findEmptySlot returns the position for a new slot with tag, or -1 after maxProbeCount probes.
 func (x *index) findEmptySlot(tag uint64) int {
@@ -83,23 +94,22 @@ func (x *index) findRecordSlot(tag uint64, offset int) int {
 
 // removeSlot closes the gap by moving later slots back, so the index needs no tombstones.
 func (x *index) removeSlot(gap int) {
-	mask := len(x.slots) - 1
 	for position := x.getNext(gap); ; position = x.getNext(position) {
 		slot := x.slots[position].Load()
 		if slot == 0 {
 			x.slots[gap].Store(0)
 			return
 		}
-		if (position-x.getHome(slot>>tagShift))&mask >= (position-gap)&mask {
+		if x.countProbes(x.getHome(slot>>tagShift), position) >= x.countProbes(gap, position) {
 			x.slots[gap].Store(slot)
 			gap = position
 		}
 	}
 }
 
-// buildLargerIndex returns a copy with twice the slots. Both are scanned almost sequentially.
-func (x *index) buildLargerIndex() (*index, error) {
-	larger, err := newIndex(tagBitCount - int(x.homeShift) + 1)
+// buildLargerIndex returns a copy with slotCount slots. Both are scanned almost sequentially.
+func (x *index) buildLargerIndex(slotCount int) (*index, error) {
+	larger, err := newIndex(slotCount)
 	if err != nil {
 		return nil, err
 	}
@@ -118,5 +128,5 @@ func (x *index) buildLargerIndex() (*index, error) {
 }
 
 func (x *index) getGhost(hash uint64) (ghost *uint16, fingerprint uint16) {
-	return &x.ghosts[hash&uint64(len(x.ghosts)-1)], uint16(hash>>48) | 1
+	return &x.ghosts[uint64(uint32(hash))*uint64(len(x.ghosts))>>32], uint16(hash>>48) | 1
 }

@@ -30,7 +30,7 @@ func (t *Table) GetAt(cursor uint64, key []byte, entry *Entry, copyValue func([]
 		}
 		// An index that is replaced after this load is still right for every stripe that has not changed.
 		current := t.index.Load()
-		position := int(cursor) & (len(current.slots) - 1)
+		position := int(uint32(cursor)) // An index never shrinks.
 		slot := current.slots[position].Load()
 		if slot>>tagShift != tag || !t.decodeRecord(getOffset(slot), key, entry) {
 			if position, slot = t.findEntry(current, tag, key, entry); slot == 0 {
@@ -76,7 +76,7 @@ func (t *Table) findEntry(current *index, tag uint64, key []byte, entry *Entry) 
 // load their slots, and then their records, into the processor's cache, so that the misses overlap.
 func (t *Table) Locate(hashes []uint64) {
 	current := t.index.Load()
-	slots, mask := current.slots, len(current.slots)-1
+	slots := current.slots
 	var offsetArray [PrefetchCount]int
 	offsets := offsetArray[:len(hashes)]
 	for i, hash := range hashes {
@@ -90,7 +90,7 @@ func (t *Table) Locate(hashes []uint64) {
 		position := offsets[i] / slotBytes
 		slot := slots[position].Load()
 		for slot>>tagShift != tag && slot != 0 {
-			position = (position + 1) & mask
+			position = current.getNext(position)
 			slot = slots[position].Load()
 		}
 		hashes[i] = tag<<tagShift | uint64(position)

@@ -58,7 +58,7 @@ type Statistics struct {
 func New(maxBytes int64) (*Table, error) {
 	t := &Table{maxBytes: int(min(max(maxBytes, MinBytes), MaxBytes)), multiplier: rand.Uint64() | 1, sequences: new([stripeCount]atomic.Uint32)}
 	t.pageBytes = min(max(1<<bits.Len(uint(t.maxBytes/minPageCount))/2, minPageBytes), maxPageBytes)
-	firstIndex, err := newIndex(minIndexBitCount)
+	firstIndex, err := newIndex(minSlotCount)
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func (t *Table) removeEntry(position int, slot uint64) {
 	t.entryCount.Add(-1)
 }
 
-// reserveSlot keeps the index at most three quarters full, by doubling it or else by evicting.
+// reserveSlot keeps the index at most three quarters full, by growing it by half or else by evicting.
 func (t *Table) reserveSlot() bool {
 	current := t.index.Load()
 	maxEntryCount := int64(len(current.slots) / 4 * 3)
@@ -164,8 +164,9 @@ func (t *Table) reserveSlot() bool {
 		return true
 	}
 	// A larger index pays only if the remaining memory holds more records than there are now.
-	if current.homeShift > 0 && (t.countUsedPages()+sparePageCount+1)*t.pageBytes+2*len(current.memory.bytes) <= t.maxBytes {
-		if larger, err := current.buildLargerIndex(); err == nil {
+	slotCount := min(len(current.slots)*3/2, maxSlotCount)
+	if slotCount > len(current.slots) && (t.countUsedPages()+sparePageCount+1)*t.pageBytes+slotCount*indexBytesPerSlot <= t.maxBytes {
+		if larger, err := current.buildLargerIndex(slotCount); err == nil {
 			t.index.Store(larger)
 			current.memory.releaseRange(0, len(current.memory.bytes))
 			t.releaseExcessPages()
