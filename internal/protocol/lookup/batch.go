@@ -92,12 +92,13 @@ type Batch struct {
 	// Memory is charged by ReserveValue. Whoever sets its Budget must call Reset or ReleaseValues afterwards.
 	Memory     memory.Reservation
 	valueBytes int
+	borrowedValues
 }
 
 // Reset empties b and keeps its memory. It invalidates the values of all earlier answers.
 func (b *Batch) Reset() {
 	b.ReleaseValues()
-	*b = Batch{Items: b.Items[:0], RequestEnds: b.RequestEnds[:0], WriteFloors: b.WriteFloors[:0], Storage: b.Storage[:0]}
+	*b = Batch{Items: b.Items[:0], RequestEnds: b.RequestEnds[:0], WriteFloors: b.WriteFloors[:0], Storage: b.Storage[:0], borrowedValues: b.borrowedValues}
 }
 
 // GetTimeout returns how long a node may work on b.

@@ -100,6 +100,11 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 		if !r.batch.ReserveValue(&item.Answer, len(value)) {
 			return nil
 		}
+		if len(value) >= entrytable.MinPinnedBytes && r.batch.MayBorrowValues {
+			table.PinValue(value)
+			r.batch.BorrowValue(table, item, value)
+			return value
+		}
 		return r.batch.CopyBytes(value)
 	}
 	for i := range items {

@@ -169,6 +169,7 @@ func (t *Table) evictPage() {
 			t.evictRecord(hashes[i], offsets[i], queue == &t.small)
 		}
 	}
+	t.waitUntilUnpinned(victim.start / t.pageBytes)
 	t.freePages = append(t.freePages, victim.start)
 }
 

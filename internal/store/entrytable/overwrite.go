@@ -12,12 +12,9 @@ func (t *Table) Overwrite(hash uint64, key []byte, entry *Entry) (wasResident, i
 	if slot == 0 {
 		return false, false
 	}
-	if computeRecordBytes(key, entry) > t.getHeader(getOffset(slot)).layout.getRecordBytes() {
+	if computeRecordBytes(key, entry) > t.getHeader(getOffset(slot)).layout.getRecordBytes() || !t.rewriteRecord(slot, key, entry) {
 		t.removeEntry(position, slot)
 		return true, false
 	}
-	t.beginWrite(tag)
-	t.encodeRecord(getOffset(slot), key, entry)
-	t.endWrite(tag)
 	return true, true
 }

@@ -29,7 +29,7 @@ const (
 // ComputeHash returns the hash that the methods of Table take beside a key.
 func ComputeHash(key []byte) uint64 { return change.ComputeKeyHash(key) }
 
-// Table maps keys to entries. Get, GetAt, Locate, Prefetch and GetStatistics are safe at any time. The caller
+// Table maps keys to entries. Get, GetAt, Locate, Prefetch, PinValue, UnpinValue and GetStatistics are safe at any time. The caller
 // serializes all other methods.
 type Table struct {
 	memory    *mapping
@@ -39,6 +39,8 @@ type Table struct {
 	multiplier uint64
 	index      atomic.Pointer[index]
 	sequences  *[stripeCount]atomic.Uint32
+	// pinCounts has an element for each page of records.
+	pinCounts []atomic.Int32
 	// meanRecordBytes is positive, and changes only when a page is allocated.
 	meanRecordBytes atomic.Int64
 
@@ -67,6 +69,7 @@ func New(maxBytes int64) (*Table, error) {
 		return nil, err
 	}
 	t.records = t.memory.bytes
+	t.pinCounts = make([]atomic.Int32, len(t.records)/t.pageBytes+1)
 	t.main.flags = flagMainQueue
 	t.meanRecordBytes.Store(int64(t.pageBytes))
 	return t, nil
@@ -76,6 +79,9 @@ func New(maxBytes int64) (*Table, error) {
 func (t *Table) Close() {
 	for i := range t.sequences {
 		t.beginWrite(uint64(i))
+	}
+	for pageIndex := range t.pinCounts {
+		t.waitUntilUnpinned(pageIndex)
 	}
 	t.isClosed = true
 	current := t.index.Load()
@@ -120,10 +126,7 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 	var previous Entry
 	if position, slot := t.findEntry(t.index.Load(), tag, key, &previous); slot != 0 {
 		h := t.getHeader(getOffset(slot))
-		if capacity := h.layout.getRecordBytes(); recordBytes <= capacity && recordBytes >= capacity/2 {
-			t.beginWrite(tag)
-			t.encodeRecord(getOffset(slot), key, entry)
-			t.endWrite(tag)
+		if capacity := h.layout.getRecordBytes(); recordBytes <= capacity && recordBytes >= capacity/2 && t.rewriteRecord(slot, key, entry) {
 			return true
 		}
 		frequency, isInMainQueue = slot&frequencyMask, h.layout&flagMainQueue != 0
@@ -146,6 +149,16 @@ func (t *Table) Put(hash uint64, key []byte, entry *Entry) bool {
 	current.slots[position].Store(replaceOffset(tag<<tagShift|frequency, offset))
 	t.entryCount.Add(1)
 	return true
+}
+
+// rewriteRecord replaces a record that has space for entry, unless it is pinned.
+func (t *Table) rewriteRecord(slot uint64, key []byte, entry *Entry) (isRewritten bool) {
+	t.beginWrite(slot >> tagShift)
+	if isRewritten = !t.isPinned(getOffset(slot)); isRewritten {
+		t.encodeRecord(getOffset(slot), key, entry)
+	}
+	t.endWrite(slot >> tagShift)
+	return isRewritten
 }
 
 func (t *Table) removeEntry(position int, slot uint64) {

@@ -1,0 +1,38 @@
+package lookup
+
+// ValueOwner holds the memory of borrowed values.
+type ValueOwner interface{ UnpinValue(value []byte) }
+
+// borrowedValues are the values of a Batch that alias the memory of its Reader.
+type borrowedValues struct {
+	// MayBorrowValues lets ReadResident omit the copy of a large value. Whoever sets it must call
+	// ReturnValues without blocking in between.
+	MayBorrowValues bool
+	owner           ValueOwner
+	borrowed        []borrowedValue
+}
+
+type borrowedValue struct {
+	item  *Item
+	value []byte
+}
+
+// BorrowValue records that value, which is pinned in owner, may become that of item. A batch has one owner.
+func (b *borrowedValues) BorrowValue(owner ValueOwner, item *Item, value []byte) {
+	b.owner, b.borrowed = owner, append(b.borrowed, borrowedValue{item, value})
+}
+
+// ReturnValues unpins the borrowed values. Their items get copies if needsValues, and otherwise no value.
+func (b *Batch) ReturnValues(needsValues bool) {
+	for _, next := range b.borrowed {
+		if item := next.item; len(item.Value) > 0 && &item.Value[0] == &next.value[0] {
+			if needsValues {
+				item.Value = b.CopyBytes(item.Value)
+			} else {
+				item.Value = nil
+			}
+		}
+		b.owner.UnpinValue(next.value)
+	}
+	b.borrowedValues = borrowedValues{borrowed: b.borrowed[:0]}
+}
