@@ -4,13 +4,8 @@ package entrytable
 
 import "unsafe"
 
-// prefetchLines starts to load the cache line at each offset from base. It neither waits nor faults.
+// prefetchLines starts to load the cache lines at each offset from base, and at the next three multiples of
+// stride from there. It neither waits nor faults. Prefetches overlap only in a loop this tight (journal/hit-path.md).
 //
 //go:noescape
-func prefetchLines(base unsafe.Pointer, offsets []int)
-
-// prefetchRecord does the same for address and the next three multiples of stride from it. The
-// processor's own prefetcher continues a longer record.
-//
-//go:noescape
-func prefetchRecord(address unsafe.Pointer, stride int)
+func prefetchLines(base unsafe.Pointer, offsets []int, stride int)

@@ -4,5 +4,4 @@ package entrytable
 
 import "unsafe"
 
-func prefetchLines(unsafe.Pointer, []int) {}
-func prefetchRecord(unsafe.Pointer, int)  {}
+func prefetchLines(unsafe.Pointer, []int, int) {}

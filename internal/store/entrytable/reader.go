@@ -83,9 +83,7 @@ func (t *Table) Locate(hashes []uint64) {
 		tag := t.computeTag(hash)
 		hashes[i], offsets[i] = tag, current.getHome(tag)*slotBytes
 	}
-	prefetchLines(unsafe.Pointer(&slots[0]), offsets)
-	// The four addresses of prefetchRecord span a record of the mean size.
-	stride := min(cacheLineBytes, int(t.meanRecordBytes.Load()-1)/3)
+	prefetchLines(unsafe.Pointer(&slots[0]), offsets, 2*slotBytes)
 	for i, tag := range hashes {
 		position := offsets[i] / slotBytes
 		slot := slots[position].Load()
@@ -93,9 +91,10 @@ func (t *Table) Locate(hashes []uint64) {
 			position = current.getNext(position)
 			slot = slots[position].Load()
 		}
-		hashes[i] = tag<<tagShift | uint64(position)
-		prefetchRecord(unsafe.Pointer(t.getHeader(getOffset(slot))), stride)
+		hashes[i], offsets[i] = tag<<tagShift|uint64(position), getOffset(slot)
 	}
+	// The lines span a record of the mean size. The processor's own prefetcher continues a longer one.
+	prefetchLines(unsafe.Pointer(&t.records[0]), offsets, min(cacheLineBytes, int(t.meanRecordBytes.Load()-1)/3))
 	runtime.KeepAlive(current)
 }
 
