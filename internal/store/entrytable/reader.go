@@ -7,7 +7,7 @@ import (
 )
 
 // PrefetchCount is the number of lookups whose cache misses Locate overlaps.
-const PrefetchCount = 32
+const PrefetchCount = 64
 
 // maxReadAttempts bounds the retries of a reader whose stripe is being written.
 const maxReadAttempts = 64
