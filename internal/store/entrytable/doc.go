@@ -9,6 +9,7 @@
 //   - Get returns the entry of the latest Put that has returned, a concurrent one, or nothing. It never
 //     returns a mixture, however the memory is reused meanwhile (TestConcurrentReadersSeeWholeEntries,
 //     TestTableMatchesModel).
+//   - A pinned value does not change (TestPinnedValueSurvivesRewritesAndEviction).
 //   - Pages and index together stay within the byte limit (TestTableMatchesModel).
 //   - Keys that are read once do not displace keys that are read often (TestScanKeepsFrequentKeys).
 //   - A record must be read in proportion to its size to stay (TestLargeRecordsDoNotDisplaceEquallyPopularSmallOnes,
