@@ -8,6 +8,7 @@ import (
 	"io"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -187,6 +188,50 @@ func TestStockClientsLoseNoRequestInPlannedRemoval(t *testing.T) {
 	for name, errorCount := range waitForCleanRounds() {
 		assert.Zero(t, errorCount, name)
 	}
+}
+
+// go-redis follows no hint in a pipeline, and leaves by its timer, which is shortened here from 60 s.
+func TestStockClientsWithPipelinesLoseNoRequestInPlannedRemoval(t *testing.T) {
+	c := startCaches(t, 3, longBudgets)
+	caches := c.listNodes("cache")
+	client := redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{caches[0].RESPAddress}, ClusterStateReloadInterval: 6 * time.Second})
+	t.Cleanup(func() { _ = client.Close() })
+	var pipelineCount atomic.Int64
+	var sending sync.WaitGroup
+	t.Cleanup(sending.Wait)
+	sending.Go(func() {
+		for ctx := t.Context(); ctx.Err() == nil; pipelineCount.Add(1) {
+			pipeline := client.Pipeline()
+			for i := range 20 {
+				pipeline.Set(ctx, fmt.Sprint("stock:", i), "1", 0)
+			}
+			if _, err := pipeline.Exec(ctx); ctx.Err() == nil {
+				assert.NoError(t, err)
+			}
+		}
+	})
+	waitForPipelines := func() {
+		endCount := pipelineCount.Load() + 5
+		poller.WaitUntil(t, "five pipelines ended", func() bool { return pipelineCount.Load() >= endCount })
+	}
+	waitForPipelines()
+	output, exitCode := testcluster.RunProgram(t, getBinary(t), "topology", "remove", "--dir", c.directory, caches[1].Name)
+	require.Zero(t, exitCode, output)
+	require.Contains(t, output, "safe to stop")
+	c.injectFault("kill " + caches[1].Name)
+	waitForPipelines()
+}
+
+func TestStaleCacheIsOmitted(t *testing.T) {
+	c := startCaches(t, 3, shortBudgets)
+	caches := c.listNodes("cache")
+	c.injectFault("delay source,replica " + caches[1].Name + " 1m")
+	delayedAt := time.Now()
+	poller.WaitUntil(t, "the stale cache was omitted", func() bool {
+		return !slices.ContainsFunc(caches, func(asked manifestNode) bool { return isAdvertised(t.Context(), asked, caches[1]) })
+	})
+	t.Logf("omitted after %v, of which 2 s are the budget", time.Since(delayedAt))
+	require.True(t, isAdvertised(t.Context(), caches[1], caches[0]) && isAdvertised(t.Context(), caches[1], caches[2]))
 }
 
 func TestStockClientsSpreadHotStoreOverReplicas(t *testing.T) {

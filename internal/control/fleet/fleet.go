@@ -26,6 +26,8 @@ const (
 	maxPollInterval = 400 * time.Millisecond
 	// clientRefreshDelay exceeds the interval at which the Go client fetches its routes.
 	clientRefreshDelay = 2500 * time.Millisecond
+	// redisClientTimeout exceeds the interval at which go-redis fetches the slots without a hint.
+	redisClientTimeout = 65 * time.Second
 	maxSeedAttempts    = 16
 )
 
@@ -137,12 +139,36 @@ func listDepartures(previous, next *topology.Map) []topology.Node {
 	})
 }
 
+// waitForRedisClients returns those of nodes that go-redis or rueidis has not left after redisClientTimeout.
+// It does not wait for a node that is down.
+func (f *Fleet) waitForRedisClients(ctx context.Context, nodes []topology.Node) []topology.Node {
+	for deadline, isFirst := time.Now().Add(redisClientTimeout), true; ; isFirst = false {
+		var usedNodes []topology.Node
+		findPendingNodes(ctx, nodes, func(member topology.Node, status node.Status) string {
+			if status.HasRedisClients {
+				usedNodes = append(usedNodes, member)
+			}
+			return ""
+		})
+		if nodes = usedNodes; len(nodes) == 0 || time.Now().After(deadline) || !watch.Sleep(ctx, maxPollInterval) {
+			return nodes
+		}
+		if isFirst {
+			f.printLine("waiting up to %v for Redis clients to leave %s", redisClientTimeout, formatNames(nodes))
+		}
+	}
+}
+
 func (f *Fleet) waitForDepartures(ctx context.Context, departures []topology.Node) error {
 	departed := &topology.Map{Nodes: departures}
 	if departed.HasRole(topology.RoleCache) && !watch.Sleep(ctx, clientRefreshDelay) {
 		return context.Cause(ctx)
 	}
-	if len(departures) > 0 {
+	if usedNodes := f.waitForRedisClients(ctx, departures); ctx.Err() != nil {
+		return context.Cause(ctx)
+	} else if len(usedNodes) > 0 {
+		f.printLine("Redis clients still use these nodes, and can lose commands when they stop: %s", formatNames(usedNodes))
+	} else if len(departures) > 0 {
 		f.printLine("no longer in use, and safe to stop: %s", formatNames(departures))
 	}
 	return nil

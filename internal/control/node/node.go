@@ -31,6 +31,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/frontend/httpapi"
+	"github.com/betterfield/freshpath/internal/frontend/resp"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -104,12 +105,13 @@ func (o *Options) applyDefaults() {
 
 // node is the state of one Run.
 type node struct {
-	options   Options
-	env       *environment.Environment
-	settings  *settings.Store
-	rates     atomic.Pointer[diagnosis.Rates]
-	forwarder atomic.Pointer[forwarding.Forwarder]
-	startedAt time.Time
+	options    Options
+	env        *environment.Environment
+	settings   *settings.Store
+	rates      atomic.Pointer[diagnosis.Rates]
+	forwarder  atomic.Pointer[forwarding.Forwarder]
+	respServer atomic.Pointer[resp.Server]
+	startedAt  time.Time
 	// startID differs between two runs.
 	startID string
 	// isFirstStart says that the data directory was empty.

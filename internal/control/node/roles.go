@@ -81,6 +81,7 @@ func (n *node) startFrontEnds(reader *cache.Cache) error {
 	detector := liveness.New(n.env, reader.GetBaseAge)
 	n.startTask(detector.Run)
 	server := resp.NewServer(n.env, reader, forwarder, detector.Assignments, clientapi.NewServer(n.env, reader, forwarder).ServeAfterMagicByte)
+	n.respServer.Store(server)
 	listener, err := n.listen("resp_address", n.env.Self.RESPAddress)
 	if err != nil {
 		return err

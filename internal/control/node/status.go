@@ -52,6 +52,8 @@ type Status struct {
 	Rates *diagnosis.Rates `json:"rates,omitempty"`
 	// CannotCommit says that a cache has no route on which a transaction would reach a leader in time.
 	CannotCommit bool `json:"cannot_commit,omitempty"`
+	// HasRedisClients is resp.Server.HasActiveHintedClient.
+	HasRedisClients bool `json:"has_redis_clients,omitempty"`
 	// Details are the role's own fields, at the top level of the document.
 	Details map[string]any `json:"-"`
 }
@@ -124,6 +126,9 @@ func (n *node) getStatus() Status {
 	}
 	if forwarder := n.forwarder.Load(); forwarder != nil && n.env.Config.Load().Postgres == nil {
 		status.CannotCommit = !forwarder.CanReachLeader()
+	}
+	if server := n.respServer.Load(); server != nil {
+		status.HasRedisClients = server.HasActiveHintedClient()
 	}
 	if role.Moment != freshness.UnknownMoment {
 		status.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(role.Moment.ComputeAge(n.env.Clock.Now())))

@@ -287,6 +287,9 @@ func (c *connection) dispatchJob() {
 	j.batch.MayBorrowValues = isFirst && c.socket.CanWriteParts()
 	isComplete := len(j.batch.Items) == 0 || c.server.reader.ReadResident(&j.batch)
 	j.startedAt = c.server.env.Clock.Now()
+	if c.refreshError != "" && len(j.batch.Items)+len(j.writes) > 0 {
+		c.server.recordHintedCommand(j.startedAt)
+	}
 	if isFirst {
 		isFinished, err := c.writer.writeWithoutWaiting(j)
 		j.batch.ReturnValues(j.encodedCount < len(j.commands))

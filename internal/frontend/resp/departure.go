@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
@@ -31,6 +32,8 @@ const (
 	hintDelay = 500 * time.Millisecond
 	// goRedisErrorInterval, for each host, keeps a retry from getting the error of another pooled connection.
 	goRedisErrorInterval = 100 * time.Millisecond
+	// clientIdleTimeout is how long after its last command a client counts as active.
+	clientIdleTimeout = 2 * time.Second
 )
 
 // departure is one period in which the node owns slots, and its end.
@@ -70,6 +73,19 @@ func (s *Server) watchAssignments(ctx context.Context) {
 		case <-changed:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// HasActiveHintedClient reports whether go-redis or rueidis has recently read or written here. Neither follows a
+// hint in every case, so they could lose a command if the node stopped.
+func (s *Server) HasActiveHintedClient() bool {
+	return s.env.Clock.Now() < clock.Time(s.hintedClientActiveUntil.Load())
+}
+
+// recordHintedCommand rarely writes, because all connections share the time.
+func (s *Server) recordHintedCommand(now clock.Time) {
+	if until := now.Add(clientIdleTimeout); until.Sub(clock.Time(s.hintedClientActiveUntil.Load())) > clientIdleTimeout/16 {
+		s.hintedClientActiveUntil.Store(int64(until))
 	}
 }
 

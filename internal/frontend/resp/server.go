@@ -39,6 +39,8 @@ type Server struct {
 	lastConnectionID atomic.Int64
 	// largeInputBytes is the size of all input buffers that have outgrown inputBufferBytes.
 	largeInputBytes atomic.Int64
+	// hintedClientActiveUntil is a clock.Time.
+	hintedClientActiveUntil atomic.Int64
 }
 
 type metrics struct {
@@ -54,6 +56,7 @@ func NewServer(env *environment.Environment, reader lookup.Reader, committer com
 	s.connections = descriptors.NewConnectionLimit(descriptors.ReadBudget(true).ClientConnections)
 	s.catalog.Store(&catalog{})
 	s.departure.Store(newDeparture())
+	s.hintedClientActiveUntil.Store(int64(s.startedAt))
 	factory := promauto.With(env.Metrics)
 	s.metrics = metrics{
 		keys: factory.NewCounterVec(prometheus.CounterOpts{
