@@ -156,12 +156,16 @@ func TestStockClientsLeaveKilledCache(t *testing.T) {
 	waitForCleanRounds := startStockTraffic(t, caches[0].RESPAddress)
 	waitForCleanRounds()
 	c.injectFault("kill " + caches[1].Name)
+	killedAt := time.Now()
 	waitForCleanRounds()
+	require.Less(t, time.Since(killedAt), 45*time.Second, "go-redis recovered only by its reload interval of 60 s")
 }
 
 func TestDeadCacheIsOmittedWithoutSource(t *testing.T) {
 	c := startCaches(t, 3, shortBudgets)
 	caches := c.listNodes("cache")
+	// A first report says that its cache is stale, for which it would be omitted too.
+	time.Sleep(time.Second)
 	c.injectFault("kill source")
 	c.injectFault("pause " + caches[1].Name)
 	pausedAt := time.Now()

@@ -1,11 +1,13 @@
 // Package liveness decides which caches of a region are advertised to Redis clients, without the source.
 //
 // Each cache polls its neighbors, at distances of 1, 2, 4 and so on in the region's list, for what they
-// have heard of every cache. The result is only a routing hint: no promise depends on it.
+// have heard of every cache. A neighbor holds each poll for a while, so it can pass on at once that a process
+// has exited. The result is only a routing hint: no promise depends on it.
 //
 // Invariants, each with the test that checks it:
 //
 //   - A silent cache is omitted within 3 s, and a live one is not (TestLargeRegionOmitsExactlyTheDeadCaches).
+//   - A killed cache is omitted without a timeout (TestKilledCacheIsOmittedAtOnce).
 //   - A stale cache is omitted only beside a fresh one of its shard (TestStaleCacheIsOmittedOnlyBesideFreshOne).
 //   - A cache that may be cut off does not draw clients to itself (TestIsolatedCacheKeepsAdvertisingOthers).
 package liveness
@@ -40,10 +42,10 @@ const (
 	staleTimeout = 1500 * time.Millisecond
 )
 
-// report is what a cache has said of itself at issuedAt.
+// report is what a cache has said of itself at issuedAt or, with hasExited, what a neighbor has observed.
 type report struct {
-	issuedAt freshness.Moment
-	isFresh  bool
+	issuedAt           freshness.Moment
+	isFresh, hasExited bool
 }
 
 // cacheState is what is known of one cache.
@@ -66,6 +68,8 @@ type Detector struct {
 
 	env    *environment.Environment
 	getAge func() time.Duration
+	// lastExited is the name of the cache whose exit was reported last.
+	lastExited *watch.Value[string]
 
 	mutex sync.Mutex
 	// states holds the active caches by the hash of their name.
@@ -74,7 +78,7 @@ type Detector struct {
 
 // New registers the service of a cache, the age of whose base stream getAge returns.
 func New(env *environment.Environment, getAge func() time.Duration) *Detector {
-	d := &Detector{env: env, getAge: getAge, Assignments: watch.NewValue(env.Topology.Load().ListAssignments(env.Self.Region))}
+	d := &Detector{env: env, getAge: getAge, lastExited: watch.NewValue(""), Assignments: watch.NewValue(env.Topology.Load().ListAssignments(env.Self.Region))}
 	env.Server.Handle(service, d.serveReports)
 	return d
 }
@@ -90,6 +94,7 @@ func (d *Detector) Run(ctx context.Context) {
 	var lastConditions map[string]condition
 	for ctx.Err() == nil {
 		placement, changed := d.env.Topology.Watch()
+		_, exited := d.lastExited.Watch()
 		if placement != lastPlacement {
 			d.adoptTopology(placement)
 		}
@@ -103,6 +108,7 @@ func (d *Detector) Run(ctx context.Context) {
 		select {
 		case <-ticker.C:
 		case <-changed:
+		case <-exited:
 		case <-ctx.Done():
 		}
 	}
@@ -165,7 +171,7 @@ func (d *Detector) updateConditions() map[string]condition {
 	conditions := map[string]condition{}
 	for _, state := range d.states {
 		switch isSilent := state.isSilent(now); {
-		case isSilent && (trustsSilence || state.isRefusing):
+		case state.hasExited || isSilent && (trustsSilence || state.isRefusing):
 			conditions[state.name] = conditionDead
 		case isSilent || state.isFresh || !hasFreshCache[state.slots]:
 			state.caughtUpAt = now

@@ -102,6 +102,33 @@ func TestLargeRegionOmitsExactlyTheDeadCaches(t *testing.T) {
 	})
 }
 
+// A busy go-redis fetches the slots 400 ms after a kill, and then not for 60 s.
+func TestKilledCacheIsOmittedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caches := startRegion(t, 5, 10)
+		caches[0].host.Kill()
+		for range 40 {
+			time.Sleep(100 * time.Millisecond)
+			for _, c := range caches[1:] {
+				c.requireOmitted(t, 0)
+			}
+		}
+	})
+}
+
+func TestLiveCacheOverridesReportOfItsExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		caches := startRegion(t, 5, 10)
+		caches[1].recordDial("0", true, true)
+		time.Sleep(time.Millisecond)
+		caches[1].requireOmitted(t, 0)
+		time.Sleep(silenceTimeout / 2)
+		for _, c := range caches {
+			c.requireOmitted(t)
+		}
+	})
+}
+
 func TestStaleCacheIsOmittedOnlyBesideFreshOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		caches := startRegion(t, 2, 3)
@@ -141,7 +168,7 @@ func FuzzReports(f *testing.F) {
 	d := New(testenv.New(f, simnet.New(), placement, "cache", config.Default()), func() time.Duration { return freshness.UnknownAge })
 	d.adoptTopology(placement)
 	d.updateConditions()
-	f.Add(d.appendReports(nil))
+	f.Add(d.appendReports(nil, d.env.Clock.Now()))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_ = d.mergeReports(payload, d.env.Clock.Now())
 		for _, state := range d.states {

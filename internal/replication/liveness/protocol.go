@@ -19,26 +19,45 @@ import (
 
 const (
 	service wire.Service = "liveness"
-	// kindReports is empty in a request. A reply holds, for each cache that is not silent, the hash of its
-	// name, the age of its report in milliseconds and report.isFresh.
+	// kindReports is empty in a request. A reply holds how long the request was held and, for each cache that is
+	// not silent, the hash of its name, the age of its report in milliseconds, report.isFresh and report.hasExited.
 	kindReports wire.Kind = 1
+	// minRedialDelay lets an exiting process close its listener after its connections.
+	minRedialDelay = 10 * time.Millisecond
 )
 
-func (d *Detector) serveReports(_ context.Context, conn *wire.Conn) {
-	for {
-		if _, _, err := conn.ReadFrame(); err != nil || conn.Write(kindReports, d.appendReports) != nil {
+// serveReports holds each poll but the first for pollInterval, or until an exit is reported.
+func (d *Detector) serveReports(ctx context.Context, conn *wire.Conn) {
+	// Replies at different times pass a report on sooner than simultaneous ones.
+	holdTime, nextHoldTime := time.Duration(0), rand.N(pollInterval)
+	for _, exited := d.lastExited.Watch(); ; holdTime, nextHoldTime = nextHoldTime, pollInterval {
+		if _, _, err := conn.ReadFrame(); err != nil {
+			return
+		}
+		receivedAt := d.env.Clock.Now()
+		select {
+		case <-time.After(holdTime):
+		case <-exited:
+			nextHoldTime = rand.N(pollInterval)
+		case <-ctx.Done():
+			return
+		}
+		_, exited = d.lastExited.Watch()
+		if conn.Write(kindReports, func(buffer []byte) []byte { return d.appendReports(buffer, receivedAt) }) != nil {
 			return
 		}
 	}
 }
 
-func (d *Detector) appendReports(buffer []byte) []byte {
+func (d *Detector) appendReports(buffer []byte, receivedAt clock.Time) []byte {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := d.env.Clock.Now()
+	buffer = codec.AppendUint(buffer, max(0, now.Sub(receivedAt)))
 	for hash, state := range d.states {
 		if age := state.issuedAt.ComputeAge(now); age <= silenceTimeout {
-			buffer = codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, hash), freshness.RoundUpToMilliseconds(age)), state.isFresh)
+			buffer = codec.AppendUint(codec.AppendUint(buffer, hash), freshness.RoundUpToMilliseconds(age))
+			buffer = codec.AppendBool(codec.AppendBool(buffer, state.isFresh), state.hasExited)
 		}
 	}
 	return buffer
@@ -49,28 +68,49 @@ func (d *Detector) mergeReports(payload []byte, requestedAt clock.Time) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	decoder := codec.NewDecoder(payload)
+	held := min(decoder.ReadDuration(), d.env.Clock.Now().Sub(requestedAt))
 	for len(decoder.GetRemaining()) > 0 {
 		state, age := d.states[decoder.ReadUint()], time.Duration(decoder.ReadBoundedUint(uint64(silenceTimeout.Milliseconds())))*time.Millisecond
-		if received := (report{issuedAt: freshness.ConvertAge(requestedAt, 0, age), isFresh: decoder.ReadBool()}); state != nil && received.issuedAt > state.issuedAt {
-			state.report = received
+		if received := (report{freshness.ConvertAge(requestedAt, held, age), decoder.ReadBool(), decoder.ReadBool()}); state != nil {
+			d.mergeReport(state, received)
 		}
 	}
 	return decoder.Finish()
 }
 
+// mergeReport keeps the later report. The caller holds mutex.
+func (d *Detector) mergeReport(state *cacheState, received report) {
+	if received.issuedAt < state.issuedAt {
+		return
+	}
+	if received.hasExited && !state.hasExited {
+		d.lastExited.Store(state.name)
+	}
+	state.report = received
+}
+
+// recordDial reports an exit only for the first refusal after a connection, so that one rejecting firewall
+// cannot keep a live cache omitted.
+func (d *Detector) recordDial(name string, isRefused, wasConnected bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if state := d.states[xxh3.HashString(name)]; state != nil {
+		if state.isRefusing = isRefused; isRefused && wasConnected {
+			d.mergeReport(state, report{issuedAt: freshness.NewMoment(d.env.Clock.Now()), hasExited: true})
+		}
+	}
+}
+
 func (d *Detector) pollNeighbor(ctx context.Context, neighbor topology.Node) {
-	// Polls at different times pass a report on sooner than simultaneous ones.
-	for delay := rand.N(pollInterval); watch.Sleep(ctx, delay); delay = pollInterval {
+	for delay, wasConnected := rand.N(pollInterval), false; watch.Sleep(ctx, delay); delay = min(max(2*delay, minRedialDelay), pollInterval) {
 		dialCtx, cancel := context.WithTimeout(ctx, silenceTimeout)
 		conn, err := d.env.Endpoint.Dial(dialCtx, neighbor.NodeAddress, service)
 		cancel()
-		d.mutex.Lock()
-		if state := d.states[xxh3.HashString(neighbor.Name)]; state != nil {
-			state.isRefusing = errors.Is(err, syscall.ECONNREFUSED)
-		}
-		d.mutex.Unlock()
-		if err == nil {
+		isRefused := errors.Is(err, syscall.ECONNREFUSED)
+		d.recordDial(neighbor.Name, isRefused, wasConnected)
+		if wasConnected = err == nil || wasConnected && !isRefused; err == nil {
 			d.pollConnection(ctx, conn)
+			delay = 0
 		}
 	}
 }
@@ -80,7 +120,7 @@ func (d *Detector) pollConnection(ctx context.Context, conn *wire.Conn) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	timeout := time.AfterFunc(silenceTimeout, conn.Close)
 	defer timeout.Stop()
-	for isOpen := true; isOpen; isOpen = watch.Sleep(ctx, pollInterval) && timeout.Reset(silenceTimeout) {
+	for isOpen := true; isOpen; isOpen = timeout.Reset(silenceTimeout) {
 		requestedAt := d.env.Clock.Now()
 		if conn.Write(kindReports, nil) != nil {
 			return
