@@ -121,6 +121,10 @@ func (d *dataset) splitSegment(segment change.Segment, apply func(from, through 
 			apply(from, changes[count-1].Index, changes)
 			from, changes = changes[count-1].Index, changes[:0]
 		}
+		if len(changes) == cap(changes) {
+			// append grows a large slice by only a quarter.
+			changes = slices.Grow(changes, len(changes)+1)
+		}
 		changes = append(changes, input)
 	}
 	apply(from, segment.Through, changes)

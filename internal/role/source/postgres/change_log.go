@@ -90,6 +90,10 @@ func (l *changeLog) appendEntry(entry logEntry) {
 	if entry.previousNumber = l.lastNumbers[entry.key]; entry.previousNumber != 0 {
 		l.entries[entry.previousNumber-1].isSuperseded = true
 	}
+	if len(l.entries) == cap(l.entries) {
+		// append grows a large slice by a quarter, and the copies would hold up the WAL sender.
+		l.entries = slices.Grow(l.entries, len(l.entries)+1)
+	}
 	l.entries, l.byteCount = append(l.entries, entry), l.byteCount+entry.computeSize()
 	l.lastNumbers[entry.key] = int32(len(l.entries))
 }
