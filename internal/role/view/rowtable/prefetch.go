@@ -4,11 +4,11 @@ import (
 	"runtime"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 )
 
 const (
-	cacheLineBytes     = 64
-	maxPrefetchedBytes = 8 * cacheLineBytes
+	cacheLineBytes = 64
 	// prefetchBatchLength is about the number of cache misses that a core can have outstanding.
 	prefetchBatchLength = 32
 )
@@ -19,8 +19,6 @@ const (
 type Prefetcher struct {
 	targets [prefetchBatchLength]prefetchTarget
 	count   int
-	// checksum keeps the compiler from removing the loads.
-	checksum uint64
 }
 
 type prefetchTarget struct {
@@ -40,11 +38,11 @@ func (p *Prefetcher) AddKey(table *Table, key []byte) {
 	}
 }
 
-// Flush loads the scheduled rows. The loops that miss have no branch that depends on what they load.
+// Flush loads the scheduled rows.
 func (p *Prefetcher) Flush() {
-	targets, checksum := p.targets[:p.count], p.checksum
+	targets := p.targets[:p.count]
 	for _, target := range targets {
-		checksum += target.shard.index[target.tag&uint64(len(target.shard.index)-1)]
+		prefetch.Load(&target.shard.index[target.tag&uint64(len(target.shard.index)-1)])
 	}
 	var rows [prefetchBatchLength][]byte
 	rowCount := 0
@@ -60,15 +58,13 @@ func (p *Prefetcher) Flush() {
 		}
 	}
 	for _, row := range rows[:rowCount] {
-		checksum += uint64(row[0]) + uint64(row[min(cacheLineBytes, len(row)-1)])
+		prefetch.LoadSlice(row[:min(cacheLineBytes, len(row))])
 	}
 	for _, row := range rows[:rowCount] {
 		body, _ := codec.CutBytes(row)
-		for offset := min(len(body), maxPrefetchedBytes) - 1; offset >= cacheLineBytes; offset -= cacheLineBytes {
-			checksum += uint64(body[offset])
-		}
+		prefetch.LoadSlice(body)
 	}
-	p.count, p.checksum = 0, checksum
+	p.count = 0
 }
 
 // prefetchArena reads the arena in address order, at the speed of the hardware prefetcher, before a

@@ -1,12 +1,9 @@
 package sortedmap
 
-import "runtime"
+import "github.com/betterfield/freshpath/internal/protocol/prefetch"
 
-const (
-	cacheLineBytes = 64
-	// prefetchBatchLength is about the number of cache misses that a core can have outstanding.
-	prefetchBatchLength = 32
-)
+// prefetchBatchLength is about the number of cache misses that a core can have outstanding.
+const prefetchBatchLength = 32
 
 type prefetcher struct {
 	searches []leafSearch
@@ -32,36 +29,32 @@ func (m *Map) PrefetchKey(key []byte) {
 	}
 }
 
-// FlushPrefetch loads the scheduled leaves. All searches take each step together, and the loops that miss
-// have no branch that depends on what they load.
+// FlushPrefetch loads the scheduled leaves. All searches take each step together, and start to load their next.
 func (m *Map) FlushPrefetch() {
-	searches, checksum := m.prefetcher.searches, 0
+	searches := m.prefetcher.searches
 	for i := range searches {
-		searches[i].leaves = m.blocks[findNode(m.blocks, &searches[i].pivot)].content
+		searches[i].setLeaves(m.blocks[findNode(m.blocks, &searches[i].pivot)].content)
 	}
 	for isSearching := true; isSearching; {
-		for i := range searches {
-			if leaves := searches[i].leaves; len(leaves) > 1 {
-				checksum += int(leaves[len(leaves)/2].lowerBound.key[0])
-			}
-		}
 		isSearching = false
 		for i := range searches {
 			search := &searches[i]
 			if middle := len(search.leaves) / 2; search.pivot.isBefore(&search.leaves[middle].lowerBound) {
-				search.leaves = search.leaves[:middle]
+				search.setLeaves(search.leaves[:middle])
 			} else {
-				search.leaves = search.leaves[middle:]
+				search.setLeaves(search.leaves[middle:])
 			}
 			isSearching = isSearching || len(search.leaves) > 1
 		}
 	}
 	for i := range searches {
-		for entries, offset := searches[i].leaves[0].content, 0; offset < len(entries); offset += cacheLineBytes {
-			checksum += int(entries[offset])
-		}
+		prefetch.LoadSlice(searches[i].leaves[0].content)
 	}
-	runtime.KeepAlive(checksum)
 	clear(searches)
 	m.prefetcher = prefetcher{searches: searches[:0], keys: m.prefetcher.keys[:0]}
+}
+
+func (s *leafSearch) setLeaves(leaves []leaf) {
+	s.leaves = leaves
+	prefetch.Load(&leaves[len(leaves)/2])
 }
