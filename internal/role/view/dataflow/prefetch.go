@@ -7,8 +7,8 @@ import (
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
 )
 
-// prefetchLength is how many changes are prefetched together. Their rows fit in the processor's cache.
-const prefetchLength = 128
+// prefetchLength is how many changes are prefetched together. With many more, the first rows miss again (journal/view-speed.md).
+const prefetchLength = 32
 
 // prefetcher loads the stored rows that a batch of changes or reads will look up. It changes no result.
 type prefetcher struct {
