@@ -38,8 +38,9 @@ const migrationConfig = `    - {from: stores, key: "store:id"}
     - {from: products, key: "product:id", columns: [id, cents, unit, note]}
 %s` + mixPaths + `
   price_totals:    {tables: [price_total], budget: 5s, policy: refuse}
-  catalog:         {tables: [store, product, unit_total%s], budget: 5s, policy: escalate}
+  catalog:         {tables: [store, store_name, product, unit_total%s], budget: 5s, policy: escalate}
 views:
+  store_name:  {from: "store:<id>", key: "store_name:<id>", select: row.name}
   unit_total:  {from: "product:<id>", key: "unit_total:<row.unit>", aggregate: {cents: sum(row.cents)}}
   price_total: {from: "price:{<store>}:<sku>", key: "price_total:{<store>}", aggregate: {cents: sum(row.cents)}}
 `
@@ -111,6 +112,10 @@ func (r *migrationRun) runEvents(executable string) {
 	require.NoError(r.t, err)
 	runSQL("the same beside an open write transaction", "ALTER TABLE stores ADD zone integer", true, map[string]string{"store:1": `{"id":1,"name":"store","city":null,"zone":null}`})
 	require.NoError(r.t, writer.Rollback(r.t.Context()))
+	runSQL("RENAME of a column that a view reads", "ALTER TABLE stores RENAME name TO title", true, map[string]string{"store:1": `{"id":1,"title":"store","city":null,"zone":null}`})
+	_, err = r.newSession().Get(r.t.Context(), "store_name:1")
+	assert.ErrorContains(r.t, err, `view store_name reads the field "name", which is no mapped column`)
+
 	runSQL("ADD VALUE, SET STATISTICS, SET DEFAULT and a column GRANT",
 		"ALTER TYPE unit ADD VALUE 'kg'; ALTER TABLE products ALTER cents SET STATISTICS 500, ALTER cents SET DEFAULT 0; GRANT SELECT (cents) ON products TO PUBLIC", false, listProducts(1))
 	r.runEvent("mapping a new table", func() {
