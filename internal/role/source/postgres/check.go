@@ -40,7 +40,9 @@ func Check(ctx context.Context, url string, cfg *config.Config, connectorCount i
 	if !hasPrimary {
 		return nil, errors.Join(append([]error{errors.New("no primary server could be checked")}, failures...)...)
 	}
-	if slices.ContainsFunc(findings, func(finding catalog.Finding) bool { return finding.Table != "" && finding.SQL == "" }) {
+	if slices.ContainsFunc(findings, func(finding catalog.Finding) bool {
+		return finding.Table != "" && finding.SQL == "" && !finding.ConcernsView
+	}) {
 		for i := range findings {
 			findings[i].SQL = ""
 		}

@@ -33,6 +33,8 @@ type Finding struct {
 	IsWarning bool
 	// Table is the base table that the problem concerns, or "" if it concerns all.
 	Table string
+	// ConcernsView says that Table is served, and only a view over it is refused.
+	ConcernsView bool
 }
 
 // Catalog is the result of Inspect. Its other fields are complete only if GetError is nil.

@@ -112,7 +112,7 @@ func (t *tableCheck) checkViewFields(tables []*config.Table) {
 		for _, field := range table.View.ListFields(t.mapping.GetName()) {
 			if !slices.Contains(fields, field) {
 				t.ViewProblems[table.Name] = table.View.DescribeMissingColumn(field, t.root.Name) + "; " + yamlfile.SuggestName(field, fields)
-				t.refuseTable("%s", t.ViewProblems[table.Name])
+				t.findings = append(t.findings, Finding{Problem: t.ViewProblems[table.Name], ConcernsView: true})
 			}
 		}
 	}
