@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -58,6 +59,7 @@ func StartServer(t testing.TB, settings ...string) *Server {
 	if version < minVersion {
 		message := fmt.Sprintf("PostgreSQL %d or later is absent from PATH: initdb --version gives output=%q error=%v", minVersion, output, err)
 		require.Empty(t, os.Getenv(RequiredVariable), message)
+		reportSkipOnce()
 		t.Skip(message)
 	}
 	s := newServer(t, "primary")
@@ -66,6 +68,14 @@ func StartServer(t testing.TB, settings ...string) *Server {
 	s.Start()
 	return s
 }
+
+// reportSkipOnce writes to the terminal, because `go test ./...` hides the output of a package that passes.
+var reportSkipOnce = sync.OnceFunc(func() {
+	if terminal, err := os.OpenFile("/dev/tty", os.O_WRONLY, 0); err == nil {
+		_, _ = fmt.Fprintf(terminal, "%s skips its PostgreSQL tests: initdb of version %d or later is not on PATH\n", filepath.Base(os.Args[0]), minVersion)
+		_ = terminal.Close()
+	}
+})
 
 func newServer(t testing.TB, name string) *Server {
 	// The parent of t.TempDir is closed to other users.
