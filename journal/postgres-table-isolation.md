@@ -41,8 +41,30 @@ Connectors notice DDL at different commits, because each polls the catalog.
 Replicas, builders and connectors refuse a table without an empty status row, so a new table is never absent and fresh, and the wait
 of one budget before `config apply` is gone. A cache needs only the changes of the row, because each of its entries began as such an answer.
 
-A view that reads a missing field blocks its whole input table. Refusing only the view would need a cache to know the status when it starts, since
-it computes `card` from base entries.
+## A view that reads a missing column
+
+After `DROP COLUMN` or `RENAME COLUMN`, null would be a wrong answer: a sum would be 0, and a filter would match nothing.
+
+| option | outcome |
+| --- | --- |
+| Block the input table. | The first design. One forgotten view refused the table and every other view over it. |
+| A status row for the view. | A cache computes some views from base entries, so it would have to fetch that row when it starts. Not built. |
+| **The evaluation fails.** | Chosen. A row has a field for each mapped column, even a null one, so a missing field is a missing column. No state is needed. |
+
+The connector only reports such a view. Each input row then holds a failure, so the view's memory can grow until it is repaired. The first version left such a row out of
+its group if the column was in the output key, because until then an unknown key had implied a failed input. `check` also withheld the SQL for all other tables.
+
+## A bulk insert into an unmapped table
+
+The WAL sender handles every record, and calls `recv` after each. One run each, with `pg_recvlogical` and no connector:
+
+| 5 million rows | time to write | CPU time of a WAL sender at a `logical_decoding_work_mem` of 64 kB, 512 kB and 4 MB |
+| --- | --- | --- |
+| `INSERT ... SELECT` | 3.8 s | 5.3, 4.1, 4.6 s |
+| `COPY`, which writes a record for each page | 2.0 s | 1.1, 0.8, 0.9 s |
+
+So the sender falls behind an `INSERT` whoever receives. A watermark that bypasses the stream would be wrong, since orders commit meanwhile. Polling the slot through SQL avoids the
+`recv`, but decodes the open transaction again on each call. The refusals are P2 at work.
 
 ## Which DDL alters a value
 

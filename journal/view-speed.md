@@ -67,6 +67,23 @@ Thousands of changes per CPU second at 1 M rows, in two rounds of all combinatio
 That is 27 to 41% more, but three builders in a cluster on a quiet machine gained only 8% (write-cost.md).
 Not built: `sku_sales` is computed twice, as a view and inside `best_sellers`. Sharing it would save an estimated fifth, and one view would then age the other.
 
+## Fourth pass, with several binaries on one stream
+Five builders of one slot range, each with another binary, followed the same 30,000 writes/s at the same time, on four cores. That resolves a few percent on a busy machine.
+Streams and wakeups are 14% of a builder, and `card` costs it nothing. No default view that it builds has a join, so none evaluates a row twice.
+
+| change, by itself | CPU time of a builder, in each run | outcome |
+| --- | --- | --- |
+| The changes for [large fan-outs](view-isolation.md) | -6%, -4% | kept |
+| The prefetch instruction in place of summed loads, 128 changes at a time | +1%, +3% | |
+| The same, 16 at a time | -5%, -3%, -3% | kept |
+| 32 changes prefetched together in place of 128, which missed again when they were used | -9%, -4% | kept |
+| 16 or 8 in place of 32 | 0 to +3%, and +2 to +7% | not kept |
+| Leaves of 512 bytes | +8%, +2% | not kept |
+| Huge pages for the whole heap | -2%, -2% | not kept |
+| One thread in place of two | -9%, -7% | not kept: a fan-out needs the threads |
+| No `sku_sales` of its own, as a bound for sharing it with `best_sellers` | -20%, -16% | not built: a change of `best_sellers` would refuse `sku_sales` |
+| All that were kept | -11%, -14%, -10% | |
+
 ## Memory
 Rows cost 87 to 125 B each in the heap. Go's default would let garbage double that, so a builder's GC percentage is 25.
 The arenas hold no pointers, and the leaves two for each kilobyte, so marking stays cheap.
