@@ -1,6 +1,7 @@
 package dataflow_test
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -149,6 +150,31 @@ func TestPipelineMatchesEvaluationFromScratch(t *testing.T) {
 			}
 			require.Greater(t, outputCount, 300)
 		})
+	}
+}
+
+func TestOutputDoesNotDependOnBatchesOrChunks(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 4))
+	var transactions [][]change.Change
+	for index := freshness.CommitIndex(2); index < 300; index++ {
+		transactions = append(transactions, slices.Collect(viewtest.GenerateTransaction(random, index).All()))
+	}
+	sortByKey := func(output change.Batch) []change.Change {
+		require.NoError(t, change.Segment{Through: freshness.MaxCommitIndex, Changes: output}.Validate())
+		return slices.SortedStableFunc(output.All(), func(a, b change.Change) int { return bytes.Compare(a.Key, b.Key) })
+	}
+	for _, table := range viewtest.ParseConfig(t, viewtest.ConfigYAML).Tables {
+		if table.View == nil {
+			continue
+		}
+		separate, chunked := newHarness(table.View, keyspace.AllSlots), newHarness(table.View, keyspace.AllSlots)
+		chunked.ChunkLength = 3
+		var expected change.Batch
+		for _, changes := range transactions {
+			expected = append(expected, separate.ApplyChanges(changes).Output...)
+		}
+		require.NotEmpty(t, expected, "view=%s", table.Name)
+		require.Equal(t, sortByKey(expected), sortByKey(chunked.ApplyChanges(slices.Concat(transactions...)).Output), "view=%s", table.Name)
 	}
 }
 
