@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -25,6 +26,17 @@ const (
 	// deadlineSlack is how much of a timeout a connection may lose, so that few requests move its timer.
 	deadlineSlack = time.Second
 )
+
+// exchange is the memory of one request and its reply. Connections share it, so that it stays in the processor's cache.
+type exchange struct {
+	request fasthttp.Request
+	// headerLines belong to the next reply.
+	headerLines []byte
+	dateLine    []byte
+	dateSecond  int64
+}
+
+var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
 
 // connection serves the requests of one client, one after another.
 type connection struct {
@@ -46,7 +58,8 @@ type connection struct {
 	turnBytes, turnRequestCount int
 	isShedding                  bool
 
-	request   fasthttp.Request
+	// exchange is nil while the connection is idle.
+	*exchange
 	principal *security.Principal
 	// acceptedHost is the last Host header that has passed the browser check.
 	acceptedHost                     string
@@ -58,6 +71,7 @@ type connection struct {
 func (c *connection) serve() {
 	stopAborting := context.AfterFunc(c.ctx, c.socket.Abort)
 	c.plaintext, c.reader, c.expiresAt = c.socket, bufio.NewReaderSize(c, initialBufferBytes), delivery.NoExpiry
+	c.acquireExchange()
 	if c.server.env.Guard == nil || c.negotiateTLS() {
 		for c.nextTimeout = headerTimeout; !c.isClosing && c.writeErr == nil && c.readHeader(); c.nextTimeout = idleTimeout {
 			if err := c.serveRequest(); err != nil {
@@ -110,9 +124,12 @@ func (c *connection) Read(buffer []byte) (byteCount int, _ error) {
 
 // readHeader reports whether a request follows. It replies to a malformed one.
 func (c *connection) readHeader() bool {
+	exchangePool.Put(c.exchange)
+	c.exchange = nil
 	if _, err := c.reader.Peek(1); err != nil {
 		return false
 	}
+	c.acquireExchange()
 	header := &c.request.Header
 	c.nextTimeout = headerTimeout
 	err := header.Read(c.reader)
@@ -130,6 +147,11 @@ func (c *connection) readHeader() bool {
 		c.writeError(fmt.Errorf("malformed request: %w", err))
 	}
 	return err == nil
+}
+
+func (c *connection) acquireExchange() {
+	c.exchange = exchangePool.Get().(*exchange)
+	c.headerLines = c.headerLines[:0]
 }
 
 func (c *connection) growReader() {

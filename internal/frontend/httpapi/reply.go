@@ -18,26 +18,21 @@ var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // replyBuffer is the output of a connection. Pipelined replies leave in one write.
 type replyBuffer struct {
-	// headerLines belong to the next reply.
-	headerLines []byte
 	// output is nil unless replies are unwritten. They expire at expiresAt.
 	output    *[]byte
 	expiresAt clock.Time
 	writeErr  error
-
-	dateLine   []byte
-	dateSecond int64
 }
 
 // addHeader adds a header whose value holds no user's text.
-func (b *replyBuffer) addHeader(name, value string) {
-	b.headerLines = append(append(append(append(b.headerLines, name...), ": "...), value...), "\r\n"...)
+func (e *exchange) addHeader(name, value string) {
+	e.headerLines = append(append(append(append(e.headerLines, name...), ": "...), value...), "\r\n"...)
 }
 
 // addNumberHeader is addHeader for a value of prefix, number and suffix.
-func (b *replyBuffer) addNumberHeader(name, prefix string, number int64, suffix string) {
-	lines := append(append(append(b.headerLines, name...), ": "...), prefix...)
-	b.headerLines = append(append(strconv.AppendInt(lines, number, 10), suffix...), "\r\n"...)
+func (e *exchange) addNumberHeader(name, prefix string, number int64, suffix string) {
+	lines := append(append(append(e.headerLines, name...), ": "...), prefix...)
+	e.headerLines = append(append(strconv.AppendInt(lines, number, 10), suffix...), "\r\n"...)
 }
 
 func (b *replyBuffer) appendOutput(data []byte) {
@@ -48,12 +43,12 @@ func (b *replyBuffer) appendOutput(data []byte) {
 	*b.output = append(*b.output, data...)
 }
 
-func (b *replyBuffer) getDateLine() []byte {
-	if now := time.Now(); now.Unix() != b.dateSecond {
-		b.dateSecond = now.Unix()
-		b.dateLine = append(now.UTC().AppendFormat(append(b.dateLine[:0], "Date: "...), http.TimeFormat), "\r\n"...)
+func (e *exchange) getDateLine() []byte {
+	if now := time.Now(); now.Unix() != e.dateSecond {
+		e.dateSecond = now.Unix()
+		e.dateLine = append(now.UTC().AppendFormat(append(e.dateLine[:0], "Date: "...), http.TimeFormat), "\r\n"...)
 	}
-	return b.dateLine
+	return e.dateLine
 }
 
 func (c *connection) writeReply(status int, body []byte) {
