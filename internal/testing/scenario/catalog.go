@@ -51,6 +51,8 @@ func List() []Scenario {
 		{"slow-nodes", "one of nine caches and one of nine replicas at a third of their speed", setup{shape: localcluster.Shape{Replicas: 3, Caches: 3, Gateways: 2}}, runSlowNodes},
 		{"near-capacity", "lagging replicas, lagging builders and an outage, on pinned nodes at 90% of their capacity", setup{shape: withGateways, coreCount: 8}, runNearCapacity},
 		{"overload", "twice the capacity of pinned nodes in reads, then in writes, for 20 s", setup{shape: withGateways, coreCount: 4}, runOverload},
+		{"many-clients", "3,000 clients in one region, idle and then at twice the capacity of pinned nodes",
+			setup{shape: localcluster.Shape{Regions: 1, Sources: 1}, coreCount: 1, clientCount: 3000}, runManyClients},
 		{"hot-batch", "a batch of 100 keys on 20 shards, each written 1,000 times a second",
 			setup{shape: localcluster.Shape{Regions: 1, Shards: 20, Replicas: 1, Caches: 1, Gateways: 2}}, runHotBatch},
 		{"rebuild", "a head and a source member wiped during a feed, with a log shorter than their snapshots take", setup{shape: withGateways, hasSmallDisks: true}, runRebuild},

@@ -121,6 +121,8 @@ type setup struct {
 	hotStoreShare, wideReadShare float64
 	// coreCount is the default of Options.CoreCount.
 	coreCount int
+	// clientCount is the workload.Target.ClientCount.
+	clientCount int
 }
 
 func (s setup) computeShape(options *Options) localcluster.Shape {

@@ -53,7 +53,9 @@ func (r *run) runTraffic() (err error) {
 			}
 		},
 	}
-	disconnect, err := r.clients.wrapTarget(workload.NewLocalTarget(r.cluster.GetManifest())).Connect(r.ctx, &options, 0)
+	target := r.clients.wrapTarget(workload.NewLocalTarget(r.cluster.GetManifest()))
+	target.ClientCount = r.scenario.setup.clientCount
+	disconnect, err := target.Connect(r.ctx, &options, 0)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath"
@@ -38,8 +39,13 @@ type SnapshotReader interface {
 // which resolves the outcome of nearly every write that a failure interrupts.
 const maxCommitTimeout = 30 * time.Second
 
-// ClientStore is a Store with one Go client per region.
-type ClientStore struct{ clients []*freshpath.Client }
+// ClientStore is a Store of Go clients.
+type ClientStore struct {
+	// clients belong to the regions in turn.
+	clients      []*freshpath.Client
+	regionCount  int
+	sessionCount atomic.Int64
+}
 
 // DialClients connects one client for each element of regions. Under testing/synctest, set
 // DialContext and pass a ctx from clock.WithClock.
@@ -47,7 +53,7 @@ func DialClients(ctx context.Context, regions []freshpath.Options) (*ClientStore
 	if len(regions) == 0 {
 		return nil, errors.New("no cache address to connect to")
 	}
-	store := &ClientStore{}
+	store := &ClientStore{regionCount: len(regions)}
 	for _, options := range regions {
 		if options.CommitTimeout == 0 {
 			options.CommitTimeout = maxCommitTimeout
@@ -70,11 +76,15 @@ func (s *ClientStore) Close() (err error) {
 }
 
 // CountRegions implements Store.
-func (s *ClientStore) CountRegions() int { return len(s.clients) }
+func (s *ClientStore) CountRegions() int { return s.regionCount }
+
+func (s *ClientStore) selectClient(regionIndex int) *freshpath.Client {
+	return s.clients[(regionIndex+int(s.sessionCount.Add(1))*s.regionCount)%len(s.clients)]
+}
 
 // NewSession implements Store.
 func (s *ClientStore) NewSession(regionIndex int) Session {
-	return &clientSession{store: s, session: s.clients[regionIndex].NewSession()}
+	return &clientSession{store: s, session: s.selectClient(regionIndex).NewSession()}
 }
 
 type clientSession struct {
@@ -157,7 +167,7 @@ func (s *clientSession) RaiseFloor(path string, index uint64) error {
 }
 
 func (s *clientSession) MoveTo(regionIndex int) error {
-	session, err := s.store.clients[regionIndex].ResumeSession(s.session.EncodeToken())
+	session, err := s.store.selectClient(regionIndex).ResumeSession(s.session.EncodeToken())
 	if err == nil {
 		s.session = session
 	}

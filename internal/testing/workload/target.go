@@ -17,6 +17,8 @@ import (
 type Target struct {
 	// Regions has the options of each region's client.
 	Regions []freshpath.Options
+	// ClientCount clients in each region share its sessions. Zero means one.
+	ClientCount int
 	// SourceAddresses are the HTTP addresses of all source nodes.
 	SourceAddresses []string
 }
@@ -51,10 +53,11 @@ func (t Target) Connect(ctx context.Context, options *Options, commitTimeout tim
 	for i := range regions {
 		regions[i].CommitTimeout, regions[i].TLSConfig, regions[i].Token = commitTimeout, access.TLSConfig, access.Token
 	}
-	store, err := DialClients(ctx, regions)
+	store, err := DialClients(ctx, slices.Repeat(regions, max(1, t.ClientCount)))
 	if err != nil {
 		return nil, err
 	}
+	store.regionCount = len(regions)
 	client := &http.Client{Transport: access.WrapTransport(&http.Transport{})}
 	options.Store, options.EscalationCounters = store, map[string]Counter{}
 	for _, address := range t.SourceAddresses {
