@@ -22,6 +22,8 @@ const (
 	// The search multiplies or divides the load by searchFactor at most maxSearchStepCount times, and then
 	// bisects until its bounds are searchPrecision apart.
 	searchFactor, maxSearchStepCount, searchPrecision = 1.5, 12, 1.06
+	// maxReadRatePerCore is about the highest capacity that the search finds. It sizes the heap of the generator.
+	maxReadRatePerCore = 50_000
 	// initialScalePerCore is the share of the peak, for each core of the nodes, at which the search starts.
 	initialScalePerCore = 0.01
 )

@@ -112,7 +112,7 @@ func (r *run) runScript() {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(min(coreCount, minGeneratorThreadCount), int(generatorCoreShare*float64(coreCount)))))
 	// A script can double the reads, and refusals make more garbage than answers.
 	peakRates := r.options.computeRates()
-	peakRates.Reads *= 2
+	peakRates.Reads = 2 * max(peakRates.Reads, maxReadRatePerCore*float64(r.options.CoreCount))
 	defer workload.PrepareHeap(peakRates)()
 	r.startedAt.Store(new(time.Now()))
 	r.totals.summary = r.driver.RunDuring(r.ctx, func(context.Context) { r.scenario.script(r) })
