@@ -69,7 +69,7 @@ type Client struct {
 	localCache *localCache
 	hotSlots   hotSlots
 
-	secondRoundCount, noSnapshotCount atomic.Int64
+	openReadCount, secondRoundCount, noSnapshotCount atomic.Int64
 
 	// refreshLock is a mutex that a waiter can abandon. It guards the other refresh fields and seedAddresses.
 	refreshLock chan struct{}

@@ -132,6 +132,13 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 		return err
 	}
 	c := s.client
+	defer c.openReadCount.Add(-1)
+	if c.openReadCount.Add(1) > maxOpenReads {
+		for i := range results {
+			results[i] = Result{Err: errOpenReads}
+		}
+		return nil
+	}
 	c.hotSlots.sampleRead(keys, len(c.routes.Load().routes))
 	var option ReadOption
 	for _, next := range options {

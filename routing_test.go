@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -172,6 +173,27 @@ func TestFixedSetOfCallersWaitsAndIsNotRefused(t *testing.T) {
 			})
 		}
 		callers.Wait()
+	})
+}
+
+func TestReadsBeyondTheLimitOfOpenReadsAreRefusedAtOnce(t *testing.T) {
+	runWithOptions(t, freshpath.Options{HedgeDelay: time.Second}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		readKey := func() error {
+			_, err := client.NewSession().Get(context.Background(), "stock:1")
+			return err
+		}
+		require.NoError(t, readKey())
+		cluster.update(func() { cluster.readCost = time.Microsecond })
+		var reads sync.WaitGroup
+		for range 32768 {
+			reads.Go(func() { assert.NoError(t, readKey()) })
+		}
+		synctest.Wait()
+		startedAt := time.Now()
+		require.Equal(t, freshpath.RefusalOverloaded, getRefusalCode(readKey()))
+		require.Zero(t, time.Since(startedAt))
+		reads.Wait()
+		require.NoError(t, readKey())
 	})
 }
 

@@ -26,7 +26,7 @@ const (
 	// unserved, and falls with any other. The way from firstLevel to maxLevel outlasts a slow period of a virtual machine.
 	excessInterval       = 150 * time.Millisecond
 	minExcessDivisor     = 32
-	firstLevel, maxLevel = 2, 7
+	firstLevel, maxLevel = 2, 5
 )
 
 // Decision is what becomes of a read.
@@ -47,13 +47,19 @@ type Controller struct {
 
 	mutex   sync.Mutex
 	current measurement
-	// firstDelay is the mean delay in the first interval of a standing queue, or zero.
-	firstDelay time.Duration
+	standingQueue
 	// level is zero while reads are served in order. Below maxLevel, late ones are deferred.
 	level int
 	// isOverloaded lasts from maxLevel to zero. Deferred reads then have a short timeout.
 	isOverloaded bool
 	deferred     deferredQueue
+}
+
+// standingQueue has the mean delays of consecutive intervals that exceed MaxOverloadDelay.
+type standingQueue struct {
+	firstDelay, peakDelay time.Duration
+	// hasRisen says that peakDelay has risen once, which a single stall explains.
+	hasRisen bool
 }
 
 // measurement sums the reads of one interval.
@@ -143,12 +149,15 @@ func (c *Controller) judgeDelay(now time.Time) {
 	m := &c.current
 	switch delay := m.totalDelay / time.Duration(max(1, m.readCount)); {
 	case delay <= MaxOverloadDelay && c.deferred.readCount == 0:
-		c.firstDelay = 0
+		c.standingQueue = standingQueue{}
 	case c.firstDelay == 0:
-		c.firstDelay = delay
+		c.firstDelay, c.peakDelay = delay, delay
 	case 2*m.backlogCount > m.readCount && delay > MaxOverloadDelay:
 		c.level = maxLevel
-	case delay >= c.firstDelay+min(c.firstDelay, excessInterval):
+	case delay <= c.peakDelay:
+	case !c.hasRisen || delay < c.firstDelay+min(c.firstDelay, excessInterval):
+		c.peakDelay, c.hasRisen = delay, true
+	default:
 		c.level, c.deferred.startedAt = firstLevel, now
 	}
 	if c.level > 0 {
@@ -164,7 +173,11 @@ func (c *Controller) judgeExcess() {
 	c.current = measurement{startedAt: time.Now()}
 	// Refusals leave spare capacity unused. It then shows in the short delay of most reads.
 	if minExcessDivisor*m.unservedCount > m.readCount && (c.level < maxLevel || 2*m.queuedCount > m.readCount) {
-		c.level = min(c.level+1, maxLevel)
+		// An overload near the capacity has an excess only in some intervals.
+		if c.level++; c.isOverloaded {
+			c.level++
+		}
+		c.level = min(c.level, maxLevel)
 	} else {
 		c.level--
 	}
@@ -178,5 +191,6 @@ func (c *Controller) judgeExcess() {
 	}
 	c.isOverloaded = false
 	// By Little's law, this is the delay of a fixed set of callers once the deferred ones have returned.
-	c.firstDelay = MaxOverloadDelay + excessInterval*time.Duration(c.deferred.readCount)/time.Duration(max(m.readCount, -m.unservedCount, 1))
+	delay := MaxOverloadDelay + excessInterval*time.Duration(c.deferred.readCount)/time.Duration(max(m.readCount, -m.unservedCount, 1))
+	c.standingQueue = standingQueue{firstDelay: delay, peakDelay: delay}
 }

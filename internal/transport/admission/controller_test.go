@@ -170,7 +170,7 @@ func TestSlowPeriodAtHalfLoadIsServed(t *testing.T) {
 	for _, slowdown := range []int{3, 4, 10, 100} {
 		runWithServer(t, func(t *testing.T, s *modelServer) {
 			s.extraServiceTime = time.Duration(slowdown-1) * serviceTime
-			for startedAt := time.Now(); time.Since(startedAt) < 700*time.Millisecond; {
+			for startedAt := time.Now(); time.Since(startedAt) < 450*time.Millisecond; {
 				s.offerLoad(0.5, time.Millisecond)
 				require.Zero(t, s.refusalCount, "slowdown=%d", slowdown)
 			}
@@ -181,6 +181,16 @@ func TestSlowPeriodAtHalfLoadIsServed(t *testing.T) {
 			t.Log(slices.Max(s.delays))
 		})
 	}
+}
+
+func TestStallOnStandingQueueKeepsTheOrder(t *testing.T) {
+	runWithServer(t, func(t *testing.T, s *modelServer) {
+		time.Sleep(30 * time.Millisecond)
+		s.offerLoad(1, 200*time.Millisecond)
+		time.Sleep(400 * time.Millisecond)
+		s.offerLoad(0.9, 5*time.Second)
+		require.Zero(t, s.controller.GetDeferredCount())
+	})
 }
 
 func TestDeferredReadsHoldBoundedMemory(t *testing.T) {

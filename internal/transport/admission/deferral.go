@@ -62,14 +62,17 @@ func (c *Controller) drainDeferredReads() {
 	defer c.mutex.Unlock()
 	for q := &c.deferred; q.groups.Len() > 0; c.mutex.Lock() {
 		element := q.groups.Front()
-		isAdmitted := !c.isOverloaded || time.Since(element.Value.(*DeferredReads).deferredAt) < maxOverloadDeferral
-		if isAdmitted && c.level > 0 {
+		age := time.Since(element.Value.(*DeferredReads).deferredAt)
+		isAdmitted := !c.isOverloaded || age < maxOverloadDeferral
+		// The oldest go first if the level has not decided in time, so that none starves.
+		takesNewest := isAdmitted && c.level > 0 && age < maxDeferral+delayInterval
+		if takesNewest {
 			element = q.groups.Back()
 		}
 		reads := c.removeReads(element, isAdmitted)
 		c.mutex.Unlock()
 		reads.Finish(isAdmitted)
-		if isAdmitted {
+		if takesNewest {
 			runtime.Gosched()
 		}
 	}

@@ -28,6 +28,7 @@ type hedger struct {
 	itemIndexes []int
 
 	attempts []attempt
+	cancels  []context.CancelFunc
 	// laterOutcomes receives those of all attempts but the request of Read.
 	laterOutcomes chan outcome
 	// hedgeAt is the elapsed time at which the latest attempt is overdue.
@@ -49,8 +50,6 @@ type attempt struct {
 func (a attempt) mayReply() bool { return a.isOpen && !a.peer.IsSilent() }
 
 func (h *hedger) run(ctx context.Context) {
-	ctx, cancelAttempts := context.WithCancel(ctx)
-	defer cancelAttempts()
 	h.startedAt, h.failure = time.Now().Add(-h.pool.clock.Now().Sub(h.sentAt)), errNoPeer
 	if h.caller != nil {
 		h.attempts = []attempt{{peer: h.peer, itemIndexes: h.itemIndexes, isOpen: true}}
@@ -59,6 +58,9 @@ func (h *hedger) run(ctx context.Context) {
 	}
 	for isEnded := h.peer == nil || h.hasOutcome && h.recordOutcome(&h.outcome); !isEnded; {
 		isEnded = h.advance(ctx)
+	}
+	for _, cancel := range h.cancels {
+		cancel()
 	}
 	h.pool.RetryBudget.settleRetries(h.retryCount, h.isAnswered)
 	for _, i := range h.itemIndexes {
@@ -133,7 +135,7 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 		// An attempt that is denied now is considered again with exponential backoff.
 		h.hedgeAt = 2*elapsed + max(h.options.HedgeDelay, time.Millisecond)
 		if latest.isOpen {
-			latest.peer.ReportOverdue()
+			latest.peer.recordOverdueRead(elapsed)
 		}
 	}
 	if h.isRefused || h.replyCount >= h.options.MaxReplies || latest.mayReply() && !isOverdue {
@@ -146,8 +148,12 @@ func (h *hedger) startDueAttempt(ctx context.Context, elapsed time.Duration) (is
 	}
 	isFailover := !latest.hasReplied && (!latest.isOpen || latest.peer.IsSilent() && !next.IsSilent())
 	if !isFailover {
+		minCount := int64(minHedgeCount)
+		if isRetry {
+			minCount = minRetryCount
+		}
 		isFirstRetry := isRetry && h.retryCount == 0 && h.options.RequiresFresh
-		if next.isOverloaded() || isFirstRetry && !h.pool.breaker.admitRetry() || !h.admitAttempt(latest.peer) {
+		if next.isOverloaded() || isFirstRetry && !h.pool.breaker.admitRetry() || !h.admitAttempt(latest.peer, minCount) {
 			return false
 		}
 		if isRetry {
@@ -188,6 +194,8 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 	if slices.ContainsFunc(h.attempts, attempt.mayReply) {
 		method = wire.MethodHedge
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	h.cancels = append(h.cancels, cancel)
 	go func(result outcome, outcomes chan<- outcome) {
 		var caller *wire.Caller
 		if caller, result.err = peer.GetCaller(ctx); result.err == nil {

@@ -42,7 +42,7 @@ const (
 
 // ranking is what a Peer has learned from reads.
 type ranking struct {
-	lossScore, slowScore atomic.Int32
+	lossScore, slowScore, overdueCount atomic.Int32
 	// balancedAt is the clock.Time of the last change of slowScore.
 	balancedAt atomic.Int64
 	// overloadedAt is the freshness.Moment of the last refusal with lookup.CodeOverloaded.
@@ -55,7 +55,15 @@ func (p *Peer) recordWin() {
 	}
 }
 
+// recordOverdueRead pings for a sample of the reads, because a ping for each would add to an overload.
+func (p *Peer) recordOverdueRead(elapsed time.Duration) {
+	if p.overdueCount.Add(1)%requestsPerRetry == 0 || elapsed >= 2*maxBacklogAllowance {
+		p.ReportOverdue()
+	}
+}
+
 func (p *Peer) recordLoss(score int32) {
+	p.ReportOverdue()
 	if p.lossScore.Add(score) >= maxLossScore {
 		p.Eject()
 	}

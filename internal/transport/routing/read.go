@@ -165,22 +165,22 @@ func (r *Read) receiveOutcome(payload []byte, err error) {
 // postponeAlarm lets an overdue read sleep while it may not be hedged. In a client that is short of CPU every
 // read is overdue, and waking them would make it later still.
 func (r *Read) postponeAlarm() time.Duration {
-	r.peer.ReportOverdue()
 	elapsed := r.pool.clock.Now().Sub(r.sentAt)
+	r.peer.recordOverdueRead(elapsed)
 	if r.ctx.Err() != nil || elapsed >= r.timeout {
 		return 0
 	}
-	if r.isHedgeAdmitted = len(r.options.Peers) > 1 && r.admitAttempt(r.peer); r.isHedgeAdmitted || r.peer.IsSilent() {
+	if r.isHedgeAdmitted = len(r.options.Peers) > 1 && r.admitAttempt(r.peer, minHedgeCount); r.isHedgeAdmitted || r.peer.IsSilent() {
 		return 0
 	}
 	return min(elapsed, maxCancellationDelay, limitTimeout(r.ctx, r.timeout-elapsed))
 }
 
 // admitAttempt reports whether a hedge or a retry may follow an attempt on previous.
-func (r *Read) admitAttempt(previous *Peer) bool {
+func (r *Read) admitAttempt(previous *Peer, minCount int64) bool {
 	wasAdmitted := r.isHedgeAdmitted
 	r.isHedgeAdmitted = false
-	return wasAdmitted || !previous.isOverloaded() && r.pool.RetryBudget.AdmitRetry()
+	return wasAdmitted || !previous.isOverloaded() && r.pool.RetryBudget.admitAttempt(minCount)
 }
 
 // WaitForReply waits until the first peer replies, fails or is overdue. reply is empty unless it has replied.

@@ -13,6 +13,8 @@ const (
 	requestsPerRetry = 10
 	minRetryCount    = 10
 	budgetWindow     = time.Second
+	// minHedgeCount replaces minRetryCount for a hedge, or each of many small clients would hedge all of its reads.
+	minHedgeCount = 3
 )
 
 // RetryBudget bounds the hedges and retries of reads and commits together.
@@ -35,7 +37,9 @@ func (b *RetryBudget) GetRequestCount() int64 { return b.requestCount.Load() }
 func (b *RetryBudget) GetRetryCount() int64 { return b.admittedCount.Load() }
 
 // AdmitRetry reports whether a further attempt may start, and counts it if so.
-func (b *RetryBudget) AdmitRetry() bool {
+func (b *RetryBudget) AdmitRetry() bool { return b.admitAttempt(minRetryCount) }
+
+func (b *RetryBudget) admitAttempt(minCount int64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now, totalCount := time.Now(), b.requestCount.Load()
@@ -44,7 +48,7 @@ func (b *RetryBudget) AdmitRetry() bool {
 		b.expiredCount = totalCount - int64(float64(totalCount-b.expiredCount)*retainedShare)
 		b.retryCount, b.windowStart = int64(float64(b.retryCount)*retainedShare), now.Add(-budgetWindow)
 	}
-	if b.retryCount >= minRetryCount+(totalCount-b.expiredCount)/requestsPerRetry {
+	if b.retryCount >= minCount+(totalCount-b.expiredCount)/requestsPerRetry {
 		return false
 	}
 	b.retryCount++
