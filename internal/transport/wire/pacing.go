@@ -10,7 +10,7 @@ import (
 // journal/adaptive-batching.md has the measurements behind these values.
 const (
 	// A hold lasts holdFactor times as long as the write calls after it, and at most maxHoldTime.
-	holdFactor  = 32
+	holdFactor  = 20
 	maxHoldTime = 8 * time.Millisecond
 	// A write call that takes longer than maxWriteCost was blocked or preempted for the rest.
 	maxWriteCost = 200 * time.Microsecond

@@ -54,7 +54,7 @@ func dialPacedCallers(t *testing.T, count int, writeCost time.Duration) ([]*Call
 }
 
 func TestBusyClientBatchesByCostOfWrites(t *testing.T) {
-	for writeCost, expectedInterval := range map[time.Duration]time.Duration{2 * time.Microsecond: 500 * time.Microsecond, 90 * time.Microsecond: maxHoldTime} {
+	for writeCost, expectedInterval := range map[time.Duration]time.Duration{3200 * time.Nanosecond: 500 * time.Microsecond, 90 * time.Microsecond: maxHoldTime} {
 		synctest.Test(t, func(t *testing.T) {
 			callers, writeCount := dialPacedCallers(t, 10, writeCost)
 			var reads sync.WaitGroup
