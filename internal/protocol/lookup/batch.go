@@ -31,7 +31,8 @@ type Reader interface {
 type AsyncReader interface {
 	Reader
 	// StartRead is ReadPending without blocking. It calls onDone once, on any goroutine and possibly before it
-	// returns. onDone must not block. output, unless it is nil, is corked while several reads complete together.
+	// returns. onDone must not block. output, unless it is nil, is corked while several reads complete together,
+	// and the values are valid only until onDone returns.
 	StartRead(batch *Batch, output Output, onDone func())
 	// SendFills must follow StartRead, before the caller waits. The reads since the last call share their fills.
 	SendFills()

@@ -189,7 +189,7 @@ func (p *pendingRead) computeTimeout() time.Duration {
 }
 
 func (p *pendingRead) complete() {
-	batch, onDone := p.batch, p.onDone
+	batch := p.batch
 	batch.ReleaseValues()
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.Found {
@@ -197,10 +197,15 @@ func (p *pendingRead) complete() {
 			batch.ReserveValue(&item.Answer, len(item.Value))
 		}
 	}
+	if p.output == nil {
+		for _, t := range p.tables {
+			t.moveValues()
+		}
+	}
+	p.onDone()
 	for _, t := range p.tables {
 		t.release()
 	}
 	p.layout, p.batch, p.items, p.output, p.onDone, p.tables = nil, nil, nil, nil, nil, p.tables[:0]
 	p.cache.pendingReads.Put(p)
-	onDone()
 }

@@ -208,13 +208,17 @@ func (t *tableRead) finishSnapshot(tasks []keyTask) {
 	}
 }
 
-// release moves the values out of the memory of t, and makes it reusable.
-func (t *tableRead) release() {
+// moveValues lets the values outlive release.
+func (t *tableRead) moveValues() {
 	for i := 0; i < len(t.tasks) && len(t.memory.Storage) > 0; i++ {
 		if item := t.tasks[i].item; item.Found {
 			item.Value = t.parent.batch.CopyBytes(item.Value)
 		}
 	}
+}
+
+// release makes t reusable.
+func (t *tableRead) release() {
 	clear(t.tasks)
 	t.memory.Reset()
 	if cap(t.memory.Storage)+cap(t.rows.inputs.Storage) > maxPooledBytes {
