@@ -30,6 +30,7 @@ type fillCall struct {
 	batch       lookup.Batch
 	itemIndexes []int
 	options     routing.ReadOptions
+	reply       *fillReply
 	resumed     []*tableRead
 
 	// These are guarded by store.mutex. The deadlines are those of the readers.
@@ -43,7 +44,7 @@ var fillCallPool = sync.Pool{New: func() any { return new(fillCall) }}
 
 func newFillCall(d *dataset, deadline clock.Time) *fillCall {
 	call := fillCallPool.Get().(*fillCall)
-	call.dataset, call.batch.Definition = d, d.request.Definition
+	call.dataset, call.batch.Definition, call.reply = d, d.request.Definition, newFillReply()
 	call.firstDeadline, call.lastDeadline, call.endsAtDeadline = deadline, deadline, false
 	return call
 }
@@ -79,7 +80,7 @@ func (f *fillCall) send() {
 		return
 	}
 	c.metrics.countFetch(fetchFill, len(f.itemIndexes))
-	c.pool.StartAsyncRead(c.ctx, &f.batch, f.itemIndexes, &f.options, func(isInline bool) {
+	c.pool.StartAsyncRead(c.ctx, &f.batch, f.itemIndexes, &f.options, &f.reply.bytes, func(isInline bool) {
 		if isInline && f.dataset.fills.sentCount.Load() > 1 {
 			// The replies of the other calls must not wait behind this one.
 			c.startWork(f.complete)
@@ -101,7 +102,8 @@ func (f *fillCall) complete() {
 	// Answers alias the reply, which they would keep alive.
 	clear(f.batch.Items)
 	f.batch.Reset()
-	f.dataset, f.itemIndexes, f.resumed = nil, f.itemIndexes[:0], f.resumed[:0]
+	f.reply.release()
+	f.dataset, f.reply, f.itemIndexes, f.resumed = nil, nil, f.itemIndexes[:0], f.resumed[:0]
 	fillCallPool.Put(f)
 }
 
@@ -133,6 +135,7 @@ func (f *fillCall) completeLeases() {
 		for task := lease.firstTask; task != nil; task = task.nextInLease {
 			// The limit of a reply applies to the call, which several reads share, so such a key is asked for again.
 			if item.Code != lookup.CodeTooLarge {
+				task.read.retainReply(f.reply)
 				task.acceptAnswer(&item.Answer, &entry, isCovered)
 				task.isExhausted = task.isExhausted || item.State != lookup.StateAnswered
 			}

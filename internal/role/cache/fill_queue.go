@@ -51,7 +51,7 @@ func (t *queueTimer) setDelay(delay time.Duration, d *dataset, handle func(*data
 // holds store.mutex, and calls sendFills later.
 func (d *dataset) queueFills(t *tableRead) bool {
 	queue, deadline := &d.fills, t.parent.deadline
-	if len(queue.unsent) >= maxQueuedCalls {
+	if len(queue.sent)+len(queue.unsent) >= maxFillCalls+maxQueuedCalls {
 		t.cause = failure{lookup.CodeOverloaded, "overloaded: too many fills are waiting"}
 		return false
 	}

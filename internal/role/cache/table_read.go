@@ -31,6 +31,7 @@ type tableRead struct {
 	// memory holds copies of values, because the parts of a read run concurrently.
 	memory lookup.Batch
 	rows   rowComputation
+	reply  *fillReply
 
 	// requiredIndex is the lowest position at which the keys can have a common as-of.
 	requiredIndex freshness.CommitIndex
@@ -219,6 +220,7 @@ func (t *tableRead) moveValues() {
 
 // release makes t reusable.
 func (t *tableRead) release() {
+	t.releaseReply()
 	clear(t.tasks)
 	t.memory.Reset()
 	if cap(t.memory.Storage)+cap(t.rows.inputs.Storage) > maxPooledBytes {
