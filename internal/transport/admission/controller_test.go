@@ -193,6 +193,25 @@ func TestStallOnStandingQueueKeepsTheOrder(t *testing.T) {
 	})
 }
 
+func TestOrderOfDeferredReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		controller, finishedNames := Controller{level: firstLevel}, make(chan string)
+		deferRead := func(name string) {
+			controller.DeferReads(&DeferredReads{ReadCount: 1, AreHedges: name == "hedge", Finish: func(bool) { finishedNames <- name }})
+			synctest.Wait()
+		}
+		deferRead("in service")
+		deferRead("overdue")
+		time.Sleep(2 * maxDeferral)
+		for _, name := range []string{"older", "newer", "hedge"} {
+			deferRead(name)
+		}
+		for _, expected := range []string{"in service", "overdue", "newer", "older", "hedge"} {
+			require.Equal(t, expected, <-finishedNames)
+		}
+	})
+}
+
 func TestDeferredReadsHoldBoundedMemory(t *testing.T) {
 	runWithServer(t, func(t *testing.T, s *modelServer) {
 		s.readBytes = 1 << 20

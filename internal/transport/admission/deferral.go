@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"runtime"
 	"time"
@@ -28,13 +29,15 @@ type DeferredReads struct {
 
 // deferredQueue is guarded by Controller.mutex.
 type deferredQueue struct {
-	// groups holds *DeferredReads, the oldest first.
-	groups               list.List
+	// Both hold *DeferredReads, the oldest first.
+	groups, hedges       list.List
 	readCount, byteCount int
 	// startedAt is when the level last left zero.
 	startedAt  time.Time
 	isDraining bool
 }
+
+func (q *deferredQueue) findOldest() *list.Element { return cmp.Or(q.groups.Front(), q.hedges.Front()) }
 
 // DeferReads takes reads that have had DecisionDefer.
 func (c *Controller) DeferReads(reads *DeferredReads) {
@@ -44,7 +47,7 @@ func (c *Controller) DeferReads(reads *DeferredReads) {
 	q := &c.deferred
 	reads.deferredAt = time.Now()
 	if reads.AreHedges {
-		q.groups.PushFront(reads)
+		q.hedges.PushBack(reads)
 	} else {
 		q.groups.PushBack(reads)
 	}
@@ -60,14 +63,14 @@ func (c *Controller) DeferReads(reads *DeferredReads) {
 func (c *Controller) drainDeferredReads() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for q := &c.deferred; q.groups.Len() > 0; c.mutex.Lock() {
-		element := q.groups.Front()
+	for q := &c.deferred; q.readCount > 0; c.mutex.Lock() {
+		element := q.findOldest()
 		age := time.Since(element.Value.(*DeferredReads).deferredAt)
 		isAdmitted := !c.isOverloaded || age < maxOverloadDeferral
 		// The oldest go first if the level has not decided in time, so that none starves.
 		takesNewest := isAdmitted && c.level > 0 && age < maxDeferral+delayInterval
 		if takesNewest {
-			element = q.groups.Back()
+			element = cmp.Or(q.groups.Back(), q.hedges.Back())
 		}
 		reads := c.removeReads(element, isAdmitted)
 		c.mutex.Unlock()
@@ -82,14 +85,16 @@ func (c *Controller) drainDeferredReads() {
 // scheduleRefusals refuses all deferred reads at the rate of their arrival. One burst would delay the answers, here
 // and in the clients.
 func (c *Controller) scheduleRefusals() {
-	for groups := &c.deferred.groups; groups.Len() > 0; {
-		reads := c.removeReads(groups.Front(), false)
+	for c.deferred.readCount > 0 {
+		reads := c.removeReads(c.deferred.findOldest(), false)
 		time.AfterFunc(maxDeferral-time.Since(reads.deferredAt), func() { reads.Finish(false) })
 	}
 }
 
 func (c *Controller) removeReads(element *list.Element, isAdmitted bool) *DeferredReads {
 	q := &c.deferred
+	// Remove ignores an element of the other list.
+	q.hedges.Remove(element)
 	reads := q.groups.Remove(element).(*DeferredReads)
 	q.readCount, q.byteCount = q.readCount-reads.ReadCount, q.byteCount-reads.ByteCount
 	if !isAdmitted {
