@@ -47,8 +47,18 @@ Now the limit is 3 s of arrivals, above that timeout, and an arrival beyond it i
 | Whenever the dispatcher is under 5 ms late | 655 ms, on a busier machine | 10.7 and 0.76 s. A timer puts the dispatcher first in a run queue, so it is on time in a collapse. |
 | **The same, and under 256 goroutines are runnable** | 518 ms | 3.7, 1.15 and 2.1 s; 84% to 100% fresh |
 
-A saturated generator is thus worse than before, since it sends what it used to hold back. Its lateness is now a series, so such a run can be recognized: the p99 was
-1.7 s in the two bad runs of the last row, and 35 ms on two cores.
+Lateness is now a series, so a bad run can be recognized: its p99 was 1.7 s in the two bad runs of the last row, and 35 ms on two cores.
+
+That was not enough. In a collapse the goroutines wait for replies that nobody has read, and the collector is no goroutine, so few are runnable. A generator that used
+90% of its processors in the last 100 ms now keeps 2,048 requests of each stream in flight. On one shared core, with 90,000 reads/s for 5 s between 12,000/s:
+
+| | fresh | p99 | p99 in the third second afterwards |
+| --- | --- | --- | --- |
+| Before all of this | 37% | 5.4 s | 5.4 s |
+| The last row above | 31% | 4.7 s | 5.0 s |
+| **With the bound**, two runs | 49%, 48% | 1.2 s, 1.5 s | 77 ms, 224 ms |
+
+The bound also hides a collapse that the client library would cause in a real application. A phase with a high lateness is therefore no evidence for the system.
 
 ## Sessions that wrote
 In a lag of every stream, a session that has written a path needs an escalation to read it. Scenarios moved those reads to another series for a set time after the write,

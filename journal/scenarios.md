@@ -69,3 +69,15 @@ second before its fault, and both met their targets when repeated.
 
 The longer wait for a node that is still stopping after a full disk was removed again, because it loosened a test that had failed.
 Random seed 4102 passed only with it. The exit that came 2.6 s late is not explained.
+
+## Valkey without caches
+Cache-aside sent its writes through the freshpath caches, so its upstream nodes were charged for their streams. A cache that subscribes to nothing would have been a mode that
+only a benchmark uses. The generator now has a forwarder for each region, as an application has a database driver, and the caches are killed after the catalog is loaded. Builders
+follow the source on both sides. At 8,000 reads and 3,000 writes a second the change was below the noise: 2.0 and 2.1 server cores, one run each, on binaries a few commits apart.
+
+## An idle fleet
+Shares of a core on 56 idle nodes, with delays between regions: source member 11.8%, gateway 3.2%, builder 2.1%, cache 1.8%, replica 1.1%. That extrapolates to 15 cores for 841.
+137 nodes saturated four cores while their catalog loaded, and had not finished after two minutes. 74 passed the three fleet scenarios there.
+
+An idle cache wakes about 340 times a second, and nothing dominates: the scheduler and its polls take 33%, stream frames 18%, the listeners' periodic accepts 8%,
+the polls of its neighbors 7%, and sampling rates for `status` 6%. Nothing was changed.

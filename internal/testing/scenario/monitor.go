@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
@@ -157,9 +156,7 @@ func (m *monitor) takeSnapshot(ctx context.Context, timeout time.Duration) snaps
 }
 
 func (m *monitor) scrapeNodes(ctx context.Context, timeout time.Duration, isPeriodic bool) snapshot {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
-	taken := snapshot{time: time.Now(), ownCPU: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	taken := snapshot{time: time.Now(), ownCPU: workload.ReadCPUTime()}
 	// The scrapes of a fleet are spread over time, and its periodic ones cover only the source.
 	var spacing time.Duration
 	if len(m.nodes) > maxScrapedCount && !isPeriodic {

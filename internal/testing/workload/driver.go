@@ -50,6 +50,8 @@ type Options struct {
 	SamplePeriod       time.Duration
 	// FetchWatermarkAge, if set, is polled for each node of EscalationCounters, to find Interval.FirstWatermarkAt.
 	FetchWatermarkAge func(ctx context.Context, node string) (age time.Duration, isKnown bool)
+	// ReadCPUTime, if set, lets the generator hold requests back while it is saturated. It is for real time.
+	ReadCPUTime func() time.Duration
 	// Share is this generator's part of a run by several. The catalog and all rates are then those of the whole run.
 	Share Share
 	// KeepsHistograms fills the histograms of each Series, which IntervalSum needs.
@@ -71,6 +73,7 @@ type Driver struct {
 	runCount uint64
 	// arrivalsEndAt is the time at which the current Run stops offering load.
 	arrivalsEndAt atomic.Int64
+	isSaturated   atomic.Bool
 	// isConfigured and pathIndexes are by table.
 	isConfigured [tableCount]bool
 	pathIndexes  [tableCount]int
@@ -194,6 +197,7 @@ func (d *Driver) run(ctx context.Context, maxDuration time.Duration, script func
 	}
 	observers.Go(func() { second = d.reportIntervals(observerCtx, second) })
 	observers.Go(func() { d.applySteps(observerCtx, start) })
+	observers.Go(func() { d.watchSaturation(observerCtx) })
 	d.runCount++
 	d.arrivalsEndAt.Store(int64(start + maxDuration))
 	for streamIndex, s := range d.listStreams() {

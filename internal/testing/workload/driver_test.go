@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -212,6 +213,21 @@ func TestLateStartCountsAsLatencyAndLateness(t *testing.T) {
 		require.Greater(t, summary.Reads.MaxLatency, 900*time.Millisecond)
 		require.Equal(t, summary.Reads.MaxLatency, summary.FindSeries(SeriesLateness).MaxLatency)
 		require.Contains(t, summary.FormatLine(), "generator late by")
+	})
+}
+
+func TestSaturatedGeneratorBoundsRequestsAndReportsLateness(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, start := newMemoryStore(), time.Now()
+		store.readLatency = 2 * time.Second
+		options := newTestOptions(t, store)
+		options.Rates = Rates{Reads: 12_000}
+		options.ReadCPUTime = func() time.Duration { return time.Since(start) * time.Duration(runtime.GOMAXPROCS(0)) }
+		summary := newDriver(t, options).Run(t.Context(), 8*time.Second)
+		// Each worker ends one read in any period of readLatency.
+		workerCount := summary.Reads.ByEnd.sumBuckets(int(6*time.Second/endResolution), int(8*time.Second/endResolution)).Served
+		require.EqualValues(t, store.CountRegions()*readStreamCount*maxSaturatedCount, workerCount)
+		require.Greater(t, summary.FindSeries(SeriesLateness).P99, time.Second)
 	})
 }
 

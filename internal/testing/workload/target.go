@@ -46,7 +46,7 @@ func FetchWatermarkAge(ctx context.Context, address string) (age time.Duration, 
 	return time.Duration(*status.AgeMilliseconds) * time.Millisecond, true
 }
 
-// Connect sets the Store and EscalationCounters of options. A commitTimeout of zero is the longest.
+// Connect sets the Store, EscalationCounters and ReadCPUTime of options. A commitTimeout of zero is the longest.
 func (t Target) Connect(ctx context.Context, options *Options, commitTimeout time.Duration) (disconnect func(), err error) {
 	regions := slices.Clone(t.Regions)
 	access := security.GetAccess(ctx)
@@ -60,6 +60,7 @@ func (t Target) Connect(ctx context.Context, options *Options, commitTimeout tim
 	store.regionCount = len(regions)
 	client := &http.Client{Transport: access.WrapTransport(&http.Transport{})}
 	options.Store, options.EscalationCounters = store, map[string]Counter{}
+	options.ReadCPUTime = ReadCPUTime
 	for _, address := range t.SourceAddresses {
 		options.EscalationCounters[address] = NewHTTPCounter(client, address)
 	}

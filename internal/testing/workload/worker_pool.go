@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"runtime/metrics"
 	"slices"
 	"sync"
 	"time"
@@ -17,14 +16,13 @@ const (
 	// Further arrivals start late. They are dropped beyond maxLateCount of them, or after maxLateness.
 	maxLateCount = 8192
 	maxLateness  = 3 * time.Second
-	// maxDispatchDelay is the lateness of a dispatcher that shows the same.
-	maxDispatchDelay = 5 * time.Millisecond
 	// While the generator has processor time, every arrival gets a worker. A new worker's memory costs as much as ten requests,
-	// so otherwise, beyond a burst of newWorkerBurst, only one arrival in arrivalsPerNewWorker may start one, and only
-	// for saturatedFlightDuration of arrivals. Without that a stall feeds itself (journal/load-generator.md).
-	newWorkerBurst          = 512
-	arrivalsPerNewWorker    = 4
-	saturatedFlightDuration = 500 * time.Millisecond
+	// so otherwise, beyond a burst of newWorkerBurst, only one arrival in arrivalsPerNewWorker may start one.
+	newWorkerBurst       = 512
+	arrivalsPerNewWorker = 4
+	// maxSaturatedCount bounds a stream's requests in flight while the generator is saturated. Each garbage collection
+	// scans their stacks, so with more it does not recover (journal/load-generator.md).
+	maxSaturatedCount = 2048
 	// workerIdleTimeout ends the workers that a burst has left, whose stacks every garbage collection scans.
 	workerIdleTimeout = time.Second
 )
@@ -53,14 +51,14 @@ type workerPool struct {
 
 func (p *workerPool) dispatch(next arrival, rate float64) {
 	p.mutex.Lock()
-	if p.recentWorkerCount == 0 || p.hasProcessorTime(next) {
+	if p.recentWorkerCount == 0 || p.driver.hasProcessorTime(next) {
 		// The second worker is for an arrival of the queue.
 		p.recentWorkerCount = max(0, p.recentWorkerCount-2)
-	} else if p.workerCount < max(p.stream.minCount, int(rate*saturatedFlightDuration.Seconds())) {
+	} else {
 		p.recentWorkerCount = max(0, p.recentWorkerCount-1.0/arrivalsPerNewWorker)
 	}
 	p.maxWorkerCount = max(p.stream.minCount, int(rate*p.stream.duration.Seconds()))
-	pendingCount := p.workerCount - len(p.idleInboxes) + len(p.queue)
+	pendingCount := p.countBusyWorkers() + len(p.queue)
 	isDropped := len(p.queue) >= maxLateCount || pendingCount >= p.maxWorkerCount+p.stream.backlogCount
 	if !isDropped {
 		p.queue = append(p.queue, next)
@@ -77,19 +75,16 @@ func (p *workerPool) dispatch(next arrival, rate float64) {
 	}
 }
 
-func (p *workerPool) hasProcessorTime(next arrival) bool {
-	if p.driver.recorder.Now()-next.scheduledAt > maxDispatchDelay {
-		return false
-	}
-	// A timer puts the dispatcher at the head of a run queue, so it can be on time while others wait.
-	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(runnable)
-	return runnable[0].Value.Uint64() <= 2*maxStartingCount
+// admitsRequest reports whether a request may start beside busyCount others. The caller holds the mutex.
+func (p *workerPool) admitsRequest(busyCount int) bool {
+	return busyCount < p.maxWorkerCount && (busyCount < maxSaturatedCount || !p.driver.isSaturated.Load())
 }
+
+func (p *workerPool) countBusyWorkers() int { return p.workerCount - len(p.idleInboxes) }
 
 // startWorkers hands queued arrivals to idle or new workers. The caller holds the mutex.
 func (p *workerPool) startWorkers() {
-	for len(p.queue) > 0 && p.startingCount < maxStartingCount && (len(p.idleInboxes) > 0 || p.workerCount < p.maxWorkerCount && p.recentWorkerCount < newWorkerBurst) {
+	for len(p.queue) > 0 && p.startingCount < maxStartingCount && p.admitsRequest(p.countBusyWorkers()) && (len(p.idleInboxes) > 0 || p.recentWorkerCount < newWorkerBurst) {
 		p.startingCount++
 		if last := len(p.idleInboxes) - 1; last >= 0 {
 			p.idleInboxes[last] <- p.takeArrival()
@@ -164,9 +159,10 @@ func (p *workerPool) takeArrivalOrIdle(inbox chan arrival) (next arrival, hasNex
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
-	case len(p.queue) > 0:
+	case len(p.queue) > 0 && p.admitsRequest(p.countBusyWorkers()-1):
 		return p.takeArrival(), true
 	case p.isClosed:
+		p.workerCount--
 		close(inbox)
 	default:
 		p.idleInboxes = append(p.idleInboxes, inbox)
