@@ -56,8 +56,12 @@ func TestConnectorFailuresAreNamedAndFireAlerts(t *testing.T) {
 	waitForValue(t, session, "order:1", `{"id":1,"remark":"a"}`)
 	waitForOutput(t, c, "status", `(?s)notes +refused.*orders +fresh.*table blocked: note on source-r1-0: view note reads the field "note", which is no mapped column of table public.orders`)
 	for key := range notes {
-		_, err := session.Get(t.Context(), key)
-		require.Regexp(t, "no mapped column of table order|has a failed input row", err, "key=%s", key)
+		// The stream of a view can still be within the reload, which is another cause.
+		poller.WaitUntil(t, key+" was refused for its column", func() bool {
+			_, err := session.Get(t.Context(), key)
+			require.Error(t, err, "key=%s", key)
+			return regexp.MustCompile("no mapped column of table order|has a failed input row").MatchString(err.Error())
+		})
 	}
 	renameColumn("remark TO note")
 	waitForValues(t, session, notes)
