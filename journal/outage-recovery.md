@@ -23,3 +23,10 @@ arithmetic: 60,000 reads a second for 200 ms exceed the 4,096 that a connection 
 | No member is reachable | Rejected by reasoning: a link with a round trip of a second counts as unreachable, and a bypass stream still helps there. |
 | A majority answers and none is current yet | Rejected by reasoning: an overloaded source can stay so, and would never get a window. |
 | **That state within 5 s of "unreachable", unless a window was ahead of the stream** | Chosen (`TestReturningSourceGetsNoExtraLoadUnlessReplicasStillLag`). |
+
+## The far region, with gateways
+On 101 nodes the near regions were young 0.1 to 0.3 s after the first member, and the far one after 0.6 to 1.9 s. Its member was young after 0.3 s. But by then its gateways, and
+some caches, had found a young node in another region. A new connection there takes five round trips and TCP's slow start, and a stream in a catch-up does not return.
+
+A stream that has been old for longer than the tightest budget now stays in its region for one lag threshold after the first candidate recovers, and polls quickly again.
+That reuses the rule for a local upstream that is catching up. A leader change is too short to trigger it. The first guess, a backoff of the dials, was not the cause here.

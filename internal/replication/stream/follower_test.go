@@ -263,6 +263,28 @@ func TestFollowerStaysWithLocalUpstreamThatCatchesUp(t *testing.T) {
 	})
 }
 
+func TestFollowerBrieflyWaitsForItsRegionAfterOutage(t *testing.T) {
+	for localDelay, expectedUpstream := range map[time.Duration]string{400 * time.Millisecond: "first", time.Minute: "second"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startTree(t)
+			c.second.env.Self.Region = "r2"
+			down := c.startRelay("down", c.source)
+			down.stop()
+			r := c.startRelay("local", down, c.first, c.second)
+			time.Sleep(time.Second)
+			c.first.env.InjectedLag.Store(time.Minute)
+			c.second.env.InjectedLag.Store(time.Minute)
+			time.Sleep(20 * time.Second)
+			c.second.env.InjectedLag.Store(0)
+			defer time.AfterFunc(localDelay, func() { c.first.env.InjectedLag.Store(0) }).Stop()
+			for endedAt := time.Now(); r.computeAge() > time.Second; time.Sleep(time.Millisecond) {
+				require.Less(t, time.Since(endedAt), 1200*time.Millisecond)
+			}
+			require.Equal(t, expectedUpstream, r.follower.GetUpstream().Name)
+		})
+	}
+}
+
 func TestLastChangesSpreadWhileSourceIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)

@@ -181,7 +181,7 @@ func (s *selector) isBetter(o, best *observation) bool {
 		if s.isReturnDue(o) {
 			return true
 		}
-		// After a fleet-wide lag, the first node to catch up would otherwise draw every region's streams.
+		// After a fleet-wide lag or an outage, the first node to catch up would otherwise draw every region's streams.
 		if s.now.Before(s.catchUpEndsAt) && best.Node.Region == s.self.Region && o.Node.Region != s.self.Region {
 			return false
 		}

@@ -69,8 +69,12 @@ func (s *selector) recordStatus(o *observation, status Status, now time.Time) {
 		s.polledAt = time.Time{}
 	}
 	o.isStopped = status.Position == o.Position
+	isOutage := o.replyCount > 0 && s.now.Sub(s.searchStartedAt) > s.budget && !slices.ContainsFunc(s.observations, s.isYoung)
 	o.Status, o.isPending, o.repliedAt = status, false, now
-	o.wasYoung = o.HasLog && s.isYoung(o)
+	if o.wasYoung = o.HasLog && s.isYoung(o); o.wasYoung && isOutage {
+		// The others are about to recover too, sooner than a new connection to another region delivers.
+		s.searchStartedAt, s.catchUpEndsAt = now, now.Add(s.getThreshold())
+	}
 	o.replyCount++
 }
 
