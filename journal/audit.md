@@ -153,7 +153,7 @@ Two remain:
 | `TestFollowerKeepsUpstreamWhenAllLag` excludes upstreams that stop at different positions. | A second test allows exactly one switch and one return |
 | The tests of stalled and silent builders, and of a lagging feed's rate in a large fleet, were deleted. | Restored; the first two with the latencies above |
 | The view oracle is stricter about failures, but the check for changes without effect no longer saw them. | Restored |
-| `TestFeedGetsBackPressure` expects `UNAVAILABLE` from a slow source where it expected `OK`. | Left: it is the price of the 2 s deadline |
+| `TestFeedGetsBackPressure` expects `UNAVAILABLE` from a slow source where it expected `OK`. | Restored later ([write flow control](write-flow-control.md)) |
 | An overload refusal may take 100 ms instead of none, hedges are 10% instead of 5%, and a builder with bypass off no longer falls back to the source. | Left: each follows the design |
 | No test covers the spacing of a large fleet's batches, a hot key that fills the window, or escalations at a source's return. | Left: their mechanisms were replaced or deleted |
 
@@ -190,4 +190,4 @@ One remains: inside a cache, a read that shares a fill ends with it, up to 800 m
 | `TestTwiceTheCapacityKeepsGoodput` ran 8 s instead of 20 s. | Restored. |
 | `TestClientsThatNeverReadHoldBoundedMemory` adds clients until one is dropped. | Its memory limit is the same, under more load. It no longer shows that one of the first 200 is dropped: without the addition, none was in 2 minutes. |
 | The Python and TypeScript snapshot tests lost a key. | No. Their cluster has no such table. |
-| 4233fe3, d43cb29 and 52df6d5 | They loosen no test. The new `TestFeedBeyondCapacity` allows saturated caches 6 times the calm write p99, against a target of 2. |
+| 4233fe3, d43cb29 and 52df6d5 | They loosen no test. The new `TestFeedBeyondCapacity` allows saturated caches 6 times the calm write p99, against a target of 2. It [now allows 2](write-flow-control.md). |

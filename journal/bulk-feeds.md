@@ -1,5 +1,7 @@
 # Keeping bulk feeds out of checkout's way
 
+The rules of "Lag downstream" and "Queues outside the leader's window" have been replaced by [write flow control](write-flow-control.md).
+
 ## Problem
 The log and the state machine are first in, first out. Whatever a feed has sent to the source is in front of the next
 checkout, so the excess must wait on the cache. A fixed limit cannot work: 100,000 rows/s need about 2 MB in flight between
