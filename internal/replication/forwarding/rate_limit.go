@@ -12,9 +12,9 @@ const (
 	controlInterval = 100 * time.Millisecond
 	// maxRateFactor bounds the growth of a limit in one second.
 	maxRateFactor = 16
-	// These are in cost units per second. peakRate is that of 30,000 ordinary writes.
-	minRate, peakRate, maxRate = 2 << 20, 6 << 20, 1 << 30
-	usualRateSampleCount       = 40
+	// These are in cost units per second.
+	minRate, maxRate     = 2 << 20, 1 << 30
+	usualRateSampleCount = 40
 	// sessionLifetime is how long after its last attempt a session counts in the credits.
 	sessionLifetime = 10 * time.Second
 )
@@ -26,10 +26,12 @@ type rateLimit struct {
 	allowedRate float64
 	// usualRate, unless it is zero, is the lane's mean rate while it was not limited. The limit stays above it,
 	// because writes that have not grown are not the cause of a delay.
-	usualRate    float64
-	reports      map[uint64]delayReport
-	intervalCost int
-	updatedAt    clock.Time
+	usualRate float64
+	// learningCount intervals remain in which a new leader only measures usualRate.
+	learningCount int
+	reports       map[uint64]delayReport
+	intervalCost  int
+	updatedAt     clock.Time
 }
 
 type delayReport struct {
@@ -51,13 +53,16 @@ func (r *rateLimit) recordDelay(session uint64, delay time.Duration, now clock.T
 			delays = append(delays, report.delay)
 		}
 	}
-	rate, factor := float64(r.intervalCost)/elapsed.Seconds(), float64(r.delayTarget)/float64(stream.ComputeMedian(delays))
-	if elapsed > time.Second {
-		// A lane that was idle, as on a new leader, has caused no delay.
+	rate, factor := float64(r.intervalCost)/elapsed.Seconds(), float64(r.delayTarget)/float64(stream.ComputeQuantile(delays, 0.5))
+	switch {
+	case r.learningCount > 0:
+		r.learningCount, r.usualRate, factor = r.learningCount-1, max(r.usualRate, rate, 1), 1
+	case elapsed > time.Second:
+		// A lane that was idle has caused no delay.
 		factor = max(factor, 1)
-	} else if factor < 1 {
+	case factor < 1:
 		r.allowedRate, factor = min(r.allowedRate, 1.25*rate), factor*factor
-	} else if r.usualRate > 0 && r.allowedRate > 2*rate {
+	case r.usualRate > 0 && r.allowedRate > 2*rate:
 		r.usualRate += (rate - r.usualRate) / usualRateSampleCount
 	}
 	r.allowedRate *= math.Pow(min(factor, maxRateFactor), elapsed.Seconds())

@@ -38,7 +38,7 @@ func TestWritesFollowWhatCachesCanApply(t *testing.T) {
 		database := &fakeDatabase{latency: 60 * time.Millisecond}
 		c := startFleet(t, database, 2, 10, nil)
 		maxDelay := c.simulateAppliers(t, database, capacity*rowCount)
-		calmLatency := c.offerLoad(capacity/2, rowCount, time.Second).computePercentile(99)
+		calmLatency := c.offerLoad(capacity/2, rowCount, 5*time.Second).computePercentile(99)
 		c.offerLoad(2*capacity, rowCount, 3*time.Second)
 		t.Logf("apply delay at the onset=%v", time.Duration(maxDelay.Swap(0)))
 		overload := c.offerLoad(2*capacity, rowCount, overloadSeconds*time.Second)
@@ -55,6 +55,7 @@ func TestWritesFollowWhatCachesCanApply(t *testing.T) {
 func TestOneSlowCacheLimitsNoWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startFleet(t, &fakeDatabase{latency: 60 * time.Millisecond}, 0, 2, nil)
+		c.offerLoad(100, 25, 5*time.Second)
 		c.forwarders[0].env.WriteDelay.RecordWait(time.Minute)
 		c.offerLoad(4000, 25, 3*time.Second).requireAllCommitted(t, 70*time.Millisecond)
 	})

@@ -43,11 +43,6 @@ type window struct {
 	rate float64
 }
 
-// computePacingDelay spreads one window over the base latency, so that it never starts as a burst.
-func (w *window) computePacingDelay(cost int, baseLatency time.Duration) time.Duration {
-	return time.Duration(float64(baseLatency) * min(1, float64(cost)/float64(w.limit)) / latencyFactor)
-}
-
 func (w *window) recordReply(cost int, startedAt, now clock.Time, baseLatency time.Duration) {
 	w.startedCost -= cost
 	latency, target := float64(now.Sub(startedAt)), latencyFactor*float64(baseLatency)+float64(w.margin)

@@ -87,7 +87,8 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.receivedPosition.Store(uint64(f.Tracker.Load().Position))
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.applyEvents(groupCtx) })
-	group.Go(func() error { return newSupervisor(f).run(groupCtx) })
+	s := supervisor{Follower: f, selector: selector{self: f.env.Self, resetMode: f.Request.Reset}, replies: make(chan func())}
+	group.Go(func() error { return s.run(groupCtx) })
 	return group.Wait()
 }
 

@@ -3,8 +3,7 @@ package stream
 import (
 	"crypto/rand"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/store/scratch"
 )
@@ -15,9 +14,8 @@ const spoolRecordBytes = 1 << 20
 // spool is a FIFO queue of the segments that arrive while a snapshot loads. Upstream's log then need not
 // exceed the snapshot. The file is unlinked, so a crash leaves nothing behind.
 type spool struct {
-	fileSystem vfs.FS
-	directory  string
-	file       *scratch.Spool
+	env  *environment.Environment
+	file *scratch.Spool
 	// stored has the index range of each record of file, and newest follows them.
 	stored []change.Segment
 	newest change.Segment
@@ -29,9 +27,9 @@ func (s *spool) push(segment change.Segment) (err error) {
 		return nil
 	}
 	if s.file == nil {
-		path := s.fileSystem.PathJoin(s.directory, ".spool-"+rand.Text())
-		if s.file, err = scratch.CreateSpool(s.fileSystem, path); err == nil {
-			err = s.fileSystem.Remove(path)
+		path := s.env.FileSystem.PathJoin(s.env.DataDirectory, ".spool-"+rand.Text())
+		if s.file, err = scratch.CreateSpool(s.env.FileSystem, path); err == nil {
+			err = s.env.FileSystem.Remove(path)
 		}
 	}
 	if err == nil {

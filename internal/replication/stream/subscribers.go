@@ -36,7 +36,7 @@ func (p *Publisher) countSubscribers() int {
 	return len(p.subscribers)
 }
 
-// updateSubscriberDelay takes the highest median of a role's environment.WriteDelay. A role with one node does not
+// updateSubscriberDelay takes the highest upper quartile of a role's environment.WriteDelay. A role with one node does not
 // count, so no single subscriber slows the writes.
 func (p *Publisher) updateSubscriberDelay() {
 	p.mutex.Lock()
@@ -50,14 +50,14 @@ func (p *Publisher) updateSubscriberDelay() {
 			}
 		}
 		if len(delays) > 1 {
-			highest = max(highest, ComputeMedian(slices.Collect(maps.Values(delays))))
+			highest = max(highest, ComputeQuantile(slices.Collect(maps.Values(delays)), 0.75))
 		}
 	}
 	p.env.WriteDelay.SetSubscribers(highest)
 }
 
-// ComputeMedian sorts delays, which must not be empty, and returns their lower median.
-func ComputeMedian(delays []time.Duration) time.Duration {
+// ComputeQuantile sorts delays, which must not be empty. It rounds down, so it never returns the longest of several.
+func ComputeQuantile(delays []time.Duration, quantile float64) time.Duration {
 	slices.Sort(delays)
-	return delays[(len(delays)-1)/2]
+	return delays[int(quantile*float64(len(delays)-1))]
 }

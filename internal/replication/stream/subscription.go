@@ -150,7 +150,7 @@ func (s *subscription) receiveFrame() error {
 		return err
 	}
 	if received.kind == kindResetBegin {
-		s.spool = &spool{fileSystem: s.env.FileSystem, directory: s.env.DataDirectory, newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
+		s.spool = &spool{env: s.env, newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
 	}
 	if s.spool != nil {
 		s.markBusy(silenceTimeout)

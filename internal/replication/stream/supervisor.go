@@ -32,10 +32,6 @@ type supervisor struct {
 	listedAt     time.Time
 }
 
-func newSupervisor(f *Follower) *supervisor {
-	return &supervisor{Follower: f, selector: selector{self: f.env.Self, resetMode: f.Request.Reset}, replies: make(chan func())}
-}
-
 func (s *supervisor) run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()

@@ -61,7 +61,7 @@ func (n *Node) observeFollowerMessage(message *raftpb.Message) {
 }
 
 // admitAppend withholds an append that has neither entries nor a new commit index, if the member has had an append
-// in this tick. A new commit index never waits, because a read after its session's write does (journal/write-cost.md).
+// in this tick. Reads after their own writes wait for that index (journal/write-flow-control.md).
 func (n *Node) admitAppend(message *raftpb.Message) bool {
 	follower := n.getFollower(message.GetTo())
 	if len(message.GetEntries()) == 0 && message.GetIndex() > message.GetCommit() && message.GetCommit() == follower.sentCommit && follower.appendTick == n.tickCount {
