@@ -94,3 +94,16 @@ The side without loops also dates its input (arrival-time.md). Only the last row
 its socket's objects are probably out of the processor's cache by their next turn. The first version lost 29% there; 16% of its profile was
 the sweep for arrival times, which now skips active connections and is in the table that way. The loops were removed all the same. They were over 500 lines
 with a second implementation of `net.Conn`, they lost on eight cores, and a core with 10,000 waiting requests is 200 ms behind in either design.
+
+## What the loops were worth
+The 5% above is from the benchmark's own generator. With a lighter one, which often sleeps ([hit-path.md](hit-path.md#after-the-redesign) has the method),
+0b00a3f served 15 to 25% more GETs for its CPU time, and 6 to 18% more batches of 32. Profiles of both in one run divide the difference of a GET:
+
+| share | cause |
+| --- | --- |
+| 40% | Waking the client. A round's replies leave close together, so it sleeps less often between them. |
+| 43% | User code: the scheduler and the poller, arrival times, and cache misses that the keys of a round overlapped. |
+| 17% | The rest of the kernel |
+
+Yielding between the lookup and the write puts all reads before all writes without a loop. It gained 2 to 6% on 64 connections and lost 11% on 4,000,
+where every waiting reply holds its buffers. It was not kept.

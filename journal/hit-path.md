@@ -75,3 +75,45 @@ the roofline; the profile puts a third of the user time in memory stalls and spr
 A single HTTP GET stayed at about a quarter of a Redis GET. The rest is net/http, which starts a goroutine and
 makes extra reads for each request. Replacing its parser was not worth a second HTTP implementation.
 Values of 1 MiB were copied twice in user space, a fifth of their time. http-speed.md and event-loop.md revisit both.
+
+## After the redesign
+Several rows had become slower than in 0b00a3f. Runs of a second could not separate the causes, so all servers ran side by side on one core, and a throwaway
+generator in C, on two cores, took them in turn for 20 ms each, 40 to 120 times. There were 1 M keys and no writes. Gains are medians of the ratios of adjacent turns,
+whose quartiles are about 5% on either side. Times are comparable only within a row.
+
+| ns of CPU time for each key, Zipf | constant reply, in C | Valkey | 0b00a3f | freshpath |
+| --- | --- | --- | --- | --- |
+| GET, before the changes below | 10,600 | 14,400 | 13,500 | 16,500 |
+| MGET 32, after them | 452 | 1,376 | 875 | 953 |
+| MGET 1,000, after them | 27 | 794 | 135 | 141 |
+
+`perf` divides freshpath's time before the changes:
+
+| read | kernel | the table, mostly cache misses | clock | largest other parts |
+| --- | --- | --- | --- | --- |
+| GET | 81% | 3% | 2% | No function of ours has over 0.6%. |
+| MGET 32 | 67% | 10% | 2% | The lookup's loop, the reply and the parser have about 2% each, and the intersection 1%. |
+| MGET 1,000 | 27% | 28% | 0% | The reply has 7%, the parser with the items 6%, and the intersection 4%. |
+| HTTP GET | 71% | 4% | 4% | fasthttp has under 2%. |
+| GET of 1 MiB | 83% | 0% | 0% | The copy out of the table has 13%. |
+
+So MGET 32 spends 300 ns a key in user code, and twice Valkey's rate would leave 50 ns for it, which is less than its two cache misses.
+The wrong guess was the intersection: by itself it costs 5.5 ns a key. GET and batches of 32 lost 2 to 3 µs for each *request*, with the [event loops](event-loop.md#what-the-loops-were-worth).
+
+| change | gain by itself: MGET 1,000, Zipf / uniform | MGET 32, uniform |
+| --- | --- | --- |
+| The alignment of one group makes two passes instead of three. | 0% / 2% | 1% |
+| The slots after the home position are prefetched too, and two calls for each key are inlined. | 6% / 5% | 0% |
+| The index grows by half, which saves 5 B a key at 2 M keys. | -1% / 0% | 1% |
+| All records are prefetched in one loop, after the probes. | 1% / 0% | 1% |
+| 64 lookups overlap instead of 32. | 4% / 1% | -1% |
+| Not kept: each key prefetches the record 8, 16 or 32 keys ahead, over 256 keys. | -12% / -11% | -4% |
+
+The last row was meant to hide the misses behind the work on other keys. Misses seem to overlap only when their instructions are close together.
+
+### Large values
+A Redis reply now sends a value of 64 KiB or more straight from the table. The reader pins its page until the write that does not block has returned, and copies
+whatever the socket did not take. The writer moves a pinned record instead of overwriting it, and waits only to reuse its page. One lock for all
+such readers was rejected on paper, because the stream would wait for them at every large write.
+
+A GET of 1 MiB went from 519 to 416 µs, beside Valkey's 400. At 16 KiB the gain was 1 to 2%, hence the threshold. HTTP and the Go client still copy, because their writes can block.

@@ -48,3 +48,11 @@ on a busy machine, commit ace345f against its parent:
 | batch of 32 | 1,082 (777-1,252) | 1,372 (971-1,386) | 826 (767-958) |
 
 Other roles keep net/http, because backups stream.
+
+## The rest of the gap
+A GET costs 1.38 times Valkey's, and 71% of it is in the kernel. [hit-path.md](hit-path.md#after-the-redesign) has the method.
+
+| change | gain by itself | outcome |
+| --- | --- | --- |
+| Connections share the memory of the parsed request and the reply's headers. The timed build also cached the counter of keys, which is about 0.5% of the profile. | 3% on 64 connections, 11% on 3,000 | The sharing is kept. |
+| `delivery.Conn.Receive` in a coroutine omits the read that returns `EAGAIN`. That read costs a server in C 4%. | 2% | Not kept. It takes a second stack, and would have to end before every wait. |

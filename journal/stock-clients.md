@@ -9,10 +9,27 @@
 | The source edits the topology | Rejected: it must work with the source down. |
 | Gateways list their subscribers | Rejected: small clusters have none, and a cache needs the lists of all. |
 | Each cache probes all others | Rejected on paper: 400 probes a second each, at 200 caches. |
-| Each cache polls the neighbors at distances of 1, 2, 4... for all that they have heard | Chosen: 28 polls of 2.5 KB a second at 200 caches. A failure adds none. |
+| Each cache polls the neighbors at distances of 1, 2, 4... for all that they have heard | Chosen: 28 polls of 2.5 KB a second at 200 caches. A killed process adds one round. |
 
 Ages count from the request, as for watermarks; counted from the reply, a dead cache's report would circulate for ever. Three rules keep
 clients from piling up on one cache: staleness is relative to the shard, it must last 1.5 s, and a cache without watermarks or a majority distrusts silence.
+
+### A kill needs no timeout
+With a timeout of 2.5 s, go-redis took 61 s to recover, and the test passed because it only waited. go-redis fetches the slots after a failed series of dials, which takes 400 ms,
+but only as many times as its pool has connections. Eight callers on three cores used them up before the cache was omitted. The first measurement had one caller.
+
+A neighbor now holds each poll instead of the poller sleeping, so the poller sees a closed connection at once. A refused redial becomes a report, which ends the held polls
+wherever it arrives. The next report of a live cache overrides it. Probing every cache at each `CLUSTER SLOTS` was rejected on paper: 200 dials for each client.
+
+| client, three runs | recovery after a kill, s | failed commands | before, one run |
+| --- | --- | --- | --- |
+| go-redis, 8 callers | 0.5, 0.5, 1.0 | 0, 0, 8 | 61.2 s, 4,648 |
+| rueidis, 8 callers | 1.6, 1.1, 0.8 | 8, 8, 8 | 2.7 s, 8 |
+| redis-py 7.4 | 0.1, 0.1, 0.1 | 0, 0, 0 | 2.4 s, 191 |
+| redis-py 4.3.4 | 1.1, 1.2, 1.1 | 0, 0, 0 | 3.2 s, 1 |
+| node-redis | 6.0, 6.0, 6.0 | 3, 2, 2 | 5.7 s, 3 |
+
+In the same runs, a paused cache was omitted after 2.2 to 2.4 s with the source down, and a stale one 1.9 to 2.2 s after its budget ended.
 
 ## Removal
 The interface forbids `MOVED`, the only signal that every client follows. Closing connections early costs what the stop costs: node-redis
@@ -22,7 +39,12 @@ for go-redis and one `-LOADING` for rueidis. redis-py repeats a command after a 
 go-redis first got only `SMIGRATED`, which it asks for, and the test mostly passed. With default options it ignores that push, and its reload after a failed
 dial usually won the race against its last retry. The test now also requires that the hinted clients have left before the stop.
 
-One run on three caches, default options, one command in flight for each client:
+In a pipeline, go-redis fetches the slots for no error but `MOVED`. It does so every 60 s by itself, so the command that removes a cache now waits for that.
+A rueidis that only writes has no timer, and repeats a write only after `MOVED`. Nothing within the interface moves it without a loss, so the command names the cache as still in use.
+
+`LOADING` and `READONLY` are additions to the interface's list of error prefixes. They go only to those two libraries, which hide them by default, and the command is not run.
+
+One run on three caches, before kills were reported, with default options and one command in flight for each client:
 
 | client | recovery after a kill | failed commands | failed commands in a removal |
 | --- | --- | --- | --- |
