@@ -20,7 +20,7 @@ On 24 processes pinned to three cores, one run each.
 
 - **5 ms of pacing credit for interactive writes.** Each stall lost its share of the rate, and 10% of a steady load was refused. It is now 200 ms.
 - **A target of 8 ms, over a usual rate that began at the design's peak.** The limit stayed at 20,000 writes/s, and the caches shed reads, which kept the delay below
-  the target. The target is now 4 ms, and a new leader measures the usual rate first. If it starts in an overload, it takes that for usual until the overload ends.
+  the target. The target is now 5 ms, and a new leader measures the usual rate first. If it starts in an overload, it takes that for usual until the overload ends.
 - **The limit alone did not help saturated caches** (4.8 times calm). A client sent 64 consecutive commits to one cache, which was 400 ms of a feed. Bulk transactions now go to a
   random cache. That came together with frames of 128 KiB in place of 512, and a faster fall of the limit.
 - **The median of the subscribers, with 5 ms.** On 101 nodes reads were 96% fresh, because the slower machines were already saturated. The upper quartile has not run there.

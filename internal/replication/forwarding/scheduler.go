@@ -22,7 +22,7 @@ const (
 var laneSettings = [laneCount]attemptQueue{
 	laneInteractive: {
 		window: window{minLimit: 2 << 20, margin: 15 * time.Millisecond}, pacingCredit: 200 * time.Millisecond,
-		rateLimit: rateLimit{delayTarget: 4 * time.Millisecond, learningCount: usualRateSampleCount},
+		rateLimit: rateLimit{delayTarget: 5 * time.Millisecond, learningCount: usualRateSampleCount},
 	},
 	laneBulk: {
 		window: window{minLimit: minWindow, margin: 2 * time.Millisecond}, pacingCredit: 5 * time.Millisecond,
