@@ -69,14 +69,14 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 		} else if log.table != d.systemTable {
 			continue
 		}
-		if log.table.isLoading() && log.lastNumbers[truncateKey] != 0 {
+		if log.table.isLoading() && log.findLastNumber(truncateKey) != 0 {
 			log.problem = "table " + log.table.Shape.From + " was truncated during a load"
 		}
 		byteCount, err := log.resolveEntries(d.Store, min(remainingBytes, int(log.table.MaxTransactionSize)))
 		if errors.Is(err, errTransactionTooLarge) {
 			log.problem, err = fmt.Sprintf("%v=%d bytes", err, log.table.MaxTransactionSize), nil
 		} else if err == nil {
-			remainingBytes, d.pending = remainingBytes-byteCount, slices.Grow(d.pending, byteCount)
+			remainingBytes, d.pending = remainingBytes-byteCount, growDoubling(d.pending, byteCount)
 			err = d.writeEntries(index, log)
 		}
 		if err != nil {
@@ -97,10 +97,11 @@ func (d *decoder) writeEntries(index freshness.CommitIndex, log *changeLog) erro
 		if entry.isSuperseded {
 			continue
 		}
-		d.writeRow(index, log.table, entry.key, entry.value)
+		key, value := log.getContent(entry.key), log.getContent(entry.value)
+		d.writeRow(index, log.table, key, value)
 		changeCount++
-		if name, isRecord := strings.CutPrefix(entry.key, systemKeyPrefix+recordPrefix); isRecord {
-			if err := d.applyRecord(index, name, entry.value); err != nil {
+		if name, isRecord := bytes.CutPrefix(key, []byte(systemKeyPrefix+recordPrefix)); isRecord {
+			if err := d.applyRecord(index, string(name), value); err != nil {
 				return err
 			}
 		}
@@ -110,13 +111,13 @@ func (d *decoder) writeEntries(index freshness.CommitIndex, log *changeLog) erro
 }
 
 // writeRow deletes key if value is nil.
-func (d *decoder) writeRow(index freshness.CommitIndex, table *tableState, key string, value []byte) {
+func (d *decoder) writeRow(index freshness.CommitIndex, table *tableState, key, value []byte) {
 	if value != nil {
-		d.pending = d.pending.AppendSet(index, []byte(key), value)
+		d.pending = d.pending.AppendSet(index, key, value)
 	} else {
-		d.pending = d.pending.AppendDelete(index, []byte(key))
+		d.pending = d.pending.AppendDelete(index, key)
 		if table != nil && table.isLoading() {
-			d.pending = d.pending.AppendSet(index, formatPrivateKey(tombstoneKeyPrefix, []byte(key)), nil)
+			d.pending = d.pending.AppendSet(index, formatPrivateKey(tombstoneKeyPrefix, key), nil)
 		}
 	}
 	if !d.failedRows.recordValue(key, value) {
@@ -124,11 +125,11 @@ func (d *decoder) writeRow(index freshness.CommitIndex, table *tableState, key s
 	}
 	cause, isFailure := lookup.DecodeRowFailure(value)
 	if !isFailure {
-		d.pending = d.pending.AppendDelete(index, formatPrivateKey(failureKeyPrefix, []byte(key)))
+		d.pending = d.pending.AppendDelete(index, formatPrivateKey(failureKeyPrefix, key))
 		return
 	}
-	d.pending = d.pending.AppendSet(index, formatPrivateKey(failureKeyPrefix, []byte(key)), []byte(key))
-	name, _, _ := strings.Cut(key, ":")
+	d.pending = d.pending.AppendSet(index, formatPrivateKey(failureKeyPrefix, key), key)
+	name, _, _ := strings.Cut(string(key), ":")
 	if rowCount, _ := d.failedRows.summarizeTable(name); rowCount <= maxLoggedFailureCount && !bytes.Equal(value, catalog.IncompleteValue) {
 		d.env.Logger.Warn("a key is refused until its row is repaired", "table", name, "key", fmt.Sprintf("%.200s", key), "cause", cause)
 	}

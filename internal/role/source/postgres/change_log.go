@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"bytes"
 	"errors"
+	"hash/maphash"
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
@@ -12,23 +14,32 @@ const (
 	// maxLogBytes bounds the memory for the changes of one table in one transaction. It does not follow
 	// max_transaction_size, which can change while connectors are at different points of that transaction.
 	maxLogBytes = 512 << 20
-	// entryOverheadBytes is about what a logEntry and its index take beyond the key and the value.
+	// entryOverheadBytes bounds what a logEntry and its index take beyond the key and the value.
 	entryOverheadBytes = 128
 	// changeOverheadBytes bounds what the encoding of a change adds to its key and value.
 	changeOverheadBytes = 20
+)
+
+var (
 	// truncateKey is the key of the entry for a TRUNCATE.
-	truncateKey = ""
+	truncateKey = []byte{}
+	keyHashSeed = maphash.MakeSeed()
 )
 
 var errTransactionTooLarge = errors.New("a transaction exceeded max_transaction_size")
 
 // changeLog holds the converted changes of one table in one transaction. Its content does not depend on whether the
 // transaction was received while it ran, with its aborted subtransactions, or after its commit.
+// It has no pointer for each row, because the garbage collector would follow each many times.
 type changeLog struct {
 	table   *tableState
 	entries []logEntry
-	// lastNumbers holds the number of the last entry of each key. Numbers start at 1.
-	lastNumbers map[string]int32
+	// content holds the keys and values of entries.
+	content []byte
+	// lastNumbers holds the number of the last entry with each key hash. Numbers start at 1.
+	lastNumbers map[uint32]int32
+	// partialRows holds the updates with unchanged TOAST values, by the number of their entry.
+	partialRows map[int32]*partialRow
 	byteCount   int
 	// problem says why changes are missing, and newFacts are those that the table's record lacked.
 	problem  string
@@ -37,40 +48,91 @@ type changeLog struct {
 
 type logEntry struct {
 	// sequence is the number of the entry's message in the transaction.
-	sequence int
-	key      string
-	// value is nil for a delete.
-	value   []byte
-	partial *partialRow
-	// previousNumber is that of the entry that this one supersedes, or zero.
+	sequence   int
+	key, value contentRange
+	// previousNumber is that of the previous entry with the same key hash, or zero.
 	previousNumber int32
 	isSuperseded   bool
 }
+
+// contentRange is a part of changeLog.content. A value follows its key, so only that of a delete is zero.
+type contentRange struct{ start, end uint32 }
 
 // partialRow is an update with unchanged TOAST values. Those are in the entry sourceNumber or, if that is
 // zero, in the stored value of sourceKey.
 type partialRow struct {
 	fields       []catalog.Field
-	sourceKey    string
+	sourceKey    []byte
 	sourceNumber int32
 }
 
-func (e *logEntry) computeSize() int {
-	size := entryOverheadBytes + len(e.key) + len(e.value)
-	if e.partial != nil {
-		for _, field := range e.partial.fields {
+func newChangeLog(table *tableState) *changeLog {
+	return &changeLog{table: table, lastNumbers: map[uint32]int32{}, partialRows: map[int32]*partialRow{}}
+}
+
+func computeKeyHash(key []byte) uint32 { return uint32(maphash.Bytes(keyHashSeed, key)) }
+
+// growDoubling makes room for count more elements. slices.Grow enlarges a large slice by only a quarter, and touches
+// the unused pages, which would hold up the WAL sender.
+func growDoubling[T any](list []T, count int) []T {
+	if len(list)+count <= cap(list) {
+		return list
+	}
+	return append(make([]T, 0, 2*len(list)+count), list...)
+}
+
+// addContent returns the zero range for nil, and getContent nil for the zero range.
+func (l *changeLog) addContent(added []byte) contentRange {
+	if added == nil {
+		return contentRange{}
+	}
+	l.content = append(growDoubling(l.content, len(added)), added...)
+	return contentRange{start: uint32(len(l.content) - len(added)), end: uint32(len(l.content))}
+}
+
+func (l *changeLog) getContent(part contentRange) []byte {
+	if part.end == 0 {
+		return nil
+	}
+	return l.content[part.start:part.end:part.end]
+}
+
+// findLastNumber returns the number of the last entry of key, or zero.
+func (l *changeLog) findLastNumber(key []byte) int32 {
+	return l.findNumber(key, l.lastNumbers[computeKeyHash(key)])
+}
+
+// findNumber searches for key from the entry with number backwards.
+func (l *changeLog) findNumber(key []byte, number int32) int32 {
+	for number != 0 && !bytes.Equal(l.getContent(l.entries[number-1].key), key) {
+		number = l.entries[number-1].previousNumber
+	}
+	return number
+}
+
+// markPredecessor sets isSuperseded in the previous entry with the key of entry, if there is one.
+func (l *changeLog) markPredecessor(entry logEntry, isSuperseded bool) {
+	if number := l.findNumber(l.getContent(entry.key), entry.previousNumber); number != 0 {
+		l.entries[number-1].isSuperseded = isSuperseded
+	}
+}
+
+func (l *changeLog) computeLastEntrySize() int {
+	size := entryOverheadBytes + len(l.content) - int(l.entries[len(l.entries)-1].key.start)
+	if partial := l.partialRows[int32(len(l.entries))]; partial != nil {
+		for _, field := range partial.fields {
 			size += entryOverheadBytes/2 + len(field.Text)
 		}
 	}
 	return size
 }
 
-func (l *changeLog) newPartialRow(sourceKey string, row []catalog.Field) *partialRow {
+func (l *changeLog) newPartialRow(sourceKey []byte, row []catalog.Field) *partialRow {
 	fields := slices.Clone(row)
 	for i := range fields {
 		fields[i].Text = slices.Clone(fields[i].Text)
 	}
-	return &partialRow{fields: fields, sourceKey: sourceKey, sourceNumber: l.lastNumbers[sourceKey]}
+	return &partialRow{fields: fields, sourceKey: slices.Clone(sourceKey), sourceNumber: l.findLastNumber(sourceKey)}
 }
 
 func (l *changeLog) noteFact(fact catalog.Fact) {
@@ -83,45 +145,48 @@ func (l *changeLog) noteFact(fact catalog.Fact) {
 }
 
 // appendEntry drops entries after the one that exceeds maxLogBytes. A rollback that removes that one covers them too.
-func (l *changeLog) appendEntry(entry logEntry) {
+// value is nil for a delete, and if partial is set.
+func (l *changeLog) appendEntry(sequence int, key, value []byte, partial *partialRow) {
 	if l.byteCount > maxLogBytes {
 		return
 	}
-	if entry.previousNumber = l.lastNumbers[entry.key]; entry.previousNumber != 0 {
-		l.entries[entry.previousNumber-1].isSuperseded = true
+	hash, number := computeKeyHash(key), int32(len(l.entries)+1)
+	entry := logEntry{sequence: sequence, key: l.addContent(key), value: l.addContent(value), previousNumber: l.lastNumbers[hash]}
+	l.markPredecessor(entry, true)
+	l.entries, l.lastNumbers[hash] = append(growDoubling(l.entries, 1), entry), number
+	if partial != nil {
+		l.partialRows[number] = partial
 	}
-	if len(l.entries) == cap(l.entries) {
-		// append grows a large slice by a quarter, and the copies would hold up the WAL sender.
-		l.entries = slices.Grow(l.entries, len(l.entries)+1)
-	}
-	l.entries, l.byteCount = append(l.entries, entry), l.byteCount+entry.computeSize()
-	l.lastNumbers[entry.key] = int32(len(l.entries))
+	l.byteCount += l.computeLastEntrySize()
 }
 
 // removeEntries undoes the messages from sequence on.
 func (l *changeLog) removeEntries(sequence int) {
 	for last := len(l.entries) - 1; last >= 0 && l.entries[last].sequence >= sequence; last-- {
 		entry := l.entries[last]
-		delete(l.lastNumbers, entry.key)
-		if entry.previousNumber != 0 {
-			l.lastNumbers[entry.key], l.entries[entry.previousNumber-1].isSuperseded = entry.previousNumber, false
+		l.markPredecessor(entry, false)
+		hash := computeKeyHash(l.getContent(entry.key))
+		if l.lastNumbers[hash] = entry.previousNumber; entry.previousNumber == 0 {
+			delete(l.lastNumbers, hash)
 		}
-		l.entries, l.byteCount = slices.Delete(l.entries, last, last+1), l.byteCount-entry.computeSize()
+		l.byteCount -= l.computeLastEntrySize()
+		delete(l.partialRows, int32(last+1))
+		l.entries, l.content = l.entries[:last], l.content[:entry.key.start]
 	}
 }
 
 // needsStore reports whether resolveEntries reads the Store.
 func (l *changeLog) needsStore() bool {
-	return l.lastNumbers[truncateKey] != 0 || slices.ContainsFunc(l.entries, func(entry logEntry) bool { return entry.partial != nil })
+	return l.findLastNumber(truncateKey) != 0 || len(l.partialRows) > 0
 }
 
 // resolveEntries leaves the net effect of the transaction in the entries that are not superseded, and returns its
 // encoded size, or errTransactionTooLarge if that exceeds maxBytes. store must hold every earlier commit.
 func (l *changeLog) resolveEntries(store *storage.Store, maxBytes int) (byteCount int, err error) {
-	truncateNumber := int(l.lastNumbers[truncateKey])
+	truncateNumber := int(l.findLastNumber(truncateKey))
 	countEntry := func(entry *logEntry) error {
 		if !entry.isSuperseded {
-			byteCount += len(entry.key) + len(entry.value) + changeOverheadBytes
+			byteCount += len(l.getContent(entry.key)) + len(l.getContent(entry.value)) + changeOverheadBytes
 		}
 		if byteCount > maxBytes || l.byteCount > maxLogBytes {
 			return errTransactionTooLarge
@@ -131,14 +196,14 @@ func (l *changeLog) resolveEntries(store *storage.Store, maxBytes int) (byteCoun
 	for i := range l.entries {
 		entry := &l.entries[i]
 		if i < truncateNumber {
-			entry.value, entry.isSuperseded = nil, entry.isSuperseded || entry.key == truncateKey
-		} else if entry.partial != nil {
-			previous, err := l.readSource(store, entry.partial)
+			entry.value, entry.isSuperseded = contentRange{}, entry.isSuperseded || bytes.Equal(l.getContent(entry.key), truncateKey)
+		} else if partial := l.partialRows[int32(i+1)]; partial != nil {
+			previous, err := l.readSource(store, partial)
 			if err != nil {
 				return 0, err
 			}
-			entry.value = l.table.Shape.EncodeValue([]byte(entry.key), entry.partial.fields, previous)
-			l.byteCount += len(entry.value)
+			value := l.table.Shape.EncodeValue(l.getContent(entry.key), partial.fields, previous)
+			entry.value, l.byteCount = l.addContent(value), l.byteCount+len(value)
 		}
 		if err := countEntry(entry); err != nil {
 			return 0, err
@@ -146,10 +211,10 @@ func (l *changeLog) resolveEntries(store *storage.Store, maxBytes int) (byteCoun
 	}
 	if truncateNumber != 0 {
 		err = scanRows(store, l.table.name+":", func(key, _ []byte) error {
-			if l.lastNumbers[string(key)] != 0 {
+			if l.findLastNumber(key) != 0 {
 				return nil
 			}
-			l.entries = append(l.entries, logEntry{key: string(key)})
+			l.entries = append(l.entries, logEntry{key: l.addContent(key)})
 			return countEntry(&l.entries[len(l.entries)-1])
 		})
 	}
@@ -159,7 +224,7 @@ func (l *changeLog) resolveEntries(store *storage.Store, maxBytes int) (byteCoun
 // readSource returns the value before an update, or nil if that is unknown.
 func (l *changeLog) readSource(store *storage.Store, row *partialRow) ([]byte, error) {
 	if row.sourceNumber != 0 {
-		return l.entries[row.sourceNumber-1].value, nil
+		return l.getContent(l.entries[row.sourceNumber-1].value), nil
 	}
 	value, version, err := store.Get([]byte(row.sourceKey))
 	if l.table.isLoading() && version <= l.table.start.Load {

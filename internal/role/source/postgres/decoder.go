@@ -33,6 +33,8 @@ type decoder struct {
 	running   map[uint32]*transaction
 	isInBlock bool
 	begunXID  uint32
+	// row is the current message, if that changes a row.
+	row rowMessage
 }
 
 func (s *session) newDecoder() *decoder {
@@ -51,11 +53,14 @@ func (d *decoder) handleCopyData(ctx context.Context, data []byte) error {
 	if err != nil {
 		return err
 	}
+	index := d.state.computeIndex(received.WALStart)
+	if isRowMessage(received.WALData) {
+		return d.changeRow(index, received.WALData)
+	}
 	parsed, err := pglogrepl.ParseV2(received.WALData, d.isInBlock)
 	if err != nil {
 		return err
 	}
-	index := d.state.computeIndex(received.WALStart)
 	switch message := parsed.(type) {
 	case *pglogrepl.BeginMessage:
 		d.current, d.begunXID = &transaction{relations: d.relations}, message.Xid
@@ -78,12 +83,6 @@ func (d *decoder) handleCopyData(ctx context.Context, data []byte) error {
 		return d.commitTransaction(ctx, t, commitID{lsn: message.CommitLSN, xid: message.Xid, microseconds: message.CommitTime.UnixMicro()}, message.TransactionEndLSN)
 	case *pglogrepl.RelationMessageV2:
 		d.current.relations[message.RelationID] = &relation{RelationMessage: &message.RelationMessage}
-	case *pglogrepl.InsertMessageV2:
-		return d.changeRow(index, message.Xid, message.RelationID, nil, message.Tuple)
-	case *pglogrepl.UpdateMessageV2:
-		return d.changeRow(index, message.Xid, message.RelationID, message.OldTuple, message.NewTuple)
-	case *pglogrepl.DeleteMessageV2:
-		return d.changeRow(index, message.Xid, message.RelationID, message.OldTuple, nil)
 	case *pglogrepl.TruncateMessageV2:
 		return d.truncateTables(index, message.Xid, message.RelationIDs)
 	case *pglogrepl.LogicalDecodingMessageV2:
@@ -126,10 +125,13 @@ func (d *decoder) visitBindings(index freshness.CommitIndex, relationID uint32, 
 	return nil
 }
 
-func (d *decoder) changeRow(index freshness.CommitIndex, xid, relationID uint32, oldTuple, newTuple *pglogrepl.TupleData) error {
-	sequence := d.current.countMessage(xid)
-	return d.visitBindings(index, relationID, func(b *binding, log *changeLog) {
-		if err := b.logChange(log, sequence, oldTuple, newTuple, d.encoding); err != nil {
+func (d *decoder) changeRow(index freshness.CommitIndex, data []byte) error {
+	if err := d.row.decode(data, d.isInBlock); err != nil {
+		return err
+	}
+	sequence := d.current.countMessage(d.row.xid)
+	return d.visitBindings(index, d.row.relationID, func(b *binding, log *changeLog) {
+		if err := b.logChange(log, sequence, d.row.oldTuple, d.row.newTuple, d.encoding); err != nil {
 			log.problem = err.Error()
 		}
 	})
@@ -142,7 +144,7 @@ func (d *decoder) truncateTables(index freshness.CommitIndex, xid uint32, relati
 			if b.table.Shape.IsPartitioned {
 				log.problem = "a partition of table " + b.table.Shape.From + " was truncated"
 			} else {
-				log.appendEntry(logEntry{sequence: sequence, key: truncateKey})
+				log.appendEntry(sequence, truncateKey, nil, nil)
 			}
 		}))
 	}

@@ -27,14 +27,15 @@ func (f *failedRows) clear() {
 	f.tables = map[string]*failedTable{}
 }
 
-// recordValue notes the new value of key, and reports whether that has made the key fail or ended its failure.
-func (f *failedRows) recordValue(key string, value []byte) (hasChanged bool) {
+// recordValue notes the new value of a key, and reports whether that has made the key fail or ended its failure.
+func (f *failedRows) recordValue(keyBytes, value []byte) (hasChanged bool) {
 	cause, isFailure := lookup.DecodeRowFailure(value)
 	if !isFailure && len(f.tables) == 0 {
 		return false
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	key := string(keyBytes)
 	name, _, _ := strings.Cut(key, ":")
 	table := f.tables[name]
 	if table == nil && !isFailure {

@@ -35,7 +35,7 @@ func (d *decoder) applyPatch(index freshness.CommitIndex, patch []byte) error {
 			}
 			// No other patch of this load holds a row that this one deletes, so that needs no tombstone.
 			if isCurrent {
-				d.writeRow(index, nil, string(next.Key), next.Value)
+				d.writeRow(index, nil, next.Key, next.Value)
 			}
 		}
 	}

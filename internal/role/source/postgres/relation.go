@@ -1,7 +1,7 @@
 package postgres
 
 import (
-	"cmp"
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -32,10 +32,10 @@ type binding struct {
 	startIndex   freshness.CommitIndex
 	tupleIndexes []int
 	// problem says why the tuples do not fit the shape, and newFacts are what they show beyond it.
-	problem  string
-	newFacts []catalog.Fact
-	row      []catalog.Field
-	key      []byte
+	problem     string
+	newFacts    []catalog.Fact
+	row         []catalog.Field
+	key, oldKey []byte
 }
 
 func (d *decoder) listBindings(r *relation) []*binding {
@@ -79,16 +79,16 @@ func (r *relation) bindTable(table *tableState, encoding textEncoding) *binding 
 	return b
 }
 
-// readTuple sets b.row and b.key. oldTuple, which may be nil, supplies the unchanged TOAST values that
+// readTuple sets b.row and b.key. oldTuple, which may be empty, supplies the unchanged TOAST values that
 // belong to the replica identity. isComplete is false if others remain.
-func (b *binding) readTuple(tuple, oldTuple *pglogrepl.TupleData, encoding textEncoding) (isComplete bool, err error) {
+func (b *binding) readTuple(tuple, oldTuple []catalog.Field, encoding textEncoding) (isComplete bool, err error) {
 	isComplete = true
 	for i, index := range b.tupleIndexes {
-		column := tuple.Columns[index]
-		if column.DataType == pglogrepl.TupleDataTypeToast && oldTuple != nil && oldTuple.Columns[index].DataType == pglogrepl.TupleDataTypeText {
-			column = oldTuple.Columns[index]
+		field := tuple[index]
+		if field.IsUnchanged && len(oldTuple) > 0 && oldTuple[index].Text != nil {
+			field = oldTuple[index]
 		}
-		b.row[i] = catalog.Field{Text: encoding.decodeText(column.Data), IsUnchanged: column.DataType == pglogrepl.TupleDataTypeToast}
+		b.row[i] = catalog.Field{Text: encoding.decodeText(field.Text), IsUnchanged: field.IsUnchanged}
 		isComplete = isComplete && !b.row[i].IsUnchanged
 	}
 	b.key, err = b.table.Shape.AppendKey(b.key[:0], b.row)
@@ -97,37 +97,37 @@ func (b *binding) readTuple(tuple, oldTuple *pglogrepl.TupleData, encoding textE
 
 // logChange adds an insert, an update or a delete to log. An update has an oldTuple only if the replica
 // identity is FULL, or its columns have changed or are TOAST values.
-func (b *binding) logChange(log *changeLog, sequence int, oldTuple, newTuple *pglogrepl.TupleData, encoding textEncoding) error {
+func (b *binding) logChange(log *changeLog, sequence int, oldTuple, newTuple []catalog.Field, encoding textEncoding) error {
 	if b.problem != "" {
 		return errors.New(b.problem)
 	}
 	for _, fact := range b.newFacts {
 		log.noteFact(fact)
 	}
-	var oldKey string
-	if oldTuple != nil {
+	b.oldKey = b.oldKey[:0]
+	if len(oldTuple) > 0 {
 		if _, err := b.readTuple(oldTuple, nil, encoding); err != nil {
 			return err
 		}
-		oldKey = string(b.key)
+		b.oldKey = append(b.oldKey, b.key...)
 	}
-	next := logEntry{sequence: sequence}
-	if newTuple != nil {
+	if len(newTuple) > 0 {
 		isComplete, err := b.readTuple(newTuple, oldTuple, encoding)
 		if err != nil {
 			return err
 		}
 		b.table.Shape.VisitLabels(b.row, log.noteFact)
-		next.key = string(b.key)
-		if isComplete {
-			next.value = b.table.Shape.EncodeValue(b.key, b.row, nil)
-		} else {
-			next.partial = log.newPartialRow(cmp.Or(oldKey, next.key), b.row)
+		switch {
+		case isComplete:
+			log.appendEntry(sequence, b.key, b.table.Shape.EncodeValue(b.key, b.row, nil), nil)
+		case len(oldTuple) > 0:
+			log.appendEntry(sequence, b.key, nil, log.newPartialRow(b.oldKey, b.row))
+		default:
+			log.appendEntry(sequence, b.key, nil, log.newPartialRow(b.key, b.row))
 		}
-		log.appendEntry(next)
 	}
-	if oldKey != "" && oldKey != next.key {
-		log.appendEntry(logEntry{sequence: sequence, key: oldKey})
+	if len(oldTuple) > 0 && (len(newTuple) == 0 || !bytes.Equal(b.oldKey, b.key)) {
+		log.appendEntry(sequence, b.oldKey, nil, nil)
 	}
 	return nil
 }

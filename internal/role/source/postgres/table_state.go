@@ -89,7 +89,7 @@ func (c *Connector) loadTableStates() error {
 	c.failedRows.clear()
 	return scanRows(c.Store, failureKeyPrefix, func(_, key []byte) error {
 		value, _, err := c.Get(key)
-		c.failedRows.recordValue(string(key), value)
+		c.failedRows.recordValue(key, value)
 		return err
 	})
 }

@@ -52,6 +52,6 @@ func (t *transaction) getLog(table *tableState) *changeLog {
 			return log
 		}
 	}
-	t.logs = append(t.logs, &changeLog{table: table, lastNumbers: map[string]int32{}})
+	t.logs = append(t.logs, newChangeLog(table))
 	return t.logs[len(t.logs)-1]
 }
