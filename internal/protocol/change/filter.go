@@ -51,6 +51,10 @@ func (f *Filter) Matches(change *Change) bool {
 	return f.Slots.Contains(change.Slot) && (len(f.Tables) == 0 || containsTableOf(f.Tables, change.Key)) && !f.Partition.excludesChange(change)
 }
 
+// An output above largeOutputBytes grows once for the rest of its input. Growth by append would allocate five
+// times the size of a large transaction.
+const largeOutputBytes = 1 << 20
+
 // AppendMatches appends to output the changes of input that f selects and whose Index exceeds after.
 func (f *Filter) AppendMatches(output, input Batch, after freshness.CommitIndex) Batch {
 	var change Change
@@ -61,6 +65,9 @@ func (f *Filter) AppendMatches(output, input Batch, after freshness.CommitIndex)
 			break
 		}
 		if change.Index <= after || !f.Matches(&change) {
+			if len(output)+start-runStart > max(cap(output), largeOutputBytes) {
+				output = append(make(Batch, 0, len(output)+len(input)-runStart), output...)
+			}
 			output, runStart = append(output, input[runStart:start]...), end
 		}
 	}

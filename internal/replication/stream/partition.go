@@ -58,10 +58,6 @@ func (p *partition) extendFromTail(segment *change.Segment, target freshness.Com
 func (p *partition) extendFromFeed(segment *change.Segment, target freshness.CommitIndex) error {
 	scannedBytes, start := 0, segment.Through
 	err := p.feed.ReadChanges(start, func(stored change.Segment) bool {
-		if len(stored.Changes) > maxScanBytes {
-			// Growth by append would allocate five times the size of a large transaction.
-			segment.Changes = append(make(change.Batch, 0, len(segment.Changes)+len(stored.Changes)), segment.Changes...)
-		}
 		segment.Changes = p.filter.AppendMatches(segment.Changes, stored.Changes, segment.Through)
 		segment.Through = stored.Through
 		scannedBytes += len(stored.Changes)

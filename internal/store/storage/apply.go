@@ -7,6 +7,10 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
+// A segment above largeSegmentBytes is a bulk transaction. Every later commit waits while it is applied, and most of
+// that time would go to page faults (journal/large-transactions.md).
+const largeSegmentBytes = 8 << 20
+
 // ApplySegment implements stream.Sink. Readers see all of the segment or none of it. It retains
 // the segment and does not sync. An invalid segment is refused without effect; any other error is a
 // failure of the Store.

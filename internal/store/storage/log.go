@@ -24,8 +24,8 @@ const (
 	// maxUnwrittenCount is how many segments without changes share one record. It bounds how far the
 	// position of an idle store falls back in a crash.
 	maxUnwrittenCount = 256
-	// maxKeptBufferBytes keeps one large segment from pinning its size in memory.
-	maxKeptBufferBytes = 1 << 20
+	// maxWriteBytes bounds the changes in one write, and so the buffer.
+	maxWriteBytes = 1 << 20
 )
 
 // logFile holds the records from its own from to the next file's. Any bytes after those are the
@@ -86,15 +86,17 @@ func (l *changeLog) writeRecord(changes change.Batch) error {
 		}
 		l.output, l.files = output, append(l.files, &logFile{path: path, from: l.writtenPosition})
 	}
-	record := appendRecord(l.buffer[:0], change.Segment{From: l.writtenPosition, Through: l.position, Changes: changes})
-	if cap(record) <= maxKeptBufferBytes {
-		l.buffer = record
-	}
-	if _, err := l.output.Write(record); err != nil {
-		return err
+	l.buffer = appendRecordHeader(l.buffer[:0], change.Segment{From: l.writtenPosition, Through: l.position, Changes: changes})
+	// vfs.File.Write may modify its argument, so the changes are copied.
+	for remaining := changes; len(l.buffer)+len(remaining) > 0; l.buffer = l.buffer[:0] {
+		count := min(len(remaining), maxWriteBytes)
+		l.buffer, remaining = append(l.buffer, remaining[:count]...), remaining[count:]
+		if _, err := l.output.Write(l.buffer); err != nil {
+			return err
+		}
 	}
 	file := l.files[len(l.files)-1]
-	file.byteCount += int64(len(record))
+	file.byteCount += int64(recordHeaderBytes + len(changes))
 	file.isSynced = false
 	file.addSeekPoint(seekPoint{position: l.position, offset: file.byteCount})
 	l.writtenPosition, l.unwrittenCount = l.position, 0

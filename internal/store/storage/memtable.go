@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -90,10 +91,25 @@ func findSlot(slots []uint64, tag uint64) *uint64 {
 // addSegment retains segment, which must be valid and continue m.
 func (m *memtable) addSegment(segment change.Segment) {
 	m.byteCount += int64(cap(segment.Changes))
+	if len(segment.Changes) > largeSegmentBytes {
+		m.reserveCapacity(segment.Changes)
+	}
 	for remaining := segment.Changes; len(remaining) > 0; {
 		remaining = m.insertGroup(segment.Changes, remaining)
 	}
 	m.position.Store(uint64(segment.Through))
+}
+
+// reserveCapacity grows the index once for all of changes.
+func (m *memtable) reserveCapacity(changes change.Batch) {
+	changeCount := 0
+	for range changes.All() {
+		changeCount++
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.entries = slices.Grow(m.entries, changeCount)
+	m.growSlots(changeCount)
 }
 
 // insertGroup indexes the first changes of remaining, a suffix of batch, and returns the others.
@@ -103,9 +119,7 @@ func (m *memtable) insertGroup(batch, remaining change.Batch) change.Batch {
 	if len(remaining) == len(batch) {
 		m.batches = append(m.batches, batch)
 	}
-	if 4*(m.usedSlotCount+insertGroupLength) > 3*len(m.slots) {
-		m.growSlots()
-	}
+	m.growSlots(insertGroupLength)
 	tags, firstIndex := make([]uint64, 0, insertGroupLength), len(m.entries)
 	for len(remaining) > 0 && len(tags) < insertGroupLength {
 		m.entries = append(m.entries, memtableEntry{batchIndex: uint32(len(m.batches) - 1), offset: uint32(len(batch) - len(remaining))})
@@ -130,8 +144,16 @@ func (m *memtable) insertGroup(batch, remaining change.Batch) change.Batch {
 	return remaining
 }
 
-func (m *memtable) growSlots() {
-	slots := make([]uint64, 2*len(m.slots))
+// growSlots makes room for addedCount more tags.
+func (m *memtable) growSlots(addedCount int) {
+	slotCount := len(m.slots)
+	for 4*(m.usedSlotCount+addedCount) > 3*slotCount {
+		slotCount *= 2
+	}
+	if slotCount == len(m.slots) {
+		return
+	}
+	slots := make([]uint64, slotCount)
 	for _, slot := range m.slots {
 		if slot != 0 {
 			*findSlot(slots, slot>>tagShift) = slot

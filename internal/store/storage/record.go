@@ -32,13 +32,17 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
 func appendRecord(buffer []byte, segment change.Segment) []byte {
+	return append(appendRecordHeader(buffer, segment), segment.Changes...)
+}
+
+func appendRecordHeader(buffer []byte, segment change.Segment) []byte {
 	var header [recordHeaderBytes]byte
 	binary.LittleEndian.PutUint32(header[changesChecksumOffset:], computeChecksum(segment.Changes))
 	binary.LittleEndian.PutUint32(header[lengthOffset:], uint32(len(segment.Changes)))
 	binary.LittleEndian.PutUint64(header[fromOffset:], uint64(segment.From))
 	binary.LittleEndian.PutUint64(header[throughOffset:], uint64(segment.Through))
 	binary.LittleEndian.PutUint32(header[headerChecksumOffset:], computeChecksum(header[changesChecksumOffset:]))
-	return append(append(buffer, header[:]...), segment.Changes...)
+	return append(buffer, header[:]...)
 }
 
 // readRecord returns the next segment of input, in new memory. An error that does not wrap

@@ -91,21 +91,22 @@ func (c *rowCache) addRow(hash uint64, key []byte, entry *entrytable.Entry) {
 	c.claimedBytes += int64(rowOverheadBytes + len(key) + len(entry.Value))
 }
 
-// applyChanges updates the keys that are cached. It admits others only into memory that no read or small row has claimed.
+// applyChanges updates the keys that are cached. It admits others only into memory that no read or small row has claimed,
+// and none from a bulk transaction.
 func (c *rowCache) applyChanges(changes change.Batch) {
 	var group [entrytable.PrefetchCount]change.Change
-	count := 0
+	count, mayAdmit := 0, len(changes) <= largeSegmentBytes
 	for next := range changes.All() {
 		group[count] = next
 		if count++; count == len(group) {
-			c.applyGroup(group[:])
+			c.applyGroup(group[:], mayAdmit)
 			count = 0
 		}
 	}
-	c.applyGroup(group[:count])
+	c.applyGroup(group[:count], mayAdmit)
 }
 
-func (c *rowCache) applyGroup(group []change.Change) {
+func (c *rowCache) applyGroup(group []change.Change, mayAdmit bool) {
 	var hashes [entrytable.PrefetchCount]uint64
 	for i := range group {
 		hashes[i] = entrytable.ComputeHash(group[i].Key)
@@ -126,7 +127,7 @@ func (c *rowCache) applyGroup(group []change.Change) {
 			entry = entrytable.Entry{Value: next.Value, ValidFrom: next.Index, Found: true}
 		}
 		switch wasResident, isStored := c.table.Overwrite(hashes[i], next.Key, &entry); {
-		case isStored || keyspace.IsPrivate(next.Key):
+		case isStored || keyspace.IsPrivate(next.Key) || !wasResident && !mayAdmit:
 		case len(entry.Value) > maxSmallValueBytes:
 			if c.table.GetStatistics().ResidentBytes < c.admissionBytes {
 				c.table.Put(hashes[i], next.Key, &entry)
