@@ -134,3 +134,17 @@ func TestReadLargerThanBuffer(t *testing.T) {
 		require.Equal(t, []int{0, 2, 4, 6}, visitedIndexes)
 	})
 }
+
+func TestBulkTransactionUpdatesCachedRowsAndAdmitsNone(t *testing.T) {
+	cache, value := newTestRowCache(t, 4<<20), make([]byte, 200)
+	cache.applyChanges(change.Batch{}.AppendSet(1, []byte("price:0"), nil))
+	var changes change.Batch
+	for i := 0; len(changes) <= largeSegmentBytes; i++ {
+		changes = changes.AppendSet(2, fmt.Appendf(nil, "price:%d", i), value)
+	}
+	cache.applyChanges(changes)
+	row, _ := lookUpCachedRow(cache, []byte("price:0"))
+	require.Equal(t, testRow{string(value), 2}, row)
+	_, isCached := lookUpCachedRow(cache, []byte("price:1"))
+	require.False(t, isCached)
+}
