@@ -25,7 +25,10 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
-var gatewayCount = flag.Int("gateways", 0, "gateways of TestMigrations and TestViewIsolation")
+var (
+	gatewayCount = flag.Int("gateways", 0, "gateways of TestMigrations and TestViewIsolation")
+	isBulkOnly   = flag.Bool("bulk-only", false, "run only the two large transactions of TestMigrations")
+)
 
 // migrationSchema takes the schema, and the number of products. A product's cents are its id times a factor.
 const migrationSchema = `CREATE TYPE unit AS ENUM ('each'); CREATE TABLE stores (id integer PRIMARY KEY, name text); CREATE TABLE flags (id integer PRIMARY KEY);
@@ -103,6 +106,15 @@ func (r *migrationRun) runEvents(executable string) {
 	runSQL := func(name, sql string, mayRefuse bool, expected map[string]string) {
 		r.runEvent(name, func() { r.server.Execute(sql) }, mayRefuse, expected)
 	}
+	runLargeTransactions := func() {
+		runSQL(fmt.Sprint(10*r.rowCount, " rows inserted into an unmapped table"), fmt.Sprintf("INSERT INTO audit SELECT generate_series(1, %d), 'note'", 10*r.rowCount), false, listProducts(1))
+		runSQL(fmt.Sprint("one UPDATE of ", r.rowCount, " prices"), "UPDATE "+r.database.Name+`.price SET value = '{"cents":2}' WHERE id LIKE '{feed%'`, true,
+			map[string]string{"price:{feed1}:sku1": `{"cents":2}`, "price_total:{feed1}": fmt.Sprintf(`{"cents":%d}`, r.rowCount/50)})
+	}
+	if *isBulkOnly {
+		runLargeTransactions()
+		return
+	}
 	runSQL("no event", "SELECT", false, listProducts(1))
 	runSQL("ADD COLUMN on a 50-row table", "ALTER TABLE stores ADD city integer", true, map[string]string{"store:1": `{"id":1,"name":"store","city":null}`})
 	writer, err := r.pool.Begin(r.t.Context())
@@ -129,9 +141,7 @@ func (r *migrationRun) runEvents(executable string) {
 		r.server.Execute("UPDATE products SET note = NULL WHERE id = 1")
 	}, false, listProducts(1))
 	runSQL("a byte that is not UTF-8, in an unmapped column", `UPDATE products SET unmapped = E'\xe9' WHERE id = 1`, false, listProducts(1))
-	runSQL(fmt.Sprint(10*r.rowCount, " rows inserted into an unmapped table"), fmt.Sprintf("INSERT INTO audit SELECT generate_series(1, %d), 'note'", 10*r.rowCount), false, listProducts(1))
-	runSQL(fmt.Sprint("one UPDATE of ", r.rowCount, " prices"), "UPDATE "+r.database.Name+`.price SET value = '{"cents":2}' WHERE id LIKE '{feed%'`, true,
-		map[string]string{"price:{feed1}:sku1": `{"cents":2}`, "price_total:{feed1}": fmt.Sprintf(`{"cents":%d}`, r.rowCount/50)})
+	runLargeTransactions()
 	runSQL(fmt.Sprint("a rewrite of ", r.rowCount, " products"), "ALTER TABLE products ALTER cents TYPE bigint USING 3 * cents", true, listProducts(3))
 }
 

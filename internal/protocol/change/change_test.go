@@ -95,3 +95,12 @@ func FuzzBatch(f *testing.F) {
 		require.Equal(t, slices.Collect(Batch(input).All()), slices.Collect(reencoded.All()))
 	})
 }
+
+func TestFilterAllocatesOnlyForLargeOutput(t *testing.T) {
+	var input, expected Batch
+	for value := make([]byte, 100); len(expected) < 3*largeOutputBytes; {
+		input, expected = input.AppendSet(1, []byte("price:a"), value).AppendSet(1, []byte("rec:a"), value), expected.AppendSet(1, []byte("price:a"), value)
+	}
+	require.Equal(t, expected, (&Filter{Slots: keyspace.AllSlots, Tables: []string{"price"}}).AppendMatches(nil, input, 0))
+	require.Zero(t, cap((&Filter{Slots: keyspace.AllSlots, Tables: []string{"order"}}).AppendMatches(nil, input, 0)))
+}

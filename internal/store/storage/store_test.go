@@ -220,6 +220,23 @@ func TestTransactionLargerThanMemtable(t *testing.T) {
 	})
 }
 
+func TestBulkTransactionSurvivesRestart(t *testing.T) {
+	fileSystem, history := crashfs.New(), newModel(1)
+	store := openTestStore(t, fileSystem)
+	history.applySegments(t, store, 5)
+	segment := change.Segment{From: history.position, Through: history.position + 1}
+	for i := 0; len(segment.Changes) <= largeSegmentBytes; i++ {
+		segment.Changes = segment.Changes.AppendSet(segment.Through, fmt.Appendf(nil, "price:%d", i), fmt.Appendf(nil, "%4000d", i))
+	}
+	require.NoError(t, store.ApplySegment(history.recordSegment(segment)))
+	history.requireState(t, store)
+	require.NoError(t, store.Close())
+	store = openTestStore(t, fileSystem)
+	history.requireState(t, store)
+	require.NoError(t, history.verifyChanges(t, store, segment.From))
+	require.NoError(t, store.Close())
+}
+
 func TestFailedOrAbortedRestoreKeepsContent(t *testing.T) {
 	runWithStore(t, func(t *testing.T, store *Store, history *model) {
 		history.applySegments(t, store, 10)

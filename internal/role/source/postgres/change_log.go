@@ -226,7 +226,7 @@ func (l *changeLog) readSource(store *storage.Store, row *partialRow) ([]byte, e
 	if row.sourceNumber != 0 {
 		return l.getContent(l.entries[row.sourceNumber-1].value), nil
 	}
-	value, version, err := store.Get([]byte(row.sourceKey))
+	value, version, err := store.Get(row.sourceKey)
 	if l.table.isLoading() && version <= l.table.start.Load {
 		return nil, err
 	}
