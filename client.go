@@ -69,7 +69,9 @@ type Client struct {
 	localCache *localCache
 	hotSlots   hotSlots
 
-	openReadCount, secondRoundCount, noSnapshotCount atomic.Int64
+	openReads openReads
+
+	secondRoundCount, noSnapshotCount atomic.Int64
 
 	// refreshLock is a mutex that a waiter can abandon. It guards the other refresh fields and seedAddresses.
 	refreshLock chan struct{}

@@ -36,6 +36,8 @@ type fakeCluster struct {
 	asOf       freshness.CommitIndex
 	age        time.Duration
 	replyDelay time.Duration
+	// byteDelay is added to it for each byte.
+	byteDelay time.Duration
 	// reachesFloors raises the as-of of each answer to its floor.
 	reachesFloors bool
 	// results are returned by successive commits; the last one repeats.
@@ -133,7 +135,7 @@ func (s delayedSocket) Write(data []byte) (int, error) {
 func (s delayedSocket) Read(data []byte) (int, error) {
 	count, err := s.Conn.Read(data)
 	var delay time.Duration
-	s.cluster.update(func() { delay = s.cluster.replyDelay })
+	s.cluster.update(func() { delay = s.cluster.replyDelay + time.Duration(count)*s.cluster.byteDelay })
 	if err == nil {
 		time.Sleep(delay)
 	}

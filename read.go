@@ -132,8 +132,8 @@ func (s *Session) readKeys(ctx context.Context, buffer *Buffer, keys []string, r
 		return err
 	}
 	c := s.client
-	defer c.openReadCount.Add(-1)
-	if c.openReadCount.Add(1) > maxOpenReads {
+	defer c.openReads.endRead()
+	if !c.openReads.admitRead(c.clock) {
 		for i := range results {
 			results[i] = Result{Err: errOpenReads}
 		}

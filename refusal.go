@@ -31,12 +31,6 @@ const (
 	RefusalUnauthorized RefusalCode = "unauthorized"
 )
 
-// maxOpenReads bounds the goroutines that wait in one Client. Scanning the stacks of many more takes the processor
-// time that their replies need, so their number would only grow.
-const maxOpenReads = 32768
-
-var errOpenReads = &RefusalError{Code: RefusalOverloaded, Reason: fmt.Sprintf("this client has its limit of %d open reads", maxOpenReads)}
-
 // RefusalError is the Err of a refused Result. It matches ErrStale.
 type RefusalError struct {
 	// Key is empty if the whole read was refused unseen.

@@ -126,7 +126,7 @@ func TestOnlyHotSlotIsSpreadOverItsGroup(t *testing.T) {
 func TestOverloadIsRefusedQuicklyAndEnds(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 		// offerLoad returns the fresh reads that took under 100 ms, and the refusals that waited only for
-		// the group of reads that the cache was serving and for their own. At twice the capacity each takes 20 ms.
+		// the admitted reads ahead of them.
 		offerLoad := func(interval, duration time.Duration) (freshCount, refusalCount int64) {
 			var fresh, refused atomic.Int64
 			var reads sync.WaitGroup
@@ -135,7 +135,7 @@ func TestOverloadIsRefusedQuicklyAndEnds(t *testing.T) {
 					startedAt := time.Now()
 					if _, err := client.NewSession().Get(t.Context(), fmt.Sprint("stock:", i)); err == nil && time.Since(startedAt) < 100*time.Millisecond {
 						fresh.Add(1)
-					} else if getRefusalCode(err) == freshpath.RefusalOverloaded && time.Since(startedAt) <= 42*time.Millisecond {
+					} else if getRefusalCode(err) == freshpath.RefusalOverloaded && time.Since(startedAt) <= 30*time.Millisecond {
 						refused.Add(1)
 					}
 				})
@@ -192,8 +192,40 @@ func TestReadsBeyondTheLimitOfOpenReadsAreRefusedAtOnce(t *testing.T) {
 		startedAt := time.Now()
 		require.Equal(t, freshpath.RefusalOverloaded, getRefusalCode(readKey()))
 		require.Zero(t, time.Since(startedAt))
+		time.Sleep(20 * time.Millisecond)
+		require.Equal(t, freshpath.RefusalOverloaded, getRefusalCode(readKey()), "over 4,096 reads are still open")
 		reads.Wait()
 		require.NoError(t, readKey())
+	})
+}
+
+func TestQueueInTheNetworkIsRefusedAtOnceAndEnds(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
+		cluster.stops[1]()
+		cluster.stops[2]()
+		// The link carries about 10,000 replies a second.
+		cluster.update(func() { cluster.byteDelay = 3500 * time.Nanosecond })
+		const interval = 50 * time.Microsecond
+		var reads sync.WaitGroup
+		var freshCount, refusalCount atomic.Int64
+		for loadStart := time.Now(); time.Since(loadStart) < 8*time.Second; time.Sleep(interval) {
+			reads.Go(func() {
+				startedAt := time.Now()
+				_, err := client.NewSession().Get(context.Background(), "stock:1")
+				switch latency := time.Since(startedAt); {
+				case startedAt.Sub(loadStart) < 7*time.Second:
+				case err == nil && latency < 300*time.Millisecond:
+					freshCount.Add(1)
+				case getRefusalCode(err) == freshpath.RefusalOverloaded && latency == 0:
+					refusalCount.Add(1)
+				}
+			})
+		}
+		reads.Wait()
+		require.Greater(t, freshCount.Load(), int64(9000))
+		require.EqualValues(t, time.Second/interval, freshCount.Load()+refusalCount.Load())
+		_, err := client.NewSession().Get(t.Context(), "stock:1")
+		require.NoError(t, err)
 	})
 }
 

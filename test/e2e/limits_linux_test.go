@@ -35,8 +35,10 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 	}
 	body := `{"keys":["` + strings.Join(keys, `","`) + `"]}`
 	httpRequest := fmt.Sprintf("POST /v1/read HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
-	for _, sendRequest := range []func(){
-		func() { sendText(t, dialSocket(t, cache.RESPAddress), "MGET "+strings.Join(keys, " ")+"\r\n") },
+	sendMGET := func() { sendText(t, dialSocket(t, cache.RESPAddress), "MGET "+strings.Join(keys, " ")+"\r\n") }
+	for round, sendRequest := range []func(){
+		sendMGET,
+		sendMGET,
 		func() { sendText(t, dialSocket(t, cache.HTTPAddress), httpRequest) },
 		func() {
 			conn, err := (&wire.Endpoint{Network: wire.TCP{}}).Dial(t.Context(), cache.RESPAddress, wire.ServiceClient)
@@ -52,11 +54,8 @@ func TestClientsThatNeverReadHoldBoundedMemory(t *testing.T) {
 		for range connectionCount {
 			sendRequest()
 		}
-		poller.WaitUntil(t, "a client that does not read was dropped", func() bool {
-			// Concurrent reads can all be refused for memory, and then no reply is left to expire.
-			sendRequest()
-			return !slices.Equal(earlierMetrics, readDropMetrics())
-		})
+		// The first round shares one fill of 48 MiB. If that times out, no client has a reply to leave unread.
+		poller.WaitUntil(t, "a client that does not read was dropped", func() bool { return round == 0 || !slices.Equal(earlierMetrics, readDropMetrics()) })
 		time.Sleep(2 * time.Second)
 		waitForValue(t, session, "price:small", "1")
 		poller.WaitUntil(t, "a client that reads got a large reply", func() bool {

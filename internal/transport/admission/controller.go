@@ -26,7 +26,7 @@ const (
 	// unserved, and falls with any other. The way from firstLevel to maxLevel outlasts a slow period of a virtual machine.
 	excessInterval       = 150 * time.Millisecond
 	minExcessDivisor     = 32
-	firstLevel, maxLevel = 2, 5
+	firstLevel, maxLevel = 2, 6
 )
 
 // Decision is what becomes of a read.
@@ -158,7 +158,8 @@ func (c *Controller) judgeDelay(now time.Time) {
 	case !c.hasRisen || delay < c.firstDelay+min(c.firstDelay, excessInterval):
 		c.peakDelay, c.hasRisen = delay, true
 	default:
-		c.level, c.deferred.startedAt = firstLevel, now
+		// A long queue is itself the evidence of one interval.
+		c.level, c.deferred.startedAt = firstLevel+int(min(delay/excessInterval, 1)), now
 	}
 	if c.level > 0 {
 		time.AfterFunc(excessInterval, c.judgeExcess)

@@ -84,10 +84,12 @@ func runWithServer(t *testing.T, test func(*testing.T, *modelServer)) {
 
 func TestOverloadKeepsGoodputAndShortDelayAndEnds(t *testing.T) {
 	for load, maxP99 := range map[float64]time.Duration{
-		1.05: 3 * MaxOverloadDelay, 1.1: MaxOverloadDelay, 1.3: MaxOverloadDelay, 2: MaxOverloadDelay, 6: MaxOverloadDelay, 10: MaxOverloadDelay,
+		1.05: 3 * MaxOverloadDelay, 1.1: 3 * MaxOverloadDelay, 1.3: MaxOverloadDelay, 2: MaxOverloadDelay, 6: MaxOverloadDelay, 10: MaxOverloadDelay,
 	} {
 		runWithServer(t, func(t *testing.T, s *modelServer) {
 			s.offerLoad(load, 20*time.Second)
+			laterDelays := slices.Sorted(slices.Values(s.delays[time.Second/serviceTime:]))
+			require.LessOrEqual(t, laterDelays[len(laterDelays)*99/100], MaxOverloadDelay, "after the first second of load=%v", load)
 			slices.Sort(s.delays)
 			require.InEpsilon(t, 200_000, len(s.delays), 0.01, "load=%v", load)
 			require.LessOrEqual(t, s.delays[len(s.delays)*99/100], maxP99, "load=%v", load)
@@ -121,7 +123,6 @@ func TestFixedSetOfCallersIsServed(t *testing.T) {
 				s.replyTimes = s.replyTimes[1:]
 				s.receiveRead(arrivedAt)
 			}
-			t.Log(callerCount, slices.Max(s.delays))
 			require.Zero(t, s.refusalCount, "caller count=%d", callerCount)
 		})
 	}
@@ -170,7 +171,7 @@ func TestSlowPeriodAtHalfLoadIsServed(t *testing.T) {
 	for _, slowdown := range []int{3, 4, 10, 100} {
 		runWithServer(t, func(t *testing.T, s *modelServer) {
 			s.extraServiceTime = time.Duration(slowdown-1) * serviceTime
-			for startedAt := time.Now(); time.Since(startedAt) < 450*time.Millisecond; {
+			for startedAt := time.Now(); time.Since(startedAt) < 600*time.Millisecond; {
 				s.offerLoad(0.5, time.Millisecond)
 				require.Zero(t, s.refusalCount, "slowdown=%d", slowdown)
 			}
@@ -178,7 +179,6 @@ func TestSlowPeriodAtHalfLoadIsServed(t *testing.T) {
 			s.offerLoad(0.5, 2*time.Second)
 			require.Zero(t, s.refusalCount, "slowdown=%d", slowdown)
 			require.Zero(t, s.deferredCount, "slowdown=%d", slowdown)
-			t.Log(slices.Max(s.delays))
 		})
 	}
 }

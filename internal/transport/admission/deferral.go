@@ -61,6 +61,7 @@ func (c *Controller) DeferReads(reads *DeferredReads) {
 // drainDeferredReads takes turns with the connections. If it uses more than the spare capacity, new reads become
 // late and are served first, so old ones get only what is spare.
 func (c *Controller) drainDeferredReads() {
+	yieldedAt := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for q := &c.deferred; q.readCount > 0; c.mutex.Lock() {
@@ -77,6 +78,11 @@ func (c *Controller) drainDeferredReads() {
 		reads.Finish(isAdmitted)
 		if takesNewest {
 			runtime.Gosched()
+			yieldedAt = time.Now()
+		} else if time.Since(yieldedAt) > TargetDelay {
+			// The connections get just the time to empty their sockets, so that the excess is still measured.
+			time.Sleep(time.Millisecond)
+			yieldedAt = time.Now()
 		}
 	}
 	c.deferred.isDraining = false

@@ -11,12 +11,12 @@ import (
 // deferredCallBytes is about the memory of a deferred call without its payload.
 const deferredCallBytes = 256
 
-// deferCall gathers late calls into groups of about maxGroupKeys.
+// deferCall gathers late calls into groups of about groupKeyLimit.
 func (r *responder) deferCall(call wire.Call, keyCount int) {
-	if len(r.lateCalls) > 0 && (r.lateKeyCount >= maxGroupKeys || call.Method != r.lateCalls[0].Method) {
+	if len(r.lateCalls) > 0 && (r.lateKeyCount >= r.groupKeyLimit || call.Method != r.lateCalls[0].Method) {
 		r.deferLateCalls()
 	}
-	call.Payload = slices.Clone(call.Payload)
+	call.Payload, call.IsDeferred = slices.Clone(call.Payload), true
 	r.lateCalls, r.lateKeyCount = append(r.lateCalls, call), r.lateKeyCount+keyCount
 }
 
@@ -41,7 +41,7 @@ func (c *connection) finishDeferredCalls(calls []wire.Call, isAdmitted bool) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	r, decision := &responder{connection: c, groupStartedAt: time.Now(), isCorked: true}, admission.DecisionRefuse
+	r, decision := &responder{connection: c, groupStartedAt: time.Now(), groupKeyLimit: maxGroupKeys, isCorked: true}, admission.DecisionRefuse
 	if isAdmitted {
 		decision = admission.DecisionServe
 	}

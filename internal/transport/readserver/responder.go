@@ -24,6 +24,8 @@ const (
 	maxIdleWorkers = 64
 	// maxGroupKeys bounds a batch of several calls, so that it stays in the processor's cache.
 	maxGroupKeys = 256
+	// The bound starts at minGroupKeys, and doubles only while groups are quick. A node would look silent during a slow one.
+	minGroupKeys = 16
 	// maxReplyHoldTime bounds how long replies wait for the later groups of the same input.
 	maxReplyHoldTime = time.Millisecond
 )
@@ -40,7 +42,7 @@ type Server struct {
 // and every other through handleOther. Reads that arrive together share one ReadResident, which overlaps
 // their memory accesses. One that is still pending then continues on its own.
 func (s Server) ServeReads(ctx context.Context, conn *wire.Conn, reader lookup.Reader, handleOther func(wire.Call)) {
-	r := &responder{connection: &connection{Server: s, conn: conn, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}}
+	r := &responder{groupKeyLimit: minGroupKeys, connection: &connection{Server: s, conn: conn, reader: reader, replyMemory: conn.GetReplyMemory(), pendingCalls: make(chan *pendingCall)}}
 	r.asyncReader, _ = reader.(lookup.AsyncReader)
 	defer r.workers.Wait()
 	var cancel context.CancelFunc
@@ -85,6 +87,7 @@ type responder struct {
 	// group gathers calls. It is nil without any.
 	group          *callGroup
 	groupStartedAt time.Time
+	groupKeyLimit  int
 	// holdStartedAt is when the first unsent reply was queued, if isHolding.
 	holdStartedAt time.Time
 	isHolding     bool
@@ -153,9 +156,9 @@ func (r *responder) addCall(call wire.Call, decision admission.Decision) {
 		return
 	}
 	header.Timeout = 0
-	if r.group != nil && (header != r.group.batch.GetHeader() || len(r.group.batch.Items)+keyCount > maxGroupKeys) {
+	if r.group != nil && (header != r.group.batch.GetHeader() || len(r.group.batch.Items)+keyCount > r.groupKeyLimit) {
 		r.answerGroup()
-		r.groupStartedAt = time.Now()
+		r.startNextGroup()
 		r.flushHeldReplies(r.groupStartedAt)
 	}
 	if r.group == nil {
@@ -175,6 +178,16 @@ func (r *responder) addCall(call wire.Call, decision admission.Decision) {
 	}
 	batch.EndRequest()
 	r.group.calls = append(r.group.calls, groupedCall{Call: call, start: start, end: len(batch.Items), timeout: timeout})
+}
+
+func (r *responder) startNextGroup() {
+	now := time.Now()
+	if now.Sub(r.groupStartedAt) < admission.TargetDelay {
+		r.groupKeyLimit = min(2*r.groupKeyLimit, maxGroupKeys)
+	} else {
+		r.groupKeyLimit = max(r.groupKeyLimit/2, minGroupKeys)
+	}
+	r.groupStartedAt = now
 }
 
 func (r *responder) flushHeldReplies(now time.Time) {

@@ -202,7 +202,8 @@ func (p *Peer) runConnection(ctx context.Context) error {
 	defer idleCheck.Stop()
 	var backoffEnded <-chan time.Time
 	ejection := minEjection
-	for err = p.sendPing(caller); err == nil; {
+	// The first ping only measures the round trip.
+	for _, err = caller.StartCall(wire.MethodPing, nil, func([]byte, error) {}); err == nil; {
 		select {
 		case <-caller.Closed():
 			err = caller.GetCloseCause()

@@ -80,6 +80,9 @@ func estimateMaxLatency(caller *wire.Caller) time.Duration {
 
 // estimateBacklog returns how long nearly every read waits on the node.
 func estimateBacklog(caller *wire.Caller) time.Duration {
+	if caller.IsDeferring() {
+		return maxBacklogAllowance
+	}
 	latency := caller.GetLatency()
 	return max(0, latency.P20-latency.RoundTrip-slowMargin)
 }
@@ -107,18 +110,23 @@ func (p *Peer) estimateLatency() time.Duration {
 	return p.GetRoundTrip()
 }
 
-// divertsRead reports whether a read should go to next, because p has long been much slower.
+// divertsRead reports whether a read should go to next, because p has long been much slower. It never moves a queue there.
 func (p *Peer) divertsRead(next *Peer, now clock.Time) bool {
 	score, balancedAt := p.slowScore.Load(), p.balancedAt.Load()
 	if now.Sub(clock.Time(balancedAt)).Abs() >= balanceInterval && p.balancedAt.CompareAndSwap(balancedAt, int64(now)) {
-		if p.estimateLatency() > slowFactor*next.estimateLatency()+slowMargin {
-			score = min(score+2, minSlowScore+diversionSteps-1)
-		} else {
+		switch caller := p.link.Load().caller; {
+		case p.estimateLatency() <= slowFactor*next.estimateLatency()+slowMargin:
 			score = max(score-1, 0)
+		case caller != nil && caller.IsDeferring():
+			// Its reads must move before it refuses them.
+			score += 8
+		default:
+			score += 2
 		}
+		score = min(score, minSlowScore+diversionSteps-1)
 		p.slowScore.Store(score)
 	}
-	return score > minSlowScore && rand.Int32N(diversionSteps) < score-minSlowScore && !next.IsEjected() && next.FindCaller() != nil
+	return score > minSlowScore && rand.Int32N(diversionSteps) < score-minSlowScore && !next.IsEjected() && next.FindCaller() != nil && !next.isBacklogged()
 }
 
 // selectFirstPeer returns the peer of a read's first attempt, or nil if there is no peer.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -124,7 +125,11 @@ func limitTimeout(ctx context.Context, timeout time.Duration) time.Duration {
 // replyBuffer is not nil, values can alias it, and it keeps the memory for the next read.
 func (p *Pool) StartRead(ctx context.Context, options *ReadOptions, timeout time.Duration, replyBuffer *[]byte, encode func([]byte, time.Duration) []byte) *Read {
 	r := p.prepareRead(ctx, options, timeout, replyBuffer, encode)
-	if r.caller != nil {
+	if r.caller != nil && r.caller.IsCongested() {
+		decoder := codec.NewDecoder(r.request.Payload)
+		_, keyCount := lookup.ReadRequestHeader(&decoder)
+		r.receiveOutcome(lookup.AppendRefusal(nil, keyCount, lookup.CodeOverloaded, "the connection to the cache is congested"), nil)
+	} else if r.caller != nil {
 		r.caller.QueueRead(&r.request)
 	}
 	return r

@@ -23,6 +23,8 @@ const (
 	MethodCommit
 	// MethodHedge is a MethodRead whose caller still waits for another node's reply to the same request.
 	MethodHedge
+	// kindDeferredReply is a kindReply from a node that serves reads out of order.
+	kindDeferredReply
 	// FirstServiceMethod starts the methods that only one service uses.
 	FirstServiceMethod Kind = 32
 )
@@ -34,6 +36,8 @@ type Call struct {
 	Payload []byte
 	// ArrivedAt estimates when a MethodRead call reached this host.
 	ArrivedAt time.Time
+	// IsDeferred makes the reply set Caller.IsDeferring.
+	IsDeferred bool
 
 	conn *Conn
 	id   CallID
@@ -51,6 +55,9 @@ func (c Call) Fail(err error) { c.sendResponse(kindError, EncodeBytes([]byte(err
 
 // sendResponse closes the connection if the response cannot be queued, so that no call is lost silently.
 func (c Call) sendResponse(kind Kind, encode Encoder, isInline bool) {
+	if c.IsDeferred && kind == kindReply {
+		kind = kindDeferredReply
+	}
 	c.conn.mutex.Lock()
 	err := c.conn.appendFrameLocked(kind, c.id, encode)
 	if isInline || c.conn.corkCount > 0 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,14 +29,16 @@ type Caller struct {
 	*Conn
 
 	// Every time.Duration that stands for a time counts from origin.
-	origin  time.Time
-	queue   requestQueue
-	latency sharedLatency
+	origin         time.Time
+	queue          requestQueue
+	latency        sharedLatency
+	deferringUntil atomic.Int64
 	// The fields below are guarded by Conn.mutex, so that starting a call takes one lock.
 	calls     callTable
 	repliedAt time.Duration
 	// unansweredCount includes abandoned calls.
 	unansweredCount int
+	congestion      congestion
 	// alarmTimer serves every call. It is set for nextAlarmAt, unless that is zero.
 	alarmTimer       *time.Timer
 	nextAlarmAt      time.Duration
@@ -129,6 +132,9 @@ func (c *Caller) abandonCallLocked(id CallID) bool {
 	return true
 }
 
+// IsDeferring reports whether the peer has answered a deferred read in the last second. Latency omits those.
+func (c *Caller) IsDeferring() bool { return int64(time.Since(c.origin)) < c.deferringUntil.Load() }
+
 // MeasureSilence returns the time since the last reply, to an abandoned call too, or since the handshake.
 func (c *Caller) MeasureSilence() time.Duration {
 	c.mutex.Lock()
@@ -184,7 +190,9 @@ func (c *Caller) takeCallbacks(replies []receivedReply) {
 	for i := range replies {
 		if call := c.calls.find(replies[i].id); call != nil {
 			finishedCount++
-			if call.sentAt != 0 {
+			if replies[i].kind == kindDeferredReply {
+				c.deferringUntil.Store(int64(now + time.Second))
+			} else if call.sentAt != 0 {
 				latency.addSample(max(1, now-call.sentAt))
 			}
 			replies[i].callback = c.calls.remove(replies[i].id)
@@ -205,7 +213,7 @@ func (c *Caller) dispatchReplies() {
 		for _, reply := range replies {
 			switch {
 			case reply.callback == nil:
-			case reply.kind == kindReply:
+			case reply.kind == kindReply || reply.kind == kindDeferredReply:
 				reply.callback(reply.payload, nil)
 			default:
 				reply.callback(nil, RemoteError(reply.payload))

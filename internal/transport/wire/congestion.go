@@ -1,0 +1,47 @@
+package wire
+
+import "time"
+
+const (
+	// A connection is congested once nearly all replies take congestedLatency. Its queue then stands where the
+	// peer's admission does not see it grow, such as in the network. By Little's law, 1/congestionDivisor of the
+	// open calls gives that share of the latency, which the limit then follows.
+	congestedLatency  = time.Second
+	congestionDivisor = 8
+	minCongestedCalls = 256
+)
+
+// congestion is guarded by Conn.mutex.
+type congestion struct {
+	// maxOpenCalls applies until endsAt, which each refusal postpones.
+	maxOpenCalls float64
+	endsAt       time.Duration
+}
+
+// IsCongested reports whether a new read should be refused without being sent.
+func (c *Caller) IsCongested() bool {
+	const targetLatency = congestedLatency / congestionDivisor
+	latency := time.Duration(c.latency.p20.Load())
+	if latency < targetLatency/congestionDivisor {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Since(c.origin)
+	if now >= c.congestion.endsAt {
+		if latency < congestedLatency {
+			return false
+		}
+		c.congestion.maxOpenCalls = float64(c.unansweredCount) / congestionDivisor
+	}
+	switch limit := max(minCongestedCalls, c.congestion.maxOpenCalls); {
+	case float64(c.unansweredCount) >= limit:
+		c.congestion.endsAt = now + targetLatency
+		return true
+	case latency > targetLatency:
+		c.congestion.maxOpenCalls = limit - 1.0/congestionDivisor
+	default:
+		c.congestion.maxOpenCalls = limit + 1.0/congestionDivisor
+	}
+	return false
+}
