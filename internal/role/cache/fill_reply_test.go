@@ -19,9 +19,9 @@ func (unbufferedOutput) Uncork() {}
 // Each read joins an earlier fill for its first key, and then waits for a later one while other replies arrive.
 func TestValuesSurviveTheReuseOfReplyMemory(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
-		const readCount, keyDistance = 400, 40
+		const readCount, keyDistance, blockingCount = 400, 40, 10
 		formatKey := func(i int) string { return fmt.Sprint("order:", i) }
-		for i := range readCount + keyDistance {
+		for i := range readCount + keyDistance + blockingCount {
 			c.model.commitWrite(formatKey(i), formatKey(i))
 		}
 		time.Sleep(time.Second)
@@ -34,15 +34,9 @@ func TestValuesSurviveTheReuseOfReplyMemory(t *testing.T) {
 			}
 		}
 		var reads sync.WaitGroup
-		var blockingBatches []*lookup.Batch
 		for i := range readCount {
 			time.Sleep(100 * time.Microsecond)
 			batch := buildBatch(0, formatKey(i), formatKey(i+keyDistance))
-			if i%50 == 0 {
-				blockingBatches = append(blockingBatches, batch)
-				reads.Go(func() { c.readBatch(0, batch) })
-				continue
-			}
 			reads.Add(1)
 			c.caches[0].StartRead(batch, unbufferedOutput{}, func() {
 				checkValues(batch)
@@ -51,6 +45,13 @@ func TestValuesSurviveTheReuseOfReplyMemory(t *testing.T) {
 			c.caches[0].SendFills()
 		}
 		reads.Wait()
+
+		// The values of a read without an output outlive it.
+		var blockingBatches []*lookup.Batch
+		for i := range blockingCount {
+			blockingBatches = append(blockingBatches, buildBatch(0, formatKey(readCount+keyDistance+i)))
+			c.readBatch(0, blockingBatches[i])
+		}
 		for _, batch := range blockingBatches {
 			checkValues(batch)
 		}
