@@ -22,3 +22,5 @@ to the hold gained nothing, and was dropped. Loopback packets are cheap, so this
 
 A read that has its connection to itself is written by its caller, without waking the flusher. At 1,000 requests/s the generator took 245 to 269 µs
 a request in place of 279 to 338. All TLS records that have arrived now form one group of calls; that was not timed.
+
+The factor is now 20 ([run-to-completion.md](run-to-completion.md#the-clients-hold)).

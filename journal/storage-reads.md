@@ -59,3 +59,5 @@ keys, and `Get` does not use the filters of the bottom level. A Bloom filter of 
 connection's goroutine. The replicas went from 3.74 to 3.16 cores, in one run each, together with faster decoding of changes.
 The filter has a fixed size and is never cleared. Past about 25 M distinct keys since the start it stops helping, and costs one overlapped
 cache miss for each write.
+
+Large written rows now get unused memory too ([run-to-completion.md](run-to-completion.md#single-changes)).
