@@ -26,7 +26,7 @@ The target is a goodput of the mix within 5% of that without snapshots. They lan
 skips the alignment in the nodes and the client, but still carries the intervals. [Against it](../docs/evidence/performance.md#the-cost-of-snapshots), the difference is below the noise.
 
 Against 0b00a3f, which has no snapshots, the mix serves 1.3 times the requests per core. The hit path alone is slower: relative to Valkey, `GetMany` of 32 lost 13 to 20%, and `MGET` of 1,000 lost 22%.
-These comparisons include every other change since that release.
+These comparisons include every other change since that release. [By itself](hit-path.md#after-the-redesign), the intersection is 3 to 4% of that `MGET`.
 
 That control was incomplete. A cache still waited for a common as-of of one table's keys, escalated all of them together and copied replaced versions, and the client
 left its direct path for every mixed reply, which flattered the snapshots. It now judges and escalates each key alone, or the inputs of one card, and the client stays on that path.
