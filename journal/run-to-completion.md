@@ -43,7 +43,8 @@ One run each. A share of a profile is more reliable than a count of cores.
 | The memory of fill replies is reused. | Garbage of two caches: 41 to 18 MB/s, and half as many collections, each of about 10 ms. |
 | A reply is encoded before its read is released, without moving its values. | Not measurable. |
 
-The first gain needs rows that fit the row cache, as the mix's 1 M do. A long warm-up would have removed most of those `Get` calls too.
+The first gain needs rows that fit the row cache, as the mix's 1 M do. A long warm-up would have removed most of those `Get` calls too. With
+`cache_memory` cut to 96 MiB, the replicas took 1.24 cores before, 1.13 with that change, and 1.17 with all of them. Pebble's `Get` remains the cost of larger data.
 
 A lease now belongs to its call and not to its first reader. That is what lets each read end at its own deadline.
 
