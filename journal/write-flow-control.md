@@ -24,6 +24,8 @@ On 24 processes pinned to three cores, one run each.
 - **The limit alone did not help saturated caches** (4.8 times calm). A client sent 64 consecutive commits to one cache, which was 400 ms of a feed. Bulk transactions now go to a
   random cache. That came together with frames of 128 KiB in place of 512, and a faster fall of the limit.
 - **The median of the subscribers, with 5 ms.** On 101 nodes reads were 96% fresh, because the slower machines were already saturated. The upper quartile has not run there.
+- **One target for transactions of any size.** With five nodes on one core, `MSET`s of 600 KB fell from 55 to 10 MB/s, because each caused 5 ms of delay even at the floor. Dividing the delay by the
+  size gave 21 MB/s. Without interactive transactions, the bulk lane now also has their target.
 
 Without the usual rate as a floor, an overload of reads would refuse checkouts, which frees little.
 
@@ -31,11 +33,14 @@ Without the usual rate as a floor, an overload of reads would refuse checkouts, 
 | case | before | after |
 | --- | --- | --- |
 | 28,000 reads/s and a step from 3,000 to 40,000 writes/s on three cores: order reads refused, by second | up to 84% | up to 21%, with the limit at its floor |
+| `TestFeedBeyondCapacity`, write p99 / calm with saturated members, gateways and caches | 1.3, 1.9, 4.3 | at most 1.2 |
+| The same: thousand rows/s | 10.4, 9.8, 15.8 | 7.0 to 11.3 |
+| The writes of `scenario overload --scale 0.15 --cores 2`: answered p99 / calm, and goodput / peak | 3.6, 186% | 2.5, 114%; 3.9, 151%. With a target of 4 ms: 1.8, 89% |
 | Caches that apply half of the offered rate, on virtual time | no limit | goodput 96%, p99 twice calm |
 | `scenario feed --duration 12s` at the full peak on 32 cores, ac47b72 and 6e326bf alternating: checkout p99 / calm | 2.8, 1.8, 6.7 | 1.4, 2.1, 3.3 |
 | The same: thousand rows/s | 92, 100, 75 | 99, 53, 82 |
 
-The hypervisor withheld over 150 s of processor time from the runs with 75 and 53. A refused write still crosses its cache and gateway, which the limit cannot prevent.
+With `--cores 3` the generator saturated its own three cores, and was up to 3 s late for either version. The hypervisor withheld over 150 s of processor time from the runs with 75 and 53. A refused write still crosses its cache and gateway, which the limit cannot prevent.
 
 ## A pipeline against the 2 s deadline
 `TestFeedGetsBackPressure` had been changed to accept `UNAVAILABLE`. Its source has a high latency, but enough capacity. The connection's limit of 4,096 unanswered writes held the

@@ -60,7 +60,8 @@ func (q *attemptQueue) pushAttempt(added *attempt) {
 	}
 	q.attempts = append(q.attempts, added)
 	q.queuedCost += added.cost
-	q.recordDelay(added.Session, added.writeDelay, added.arrivedAt)
+	// A transaction cannot be split, so one that exceeds a frame causes that much more delay at any rate.
+	q.recordDelay(added.Session, added.writeDelay/time.Duration(1+added.cost/maxFrameCost), added.arrivedAt)
 }
 
 // popAttempt removes the first attempt if it must be canceled, or if mayStart and both limits allow it. Otherwise it returns nil.

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -69,5 +70,20 @@ func TestDelayLimitsNoWritesAtTheirUsualRate(t *testing.T) {
 		c.offerLoad(1000, 25, 30*time.Second)
 		streamAge.Store(int64(time.Minute))
 		c.offerLoad(1000, 25, 10*time.Second).requireAllCommitted(t, 70*time.Millisecond)
+	})
+}
+
+func TestDelayOfOneLargeTransactionDoesNotSlowFeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, seconds = 100_000, 4
+		c := startFleet(t, &fakeDatabase{latency: 10 * time.Millisecond, timePerRow: time.Second / capacity}, 0, 1, nil)
+		for range 100 {
+			c.forwarders[0].env.WriteDelay.RecordWait(7 * time.Millisecond)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer cancel()
+		var committedRowCount atomic.Int64
+		runFeed(ctx, c.forwarders[0], 8, 4500, &committedRowCount)
+		require.Greater(t, committedRowCount.Load(), int64(0.7*capacity*seconds))
 	})
 }

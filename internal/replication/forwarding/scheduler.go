@@ -104,6 +104,11 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 func (s *scheduler) addAttempts(attempts []attempt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	interactive, bulk := &s.queues[laneInteractive], &s.queues[laneBulk]
+	// An import into an otherwise idle cluster has no transactions to give way to.
+	if bulk.delayTarget = laneSettings[laneBulk].delayTarget; s.env.Clock.Now().Sub(interactive.updatedAt) > time.Second {
+		bulk.delayTarget = interactive.delayTarget
+	}
 	for i := range attempts {
 		s.queues[attempts[i].getLane()].pushAttempt(&attempts[i])
 	}
