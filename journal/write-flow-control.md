@@ -25,7 +25,8 @@ On 24 processes pinned to three cores, one run each.
   random cache. That came together with frames of 128 KiB in place of 512, and a faster fall of the limit.
 - **The median of the subscribers, with 5 ms.** On 101 nodes reads were 96% fresh, because the slower machines were already saturated. The upper quartile has not run there.
 - **One target for transactions of any size.** With five nodes on one core, `MSET`s of 600 KB fell from 55 to 10 MB/s, because each caused 5 ms of delay even at the floor. Dividing the delay by the
-  size gave 21 MB/s. Without interactive transactions, the bulk lane now also has their target.
+  size gave 21 MB/s. Without interactive transactions, the bulk lane now also has their target: 35 MB/s. `MSET`s of 110 KB remain at 17 to 27 MB/s, against 41.
+- **Commit frames in a node's own delay.** One cache behind 300 ms of jitter raised its gateway's delay, and sometimes slowed another's feed by a quarter. A frame's wait now counts only for its own attempts.
 
 Without the usual rate as a floor, an overload of reads would refuse checkouts, which frees little.
 
@@ -34,7 +35,7 @@ Without the usual rate as a floor, an overload of reads would refuse checkouts, 
 | --- | --- | --- |
 | 28,000 reads/s and a step from 3,000 to 40,000 writes/s on three cores: order reads refused, by second | up to 84% | up to 21%, with the limit at its floor |
 | `TestFeedBeyondCapacity`, write p99 / calm with saturated members, gateways and caches | 1.3, 1.9, 4.3 | at most 1.2 |
-| The same: thousand rows/s | 10.4, 9.8, 15.8 | 7.0 to 11.3 |
+| The same: thousand rows/s | 10.4, 9.8, 15.8 | 5.6 and 6.1, which is the floor; 12.9 |
 | The writes of `scenario overload --scale 0.15 --cores 2`: answered p99 / calm, and goodput / peak | 3.6, 186% | 2.5, 114%; 3.9, 151%. With a target of 4 ms: 1.8, 89% |
 | Caches that apply half of the offered rate, on virtual time | no limit | goodput 96%, p99 twice calm |
 | `scenario feed --duration 12s` at the full peak on 32 cores, ac47b72 and 6e326bf alternating: checkout p99 / calm | 2.8, 1.8, 6.7 | 1.4, 2.1, 3.3 |

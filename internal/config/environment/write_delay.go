@@ -11,7 +11,7 @@ const (
 	maxWriteDelaySample = 200 * time.Millisecond
 )
 
-// WriteDelay is how long changes and commits wait between their arrival at a host and the start of their
+// WriteDelay is how long changes wait between their arrival at a host and the start of their
 // processing. It contains no network delay. The leader limits the write rate by it.
 type WriteDelay struct{ own, subscribers atomic.Int64 }
 

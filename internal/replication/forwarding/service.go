@@ -3,7 +3,6 @@ package forwarding
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -48,9 +47,9 @@ func serveDownlink(env *environment.Environment, conn *wire.Conn, target backend
 		if len(attempts) == 0 {
 			watch.SendSignal(d.wakeups)
 		}
-		env.WriteDelay.RecordWait(conn.MeasureFrameWait(time.Duration(probe)))
+		delay := max(conn.MeasureInputWait(), env.WriteDelay.GetLongest())
 		for i, next := range attempts {
-			attempts[i].origin, attempts[i].arrivedAt, attempts[i].writeDelay = d, now, max(next.writeDelay, env.WriteDelay.GetLongest())
+			attempts[i].origin, attempts[i].arrivedAt, attempts[i].writeDelay = d, now, max(next.writeDelay, delay)
 		}
 		target.addAttempts(attempts)
 	}

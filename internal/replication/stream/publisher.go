@@ -154,12 +154,8 @@ type receivedProbe struct {
 func (s *publication) run(ctx context.Context) error {
 	watchdog := time.AfterFunc(subscriberTimeout, s.conn.Close)
 	_, payload, err := s.conn.ReadFrame()
-	if err != nil {
-		watchdog.Stop()
-		return err
-	}
-	var sentAt clock.Time
-	s.request, sentAt, err = decodeRequest(payload)
+	request, sentAt, decodeErr := decodeRequest(payload)
+	s.request, err = request, cmp.Or(err, decodeErr)
 	s.probe.Store(&receivedProbe{sentAt: sentAt, receivedAt: s.env.Clock.Now()})
 	go s.receiveProbes(watchdog)
 	if err != nil {

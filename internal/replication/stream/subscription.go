@@ -138,13 +138,10 @@ func (s *subscription) sendProbe(demandedIndex freshness.CommitIndex) error {
 
 func (s *subscription) receiveFrame() error {
 	kind, payload, err := s.conn.ReadFrame()
-	if err != nil {
+	if s.isThrottled.Store(kind == kindThrottled && s.spool == nil); err != nil || kind == kindThrottled {
 		return err
 	}
 	now := s.env.Clock.Now()
-	if s.isThrottled.Store(kind == kindThrottled && s.spool == nil); kind == kindThrottled {
-		return nil
-	}
 	received, err := s.decodeEvent(kind, payload, now)
 	if err != nil {
 		return err
