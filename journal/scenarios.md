@@ -70,6 +70,9 @@ second before its fault, and both met their targets when repeated.
 The longer wait for a node that is still stopping after a full disk was removed again, because it loosened a test that had failed.
 Random seed 4102 passed only with it. The exit that came 2.6 s late is not explained.
 
+After the redesign and [the abort without fsync](snapshot-convergence.md), seed 4102 passed 30 minutes at 6d0d047, with and without gateways, at 2% of the peak: 324 and 329 faults,
+and no violation in 69 million answers. The four cores were shared, and starved the generators for up to 3 s.
+
 ## Valkey without caches
 Cache-aside sent its writes through the freshpath caches, so its upstream nodes were charged for their streams. A cache that subscribes to nothing would have been a mode that
 only a benchmark uses. The generator now has a forwarder for each region, as an application has a database driver, and the caches are killed after the catalog is loaded. Builders
