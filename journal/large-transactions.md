@@ -4,3 +4,50 @@
 
 `TestMigrations -long` failed on 8 cores, which PostgreSQL, the load generator and eight nodes share. Reads were refused during the insert of 5 million
 rows into an unmapped table, and the `UPDATE` of 500,000 rows (22 MB) delayed orders by 1.8 to 2.2 s.
+Other work used two to three of those cores in every run below. A regression was the guess, but 880b63d fails in the same way.
+
+## Where the time went
+
+Temporary timestamps in each stage, `perf`, and the CPU time of each process:
+
+- **The insert is PostgreSQL's.** Each WAL sender, that of `pg_recvlogical` too, needs 4.2 to 4.7 s of CPU time for what was written in 3.3 s. Over a third is
+  the `recv` after each record. The connectors are idle. Five senders run, the load generator's included, and the scheduler decides which one lags most.
+- **The `UPDATE` costs each sender 2.2 to 2.4 s**, as long as it runs, so any wait for a core is lag. A connector added 1.4 s of CPU time meanwhile.
+- **Our share after the decoded commit was 1.0 to 1.2 s** in a cluster's first `UPDATE`, and 0.4 s in its second. The difference is mostly the first touch of new memory.
+
+The stages of a first `UPDATE` on three connectors, in two runs before and one after. Each stage has its own timestamps, but the changes were only run together.
+
+| stage | change | before | after |
+| --- | --- | --- | --- |
+| decoding, CPU time | Row messages are parsed without allocation. The change log has no pointers, and is indexed by hash: rehashing string keys alone took 0.27 s. | 1.4 s | 0.7 s |
+| building the segment | The same log. | 81-181 ms | 40-66 ms |
+| the Store's log | Written through a buffer of 1 MiB, not a copy. | 121-166 ms | 9-14 ms |
+| row cache | A segment of over 8 MiB updates cached rows, and admits no other. Those then cost a table lookup at their first read. | 330-519 ms | 54-112 ms |
+| memtable | Its index grows once. | 84-159 ms | 32-67 ms |
+| filter | A subscriber without a match no longer allocates 22 MB. | not timed | |
+| decoded commit to applied in a cache | | 1.04, 1.19 s | 0.35, 0.56 s |
+
+## Results
+
+Three alternating runs. 880b63d ran only these two events, as `-bulk-only` does. Each cell has the longest delay of orders, that of `pg_recvlogical`, and the refused reads.
+
+| | insert | `UPDATE` |
+| --- | --- | --- |
+| now | 1.39 s, 1.06 s, 0 | 1.82 s, 1.68 s, 0 |
+| | 1.69 s, 1.31 s, 0 | 1.83 s, 1.57 s, 0 |
+| | 1.06 s, 1.21 s, **15** | 1.77 s, 1.27 s, 0 |
+| 880b63d | 1.43 s, 0.27 s, 0 | 1.97 s, 1.55 s, **124** |
+| | 1.52 s, 1.67 s, 0 | 2.74 s, 1.55 s, **625** |
+| | 1.83 s, 1.59 s, **5** | 1.73 s, 1.03 s, 0 |
+
+The target of 1 s is missed on these cores, by `pg_recvlogical` too. Without the insert before them, two updates gave 0.62 and 1.07 s (0.23 and 1.23 s),
+and on four cores 1.84 and 1.09 s (2.82 and 1.83 s), with 2 refusals. The load generator's sender spills the insert to disk for 10 s after its commit, and so takes a core during the `UPDATE`.
+
+The refusals of the third run were ours: those that it printed had "no token is left", at an age of 1.2 s and about 1,000 escalations. A cache prefetches tokens from two members. If only the third
+is healthy, reads used it alone, and a grant that took over 25 ms counted as a shortage. They now fall back on a lagging member within the budget
+(`TestLaggingMemberServesUntilHealthyOneGrants`). The table precedes that fix.
+
+## Not done
+
+While all connectors lag, a stream returns to its preferred one even if that is 250 ms older. That cost a cache about 0.25 s in two traces.
+Sending a segment while the Store applies it would save at most 0.2 s.

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/fault"
@@ -164,6 +165,24 @@ func TestStaleOrSilentMemberIsAvoided(t *testing.T) {
 		time.Sleep(maxSettingsAge)
 		require.Equal(t, ReasonNoMember, readKeys(c.clients[0], "stock", 1).last.Reason, "until it no longer knows its share")
 	})
+}
+
+// The only healthy member has granted no token yet, and its grant takes longer than grantTimeout.
+func TestLaggingMemberServesUntilHealthyOneGrants(t *testing.T) {
+	for _, stalledIndex := range []int{1, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t, 50_000, 1)
+			c.members[0].isStalled.Store(true)
+			c.members[stalledIndex].isStalled.Store(true)
+			for start := time.Now(); time.Since(start) < 2*healthyAge; time.Sleep(5 * time.Millisecond) {
+				go func() {
+					outcome := readKeys(c.clients[0], "price", 10)
+					assert.Equal(t, 10, outcome.answeredCount, outcome.last.Reason)
+				}()
+			}
+			time.Sleep(2 * readTimeout)
+		})
+	}
 }
 
 func TestTightBudgetWaitsForWatermark(t *testing.T) {

@@ -156,9 +156,12 @@ func (c *Client) joinCall(r *read) (joined *call, granted <-chan struct{}, refus
 	now, cfg := time.Now(), c.env.Config.Load()
 	c.markActive(now)
 	hasHealthyLink := c.hasHealthyLink(now)
-	links := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool {
-		return hasHealthyLink && l.isImpaired(now) || !isUsableAge(l.estimateAge(now), r.maxAge)
-	})
+	usableLinks := slices.DeleteFunc(slices.Clone(c.links), func(l *link) bool { return !isUsableAge(l.estimateAge(now), r.maxAge) })
+	links := slices.DeleteFunc(slices.Clone(usableLinks), func(l *link) bool { return hasHealthyLink && l.isImpaired(now) })
+	// The prefetched tokens can all be those of members that lag, but are still within the budget.
+	if len(links) > 0 && !r.grantDeadline.IsZero() && !now.Before(r.grantDeadline) {
+		links = slices.DeleteFunc(usableLinks, func(l *link) bool { return hasHealthyLink && !l.isResponsive(now) })
+	}
 	if len(links) == 0 {
 		c.noMemberCount.Add(float64(len(r.keys)))
 		return nil, nil, refusal{code: lookup.CodeUnavailable, reason: ReasonNoMember}
