@@ -30,3 +30,9 @@ some caches, had found a young node in another region. A new connection there ta
 
 A stream that has been old for longer than the tightest budget now stays in its region for one lag threshold after the first candidate recovers, and polls quickly again.
 That reuses the rule for a local upstream that is catching up. A leader change is too short to trigger it. The first guess, a backoff of the dials, was not the cause here.
+
+That was not enough: 1 to 2 s after the first watermark, five outages were 83.5, 89.5, 99.8, 99.9 and 99.997% fresh. In the bad ones the far member itself took up to 5 s, and so did any
+stream into its region. About 13,000 waiting writes commit in the first second, and cross connections that have just been opened. Cubic in place of BBR gave 85 to 92%.
+
+A subscriber in a catch-up only got its upstream's newest watermark, which takes effect after the whole burst. It therefore kept the outage's age while its true lag was under a second.
+Each frame of a catch-up is now followed by the youngest watermark that its position has reached. Gateways no longer wait for their region.

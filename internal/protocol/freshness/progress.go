@@ -2,6 +2,7 @@ package freshness
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -68,7 +69,7 @@ type History struct {
 	progress Progress
 	// unapplied holds watermarks above Position, in arrival order.
 	unapplied []Watermark
-	// recent holds published watermarks from HeldBack through Newest, oldest first.
+	// recent holds the latest published watermarks, oldest first.
 	recent []Watermark
 }
 
@@ -101,16 +102,21 @@ func (h *History) AddWatermark(watermark Watermark) {
 }
 
 func (h *History) publishWatermark(watermark Watermark) {
-	isKnown := slices.ContainsFunc(h.recent, func(known Watermark) bool { return known.ID == watermark.ID })
-	if isKnown || watermark.Moment <= h.progress.Newest.Moment {
+	if watermark.Moment <= h.progress.Newest.Moment || slices.ContainsFunc(h.recent, func(known Watermark) bool { return known.ID == watermark.ID }) {
 		return
 	}
 	// Source members confirm watermarks independently, so a younger one can have a lower index.
 	// Raising the index keeps the statement true and the stamps monotonic.
 	watermark.Index = max(watermark.Index, h.progress.Newest.Index)
-	h.recent = append(h.recent, watermark)
-	for len(h.recent) > maxHistoryLength || len(h.recent) > 1 && watermark.Moment-h.recent[1].Moment >= Moment(holdBack) {
-		h.recent = h.recent[1:]
+	h.recent = append(h.recent[max(0, len(h.recent)+1-maxHistoryLength):], watermark)
+	youngIndex := sort.Search(len(h.recent), func(i int) bool { return watermark.Moment-h.recent[i].Moment < Moment(holdBack) })
+	h.progress.Newest, h.progress.HeldBack = watermark, h.recent[max(0, youngIndex-1)]
+}
+
+// FindWatermark returns the youngest recent watermark whose Index is at most position, or the zero value.
+func (h *History) FindWatermark(position CommitIndex) Watermark {
+	if count := sort.Search(len(h.recent), func(i int) bool { return h.recent[i].Index > position }); count > 0 {
+		return h.recent[count-1]
 	}
-	h.progress.Newest, h.progress.HeldBack = watermark, h.recent[0]
+	return Watermark{}
 }

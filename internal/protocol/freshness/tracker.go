@@ -45,6 +45,13 @@ func (t *Tracker) Advance(position CommitIndex, watermark Watermark) {
 	}
 }
 
+// FindWatermark is History.FindWatermark.
+func (t *Tracker) FindWatermark(position CommitIndex) Watermark {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.history.FindWatermark(position)
+}
+
 // WaitForPosition reports whether the position reached index before ctx ended.
 func (t *Tracker) WaitForPosition(ctx context.Context, index CommitIndex) bool {
 	for {

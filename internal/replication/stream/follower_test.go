@@ -389,6 +389,28 @@ func TestStoppedStreamCrossesGapWithinBudget(t *testing.T) {
 	})
 }
 
+func TestAgeDuringCatchUpIsThatOfTheAppliedChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		c.logBytes = 64 << 20
+		c.first = c.startRelay("first", c.source)
+		time.Sleep(time.Second)
+		r := c.newRelay("far", c.first.tracker.Load().Position)
+		c.valueBytes.Store(200 << 10)
+		time.Sleep(time.Second)
+		c.valueBytes.Store(0)
+		burstEnd := c.first.tracker.Load().Position
+		c.network.SetLinks([]string{"first", "far"}, func(_, _ string) simnet.Link { return simnet.Link{Delay: 40 * time.Millisecond} })
+		testenv.Serve(t, r.env, c.newFollower(r, stream.ResetNever, c.first).Run)
+		time.Sleep(time.Second)
+		progress := r.tracker.Load()
+		require.Less(t, progress.Position, burstEnd)
+		trueAge := time.Duration(c.source.tracker.Load().Position-progress.Position) * 20 * time.Millisecond
+		require.GreaterOrEqual(t, r.computeAge(), trueAge)
+		require.Less(t, r.computeAge(), trueAge+200*time.Millisecond)
+	})
+}
+
 func TestLargeTransactionCrossesSlowLinkOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })

@@ -35,6 +35,11 @@ type event struct {
 	arrivedAt time.Time
 }
 
+// isMergeable is false for a watermark ahead of its segment, which must not replace one that takes effect at once.
+func (e *event) isMergeable() bool {
+	return e.kind == kindUpdate && e.watermark.Index <= e.segment.Through
+}
+
 // eventQueue connects one receiver to one applier. It outlives subscriptions, so a change of
 // upstream loses nothing that was received.
 type eventQueue struct {
@@ -52,8 +57,8 @@ func (q *eventQueue) push(added event, wait time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.byteCount += len(added.segment.Changes)
-	if len(q.events) > 0 && added.kind == kindUpdate && q.env.InjectedLag.Load() == 0 {
-		if last := &q.events[len(q.events)-1]; last.kind == kindUpdate && len(last.segment.Changes)+len(added.segment.Changes) <= maxMergedBytes {
+	if len(q.events) > 0 && added.isMergeable() && q.env.InjectedLag.Load() == 0 {
+		if last := &q.events[len(q.events)-1]; last.isMergeable() && len(last.segment.Changes)+len(added.segment.Changes) <= maxMergedBytes {
 			last.segment.Through, last.segment.Changes = added.segment.Through, append(last.segment.Changes, added.segment.Changes...)
 			if added.watermark.Moment > last.watermark.Moment {
 				last.watermark = added.watermark

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 const (
@@ -71,8 +72,8 @@ func (s *selector) recordStatus(o *observation, status Status, now time.Time) {
 	o.isStopped = status.Position == o.Position
 	isOutage := o.replyCount > 0 && s.now.Sub(s.searchStartedAt) > s.budget && !slices.ContainsFunc(s.observations, s.isYoung)
 	o.Status, o.isPending, o.repliedAt = status, false, now
-	if o.wasYoung = o.HasLog && s.isYoung(o); o.wasYoung && isOutage {
-		// The others are about to recover too, sooner than a new connection to another region delivers.
+	if o.wasYoung = o.HasLog && s.isYoung(o); o.wasYoung && isOutage && s.self.Role != topology.RoleGateway {
+		// The region's own upstreams are about to recover too, so only its gateways need to cross regions.
 		s.searchStartedAt, s.catchUpEndsAt = now, now.Add(s.getThreshold())
 	}
 	o.replyCount++

@@ -119,7 +119,20 @@ func (s *publication) sendPending(ctx context.Context, holdsWatermark bool) erro
 			s.watermark = s.tracker.Load().Newest
 		}
 	}
-	return s.sendFrame(kindUpdate, segment)
+	if err := s.sendFrame(kindUpdate, segment); err != nil || s.watermark.Index <= segment.Through {
+		return err
+	}
+	return s.sendEarlierWatermark(segment.Through)
+}
+
+// sendEarlierWatermark dates a position that the stream's watermark is ahead of. Without it, a subscriber would
+// keep the age of an outage until it had received all the writes that followed.
+func (s *publication) sendEarlierWatermark(position freshness.CommitIndex) error {
+	defer func(newest freshness.Watermark) { s.watermark = newest }(s.watermark)
+	if s.watermark = s.tracker.FindWatermark(position); s.watermark.Moment == freshness.UnknownMoment {
+		return nil
+	}
+	return s.sendFrame(kindUpdate, change.Segment{From: position, Through: position})
 }
 
 func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
