@@ -62,6 +62,8 @@ of one core on which another owner's key costs double.
 
 With one of ten caches killed, paused or without upstream, p99.9 is 7, 21 and 23 ms, and no read is refused.
 
+With real processes, `scenario slow-nodes --scale 0.1` had a p99 of 0.71 and 0.68 times calm in two runs, on five busy cores.
+
 ## The owner, or a subset of caches for each client
 Commit 5db3b64 sends each client's reads to two caches. Five clients, ten caches of 2 MiB, 200,000 keys, 15,000 requests/s; three
 alternating runs on a machine at a load average of 85, so only counts and CPU time mean anything.
