@@ -4,7 +4,7 @@
 
 `TestMigrations -long` failed on 8 cores, which PostgreSQL, the load generator and eight nodes share. Reads were refused during the insert of 5 million
 rows into an unmapped table, and the `UPDATE` of 500,000 rows (22 MB) delayed orders by 1.8 to 2.2 s.
-Other work used two to three of those cores in every run below. A regression was the guess, but 880b63d fails in the same way.
+Other work used two to three of those cores in all but the last three runs below. A regression was the guess, but 880b63d fails in the same way.
 
 ## Where the time went
 
@@ -46,6 +46,14 @@ and on four cores 1.84 and 1.09 s (2.82 and 1.83 s), with 2 refusals. The load g
 The refusals of the third run were ours: those that it printed had "no token is left", at an age of 1.2 s and about 1,000 escalations. A cache prefetches tokens from two members. If only the third
 is healthy, reads used it alone, and a grant that took over 25 ms counted as a shortage. They now fall back on a lagging member within the budget
 (`TestLaggingMemberServesUntilHealthyOneGrants`). The table precedes that fix.
+
+Three runs after it passed. Other work then used only about one core, which is the likely cause of their shorter delays.
+
+| insert | `UPDATE` |
+| --- | --- |
+| 1.30 s, 1.15 s, 0 | 0.86 s, 0.34 s, 0 |
+| 1.05 s, 1.06 s, 0 | 0.59 s, 0.78 s, 0 |
+| 0.98 s, 1.41 s, 0 | 0.63 s, 0.44 s, 0 |
 
 ## Not done
 
