@@ -55,6 +55,9 @@ Three runs after it passed. Other work then used only about one core, which is t
 | 1.05 s, 1.06 s, 0 | 0.59 s, 0.78 s, 0 |
 | 0.98 s, 1.41 s, 0 | 0.63 s, 0.44 s, 0 |
 
+A fourth run, with `-bulk-only`, failed: the insert delayed orders by 2.1 s (`pg_recvlogical`: 1.44 s), and 124 reads were refused. It was not traced.
+Its `UPDATE` gave 0.67 s (0.57 s).
+
 ## Not done
 
 While all connectors lag, a stream returns to its preferred one even if that is 250 ms older. That cost a cache about 0.25 s in two traces.
