@@ -40,12 +40,12 @@ func (b *circuitBreaker) admitRetry() bool {
 	return true
 }
 
-// recordOutcome takes that of a read's latest retry. A success also cancels the read's earlier failures.
-func (b *circuitBreaker) recordOutcome(isSuccess bool, retryCount int) {
+// recordOutcome takes that of a whole read, whose first retry often fails in a stale region before another succeeds.
+func (b *circuitBreaker) recordOutcome(isSuccess bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if isSuccess {
-		b.failureCount = max(0, b.failureCount-retryCount)
+		b.failureCount = max(0, b.failureCount-1)
 	} else {
 		b.failureCount, b.failedAt = min(maxFailureCount, b.failureCount+1), time.Now()
 	}

@@ -42,9 +42,9 @@ type hedger struct {
 }
 
 type attempt struct {
-	peer                        *Peer
-	itemIndexes                 []int
-	isOpen, isRetry, hasReplied bool
+	peer               *Peer
+	itemIndexes        []int
+	isOpen, hasReplied bool
 }
 
 func (a attempt) mayReply() bool { return a.isOpen && !a.peer.IsSilent() }
@@ -62,7 +62,10 @@ func (h *hedger) run(ctx context.Context) {
 	for _, cancel := range h.cancels {
 		cancel()
 	}
-	h.pool.RetryBudget.settleRetries(h.retryCount, h.isAnswered)
+	if h.retryCount > 0 {
+		h.pool.RetryBudget.settleRetries(h.retryCount, h.isAnswered)
+		h.pool.breaker.recordOutcome(h.isAnswered)
+	}
 	for _, i := range h.itemIndexes {
 		if item := &h.batch.Items[i]; item.State == lookup.StatePending {
 			item.RefuseWithCode(classifyFailure(h.failure), h.failure.Error())
@@ -204,7 +207,7 @@ func (h *hedger) startAttempt(ctx context.Context, peer *Peer, isRetry bool) {
 		}
 		outcomes <- result
 	}(outcome{attemptIndex: len(h.attempts)}, h.laterOutcomes)
-	h.attempts = append(h.attempts, attempt{peer: peer, itemIndexes: itemIndexes, isOpen: true, isRetry: isRetry})
+	h.attempts = append(h.attempts, attempt{peer: peer, itemIndexes: itemIndexes, isOpen: true})
 	h.hedgeAt = elapsed + h.options.HedgeDelay + estimateMaxLatency(peer.FindCaller())
 }
 
@@ -226,9 +229,6 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	h.replyCount++
 	if h.options.RequiresFresh && !awaitsEarlierPeer {
 		h.timeout = min(h.timeout, maxRefusalLatency)
-	}
-	if ended.isRetry {
-		h.pool.breaker.recordOutcome(result.progress == progressAnswered, h.retryCount)
 	}
 	if result.progress != progressAnswered {
 		h.isRefused = h.isRefused || result.progress == progressRefused
