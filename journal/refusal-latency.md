@@ -25,3 +25,16 @@ A weight of 1 for a live cache's loss, against 8 for a silent one's, sent too ma
 In the first 750 ms of a lag a cache cannot tell it from one replica's stall, so a read below its floor waits and searches before it asks for a token.
 Those refusals take up to 0.8 s, or 1.2 s when a bypass stream is expected too. Cutting the wait was rejected by reasoning: it would refuse reads in every
 failover and at the start of every bypass.
+
+## After the redesign
+With all gateways 8 s behind, the refusal p99 on 101 nodes was 453 ms. The two changes below, measured there only together, gave 38 ms.
+
+- A session that had written waited 150 ms for its floor on each of three caches, although the stream was 8 s from it. A lagging stream is now awaited only for a floor that it
+  would reach in 400 ms at its latest rate.
+- Each cache had a circuit breaker of its own in the client, and each let ten retries a second through. They now share one.
+
+Two ideas were rejected by reasoning. A retry budget that only successes refill never recovers in a region that stays stale after an outage. And a limit of 450 ms on every wait would meet the
+target for the slowest refusal, which is 1.3 s at the start of a lag. But that start looks like a change of leader, in which the same reads are answered after 800 ms.
+
+`leader-pause` then had refusals in 3 of 20 rounds. The shared breaker was the wrong guess: with it counting whole reads, two runs had 3 and 1. The paused leader's subscribers stayed with it,
+because no member is younger until the election ends, and then needed 300 ms to find one and connect. They now leave a silent member for any that is as young. Two runs had no refusal.

@@ -285,6 +285,20 @@ func TestFollowerBrieflyWaitsForItsRegionAfterOutage(t *testing.T) {
 	}
 }
 
+func TestFollowerLeavesSilentMemberBeforeAnotherIsYounger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		c.first.env.Self.Role, c.second.env.Self.Role = topology.RoleSource, topology.RoleSource
+		r := c.startRelay("subscriber", c.first, c.second)
+		c.source.stop()
+		time.Sleep(50 * time.Millisecond)
+		require.Equal(t, "first", r.follower.GetUpstream().Name)
+		c.network.SetLinks([]string{"first", "subscriber"}, func(_, _ string) simnet.Link { return simnet.Link{IsCut: true} })
+		time.Sleep(450 * time.Millisecond)
+		require.Equal(t, "second", r.follower.GetUpstream().Name)
+	})
+}
+
 func TestLastChangesSpreadWhileSourceIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)

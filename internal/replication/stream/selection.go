@@ -178,7 +178,9 @@ func (s *selector) selectContinuing() *observation {
 
 func (s *selector) isBetter(o, best *observation) bool {
 	if best == s.current {
-		if s.isReturnDue(o) {
+		// No node is younger than a paused leader until its successor commits, and a connection takes round trips.
+		replacesSilentNode := s.isSilent && !s.isThrottled && o.Node.Role == topology.RoleSource && best.Node.Role == o.Node.Role && !s.isClearlyYounger(best, o)
+		if s.isReturnDue(o) || replacesSilentNode {
 			return true
 		}
 		// After a fleet-wide lag or an outage, the first node to catch up would otherwise draw every region's streams.
