@@ -145,6 +145,8 @@ func (d *Definition) ListFields(table string) []string {
 // AcquireEvaluator returns an Evaluator for the caller's exclusive use.
 func (d *Definition) AcquireEvaluator() *Evaluator {
 	if evaluator, ok := d.evaluators.Get().(*Evaluator); ok {
+		// The rows of its previous user may have been overwritten since.
+		evaluator.generation++
 		return evaluator
 	}
 	return newEvaluator(d)

@@ -300,3 +300,23 @@ func TestTableStatusIsCopiedInCommitOrder(t *testing.T) {
 		require.Contains(t, slices.Collect(h.checkpoint.ListKeys()), key)
 	}
 }
+
+// Reads and the chunks of a fan-out take their evaluators from one pool, and a row is overwritten in place.
+func TestFanOutUsesNoFieldOfEarlierRead(t *testing.T) {
+	view := viewtest.ParseConfig(t, `
+paths: {all: {tables: [price, product, listing], budget: 5s, policy: refuse}}
+views:
+  listing: {from: "price:<id>", join: {product: "product:<row.product>"}, key: "listing:<id>", select: row.cents * product.rate}
+`).FindTable([]byte("listing")).View
+	h := newHarness(view, keyspace.AllSlots)
+	h.ChunkLength = 1
+	h.writeRows(t, 2, "price:a", `{"product":"p","cents":5  }`, "price:b", `{"product":"p","cents":1}`, "product:p", `{"rate":1}`)
+	// A sync.Pool does not always return the evaluator of the read.
+	for index := freshness.CommitIndex(3); index < 300; index += 3 {
+		h.writeRows(t, index, "price:a", `{"product":"p","cents":5  }`, "product:p", `{"rate":1}`)
+		require.Equal(t, "5", h.readRow("listing:a"))
+		h.writeRows(t, index+1, "price:a", `{"product":"p","cents":700}`)
+		h.writeRows(t, index+2, "product:p", `{"rate":2}`)
+		require.Equal(t, map[string]string{"listing:a": "1400", "listing:b": "2"}, h.subscriberRows)
+	}
+}
