@@ -60,7 +60,8 @@ func (q *eventQueue) push(added event, wait time.Duration) {
 	if len(q.events) > 0 && added.isMergeable() && q.env.InjectedLag.Load() == 0 {
 		if last := &q.events[len(q.events)-1]; last.isMergeable() && len(last.segment.Changes)+len(added.segment.Changes) <= maxMergedBytes {
 			last.segment.Through, last.segment.Changes = added.segment.Through, append(last.segment.Changes, added.segment.Changes...)
-			if added.watermark.Moment > last.watermark.Moment {
+			// As in freshness.History, a repeated watermark never gets younger.
+			if added.watermark.Moment > last.watermark.Moment && added.watermark.ID != last.watermark.ID {
 				last.watermark = added.watermark
 			}
 			return
