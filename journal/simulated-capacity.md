@@ -39,3 +39,9 @@ Without gateways, just before commit da11104:
 
 With gateways and the earlier hedging code, the one run of the lag still collapsed: a p99 of 6.6x, and 78% fresh in the catch-up, with a replica and a cache
 saturated. I did not trace it. Since the rewrite of routing around one retry budget (2e0b2d2), nine seeds of nine pass.
+
+## A slowdown that outlasted its fault
+Seed 2211 at 35b23f3 had no leader 70 s after its faults. The first guess was a deadlock in the leader's scheduler. A goroutine dump showed the member's sockets asleep in the processor model instead.
+During a slowdown of 600 times, which lasted 1.9 s, the member had started one write of 17.7 MB. The model charged all of it at that speed: 107 s. Work that remains when a slowdown ends now continues at full speed.
+A second model found the change as strict (model-labelled), and the seed passes with it. That write held 35 copies of one append, because Raft repeats a probe's entries for each heartbeat response.
+The lane bounds them at 34 MiB. They can delay a catch-up on a slow link, which is not fixed.

@@ -42,7 +42,16 @@ func (p *process) chargePacket(byteCount int) {
 	now := time.Now().UnixNano()
 	doneAt := max(now, p.busyUntil.Load()) + int64(float64(work)**slowdown)
 	p.busyUntil.Store(doneAt)
-	watch.Sleep(p.ctx, time.Duration(doneAt-now))
+	remaining := time.Duration(doneAt - now)
+	// A large write can outlast the slowdown, and then continues at full speed.
+	for remaining > time.Second && watch.Sleep(p.ctx, time.Second) {
+		if remaining -= time.Second; p.machine.slowdown.Load() == nil {
+			remaining = time.Duration(float64(remaining) / *slowdown)
+			p.busyUntil.Store(0)
+			break
+		}
+	}
+	watch.Sleep(p.ctx, remaining)
 }
 
 // Dial implements wire.Network.
