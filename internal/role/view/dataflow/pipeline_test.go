@@ -310,13 +310,13 @@ views:
 `).FindTable([]byte("listing")).View
 	h := newHarness(view, keyspace.AllSlots)
 	h.ChunkLength = 1
-	h.writeRows(t, 2, "price:a", `{"product":"p","cents":5  }`, "price:b", `{"product":"p","cents":1}`, "product:p", `{"rate":1}`)
-	// A sync.Pool does not always return the evaluator of the read.
-	for index := freshness.CommitIndex(3); index < 300; index += 3 {
-		h.writeRows(t, index, "price:a", `{"product":"p","cents":5  }`, "product:p", `{"rate":1}`)
-		require.Equal(t, "5", h.readRow("listing:a"))
+	// Which chunk gets the evaluator of the read, if any does, depends on the scheduler.
+	for index := freshness.CommitIndex(3); index < 600; index += 4 {
+		h.writeRows(t, index, "price:a", `{"product":"p","cents":5  }`, "price:b", `{"product":"p","cents":5  }`, "product:p", `{"rate":1}`)
+		require.Equal(t, []string{"5", "5"}, []string{h.readRow("listing:a"), h.readRow("listing:b")})
 		h.writeRows(t, index+1, "price:a", `{"product":"p","cents":700}`)
-		h.writeRows(t, index+2, "product:p", `{"rate":2}`)
-		require.Equal(t, map[string]string{"listing:a": "1400", "listing:b": "2"}, h.subscriberRows)
+		h.writeRows(t, index+2, "price:b", `{"product":"p","cents":700}`)
+		h.writeRows(t, index+3, "product:p", `{"rate":2}`)
+		require.Equal(t, map[string]string{"listing:a": "1400", "listing:b": "1400"}, h.subscriberRows)
 	}
 }
