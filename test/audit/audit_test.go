@@ -26,6 +26,7 @@ var (
 	durationFlag  = flag.Duration("duration", time.Second, "time after which a seed starts no further episode of faults")
 	pauseFlag     = flag.Duration("pause", 10*time.Millisecond, "mean pause between the requests of each of the 26 sessions")
 	cachesFlag    = flag.Int("caches", 2, "caches of each shard in each region")
+	pinningFlag   = flag.Bool("pinning", false, "use values and caches so large that Redis replies are sent from the entry table")
 	directoryFlag = flag.String("dir", "", "directory in which each seed's cluster and logs are kept")
 	binaryFlag    = flag.String("binary", "", "absolute path of the executable to check; the default builds it")
 )

@@ -46,7 +46,11 @@ func (s *schedule) pickDamagedNode(random *rand.Rand) node {
 }
 
 func makeRandomConfig(random *rand.Rand, isTight bool) string {
-	return formatConfig(isTight, pick(random, "auto", "values", "hashes"), pick(random, "64MiB", "64MiB", "200KiB", "0"), pick(random, "128KiB", "128KiB", "16MiB"))
+	memorySizes := []string{"128KiB", "128KiB", "16MiB"}
+	if *pinningFlag {
+		memorySizes = []string{"16MiB", "32MiB"}
+	}
+	return formatConfig(isTight, pick(random, "auto", "values", "hashes"), pick(random, "64MiB", "64MiB", "200KiB", "0"), pick(random, memorySizes...))
 }
 
 // runEpisodes deals the faults from shuffled copies of the whole list, so a long run has each of them.

@@ -15,6 +15,8 @@ const (
 	requestTimeout = 8 * time.Second
 	// largePaddingBytes exceeds the size from which a Redis reply sends a value without a copy.
 	largePaddingBytes = 9 << 10
+	// pinnedPaddingBytes exceeds the size from which it is sent from the entry table.
+	pinnedPaddingBytes = 65 << 10
 	// impossibleFloor exceeds every commit index, as the floor of an edited session token can.
 	impossibleFloor = 1 << 62
 )
@@ -127,6 +129,10 @@ func (s *shopper) resetFloors() {
 }
 
 func (s *shopper) makePadding() string {
+	if *pinningFlag && s.isDrawn(0.05) {
+		// Different letters reveal a value that was overwritten while it was sent.
+		return strings.Repeat(pick(s.random, "a", "b", "c", "d"), pinnedPaddingBytes)
+	}
 	if s.isDrawn(0.03) {
 		return strings.Repeat("x", largePaddingBytes)
 	}
