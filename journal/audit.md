@@ -148,13 +148,13 @@ Two remain:
 | --- | --- |
 | `TestFillInterleavings` lost the entries that are ahead of the stream, which escalations still create. It and the model test passed without that guard of P2. | `TestEscalatedEntryIgnoresOlderChanges` |
 | The deleted bypass tests included a gap under a resident entry, and reads in the middle of a segment. | `TestGapInStreamRenewsNoEntry`, `TestHitsDuringSegmentSeeWholeTransactions`, `TestSnapshotsMatchModelAcrossShards` |
-| `TestTokensFollowDemand` got smaller reads. With the original 180 keys it fails: 5,364 keys/s against 5,415. One member answers a whole read, which strands tokens. | Restored, with a limit of 5,187 that allows one stranded read a member |
+| `TestTokensFollowDemand` got smaller reads. With the original 180 keys it fails: 5,364 keys/s against 5,415. One member answers a whole read, which strands tokens. | Restored, later with its original limit |
 | `TestOnlyLastingBacklogIsShed` was deleted, and `AdmitBacklog` had no test of what it admits. | Restored for today's interval, which is shorter than the old 900 ms |
 | `TestFollowerKeepsUpstreamWhenAllLag` excludes upstreams that stop at different positions. | A second test allows exactly one switch and one return |
 | The tests of stalled and silent builders, and of a lagging feed's rate in a large fleet, were deleted. | Restored; the first two with the latencies above |
 | The view oracle is stricter about failures, but the check for changes without effect no longer saw them. | Restored |
 | `TestFeedGetsBackPressure` expects `UNAVAILABLE` from a slow source where it expected `OK`. | Restored later ([write flow control](write-flow-control.md)) |
-| An overload refusal may take 100 ms instead of none, hedges are 10% instead of 5%, and a builder with bypass off no longer falls back to the source. | Left: each follows the design |
+| An overload refusal may take 100 ms instead of none, hedges are 10% instead of 5%, and a builder with bypass off no longer falls back to the source. | Left: each follows the design. The first is now 30 ms |
 | No test covers the spacing of a large fleet's batches, a hot key that fills the window, or escalations at a source's return. | Left: their mechanisms were replaced or deleted |
 
 `TestReducedRateVoidsHeldTokens` has smaller reads but is as strict: it fails if tokens are not voided.
@@ -180,14 +180,56 @@ It found no violation of P1 to P6. That model also wrote the three fixes below, 
 | Pacing by an equal share held one busy cache behind gateways to 1,900 to 3,100 keys/s of a cap of 6,000. Offered 5,000, it got 2,900. A cache may now also send 1.25 times its own rate of answers, and gets about 5,500 and 5,000. Under an even load the gateway refuses 6,800 keys/s instead of 6,600; factors of 1.5 and 2 gave 7,400 and 9,200. All on virtual time. | `TestBusyCacheBehindGatewaysUsesSharesOfIdleCaches` |
 | A Go caller that waited for another's failed refresh of the routes got `ErrInvalid` for a new table. | `TestFailedRefreshDoesNotMakeNewViewInvalid` |
 
-One remains: inside a cache, a read that shares a fill ends with it, up to 800 ms after its own deadline (799 ms for a timeout of 100 ms).
+Inside a cache, a read that shared a fill ended with it, up to 800 ms after its own deadline. That was fixed later
+(`TestReadEndsAtItsOwnDeadline`), so a repeated read is no longer abandoned.
 
 | changed test | weaker? |
 | --- | --- |
-| `TestFixedSetOfCallersWaitsAndIsNotRefused` uses one cache instead of three. | Yes. With three it fails 3 of 10 runs ([admission](admission.md#what-remains)). Not fixed. |
-| `TestOverloadKeepsGoodputAndShortDelayAndEnds` lost the load of 1.05. | Yes. Its p99 is 49 ms against the old limit of 30 ms. The case is back, with 50 ms. The limits of goodput and of the load of 10 are stricter than before. |
-| The overload tests exclude their first second, or first ten stalls. | Yes, as the grace period requires. That part now has a limit of 1 s in each. Its goodput, 60% with 500 clients, has none. |
+| `TestFixedSetOfCallersWaitsAndIsNotRefused` uses one cache instead of three. | Yes. With three it fails 3 of 10 runs ([admission](admission.md#what-remains)). Restored later. |
+| `TestOverloadKeepsGoodputAndShortDelayAndEnds` lost the load of 1.05. | Yes. Its p99 is 49 ms against the old limit of 30 ms. The case came back with 50 ms, and later with 30 ms. The limits of goodput and of the load of 10 are stricter than before. |
+| The overload tests exclude their first second, or first ten stalls. | Yes, as the grace period requires. That part now has a limit of 1 s in each. Its goodput, 60% with 500 clients, has none. Restored later, except for the p99 of refusals. |
 | `TestTwiceTheCapacityKeepsGoodput` ran 8 s instead of 20 s. | Restored. |
-| `TestClientsThatNeverReadHoldBoundedMemory` adds clients until one is dropped. | Its memory limit is the same, under more load. It no longer shows that one of the first 200 is dropped: without the addition, none was in 2 minutes. |
+| `TestClientsThatNeverReadHoldBoundedMemory` adds clients until one is dropped. | Its memory limit is the same, under more load. It no longer shows that one of the first 200 is dropped: without the addition, none was in 2 minutes. Restored later, after a round that fills the cache. |
 | The Python and TypeScript snapshot tests lost a key. | No. Their cluster has no such table. |
 | 4233fe3, d43cb29 and 52df6d5 | They loosen no test. The new `TestFeedBeyondCapacity` allows saturated caches 6 times the calm write p99, against a target of 2. It [now allows 2](write-flow-control.md). |
+
+## Fifth audit
+
+A fifth model that wrote none of the product read the changes from 880b63d to f2eba70, and ran the recorder with the
+[checks above](#the-promises-and-their-checks). The review is model-labelled. That model also wrote the two fixes, and no other has reviewed them.
+
+| fault, found by reading and now fixed | test |
+| --- | --- |
+| A wrong answer. A chunk of a join's fan-out of over 4,096 rows took a pooled evaluator, with the fields that a read had extracted from a row that was since overwritten in place. The builder streamed 14 for 1400. | `TestFanOutUsesNoFieldOfEarlierRead` |
+| Merged updates took the younger age of a repeated watermark, which bypassed a guard against an upstream's frozen clock. | `TestMergedUpdatesNeverMakeWatermarkYounger` |
+
+The first version of the first test passed without the fix, because only the last chunk got that evaluator. It now fails 5 of 5 runs without it.
+
+| six seeds at a time on 13 cores, one with `-race` | before the fixes, 60 s: 33000-33005 | 35b23f3, after them, 40 s: 33100-33104, 33106 |
+| --- | --- | --- |
+| Acknowledged commits | 44,557 | 30,806 |
+| Fresh answers | 1,972,506 | 1,332,509 |
+| Groups checked for P6 | 328,363 | 223,202 |
+| Refusal codes checked | 275,185 | 320,545 |
+| Violations | 0 | 0 |
+| Replies after 3 s that a pause or a stall excused | 40 | 143 |
+
+Four of the later seeds ran with `-pinning`, which adds values of 65 KiB and caches that can hold them. The pins were not counted.
+At seed 33006, `unguarded-fills` gave 2,475 violations. The recorder's transactions are too small for the chunks of views and the bulk path
+of storage, and it offers no sustained overload and has no PostgreSQL. Those parts were only read.
+
+No disk format changed. Views over PostgreSQL columns have a new fingerprint. The node protocol is at 3, and the last release has 2.
+
+| changed test | weaker? |
+| --- | --- |
+| `TestTwiceTheCapacityKeepsGoodput` | Its first second counts again, but refusals in it may take 1 s instead of 50 ms, because they are deferred first. |
+| `TestLagSlowsBulkFeed` | Yes. At an age of 750 ms it lost its lower bound of 53,000 rows/s, because the limit now falls while a lag lasts. It gained a check of the recovery. |
+| `TestFeedOfResizedRowsKeepsSmallRows` | It allows evictions, since large rows are now admitted. A new test requires 20,000 small rows to stay. |
+| `TestOverloadKeepsGoodputAndShortDelayAndEnds` | No. The load of 1.1 has 30 ms with its first second, and still 10 ms without. |
+| `TestRepeatThatJoinsSlowFillIsAnsweredInTime` | No. Its fake now keeps the deadline, which `TestReadEndsAtItsOwnDeadline` requires of the cache. |
+| The lag scenarios require loose paths to be fresh "without writers". | Yes. They now omit a session that wrote to the path at any time in the phase, where the limit was the lag plus 1 s. The share of all reads is printed too. |
+| The busiest cache of the hot store | Its limit has a new formula, which the audit did not compare with the old one by a run. |
+| A simulated slowdown ends for the work under way. | No limit changed. A slowdown now ends within 1 s of its repair. |
+
+The generator counts a dropped request as refused, but gives it no latency, so percentiles are too low in a phase with drops. A saturated
+generator is a closed loop of 2,048 requests a stream; its lateness counts as latency and is printed.
