@@ -93,6 +93,26 @@ found eight. The stale TOAST source needed a test of its own.
 
 ## Results
 
+Commit 35b23f3, on 32 cores: three runs of `TestMigrations -long`, without a violation or a refused read of the mix.
+
+| event | delay of orders | of `pg_recvlogical` | affected keys served after |
+| --- | --- | --- | --- |
+| none | 12-13 ms | 1-2 ms | 17-21 ms |
+| `ADD COLUMN` on 50 rows | 13-18 ms | 0-6 ms | 85-101 ms |
+| the same beside an open write transaction | 12-14 ms | 0-2 ms | 81-101 ms |
+| `RENAME` of a column that a view reads | 13-17 ms | 1-2 ms | 87-110 ms |
+| `ADD VALUE`, `SET STATISTICS`, `SET DEFAULT`, `GRANT` | 13 ms | 0-4 ms | 22-27 ms |
+| mapping a new table | 13-28 ms | 2-7 ms | 13-18 ms |
+| a row over the size limit | 12-13 ms | 3-9 ms | 20-84 ms |
+| a byte that is not UTF-8 | 12-13 ms | 0-7 ms | 16-28 ms |
+| 5 million rows into an unmapped table | 1.39, 1.50, 1.63 s | 1.38, 1.57, 1.35 s | 1.4-1.6 s |
+| `UPDATE` of 500,000 prices | 0.43, 0.34, 0.58 s | 1.75, 1.60, 1.01 s | 1.7-2.1 s |
+| a rewrite of 500,000 rows | 178-235 ms | 150-202 ms | 5.6-5.8 s |
+
+The generator waits for each of its writes in a replication slot of its own, which lags for about 10 s after the insert. It therefore dropped 8 to 15% of a run's writes.
+
+## Earlier results
+
 Commit 53433ca, PostgreSQL 18 with `fsync` on, on one 32-core AMD EPYC virtual machine that ran nothing else.
 
 `TestMigrations -long` has 1.5 million rows, seven views, three connectors, 2,000 reads/s and 300 writes/s. These are the ranges of six runs, alternately with

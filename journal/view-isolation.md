@@ -43,3 +43,5 @@ without a stream asks no builder for a row. It now quotes the builder's last rep
 **A dead builder and bulk writes.** The pacing of feeds followed the cache's oldest stream, and now follows its base stream. Importing
 200 k rows into a table without views took 4.7 s on 0b00a3f and 17.2 s with the builder killed (one run). It now takes 4.5 to 4.6 s, and
 4.4 to 4.5 s with the builder killed. On a later commit and one region it took 0.8 to 1.4 s, and 0.9, 1.2 and 1.1 s with the builder killed, paused and 20 s behind.
+
+At 35b23f3, on 32 cores, six fan-outs on real processes took 2.05 to 2.49 s, without a refusal on either source.
