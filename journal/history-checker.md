@@ -40,3 +40,8 @@ client's own retries run for 30 s, and the checker resolves the rest from reads.
 Option 3 rejected a correct run on a busy machine: 127 of 132,928 reads ended over 100 ms after their ages were measured, all far inside their
 budgets. A late read now counts against the limit only if, 100 ms before its end, a fresh answer was past its budget or a degraded one past its
 label. The check at the measured moment is unchanged.
+
+## A delete of an inherited absence
+A run on 827 nodes with `--no-catalog` was rejected for 1,293 answers. The one example that was seen was a card with the right value and an earlier version than expected. The history was lost with the machines.
+Without a catalog the checker does not know that a stock row is absent, so it took a delete that changed nothing for the card's last change. On one machine, with the stock rows deleted beforehand,
+that gave 48 reports of the same form. The checker now allows the earlier version in that case alone, and accepts that history. That the other 1,292 had this cause is an inference.

@@ -205,6 +205,22 @@ func TestInheritedState(t *testing.T) {
 	requireOnlyViolation(t, check(newAnswer(priceKey, "new", 105, 110)), RuleState, "no recorded write")
 }
 
+func TestDeleteOfInheritedInputMayLeaveViewRowUnchanged(t *testing.T) {
+	check := func(writesStock bool) *Report {
+		s := newScript(t)
+		s.commit(100, setKey(priceKey, "1"))
+		if writesStock {
+			s.commit(105, setKey(stockKey, "1"))
+		}
+		s.commit(110, deleteKey(stockKey))
+		s.read(newAnswer(priceKey, "1", 100, 110))
+		s.read(newAnswer("card:{s1}:sku1", `{"price":1,"price_version":100,"stock":null,"stock_version":0}`, 100, 110))
+		return checkInputs(t, lenientOptions, s.finish())
+	}
+	require.NoError(t, check(false).Err())
+	requireOnlyViolation(t, check(true), RuleState, "expected version=110")
+}
+
 func TestReturnDelayExcludesOnlyTheEndOfARead(t *testing.T) {
 	check := func(start, age time.Duration) *Report {
 		s := newValidScript(t)

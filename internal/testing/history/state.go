@@ -18,6 +18,9 @@ type revision struct {
 	isFound  bool
 	// isSelfContained says that the recorded writes determine the state whatever was inherited.
 	isSelfContained bool
+	// mayBeUnchanged says that a view's row may already have had this state, because the inputs that were deleted
+	// at index may have been inherited as absent.
+	mayBeUnchanged bool
 }
 
 // getVersion returns the version that a base table reports for r.
@@ -153,7 +156,7 @@ func buildBaseTable(name string, applied []*transaction, unresolved []unresolved
 		for i := range t.mutations {
 			if m := &t.mutations[i]; hasTable(m.key, name) {
 				line := table.findOrCreate(m.key)
-				line.appendRevision(revision{t.index, m.checksum, !m.isDelete, true})
+				line.appendRevision(revision{index: t.index, checksum: m.checksum, isFound: !m.isDelete, isSelfContained: true})
 				line.needsReadBack = line.needsReadBack || !t.isFromPeer
 			}
 		}
@@ -253,7 +256,7 @@ func (s *stateIndex) verifyAnswer(a *answer, isReadBack bool) (isVerified bool, 
 
 func (s *stateIndex) verifyViewRow(a *answer, line *timeline, expected revision) (isVerified bool, mismatch string) {
 	// The row's real last change can precede an index at which the evaluation lacked inherited inputs.
-	isVersionValid := !a.isFound || a.version >= expected.index || !expected.isSelfContained && expected.index <= s.knownFrom
+	isVersionValid := !a.isFound || a.version >= expected.index || (!expected.isSelfContained || expected.mayBeUnchanged) && expected.index <= s.knownFrom
 	switch {
 	case !s.isDetermined(expected, a.asOf):
 		return false, ""

@@ -55,9 +55,10 @@ func buildViewTable(newView func() viewEvaluator, applied []*transaction, unreso
 		for _, key := range slices.Compact(changedKeys) {
 			value, isSelfContained := view.renderRow(key)
 			line := table.findOrCreate(key)
-			next, current := revision{t.index, computeChecksum(value), value != nil, isSelfContained}, line.findRevision(noIndex)
-			current.index = t.index
+			next, current := revision{t.index, computeChecksum(value), value != nil, isSelfContained, false}, line.findRevision(noIndex)
+			current.index, current.mayBeUnchanged = t.index, false
 			if next != current {
+				next.mayBeUnchanged = !current.isSelfContained && next.checksum == current.checksum
 				line.appendRevision(next)
 			}
 		}
