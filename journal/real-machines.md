@@ -32,3 +32,15 @@ No violation in 25.7 M answers and 744,676 commits. All 300,104 keys were read b
 ## What it showed that one machine had not
 After the power loss on all machines, a cache's stream stood about 96,000 indexes (40 s of writes) behind for two seconds. The likely cause
 is that replicas do not sync every change and so came back that far behind. Reads that waited for the catch-up took up to 5 s.
+
+## Slow cache machines
+With clients routed by store, 827 nodes at 488ac7a were 100% fresh at 1.32 M requests/s and 99.87% at 1.92 M. At 35b23f3, on other machines and with the caches on three of four cores, they were 99.1% and 98.5% (at 2.03 M).
+About a fifth of the generators had a p99 above 400 ms at times. Unrouted clients improved, from 610,000 to 810,000 at 100%. A run of 880b63d on the same machines produced no figures within two minutes, so the
+two commits are not compared. The suspects are in the client: a deferring cache is no longer ejected, and a congested connection refuses a read that another region could answer.
+
+On 101 nodes, with all four cores of a cache machine given to its caches, the tunnel was starved: 94% fresh at 240,000 requests/s. With the caches on three of five cores, and a later admission rule, it was 100% at 270,000 and 98.6% at 440,000.
+But at 264,000 for seven minutes, one region was congested for most of the second half. Afterwards a cache machine there had TCP round trips of 55 ms, 50 Mbit/s on each connection, and 2 MB in a send queue.
+
+Two more runs at 182,000 requests/s, on 35b23f3, are not usable as a whole. In the first, the load started 73 s after the schedule of the faults; the checker found no violation in 750 million answers. The second started 4 s late, and lost a
+generator's machine and so its verdict. On the other five generators it was 100% fresh with replicas 8 and 60 s behind, at a p99 of 23 and 22 ms against 22 ms in calm, and no gateway fault caused a refusal.
+From 1 to 2 s after the first watermark, the three runs were 100%, 100% and 98.6% fresh.
