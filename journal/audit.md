@@ -196,7 +196,7 @@ Inside a cache, a read that shared a fill ended with it, up to 800 ms after its 
 ## Fifth audit
 
 A fifth model that wrote none of the product read the changes from 880b63d to f2eba70, and ran the recorder with the
-[checks above](#the-promises-and-their-checks). The review is model-labelled. That model also wrote the two fixes, and no other has reviewed them.
+[checks above](#the-promises-and-their-checks). The review is model-labelled. That model also wrote the two fixes.
 
 | fault, found by reading and now fixed | test |
 | --- | --- |
@@ -233,3 +233,5 @@ No disk format changed. Views over PostgreSQL columns have a new fingerprint. Th
 
 The generator counts a dropped request as refused, but gives it no latency, so percentiles are too low in a phase with drops. A saturated
 generator is a closed loop of 2,048 requests a stream; its lateness counts as latency and is printed.
+
+A sixth model later read both fixes (model-labelled). It found the first complete. The second misses watermarks A, B and A again, from two upstreams, that are merged into one update. That needs a frozen clock upstream, and is not fixed.

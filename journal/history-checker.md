@@ -44,4 +44,5 @@ label. The check at the measured moment is unchanged.
 ## A delete of an inherited absence
 A run on 827 nodes with `--no-catalog` was rejected for 1,293 answers. The one example that was seen was a card with the right value and an earlier version than expected. The history was lost with the machines.
 Without a catalog the checker does not know that a stock row is absent, so it took a delete that changed nothing for the card's last change. On one machine, with the stock rows deleted beforehand,
-that gave 48 reports of the same form. The checker now allows the earlier version in that case alone, and accepts that history. That the other 1,292 had this cause is an inference.
+that gave 48 reports of the same form. The checker now allows the card's previous version when the first recorded write of its stock is a delete, and accepts that history.
+A model-labelled review found that the first fix allowed any version. That the other 1,292 had this cause is an inference.

@@ -206,7 +206,7 @@ func TestInheritedState(t *testing.T) {
 }
 
 func TestDeleteOfInheritedInputMayLeaveViewRowUnchanged(t *testing.T) {
-	check := func(writesStock bool) *Report {
+	check := func(writesStock bool, version uint64) *Report {
 		s := newScript(t)
 		s.commit(100, setKey(priceKey, "1"))
 		if writesStock {
@@ -214,11 +214,12 @@ func TestDeleteOfInheritedInputMayLeaveViewRowUnchanged(t *testing.T) {
 		}
 		s.commit(110, deleteKey(stockKey))
 		s.read(newAnswer(priceKey, "1", 100, 110))
-		s.read(newAnswer("card:{s1}:sku1", `{"price":1,"price_version":100,"stock":null,"stock_version":0}`, 100, 110))
+		s.read(newAnswer("card:{s1}:sku1", `{"price":1,"price_version":100,"stock":null,"stock_version":0}`, version, 110))
 		return checkInputs(t, lenientOptions, s.finish())
 	}
-	require.NoError(t, check(false).Err())
-	requireOnlyViolation(t, check(true), RuleState, "expected version=110")
+	require.NoError(t, check(false, 100).Err())
+	requireOnlyViolation(t, check(false, 99), RuleState, "expected version=110")
+	requireOnlyViolation(t, check(true, 100), RuleState, "expected version=110")
 }
 
 func TestReturnDelayExcludesOnlyTheEndOfARead(t *testing.T) {

@@ -256,7 +256,10 @@ func (s *stateIndex) verifyAnswer(a *answer, isReadBack bool) (isVerified bool, 
 
 func (s *stateIndex) verifyViewRow(a *answer, line *timeline, expected revision) (isVerified bool, mismatch string) {
 	// The row's real last change can precede an index at which the evaluation lacked inherited inputs.
-	isVersionValid := !a.isFound || a.version >= expected.index || (!expected.isSelfContained || expected.mayBeUnchanged) && expected.index <= s.knownFrom
+	isVersionValid := !a.isFound || a.version >= expected.index || !expected.isSelfContained && expected.index <= s.knownFrom
+	if expected.mayBeUnchanged && expected.index <= s.knownFrom {
+		isVersionValid = isVersionValid || a.version >= line.findRevision(expected.index-1).index
+	}
 	switch {
 	case !s.isDetermined(expected, a.asOf):
 		return false, ""
