@@ -30,5 +30,5 @@ These comparisons include every other change since that release. [By itself](hit
 
 That control was incomplete. A cache still waited for a common as-of of one table's keys, escalated all of them together and copied replaced versions, and the client
 left its direct path for every mixed reply, which flattered the snapshots. It now judges and escalates each key alone, or the inputs of one card, and the client stays on that path.
-Against the complete control, three pairs on af5d4bf gave 0.92, 1.10 and 0.92 times the requests per core. The later run of each pair won, so the target is not shown.
+Against the complete control, three pairs on af5d4bf gave 0.92, 1.10 and 0.92 times the requests per core. The later run of each pair won, so they showed nothing. Nine pairs on a quieter host gave 1.007.
 In `lag-no-bypass` at 2% of the peak, 48,745 of 59,292 batches are then mixed, no other rule is broken, and 77.91% of the requests are fresh, against 77.90% with snapshots.
