@@ -1,4 +1,4 @@
-// Package memory bounds what the unsent replies of all clients hold in one process.
+// Package memory bounds what the unsent replies of all clients hold in one process, and grows large slices.
 package memory
 
 import "sync/atomic"

@@ -84,10 +84,7 @@ func (c *Client) Run(ctx context.Context) error {
 }
 
 func (c *Client) requestUpdate() {
-	select {
-	case c.updateRequests <- struct{}{}:
-	default:
-	}
+	watch.SendSignal(c.updateRequests)
 }
 
 // update returns the interval after which it is due again.

@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -205,10 +206,7 @@ func (s *Server) serveDemand(h *holder, demand demandFrame) error {
 		}
 		s.ledger.setDemand(&h.account, limit.class, findWeight(s.cfg, limit.class), limit.count)
 	}
-	select {
-	case s.wakeups <- struct{}{}:
-	default:
-	}
+	watch.SendSignal(s.wakeups)
 	return nil
 }
 

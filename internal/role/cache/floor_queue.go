@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 // reviewInterval is how soon a waiting read notices its deadline, or that the stream has become too old.
@@ -21,10 +22,7 @@ type floorQueue struct {
 
 func (q *floorQueue) addRead(t *tableRead) {
 	if q.reads = slices.Insert(q.reads, q.countThrough(t.requiredIndex), t); len(q.reads) == 1 {
-		select {
-		case q.added <- struct{}{}:
-		default:
-		}
+		watch.SendSignal(q.added)
 	}
 	t.route.dataset.tracker.RequestPosition(t.requiredIndex)
 }

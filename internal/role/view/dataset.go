@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
 )
 
@@ -121,10 +122,7 @@ func (d *dataset) splitSegment(segment change.Segment, apply func(from, through 
 			apply(from, changes[count-1].Index, changes)
 			from, changes = changes[count-1].Index, changes[:0]
 		}
-		if len(changes) == cap(changes) {
-			// append grows a large slice by only a quarter.
-			changes = slices.Grow(changes, len(changes)+1)
-		}
+		changes = memory.GrowByDoubling(changes, 1)
 		changes = append(changes, input)
 	}
 	apply(from, segment.Through, changes)

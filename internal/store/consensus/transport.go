@@ -192,10 +192,7 @@ func (t *transport) sendReport(id uint64, answer report) {
 func (t *transport) requestRedial(id uint64) {
 	if p := t.peers[id]; p != nil {
 		for _, redial := range p.redials {
-			select {
-			case redial <- struct{}{}:
-			default:
-			}
+			watch.SendSignal(redial)
 		}
 	}
 }

@@ -237,7 +237,7 @@ func (h *hedger) recordOutcome(result *outcome) (isEnded bool) {
 	ended.peer.recordWin()
 	h.isAnswered = true
 	// A win by a peer that was late too is a sign of an overload, which an ejection would make worse.
-	if !h.options.IsSearch && h.pool.clock.Now().Sub(result.sentAt) <= h.options.HedgeDelay+ended.peer.GetRoundTrip() {
+	if h.pool.clock.Now().Sub(result.sentAt) <= h.options.HedgeDelay+ended.peer.GetRoundTrip() {
 		for _, loser := range earlier {
 			if loser.hasReplied && h.options.RequiresFresh {
 				loser.peer.recordLoss(refusalLossScore)

@@ -82,19 +82,12 @@ func (p *Peer) GetRoundTrip() time.Duration {
 // Eject ranks the node last for a time, and until it is known not to be silent.
 func (p *Peer) Eject() {
 	if !p.isEjected.Swap(true) {
-		sendSignal(p.ejections)
+		watch.SendSignal(p.ejections)
 	}
 }
 
 // ReportOverdue starts a check of whether the node is silent, unless one is running.
-func (p *Peer) ReportOverdue() { sendSignal(p.overdueSignals) }
-
-func sendSignal(signals chan<- struct{}) {
-	select {
-	case signals <- struct{}{}:
-	default:
-	}
-}
+func (p *Peer) ReportOverdue() { watch.SendSignal(p.overdueSignals) }
 
 // FindCaller returns the open connection without waiting, or nil while the Peer connects.
 func (p *Peer) FindCaller() *wire.Caller {

@@ -36,8 +36,6 @@ type ReadOptions struct {
 	IsFinal func(item *lookup.Item) bool
 	// RequiresFresh makes only an answer within its own budget final, and ends the search for one at maxRefusalLatency.
 	RequiresFresh bool
-	// IsSearch says that the keys need a floor or an age that few peers may have, so one that loses is not ejected.
-	IsSearch bool
 }
 
 // Read answers or refuses the items of batch at itemIndexes. An item keeps a final answer, or else the

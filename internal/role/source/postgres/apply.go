@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
@@ -76,7 +77,7 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 		if errors.Is(err, errTransactionTooLarge) {
 			log.problem, err = fmt.Sprintf("%v=%d bytes", err, log.table.MaxTransactionSize), nil
 		} else if err == nil {
-			remainingBytes, d.pending = remainingBytes-byteCount, growDoubling(d.pending, byteCount)
+			remainingBytes, d.pending = remainingBytes-byteCount, memory.GrowByDoubling(d.pending, byteCount)
 			err = d.writeEntries(index, log)
 		}
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
@@ -72,21 +73,12 @@ func newChangeLog(table *tableState) *changeLog {
 
 func computeKeyHash(key []byte) uint32 { return uint32(maphash.Bytes(keyHashSeed, key)) }
 
-// growDoubling makes room for count more elements. slices.Grow enlarges a large slice by only a quarter, and touches
-// the unused pages, which would hold up the WAL sender.
-func growDoubling[T any](list []T, count int) []T {
-	if len(list)+count <= cap(list) {
-		return list
-	}
-	return append(make([]T, 0, 2*len(list)+count), list...)
-}
-
 // addContent returns the zero range for nil, and getContent nil for the zero range.
 func (l *changeLog) addContent(added []byte) contentRange {
 	if added == nil {
 		return contentRange{}
 	}
-	l.content = append(growDoubling(l.content, len(added)), added...)
+	l.content = append(memory.GrowByDoubling(l.content, len(added)), added...)
 	return contentRange{start: uint32(len(l.content) - len(added)), end: uint32(len(l.content))}
 }
 
@@ -153,7 +145,7 @@ func (l *changeLog) appendEntry(sequence int, key, value []byte, partial *partia
 	hash, number := computeKeyHash(key), int32(len(l.entries)+1)
 	entry := logEntry{sequence: sequence, key: l.addContent(key), value: l.addContent(value), previousNumber: l.lastNumbers[hash]}
 	l.markPredecessor(entry, true)
-	l.entries, l.lastNumbers[hash] = append(growDoubling(l.entries, 1), entry), number
+	l.entries, l.lastNumbers[hash] = append(memory.GrowByDoubling(l.entries, 1), entry), number
 	if partial != nil {
 		l.partialRows[number] = partial
 	}

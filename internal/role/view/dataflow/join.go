@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
 )
 
@@ -108,7 +109,7 @@ func (s *stage) addAffectedKey(key []byte) {
 		s.scratch = make([]byte, 0, maxRetainedLength)
 	}
 	s.scratch = append(s.scratch, key...)
-	s.affectedKeys = append(growByDoubling(s.affectedKeys, 1), s.scratch[len(s.scratch)-len(key):])
+	s.affectedKeys = append(memory.GrowByDoubling(s.affectedKeys, 1), s.scratch[len(s.scratch)-len(key):])
 	if len(s.affectedKeys)%minLargeChangeCount == 0 {
 		s.pipeline.checkChangeCount(len(s.affectedKeys))
 	}

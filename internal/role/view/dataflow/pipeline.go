@@ -21,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
 
 const (
@@ -255,14 +256,6 @@ func resetSlice[S ~[]E, E any](slice S) S {
 // replaceBuffer returns an empty buffer for about as much as the previous one, which results still alias.
 func replaceBuffer(previous []byte) []byte { return make([]byte, 0, len(previous)+len(previous)/8) }
 
-// growByDoubling makes room for count elements. append grows a large slice by a quarter, and so allocates five times its final size.
-func growByDoubling[S ~[]E, E any](slice S, count int) S {
-	if count <= cap(slice)-len(slice) {
-		return slice
-	}
-	return append(make(S, 0, 2*len(slice)+count), slice...)
-}
-
 func appendChange(batch change.Batch, next change.Change) change.Batch {
-	return growByDoubling(batch, 4*binary.MaxVarintLen64+len(next.Key)+len(next.Value)).Append(next)
+	return memory.GrowByDoubling(batch, 4*binary.MaxVarintLen64+len(next.Key)+len(next.Value)).Append(next)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
 )
 
@@ -117,7 +118,7 @@ func (s *stage) addPending(input change.Change) {
 		clear(s.pending)
 		s.pending, s.scratch = s.pending[:0], replaceBuffer(s.scratch)
 	}
-	s.pending = append(growByDoubling(s.pending, 1), input)
+	s.pending = append(memory.GrowByDoubling(s.pending, 1), input)
 }
 
 // selectNeeded returns contribution, or nil if it has an output key that is not needed.
