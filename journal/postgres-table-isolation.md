@@ -109,6 +109,8 @@ Commit 35b23f3, on 32 cores: three runs of `TestMigrations -long`, without a vio
 | `UPDATE` of 500,000 prices | 0.43, 0.34, 0.58 s | 1.75, 1.60, 1.01 s | 1.7-2.1 s |
 | a rewrite of 500,000 rows | 178-235 ms | 150-202 ms | 5.6-5.8 s |
 
+A fourth run, at 5338923, failed: the insert delayed orders by 2.01 s and `pg_recvlogical` by 1.98 s, and 203 of 14,018 reads were refused. No other event caused a refusal.
+
 The generator waits for each of its writes in a replication slot of its own, which lags for about 10 s after the insert. It therefore dropped 8 to 15% of a run's writes.
 
 ## Earlier results
