@@ -85,8 +85,9 @@ type Cluster struct {
 	// formerLeaders are the nodes that `leader` named in a pause or a partition, by that action.
 	formerLeaders map[ActionKind][]string
 	isStopped     bool
-	// hasWrittenClusterID says that cluster.json has one.
+	// hasWrittenClusterID says that cluster.json has one, and manifestError is why its last write has failed.
 	hasWrittenClusterID bool
+	manifestError       error
 }
 
 // Start returns once every node is ready, reads and writes work, and cluster.json is written. ctx
@@ -191,7 +192,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return c.writeManifest()
+	if err = c.writeManifest(); err != nil && c.options.Host != nil {
+		c.options.Logger.Error("the nodes run, but --dir works only once cluster.json can be written", "error", err)
+		return nil
+	}
+	return err
 }
 
 func (c *Cluster) startEach(ctx context.Context, nodes []topology.Node) error {
@@ -252,7 +257,7 @@ func (c *Cluster) buildManifest() Manifest {
 func (c *Cluster) writeManifest() error {
 	manifest := c.buildManifest()
 	err := atomicfile.WriteJSON(vfs.Default, filepath.Join(c.options.Directory, ManifestFileName), manifest)
-	c.hasWrittenClusterID = err == nil && manifest.ClusterID != ""
+	c.hasWrittenClusterID, c.manifestError = err == nil && manifest.ClusterID != "", err
 	return err
 }
 

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -102,13 +103,20 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 			return err
 		}
 	}
-	return errors.Join(d.saveConfig(d.config), atomicfile.Write(vfs.Default, d.getPrivatePath(topologyFileName), config.FormatTopology(next)),
-		atomicfile.Write(vfs.Default, d.getPrivatePath(planFileName), planText))
+	return errors.Join(d.saveConfig(d.config), d.updateFile(topologyFileName, config.FormatTopology(next)), d.updateFile(planFileName, planText))
+}
+
+// updateFile needs no disk space if the private file has content already.
+func (d *clusterDirectory) updateFile(name string, content []byte) error {
+	if stored, err := os.ReadFile(d.getPrivatePath(name)); err == nil && bytes.Equal(stored, content) {
+		return atomicfile.SyncDirectory(vfs.Default, d.getPrivatePath(""))
+	}
+	return atomicfile.Write(vfs.Default, d.getPrivatePath(name), content)
 }
 
 func (d *clusterDirectory) saveConfig(configuration *config.Config) error {
 	d.config = configuration
-	return atomicfile.Write(vfs.Default, d.getPrivatePath(configFileName), []byte(configuration.Text))
+	return d.updateFile(configFileName, []byte(configuration.Text))
 }
 
 // succeedTopology returns the topology that the stopped cluster has stored, with the difference between

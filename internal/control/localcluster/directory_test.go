@@ -2,14 +2,18 @@ package localcluster
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
 func TestRefusedStartLeavesTheDirectoryUnchanged(t *testing.T) {
@@ -71,4 +75,31 @@ func TestJoinedNodeKeepsAPlannedName(t *testing.T) {
 	_, isStarted := plan.FindNode(joined.Name)
 	require.False(t, isStarted)
 	require.Len(t, plan.Nodes, len(stored.Nodes)-1)
+}
+
+func TestHostStartsOnADiskThatTakesNoFile(t *testing.T) {
+	placement, err := PlanMachines(Shape{Sources: 1, Shards: 1, Replicas: 1, Caches: 1}, []Machine{{Host: "localhost", Region: "r1"}}, 7001)
+	require.NoError(t, err)
+	executable, err := exec.LookPath("true")
+	require.NoError(t, err)
+	options := Options{Directory: t.TempDir(), Executable: executable, Host: &Host{TopologyFile: filepath.Join(t.TempDir(), "topology.yaml"), Name: "localhost"}}
+	require.NoError(t, os.WriteFile(options.Host.TopologyFile, config.FormatTopology(placement), 0o600))
+	cluster, err := Start(t.Context(), options)
+	require.NoError(t, err)
+	cluster.Stop()
+
+	manifestFile := filepath.Join(options.Directory, ManifestFileName)
+	d := cluster.directory
+	for _, fileName := range []string{manifestFile, d.getPrivatePath(configFileName), d.getPrivatePath(topologyFileName), d.getPrivatePath(planFileName)} {
+		require.NoError(t, os.MkdirAll(filepath.Join(fileName+atomicfile.TemporarySuffix, "entry"), 0o700))
+	}
+	cluster, err = Start(t.Context(), options)
+	require.NoError(t, err)
+	defer cluster.Stop()
+	require.NoFileExists(t, manifestFile)
+	require.NoError(t, os.RemoveAll(manifestFile+atomicfile.TemporarySuffix))
+	testenv.Poller{Timeout: time.Minute, Interval: 50 * time.Millisecond}.WaitUntil(t, "cluster.json was written", func() bool {
+		_, err := ReadManifest(options.Directory)
+		return err == nil
+	})
 }

@@ -57,8 +57,8 @@ func (c *Cluster) restartFailedNodes() {
 			if err := c.startNodes(names); err != nil {
 				c.options.Logger.Error("cannot restart nodes", "error", err)
 			}
-		} else if !isStopped && !c.hasWrittenClusterID && c.buildManifest().ClusterID != "" {
-			if err := c.writeManifest(); err != nil {
+		} else if hasFailed := c.manifestError != nil; !isStopped && (hasFailed || !c.hasWrittenClusterID && c.buildManifest().ClusterID != "") {
+			if err := c.writeManifest(); err != nil && !hasFailed {
 				c.options.Logger.Error("cannot record the cluster ID", "error", err)
 			}
 		}
