@@ -44,6 +44,27 @@ func TestRestartNeedsNoSource(t *testing.T) {
 	cluster.requireFailure("cluster restart --timeout 1s replica-r1-0", "too few ready nodes")
 }
 
+func TestCachesAreOperatedWithoutABuilder(t *testing.T) {
+	t.Parallel()
+	shape := smallShape
+	shape.Views, shape.Caches = 1, 2
+	cluster := startCluster(t, localcluster.Options{Shape: shape})
+	cluster.requireSuccess("fault kill view")
+	poller.WaitUntil(t, "the caches' views lagged", func() bool {
+		return min(*cluster.fetchStatus("cache-r1-0").AgeMilliseconds, *cluster.fetchStatus("cache-r1-1").AgeMilliseconds) > node.CurrentAge.Milliseconds()
+	})
+	t.Run("restart", func(t *testing.T) {
+		output, exitCode := cluster.runCommand("cluster restart --timeout 30s cache-r1-1")
+		require.Zero(t, exitCode, output)
+	})
+	cluster.requireSuccess("fault kill cache-r1-1")
+	t.Run("removal of the last running cache", func(t *testing.T) {
+		output, _ := cluster.runCommand("topology drain --timeout 1s cache-r1-0")
+		require.Contains(t, output, "too few ready nodes")
+	})
+	cluster.joinNode(topology.RoleCache, "r1", "cache-r1-1")
+}
+
 func TestRestartFollowsASymbolicLink(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {

@@ -210,7 +210,7 @@ func (f *Fleet) SplitShard(ctx context.Context, shard keyspace.SlotRange) error 
 			changed := next.SelectNodes(func(member *topology.Node) bool {
 				return member.Role == role && member.Region == region && shard.Covers(member.Slots)
 			})
-			if pendingNodes := waitForStatuses(ctx, changed, f.Timeout, 0, describeUnready); len(pendingNodes) > 0 {
+			if pendingNodes := waitForStatuses(ctx, changed, f.Timeout, 0, excludeStalledViews(ctx, next, describeUnready)); len(pendingNodes) > 0 {
 				return fmt.Errorf("the split has stopped; run it again once these nodes are ready:\n%s", formatPendingNodes(pendingNodes))
 			}
 		}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -18,7 +19,7 @@ import (
 
 // serveStatus returns a node that answers with status.
 func serveStatus(t *testing.T, role topology.Role, status node.Status) topology.Node {
-	status.AgeMilliseconds = new(int64(10))
+	status.AgeMilliseconds = cmp.Or(status.AgeMilliseconds, new(int64(10)))
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(response).Encode(status)
 	}))
@@ -97,5 +98,37 @@ func TestRemovalWaitsForEveryRemainingMember(t *testing.T) {
 		require.NoError(t, cluster.waitForSourceRemovals(t.Context()))
 		placement.AddNode(serveStatus(t, topology.RoleSource, node.Status{Name: "b", Details: map[string]any{field: []string{"a", "removed"}}}))
 		require.ErrorContains(t, cluster.waitForSourceRemovals(t.Context()), "b: its "+field+" still include removed")
+	}
+}
+
+func TestCheckReadinessKeepsAnAlternativeOfALaggingNode(t *testing.T) {
+	for _, isAlternativeReady := range []bool{false, true} {
+		previous := &topology.Map{}
+		for i, isReady := range []bool{true, isAlternativeReady} {
+			previous.AddNode(serveStatus(t, topology.RoleReplica, node.Status{Name: fmt.Sprint("replica", i), IsReady: isReady, AgeMilliseconds: new(int64(8000))}))
+		}
+		next := previous.Clone()
+		next.RemoveNode("replica0")
+		err := checkReadiness(t.Context(), previous, next)
+		require.Equal(t, isAlternativeReady, err == nil, "error=%v", err)
+	}
+}
+
+func TestCacheIsUnreadyOnlyForAViewThatOthersHave(t *testing.T) {
+	serveView := func(name string, role topology.Role, ageMilliseconds int64) topology.Node {
+		view := map[string]any{"age_ms": ageMilliseconds}
+		return serveStatus(t, role, node.Status{Name: name, IsReady: true, AgeMilliseconds: &ageMilliseconds, Details: map[string]any{
+			"streams": map[string]any{"base": map[string]any{"age_ms": 10}, "view:sales": view}, "views": map[string]any{"sales": view},
+		}})
+	}
+	for _, role := range []topology.Role{topology.RoleCache, topology.RoleView} {
+		for ageMilliseconds, isAccepted := range map[int64]bool{10: false, 9000: true} {
+			previous := &topology.Map{}
+			previous.AddNode(serveView("other", role, ageMilliseconds))
+			next := previous.Clone()
+			next.AddNode(serveView("added", topology.RoleCache, 9000))
+			err := checkReadiness(t.Context(), previous, next)
+			require.Equal(t, isAccepted, err == nil, "role=%s age_ms=%d error=%v", role, ageMilliseconds, err)
+		}
 	}
 }

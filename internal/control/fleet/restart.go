@@ -52,7 +52,7 @@ func orderForRestart(ctx context.Context, nodes []topology.Node) []topology.Node
 func takeBatch(nodes []topology.Node, maxParallel int) (batch, remaining []topology.Node) {
 	for _, candidate := range nodes {
 		if len(batch) == 0 || len(batch) < maxParallel && !slices.ContainsFunc(batch, func(member topology.Node) bool {
-			return member.Role != candidate.Role || member.Slots.Start < candidate.Slots.End && candidate.Slots.Start < member.Slots.End
+			return member.Role != candidate.Role || member.Slots.Overlaps(candidate.Slots)
 		}) {
 			batch = append(batch, candidate)
 		} else {
@@ -81,10 +81,10 @@ func newReadinessCheck(before node.Status) statusCheck {
 
 func (f *Fleet) restartBatch(ctx context.Context, batch []topology.Node) error {
 	startIDs, checks := map[string]string{}, map[string]statusCheck{}
-	if pendingNodes := findPendingNodes(ctx, batch, func(member topology.Node, status node.Status) string {
-		startIDs[member.Name], checks[member.Name] = status.StartID, newReadinessCheck(status)
+	if pendingNodes := findPendingNodes(ctx, batch, excludeStalledViews(ctx, f.Document.Topology, func(member topology.Node, status node.Status) string {
+		startIDs[member.Name], checks[member.Name] = status.StartID, excludeStalledViews(ctx, f.Document.Topology, newReadinessCheck(status))
 		return ""
-	}); len(pendingNodes) > 0 {
+	})); len(pendingNodes) > 0 {
 		return fmt.Errorf("only a running node can restart itself:\n%s", formatPendingNodes(pendingNodes))
 	}
 	for _, member := range batch {

@@ -94,6 +94,13 @@ func WaitForConfirmation(ctx context.Context, document *settings.Document, timeo
 	})
 }
 
+// excludeStalledViews gives check the statuses of node.ExcludeStalledViews.
+func excludeStalledViews(ctx context.Context, placement *topology.Map, check statusCheck) statusCheck {
+	return func(member topology.Node, status node.Status) string {
+		return check(member, node.ExcludeStalledViews(ctx, placement, member, status))
+	}
+}
+
 func describeUnready(_ topology.Node, status node.Status) string {
 	return describeUnreadyOrOlder(status, node.CurrentAge)
 }
@@ -116,17 +123,23 @@ func describeUnreadyOrOlder(status node.Status, maxAge time.Duration) string {
 // alternatives are not.
 func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 	arrivals := slices.DeleteFunc(listDepartures(next, previous), func(member topology.Node) bool { return member.Role == topology.RoleSource })
-	if pendingNodes := findPendingNodes(ctx, arrivals, describeUnready); len(pendingNodes) > 0 {
+	if pendingNodes := findPendingNodes(ctx, arrivals, excludeStalledViews(ctx, previous, describeUnready)); len(pendingNodes) > 0 {
 		return fmt.Errorf("these nodes would be used before they are ready; start them first, or pass --force:\n%s", formatPendingNodes(pendingNodes))
 	}
-	departures := listDepartures(previous, next)
-	unready := findPendingNodes(ctx, departures, describeUnready)
+	departures, checks := listDepartures(previous, next), map[string]statusCheck{}
+	findPendingNodes(ctx, departures, excludeStalledViews(ctx, previous, func(member topology.Node, status node.Status) string {
+		// A source member that lags is no part of the majority, but any other node still answers reads.
+		if status.IsCurrent() || status.IsReady && member.Role != topology.RoleSource {
+			checks[member.Name] = excludeStalledViews(ctx, previous, newReadinessCheck(status))
+		}
+		return ""
+	}))
 	for _, departure := range departures {
-		if slices.ContainsFunc(unready, func(pending PendingNode) bool { return pending.Name == departure.Name }) {
+		if checks[departure.Name] == nil {
 			continue
 		}
 		alternatives, neededCount := listAlternatives(next, departure)
-		if pendingNodes := findPendingNodes(ctx, alternatives, describeUnready); len(pendingNodes) > 0 && len(alternatives)-len(pendingNodes) < neededCount {
+		if pendingNodes := findPendingNodes(ctx, alternatives, checks[departure.Name]); len(pendingNodes) > 0 && len(alternatives)-len(pendingNodes) < neededCount {
 			return fmt.Errorf("too few ready nodes would remain without %s; repair these first, or pass --force:\n%s", departure.Name, formatPendingNodes(pendingNodes))
 		}
 	}
@@ -148,7 +161,7 @@ func checkMovedSlots(ctx context.Context, previous, next *topology.Map) error {
 	})
 	for _, pending := range unready {
 		isReadyHolder := func(member *topology.Node) bool {
-			return isPeer(member, &pending.Node) && member.Slots.Start < pending.Slots.End && pending.Slots.Start < member.Slots.End &&
+			return isPeer(member, &pending.Node) && member.Slots.Overlaps(pending.Slots) &&
 				!slices.ContainsFunc(unready, func(other PendingNode) bool { return other.Name == member.Name })
 		}
 		if len(next.SelectNodes(isReadyHolder)) == 0 && len(previous.SelectNodes(isReadyHolder)) > 0 {

@@ -154,7 +154,9 @@ func (n *node) completeJoin(ctx context.Context) {
 		var retryDue <-chan time.Time
 		if self.Name == change.Joined && (self.State == topology.StateJoining || self.State == topology.StateActive && self.Replaces != "") {
 			retryDue = time.After(activationInterval)
-			if status := n.getRoleStatus(); status.IsReady && status.Moment.ComputeAge(n.env.Clock.Now()) <= CurrentAge {
+			status := n.getStatus()
+			status.IsReady = n.getRoleStatus().IsReady // A restore does not delay a join.
+			if ExcludeStalledViews(ctx, placement, self, status).IsCurrent() {
 				n.submitJoined(ctx, placement, change)
 			}
 		}

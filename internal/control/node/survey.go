@@ -26,7 +26,13 @@ func (s Status) buildReport() (report diagnosis.Report, err error) {
 
 // SurveyFleet fetches the statuses of members, and diagnoses them. The statuses are indexed as members is.
 func SurveyFleet(ctx context.Context, configuration *config.Config, members []topology.Node) (*diagnosis.Fleet, []Status) {
-	startedAt, addresses := time.Now(), make([]string, len(members))
+	startedAt := time.Now()
+	nodes, statuses := surveyNodes(ctx, members)
+	return diagnosis.NewFleet(configuration, nodes, startedAt), statuses
+}
+
+func surveyNodes(ctx context.Context, members []topology.Node) ([]*diagnosis.Node, []Status) {
+	addresses := make([]string, len(members))
 	for i := range members {
 		addresses[i] = members[i].HTTPAddress
 	}
@@ -46,7 +52,31 @@ func SurveyFleet(ctx context.Context, configuration *config.Config, members []to
 			statuses[i] = Status{Name: member.Name, Role: member.Role, Region: member.Region, Details: map[string]any{"error": nodes[i].Failure}}
 		}
 	}
-	return diagnosis.NewFleet(configuration, nodes, startedAt), statuses
+	return nodes, statuses
+}
+
+// ExcludeStalledViews returns status, which is that of member. A cache's age then omits each view that is not
+// current on the builders or the other caches of placement either, because no choice of cache serves it better.
+func ExcludeStalledViews(ctx context.Context, placement *topology.Map, member topology.Node, status Status) Status {
+	if member.Role != topology.RoleCache || status.IsCurrent() {
+		return status
+	}
+	report, err := status.buildReport()
+	if err != nil || report.GetOwnAge(member.Role) == report.GetAge() {
+		return status
+	}
+	others, _ := surveyNodes(ctx, placement.SelectNodes(func(other *topology.Node) bool {
+		return other.Name != member.Name && (other.Role == topology.RoleCache || other.Role == topology.RoleView) && other.Slots.Overlaps(member.Slots)
+	}))
+	if age := diagnosis.ComputeAgeWithoutStalledViews(&diagnosis.Node{Node: member, Report: report}, others, diagnosis.Age(CurrentAge)); age < report.GetAge() {
+		status.AgeMilliseconds = new(time.Duration(age).Milliseconds())
+	}
+	return status
+}
+
+// IsCurrent reports whether the node is ready and within CurrentAge.
+func (s Status) IsCurrent() bool {
+	return s.IsReady && s.AgeMilliseconds != nil && *s.AgeMilliseconds <= CurrentAge.Milliseconds()
 }
 
 // DescribeFailure explains an error of FetchStatus.

@@ -85,3 +85,6 @@ var crc16Table = func() (table [256]uint16) {
 	}
 	return table
 }()
+
+// Overlaps reports whether r and other have a slot in common.
+func (r SlotRange) Overlaps(other SlotRange) bool { return r.Start < other.End && other.Start < r.End }
