@@ -32,6 +32,7 @@ const (
 	CauseFailedRows       Cause = "failed rows"
 	CauseCapReached       Cause = "cap reached"
 	CauseOverloadedCache  Cause = "overloaded cache"
+	CauseLateDelivery     Cause = "late delivery"
 	CauseFailingWrites    Cause = "failing writes"
 	CauseNodeDown         Cause = "node down"
 	CauseUnknown          Cause = "unknown cause"

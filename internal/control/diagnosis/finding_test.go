@@ -148,3 +148,10 @@ func TestImpairmentAlwaysHasFinding(t *testing.T) {
 		require.Subset(t, listCauses(fleet), append(state.Causes, CauseFailingWrites))
 	})
 }
+
+func TestExpiredRepliesAreAFinding(t *testing.T) {
+	nodes := newHealthyNodes()
+	require.Empty(t, listCauses(diagnoseNodes(nodes)))
+	nodes[topology.RoleCache].Rates.ExpiredReplies = 0.2
+	require.Equal(t, []Cause{CauseLateDelivery}, listCauses(diagnoseNodes(nodes)))
+}

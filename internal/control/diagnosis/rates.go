@@ -23,7 +23,9 @@ type Rates struct {
 	RefusedKeys   float64 `json:"refused_keys"`
 	// ShedReads were refused in an overload, before their paths were known.
 	ShedReads float64 `json:"shed_reads"`
-	Commits   Traffic `json:"commits"`
+	// ExpiredReplies are connections that were reset because the client did not receive a reply within its budget.
+	ExpiredReplies float64 `json:"expired_replies"`
+	Commits        Traffic `json:"commits"`
 	// Paths counts keys.
 	Paths map[string]Traffic `json:"paths,omitempty"`
 }
@@ -45,6 +47,7 @@ func (r *Rates) AddScaled(other Rates, factor float64) {
 	r.TokenlessKeys += factor * other.TokenlessKeys
 	r.RefusedKeys += factor * other.RefusedKeys
 	r.ShedReads += factor * other.ShedReads
+	r.ExpiredReplies += factor * other.ExpiredReplies
 	r.Commits.AddScaled(other.Commits, factor)
 	for path, traffic := range other.Paths {
 		r.AddToPath(path, traffic, factor)

@@ -27,6 +27,10 @@ func (f *Fleet) diagnoseTraffic() (findings []Finding) {
 		detail := fmt.Sprintf("%.0f reads/s are shed by %s", f.Rates.ShedReads, describeNodes(overloaded))
 		findings = append(findings, Finding{Cause: CauseOverloadedCache, Detail: detail, Regions: listRegionsOf(overloaded)})
 	}
+	if late := selectNodes(caches, func(node *Node) bool { return node.Rates.ExpiredReplies > 0 }); len(late) > 0 {
+		detail := fmt.Sprintf("%.1f connections/s are reset by %s, because their clients do not receive a reply within its budget", f.Rates.ExpiredReplies, describeNodes(late))
+		findings = append(findings, Finding{Cause: CauseLateDelivery, Detail: detail, Regions: listRegionsOf(late)})
+	}
 	return append(findings, f.diagnoseWrites(caches)...)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
 const (
@@ -42,6 +43,12 @@ func takeCounterSample(metrics prometheus.Gatherer) counterSample {
 				totals.BypassBytes += value
 			case "freshpath_node_shed_reads_total":
 				totals.ShedReads += value
+			case "freshpath_http_expired_replies_total":
+				totals.ExpiredReplies += value
+			case "freshpath_resp_dropped_connections_total":
+				if labels["reason"] == delivery.DropExpiredReply {
+					totals.ExpiredReplies += value
+				}
 			case "freshpath_cache_hits_total", "freshpath_cache_misses_total":
 				totals.AddToPath(labels["path"], diagnosis.Traffic{Total: 1}, value)
 			case "freshpath_cache_degraded_total":

@@ -212,6 +212,14 @@ func TestHitThatAgedBehindMissIsReadAgainWithItsSnapshot(t *testing.T) {
 	}
 }
 
+func TestRefusalsOfTheFrontEndAreCounted(t *testing.T) {
+	f := newFixture(t)
+	f.cache.SetBehavior(fakecache.Behavior{Age: time.Minute})
+	f.requireStatus(503, "GET /v1/keys/price:a", "")
+	f.requireStatus(200, "POST /v1/read", `{"keys":["order:a","stock:a","rec:a"]}`)
+	require.Equal(t, []string{"prices budget_exceeded", "order_status budget_exceeded"}, f.cache.ListRefusals())
+}
+
 func TestInvalidRequestsWriteNothing(t *testing.T) {
 	f := newFixture(t)
 	const write = `"writes":[{"key":"rec:a","value":"1"}]`

@@ -208,6 +208,13 @@ func (a *api) publishKeyCount(l *resultLabel) {
 	}
 }
 
+func (a *api) refuseForMemory(read *batchRead) error {
+	for _, path := range read.paths {
+		lookup.CountRefusal(a.reader, path.Name, lookup.CodeOverloaded)
+	}
+	return errReplyMemory
+}
+
 // encodeResults sets read.body, labeled at this moment, and returns its expiry.
 func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time, error) {
 	body, reserve, label := append(read.body, `{"results":[`...), read.batch.Reserve, &read.label
@@ -218,7 +225,7 @@ func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time
 		valueBytes += len(read.batch.Items[i].Value)
 	}
 	if !read.batch.Memory.TryResize(2 * valueBytes) {
-		return 0, errReplyMemory
+		return 0, a.refuseForMemory(read)
 	}
 	body = slices.Grow(body, valueBytes+len(read.paths)*estimatedLabelBytes)
 	for i, path := range read.paths {
@@ -236,6 +243,7 @@ func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time
 		label.keyCount++
 		body = append(body, label.prefix...)
 		if label.status == freshness.StatusRefused {
+			a.countAgedAnswer(path, answer)
 			body = append(append(body, `,"found":false,"value":null,"refusal_code":"`...), answer.GetRefusalCode().String()...)
 			body = gjson.AppendJSONString(append(body, `","reason":`...), answer.DescribeRefusal(label.age))
 			body = append(body, `,"version":0,"as_of":0,"age_ms":0,"ttl_ms":0},`...)
@@ -245,7 +253,7 @@ func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time
 		body = append(strconv.AppendUint(body, uint64(answer.Version), 10), label.suffix...)
 		// Escapes can make the text six times as long as its values.
 		if len(body) > valueBytes && !read.batch.Memory.TryResize(valueBytes+len(body)) {
-			return 0, errReplyMemory
+			return 0, a.refuseForMemory(read)
 		}
 	}
 	read.body = append(body[:len(body)-len(",")], "]}\n"...)

@@ -53,6 +53,7 @@ func (a *api) serveGet(c *connection, key, query []byte) error {
 	a.countKeys(table.Path, status, 1)
 	c.addHeader(headerStatus, status.String())
 	if status == freshness.StatusRefused {
+		a.countAgedAnswer(table.Path, answer)
 		message := answer.DescribeRefusal(age)
 		if !strings.Contains(message, " path=") {
 			message += " path=" + table.Path.Name
@@ -162,6 +163,13 @@ func (a *api) repeatGroup(batch *lookup.Batch, group uint16) {
 
 func (a *api) countKeys(path *config.Path, status freshness.Status, keyCount int) {
 	a.keyCounts.WithLabelValues(path.Name, status.String()).Add(float64(keyCount))
+}
+
+// countAgedAnswer counts a refused key if the reader has answered it, and so has not counted it.
+func (a *api) countAgedAnswer(path *config.Path, answer *lookup.Answer) {
+	if answer.State == lookup.StateAnswered {
+		lookup.CountRefusal(a.reader, path.Name, answer.GetRefusalCode())
+	}
 }
 
 func (c *connection) addMetadata(answer *lookup.Answer, age time.Duration, isTagged bool) {

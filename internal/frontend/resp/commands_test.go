@@ -158,6 +158,16 @@ func TestLabelsFollowAgeAndReserve(t *testing.T) {
 	})
 }
 
+func TestRefusalsOfTheFrontEndAreCounted(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+		f.cache.SetBehavior(fakecache.Behavior{Age: time.Minute})
+		requireScript(t, c, `
+			FMGET 3 price:a stock:a rec:a => [[refused...
+			MGET rec:a stock:a => -STALE...`)
+		require.Equal(t, []string{"prices budget_exceeded", "stock_levels budget_exceeded"}, f.cache.ListRefusals())
+	})
+}
+
 func TestFloorsApplyToTheirPaths(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
 		f.cache.SetRows("price:a", "1", "stock:a", "2")

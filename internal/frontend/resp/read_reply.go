@@ -257,9 +257,13 @@ func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, st
 		output.data = append(output.data, failure...)
 	}
 	for i := int(c.start); i < int(c.end); i++ {
-		status := freshness.StatusRefused
-		if failure == nil {
-			status, _ = j.batch.Items[i].Classify(now, j.batch.Reserve)
+		item := &j.batch.Items[i]
+		status, _ := item.Classify(now, j.batch.Reserve)
+		if item.State == lookup.StateAnswered && (status == freshness.StatusRefused || status == freshness.StatusDegraded && c.kind.isSessionRead()) {
+			lookup.CountRefusal(w.server.reader, j.catalog.pathNames[j.routes[i].path], item.GetRefusalCode())
+		}
+		if failure != nil {
+			status = freshness.StatusRefused
 		}
 		output.paths[j.routes[i].path].keyCounts[status]++
 	}

@@ -70,6 +70,7 @@ type repeatTarget struct {
 	job     *job
 	command *command
 	item    *lookup.Item
+	path    string
 }
 
 // repeatReads serves the first command of jobs, and with it the following ones that need a repeat.
@@ -90,17 +91,20 @@ func (r *repeater) repeatReads(c *connection, jobs []*job) {
 	if !c.server.reader.ReadResident(&r.batch) && ctx.Err() == nil {
 		c.server.reader.ReadPending(ctx, &r.batch)
 	}
-	r.batch.RefusePending("the read timed out behind earlier commands of this connection")
 	isShared := r.targets[0].command != r.targets[len(r.targets)-1].command && isOversized(&r.batch)
 	r.isOneByOne = r.isOneByOne || isShared
 	var previous *command
 	for i, target := range r.targets {
 		answer := r.batch.Items[i].Answer
-		if answer.State == lookup.StateAnswered && isBelowFloor(&answer, r.batch.Items[i].Floor) {
+		if answer.State == lookup.StatePending {
+			answer.Refuse("the read timed out behind earlier commands of this connection")
+		} else if answer.State == lookup.StateAnswered && isBelowFloor(&answer, r.batch.Items[i].Floor) {
 			answer.Refuse("the answer is below the session's floor")
 		}
 		if answer.State == lookup.StateRefused && (isShared || target.job != head && ctx.Err() != nil) {
 			answer = lookup.Answer{} // The cause is another command's size or deadline.
+		} else if answer.State != r.batch.Items[i].State {
+			lookup.CountRefusal(c.server.reader, target.path, answer.Code)
 		}
 		answer.Value = slices.Clone(answer.Value)
 		target.item.Answer = answer
@@ -156,7 +160,7 @@ func (r *repeater) collectCommand(j *job, c *command, floors *pathFloors, now cl
 			item := &j.batch.Items[i]
 			if slices.Contains(groups, j.routes[i].group) {
 				r.batch.AddRepeatedKey(item, getFloor(i))
-				r.targets = append(r.targets, repeatTarget{job: j, command: c, item: item})
+				r.targets = append(r.targets, repeatTarget{job: j, command: c, item: item, path: j.catalog.pathNames[j.routes[i].path]})
 			}
 		}
 		r.batch.EndRequest()

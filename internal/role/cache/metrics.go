@@ -131,6 +131,13 @@ func (m *metrics) getPathCounters(path string) *pathCounters {
 	return m.paths[path]
 }
 
+// CountRefusal implements lookup.RefusalCounter.
+func (c *Cache) CountRefusal(path string, code lookup.Code) {
+	c.metrics.getPathCounters(path).add(0, counterRefusals+int(code), 1)
+}
+
+var _ lookup.RefusalCounter = (*Cache)(nil)
+
 // Describe implements prometheus.Collector. The series come and go, so the collector is unchecked.
 func (*metrics) Describe(chan<- *prometheus.Desc) {}
 

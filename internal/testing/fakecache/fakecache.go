@@ -48,6 +48,7 @@ type Cache struct {
 	histories   map[string][]row
 	resultsByID map[string]commit.Result
 	batchSizes  []int
+	refusals    []string
 }
 
 // New returns an empty Cache at commit index 1.
@@ -248,4 +249,18 @@ func (c *Cache) applyRequest(request *commit.Request) commit.Result {
 		c.resultsByID[string(request.ID)] = result
 	}
 	return result
+}
+
+// CountRefusal implements lookup.RefusalCounter.
+func (c *Cache) CountRefusal(path string, code lookup.Code) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.refusals = append(c.refusals, path+" "+code.String())
+}
+
+// ListRefusals returns the path and the code of each call of CountRefusal.
+func (c *Cache) ListRefusals() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.refusals)
 }
