@@ -2,9 +2,13 @@ package postgres
 
 import (
 	"errors"
+	"io/fs"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
@@ -49,4 +53,24 @@ func TestReplacedMappingIsNotServed(t *testing.T) {
 	f.applyConfig(f.cfg)
 	f.settings.newer = parseConfig(t, `tables: [{from: prices, key: "price:id", value: gross}]`)
 	f.startConnector("a").requireRows("price:1", "120")
+}
+
+// A node with the same name and cluster ID withdraws the volatile directory, as that of a second cluster on the host does.
+func TestConnectorStreamsWithoutItsVolatileDirectory(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	var isFailing atomic.Bool
+	f.volatileDisks["a"] = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && isFailing.Load() {
+			return fs.ErrNotExist
+		}
+		return nil
+	}))
+	c := f.startConnector("a").waitUntilFresh()
+	isFailing.Store(true)
+	f.server.Execute("UPDATE prices SET cents = 101")
+	c.requireRows("price:1", "101")
+	c.stop()
+	_, err := f.volatileDisks["a"].Stat(c.getPublishedFileName())
+	require.ErrorIs(t, err, fs.ErrNotExist, "an outdated file would vouch for the next start")
 }

@@ -44,6 +44,8 @@ type Connector struct {
 	// published is at or after every commit that this node has published. checkpoint can be behind it, because
 	// the disk may be old and the Store is synced after publication. It is nil until the first watermark after a reboot.
 	published atomic.Pointer[checkpoint]
+	// volatileWarning logs the first failure to save published.
+	volatileWarning sync.Once
 	// streaming is the session that streams, or nil.
 	streaming *watch.Value[*session]
 	activity  atomic.Pointer[string]
@@ -86,7 +88,7 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 	}); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.loadCheckpoint(), c.loadPublished(), c.loadTableStates(), env.FileSystem.RemoveAll(c.getSorterDirectory())); err != nil {
+	if err := errors.Join(c.loadCheckpoint(), c.loadPublished(), c.loadFence(), c.loadTableStates(), env.FileSystem.RemoveAll(c.getSorterDirectory())); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	factory := promauto.With(env.Metrics)

@@ -15,7 +15,7 @@
 //   - A change or a watermark is published only after a later commit of the same server was
 //     acknowledged, which needs its synchronous standbys (TestNothingIsPublishedWithoutQuorum).
 //   - Nothing is published once a host or a peer has reported a later timeline, or after the server has lost its
-//     quorum (TestPromotionStopsTheDeposedPrimary, TestClearedQuorumNeedsAcceptance).
+//     quorum (TestPromotionStopsTheDeposedPrimary, TestClearedQuorumNeedsAcceptance), also after a restart (TestRestartKeepsRefusingTheDeposedPrimary).
 //   - A watermark's moment is read before its heartbeat is sent (TestFaults).
 //   - A stream resumes only if it repeats the last applied commit, and contains those of the other
 //     connectors (TestRestoredDatabaseIsDetected, TestLaggingConnectorDetectsDivergence).

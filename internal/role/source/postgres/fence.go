@@ -36,9 +36,17 @@ type timelineReport struct {
 	StartedAt, ProbedAt time.Time
 	// answeredAt is the time of the answer by this connector's monotonic clock, and a lower bound if it was forwarded.
 	answeredAt, receivedAt time.Time
+	// IsRestored says that the report comes from a data directory. answeredAt is then the time of that read.
+	IsRestored bool
 
-	// isPublished says that a connector has published commits of the timeline, and hasQuorum that it had a quorum then.
-	isPublished, hasQuorum bool
+	// IsPublished says that a connector has published commits of the timeline, and HasQuorum that it had a quorum then.
+	IsPublished, HasQuorum bool
+}
+
+// hasSameState ignores the times of the answers.
+func (r timelineReport) hasSameState(other timelineReport) bool {
+	return r.SystemID == other.SystemID && r.Timeline == other.Timeline && r.IsPrimary == other.IsPrimary &&
+		r.StartedAt.Equal(other.StartedAt) && r.IsPublished == other.IsPublished && r.HasQuorum == other.HasQuorum
 }
 
 // forwardedReport carries the time since answeredAt, because the clocks of connectors are not comparable.
@@ -47,7 +55,7 @@ type forwardedReport struct {
 	Age time.Duration
 }
 
-// isNewerThan compares two reports of one address. It does not order them by ProbedAt, since a server's clock can step.
+// isNewerThan compares two reports of one address. It avoids ordering them by ProbedAt, since a server's clock can step.
 func (r timelineReport) isNewerThan(known timelineReport) bool {
 	if r.StartedAt.Equal(known.StartedAt) {
 		// A primary becomes a standby only through a restart.
@@ -58,7 +66,11 @@ func (r timelineReport) isNewerThan(known timelineReport) bool {
 			return false
 		}
 	}
-	return r.answeredAt.After(known.answeredAt)
+	isLater := r.answeredAt.After(known.answeredAt)
+	if isLater && r.IsRestored || !isLater && known.IsRestored {
+		return r.ProbedAt.After(known.ProbedAt)
+	}
+	return isLater
 }
 
 // fence holds what the connector knows about servers other than that of its session. The quorum alone stops a deposed
@@ -70,6 +82,11 @@ type fence struct {
 	servers, connectors map[string]timelineReport
 	// standbyMoments holds, for each host, the last freshness.Moment at which it was a standby.
 	standbyMoments []atomic.Int64
+
+	// isUnsaved says that the data directory lacks a report that matters. saveMutex orders the saves, and guards hasSaveFailed.
+	isUnsaved     bool
+	saveMutex     sync.Mutex
+	hasSaveFailed bool
 }
 
 func newFence(hostCount int) *fence {
@@ -84,18 +101,29 @@ func (f *fence) recordServer(address string, report timelineReport, isForwarded 
 	if !isForwarded {
 		report.answeredAt = report.receivedAt
 	}
-	if !isForwarded || report.isNewerThan(f.servers[address]) {
-		f.servers[address] = report
+	known := f.servers[address]
+	if isForwarded && !report.isNewerThan(known) {
+		return
 	}
+	// An address can return to a deposed primary, which says nothing about the server that it has left.
+	if report.IsPrimary && report.SystemID == known.SystemID && report.Timeline < known.Timeline {
+		f.storeReportLocked(f.servers, fmt.Sprintf("%s (formerly, with timeline=%d)", address, known.Timeline), known)
+	}
+	f.storeReportLocked(f.servers, address, report)
+}
+
+func (f *fence) storeReportLocked(reports map[string]timelineReport, name string, report timelineReport) {
+	f.isUnsaved = f.isUnsaved || !report.hasSameState(reports[name])
+	reports[name] = report
 }
 
 func (f *fence) recordConnector(name string, p *checkpoint) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	isPublished := p.last.xid != 0
-	f.connectors[name] = timelineReport{
-		SystemID: p.systemID, Timeline: p.timeline, UsedAt: time.UnixMicro(p.last.microseconds), isPublished: isPublished, hasQuorum: isPublished && p.hasQuorum,
-	}
+	f.storeReportLocked(f.connectors, name, timelineReport{
+		SystemID: p.systemID, Timeline: p.timeline, UsedAt: time.UnixMicro(p.last.microseconds), IsPublished: isPublished, HasQuorum: isPublished && p.hasQuorum,
+	})
 }
 
 func (f *fence) encodeServers() ([]byte, error) {
@@ -134,14 +162,22 @@ func (f *fence) limitMoment(moment freshness.Moment) freshness.Moment {
 }
 
 // checkFence fails if another server than the session's may be acknowledging writes.
-func (s *session) checkFence() (err error) {
+func (s *session) checkFence() error {
 	if own, _ := s.getReport(); own != nil {
 		s.fence.recordConnector(s.env.Self.Name, own)
 	}
+	err := s.checkTimelineReports()
+	if err != nil {
+		s.saveFence()
+	}
+	return err
+}
+
+func (s *session) checkTimelineReports() (err error) {
 	s.fence.mutex.Lock()
 	defer s.fence.mutex.Unlock()
 	for name, report := range s.fence.connectors {
-		s.isFollowed = s.isFollowed || report.isPublished && report.SystemID == s.systemID && report.Timeline == s.timeline
+		s.isFollowed = s.isFollowed || report.IsPublished && report.SystemID == s.systemID && report.Timeline == s.timeline
 		err = cmp.Or(err, s.checkTimelineReport("connector", name, report))
 	}
 	for address, report := range s.fence.servers {
@@ -152,6 +188,8 @@ func (s *session) checkFence() (err error) {
 			err = cmp.Or(err, fmt.Errorf("it has no synchronous standby, and server %s is still a primary; stop the one that the application does not use", address))
 		}
 	}
+	// A refusal also depends on the times of the answers.
+	s.fence.isUnsaved = s.fence.isUnsaved || err != nil
 	return err
 }
 
@@ -169,7 +207,7 @@ func (s *session) checkTimelineReport(kind, name string, report timelineReport) 
 		return nil
 	case report.Timeline > s.timeline:
 		problem = fmt.Sprintf("it is a deposed primary: its timeline=%d is below timeline=%d of %s %s", s.timeline, report.Timeline, kind, name)
-	case report.Timeline == s.timeline && report.hasQuorum && s.catalog.StandbyNames == "":
+	case report.Timeline == s.timeline && report.HasQuorum && s.catalog.StandbyNames == "":
 		problem = "its synchronous_standby_names has been cleared, so a standby may have replaced it"
 	case report.Timeline == s.timeline && s.isRivaledBy(report):
 		problem = fmt.Sprintf("it has no synchronous standby, and server %s has been another primary with timeline=%d", name, s.timeline)

@@ -3,13 +3,16 @@ package postgres
 import (
 	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
@@ -52,6 +55,53 @@ func TestPromotionStopsTheDeposedPrimary(t *testing.T) {
 	a.requireRows("price:{s1}:a", `{"cents":101}`)
 }
 
+// No connector follows the promoted server, because it has no quorum and its predecessor runs.
+func TestRestartKeepsRefusingTheDeposedPrimary(t *testing.T) {
+	t.Parallel()
+	deposed := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	promoted := deposed.StartStandby("standby")
+	f := newFixture(t, priceTable, priceMapping, deposed, promoted)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	c := f.startConnector("a").waitUntilFresh()
+	promoted.WaitUntil("SELECT is_loaded FROM freshpath.state")
+	promoted.Promote()
+	c.waitForFailure("it is a deposed primary")
+	f.disks["a"] = f.disks["a"].(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	c.stop()
+	promoted.Crash()
+	c = f.startConnector("a")
+	c.waitUntil("a refusal or a watermark", func() bool { return c.GetWaitingFor() == "" || strings.Contains(c.GetWaitingFor(), "deposed primary") })
+	require.Equal(t, freshness.UnknownMoment, c.GetTracker().Load().Newest.Moment)
+
+	c.acceptServer(deposed, "it is a deposed primary")
+	c.requireRows("price:{s1}:a", `{"cents":100}`)
+	c.stop()
+	f.startConnector("a").requireRows("price:{s1}:a", `{"cents":100}`)
+}
+
+func TestAddressThatReturnsToDeposedPrimaryKeepsTheLaterTimeline(t *testing.T) {
+	s := &session{Connector: &Connector{fence: newFence(1)}, catalog: &catalog.Catalog{}, systemID: "1", timeline: 1}
+	s.fence.recordServer("db", timelineReport{SystemID: "1", Timeline: 2, IsPrimary: true}, false)
+	s.fence.recordServer("db", timelineReport{SystemID: "1", Timeline: 1, IsPrimary: true}, false)
+	require.ErrorContains(t, s.checkTimelineReports(), "below timeline=2")
+}
+
+func TestRestoredReportsAreOrderedByTheirAnswers(t *testing.T) {
+	now := time.Now()
+	newReport := func(probedAt, answeredAt time.Duration, isRestored bool) timelineReport {
+		return timelineReport{StartedAt: now.Add(probedAt), ProbedAt: now.Add(probedAt), answeredAt: now.Add(answeredAt), IsRestored: isRestored}
+	}
+	for name, reports := range map[string][2]timelineReport{
+		"both restored":              {newReport(1, 9, true), newReport(2, 8, true)},
+		"older report restored":      {newReport(1, 9, true), newReport(2, 2, false)},
+		"newer report restored":      {newReport(1, 1, false), newReport(2, 9, true)},
+		"clock step after a restart": {newReport(2, 8, true), newReport(1, 9, false)},
+	} {
+		require.True(t, reports[1].isNewerThan(reports[0]), name)
+		require.False(t, reports[0].isNewerThan(reports[1]), name)
+	}
+}
+
 func TestClearedQuorumNeedsAcceptance(t *testing.T) {
 	t.Parallel()
 	f, standby := newFixtureWithStandby(t, priceTable)
@@ -66,26 +116,6 @@ func TestClearedQuorumNeedsAcceptance(t *testing.T) {
 		c.waitUntilFresh()
 	}
 	require.Equal(t, 1, c.countLoads("database"))
-}
-
-func TestBackupFromBeforeTheFailoverIsServedOnceAccepted(t *testing.T) {
-	t.Parallel()
-	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
-	standby := primary.StartStandby("standby")
-	f := newFixture(t, priceTable, priceMapping, primary, standby)
-	a, b := f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()
-	primary.Stop()
-	standby.Promote()
-	standby.Execute("UPDATE prices SET cents = 666")
-	a.requireRows("price:{s1}:a", `{"cents":666}`)
-	b.requireRows("price:{s1}:a", `{"cents":666}`)
-	standby.Crash()
-	primary.Start()
-	b.waitForFailure("it is a deposed primary")
-	published := max(a.GetPosition(), b.GetPosition())
-	a.acceptServer(primary, "it is a deposed primary")
-	requireReset(a, published, `{"cents":100}`)
-	requireReset(b, published, `{"cents":100}`)
 }
 
 func TestUnrelatedWarningDoesNotStopHeartbeats(t *testing.T) {
@@ -156,6 +186,13 @@ func TestMovedAddressStopsTheDeposedPrimary(t *testing.T) {
 	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
 	standby := primary.StartStandby("standby")
 	c := newFixture(t, priceTable, priceMapping, primary).startConnector("a").waitUntilFresh()
+	// A second probe on one connection would not notice a move, so these two values bound the delay.
+	probeCount := 0
+	redialDelay, err := c.probeHost(t.Context(), 0, func() { probeCount++ })
+	require.NoError(t, err)
+	require.Equal(t, 1, probeCount)
+	require.LessOrEqual(t, redialDelay, time.Second)
+
 	standby.WaitUntil("SELECT is_loaded FROM freshpath.state")
 	standby.Promote()
 	standby.Execute("UPDATE prices SET cents = 101")

@@ -50,6 +50,11 @@ func (c *Connector) startProbes(ctx context.Context, probes *sync.WaitGroup) {
 		})
 	}
 	probes.Go(func() { c.probePeers(ctx) })
+	probes.Go(func() {
+		for isRunning := true; isRunning; c.saveFence() {
+			isRunning = watch.Sleep(ctx, probeInterval)
+		}
+	})
 	for _, attemptCtx := range attempts {
 		<-attemptCtx.Done()
 	}

@@ -43,12 +43,29 @@ func (c *Connector) advancePublished(state *checkpoint) error {
 	if published := c.published.Load(); published != nil && published.isAfter(state) {
 		return nil
 	}
-	if c.env.VolatileDirectory != "" {
-		if err := atomicfile.Write(c.env.VolatileFileSystem, c.getPublishedFileName(), state.appendTo(nil)); err != nil {
-			return err
-		}
+	if err := c.savePublished(state); err != nil {
+		return err
 	}
 	c.published.Store(state)
+	return nil
+}
+
+// savePublished deletes the file if it cannot replace it, so that the next start cannot report, as after a reboot. The
+// volatile directory may be full, or another node with this name may have withdrawn it.
+func (c *Connector) savePublished(state *checkpoint) error {
+	if c.env.VolatileDirectory == "" {
+		return nil
+	}
+	writeErr := atomicfile.Write(c.env.VolatileFileSystem, c.getPublishedFileName(), state.appendTo(nil))
+	if writeErr == nil {
+		return nil
+	}
+	if err := c.env.VolatileFileSystem.Remove(c.getPublishedFileName()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(writeErr, err)
+	}
+	c.volatileWarning.Do(func() {
+		c.env.Logger.Warn("the connector cannot save its last published commit, so its restart can cause a snapshot", "error", writeErr)
+	})
 	return nil
 }
 

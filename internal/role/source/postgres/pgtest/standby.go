@@ -2,6 +2,8 @@ package pgtest
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -28,6 +30,17 @@ func (s *Server) StartStandby(name string) *Server {
 	standby.Start()
 	standby.Follow(s)
 	return standby
+}
+
+// TakeBaseBackup copies the running server s. restore starts a stopped server on that copy.
+func (s *Server) TakeBaseBackup() (restore func(*Server)) {
+	backup := filepath.Join(s.directory, "base-backup")
+	s.runProgram("pg_basebackup", "--no-sync", "--checkpoint=fast", "--dbname="+FormatURL(s), "--pgdata="+backup)
+	return func(destination *Server) {
+		require.NoError(s.t, os.RemoveAll(destination.getDataDirectory()))
+		require.NoError(s.t, os.Rename(backup, destination.getDataDirectory()))
+		destination.Start()
+	}
 }
 
 // ChangeSetting returns once new connections have the value.
