@@ -155,7 +155,7 @@ Two remain:
 | The view oracle is stricter about failures, but the check for changes without effect no longer saw them. | Restored |
 | `TestFeedGetsBackPressure` expects `UNAVAILABLE` from a slow source where it expected `OK`. | Restored later ([write flow control](write-flow-control.md)) |
 | An overload refusal may take 100 ms instead of none, hedges are 10% instead of 5%, and a builder with bypass off no longer falls back to the source. | Left: each follows the design. The first is now 30 ms |
-| No test covers the spacing of a large fleet's batches, a hot key that fills the window, or escalations at a source's return. | Left: their mechanisms were replaced or deleted |
+| No test covers the spacing of a large fleet's batches, a hot key that fills the window, or escalations at a source's return. | The first mechanism was deleted. The others were restored later: `TestHotKeyDoesNotFillTheWindow`, which [failed](bugs/hot-key-fills-window.md), and `TestReturningSourceGetsEachKeyAtMostOnceAndNoneAfterItsWatermark` |
 
 `TestReducedRateVoidsHeldTokens` has smaller reads but is as strict: it fails if tokens are not voided.
 

@@ -162,8 +162,8 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 		d.applyDecodedChanges()
 	}
 	d.window.through = segment.Through
-	for maxBytes := d.computeWindowLimit(); d.window.byteCount > maxBytes && d.window.discardThrough(segment.Through); {
-		d.cache.metrics.windowTruncations.WithLabelValues(d.getLabel()).Inc()
+	if truncationCount := d.window.limitBytes(d.computeWindowLimit()); truncationCount > 0 {
+		d.cache.metrics.windowTruncations.WithLabelValues(d.getLabel()).Add(float64(truncationCount))
 	}
 	return nil
 }
@@ -175,7 +175,7 @@ func (d *dataset) applyDecodedChanges() {
 			d.applyTableStatus(table, committed)
 			continue
 		}
-		next := windowChange{hash: hash, key: committed.Key, keyVersion: keyVersion{committed.Index, committed.Value, committed.Kind == change.KindSet}}
+		next := windowChange{hash: hash, key: committed.Key, keyVersion: keyVersion{index: committed.Index, value: committed.Value, isFound: committed.Kind == change.KindSet}}
 		d.updateEntry(&next)
 		d.window.addChange(&next)
 	}
@@ -189,7 +189,7 @@ func (d *dataset) updateEntry(next *windowChange) {
 		return
 	}
 	if !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
-		next.replaced = keyVersion{resident.ValidFrom, d.replacedValues.CopyBytes(resident.Value), resident.Found}
+		next.replaced = keyVersion{index: resident.ValidFrom, value: d.replacedValues.CopyBytes(resident.Value), isFound: resident.Found}
 	}
 	d.store.table.Put(next.hash, next.key, &entrytable.Entry{Value: next.value, ValidFrom: next.index, Generation: resident.Generation, Found: next.isFound})
 }

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"bytes"
 	"iter"
 	"runtime"
 	"sync"
@@ -38,6 +39,8 @@ type window struct {
 	// buckets holds the newest change of each hash bucket.
 	buckets   []changeLink
 	byteCount int
+	// The changes below compactedEnd have been through compactOldest, and take compactedBytes.
+	compactedEnd, compactedBytes int
 }
 
 // chunkPool holds chunks whose changes have all been discarded.
@@ -54,6 +57,8 @@ type keyVersion struct {
 	index   freshness.CommitIndex
 	value   []byte
 	isFound bool
+	// isReleased says that value has been dropped, because the window has a later change of the key.
+	isReleased bool
 }
 
 func (v *keyVersion) convertToEntry() entrytable.Entry {
@@ -123,6 +128,9 @@ func (w *window) discardThrough(index freshness.CommitIndex) bool {
 	start := w.first
 	for w.first < min(w.end, start+chunkLength) && w.getChange(w.first).index <= index {
 		oldest := w.getChange(w.first)
+		if w.first < w.compactedEnd {
+			w.compactedBytes -= oldest.countBytes()
+		}
 		w.from, w.byteCount, *oldest = oldest.index, w.byteCount-oldest.countBytes(), windowChange{}
 		if w.first++; w.first%chunkLength == 0 {
 			chunkPool.Put(w.chunks[0])
@@ -133,6 +141,31 @@ func (w *window) discardThrough(index freshness.CommitIndex) bool {
 		w.resizeBuckets(len(w.buckets) / maxChainLength)
 	}
 	return w.first > start
+}
+
+// limitBytes reduces the window to maxBytes, and returns how often it has discarded changes. It first drops the
+// values that only pinned reads need, except in the newest quarter, so that a hot key does not push out the others.
+func (w *window) limitBytes(maxBytes int) (truncationCount int) {
+	for w.byteCount > maxBytes && w.byteCount-w.compactedBytes > maxBytes/4 {
+		w.compactOldest()
+	}
+	for w.byteCount > maxBytes && w.discardThrough(w.through) {
+		truncationCount++
+	}
+	return truncationCount
+}
+
+// compactOldest copies what it keeps of a change, whose bytes would otherwise retain their whole segment.
+func (w *window) compactOldest() {
+	number := max(w.first, w.compactedEnd)
+	oldest := w.getChange(number)
+	w.byteCount -= oldest.countBytes()
+	for range w.iterateChanges(oldest.hash, oldest.key, oldest.index) {
+		oldest.value, oldest.isReleased = nil, true
+		break
+	}
+	oldest.key, oldest.value, oldest.replaced = bytes.Clone(oldest.key), bytes.Clone(oldest.value), keyVersion{}
+	w.byteCount, w.compactedBytes, w.compactedEnd = w.byteCount+oldest.countBytes(), w.compactedBytes+oldest.countBytes(), number+1
 }
 
 // iterateChanges yields the changes of key after an index, the newest first.
@@ -151,7 +184,9 @@ func (w *window) iterateChanges(hash uint64, key []byte, after freshness.CommitI
 // findVersion returns the version that key had at index, or nil if the window does not know it.
 func (w *window) findVersion(hash uint64, key []byte, index freshness.CommitIndex) *keyVersion {
 	for found := range w.iterateChanges(hash, key, 0) {
-		if found.index <= index {
+		if found.index <= index && found.isReleased {
+			return nil
+		} else if found.index <= index {
 			return &found.keyVersion
 		}
 		if found.replaced.index != 0 && found.replaced.index <= index {

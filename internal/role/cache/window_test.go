@@ -85,6 +85,39 @@ func TestTruncatedWindowProvesNothing(t *testing.T) {
 	})
 }
 
+func TestHotKeyDoesNotFillTheWindow(t *testing.T) {
+	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
+		const maxWindowBytes = 4 << 20
+		current := c.caches[0].layout.Load()
+		current.store.mutex.Lock()
+		current.store.maxWindowBytes = maxWindowBytes
+		current.store.mutex.Unlock()
+		c.requireFresh(0, "strict:resident", 0)
+		setLag(c.replicas, time.Minute)
+		time.Sleep(time.Second)
+		c.model.commitWrite("strict:cold", "1")
+		value := strings.Repeat("v", 32<<10)
+		var indexes []freshness.CommitIndex
+		for i := range 4 * maxWindowBytes / len(value) {
+			indexes = append(indexes, c.model.commitWrite("strict:hot", fmt.Sprint(value, i), "strict:resident", fmt.Sprint(i, value)))
+			time.Sleep(10 * time.Millisecond)
+		}
+		require.LessOrEqual(t, current.getBaseDataset().getWindowBytes(), maxWindowBytes)
+		require.Equal(t, "1", string(c.requireFresh(0, "strict:cold", 0).Value))
+		require.False(t, c.requireFresh(0, "strict:unchanged", 0).Found)
+		require.Equal(t, fmt.Sprint(value, len(indexes)-1), string(c.requireFresh(0, "strict:hot", 0).Value))
+
+		// readBatch compares each answer with the model. Only a recent version is still known.
+		for _, index := range []freshness.CommitIndex{indexes[1], indexes[len(indexes)-3]} {
+			batch := &lookup.Batch{IsPinned: true}
+			batch.AddKey([]byte("strict:resident"), index)
+			actual := c.readBatch(0, batch)[0]
+			require.Equal(t, lookup.StateAnswered, actual.State, actual.Reason)
+			require.Equal(t, index != indexes[1], actual.Version == index)
+		}
+	})
+}
+
 func TestGapInStreamRenewsNoEntry(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		c.requireFresh(0, "strict:a", 0)
