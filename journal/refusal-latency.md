@@ -38,3 +38,13 @@ target for the slowest refusal, which is 1.3 s at the start of a lag. But that s
 
 `leader-pause` then had refusals in 3 of 20 rounds. The shared breaker was the wrong guess: with it counting whole reads, two runs had 3 and 1. The paused leader's subscribers stayed with it,
 because no member is younger until the election ends, and then needed 300 ms to find one and connect. They now leave a silent member for any that is as young. Two runs had no refusal.
+
+## A refusal after 6.3 s
+
+One refusal of the 827-node run took 6.3 s, although the Go client's `ReadTimeout` is 2.5 s. The run's timeline was not kept, so that request cannot be examined.
+
+The client was the first suspect. `TestReadEndsByItsTimeoutOnCongestedConnections` offers 500 reads a second to a narrow link, busy caches, stale caches and batches that need a second round.
+No read takes over 2.51 s, and the same test passes on 35b23f3, the commit of that run. No wait on the read's path blocks on a socket.
+
+The figure counts from the scheduled time. The generator queues an arrival for up to 3 s (`maxLateness`) while its requests in flight are at their limit, which a congested region causes. That allows 5.5 s
+with a correct client. The other 0.8 s fits a generator without processor time, as the hypervisor withheld up to 31% from some machines, but that is an inference.
