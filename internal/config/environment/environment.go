@@ -20,6 +20,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/admission"
+	"github.com/betterfield/freshpath/internal/transport/freeze"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -27,6 +28,8 @@ import (
 type Environment struct {
 	Self  topology.Node
 	Clock clock.Clock
+	// Freezes says which moments omit a time in which Clock stood still.
+	Freezes freeze.Detector
 	// Endpoint dials other nodes and holds the cluster ID.
 	Endpoint *wire.Endpoint
 	// Server accepts other nodes on Self.NodeAddress. A role registers its services in its constructor.

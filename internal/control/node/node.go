@@ -36,6 +36,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/replication/heartbeat"
 	"github.com/betterfield/freshpath/internal/store/consensus"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -242,6 +243,8 @@ func (n *node) start() error {
 		return err
 	}
 	n.startSettings()
+	heartbeat.Register(env)
+	n.startTask(func(ctx context.Context) { heartbeat.Receive(ctx, env) })
 	listener, err := n.listen("node_address", env.Self.NodeAddress)
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ type Watermark struct {
 	Moment Moment
 	// ID identifies the source's confirmation across all layers. The issuer draws it at random.
 	ID uint64
+	// ProbedAt is when the node sent the probe from which it has converted Moment. It is unknown on the issuer.
+	ProbedAt Moment
 }
 
 // Progress is what a node knows about one change stream at one instant.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -55,6 +56,8 @@ func (c *Client) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []in
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	// The read can join a call from before a freeze.
+	defer filterMoments(c.env, batch)
 	r := newRead(c.env.Config.Load(), batch, itemIndexes)
 	for len(r.keys) > 0 && ctx.Err() == nil {
 		joined, granted, refused := c.joinCall(r)
@@ -80,6 +83,14 @@ func (c *Client) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []in
 		}
 	}
 	r.refuse(timedOut)
+}
+
+// filterMoments makes the age of each answer unknown that may omit a freeze of this node.
+func filterMoments(env *environment.Environment, batch *lookup.Batch) {
+	env.Freezes.WaitForHeartbeats()
+	for i := range batch.Items {
+		batch.Items[i].Moment = env.Freezes.FilterMoment(batch.Items[i].Moment)
+	}
 }
 
 // newRead marks the items that have an invalid key, and omits them.

@@ -277,13 +277,14 @@ func (s *Server) readBatch(ctx context.Context, batch *lookup.Batch) {
 	}
 	batch.Timeout = readTimeout
 	reader.ReadPending(ctx, batch)
+	filterMoments(s.env, batch)
 }
 
 // waitForWatermark waits for an age of at most maxAge, or else for the next watermark, which is as
 // young as this member's ever are.
 func (s *Server) waitForWatermark(ctx context.Context, dataset serving.Dataset, maxAge time.Duration) {
 	first := dataset.GetTracker().Load()
-	if first.ComputeAge(s.env.Clock.Now()) <= maxAge {
+	if s.env.Freezes.FilterProgress(first).ComputeAge(s.env.Clock.Now()) <= maxAge {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)

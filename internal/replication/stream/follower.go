@@ -50,8 +50,9 @@ type Follower struct {
 	// receivedPosition is the position that the Sink will have once the queue is empty.
 	receivedPosition atomic.Uint64
 	// These belong to the current subscription. hasAge says that the Tracker has a watermark, or will once the
-	// queue is empty.
+	// queue is empty. discardedAt is the detection of the latest freeze for which the watermarks were discarded.
 	hasAge         bool
+	discardedAt    freshness.Moment
 	upstreamClocks map[string]*upstreamClock
 }
 

@@ -152,3 +152,23 @@ func TestUnknownUpstreamLowersAgeWithASecondReport(t *testing.T) {
 		require.InDelta(t, 10250*time.Millisecond, leaf.computeAge(), float64(250*time.Millisecond))
 	})
 }
+
+// The lag keeps the relay from applying the frames that follow its freeze.
+func TestFrozenNodeGivesNewSubscriberNoEarlierWatermark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		frozen := c.startRelay("frozen", c.source)
+		frozen.env.InjectedLag.Store(time.Minute)
+		testenv.ReportFreeze(frozen.env)
+		leaf := c.startRelay("leaf", frozen)
+		time.Sleep(time.Second)
+		require.Equal(t, freshness.UnknownAge, leaf.computeAge())
+		status, err := stream.FetchStatus(t.Context(), leaf.env.Clock, leaf.follower.Pool.GetPeer(frozen.env.Self.NodeAddress), &leaf.follower.Request)
+		require.NoError(t, err)
+		require.Equal(t, freshness.UnknownMoment, status.Moment)
+
+		frozen.env.InjectedLag.Store(0)
+		time.Sleep(time.Second)
+		require.Less(t, leaf.computeAge(), 300*time.Millisecond)
+	})
+}

@@ -162,6 +162,8 @@ func (s *publication) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A new subscriber has no earlier reading of this node's clock, from which it could detect a freeze.
+	s.env.Freezes.WaitForHeartbeats()
 	feed, err := s.findReadyFeed(&s.request)
 	if err != nil {
 		return err

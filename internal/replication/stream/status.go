@@ -51,7 +51,8 @@ func (p *Publisher) ServeStatus(call wire.Call) {
 		call.Fail(err)
 		return
 	}
-	hasLog, progress := hasLogAfter(feed, request.From), feed.GetTracker().Load()
+	p.env.Freezes.WaitForHeartbeats()
+	hasLog, progress := hasLogAfter(feed, request.From), p.env.Freezes.FilterProgress(feed.GetTracker().Load())
 	call.ReplyInline(func(buffer []byte) []byte {
 		now := p.env.Clock.Now()
 		buffer = codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.ComputeAge(now)), hasLog)

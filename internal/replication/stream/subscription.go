@@ -46,9 +46,6 @@ type subscription struct {
 	conn     *wire.Conn
 	clock    *upstreamClock
 	probedAt clock.Time
-	// No probe that was sent by frozenAt can date a watermark, if wasFrozen.
-	frozenAt  clock.Time
-	wasFrozen bool
 	// nextFrom is where the next segment must start.
 	nextFrom freshness.CommitIndex
 	// parts holds the bytes of the kindPart frames since the last kindUpdate.
@@ -112,6 +109,9 @@ func (s *subscription) run(ctx context.Context, address string, request *Request
 	defer s.conn.Close()
 	defer context.AfterFunc(ctx, s.conn.Close)()
 	s.markBusy(busyGrace + time.Since(startedAt))
+	if request.Dataset == BaseDataset {
+		s.env.Freezes.Upstream.Store(s.GetUpstream())
+	}
 	s.probedAt = s.env.Clock.Now()
 	err = s.conn.Write(kindRequest, func(buffer []byte) []byte { return request.appendTo(buffer, s.probedAt) })
 	go s.sendDemands(ctx)
@@ -246,6 +246,8 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 	default:
 		return event{}, fmt.Errorf("%w: unexpected frame kind=%d at position=%d", codec.ErrMalformed, kind, s.nextFrom)
 	}
-	decoded.watermark = freshness.Watermark{Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID}
+	decoded.watermark = freshness.Watermark{
+		Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID, ProbedAt: freshness.NewMoment(frame.echo.ProbeSentAt),
+	}
 	return decoded, decoded.segment.Validate()
 }

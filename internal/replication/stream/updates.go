@@ -144,6 +144,9 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 		Age:         s.watermark.Moment.ComputeAge(now),
 		Elapsed:     max(0, now.Sub(s.startedAt)),
 	}}
+	if s.env.Freezes.IsInvalid(&s.watermark) {
+		frame.echo.Age = freshness.UnknownAge
+	}
 	if negativecontrol.IsEnabled(negativecontrol.AgeFromWallClock) {
 		frame.echo.ProbeSentAt = clock.Time(s.env.Clock.ReadWallTime().UnixNano())
 	}

@@ -60,18 +60,23 @@ func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshnes
 	case echo.ProbeSentAt > now.Add(2*clock.MaxReadingError):
 		// No probe of this connection was sent in the future.
 		return freshness.UnknownMoment
-	case s.wasFrozen && echo.ProbeSentAt <= s.frozenAt:
-		return freshness.UnknownMoment
-	case echo.ShowsLocalFreeze(now):
-		s.recordLocalFreeze(now)
+	}
+	probedAt := freshness.NewMoment(echo.ProbeSentAt)
+	if probedAt > s.discardedAt {
+		s.env.Freezes.CheckEcho(echo, now)
+	}
+	if detectedAt := s.env.Freezes.GetDetectionMoment(); detectedAt != s.discardedAt {
+		s.discardWatermarks(detectedAt, now)
+	}
+	if probedAt <= s.discardedAt {
 		return freshness.UnknownMoment
 	}
 	return s.clock.convertEcho(echo, now)
 }
 
-// recordLocalFreeze voids every moment that the Follower has, and makes the next probe due.
-func (s *subscription) recordLocalFreeze(now clock.Time) {
-	s.wasFrozen, s.frozenAt, s.hasAge, s.probedAt = true, now, false, now.Add(-probeInterval)
+// discardWatermarks lets the Tracker accept a known watermark again, with its true age, and makes the next probe due.
+func (s *subscription) discardWatermarks(detectedAt freshness.Moment, now clock.Time) {
+	s.discardedAt, s.hasAge, s.probedAt = detectedAt, false, now.Add(-probeInterval)
 	position := s.getReceivedPosition()
 	s.queue.push(event{kind: kindUpdate, segment: change.Segment{From: position, Through: position}, followsFreeze: true}, 0)
 }
@@ -91,7 +96,7 @@ func (s *subscription) admitWatermark(reported freshness.Watermark) freshness.Wa
 			return freshness.Watermark{}
 		}
 		// A tracker would ignore a better second report under the same ID.
-		return freshness.Watermark{Index: max(reported.Index, second.Position), Moment: moment, ID: reported.ID ^ uint64(moment)}
+		return freshness.Watermark{Index: max(reported.Index, second.Position), Moment: moment, ID: reported.ID ^ uint64(moment), ProbedAt: reported.ProbedAt}
 	}
 	return reported
 }

@@ -112,7 +112,7 @@ func (f *fillCall) complete() {
 func (f *fillCall) completeLeases() {
 	d, leases := f.dataset, f.leases[:len(f.batch.Items)]
 	f.prefetchReads()
-	admitsEntries, streamMoment := d.admitsEntries(d.cache.env.Clock.Now()), d.tracker.Load().Newest.Moment
+	admitsEntries, streamMoment := d.admitsEntries(d.cache.env.Clock.Now()), d.loadProgress().Newest.Moment
 	var hashes [maxCallKeys]uint64
 	for i := range leases {
 		hashes[i] = leases[i].hash
@@ -128,7 +128,7 @@ func (f *fillCall) completeLeases() {
 			item.Code = lookup.CodeUnavailable
 		}
 		// Only a subscription can tell that an upstream's clock stood still.
-		item.Moment = min(item.Moment, streamMoment)
+		item.Moment = min(d.cache.env.Freezes.FilterMoment(item.Moment), streamMoment)
 		entry, isCovered := d.coverAnswer(lease.hash, item)
 		// The stream brings a later version into the window soon, and until then other reads would have to wait for it.
 		if isCovered && entry.ValidFrom <= d.window.through && admitsEntries {

@@ -31,6 +31,7 @@ func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
 		batch.RefusePending(awaitedSettingsReason)
 		return true
 	}
+	c.env.Freezes.WaitForHeartbeats()
 	current := c.layout.Load()
 	hidePartialRestore(current.config.Restore, batch)
 	if batch.IsPinned {

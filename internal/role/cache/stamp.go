@@ -37,10 +37,15 @@ type tableState struct {
 	status   tableStatus
 }
 
+// loadProgress returns the progress from which the ages of answers may derive.
+func (d *dataset) loadProgress() *freshness.Progress {
+	return d.cache.env.Freezes.FilterProgress(d.tracker.Load())
+}
+
 // load reads the progress before the generation. In the other order, an entry from before a gap could get
 // a position from after it.
 func (s *tableState) load(route *tableRoute, batch *lookup.Batch, now clock.Time) {
-	*s = tableState{route: route, now: now, limits: route.Path.Limits.TightenBudget(batch.Budget), progress: route.dataset.tracker.Load()}
+	*s = tableState{route: route, now: now, limits: route.Path.Limits.TightenBudget(batch.Budget), progress: route.dataset.loadProgress()}
 	s.generation, s.group = route.dataset.generation.Load(), batch.Scope.SelectGroup(route.Index, route.View != nil)
 	// A table may have been unavailable at any index before the generation.
 	s.status.index = freshness.CommitIndex(route.dataset.minValidFrom.Load())
@@ -69,7 +74,7 @@ func (s *tableState) answerItem(item *lookup.Item, entry *entrytable.Entry, know
 	}
 	validFrom := max(entry.ValidFrom, s.status.index)
 	asOf, moment, _ := s.progress.ComputeStamp(s.base, validFrom, item.Floor)
-	if entry.Moment > moment && !s.isOnTarget(moment) {
+	if entry.Moment > moment && !s.isOnTarget(moment) && s.route.dataset.cache.env.Freezes.FilterMoment(entry.Moment) != freshness.UnknownMoment {
 		asOf, moment = max(asOf, entry.AsOf), entry.Moment
 	}
 	item.State, item.Found, item.Limits = lookup.StateAnswered, entry.Found, s.limits

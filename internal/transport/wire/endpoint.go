@@ -58,6 +58,8 @@ const (
 	ServiceRead Service = "read"
 	// ServiceStream carries one subscription.
 	ServiceStream Service = "stream"
+	// ServiceHeartbeat carries the frames that reveal a freeze of the dialer's clock.
+	ServiceHeartbeat Service = "heartbeat"
 	// ServiceCommit carries transactions to a source member.
 	ServiceCommit Service = "commit"
 	// ServiceEscalation carries tokens and escalated reads to a source member.

@@ -21,7 +21,20 @@ type TCP struct{}
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 	socket, err := connectRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
+	if wrap, isSet := ctx.Value(socketWrapperKey{}).(SocketWrapper); isSet && err == nil {
+		return wrap(socket.(*net.TCPConn))
+	}
 	return AccelerateSocket(socket), err
+}
+
+// SocketWrapper returns the replacement of a dialed socket.
+type SocketWrapper func(*net.TCPConn) (net.Conn, error)
+
+type socketWrapperKey struct{}
+
+// WithSocketWrapper returns a context with which TCP.Dial applies wrap, below fault injection and encryption.
+func WithSocketWrapper(ctx context.Context, wrap SocketWrapper) context.Context {
+	return context.WithValue(ctx, socketWrapperKey{}, wrap)
 }
 
 // reconnectInterval is above the round trip between two regions.

@@ -1,0 +1,33 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+func TestFreezeInvalidatesEveryAgeUntilTheStreamMeasuresIt(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		setLag(c.replicas, 8*time.Second)
+		time.Sleep(5 * time.Second)
+		// The first entry has the age of its escalation, and the others that of a stream.
+		keys := []string{"order:a", "stock:a", "copy:a"}
+		for _, key := range keys {
+			require.Equal(t, lookup.StateAnswered, c.readKey(0, key, 0).State, key)
+		}
+		c.model.setDown(true)
+		time.Sleep(100 * time.Millisecond)
+		testenv.ReportFreeze(c.caches[0].env)
+		for _, key := range keys {
+			require.Equal(t, lookup.StateRefused, c.readKey(0, key, 0).State, key)
+		}
+		time.Sleep(500 * time.Millisecond)
+		require.Equal(t, lookup.StateRefused, c.readKey(0, "order:a", 0).State)
+		require.Equal(t, freshness.StatusDegraded, c.readKey(0, "stock:a", 0).status)
+	})
+}

@@ -1,0 +1,72 @@
+// Package freeze tells a node that its clock has stood still, as under a hypervisor pause.
+//
+// Such a clock shows no gap, so only frames that a peer has sent meanwhile reveal it. They wait in a socket,
+// as the requests of that time do, and no request may be answered before them (journal/clock.md).
+package freeze
+
+import (
+	"sync/atomic"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+// Detector holds what one node knows of its own freezes. The zero value is ready for concurrent use.
+type Detector struct {
+	// Upstream is the node of the latest subscription, which is the preferred sender of heartbeats.
+	Upstream atomic.Pointer[topology.Node]
+	// Heartbeats is nil without a connection that receives them.
+	Heartbeats atomic.Pointer[Socket]
+
+	detectedAt atomic.Uint64
+}
+
+// WaitForHeartbeats returns once every heartbeat that has reached this host has passed CheckEcho. It belongs
+// between the receipt of a group of requests and their ages, and usually takes one system call.
+func (d *Detector) WaitForHeartbeats() {
+	if socket := d.Heartbeats.Load(); socket != nil {
+		socket.waitForReader()
+	}
+}
+
+// CheckEcho records a freeze if echo, which was read at now, shows one.
+func (d *Detector) CheckEcho(echo freshness.Echo, now clock.Time) {
+	if !echo.ShowsLocalFreeze(now) {
+		return
+	}
+	for next := uint64(freshness.NewMoment(now)); ; {
+		if previous := d.detectedAt.Load(); previous >= next || d.detectedAt.CompareAndSwap(previous, next) {
+			return
+		}
+	}
+}
+
+// GetDetectionMoment returns when a freeze was last recorded, or freshness.UnknownMoment.
+func (d *Detector) GetDetectionMoment() freshness.Moment {
+	return freshness.Moment(d.detectedAt.Load())
+}
+
+// FilterMoment returns freshness.UnknownMoment for a moment whose age may omit a freeze.
+func (d *Detector) FilterMoment(moment freshness.Moment) freshness.Moment {
+	if moment <= d.GetDetectionMoment() {
+		return freshness.UnknownMoment
+	}
+	return moment
+}
+
+// IsInvalid reports whether the age of watermark may omit a freeze.
+func (d *Detector) IsInvalid(watermark *freshness.Watermark) bool {
+	return watermark.Moment != freshness.UnknownMoment && max(watermark.Moment, watermark.ProbedAt) <= d.GetDetectionMoment()
+}
+
+// FilterProgress returns progress without its invalid watermarks.
+func (d *Detector) FilterProgress(progress *freshness.Progress) *freshness.Progress {
+	switch {
+	case d.IsInvalid(&progress.Newest):
+		return &freshness.Progress{Position: progress.Position}
+	case d.IsInvalid(&progress.HeldBack):
+		return &freshness.Progress{Position: progress.Position, Newest: progress.Newest, HeldBack: progress.Newest}
+	}
+	return progress
+}
