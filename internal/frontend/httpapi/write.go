@@ -176,7 +176,7 @@ func (a *api) submitRequest(c *connection, request *commit.Request, conflictStat
 		return nil, err
 	}
 	request.Deadline, c.isClosing = c.socket.GetOrderingDeadline(), c.isClosing || c.socket.HasOverdueBacklog()
-	request.Connection, request.BacklogWait = c.socket, c.socket.GetBacklogWait()
+	request.Connection, request.SentAfter = c.socket, c.socket.EstimateSendTime()
 	results := make(chan commit.Result, 1)
 	a.committer.NewSequence().Submit(request, func(result commit.Result) { results <- result })
 	c.flushOutput()

@@ -45,9 +45,10 @@ type Request struct {
 	// Expiry, if HasExpiry, is the client's own deadline. Neither is part of the encoding.
 	Expiry    CacheTime
 	HasExpiry bool
-	// BacklogWait is how long before its arrival a full socket can have held the request in the client. It is not encoded.
-	BacklogWait time.Duration
-	// Connection, if set, is the one on which the client waits for the result. It requires a Deadline, and is not encoded.
+	// SentAfter is a reading of the cache's clock from before the client can have abandoned the request, apart from
+	// the network's delay. Zero stands for the submission. It is not encoded.
+	SentAfter clock.Time
+	// Connection, if set, is the one on which the client waits for the result. It is not encoded.
 	Connection Connection
 }
 

@@ -26,11 +26,18 @@ func (f *Forwarder) isOvertakenLocally(writes []commit.Write, entry *submission)
 	return isByOtherConnection
 }
 
+// closedClient is what a confirmation states of a request whose connection has closed, or half-closed.
+type closedClient struct {
+	sentAfter clock.Time
+	// isOvertakenLocally says that another connection of the same cache has since changed one of the request's keys.
+	isOvertakenLocally bool
+}
+
 // sendConfirmation answers challenge, which is for batch, or else for one that is resolved. See holdQueue.
 func (f *Forwarder) sendConfirmation(challenge *attemptReply, batch *pendingBatch, now clock.Time) {
 	confirmation := attempt{Batch: Batch{Session: challenge.session, Number: challenge.number, FirstPending: challenge.number}, ordinal: challenge.ordinal, isConfirmation: true}
 	if batch != nil {
-		confirmation.Requests, confirmation.deadline = codec.AppendBytes(nil, f.listClientStates(batch)), batch.deadline
+		confirmation.Requests, confirmation.deadline, confirmation.sentAfter = codec.AppendBytes(nil, f.encodeClosedClients(batch)), batch.deadline, batch.sentAfter
 		confirmation.cost = len(confirmation.Requests)
 	}
 	if f.route.link != nil {
@@ -38,22 +45,35 @@ func (f *Forwarder) sendConfirmation(challenge *attemptReply, batch *pendingBatc
 	}
 }
 
-func (f *Forwarder) listClientStates(batch *pendingBatch) (states []byte) {
+func (f *Forwarder) encodeClosedClients(batch *pendingBatch) (buffer []byte) {
 	var request commit.Request
 	var connection commit.Connection
-	var isClosed bool
+	isClosed, index := false, 0
 	for encodedRequest := range SplitList(batch.Requests) {
-		entry, state := &batch.submissions[len(states)], clientWaiting
+		entry := &batch.submissions[index]
 		if entry.connection != connection {
 			connection, isClosed = entry.connection, entry.connection != nil && entry.connection.HasPeerClosed()
 		}
 		if isClosed {
-			entry.mayBeWithdrawn, state = true, clientClosed
-			if request.Decode(encodedRequest) == nil && f.isOvertakenLocally(request.Writes, entry) {
-				state = clientOvertaken
-			}
+			entry.mayBeWithdrawn = true
+			buffer = codec.AppendUint(codec.AppendUint(buffer, index), subtractDrift(entry.sentAfter.Sub(batch.sentAfter)))
+			buffer = codec.AppendBool(buffer, request.Decode(encodedRequest) == nil && f.isOvertakenLocally(request.Writes, entry))
 		}
-		states = append(states, state)
+		index++
 	}
-	return states
+	return buffer
+}
+
+// decodeClosedClients returns them by the indexes of their requests.
+func decodeClosedClients(confirmation *attempt) (clients map[int]closedClient) {
+	for encodedClients := range SplitList(confirmation.Requests) {
+		for decoder := codec.NewDecoder(encodedClients); len(decoder.GetRemaining()) > 0; {
+			if clients == nil {
+				clients = map[int]closedClient{}
+			}
+			index := int(decoder.ReadUint())
+			clients[index] = closedClient{sentAfter: confirmation.sentAfter.Add(decoder.ReadDuration()), isOvertakenLocally: decoder.ReadBool()}
+		}
+	}
+	return clients
 }

@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -109,7 +110,6 @@ func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result))
 	f := s.forwarder
 	deadline, isLimitedByExpiry := f.computeDeadline(request)
 	entry := submission{sequence: s, onResult: onResult, mayBeRetry: len(request.ID) > 0 && !request.IsFirstAttempt, isLimitedByExpiry: isLimitedByExpiry, connection: request.Connection}
-	entry.sentAfter, entry.backlogWait = request.Deadline.Add(-commit.MaxOrderingDelay-request.BacklogWait), request.BacklogWait
 	if f.env.AwaitsSettings.Load() {
 		// The cache's own files can list a table that has since been removed, or has become a view.
 		f.reportResult(entry, false, commit.Result{Code: commit.CodeNoLeader, Reason: reasonAwaitsSettings})
@@ -167,6 +167,7 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 	if counts[laneBulk] > 0 || counts[laneInteractive] >= maxInteractiveDepth || request.ComputeBulkBytes() > 0 {
 		target = &f.lanes[laneBulk]
 	}
+	entry.sentAfter = cmp.Or(request.SentAfter, now)
 	switch {
 	case now >= deadline:
 		return refusals[verdictExpired]

@@ -25,15 +25,15 @@ type attempt struct {
 	// ordinal distinguishes the replies to the attempts of one Batch.
 	ordinal uint64
 	cost    int
-	// isConfirmation says that this only answers verdictChallenged, and gets no reply. Its one request has a byte for
-	// each request of the Batch, such as clientClosed. Without it, the whole attempt is withdrawn.
+	// isConfirmation says that this only answers verdictChallenged, and gets no reply. Its one request lists each
+	// closedClient of the Batch. Without it, the whole attempt is withdrawn.
 	isConfirmation bool
-	// deadline is on the clock of the node that holds the attempt.
-	deadline clock.Time
+	// deadline and sentAfter, the earliest commit.Request.SentAfter, are on the clock of the node that holds the attempt.
+	deadline, sentAfter clock.Time
 	// writeDelay is the longest environment.WriteDelay of the nodes that the attempt has passed.
 	writeDelay time.Duration
-	// backlogWait is the longest commit.Request.BacklogWait.
-	backlogWait time.Duration
+	// roundTrip is the latest measurement of that between the cache and the leader.
+	roundTrip time.Duration
 	// origin is where a gateway or a member received the attempt, and nil once it is answered.
 	origin    *downlink
 	arrivedAt clock.Time
@@ -47,7 +47,10 @@ func (a *attempt) isCanceled() bool { return len(a.Requests) == 0 }
 // appendTo takes the time at which the frame's echoed probe was received.
 func (a *attempt) appendTo(buffer []byte, probeReceivedAt clock.Time) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, a.ordinal), a.cost), a.writeDelay)
-	buffer = codec.AppendUint(buffer, a.backlogWait)
+	buffer = codec.AppendUint(buffer, a.roundTrip)
+	// The offset can be negative, and the drift must only lower it.
+	sentOffset := a.sentAfter.Sub(probeReceivedAt)
+	buffer = codec.AppendUint(buffer, sentOffset-sentOffset.Abs()+subtractDrift(sentOffset.Abs()))
 	buffer = codec.AppendBool(codec.AppendUint(buffer, subtractDrift(a.deadline.Sub(probeReceivedAt))), a.isConfirmation)
 	header := a.appendHeader(make([]byte, 0, 64))
 	return append(append(codec.AppendUint(buffer, len(header)+len(a.Requests)), header...), a.Requests...)
@@ -64,8 +67,8 @@ func decodeAttempts(payload []byte) (probe clock.Time, attempts []attempt, _ err
 	probe, echo := clock.Time(decoder.ReadUint()), clock.Time(decoder.ReadUint())
 	for len(decoder.GetRemaining()) > 0 {
 		next := attempt{
-			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)), writeDelay: decoder.ReadDuration(), backlogWait: decoder.ReadDuration(),
-			deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError), isConfirmation: decoder.ReadBool(),
+			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)), writeDelay: decoder.ReadDuration(), roundTrip: decoder.ReadDuration(),
+			sentAfter: echo.Add(time.Duration(decoder.ReadUint())), deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError), isConfirmation: decoder.ReadBool(),
 		}
 		if next.Decode(decoder.ReadBytes()) != nil || next.cost < len(next.Requests) {
 			decoder.MarkMalformed()

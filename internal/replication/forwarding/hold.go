@@ -10,136 +10,159 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
-// confirmationTimeout cancels a held attempt. It leaves the attempts behind it half of their time.
-const confirmationTimeout = commit.MaxOrderingDelay / 2
-
-// maxChallengeRoundTrips is how long, in round trips to its cache, a held attempt can be challenged again.
-// Under contention on many keys, each round trip has a newly overtaken request, and the attempt would expire.
-const maxChallengeRoundTrips = 3
-
-// A confirmation states one of these for each request.
 const (
-	clientWaiting byte = iota
-	// clientClosed says that the connection has closed, or half-closed.
-	clientClosed
-	// clientOvertaken adds that another connection of the same cache has since changed one of the request's keys.
-	clientOvertaken
+	// confirmationTimeout cancels a held attempt. It leaves the attempts behind it half of their time.
+	confirmationTimeout = commit.MaxOrderingDelay / 2
+	// A challenge reserves keys for 1.5 round trips plus reservationMargin.
+	reservationMargin = 50 * time.Millisecond
 )
 
 // heldAttempt has left its queue, and waits for a confirmation from its cache and for its blockers.
 type heldAttempt struct {
 	*attempt
 	heldAt, challengedAt clock.Time
-	// roundTrip is the time from its last answered challenge to the confirmation.
-	roundTrip time.Duration
-	// wasOvertaken says for each request whether it was overtaken before the last challenge.
-	wasOvertaken []bool
-	// fingerprints are the hashes of its requests that are not fenced.
-	fingerprints                   []uint64
-	blockers                       []*heldAttempt
+	// keyHashes are those of its requests that are not fenced. Later writes to them wait until reservedUntil.
+	keyHashes     []uint64
+	reservedUntil clock.Time
+	// It waits for the release of sessionBlockers, and for that of keyBlockers while their reservations last.
+	sessionBlockers, keyBlockers   []*heldAttempt
 	awaitsConfirmation, isReleased bool
 	// windowCost is the part of its cost that still counts in the window of its lane.
 	windowCost int
-	// clientStates has one element for each request once it is confirmed.
-	clientStates []byte
+	// closedClients has the last confirmation, by the index of the request.
+	closedClients map[int]closedClient
 }
 
 // holdQueue keeps the write of a stock client from overwriting what that client wrote after it had lost its
-// connection. Such a write is overtaken: another session has written one of its keys since it arrived. So are
+// connection. Such a write is overtaken: another session has written one of its keys since it was sent. So are
 // most writes to a hot key, and only the cache can tell them apart, by whether it and the connection still exist.
 //
-// An attempt that would undo a change in this way is held until its cache confirms it. The later attempts of its session wait
-// behind it, and so does any attempt with an identical request, because that can be the client library's retry.
-// Other writes pass, so that a slow cache does not slow them (journal/bugs/stock-retry-overwrites.md).
+// An overtaken write starts only if its connection was open after each write that has overtaken it reached the
+// leader. Its attempt is therefore held and challenged, and challenged again if it is overtaken meanwhile. So that
+// this ends on a hot key, a challenge reserves the attempt's keys for about a round trip to its cache. No promise
+// depends on a reservation (journal/bugs/stock-retry-overwrites-remainder.md).
 type holdQueue struct {
 	history  writeHistory
 	attempts []*heldAttempt
 	// queues are those of the scheduler, and costs is what each does not count in its window.
 	queues *[laneCount]attemptQueue
 	costs  [laneCount]int
-	// These have the last held attempt of each session and of each fingerprint.
-	bySession, byFingerprint map[uint64]*heldAttempt
-	seed                     maphash.Seed
+	// bySession has the last held attempt of each session, and byKey the last that has reserved each key's hash.
+	bySession, byKey map[uint64]*heldAttempt
+	seed             maphash.Seed
+	// request and keyHashes are scratch memory.
+	request   commit.Request
+	keyHashes []uint64
 }
 
 func newHoldQueue(queues *[laneCount]attemptQueue, now clock.Time) holdQueue {
-	q := holdQueue{queues: queues, bySession: map[uint64]*heldAttempt{}, byFingerprint: map[uint64]*heldAttempt{}, seed: maphash.MakeSeed()}
+	q := holdQueue{queues: queues, bySession: map[uint64]*heldAttempt{}, byKey: map[uint64]*heldAttempt{}, seed: maphash.MakeSeed()}
 	q.history.reset(0, now)
 	return q
 }
 
+// hashKeys returns the hashes of the keys that a request writes. They are valid until the next call.
+func (q *holdQueue) hashKeys(encodedRequest []byte) []uint64 {
+	q.keyHashes = q.keyHashes[:0]
+	if q.request.Decode(encodedRequest) == nil {
+		for i := range q.request.Writes {
+			q.keyHashes = append(q.keyHashes, maphash.Bytes(q.seed, q.request.Writes[i].Key))
+		}
+	}
+	return q.keyHashes
+}
+
+func appendBlocker(blockers []*heldAttempt, blocker *heldAttempt) []*heldAttempt {
+	if blocker == nil || slices.Contains(blockers, blocker) {
+		return blockers
+	}
+	return append(blockers, blocker)
+}
+
+// findKeyBlockers returns the held attempts that have reserved a key of next.
+func (q *holdQueue) findKeyBlockers(next *attempt, now clock.Time) (blockers []*heldAttempt) {
+	if len(q.byKey) == 0 {
+		return nil
+	}
+	for encodedRequest := range SplitList(next.Requests) {
+		for _, keyHash := range q.hashKeys(encodedRequest) {
+			if blocker := q.byKey[keyHash]; blocker != nil && now < blocker.reservedUntil {
+				blockers = appendBlocker(blockers, blocker)
+			}
+		}
+	}
+	return blockers
+}
+
+// isOvertaken reports whether a request of next, other than those of closedClients, was overtaken from since on.
+func (q *holdQueue) isOvertaken(next *attempt, since clock.Time, closedClients map[int]closedClient) bool {
+	index := 0
+	for encodedRequest := range SplitList(next.Requests) {
+		if _, isClosed := closedClients[index]; !isClosed && !isFenced(encodedRequest) {
+			if isByOtherSession, _ := q.history.checkRequest(encodedRequest, next.Session, since); isByOtherSession {
+				return true
+			}
+		}
+		index++
+	}
+	return false
+}
+
 // holdAttempt reports whether it keeps next. It then challenges the cache.
 func (q *holdQueue) holdAttempt(next *attempt, now clock.Time) bool {
-	var blockers []*heldAttempt
-	addBlocker := func(blocker *heldAttempt) {
-		if blocker != nil && !slices.Contains(blockers, blocker) {
-			blockers = append(blockers, blocker)
-		}
-	}
-	addBlocker(q.bySession[next.Session])
-	addBlocker(q.bySession[next.GetInteractiveSession()])
-	var isOvertaken bool
-	for encodedRequest := range SplitList(next.Requests) {
-		if !isFenced(encodedRequest) {
-			if !isOvertaken {
-				isOvertaken, _ = q.history.checkRequest(encodedRequest, next)
-			}
-			addBlocker(q.findTwin(encodedRequest))
-		}
-	}
-	if len(blockers) == 0 && !isOvertaken {
+	sessionBlockers := appendBlocker(appendBlocker(nil, q.bySession[next.Session]), q.bySession[next.GetInteractiveSession()])
+	keyBlockers := q.findKeyBlockers(next, now)
+	if len(sessionBlockers)+len(keyBlockers) == 0 && !q.isOvertaken(next, next.sentAfter, nil) {
 		return false
 	}
-	held := &heldAttempt{attempt: next, heldAt: now, challengedAt: now, blockers: blockers, windowCost: next.cost}
+	held := &heldAttempt{attempt: next, heldAt: now, reservedUntil: now, sessionBlockers: sessionBlockers, keyBlockers: keyBlockers, windowCost: next.cost}
 	for encodedRequest := range SplitList(next.Requests) {
-		var wasOvertaken bool
 		if !isFenced(encodedRequest) {
-			wasOvertaken, _ = q.history.checkRequest(encodedRequest, next)
-			fingerprint := maphash.Bytes(q.seed, encodedRequest)
-			held.fingerprints, q.byFingerprint[fingerprint] = append(held.fingerprints, fingerprint), held
+			held.keyHashes = append(held.keyHashes, q.hashKeys(encodedRequest)...)
 		}
-		held.wasOvertaken = append(held.wasOvertaken, wasOvertaken)
 	}
-	// Any request can be overtaken while it is held, so the cache must show that it still runs.
-	if len(held.fingerprints) > 0 {
-		held.sendChallenge(now)
+	// Its blockers can overtake it, so the cache must show that it still runs.
+	if len(held.keyHashes) > 0 {
+		q.sendChallenge(held, now)
 	}
+	held.updateBlockers(now)
 	q.attempts, q.bySession[next.Session] = append(q.attempts, held), held
 	return true
 }
 
-func (h *heldAttempt) sendChallenge(now clock.Time) {
-	h.challengedAt, h.awaitsConfirmation = now, true
-	h.origin.sendReply(&attemptReply{Reply: Reply{Verdict: verdictChallenged}, session: h.Session, number: h.Number, ordinal: h.ordinal})
+// sendChallenge reserves the keys of held, unless its cache is too distant to confirm it in time. The ordinal of a
+// challenge, which the confirmation echoes, is its time.
+func (q *holdQueue) sendChallenge(held *heldAttempt, now clock.Time) {
+	held.challengedAt, held.awaitsConfirmation = now, true
+	held.origin.sendReply(&attemptReply{Reply: Reply{Verdict: verdictChallenged}, session: held.Session, number: held.Number, ordinal: uint64(now)})
+	if timeout := min(confirmationTimeout, held.deadline.Sub(now)); held.roundTrip < timeout {
+		held.reservedUntil = max(held.reservedUntil, now.Add(min(timeout, held.roundTrip*3/2+reservationMargin)))
+	}
+	for _, keyHash := range held.keyHashes {
+		q.byKey[keyHash] = held
+	}
 }
 
-// repeatChallenge challenges held again, and reports true, if a request with a waiting client was first overtaken after
-// the last challenge. That client can have closed its connection after the confirmation, and sent the overtaking write.
-// It does not if the next confirmation would arrive too near the deadline.
+// repeatChallenge challenges held again, and reports true, if a write that reached the leader after the last challenge
+// has overtaken a request with a waiting client. That client can have closed its connection since, and sent that write.
 func (q *holdQueue) repeatChallenge(held *heldAttempt, now clock.Time) bool {
-	if held.isCanceled() || now.Sub(held.heldAt) >= maxChallengeRoundTrips*held.roundTrip || held.deadline.Sub(now) <= held.roundTrip*3/2 {
+	if !q.isOvertaken(held.attempt, held.challengedAt+1, held.closedClients) {
 		return false
 	}
-	isNewlyOvertaken, index := false, 0
-	for encodedRequest := range SplitList(held.Requests) {
-		if index < len(held.clientStates) && held.clientStates[index] == clientWaiting && !held.wasOvertaken[index] && !isFenced(encodedRequest) {
-			held.wasOvertaken[index], _ = q.history.checkRequest(encodedRequest, held.attempt)
-			isNewlyOvertaken = isNewlyOvertaken || held.wasOvertaken[index]
-		}
-		index++
-	}
-	if isNewlyOvertaken {
-		held.sendChallenge(now)
-	}
-	return isNewlyOvertaken
+	q.sendChallenge(held, now)
+	return true
 }
 
-// findTwin returns the last held attempt with an identical request, or nil.
-func (q *holdQueue) findTwin(encodedRequest []byte) *heldAttempt {
-	if len(q.attempts) == 0 {
-		return nil
+// updateBlockers reports whether h has a blocker left. Its reservation lasts as long as theirs.
+func (h *heldAttempt) updateBlockers(now clock.Time) bool {
+	h.sessionBlockers = slices.DeleteFunc(h.sessionBlockers, func(blocker *heldAttempt) bool { return blocker.isReleased })
+	h.keyBlockers = slices.DeleteFunc(h.keyBlockers, func(blocker *heldAttempt) bool { return blocker.isReleased || now >= blocker.reservedUntil })
+	for _, blockers := range [...][]*heldAttempt{h.sessionBlockers, h.keyBlockers} {
+		for _, blocker := range blockers {
+			h.reservedUntil = max(h.reservedUntil, blocker.reservedUntil)
+		}
 	}
-	return q.byFingerprint[maphash.Bytes(q.seed, encodedRequest)]
+	return len(h.sessionBlockers)+len(h.keyBlockers) > 0
 }
 
 // recordConfirmation also confirms the earlier attempts of the batch, whose challenge a change of route can have lost.
@@ -147,16 +170,15 @@ func (q *holdQueue) recordConfirmation(confirmation *attempt, now clock.Time) {
 	isOfBatch := func(held *heldAttempt) bool {
 		return held.Session == confirmation.Session && held.Number == confirmation.Number && held.awaitsConfirmation
 	}
-	last := slices.IndexFunc(q.attempts, func(held *heldAttempt) bool { return isOfBatch(held) && held.ordinal == confirmation.ordinal })
+	challengedAt := clock.Time(confirmation.ordinal)
+	last := slices.IndexFunc(q.attempts, func(held *heldAttempt) bool { return isOfBatch(held) && held.challengedAt == challengedAt })
 	for _, held := range q.attempts[:last+1] {
 		switch {
-		case !isOfBatch(held):
+		case !isOfBatch(held) || held.challengedAt > challengedAt:
 		case confirmation.isCanceled():
 			q.cancelAttempt(held, now)
 		default:
-			decoder := codec.NewDecoder(confirmation.Requests)
-			held.clientStates, held.awaitsConfirmation = slices.Clone(decoder.ReadBytes()), false
-			held.roundTrip = now.Sub(held.challengedAt)
+			held.closedClients, held.awaitsConfirmation, held.roundTrip = decodeClosedClients(confirmation), false, now.Sub(challengedAt)
 			// The attempts of a session repeat their challenges concurrently, rather than each at its release.
 			q.repeatChallenge(held, now)
 		}
@@ -166,14 +188,15 @@ func (q *holdQueue) recordConfirmation(confirmation *attempt, now clock.Time) {
 // withdrawRequests empties each request that is abandoned and overtaken by now, which keeps the indexes of the results.
 // The source finds it invalid. Only the cache can tell whether a write of its other lane is of another connection.
 func (q *holdQueue) withdrawRequests(held *heldAttempt) {
-	if held.isCanceled() || !slices.ContainsFunc(held.clientStates, func(state byte) bool { return state != clientWaiting }) {
+	if len(held.closedClients) == 0 {
 		return
 	}
 	var remaining []byte
 	index := 0
 	for encodedRequest := range SplitList(held.Requests) {
-		if index < len(held.clientStates) && held.clientStates[index] != clientWaiting {
-			if _, isByOtherCache := q.history.checkRequest(encodedRequest, held.attempt); isByOtherCache || held.clientStates[index] == clientOvertaken {
+		if client, isClosed := held.closedClients[index]; isClosed {
+			_, isByOtherCache := q.history.checkRequest(encodedRequest, held.Session, client.sentAfter)
+			if isPassed, _ := q.history.checkRequest(encodedRequest, held.Session, held.challengedAt+1); isPassed || isByOtherCache || client.isOvertakenLocally {
 				encodedRequest = nil
 			}
 		}
@@ -204,12 +227,12 @@ func (q *holdQueue) releaseAttempts(now clock.Time, start func(*attempt)) {
 			// It is no longer part of a burst that the window must limit, and would only keep other caches out.
 			q.setWindowCost(held, 0)
 		}
-		if held.blockers = slices.DeleteFunc(held.blockers, func(blocker *heldAttempt) bool { return blocker.isReleased }); held.awaitsConfirmation || len(held.blockers) > 0 || q.repeatChallenge(held, now) {
+		if held.updateBlockers(now) || held.awaitsConfirmation || q.repeatChallenge(held, now) {
 			return false
 		}
-		for _, fingerprint := range held.fingerprints {
-			if q.byFingerprint[fingerprint] == held {
-				delete(q.byFingerprint, fingerprint)
+		for _, keyHash := range held.keyHashes {
+			if q.byKey[keyHash] == held {
+				delete(q.byKey, keyHash)
 			}
 		}
 		if q.bySession[held.Session] == held {

@@ -39,8 +39,14 @@ func (c *fleet) submitSet(cacheIndex int, value string, connection commit.Connec
 }
 
 func (c *fleet) newSet(cacheIndex int, key, value string, connection commit.Connection) *commit.Request {
-	deadline := c.forwarders[cacheIndex].env.Clock.Now().Add(commit.MaxOrderingDelay)
-	return &commit.Request{Writes: []commit.Write{{Key: []byte(key), Value: []byte(value)}}, Connection: connection, Deadline: deadline}
+	now := c.forwarders[cacheIndex].env.Clock.Now()
+	return &commit.Request{Writes: []commit.Write{{Key: []byte(key), Value: []byte(value)}}, Connection: connection, Deadline: now.Add(commit.MaxOrderingDelay), SentAfter: now}
+}
+
+// delayMeasuredLink is delayLink, and returns once cache-0 has measured the new round trip.
+func (c *fleet) delayMeasuredLink(receiver string, delay time.Duration) {
+	c.delayLink("cache-0", receiver, delay)
+	time.Sleep(2*idleStepInterval + 2*delay)
 }
 
 func newClosedConnection() *fakeConnection {
@@ -86,7 +92,7 @@ func TestAbandonedWriteNeverOverwritesLaterOne(t *testing.T) {
 func TestRetryWaitsForHeldAttempt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, database := startRecordedFleet(t, 0)
-		c.delayLink("cache-0", "source", 300*time.Millisecond)
+		c.delayMeasuredLink("source", 300*time.Millisecond)
 		connection := &fakeConnection{}
 		c.submitSet(0, "old", connection)
 		time.Sleep(50 * time.Millisecond)
@@ -100,6 +106,115 @@ func TestRetryWaitsForHeldAttempt(t *testing.T) {
 	})
 }
 
+// The write is overtaken before its challenge, and its connection closes while the confirmation is in flight.
+func TestConfirmedWriteNeverOverwritesLaterOne(t *testing.T) {
+	for gatewayCount, receiver := range []string{"source", "gateway-0"} {
+		for _, isMeasured := range []bool{true, false} {
+			for _, goRowCount := range []int{0, 1, 100} {
+				t.Run(fmt.Sprint(receiver, " isMeasured=", isMeasured, " goRowCount=", goRowCount), func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) {
+						c, database := startRecordedFleet(t, gatewayCount)
+						expected := []string{"other", "new"}
+						if isMeasured {
+							c.delayMeasuredLink(receiver, 300*time.Millisecond)
+							expected = []string{"other", "old", "new"}
+						} else {
+							c.delayLink("cache-0", receiver, 300*time.Millisecond)
+						}
+						connection := &fakeConnection{}
+						c.submitSet(0, "old", connection)
+						time.Sleep(50 * time.Millisecond)
+						c.requireSet(t, 1, "other")
+						time.Sleep(350 * time.Millisecond)
+						connection.isClosed.Store(true)
+						later := c.newSet(1, "price:a", "new", &fakeConnection{})
+						if goRowCount > 0 {
+							later.ID, later.IsFirstAttempt, later.Connection = []byte("id"), true, nil
+							later.Writes = append(later.Writes, newRequest(goRowCount-1, 1).Writes...)
+						}
+						require.Equal(t, commit.OutcomeCommitted, (<-submitRequest(c.forwarders[1].NewSequence(), later)).Outcome)
+						time.Sleep(3 * time.Second)
+						require.Equal(t, expected, database.listValues())
+					})
+				})
+			}
+		}
+	}
+}
+
+// Each client abandons a write to a hot key at a random time, and then writes through another cache.
+func TestRandomAbandonedWritesPrecedeTheirSuccessors(t *testing.T) {
+	for gatewayCount, receiver := range []string{"source", "gateway-0"} {
+		synctest.Test(t, func(t *testing.T) {
+			const clientCount = 2000
+			c, database := startRecordedFleet(t, gatewayCount)
+			random := rand.New(rand.NewPCG(1, 2))
+			var clients sync.WaitGroup
+			for i := range clientCount {
+				if i%50 == 0 {
+					c.delayLink(fmt.Sprint("cache-", random.IntN(3)), receiver, time.Duration(random.IntN(600))*time.Millisecond)
+				}
+				key, timeout, connection := fmt.Sprint("price:", random.IntN(20)), time.Duration(random.IntN(1000))*time.Millisecond, &fakeConnection{}
+				first, second := random.IntN(3), random.IntN(3)
+				clients.Go(func() {
+					submitRequest(c.forwarders[first].NewSequence(), c.newSet(first, key, fmt.Sprint("old", i), connection))
+					time.Sleep(timeout)
+					connection.isClosed.Store(true)
+					<-submitRequest(c.forwarders[second].NewSequence(), c.newSet(second, key, fmt.Sprint("new", i), &fakeConnection{}))
+				})
+				time.Sleep(10 * time.Millisecond)
+			}
+			clients.Wait()
+			time.Sleep(3 * time.Second)
+			values, committedCount := database.listValues(), 0
+			for i := range clientCount {
+				if index := slices.Index(values, fmt.Sprint("new", i)); index >= 0 {
+					committedCount++
+					require.Less(t, slices.Index(values, fmt.Sprint("old", i)), index, "client=%d", i)
+				}
+			}
+			require.Greater(t, committedCount, clientCount*9/10)
+		})
+	}
+}
+
+func TestSilentOrDistantCacheBarelyDelaysHotKey(t *testing.T) {
+	for _, isDistant := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := startRecordedFleet(t, 0)
+			if isDistant {
+				c.delayMeasuredLink("source", confirmationTimeout+100*time.Millisecond)
+			} else {
+				c.delayLink("source", "cache-0", time.Hour)
+			}
+			for i := range 100 {
+				request := c.newSet(0, "price:a", "unconfirmed", &fakeConnection{})
+				startedAt := time.Now()
+				c.requireSet(t, 1, fmt.Sprint(i))
+				require.Less(t, time.Since(startedAt), 2*reservationMargin, "isDistant=%v", isDistant)
+				submitRequest(c.forwarders[0].NewSequence(), request)
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+}
+
+// The half-closed write shares its batch with one that was sent before the acknowledged write.
+func TestHalfClosedWriteFollowsAcknowledgedOne(t *testing.T) {
+	for cacheIndex := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := startRecordedFleet(t, 1)
+			earlier := c.newSet(0, "price:b", "earlier", &fakeConnection{})
+			c.requireSet(t, cacheIndex, "acknowledged")
+			halfClosed := c.newSet(0, "price:a", "half-closed", newClosedConnection())
+			halfClosed.Deadline = earlier.Deadline
+			sequence := c.forwarders[0].NewSequence()
+			submitRequest(sequence, earlier)
+			require.Equal(t, commit.OutcomeCommitted, (<-submitRequest(sequence, halfClosed)).Outcome)
+		})
+	}
+}
+
 func TestAbandonedWriteIsNotOrderedBehindAnotherConnection(t *testing.T) {
 	for cacheIndex := range 2 {
 		for _, waitsInClient := range []bool{false, true} {
@@ -110,7 +225,7 @@ func TestAbandonedWriteIsNotOrderedBehindAnotherConnection(t *testing.T) {
 				c.requireSet(t, cacheIndex, "new")
 				time.Sleep(100 * time.Millisecond)
 				if waitsInClient {
-					abandoned.Deadline, abandoned.BacklogWait = abandoned.Deadline.Add(200*time.Millisecond), 200*time.Millisecond
+					abandoned.Deadline = abandoned.Deadline.Add(200 * time.Millisecond)
 				}
 				<-submitRequest(c.forwarders[0].NewSequence(), abandoned)
 				require.Equal(t, []string{"new"}, database.listValues(), "cacheIndex=%d waitsInClient=%v", cacheIndex, waitsInClient)
@@ -217,12 +332,13 @@ func TestNewLeaderChallengesWritesFromBeforeItsTerm(t *testing.T) {
 	})
 }
 
+// Every writer of the key waits for the round trip of the slow cache, and none for more.
 func TestHotKeysCommitThroughEveryCache(t *testing.T) {
 	const slowDelay = 200 * time.Millisecond
 	for _, sharesValues := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			c, _ := startRecordedFleet(t, 0)
-			c.delayLink("cache-0", "source", slowDelay)
+			c.delayMeasuredLink("source", slowDelay)
 			var writers sync.WaitGroup
 			for i := range 3000 {
 				writers.Go(func() {
@@ -231,10 +347,10 @@ func TestHotKeysCommitThroughEveryCache(t *testing.T) {
 						value = fmt.Sprint(i % 2)
 					}
 					assert.Equal(t, commit.OutcomeCommitted, (<-c.submitSet(cacheIndex, value, &fakeConnection{})).Outcome)
-					if cacheIndex == 0 || sharesValues {
+					if cacheIndex == 0 {
 						assert.Less(t, time.Since(startedAt), 2*slowDelay+20*time.Millisecond)
 					} else {
-						assert.Less(t, time.Since(startedAt), 20*time.Millisecond)
+						assert.Less(t, time.Since(startedAt), slowDelay+20*time.Millisecond)
 					}
 				})
 				time.Sleep(time.Millisecond)

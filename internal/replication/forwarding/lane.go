@@ -39,10 +39,9 @@ type submission struct {
 	isQueued          bool
 	// mayBeWithdrawn says that a confirmation has reported its connection as closed.
 	mayBeWithdrawn bool
-	// sentAfter is the earliest time at which the client can have sent it, apart from the network's delay.
-	sentAfter   clock.Time
-	backlogWait time.Duration
-	connection  commit.Connection
+	// sentAfter is commit.Request.SentAfter.
+	sentAfter  clock.Time
+	connection commit.Connection
 }
 
 // pendingBatch is a Batch from its first submission until its results. Its ordinal counts its attempts.
@@ -85,12 +84,12 @@ func (l *lane) addRequest(encodedRequest []byte, keyCount int, entry submission,
 	cost := keyCount*costPerKey + len(encodedRequest)
 	if batch == nil || batch.isResolved || batch.cost+cost > targetBatchCost || max(deadline, batch.latestDeadline).Sub(min(deadline, batch.deadline)) > maxDeadlineSpread {
 		l.lastNumber++
-		batch = &pendingBatch{attempt: attempt{Batch: Batch{Session: l.session, Number: l.lastNumber}, deadline: deadline}, createdAt: now, latestDeadline: deadline}
+		batch = &pendingBatch{attempt: attempt{Batch: Batch{Session: l.session, Number: l.lastNumber}, deadline: deadline, sentAfter: entry.sentAfter}, createdAt: now, latestDeadline: deadline}
 		l.batches = append(l.batches, batch)
 	}
 	batch.Requests, batch.submissions = codec.AppendBytes(batch.Requests, encodedRequest), append(batch.submissions, entry)
 	batch.deadline, batch.latestDeadline = min(deadline, batch.deadline), max(deadline, batch.latestDeadline)
-	batch.backlogWait = max(batch.backlogWait, entry.backlogWait)
+	batch.sentAfter = min(batch.sentAfter, entry.sentAfter)
 	batch.cost += cost
 	l.queuedCost += cost
 	entry.sequence.pendingCounts[batch.getLane()]++

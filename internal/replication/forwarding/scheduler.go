@@ -172,7 +172,7 @@ func (s *scheduler) startAttempts() {
 }
 
 func (s *scheduler) startAttempt(next *attempt, now clock.Time) {
-	s.held.history.recordAttempt(next, now)
+	s.held.history.recordAttempt(next)
 	s.startedCost += next.cost
 	s.encodedBatch, next.Requests = next.AppendTo(recycleBuffer(s.encodedBatch)), nil
 	s.database.CommitBatch(s.encodedBatch, func(reply Reply) { s.finishAttempt(next, now, reply) })

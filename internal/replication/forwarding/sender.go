@@ -133,7 +133,7 @@ func (f *Forwarder) addAttempt(batch *pendingBatch) {
 		batch.ordinal++
 	}
 	next := batch.attempt
-	next.writeDelay = f.measureWriteDelay()
+	next.writeDelay, next.roundTrip = f.measureWriteDelay(), f.route.status.roundTrip+f.route.roundTrip
 	next.Term, next.FirstPending = f.route.term, f.lanes[batch.getLane()].batches[0].Number
 	if interactive := &f.lanes[laneInteractive]; batch.getLane() == laneBulk && interactive.sentCount > 0 {
 		next.Predecessor = interactive.batches[interactive.sentCount-1].Number

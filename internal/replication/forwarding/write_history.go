@@ -8,18 +8,33 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
-// writeHistory remembers which keys a leader's sessions have written in at least the last commit.MaxOrderingDelay.
+// historyDuration exceeds commit.MaxOrderingDelay, because a write can have waited behind a backlog before it arrived.
+const historyDuration = commit.MaxOrderingDelay * 3 / 2
+
+// writeHistory remembers which keys a leader's sessions have written in at least the last historyDuration.
 // A cache keeps one too, whose sessions are its clients' connections. It is a pure state machine.
 type writeHistory struct {
 	seed maphash.Seed
 	term uint64
-	// current has the writes from rotatedAt, and previous those from startedAt until then. Both are by a key's hash.
-	current, previous    map[uint64]keyWrites
+	// current has the writes from rotatedAt, and previous those from startedAt until then.
+	current, previous    generation
 	startedAt, rotatedAt clock.Time
 	// maxKeyCount, unless it is zero, bounds current, and so shortens the history under load.
 	maxKeyCount int
 	// request is scratch memory.
 	request commit.Request
+}
+
+// generation has the writes of one period, by a key's hash.
+type generation struct {
+	writes map[uint64]keyWrites
+	// bulkTimes has only the time of the Go client's bulk transactions, which are most of the rows and never a stock client's.
+	bulkTimes map[uint64]clock.Time
+}
+
+// newGeneration has space for the keys of last.
+func newGeneration(last generation) generation {
+	return generation{make(map[uint64]keyWrites, len(last.writes)), make(map[uint64]clock.Time, len(last.bulkTimes))}
 }
 
 // keyWrites has the sessions that have written a key, their caches, and the hashes of their values.
@@ -33,8 +48,9 @@ type recentValues struct {
 
 var noValues = recentValues{lastAt: math.MinInt64, otherAt: math.MinInt64}
 
-func (r *recentValues) addValue(value uint64, now clock.Time) {
-	r.last, r.lastAt, r.otherAt = value, now, r.findOtherTime(value)
+// addValue never lowers a time: a held attempt is recorded after later ones.
+func (r *recentValues) addValue(value uint64, addedAt clock.Time) {
+	r.last, r.lastAt, r.otherAt = value, max(addedAt, r.lastAt), r.findOtherTime(value)
 }
 
 // findOtherTime returns the time of the last value that differs from value.
@@ -47,16 +63,16 @@ func (r *recentValues) findOtherTime(value uint64) clock.Time {
 
 // reset begins the history of term. It lacks the writes of earlier leaders, of which the first term has none.
 func (h *writeHistory) reset(term uint64, now clock.Time) {
-	*h = writeHistory{seed: maphash.MakeSeed(), term: term, current: map[uint64]keyWrites{}, startedAt: now, rotatedAt: now}
+	*h = writeHistory{seed: maphash.MakeSeed(), term: term, current: newGeneration(generation{}), startedAt: now, rotatedAt: now}
 	if term == 1 {
 		h.startedAt = math.MinInt64
 	}
 }
 
 func (h *writeHistory) findWrites(keyHash uint64) keyWrites {
-	if writes, isKnown := h.current[keyHash]; isKnown {
+	if writes, isKnown := h.current.writes[keyHash]; isKnown {
 		return writes
-	} else if writes, isKnown = h.previous[keyHash]; isKnown {
+	} else if writes, isKnown = h.previous.writes[keyHash]; isKnown {
 		return writes
 	}
 	return keyWrites{noValues, noValues, noValues}
@@ -75,47 +91,67 @@ func isFenced(encodedRequest []byte) bool {
 	return len(id) > 0 && isFirstAttempt
 }
 
-// recordAttempt adds the writes of an attempt that takes its position now. The bulk transactions of the Go client
-// are left out: they are most of the rows, and are not how a caller follows up a failed write.
-func (h *writeHistory) recordAttempt(started *attempt, now clock.Time) {
+// recordAttempt adds the writes of an attempt that takes its position now. They were sent before it arrived.
+func (h *writeHistory) recordAttempt(started *attempt) {
 	for encodedRequest := range SplitList(started.Requests) {
-		if (started.getLane() != laneBulk || !isFenced(encodedRequest)) && h.request.Decode(encodedRequest) == nil {
-			h.recordWrites(h.request.Writes, started.Session, now)
+		switch {
+		case h.request.Decode(encodedRequest) != nil:
+		case started.getLane() == laneBulk && isFenced(encodedRequest):
+			h.rotateGenerations(started.arrivedAt)
+			for i := range h.request.Writes {
+				keyHash := maphash.Bytes(h.seed, h.request.Writes[i].Key)
+				if writtenAt, isKnown := h.current.bulkTimes[keyHash]; !isKnown || writtenAt < started.arrivedAt {
+					h.current.bulkTimes[keyHash] = started.arrivedAt
+				}
+			}
+		default:
+			h.recordWrites(h.request.Writes, started.Session, started.arrivedAt)
 		}
 	}
 }
 
-func (h *writeHistory) recordWrites(writes []commit.Write, session uint64, now clock.Time) {
-	if now.Sub(h.rotatedAt) >= commit.MaxOrderingDelay || h.maxKeyCount > 0 && len(h.current) >= h.maxKeyCount {
-		h.current, h.previous = make(map[uint64]keyWrites, len(h.current)), h.current
-		h.startedAt, h.rotatedAt = h.rotatedAt, now
+func (h *writeHistory) rotateGenerations(writtenAt clock.Time) {
+	if writtenAt.Sub(h.rotatedAt) >= historyDuration || h.maxKeyCount > 0 && len(h.current.writes) >= h.maxKeyCount {
+		h.current, h.previous = newGeneration(h.current), h.current
+		h.startedAt, h.rotatedAt = h.rotatedAt, writtenAt
 	}
+}
+
+func (h *writeHistory) recordWrites(writes []commit.Write, session uint64, writtenAt clock.Time) {
+	h.rotateGenerations(writtenAt)
 	for i := range writes {
 		keyHash := maphash.Bytes(h.seed, writes[i].Key)
 		recent := h.findWrites(keyHash)
-		recent.sessions.addValue(session, now)
-		recent.caches.addValue(session&^laneBulk, now)
-		recent.values.addValue(h.hashValue(&writes[i]), now)
-		h.current[keyHash] = recent
+		recent.sessions.addValue(session, writtenAt)
+		recent.caches.addValue(session&^laneBulk, writtenAt)
+		recent.values.addValue(h.hashValue(&writes[i]), writtenAt)
+		h.current.writes[keyHash] = recent
 	}
+}
+
+func (g *generation) hasBulkWrite(keyHash uint64, since clock.Time) bool {
+	writtenAt, isKnown := g.bulkTimes[keyHash]
+	return isKnown && writtenAt >= since
 }
 
 // findChanges reports whether another session, and one of another cache, can have given a key of writes another value from since on.
 func (h *writeHistory) findChanges(writes []commit.Write, session uint64, since clock.Time) (isByOtherSession, isByOtherCache bool) {
 	for i := 0; i < len(writes) && !isByOtherCache; i++ {
-		recent := h.findWrites(maphash.Bytes(h.seed, writes[i].Key))
-		if recent.sessions.findOtherTime(session) >= since && recent.values.findOtherTime(h.hashValue(&writes[i])) >= since {
+		keyHash := maphash.Bytes(h.seed, writes[i].Key)
+		if h.current.hasBulkWrite(keyHash, since) || h.previous.hasBulkWrite(keyHash, since) {
+			return true, true
+		}
+		if recent := h.findWrites(keyHash); recent.sessions.findOtherTime(session) >= since && recent.values.findOtherTime(h.hashValue(&writes[i])) >= since {
 			isByOtherSession, isByOtherCache = true, recent.caches.findOtherTime(session&^laneBulk) >= since
 		}
 	}
 	return isByOtherSession, isByOtherCache
 }
 
-// checkRequest is findChanges for a request of next. It assumes a change if the history began after the request's arrival.
-func (h *writeHistory) checkRequest(encodedRequest []byte, next *attempt) (isByOtherSession, isByOtherCache bool) {
-	arrivedAt := next.deadline.Add(-commit.MaxOrderingDelay)
-	if arrivedAt < h.startedAt || h.request.Decode(encodedRequest) != nil {
+// checkRequest is findChanges for an encoded request. It assumes a change if the history began after since.
+func (h *writeHistory) checkRequest(encodedRequest []byte, session uint64, since clock.Time) (isByOtherSession, isByOtherCache bool) {
+	if since < h.startedAt || h.request.Decode(encodedRequest) != nil {
 		return true, true
 	}
-	return h.findChanges(h.request.Writes, next.Session, arrivedAt.Add(-next.backlogWait))
+	return h.findChanges(h.request.Writes, session, since)
 }

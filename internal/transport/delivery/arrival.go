@@ -16,6 +16,8 @@ const (
 	minBacklogBytes = 4 << 10
 	// backlogLifetime is how long after a backlog was read the input that it held back can still arrive.
 	backlogLifetime = time.Second
+	// A bound above maxUnstalledWait shows a stall, in which the kernel can have merged segments of any age.
+	maxUnstalledWait = 3 * sweepInterval
 )
 
 // arrivalMark says that the input from offset on reached the host after notBefore.
@@ -68,19 +70,27 @@ type requestArrival struct {
 	overdueBytes int
 	// followsSilence says that nothing was read for commit.MaxOrderingDelay before a part of the input that is not handled yet.
 	followsSilence bool
-	// backlogReadAt and backlogWait describe the recent read of at least minBacklogBytes that had waited longest.
+	// lastSegmentAt is when the last segment of the last read arrived. isDataTime says that it is not the time of a later FIN.
+	lastSegmentAt clock.Time
+	isDataTime    bool
+	// backlogReadAt and backlogWait describe the recent read of at least minBacklogBytes whose last segment had waited longest.
 	backlogReadAt clock.Time
 	backlogWait   time.Duration
 }
 
-func (r *requestArrival) recordWait(readAt clock.Time, wait time.Duration, byteCount int) {
+// recordWait takes a bound of the wait of the first byte, and the measured wait of the last segment.
+func (r *requestArrival) recordWait(readAt clock.Time, wait, segmentWait time.Duration, byteCount int) {
+	if segmentWait = max(0, segmentWait); segmentWait > wait || wait > maxUnstalledWait {
+		segmentWait = wait
+	}
+	r.lastSegmentAt, r.isDataTime = readAt.Add(-segmentWait), false
 	r.followsSilence = r.followsSilence || readAt.Sub(r.readAt) >= commit.MaxOrderingDelay
 	r.readAt, r.lastWait, r.longestWait = readAt, wait, max(r.longestWait, wait)
 	if readAt.Sub(r.backlogReadAt) >= backlogLifetime {
 		r.backlogWait = 0
 	}
-	if byteCount >= minBacklogBytes && wait > r.backlogWait {
-		r.backlogReadAt, r.backlogWait = readAt, wait
+	if byteCount >= minBacklogBytes && segmentWait > r.backlogWait {
+		r.backlogReadAt, r.backlogWait = readAt, segmentWait
 	}
 	if wait >= commit.MaxOrderingDelay {
 		r.overdueBytes += byteCount
@@ -89,12 +99,18 @@ func (r *requestArrival) recordWait(readAt clock.Time, wait time.Duration, byteC
 	}
 }
 
-// GetBacklogWait returns the commit.Request.BacklogWait of the request that was read last.
-func (r *requestArrival) GetBacklogWait() time.Duration {
-	if r.backlogWait == 0 {
-		return 0
+// EstimateSendTime returns the commit.Request.SentAfter of the request that was read last. A client closes its connection
+// after its last segment, so the kernel's timestamp serves here. GetArrivalTime could precede writes that were
+// acknowledged before this one was sent.
+func (c *Conn) EstimateSendTime() clock.Time {
+	if c.socket != nil && !c.isDataTime {
+		now := c.clock.Now()
+		c.lastSegmentAt, c.isDataTime = min(c.lastSegmentAt, now.Add(-c.socket.measureInputSilence())), true
 	}
-	return max(0, r.GetArrivalTime().Sub(r.backlogReadAt.Add(-r.backlogWait)))
+	if c.backlogWait > 0 {
+		return min(c.lastSegmentAt, c.backlogReadAt.Add(-c.backlogWait))
+	}
+	return c.lastSegmentAt
 }
 
 // HasOverdueBacklog reports whether a backlog of input has ever waited for commit.MaxOrderingDelay. Any later

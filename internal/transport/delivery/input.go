@@ -51,7 +51,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		if timer, isTimed := c.Conn.(inputTimer); isTimed {
 			wait = timer.GetInputWait()
 		}
-		c.recordWait(c.clock.Now(), wait, byteCount)
+		c.recordWait(c.clock.Now(), wait, wait, byteCount)
 		c.hasInputEnded.Store(err != nil && !errors.Is(err, os.ErrDeadlineExceeded))
 		return byteCount, err
 	}
@@ -68,17 +68,17 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 	c.arrivals.mutex.Lock()
 	defer c.arrivals.mutex.Unlock()
-	now := c.clock.Now()
-	byteCount, errno := receiveBytes(fd, buffer)
+	now, startedAt := c.clock.Now(), time.Now()
+	byteCount, arrivedAt, errno := receiveBytes(fd, buffer)
 	switch {
 	case errno == unix.EAGAIN:
 	case errno != 0:
-		return 0, os.NewSyscallError("recvfrom", errno)
+		return 0, os.NewSyscallError("recvmsg", errno)
 	case byteCount == 0:
 		c.hasInputEnded.Store(true)
 		return 0, io.EOF
 	default:
-		c.recordWait(now, max(0, now.Sub(c.arrivals.recordRead(byteCount))), byteCount)
+		c.recordWait(now, max(0, now.Sub(c.arrivals.recordRead(byteCount))), startedAt.Sub(arrivedAt), byteCount)
 	}
 	if byteCount < len(buffer) {
 		c.arrivals.addMark(0, now)

@@ -139,14 +139,34 @@ func TestWriteThatArrivesWithCloseAfterSilenceHasExpired(t *testing.T) {
 }
 
 func TestInputBehindBacklogHasItsWait(t *testing.T) {
-	var r requestArrival
+	var c Conn
 	readRequest := func(readAt, wait time.Duration, byteCount int) time.Duration {
-		r.recordWait(clock.Time(readAt), wait, byteCount)
-		defer r.EndRequest(false)
-		return r.GetBacklogWait()
+		c.recordWait(clock.Time(readAt), wait, wait, byteCount)
+		defer c.EndRequest(false)
+		return c.GetArrivalTime().Sub(c.EstimateSendTime())
 	}
 	require.Zero(t, readRequest(10*time.Second, time.Second, 100))
 	require.Zero(t, readRequest(10*time.Second, time.Second, minBacklogBytes))
 	require.Equal(t, 1100*time.Millisecond, readRequest(10100*time.Millisecond, 0, 100))
 	require.Zero(t, readRequest(12*time.Second, 0, 100))
+}
+
+// The kernel merges the FIN with the unread request, and gives both its timestamp.
+func TestSendTimeLiesBetweenSendAndClose(t *testing.T) {
+	t.Parallel()
+	const gapDuration = 50 * time.Millisecond
+	// The kernel starts its timestamps asynchronously, and a stall of this test makes the estimate a lower bound.
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		p := newConnPair(t)
+		time.Sleep(gapDuration)
+		beforeSend := p.clock.Now()
+		p.sendInput(t, "a", 1)
+		time.Sleep(gapDuration)
+		beforeClose := p.clock.Now()
+		require.NoError(collect, p.client.CloseWrite())
+		time.Sleep(gapDuration)
+		p.readWaitHours(t)
+		require.Less(collect, p.server.EstimateSendTime(), beforeClose)
+		require.Greater(collect, p.server.EstimateSendTime(), beforeSend.Add(-clock.MaxReadingError))
+	}, 20*time.Second, time.Millisecond)
 }

@@ -44,6 +44,11 @@ const (
 // NewListener takes over inner, which was opened after openedAt. onDropped is called, on any goroutine,
 // at most once for each connection.
 func NewListener(inner net.Listener, nodeClock clock.Clock, openedAt clock.Time, replyMemory *memory.Budget, onDropped func(reason string)) *Listener {
+	if tcp, isTCP := inner.(*net.TCPListener); isTCP {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(enableTimestamps)
+		}
+	}
 	return &Listener{Listener: inner, clock: nodeClock, queueEmptyAt: openedAt, replyMemory: replyMemory, onDropped: onDropped}
 }
 

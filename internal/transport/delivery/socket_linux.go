@@ -53,11 +53,28 @@ func newSocket(c *Conn) *socket {
 	return s
 }
 
-func receiveBytes(fd uintptr, buffer []byte) (int, syscall.Errno) {
-	return transferBytes(unix.SYS_RECVFROM, fd, unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer), 0)
+// enableTimestamps takes a listening socket, whose connections inherit the option.
+func enableTimestamps(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 }
 
-// transferBytes calls sendto, sendmsg or recvfrom.
+// receiveBytes also returns when the last segment that it read arrived, or zero if the kernel has not said.
+func receiveBytes(fd uintptr, buffer []byte) (byteCount int, arrivedAt time.Time, errno syscall.Errno) {
+	var control struct {
+		header    unix.Cmsghdr
+		arrivedAt unix.Timespec
+	}
+	vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
+	vector.SetLen(len(buffer))
+	message := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	message.SetControllen(int(unsafe.Sizeof(control)))
+	if byteCount, errno = transferBytes(unix.SYS_RECVMSG, fd, unsafe.Pointer(&message), 0, 0); control.header.Type == unix.SCM_TIMESTAMPNS {
+		arrivedAt = time.Unix(control.arrivedAt.Unix())
+	}
+	return byteCount, arrivedAt, errno
+}
+
+// transferBytes calls sendto, sendmsg or recvmsg.
 func transferBytes(trap, fd uintptr, data unsafe.Pointer, thirdArgument, fourthArgument int) (int, syscall.Errno) {
 	byteCount, _, errno := syscall.RawSyscall6(trap, fd, uintptr(data), uintptr(thirdArgument), uintptr(fourthArgument), 0, 0)
 	if errno != 0 {
@@ -111,17 +128,28 @@ func (s *socket) growReceiveBuffer(byteCount int) {
 	}
 }
 
-// readProgress returns how much of the stream was transmitted and acknowledged. writtenBytes is a
-// lower bound of what the kernel has accepted.
-func (s *socket) readProgress(writtenBytes uint64) (sentBytes, acknowledgedBytes uint64) {
-	var info unix.TCPInfo
+func (s *socket) readInfo() (info unix.TCPInfo, isValid bool) {
 	var errno syscall.Errno
 	err := s.raw.Control(func(fd uintptr) {
 		infoBytes := uint32(unsafe.Sizeof(info))
 		_, _, errno = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&infoBytes)), 0)
 	})
-	switch {
-	case err != nil || errno != 0 || info.State == unix.BPF_TCP_CLOSE:
+	return info, err == nil && errno == 0
+}
+
+// measureInputSilence returns the least time since the last segment with data arrived.
+func (s *socket) measureInputSilence() time.Duration {
+	// The kernel counts in ticks, of which it has at least 100 a second.
+	const maxTickDuration = 10 * time.Millisecond
+	info, _ := s.readInfo()
+	return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-maxTickDuration)
+}
+
+// readProgress returns how much of the stream was transmitted and acknowledged. writtenBytes is a
+// lower bound of what the kernel has accepted.
+func (s *socket) readProgress(writtenBytes uint64) (sentBytes, acknowledgedBytes uint64) {
+	switch info, isValid := s.readInfo(); {
+	case !isValid || info.State == unix.BPF_TCP_CLOSE:
 		return math.MaxUint64, math.MaxUint64 // Nothing more will be sent.
 	case info.Unacked == 0 && info.Notsent_bytes == 0:
 		return writtenBytes, writtenBytes

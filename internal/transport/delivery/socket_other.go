@@ -15,11 +15,13 @@ const (
 	unreadBytesRequest = 0x4004667f
 )
 
-func receiveBytes(fd uintptr, buffer []byte) (int, syscall.Errno) {
+func enableTimestamps(uintptr) {}
+
+func receiveBytes(fd uintptr, buffer []byte) (int, time.Time, syscall.Errno) {
 	for {
 		byteCount, err := syscall.Read(int(fd), buffer)
 		if errno, _ := errors.AsType[syscall.Errno](err); errno != syscall.EINTR {
-			return max(byteCount, 0), errno
+			return max(byteCount, 0), time.Time{}, errno
 		}
 	}
 }
@@ -36,4 +38,5 @@ func (*socket) setUserTimeout(time.Duration)         {}
 func (*socket) growReceiveBuffer(int)                {}
 func (*socket) recordWrite(int, bool)                {}
 func (*socket) wakeReader()                          {}
+func (*socket) measureInputSilence() time.Duration   { return 0 }
 func (*socket) shutDown()                            {}
