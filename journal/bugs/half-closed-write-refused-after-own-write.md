@@ -1,7 +1,10 @@
-# A half-closed write is refused as overtaken by an earlier one
+# A half-closed write was refused as overtaken by a write that was acknowledged before it was sent
 
-- **Found by:** an independent test (model-labelled), area fixes of the write path.
-- **How it showed:** one client that half-closes a new connection for each write had 15 to 21 of 50 refused, without a fault. a95a575 refuses none, but lets a closed connection's write overwrite a later one.
-- **Cause:** the arrival of a new connection's first write is bounded from up to 0.4 s too early.
-- **Fix:** none yet. A tighter bound must stay a lower bound, also after an overflow of the accept queue, because the ordering deadline relies on it.
-- **Test:** the expected failure in `test/knownbugs`.
+- **Found by:** an independent test (model-labelled), area the fixes of late writes.
+- **How it showed:** one client set one key 50 times, each on a new connection that it half-closed. 15 to 23 writes got `UNAVAILABLE`. a95a575 refuses none.
+- **Cause:** a write counted as sent when its socket was last seen empty, up to 0.4 s early. The leader also used the earliest time of a batch for all of its writes.
+- **Fix:** the kernel's receive timestamp dates the write, and a confirmation has that time for each closed connection. The kernel gives unread data the timestamp of a later FIN, so `TCP_INFO` bounds it by the time of the last data. After a stall, and outside Linux, the earlier bound stays. The ordering deadline is unchanged.
+- **Test:** `TestSendTimeLiesBetweenSendAndClose` in `internal/transport/delivery`, and `TestHalfClosedWriteFollowsAcknowledgedOne` in `internal/replication/forwarding`. On the real programs, none of 600 half-closed writes was refused: without a pause, through two caches, on new and on idle connections, with values of up to 600 KB.
+- **Cost:** `recvmsg` in place of `recvfrom`, and one `getsockopt` for each read that holds a write. stock-retry-overwrites-remainder.md has the measurements.
+
+A half-closed write is still refused if another connection changes its key while it is in flight. A client that half-closes and waits sends the same segments as one that closes and then makes that other write.

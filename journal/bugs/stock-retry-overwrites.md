@@ -35,6 +35,5 @@ Three alternating runs of redis-benchmark against a95a575, on four shared cores,
 | Hold every write to a key of a held batch | Rejected on paper. It would also close the case below, but one slow cache would slow every writer of a hot key. |
 | Hold only the session and identical requests | Chosen. |
 
-## What remains
-A batch is held, because one of its cache's writes was overtaken. The cache confirms it, and then the connection ends while the confirmation is delayed. The client
-gets an error, does not retry, and writes a different value within 1 s. The failed write can then be the later one. It was never acknowledged.
+## What remained
+A write that its client abandoned after the confirmation could still follow a different one. [stock-retry-overwrites-remainder.md](stock-retry-overwrites-remainder.md) closes that, and replaces the rule for identical requests.

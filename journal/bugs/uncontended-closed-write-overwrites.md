@@ -7,7 +7,5 @@
 - **Test:** `TestWriteOvertakenAfterConfirmationIsChallengedAgain` and `TestRandomKeysCommitThroughEveryCache` in `internal/replication/forwarding`.
 - **Cost:** such a batch, and those behind it in its lane, take up to three more round trips. Throughput was not measured. No format changes.
 
-## What remains
-Under contention on many keys, every round trip has a newly overtaken request, and unlimited challenges would let healthy batches expire. The leader therefore repeats a challenge only
-during the first three round trips of a hold, and only if 1.5 round trips remain before the deadline, which excludes a cache more than about 330 ms away each way.
-A write that is first overtaken after that is ordered on its last confirmation, as in [stock-retry-overwrites.md](stock-retry-overwrites.md).
+## What remained
+This fix repeated a challenge only for three round trips. [stock-retry-overwrites-remainder.md](stock-retry-overwrites-remainder.md) removes that limit.
