@@ -6,4 +6,4 @@
 - **Fix:** A layout marks a part that is computed from both plain and encoded values. A join to it tries its placeholder unchanged, and then decoded.
 - **Test:** `TestJoinFindsGroupOfFieldOrSelectedKeyPart`.
 - **Cost:** One more lookup if a placeholder with escapes finds no row. No key changes.
-- **Open:** One value that arrives both plain and encoded forms two groups, and a join finds one. A plain placeholder misses the encoded group. A join from a mixed expression to the last key column of a base table misses a value with escapes.
+- **Remainder:** `mixed-expression-splits-group.md`, whose fix has replaced this one.

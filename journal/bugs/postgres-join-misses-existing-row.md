@@ -7,4 +7,4 @@
 - **Test:** `TestJoinsAlongForeignKeysFindTheirRow`, `TestJoinFollowsNumberThroughChangesOfItsScale`, `TestKeyPartOfUnknownTypeIsRefusedIfOnlyItsNumberMatches`.
 - **Cost:** A builder stores an alias for each joined key whose number has a scale, and indexes a join to a view that is keyed by a field.
 - **Refused by name:** `citext`, nondeterministic collations, and key parts of different types or scales still compare as text. A cache can compute such a join, and has neither aliases nor the columns' types. `postgres check` and `config apply` refuse the view, and the connector reports it as blocked (`TestJoinThatCanMissRowsIsRefusedByName`).
-- **Open:** A view that is stored regardless, or whose columns a migration changes, is still served. A status row covers a base table and all its views, so none can refuse one view. Key parts of two `numeric` columns without a scale, and an expression over key parts alone, are not checked for their scale.
+- **Remainder:** `postgres-join-remainder.md`.

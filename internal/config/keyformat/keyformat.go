@@ -63,13 +63,15 @@ type Part struct {
 	Column string
 	// IsComputed says that a view has rendered the part from a JSON value, and not from PostgreSQL's text.
 	IsComputed bool
-	// IsMixed says that a view has computed the part from both plain values and encoded key parts. A Plain part can then
-	// hold either.
-	IsMixed bool
+	// EscapedBytes is set if an expression has computed the part from encoded key parts, whose Formats it lists. Format is
+	// then one of these, or Opaque if the part can hold text without escapes too.
+	EscapedBytes string
 	// IsGrouped says that an aggregate or a top list has combined the rows that have the same text in the part.
 	IsGrouped bool
 	// Origin is the SQL column whose value the part holds unchanged, or else zero.
 	Origin Origin
+	// Alternatives are the SQL columns of which an expression has selected one for the part.
+	Alternatives []Origin
 }
 
 // Origin names a SQL column of the mapping of a base table. Without a Column it is a row with a field for each column.
@@ -92,7 +94,10 @@ func (v Value) FindMember(name string) Value {
 			return member
 		}
 	}
-	member := Value{Part: Part{Format: min(v.Format, Plain), IsMixed: v.IsMixed}}
+	if v.EscapedBytes != "" {
+		return Value{Part: Part{Format: v.Format, EscapedBytes: v.EscapedBytes}}
+	}
+	member := Value{Part: Part{Format: min(v.Format, Plain)}}
 	if v.Origin.Table != "" && v.Origin.Column == "" {
 		member.Origin = Origin{Table: v.Origin.Table, Column: name}
 	}
@@ -101,8 +106,14 @@ func (v Value) FindMember(name string) Value {
 
 // IsSpelledAs reports whether p can be copied to other.
 func (p Part) IsSpelledAs(other Part) bool {
-	return p.Format == other.Format || p.Format == Opaque || other.Format == Opaque
+	return p.Format == other.Format || p.Format == Opaque && p.EscapedBytes == "" || other.Format == Opaque
 }
+
+// HasEscapes reports whether p can hold percent-encoded text.
+func (p Part) HasEscapes() bool { return p.Format > Plain || p.EscapedBytes != "" }
+
+// ListOrigins returns Origin and Alternatives.
+func (p Part) ListOrigins() []Origin { return append([]Origin{p.Origin}, p.Alternatives...) }
 
 // Layout describes the keys and the rows of a table. Parts[i] lies between Literals i and i+1.
 type Layout struct {

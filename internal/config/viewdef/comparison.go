@@ -27,14 +27,10 @@ func (d *Definition) ListComparisons(joinIndex int) (comparisons []Comparison) {
 	}
 	hasPartitionedTag := strings.HasSuffix(join.key.literals[0], "{") && d.PreservesHashTag(join.Table)
 	for i, part := range parts {
-		comparison := Comparison{Source: sources[i].Origin, Joined: part.Origin, IsTextual: !join.convertsSpelling || i == 0 && hasPartitionedTag, IsGrouped: part.IsGrouped}
-		comparisons = append(comparisons, comparison)
-		if isColumnwise {
-			continue
-		}
-		for _, alternative := range join.key.expressions[i].alternatives {
-			comparison.Source = d.describeReference(alternative).Origin
-			comparisons = append(comparisons, comparison)
+		for _, source := range sources[i].ListOrigins() {
+			for _, target := range part.ListOrigins() {
+				comparisons = append(comparisons, Comparison{Source: source, Joined: target, IsTextual: !join.convertsSpelling || i == 0 && hasPartitionedTag, IsGrouped: part.IsGrouped})
+			}
 		}
 	}
 	for _, part := range joined.Parts {

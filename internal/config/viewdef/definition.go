@@ -53,6 +53,8 @@ type Join struct {
 	key     *template
 	// convertsSpelling says that the key can spell a value otherwise than its placeholder does. See findRespelledRow.
 	convertsSpelling bool
+	// comparesEscapes says that a plain value is compared with text that a view has computed from encoded key parts.
+	comparesEscapes bool
 }
 
 // KeyMapping is a bijection between `from` keys and other keys that differ only in their prefix.
@@ -97,8 +99,9 @@ type Definition struct {
 	fields map[string][]string
 	// inputLayouts holds the layout of the `from` table, and then that of each join.
 	inputLayouts []keyformat.Layout
-	// references are those of all expressions, without duplicates.
-	references []reference
+	// references are those of expressions, without duplicates.
+	references  []reference
+	expressions []*expression
 	// isConcatenation says that a row consists of whole inputs and their versions, and has no filter.
 	isConcatenation bool
 	from, key       *template

@@ -26,8 +26,6 @@ type Evaluator struct {
 
 	definition *Definition
 	parts      []string
-	// decodesParts is set for a placeholder that encodes its value again.
-	decodesParts bool
 	// boundaries holds the index and the end of each placeholder of the last key that contains the separator after it.
 	boundaries []byte
 	rows       []Input
@@ -123,6 +121,9 @@ func (e *Evaluator) bindRows(key []byte, row Input, findJoinedRow func(joinIndex
 		if err == nil {
 			if e.rows[1+i] = findJoinedRow(i, e.key); e.rows[1+i].Version == 0 && join.convertsSpelling {
 				e.rows[1+i], err = e.findRespelledRow(i, findJoinedRow)
+			}
+			if err == nil && join.comparesEscapes {
+				err = join.key.checkEscapes(e, e.rows[1+i].Version != 0)
 			}
 		}
 		switch {
@@ -279,10 +280,15 @@ func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) 
 }
 
 func (e *Evaluator) resolveReference(target *variable) (jsonValue, error) {
+	value, err := e.readReference(target)
+	if err != nil || !target.encoding.HasEscapes() {
+		return value, err
+	}
+	return removeEscapes(value, target.encoding)
+}
+
+func (e *Evaluator) readReference(target *variable) (jsonValue, error) {
 	if target.kind == referenceKeyPart {
-		if e.decodesParts {
-			return newStringValue(e.definition.from.parts[target.index].Format.DecodePart(e.parts[target.index])), nil
-		}
 		return newStringValue(e.parts[target.index]), nil
 	}
 	switch row := &e.rows[target.index]; {

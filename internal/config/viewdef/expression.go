@@ -15,6 +15,7 @@ import (
 	"github.com/expr-lang/expr/file"
 	"github.com/expr-lang/expr/parser"
 
+	"github.com/betterfield/freshpath/internal/config/keyformat"
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 )
 
@@ -51,6 +52,17 @@ type variable struct {
 	reference
 	// fieldIndex is that of reference in Definition.references.
 	fieldIndex int
+	usage
+	// encoding describes the value if the expression takes it without its escapes, and is otherwise zero.
+	encoding keyformat.Part
+}
+
+// usage says where a variable occurs in its expression.
+type usage struct {
+	// group is equal for the variables whose texts are compared or are alternatives, and so need one encoding.
+	group int
+	// isInCondition says that the text cannot reach the result.
+	isInCondition bool
 }
 
 // expression is compiled source. Without a program it is its only variable, copied without decoding.
@@ -128,7 +140,33 @@ type compiler struct {
 	// programs holds the compiled nodes, because `a < x < b` and `x ?: y` have x in the tree twice.
 	programs      map[ast.Node]*program
 	isInPredicate bool
-	err           error
+	// usage is that of the node that is being compiled. isInChoice says that this is in a branch of `??` or `?:`.
+	usage      usage
+	isInChoice bool
+	groupCount int
+	err        error
+}
+
+// compileInNewGroup must precede any other compilation of nodes. A predicate stays in the group of its array, for `#`.
+func (c *compiler) compileInNewGroup(isCondition bool, nodes ...ast.Node) {
+	outer, isInChoice := c.usage, c.isInChoice
+	for _, node := range nodes {
+		if c.groupCount++; !c.isInPredicate {
+			c.usage, c.isInChoice = usage{group: c.groupCount, isInCondition: isCondition || outer.isInCondition}, false
+		}
+		c.compileNode(node)
+	}
+	c.usage, c.isInChoice = outer, isInChoice
+}
+
+// compileChoice must precede any other compilation of branches.
+func (c *compiler) compileChoice(branches ...ast.Node) {
+	isInChoice := c.isInChoice
+	for _, branch := range branches {
+		c.isInChoice = true
+		c.compileNode(branch)
+	}
+	c.isInChoice = isInChoice
 }
 
 func (c *compiler) compileNode(node ast.Node) *program {
@@ -231,9 +269,9 @@ func (c *compiler) listAlternatives(node ast.Node) []reference {
 }
 
 func (c *compiler) compileReference(target reference) *program {
-	index := slices.IndexFunc(c.variables, func(v variable) bool { return v.equals(target) })
+	index := slices.IndexFunc(c.variables, func(v variable) bool { return v.equals(target) && v.usage == c.usage })
 	if index < 0 {
-		index, c.variables = len(c.variables), append(c.variables, variable{reference: target})
+		index, c.variables = len(c.variables), append(c.variables, variable{reference: target, usage: c.usage})
 	}
 	types := map[referenceKind]typeSet{referenceKeyPart: typeString, referenceRow: typeAny, referenceVersion: typeNumber}[target.kind]
 	return &program{types: types, run: func(m *machine) (any, error) { return m.loadVariable(index) }}
@@ -281,7 +319,13 @@ func (c *compiler) compileObject(n *ast.MapNode) *program {
 
 func (c *compiler) compileBinary(n *ast.BinaryNode) *program {
 	switch n.Operator {
+	case "+":
+		// A concatenation can build a key from the text of its parts.
+		if !c.isInChoice {
+			c.compileInNewGroup(false, n.Left, n.Right)
+		}
 	case "and", "&&", "or", "||":
+		c.compileInNewGroup(true, n.Left, n.Right)
 		left, right := c.compileOperand(n, n.Left, typeBoolean), c.compileNode(n.Right)
 		if right.types&(typeBoolean|typeNull) == 0 {
 			c.reportTypeError(n, "an operand is %s, expected %s", right.types, typeBoolean)
@@ -289,6 +333,7 @@ func (c *compiler) compileBinary(n *ast.BinaryNode) *program {
 		isOr := n.Operator == "or" || n.Operator == "||"
 		return newShortCircuit(left, right, func(value any) bool { return value == isOr })
 	case "??":
+		c.compileChoice(n.Left, n.Right)
 		return newShortCircuit(c.compileNode(n.Left), c.compileNode(n.Right), func(value any) bool { return value != nil })
 	case "matches":
 		pattern, isLiteral := n.Right.(*ast.StringNode)
@@ -309,6 +354,8 @@ func (c *compiler) compileBinary(n *ast.BinaryNode) *program {
 }
 
 func (c *compiler) compileConditional(n *ast.ConditionalNode) *program {
+	c.compileInNewGroup(true, n.Cond)
+	c.compileChoice(n.Exp1, n.Exp2)
 	condition := c.compileOperand(n, n.Cond, typeBoolean)
 	if n.Cond == n.Exp1 {
 		return newShortCircuit(condition, c.compileNode(n.Exp2), func(value any) bool { return value == true })

@@ -20,19 +20,24 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 	for _, join := range d.Joins {
 		d.inputLayouts = append(d.inputLayouts, layouts[join.Table])
 	}
+	for _, e := range d.expressions {
+		d.decodeMixedGroups(e)
+	}
 	for i := range d.Joins {
 		join := &d.Joins[i]
 		join.key.alignWith(layouts[join.Table])
-		// A mixed part repeats its inputs byte for byte, so the join does too. listSpellings adds the decoded text.
-		join.key.parts = slices.Clone(join.key.parts)
-		for j, part := range join.key.parts {
-			if part.IsMixed {
-				join.key.parts[j].Format = keyformat.Opaque
+		join.key.parts, join.key.sources = slices.Clone(join.key.parts), nil
+		for j, placeholder := range join.key.expressions {
+			// The escapes of a computed part follow no rule, so only a placeholder that is computed alike has them too.
+			part := &join.key.parts[j]
+			if part.EscapedBytes != "" {
+				part.Format = keyformat.Opaque
+			} else if part.Format != keyformat.Opaque {
+				d.decodeVariables(placeholder, func(v variable) bool { return !v.isInCondition || v.kind == referenceKeyPart })
 			}
-		}
-		join.key.sources = nil
-		for _, placeholder := range join.key.expressions {
-			join.key.sources = append(join.key.sources, d.describeExpression(placeholder).Part)
+			source := d.describeExpression(placeholder).Part
+			join.key.sources = append(join.key.sources, source)
+			join.comparesEscapes = join.comparesEscapes || part.EscapedBytes != "" && source.Format == keyformat.Plain
 		}
 		// Only on PostgreSQL does a value have two spellings: its text, and its JSON.
 		join.convertsSpelling = d.CanBaseRowsFail && (!join.key.usesOnlyKeyParts() ||
@@ -57,10 +62,6 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 		part.Column, part.IsComputed = "", true
 		if index, isKeyPart := placeholder.getKeyPart(); isKeyPart {
 			part = d.from.parts[index]
-		} else if slices.ContainsFunc(placeholder.variables, func(v variable) bool {
-			return v.kind == referenceKeyPart && d.from.parts[v.index].Format != keyformat.Plain
-		}) {
-			part.Format = keyformat.Opaque
 		}
 		part.IsGrouped = part.IsGrouped || d.Kind != KindProjection
 		parts = append(parts, part)
@@ -68,20 +69,23 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 	return keyformat.Layout{Literals: d.key.literals, Parts: d.copyParts(parts), Row: d.describeRow()}
 }
 
-// describeExpression follows a value that e copies to its input. One that e computes from encoded text alone is Opaque.
+// describeExpression follows a value that e copies to its input. It must follow the decoding of e's variables.
 func (d *Definition) describeExpression(e *expression) keyformat.Value {
 	if e.program == nil && len(e.variables) == 1 {
 		return d.describeReference(e.variables[0].reference)
 	}
-	if len(e.variables) == 0 || slices.ContainsFunc(e.variables, func(v variable) bool { return d.describeReference(v.reference).Format == keyformat.Plain }) {
-		value := plainValue
-		value.IsMixed = slices.ContainsFunc(e.variables, func(v variable) bool {
-			input := d.describeReference(v.reference)
-			return input.Format != keyformat.Plain || input.IsMixed
-		})
-		return value
+	value := plainValue
+	for _, alternative := range e.alternatives {
+		for _, origin := range d.describeReference(alternative).ListOrigins() {
+			if origin.Column != "" && !slices.Contains(value.Alternatives, origin) {
+				value.Alternatives = append(value.Alternatives, origin)
+			}
+		}
 	}
-	return keyformat.Value{}
+	if e.program != nil && e.program.types&(typeString|typeArray|typeObject) != 0 {
+		value.Format, value.EscapedBytes = d.describeEscapes(e)
+	}
+	return value
 }
 
 func (d *Definition) describeReference(target reference) keyformat.Value {

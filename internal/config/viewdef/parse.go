@@ -182,6 +182,7 @@ func (p *definitionParser) compileSource(field yamlfile.Field, source string) *e
 	if compiled.typeError != nil {
 		field.FailUnlessStored("%w", compiled.typeError)
 	}
+	p.definition.expressions = append(p.definition.expressions, compiled)
 	for i, v := range compiled.variables {
 		if !slices.ContainsFunc(p.definition.references, v.equals) {
 			p.definition.references = append(p.definition.references, v.reference)

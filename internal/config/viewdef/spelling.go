@@ -129,12 +129,6 @@ func (t *template) listSpellings(e *Evaluator) (spellings []spelling, err error)
 			next.isAmbiguous = kind == gjson.Null
 		}
 		text := format.DecodePart(next.texts[0])
-		if t.parts[i].IsMixed {
-			if text = t.sources[i].Format.DecodePart(text); text != next.texts[0] {
-				next.texts = append(next.texts, text)
-				next.isAmbiguous = next.isAmbiguous && numberText.MatchString(text)
-			}
-		}
 		other, hasOther := convertTimestamp(text)
 		if hasOther {
 			next.isAmbiguous = false
@@ -146,10 +140,6 @@ func (t *template) listSpellings(e *Evaluator) (spellings []spelling, err error)
 		}
 		if hasOther {
 			next.texts = append(next.texts, string(format.EncodeSuffix([]byte(other), 0)))
-		} else if value := format.DecodePart(text); e.definition.ReadsViews && t.sources[i].Origin.Table == "" &&
-			value != text && text == string(format.EncodeSuffix([]byte(value), 0)) {
-			// A view below can have computed the value from an encoded key part.
-			next.texts = append(next.texts, text)
 		}
 		spellings = append(spellings, next)
 	}

@@ -112,10 +112,8 @@ func (t *template) appendPlaceholder(buffer []byte, index int, evaluator *Evalua
 	if part, isCopied := t.findCopiedPart(index, evaluator.definition.from); isCopied {
 		return append(buffer, evaluator.parts[part]...), gjson.String, nil
 	}
-	format := t.parts[index].Format
-	evaluator.decodesParts = format != keyformat.Opaque
 	value, err := evaluator.evaluateExpression(t.expressions[index])
-	if evaluator.decodesParts = false; err != nil {
+	if err != nil {
 		return nil, value.kind, err
 	}
 	start := len(buffer)
@@ -123,10 +121,6 @@ func (t *template) appendPlaceholder(buffer []byte, index int, evaluator *Evalua
 	case gjson.String:
 		var text string
 		text, err = value.decodeString()
-		// The evaluator has decoded a key part, but not a field in which a view below has selected one.
-		if _, isKeyPart := t.expressions[index].getKeyPart(); format != keyformat.Opaque && !isKeyPart {
-			text = t.sources[index].Format.DecodePart(text)
-		}
 		buffer = append(buffer, text...)
 	case gjson.Number:
 		buffer, err = appendNumber(buffer, value.text)
@@ -137,7 +131,7 @@ func (t *template) appendPlaceholder(buffer []byte, index int, evaluator *Evalua
 	case gjson.JSON:
 		err = fmt.Errorf("placeholder <%s> is an object or an array", t.placeholders[index])
 	}
-	return format.EncodeSuffix(buffer, start), value.kind, err
+	return t.parts[index].Format.EncodeSuffix(buffer, start), value.kind, err
 }
 
 // findCopiedPart returns the part of the `from` key that the placeholder at index repeats byte for byte.

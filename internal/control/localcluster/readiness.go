@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -211,11 +213,19 @@ func (c *Cluster) probeCache(ctx context.Context, cache topology.Node) error {
 
 func probeTable(ctx context.Context, cache topology.Node, table *config.Table, keySuffix string) error {
 	var reply struct {
-		Results [1]struct{ Status, Reason string }
+		Results [1]struct {
+			Status, Reason string
+			Code           string `json:"refusal_code"`
+		}
 	}
 	body := fmt.Sprintf(`{"keys": [%q]}`, table.Name+keySuffix)
 	err := node.CallNode(ctx, http.MethodPost, cache.HTTPAddress, "/v1/read", strings.NewReader(body), &reply)
-	if result := reply.Results[0]; err == nil && result.Status != "fresh" && table.Path.Limits.Budget >= minProbedBudget {
+	result := reply.Results[0]
+	// A view that needs an operator must not stop the cluster. A base table that it waits for has a probe of its own.
+	needsRepair := table.View != nil && result.Code == lookup.CodeRowFailed.String() && !slices.ContainsFunc(table.BaseTables, func(name string) bool {
+		return strings.Contains(result.Reason, lookup.DescribeTableRefusal(name, ""))
+	})
+	if err == nil && result.Status != "fresh" && !needsRepair && table.Path.Limits.Budget >= minProbedBudget {
 		return errors.New(strings.TrimSpace(result.Status + " " + result.Reason))
 	}
 	return err

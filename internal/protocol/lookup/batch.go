@@ -181,6 +181,7 @@ type Answer struct {
 	Moment                  freshness.Moment
 	// Limits are those of the key's path, tightened by Batch.Budget. Only caches set them.
 	Limits freshness.Limits
+	// Reason explains a refusal. In the answer of a stored dataset it holds the blockedViews of keyspace.ParseTableStatus at AsOf.
 	Reason string
 }
 

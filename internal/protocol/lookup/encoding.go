@@ -133,7 +133,7 @@ func (b *Batch) AppendResponse(buffer []byte, now clock.Time, held time.Duration
 
 // AppendAnswers is Batch.AppendResponse for some items.
 func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Duration) []byte {
-	buffer = codec.AppendUint(buffer, max(0, held))
+	buffer = codec.AppendBytes(codec.AppendUint(buffer, max(0, held)), findBlockedViews(items))
 	previous := &noAnswer
 	for i := range items {
 		answer, flagsIndex := &items[i].Answer, len(buffer)
@@ -176,6 +176,16 @@ func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Durati
 	return buffer
 }
 
+// findBlockedViews returns the Reason that the answered items share, since one read has one index of its dataset.
+func findBlockedViews(items []Item) string {
+	for i := range items {
+		if items[i].State == StateAnswered {
+			return items[i].Reason
+		}
+	}
+	return ""
+}
+
 // AppendRefusal encodes the response that refuses all keyCount keys, in a size that does not depend on their number.
 func AppendRefusal(buffer []byte, keyCount int, code Code, reason string) []byte {
 	buffer = AppendAnswers(buffer, nil, 0, 0)
@@ -193,7 +203,7 @@ var noAnswer Answer
 func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit func(position int, answer Answer)) error {
 	decoder := codec.NewDecoder(payload)
 	held := decoder.ReadDuration()
-	answer, reason := Answer{State: StateAnswered}, ""
+	answer, reason := Answer{State: StateAnswered, Reason: decoder.ReadString()}, ""
 	for position := range answerCount {
 		flags := decoder.ReadBoundedUint(allFlags)
 		if state := State(flags & stateMask); state != StateAnswered {

@@ -15,7 +15,7 @@ type tableStatus struct {
 	table string
 	// isRead is false if a CachedDataset has skipped the row.
 	isRead, isFound bool
-	cause           string
+	value           string
 	version         freshness.CommitIndex
 }
 
@@ -48,7 +48,7 @@ func (g *keyGroup) recordStatus(position int, value []byte, version freshness.Co
 		return false
 	}
 	status := &g.statuses[position-len(g.itemIndexes)]
-	status.isRead, status.isFound, status.cause, status.version = true, version != 0, string(value), version
+	status.isRead, status.isFound, status.value, status.version = true, version != 0, string(value), version
 	return true
 }
 
@@ -56,23 +56,25 @@ func (g *keyGroup) hasReadStatuses() bool {
 	return !slices.ContainsFunc(g.statuses, func(status tableStatus) bool { return !status.isRead })
 }
 
-// applyStatuses refuses item unless each table on which it depends has an empty status row. An item is valid
-// only since those rows became empty.
+// applyStatuses refuses item unless each table on which it depends has a status row without a cause. An item is
+// valid only since the last change of those rows.
 func (g *keyGroup) applyStatuses(item *lookup.Item) {
 	for _, status := range g.statuses {
 		if !slices.Contains(g.listBaseTables(item.Key), status.table) {
 			continue
 		}
-		if reason := DescribeTableRefusal(status.table, status.isFound, status.cause); reason != "" {
+		if reason := DescribeTableRefusal(status.table, status.isFound, status.value); reason != "" {
 			item.RefuseWithCode(lookup.CodeRowFailed, reason)
-		} else {
-			item.ValidFrom = max(item.ValidFrom, min(status.version, item.AsOf))
+			return
 		}
+		item.ValidFrom = max(item.ValidFrom, min(status.version, item.AsOf))
+		_, item.Reason = keyspace.ParseTableStatus(status.value)
 	}
 }
 
-// DescribeTableRefusal returns why the status row of table, whose value is cause, forbids reads, or "" if it allows them.
-func DescribeTableRefusal(table string, isFound bool, cause string) string {
+// DescribeTableRefusal returns why the status row of table, which holds value, forbids reads, or "" if it allows them.
+func DescribeTableRefusal(table string, isFound bool, value string) string {
+	cause, _ := keyspace.ParseTableStatus(value)
 	if isFound && cause == "" {
 		return ""
 	}

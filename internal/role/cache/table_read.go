@@ -259,9 +259,11 @@ func (k *keyTask) acceptAnswer(answer *lookup.Answer, entry *entrytable.Entry, i
 		t.cause = failure{k.item.Code, k.item.Reason}
 	case isCovered:
 		t.answerItem(k.item, entry, max(answer.ValidThrough, t.route.dataset.window.through))
+	case t.route.describeBlockedView(answer.Reason) != "":
+		t.cause = failure{lookup.CodeRowFailed, t.route.describeBlockedView(answer.Reason)}
 	case answer.Moment >= k.item.Moment:
 		k.item.Answer = *answer
-		k.item.Limits = t.limits
+		k.item.Limits, k.item.Reason = t.limits, ""
 	}
 }
 
@@ -269,7 +271,10 @@ func (k *keyTask) acceptAnswer(answer *lookup.Answer, entry *entrytable.Entry, i
 // stream's position. Otherwise the answer may be used only with its own stamp. The caller holds store.mutex.
 func (d *dataset) coverAnswer(hash uint64, item *lookup.Item) (entry entrytable.Entry, isCovered bool) {
 	entry = convertAnswer(&item.Answer)
-	if item.State != lookup.StateAnswered || d.followsUnseenStatus(&item.Answer) {
+	if item.State != lookup.StateAnswered {
+		return entry, false
+	}
+	if d.recordBlockedViews(&item.Answer); d.followsUnseenStatus(&item.Answer) {
 		return entry, false
 	}
 	if isCovered = d.window.patchEntry(hash, item.Key, item.ValidThrough, &entry); !isCovered {

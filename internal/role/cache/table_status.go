@@ -3,16 +3,29 @@ package cache
 import (
 	"cmp"
 	"maps"
+	"strings"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
 // tableStatuses holds the last change of each status row (keyspace.AppendTableStatusKey) that a stream has carried
 // since its generation began. It is immutable. A table without one needs no check: upstreams refuse the keys of an
 // unavailable table, and window.minKnownIndex keeps an answer from before the generation from becoming an entry.
-type tableStatuses map[string]tableStatus
+type tableStatuses struct {
+	tables map[string]tableStatus
+	// An upstream does not know from which of its answers the cache computes a view, so it reports the blocked views
+	// with each. reported holds those of the answers in this generation that no status row in the stream has followed.
+	streamed, reported blockedViews
+}
+
+// blockedViews holds fingerprints, as keyspace.ParseTableStatus returns them, from the status rows at index.
+type blockedViews struct {
+	fingerprints string
+	index        freshness.CommitIndex
+}
 
 type tableStatus struct {
 	// reason is empty if the table is available from index on.
@@ -22,16 +35,50 @@ type tableStatus struct {
 
 // applyTableStatus must precede the later changes of the segment, because hits take no lock.
 func (d *dataset) applyTableStatus(table []byte, committed *change.Change) {
-	next := tableStatuses{}
-	if previous := d.statuses.Load(); previous != nil {
-		next = maps.Clone(*previous)
-	}
+	cause, fingerprints := keyspace.ParseTableStatus(string(committed.Value))
 	status := tableStatus{index: committed.Index}
-	if len(committed.Value) > 0 {
-		status.reason = lookup.DescribeTableRefusal(string(table), string(committed.Value))
+	if cause != "" {
+		status.reason = lookup.DescribeTableRefusal(string(table), cause)
 	}
-	next[string(table)] = status
+	previous := d.getStatuses()
+	next := tableStatuses{tables: map[string]tableStatus{}, streamed: blockedViews{fingerprints, committed.Index}}
+	maps.Copy(next.tables, previous.tables)
+	next.tables[string(table)] = status
+	if previous.reported.index > committed.Index {
+		next.reported = previous.reported
+	}
 	d.statuses.Store(&next)
+}
+
+func (d *dataset) getStatuses() tableStatuses {
+	if statuses := d.statuses.Load(); statuses != nil {
+		return *statuses
+	}
+	return tableStatuses{}
+}
+
+// recordBlockedViews must precede the entry of answer. The caller holds store.mutex.
+func (d *dataset) recordBlockedViews(answer *lookup.Answer) {
+	if answer.Reason == "" || answer.AsOf < d.window.minKnownIndex {
+		return
+	}
+	next := d.getStatuses()
+	isReported := strings.Contains(next.reported.fingerprints, answer.Reason)
+	if answer.AsOf <= next.streamed.index || isReported && answer.AsOf <= next.reported.index {
+		return
+	}
+	if next.reported.index = max(next.reported.index, answer.AsOf); !isReported {
+		next.reported.fingerprints += " " + answer.Reason
+	}
+	d.statuses.Store(&next)
+}
+
+// describeBlockedView returns "" unless the route is that of a view among fingerprints, or of its inputs.
+func (r *tableRoute) describeBlockedView(fingerprints string) string {
+	if r.View == nil || !strings.Contains(fingerprints, r.View.Fingerprint) {
+		return ""
+	}
+	return lookup.DescribeTableRefusal(r.Name, "a join of this view, or of one below it, can miss rows; `freshpath status` names the columns")
 }
 
 // refuseIfUnavailable reports whether it has refused item, and updates s.status. It must follow the lookup of
@@ -45,8 +92,9 @@ func (s *tableState) applyStatuses(statuses *tableStatuses, item *lookup.Item) b
 	if statuses != s.statuses {
 		s.statuses, s.status = statuses, tableStatus{index: s.status.index}
 		for _, name := range s.route.BaseTables {
-			s.status = tableStatus{reason: cmp.Or(s.status.reason, (*statuses)[name].reason), index: max(s.status.index, (*statuses)[name].index)}
+			s.status = tableStatus{reason: cmp.Or(s.status.reason, statuses.tables[name].reason), index: max(s.status.index, statuses.tables[name].index)}
 		}
+		s.status.reason = cmp.Or(s.status.reason, s.route.describeBlockedView(statuses.streamed.fingerprints), s.route.describeBlockedView(statuses.reported.fingerprints))
 	}
 	if s.status.reason == "" {
 		return false

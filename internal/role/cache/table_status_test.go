@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
@@ -84,5 +85,35 @@ func TestAnswerFromBeyondAnUnseenReloadBecomesNoEntry(t *testing.T) {
 			State: lookup.StateAnswered, Found: true, Version: version, ValidFrom: end, AsOf: end, ValidThrough: end,
 		}})
 		require.False(t, isCovered)
+	})
+}
+
+func TestBlockedViewIsRefusedWithoutItsTables(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		current := c.caches[0].layout.Load()
+		blocked := keyspace.FormatTableStatus("", []string{current.config.FindTable([]byte("card")).View.Fingerprint})
+		requireBlocked := func() {
+			t.Helper()
+			c.requireFresh(0, "price:a", 0)
+			c.requireFresh(0, "stock:a", 0)
+			c.requireUnavailable("card:a", "can miss rows")
+		}
+		c.model.commitWrite("_table:price", "", "_table:stock", "", "price:a", "1")
+		time.Sleep(settleDelay)
+		c.requireFresh(0, "card:a", 0)
+		position := c.model.commitWrite("_table:price", blocked, "_table:stock", blocked)
+		time.Sleep(settleDelay)
+		requireBlocked()
+
+		// The stream of this generation has carried no status row.
+		current.getBaseDataset().startGeneration(position)
+		requireBlocked()
+
+		// The replicas still report the view as blocked.
+		setLag(c.replicas, time.Second)
+		c.model.commitWrite("_table:price", "", "_table:stock", "")
+		time.Sleep(settleDelay)
+		c.requireFresh(0, "card:b", 0)
+		c.requireFresh(0, "card:a", 0)
 	})
 }

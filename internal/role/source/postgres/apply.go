@@ -155,6 +155,9 @@ func (d *decoder) applyRecord(index freshness.CommitIndex, name string, encoded 
 	d.tableStates[name] = newTableState(name, previous, next, index)
 	start, err := json.Marshal(d.tableStates[name].start)
 	d.pending = d.pending.AppendSet(index, []byte(startKeyPrefix+name), start)
+	if !slices.Equal(previous.getRecord().getBlockedViews(), next.BlockedViews) {
+		clear(d.statuses)
+	}
 	if err != nil || previous != nil && previous.Token == next.Token && previous.IsLoaded == next.IsLoaded {
 		return err
 	}

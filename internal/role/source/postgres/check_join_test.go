@@ -13,11 +13,12 @@ import (
 )
 
 const checkedJoinConfig = `
-paths: {all: {tables: [child, twin, parent, copied, grouped, joined], budget: 5s}}
+paths: {all: {tables: [child, twin, parent, copied, grouped, chosen, joined], budget: 5s}}
 postgres: {tables: [{from: child%[1]d, key: "child:{code}:id"}, {from: child%[1]d, key: "twin:{code}:id"}, {from: parent%[1]d, key: "parent:{code}:id"}]}
 views:
   copied: {from: "parent:<rest>", key: "copied:<rest>"}
   grouped: {from: "child:{<code>}:<id>", key: "grouped:<row.code>", aggregate: {total: count()}}
+  chosen: {from: "child:{<code>}:<id>", key: "chosen:<row.code ?? 'none'>", aggregate: {total: count()}}
   joined: {from: "child:%[2]s", join: {j: "%[3]s"}, key: "joined:%[2]s", select: j}`
 
 func TestJoinThatCanMissRowsIsRefusedByName(t *testing.T) {
@@ -42,6 +43,7 @@ func TestJoinThatCanMissRowsIsRefusedByName(t *testing.T) {
 		{"citext", "citext", "parent:{<row.code ?? code>}:<id>", "with regard to case"},
 		{"citext", "citext", "parent:{<row.id == 1 ? 'none' : row.code>}:<id>", "with regard to case"},
 		{"citext", "citext", "grouped:<row.code>", "with regard to case"},
+		{"citext", "citext", "chosen:<row.code>", "with regard to case"},
 		{"interval", "interval", byField, "24 hours"},
 		{"text", "text", "grouped:<row.code>", ""},
 		{"citext", "citext", "parent:{<row.code == nil ? 'none' : 'some'>}:<id>", ""},
@@ -50,9 +52,15 @@ func TestJoinThatCanMissRowsIsRefusedByName(t *testing.T) {
 		{"int", "bigint", byParts, ""},
 		{"int", "numeric(9)", bySuffix, ""},
 		{"int", "numeric(9,-2)", byParts, ""},
-		{"int", "float8", byParts, ""},
+		{"int", "float8", byParts, "<row.code>"},
+		{"int", "float8", byField, ""},
 		{"numeric(9,2)", "rate", byParts, ""},
-		{"numeric", "numeric", byParts, ""},
+		{"numeric", "numeric", byParts, "19.0 is not 19"},
+		{"numeric", "numeric", byField, ""},
+		{"jsonb", "jsonb", byParts, "scalar type"},
+		{"numeric[]", "numeric[]", byParts, "scalar type"},
+		{"numrange", "numrange", byField, "scalar type"},
+		{"int[]", "int[]", byParts, ""},
 		{"timestamp(0)", "timestamp", byParts, ""},
 		{"varchar(9)", `text COLLATE "C"`, byParts, ""},
 		{"text", "uuid", byField, ""},

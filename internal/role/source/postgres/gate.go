@@ -196,11 +196,16 @@ func (g *gate) waitForAcknowledgement(ctx context.Context) (map[string]*record, 
 // change between them at any, so each commit repeats the refusal until the new record arrives.
 func (g *gate) addStatuses(records map[string]*record) change.Batch {
 	var changed, repeated []string
+	blockedViews, hasUnreachedBlock := g.listBlockedViews(records)
 	for name, newest := range records {
 		reached := g.tableStates[name].getRecord()
-		status := reached.describeRefusal()
-		if newest.Token != reached.getToken() {
-			status, repeated = cmp.Or(newest.describeRefusal(), "the connector has not reached its last load"), append(repeated, name)
+		cause, isAhead := reached.describeRefusal(), newest.Token != reached.getToken()
+		if isAhead {
+			cause = cmp.Or(newest.describeRefusal(), "the connector has not reached its last load")
+		}
+		status := keyspace.FormatTableStatus(cause, blockedViews)
+		if isAhead || hasUnreachedBlock {
+			repeated = append(repeated, name)
 		} else if written, isWritten := g.statuses[name]; !isWritten || written != status {
 			changed = append(changed, name)
 		}
@@ -219,6 +224,19 @@ func (g *gate) addStatuses(records map[string]*record) change.Batch {
 		names = repeated
 	}
 	return append(changes, g.pending[copiedLength:]...)
+}
+
+// listBlockedViews returns the views that records or the stream's own block, and reports whether only records block one.
+func (g *gate) listBlockedViews(records map[string]*record) (fingerprints []string, hasUnreachedBlock bool) {
+	var reached, newest []string
+	for name, known := range records {
+		newest = known.BlockedViews
+		if state := g.tableStates[name]; state != nil {
+			reached = state.BlockedViews
+		}
+	}
+	fingerprints = slices.Compact(slices.Sorted(slices.Values(slices.Concat(reached, newest))))
+	return fingerprints, len(fingerprints) > len(reached)
 }
 
 // publishPending publishes the pending commits once they are acknowledged.

@@ -135,6 +135,7 @@ func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCause
 		}
 	}
 	var batch pgx.Batch
+	blockedViews := a.listBlockedViews()
 	// The order prevents a deadlock between connectors.
 	for _, table := range slices.Sorted(maps.Keys(a.records)) {
 		previous := a.records[table]
@@ -142,6 +143,7 @@ func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCause
 		if err != nil {
 			return err
 		}
+		next.BlockedViews = blockedViews
 		if a.records[table] = previous.newSuccessor(next); a.records[table] != previous {
 			r.queueRecordSwap(&batch, table, previous, a.records[table])
 		}
@@ -150,6 +152,19 @@ func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCause
 		return nil
 	}
 	return r.commitWithQuorum(ctx, &batch)
+}
+
+// listBlockedViews keeps those that the configuration no longer has, because a cache can still have their definitions.
+func (a *agreement) listBlockedViews() []string {
+	isBlocked := map[string]bool{}
+	for _, known := range a.records {
+		for _, fingerprint := range known.getBlockedViews() {
+			isBlocked[fingerprint] = true
+		}
+	}
+	maps.Copy(isBlocked, a.catalog.IsViewBlocked)
+	maps.DeleteFunc(isBlocked, func(_ string, isKept bool) bool { return !isKept })
+	return slices.Sorted(maps.Keys(isBlocked))
 }
 
 // planRecord keeps the token of table unless its rows must be loaded again, for cause or because of DDL.

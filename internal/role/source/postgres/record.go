@@ -33,6 +33,8 @@ type record struct {
 	// UnconfirmedLeaves are new partitions. They need no load if they are still empty once this record is committed.
 	UnconfirmedLeaves  []uint32
 	MaxTransactionSize int64
+	// BlockedViews holds the fingerprints of the views that must not be served, in ascending order. All records of one commit have the same.
+	BlockedViews []string `json:",omitempty"`
 
 	encoded []byte
 }
@@ -86,7 +88,15 @@ func (r *record) getToken() string {
 // isLoading is true for an unmapped table until its rows are deleted.
 func (r *record) isLoading() bool { return !r.IsLoaded && (r.Shape != nil || r.IsUnmapped) }
 
-// describeRefusal returns the value of the table's status row. It accepts a nil r.
+// getBlockedViews accepts a nil r.
+func (r *record) getBlockedViews() []string {
+	if r == nil {
+		return nil
+	}
+	return r.BlockedViews
+}
+
+// describeRefusal returns the cause in the table's status row. It accepts a nil r.
 func (r *record) describeRefusal() string {
 	switch {
 	case r == nil:

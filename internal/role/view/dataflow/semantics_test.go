@@ -256,3 +256,53 @@ views:
 		}
 	}
 }
+
+// newEscapeHarness builds v over `selected`, whose field `code` is an encoded key part, and `grouped`.
+func newEscapeHarness(t *testing.T, groupKey, fields string) *harness {
+	return newHarness(viewtest.ParseConfig(t, fmt.Sprintf(`
+paths: {all: {tables: [t, u, selected, grouped, v], budget: 2s}}
+postgres: {tables: [{from: t, key: "t:code:id"}, {from: u, key: "u:code", value: n}]}
+views:
+  selected:
+    from: t:<code>:<id>
+    key: selected:<code>:<id>
+    select: {code: code, name: row.name, lowered: lower(code), label: "row.name ?? code", path: "code + (row.name ?? '')"}
+  grouped: {from: "selected:<code>:<id>", key: "grouped:<%s>", aggregate: {n: count()}}
+  v: {from: "selected:<code>:<id>", key: "v:<id>", %s}`, groupKey, fields)).FindTable([]byte("v")).View, keyspace.AllSlots)
+}
+
+func TestValueFromFieldOrKeyPartHasOneGroup(t *testing.T) {
+	for _, expression := range []string{"row.name ?? row.code", "row.name ?? code", "row.label", "row.name == nil ? lower(code) : row.name", "(row.name ?? code) + ''"} {
+		for _, placeholder := range []string{expression, "code", "row.code", "row.lowered", "row.name ?? row.code"} {
+			for join, expected := range map[string]string{"grouped": `{"n":2}`, "u": "7"} {
+				h := newEscapeHarness(t, expression, fmt.Sprintf(`join: {j: "%s:<%s>"}, select: j`, join, placeholder))
+				h.writeRows(t, 2, "t:a%3Ab:1", `{"name":null}`, "t:x:2", `{"name":"a:b"}`, "t:x:3", `{"name":"a%3Ab"}`, "u:a:b", "7", "u:a%3Ab", "8")
+				require.Equal(t, expected, h.readRow("v:1"), "expression=%s join=%s:<%s>", expression, join, placeholder)
+			}
+		}
+	}
+}
+
+func TestKeyPartIsDecodedOnlyWhereItMeetsAField(t *testing.T) {
+	for expression, expected := range map[string]string{
+		"row.name == code":                         "true",
+		"row.code in [row.name]":                   "true",
+		"any([row.name], len(#) > 0 && # == code)": "true",
+		"code == 'a%3Ab' && row.name == 'a:b'":     "true",
+		"row.name != nil ? code : 'none'":          `"a%3Ab"`,
+		"'t:' + code + ':' + row.name":             `"t:a%3Ab:a:b"`,
+	} {
+		h := newEscapeHarness(t, "id", fmt.Sprintf("select: %q", expression))
+		h.writeRows(t, 2, "t:a%3Ab:1", `{"name":"a:b"}`)
+		require.Equal(t, expected, h.readRow("v:1"), expression)
+	}
+}
+
+func TestJoinIsRefusedIfEscapesOfComputedTextAreUnknown(t *testing.T) {
+	for _, join := range []string{"u:<row.path>", "grouped:<row.name>"} {
+		h := newEscapeHarness(t, "row.lowered", `join: {j: "`+join+`"}, select: j != nil`)
+		h.writeRows(t, 2, "t:a%3Ab:1", `{"name":"a:b"}`, "t:c:2", `{"name":"c"}`, "t:d:3", `{"name":"e"}`, "u:cc", "7")
+		h.requireFailure(t, "v:1", "compute that from the column's field")
+		require.Equal(t, []string{"true", "false"}, []string{h.readRow("v:2"), h.readRow("v:3")}, join)
+	}
+}

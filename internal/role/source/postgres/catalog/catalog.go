@@ -67,6 +67,8 @@ type Catalog struct {
 	Problems map[string]string
 	// ViewProblems holds the cause for each view that reads a column which its input lacks, or whose join can miss a row.
 	ViewProblems map[string]string
+	// IsViewBlocked says, for the fingerprint of each view, whether a join of it or of a view below can miss a row.
+	IsViewBlocked map[string]bool
 	// System is the shape of SystemTable.
 	System *Shape
 	// StandbyNames is synchronous_standby_names.

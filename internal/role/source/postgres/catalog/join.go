@@ -46,6 +46,7 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 		}
 		return newJoinColumn(&relations[index].Members[0], origin.Column)
 	}
+	hasInexactJoin := map[*config.View]bool{}
 	for _, table := range cfg.Tables {
 		if table.View == nil {
 			continue
@@ -55,7 +56,21 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 				problem = fmt.Sprintf("view %s can miss rows of %s, because it joins %s", table.Name, join.Table, problem)
 				c.ViewProblems[table.Name] = cmp.Or(c.ViewProblems[table.Name], problem)
 				c.addFinding(Finding{Problem: problem, Table: join.Table, ConcernsView: true})
+				hasInexactJoin[table.View] = true
 			}
+		}
+	}
+	var isBlocked func(view *config.View) bool
+	isBlocked = func(view *config.View) bool {
+		return hasInexactJoin[view] || slices.ContainsFunc(view.InputViews, isBlocked)
+	}
+	c.IsViewBlocked = map[string]bool{}
+	for _, table := range cfg.Tables {
+		if table.View == nil {
+			continue
+		}
+		if c.IsViewBlocked[table.View.Fingerprint] = isBlocked(table.View); isBlocked(table.View) {
+			c.ViewProblems[table.Name] = cmp.Or(c.ViewProblems[table.Name], "view "+table.Name+" reads a view whose join can miss rows")
 		}
 	}
 }
@@ -85,12 +100,14 @@ func describeMismatch(source, joined *joinColumn, isTextual bool) string {
 		return fmt.Sprintf("%s to %s with regard to case; %s", source, joined, normalizationHint)
 	case joined.baseType.OID == pgtype.IntervalOID && source.baseType.OID == pgtype.IntervalOID:
 		return fmt.Sprintf("%s to %s by their text, in which '24 hours' is not '1 day'; join on columns that hold a number of seconds", source, joined)
+	case joined.hasInexactElements() && source.hasInexactElements():
+		return fmt.Sprintf("%s to %s by their text, which can differ between equal values; join on columns of a scalar type", source, joined)
+	case isTextual && family == pgtype.NumericOID && family == typeFamilies[source.baseType.OID] && (!joined.hasFixedScale() || source.getTextForm() != joined.getTextForm()):
+		return fmt.Sprintf("%s to %s by the text of their keys, in which 19.0 is not 19; give both an integer type or numeric with one scale, or use the field as the placeholder, as in <row.%s>", source, joined, source.Name)
 	case family == 0 || family != typeFamilies[source.baseType.OID] || source.getTextForm() == joined.getTextForm():
 		return ""
 	case family != pgtype.NumericOID:
 		return fmt.Sprintf("%s to %s, which spell equal values differently; give both one type, or convert the placeholder with an expression", source, joined)
-	case isTextual && !source.fitsFloat(joined) && !joined.fitsFloat(source):
-		return fmt.Sprintf("%s to %s by the text of their keys; give both one type and scale, or use the field as the placeholder, as in <row.%s>", source, joined, source.Name)
 	}
 	return ""
 }
@@ -136,8 +153,16 @@ func (c *joinColumn) getTextForm() textForm {
 	}
 }
 
-// fitsFloat reports whether c is an integer whose every value the floating-point column other prints without an exponent.
-func (c *joinColumn) fitsFloat(other *joinColumn) bool {
-	return c.baseType.OID == pgtype.Int4OID && other.baseType.OID == pgtype.Float8OID ||
-		c.baseType.OID == pgtype.Int2OID && (other.baseType.OID == pgtype.Float4OID || other.baseType.OID == pgtype.Float8OID)
+// hasFixedScale reports whether the number c has one text for each value. A floating-point zero has two.
+func (c *joinColumn) hasFixedScale() bool {
+	form := c.getTextForm()
+	return form.typeOID == pgtype.NumericOID && form.size >= 0
+}
+
+// hasInexactElements reports whether c is jsonb, or an array or a range of a type whose equal values can differ in their text.
+func (c *joinColumn) hasInexactElements() bool {
+	inexactOIDs := []uint32{pgtype.NumericOID, pgtype.Float4OID, pgtype.Float8OID, pgtype.IntervalOID, pgtype.JSONBOID}
+	return c.baseType.OID == pgtype.JSONBOID || slices.ContainsFunc(c.Types, func(element dataType) bool {
+		return element.Kind != "d" && element.Name != c.baseType.Name && (element.Name == "citext" || slices.Contains(inexactOIDs, element.OID))
+	})
 }
