@@ -23,9 +23,7 @@ const (
 	refreshInterval       = 2 * time.Second
 	idleRefreshInterval   = 20 * time.Second
 	minRequestsPerRefresh = 20
-	// localCacheLease is the largest age of the client's settings at which the local cache serves. A client
-	// that has one refreshes every localCacheRefreshInterval.
-	localCacheLease           = 2 * time.Second
+	// A client with a local cache refreshes every localCacheRefreshInterval, to renew its discovery.LocalCacheLease.
 	localCacheRefreshInterval = 500 * time.Millisecond
 	// minRefreshInterval limits the refreshes that keys of unknown tables cause.
 	minRefreshInterval = 100 * time.Millisecond
@@ -89,7 +87,7 @@ func (c *Client) refreshRoutes(ctx context.Context) error {
 
 // holdsLocalCacheLease reports whether the routes that are loaded afterwards have recent budgets.
 func (c *Client) holdsLocalCacheLease(now clock.Time) bool {
-	return freshness.Moment(c.settingsMoment.Load()).ComputeAge(now) <= localCacheLease
+	return freshness.Moment(c.settingsMoment.Load()).ComputeAge(now) <= discovery.LocalCacheLease
 }
 
 // adoptDescription replaces the routes, unless reply is from a cache that is behind them.

@@ -22,6 +22,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -329,6 +330,17 @@ func TestOldDiskExportsNothingToARevokedToken(t *testing.T) {
 		}
 		return fmt.Errorf("%w: %s", err, output)
 	})
+
+	leaked := c.loadAccess(t, leakedToken)
+	for _, line := range []string{"GET /debug/pprof/", "PUT /v1/source/lost-members/source-r1-0"} {
+		require.Contains(t, sendRequest(t, leaked, replica.HTTPAddress, line, "").body, "may have been revoked", line)
+	}
+	ctx := security.WithAccess(t.Context(), leaked)
+	document, err := node.FetchSettings(ctx, replica.HTTPAddress)
+	require.NoError(t, err)
+	require.Empty(t, document.Credentials)
+	listed, _ := document.Topology.FindNode(replica.Name)
+	require.ErrorContains(t, settings.RequestRestart(ctx, wire.TCP{}, listed), "may have been revoked")
 }
 
 func TestUnsecuredNodeStaysOnLoopback(t *testing.T) {

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 
+	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/members"
@@ -35,6 +39,11 @@ func (c *declareLostCommand) Run(ctx context.Context) error {
 		addresses = append(addresses, member.HTTPAddress)
 	}
 	statuses, failures := node.FetchStatuses(ctx, addresses)
+	for i, failure := range failures {
+		if reply, hasReplied := errors.AsType[*node.HTTPError](failure); hasReplied && reply.StatusCode == http.StatusUnauthorized {
+			return fmt.Errorf("%s does not know the token, as after losing its disk; pass --identity-dir in its place", members[i].Name)
+		}
+	}
 	// The members check the name, because they can wait for one that the topology no longer lists.
 	lostIndex := slices.IndexFunc(members, func(member topology.Node) bool { return member.Name == c.Member })
 	isRunning := lostIndex >= 0 && failures[lostIndex] == nil
@@ -42,6 +51,7 @@ func (c *declareLostCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s is running, so it is not lost", c.Member)
 	}
 	failure := errors.New("no member accepted the declaration")
+	var refusal error
 	for i, member := range members {
 		name, effect := c.Member, "no longer waits for "+c.Member
 		if isRunning {
@@ -51,13 +61,15 @@ func (c *declareLostCommand) Run(ctx context.Context) error {
 			continue
 		}
 		if err := node.DeclareLost(ctx, member.HTTPAddress, name); err != nil {
-			effect = err.Error()
+			if effect = err.Error(); strings.Contains(effect, security.ErrUnverifiedToken.Error()) {
+				refusal = fmt.Errorf("%s: %w", member.Name, security.ErrUnverifiedToken)
+			}
 		} else {
 			failure = nil
 		}
 		fmt.Printf("%s: %s\n", member.Name, effect)
 	}
-	return failure
+	return cmp.Or(refusal, failure)
 }
 
 // awaitsAcceptance reports whether a member waits for a newer data directory.

@@ -55,7 +55,7 @@ type Environment struct {
 	// FileSourceNames are the source members of the topology with which the node was started.
 	FileSourceNames []string
 	// AwaitsSettings says that Config and Topology come from the node's own files, which can be old
-	// copies. It is cleared after they have been brought up to date from the cluster.
+	// copies, or lack a change of which it has been told. It is cleared after they have been brought up to date from the cluster.
 	AwaitsSettings atomic.Bool
 	// Settings is nil where Config and Topology come from no cluster; see GetSettings.
 	Settings atomic.Pointer[Settings]

@@ -3,6 +3,7 @@ package security
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -21,6 +22,10 @@ const defaultUserName = "default"
 
 // Guard authenticates the connections of one node. It is safe for concurrent use.
 type Guard struct {
+	// MayLackRevocation, if set before the node serves, reports whether the credentials can be older than
+	// some that the node has confirmed or has been told of.
+	MayLackRevocation func() bool
+
 	identity *Identity
 	// principals maps Credential.TokenHash. Each map is immutable.
 	principals atomic.Pointer[map[string]*Principal]
@@ -81,6 +86,19 @@ func (g *Guard) Authenticate(name, token string) (*Principal, error) {
 	}
 	return principal, nil
 }
+
+// ErrUnverifiedToken refuses an admin request while Guard.MayLackRevocation is true.
+var ErrUnverifiedToken = errors.New("the node awaits the cluster's settings, so the token may have been revoked; pass --identity-dir in its place")
+
+// CheckTokenIsCurrent returns ErrUnverifiedToken if principal has a token that the node cannot verify. g may be nil.
+func (g *Guard) CheckTokenIsCurrent(principal *Principal) error {
+	if principal.HasToken() && g.mayLackRevocation() {
+		return ErrUnverifiedToken
+	}
+	return nil
+}
+
+func (g *Guard) mayLackRevocation() bool { return g.MayLackRevocation != nil && g.MayLackRevocation() }
 
 type principalKey struct{}
 

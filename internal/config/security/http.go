@@ -55,6 +55,13 @@ func (g *Guard) WrapHandler(next http.Handler) http.Handler {
 			return
 		}
 		principal, err := g.AuthenticateHTTP(request.TLS, request.Header.Get("Authorization"))
+		path := request.URL.Path
+		needsAdmin := !slices.Contains(credentialRoutes, path) && !strings.HasPrefix(request.URL.EscapedPath(), keyRoutePrefix)
+		// A node that has lost its disk knows no token that was added.
+		if needsAdmin && (err == nil && principal.HasToken() || errors.Is(err, ErrInvalidToken)) && g.mayLackRevocation() {
+			writeRefusal(response, http.StatusServiceUnavailable, "UNAVAILABLE", ErrUnverifiedToken.Error())
+			return
+		}
 		if err != nil {
 			response.Header()["Www-Authenticate"] = HTTPChallenges
 			writeRefusal(response, http.StatusUnauthorized, wire.UnauthorizedCode, err.Error())
@@ -64,7 +71,7 @@ func (g *Guard) WrapHandler(next http.Handler) http.Handler {
 		if watcher, isSet := request.Context().Value(watcherKey{}).(*RevocationWatcher); isSet {
 			watcher.WatchPrincipal(principal)
 		}
-		if path := request.URL.Path; !slices.Contains(credentialRoutes, path) && !strings.HasPrefix(request.URL.EscapedPath(), keyRoutePrefix) {
+		if needsAdmin {
 			if err := principal.CheckAdmin(); err != nil {
 				writeRefusal(response, http.StatusForbidden, wire.ForbiddenCode, err.Error())
 				return

@@ -90,10 +90,6 @@ func (s *snapshotServer) openSnapshot(dataset serving.Dataset, requestedTables [
 func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	ctx, query := request.Context(), request.URL.Query()
 	response.Header().Set("Cache-Control", "no-store")
-	if s.env.Guard.GetPrincipal(ctx).HasToken() && s.env.AwaitsSettings.Load() && !s.env.GetSettings().IncludesConfirmed {
-		http.Error(response, "the node has not reached the source since its start, so the token may have been revoked; pass --identity-dir in its place", http.StatusServiceUnavailable)
-		return
-	}
 	dataset, err := s.findDataset()
 	if err == nil && query.Get("allow_stale") != "true" {
 		err = waitForAcknowledgedWrites(ctx, s.env, dataset.GetTracker())

@@ -18,6 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -26,6 +27,8 @@ const (
 	maxPollInterval = 400 * time.Millisecond
 	// clientRefreshDelay exceeds the interval at which the Go client fetches its routes.
 	clientRefreshDelay = 2500 * time.Millisecond
+	// localCacheDelay outlasts the lease of a Go client's local cache, on a clock that a time daemon slews by 10%.
+	localCacheDelay = discovery.LocalCacheLease * 11 / 10
 	// redisClientTimeout exceeds the interval at which go-redis fetches the slots without a hint.
 	redisClientTimeout = 65 * time.Second
 	maxSeedAttempts    = 16
@@ -99,6 +102,11 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 	f.printLine("stored %s", document.GetVersions().Describe())
 	pendingNodes, nodeCount := WaitForConfirmation(ctx, document, f.Timeout), len(document.Topology.ListAllNodes())
 	f.printLine("%d of %d nodes have confirmed", nodeCount-len(pendingNodes), nodeCount)
+	sendNotices(ctx, document, pendingNodes)
+	// An interrupted run can have stored the change, so the previous Document does not show what clients hold.
+	if change.ConfigText != nil && !watch.Sleep(ctx, localCacheDelay) {
+		return context.Cause(ctx)
+	}
 	if len(pendingNodes) > 0 {
 		return fmt.Errorf("%w; these adopt the settings once they reach the cluster:\n%s", ErrUnconfirmed, formatPendingNodes(pendingNodes))
 	}
@@ -115,6 +123,20 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 		}
 	}
 	return f.waitForDepartures(ctx, departures)
+}
+
+// sendNotices reaches the nodes that are cut off from the cluster, but not from its clients, and adds the effect to their Reason.
+func sendNotices(ctx context.Context, document *settings.Document, pendingNodes []PendingNode) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for i := range pendingNodes {
+		calls.Go(func() {
+			// The Reason of a node that the notice does not reach stays as it is.
+			if isSuspended, _ := settings.SendNotice(ctx, wire.TCP{}, pendingNodes[i].Node, document); isSuspended {
+				pendingNodes[i].Reason += ", and serves no client until then"
+			}
+		})
+	}
 }
 
 // waitForSourceRemovals returns once no listed member has an unlisted one in its membership. A member that

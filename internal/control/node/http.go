@@ -83,7 +83,7 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 	routes.HandleFunc("GET /v1/settings", func(response http.ResponseWriter, request *http.Request) {
 		document := *n.settings.GetDocument()
 		document.Credentials = document.GetCredentials(n.env.Guard)
-		if n.env.Guard.GetPrincipal(request.Context()).CheckAdmin() != nil {
+		if caller := n.env.Guard.GetPrincipal(request.Context()); caller.CheckAdmin() != nil || n.env.Guard.CheckTokenIsCurrent(caller) != nil {
 			document.Credentials, document.RevokedNames = nil, nil
 		}
 		writeJSON(response, &document)

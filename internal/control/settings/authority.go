@@ -91,8 +91,7 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 		return err
 	}
 	if moment != freshness.UnknownMoment {
-		a.store.env.AwaitsSettings.Store(false)
-		a.store.recordComparison(moment, false)
+		a.store.recordRowComparison(moment)
 	}
 	a.isAheadOfRow.Store(!a.stored.Covers(a.store.GetDocument().GetVersions()))
 	if leadership, _ := a.database.WatchLeadership(); !leadership.IsLeader {

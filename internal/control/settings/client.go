@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -79,6 +80,19 @@ func RequestRestart(ctx context.Context, network wire.Network, node topology.Nod
 		return refusal
 	}
 	return nil
+}
+
+// SendNotice tells node, which has not confirmed document, that the source has stored it. A node whose own settings
+// allow more is suspended until the cluster has brought them up to date.
+func SendNotice(ctx context.Context, network wire.Network, node topology.Node, document *Document) (isSuspended bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	defer cancel()
+	reply, err := callNode(ctx, security.GetAccess(ctx).NewEndpoint(network), node, methodNotice, document.compress())
+	if err != nil {
+		return false, err
+	}
+	decoder := codec.NewDecoder(reply)
+	return decoder.ReadBool(), decoder.Finish()
 }
 
 func callNode(ctx context.Context, endpoint *wire.Endpoint, node topology.Node, method wire.Kind, request []byte) ([]byte, error) {

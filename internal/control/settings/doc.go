@@ -14,6 +14,8 @@
 //   - A node awaits its settings from its start until it has every change from before that start or, by its
 //     volatile evidence, all that it has ever confirmed. A cache refuses reads meanwhile, so an old or empty disk
 //     never brings back an old budget (TestCacheNeverReturnsToSettingsBeforeThoseItConfirmed in package node).
+//   - A node that is told of a tighter budget or a revocation which it lacks, or that cannot parse the configuration,
+//     awaits its settings again (TestCutOffCacheIsSuspendedByATighterBudget in package node).
 //   - An operator's Change never follows one that was stored after its sender connected
 //     (TestDelayedChangeNeverFollowsALaterOne in package node).
 //   - No Change leaves the source without half of its voters (TestRefusesUnsafeTopologyChanges).

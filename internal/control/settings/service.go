@@ -21,6 +21,8 @@ const (
 	methodChange
 	// methodRestart is empty in both directions.
 	methodRestart
+	// methodNotice carries a compressed Document that the node has not confirmed, and returns whether the node is suspended for it.
+	methodNotice
 )
 
 const (
@@ -69,7 +71,15 @@ func (s *Service) Register() {
 }
 
 func (s *Service) serveCall(ctx context.Context, callerName string, dialedVersion freshness.CommitIndex, call wire.Call) ([]byte, error) {
+	// An Authority checks the caller against the row, and a notice grants nothing.
+	if guard := s.Store.env.Guard; call.Method != methodChange && call.Method != methodNotice {
+		if err := guard.CheckTokenIsCurrent(guard.GetPrincipal(ctx)); err != nil {
+			return nil, err
+		}
+	}
 	switch {
+	case call.Method == methodNotice:
+		return s.Store.serveNotice(call.Payload)
 	case call.Method == methodWatch:
 		return s.serveWatch(ctx, callerName, call.Payload)
 	case call.Method == methodChange && s.Authority != nil:

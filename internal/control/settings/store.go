@@ -63,8 +63,9 @@ type Store struct {
 	failure *watch.Value[string]
 
 	// mutex orders the changes of the Store, and guards the fields below.
-	mutex     sync.Mutex
-	evidence  evidence
+	mutex    sync.Mutex
+	evidence evidence
+	// startedAt is the node's start, or its latest suspension.
 	startedAt clock.Time
 }
 
@@ -85,6 +86,9 @@ func NewStore(env *environment.Environment, forcedTopology *topology.Map) *Store
 	first := newRevision(NewProvisional(env.Config.Load().Text, env.Topology.Load()))
 	s := &Store{env: env, forcedTopology: forcedTopology, current: watch.NewValue(first), failure: watch.NewValue(""), evidence: readEvidence(env), startedAt: env.Clock.Now()}
 	s.saved.Store(first)
+	if env.Guard != nil {
+		env.Guard.MayLackRevocation = func() bool { return env.AwaitsSettings.Load() && !env.GetSettings().IncludesConfirmed }
+	}
 	return s
 }
 
@@ -122,6 +126,7 @@ func (s *Store) adopt(offered *Document, isAuthoritative bool) error {
 		var err error
 		if configuration, err = next.ParseConfig(); err != nil {
 			s.reportFailure("cannot adopt the cluster's settings", err)
+			s.suspendLocked(next.GetVersions())
 			return err
 		}
 	}
@@ -172,6 +177,16 @@ func (s *Store) publish(previous *Document, next *revision, configuration *confi
 	})
 	s.current.Store(next)
 	env.Logger.Info("settings applied", "config_version", next.ConfigVersion, "topology_version", next.Topology.Version, "credentials_version", next.CredentialsVersion)
+}
+
+// recordRowComparison is recordComparison for the row, as of a watermark of this member.
+func (s *Store) recordRowComparison(moment freshness.Moment) {
+	s.mutex.Lock()
+	if moment >= freshness.NewMoment(s.startedAt) {
+		s.env.AwaitsSettings.Store(false)
+	}
+	s.mutex.Unlock()
+	s.recordComparison(moment, false)
 }
 
 // recordComparison follows the adoption of a peer's Document, or of the row, which had every change from before

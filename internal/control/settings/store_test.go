@@ -39,9 +39,11 @@ func TestStoreKeepsNewerParts(t *testing.T) {
 	requireState(Versions{Config: 3, Topology: 5}, 3)
 	require.Same(t, configuration, env.Config.Load())
 
-	// A later release can store a field that this one does not know.
+	// A later release can store a field that this one does not know. The flag stops reads and escalation tokens.
+	env.AwaitsSettings.Store(false)
 	require.Error(t, store.Adopt(newVersionedDocument(4, 6, "future: true")))
 	require.Contains(t, store.GetFailure(), "future: unknown field")
+	require.True(t, env.AwaitsSettings.Load())
 	requireState(Versions{Config: 3, Topology: 5}, 3)
 	require.NoError(t, store.Adopt(newVersionedDocument(5, 4, "escalation: {max_rate: 5}")))
 	require.Empty(t, store.GetFailure())

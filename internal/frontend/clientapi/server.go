@@ -93,13 +93,18 @@ func (s *service) serveCommit(call wire.Call, principal *security.Principal, req
 }
 
 func (s *service) serveDescribe(call wire.Call) {
-	settings := s.env.GetSettings()
+	// Settings that the cache does not serve with must not renew the lease of a local cache.
+	awaitsSettings, settings := s.env.AwaitsSettings.Load(), s.env.GetSettings()
+	moment := settings.Moment
+	if awaitsSettings {
+		moment = freshness.UnknownMoment
+	}
 	encoded, err := s.describer.encodeDescription(settings, string(call.Payload))
 	if err != nil {
 		call.Fail(err)
 		return
 	}
 	call.ReplyInline(func(buffer []byte) []byte {
-		return append(codec.AppendUint(buffer, settings.Moment.ComputeAge(s.env.Clock.Now())), encoded...)
+		return append(codec.AppendUint(buffer, moment.ComputeAge(s.env.Clock.Now())), encoded...)
 	})
 }

@@ -77,13 +77,14 @@ func (c *Cache) Run(ctx context.Context) error {
 	sourceEnded := make(chan error, 1)
 	c.startGoroutine(func() { sourceEnded <- c.source.Run(c.ctx) })
 	for {
+		// A suspension sets the flag and then stores the configuration.
+		_, configurationChanged := c.env.Config.Watch()
 		awaitsSettings := c.env.AwaitsSettings.Load()
-		configuration, configurationChanged := c.env.Config.Watch()
 		placement, placementChanged := c.env.Topology.Watch()
-		if err := c.updateLayout(configuration, placement); err != nil {
+		if err := c.updateLayout(c.env.Config.Load(), placement); err != nil {
 			return err
 		}
-		c.awaitsSettings.CompareAndSwap(true, awaitsSettings)
+		c.awaitsSettings.Store(awaitsSettings)
 		var pollDue <-chan time.Time
 		if awaitsSettings {
 			pollDue = time.After(settingsPollInterval)

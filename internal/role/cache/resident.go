@@ -10,7 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/store/entrytable"
 )
 
-const awaitedSettingsReason = "settings not confirmed: this cache has not reached the cluster since it started"
+const awaitedSettingsReason = "settings not confirmed: this cache has not reached the cluster since it started, or since a change of them"
 
 // readState is the reusable state of one pass over a batch that takes no lock.
 type readState struct {
@@ -27,7 +27,7 @@ type readState struct {
 
 // ReadResident implements lookup.Reader.
 func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
-	if c.awaitsSettings.Load() {
+	if c.env.AwaitsSettings.Load() || c.awaitsSettings.Load() {
 		batch.RefusePending(awaitedSettingsReason)
 		return true
 	}

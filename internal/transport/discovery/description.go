@@ -13,6 +13,9 @@ import (
 // reply has the age of the cache's settings, followed by its Description in JSON if that has another tag.
 const MethodDescribe = wire.FirstServiceMethod
 
+// LocalCacheLease is the largest age of a client's settings at which its local cache serves.
+const LocalCacheLease = 2 * time.Second
+
 // Description is what a client needs to route keys and to keep session floors.
 type Description struct {
 	// Tag changes with the other fields.

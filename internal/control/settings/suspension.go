@@ -1,0 +1,62 @@
+package settings
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+)
+
+// serveNotice suspends a node whose settings allow what the compressed Document does not. It adopts nothing,
+// because the sender's token may be one that the cluster has revoked, and the source takes newer parts from any node.
+func (s *Store) serveNotice(compressed []byte) (reply []byte, err error) {
+	offered, err := decompressDocument(bytes.NewReader(compressed))
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := s.GetDocument()
+	next := current.mergeNewer(offered)
+	isRestricted := s.losesCredential(current, next)
+	if s.env.Self.Role == topology.RoleCache && next.ConfigText != current.ConfigText {
+		configuration, err := next.ParseConfig()
+		isRestricted = isRestricted || err != nil || restrictsAnswers(s.env.Config.Load(), configuration)
+	}
+	if isRestricted {
+		s.suspendLocked(next.GetVersions())
+	}
+	return codec.AppendBool(nil, isRestricted), nil
+}
+
+func (s *Store) losesCredential(current, next *Document) bool {
+	remaining := next.GetCredentials(s.env.Guard)
+	return slices.ContainsFunc(current.GetCredentials(s.env.Guard), func(credential security.Credential) bool {
+		return !slices.ContainsFunc(remaining, func(other security.Credential) bool { return other.TokenHash == credential.TokenHash })
+	})
+}
+
+// restrictsAnswers reports whether a cache can give an answer under current that next does not allow.
+func restrictsAnswers(current, next *config.Config) bool {
+	return next.Cache.DeliveryReserve > current.Cache.DeliveryReserve || slices.ContainsFunc(current.Tables, func(table *config.Table) bool {
+		kept, limits := next.FindTable([]byte(table.Name)), table.Path.Limits
+		return kept == nil || kept.ComputeDefinitionID() != table.ComputeDefinitionID() || limits.Intersect(kept.Path.Limits) != limits
+	})
+}
+
+// suspendLocked makes the node await its settings as after a start, because it lacks a part of versions.
+func (s *Store) suspendLocked(versions Versions) {
+	env := s.env
+	s.raiseEvidenceLocked(versions)
+	published := *env.Settings.Load()
+	published.IncludesConfirmed, s.startedAt = false, env.Clock.Now()
+	env.Settings.Store(&published)
+	if !env.AwaitsSettings.Swap(true) {
+		env.Logger.Warn("this node lacks a change of the settings, and serves no client until it has it", "versions", versions.Describe())
+		// That wakes the role.
+		env.Config.Store(env.Config.Load())
+	}
+}
