@@ -60,10 +60,15 @@ func (f *Fleet) SelectFindings(region string, table *config.Table) []Finding {
 	return slices.DeleteFunc(slices.Clone(f.Findings), func(finding Finding) bool {
 		return !slices.Contains(finding.Regions, region) ||
 			finding.Path != "" && finding.Path != table.Path.Name ||
-			finding.Table != "" && finding.Table != table.Name && (table.View == nil || !slices.Contains(table.View.BaseTables, finding.Table)) ||
+			!finding.AffectsTable(table) ||
 			finding.Cause == CauseStalledView && !hasBuilders(table) ||
 			finding.Cause == CauseCapReached && table.Path.Policy != freshness.PolicyEscalate
 	})
+}
+
+// AffectsTable reports whether f concerns no single table, or else table or one of its base tables.
+func (f Finding) AffectsTable(table *config.Table) bool {
+	return f.Table == "" || f.Table == table.Name || table.View != nil && slices.Contains(table.View.BaseTables, f.Table)
 }
 
 // listFindings reports each failure at the highest layer that shows it. Layers below it are old too, and

@@ -132,3 +132,19 @@ func TestCacheIsUnreadyOnlyForAViewThatOthersHave(t *testing.T) {
 		}
 	}
 }
+
+func TestBuilderWithADroppedViewIsNoAlternative(t *testing.T) {
+	serveBuilder := func(name string, view map[string]any) topology.Node {
+		return serveStatus(t, topology.RoleView, node.Status{Name: name, IsReady: true, Details: map[string]any{"views": map[string]any{"sales": view}}})
+	}
+	dropped := map[string]any{"state": "out_of_memory"}
+	for isAccepted, view := range map[bool]map[string]any{false: {"state": "serving", "age_ms": 10}, true: dropped} {
+		previous := &topology.Map{}
+		previous.AddNode(serveBuilder("removed", view))
+		previous.AddNode(serveBuilder("small", dropped))
+		next := previous.Clone()
+		next.RemoveNode("removed")
+		err := checkReadiness(t.Context(), previous, next)
+		require.Equal(t, isAccepted, err == nil, "error=%v", err)
+	}
+}

@@ -94,10 +94,10 @@ func WaitForConfirmation(ctx context.Context, document *settings.Document, timeo
 	})
 }
 
-// excludeStalledViews gives check the statuses of node.ExcludeStalledViews.
+// excludeStalledViews gives check the statuses of node.CompareViews.
 func excludeStalledViews(ctx context.Context, placement *topology.Map, check statusCheck) statusCheck {
 	return func(member topology.Node, status node.Status) string {
-		return check(member, node.ExcludeStalledViews(ctx, placement, member, status))
+		return check(member, node.CompareViews(ctx, placement, member, status))
 	}
 }
 

@@ -69,10 +69,11 @@ func (c *Cluster) startUntilReady(ctx context.Context) error {
 	}
 	probes, ctx := errgroup.WithContext(ctx)
 	probes.SetLimit(maxConcurrentProbes)
+	faults := &tableFaults{config: c.directory.config, logger: c.options.Logger}
 	for _, cache := range c.placement.Nodes {
 		if cache.Role == topology.RoleCache {
 			probes.Go(func() error {
-				return c.retryCheck(ctx, func(ctx context.Context) error { return c.probeCache(ctx, cache) })
+				return c.retryCheck(ctx, func(ctx context.Context) error { return c.probeCache(ctx, cache, faults) })
 			})
 		}
 	}
@@ -186,7 +187,7 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 }
 
 // probeCache commits through cache, and reads a key of each table and view from it.
-func (c *Cluster) probeCache(ctx context.Context, cache topology.Node) error {
+func (c *Cluster) probeCache(ctx context.Context, cache topology.Node, faults *tableFaults) error {
 	keySuffix := findProbeSuffix(cache.Slots)
 	for _, table := range c.directory.config.Tables {
 		if table.View == nil && c.directory.config.Postgres == nil {
@@ -204,7 +205,7 @@ func (c *Cluster) probeCache(ctx context.Context, cache topology.Node) error {
 		if table.View != nil && c.options.Shape.Views == 0 {
 			continue
 		}
-		if err := probeTable(ctx, cache, table, keySuffix); err != nil {
+		if err := probeTable(ctx, cache, table, keySuffix); err != nil && !faults.needsRepair(ctx, cache, table) {
 			return fmt.Errorf("read of table %s from %s: %w", table.Name, cache.Name, err)
 		}
 	}

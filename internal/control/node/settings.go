@@ -156,7 +156,7 @@ func (n *node) completeJoin(ctx context.Context) {
 			retryDue = time.After(activationInterval)
 			status := n.getStatus()
 			status.IsReady = n.getRoleStatus().IsReady // A restore does not delay a join.
-			if ExcludeStalledViews(ctx, placement, self, status).IsCurrent() {
+			if CompareViews(ctx, placement, self, status).IsCurrent() {
 				n.submitJoined(ctx, placement, change)
 			}
 		}
