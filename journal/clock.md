@@ -25,5 +25,14 @@ A hypervisor can stop all clocks of a guest. Two defences, both downstream of th
 - Each frame carries the time since the connection was accepted. If that falls behind the subscriber's own
   clock, the difference is added to every age that reaches back before the freeze (`freshness.Link`).
 
-What remains: a frozen cache answers from its old watermark until its stream delivers a newer one, and
-nothing downstream of it has an earlier observation to compare with.
+A frozen cache has nothing downstream, so it must find the freeze itself, from a frame whose `held` exceeds the time since its probe.
+Its clock shows no gap, so no timer can decide when to look: the check must follow the arrival of each request.
+
+| option | outcome |
+| --- | --- |
+| Act when the stream's receiver reads such a frame | A waiting read races with it: 30 of 30 were stale in one round. |
+| Poll each stream's socket before a group of reads | Rejected on paper. A busy stream has a frame every 4 ms, so reads would often wait, also for the applier, and each view would add a system call. |
+| Advance the clock by the lost time | Rejected on paper. The frames give only a lower bound, and none if the peer dies during the freeze. |
+| Poll one connection that carries only heartbeats, and void the earlier ages | Chosen. Reads can wait ten times a second, for a reader that never blocks. |
+
+What remains: a request that arrives before every heartbeat from during the freeze.
