@@ -199,6 +199,6 @@ func (n *Node) finishApply(batch *applyBatch) {
 		n.stepRaft(response)
 	}
 	if batch.hasOwnNonce && n.recovery.phase == phaseUntrusted {
-		n.finishRecovery()
+		n.recovery.hasAppliedNonce = true
 	}
 }

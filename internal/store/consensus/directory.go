@@ -12,6 +12,7 @@ import (
 const (
 	logDirectoryName        = "raft"
 	quarantineDirectoryName = "raft.corrupted"
+	generationsFileName     = "raft.generations"
 	spoolFileName           = "raft.spool"
 	// The file lossMarkerName exists from the start at which the log was found empty, damaged or rolled
 	// back until the member has recovered.

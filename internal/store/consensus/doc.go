@@ -11,6 +11,7 @@
 //   - A read index covers every entry that was applied anywhere before the call (TestRandomFaults).
 //   - A member trusts its disk only if evidence outside it covers all that the member acknowledged.
 //     Otherwise it follows the restart rule in recovery.go (TestRolledBackMemberDoesNotVote).
+//     Evidence of a host that the member has left is refuted (TestPreviousHostIsRefutedWithoutLeader).
 //   - A recovery that can lose a committed entry needs the operator, and starts an epoch. A member sets
 //     aside what it has committed and a later epoch lacks (TestDeclaredLostMemberDiscardsItsHistory).
 //   - A cluster starts only when every member reports an empty disk (TestEmptyMajorityDoesNotBootstrap).

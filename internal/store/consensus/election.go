@@ -97,7 +97,7 @@ func (n *Node) tickElection() {
 }
 
 func (n *Node) startCampaign() {
-	if n.recovery.phase != phaseTrusted || !n.membership.hasVoter(n.env.Self.Name) {
+	if n.recovery.phase != phaseTrusted || n.evidenceCheck != nil || !n.membership.hasVoter(n.env.Self.Name) {
 		return
 	}
 	n.applyCommitHint()

@@ -42,6 +42,7 @@ func (n *Node) runLoop() {
 func (n *Node) advance() {
 	for hasStepped := true; hasStepped; {
 		n.processReady()
+		n.finishRecoveryAtNonce()
 		n.finishRecoveryAtFloor()
 		hasStepped = n.submitWrite()
 	}
@@ -51,6 +52,7 @@ func (n *Node) advance() {
 
 func (n *Node) handleTick() {
 	n.transport.updatePeers(n.env.Topology.Load(), n.membership)
+	n.tickEvidenceCheck()
 	if n.raft.BasicStatus().RaftState == raft.StateLeader {
 		n.tickLeader()
 	} else {
@@ -119,7 +121,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 }
 
 func (n *Node) receiveMessage(message *raftpb.Message) {
-	if isLeaderMessage(message) && !n.admitLeaderMessage(message) || !n.restrictIncoming(message) {
+	if n.evidenceCheck != nil || isLeaderMessage(message) && !n.admitLeaderMessage(message) || !n.restrictIncoming(message) {
 		return
 	}
 	switch message.GetType() {

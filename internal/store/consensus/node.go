@@ -86,14 +86,16 @@ type Node struct {
 	// membership is the one that raft uses.
 	membership *membership
 	// applied is the last entry that the state machine has finished.
-	applied    appliedState
-	learner    learnerState
-	writes     writeQueue
-	applies    applyQueue
-	truncation truncationState
-	election   electionState
-	leadership leadershipState
-	recovery   recoveryState
+	applied       appliedState
+	learner       learnerState
+	writes        writeQueue
+	applies       applyQueue
+	truncation    truncationState
+	election      electionState
+	leadership    leadershipState
+	recovery      recoveryState
+	generations   generationTable
+	evidenceCheck *evidenceCheck
 	// observations has an entry for each cluster ID.
 	observations map[string]peerObservations
 	branchCheck  branchCheck

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,6 +44,7 @@ type recoveryState struct {
 	lostNames                        []string
 	evidence                         raftlog.Evidence
 	hasQuarantine                    bool
+	hasAppliedNonce                  bool
 	// hasLostData says that the log is known to lack what this member may have acknowledged (lossMarkerName).
 	hasLostData      bool
 	awaitsAcceptance bool
@@ -53,6 +55,7 @@ func (n *Node) startRecovery(evidence raftlog.Evidence, hasQuarantine, hasLostDa
 		phase: phaseUntrusted, waitingFor: "reports from the other members", reports: map[string]report{},
 		evidence: evidence, hasQuarantine: hasQuarantine, hasLostData: hasLostData,
 	}
+	n.startGenerationAfter(n.getOwnGeneration())
 	if n.writes.last.Index > 0 || evidence.LogChecksum != 0 {
 		n.env.Logger.Warn("no evidence that the raft log is current; recovering from the other members",
 			"last_index", n.writes.last.Index, "is_rolled_back", evidence.LogChecksum != 0)
@@ -63,6 +66,17 @@ func (n *Node) finishRecovery() {
 	n.recovery = recoveryState{}
 	n.writes.pending.needsSync = true // The next record writes the evidence.
 	n.env.Logger.Info("raft member has recovered", "last_index", n.writes.last.Index)
+}
+
+func (n *Node) finishRecoveryAtNonce() {
+	if n.recovery.phase != phaseUntrusted || !n.recovery.hasAppliedNonce {
+		return
+	}
+	if names := n.listUnconfirmedVoters(); names != nil {
+		n.recovery.waitingFor = "a connection to members=" + strings.Join(names, ",")
+	} else {
+		n.finishRecovery()
+	}
 }
 
 // finishRecoveryAtFloor runs after processReady, so that the record that first gets evidence also
@@ -146,14 +160,20 @@ func (n *Node) tickRecovery() {
 		return
 	}
 	n.recovery.pollSequence++
-	n.transport.broadcastPoll(poll{Incarnation: n.incarnation, Sequence: n.recovery.pollSequence, ObservedPosition: n.getObservations().position})
+	n.transport.broadcastPoll(poll{
+		Incarnation: n.incarnation, Sequence: n.recovery.pollSequence, Generation: n.getOwnGeneration().Number, ObservedPosition: n.getObservations().position,
+	})
 	n.evaluateReports()
 }
 
 // answerPoll reports this member's state once that is durable. It includes the entries that a leader
 // has sent but not yet synced, because the recovering member may have acknowledged them.
-func (n *Node) answerPoll(peer uint64, request poll) {
-	n.proposeRestartNonce(peer, request.Incarnation)
+func (n *Node) answerPoll(name string, request poll) {
+	peer := computeMemberID(name)
+	if !request.HasEvidence {
+		n.recordGeneration(name, generation{Number: request.Generation, Incarnation: request.Incarnation})
+		n.proposeRestartNonce(peer, request.Incarnation)
+	}
 	if n.writes.isBusy && len(n.writes.pending.callbacks) >= eventQueueLength {
 		return
 	}
@@ -172,10 +192,11 @@ func (n *Node) buildReport(observedPosition freshness.CommitIndex) report {
 	isLeader := n.raft.BasicStatus().RaftState == raft.StateLeader
 	return report{
 		ClusterID: n.env.Endpoint.GetClusterID(), Term: n.writes.hardState.Term, Last: n.writes.last,
+		Generations: n.generations, KnowsGenerations: n.recovery.phase != phaseUntrusted,
 		Applied: newEpochIndex(n.applier.getPosition()), HasQuarantine: n.recovery.hasQuarantine, HasLostData: n.recovery.hasLostData, MaxPosition: maxPosition,
 		ObservedPosition: n.getObservations().position, EvidenceHasBranched: n.recovery.evidence.HasBranched,
 		EvidenceClusterHash: n.recovery.evidence.ClusterHash, EvidenceCommit: epochIndex{Epoch: n.recovery.evidence.Epoch, Index: n.recovery.evidence.CommitIndex},
-		IsCounted:          n.recovery.phase == phaseTrusted && n.learner.maxCountedIndex == math.MaxUint64,
+		IsCounted:          n.recovery.phase == phaseTrusted && n.evidenceCheck == nil && n.learner.maxCountedIndex == math.MaxUint64,
 		IsLeader:           isLeader,
 		MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
 		SourceNames: listSourceNames(n.env.Topology.Load()), IsLearner: n.learner.isLearner && !isLeader,
@@ -183,11 +204,15 @@ func (n *Node) buildReport(observedPosition freshness.CommitIndex) report {
 }
 
 func (n *Node) receiveReport(name string, answer report) {
+	if n.evidenceCheck != nil && answer.Poll.Incarnation == n.incarnation {
+		n.checkEvidence(name, answer)
+	}
 	if n.recovery.phase != phaseTrusted && answer.Poll.Incarnation == n.incarnation {
 		if previous, isKnown := n.recovery.reports[name]; !isKnown || previous.Incarnation != answer.Incarnation || previous.IsLearner != answer.IsLearner {
 			n.recovery.firstValidSequence = n.recovery.pollSequence + 1
 		}
 		n.recovery.reports[name] = answer
+		n.mergeGenerations(answer.Generations)
 		n.evaluateReports()
 	}
 }
@@ -198,7 +223,7 @@ func (n *Node) evaluateReports() {
 	validReports := map[string]report{n.env.Self.Name: n.buildReport(n.getObservations().position)}
 	for name, answer := range recovery.reports {
 		// The report of a member that has stopped could promise a leader, or a log, that never comes.
-		if answer.Poll.Sequence >= recovery.firstValidSequence && n.transport.isConnected(name) {
+		if answer.Poll.Sequence >= recovery.firstValidSequence && n.confirmsGeneration(answer) && n.transport.isConnected(name) {
 			validReports[name] = answer
 		}
 	}

@@ -293,9 +293,9 @@ func TestSoleMemberDetectsDamageToItsLastEntry(t *testing.T) {
 	runCluster(t, 1, 1, func(c *testCluster) {
 		m := c.members[0]
 		c.waitForConvergence(m)
-		_, err := c.propose("acknowledged")
+		entry, err := c.propose("acknowledged")
 		require.NoError(c.T, err)
-		time.Sleep(2 * commitRecordTicks * tickInterval)
+		c.waitUntil("the commit", func() bool { return c.isCommitted(entry) })
 		c.cutPower(m)
 		names, err := m.disk.List("/" + logDirectoryName)
 		require.NoError(c.T, err)

@@ -22,6 +22,9 @@ const bootstrapIndex = 1
 type poll struct {
 	Incarnation uint64 `json:"incarnation"`
 	Sequence    uint64 `json:"sequence"`
+	Generation  uint64 `json:"generation"`
+	// HasEvidence says that the poller does not recover, and only checks its generation.
+	HasEvidence bool `json:"has_evidence"`
 	// ObservedPosition is the highest commit index that a node of another role has shown to the poller.
 	ObservedPosition freshness.CommitIndex `json:"observed_position"`
 }
@@ -29,11 +32,13 @@ type poll struct {
 // report is a member's answer to the poll of a recovering one.
 type report struct {
 	// Poll proves that the report was made after that poll. Incarnation is the reporter's.
-	Poll        poll             `json:"poll"`
-	Incarnation uint64           `json:"incarnation"`
-	ClusterID   string           `json:"cluster_id"`
-	Term        uint64           `json:"term"`
-	Last        raftlog.Position `json:"last"`
+	Poll             poll             `json:"poll"`
+	Incarnation      uint64           `json:"incarnation"`
+	ClusterID        string           `json:"cluster_id"`
+	Term             uint64           `json:"term"`
+	Last             raftlog.Position `json:"last"`
+	Generations      generationTable  `json:"generations"`
+	KnowsGenerations bool             `json:"knows_generations"`
 	// IsCounted says that the member acknowledges entries before they are committed.
 	IsCounted bool `json:"is_counted"`
 	IsLeader  bool `json:"is_leader"`

@@ -38,9 +38,13 @@ type writeBatch struct {
 	isTrusted bool
 	// hasLostData keeps the file that says so.
 	hasLostData bool
+	// generations, if set, replaces the stored table.
+	generations generationTable
 	// messages and callbacks wait until the record, and every earlier one, is durable.
 	messages  []*raftpb.Message
 	callbacks []func()
+	// ownAcknowledgements are those of a sole voter for the previous record.
+	ownAcknowledgements []*raftpb.Message
 }
 
 // openStorage loads the log and decides whether the disk is trusted.
@@ -67,11 +71,14 @@ func (n *Node) openStorage(machine StateMachine) error {
 		return err
 	}
 	n.membership = n.applied.membership
-	if err := errors.Join(n.updateLearnerState(), n.adoptClusterID(n.membership)); err != nil {
+	if err := errors.Join(n.updateLearnerState(), n.adoptClusterID(n.membership), n.loadGenerations()); err != nil {
 		return err
 	}
 	n.writes.hasLossMarker = hasDataFile(n.env, lossMarkerName)
 	if isTrusted && !n.writes.hasLossMarker || negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
+		if !negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) {
+			n.evidenceCheck = &evidenceCheck{reports: map[string]report{}}
+		}
 		return n.evidence.SaveLogChecksum(n.writes.writer.GetLastChecksum())
 	}
 	isRolledBack := evidence.LogChecksum != 0 && evidence.ClusterHash == xxh3.HashString(n.membership.ClusterID)
@@ -159,7 +166,7 @@ func getPosition(entry *raftpb.Entry) raftlog.Position {
 }
 
 // tickCommitRecord lets a record follow the last committed entry of an idle member. Damage to a log's last
-// record would pass for a torn write.
+// record would pass for a torn write, and not count as lost data.
 func (n *Node) tickCommitRecord() {
 	if n.tickCount%commitRecordTicks == 0 && !n.writes.isBusy && n.writes.hardState.Commit > n.log.GetHardState().Commit {
 		n.writes.pending.needsSync = true
@@ -190,6 +197,9 @@ func (n *Node) runWriter() {
 		case batch := <-n.writes.batches:
 			start := time.Now()
 			location, err := n.writes.writer.Write(&batch.record)
+			if err == nil && batch.generations != nil {
+				err = n.saveGenerations(batch.generations)
+			}
 			if err == nil && n.writes.hasLossMarker && !batch.hasLostData {
 				n.writes.hasLossMarker, err = false, removeMarker(n.env, lossMarkerName)
 			}
@@ -216,15 +226,26 @@ func (n *Node) runWriter() {
 }
 
 func (n *Node) releaseBatch(batch *writeBatch) {
+	for _, message := range batch.ownAcknowledgements {
+		n.stepOwnMessage(message)
+	}
 	for _, message := range batch.messages {
-		if message.GetTo() == n.id {
-			n.restrictOutgoing(message)
-			n.stepRaft(message)
-		} else {
+		switch pending := &n.writes.pending; {
+		case message.GetTo() != n.id:
 			n.sendMessage(message)
+		// No other log has the entry, and damage to a log's last record passes for a torn write.
+		case message.GetType() == raftpb.MsgAppResp && n.membership.countVoters() == 1:
+			pending.ownAcknowledgements, pending.needsSync = append(pending.ownAcknowledgements, message), true
+		default:
+			n.stepOwnMessage(message)
 		}
 	}
 	for _, callback := range batch.callbacks {
 		callback()
 	}
+}
+
+func (n *Node) stepOwnMessage(message *raftpb.Message) {
+	n.restrictOutgoing(message)
+	n.stepRaft(message)
 }

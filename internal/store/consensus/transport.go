@@ -277,7 +277,7 @@ func (n *Node) decodeLaneFrame(name string, kind wire.Kind, payload []byte) (fun
 	case kindPoll:
 		var request poll
 		err := json.Unmarshal(payload, &request)
-		return func() { n.answerPoll(id, request) }, err
+		return func() { n.answerPoll(name, request) }, err
 	case kindReport:
 		var answer report
 		err := json.Unmarshal(payload, &answer)

@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
+)
+
+// generation numbers the recoveries of one member. Evidence on a host that the member has left still matches
+// the data directory there. But the member has recovered on its next host, and a recovery ends only once
+// enough members to intersect every quorum have stored its generation. Those refute an earlier one (evidenceCheck).
+type generation struct {
+	Number uint64 `json:"number"`
+	// Incarnation is that of the process that recovered.
+	Incarnation uint64 `json:"incarnation"`
+}
+
+// generationTable holds the latest known generation of each member name. It is immutable.
+type generationTable map[string]generation
+
+// loadGenerations takes an absent or damaged file as empty. The member then has generation zero, so the
+// others make it recover, which fills the table again.
+func (n *Node) loadGenerations() error {
+	file, err := n.env.FileSystem.Open(n.getDataPath(generationsFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(file)
+	if json.Unmarshal(content, &n.generations) != nil {
+		n.generations = nil
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (n *Node) saveGenerations(table generationTable) error {
+	return atomicfile.WriteJSON(n.env.FileSystem, n.getDataPath(generationsFileName), table)
+}
+
+// recordGeneration makes a later generation durable before the next batch is released.
+func (n *Node) recordGeneration(name string, latest generation) {
+	if latest.Number > n.generations[name].Number {
+		table := generationTable{}
+		maps.Copy(table, n.generations)
+		table[name] = latest
+		n.generations, n.writes.pending.generations, n.writes.pending.needsSync = table, table, true
+	}
+}
+
+func (n *Node) getOwnGeneration() generation { return n.generations[n.env.Self.Name] }
+
+// startGenerationAfter follows the wall clock, so that the number also exceeds those that only an absent member
+// has stored. A lower one would cost another recovery.
+func (n *Node) startGenerationAfter(previous generation) {
+	number := max(previous.Number+1, uint64(max(0, n.env.Clock.ReadWallTime().UnixMilli())))
+	n.recordGeneration(n.env.Self.Name, generation{Number: number, Incarnation: n.incarnation})
+}
+
+// mergeGenerations takes the table of a report, and outbids an earlier process of this member.
+func (n *Node) mergeGenerations(reported generationTable) {
+	for name, latest := range reported {
+		if name != n.env.Self.Name {
+			n.recordGeneration(name, latest)
+		} else if latest != n.getOwnGeneration() && latest.Number >= n.getOwnGeneration().Number {
+			n.startGenerationAfter(latest)
+		}
+	}
+}
+
+func (n *Node) confirmsGeneration(answer report) bool {
+	return answer.Generations[n.env.Self.Name] == n.getOwnGeneration()
+}
+
+// listUnconfirmedVoters returns those that have not stored this member's generation, or nil once every
+// quorum with this member has one that has.
+func (n *Node) listUnconfirmedVoters() []string {
+	others := slices.DeleteFunc(n.membership.listNames(false), func(name string) bool { return name == n.env.Self.Name })
+	otherCount := len(others)
+	unconfirmed := slices.DeleteFunc(others, func(name string) bool { return n.confirmsGeneration(n.recovery.reports[name]) })
+	if otherCount-len(unconfirmed) >= min(n.membership.countVoters()/2+1, otherCount) {
+		return nil
+	}
+	return unconfirmed
+}
+
+// evidenceCheck keeps a member that has started on evidence out of raft, until enough voters for a quorum
+// with it have reported no later generation of it. It is nil afterwards, and for any other start.
+type evidenceCheck struct{ reports map[string]report }
+
+func (n *Node) tickEvidenceCheck() {
+	if n.evidenceCheck != nil {
+		n.transport.broadcastPoll(poll{Incarnation: n.incarnation, HasEvidence: true})
+		// The membership that raft uses is behind until the log has been applied again.
+		stored := n.learner.membership
+		n.checkEvidence(n.env.Self.Name, report{Last: n.writes.last, MembershipSequence: stored.Sequence, Voters: stored.listNames(false)})
+	}
+}
+
+func (n *Node) checkEvidence(name string, answer report) {
+	own, reports := n.getOwnGeneration().Number, n.evidenceCheck.reports
+	if latest := answer.Generations[n.env.Self.Name].Number; latest > own {
+		n.requireRestart(lossMarkerName, "its data directory is of generation=%d, but member=%s has seen it recover in generation=%d", own, name, latest)
+		return
+	}
+	reports[name] = answer
+	voters := summarizeReports(reports).newest.Voters
+	others := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return name == n.env.Self.Name })
+	requiredCount := (len(others) + 1) / 2
+	// An untrusted member can have lost its table.
+	if len(slices.DeleteFunc(others, func(name string) bool { return !reports[name].KnowsGenerations })) >= requiredCount {
+		n.evidenceCheck = nil
+	}
+}
