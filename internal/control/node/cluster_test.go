@@ -55,10 +55,18 @@ func (c *testCluster) startNodes(names ...string) {
 }
 
 func (c *testCluster) startNode(name string, options Options) {
+	c.startNodeWithRestarts(name, options, func(error) bool { return false })
+}
+
+func (c *testCluster) startNodeWithRestarts(name string, options Options, needsRestart func(error) bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() {
-		ended <- Run(ctx, options)
+		err := Run(ctx, options)
+		for needsRestart(err) {
+			err = Run(ctx, options)
+		}
+		ended <- err
 		close(ended)
 	}()
 	c.stops[name] = func() {

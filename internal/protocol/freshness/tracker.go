@@ -3,6 +3,7 @@ package freshness
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
@@ -14,6 +15,7 @@ type Tracker struct {
 	progress *watch.Value[*Progress]
 	position *watch.Value[CommitIndex]
 	demand   *watch.Value[Demand]
+	lineage  atomic.Pointer[Lineage]
 }
 
 // NewTracker returns a Tracker at position, with an unknown age.
@@ -43,6 +45,17 @@ func (t *Tracker) Advance(position CommitIndex, watermark Watermark) {
 	if progress.Position != t.position.Load() {
 		t.position.Store(progress.Position)
 	}
+}
+
+// SetLineage must precede every change that lineage alone covers.
+func (t *Tracker) SetLineage(lineage Lineage) { t.lineage.Store(&lineage) }
+
+// GetLineage returns a Lineage that covers every position, change and snapshot that was read before the call.
+func (t *Tracker) GetLineage() Lineage {
+	if lineage := t.lineage.Load(); lineage != nil {
+		return *lineage
+	}
+	return nil
 }
 
 // DiscardWatermarks makes the age unknown until the next watermark.

@@ -3,5 +3,6 @@
 //
 // A Publisher serves a Feed. A Follower selects an upstream by its measured age, applies its stream to
 // a Sink, and publishes the result in a Tracker. Each segment names the index range that it covers, so
-// a gap ends the subscription and is never skipped silently.
+// a gap ends the subscription and is never skipped silently. So does an upstream whose freshness.Lineage
+// is of another history (TestConflictingLineageIsReported).
 package stream

@@ -35,7 +35,7 @@ type FollowerOptions struct {
 	// Pool, for wire.ServiceRead, measures the candidates.
 	Pool *routing.Pool
 	Sink Sink
-	// Tracker is at the Sink's position when Run starts, and follows it.
+	// Tracker has the Sink's position and lineage when Run starts, and follows it.
 	Tracker *freshness.Tracker
 }
 
@@ -49,6 +49,7 @@ type Follower struct {
 	statusFailure atomic.Pointer[string]
 	// receivedPosition is the position that the Sink will have once the queue is empty.
 	receivedPosition atomic.Uint64
+	hasConflict      atomic.Bool
 	// These belong to the current subscription. hasAge says that the Tracker has a watermark, or will once the
 	// queue is empty. discardedAt is the detection of the latest freeze for which the watermarks were discarded.
 	hasAge         bool

@@ -29,6 +29,8 @@ const (
 	kindPart
 	// kindTruncated replaces kindFailure if the log lacks the next segment.
 	kindTruncated
+	// kindLineage carries the freshness.Lineage of the frames that follow. It is nil until the first.
+	kindLineage
 )
 
 // BaseDataset names the base tables. Each view is a dataset under its own name.

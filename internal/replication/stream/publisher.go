@@ -112,7 +112,8 @@ func (p *Publisher) isLimited(request *Request) bool {
 }
 
 func hasLogAfter(feed Feed, position freshness.CommitIndex) bool {
-	return position > 0 && !errors.Is(feed.ReadChanges(position, func(change.Segment) bool { return false }), change.ErrTruncated)
+	return position > 0 && position >= feed.GetTracker().GetLineage().GetStart() &&
+		!errors.Is(feed.ReadChanges(position, func(change.Segment) bool { return false }), change.ErrTruncated)
 }
 
 func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
@@ -142,6 +143,8 @@ type publication struct {
 	pending change.Segment
 	// watermark is that of the latest frame, and zero until the end of a reset.
 	watermark freshness.Watermark
+	// sentLineage is the last point of the latest kindLineage frame.
+	sentLineage freshness.LineagePoint
 	// hasCaughtUp exempts the frames from the bulk limiter, so they never wait behind a snapshot.
 	hasCaughtUp bool
 }

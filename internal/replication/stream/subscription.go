@@ -47,7 +47,8 @@ type subscription struct {
 	clock    *upstreamClock
 	probedAt clock.Time
 	// nextFrom is where the next segment must start.
-	nextFrom freshness.CommitIndex
+	nextFrom        freshness.CommitIndex
+	upstreamLineage freshness.Lineage
 	// parts holds the bytes of the kindPart frames since the last kindUpdate.
 	parts [][]byte
 	// resetIndex is the index of the reset in progress, or zero.
@@ -148,6 +149,10 @@ func (s *subscription) receiveFrame() error {
 	if s.isThrottled.Store(kind == kindThrottled && s.spool == nil); err != nil || kind == kindThrottled {
 		return err
 	}
+	if kind == kindLineage {
+		s.upstreamLineage, err = freshness.DecodeLineage(payload)
+		return err
+	}
 	now := s.env.Clock.Now()
 	received, err := s.decodeEvent(kind, payload, now)
 	if err != nil {
@@ -225,6 +230,9 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 		return event{}, errors.New(string(payload))
 	case err != nil || frame.segment.From != s.nextFrom || s.nextFrom == 0 && kind != kindResetBegin:
 		return event{}, cmp.Or(err, fmt.Errorf("gap in stream: segment from=%d, expected %d", frame.segment.From, s.nextFrom))
+	}
+	if err := s.followLineage(&frame); err != nil {
+		return event{}, err
 	}
 	decoded, isResetting := event{kind: kind, sendTime: frame.echo.Elapsed}, s.resetIndex != 0
 	switch {

@@ -23,7 +23,7 @@ func FuzzDecodeEvent(f *testing.F) {
 		f.Add(uint8(kind), kind != kindResetBegin, (&update{segment: change.Segment{From: position, Through: resetIndex, Changes: rows}}).appendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, isResetting bool, payload []byte) {
-		follower := NewFollower(&environment.Environment{InjectedLag: watch.NewValue(time.Duration(0))}, FollowerOptions{})
+		follower := NewFollower(&environment.Environment{InjectedLag: watch.NewValue(time.Duration(0))}, FollowerOptions{Tracker: freshness.NewTracker(position)})
 		s := &subscription{Follower: follower, clock: &upstreamClock{}, nextFrom: position}
 		if isResetting {
 			s.resetIndex = resetIndex

@@ -26,10 +26,10 @@ type supervisor struct {
 	*Follower
 	selector selector
 	// subscription is that of selector.current.
-	subscription *subscription
-	replies      chan func()
-	placement    *topology.Map
-	listedAt     time.Time
+	subscription         *subscription
+	replies              chan func()
+	placement            *topology.Map
+	listedAt, reportedAt time.Time
 }
 
 func (s *supervisor) run(ctx context.Context) error {
@@ -66,6 +66,9 @@ func (s *supervisor) run(ctx context.Context) error {
 			recordStatus()
 		case <-ended:
 			if ctx.Err() == nil {
+				if conflict, isConflict := errors.AsType[conflictError](s.subscription.err); isConflict {
+					s.reportConflict(ctx, &calls, conflict)
+				}
 				s.failSubscription(s.subscription.err)
 			}
 		}

@@ -136,6 +136,9 @@ func (s *publication) sendEarlierWatermark(position freshness.CommitIndex) error
 }
 
 func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
+	if err := s.sendLineage(); err != nil {
+		return err
+	}
 	// The probe and the watermark are loaded before the one clock reading that measures both.
 	probe, now := s.probe.Load(), s.env.Clock.Now()
 	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, echo: freshness.Echo{

@@ -132,6 +132,9 @@ func (r *Replica) findStore(slots keyspace.SlotRange) (*storage.Store, error) {
 		if !s.slots.Covers(slots) {
 			continue
 		}
+		if s.follower.Load().HasConflict() {
+			return nil, fmt.Errorf("replica=%s has another history than its upstream", r.env.Self.Name)
+		}
 		isHeld = true
 		if store := s.store.Load(); store != nil && (best == nil || best.GetPosition() == 0 || s.isCaughtUp()) {
 			best = store

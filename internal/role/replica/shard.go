@@ -120,9 +120,12 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 	if err != nil {
 		return err
 	}
-	s.store.Store(store)
-	s.diskFailure.Store(nil)
-	err = s.followUpstream(ctx, store)
+	sink, err := newLineageSink(store)
+	if err == nil {
+		s.store.Store(store)
+		s.diskFailure.Store(nil)
+		err = s.followUpstream(ctx, sink)
+	}
 	s.store.Store(nil)
 	s.follower.Store(nil)
 	// Close returns the store's failure too.
@@ -133,15 +136,15 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 }
 
 // followUpstream returns nil when ctx ends.
-func (s *shard) followUpstream(ctx context.Context, store *storage.Store) error {
-	r := s.replica
+func (s *shard) followUpstream(ctx context.Context, sink *lineageSink) error {
+	r, store := s.replica, sink.store
 	// A head must not trail the caches, because in a source outage the other nodes get the last changes from it.
 	follower := stream.NewFollower(r.env, stream.FollowerOptions{
 		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: change.Filter{Slots: s.slots}, Reset: stream.ResetToSnapshot, NeedsEveryTick: r.env.Self.IsHead},
 		ListCandidates: s.listCandidates,
 		GetBudget:      r.getTightestBudget,
 		Pool:           r.pool,
-		Sink:           store,
+		Sink:           sink,
 		Tracker:        store.GetTracker(),
 	})
 	s.follower.Store(follower)

@@ -69,6 +69,7 @@ func (p *persister) recoverState(ctx context.Context) {
 	}
 	p.dataset.metrics.loadingBytes.Store(0)
 	if err == nil && position > 0 {
+		p.dataset.tracker.SetLineage(p.directory.ReadLineage())
 		p.dataset.replacePipeline(loader.pipeline, position, false)
 		p.dataset.tracker.Advance(position, freshness.Watermark{})
 	} else if err != nil && ctx.Err() == nil {
@@ -137,9 +138,17 @@ func (p *persister) flushLog() error {
 	return p.appendSegment(segment)
 }
 
+// saveLineage follows the taking of the state that is to be written.
+func (p *persister) saveLineage() error {
+	return p.directory.SaveLineage(p.dataset.tracker.GetLineage())
+}
+
 func (p *persister) appendSegment(segment change.Segment) error {
 	if segment.From == segment.Through {
 		return nil
+	}
+	if err := p.saveLineage(); err != nil {
+		return err
 	}
 	return p.directory.AppendSegment(segment)
 }
@@ -152,7 +161,7 @@ func (p *persister) writeCheckpoint(ctx context.Context) error {
 	segment, snapshot, index := p.takeUnlogged(), d.pipeline.TakeSnapshot(), d.position
 	d.hasLogGap = false
 	d.writeMutex.Unlock()
-	if err := p.appendSegment(segment); err != nil {
+	if err := errors.Join(p.saveLineage(), p.appendSegment(segment)); err != nil {
 		return err
 	}
 	writer, err := p.directory.BeginCheckpoint(index)

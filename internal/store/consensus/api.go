@@ -52,6 +52,9 @@ type StateMachine interface {
 	// BoundCommitIndex returns a commit index that the state does not exceed once it has applied entries. It
 	// runs concurrently with the other methods.
 	BoundCommitIndex(entries []Entry) freshness.CommitIndex
+	// Contradicts reports whether the state has passed point.Index in another history. It runs concurrently with
+	// the other methods.
+	Contradicts(point freshness.LineagePoint) bool
 	// Apply takes the consecutive entries that follow GetAppliedIndex. It need not sync: after a crash
 	// the log is applied again from GetAppliedIndex.
 	Apply(entries []Entry) error

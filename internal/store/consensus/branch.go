@@ -5,19 +5,17 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 // noticeTicks lets a branchNotice leave before the member stops.
 const noticeTicks = 4
 
-// branchCheck compares the state with a commit index that a node has shown after the recovery. A read index that is
-// confirmed later covers every commit that the node can have seen. If the state is still below once that is applied,
+// branchCheck compares the state with a commit that a node has shown after the recovery. A read index that is
+// confirmed later covers every commit that the node can have seen. If the state still lacks it once that is applied,
 // the members have recovered from old disks, and have committed on a branch of the history since.
 type branchCheck struct {
-	// observed has a zero position while no check runs, and readIndex is zero until it is confirmed.
-	observed  peerObservations
+	// observed is nil while no check runs, and readIndex is zero until it is confirmed.
+	observed  *peerObservations
 	readIndex uint64
 	// notice is set once a branch is found. The member stops at stopTick.
 	notice   *branchNotice
@@ -26,9 +24,8 @@ type branchCheck struct {
 
 // branchNotice stops the other members too, which would otherwise commit the restart nonce and go on.
 type branchNotice struct {
-	Epoch    uint64                `json:"epoch"`
-	NodeName string                `json:"node_name"`
-	Position freshness.CommitIndex `json:"position"`
+	Epoch uint64 `json:"epoch"`
+	Cause string `json:"cause"`
 }
 
 func (n *Node) tickBranchCheck() {
@@ -41,22 +38,23 @@ func (n *Node) tickBranchCheck() {
 		if n.tickCount >= check.stopTick {
 			n.stopOnBranch(*check.notice)
 		}
-	case check.observed.position == 0:
+	case check.observed == nil:
 		if n.recovery.phase == phaseTrusted && n.publishedState.leader != raft.None && n.isBehindObservation() {
-			check.observed = n.getObservations()
+			check.observed = new(n.getObservations())
 			n.goroutines.Go(n.confirmBranchCheck)
 		}
 	case check.readIndex == 0 || applied.Index < check.readIndex:
-	case check.observed.position > n.applier.machine.BoundCommitIndex(nil):
-		check.notice = &branchNotice{Epoch: computeEpoch(applied.Term), NodeName: check.observed.positionName, Position: check.observed.position}
-		check.stopTick = n.tickCount + noticeTicks
 	default:
-		*check = branchCheck{}
+		if cause := n.describeLostCommit(*check.observed); cause != "" {
+			check.notice, check.stopTick = &branchNotice{Epoch: computeEpoch(applied.Term), Cause: cause}, n.tickCount+noticeTicks
+		} else {
+			*check = branchCheck{}
+		}
 	}
 }
 
 func (n *Node) isBehindObservation() bool {
-	return n.getObservations().position > n.applier.machine.BoundCommitIndex(nil)
+	return n.describeLostCommit(n.getObservations()) != ""
 }
 
 func (n *Node) confirmBranchCheck() {
@@ -78,7 +76,7 @@ func (n *Node) stopOnBranch(notice branchNotice) {
 	if err := n.evidence.SaveBranch(); err != nil {
 		n.stop(fmt.Errorf("record a branch of the history: %w", err))
 	}
-	n.requireRestart(lossMarkerName, "node=%s has commit_index=%d, which is beyond the source's log", notice.NodeName, notice.Position)
+	n.requireRestart(lossMarkerName, "%s", notice.Cause)
 }
 
 // startEpochAfterBranch makes this leader step down into a new epoch, which resets the subscribers of a member that has led alone.

@@ -175,7 +175,7 @@ func (n *Node) publishStatus() {
 	n.publishedState = state
 	status := Status{
 		Term: state.term, Leader: n.findMemberName(state.leader), IsLeader: state.isLeader,
-		IsRecovering: n.recovery.phase != phaseTrusted, WaitingFor: state.waitingFor, AwaitsAcceptance: state.awaitsAcceptance,
+		IsRecovering: state.waitingFor != "", WaitingFor: state.waitingFor, AwaitsAcceptance: state.awaitsAcceptance,
 		Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
 	}
 	if state.term != previous.term || state.leader != previous.leader {

@@ -138,6 +138,12 @@ func (m *listMachine) BoundCommitIndex(entries []Entry) freshness.CommitIndex {
 	return freshness.CommitIndex(len(m.listEntries()) + len(entries))
 }
 
+// Contradicts takes the term of an entry as its ID.
+func (m *listMachine) Contradicts(point freshness.LineagePoint) bool {
+	entries := m.listEntries()
+	return int(point.Index) <= len(entries) && entries[point.Index-1].Term != point.ID && computeEpoch(point.ID) == computeEpoch(entries[len(entries)-1].Term)
+}
+
 func (m *listMachine) Apply(entries []Entry) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

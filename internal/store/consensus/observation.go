@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"fmt"
 	"net"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -29,6 +30,9 @@ type peerObservations struct {
 	// position is the highest commit index, which the node called positionName has.
 	position     freshness.CommitIndex
 	positionName string
+	// conflict is a point that the state has contradicted, and that the node called conflictName has.
+	conflict     freshness.LineagePoint
+	conflictName string
 }
 
 // recordObservation is wire.Server.OnObservation.
@@ -41,12 +45,31 @@ func (n *Node) recordObservation(peer wire.Hello) {
 		if position > known.position {
 			known.position, known.positionName = position, peer.Name
 		}
+		if point := peer.Observation.Conflict; point != nil && n.applier.machine.Contradicts(*point) {
+			known.conflict, known.conflictName = *point, peer.Name
+		}
 		n.observations[peer.ClusterID] = known
 	})
 }
 
 func (n *Node) getObservations() peerObservations {
 	return n.observations[n.env.Endpoint.GetClusterID()]
+}
+
+// describeConflict returns "" unless a node has commits of another history than the state's.
+func (n *Node) describeConflict(observed peerObservations) string {
+	if observed.conflictName == "" || !n.applier.machine.Contradicts(observed.conflict) {
+		return ""
+	}
+	return fmt.Sprintf("node=%s has commit_index=%d of another history than the source's", observed.conflictName, observed.conflict.Index)
+}
+
+// describeLostCommit returns "" unless a node has a commit that the state lacks.
+func (n *Node) describeLostCommit(observed peerObservations) string {
+	if observed.position > n.applier.machine.BoundCommitIndex(nil) {
+		return fmt.Sprintf("node=%s has commit_index=%d, which is beyond the source's log", observed.positionName, observed.position)
+	}
+	return n.describeConflict(observed)
 }
 
 func (n *Node) isSoleMember() bool {

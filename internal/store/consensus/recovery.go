@@ -63,7 +63,7 @@ func (n *Node) startRecovery(evidence raftlog.Evidence, hasQuarantine, hasLostDa
 }
 
 func (n *Node) finishRecovery() {
-	n.recovery = recoveryState{}
+	n.recovery = recoveryState{waitingFor: "its disk to record the recovery"}
 	n.writes.pending.needsSync = true // The next record writes the evidence.
 	n.env.Logger.Info("raft member has recovered", "last_index", n.writes.last.Index)
 }
@@ -229,6 +229,7 @@ func (n *Node) evaluateReports() {
 	}
 	decision := decideRecovery(recoveryInput{
 		ownName: n.env.Self.Name, reports: validReports, lostNames: recovery.lostNames, observedNames: n.listObservedNames(), observations: n.getObservations(),
+		conflict: n.describeConflict(n.getObservations()),
 	})
 	recovery.waitingFor, recovery.awaitsAcceptance = decision.waitingFor, decision.awaitsAcceptance
 	switch {

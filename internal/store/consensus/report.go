@@ -74,6 +74,8 @@ type recoveryInput struct {
 	// observedNames are further members that must report.
 	observedNames []string
 	observations  peerObservations
+	// conflict is the result of describeConflict.
+	conflict string
 }
 
 // recoveryDecision is what a set of reports allows.
@@ -145,6 +147,8 @@ func describeLoss(input *recoveryInput, summary *reportSummary) string {
 		return fmt.Sprintf("index=%d was committed, but the most recent log ends at index=%d", summary.committed.Index, summary.floor.Index)
 	case observed.position > summary.maxPosition:
 		return fmt.Sprintf("node=%s has commit_index=%d, but no log reaches beyond commit_index=%d", observed.positionName, observed.position, summary.maxPosition)
+	case input.conflict != "":
+		return input.conflict
 	case len(incompleteNames) > len(voters)/2 && summary.floor.Index > bootstrapIndex:
 		return fmt.Sprintf("members=%s, a majority, have lost data", strings.Join(incompleteNames, ","))
 	}

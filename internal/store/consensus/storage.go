@@ -213,6 +213,9 @@ func (n *Node) runWriter() {
 			n.metrics.syncSeconds.Observe(time.Since(start).Seconds())
 			n.postEvent(func() {
 				n.writes.isBusy = false
+				if batch.isTrusted {
+					n.recovery.waitingFor = ""
+				}
 				n.log.Add(&batch.record, location)
 				if err := n.updateLearnerState(); err != nil {
 					panic(storageFailure{err})

@@ -8,8 +8,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 )
@@ -97,6 +99,8 @@ type Observation struct {
 	TopologyVersion uint64 `json:"topology_version"`
 	// SourceNames are the source members of that topology.
 	SourceNames []string `json:"source_names"`
+	// Conflict is the last point of the node's history that an upstream has contradicted.
+	Conflict *freshness.LineagePoint `json:"conflict,omitempty"`
 }
 
 // Endpoint is one process's identity on a Network.
@@ -111,6 +115,8 @@ type Endpoint struct {
 	SaveClusterID func(clusterID string) error
 	// GetObservation, if set, supplies Hello.Observation for each dial.
 	GetObservation func() *Observation
+	// Conflict is Observation.Conflict.
+	Conflict atomic.Pointer[freshness.LineagePoint]
 
 	pacer pacer
 
@@ -202,6 +208,7 @@ func (e *Endpoint) buildDialerHello(service Service, token string) Hello {
 	hello := Hello{Service: service, Token: token}
 	if e.GetObservation != nil && e.GetClusterID() != "" {
 		hello.Observation = e.GetObservation()
+		hello.Observation.Conflict = e.Conflict.Load()
 	}
 	return hello
 }

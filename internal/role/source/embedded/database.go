@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,7 @@ type Database struct {
 	env        *environment.Environment
 	node       *consensus.Node
 	machine    epochMachine
+	proposerID uint64
 	proposals  proposalQueue
 	watermarks watermarkQueue
 	// expireThrough is a commit index that this member applied at least retention ago.
@@ -50,7 +52,7 @@ func Open(env *environment.Environment) (*Database, error) {
 		return nil, fmt.Errorf("open directory=%s: %w", directory, err)
 	}
 	d := &Database{
-		Store: store, env: env,
+		Store: store, env: env, proposerID: max(1, rand.Uint64()),
 		proposals:  proposalQueue{wakeups: make(chan struct{}, 1), fullEntries: make(chan struct{}, 1), proposed: map[uint64]*proposal{}},
 		watermarks: watermarkQueue{tracker: store.GetTracker()},
 	}

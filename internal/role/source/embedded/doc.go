@@ -19,6 +19,7 @@
 //     (TestSessionOrder, TestExpiredSessionRejectsOldBatch).
 //   - A batch applies only in its term (TestBatchAppliesOnlyInItsTermAndAfterItsPredecessor).
 //   - No subscriber continues across the start of an epoch (TestDeclaredLossResetsEverySubscriber in package node).
+//   - Two histories have different lineages at each index at which they differ (TestLineageTellsHistoriesApart).
 //   - A watermark's moment is read before its index is confirmed, and it is published after that index
 //     is applied (TestWatermarksCoverAcknowledgedWrites in package source).
 package embedded

@@ -47,6 +47,8 @@ func (m *epochMachine) StartEpoch(epoch uint64) error {
 		start = position + fallbackEpochGap
 	}
 	m.epochStart.Store(uint64(start))
+	m.lineage.epochStart = start
+	m.lineage.publishLineage(m.store)
 	return m.store.ApplySegment(change.Segment{From: position, Through: start, Changes: change.Batch{}.AppendSet(start, []byte(epochKey), codec.AppendUint(nil, epoch))})
 }
 

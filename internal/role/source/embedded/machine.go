@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
@@ -43,6 +44,8 @@ type stateMachine struct {
 	sessions       sessionTable
 	requests       requestTable
 	restoreFence   restoreFence
+	lineage        lineageTable
+	isRestoring    atomic.Bool
 
 	builder segmentBuilder
 	// The remaining fields are scratch memory.
@@ -69,7 +72,7 @@ func (m *stateMachine) load() error {
 			return fmt.Errorf("source state: %w", err)
 		}
 	}
-	if err := errors.Join(m.sessions.load(m.store), m.requests.load(m.store), m.restoreFence.loadRunID(m.store)); err != nil {
+	if err := errors.Join(m.sessions.load(m.store), m.requests.load(m.store), m.restoreFence.loadRunID(m.store), m.lineage.load(m.store)); err != nil {
 		return err
 	}
 	m.onApplied(m.appliedIndex, m.store.GetPosition(), nil)
@@ -112,6 +115,7 @@ func (m *stateMachine) applySegment(entries []consensus.Entry, byteCount int) er
 	}
 	segment.Changes = m.sessions.appendChanges(segment.Changes, segment.Through)
 	segment.Changes = m.requests.appendChanges(segment.Changes, segment.Through, m.expiredThrough)
+	m.lineage.saveChanges(m.store, segment)
 	state := codec.AppendUint(codec.AppendUint([]byte{stateVersion}, m.appliedIndex), m.expiredThrough)
 	segment.Changes = segment.Changes.AppendSet(segment.Through, []byte(stateKey), state)
 	if err := m.store.ApplySegment(*segment); err != nil {
@@ -127,6 +131,7 @@ func (m *stateMachine) applyEntry(logEntry consensus.Entry) (appliedProposal, er
 		return appliedProposal{}, err
 	}
 	start := m.builder.segment.Through
+	m.lineage.recordEntry(start+1, logEntry.Term, decoded.proposerID)
 	if decoded.expireThrough > m.expiredThrough {
 		m.expiredThrough = decoded.expireThrough
 		m.sessions.expireSessions(m.expiredThrough)
@@ -248,8 +253,11 @@ type machineRestore struct {
 }
 
 func (r machineRestore) Commit() error {
-	if err := r.Restore.Commit(); err != nil {
-		return err
+	r.machine.isRestoring.Store(true)
+	err := r.Restore.Commit()
+	if err == nil {
+		err = r.machine.load()
 	}
-	return r.machine.load()
+	r.machine.isRestoring.Store(err != nil)
+	return err
 }

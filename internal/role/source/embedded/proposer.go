@@ -172,7 +172,7 @@ func (d *Database) proposeEntry(proposalID, term uint64) bool {
 	if !ok {
 		return false
 	}
-	next := entry{proposalID: proposalID, expireThrough: freshness.CommitIndex(d.expireThrough.Load()), batches: batches}
+	next := entry{proposalID: proposalID, proposerID: d.proposerID, expireThrough: freshness.CommitIndex(d.expireThrough.Load()), batches: batches}
 	if _, err := d.node.Propose(term, next.appendTo(make([]byte, 0, entryHeaderBytes+len(batches)))); err != nil {
 		rejected := d.proposals.takeProposal(proposalID)
 		d.rejectionCount.Add(float64(len(rejected.waiters)))

@@ -41,6 +41,8 @@ type Directory struct {
 	lastNumber uint64
 	log        *recordWriter
 	logBytes   int
+	// savedLineage is the last point of the lineage that this process has saved, or nil.
+	savedLineage *freshness.LineagePoint
 }
 
 // NewDirectory does no I/O. Call Recover first.

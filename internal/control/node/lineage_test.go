@@ -1,0 +1,132 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/consensus"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+const viewConfigText = `paths: {prices: {tables: [price, copy], budget: 5s, policy: refuse}}
+cache: {max_memory: 1MiB}
+views:
+  copy: {from: "price:<id>", key: "copy:<id>", top: {limit: 1}, select: {value: row}}
+`
+
+// lineageCluster has every role. Only the gateway subscribes to the source.
+type lineageCluster struct {
+	*testCluster
+	names []string
+}
+
+func startLineageCluster(t *testing.T) *lineageCluster {
+	c := &lineageCluster{testCluster: newTestCluster(t), names: []string{"source", "gateway", "head", "replica", "builder", "cache"}}
+	c.Placement.Nodes = append(c.Placement.Nodes,
+		testenv.NewNode("gateway", topology.RoleGateway), testenv.NewNode("replica", topology.RoleReplica), testenv.NewNode("builder", topology.RoleView))
+	c.startNodes(c.names...)
+	c.waitForVersions(firstVersions, c.names...)
+	return c
+}
+
+// startNodes restarts a node that requires it, as the command does.
+func (c *lineageCluster) startNodes(names ...string) {
+	for _, name := range names {
+		options := c.newOptions(name)
+		var err error
+		options.Config, err = config.Parse("test.yaml", []byte(viewConfigText))
+		require.NoError(c.T, err)
+		c.startNodeWithRestarts(name, options, func(err error) bool { return errors.Is(err, consensus.ErrRestartRequired) })
+	}
+}
+
+func (c *lineageCluster) commitValues(key string, count int) {
+	time.Sleep(time.Second) // The cache listens.
+	session := c.dialSession("cache")
+	for i := range count {
+		c.commitValue(session, key, fmt.Sprint(i+1))
+	}
+	time.Sleep(time.Second)
+}
+
+// startBranch commits price:a 5 times, stops all nodes, and starts the source on a disk that lacks those commits.
+func (c *lineageCluster) startBranch() (newerDisk vfs.FS) {
+	c.commitValues("price:a", 1)
+	c.stopNodes("source")
+	oldDisk := c.copyDataDirectory("source")
+	c.startNodes("source")
+	c.commitValues("price:a", 5)
+	c.waitForVersions(firstVersions, c.names...)
+	c.stopNodes(c.names...)
+	newerDisk, c.disks["source"] = c.copyDataDirectory("source"), oldDisk
+	c.startNodes("source")
+	return newerDisk
+}
+
+func (c *lineageCluster) acceptConflict(name string) {
+	c.T.Helper()
+	recoveryPoller.WaitUntil(c.T, "the source waits because of node="+name, func() bool {
+		waitingFor, _ := c.fetchStatus("source").Details["waiting_for"].(string)
+		return strings.Contains(waitingFor, "a newer data directory: node="+name) && strings.Contains(waitingFor, "another history")
+	})
+	c.declareLost("source")
+	c.commitValues("price:c", 1)
+	c.waitForVersions(firstVersions, c.names...)
+}
+
+func (c *lineageCluster) requireValues(expected map[string]string) {
+	c.T.Helper()
+	time.Sleep(10 * time.Second)
+	session := c.dialSession("cache")
+	for key, value := range expected {
+		require.Equal(c.T, value, c.readValue(session, key), key)
+	}
+}
+
+func TestNodeOfLostHistoryStopsSourceThatHasPassedIt(t *testing.T) {
+	for _, late := range []string{"head", "replica", "builder"} {
+		t.Run(late, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := startLineageCluster(t)
+				c.startBranch()
+				for _, name := range c.names[1:] {
+					if name != late {
+						delete(c.disks, name)
+						c.startNodes(name)
+					}
+				}
+				c.commitValues("price:b", 20)
+				c.startNodes(late)
+				c.acceptConflict(late)
+				c.requireValues(map[string]string{"price:a": "1", "price:b": "20", "copy:a": `[{"value":1}]`, "copy:b": `[{"value":20}]`})
+			})
+		})
+	}
+}
+
+// The head holds a branch that is shorter than the restored history, and no evidence has survived.
+func TestNewerDirectoryAfterRebootResetsBranch(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startLineageCluster(t)
+		newerDisk := c.startBranch()
+		delete(c.disks, "head")
+		c.startNodes("gateway", "head", "cache")
+		c.commitValues("price:b", 1)
+		c.stopNodes("source", "gateway", "cache")
+		c.disks["source"] = newerDisk
+		c.startNodes("source", "gateway", "replica", "builder", "cache")
+		c.acceptConflict("")
+		c.requireValues(map[string]string{"price:a": "5", "price:b": ""})
+	})
+}

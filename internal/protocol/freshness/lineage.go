@@ -1,0 +1,84 @@
+package freshness
+
+import (
+	"sort"
+
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+)
+
+// LineagePoint says that a history has ID at Index. The ID identifies every commit through Index.
+type LineagePoint struct {
+	Index CommitIndex `json:"index"`
+	ID    uint64      `json:"id"`
+}
+
+// Lineage identifies a history of the source, which an index alone does not once the source has committed on
+// an old disk. It is an immutable list of the committed indexes at which the ID changes, in ascending order. It
+// is complete from its first index through its holder's position or its last index, whichever is higher.
+// It is nil where it is unknown, as on PostgreSQL.
+type Lineage []LineagePoint
+
+// GetStart returns the lowest index that has a known ID, or zero.
+func (l Lineage) GetStart() CommitIndex {
+	if len(l) == 0 {
+		return 0
+	}
+	return l[0].Index
+}
+
+// GetLast returns the last point, which identifies l, or the zero value.
+func (l Lineage) GetLast() LineagePoint {
+	if len(l) == 0 {
+		return LineagePoint{}
+	}
+	return l[len(l)-1]
+}
+
+// findPoint requires an index of at least GetStart.
+func (l Lineage) findPoint(index CommitIndex) LineagePoint {
+	count := sort.Search(len(l), func(i int) bool { return l[i].Index > index })
+	return LineagePoint{Index: index, ID: l[count-1].ID}
+}
+
+// Contradicts reports whether l, whose holder is at position, is known to have another ID than point.
+func (l Lineage) Contradicts(position CommitIndex, point LineagePoint) bool {
+	return len(l) > 0 && l.GetStart() <= point.Index && point.Index <= max(position, l.GetLast().Index) && l.findPoint(point.Index) != point
+}
+
+// FindConflict returns a point of l that upstream contradicts, or its first one if upstream has not reached that.
+// Each Lineage is followed by the position of its holder.
+func (l Lineage) FindConflict(position CommitIndex, upstream Lineage, upstreamPosition CommitIndex) (_ LineagePoint, hasConflict bool) {
+	if len(l) == 0 || len(upstream) == 0 || l.GetLast() == upstream.GetLast() {
+		return LineagePoint{}, false
+	}
+	commonIndex := min(max(position, l.GetLast().Index), max(upstreamPosition, upstream.GetLast().Index))
+	if commonIndex < l.GetStart() {
+		return l[0], true
+	}
+	point := l.findPoint(commonIndex)
+	return point, upstream.Contradicts(upstreamPosition, point)
+}
+
+// AppendTo appends the encoding of l.
+func (l Lineage) AppendTo(buffer []byte) []byte {
+	for _, point := range l {
+		buffer = codec.AppendUint(codec.AppendUint(buffer, point.Index), point.ID)
+	}
+	return buffer
+}
+
+// DecodeLineage returns nil for empty input.
+func DecodeLineage(encoded []byte) (decoded Lineage, err error) {
+	decoder := codec.NewDecoder(encoded)
+	for len(decoder.GetRemaining()) > 0 {
+		point := LineagePoint{Index: ReadIndex(&decoder), ID: decoder.ReadUint()}
+		if len(decoded) > 0 && point.Index <= decoded.GetLast().Index {
+			decoder.MarkMalformed()
+		}
+		decoded = append(decoded, point)
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, err
+	}
+	return decoded, nil
+}
