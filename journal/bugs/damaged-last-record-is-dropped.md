@@ -4,6 +4,6 @@
 - **How it showed:** in a test, a member whose last acknowledged entry was damaged on the disk started without it after a reboot.
 - **Cause:** an invalid last record looks like a torn write, and the last entry of an idle member stayed the last record for good.
 - **Fix:** within a second, an idle member writes a record with its commit index after it. Damage then fails the start.
-  **Not closed:** damage to a record from the last second before a power loss is identical to a torn write. Only another node's commit index reveals it.
+  For a record of the last second, see [damaged-last-record-remainder](damaged-last-record-remainder.md).
 - **Test:** `TestSoleMemberDetectsDamageToItsLastEntry` in `internal/store/consensus`.
 - **Cost:** at most one more sync a second.

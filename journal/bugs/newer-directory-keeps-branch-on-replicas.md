@@ -4,6 +4,6 @@
 - **How it showed:** 20 of 20 prices read fresh with old values.
 - **Cause:** only a declaration started an epoch, so the replicas resumed by index in the restored history.
 - **Fix:** a member that stops on such a branch records that in its evidence, and its next recovery starts an epoch. A leader also starts one when it finds a member that has led alone.
-  **Not closed:** a reboot before the restore clears that evidence. Subscribers would have to identify their history by more than an index.
+  For a reboot before the restore, see [newer-directory-after-reboot-keeps-branch](newer-directory-after-reboot-keeps-branch.md).
 - **Test:** `TestNewerDirectoryAfterBranchStartsEpoch` and `TestIsolatedFirstMemberGivesWayAfterGrowth` in `internal/store/consensus`.
 - **Cost:** that of an epoch.
