@@ -4,5 +4,5 @@
 - **Symptom:** with one address in the URL and no quorum, old values were fresh for up to 3.2 s after a failover.
 - **Cause:** a primary was dialed anew only every 5 s.
 - **Fix:** a sole address is dialed every second. Without a quorum, ages can still omit the new primary's commits for that second.
-- **Test:** `TestMovedAddressStopsTheDeposedPrimary` requires one probe for each connection, a redial within 1 s, and that the move is noticed.
+- **Test:** `TestMovedAddressStopsTheDeposedPrimary` bounds the probes between two dials, and requires that the move is noticed.
 - **Cost:** one new connection a second for each connector.

@@ -169,7 +169,7 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 
 // connect gives each step its own timeout, because a distant server takes several round trips for each.
 func (s *session) connect(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{s.connectControl, s.checkDatabase, s.terminateEarlierSession, s.connectStream, s.confirmPrimary} {
+	for _, step := range []func(context.Context) error{s.connectControl, s.checkDatabase, s.terminateEarlierSession, s.connectStream, s.identifyServer, s.confirmPrimary} {
 		stepCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 		s.contactedAt = s.env.Clock.Now()
 		err := step(stepCtx)
@@ -188,6 +188,7 @@ func (s *session) connectControl(ctx context.Context) (err error) {
 			s.warning = notice.Message
 		}
 	}
+	s.dialedAt = time.Now()
 	if s.control, err = pgx.ConnectConfig(ctx, settings); err != nil {
 		return err
 	}
@@ -217,6 +218,15 @@ func (s *session) checkDatabase(ctx context.Context) (err error) {
 func (s *session) terminateEarlierSession(ctx context.Context) error {
 	_, err := s.control.Exec(ctx, `SELECT pg_terminate_backend(pid, 2000) FROM pg_stat_activity WHERE usename = session_user
 		AND datname = current_database() AND starts_with(application_name, $1) AND application_name <> current_setting('application_name')`, s.slot+":")
+	return err
+}
+
+// identifyServer covers an address that reached the session's server only between two dials of the probe.
+func (s *session) identifyServer(ctx context.Context) error {
+	report, err := readTimelineReport(ctx, s.control)
+	if err == nil {
+		s.fence.recordDial(FormatAddress(s.host), report, s.dialedAt)
+	}
 	return err
 }
 

@@ -41,12 +41,17 @@ type timelineReport struct {
 
 	// IsPublished says that a connector has published commits of the timeline, and HasQuorum that it had a quorum then.
 	IsPublished, HasQuorum bool
+	// Offset is that of a connector's checkpoint. StartedAt is then that of the server from which it streams.
+	Offset uint64
+
+	// IsReplaced says that the address of the server reached another primary at UsedAt.
+	IsReplaced bool
 }
 
 // hasSameState ignores the times of the answers.
 func (r timelineReport) hasSameState(other timelineReport) bool {
 	return r.SystemID == other.SystemID && r.Timeline == other.Timeline && r.IsPrimary == other.IsPrimary &&
-		r.StartedAt.Equal(other.StartedAt) && r.IsPublished == other.IsPublished && r.HasQuorum == other.HasQuorum
+		r.StartedAt.Equal(other.StartedAt) && r.IsPublished == other.IsPublished && r.HasQuorum == other.HasQuorum && r.Offset == other.Offset
 }
 
 // forwardedReport carries the time since answeredAt, because the clocks of connectors are not comparable.
@@ -80,6 +85,8 @@ type fence struct {
 	// servers and connectors hold the last report by address and by name. A server that can no longer be reached keeps
 	// its report, since it may still be acknowledging writes.
 	servers, connectors map[string]timelineReport
+	// dialedPrimaries holds, by address, the last primary that a new connection of this connector has reached.
+	dialedPrimaries map[string]timelineReport
 	// standbyMoments holds, for each host, the last freshness.Moment at which it was a standby.
 	standbyMoments []atomic.Int64
 
@@ -90,7 +97,10 @@ type fence struct {
 }
 
 func newFence(hostCount int) *fence {
-	return &fence{servers: map[string]timelineReport{}, connectors: map[string]timelineReport{}, standbyMoments: make([]atomic.Int64, hostCount)}
+	return &fence{
+		servers: map[string]timelineReport{}, connectors: map[string]timelineReport{}, dialedPrimaries: map[string]timelineReport{},
+		standbyMoments: make([]atomic.Int64, hostCount),
+	}
 }
 
 // recordServer ignores a forwarded report unless it is newer than the known one.
@@ -115,14 +125,19 @@ func (f *fence) recordServer(address string, report timelineReport, isForwarded 
 func (f *fence) storeReportLocked(reports map[string]timelineReport, name string, report timelineReport) {
 	f.isUnsaved = f.isUnsaved || !report.hasSameState(reports[name])
 	reports[name] = report
+	if report.IsReplaced {
+		f.pruneReplacedLocked()
+	}
 }
 
-func (f *fence) recordConnector(name string, p *checkpoint) {
+// recordConnector takes the serverStart of the connector's streaming session, or zero.
+func (f *fence) recordConnector(name string, p *checkpoint, serverStart int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	isPublished := p.last.xid != 0
 	f.storeReportLocked(f.connectors, name, timelineReport{
 		SystemID: p.systemID, Timeline: p.timeline, UsedAt: time.UnixMicro(p.last.microseconds), IsPublished: isPublished, HasQuorum: isPublished && p.hasQuorum,
+		Offset: p.offset, StartedAt: time.UnixMicro(serverStart), receivedAt: time.Now(),
 	})
 }
 
@@ -164,7 +179,7 @@ func (f *fence) limitMoment(moment freshness.Moment) freshness.Moment {
 // checkFence fails if another server than the session's may be acknowledging writes.
 func (s *session) checkFence() error {
 	if own, _ := s.getReport(); own != nil {
-		s.fence.recordConnector(s.env.Self.Name, own)
+		s.fence.recordConnector(s.env.Self.Name, own, 0)
 	}
 	err := s.checkTimelineReports()
 	if err != nil {
@@ -203,8 +218,14 @@ func (s *session) isRivaledBy(report timelineReport) bool {
 func (s *session) checkTimelineReport(kind, name string, report timelineReport) error {
 	var problem string
 	switch {
-	case report.SystemID != s.systemID || report.UsedAt.Before(s.acceptedAt):
+	case report.UsedAt.Before(s.acceptedAt):
 		return nil
+	case s.isAbandonedBy(report):
+		problem = fmt.Sprintf("connector %s has moved to another server, which has a later snapshot", name)
+	case report.SystemID != s.systemID:
+		return nil
+	case report.IsReplaced && report.StartedAt.UnixMicro() == s.serverStart:
+		problem = "its address has moved to another primary"
 	case report.Timeline > s.timeline:
 		problem = fmt.Sprintf("it is a deposed primary: its timeline=%d is below timeline=%d of %s %s", s.timeline, report.Timeline, kind, name)
 	case report.Timeline == s.timeline && report.HasQuorum && s.catalog.StandbyNames == "":

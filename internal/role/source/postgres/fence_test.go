@@ -1,13 +1,17 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -180,26 +184,37 @@ func TestOnlyNearbyStandbysLimitTheMoment(t *testing.T) {
 	require.Equal(t, now-freshness.Moment(20*time.Millisecond), f.limitMoment(now))
 }
 
+// countProbesBeforeRedial runs a second probe of the connector's first host.
+func (c *runningConnector) countProbesBeforeRedial() int64 {
+	ctx, cancel := context.WithTimeout(c.f.t.Context(), pgtest.WaitTimeout)
+	defer cancel()
+	var probeCount atomic.Int64
+	host := c.hosts[0].Copy()
+	host.DialFunc = func(dialCtx context.Context, network, address string) (net.Conn, error) {
+		if probeCount.Load() > 0 {
+			cancel()
+		}
+		return c.hosts[0].DialFunc(dialCtx, network, address)
+	}
+	(&Connector{env: c.env, hosts: []*pgx.ConnConfig{host}, fence: newFence(1)}).probeHost(ctx, 0, func() { probeCount.Add(1) })
+	return probeCount.Load()
+}
+
 // The old primary stays up, and keeps the connections that it has.
 func TestMovedAddressStopsTheDeposedPrimary(t *testing.T) {
 	t.Parallel()
 	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
 	standby := primary.StartStandby("standby")
 	c := newFixture(t, priceTable, priceMapping, primary).startConnector("a").waitUntilFresh()
-	// A second probe on one connection would not notice a move, so these two values bound the delay.
-	probeCount := 0
-	redialDelay, err := c.probeHost(t.Context(), 0, func() { probeCount++ })
-	require.NoError(t, err)
-	require.Equal(t, 1, probeCount)
-	require.LessOrEqual(t, redialDelay, time.Second)
+	// Only a new connection notices a move. A slow machine lowers this count, and a later dial raises it.
+	require.LessOrEqual(t, c.countProbesBeforeRedial(), int64(2*time.Second/probeInterval))
 
 	standby.WaitUntil("SELECT is_loaded FROM freshpath.state")
 	standby.Promote()
 	standby.Execute("UPDATE prices SET cents = 101")
 	deposed := c.streaming.Load()
 	c.redirectedPort.Store(int64(standby.Port))
-	c.waitUntil("the end of the session", func() bool { return c.streaming.Load() != deposed })
-	c.requireRows("price:{s1}:a", `{"cents":101}`)
+	c.waitUntilSessionEnds(deposed).requireRows("price:{s1}:a", `{"cents":101}`)
 }
 
 func TestSoleAddressOfStandbyIsDialedAgain(t *testing.T) {
@@ -215,6 +230,22 @@ func TestSoleAddressOfStandbyIsDialedAgain(t *testing.T) {
 			return c.fence.servers[FormatAddress(c.hosts[0])].IsPrimary == (server == primary)
 		})
 	}
+}
+
+func TestProbeKeepsItsConnectionUntilTheNextOneAnswers(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	standby := primary.StartStandby("standby")
+	c := newFixture(t, priceTable, priceMapping, primary, standby).startConnector("a").waitUntilFresh()
+	standby.WaitUntil("SELECT count(*) = 1 FROM pg_stat_activity WHERE application_name LIKE '% probe'")
+	c.isCutOff.Store(true)
+	c.waitUntil("a failed dial of the standby", func() bool {
+		_, isRefused := c.refusedAddresses.Load(FormatAddress(c.hosts[1]))
+		return isRefused
+	})
+	session := c.streaming.Load()
+	standby.Promote()
+	c.waitUntilSessionEnds(session)
 }
 
 func TestForwardedReportsAreOrderedDespiteClockStep(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,6 +64,8 @@ type runningConnector struct {
 	stop func()
 	// isCutOff makes new connections to the database fail. The peers still reach the connector.
 	isCutOff atomic.Bool
+	// refusedAddresses holds the addresses of those connections as keys.
+	refusedAddresses sync.Map
 	// redirectedPort, unless it is zero, receives the new connections to the database.
 	redirectedPort atomic.Int64
 }
@@ -171,6 +174,7 @@ func (f *fixture) startConnector(name string) *runningConnector {
 		dial := host.DialFunc
 		host.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 			if c.isCutOff.Load() {
+				c.refusedAddresses.Store(address, nil)
 				return nil, errors.New("the connector is cut off")
 			}
 			if port := c.redirectedPort.Load(); port != 0 {

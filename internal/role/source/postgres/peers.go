@@ -170,7 +170,7 @@ func (c *Connector) startPeerCall(ctx context.Context, calls *peerCalls, node to
 		delete(calls.answers, node.Name)
 		if err == nil {
 			calls.answers[node.Name] = state
-			c.fence.recordConnector(node.Name, state.checkpoint)
+			c.fence.recordConnector(node.Name, state.checkpoint, state.serverStart)
 		}
 	}()
 	return ended

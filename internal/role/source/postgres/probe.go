@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"sync"
 	"time"
@@ -39,15 +40,7 @@ func (c *Connector) startProbes(ctx context.Context, probes *sync.WaitGroup) {
 	for index := range c.hosts {
 		attemptCtx, endAttempt := context.WithCancel(firstCtx)
 		attempts = append(attempts, attemptCtx)
-		probes.Go(func() {
-			for delay := time.Duration(0); watch.Sleep(ctx, delay); endAttempt() {
-				var err error
-				if delay, err = c.probeHost(ctx, index, endAttempt); err != nil {
-					c.fence.standbyMoments[index].Store(int64(freshness.UnknownMoment))
-					delay = failedRedialInterval
-				}
-			}
-		})
+		probes.Go(func() { c.probeHost(ctx, index, endAttempt) })
 	}
 	probes.Go(func() { c.probePeers(ctx) })
 	probes.Go(func() {
@@ -60,43 +53,94 @@ func (c *Connector) startProbes(ctx context.Context, probes *sync.WaitGroup) {
 	}
 }
 
-// probeHost asks the host with index for its timeline, until it must be dialed again after redialDelay. It calls
-// onReport after each answer.
-func (c *Connector) probeHost(ctx context.Context, index int, onReport func()) (redialDelay time.Duration, err error) {
+// probeHost asks the host with index for its timeline until ctx ends. It calls onAttempt after each answer or failure. It
+// keeps a connection until the next one has answered, because the server may accept no new ones.
+func (c *Connector) probeHost(ctx context.Context, index int, onAttempt func()) {
+	address, dialed, lost := FormatAddress(c.hosts[index]), make(chan *pgx.Conn), make(chan struct{}, 1)
+	var dialer sync.WaitGroup
+	defer dialer.Wait()
+	dialer.Go(func() { c.dialRepeatedly(ctx, index, dialed, lost, onAttempt) })
+	var conn *pgx.Conn
+	replaceConn := func(next *pgx.Conn) {
+		if conn != nil {
+			_ = conn.Close(ctx)
+		}
+		conn = next
+	}
+	defer replaceConn(nil)
+	for due := (<-chan time.Time)(nil); ; onAttempt() {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-dialed:
+			replaceConn(next)
+		case <-due:
+		}
+		moment := freshness.NewMoment(c.env.Clock.Now())
+		report, err := readTimelineReport(ctx, conn)
+		switch {
+		case err != nil:
+			replaceConn(nil)
+			watch.SendSignal(lost)
+			moment, due = freshness.UnknownMoment, nil
+		case report.IsPrimary:
+			moment, due = freshness.UnknownMoment, time.After(probeInterval)
+		default:
+			due = time.After(standbyProbeInterval)
+		}
+		if err == nil {
+			c.fence.recordServer(address, report, false)
+		}
+		c.fence.standbyMoments[index].Store(int64(moment))
+	}
+}
+
+// dialRepeatedly sends each new connection to the host with index to dialed. A signal on lost brings the next one forward.
+func (c *Connector) dialRepeatedly(ctx context.Context, index int, dialed chan<- *pgx.Conn, lost <-chan struct{}, onFailure func()) {
 	redialInterval := hostRedialInterval
 	if len(c.hosts) == 1 {
 		redialInterval = soleAddressRedialInterval
 	}
-	settings := copyWithIdleTimeout(c.hosts[index])
-	settings.RuntimeParams["application_name"] = formatSlotName(c.name, c.env.Self.Name) + " probe"
-	connectCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	for hasFailed := false; ctx.Err() == nil; {
+		conn, err := c.dialProbe(ctx, c.hosts[index])
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			c.env.Logger.Warn("the connector cannot open a connection for its probes", "host", FormatAddress(c.hosts[index]), "error", err)
+		}
+		if hasFailed = err != nil; hasFailed {
+			onFailure()
+			watch.Sleep(ctx, failedRedialInterval)
+			continue
+		}
+		select {
+		case dialed <- conn:
+		case <-ctx.Done():
+			_ = conn.Close(ctx)
+		}
+		select {
+		case <-time.After(redialInterval):
+		case <-lost:
+			watch.Sleep(ctx, failedRedialInterval)
+		case <-ctx.Done():
+		}
+	}
+}
+
+// dialProbe returns a connection that has answered.
+func (c *Connector) dialProbe(ctx context.Context, host *pgx.ConnConfig) (*pgx.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	conn, err := pgx.ConnectConfig(connectCtx, settings)
+	settings, dialedAt := copyWithIdleTimeout(host), time.Now()
+	settings.RuntimeParams["application_name"] = formatSlotName(c.name, c.env.Self.Name) + " probe"
+	conn, err := pgx.ConnectConfig(ctx, settings)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	defer func() { _ = conn.Close(ctx) }()
-	for connectedAt := time.Now(); ; {
-		moment := freshness.NewMoment(c.env.Clock.Now())
-		report, err := readTimelineReport(ctx, conn)
-		if err != nil {
-			return 0, err
-		}
-		c.fence.recordServer(FormatAddress(settings), report, false)
-		onReport()
-		interval := standbyProbeInterval
-		if report.IsPrimary {
-			moment, interval = freshness.UnknownMoment, probeInterval
-		}
-		c.fence.standbyMoments[index].Store(int64(moment))
-		if report.IsPrimary && len(c.hosts) == 1 {
-			return redialInterval, nil
-		}
-		if time.Since(connectedAt) > redialInterval {
-			return 0, nil
-		}
-		watch.Sleep(ctx, interval)
+	report, err := readTimelineReport(ctx, conn)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
 	}
+	c.fence.recordDial(FormatAddress(host), report, dialedAt)
+	return conn, nil
 }
 
 func readTimelineReport(ctx context.Context, conn *pgx.Conn) (report timelineReport, err error) {

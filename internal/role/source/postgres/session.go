@@ -41,7 +41,8 @@ type session struct {
 	stream       *pgconn.PgConn
 	// encoding is that of stream.
 	encoding textEncoding
-	// contactedAt is the start of the last statement of control.
+	// dialedAt precedes the connection of control, and contactedAt is the start of its last statement.
+	dialedAt    time.Time
 	contactedAt clock.Time
 
 	// catalog is from the start of the session, and covers no mapped table.

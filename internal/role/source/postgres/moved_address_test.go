@@ -1,0 +1,94 @@
+package postgres
+
+import (
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+)
+
+// restoreDump returns a new server with the fixture's database, and the price 101.
+func (f *fixture) restoreDump() *pgtest.Server {
+	dump, err := exec.Command("pg_dump", f.url).Output()
+	require.NoError(f.t, err)
+	server := pgtest.StartServer(f.t, pgtest.ConnectorSettings...)
+	server.RunScript(string(dump))
+	server.Execute("UPDATE prices SET cents = 101")
+	return server
+}
+
+func (c *runningConnector) waitUntilSessionEnds(ended *session) *runningConnector {
+	c.f.t.Helper()
+	c.waitUntil("the end of the session", func() bool { return c.streaming.Load() != ended })
+	return c
+}
+
+// The old server keeps running, and b still resolves the address to it.
+func TestAddressMovesToRestoredDump(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	a, b := f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()
+	restored, oldSession := f.restoreDump(), a.streaming.Load()
+	a.redirectedPort.Store(int64(restored.Port))
+	a.waitUntilSessionEnds(oldSession).requireRows("price:1", "101")
+	b.waitForFailure("its address has moved to another primary")
+	b.redirectedPort.Store(int64(restored.Port))
+	b.requireRows("price:1", "101")
+
+	a.redirectedPort.Store(0)
+	b.redirectedPort.Store(0)
+	b.waitForFailure("its address has moved to another primary")
+	a.acceptServer(f.server, "its address has moved to another primary")
+	a.requireRows("price:1", "100")
+	b.requireRows("price:1", "100")
+}
+
+func TestConnectorWithNewURLStopsThoseOnTheOldServer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	a, b := f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()
+	f.url = pgtest.FormatURL(f.restoreDump())
+	a.stop()
+	f.startConnector("a").requireRows("price:1", "101")
+	b.waitForFailure("connector a has moved to another server")
+	b.stop()
+	f.startConnector("b").requireRows("price:1", "101")
+}
+
+// The restored server lacks the snapshot that the connectors have published.
+func TestOlderDumpIsServedWithoutAcceptance(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	restored := f.restoreDump()
+	connectors := []*runningConnector{f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()}
+	f.server.Crash()
+	for _, c := range connectors {
+		c.redirectedPort.Store(int64(restored.Port))
+	}
+	for _, c := range connectors {
+		c.requireRows("price:1", "101")
+	}
+}
+
+func TestOnlyLaterDialOfUnorderedPrimaryReplacesServer(t *testing.T) {
+	old := timelineReport{IsPrimary: true, SystemID: "1", Timeline: 2, StartedAt: time.UnixMicro(1)}
+	for name, test := range map[string]struct {
+		next       timelineReport
+		dialedAt   time.Time
+		isReplaced bool
+	}{
+		"a restored backup beside a quorum": {timelineReport{IsPrimary: true, SystemID: "1", Timeline: 2}, time.Now().Add(time.Hour), true},
+		"an overlapping dial":               {timelineReport{IsPrimary: true, SystemID: "2"}, time.Now().Add(-time.Hour), false},
+		"a deposed primary":                 {timelineReport{IsPrimary: true, SystemID: "1", Timeline: 1}, time.Now().Add(time.Hour), false},
+		"a standby":                         {timelineReport{SystemID: "1", Timeline: 2}, time.Now().Add(time.Hour), false},
+	} {
+		s := &session{Connector: &Connector{fence: newFence(1)}, catalog: &catalog.Catalog{StandbyNames: "standby"}, systemID: "1", timeline: 2, serverStart: 1}
+		s.fence.recordDial("db", old, time.Now())
+		s.fence.recordDial("db", test.next, test.dialedAt)
+		require.Equal(t, test.isReplaced, s.checkTimelineReports() != nil, name)
+	}
+}
