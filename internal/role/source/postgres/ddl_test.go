@@ -219,6 +219,33 @@ func TestDDLThatAltersNoValueCausesNoReload(t *testing.T) {
 	}
 }
 
+// The update sends cents at a position that no inspection sees.
+func TestUpdateBetweenDroppedColumnsCausesNoReload(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "CREATE TABLE prices (id integer PRIMARY KEY, first integer, second integer, cents integer); INSERT INTO prices VALUES (1)", plainMapping)
+	c := f.startConnector("a").waitUntilFresh()
+	start := c.GetPosition()
+	f.server.Execute("ALTER TABLE prices DROP first; UPDATE prices SET cents = 2; ALTER TABLE prices DROP second")
+	c.requireRows("price:1", "2")
+	c.requireNoRefusal("price", start)
+}
+
+// No heartbeat notices a new index of a partition, so only the connector that starts later inspects it.
+func TestConnectorsAgreeAfterPartitionIsReindexed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, partitionedTable, plainMapping)
+	a := f.startConnector("a").waitUntilFresh()
+	start, sequence := a.GetPosition(), a.tables.Load()["price"].Sequence
+	f.server.Execute("REINDEX TABLE CONCURRENTLY one")
+	b := f.startConnector("b")
+	for range 10 {
+		a.waitUntilFresh()
+		b.waitUntilFresh()
+	}
+	require.LessOrEqual(t, a.tables.Load()["price"].Sequence, sequence+1)
+	a.requireNoRefusal("price", start)
+}
+
 func TestPartitionedTable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, `CREATE TABLE prices (id integer PRIMARY KEY, cents integer) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF prices FOR VALUES FROM (0) TO (10);

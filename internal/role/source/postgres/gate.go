@@ -151,7 +151,7 @@ func (g *gate) findReloadCauses(records map[string]*record) map[string]string {
 			continue
 		}
 		for fact := range hint.newFacts {
-			if !current.Shape.HasFact(fact) {
+			if !current.Shape.HasFact(fact) && !hint.table.Shape.KeepsColumnName(current.Shape, fact) {
 				causes[current.Token] = fact.DescribeChange()
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -30,6 +31,20 @@ type agreement struct {
 	// cfg is the configuration in settingsRow.
 	cfg         *config.Config
 	settingsRow []byte
+}
+
+// matchesCatalog reports whether the records describe inspected. Otherwise another connector may have seen a change that no
+// catalog.Version covers, such as a new index of a partition, and the two would replace each other's record without end.
+func (a *agreement) matchesCatalog(inspected *catalog.Catalog) bool {
+	for table, stored := range a.records {
+		// Strings and numbers always encode.
+		actual, _ := json.Marshal(stored.Shape)
+		expected, _ := json.Marshal(inspected.Shapes[table])
+		if problem := inspected.Problems[table]; !bytes.Equal(actual, expected) || problem != "" && problem != stored.Cause {
+			return false
+		}
+	}
+	return true
 }
 
 // reconciler keeps the records equal to the catalog. It uses the session's control connection.
@@ -82,7 +97,7 @@ func (r *reconciler) readDatabase(ctx context.Context) (*agreement, error) {
 		return catalog.ReadInSnapshot(ctx, r.control, func(tx pgx.Tx) (err error) {
 			switch err = r.readSystemRows(ctx, tx, next); {
 			case err != nil:
-			case r.lastRead != nil && r.lastRead.cfg == next.cfg:
+			case r.lastRead != nil && r.lastRead.cfg == next.cfg && next.matchesCatalog(r.lastRead.catalog):
 				next.catalog, err = r.lastRead.catalog.Reinspect(ctx, tx, next.cfg)
 			default:
 				next.catalog, err = catalog.Inspect(ctx, tx, r.name, next.cfg)

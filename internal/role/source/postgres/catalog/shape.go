@@ -96,6 +96,17 @@ func (s *Shape) HasFact(fact Fact) bool {
 	return index >= 0 && s.Layouts[s.Leaves[fact.oid].Layout][index].Position == fact.position
 }
 
+// KeepsColumnName reports whether the column of a position fact has had its name at all times from s to next. A
+// column of the stream with that name is then the same one, at any position.
+func (s *Shape) KeepsColumnName(next *Shape, fact Fact) bool {
+	index := slices.IndexFunc(s.Columns, func(column Column) bool { return column.Name == fact.name })
+	if fact.position == labelPosition || index < 0 || !s.HasLeaf(fact.oid) || !next.HasLeaf(fact.oid) {
+		return false
+	}
+	before, after := s.Layouts[s.Leaves[fact.oid].Layout][index], next.Layouts[next.Leaves[fact.oid].Layout][index]
+	return before.Number == after.Number && before.Version == after.Version
+}
+
 // KeepsUniqueKey reports whether an index has kept the key unique at all times from s to next, in each leaf of both.
 func (s *Shape) KeepsUniqueKey(next *Shape) bool {
 	for oid, before := range s.Leaves {
