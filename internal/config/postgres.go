@@ -72,7 +72,7 @@ func (p *Postgres) findKeyLayout(name string) (layout keyformat.Layout) {
 	layout.Literals = table.KeyLiterals
 	layout.Row.Part = keyformat.Part{Format: keyformat.Plain, Origin: keyformat.Origin{Table: name, Column: table.ValueColumn}}
 	for i, column := range table.KeyColumns {
-		part := keyformat.Part{Format: keyformat.FindMappingFormat(table.KeyLiterals, i), Origin: keyformat.Origin{Table: name, Column: column}}
+		part := keyformat.Part{Format: keyformat.FindMappingFormat(table.KeyLiterals, i), Origin: keyformat.Origin{Table: name, Column: column, Spelling: keyformat.SpellingColumnText}}
 		if table.ValueColumn == "" {
 			part.Column = column
 		}

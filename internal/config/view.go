@@ -76,6 +76,12 @@ func (b *builder) linkViews() {
 			if slices.Contains(view.VersionedTables, input.Name) {
 				declaration.field.Fail("the version of a row of view %q cannot be read, because it can differ between builders", input.Name)
 			}
+			fields := input.ListOutputFields()
+			for _, field := range view.ListFields(input.Name) {
+				if fields != nil && !slices.Contains(fields, field) {
+					declaration.field.FailUnlessStored("the rows of view %q have no field %.80q; %s", input.Name, field, yamlfile.SuggestName(field, fields))
+				}
+			}
 		}
 	}
 }

@@ -52,3 +52,16 @@ func TestTypeErrorIsRefusedInFileAndLoadsInStoredConfiguration(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestFieldThatViewBelowLacksIsRefusedInFile(t *testing.T) {
+	for _, below := range []string{"select: {total: row.n}", "aggregate: {total: count()}"} {
+		content := []byte(`
+paths: {all: {tables: [t, below, v], budget: 2s}}
+views:
+  below: {from: "t:<id>", key: "below:<id>", ` + below + `}
+  v: {from: "below:<id>", key: "v:<id>", select: row.totl}`)
+		stored, err := Parse("test.yaml", content)
+		require.NoError(t, err)
+		require.ErrorContains(t, stored.strictError, `the rows of view "below" have no field "totl"`)
+	}
+}

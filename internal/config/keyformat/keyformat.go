@@ -66,7 +66,7 @@ type Part struct {
 	// EscapedBytes is set if an expression has computed the part from encoded key parts, whose Formats it lists. Format is
 	// then one of these, or Opaque if the part can hold text without escapes too.
 	EscapedBytes string
-	// IsGrouped says that an aggregate or a top list has combined the rows that have the same text in the part.
+	// IsGrouped says that a view can have combined several rows that have the same text in the part.
 	IsGrouped bool
 	// Origin is the SQL column whose value the part holds unchanged, or else zero.
 	Origin Origin
@@ -75,7 +75,37 @@ type Part struct {
 }
 
 // Origin names a SQL column of the mapping of a base table. Without a Column it is a row with a field for each column.
-type Origin struct{ Table, Column string }
+type Origin struct {
+	Table, Column string
+	// IsElement says that the value lies within that of Column.
+	IsElement bool
+	Spelling  Spelling
+}
+
+// Spelling says in which form the value of a column is held.
+type Spelling uint8
+
+// The spellings. They differ for booleans, timestamps and numbers with a scale.
+const (
+	// SpellingField is the column's JSON value, which has its type.
+	SpellingField Spelling = iota
+	// SpellingColumnText is a string of PostgreSQL's text, as in the key of a mapping.
+	SpellingColumnText
+	// SpellingFieldText is the string that a view has rendered from the JSON value for a key.
+	SpellingFieldText
+)
+
+// findMember returns zero for a member of a string that stands for a column.
+func (o Origin) findMember(name string) Origin {
+	switch {
+	case o.Table == "" || o.Spelling != SpellingField:
+		return Origin{}
+	case o.Column == "":
+		return Origin{Table: o.Table, Column: name}
+	default:
+		return Origin{Table: o.Table, Column: o.Column, IsElement: true}
+	}
+}
 
 // AnyElement is the name in Value.Members of every element of an array.
 const AnyElement = "\x00"
@@ -94,12 +124,12 @@ func (v Value) FindMember(name string) Value {
 			return member
 		}
 	}
+	member := Value{Part: Part{Format: min(v.Format, Plain), EscapedBytes: v.EscapedBytes, Origin: v.Origin.findMember(name)}}
 	if v.EscapedBytes != "" {
-		return Value{Part: Part{Format: v.Format, EscapedBytes: v.EscapedBytes}}
+		member.Format = v.Format
 	}
-	member := Value{Part: Part{Format: min(v.Format, Plain)}}
-	if v.Origin.Table != "" && v.Origin.Column == "" {
-		member.Origin = Origin{Table: v.Origin.Table, Column: name}
+	for _, alternative := range v.Alternatives {
+		member.Alternatives = append(member.Alternatives, alternative.findMember(name))
 	}
 	return member
 }
@@ -120,6 +150,8 @@ type Layout struct {
 	Literals []string
 	Parts    []Part
 	Row      Value
+	// CombinesRows says that one row can hold values of several SQL rows.
+	CombinesRows bool
 }
 
 // String implements fmt.Stringer. It omits Row, whose text can double with each view.

@@ -2,6 +2,7 @@ package viewdef
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/betterfield/freshpath/internal/config/keyformat"
@@ -12,8 +13,8 @@ type Comparison struct {
 	Source, Joined keyformat.Origin
 	// IsTextual says that the join finds no other spelling of the value.
 	IsTextual bool
-	// IsGrouped says that the joined row combines several rows by the text of Joined.
-	IsGrouped bool
+	// CanBeOtherRow says that equal columns do not make the joined row the SQL row of Source.
+	CanBeOtherRow bool
 }
 
 // ListComparisons returns the equalities of the join at joinIndex. It must follow ApplyKeyLayouts.
@@ -26,10 +27,17 @@ func (d *Definition) ListComparisons(joinIndex int) (comparisons []Comparison) {
 		sources, parts = from.Parts, joined.Parts
 	}
 	hasPartitionedTag := strings.HasSuffix(join.key.literals[0], "{") && d.PreservesHashTag(join.Table)
+	mixesRows := d.canMixRows(join.key)
 	for i, part := range parts {
+		isKeyPart := isColumnwise
+		if !isColumnwise {
+			_, isKeyPart = join.key.expressions[i].getKeyPart()
+		}
 		for _, source := range sources[i].ListOrigins() {
+			// Only the `from` row tells whether a string stands for a number or a boolean, and only for its own key.
+			isTextual := !join.convertsSpelling || i == 0 && hasPartitionedTag || !isKeyPart && source.Spelling != keyformat.SpellingField
 			for _, target := range part.ListOrigins() {
-				comparisons = append(comparisons, Comparison{Source: source, Joined: target, IsTextual: !join.convertsSpelling || i == 0 && hasPartitionedTag, IsGrouped: part.IsGrouped})
+				comparisons = append(comparisons, Comparison{Source: source, Joined: target, IsTextual: isTextual, CanBeOtherRow: part.IsGrouped || mixesRows})
 			}
 		}
 	}
@@ -39,6 +47,58 @@ func (d *Definition) ListComparisons(joinIndex int) (comparisons []Comparison) {
 		}
 	}
 	return comparisons
+}
+
+// canMixRows reports whether two placeholders of a joined key can come from different SQL rows.
+func (d *Definition) canMixRows(key *template) bool {
+	if len(key.expressions) < 2 || key.usesOnlyKeyParts() && !slices.ContainsFunc(key.sources, isComputed) {
+		return false
+	}
+	inputs := map[int]bool{}
+	for _, placeholder := range key.expressions {
+		for _, v := range placeholder.variables {
+			input := v.index
+			if v.kind == referenceKeyPart {
+				input = 0
+			}
+			if inputs[input] = true; len(inputs) > 1 || d.inputLayouts[input].CombinesRows {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// MemberRead is the access of a member by its name within the value of a SQL column.
+type MemberRead struct {
+	Column keyformat.Origin
+	Name   string
+}
+
+// ListMemberReads returns those on constant paths. It must follow ApplyKeyLayouts.
+func (d *Definition) ListMemberReads() (reads []MemberRead) {
+	for _, target := range d.references {
+		for i, name := range target.path {
+			parent := d.describeReference(reference{kind: target.kind, index: target.index, path: target.path[:i]}).Origin
+			if _, err := strconv.Atoi(name); err != nil && parent.Column != "" {
+				reads = append(reads, MemberRead{Column: parent, Name: name})
+			}
+		}
+	}
+	return reads
+}
+
+// ListOutputFields returns the fields of each of the view's rows, or nil if those are not objects with fixed names.
+func (d *Definition) ListOutputFields() (names []string) {
+	for _, aggregate := range d.Aggregates {
+		names = append(names, parseFieldName(aggregate.Prefix))
+	}
+	for _, column := range d.columns {
+		if column.prefix != "" && d.Kind == KindProjection {
+			names = append(names, parseFieldName(column.prefix))
+		}
+	}
+	return names
 }
 
 // listSeparators returns the literals of layout without the name of the table.

@@ -69,7 +69,7 @@ type usage struct {
 type expression struct {
 	program   *program
 	variables []variable
-	// alternatives are the references that program can return unchanged, through `??` and `?:`.
+	// alternatives are the references that program can return unchanged, as through `??`, `?:` or `first`.
 	alternatives []reference
 	// typeError describes an operation that no row can make valid.
 	typeError error
@@ -108,7 +108,7 @@ func compileExpression(source string, scope map[string]reference) (*expression, 
 	if _, isReference := c.findReference(tree.Node); isReference {
 		c.program = nil
 	} else if c.err == nil {
-		c.alternatives = c.listAlternatives(tree.Node)
+		c.alternatives = c.listAlternatives(tree.Node, nil)
 	}
 	if c.typeError != nil {
 		c.typeError = fmt.Errorf("expression %.80q: %w", source, c.typeError)
@@ -250,22 +250,6 @@ func (c *compiler) findReference(node ast.Node) (target reference, isReference b
 		}
 	}
 	return target, isReference
-}
-
-// listAlternatives returns the references whose value can be that of node.
-func (c *compiler) listAlternatives(node ast.Node) []reference {
-	if target, isReference := c.findReference(node); isReference {
-		return []reference{target}
-	}
-	switch n := node.(type) {
-	case *ast.BinaryNode:
-		if n.Operator == "??" {
-			return append(c.listAlternatives(n.Left), c.listAlternatives(n.Right)...)
-		}
-	case *ast.ConditionalNode:
-		return append(c.listAlternatives(n.Exp1), c.listAlternatives(n.Exp2)...)
-	}
-	return nil
 }
 
 func (c *compiler) compileReference(target reference) *program {

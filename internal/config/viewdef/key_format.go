@@ -1,6 +1,7 @@
 package viewdef
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -47,12 +48,13 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 		}
 	}
 	d.isConcatenation = d.canConcatenate()
+	combinesRows := source.CombinesRows || len(d.Joins) > 0 || d.Kind != KindProjection
 	if d.OutputMapping != nil {
 		d.key.hasGreedyEnd = d.from.hasGreedyEnd
 		// The keys have the parts of the input's, even if the pattern does not name them.
 		if len(source.Literals) > 0 && strings.HasPrefix(source.Literals[0], d.from.literals[0]) {
 			prefix := d.key.literals[0] + source.Literals[0][len(d.from.literals[0]):]
-			return keyformat.Layout{Literals: slices.Concat([]string{prefix}, source.Literals[1:]), Parts: d.copyParts(source.Parts), Row: d.describeRow()}
+			return keyformat.Layout{Literals: slices.Concat([]string{prefix}, source.Literals[1:]), Parts: d.copyParts(source.Parts), Row: d.describeRow(), CombinesRows: combinesRows}
 		}
 	}
 	// The output key repeats key parts and values as they are, so d.key.parts stays Opaque.
@@ -60,13 +62,29 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 	for _, placeholder := range d.key.expressions {
 		part := d.describeExpression(placeholder).Part
 		part.Column, part.IsComputed = "", true
+		origins := part.ListOrigins()
+		for i := range origins {
+			origins[i].Spelling = cmp.Or(origins[i].Spelling, keyformat.SpellingFieldText)
+		}
+		part.Origin, part.Alternatives = origins[0], origins[1:]
 		if index, isKeyPart := placeholder.getKeyPart(); isKeyPart {
 			part = d.from.parts[index]
 		}
-		part.IsGrouped = part.IsGrouped || d.Kind != KindProjection
+		part.IsGrouped = part.IsGrouped || d.Kind != KindProjection || !d.repeatsAllKeyParts()
 		parts = append(parts, part)
 	}
-	return keyformat.Layout{Literals: d.key.literals, Parts: d.copyParts(parts), Row: d.describeRow()}
+	return keyformat.Layout{Literals: d.key.literals, Parts: d.copyParts(parts), Row: d.describeRow(), CombinesRows: combinesRows}
+}
+
+// repeatsAllKeyParts reports whether the output key determines the `from` key.
+func (d *Definition) repeatsAllKeyParts() bool {
+	isRepeated := make([]bool, len(d.from.parts))
+	for _, placeholder := range d.key.expressions {
+		if index, isKeyPart := placeholder.getKeyPart(); isKeyPart {
+			isRepeated[index] = true
+		}
+	}
+	return !slices.Contains(isRepeated, false)
 }
 
 // describeExpression follows a value that e copies to its input. It must follow the decoding of e's variables.
@@ -77,7 +95,7 @@ func (d *Definition) describeExpression(e *expression) keyformat.Value {
 	value := plainValue
 	for _, alternative := range e.alternatives {
 		for _, origin := range d.describeReference(alternative).ListOrigins() {
-			if origin.Column != "" && !slices.Contains(value.Alternatives, origin) {
+			if origin.Table != "" && !slices.Contains(value.Alternatives, origin) {
 				value.Alternatives = append(value.Alternatives, origin)
 			}
 		}
@@ -106,17 +124,16 @@ func (d *Definition) describeReference(target reference) keyformat.Value {
 // describeRow describes the view's own rows.
 func (d *Definition) describeRow() keyformat.Value {
 	row := keyformat.Value{Part: plainValue.Part, Members: map[string]keyformat.Value{}}
-	getName := func(prefix string) string { return gjson.Parse(strings.Trim(prefix, "{,:")).String() }
 	for _, aggregate := range d.Aggregates {
 		if aggregate.Function == FunctionMin || aggregate.Function == FunctionMax {
-			row.Members[getName(aggregate.Prefix)] = d.describeExpression(aggregate.argument)
+			row.Members[parseFieldName(aggregate.Prefix)] = d.describeExpression(aggregate.argument)
 		}
 	}
 	for _, column := range d.columns {
 		if column.prefix == "" {
 			row = d.describeExpression(column.value)
 		} else {
-			row.Members[getName(column.prefix)] = d.describeExpression(column.value)
+			row.Members[parseFieldName(column.prefix)] = d.describeExpression(column.value)
 		}
 	}
 	if d.Kind == KindTop {
@@ -124,6 +141,9 @@ func (d *Definition) describeRow() keyformat.Value {
 	}
 	return row
 }
+
+// parseFieldName is the inverse of formatPrefix.
+func parseFieldName(prefix string) string { return gjson.Parse(strings.Trim(prefix, "{,:")).String() }
 
 // canRespellTag reports whether the join can find a row with another hash tag than its key has. It requires that
 // describeTagSource is known. A tag that is a key column on both sides is compared as text (see ListComparisons).

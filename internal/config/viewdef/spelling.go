@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"github.com/betterfield/freshpath/internal/config/keyformat"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 )
 
@@ -39,6 +40,8 @@ type spelling struct {
 	isNumber bool
 	// isAmbiguous says that the value is a key part that can be text too, which has only its own spelling.
 	isAmbiguous bool
+	// timestamp is the second of texts without its escapes, if that is a timestamp.
+	timestamp string
 }
 
 func shortenNumberText(text string) (shortest string, isNumber bool) {
@@ -124,14 +127,16 @@ func (t *template) listSpellings(e *Evaluator) (spellings []spelling, err error)
 			return nil, err
 		}
 		format, next := t.parts[i].Format, spelling{texts: []string{string(rendered)}}
+		var field jsonValue
 		if part, isKeyPart := placeholder.getKeyPart(); isKeyPart {
-			kind = e.findColumnKind(part)
-			next.isAmbiguous = kind == gjson.Null
+			field = findColumnField(e.rows[0], e.definition.from.parts[part])
+			kind, next.isAmbiguous = field.kind, field.kind == gjson.Null
 		}
 		text := format.DecodePart(next.texts[0])
 		other, hasOther := convertTimestamp(text)
 		if hasOther {
-			next.isAmbiguous = false
+			next.timestamp, next.isAmbiguous = other, false
+			hasOther = !isTextColumn(field, text) && canRespellTimestamp(t.sources[i].Origin, t.parts[i].Origin, other)
 		} else if kind != gjson.String {
 			if other, hasOther = otherBooleans[text]; !hasOther {
 				other, next.isNumber = shortenNumberText(text)
@@ -146,14 +151,35 @@ func (t *template) listSpellings(e *Evaluator) (spellings []spelling, err error)
 	return spellings, nil
 }
 
-// findColumnKind returns the JSON type of the column in a part of the `from` key, or gjson.Null if the row lacks it.
-func (e *Evaluator) findColumnKind(part int) gjson.Type {
-	column := e.definition.from.parts[part].Column
-	if column == "" || IsFailure(e.rows[0].Value) {
-		return gjson.Null
+// findColumnField returns the field of row for the column in a part of its key, which is null if the row lacks it.
+func findColumnField(row Input, part keyformat.Part) jsonValue {
+	if part.Column == "" || IsFailure(row.Value) {
+		return jsonValue{}
 	}
-	field, _ := extractField(aliasString(e.rows[0].Value), column) // Only a field of a string can fail.
-	return field.kind
+	field, _ := extractField(aliasString(row.Value), part.Column) // Only a field of a string can fail.
+	return field
+}
+
+// isTextColumn reports whether field has the spelling of timestamp, which that of a timestamp column never has for
+// the text in a mapping's key.
+func isTextColumn(field jsonValue, timestamp string) bool { return field.text == `"`+timestamp+`"` }
+
+// canRespellTimestamp reports whether a timestamp of source can be spelled as other in a key part of joined.
+func canRespellTimestamp(source, joined keyformat.Origin, other string) bool {
+	isColumnText := joined.Spelling == keyformat.SpellingColumnText
+	return joined.Column == "" || isColumnText != strings.Contains(other, "T") &&
+		(source.Column == "" || isColumnText != (source.Spelling == keyformat.SpellingColumnText))
+}
+
+// matchesText reports whether row was found by another spelling of a timestamp, although its column is text.
+func (t *template) matchesText(row Input, spellings []spelling, combination int) bool {
+	for i, next := range spellings {
+		if combination%len(next.texts) > 0 && next.timestamp != "" && isTextColumn(findColumnField(row, t.parts[i]), next.timestamp) {
+			return true
+		}
+		combination /= len(next.texts)
+	}
+	return false
 }
 
 // findRespelledRow returns the row whose key holds the values of the join's placeholders in another spelling.
@@ -184,11 +210,12 @@ func (e *Evaluator) findRespelledRow(joinIndex int, findRow func(joinIndex int, 
 				row, isAmbiguous = findRow(joinIndex, key), isAmbiguous || isAliasAmbiguous
 			}
 		}
-		if row.Version != 0 && isAmbiguous {
-			err = fmt.Errorf("a key part matches key=%.200q only if it is no text; convert it, as with float(), or list its column under `columns`", key)
-		} else if row.Version != 0 {
+		if row.Version == 0 || t.matchesText(row, spellings, combination) {
+			continue
+		} else if !isAmbiguous {
 			return row, nil
 		}
+		err = fmt.Errorf("a key part matches key=%.200q only if it is no text; convert it, as with float(), or list its column under `columns`", key)
 	}
 	return Input{}, err
 }

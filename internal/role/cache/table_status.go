@@ -78,7 +78,7 @@ func (r *tableRoute) describeBlockedView(fingerprints string) string {
 	if r.View == nil || !strings.Contains(fingerprints, r.View.Fingerprint) {
 		return ""
 	}
-	return lookup.DescribeTableRefusal(r.Name, "a join of this view, or of one below it, can miss rows; `freshpath status` names the columns")
+	return lookup.DescribeTableRefusal(r.Name, "this view, or one below it, does not fit the types of its columns; `freshpath status` names them")
 }
 
 // refuseIfUnavailable reports whether it has refused item, and updates s.status. It must follow the lookup of

@@ -96,7 +96,7 @@ func TestBlockedViewIsRefusedWithoutItsTables(t *testing.T) {
 			t.Helper()
 			c.requireFresh(0, "price:a", 0)
 			c.requireFresh(0, "stock:a", 0)
-			c.requireUnavailable("card:a", "can miss rows")
+			c.requireUnavailable("card:a", "does not fit the types")
 		}
 		c.model.commitWrite("_table:price", "", "_table:stock", "", "price:a", "1")
 		time.Sleep(settleDelay)

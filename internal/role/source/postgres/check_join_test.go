@@ -85,3 +85,58 @@ func TestJoinThatCanMissRowsIsRefusedByName(t *testing.T) {
 		}
 	}
 }
+
+const checkedViewConfig = `
+paths: {all: {tables: [item, twin, user, note, amount, below, v], budget: 5s}}
+postgres:
+  tables:
+    - {from: items, key: "item:id:rate:flag"}
+    - {from: items, key: "twin:email:id"}
+    - {from: users, key: "user:email"}
+    - {from: users, key: "note:email", value: note}
+    - {from: users, key: "amount:email", value: amount}
+views:
+  below: {from: "item:<id>:<rate>:<flag>", %s}
+  v: {from: "%s:<id>:<rate>:<flag>", key: "v:<id>", %s}`
+
+func TestColumnIsFollowedThroughExpressionsAndViews(t *testing.T) {
+	t.Parallel()
+	const selection = `key: "below:<id>:<rate>:<flag>", select: {id: id, rate: rate, flag: flag, either: "row ?? row", email: row.email}`
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute(`CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE TABLE users (email citext PRIMARY KEY, note text, amount int);
+		CREATE TABLE items (id int PRIMARY KEY, rate numeric(4,2) NOT NULL, flag boolean NOT NULL, email citext NOT NULL, copies citext[],
+			names text[], details jsonb, history jsonb[], tags hstore)`)
+	for _, test := range []struct{ below, from, fields, expected string }{
+		{`where: row.flag, key: "below:<row.email>"`, "item", `join: {j: "below:<row.email>"}`, "with regard to case"},
+		{selection, "item", `join: {j: "user:<row.copies[0]>"}`, "with regard to case"},
+		{selection, "item", `join: {j: "user:<last(filter(row.copies[1:], # != ''))>"}`, "with regard to case"},
+		{selection, "item", `join: {k: "twin:a:1", j: "user:<(k ?? row).email>"}`, "with regard to case"},
+		{selection, "item", `join: {k: "twin:a:1", j: "twin:<k.email>:<row.id>"}`, "with regard to case"},
+		{selection, "below", `join: {j: "user:<row.either.email>"}`, "with regard to case"},
+		{selection, "item", `join: {j: "twin:<row.email>:<id>"}`, ""},
+		{selection, "below", `join: {j: "twin:<row.email>:<id>"}`, ""},
+		{selection, "item", `join: {j: "user:<row.names[0]>", k: "user:<row.details.email>"}`, ""},
+		{`key: "below:<row.rate>", aggregate: {n: count()}`, "item", `join: {j: "below:<row.rate ?? rate>"}`, "19.0 is not 19"},
+		{`key: "below:<row.flag>", aggregate: {n: count()}`, "item", `join: {j: "below:<row.flag ?? flag>"}`, "t is not true"},
+		{`key: "below:<row.id>", aggregate: {n: count()}`, "item", `join: {j: "below:<row.id ?? id>"}`, ""},
+		{`key: "below:<row.flag>:<row.rate>", aggregate: {n: count()}`, "item", `join: {j: "below:<flag>:<rate>"}`, ""},
+		{selection, "below", `join: {j: "item:<row.id>:<row.rate>:<row.flag>"}`, ""},
+		{selection, "below", `join: {j: "item:<row.rate>:<row.id>:t"}`, "19.0 is not 19"},
+		{selection, "item", `select: row.email.domain`, `member "domain"`},
+		{selection, "item", `select: row.names.first`, `member "first"`},
+		{selection, "item", `select: "row.names[0].first"`, `member "first"`},
+		{selection, "below", `select: row.email.domain`, `member "domain"`},
+		{selection, "item", `join: {j: "amount:a"}, select: j.cents`, `member "cents"`},
+		{selection, "item", `join: {j: "note:a"}, select: "[j.a.b, row.details.a.b, row.history[0].a, row.tags.a, row.email[0]]"`, ""},
+	} {
+		cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, checkedViewConfig, test.below, test.from, test.fields))
+		require.NoError(t, err, test)
+		findings, err := Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+		require.NoError(t, err)
+		if script := catalog.FormatScript(findings); test.expected == "" {
+			assert.NotContains(t, script, "view v", test)
+		} else {
+			assert.Regexp(t, "error: view v .*"+test.expected, script, test)
+		}
+	}
+}

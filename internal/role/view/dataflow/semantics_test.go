@@ -306,3 +306,22 @@ func TestJoinIsRefusedIfEscapesOfComputedTextAreUnknown(t *testing.T) {
 		require.Equal(t, []string{"true", "false"}, []string{h.readRow("v:2"), h.readRow("v:3")}, join)
 	}
 }
+
+func TestTextIsNotJoinedAsTimestamp(t *testing.T) {
+	const columnText, fieldText = "2024-01-01 00:00:00", "2024-01-01T00:00:00"
+	for _, test := range []struct{ join, ownKey, ownField, joinedKey, joinedField, expected string }{
+		{"u:<row.time>", "1", fieldText, columnText, fieldText, "true"},
+		{"u:<row.time>", "1", fieldText, columnText, columnText, "false"},
+		{"u:<row.time>", "1", columnText, fieldText, fieldText, "false"},
+		{"below:<row.time>", "1", columnText, "1", fieldText, "false"},
+		{"below:<time>", columnText, fieldText, "1", fieldText, "true"},
+		{"below:<time>", columnText, columnText, "1", fieldText, "false"},
+	} {
+		h := newViewHarness(t, `
+  below: {from: "u:<id>", key: "below:<row.time>", aggregate: {n: count()}}
+  v: {from: "t:<time>", join: {j: "`+test.join+`"}, key: "v:all", select: j != nil}
+postgres: {tables: [{from: t, key: "t:time"}, {from: u, key: "u:time"}]}`)
+		h.writeRows(t, 2, "t:"+test.ownKey, `{"time":"`+test.ownField+`"}`, "u:"+test.joinedKey, `{"time":"`+test.joinedField+`"}`)
+		require.Equal(t, test.expected, h.readRow("v:all"), test)
+	}
+}

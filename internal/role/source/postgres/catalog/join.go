@@ -27,6 +27,8 @@ type joinColumn struct {
 	table string
 	// baseType is the type without domains. Its Modifier is that of the column.
 	baseType dataType
+	// isFieldText says that a number has its shortest form, and a boolean is true or false.
+	isFieldText bool
 }
 
 // textForm is equal for two types that give equal values the same text.
@@ -36,33 +38,42 @@ type textForm struct {
 	size int
 }
 
-// checkJoins adds a finding for each view with a join that can miss a row which SQL finds. relations are those of the
-// mappings of cfg.
+// checkJoins adds a finding for each view with a join that can miss a row which SQL finds, or that reads a member which
+// the type of its column cannot have. relations are those of the mappings of cfg.
 func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 	findColumn := func(origin keyformat.Origin) joinColumn {
 		index := slices.IndexFunc(cfg.Postgres.Tables, func(mapping config.PostgresTable) bool { return mapping.GetName() == origin.Table })
 		if index < 0 || relations[index] == nil {
 			return joinColumn{}
 		}
-		return newJoinColumn(&relations[index].Members[0], origin.Column)
+		return newJoinColumn(&relations[index].Members[0], origin)
 	}
-	hasInexactJoin := map[*config.View]bool{}
+	hasProblem := map[*config.View]bool{}
 	for _, table := range cfg.Tables {
 		if table.View == nil {
 			continue
 		}
+		addProblem := func(input, problem string) {
+			c.ViewProblems[table.Name], hasProblem[table.View] = cmp.Or(c.ViewProblems[table.Name], problem), true
+			c.addFinding(Finding{Problem: problem, Table: input, ConcernsView: true})
+		}
 		for i, join := range table.View.Joins {
 			if problem := findJoinProblem(table.View.ListComparisons(i), findColumn); problem != "" {
-				problem = fmt.Sprintf("view %s can miss rows of %s, because it joins %s", table.Name, join.Table, problem)
-				c.ViewProblems[table.Name] = cmp.Or(c.ViewProblems[table.Name], problem)
-				c.addFinding(Finding{Problem: problem, Table: join.Table, ConcernsView: true})
-				hasInexactJoin[table.View] = true
+				addProblem(join.Table, fmt.Sprintf("view %s can miss rows of %s, because it joins %s", table.Name, join.Table, problem))
+			}
+		}
+		for _, read := range table.View.ListMemberReads() {
+			isWholeValue := slices.ContainsFunc(cfg.Postgres.Tables, func(mapping config.PostgresTable) bool {
+				return mapping.GetName() == read.Column.Table && mapping.ValueColumn == read.Column.Column
+			})
+			if column := findColumn(read.Column); !column.canHaveMembers(isWholeValue) {
+				addProblem(read.Column.Table, fmt.Sprintf("view %s reads the member %q of %s, which has none", table.Name, read.Name, &column))
 			}
 		}
 	}
 	var isBlocked func(view *config.View) bool
 	isBlocked = func(view *config.View) bool {
-		return hasInexactJoin[view] || slices.ContainsFunc(view.InputViews, isBlocked)
+		return hasProblem[view] || slices.ContainsFunc(view.InputViews, isBlocked)
 	}
 	c.IsViewBlocked = map[string]bool{}
 	for _, table := range cfg.Tables {
@@ -70,7 +81,7 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 			continue
 		}
 		if c.IsViewBlocked[table.View.Fingerprint] = isBlocked(table.View); isBlocked(table.View) {
-			c.ViewProblems[table.Name] = cmp.Or(c.ViewProblems[table.Name], "view "+table.Name+" reads a view whose join can miss rows")
+			c.ViewProblems[table.Name] = cmp.Or(c.ViewProblems[table.Name], "view "+table.Name+" reads a view that is blocked")
 		}
 	}
 }
@@ -80,7 +91,8 @@ func findJoinProblem(comparisons []viewdef.Comparison, findColumn func(keyformat
 	isSameRow := true
 	for _, comparison := range comparisons {
 		source, joined := findColumn(comparison.Source), findColumn(comparison.Joined)
-		isSameRow = isSameRow && !comparison.IsGrouped && source.table == joined.table && source.Name == joined.Name
+		isSameRow = isSameRow && !comparison.CanBeOtherRow && !comparison.Source.IsElement && source.table == joined.table && source.Name == joined.Name &&
+			(!comparison.IsTextual || source.isFieldText == joined.isFieldText)
 		problem = cmp.Or(problem, describeMismatch(&source, &joined, comparison.IsTextual))
 	}
 	if isSameRow {
@@ -102,8 +114,10 @@ func describeMismatch(source, joined *joinColumn, isTextual bool) string {
 		return fmt.Sprintf("%s to %s by their text, in which '24 hours' is not '1 day'; join on columns that hold a number of seconds", source, joined)
 	case joined.hasInexactElements() && source.hasInexactElements():
 		return fmt.Sprintf("%s to %s by their text, which can differ between equal values; join on columns of a scalar type", source, joined)
-	case isTextual && family == pgtype.NumericOID && family == typeFamilies[source.baseType.OID] && (!joined.hasFixedScale() || source.getTextForm() != joined.getTextForm()):
+	case isTextual && family == pgtype.NumericOID && family == typeFamilies[source.baseType.OID] && !source.spellsNumbersAs(joined):
 		return fmt.Sprintf("%s to %s by the text of their keys, in which 19.0 is not 19; give both an integer type or numeric with one scale, or use the field as the placeholder, as in <row.%s>", source, joined, source.Name)
+	case isTextual && joined.baseType.OID == pgtype.BoolOID && source.baseType.OID == pgtype.BoolOID && source.isFieldText != joined.isFieldText:
+		return fmt.Sprintf("%s to %s by the text of their keys, in which t is not true; use the field as the placeholder, as in <row.%s>", source, joined, source.Name)
 	case family == 0 || family != typeFamilies[source.baseType.OID] || source.getTextForm() == joined.getTextForm():
 		return ""
 	case family != pgtype.NumericOID:
@@ -112,13 +126,20 @@ func describeMismatch(source, joined *joinColumn, isTextual bool) string {
 	return ""
 }
 
-func newJoinColumn(table *member, name string) joinColumn {
-	found := table.findAttribute(name)
+func newJoinColumn(table *member, origin keyformat.Origin) joinColumn {
+	found := table.findAttribute(origin.Column)
 	if found == nil {
 		return joinColumn{}
 	}
-	column, modifier := joinColumn{attribute: *found, table: table.Name}, found.Modifier
-	for _, next := range found.Types {
+	column, modifier := joinColumn{attribute: *found, table: table.Name, isFieldText: origin.Spelling == keyformat.SpellingFieldText}, found.Modifier
+	if origin.IsElement {
+		arrayIndex := slices.IndexFunc(found.Types, func(next dataType) bool { return next.Output == "array_out" && next.Kind != "d" })
+		if arrayIndex < 0 {
+			return joinColumn{}
+		}
+		column.Types = found.Types[arrayIndex+1:]
+	}
+	for _, next := range column.Types {
 		if column.baseType = next; next.Kind != "d" {
 			break
 		}
@@ -153,10 +174,21 @@ func (c *joinColumn) getTextForm() textForm {
 	}
 }
 
-// hasFixedScale reports whether the number c has one text for each value. A floating-point zero has two.
-func (c *joinColumn) hasFixedScale() bool {
-	form := c.getTextForm()
-	return form.typeOID == pgtype.NumericOID && form.size >= 0
+// spellsNumbersAs reports whether the numbers c and other have one text for each value. A floating-point zero has two.
+func (c *joinColumn) spellsNumbersAs(other *joinColumn) bool {
+	form, otherForm := c.getTextForm(), other.getTextForm()
+	if c.isFieldText || other.isFieldText {
+		integer := textForm{typeOID: pgtype.NumericOID}
+		return (c.isFieldText || form == integer) && (other.isFieldText || otherForm == integer)
+	}
+	return form == otherForm && form.typeOID == pgtype.NumericOID && form.size >= 0
+}
+
+// canHaveMembers reports whether c can be a JSON object. As the whole value of a row, text can be one too.
+func (c *joinColumn) canHaveMembers(isWholeValue bool) bool {
+	oid := c.baseType.OID
+	return c.table == "" || oid == pgtype.JSONOID || oid == pgtype.JSONBOID || c.baseType.JSONCast != nil && oid >= firstUserOID ||
+		isWholeValue && (oid == pgtype.ByteaOID || typeFamilies[oid] == pgtype.TextOID || oid >= firstUserOID)
 }
 
 // hasInexactElements reports whether c is jsonb, or an array or a range of a type whose equal values can differ in their text.
