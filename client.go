@@ -91,10 +91,9 @@ type Client struct {
 	idleAttempts  sync.Pool
 	bulkSemaphore *semaphore.Weighted
 
-	requestIDPrefix     [requestIDPrefixBytes]byte
-	requestCount        atomic.Uint64
-	commitBytesInFlight atomic.Int64
-	unresolvedIDs       unresolvedIDs
+	requestIDPrefix [requestIDPrefixBytes]byte
+	requestCount    atomic.Uint64
+	unresolvedIDs   unresolvedIDs
 	// commitSlot selects the cache of the current run of commits.
 	commitCount, commitSlot atomic.Uint32
 
@@ -122,11 +121,8 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
 	c := &Client{
 		options: options, clock: clock.FromContext(ctx),
-		endpoint:    &wire.Endpoint{Network: wire.TCP{}, TLSConfig: options.TLSConfig, Token: options.Token},
+		endpoint:    &wire.Endpoint{Network: newNetwork(&options), TLSConfig: options.TLSConfig, Token: options.Token},
 		refreshLock: make(chan struct{}, 1), seedAddresses: map[string]string{},
-	}
-	if options.DialContext != nil {
-		c.endpoint.Network = dialerNetwork(options.DialContext)
 	}
 	if err := c.endpoint.AdoptExpectedClusterID(ctx); err != nil {
 		return nil, err
@@ -157,6 +153,25 @@ func (c *Client) Close() error {
 }
 
 // dialerNetwork is a wire.Network that can only dial.
+func newNetwork(options *Options) wire.Network {
+	if options.DialContext != nil {
+		return resettingNetwork{dialerNetwork(options.DialContext)}
+	}
+	return resettingNetwork{wire.TCP{}}
+}
+
+// resettingNetwork makes the kernel discard the unsent output of a socket that is closed. It would otherwise go on
+// sending the commits of a killed process, which has not waited for their expiry.
+type resettingNetwork struct{ wire.Network }
+
+func (n resettingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := n.Network.Dial(ctx, address)
+	if tcp, isTCP := socket.(interface{ SetLinger(int) error }); isTCP && err == nil {
+		_ = tcp.SetLinger(0) // It fails only if the socket is closed, which the handshake reports.
+	}
+	return socket, err
+}
+
 type dialerNetwork func(ctx context.Context, address string) (net.Conn, error)
 
 func (dial dialerNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {

@@ -45,7 +45,7 @@ func RequestID(id string) Operation {
 //
 // Only ErrUnknownOutcome leaves it open whether the transaction commits. Whatever the result, it cannot be
 // ordered after a commit that starts once Commit has returned. So if ctx is canceled while a cache holds an
-// attempt, Commit waits for its reply or its expiry, which is about 2 s after it was sent.
+// attempt, Commit waits for its reply or its expiry, which is ctx's deadline or Options.CommitTimeout.
 func (s *Session) Commit(ctx context.Context, operations ...Operation) (uint64, error) {
 	// One allocation holds the whole request of a single write.
 	var memory struct {

@@ -19,8 +19,8 @@ type commitCall struct {
 	expiresAt clock.Time
 }
 
-// callCommit sends one attempt, which expires after lifetime or at deadline.
-func (c *Client) callCommit(ctx context.Context, peer *routing.Peer, encodedRequest []byte, lifetime time.Duration, deadline clock.Time) commitReply {
+// callCommit sends one attempt, which expires at deadline.
+func (c *Client) callCommit(ctx context.Context, peer *routing.Peer, encodedRequest []byte, deadline clock.Time) commitReply {
 	if err := ctx.Err(); err != nil {
 		return commitReply{result: commit.Result{Outcome: commit.OutcomeUnavailable}, cause: err}
 	}
@@ -29,8 +29,8 @@ func (c *Client) callCommit(ctx context.Context, peer *routing.Peer, encodedRequ
 		return decodeCommitReply(nil, err)
 	}
 	receiver := newFirstAttempt()
-	call := commitCall{caller: caller, replies: receiver.replies, expiresAt: min(deadline, c.clock.Now().Add(lifetime))}
-	expiry := c.convertExpiry(peer, call.expiresAt)
+	call := commitCall{caller: caller, replies: receiver.replies, expiresAt: deadline}
+	expiry := c.convertExpiry(peer, deadline)
 	encode := func(buffer []byte) []byte { return append(expiry.AppendTo(buffer), encodedRequest...) }
 	if call.id, err = caller.StartCall(wire.MethodCommit, encode, receiver.callback); err != nil {
 		return decodeCommitReply(nil, err)
@@ -46,7 +46,10 @@ func (c *Client) waitForReply(ctx context.Context, call commitCall) commitReply 
 		select {
 		case reply := <-call.replies:
 			if !errors.Is(reply.cause, wire.ErrOverdue) {
-				reply.expiresAt = call.expiresAt
+				// A cache stops waiting for the source only after the ordering deadline.
+				if reply.expiresAt = call.expiresAt; reply.result.Code == commit.CodeUnconfirmed {
+					reply.expiresAt = c.clock.Now()
+				}
 				return reply
 			}
 		case <-canceled:

@@ -1,6 +1,7 @@
 package freshpath
 
 import (
+	"context"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -12,28 +13,25 @@ import (
 const (
 	// clockSampleLifetime is the age from which the drift allowance makes a clockSample worth replacing.
 	clockSampleLifetime = time.Second
-	// An attempt lives longer by the transfer, at minBytesPerSecond, of what the client has in flight beyond negligibleBytes.
-	minBytesPerSecond = 32 << 10
-	negligibleBytes   = 8 << 10
+	// maxClockSampleAge is the age at which that allowance takes about 0.5 s from an attempt.
+	maxClockSampleAge = time.Minute
+	// A request of up to maxUnqueriedBytes fits one packet, so a refusal of it costs no more than a clock query.
+	maxUnqueriedBytes = 1 << 10
 )
 
-// computeAttemptLifetime returns the time from the sending of an attempt to its expiry. A Commit that is canceled can
-// take that long to return, so it is short unless the attempt can wait behind bytesInFlight on a slow link.
-func computeAttemptLifetime(bytesInFlight int64) time.Duration {
-	return commit.MaxOrderingDelay + time.Duration(max(0, bytesInFlight-negligibleBytes))*(time.Second/minBytesPerSecond)
+// encodedClockQuery is a request without operations, which a cache answers with its time.
+var encodedClockQuery = (&commit.Request{IsFirstAttempt: true}).AppendTo(nil)
+
+// needsClockQuery reports whether request would risk crossing a slow link only to be refused for its expiry.
+func (c *Client) needsClockQuery(peer *routing.Peer, request *commit.Request, now clock.Time) bool {
+	stored, isKnown := c.clockSamples.Load(peer)
+	return (!isKnown || now.Sub(stored.(clockSample).receivedAt) > maxClockSampleAge) && len(request.AppendTo(nil)) > maxUnqueriedBytes
 }
 
-// computeRequestBytes estimates the size of the frame of request.
-func computeRequestBytes(request *commit.Request) int64 {
-	const frameOverheadBytes = 32
-	byteCount := frameOverheadBytes + len(request.ID)
-	for i := range request.Writes {
-		byteCount += len(request.Writes[i].Key) + len(request.Writes[i].Value)
-	}
-	for i := range request.Conditions {
-		byteCount += len(request.Conditions[i].Key)
-	}
-	return int64(byteCount)
+// queryClock stores a sample of the cache's clock. It can write nothing, so it ends with ctx.
+func (c *Client) queryClock(ctx context.Context, peer *routing.Peer) {
+	reply := c.callCommit(ctx, peer, encodedClockQuery, c.clock.Now())
+	c.adoptCacheTime(peer, &reply.result)
 }
 
 // waitForExpiry returns once the client's clock, which a time daemon does not slew, has reached expiresAt.
@@ -43,8 +41,7 @@ func (c *Client) waitForExpiry(expiresAt clock.Time) {
 	}
 }
 
-// clockSample is a cache's time from before receivedAt. A cache sends one whenever an expiry
-// shortens an attempt's deadline, as it does while few bytes are in flight.
+// clockSample is a cache's time from before receivedAt.
 type clockSample struct {
 	commit.CacheTime
 	receivedAt clock.Time

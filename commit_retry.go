@@ -90,21 +90,18 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeD
 		timeout = min(timeout, time.Until(deadline))
 	}
 	c.pool.RetryBudget.RecordRequest()
-	byteCount := computeRequestBytes(request)
-	lifetime := computeAttemptLifetime(c.commitBytesInFlight.Add(byteCount))
-	defer c.commitBytesInFlight.Add(-byteCount)
 	retrier := commitRetrier{
-		client: c, deadline: now.Add(timeout), lifetime: lifetime, lastExpiresAt: now,
+		client: c, deadline: now.Add(timeout), lastExpiresAt: now,
 		request: request, peers: c.selectCommitRoute(request).readOptions.Peers, startedAt: time.Now(), hedgeDelay: hedgeDelay,
 	}
 	peer := retrier.selectPeer()
 	caller := peer.FindCaller()
-	if caller == nil || peer.IsSilent() || ctx.Err() != nil {
+	if caller == nil || c.needsClockQuery(peer, request, now) || peer.IsSilent() || ctx.Err() != nil {
 		retrier.nextPeerIndex = 0
 		return retrier.run(ctx, nil, commitCall{})
 	}
 	first := c.idleAttempts.Get().(*firstAttempt)
-	call := commitCall{caller: caller, replies: first.replies, expiresAt: now.Add(min(timeout, retrier.lifetime))}
+	call := commitCall{caller: caller, replies: first.replies, expiresAt: retrier.deadline}
 	expiry := c.convertExpiry(peer, call.expiresAt)
 	encode := func(buffer []byte) []byte { return request.AppendTo(expiry.AppendTo(buffer)) }
 	var err error
@@ -114,7 +111,7 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeD
 	select {
 	case reply := <-first.replies:
 		if c.adoptCacheTime(peer, &reply.result) {
-			retrier.nextPeerIndex, retrier.lifetime = 0, retrier.lifetime+time.Since(retrier.startedAt)
+			retrier.nextPeerIndex = 0
 			return retrier.run(ctx, nil, commitCall{})
 		}
 		if reply.cause == nil || reply.result.Code.IsFinal() && reply.result.Outcome != commit.OutcomeUnknown {
@@ -135,9 +132,8 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeD
 // request ID makes the attempts idempotent.
 type commitRetrier struct {
 	client *Client
-	// An attempt expires after lifetime, and at deadline at the latest.
+	// deadline is the expiry of every attempt. The client cannot know how long its link will take.
 	deadline   clock.Time
-	lifetime   time.Duration
 	request    *commit.Request
 	peers      []*routing.Peer
 	startedAt  time.Time
@@ -260,13 +256,15 @@ func (r *commitRetrier) startAttempt(ctx context.Context) {
 	}
 	r.needsBudget = false
 	// The attempt can outlive Commit, and the request aliases the caller's values, so it is encoded now.
-	payload, client, lifetime, deadline := r.request.AppendTo(nil), r.client, r.lifetime, r.deadline
-	startedAt, isBulk := time.Now(), r.request.ComputeBulkBytes() > 0
-	r.watchAttempt(ctx, peer, startedAt, func(ctx context.Context) commitReply {
-		reply := client.callCommit(ctx, peer, payload, lifetime, deadline)
-		// An interactive attempt that has taken long has waited for the source, so its retry needs the budget.
-		if duration := time.Since(startedAt); client.adoptCacheTime(peer, &reply.result) && (isBulk || duration < commit.MaxOrderingDelay/2) {
-			return client.callCommit(ctx, peer, payload, lifetime+duration, deadline)
+	payload, client, deadline := r.request.AppendTo(nil), r.client, r.deadline
+	needsClockQuery := client.needsClockQuery(peer, r.request, client.clock.Now())
+	r.watchAttempt(ctx, peer, time.Now(), func(ctx context.Context) commitReply {
+		if needsClockQuery {
+			client.queryClock(ctx, peer)
+		}
+		reply := client.callCommit(ctx, peer, payload, deadline)
+		if client.adoptCacheTime(peer, &reply.result) {
+			return client.callCommit(ctx, peer, payload, deadline)
 		}
 		return reply
 	})
@@ -286,9 +284,6 @@ func (r *commitRetrier) recordReply(reply *peerReply) bool {
 	r.openPeers = slices.DeleteFunc(r.openPeers, func(peer *routing.Peer) bool { return peer == reply.peer })
 	if reply.result.Outcome == commit.OutcomeUnknown {
 		r.hasUnknownAttempt, r.lastExpiresAt = true, max(r.lastExpiresAt, reply.expiresAt)
-	}
-	if reply.result.Code == commit.CodeExpired {
-		r.lifetime += reply.duration
 	}
 	r.needsBudget, r.isClosed = reply.isFromCache, r.isClosed || reply.result.Code.IsFinal()
 	if reply.result.Code == commit.CodeNoLeader {

@@ -124,7 +124,7 @@ func (p *Principal) AuthorizeCommit(cfg *config.Config, request *commit.Request)
 	if p == nil {
 		return nil
 	}
-	if err := p.checkAuthenticated(); err != nil {
+	if err := p.checkAuthenticated(); err != nil || request.IsClockQuery() {
 		return err
 	}
 	if request.IsRestore() && !p.credential.IsAdmin {

@@ -52,6 +52,11 @@ type Request struct {
 	Connection Connection
 }
 
+// IsClockQuery reports whether r is the Go client's and has no content, so that its result only states the cache's time.
+func (r *Request) IsClockQuery() bool {
+	return r.IsFirstAttempt && len(r.ID)+len(r.Conditions)+len(r.Writes) == 0
+}
+
 // Connection is that of a Redis or HTTP client.
 type Connection interface {
 	// HasPeerClosed reports whether the client can have stopped waiting. It does not block, and runs on any goroutine.

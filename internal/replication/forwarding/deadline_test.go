@@ -3,6 +3,7 @@ package forwarding
 import (
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
@@ -85,34 +87,78 @@ type frozenClock struct {
 
 func (c frozenClock) Now() clock.Time { return c.Clock.Now() - clock.Time(c.lostTime.Load()) }
 
-func TestFrozenClockExtendsNoExpiry(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const freezeDuration = 5 * time.Second
-		c, lostTime := startFleet(t, &fakeDatabase{}, 0, 1, nil), new(atomic.Int64)
-		c.stops["cache-0"]()
-		env := c.newEnvironment(t, "cache-0")
-		env.Clock = frozenClock{env.Clock, lostTime}
-		forwarder, request := New(env), newRequest(1, 1)
-		testenv.Serve(t, env, forwarder.Run)
-		submitWithExpiry := func(expiry commit.CacheTime, lifetime time.Duration) commit.Result {
-			request.Expiry, request.HasExpiry = expiry, true
-			request.Expiry.Milliseconds += lifetime.Milliseconds()
-			return <-submitRequest(forwarder.NewSequence(), request)
-		}
-		sample := submitWithExpiry(commit.CacheTime{}, 0).CacheTime
-		time.Sleep(10 * time.Second)
-		require.Equal(t, commit.OutcomeCommitted, submitWithExpiry(sample, 12*time.Second).Outcome)
+func (c frozenClock) ReadWallTime() time.Time {
+	return c.Clock.ReadWallTime().Add(-time.Duration(c.lostTime.Load()))
+}
 
-		c.hosts["cache-0"].SetPaused(true)
-		for range freezeDuration / time.Millisecond {
+// replaceEnvironment stops a node, and returns an environment for it, with a function that freezes its host and its clocks.
+func (c *fleet) replaceEnvironment(t *testing.T, name string) (_ *environment.Environment, freezeHost func(time.Duration)) {
+	c.stops[name]()
+	env, lostTime := c.newEnvironment(t, name), new(atomic.Int64)
+	env.Clock = frozenClock{env.Clock, lostTime}
+	return env, func(duration time.Duration) {
+		c.hosts[name].SetPaused(true)
+		for range duration / time.Millisecond {
 			time.Sleep(time.Millisecond)
 			lostTime.Add(int64(time.Millisecond))
 		}
-		c.hosts["cache-0"].SetPaused(false)
-		time.Sleep(2 * time.Second)
-		refusal := submitWithExpiry(sample, 16*time.Second)
-		require.Equal(t, commit.CodeExpired, refusal.Code)
-		require.Equal(t, commit.OutcomeCommitted, submitWithExpiry(refusal.CacheTime, time.Second).Outcome)
+		c.hosts[name].SetPaused(false)
+	}
+}
+
+// restartSource ends every connection to the source after delay.
+func (c *fleet) restartSource(t *testing.T, database *fakeDatabase, delay time.Duration) {
+	time.Sleep(delay)
+	c.stops["source"]()
+	c.startSource(t, database, 2)
+}
+
+func TestFrozenClockExtendsNoExpiry(t *testing.T) {
+	for _, restartsSource := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startFleet(t, &fakeDatabase{}, 0, 1, nil)
+			env, freezeHost := c.replaceEnvironment(t, "cache-0")
+			forwarder, request := New(env), newRequest(1, 1)
+			testenv.Serve(t, env, forwarder.Run)
+			submitWithExpiry := func(expiry commit.CacheTime, lifetime time.Duration) commit.Result {
+				request.Expiry, request.HasExpiry = expiry, true
+				request.Expiry.Milliseconds += lifetime.Milliseconds()
+				return <-submitRequest(forwarder.NewSequence(), request)
+			}
+			sample := submitWithExpiry(commit.CacheTime{}, 0).CacheTime
+			c.restartSource(t, &fakeDatabase{}, time.Second)
+			time.Sleep(9 * time.Second)
+			require.Equal(t, commit.OutcomeCommitted, submitWithExpiry(sample, 12*time.Second).Outcome, "a restart alone voids no sample")
+
+			var restarter sync.WaitGroup
+			if restartsSource {
+				restarter.Go(func() { c.restartSource(t, &fakeDatabase{}, time.Millisecond) })
+			}
+			freezeHost(5 * time.Second)
+			restarter.Wait()
+			time.Sleep(2 * time.Second)
+			refusal := submitWithExpiry(sample, 16*time.Second)
+			require.Equal(t, commit.CodeExpired, refusal.Code, "restartsSource=%v", restartsSource)
+			require.Equal(t, commit.OutcomeCommitted, submitWithExpiry(refusal.CacheTime, time.Second).Outcome)
+		})
+	}
+}
+
+// The attempt reaches the gateway after its deadline, and after the gateway has a probe from after its freeze.
+func TestFrozenGatewayExtendsNoDeadline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		database := &fakeDatabase{}
+		c := startFleet(t, database, 1, 1, nil)
+		env, freezeHost := c.replaceEnvironment(t, "gateway-0")
+		testenv.Serve(t, env, NewRelay(env).Run)
+		time.Sleep(5 * time.Second)
+		c.delayLink("cache-0", "gateway-0", 2900*time.Millisecond)
+		request := newRequest(1, 1)
+		request.ID, request.IsFirstAttempt = []byte("id"), true
+		submitRequest(c.forwarders[0].NewSequence(), request)
+		freezeHost(1500 * time.Millisecond)
+		time.Sleep(5 * time.Second)
+		require.Zero(t, database.countRows())
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -53,12 +54,14 @@ type Forwarder struct {
 	needsResend bool
 	attempts    []attempt
 	history     writeHistory
+	// challengedAt is when the leader last asked for a confirmation.
+	challengedAt clock.Time
 }
 
 // New returns a Forwarder that connects in Run.
 func New(env *environment.Environment) *Forwarder {
 	now, session := env.Clock.Now(), rand.Uint64()
-	f := &Forwarder{startedAt: now}
+	f := &Forwarder{startedAt: now, challengedAt: math.MinInt64}
 	f.clockID.Store(session | 1)
 	f.uplink = newUplink(env, f.handleReply)
 	f.history.reset(0, now)
@@ -109,7 +112,12 @@ type sequence struct {
 func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result)) {
 	f := s.forwarder
 	deadline, isLimitedByExpiry := f.computeDeadline(request)
-	entry := submission{sequence: s, onResult: onResult, mayBeRetry: len(request.ID) > 0 && !request.IsFirstAttempt, isLimitedByExpiry: isLimitedByExpiry, connection: request.Connection}
+	entry := submission{sequence: s, onResult: onResult, mayBeRetry: len(request.ID) > 0 && !request.IsFirstAttempt, hasExpiry: request.HasExpiry, isLimitedByExpiry: isLimitedByExpiry, connection: request.Connection}
+	if request.IsClockQuery() {
+		entry.isLimitedByExpiry = true
+		f.reportResult(entry, false, refusals[verdictExpired])
+		return
+	}
 	if f.env.AwaitsSettings.Load() {
 		// The cache's own files can list a table that has since been removed, or has become a view.
 		f.reportResult(entry, false, commit.Result{Code: commit.CodeNoLeader, Reason: reasonAwaitsSettings})
@@ -154,7 +162,10 @@ func (f *Forwarder) correctForFreeze(duration time.Duration) {
 	f.clockID.Store(rand.Uint64() | 1)
 	for i := range f.lanes {
 		for _, batch := range f.lanes[i].batches {
-			batch.deadline = batch.deadline.Add(-duration)
+			batch.moveEarlier(duration)
+			for i := range batch.submissions {
+				batch.submissions[i].sentAfter = batch.submissions[i].sentAfter.Add(-duration)
+			}
 		}
 	}
 }
@@ -193,7 +204,8 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 // reportResult takes a result from the source, or a failure, whose Outcome stays unknown unless no attempt can commit.
 func (f *Forwarder) reportResult(entry submission, mayCommit bool, result commit.Result) {
 	isExpired := entry.isLimitedByExpiry && result.Code == commit.CodeExpired
-	if entry.isLimitedByExpiry {
+	// With CodeExpired, the time invites another attempt at once, which helps only if the expiry was the cause.
+	if isExpired || entry.hasExpiry && result.Code != commit.CodeExpired {
 		result.CacheTime = commit.CacheTime{ClockID: f.clockID.Load(), Milliseconds: f.env.Clock.Now().Sub(f.startedAt).Milliseconds()}
 	}
 	if isExpired {

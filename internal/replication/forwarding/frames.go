@@ -30,6 +30,8 @@ type attempt struct {
 	isConfirmation bool
 	// deadline and sentAfter, the earliest commit.Request.SentAfter, are on the clock of the node that holds the attempt.
 	deadline, sentAfter clock.Time
+	// echo is the receiver's probe from which both were converted.
+	echo clock.Time
 	// writeDelay is the longest environment.WriteDelay of the nodes that the attempt has passed.
 	writeDelay time.Duration
 	// roundTrip is the latest measurement of that between the cache and the leader.
@@ -41,6 +43,11 @@ type attempt struct {
 
 // cancel removes the transactions. The empty Batch still takes its Number, so the session's later batches apply.
 func (a *attempt) cancel() { a.Requests, a.Predecessor, a.cost = nil, 0, 0 }
+
+// moveEarlier corrects the times of a for a freeze of its node's clock.
+func (a *attempt) moveEarlier(duration time.Duration) {
+	a.deadline, a.sentAfter = a.deadline.Add(-duration), a.sentAfter.Add(-duration)
+}
 
 func (a *attempt) isCanceled() bool { return len(a.Requests) == 0 }
 
@@ -68,7 +75,7 @@ func decodeAttempts(payload []byte) (probe clock.Time, attempts []attempt, _ err
 	for len(decoder.GetRemaining()) > 0 {
 		next := attempt{
 			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)), writeDelay: decoder.ReadDuration(), roundTrip: decoder.ReadDuration(),
-			sentAfter: echo.Add(time.Duration(decoder.ReadUint())), deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError), isConfirmation: decoder.ReadBool(),
+			echo: echo, sentAfter: echo.Add(time.Duration(decoder.ReadUint())), deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError), isConfirmation: decoder.ReadBool(),
 		}
 		if next.Decode(decoder.ReadBytes()) != nil || next.cost < len(next.Requests) {
 			decoder.MarkMalformed()
@@ -97,10 +104,13 @@ type replyHeader struct {
 	// held is the time from the arrival of echo until probe.
 	probe, echo clock.Time
 	held        time.Duration
+	// wallTime is the calendar time of probe, in nanoseconds since 1970. It reveals only freezes of the receiver's clock.
+	wallTime int64
 }
 
 func (h *replyHeader) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.probe), h.echo), h.held)
+	buffer = codec.AppendUint(buffer, h.wallTime)
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.term), h.epoch), h.roundTrip)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.position), h.groupingDelay)
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.credits[laneInteractive]), h.credits[laneBulk]), h.sessionCount)
@@ -120,7 +130,7 @@ func (r *attemptReply) appendTo(buffer []byte) []byte {
 // decodeReplies returns replies that alias payload.
 func decodeReplies(payload []byte) (header replyHeader, replies []attemptReply, _ error) {
 	decoder := codec.NewDecoder(payload)
-	header = replyHeader{probe: clock.Time(decoder.ReadUint()), echo: clock.Time(decoder.ReadUint()), held: decoder.ReadDuration()}
+	header = replyHeader{probe: clock.Time(decoder.ReadUint()), echo: clock.Time(decoder.ReadUint()), held: decoder.ReadDuration(), wallTime: int64(decoder.ReadUint())}
 	header.term, header.epoch, header.roundTrip = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadDuration()
 	header.position, header.groupingDelay = freshness.ReadIndex(&decoder), decoder.ReadDuration()
 	for _, count := range []*int{&header.credits[laneInteractive], &header.credits[laneBulk], &header.sessionCount} {

@@ -359,3 +359,15 @@ func TestHotKeysCommitThroughEveryCache(t *testing.T) {
 		})
 	}
 }
+
+// The write takes three round trips: to the leader and back, for the confirmation, and to a quorum.
+func TestHeldWriteOfDistantCacheGetsItsResult(t *testing.T) {
+	const roundTrip = 850 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		c := startFleet(t, &fakeDatabase{latency: roundTrip}, 0, 2, nil)
+		c.delayMeasuredLink("source", roundTrip)
+		result := c.submitSet(0, "distant", &fakeConnection{})
+		c.requireSet(t, 1, "near")
+		require.Equal(t, commit.OutcomeCommitted, (<-result).Outcome)
+	})
+}

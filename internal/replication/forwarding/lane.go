@@ -35,8 +35,8 @@ type submission struct {
 	// mayBeRetry says that an earlier request with the same ID may have committed.
 	mayBeRetry bool
 	// isLimitedByExpiry says that commit.Request.Expiry set the deadline.
-	isLimitedByExpiry bool
-	isQueued          bool
+	hasExpiry, isLimitedByExpiry bool
+	isQueued                     bool
 	// mayBeWithdrawn says that a confirmation has reported its connection as closed.
 	mayBeWithdrawn bool
 	// sentAfter is commit.Request.SentAfter.
@@ -59,9 +59,9 @@ type pendingBatch struct {
 // mayCommit reports whether an attempt has taken effect or still can.
 func (b *pendingBatch) mayCommit() bool { return b.ordinal > b.failedCount }
 
-func (b *pendingBatch) hasExpired(now clock.Time) bool {
+func (b *pendingBatch) hasExpired(now clock.Time, timeout time.Duration) bool {
 	if b.ordinal > 0 {
-		return now.Sub(b.createdAt) >= resultTimeout
+		return now.Sub(b.createdAt) >= timeout
 	}
 	return now >= b.deadline || b.getLane() == laneBulk && now.Sub(b.createdAt) >= maxBulkWait
 }

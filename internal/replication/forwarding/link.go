@@ -38,6 +38,8 @@ type link struct {
 	roundTrip       time.Duration
 	// maxProbeDelay bounds how long before probeReceivedAt the peer read probe.
 	maxProbeDelay time.Duration
+	// probeWallTime is the replyHeader.wallTime of probe.
+	probeWallTime int64
 }
 
 // sendAttempts sends one frame. It closes a connection that cannot take it.
@@ -93,7 +95,7 @@ func (l *link) recordFrame(header *replyHeader, replyCount int, now clock.Time) 
 	// A probe that was delayed would shorten every timeout by its delay, so the previous one stays. A delay
 	// above the round trip is impossible: the peer's clock has stood still, and the previous probe is void.
 	if delay := subtractDrift(now.Sub(l.probeReceivedAt)) - header.probe.Sub(l.probe); l.probe == 0 || delay <= 0 || delay > l.roundTrip {
-		l.probe, l.probeReceivedAt, l.maxProbeDelay = header.probe, now, l.roundTrip
+		l.probe, l.probeReceivedAt, l.maxProbeDelay, l.probeWallTime = header.probe, now, l.roundTrip, header.wallTime
 	}
 }
 
@@ -102,7 +104,17 @@ func (l *link) measureFreeze(header *replyHeader, now clock.Time) time.Duration 
 	if l.probe == 0 {
 		return 0
 	}
-	return subtractDrift(header.probe.Sub(l.probe)) - now.Sub(l.probeReceivedAt) - l.maxProbeDelay
+	return l.subtractProbeAge(header.probe.Sub(l.probe), now)
+}
+
+// measureFreezeSinceClose is measureFreeze for the first frame of a later connection to the same node, whose elapsed-time
+// clock can have restarted. A step of its wall clock can pass for a freeze, which only refuses the pending attempts.
+func (l *link) measureFreezeSinceClose(header *replyHeader, now clock.Time) time.Duration {
+	return l.subtractProbeAge(time.Duration(header.wallTime-l.probeWallTime), now)
+}
+
+func (l *link) subtractProbeAge(peerDuration time.Duration, now clock.Time) time.Duration {
+	return subtractDrift(peerDuration) - now.Sub(l.probeReceivedAt) - l.maxProbeDelay
 }
 
 // computeLatency returns the round trip to the leader. It grows while a ping on the way is unanswered.

@@ -3,9 +3,11 @@ package forwarding
 import (
 	"context"
 	"maps"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -19,12 +21,16 @@ type Relay struct {
 	origins    map[uint64]*downlink
 	queued     []attempt
 	queuedCost int
+	// freezeDuration is the sum of the recent freezes of this node's clock, of which the last was detected at freezeDetectedAt.
+	freezeDuration   time.Duration
+	freezeDetectedAt clock.Time
 }
 
 // NewRelay registers wire.ServiceCommit and returns a Relay that connects in Run.
 func NewRelay(env *environment.Environment) *Relay {
 	r := &Relay{epoch: watch.NewValue[uint64](0), origins: map[uint64]*downlink{}}
 	r.uplink = newUplink(env, r.relayReply)
+	r.onFreeze = r.correctForFreeze
 	env.Server.Handle(wire.ServiceCommit, func(_ context.Context, conn *wire.Conn) {
 		accepted := serveDownlink(env, conn, r)
 		r.mutex.Lock()
@@ -50,10 +56,25 @@ func (r *Relay) runStep() {
 	r.sendQueued(now)
 }
 
+// correctForFreeze also corrects the attempts that are still to be read, and that count from an earlier probe.
+func (r *Relay) correctForFreeze(duration time.Duration) {
+	now := r.env.Clock.Now()
+	if now.Sub(r.freezeDetectedAt) > pingTimeout+commit.MaxOrderingDelay {
+		r.freezeDuration = 0
+	}
+	r.freezeDuration, r.freezeDetectedAt = r.freezeDuration+duration, now
+	for i := range r.queued {
+		r.queued[i].moveEarlier(duration)
+	}
+}
+
 func (r *Relay) addAttempts(attempts []attempt) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for i := range attempts {
+		if attempts[i].echo <= r.freezeDetectedAt {
+			attempts[i].moveEarlier(r.freezeDuration)
+		}
 		r.origins[attempts[i].Session] = attempts[i].origin
 		r.queuedCost += attempts[i].cost
 	}

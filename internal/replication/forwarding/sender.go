@@ -13,6 +13,10 @@ import (
 const (
 	// resultTimeout is the time from a submission to its result, less the lateness of timers.
 	resultTimeout = 2400 * time.Millisecond
+	// heldResultTimeout replaces it for a batch that can have been held, on a route of at least distantRoundTrip. With the
+	// confirmation and a quorum as distant, three round trips would otherwise leave no time.
+	heldResultTimeout = 2750 * time.Millisecond
+	distantRoundTrip  = 700 * time.Millisecond
 	// resendDelay follows a rejection. The leader has usually changed by then.
 	resendDelay = 100 * time.Millisecond
 	// batchIntervalPerSession keeps all sessions together below 30,000 frames a second.
@@ -54,7 +58,7 @@ func (f *Forwarder) scheduleSend(now clock.Time) {
 func (f *Forwarder) expireBatches(now clock.Time) (expired []*pendingBatch) {
 	for i := range f.lanes {
 		for _, batch := range f.lanes[i].batches {
-			if !batch.isResolved && (f.isStopped || batch.hasExpired(now)) {
+			if !batch.isResolved && (f.isStopped || batch.hasExpired(now, f.selectResultTimeout(batch))) {
 				f.lanes[i].resolveBatch(batch, f.describeTimeout(batch))
 				expired = append(expired, batch)
 			}
@@ -63,12 +67,19 @@ func (f *Forwarder) expireBatches(now clock.Time) (expired []*pendingBatch) {
 	return expired
 }
 
+func (f *Forwarder) selectResultTimeout(batch *pendingBatch) time.Duration {
+	if batch.roundTrip >= distantRoundTrip && f.challengedAt > batch.createdAt.Add(-confirmationTimeout) {
+		return heldResultTimeout
+	}
+	return resultTimeout
+}
+
 func (f *Forwarder) describeTimeout(batch *pendingBatch) commit.Result {
 	switch {
 	case f.isStopped:
 		return commit.Result{Code: commit.CodeNoLeader, Reason: reasonStopped}
 	case batch.mayCommit():
-		return commit.Result{Code: commit.CodeUnconfirmed, Reason: fmt.Sprintf("the source did not confirm the commit within %v", resultTimeout)}
+		return commit.Result{Code: commit.CodeUnconfirmed, Reason: fmt.Sprintf("the source did not confirm the commit within %v", f.selectResultTimeout(batch))}
 	case f.route.link == nil:
 		return commit.Result{Code: commit.CodeNoLeader, Reason: fmt.Sprintf("no source leader was reachable within %v", commit.MaxOrderingDelay)}
 	default:
@@ -132,8 +143,9 @@ func (f *Forwarder) addAttempt(batch *pendingBatch) {
 		}
 		batch.ordinal++
 	}
+	batch.roundTrip = f.route.status.roundTrip + f.route.roundTrip
 	next := batch.attempt
-	next.writeDelay, next.roundTrip = f.measureWriteDelay(), f.route.status.roundTrip+f.route.roundTrip
+	next.writeDelay = f.measureWriteDelay()
 	next.Term, next.FirstPending = f.route.term, f.lanes[batch.getLane()].batches[0].Number
 	if interactive := &f.lanes[laneInteractive]; batch.getLane() == laneBulk && interactive.sentCount > 0 {
 		next.Predecessor = interactive.batches[interactive.sentCount-1].Number
@@ -159,6 +171,7 @@ func (f *Forwarder) recordReply(reply *attemptReply) *pendingBatch {
 	now, l := f.env.Clock.Now(), &f.lanes[reply.session&laneBulk]
 	batch := l.findUnresolved(reply.number)
 	if reply.Verdict == verdictChallenged {
+		f.challengedAt = now
 		f.sendConfirmation(reply, batch, now)
 		return nil
 	}

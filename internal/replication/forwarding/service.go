@@ -74,7 +74,7 @@ func (d *downlink) writeReplies(nodeClock clock.Clock, target backend) {
 	encode := func(buffer []byte) []byte {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		header.probe = nodeClock.Now()
+		header.probe, header.wallTime = nodeClock.Now(), nodeClock.ReadWallTime().UnixNano()
 		header.echo, header.held = d.probe, max(0, header.probe.Sub(d.probeReceivedAt))
 		buffer = append(header.appendTo(buffer), d.encodedReplies...)
 		d.encodedReplies = recycleBuffer(d.encodedReplies)

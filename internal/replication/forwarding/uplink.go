@@ -39,20 +39,22 @@ type uplink struct {
 	env *environment.Environment
 	// onReply runs without the mutex, and must not retain reply.
 	onReply func(reply *attemptReply)
-	// onFreeze, if set, runs under the mutex when this node's clock has stood still for at least duration.
+	// onFreeze runs under the mutex when this node's clock has stood still for at least duration.
 	onFreeze func(duration time.Duration)
 	timer    *time.Timer
 
 	// mutex also guards the Forwarder or Relay.
 	mutex sync.Mutex
 	// links are in the order of preference.
-	links                          []*link
+	links []*link
+	// probedLinks has each node's last link that has had a frame, even if it is closed.
+	probedLinks                    map[string]*link
 	route                          route
 	selectedAt, stepAt, nextSendAt clock.Time
 }
 
 func newUplink(env *environment.Environment, onReply func(*attemptReply)) *uplink {
-	return &uplink{env: env, onReply: onReply, timer: time.NewTimer(0), nextSendAt: env.Clock.Now()}
+	return &uplink{env: env, onReply: onReply, timer: time.NewTimer(0), probedLinks: map[string]*link{}, nextSendAt: env.Clock.Now()}
 }
 
 // run calls step, which must call beginStep, whenever one is scheduled, until ctx ends.
@@ -96,13 +98,7 @@ func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
 		if now = u.env.Clock.Now(); header.term != l.status.term || header.epoch != l.status.epoch {
 			u.scheduleStep(now, now)
 		}
-		if duration := l.measureFreeze(&header, now); duration >= minFreezeDuration && u.onFreeze != nil {
-			u.onFreeze(duration)
-			// The other links would report the same freeze.
-			for _, other := range u.links {
-				other.maxProbeDelay += duration
-			}
-		}
+		u.detectFreeze(l, &header, now)
 		l.recordFrame(&header, countAnswers(replies), now)
 		u.mutex.Unlock()
 		for i := range replies {
@@ -113,6 +109,24 @@ func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
 	defer u.mutex.Unlock()
 	u.links = slices.DeleteFunc(u.links, func(other *link) bool { return other == l })
 	u.scheduleStep(now, now)
+}
+
+// detectFreeze precedes l.recordFrame, so that no deadline is converted with a probe from after an uncorrected freeze.
+func (u *uplink) detectFreeze(l *link, header *replyHeader, now clock.Time) {
+	duration := l.measureFreeze(header, now)
+	if l.probe == 0 {
+		if previous := u.probedLinks[l.node.Name]; previous != nil {
+			duration = previous.measureFreezeSinceClose(header, now)
+		}
+		u.probedLinks[l.node.Name] = l
+	}
+	if duration >= minFreezeDuration {
+		u.onFreeze(duration)
+		// The other links would report the same freeze.
+		for _, other := range u.probedLinks {
+			other.maxProbeDelay += duration
+		}
+	}
 }
 
 // countAnswers returns the number of attempts that replies end.

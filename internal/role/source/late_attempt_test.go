@@ -118,18 +118,20 @@ func (c *cluster) dialCongestedClient(options freshpath.Options, delay time.Dura
 }
 
 func TestReturnedCommitCannotOverwriteNextOne(t *testing.T) {
+	const commitTimeout = 5 * time.Second
 	for name, test := range map[string]struct {
 		delay     time.Duration
 		interrupt func(*freshpath.Client, context.CancelFunc)
 	}{
 		"canceled within the lifetime": {time.Second, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
-		"canceled":                     {2500 * time.Millisecond, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
+		"canceled":                     {5500 * time.Millisecond, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
+		"canceled on a slow link":      {2500 * time.Millisecond, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
 		"connection lost":              {time.Second, func(client *freshpath.Client, _ context.CancelFunc) { _ = client.Close() }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)
-				client := c.dialCongestedClient(freshpath.Options{}, test.delay)
+				client := c.dialCongestedClient(freshpath.Options{CommitTimeout: commitTimeout}, test.delay)
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				time.AfterFunc(100*time.Millisecond, func() { test.interrupt(client, cancel) })
@@ -139,7 +141,7 @@ func TestReturnedCommitCannotOverwriteNextOne(t *testing.T) {
 				if err != nil {
 					require.ErrorIs(t, err, freshpath.ErrUnknownOutcome)
 				}
-				require.LessOrEqual(t, time.Since(startedAt), commit.MaxOrderingDelay)
+				require.LessOrEqual(t, time.Since(startedAt), commitTimeout)
 				require.NoError(t, client.Close())
 				c.requireLaterWriteSurvives()
 			})
@@ -166,6 +168,39 @@ func TestLargeCommitsOnSlowLinkNeedOneAttempt(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, client.Close())
 		time.Sleep(time.Minute)
+	})
+}
+
+// sharedUplinkSocket gets bytesPerSecond of a link that other processes fill.
+type sharedUplinkSocket struct {
+	net.Conn
+	bytesPerSecond time.Duration
+}
+
+func (s sharedUplinkSocket) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * time.Second / s.bytesPerSecond)
+	return s.Conn.Write(data)
+}
+
+// Each commit needs 3 of its 5 s, so it has time for one attempt. That includes the first, and one after an idle period.
+func TestSmallCommitsOnSharedUplinkNeedOneAttempt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const valueBytes = 9000
+		c := startCluster(t)
+		options := freshpath.Options{Addresses: c.serveClients()[:1]}
+		options.DialContext = func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := c.Network.Dial(ctx, address)
+			return sharedUplinkSocket{socket, valueBytes / 3}, err
+		}
+		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), options)
+		require.NoError(t, err)
+		defer time.Sleep(time.Minute) // The writes of hedges end.
+		defer func() { require.NoError(t, client.Close()) }()
+		for _, idleDuration := range []time.Duration{0, 5 * time.Second, 5 * time.Minute} {
+			time.Sleep(idleDuration)
+			_, err = client.NewSession().Commit(t.Context(), freshpath.Set("price:1", make([]byte, valueBytes)))
+			require.NoError(t, err, "idleDuration=%v", idleDuration)
+		}
 	})
 }
 
