@@ -4,6 +4,7 @@
 - **How it showed:** in a test of the write path only. After a freeze of 5 s, an attempt committed 1 s past its expiry.
 - **Cause:** a client converts its expiry with an earlier sample of the cache's clock. After a freeze, that sample extended every later attempt by the lost time.
 - **Fix:** the cache compares its clock with the probes of its gateways or members. If they have advanced further than drift and delay allow, it changes its clock ID, which voids every sample, and shortens the deadlines of its pending batches.
-- **Test:** `TestFrozenClockExtendsNoExpiry` in `internal/replication/forwarding`.
-- **Cost:** one round trip for each client after a freeze.
-- **What remains:** a freeze that none of the cache's connections survives, and a frozen gateway or leader. The ordering deadline still assumes running clocks.
+  On a new connection the peer can have restarted, so the first frame's wall time is compared with that of the previous connection to the same node. A gateway does the same, and shortens the attempts that count from a probe before the freeze.
+- **Test:** `TestFrozenClockExtendsNoExpiry` and `TestFrozenGatewayExtendsNoDeadline` in `internal/replication/forwarding`.
+- **Cost:** one round trip for each client after a freeze, and 9 bytes in each frame of replies. A peer whose wall clock steps forward between two connections passes for a freeze, which refuses the pending writes once.
+- **What remains:** the ordering deadline assumes that the leader's clock runs. A cache also learns nothing if it first reaches a node that it never knew, or one whose wall clock was set back: it then receives what it would without a freeze.

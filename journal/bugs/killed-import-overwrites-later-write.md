@@ -6,4 +6,4 @@
 - **Fix:** a cache refuses a Go commit whose connection has closed, and subtracts the commit's wait in the socket from its deadline.
 - **Test:** `TestPausedCacheDropsUnexpiredGoCommit` in `internal/role/source`.
 - **Cost:** one `poll` system call for each Go commit, not measured.
-- **Limit:** the close of a killed client arrives after its unsent data. A commit that was still wholly in the client's socket buffer or in the network can commit until its expiry.
+- **Remainder:** killed-client-sends-buffered-commit.md.

@@ -163,7 +163,7 @@ func (c *connection) mayHaveRequestID() bool {
 	return (header.IsPut() || header.IsDelete()) && c.getHeader(headerIdempotencyKey) != ""
 }
 
-// submitRequest waits for the result, which a commit.Sequence gives within 2.5 s.
+// submitRequest waits for the result, which a commit.Sequence gives within 2.8 s.
 func (a *api) submitRequest(c *connection, request *commit.Request, conflictStatus int, keyEncoding encoding) (*commitReply, error) {
 	if text := c.getHeader(headerCommitExpiry); text != "" {
 		expiry, err := commit.ParseCacheTime(text)

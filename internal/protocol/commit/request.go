@@ -126,7 +126,7 @@ type Result struct {
 // Sequence commits the requests of one client connection in the order of their submission.
 type Sequence interface {
 	// Submit validates request and starts its commit without waiting for earlier ones. It does not
-	// block and does not retain request. onResult is called exactly once, within 2.5 s, on any
+	// block and does not retain request. onResult is called exactly once, within 2.8 s, on any
 	// goroutine, possibly before Submit returns; it must not block.
 	Submit(request *Request, onResult func(Result))
 }

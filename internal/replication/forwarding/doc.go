@@ -18,7 +18,8 @@
 //     the cache or only the connection has ended (TestAbandonedWriteNeverOverwritesLaterOne, TestRetryWaitsForHeldAttempt),
 //     or through the same one (TestAbandonedWriteIsNotOrderedBehindAnotherConnection).
 //     Hot keys still commit, and a slow cache delays no other's (TestHotKeysCommitThroughEveryCache).
-//   - OutcomeUnavailable means that no attempt can commit, and every result arrives within 2.5 s (TestTimeoutOutcomes).
+//   - OutcomeUnavailable means that no attempt can commit, and every result arrives within 2.5 s (TestTimeoutOutcomes),
+//     or 2.8 s if a distant cache's batch is held.
 //   - A slow Database causes no resend (TestAcknowledgementsResumeAfterStall).
 //   - Queues are bounded in bytes and time (TestFullQueueRefusesAtOnce, TestOverloadKeepsGoodputAndLatency).
 //   - Bulk transactions never wait in front of interactive ones (TestBulkFeedDoesNotDelayCheckout), and
