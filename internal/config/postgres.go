@@ -71,9 +71,12 @@ func (p *Postgres) findKeyLayout(name string) (layout keyformat.Layout) {
 	table := &p.Tables[index]
 	layout.Literals = table.KeyLiterals
 	layout.Row.Part = keyformat.Part{Format: keyformat.Plain, Origin: keyformat.Origin{Table: name, Column: table.ValueColumn}}
+	if table.ValueColumn != "" {
+		layout.Row.Origin.Spelling = keyformat.SpellingValue
+	}
 	for i, column := range table.KeyColumns {
 		part := keyformat.Part{Format: keyformat.FindMappingFormat(table.KeyLiterals, i), Origin: keyformat.Origin{Table: name, Column: column, Spelling: keyformat.SpellingColumnText}}
-		if table.ValueColumn == "" {
+		if table.ValueColumn == "" && (len(table.Columns) == 0 || slices.Contains(table.Columns, column)) {
 			part.Column = column
 		}
 		layout.Parts = append(layout.Parts, part)

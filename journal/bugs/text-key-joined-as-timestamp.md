@@ -1,6 +1,8 @@
-# A text key is joined as a timestamp
+# A text key was joined as a timestamp
 
-- **Found by:** an independent test (model-labelled), area postgres.
-- **How it shows:** `2024-01-01T00:00:00` in a `text` column joins the key `2024-01-01 00:00:00` of another, if that row has no field for its key column. The reverse holds for a key part without a field and a view's group.
-- **Cause:** A builder has no SQL types, and these bytes are also those of two equal timestamps. A refusal would stop every join on a timestamp to a `value` mapping.
-- **Open.** A fix has to send the types of key columns to the builders, for example in the status rows.
+- **Found by:** an independent test (model-labelled), area postgres. No release has it.
+- **How it showed:** `2024-01-01T00:00:00` in a `text` column joined the key `2024-01-01 00:00:00` of another.
+- **Cause:** A builder has no SQL types, and these bytes are also those of two equal timestamps.
+- **Fix:** A join respells a timestamp only if the field of either key column shows that it is one. The check, which has the types, refuses a join of timestamps that has no such field.
+- **Test:** `TestTextIsNotJoinedAsTimestamp`, `TestColumnIsFollowedThroughExpressionsAndViews`.
+- **Cost:** Such a view is refused until the key column is mapped as a field. In a95a575 its join found no row.

@@ -59,7 +59,7 @@ func (f Format) DecodePart(part string) string {
 // Part describes one part of a key.
 type Part struct {
 	Format Format
-	// Column is the SQL column that the part holds, if the rows can have a field of that name.
+	// Column is the SQL column that the part holds, if the rows have a field of that name.
 	Column string
 	// IsComputed says that a view has rendered the part from a JSON value, and not from PostgreSQL's text.
 	IsComputed bool
@@ -93,12 +93,34 @@ const (
 	SpellingColumnText
 	// SpellingFieldText is the string that a view has rendered from the JSON value for a key.
 	SpellingFieldText
+	// SpellingValue is PostgreSQL's text as a whole row, which a view takes as JSON if it is valid JSON.
+	SpellingValue
+	// SpellingValueText is the string that a view has rendered from such a row for a key.
+	SpellingValueText
 )
+
+// RenderInKey returns the Spelling of the key part that a view renders from s.
+func (s Spelling) RenderInKey() Spelling {
+	switch s {
+	case SpellingField:
+		return SpellingFieldText
+	case SpellingValue:
+		return SpellingValueText
+	default:
+		return s
+	}
+}
+
+// HasShortestNumbers reports whether a number is a string that a view has rendered.
+func (s Spelling) HasShortestNumbers() bool { return s == SpellingFieldText || s == SpellingValueText }
+
+// HasColumnText reports whether booleans and timestamps have PostgreSQL's text.
+func (s Spelling) HasColumnText() bool { return s != SpellingField && s != SpellingFieldText }
 
 // findMember returns zero for a member of a string that stands for a column.
 func (o Origin) findMember(name string) Origin {
 	switch {
-	case o.Table == "" || o.Spelling != SpellingField:
+	case o.Table == "" || o.Spelling != SpellingField && o.Spelling != SpellingValue:
 		return Origin{}
 	case o.Column == "":
 		return Origin{Table: o.Table, Column: name}

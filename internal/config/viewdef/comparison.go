@@ -13,6 +13,8 @@ type Comparison struct {
 	Source, Joined keyformat.Origin
 	// IsTextual says that the join finds no other spelling of the value.
 	IsTextual bool
+	// RespellsTimestamps says that the join finds the other spelling of a timestamp, even if IsTextual.
+	RespellsTimestamps bool
 	// CanBeOtherRow says that equal columns do not make the joined row the SQL row of Source.
 	CanBeOtherRow bool
 }
@@ -33,11 +35,16 @@ func (d *Definition) ListComparisons(joinIndex int) (comparisons []Comparison) {
 		if !isColumnwise {
 			_, isKeyPart = join.key.expressions[i].getKeyPart()
 		}
+		convertsSpelling := join.convertsSpelling && (i > 0 || !hasPartitionedTag)
+		comparison := Comparison{
+			RespellsTimestamps: convertsSpelling && (part.Column != "" || isKeyPart && sources[i].Column != ""), CanBeOtherRow: part.IsGrouped || mixesRows,
+		}
 		for _, source := range sources[i].ListOrigins() {
 			// Only the `from` row tells whether a string stands for a number or a boolean, and only for its own key.
-			isTextual := !join.convertsSpelling || i == 0 && hasPartitionedTag || !isKeyPart && source.Spelling != keyformat.SpellingField
+			comparison.IsTextual = !convertsSpelling || !isKeyPart && source.Spelling != keyformat.SpellingField
 			for _, target := range part.ListOrigins() {
-				comparisons = append(comparisons, Comparison{Source: source, Joined: target, IsTextual: isTextual, CanBeOtherRow: part.IsGrouped || mixesRows})
+				comparison.Source, comparison.Joined = source, target
+				comparisons = append(comparisons, comparison)
 			}
 		}
 	}
@@ -67,6 +74,18 @@ func (d *Definition) canMixRows(key *template) bool {
 		}
 	}
 	return false
+}
+
+// ListWholeValues returns the columns that are a whole row, and that a placeholder can return. It must follow ApplyKeyLayouts.
+func (d *Definition) ListWholeValues() (columns []keyformat.Origin) {
+	placeholders := slices.Clone(d.key.expressions)
+	for _, join := range d.Joins {
+		placeholders = append(placeholders, join.key.expressions...)
+	}
+	for _, placeholder := range placeholders {
+		columns = append(columns, d.describeExpression(placeholder).ListOrigins()...)
+	}
+	return slices.DeleteFunc(columns, func(column keyformat.Origin) bool { return column.Spelling != keyformat.SpellingValue })
 }
 
 // MemberRead is the access of a member by its name within the value of a SQL column.

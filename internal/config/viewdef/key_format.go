@@ -1,7 +1,6 @@
 package viewdef
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -64,7 +63,7 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 		part.Column, part.IsComputed = "", true
 		origins := part.ListOrigins()
 		for i := range origins {
-			origins[i].Spelling = cmp.Or(origins[i].Spelling, keyformat.SpellingFieldText)
+			origins[i].Spelling = origins[i].Spelling.RenderInKey()
 		}
 		part.Origin, part.Alternatives = origins[0], origins[1:]
 		if index, isKeyPart := placeholder.getKeyPart(); isKeyPart {

@@ -136,7 +136,8 @@ func (t *template) listSpellings(e *Evaluator) (spellings []spelling, err error)
 		other, hasOther := convertTimestamp(text)
 		if hasOther {
 			next.timestamp, next.isAmbiguous = other, false
-			hasOther = !isTextColumn(field, text) && canRespellTimestamp(t.sources[i].Origin, t.parts[i].Origin, other)
+			// Text has one spelling, so the field of either key column must show that it is a timestamp.
+			hasOther = !isTextColumn(field, text) && (field.kind == gjson.String || t.parts[i].Column != "")
 		} else if kind != gjson.String {
 			if other, hasOther = otherBooleans[text]; !hasOther {
 				other, next.isNumber = shortenNumberText(text)
@@ -163,13 +164,6 @@ func findColumnField(row Input, part keyformat.Part) jsonValue {
 // isTextColumn reports whether field has the spelling of timestamp, which that of a timestamp column never has for
 // the text in a mapping's key.
 func isTextColumn(field jsonValue, timestamp string) bool { return field.text == `"`+timestamp+`"` }
-
-// canRespellTimestamp reports whether a timestamp of source can be spelled as other in a key part of joined.
-func canRespellTimestamp(source, joined keyformat.Origin, other string) bool {
-	isColumnText := joined.Spelling == keyformat.SpellingColumnText
-	return joined.Column == "" || isColumnText != strings.Contains(other, "T") &&
-		(source.Column == "" || isColumnText != (source.Spelling == keyformat.SpellingColumnText))
-}
 
 // matchesText reports whether row was found by another spelling of a timestamp, although its column is text.
 func (t *template) matchesText(row Input, spellings []spelling, combination int) bool {

@@ -87,7 +87,7 @@ func TestJoinThatCanMissRowsIsRefusedByName(t *testing.T) {
 }
 
 const checkedViewConfig = `
-paths: {all: {tables: [item, twin, user, note, amount, below, v], budget: 5s}}
+paths: {all: {tables: [item, twin, user, note, amount, slot, bare_slot, start, below, v], budget: 5s}}
 postgres:
   tables:
     - {from: items, key: "item:id:rate:flag"}
@@ -95,6 +95,9 @@ postgres:
     - {from: users, key: "user:email"}
     - {from: users, key: "note:email", value: note}
     - {from: users, key: "amount:email", value: amount}
+    - {from: slots, key: "slot:start"}
+    - {from: slots, key: "bare_slot:start", columns: [is_open]}
+    - {from: slots, key: "start:start", value: start}
 views:
   below: {from: "item:<id>:<rate>:<flag>", %s}
   v: {from: "%s:<id>:<rate>:<flag>", key: "v:<id>", %s}`
@@ -105,7 +108,8 @@ func TestColumnIsFollowedThroughExpressionsAndViews(t *testing.T) {
 	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
 	server.Execute(`CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE TABLE users (email citext PRIMARY KEY, note text, amount int);
 		CREATE TABLE items (id int PRIMARY KEY, rate numeric(4,2) NOT NULL, flag boolean NOT NULL, email citext NOT NULL, copies citext[],
-			names text[], details jsonb, history jsonb[], tags hstore)`)
+			names text[], details jsonb, history jsonb[], tags hstore, start timestamptz);
+		CREATE TABLE slots (start timestamptz PRIMARY KEY, is_open boolean)`)
 	for _, test := range []struct{ below, from, fields, expected string }{
 		{`where: row.flag, key: "below:<row.email>"`, "item", `join: {j: "below:<row.email>"}`, "with regard to case"},
 		{selection, "item", `join: {j: "user:<row.copies[0]>"}`, "with regard to case"},
@@ -122,6 +126,15 @@ func TestColumnIsFollowedThroughExpressionsAndViews(t *testing.T) {
 		{`key: "below:<row.flag>:<row.rate>", aggregate: {n: count()}`, "item", `join: {j: "below:<flag>:<rate>"}`, ""},
 		{selection, "below", `join: {j: "item:<row.id>:<row.rate>:<row.flag>"}`, ""},
 		{selection, "below", `join: {j: "item:<row.rate>:<row.id>:t"}`, "19.0 is not 19"},
+		{selection, "item", `join: {j: "slot:<row.start>"}`, ""},
+		{selection, "item", `join: {j: "bare_slot:<row.start>"}`, "spell a timestamp differently"},
+		{selection, "item", `join: {k: "slot:a", j: "bare_slot:<k.start>"}`, "spell a timestamp differently"},
+		{selection, "item", `join: {k: "start:a", j: "bare_slot:<k>"}`, ""},
+		{`key: "below:<row.start>"`, "item", `join: {j: "below:<row.start>"}`, ""},
+		{`key: "below:<row.start>"`, "item", `join: {k: "start:a", j: "below:<k>"}`, "spell a timestamp differently"},
+		{selection, "item", `join: {k: "note:a", j: "user:<k>"}`, "would take text such as 4.10 as JSON"},
+		{selection, "item", `join: {k: "note:a", j: "user:<k.email>"}`, ""},
+		{selection, "item", `join: {k: "amount:a", j: "item:1:<k>:t"}`, ""},
 		{selection, "item", `select: row.email.domain`, `member "domain"`},
 		{selection, "item", `select: row.names.first`, `member "first"`},
 		{selection, "item", `select: "row.names[0].first"`, `member "first"`},

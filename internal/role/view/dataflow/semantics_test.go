@@ -312,16 +312,19 @@ func TestTextIsNotJoinedAsTimestamp(t *testing.T) {
 	for _, test := range []struct{ join, ownKey, ownField, joinedKey, joinedField, expected string }{
 		{"u:<row.time>", "1", fieldText, columnText, fieldText, "true"},
 		{"u:<row.time>", "1", fieldText, columnText, columnText, "false"},
+		{"bare:<row.time>", "1", fieldText, columnText, columnText, "false"},
 		{"u:<row.time>", "1", columnText, fieldText, fieldText, "false"},
 		{"below:<row.time>", "1", columnText, "1", fieldText, "false"},
 		{"below:<time>", columnText, fieldText, "1", fieldText, "true"},
 		{"below:<time>", columnText, columnText, "1", fieldText, "false"},
 	} {
-		h := newViewHarness(t, `
+		h := newHarness(viewtest.ParseConfig(t, `
+paths: {all: {tables: [t, u, bare, below, v], budget: 2s}}
+views:
   below: {from: "u:<id>", key: "below:<row.time>", aggregate: {n: count()}}
   v: {from: "t:<time>", join: {j: "`+test.join+`"}, key: "v:all", select: j != nil}
-postgres: {tables: [{from: t, key: "t:time"}, {from: u, key: "u:time"}]}`)
-		h.writeRows(t, 2, "t:"+test.ownKey, `{"time":"`+test.ownField+`"}`, "u:"+test.joinedKey, `{"time":"`+test.joinedField+`"}`)
+postgres: {tables: [{from: t, key: "t:time"}, {from: u, key: "u:time"}, {from: u, key: "bare:time", value: n}]}`).FindTable([]byte("v")).View, keyspace.AllSlots)
+		h.writeRows(t, 2, "t:"+test.ownKey, `{"time":"`+test.ownField+`"}`, "u:"+test.joinedKey, `{"time":"`+test.joinedField+`"}`, "bare:"+test.joinedKey, "1")
 		require.Equal(t, test.expected, h.readRow("v:all"), test)
 	}
 }

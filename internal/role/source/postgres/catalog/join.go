@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -27,8 +28,7 @@ type joinColumn struct {
 	table string
 	// baseType is the type without domains. Its Modifier is that of the column.
 	baseType dataType
-	// isFieldText says that a number has its shortest form, and a boolean is true or false.
-	isFieldText bool
+	spelling keyformat.Spelling
 }
 
 // textForm is equal for two types that give equal values the same text.
@@ -62,11 +62,13 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 				addProblem(join.Table, fmt.Sprintf("view %s can miss rows of %s, because it joins %s", table.Name, join.Table, problem))
 			}
 		}
+		for _, origin := range table.View.ListWholeValues() {
+			if column := findColumn(origin); !column.isExactAsWholeValue() {
+				addProblem(origin.Table, fmt.Sprintf("view %s has %s as a placeholder, and would take text such as 4.10 as JSON; map it under `columns` instead of `value`, and use <row.%s>", table.Name, &column, column.Name))
+			}
+		}
 		for _, read := range table.View.ListMemberReads() {
-			isWholeValue := slices.ContainsFunc(cfg.Postgres.Tables, func(mapping config.PostgresTable) bool {
-				return mapping.GetName() == read.Column.Table && mapping.ValueColumn == read.Column.Column
-			})
-			if column := findColumn(read.Column); !column.canHaveMembers(isWholeValue) {
+			if column := findColumn(read.Column); !column.canHaveMembers() {
 				addProblem(read.Column.Table, fmt.Sprintf("view %s reads the member %q of %s, which has none", table.Name, read.Name, &column))
 			}
 		}
@@ -91,14 +93,29 @@ func findJoinProblem(comparisons []viewdef.Comparison, findColumn func(keyformat
 	isSameRow := true
 	for _, comparison := range comparisons {
 		source, joined := findColumn(comparison.Source), findColumn(comparison.Joined)
+		if spellingProblem := describeSpellingMismatch(&source, &joined, comparison); spellingProblem != "" {
+			return spellingProblem
+		}
 		isSameRow = isSameRow && !comparison.CanBeOtherRow && !comparison.Source.IsElement && source.table == joined.table && source.Name == joined.Name &&
-			(!comparison.IsTextual || source.isFieldText == joined.isFieldText)
+			(!comparison.IsTextual || source.spelling.HasShortestNumbers() == joined.spelling.HasShortestNumbers() || typeFamilies[joined.baseType.OID] != pgtype.NumericOID)
 		problem = cmp.Or(problem, describeMismatch(&source, &joined, comparison.IsTextual))
 	}
 	if isSameRow {
 		return ""
 	}
 	return problem
+}
+
+// describeSpellingMismatch concerns the types whose JSON differs from their text.
+func describeSpellingMismatch(source, joined *joinColumn, comparison viewdef.Comparison) string {
+	switch oid := joined.baseType.OID; {
+	case oid != source.baseType.OID || source.spelling.HasColumnText() == joined.spelling.HasColumnText():
+	case oid == pgtype.BoolOID && comparison.IsTextual:
+		return fmt.Sprintf("%s to %s by the text of their keys, in which t is not true; use the field as the placeholder, as in <row.%s>", source, joined, source.Name)
+	case (oid == pgtype.TimestampOID || oid == pgtype.TimestamptzOID) && !comparison.RespellsTimestamps:
+		return fmt.Sprintf("%s to %s, whose key and field spell a timestamp differently; list both under `columns`, and use the field as the placeholder", source, joined)
+	}
+	return ""
 }
 
 func describeMismatch(source, joined *joinColumn, isTextual bool) string {
@@ -116,8 +133,6 @@ func describeMismatch(source, joined *joinColumn, isTextual bool) string {
 		return fmt.Sprintf("%s to %s by their text, which can differ between equal values; join on columns of a scalar type", source, joined)
 	case isTextual && family == pgtype.NumericOID && family == typeFamilies[source.baseType.OID] && !source.spellsNumbersAs(joined):
 		return fmt.Sprintf("%s to %s by the text of their keys, in which 19.0 is not 19; give both an integer type or numeric with one scale, or use the field as the placeholder, as in <row.%s>", source, joined, source.Name)
-	case isTextual && joined.baseType.OID == pgtype.BoolOID && source.baseType.OID == pgtype.BoolOID && source.isFieldText != joined.isFieldText:
-		return fmt.Sprintf("%s to %s by the text of their keys, in which t is not true; use the field as the placeholder, as in <row.%s>", source, joined, source.Name)
 	case family == 0 || family != typeFamilies[source.baseType.OID] || source.getTextForm() == joined.getTextForm():
 		return ""
 	case family != pgtype.NumericOID:
@@ -131,7 +146,7 @@ func newJoinColumn(table *member, origin keyformat.Origin) joinColumn {
 	if found == nil {
 		return joinColumn{}
 	}
-	column, modifier := joinColumn{attribute: *found, table: table.Name, isFieldText: origin.Spelling == keyformat.SpellingFieldText}, found.Modifier
+	column, modifier := joinColumn{attribute: *found, table: table.Name, spelling: origin.Spelling}, found.Modifier
 	if origin.IsElement {
 		arrayIndex := slices.IndexFunc(found.Types, func(next dataType) bool { return next.Output == "array_out" && next.Kind != "d" })
 		if arrayIndex < 0 {
@@ -177,18 +192,31 @@ func (c *joinColumn) getTextForm() textForm {
 // spellsNumbersAs reports whether the numbers c and other have one text for each value. A floating-point zero has two.
 func (c *joinColumn) spellsNumbersAs(other *joinColumn) bool {
 	form, otherForm := c.getTextForm(), other.getTextForm()
-	if c.isFieldText || other.isFieldText {
-		integer := textForm{typeOID: pgtype.NumericOID}
-		return (c.isFieldText || form == integer) && (other.isFieldText || otherForm == integer)
+	isShortest, isOtherShortest := c.spelling.HasShortestNumbers(), other.spelling.HasShortestNumbers()
+	switch integer := (textForm{typeOID: pgtype.NumericOID}); {
+	case c.spelling == keyformat.SpellingValue:
+		// The view has a JSON number, whose other spellings the join finds.
+		return true
+	case isShortest || isOtherShortest:
+		return (isShortest || form == integer) && (isOtherShortest || otherForm == integer)
 	}
 	return form == otherForm && form.typeOID == pgtype.NumericOID && form.size >= 0
 }
 
+// isExactAsWholeValue reports whether each text of c is either no JSON, or the JSON of its value.
+func (c *joinColumn) isExactAsWholeValue() bool {
+	if c.baseType.Kind == "e" {
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(c.baseType.Labels)), func(label string) bool { return viewdef.IsValidJSON([]byte(label)) })
+	}
+	oid, exactOIDs := c.baseType.OID, []uint32{pgtype.BoolOID, pgtype.UUIDOID, pgtype.JSONOID, pgtype.JSONBOID, pgtype.IntervalOID, pgtype.MacaddrOID}
+	return c.table == "" || slices.Contains(exactOIDs, oid) || typeFamilies[oid] != 0 && typeFamilies[oid] != pgtype.TextOID
+}
+
 // canHaveMembers reports whether c can be a JSON object. As the whole value of a row, text can be one too.
-func (c *joinColumn) canHaveMembers(isWholeValue bool) bool {
+func (c *joinColumn) canHaveMembers() bool {
 	oid := c.baseType.OID
 	return c.table == "" || oid == pgtype.JSONOID || oid == pgtype.JSONBOID || c.baseType.JSONCast != nil && oid >= firstUserOID ||
-		isWholeValue && (oid == pgtype.ByteaOID || typeFamilies[oid] == pgtype.TextOID || oid >= firstUserOID)
+		c.spelling == keyformat.SpellingValue && (oid == pgtype.ByteaOID || typeFamilies[oid] == pgtype.TextOID || oid >= firstUserOID)
 }
 
 // hasInexactElements reports whether c is jsonb, or an array or a range of a type whose equal values can differ in their text.
