@@ -84,20 +84,11 @@ func (f *Fleet) printLine(format string, arguments ...any) {
 // Apply stores change and waits until every node serves with it. After it has returned nil, a node
 // that change has drained or removed can be stopped. Otherwise it names each node that has not confirmed.
 func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
-	previous := f.Document.Topology
-	next, err := change.EditTopology(previous)
-	if err == nil && !change.IsForced {
-		err = checkReadiness(ctx, previous, next)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", settings.ErrRefused, err)
-	}
-	submitCtx, cancel := context.WithTimeout(ctx, f.Timeout)
-	defer cancel()
-	document, err := settings.SubmitChange(submitCtx, wire.TCP{}, previous, change)
+	document, err := f.submitChange(ctx, change)
 	if err != nil {
 		return err
 	}
+	previous := f.Document.Topology
 	f.Document = document
 	f.printLine("stored %s", document.GetVersions().Describe())
 	pendingNodes, nodeCount := WaitForConfirmation(ctx, document, f.Timeout), len(document.Topology.ListAllNodes())
@@ -137,6 +128,48 @@ func sendNotices(ctx context.Context, document *settings.Document, pendingNodes 
 			}
 		})
 	}
+}
+
+// submitChange checks change against f.Document, and stores it. If the source refuses it after another change of the
+// topology, it updates f.Document and starts again.
+func (f *Fleet) submitChange(ctx context.Context, change settings.Change) (*settings.Document, error) {
+	for {
+		previous := f.Document.Topology
+		next, err := change.EditTopology(previous)
+		if err == nil && !change.IsForced {
+			change.RequiredActive, err = listRequiredNodes(previous, next), checkReadiness(ctx, previous, next)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", settings.ErrRefused, err)
+		}
+		submitCtx, cancel := context.WithTimeout(ctx, f.Timeout)
+		document, err := settings.SubmitChange(submitCtx, wire.TCP{}, previous, change)
+		cancel()
+		if !errors.Is(err, settings.ErrRefused) || len(change.RequiredActive) == 0 {
+			return document, err
+		}
+		var addresses []string
+		for _, member := range listSources(previous) {
+			addresses = append(addresses, member.HTTPAddress)
+		}
+		latest, _ := FetchDocument(ctx, addresses)
+		if latest == nil || latest.Topology.Version <= previous.Version {
+			return nil, err
+		}
+		f.Document = latest
+	}
+}
+
+// listRequiredNodes returns the names of the alternatives of the nodes that leave.
+func listRequiredNodes(previous, next *topology.Map) (names []string) {
+	for _, departure := range listDepartures(previous, next) {
+		alternatives, _ := listAlternatives(next, departure)
+		for _, alternative := range alternatives {
+			names = append(names, alternative.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // waitForSourceRemovals returns once no listed member has an unlisted one in its membership. A member that
@@ -232,7 +265,7 @@ func (f *Fleet) SplitShard(ctx context.Context, shard keyspace.SlotRange) error 
 			changed := next.SelectNodes(func(member *topology.Node) bool {
 				return member.Role == role && member.Region == region && shard.Covers(member.Slots)
 			})
-			if pendingNodes := waitForStatuses(ctx, changed, f.Timeout, 0, excludeStalledViews(ctx, next, describeUnready)); len(pendingNodes) > 0 {
+			if pendingNodes := waitForStatuses(ctx, changed, f.Timeout, 0, compareViews(ctx, next, describeUnready)); len(pendingNodes) > 0 {
 				return fmt.Errorf("the split has stopped; run it again once these nodes are ready:\n%s", formatPendingNodes(pendingNodes))
 			}
 		}

@@ -81,8 +81,8 @@ func newReadinessCheck(before node.Status) statusCheck {
 
 func (f *Fleet) restartBatch(ctx context.Context, batch []topology.Node) error {
 	startIDs, checks := map[string]string{}, map[string]statusCheck{}
-	if pendingNodes := findPendingNodes(ctx, batch, excludeStalledViews(ctx, f.Document.Topology, func(member topology.Node, status node.Status) string {
-		startIDs[member.Name], checks[member.Name] = status.StartID, excludeStalledViews(ctx, f.Document.Topology, newReadinessCheck(status))
+	if pendingNodes := findPendingNodes(ctx, batch, compareViews(ctx, f.Document.Topology, func(member topology.Node, status node.Status) string {
+		startIDs[member.Name], checks[member.Name] = status.StartID, compareViews(ctx, f.Document.Topology, newReadinessCheck(status))
 		return ""
 	})); len(pendingNodes) > 0 {
 		return fmt.Errorf("only a running node can restart itself:\n%s", formatPendingNodes(pendingNodes))

@@ -94,8 +94,8 @@ func WaitForConfirmation(ctx context.Context, document *settings.Document, timeo
 	})
 }
 
-// excludeStalledViews gives check the statuses of node.CompareViews.
-func excludeStalledViews(ctx context.Context, placement *topology.Map, check statusCheck) statusCheck {
+// compareViews gives check the statuses of node.CompareViews.
+func compareViews(ctx context.Context, placement *topology.Map, check statusCheck) statusCheck {
 	return func(member topology.Node, status node.Status) string {
 		return check(member, node.CompareViews(ctx, placement, member, status))
 	}
@@ -123,14 +123,14 @@ func describeUnreadyOrOlder(status node.Status, maxAge time.Duration) string {
 // alternatives are not.
 func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
 	arrivals := slices.DeleteFunc(listDepartures(next, previous), func(member topology.Node) bool { return member.Role == topology.RoleSource })
-	if pendingNodes := findPendingNodes(ctx, arrivals, excludeStalledViews(ctx, previous, describeUnready)); len(pendingNodes) > 0 {
+	if pendingNodes := findPendingNodes(ctx, arrivals, compareViews(ctx, previous, describeUnready)); len(pendingNodes) > 0 {
 		return fmt.Errorf("these nodes would be used before they are ready; start them first, or pass --force:\n%s", formatPendingNodes(pendingNodes))
 	}
 	departures, checks := listDepartures(previous, next), map[string]statusCheck{}
-	findPendingNodes(ctx, departures, excludeStalledViews(ctx, previous, func(member topology.Node, status node.Status) string {
+	findPendingNodes(ctx, departures, compareViews(ctx, previous, func(member topology.Node, status node.Status) string {
 		// A source member that lags is no part of the majority, but any other node still answers reads.
 		if status.IsCurrent() || status.IsReady && member.Role != topology.RoleSource {
-			checks[member.Name] = excludeStalledViews(ctx, previous, newReadinessCheck(status))
+			checks[member.Name] = compareViews(ctx, previous, newReadinessCheck(status))
 		}
 		return ""
 	}))

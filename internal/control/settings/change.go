@@ -33,8 +33,10 @@ type Change struct {
 	Activate []string `json:"activate,omitempty"`
 	Drain    []string `json:"drain,omitempty"`
 	// Remove may name nodes that are already absent.
-	Remove        []string             `json:"remove,omitempty"`
-	AddCredential *security.Credential `json:"add_credential,omitempty"`
+	Remove []string `json:"remove,omitempty"`
+	// RequiredActive names the nodes that the sender counts on to take over. Each must still be active.
+	RequiredActive []string             `json:"required_active,omitempty"`
+	AddCredential  *security.Credential `json:"add_credential,omitempty"`
 	// RevokeCredential may name one that is already absent.
 	RevokeCredential string `json:"revoke_credential,omitempty"`
 	// IsForced accepts a configuration that breaks clients or sessions, and a topology that interrupts
@@ -81,6 +83,11 @@ func (c *Change) applyTo(current *Document, voters []string) (*Document, error) 
 func (c *Change) checkTopology(previous, next *topology.Map, voters []string) error {
 	if c.Topology != nil && c.Topology.Version != 0 && c.Topology.Version != previous.Version {
 		return fmt.Errorf("it derives from topology version %d, but the cluster has version %d; start from `freshpath topology show`", c.Topology.Version, previous.Version)
+	}
+	for _, name := range c.RequiredActive {
+		if node, isFound := next.FindNode(name); !isFound || node.State != topology.StateActive {
+			return fmt.Errorf("another change has taken %s out of service", name)
+		}
 	}
 	if err := next.CheckCoverage(); err != nil {
 		return err
