@@ -28,9 +28,11 @@ func (n *node) claimEvidence() error {
 // getObservation is wire.Endpoint.GetObservation.
 func (n *node) getObservation() *wire.Observation {
 	document := n.settings.GetDocument()
-	return &wire.Observation{
-		Position: uint64(n.getRoleStatus().AppliedIndex), TopologyVersion: document.GetVersions().Topology, SourceNames: listSourceNames(document.Topology),
+	observation := &wire.Observation{TopologyVersion: document.GetVersions().Topology, SourceNames: listSourceNames(document.Topology)}
+	if n.env.Self.Role != topology.RoleSource {
+		observation.Position = uint64(n.getRoleStatus().AppliedIndex)
 	}
+	return observation
 }
 
 func listSourceNames(placement *topology.Map) (names []string) {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/store/consensus"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -45,7 +43,7 @@ func (c *lineageCluster) startNodes(names ...string) {
 		var err error
 		options.Config, err = config.Parse("test.yaml", []byte(viewConfigText))
 		require.NoError(c.T, err)
-		c.startNodeWithRestarts(name, options, func(err error) bool { return errors.Is(err, consensus.ErrRestartRequired) })
+		c.startNodeWithRestarts(name, options, isRestartRequired)
 	}
 }
 

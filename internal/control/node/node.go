@@ -184,9 +184,7 @@ func newNode(ctx context.Context, options Options, directory *dataDirectory) (*n
 	if err := directory.bindClusterID(n.env.Endpoint); err != nil {
 		return nil, err
 	}
-	if self.Role != topology.RoleSource {
-		n.env.Endpoint.GetObservation = n.getObservation
-	}
+	n.env.Endpoint.GetObservation = n.getObservation
 	var forcedTopology *topology.Map
 	if options.ForcesTopology {
 		forcedTopology = options.Topology

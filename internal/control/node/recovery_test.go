@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/consensus"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -158,3 +160,37 @@ func TestTopologyFileRevealsDiskFromBeforeGrowth(t *testing.T) {
 		require.Contains(t, c.fetchStatus("source").Details["waiting_for"], "reports from members=second")
 	})
 }
+
+// The other member is stopped while the first one starts on an empty disk.
+func TestSecondClusterStopsOnceTheFirstOneDialsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		firstPlacement := c.Placement
+		document, err := c.submitChange(settings.Change{Join: new(testenv.NewNode("second", topology.RoleSource))})
+		require.NoError(t, err)
+		c.Placement = document.Topology
+		c.startNodes("second")
+		recoveryPoller.WaitUntil(t, "the catch-up", func() bool { return c.fetchStatus("second").IsReady })
+		c.stopNodes("source", "second", "head", "cache")
+		delete(c.disks, "source")
+		c.Placement = firstPlacement
+		c.startNodeWithRestarts("source", c.newOptions("source"), isRestartRequired)
+		c.waitForVersions(firstVersions, "source")
+
+		c.Placement = document.Topology
+		c.startNodes("second")
+		time.Sleep(time.Second)
+		c.stopNodes("second")
+		time.Sleep(20 * time.Second)
+		require.Contains(t, c.fetchStatus("source").Details["waiting_for"], "an empty data directory")
+
+		c.declareLost("source")
+		recoveryPoller.WaitUntil(t, "the end of the wait", func() bool { return c.fetchStatus("source").IsReady })
+		c.stopNodes("source")
+		c.Placement = firstPlacement
+		c.startNodes("source")
+		recoveryPoller.WaitUntil(t, "a restart without the wait", func() bool { return c.fetchStatus("source").IsReady })
+	})
+}
+
+func isRestartRequired(err error) bool { return errors.Is(err, consensus.ErrRestartRequired) }

@@ -49,6 +49,8 @@ type testMember struct {
 	disk, volatile *vfs.MemFS
 	// ownTopology, if set, replaces the cluster's, as an old topology file does.
 	ownTopology *watch.Value[*topology.Map]
+	// address, if set, replaces that of the name.
+	address string
 	// An fsync takes minSyncDelay and up to syncDelay more. diskError, if set, fails every write.
 	minSyncDelay, syncDelay atomic.Int64
 	diskError               atomic.Pointer[error]
@@ -104,6 +106,7 @@ func (c *testCluster) start(members ...*testMember) {
 func (c *testCluster) tryStart(m *testMember) error {
 	m.diskError.Store(nil)
 	self, _ := c.Placement.FindNode(m.name)
+	self.NodeAddress = cmp.Or(m.address, self.NodeAddress)
 	injector := fault.NewInjector(m.name, c.Faults, clock.NewRuntime())
 	endpoint := &wire.Endpoint{Network: injector.WrapNetwork(c.Network, watch.NewValue(c.Placement)), Self: self}
 	logger := slog.New(slog.DiscardHandler)

@@ -17,6 +17,8 @@ const (
 	// The file lossMarkerName exists from the start at which the log was found empty, damaged or rolled
 	// back until the member has recovered.
 	lossMarkerName = "raft.incomplete"
+	// The file secondClusterMarkerName exists from detectSecondCluster until the operator keeps this cluster.
+	secondClusterMarkerName = "raft.second-cluster"
 	// The file conflictMarkerName makes the next start move the log and the state to lostHistoryDirectoryName.
 	conflictMarkerName       = "raft.conflict"
 	lostHistoryDirectoryName = "lost-history"
@@ -35,9 +37,11 @@ func writeMarker(env *environment.Environment, name string) error {
 	return atomicfile.Write(env.FileSystem, getDataPath(env, name), nil)
 }
 
-func removeMarker(env *environment.Environment, name string) error {
-	if err := env.FileSystem.RemoveAll(getDataPath(env, name)); err != nil {
-		return err
+func removeMarkers(env *environment.Environment, names ...string) error {
+	for _, name := range names {
+		if err := env.FileSystem.RemoveAll(getDataPath(env, name)); err != nil {
+			return err
+		}
 	}
 	return atomicfile.SyncDirectory(env.FileSystem, env.DataDirectory)
 }
@@ -80,5 +84,5 @@ func PrepareDirectory(env *environment.Environment, stateName string) error {
 	if err := errors.Join(atomicfile.SyncDirectory(fileSystem, lostPath), atomicfile.SyncDirectory(fileSystem, env.DataDirectory)); err != nil {
 		return err
 	}
-	return removeMarker(env, conflictMarkerName)
+	return removeMarkers(env, conflictMarkerName)
 }

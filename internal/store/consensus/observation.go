@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -38,6 +40,10 @@ type peerObservations struct {
 // recordObservation is wire.Server.OnObservation.
 func (n *Node) recordObservation(peer wire.Hello) {
 	n.postEvent(func() {
+		if peer.Role == topology.RoleSource {
+			n.detectSecondCluster(peer)
+			return
+		}
 		known, position := n.observations[peer.ClusterID], freshness.CommitIndex(peer.Observation.Position)
 		if peer.Observation.TopologyVersion > known.topology.TopologyVersion {
 			known.topology = *peer.Observation
@@ -50,6 +56,15 @@ func (n *Node) recordObservation(peer wire.Hello) {
 		}
 		n.observations[peer.ClusterID] = known
 	})
+}
+
+// detectSecondCluster stops a cluster that this member has started alone, once a member of another cluster dials it as
+// one of its own. That dial would have prevented the start. Here the member has lost its disk, and was cut off meanwhile.
+func (n *Node) detectSecondCluster(peer wire.Hello) {
+	if peer.Service == wire.ServiceConsensus && n.isSoleMember() && n.membership.Sequence == 1 && peer.ClusterID != n.membership.ClusterID &&
+		slices.Contains(peer.Observation.SourceNames, n.env.Self.Name) && !n.recovery.isSecondCluster {
+		n.requireRestart(secondClusterMarkerName, "member=%s of cluster_id=%s lists this member, which has started cluster_id=%s", peer.Name, peer.ClusterID, n.membership.ClusterID)
+	}
 }
 
 func (n *Node) getObservations() peerObservations {
@@ -97,8 +112,8 @@ func (n *Node) boundCommitIndex() freshness.CommitIndex {
 
 // listObservedNames returns the source members that other nodes, or the topology file, have revealed.
 func (n *Node) listObservedNames() (names []string) {
-	for _, dialer := range n.transport.dialers {
-		names = append(names, dialer.Name)
+	for conn := range n.transport.dialers {
+		names = append(names, conn.Peer.Name)
 	}
 	// A disk on which the membership has never changed does not outrank a topology file with further members.
 	if n.membership.Sequence == 1 {

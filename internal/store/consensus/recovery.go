@@ -47,6 +47,7 @@ type recoveryState struct {
 	hasAppliedNonce                  bool
 	// hasLostData says that the log is known to lack what this member may have acknowledged (lossMarkerName).
 	hasLostData      bool
+	isSecondCluster  bool
 	awaitsAcceptance bool
 }
 
@@ -223,13 +224,13 @@ func (n *Node) evaluateReports() {
 	validReports := map[string]report{n.env.Self.Name: n.buildReport(n.getObservations().position)}
 	for name, answer := range recovery.reports {
 		// The report of a member that has stopped could promise a leader, or a log, that never comes.
-		if answer.Poll.Sequence >= recovery.firstValidSequence && n.confirmsGeneration(answer) && n.transport.isConnected(name) {
+		if answer.Poll.Sequence >= recovery.firstValidSequence && n.confirmsGeneration(answer) && n.transport.isCurrent(answer.lane) {
 			validReports[name] = answer
 		}
 	}
 	decision := decideRecovery(recoveryInput{
 		ownName: n.env.Self.Name, reports: validReports, lostNames: recovery.lostNames, observedNames: n.listObservedNames(), observations: n.getObservations(),
-		conflict: n.describeConflict(n.getObservations()),
+		conflict: n.describeConflict(n.getObservations()), isSecondCluster: recovery.isSecondCluster,
 	})
 	recovery.waitingFor, recovery.awaitsAcceptance = decision.waitingFor, decision.awaitsAcceptance
 	switch {

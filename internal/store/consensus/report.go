@@ -13,6 +13,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // bootstrapIndex is that of the entry with which a cluster starts.
@@ -31,6 +32,8 @@ type poll struct {
 
 // report is a member's answer to the poll of a recovering one.
 type report struct {
+	// lane is the connection on which the report has arrived.
+	lane *wire.Conn
 	// Poll proves that the report was made after that poll. Incarnation is the reporter's.
 	Poll             poll             `json:"poll"`
 	Incarnation      uint64           `json:"incarnation"`
@@ -75,7 +78,8 @@ type recoveryInput struct {
 	observedNames []string
 	observations  peerObservations
 	// conflict is the result of describeConflict.
-	conflict string
+	conflict        string
+	isSecondCluster bool
 }
 
 // recoveryDecision is what a set of reports allows.
@@ -173,6 +177,9 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 	isAppliedBeyondLogs, loss := summary.applied.isAfter(newEpochIndex(summary.floor)), describeLoss(&input, &summary)
 
 	switch {
+	case input.isSecondCluster && !slices.Contains(input.lostNames, ownName):
+		decision.waitingFor, decision.awaitsAcceptance = fmt.Sprintf("an empty data directory: this member has started a second cluster, and members of the first one list it; "+
+			"empty it to rejoin those, or stop them and declare member=%s lost to keep this cluster", ownName), true
 	// A learner's applied index can exceed the floor while a leader commits between two reports.
 	case decision.hasWorkingQuorum && (len(absentNames) > 0 || isAppliedBeyondLogs || loss != ""):
 		decision.waitingFor = "the leader to send the log through this member's restart nonce"

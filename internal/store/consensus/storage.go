@@ -75,20 +75,22 @@ func (n *Node) openStorage(machine StateMachine) error {
 		return err
 	}
 	n.writes.hasLossMarker = hasDataFile(n.env, lossMarkerName)
-	if isTrusted && !n.writes.hasLossMarker || negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
+	isSecondCluster := hasDataFile(n.env, secondClusterMarkerName)
+	if isTrusted && !n.writes.hasLossMarker && !isSecondCluster || negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
 		if !negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) {
 			n.evidenceCheck = &evidenceCheck{reports: map[string]report{}}
 		}
 		return n.evidence.SaveLogChecksum(n.writes.writer.GetLastChecksum())
 	}
 	isRolledBack := evidence.LogChecksum != 0 && evidence.ClusterHash == xxh3.HashString(n.membership.ClusterID)
-	if !n.writes.hasLossMarker && (n.writes.hardState.Term == 0 || isRolledBack) {
+	if !n.writes.hasLossMarker && (n.writes.hardState.Term == 0 || isRolledBack || isSecondCluster) {
 		if err := writeMarker(n.env, lossMarkerName); err != nil {
 			return err
 		}
 		n.writes.hasLossMarker = true
 	}
 	n.startRecovery(evidence, hasDataFile(n.env, quarantineDirectoryName), n.writes.hasLossMarker)
+	n.recovery.isSecondCluster = isSecondCluster
 	return n.evidence.SaveLogChecksum(0)
 }
 
@@ -201,7 +203,7 @@ func (n *Node) runWriter() {
 				err = n.saveGenerations(batch.generations)
 			}
 			if err == nil && n.writes.hasLossMarker && !batch.hasLostData {
-				n.writes.hasLossMarker, err = false, removeMarker(n.env, lossMarkerName)
+				n.writes.hasLossMarker, err = false, removeMarkers(n.env, secondClusterMarkerName, lossMarkerName)
 			}
 			if err == nil && batch.isTrusted {
 				err = n.evidence.SaveLogChecksum(n.writes.writer.GetLastChecksum())

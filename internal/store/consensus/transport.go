@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// The frames of wire.ServiceConsensus. A dialer first sends kindOpenLane, with its own address, or
+// The frames of wire.ServiceConsensus. A dialer first sends kindOpenLane, with a laneOpening, or
 // kindSnapshotStart.
 const (
 	kindOpenLane wire.Kind = iota + 1
@@ -35,6 +34,23 @@ const (
 	kindHistoryAnswer
 	kindBranchNotice
 )
+
+// laneOpening describes the dialer of a lane, which sends it again when its topology has changed.
+type laneOpening struct {
+	Address         string `json:"address"`
+	TopologyVersion uint64 `json:"topology_version"`
+	// SourceAddresses are those of its topology, by name. They show to a member with an old topology that a name has passed
+	// from a removed member to another node, which has the same raft ID.
+	SourceAddresses map[string]string `json:"source_addresses"`
+}
+
+func newLaneOpening(address string, placement *topology.Map) laneOpening {
+	opening := laneOpening{Address: address, TopologyVersion: placement.Version, SourceAddresses: map[string]string{}}
+	for _, node := range listSources(placement) {
+		opening.SourceAddresses[node.Name] = node.NodeAddress
+	}
+	return opening
+}
 
 // A member has two connections to each other one, so that heartbeats and votes never queue behind entries.
 const (
@@ -57,8 +73,10 @@ const (
 type transport struct {
 	node  *Node
 	peers map[uint64]*peer
-	// dialers holds the name and address of the member behind each accepted lane.
-	dialers map[*wire.Conn]member
+	// dialers holds the opening of each accepted lane.
+	dialers map[*wire.Conn]laneOpening
+	// listedAddresses holds the address of each name in the latest topology that this member or a dialer has.
+	listedAddresses map[string]string
 	// peers was built from these. members is nil after a change of dialers.
 	placement *topology.Map
 	members   *membership
@@ -73,7 +91,7 @@ type peer struct {
 }
 
 func newTransport(node *Node) *transport {
-	return &transport{node: node, peers: map[uint64]*peer{}, dialers: map[*wire.Conn]member{}}
+	return &transport{node: node, peers: map[uint64]*peer{}, dialers: map[*wire.Conn]laneOpening{}}
 }
 
 // updatePeers keeps lanes to the topology's source nodes, to the members, and to the members that
@@ -85,12 +103,18 @@ func (t *transport) updatePeers(placement *topology.Map, members *membership) {
 	}
 	t.placement, t.members = placement, members
 	addresses := map[string]string{}
-	for _, other := range slices.Concat(members.Members, slices.Collect(maps.Values(t.dialers))) {
+	for _, other := range members.Members {
 		addresses[other.Name] = other.Address
 	}
-	for _, node := range listSources(placement) {
-		addresses[node.Name] = node.NodeAddress
+	latest := newLaneOpening("", placement)
+	t.listedAddresses = latest.SourceAddresses
+	for conn, opening := range t.dialers {
+		if addresses[conn.Peer.Name] = opening.Address; opening.TopologyVersion > latest.TopologyVersion {
+			latest = opening
+		}
 	}
+	maps.Copy(t.listedAddresses, latest.SourceAddresses)
+	maps.Copy(addresses, t.listedAddresses)
 	delete(addresses, t.node.env.Self.Name)
 	for id, p := range t.peers {
 		if addresses[p.name] == p.address {
@@ -148,12 +172,23 @@ func (t *transport) holdLane(ctx context.Context, conn *wire.Conn, lane *atomic.
 	defer context.AfterFunc(ctx, conn.Close)()
 	timeout := time.AfterFunc(keepaliveTimeout, conn.Close)
 	defer timeout.Stop()
-	err := conn.Send(kindOpenLane, wire.EncodeBytes([]byte(t.node.env.Self.NodeAddress)))
+	var sentPlacement *topology.Map
+	sendOpening := func() error {
+		placement := t.node.env.Topology.Load()
+		if placement == sentPlacement {
+			return nil
+		}
+		sentPlacement = placement
+		return conn.Send(kindOpenLane, encodeJSON(newLaneOpening(t.node.env.Self.NodeAddress, placement)))
+	}
+	err := sendOpening()
 	lane.Store(conn)
 	defer lane.Store(nil)
 	for err == nil {
 		timeout.Reset(keepaliveTimeout)
-		_, _, err = conn.ReadFrame()
+		if _, _, err = conn.ReadFrame(); err == nil {
+			err = sendOpening()
+		}
 	}
 }
 
@@ -181,9 +216,13 @@ func (t *transport) sendRaftMessage(message *raftpb.Message) (isQueued bool) {
 	return t.sendFrame(message.GetTo(), lane, kindRaftMessage, encodeRaftMessage(message))
 }
 
-func (t *transport) sendJSON(id uint64, kind wire.Kind, value any) {
+func encodeJSON(value any) wire.Encoder {
 	payload, _ := json.Marshal(value) // Strings and numbers cannot fail.
-	t.sendFrame(id, laneControl, kind, wire.EncodeBytes(payload))
+	return wire.EncodeBytes(payload)
+}
+
+func (t *transport) sendJSON(id uint64, kind wire.Kind, value any) {
+	t.sendFrame(id, laneControl, kind, encodeJSON(value))
 }
 
 func (t *transport) broadcastPoll(request poll) {
@@ -192,9 +231,11 @@ func (t *transport) broadcastPoll(request poll) {
 	}
 }
 
-func (t *transport) isConnected(name string) bool {
-	p := t.peers[computeMemberID(name)]
-	return p != nil && p.lanes[laneControl].Load() != nil
+// isCurrent reports whether the process behind the accepted lane conn still runs and has its name.
+func (t *transport) isCurrent(conn *wire.Conn) bool {
+	_, isOpen := t.dialers[conn]
+	p := t.peers[computeMemberID(conn.Peer.Name)]
+	return isOpen && !t.isSuperseded(conn) && p != nil && p.lanes[laneControl].Load() != nil
 }
 
 func (t *transport) requestRedial(id uint64) {
@@ -213,7 +254,7 @@ func (t *transport) serveConnection(ctx context.Context, conn *wire.Conn) {
 	switch {
 	case err != nil || conn.Peer.Role != topology.RoleSource || conn.Peer.Name == n.env.Self.Name:
 	case kind == kindOpenLane:
-		t.serveLane(ctx, conn, string(payload))
+		t.serveLane(ctx, conn, payload)
 	case kind == kindSnapshotStart:
 		if err := n.snapshots.receiveSnapshot(conn, payload); err != nil && n.lifetime.Err() == nil {
 			n.env.Logger.Warn("receiving a raft snapshot failed", "member", conn.Peer.Name, "error", err)
@@ -221,53 +262,58 @@ func (t *transport) serveConnection(ctx context.Context, conn *wire.Conn) {
 	}
 }
 
-func (t *transport) serveLane(ctx context.Context, conn *wire.Conn, dialerAddress string) {
+func (t *transport) serveLane(ctx context.Context, conn *wire.Conn, payload []byte) {
 	n, id := t.node, computeMemberID(conn.Peer.Name)
 	go func() {
 		for watch.Sleep(ctx, keepaliveInterval) {
 			_ = conn.Send(kindKeepalive, nil)
 		}
 	}()
-	n.postEvent(func() {
-		t.requestRedial(id)
-		t.dialers[conn], t.members = member{Name: conn.Peer.Name, Address: dialerAddress}, nil
-	})
 	defer n.postEvent(func() {
+		if !t.isSuperseded(conn) {
+			n.handleDisconnect(id)
+		}
 		delete(t.dialers, conn)
 		t.members = nil
-		n.handleDisconnect(id)
 	})
-	var placement *topology.Map
-	for isIgnored := false; ; {
-		kind, payload, err := conn.ReadFrame()
-		if err != nil {
-			return
-		}
-		if current := n.env.Topology.Load(); current != placement {
-			placement, isIgnored = current, isSuperseded(current, conn.Peer.Name, dialerAddress)
-		}
-		if isIgnored {
-			continue
-		}
-		event, err := n.decodeLaneFrame(conn.Peer.Name, kind, payload)
+	for kind := kindOpenLane; ; {
+		event, err := n.decodeLaneFrame(conn, kind, payload)
 		if err != nil {
 			n.env.Logger.Warn("closing a connection after an invalid frame", "member", conn.Peer.Name, "error", err)
 			return
 		}
-		n.postEvent(event)
+		isOpening := kind == kindOpenLane
+		n.postEvent(func() {
+			if isOpening || !t.isSuperseded(conn) {
+				event()
+			}
+		})
+		if kind, payload, err = conn.ReadFrame(); err != nil {
+			return
+		}
 	}
 }
 
-// isSuperseded reports whether the name of a removed member now belongs to another node, whose raft ID it would share.
-func isSuperseded(placement *topology.Map, name, address string) bool {
-	listed, isListed := placement.FindNode(name)
-	return isListed && listed.NodeAddress != address
+func (t *transport) recordOpening(conn *wire.Conn, opening laneOpening) {
+	t.dialers[conn], t.members = opening, nil
+	t.updatePeers(t.node.env.Topology.Load(), t.node.membership)
+	t.requestRedial(computeMemberID(conn.Peer.Name))
 }
 
-// decodeLaneFrame returns the event that handles a frame from the member called name.
-func (n *Node) decodeLaneFrame(name string, kind wire.Kind, payload []byte) (func(), error) {
-	id := computeMemberID(name)
+// isSuperseded reports whether the name of the member behind the accepted lane conn now belongs to another node.
+func (t *transport) isSuperseded(conn *wire.Conn) bool {
+	address, isListed := t.listedAddresses[conn.Peer.Name]
+	return isListed && address != t.dialers[conn].Address
+}
+
+// decodeLaneFrame returns the event that handles a frame of the accepted lane conn.
+func (n *Node) decodeLaneFrame(conn *wire.Conn, kind wire.Kind, payload []byte) (func(), error) {
+	name, id := conn.Peer.Name, computeMemberID(conn.Peer.Name)
 	switch kind {
+	case kindOpenLane:
+		var opening laneOpening
+		err := json.Unmarshal(payload, &opening)
+		return func() { n.transport.recordOpening(conn, opening) }, err
 	case kindRaftMessage:
 		message, err := decodeRaftMessage(payload, id, n.id)
 		if err == nil && !isLaneMessage(message) {
@@ -279,7 +325,7 @@ func (n *Node) decodeLaneFrame(name string, kind wire.Kind, payload []byte) (fun
 		err := json.Unmarshal(payload, &request)
 		return func() { n.answerPoll(name, request) }, err
 	case kindReport:
-		var answer report
+		answer := report{lane: conn}
 		err := json.Unmarshal(payload, &answer)
 		return func() { n.receiveReport(name, answer) }, err
 	case kindBranchNotice:

@@ -16,9 +16,9 @@ func FuzzDecodeLaneFrame(f *testing.F) {
 	f.Add(uint8(kindPoll), []byte(`{"incarnation":1,"sequence":2}`))
 	f.Add(uint8(kindReport), []byte(`{"term":3,"voters":["sender"]}`))
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
-		if event, err := receiver.decodeLaneFrame("sender", wire.Kind(kind), payload); err == nil {
+		if event, err := receiver.decodeLaneFrame(&wire.Conn{Peer: wire.Hello{Name: "sender"}}, wire.Kind(kind), payload); err == nil {
 			require.NotNil(t, event)
-			require.Contains(t, []wire.Kind{kindRaftMessage, kindPoll, kindReport}, wire.Kind(kind))
+			require.Contains(t, []wire.Kind{kindOpenLane, kindRaftMessage, kindPoll, kindReport, kindHistoryQuery, kindHistoryAnswer, kindBranchNotice}, wire.Kind(kind))
 		}
 	})
 }

@@ -84,7 +84,7 @@ type Hello struct {
 	Region    string        `json:"region,omitempty"`
 	// Token is the dialer's secret. It is never left in Conn.Peer.
 	Token string `json:"token,omitempty"`
-	// Observation is sent by a node that has a cluster ID and is not a source member.
+	// Observation is sent by a node that has a cluster ID.
 	Observation *Observation `json:"observation,omitempty"`
 	// Error is why the acceptor rejects the connection.
 	Error string `json:"error,omitempty"`
@@ -94,7 +94,7 @@ type Hello struct {
 
 // Observation is what a node has seen of the source. It reveals a member's old or empty disk to that member.
 type Observation struct {
-	// Position is a commit index that the node has applied.
+	// Position is a commit index that the node has applied. It is zero on a source member.
 	Position        uint64 `json:"position"`
 	TopologyVersion uint64 `json:"topology_version"`
 	// SourceNames are the source members of that topology.

@@ -140,7 +140,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, isMagicByteRe
 	handler, rejection := s.acceptHello(conn)
 	token := conn.Peer.Token
 	conn.Peer.Token = ""
-	if rejection == nil || errors.Is(rejection, errNotJoined) {
+	if rejection == nil || errors.Is(rejection, errNotJoined) || errors.Is(rejection, ErrClusterMismatch) && conn.Peer.Service == ServiceConsensus {
 		s.reportObservation(ctx, conn)
 	}
 	if s.Guard != nil {
