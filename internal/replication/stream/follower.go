@@ -26,7 +26,7 @@ type Sink interface {
 
 // FollowerOptions configure a Follower.
 type FollowerOptions struct {
-	// Request is the subscription. The Follower sets its From, Budget and IsBypass.
+	// Request is the subscription. The Follower sets its From, Budget, IsBypass and IsStale.
 	Request Request
 	// ListCandidates returns the current candidates, the most preferred first.
 	ListCandidates func() []Candidate
@@ -73,6 +73,7 @@ func usesBypass(role topology.Role) bool {
 func (f *Follower) buildRequest() Request {
 	request := f.Request
 	request.From, request.Budget, request.IsBypass = f.getReceivedPosition(), f.GetBudget(), usesBypass(f.env.Self.Role)
+	request.IsStale = request.IsBypass && f.Tracker.Load().ComputeAge(f.env.Clock.Now()) > request.Budget
 	return request
 }
 

@@ -318,7 +318,7 @@ func TestLastChangesSpreadWhileSourceIsDown(t *testing.T) {
 // exhaustedLimiter admits every bypass stream, and gives it no bandwidth.
 type exhaustedLimiter struct{}
 
-func (exhaustedLimiter) CheckCapacity(time.Duration) error { return nil }
+func (exhaustedLimiter) CheckCapacity(time.Duration, bool) error { return nil }
 
 func (exhaustedLimiter) OpenThrottle(time.Duration) (stream.Throttle, func()) {
 	return func(ctx context.Context, _ int) error {
@@ -347,10 +347,37 @@ func TestStarvedBypassIsNoWorseThanLaggingUpstream(t *testing.T) {
 	})
 }
 
+// closedLimiter has recently lost its streams to a shortage.
+type closedLimiter struct{ slowLimiter }
+
+func (closedLimiter) CheckCapacity(_ time.Duration, isStale bool) error {
+	if !isStale {
+		return errors.New("no bandwidth")
+	}
+	return nil
+}
+
+func TestBypassStreamPastItsBudgetAsksAsStale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		c.source.publisher.BypassLimiter = closedLimiter{slowLimiter{1 << 30}}
+		replica, r := c.startRelay("replica", c.source), c.newRelay("cache", 0)
+		r.env.Self.Role = topology.RoleCache
+		follower := c.newFollower(r, stream.ResetToPosition, replica, c.source)
+		testenv.Serve(t, r.env, follower.Run)
+		time.Sleep(time.Second)
+		replica.stop()
+		time.Sleep(follower.GetBudget() / 2)
+		require.Nil(t, follower.GetUpstream())
+		time.Sleep(follower.GetBudget())
+		require.Less(t, r.computeAge(), 300*time.Millisecond)
+	})
+}
+
 // slowLimiter admits every bypass stream, and gives it bytesPerSecond.
 type slowLimiter struct{ bytesPerSecond int }
 
-func (slowLimiter) CheckCapacity(time.Duration) error { return nil }
+func (slowLimiter) CheckCapacity(time.Duration, bool) error { return nil }
 
 func (l slowLimiter) OpenThrottle(time.Duration) (stream.Throttle, func()) {
 	return func(ctx context.Context, byteCount int) error {

@@ -67,6 +67,8 @@ type Request struct {
 	Budget time.Duration
 	// IsBypass marks the request of a cache or a view builder, to which a source member applies max_bypass_bandwidth.
 	IsBypass bool
+	// IsStale says that the subscriber is already past Budget, so that an earlier shortage of bandwidth must not exclude it.
+	IsStale bool `json:",omitempty"`
 }
 
 func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {

@@ -52,8 +52,8 @@ type Throttle func(ctx context.Context, byteCount int) error
 
 // BandwidthLimiter restricts the subscriptions that have Request.IsBypass.
 type BandwidthLimiter interface {
-	// CheckCapacity fails unless there is bandwidth for another subscription with this Request.Budget.
-	CheckCapacity(budget time.Duration) error
+	// CheckCapacity fails unless there is bandwidth for another subscription with this Request.Budget and Request.IsStale.
+	CheckCapacity(budget time.Duration, isStale bool) error
 	// OpenThrottle registers a subscription until release.
 	OpenThrottle(budget time.Duration) (_ Throttle, release func())
 }
@@ -102,7 +102,7 @@ func (p *Publisher) findReadyFeed(request *Request) (Feed, error) {
 		return nil, fmt.Errorf("dataset=%q has no data yet", request.Dataset)
 	}
 	if err == nil && p.isLimited(request) {
-		err = p.BypassLimiter.CheckCapacity(request.Budget)
+		err = p.BypassLimiter.CheckCapacity(request.Budget, request.IsStale)
 	}
 	return feed, err
 }

@@ -110,7 +110,7 @@ func (b *bypassLimiter) findClassIndex(budget time.Duration) (index int) {
 }
 
 // CheckCapacity implements stream.BandwidthLimiter.
-func (b *bypassLimiter) CheckCapacity(budget time.Duration) error {
+func (b *bypassLimiter) CheckCapacity(budget time.Duration, isStale bool) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.update()
@@ -119,6 +119,10 @@ func (b *bypassLimiter) CheckCapacity(budget time.Duration) error {
 	}
 	index := b.findClassIndex(budget)
 	neededRate := b.classes[index].bytesPerSecond
+	if isStale && b.classes[index].streamCount == 0 {
+		// The estimate is that of streams that have left, and this one has nothing to lose. It gives a new measurement.
+		neededRate = 0
+	}
 	for _, class := range b.classes[:index+1] {
 		neededRate += float64(class.streamCount) * class.bytesPerSecond
 	}

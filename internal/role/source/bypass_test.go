@@ -36,7 +36,7 @@ func TestBandwidthPrefersTightPaths(t *testing.T) {
 			})
 			return &byteCount
 		}
-		require.NoError(t, limiter.CheckCapacity(tightBudget))
+		require.NoError(t, limiter.CheckCapacity(tightBudget, false))
 		tight := startStream(tightBudget, time.Second)
 		synctest.Wait()
 		loose := startStream(looseBudget, 2*time.Second)
@@ -47,15 +47,16 @@ func TestBandwidthPrefersTightPaths(t *testing.T) {
 		streams.Wait()
 		require.Greater(t, loose.Load(), share*9/10)
 
-		require.ErrorContains(t, limiter.CheckCapacity(looseBudget), "would need", "a stream does not return into the same shortage")
+		require.ErrorContains(t, limiter.CheckCapacity(looseBudget, false), "would need", "a stream does not return into the same shortage")
+		require.NoError(t, limiter.CheckCapacity(looseBudget, true), "an idle member admits a subscriber that is past its budget")
 		time.Sleep(idleTimeConstant)
-		require.NoError(t, limiter.CheckCapacity(looseBudget))
+		require.NoError(t, limiter.CheckCapacity(looseBudget, false))
 
 		throttle, _ := limiter.OpenThrottle(tightBudget)
 		disabled := *config.Default()
 		disabled.Escalation.MaxBypassBandwidth = 0
 		env.Config.Store(&disabled)
-		require.ErrorIs(t, limiter.CheckCapacity(tightBudget), errBypassOff)
+		require.ErrorIs(t, limiter.CheckCapacity(tightBudget, false), errBypassOff)
 		require.ErrorIs(t, throttle(t.Context(), 1), errBypassOff)
 	})
 }

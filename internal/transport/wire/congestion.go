@@ -34,14 +34,12 @@ func (c *Caller) IsCongested() bool {
 		}
 		c.congestion.maxOpenCalls = float64(c.unansweredCount) / congestionDivisor
 	}
-	switch limit := max(minCongestedCalls, c.congestion.maxOpenCalls); {
-	case float64(c.unansweredCount) >= limit:
+	limit := max(minCongestedCalls, c.congestion.maxOpenCalls)
+	if float64(c.unansweredCount) >= limit {
 		c.congestion.endsAt = now + targetLatency
 		return true
-	case latency > targetLatency:
-		c.congestion.maxOpenCalls = limit - 1.0/congestionDivisor
-	default:
-		c.congestion.maxOpenCalls = limit + 1.0/congestionDivisor
 	}
+	// The latency follows the limit with a delay, so steps of a fixed size would make both oscillate.
+	c.congestion.maxOpenCalls = limit + max(-1, 1-float64(latency)/float64(targetLatency))/congestionDivisor
 	return false
 }
