@@ -195,7 +195,9 @@ func (c *Cluster) probeCache(ctx context.Context, cache topology.Node, faults *t
 			key := table.Name + keySuffix
 			body := fmt.Sprintf(`{"conditions": [{"key": %q, "version": 0}], "writes": [{"key": %[1]q, "delete": true}]}`, key)
 			err := node.CallNode(ctx, http.MethodPost, cache.HTTPAddress, "/v1/commit", strings.NewReader(body), &struct{}{})
-			if failure, isReply := errors.AsType[*node.HTTPError](err); err != nil && (!isReply || failure.StatusCode != http.StatusConflict) {
+			// A restore stops the commits before it changes the settings, and can be interrupted in between.
+			failure, isReply := errors.AsType[*node.HTTPError](err)
+			if err != nil && (!isReply || failure.StatusCode != http.StatusConflict && !strings.Contains(failure.Error(), config.RestoringReason)) {
 				return fmt.Errorf("write through %s: %w", cache.Name, err)
 			}
 			break
