@@ -15,6 +15,9 @@ import (
 // MaxDuration is the longest that a node works on one read before it refuses the remaining keys.
 const MaxDuration = 2 * time.Second
 
+// MaxSharedFillBytes bounds the values of a reply behind which the fills of other reads wait.
+const MaxSharedFillBytes = 1 << 20
+
 // Reader answers batches. Front ends and the node protocol are all built on it.
 type Reader interface {
 	// ReadResident sets every Answer that needs no waiting and leaves the others pending. It does
@@ -87,6 +90,8 @@ type Batch struct {
 	InputsOf string
 	// HasLowPriority marks an escalation that only a tightened Budget made necessary.
 	HasLowPriority bool
+	// IsSharedFill makes a stored dataset refuse the keys past MaxSharedFillBytes with CodeTooLarge.
+	IsSharedFill bool
 	// WriteFloors go from the Go client to a cache with the keys of views.
 	WriteFloors []WriteFloor
 	// Storage is scratch memory for the bytes of Items. Reset reuses it.

@@ -33,6 +33,12 @@ const (
 	flagRefusesRest = 64
 )
 
+// These options of a request share one byte.
+const (
+	flagLowPriority = 1
+	flagSharedFill  = 2
+)
+
 // AppendRequest encodes the options of b and the items at itemIndexes.
 func (b *Batch) AppendRequest(buffer []byte, itemIndexes []int) []byte {
 	buffer = b.GetHeader().appendTo(buffer, len(itemIndexes))
@@ -58,17 +64,25 @@ func AppendUniformRequest(buffer []byte, header RequestHeader, keys []string, fl
 
 // RequestHeader is what a request says before its keys. Its fields are those of a Batch.
 type RequestHeader struct {
-	Budget, Reserve, Timeout                             time.Duration
-	Scope                                                Scope
-	RequiresFresh, IsForwarded, IsPinned, HasLowPriority bool
-	Definition, InputsOf                                 string
+	Budget, Reserve, Timeout             time.Duration
+	Scope                                Scope
+	RequiresFresh, IsForwarded, IsPinned bool
+	HasLowPriority, IsSharedFill         bool
+	Definition, InputsOf                 string
 }
 
 func (h RequestHeader) appendTo(buffer []byte, keyCount int) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Budget), h.Reserve)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Timeout), h.Scope)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, h.RequiresFresh), h.IsForwarded)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, h.IsPinned), h.HasLowPriority)
+	var flags uint8
+	if h.HasLowPriority {
+		flags |= flagLowPriority
+	}
+	if h.IsSharedFill {
+		flags |= flagSharedFill
+	}
+	buffer = append(codec.AppendBool(buffer, h.IsPinned), flags)
 	return codec.AppendUint(codec.AppendBytes(codec.AppendBytes(buffer, h.Definition), h.InputsOf), keyCount)
 }
 
@@ -76,9 +90,11 @@ func (h RequestHeader) appendTo(buffer []byte, keyCount int) []byte {
 func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount int) {
 	header = RequestHeader{
 		Budget: decoder.ReadDuration(), Reserve: decoder.ReadDuration(), Timeout: decoder.ReadDuration(), Scope: Scope(decoder.ReadBoundedUint(uint64(ScopeBatch))),
-		RequiresFresh: decoder.ReadBool(), IsForwarded: decoder.ReadBool(), IsPinned: decoder.ReadBool(), HasLowPriority: decoder.ReadBool(),
-		Definition: decoder.ReadString(), InputsOf: decoder.ReadString(),
+		RequiresFresh: decoder.ReadBool(), IsForwarded: decoder.ReadBool(), IsPinned: decoder.ReadBool(),
 	}
+	flags := decoder.ReadBoundedUint(flagLowPriority | flagSharedFill)
+	header.HasLowPriority, header.IsSharedFill = flags&flagLowPriority != 0, flags&flagSharedFill != 0
+	header.Definition, header.InputsOf = decoder.ReadString(), decoder.ReadString()
 	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))
 }
 
@@ -86,14 +102,14 @@ func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount i
 func (b *Batch) GetHeader() RequestHeader {
 	return RequestHeader{
 		Budget: b.Budget, Reserve: b.Reserve, Timeout: b.Timeout, Scope: b.Scope, RequiresFresh: b.RequiresFresh, IsForwarded: b.IsForwarded,
-		IsPinned: b.IsPinned, HasLowPriority: b.HasLowPriority, Definition: b.Definition, InputsOf: b.InputsOf,
+		IsPinned: b.IsPinned, HasLowPriority: b.HasLowPriority, IsSharedFill: b.IsSharedFill, Definition: b.Definition, InputsOf: b.InputsOf,
 	}
 }
 
 // SetHeader replaces the options of b.
 func (b *Batch) SetHeader(h RequestHeader) {
 	b.Budget, b.Reserve, b.Timeout, b.Scope, b.RequiresFresh, b.IsForwarded = h.Budget, h.Reserve, h.Timeout, h.Scope, h.RequiresFresh, h.IsForwarded
-	b.IsPinned, b.HasLowPriority, b.Definition, b.InputsOf = h.IsPinned, h.HasLowPriority, h.Definition, h.InputsOf
+	b.IsPinned, b.HasLowPriority, b.IsSharedFill, b.Definition, b.InputsOf = h.IsPinned, h.HasLowPriority, h.IsSharedFill, h.Definition, h.InputsOf
 }
 
 // ReadKeys adds the keys that follow a RequestHeader. They alias the decoder's input.

@@ -3,6 +3,7 @@
 package serving
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -109,6 +110,9 @@ var keyGroupsPool = sync.Pool{New: func() any { return new([]keyGroup) }}
 // visitGroups refuses the items that no dataset holds, and passes the others to visit. They become
 // pending, because all keys of a dataset must be read at one index.
 func (r *Reader) visitGroups(batch *lookup.Batch, visit func(*keyGroup)) {
+	if batch.IsSharedFill {
+		batch.MaxValueBytes = lookup.MaxSharedFillBytes
+	}
 	pooled := keyGroupsPool.Get().(*[]keyGroup)
 	groups := (*pooled)[:0]
 	for i := range batch.Items {
@@ -238,7 +242,7 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 			return
 		}
 		item := &batch.Items[itemIndexes[position]]
-		if valueBytes += len(value); valueBytes > keyspace.MaxReadBytes {
+		if valueBytes += len(value); valueBytes > cmp.Or(batch.MaxValueBytes, keyspace.MaxReadBytes) {
 			refuseKeys(position, lookup.CodeTooLarge, lookup.TooLargeReason)
 		} else if batch.ReserveValue(&item.Answer, len(value)) {
 			item.Found, item.Value, item.Version = true, batch.CopyBytes(value), version

@@ -43,6 +43,7 @@ type Cache struct {
 	pendingReads prefetch.Pool[pendingRead]
 	// computations bounds the workers that compute rows, so that streams and other reads keep a processor.
 	computations *semaphore.Weighted
+	largeFills   *largeFills
 
 	// ctx ends when Run does. Fetches run under it, because several reads can share one.
 	ctx            context.Context
@@ -60,6 +61,7 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 	c := &Cache{env: env, source: source, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.metrics, c.computations = newMetrics(c), semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)-1)))
+	c.largeFills = newLargeFills(env)
 	c.readStates.New = func() any { return &readState{stripeIndex: c.metrics.assignStripe()} }
 	c.awaitsSettings.Store(env.AwaitsSettings.Load())
 	first, err := c.buildLayout(&layout{}, env.Config.Load(), env.Topology.Load())
@@ -125,5 +127,6 @@ func (c *Cache) stopGoroutines() {
 	c.goroutineMutex.Unlock()
 	c.goroutines.Wait()
 	c.pool.Close()
+	c.largeFills.pool.Close()
 	c.layout.Load().store.closeTable()
 }

@@ -190,6 +190,8 @@ type fakeUpstream struct {
 	reader  serving.Reader
 
 	lag, replyDelay, readKeyCount, readCallCount atomic.Int64
+	// bytesPerSecond, unless it is zero, delays each reply by its values.
+	bytesPerSecond atomic.Int64
 	// skipsLog makes the node discard its log as it advances.
 	skipsLog, hasOtherDefinition atomic.Bool
 }
@@ -223,6 +225,9 @@ func (u *fakeUpstream) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	u.readKeyCount.Add(int64(len(batch.Items)))
 	u.reader.ReadPending(ctx, batch)
 	watch.Sleep(ctx, time.Duration(u.replyDelay.Load()))
+	if rate := u.bytesPerSecond.Load(); rate > 0 {
+		watch.Sleep(ctx, time.Duration(batch.GetValueBytes())*time.Second/time.Duration(rate))
+	}
 }
 
 func (u *fakeUpstream) followModel(ctx context.Context) error {

@@ -45,7 +45,7 @@ var fillCallPool = sync.Pool{New: func() any { return new(fillCall) }}
 func newFillCall(d *dataset, deadline clock.Time) *fillCall {
 	call := fillCallPool.Get().(*fillCall)
 	call.dataset, call.batch.Definition, call.reply = d, d.request.Definition, newFillReply()
-	call.firstDeadline, call.lastDeadline, call.endsAtDeadline = deadline, deadline, false
+	call.firstDeadline, call.lastDeadline, call.endsAtDeadline, call.batch.IsSharedFill = deadline, deadline, false, true
 	return call
 }
 
@@ -61,14 +61,20 @@ func (f *fillCall) addKey(task *keyTask, floor freshness.CommitIndex) *fillLease
 // seal sets the options of a call that takes no more keys. The caller holds store.mutex.
 func (f *fillCall) seal() {
 	d := f.dataset
-	now, windowStart := d.cache.env.Clock.Now(), d.window.from
-	f.options = routing.ReadOptions{
-		Peers: d.upstreams.Load().peers, HedgeDelay: hedgeDelay, Timeout: min(f.lastDeadline.Sub(now), fillTimeout), MaxReplies: maxUpstreamReplies,
+	now := d.cache.env.Clock.Now()
+	f.options = d.buildFillOptions(now, min(f.lastDeadline.Sub(now), fillTimeout))
+	f.endsAtDeadline = f.options.Timeout < fillTimeout
+}
+
+// buildFillOptions requires store.mutex.
+func (d *dataset) buildFillOptions(now clock.Time, timeout time.Duration) routing.ReadOptions {
+	windowStart := d.window.from
+	return routing.ReadOptions{
+		Peers: d.upstreams.Load().peers, HedgeDelay: hedgeDelay, Timeout: timeout, MaxReplies: maxUpstreamReplies,
 		IsFinal: func(item *lookup.Item) bool {
 			return item.AsOf >= windowStart || item.Moment.ComputeAge(now) <= d.getBudget()
 		},
 	}
-	f.endsAtDeadline = f.options.Timeout < fillTimeout
 }
 
 // send does not block. It asks nobody if no reader still waits.
@@ -114,6 +120,7 @@ func (f *fillCall) completeLeases() {
 	f.prefetchReads()
 	admitsEntries, streamMoment := d.admitsEntries(d.cache.env.Clock.Now()), d.loadProgress().Newest.Moment
 	var hashes [maxCallKeys]uint64
+	valueBytes, isTruncated := 0, false
 	for i := range leases {
 		hashes[i] = leases[i].hash
 	}
@@ -123,28 +130,49 @@ func (f *fillCall) completeLeases() {
 		}
 		lease, item := &leases[i], &f.batch.Items[i]
 		d.fills.removeLease(lease)
-		if item.Code == lookup.CodeDeadlineExceeded {
-			// That deadline was the fill's, and the read may have time left.
-			item.Code = lookup.CodeUnavailable
+		entry, isCovered := d.storeFill(lease.hash, item, admitsEntries, streamMoment)
+		switch valueBytes += len(item.Value); {
+		case len(item.Value) >= minLargeFillBytes:
+			lease.recordLargeValue(len(item.Value))
+		case item.Code != lookup.CodeTooLarge || isTruncated:
+			// Only the first key past the limit was read.
+		case valueBytes <= lookup.MaxSharedFillBytes/2:
+			lease.recordLargeValue(unknownValueBytes)
+		default:
+			lease.recordLargeValue(valueBytes / i)
 		}
-		// Only a subscription can tell that an upstream's clock stood still.
-		item.Moment = min(d.cache.env.Freezes.FilterMoment(item.Moment), streamMoment)
-		entry, isCovered := d.coverAnswer(lease.hash, item)
-		// The stream brings a later version into the window soon, and until then other reads would have to wait for it.
-		if isCovered && entry.ValidFrom <= d.window.through && admitsEntries {
-			d.storeEntry(lease.hash, item.Key, entrytable.Entry{Value: entry.Value, ValidFrom: entry.ValidFrom, Found: entry.Found})
-		}
+		isTruncated = isTruncated || item.Code == lookup.CodeTooLarge
 		for task := lease.firstTask; task != nil; task = task.nextInLease {
 			// The limit of a reply applies to the call, which several reads share, so such a key is asked for again.
 			if item.Code != lookup.CodeTooLarge {
 				task.read.retainReply(f.reply)
-				task.acceptAnswer(&item.Answer, &entry, isCovered)
-				task.isExhausted = task.isExhausted || item.State != lookup.StateAnswered
+				task.acceptFill(&item.Answer, &entry, isCovered)
 			}
 			f.resumed = task.leaveLease(f.resumed)
 		}
 		lease.firstTask = nil
 	}
+}
+
+// storeFill is coverAnswer for the reply to a fill, and stores its entry if it can. The caller holds store.mutex.
+func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, streamMoment freshness.Moment) (entrytable.Entry, bool) {
+	if item.Code == lookup.CodeDeadlineExceeded {
+		// That deadline was the fill's, and the read may have time left.
+		item.Code = lookup.CodeUnavailable
+	}
+	// Only a subscription can tell that an upstream's clock stood still.
+	item.Moment = min(d.cache.env.Freezes.FilterMoment(item.Moment), streamMoment)
+	entry, isCovered := d.coverAnswer(hash, item)
+	// The stream brings a later version into the window soon, and until then other reads would have to wait for it.
+	if isCovered && entry.ValidFrom <= d.window.through && admitsEntries {
+		d.storeEntry(hash, item.Key, entrytable.Entry{Value: entry.Value, ValidFrom: entry.ValidFrom, Found: entry.Found})
+	}
+	return entry, isCovered
+}
+
+func (k *keyTask) acceptFill(answer *lookup.Answer, entry *entrytable.Entry, isCovered bool) {
+	k.acceptAnswer(answer, entry, isCovered)
+	k.isExhausted = k.isExhausted || answer.State != lookup.StateAnswered
 }
 
 // prefetchReads overlaps the cache misses of the waiting reads, one level of pointers at a time.

@@ -60,17 +60,22 @@ func (d *dataset) queueFills(t *tableRead) bool {
 		if !task.needsFill() {
 			continue
 		}
-		// A floor makes the upstream hold the whole call, so only an answer from before the window causes one.
-		var floor freshness.CommitIndex
-		if task.item.State == lookup.StateAnswered {
-			floor, task.isExhausted = d.window.from, true
-		}
-		queue.joinLease(task, floor, deadline)
+		queue.joinLease(task, task.takeFillFloor(), deadline)
 	}
 	if !queue.deadlineTimer.isSet || deadline.Add(reviewInterval) < queue.reviewAt {
 		d.scheduleReview(deadline, t.now)
 	}
 	return true
+}
+
+// takeFillFloor returns the floor of the task's next fill. A floor makes the upstream hold the whole call, so only an
+// answer from before the window causes one, and only once.
+func (k *keyTask) takeFillFloor() freshness.CommitIndex {
+	if k.item.State != lookup.StateAnswered {
+		return 0
+	}
+	k.isExhausted = true
+	return k.read.route.dataset.window.from
 }
 
 // joinLease adds task to a lease of its key, which is new unless a suitable one exists.

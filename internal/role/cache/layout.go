@@ -39,6 +39,8 @@ type tableRoute struct {
 	otherPrefixes []keyspace.TablePrefix
 	dataset       *dataset
 	counters      *pathCounters
+	// valueBytes estimates the size of a value, if large ones have been fetched. It is guarded by store.mutex.
+	valueBytes int
 	// holdsJSON says that a value can be a row failure.
 	holdsJSON bool
 	// inputs is nil unless the table is a view whose input keys follow from its keys. It is the route of those

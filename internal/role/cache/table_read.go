@@ -37,6 +37,8 @@ type tableRead struct {
 	requiredIndex freshness.CommitIndex
 	openFillCount int
 	hasEscalated  bool
+	// hasLargeValue says that a shared fill has no room for one of the keys.
+	hasLargeValue bool
 	cause         failure
 }
 
@@ -73,6 +75,11 @@ func (t *tableRead) takeAction() {
 	d.store.mutex.Lock()
 	t.load(t.route, p.batch, p.cache.env.Clock.Now())
 	next := t.planAction(p.layout, t.observeKeys(), &t.cause)
+	if next == actionFill && t.needsLargeFill() {
+		d.store.mutex.Unlock()
+		p.cache.startWork(t.fillLargeValues)
+		return
+	}
 	switch next {
 	case actionWait:
 		d.floors.addRead(t)
@@ -245,7 +252,7 @@ func (t *tableRead) release() {
 	if cap(t.memory.Storage)+cap(t.rows.inputs.Storage) > maxPooledBytes {
 		t.memory, t.rows = lookup.Batch{}, rowComputation{}
 	}
-	t.tableState, t.tasks, t.hasEscalated, t.cause = tableState{}, t.tasks[:0], false, failure{}
+	t.tableState, t.tasks, t.hasEscalated, t.hasLargeValue, t.cause = tableState{}, t.tasks[:0], false, false, failure{}
 }
 
 // acceptAnswer answers the task from entry, which is what coverAnswer returned for answer.

@@ -1,0 +1,166 @@
+package cache
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	// A read that expects minLargeFillBytes shares no fill.
+	minLargeFillBytes = 256 << 10
+	// unknownValueBytes is the estimate for a value that takes over half of a shared fill, and was refused.
+	unknownValueBytes = keyspace.MaxValueBytes
+	// maxLargeFillWait leaves the other half of lookup.MaxDuration for the transfer.
+	maxLargeFillWait = lookup.MaxDuration / 2
+	// slowLinkBytesPerSecond extends fillTimeout, to about lookup.MaxDuration for the largest read.
+	slowLinkBytesPerSecond = 24 << 20
+)
+
+var largeFillOverload = failure{lookup.CodeOverloaded, "overloaded: too many reads of large values are waiting"}
+
+// largeFills fetches large values on connections of their own, so that other fills never wait behind them.
+type largeFills struct {
+	pool *routing.Pool
+	// turn orders the waiting reads. Only the first estimates its size, since each reply corrects the estimate.
+	turn *semaphore.Weighted
+	// expectedBytes keeps the replies in flight below the unsent output that an upstream allows one connection.
+	expectedBytes *semaphore.Weighted
+}
+
+func newLargeFills(env *environment.Environment) *largeFills {
+	return &largeFills{
+		pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock),
+		turn: semaphore.NewWeighted(1), expectedBytes: semaphore.NewWeighted(keyspace.MaxReadBytes),
+	}
+}
+
+// recordLargeValue raises the estimate for the tables of the lease's readers. The caller holds store.mutex.
+func (l *fillLease) recordLargeValue(byteCount int) {
+	for task := l.firstTask; task != nil; task = task.nextInLease {
+		t := task.read
+		t.route.valueBytes, t.hasLargeValue = max(t.route.valueBytes, byteCount), t.hasLargeValue || byteCount == unknownValueBytes
+	}
+}
+
+// estimateFillBytes requires store.mutex.
+func (t *tableRead) estimateFillBytes() (byteCount int) {
+	for i := 0; i < len(t.tasks) && t.route.valueBytes > 0; i++ {
+		if t.tasks[i].needsFill() {
+			byteCount += t.route.valueBytes
+		}
+	}
+	return min(byteCount, keyspace.MaxReadBytes)
+}
+
+// needsLargeFill requires store.mutex.
+func (t *tableRead) needsLargeFill() bool {
+	return t.hasLargeValue || t.estimateFillBytes() >= minLargeFillBytes
+}
+
+// fillLargeValues blocks, and t must not be used afterwards.
+func (t *tableRead) fillLargeValues() {
+	fills, d := t.parent.cache.largeFills, t.route.dataset
+	byteCount, err := t.reserveLargeFill()
+	if err != nil {
+		d.store.mutex.Lock()
+		t.load(t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
+		t.observeKeys()
+		d.store.mutex.Unlock()
+		t.cause = largeFillOverload
+		t.finish()
+		return
+	}
+	if byteCount > 0 {
+		t.fetchLargeValues(byteCount)
+		fills.expectedBytes.Release(int64(byteCount))
+	}
+	t.resume()
+}
+
+// reserveLargeFill returns the bytes that it has acquired, which are zero if the read no longer expects large values.
+func (t *tableRead) reserveLargeFill() (byteCount int, _ error) {
+	c, d := t.parent.cache, t.route.dataset
+	ctx, cancel := context.WithTimeout(c.ctx, min(maxLargeFillWait, t.parent.computeTimeout()))
+	defer cancel()
+	if err := c.largeFills.turn.Acquire(ctx, 1); err != nil {
+		return 0, err
+	}
+	defer c.largeFills.turn.Release(1)
+	d.store.mutex.Lock()
+	if t.needsLargeFill() {
+		byteCount = max(t.estimateFillBytes(), minLargeFillBytes)
+	}
+	d.store.mutex.Unlock()
+	return byteCount, c.largeFills.expectedBytes.Acquire(ctx, int64(byteCount))
+}
+
+func (t *tableRead) fetchLargeValues(expectedBytes int) {
+	p, c, d := t.parent, t.parent.cache, t.route.dataset
+	batch := &lookup.Batch{Definition: d.request.Definition}
+	var tasks []*keyTask
+	d.store.mutex.Lock()
+	t.load(t.route, p.batch, c.env.Clock.Now())
+	// Another read may have stored the values meanwhile.
+	isTerminated := t.observeKeys().isTerminated
+	for i := range t.tasks {
+		if task := &t.tasks[i]; task.needsFill() {
+			tasks = append(tasks, task)
+			batch.AddKey(task.item.Key, task.takeFillFloor())
+		}
+	}
+	transferTime := time.Duration(expectedBytes) * time.Second / slowLinkBytesPerSecond
+	options := d.buildFillOptions(t.now, min(p.computeTimeout(), fillTimeout+transferTime))
+	t.hasLargeValue = false
+	d.store.mutex.Unlock()
+	if isTerminated || len(tasks) == 0 {
+		return
+	}
+	options.Peers, options.HedgeDelay = c.largeFills.convertPeers(options.Peers), fillTimeout/4+transferTime/2
+	c.metrics.countFetch(fetchFill, len(tasks))
+	c.largeFills.pool.Read(c.ctx, batch, listItemIndexes(batch), &options)
+	t.acceptLargeValues(tasks, batch)
+}
+
+// convertPeers returns the peers of f.pool for those of the shared fills, whose ejections it follows.
+func (f *largeFills) convertPeers(shared []*routing.Peer) (peers []*routing.Peer) {
+	var ejected []*routing.Peer
+	for _, peer := range shared {
+		if peer.IsEjected() {
+			ejected = append(ejected, f.pool.GetPeer(peer.Address))
+		} else {
+			peers = append(peers, f.pool.GetPeer(peer.Address))
+		}
+	}
+	return append(peers, ejected...)
+}
+
+func (t *tableRead) acceptLargeValues(tasks []*keyTask, batch *lookup.Batch) {
+	d := t.route.dataset
+	d.store.mutex.Lock()
+	defer d.store.mutex.Unlock()
+	admitsEntries, streamMoment := d.admitsEntries(d.cache.env.Clock.Now()), d.loadProgress().Newest.Moment
+	valueBytes, answerCount := 0, 0
+	for i, task := range tasks {
+		item := &batch.Items[i]
+		if item.Code == lookup.CodeTooLarge {
+			// No other read has shared the limit.
+			task.item.Answer = item.Answer
+			continue
+		} else if item.State == lookup.StateAnswered {
+			valueBytes, answerCount = valueBytes+len(item.Value), answerCount+1
+		}
+		entry, isCovered := d.storeFill(task.hash, item, admitsEntries, streamMoment)
+		task.acceptFill(&item.Answer, &entry, isCovered)
+	}
+	if answerCount > 0 {
+		t.route.valueBytes = valueBytes / answerCount
+	}
+}
