@@ -68,8 +68,28 @@ The test now samples `sent_lsn` and the wait event of each connector's own WAL s
 | 12,710 refused | 9.46 s | 4.92 s | 3.83, 6.31, 5.13 s | 0 |
 
 Senders of the same WAL differ by 1.1 and 2.5 s, and no connector held its sender back. `pg_recvlogical` is therefore one more sample, and no bound.
-But orders were later than even the slowest sender, by 0.7 and 3.2 s, so not all of the delay is PostgreSQL's. With every core busy, these runs do not separate
-a stream that stays on the slowest connector from nodes that wait for a core. The test's assertions are unchanged.
+Orders seemed later than even the slowest sender, by 0.7 and 3.2 s. A timeline of each sender's lag and each node's age, on the same four cores, explains that:
+
+| insert, ms after its start | senders | connectors | replicas | caches |
+| --- | --- | --- | --- | --- |
+| 2,123 | 1,101 | 1,049-1,219 | 1,156-1,290 | 1,428-1,438 |
+| 6,126 | 3,312-4,011 | 3,333-4,049 | 3,466-4,153 | 4,155-4,293 |
+| 9,755 | 5,176-5,682 | 5,606-5,907 | 5,495-5,908 | 5,982-5,991 |
+| 10,648 | 0 | 7-1,746 | 28-42 | 78-101 |
+
+A cache is about 0.3 s older than the slowest sender that it depends on. Its age peaked at 6.2 s, yet the test reported orders after 9.8 s. That figure is an artifact: an order that has not
+arrived when its path passes the budget is refused until the whole lag ends. The waiting probes then also poll 200 times a second each, which overloaded the cache in a second run.
+
+The `UPDATE` differs. Its senders lagged by up to 3 s, and had caught up 6.6 s after its start. The connectors followed at 7.4-8.2 s, the replicas at 9.0 s, and the builder at 13 s.
+That delay is ours: each layer applies all 22 MB before the next commit, and eight nodes shared the four cores with PostgreSQL.
+
+## What the test requires
+
+The old assertion blamed freshpath for a commit that no connector had been sent. For the insert into the unmapped table alone, a refusal is now excused if the *fastest* connector's sender was within 750 ms
+of that path's budget at that time, and no connector had held it back. Every other refusal, and any in another event, still fails the test.
+
+It still fails on four busy cores: 12,504 of the insert's 17,157 refusals were not excused, since the cache was overloaded and refused every path, and the `UPDATE` had 9,463. The nine other events had none.
+It has not been run on more cores since this change.
 
 ## Not done
 

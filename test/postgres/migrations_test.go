@@ -59,9 +59,12 @@ type migrationRun struct {
 	client   *freshpath.Client
 	receiver *receiver
 	rowCount int
+	// writesOnlyUnmappedRows says that the current event gives the connectors no work, and only delays PostgreSQL's WAL senders.
+	writesOnlyUnmappedRows bool
 }
 
-// TestMigrations requires that no request of the mix is refused during each event. With -long it has 1.5 million rows.
+// TestMigrations requires that no request of the mix is refused during each event, unless PostgreSQL itself is too late to send
+// any commit, because it decodes an unmapped table. With -long it has 1.5 million rows.
 func TestMigrations(t *testing.T) {
 	shape, rates := localcluster.Shape{Sources: 2, Regions: 1, Shards: 2, Replicas: 1, Views: 1, Caches: 1, Gateways: *gatewayCount}, workload.Rates{Reads: 200, Writes: 40}
 	r, settings := &migrationRun{t: t, rowCount: 4000}, pgtest.ConnectorSettings
@@ -107,7 +110,9 @@ func (r *migrationRun) runEvents(executable string) {
 		r.runEvent(name, func() { r.server.Execute(sql) }, mayRefuse, expected)
 	}
 	runLargeTransactions := func() {
+		r.writesOnlyUnmappedRows = true
 		runSQL(fmt.Sprint(10*r.rowCount, " rows inserted into an unmapped table"), fmt.Sprintf("INSERT INTO audit SELECT generate_series(1, %d), 'note'", 10*r.rowCount), false, listProducts(1))
+		r.writesOnlyUnmappedRows = false
 		runSQL(fmt.Sprint("one UPDATE of ", r.rowCount, " prices"), "UPDATE "+r.database.Name+`.price SET value = '{"cents":2}' WHERE id LIKE '{feed%'`, true,
 			map[string]string{"price:{feed1}:sku1": `{"cents":2}`, "price_total:{feed1}": fmt.Sprintf(`{"cents":%d}`, r.rowCount/50)})
 	}
@@ -182,17 +187,26 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 	}
 	time.Sleep(200 * time.Millisecond)
 	window.Close()
+	closedAt := time.Now()
 	orderDelay, receiverDelay := stopProbes()
-	observed := window.Summarize()
+	observed, senders := window.Summarize(), stopTrace()
 	r.t.Logf("%s: refused=%d of %d reads; orders visible within %s, and in pg_recvlogical within %s; the affected keys served after %s", name, observed.Reads.RefusedCount,
 		observed.Reads.CountRequests(), workload.FormatDuration(orderDelay), workload.FormatDuration(receiverDelay), workload.FormatDuration(servedAfter))
-	r.t.Logf("%s: the connectors' WAL senders lagged by at most%s", name, stopTrace())
+	r.t.Logf("%s: the connectors' WAL senders lagged by at most%s", name, senders.describeSlots())
 	require.Positive(r.t, observed.Reads.FreshCount)
-	assert.Zero(r.t, observed.Reads.RefusedCount+observed.FindSeries(workload.SeriesOwnRead).RefusedCount, "%s:\n%s", name, observed.FormatTable())
+	ownReads := observed.FindSeries(workload.SeriesOwnRead)
+	refusedCount := observed.Reads.RefusedCount + ownReads.RefusedCount
+	if startedAt, paths := closedAt.Add(-observed.End), config.Default().Paths; r.writesOnlyUnmappedRows {
+		refusedCount -= senders.countForcedRefusals(ownReads, paths[0].Limits.Budget, startedAt)
+		for _, path := range paths {
+			refusedCount -= senders.countForcedRefusals(observed.FindSeries(path.Name), path.Limits.Budget, startedAt)
+		}
+	}
+	assert.Zero(r.t, refusedCount, "%s:\n%s", name, observed.FormatTable())
 }
 
 // startOrderProbes inserts an order every 50 ms. stop returns the longest time from such a commit until a read without
-// a floor had it, and until pg_recvlogical had it.
+// a floor had it, and until pg_recvlogical had it. Once reads are refused, the first lasts until they no longer are.
 func (r *migrationRun) startOrderProbes() (stop func() (orderDelay, receiverDelay time.Duration)) {
 	ctx, cancel := context.WithCancel(r.t.Context())
 	var probes sync.WaitGroup

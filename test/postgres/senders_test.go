@@ -17,7 +17,11 @@ import (
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 
-const senderSampleInterval = 20 * time.Millisecond
+const (
+	senderSampleInterval = 20 * time.Millisecond
+	// maxOwnDelay is what freshpath may add to the lag of the fastest WAL sender. It includes the delivery reserve of 250 ms.
+	maxOwnDelay = 750 * time.Millisecond
+)
 
 // senderTrace is what PostgreSQL reports of one connector's WAL sender.
 type senderTrace struct {
@@ -27,11 +31,16 @@ type senderTrace struct {
 	blockedCount, sampleCount int
 }
 
-// startSenderTrace samples the connectors' own WAL senders, because the scheduler can treat that of pg_recvlogical
-// differently. stop describes them.
-func (r *migrationRun) startSenderTrace() (stop func() string) {
+// senderTraces holds the trace of each slot, and the lag of the fastest sender in each sample.
+type senderTraces struct {
+	slots       map[string]senderTrace
+	fastestLags map[time.Time]time.Duration
+}
+
+// startSenderTrace samples the connectors' own WAL senders, because the scheduler can treat that of pg_recvlogical differently.
+func (r *migrationRun) startSenderTrace() (stop func() *senderTraces) {
 	ctx, cancel := context.WithCancel(r.t.Context())
-	traces := map[string]senderTrace{}
+	traces := &senderTraces{slots: map[string]senderTrace{}, fastestLags: map[time.Time]time.Duration{}}
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
 		var flushedLSNs []int64
@@ -41,31 +50,59 @@ func (r *migrationRun) startSenderTrace() (stop func() string) {
 			var flushedLSN, sentLSN int64
 			var sampledAt time.Time
 			var isBlocked bool
+			var lags []time.Duration
 			rows, _ := r.pool.Query(r.t.Context(), `SELECT slot_name::text, (pg_current_wal_flush_lsn() - '0/0')::bigint, clock_timestamp(), (sent_lsn - '0/0')::bigint,
 				wait_event IS NOT DISTINCT FROM 'WalSenderWriteData' FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid JOIN pg_stat_activity USING (pid)
 				WHERE starts_with(slot_name, $1) AND sent_lsn IS NOT NULL`, postgres.FormatSlotPrefix(r.database.Name))
 			_, err := pgx.ForEachRow(rows, []any{&slot, &flushedLSN, &sampledAt, &sentLSN, &isBlocked}, func() error {
 				flushedLSNs, flushedTimes = append(flushedLSNs, flushedLSN), append(flushedTimes, sampledAt)
-				trace := traces[slot]
+				trace, lag := traces.slots[slot], time.Duration(0)
 				if index := sort.Search(len(flushedLSNs), func(i int) bool { return flushedLSNs[i] > sentLSN }); index < len(flushedLSNs) {
-					trace.maxLag = max(trace.maxLag, sampledAt.Sub(flushedTimes[index]))
+					lag = sampledAt.Sub(flushedTimes[index])
 				}
 				if trace.sampleCount++; isBlocked {
 					trace.blockedCount++
 				}
-				traces[slot] = trace
+				// The lag of a sender that its connector has held back is not PostgreSQL's.
+				if trace.maxLag = max(trace.maxLag, lag); trace.blockedCount > 0 {
+					lag = 0
+				}
+				traces.slots[slot], lags = trace, append(lags, lag)
 				return nil
 			})
-			assert.NoError(r.t, err)
+			if assert.NoError(r.t, err) && lags != nil {
+				traces.fastestLags[sampledAt] = slices.Min(lags)
+			}
 		}
 	})
-	return func() (description string) {
+	return func() *senderTraces {
 		cancel()
 		sampler.Wait()
-		for _, slot := range slices.Sorted(maps.Keys(traces)) {
-			trace := traces[slot]
-			description += fmt.Sprintf(" %s (blocked in %d of %d samples)", workload.FormatDuration(trace.maxLag), trace.blockedCount, trace.sampleCount)
-		}
-		return description
+		return traces
 	}
+}
+
+func (s *senderTraces) describeSlots() (description string) {
+	for _, slot := range slices.Sorted(maps.Keys(s.slots)) {
+		trace := s.slots[slot]
+		description += fmt.Sprintf(" %s (blocked in %d of %d samples)", workload.FormatDuration(trace.maxLag), trace.blockedCount, trace.sampleCount)
+	}
+	return description
+}
+
+// countForcedRefusals returns the refusals of series during which every sender was too far behind for budget. startedAt
+// is the time from which the periods of series count.
+func (s *senderTraces) countForcedRefusals(series *workload.Series, budget time.Duration, startedAt time.Time) (forcedCount int64) {
+	unservedCount := int64(0)
+	series.VisitUnserved(func(start, end time.Duration, count int64) {
+		unservedCount += count
+		for sampledAt, lag := range s.fastestLags {
+			if offset := sampledAt.Sub(startedAt); lag > budget-maxOwnDelay && start-series.MaxRefusalLatency-maxOwnDelay <= offset && offset <= end {
+				forcedCount += count
+				return
+			}
+		}
+	})
+	// A degraded read is unserved too, and must not excuse a refusal.
+	return max(0, forcedCount-max(0, unservedCount-series.RefusedCount))
 }
