@@ -6,3 +6,4 @@
 - **Fix:** every data exception, exceeded limit and internal error of the stream does. The error names no table or transaction, so no smaller step can skip the change.
 - **Test:** `TestUnsendableRowDoesNotStopTheStream`.
 - **Cost:** all tables age for the duration of one snapshot.
+- **Rejected:** a column list in the publication would omit an unmapped column, but makes PostgreSQL refuse the application's `DROP COLUMN`, and its updates under `REPLICA IDENTITY FULL`. Skipping the transaction loses its later changes of unknown tables, so every table needs a reload anyway. Only a slot for each table would isolate it.

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/testing/sqlstore"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
@@ -61,9 +63,9 @@ func TestUpgrade(t *testing.T) {
 
 	r.options.Executable = testcluster.BuildExecutable(t)
 	cluster = testcluster.Start(t, r.options)
-	require.Equal(t, version, r.readVersion(cluster, "before"))
+	require.Greater(t, r.readVersion(cluster, "before"), version)
 	require.Greater(t, r.readVersion(cluster, "between"), version)
-	require.Equal(t, offset, pgtest.Query[int64](r.server, offsetSQL), "the connectors must continue from their checkpoints")
+	require.Greater(t, pgtest.Query[int64](r.server, offsetSQL), offset, "a snapshot must replace the rows of an earlier release")
 }
 
 func TestNewClusterDoesNotAdoptTheSettingsOfAnOldOne(t *testing.T) {
@@ -78,4 +80,30 @@ func TestNewClusterDoesNotAdoptTheSettingsOfAnOldOne(t *testing.T) {
 	r.server.Execute(regexp.MustCompile("DELETE [^`]*").FindString(err.Error()))
 	r.options.ReadyTimeout = 0
 	r.readVersion(testcluster.Start(t, r.options), "a")
+}
+
+// A surviving node of the earlier cluster has the same cluster ID, and its settings replace any with a lower version.
+func TestSettingsOfNewClusterOutrankThoseOfAnOldOne(t *testing.T) {
+	t.Parallel()
+	r := newRestartRun(t, testcluster.BuildExecutable(t))
+	readVersions := func(cluster *localcluster.Cluster) settings.Versions {
+		var versions settings.Versions
+		poller.WaitUntil(t, "stored settings", func() bool {
+			status, err := node.FetchStatus(t.Context(), cluster.GetManifest().SelectNodes("source", "")[0].HTTPAddress)
+			require.NoError(t, err)
+			versions = status.Versions
+			return versions.Config > 0
+		})
+		return versions
+	}
+	earlier := testcluster.Start(t, r.options)
+	applyConfig(t, r.options.Executable, earlier, r.database.Config.Text+"escalation: {max_rate: 999}\n")
+	earlierVersions := readVersions(earlier)
+	earlier.Stop()
+	r.server.Execute("DELETE FROM " + r.database.Name + ".system_rows WHERE name = 'settings'")
+
+	r.options.Directory = t.TempDir()
+	versions := readVersions(testcluster.Start(t, r.options))
+	require.Greater(t, versions.Config, earlierVersions.Config)
+	require.Greater(t, versions.Topology, earlierVersions.Topology)
 }

@@ -104,10 +104,10 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 	}
 	current := a.store.GetDocument()
 	if current.IsProvisional() {
-		first := *current
-		first.ConfigVersion, first.Topology = 1, current.Topology.Clone()
-		first.Topology.Version = max(first.Topology.Version, 1)
-		current = &first
+		var err error
+		if current, err = a.newFirstDocument(current); err != nil {
+			return fmt.Errorf("%w: %w", errRetryable, err)
+		}
 	}
 	voters, _ := a.database.GetDetails()["voters"].([]string)
 	next, err := change.applyTo(current, voters)

@@ -12,6 +12,29 @@ import (
 // has accepted a loss. Counting up never reaches it.
 const minJumpedIndex = 1 << 40
 
+// reusableDatabase is a Database that can outlive a cluster, and then gives its ID to the next one.
+type reusableDatabase interface {
+	HadEarlierCluster() (bool, error)
+}
+
+// newFirstDocument gives provisional its versions. They exceed those of an earlier cluster, whose nodes may return.
+func (a *Authority) newFirstDocument(provisional *Document) (*Document, error) {
+	first, version := *provisional, uint64(1)
+	if database, isReusable := a.database.(reusableDatabase); isReusable {
+		if isReused, err := database.HadEarlierCluster(); err != nil {
+			return nil, err
+		} else if isReused {
+			version = uint64(a.database.GetPosition())
+		}
+	}
+	first.ConfigVersion, first.Topology = version, provisional.Topology.Clone()
+	first.Topology.Version = max(first.Topology.Version, version)
+	if guard := a.store.env.Guard; guard != nil && version > 1 {
+		first.CredentialsVersion, first.Credentials = version, guard.GetInitialCredentials()
+	}
+	return &first, nil
+}
+
 // issueVersions returns next, the result of c for current, with versions that no lost history can have issued.
 // A history that replaces another has higher commit indexes, so position serves as the version there. In
 // such a history a change without effect gets one too, because a node may hold a lost part that differs.

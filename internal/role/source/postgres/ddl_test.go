@@ -246,6 +246,29 @@ func TestConnectorsAgreeAfterPartitionIsReindexed(t *testing.T) {
 	a.requireNoRefusal("price", start)
 }
 
+func TestChangeOfSearchPathReloadsTheTable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable+"; CREATE SCHEMA v2; CREATE TABLE v2.prices (LIKE prices INCLUDING ALL); INSERT INTO v2.prices VALUES (1, 200)", plainMapping)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	f.server.Execute("ALTER PUBLICATION freshpath ADD TABLE v2.prices")
+	c := f.startConnector("a").waitUntilFresh()
+	for _, step := range [][2]string{
+		{"ALTER DATABASE postgres SET search_path = v2, public", "200"},
+		{`ALTER ROLE postgres SET search_path = "$user", public`, "100"},
+		{"ALTER ROLE postgres RESET search_path", "200"},
+		{"ALTER DATABASE postgres RESET search_path", "100"},
+	} {
+		f.server.Execute(step[0])
+		c.requireRows("price:1", step[1])
+	}
+	f.server.ChangeSetting("search_path", "v2")
+	c.waitUntil("the reload", func() bool {
+		values, _ := c.listRows()
+		return values["price:1"] == "200"
+	})
+	require.Equal(t, 1, c.countLoads("database"))
+}
+
 func TestPartitionedTable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, `CREATE TABLE prices (id integer PRIMARY KEY, cents integer) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF prices FOR VALUES FROM (0) TO (10);

@@ -115,9 +115,15 @@ func (f *fence) recordServer(address string, report timelineReport, isForwarded 
 	if isForwarded && !report.isNewerThan(known) {
 		return
 	}
-	// An address can return to a deposed primary, which says nothing about the server that it has left.
-	if report.IsPrimary && report.SystemID == known.SystemID && report.Timeline < known.Timeline {
+	// An address can move, which says nothing about the server that it has left. Only a listed host that has become
+	// a standby on an earlier timeline has given up its own.
+	isSameSystem, isSoleAddress := report.SystemID == known.SystemID, len(f.standbyMoments) == 1
+	if known.Timeline > 1 && (!isSameSystem || report.Timeline < known.Timeline && (report.IsPrimary || isSoleAddress)) {
 		f.storeReportLocked(f.servers, fmt.Sprintf("%s (formerly, with timeline=%d)", address, known.Timeline), known)
+	}
+	// A server that restarts in recovery no longer knows when it was last used.
+	if isSameSystem && report.Timeline == known.Timeline && !report.IsPrimary && known.UsedAt.After(report.UsedAt) {
+		report.UsedAt = known.UsedAt
 	}
 	f.storeReportLocked(f.servers, address, report)
 }

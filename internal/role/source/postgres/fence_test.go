@@ -90,6 +90,25 @@ func TestAddressThatReturnsToDeposedPrimaryKeepsTheLaterTimeline(t *testing.T) {
 	require.ErrorContains(t, s.checkTimelineReports(), "below timeline=2")
 }
 
+func TestLaterAnswerOfAnAddressKeepsThePromotion(t *testing.T) {
+	acceptedAt := time.Now()
+	for name, test := range map[string]struct {
+		next      timelineReport
+		hostCount int
+		isRefused bool
+	}{
+		"a restart in recovery":            {timelineReport{SystemID: "1", Timeline: 2, UsedAt: acceptedAt.Add(-time.Hour)}, 2, true},
+		"another system":                   {timelineReport{SystemID: "2", Timeline: 1}, 2, true},
+		"a sole address reaches a standby": {timelineReport{SystemID: "1", Timeline: 1}, 1, true},
+		"the host is a standby again":      {timelineReport{SystemID: "1", Timeline: 1}, 2, false},
+	} {
+		s := &session{Connector: &Connector{fence: newFence(test.hostCount)}, catalog: &catalog.Catalog{}, systemID: "1", timeline: 1, acceptedAt: acceptedAt}
+		s.fence.recordServer("db", timelineReport{SystemID: "1", Timeline: 2, IsPrimary: true, UsedAt: acceptedAt.Add(time.Hour)}, false)
+		s.fence.recordServer("db", test.next, false)
+		require.Equal(t, test.isRefused, s.checkTimelineReports() != nil, name)
+	}
+}
+
 func TestRestoredReportsAreOrderedByTheirAnswers(t *testing.T) {
 	now := time.Now()
 	newReport := func(probedAt, answeredAt time.Duration, isRestored bool) timelineReport {

@@ -28,7 +28,8 @@ const (
 	probeSQL = `SELECT NOT is_standby, (pg_control_system()).system_identifier,
 		CASE WHEN is_standby THEN greatest((pg_control_checkpoint()).timeline_id, (pg_control_recovery()).min_recovery_end_timeline)
 			ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::integer END,
-		CASE WHEN is_standby THEN coalesce(pg_last_xact_replay_timestamp(), 'epoch') ELSE now() END, pg_postmaster_start_time(), now()
+		CASE WHEN is_standby THEN greatest(pg_last_xact_replay_timestamp(), (pg_control_checkpoint()).checkpoint_time) ELSE now() END,
+		pg_postmaster_start_time(), now()
 		FROM pg_is_in_recovery() AS is_standby`
 )
 

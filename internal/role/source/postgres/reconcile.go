@@ -144,12 +144,15 @@ func (r *reconciler) readSystemRows(ctx context.Context, tx pgx.Tx, next *agreem
 
 // writeRecords commits the records that differ from those in a, and replaces them there.
 func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCauses map[string]string) error {
+	var batch pgx.Batch
+	if r.isForSnapshot && a.settingsRow == nil && len(a.records) > 0 {
+		batch.Queue(r.formatSwapSQL(), reusedRowName, []byte{}, nil)
+	}
 	for _, mapping := range a.cfg.Postgres.Tables {
 		if _, isKnown := a.records[mapping.GetName()]; !isKnown {
 			a.records[mapping.GetName()] = nil
 		}
 	}
-	var batch pgx.Batch
 	blockedViews := a.listBlockedViews()
 	// The order prevents a deadlock between connectors.
 	for _, table := range slices.Sorted(maps.Keys(a.records)) {

@@ -16,6 +16,9 @@ import (
 // settingsRowName names the system row that holds the cluster's settings.
 const settingsRowName = "settings"
 
+// reusedRowName names a system row that exists once a cluster has started after the settings of an earlier one were deleted.
+const reusedRowName = "reused"
+
 // settingsTimeout bounds the check or the write of new settings, each of which takes about a dozen round trips.
 const settingsTimeout = 7 * time.Second
 
@@ -63,6 +66,12 @@ func (s *session) checkSettingsOwnership(ctx context.Context) error {
 		return fmt.Errorf("%w: %w; if that cluster is gone, run %s, and otherwise choose another postgres.name", errForeignSettings, err, catalog.FormatSettingsRemoval(s.name, settingsRowName))
 	}
 	return nil
+}
+
+// HadEarlierCluster reports whether another cluster with the same ID has used the database.
+func (c *Connector) HadEarlierCluster() (bool, error) {
+	version, err := c.GetVersion([]byte(systemKeyPrefix + reusedRowName))
+	return version != 0, err
 }
 
 // CheckConfig refuses a configuration under which a table would have a new problem, unless isForced.

@@ -25,8 +25,9 @@ func FormatIsAbortedSQL(xidSQL string) string {
 
 // FormatVersionSQL returns the query of a Version. It takes Catalog.VersionArguments: the publication, and the names, OIDs,
 // types and leaf partitions of the tables. The columns and the key of a partition change only with those of its parent.
+// The settings are covered because the search path resolves the names.
 func FormatVersionSQL(name string) string {
-	return `SELECT coalesce(sum(hashtextextended(xmin::text, 0)), 0)::text,
+	return `SELECT concat(sum(hashtextextended(xmin::text, 0)), ' ', pg_conf_load_time()),
 	(SELECT coalesce(sum(hashtextextended(xmin::text, 0)), 0)::text FROM ` + QuoteName(name) + `.system_rows WHERE NOT starts_with(name, '` + PatchRowPrefix + `')),
 	coalesce(array_agg(DISTINCT owner) FILTER (WHERE CASE WHEN owner <> 0 AND xmax <> '0' THEN
 		NOT ` + FormatIsAbortedSQL("xmax::text::bigint") + ` END), '{}'),
@@ -36,6 +37,7 @@ func FormatVersionSQL(name string) string {
 		UNION ALL SELECT prrelid, xmin, xmax FROM pg_publication_rel WHERE prrelid IN (SELECT unnest($3::oid[] || $5::oid[])) AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = $1)
 		UNION ALL SELECT inhparent, xmin, xmax FROM pg_inherits WHERE inhparent = ANY ($3::oid[])
 		UNION ALL SELECT enumtypid, xmin, xmax FROM pg_enum WHERE enumtypid = ANY ($4::oid[])
+		UNION ALL SELECT 0, xmin, xmax FROM pg_db_role_setting WHERE ` + ownSettingsSQL + `
 		UNION ALL SELECT 0, xmin, xmax FROM pg_cast WHERE castsource = ANY ($4::oid[])
 		UNION ALL SELECT 0, unnest(ARRAY[xmin, (SELECT xmin FROM pg_namespace WHERE oid = relnamespace)]), xmax FROM pg_class WHERE relname = ANY ($2::name[]) AND relpersistence <> 't'
 		UNION ALL SELECT 0, own.* FROM unnest($3::oid[]) AS id, LATERAL (
