@@ -24,7 +24,7 @@ const (
 	flagNewAsOf   = 4
 	flagNewAge    = 8
 	flagNewLimits = 16
-	// flagFound says that a version, its distance to ValidFrom and a value follow, and not the start of an absence.
+	// flagFound says that a version and a value follow, and not the start of an absence.
 	flagFound      = 32
 	flagNewThrough = 64
 	allFlags       = 127
@@ -149,7 +149,10 @@ func (b *Batch) AppendResponse(buffer []byte, now clock.Time, held time.Duration
 
 // AppendAnswers is Batch.AppendResponse for some items.
 func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Duration) []byte {
-	buffer = codec.AppendBytes(codec.AppendUint(buffer, max(0, held)), findBlockedViews(items))
+	blockedViews := findBlockedViews(items)
+	if buffer = appendFlagged(buffer, uint64(max(0, held)), blockedViews != ""); blockedViews != "" {
+		buffer = codec.AppendBytes(buffer, blockedViews)
+	}
 	previous := &noAnswer
 	for i := range items {
 		answer, flagsIndex := &items[i].Answer, len(buffer)
@@ -182,7 +185,10 @@ func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Durati
 		if answer.Version != 0 {
 			buffer[flagsIndex] |= flagFound
 			// A row keeps its version through a reload of its table, during which it was not valid.
-			buffer = codec.AppendUint(codec.AppendUint(buffer, answer.Version), max(answer.ValidFrom, answer.Version)-answer.Version)
+			isReloaded := answer.ValidFrom > answer.Version
+			if buffer = appendFlagged(buffer, uint64(answer.Version), isReloaded); isReloaded {
+				buffer = codec.AppendUint(buffer, answer.ValidFrom)
+			}
 			buffer = codec.AppendBytes(buffer, answer.Value)
 		} else {
 			buffer = codec.AppendUint(buffer, answer.ValidFrom)
@@ -190,6 +196,19 @@ func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Durati
 		previous = answer
 	}
 	return buffer
+}
+
+// appendFlagged appends a value below 2^63, and in its lowest bit whether a rare field follows.
+func appendFlagged(buffer []byte, value uint64, hasField bool) []byte {
+	if hasField {
+		return codec.AppendUint(buffer, value<<1|1)
+	}
+	return codec.AppendUint(buffer, value<<1)
+}
+
+func readFlagged(decoder *codec.Decoder) (value uint64, hasField bool) {
+	flagged := decoder.ReadUint()
+	return flagged >> 1, flagged&1 != 0
 }
 
 // findBlockedViews returns the Reason that the answered items share, since one read has one index of its dataset.
@@ -218,8 +237,11 @@ var noAnswer Answer
 // Their values alias payload. visit sees no answer at or after a malformed one.
 func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit func(position int, answer Answer)) error {
 	decoder := codec.NewDecoder(payload)
-	held := decoder.ReadDuration()
-	answer, reason := Answer{State: StateAnswered, Reason: decoder.ReadString()}, ""
+	held, hasBlockedViews := readFlagged(&decoder)
+	answer, reason := Answer{State: StateAnswered}, ""
+	if hasBlockedViews {
+		answer.Reason = decoder.ReadString()
+	}
 	for position := range answerCount {
 		flags := decoder.ReadBoundedUint(allFlags)
 		if state := State(flags & stateMask); state != StateAnswered {
@@ -240,7 +262,7 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 			}
 			break
 		}
-		answer.readFields(&decoder, flags, sentAt, held)
+		answer.readFields(&decoder, flags, sentAt, time.Duration(held))
 		if decoder.IsMalformed() || answer.ValidFrom > answer.AsOf || answer.Found && answer.Version == 0 {
 			return codec.ErrMalformed
 		}
@@ -272,11 +294,15 @@ func (a *Answer) readFields(decoder *codec.Decoder, flags uint64, sentAt clock.T
 	if flags&flagNewLimits != 0 {
 		a.Limits.Budget, a.Limits.MaxStale = readDuration(decoder, limitUnit), readDuration(decoder, limitUnit)
 	}
-	a.ValidFrom = readIndex(decoder)
-	if a.Found, a.Version, a.Value = flags&flagFound != 0, 0, nil; a.Found {
-		a.Version = a.ValidFrom
-		a.ValidFrom, a.Value = a.Version+readIndex(decoder), decoder.ReadBytes()
+	if a.Found = flags&flagFound != 0; !a.Found {
+		a.Version, a.ValidFrom, a.Value = 0, readIndex(decoder), nil
+		return
 	}
+	version, isReloaded := readFlagged(decoder)
+	if a.Version, a.ValidFrom = freshness.CommitIndex(version), freshness.CommitIndex(version); isReloaded {
+		a.ValidFrom = max(a.Version, readIndex(decoder))
+	}
+	a.Value = decoder.ReadBytes()
 }
 
 func readIndex(decoder *codec.Decoder) freshness.CommitIndex {
