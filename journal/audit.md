@@ -63,7 +63,7 @@ The checker can fail. `TestCheckerReportsEachViolation` alters a valid record in
 ## Changed tests since v0.1.0
 
 - **The late-return rule** of `internal/testing/history` now counts a late return only if an answer had by then passed its budget or label. What it
-  stopped counting breaks no promise, and the check at `MeasuredAt` is unchanged, so it is as strict about the promises. Both versions
+  stopped counting is [at most 100 ms past its budget](#review-of-the-loosened-tests), and the check at `MeasuredAt` is unchanged. Both versions
   excuse one such read in 10,000 without evidence that the caller was suspended.
 - **`TestRowCacheKeepsHotRowWithinItsLimit`** lost its lower bound on the cache's use, which is no promise.
 - **The follower tests** use a budget of 4 s instead of 2 s, but ejection still follows the 2 s path, and one deadline fell from 3 s to 500 ms.
@@ -235,3 +235,22 @@ The generator counts a dropped request as refused, but gives it no latency, so p
 generator is a closed loop of 2,048 requests a stream; its lateness counts as latency and is printed.
 
 A sixth model later read both fixes (model-labelled). It found the first complete. The second misses watermarks A, B and A again, from two upstreams, that are merged into one update. That needs a frozen clock upstream, and is not fixed.
+
+## Review of the loosened tests
+
+This is a model-labelled review, by a model that wrote none of these tests. Only the checker's two rules can excuse a broken promise.
+
+| loosening | what it excuses |
+| --- | --- |
+| The late-return rule | A broken P2 if t is the recorded return, as in the brief; none if t is `MeasuredAt`, as in the documents. Take a price with a budget of 5 s that is overwritten at 2 ms and measured at 500 ms. A return at 5.1 s passes, which the earlier rule rejected. A return at 9.9 s passes both rules beside 10,000 other reads. The simulation checks every read at its return. |
+| A card's previous version | A wrong version, but no wrong value or age. A price is set at index 100, a read finds an inherited stock row, and 110 deletes it. The card at 110 passes with version 100, although that read proves the change. It takes a delete before the history's known state, as the row's first recorded write. |
+| `TestTwiceTheCapacityKeepsGoodput`, hedges | Speed: the first refusals take up to 0.73 s. Hedges of 10% are the documented limit. |
+| `TestLagSlowsBulkFeed` | Speed: 41,600 rows/s against the original 53,000. It now requires 35,000. |
+| The two tests of the row cache | The hit rate. Both original assertions pass, and are restored. |
+| The lag scenarios' exemption of writers, and the hot store's limit | Availability and load. The checker still sees every session, and a violation fails the scenario. |
+| Seed 2211 | Availability: the simulator had stretched a slowdown of 1.9 s to 107 s. No check of an answer changed. |
+| Refusals and dropped requests on a starved machine | Availability, and the accuracy of percentiles. |
+
+`TestHotKeyDoesNotFillTheWindow` is stricter than its original, and fails without the compaction.
+`TestReturningSourceGetsEachKeyAtMostOnceAndNoneAfterItsWatermark` is weaker. The original allowed no escalation while the source returned, and the cache
+now sends one for each expired key that is read: 50 of 50. The cap bounds them, so that is load and no broken promise.
