@@ -52,7 +52,9 @@ func TestCommitRetriesStayWithinBudget(t *testing.T) {
 
 func TestCommitsLeaveSilentCacheAfterDeniedHedge(t *testing.T) {
 	// The race detector crashes if several threads run the due timers of one bubble at once (Go issue 78156).
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	if hasRaceDetector {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
 	for _, address := range []string{"a:3", "b:3"} {
 		runWithCluster(t, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 			const commitCount = 500

@@ -69,13 +69,19 @@ func (a *settingsAudit) callCache(cache node, token, method, path, body string, 
 }
 
 func (a *settingsAudit) fetchVersions(cache node) (versions confirmedVersions) {
-	var held, confirmed struct {
+	var earlier, held, confirmed struct {
+		StartID     string `json:"start_id"`
 		Config      int    `json:"config_version"`
 		Credentials int    `json:"credentials_version"`
 		Text        string `json:"config_text"`
 	}
+	a.callCache(cache, a.readerToken, http.MethodGet, "/v1/status", "", &earlier)
 	a.callCache(cache, a.readerToken, http.MethodGet, "/v1/settings", "", &held)
 	a.callCache(cache, a.readerToken, http.MethodGet, "/v1/status", "", &confirmed)
+	// The revision comes from the cache itself, so it would hide a confirmation that precedes the adoption.
+	if held.Config > 0 && earlier.StartID == confirmed.StartID {
+		assert.GreaterOrEqual(a.t, held.Config, earlier.Config, "cache=%s has confirmed a config_version that it does not hold", cache.Name)
+	}
 	if match := revisionPattern.FindStringSubmatch(held.Text); match != nil && held.Config > 0 && confirmed.Config >= held.Config {
 		versions.Revision, _ = strconv.Atoi(match[1])
 	}

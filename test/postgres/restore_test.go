@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
@@ -125,6 +126,12 @@ func TestBackupFromBeforeTheFailoverIsServedOnceAccepted(t *testing.T) {
 	second.Execute("UPDATE orders SET state = 'lost' WHERE id <= 10", "DELETE FROM orders WHERE id BETWEEN 11 AND 20", "INSERT INTO orders SELECT generate_series(41, 50), 'lost'")
 	r.requireRows(second)
 	lostFloor := pgtest.Query[int64](second, "SELECT freshpath.get_floor()")
+	for _, connector := range manifest.SelectNodes("source", "") {
+		poller.WaitUntil(t, connector.Name+" had followed the failover", func() bool {
+			status, err := node.FetchStatus(t.Context(), connector.HTTPAddress)
+			return err == nil && status.IsReady && int64(status.AppliedIndex) >= lostFloor
+		})
+	}
 	second.Stop()
 	stoppedAt := time.Now()
 	restoreBackup(second)

@@ -70,6 +70,12 @@ func TestSourceOutageNamesWhatTheConnectorWaitsFor(t *testing.T) {
 	require.Contains(t, diagnoseNodes(nil, connector).Findings[0].Detail, connector.WaitingFor)
 }
 
+func TestBuilderWithoutViewsIsNotStalled(t *testing.T) {
+	builder := newNode("idle", topology.RoleView, 0)
+	builder.Views = nil
+	require.Empty(t, diagnoseNodes(newHealthyNodes(), builder).Findings)
+}
+
 func TestBuilderWithoutViewsHidesNoCutOffRegion(t *testing.T) {
 	builder, cache := newNode("idle", topology.RoleView, 0), newNode("isolated", topology.RoleCache, 9000)
 	builder.Views, builder.Region, cache.Region = nil, "r2", "r2"

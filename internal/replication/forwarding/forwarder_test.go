@@ -194,7 +194,7 @@ func TestLagSlowsBulkFeed(t *testing.T) {
 			return 2 * committedRowCount.Load()
 		}
 		require.Greater(t, measureRate(100*time.Millisecond), int64(200_000))
-		require.Less(t, measureRate(750*time.Millisecond), int64(63_000))
+		require.InDelta(t, 49_000, measureRate(750*time.Millisecond), 14_000)
 		require.InDelta(t, 14_500, measureRate(time.Minute), 2000)
 		require.InDelta(t, 14_500, measureRate(freshness.UnknownAge), 2000)
 		measureRate(0)

@@ -90,20 +90,27 @@ func TestAbandonedWriteNeverOverwritesLaterOne(t *testing.T) {
 
 // On a hot key, the connection can end after the cache has confirmed its write, while the confirmation is delayed.
 func TestRetryWaitsForHeldAttempt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, database := startRecordedFleet(t, 0)
-		c.delayMeasuredLink("source", 300*time.Millisecond)
-		connection := &fakeConnection{}
-		c.submitSet(0, "old", connection)
-		time.Sleep(50 * time.Millisecond)
-		c.requireSet(t, 2, "unrelated")
-		time.Sleep(300 * time.Millisecond)
-		connection.isClosed.Store(true)
-		c.requireSet(t, 1, "old")
-		c.requireSet(t, 1, "new")
-		time.Sleep(3 * time.Second)
-		require.Equal(t, []string{"unrelated", "old", "old", "new"}, database.listValues())
-	})
+	// If the delay has just begun, the reservation ends early, and the held attempt is withdrawn.
+	for isMeasured, expected := range map[bool][]string{true: {"unrelated", "old", "old", "new"}, false: {"unrelated", "old", "new"}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, database := startRecordedFleet(t, 0)
+			if isMeasured {
+				c.delayMeasuredLink("source", 300*time.Millisecond)
+			} else {
+				c.delayLink("cache-0", "source", 300*time.Millisecond)
+			}
+			connection := &fakeConnection{}
+			c.submitSet(0, "old", connection)
+			time.Sleep(50 * time.Millisecond)
+			c.requireSet(t, 2, "unrelated")
+			time.Sleep(300 * time.Millisecond)
+			connection.isClosed.Store(true)
+			c.requireSet(t, 1, "old")
+			c.requireSet(t, 1, "new")
+			time.Sleep(3 * time.Second)
+			require.Equal(t, expected, database.listValues(), "isMeasured=%v", isMeasured)
+		})
+	}
 }
 
 // The write is overtaken before its challenge, and its connection closes while the confirmation is in flight.
@@ -333,24 +340,31 @@ func TestNewLeaderChallengesWritesFromBeforeItsTerm(t *testing.T) {
 }
 
 // Every writer of the key waits for the round trip of the slow cache, and none for more.
+// Until that cache has measured its round trip, writes are challenged repeatedly, but all commit.
 func TestHotKeysCommitThroughEveryCache(t *testing.T) {
 	const slowDelay = 200 * time.Millisecond
-	for _, sharesValues := range []bool{false, true} {
+	for _, test := range []struct{ sharesValues, isMeasured bool }{{false, true}, {true, true}, {false, false}, {true, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			c, _ := startRecordedFleet(t, 0)
-			c.delayMeasuredLink("source", slowDelay)
+			maxLatency := slowDelay + 20*time.Millisecond
+			if test.isMeasured {
+				c.delayMeasuredLink("source", slowDelay)
+			} else {
+				c.delayLink("cache-0", "source", slowDelay)
+				maxLatency = commit.MaxOrderingDelay
+			}
 			var writers sync.WaitGroup
 			for i := range 3000 {
 				writers.Go(func() {
 					cacheIndex, value, startedAt := i%3, fmt.Sprint(i), time.Now()
-					if sharesValues {
+					if test.sharesValues {
 						value = fmt.Sprint(i % 2)
 					}
 					assert.Equal(t, commit.OutcomeCommitted, (<-c.submitSet(cacheIndex, value, &fakeConnection{})).Outcome)
 					if cacheIndex == 0 {
-						assert.Less(t, time.Since(startedAt), 2*slowDelay+20*time.Millisecond)
+						assert.Less(t, time.Since(startedAt), slowDelay+maxLatency)
 					} else {
-						assert.Less(t, time.Since(startedAt), slowDelay+20*time.Millisecond)
+						assert.Less(t, time.Since(startedAt), maxLatency)
 					}
 				})
 				time.Sleep(time.Millisecond)

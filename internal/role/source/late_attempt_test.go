@@ -120,13 +120,13 @@ func (c *cluster) dialCongestedClient(options freshpath.Options, delay time.Dura
 func TestReturnedCommitCannotOverwriteNextOne(t *testing.T) {
 	const commitTimeout = 5 * time.Second
 	for name, test := range map[string]struct {
-		delay     time.Duration
-		interrupt func(*freshpath.Client, context.CancelFunc)
+		delay, maxDuration time.Duration
+		interrupt          func(*freshpath.Client, context.CancelFunc)
 	}{
-		"canceled within the lifetime": {time.Second, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
-		"canceled":                     {5500 * time.Millisecond, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
-		"canceled on a slow link":      {2500 * time.Millisecond, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
-		"connection lost":              {time.Second, func(client *freshpath.Client, _ context.CancelFunc) { _ = client.Close() }},
+		"canceled within the lifetime": {time.Second, commit.MaxOrderingDelay, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
+		"canceled":                     {5500 * time.Millisecond, commitTimeout, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
+		"canceled on a slow link":      {2500 * time.Millisecond, 2600 * time.Millisecond, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
+		"connection lost":              {time.Second, commitTimeout, func(client *freshpath.Client, _ context.CancelFunc) { _ = client.Close() }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -141,7 +141,7 @@ func TestReturnedCommitCannotOverwriteNextOne(t *testing.T) {
 				if err != nil {
 					require.ErrorIs(t, err, freshpath.ErrUnknownOutcome)
 				}
-				require.LessOrEqual(t, time.Since(startedAt), commitTimeout)
+				require.LessOrEqual(t, time.Since(startedAt), test.maxDuration)
 				require.NoError(t, client.Close())
 				c.requireLaterWriteSurvives()
 			})

@@ -42,6 +42,7 @@ func TestFeedOfResizedRowsKeepsSmallRows(t *testing.T) {
 	}
 	_, isCached := lookUpCachedRow(cache, []byte("price:unread"))
 	require.True(t, isCached)
+	require.Zero(t, cache.table.GetStatistics().EvictionCount)
 }
 
 func TestLargeWrittenRowsYieldTheirMemoryToSmallOnes(t *testing.T) {
@@ -87,6 +88,7 @@ func TestRowCacheKeepsHotRowWithinItsLimit(t *testing.T) {
 		require.True(t, isCached)
 	}
 	require.LessOrEqual(t, cache.table.GetStatistics().ResidentBytes, int64(maxBytes))
+	require.Greater(t, int(cache.table.GetStatistics().EntryCount)*len(value), maxBytes/2)
 }
 
 // TestCachedReadsFollowChanges covers eviction, updates in place, rows that outgrow the cache and deletes.

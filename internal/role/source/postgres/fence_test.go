@@ -141,6 +141,26 @@ func TestClearedQuorumNeedsAcceptance(t *testing.T) {
 	require.Equal(t, 1, c.countLoads("database"))
 }
 
+func TestAcceptedDeposedPrimaryResetsTheStreamOfEveryConnector(t *testing.T) {
+	t.Parallel()
+	primary := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	standby := primary.StartStandby("standby")
+	f := newFixture(t, priceTable, priceMapping, primary, standby)
+	a, b := f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()
+	primary.Stop()
+	standby.Promote()
+	standby.Execute("UPDATE prices SET cents = 666")
+	a.requireRows("price:{s1}:a", `{"cents":666}`)
+	b.requireRows("price:{s1}:a", `{"cents":666}`)
+	standby.Crash()
+	primary.Start()
+	b.waitForFailure("it is a deposed primary")
+	published := max(a.GetPosition(), b.GetPosition())
+	a.acceptServer(primary, "it is a deposed primary")
+	requireReset(a, published, `{"cents":100}`)
+	requireReset(b, published, `{"cents":100}`)
+}
+
 func TestUnrelatedWarningDoesNotStopHeartbeats(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, priceTable+formatMessageHook("RAISE WARNING 'database must be vacuumed'"), priceMapping)

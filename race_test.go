@@ -1,0 +1,5 @@
+//go:build race
+
+package freshpath_test
+
+const hasRaceDetector = true
