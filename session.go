@@ -110,6 +110,13 @@ func (s *Session) readFloors(decoder *codec.Decoder) {
 	}
 }
 
+// Reset makes s a new session, as RefusalInvalidFloor requires. Client.WrapHandler then expires its cookies.
+func (s *Session) Reset() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.floors, s.checkedRoutes = s.floors[:0], nil
+}
+
 // GetFloor returns the lowest as-of that the session accepts on path.
 func (s *Session) GetFloor(path string) uint64 {
 	s.mutex.Lock()

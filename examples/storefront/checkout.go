@@ -22,7 +22,7 @@ func (c embeddedCheckout) checkAmount(ctx context.Context, priceKey string, o *o
 	}
 	result, err := session.Get(ctx, priceKey)
 	// Version 0 stands for an absent price, which any later delete makes current.
-	if refusal, isRefused := errors.AsType[*freshpath.RefusalError](err); o.PriceVersion == 0 || isRefused && refusal.Code == freshpath.RefusalInvalidFloor {
+	if o.PriceVersion == 0 || hasInvalidFloor(err) {
 		return errPriceChanged
 	} else if err != nil {
 		return err

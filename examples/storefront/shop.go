@@ -89,12 +89,21 @@ func (s *shop) newHandler() http.Handler {
 			v := s.startVisit(response, request)
 			if err := serve(v); err != nil {
 				log.Printf("%s: %v", pattern, err)
+				// No reload could succeed with that floor.
+				if hasInvalidFloor(err) {
+					v.session.Reset()
+				}
 				response.Header().Set("Retry-After", "1")
 				v.writePage(http.StatusServiceUnavailable, "message", "The shop cannot answer right now. Reloading is safe: it never orders twice.")
 			}
 		})
 	}
 	return http.NewCrossOriginProtection().Handler(s.client.WrapHandler(routes, freshpath.CookieOptions{}))
+}
+
+func hasInvalidFloor(err error) bool {
+	refusal, isRefused := errors.AsType[*freshpath.RefusalError](err)
+	return isRefused && refusal.Code == freshpath.RefusalInvalidFloor
 }
 
 func (s *shop) startVisit(response http.ResponseWriter, request *http.Request) *visit {

@@ -165,6 +165,21 @@ paths:
 	require.ErrorIs(t, checkout.checkAmount(t.Context(), "price:{s1}:apples", &order{Cents: 1}), errPriceChanged)
 }
 
+func TestShopperWithAnInvalidFloorGetsANewSession(t *testing.T) {
+	b := startShop(t, testcluster.BuildExecutable(t), "", "", false)
+	response := httptest.NewRecorder()
+	testcluster.DialClient(t, b.options).WrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		require.NoError(t, freshpath.GetSession(request.Context()).RaiseFloor("prices", 1<<50))
+	}), freshpath.CookieOptions{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	cookie, err := http.ParseSetCookie(response.Header().Get("Set-Cookie"))
+	require.NoError(t, err)
+	shopURL, err := url.Parse(b.shopURL)
+	require.NoError(t, err)
+	b.client.Jar.SetCookies(shopURL, []*http.Cookie{cookie})
+	status, page := b.load("/", nil)
+	require.Equal(t, http.StatusOK, status, page)
+}
+
 // TestCheckoutOnPostgres follows README.md.
 func TestCheckoutOnPostgres(t *testing.T) {
 	server, executable := pgtest.StartServer(t, "wal_level = logical"), testcluster.BuildExecutable(t)

@@ -134,6 +134,46 @@ class StandaloneTest(unittest.TestCase):
         for floors in ({"renamed": 7}, {"order_status": 7, "#1": 1}):
             self.assertEqual(self.client.resume_session(encode_token(cluster_id, floors)).get_floor("prices"), 7)
 
+    @contextmanager
+    def edit_description(self, pattern: bytes, replacement: bytes) -> Iterator[None]:
+        execute_command = self.redis.execute_command
+
+        def edit_reply(*arguments: Any, **options: Any) -> Any:
+            reply = execute_command(*arguments, **options)
+            return re.sub(pattern, replacement, reply) if arguments[0] == "FDESCRIBE" else reply
+
+        with mock.patch.object(self.redis, "execute_command", edit_reply):
+            yield
+
+    def test_floor_of_a_call_follows_a_table_that_moves_during_it(self) -> None:
+        parse_response: Any = redis.Redis.parse_response
+
+        def move_table_before_reply(client: Any, connection: Any, name: str, **options: Any) -> Any:
+            reply = parse_response(client, connection, name, **options)
+            with self.edit_description(b'"paths_version":0', b'"paths_version":7'):
+                # A key of an unknown table makes another call of the session fetch the description.
+                while name in ("FCOMMIT", "FMGET") and "#7" not in decode_token(self.session.encode_token())[1]:
+                    self.assertRaises(freshpath.InvalidError, self.session.get, "unknown:a")
+            return reply
+
+        calls: list[Callable[[], int]] = [
+            lambda: self.session.commit(sets={self.stock: "1"}),
+            lambda: retry_while_stale(lambda: self.session.get(self.stock)).as_of,
+        ]
+        for call in calls:
+            self.session = freshpath.Client(self.redis).create_session()
+            with mock.patch.object(redis.Redis, "parse_response", move_table_before_reply):
+                index = call()
+            self.assertEqual(self.session.get_floor("order_status"), index)
+
+    def test_raised_floor_applies_to_a_table_that_has_just_moved(self) -> None:
+        # In the outdated description, the table price has yet to join the path of card.
+        with self.edit_description(rb'"price":\{"path":"prices"', b'"price":{"path":"order_status"'):
+            session = freshpath.Client(self.redis).create_session()
+            retry_while_stale(lambda: session.get(self.price))
+            session.raise_floor("prices", 1 << 50)
+            self.assertRaises(freshpath.StaleError, session.get, self.price)
+
     def test_floor_of_a_path_is_left_to_the_cache(self) -> None:
         self.session.raise_floor("stock_levels", 7)
         self.assertEqual(decode_token(self.session.encode_token())[1]["_@stock_levels"], 7)
@@ -159,13 +199,7 @@ class StandaloneTest(unittest.TestCase):
             self.assertIsNone(retry_while_stale(lambda: resumed.get(self.price)).value)
 
     def test_view_reflects_write_despite_outdated_description(self) -> None:
-        execute_command = self.redis.execute_command
-
-        def remove_affected_paths(*arguments: Any, **options: Any) -> Any:
-            reply = execute_command(*arguments, **options)
-            return re.sub(rb'(?<="affected_paths":\[)[^]]*', b"", reply) if arguments[0] == "FDESCRIBE" else reply
-
-        with mock.patch.object(self.redis, "execute_command", remove_affected_paths):
+        with self.edit_description(rb'(?<="affected_paths":\[)[^]]*', b""):
             session = freshpath.Client(self.redis).create_session()
             index = session.commit(sets={self.stock: "1"})
             self.assertEqual(session.get_floor("prices"), 0)

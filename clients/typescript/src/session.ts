@@ -118,7 +118,7 @@ export class Session {
     const tables = keys.map((key) => getTable(description, key));
     const paths = [...new Set(tables.map(({ path }) => path))];
     const floors = ["PATHS", description.floor_names.paths_version, ...paths.flatMap((path) => ["FLOOR", path, this.getFloor(path)])];
-    if (tables.some((table) => table.is_view)) floors.push(...this.#listWriteFloorOptions());
+    floors.push(...this.#listWriteFloorOptions(tables.some((table) => table.is_view)));
     const options = budgetMs === undefined ? [] : ["BUDGET", budgetMs];
     if (snapshot) options.push("SNAPSHOT");
     const measureMs = startStopwatch();
@@ -168,10 +168,11 @@ export class Session {
     });
   }
 
-  /** Lets the cache derive the floors of views, because the description can lack a new view or input. */
-  #listWriteFloorOptions(): (string | number)[] {
+  /** Lets the cache derive floors, because the description can lack a new view, an input or a moved table. */
+  #listWriteFloorOptions(hasView: boolean): (string | number)[] {
+    const prefix = hasView ? writeFloorPrefix : writeFloorPrefix + pathWritePrefix;
     return [...this.state.floors]
-      .filter(([name]) => name.startsWith(writeFloorPrefix))
+      .filter(([name]) => name.startsWith(prefix))
       .flatMap(([name, index]) => ["WROTE", name.slice(writeFloorPrefix.length), index]);
   }
 

@@ -100,6 +100,40 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     }
   });
 
+  for (const name of ["FCOMMIT", "FMGET"]) {
+    await test(`${mode}: the floor of ${name} follows a table that moves during it`, async (context) => {
+      const { redis, session, stock } = await setUp(context);
+      await session.commit({ deletes: [stock] });
+      const moving = await new Client(redis).createSession();
+      let hasMoved = false;
+      for (const node of [redis, ...("nodes" in redis ? redis.nodes() : [])]) {
+        const sendCommand = node.sendCommand.bind(node) as (...callArguments: unknown[]) => Promise<unknown>;
+        context.mock.method(node, "sendCommand", async (command: { name: string }, ...others: unknown[]) => {
+          const reply = await sendCommand(command, ...others);
+          if (command.name === "FDESCRIBE" && hasMoved) (reply as Buffer).write(String(reply).replace('"paths_version":0', '"paths_version":7'));
+          // A key of an unknown table makes another call of the session fetch the description.
+          while (command.name === name && !decodeToken(moving.encodeToken()).floors.has("#7")) {
+            hasMoved = true;
+            await assert.rejects(moving.get("unknown:a"), InvalidError);
+          }
+          return reply;
+        });
+      }
+      const index = name === "FCOMMIT" ? await moving.commit({ sets: { [stock]: "1" } }) : (await retryWhileStale(() => moving.get(stock))).asOf;
+      assert.equal(moving.getFloor("order_status"), index);
+    });
+  }
+
+  await test(`${mode}: a raised floor applies to a table that has just moved`, async (context) => {
+    const { redis, price } = await setUp(context);
+    // In the outdated description, the table price has yet to join the path of card.
+    replaceCalls(context, redis, "FDESCRIBE", async (send) => Buffer.from(String(await send()).replace('"price":{"path":"prices"', '"price":{"path":"order_status"')));
+    const session = await new Client(redis).createSession();
+    await retryWhileStale(() => session.get(price));
+    session.raiseFloor("prices", 2 ** 50);
+    await assert.rejects(session.get(price), StaleError);
+  });
+
   await test(`${mode}: the floor of a path is left to the cache`, async (context) => {
     const { session } = await setUp(context);
     session.raiseFloor("stock_levels", 7);

@@ -85,7 +85,7 @@ func RequestRestart(ctx context.Context, network wire.Network, node topology.Nod
 // SendNotice tells node, which has not confirmed document, that the source has stored it. A node whose own settings
 // allow more is suspended until the cluster has brought them up to date.
 func SendNotice(ctx context.Context, network wire.Network, node topology.Node, document *Document) (isSuspended bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, wire.DialTimeout+callTimeout)
 	defer cancel()
 	reply, err := callNode(ctx, security.GetAccess(ctx).NewEndpoint(network), node, methodNotice, document.compress())
 	if err != nil {

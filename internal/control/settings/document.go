@@ -33,8 +33,9 @@ type Document struct {
 	// CredentialsVersion is zero until a credential is added or revoked; see GetCredentials.
 	CredentialsVersion uint64                `json:"credentials_version,omitempty"`
 	Credentials        []security.Credential `json:"credentials,omitempty"`
-	// RevokedNames share CredentialsVersion.
-	RevokedNames []string `json:"revoked_names,omitempty"`
+	// RevokedNames and RevokedHashes, which are of tokens, share CredentialsVersion.
+	RevokedNames  []string `json:"revoked_names,omitempty"`
+	RevokedHashes []string `json:"revoked_hashes,omitempty"`
 }
 
 // Versions identify the parts of a Document.
@@ -89,6 +90,7 @@ func (d *Document) mergeNewer(other *Document) *Document {
 	}
 	if offered.Credentials > own.Credentials {
 		merged.CredentialsVersion, merged.Credentials, merged.RevokedNames = other.CredentialsVersion, other.Credentials, other.RevokedNames
+		merged.RevokedHashes = other.RevokedHashes
 	}
 	return &merged
 }

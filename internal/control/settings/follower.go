@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// callTimeout bounds a dial, and a call beyond the time that its upstream may hold it.
+	// callTimeout bounds a call beyond the time that its upstream may hold it.
 	callTimeout = 2 * time.Second
 	// pingInterval separates two pings during a watch that is overdue.
 	pingInterval = 200 * time.Millisecond
@@ -206,7 +206,7 @@ func (s *Store) adoptCompressed(compressed []byte, isAuthoritative bool) error {
 }
 
 func dialNode(ctx context.Context, endpoint *wire.Endpoint, node topology.Node) (*wire.Caller, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
 	defer cancel()
 	return endpoint.DialCaller(ctx, node.NodeAddress, wire.ServiceSettings)
 }

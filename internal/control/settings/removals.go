@@ -7,7 +7,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
-// maxRemovalCount bounds the removed nodes, and the revoked names, that a Document keeps.
+// maxRemovalCount bounds the removed nodes, and the revoked names and tokens, that a Document keeps.
 const maxRemovalCount = 256
 
 // recordRemovals returns next with the nodes and credentials that it has dropped from current. They tell the
@@ -21,15 +21,35 @@ func recordRemovals(current, next *Document, guard *security.Guard) *Document {
 		})
 	}
 	if next.CredentialsVersion != current.CredentialsVersion {
-		names := slices.Clone(current.RevokedNames)
+		names, hashes := slices.Clone(current.RevokedNames), slices.Clone(current.RevokedHashes)
 		for _, credential := range current.GetCredentials(guard) {
-			names = append(names, credential.Name)
+			names, hashes = append(names, credential.Name), append(hashes, credential.TokenHash)
 		}
+		recorded.RevokedHashes = keepAbsent(hashes, func(hash string) bool { return hasToken(next.Credentials, hash) })
 		recorded.RevokedNames = keepAbsent(names, func(name string) bool {
 			return slices.ContainsFunc(next.Credentials, func(credential security.Credential) bool { return credential.Name == name })
 		})
 	}
 	return &recorded
+}
+
+func hasToken(credentials []security.Credential, hash string) bool {
+	return slices.ContainsFunc(credentials, func(credential security.Credential) bool { return credential.TokenHash == hash })
+}
+
+// keepRevocations returns next, or a later version without the tokens that current has revoked. A source that has
+// lost a revocation can issue a newer list with the token, and takes the later version back from this node.
+func keepRevocations(current, next *Document) *Document {
+	revived := slices.DeleteFunc(slices.Clone(current.RevokedHashes), func(hash string) bool { return !hasToken(next.Credentials, hash) })
+	if len(revived) == 0 {
+		return next
+	}
+	kept := *next
+	kept.CredentialsVersion, kept.RevokedHashes = next.CredentialsVersion+1, slices.Concat(next.RevokedHashes, revived)
+	kept.Credentials = slices.DeleteFunc(slices.Clone(next.Credentials), func(credential security.Credential) bool {
+		return slices.Contains(revived, credential.TokenHash)
+	})
+	return &kept
 }
 
 // keepAbsent returns the last maxRemovalCount of items that are not present. It modifies items.

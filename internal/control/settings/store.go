@@ -117,6 +117,7 @@ func (s *Store) adopt(offered *Document, isAuthoritative bool) error {
 	if next == previous.Document {
 		return nil
 	}
+	next = keepRevocations(previous.Document, next)
 	if s.forcedTopology != nil && s.forcedTopology.Version > next.Topology.Version {
 		next.Topology = s.forcedTopology
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
@@ -48,6 +49,24 @@ func TestStoreKeepsNewerParts(t *testing.T) {
 	require.NoError(t, store.Adopt(newVersionedDocument(5, 4, "escalation: {max_rate: 5}")))
 	require.Empty(t, store.GetFailure())
 	requireState(Versions{Config: 5, Topology: 5}, 5)
+}
+
+// A restored database has lost the revocation, and the next change of credentials has a higher or an equal version.
+func TestRevokedTokenDoesNotReturnWithALaterList(t *testing.T) {
+	admin, leaked, added := security.Credential{Name: "admin", TokenHash: "a"}, security.Credential{Name: "leaked", TokenHash: "b"}, security.Credential{Name: "added", TokenHash: "c"}
+	newList := func(version uint64, credentials ...security.Credential) *Document {
+		document := newVersionedDocument(1, 1, "")
+		document.CredentialsVersion, document.Credentials = version, credentials
+		return document
+	}
+	for _, offeredVersion := range []uint64{2, 1 << 41} {
+		store := NewStore(testenv.New(t, simnet.New(), newDocument().Topology, "cache-0", config.Default()), nil)
+		require.NoError(t, store.Adopt(recordRemovals(newList(1, admin, leaked), newList(2, admin), nil)))
+		offered := newList(offeredVersion, admin, leaked, added)
+		require.NoError(t, store.adopt(offered, true))
+		require.Equal(t, []security.Credential{admin, added}, store.GetDocument().Credentials)
+		require.Equal(t, []security.Credential{admin, added}, offered.mergeNewer(store.GetDocument()).Credentials, "the source takes the revocation back")
+	}
 }
 
 func FuzzReadDocument(f *testing.F) {

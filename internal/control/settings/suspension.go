@@ -35,7 +35,7 @@ func (s *Store) serveNotice(compressed []byte) (reply []byte, err error) {
 func (s *Store) losesCredential(current, next *Document) bool {
 	remaining := next.GetCredentials(s.env.Guard)
 	return slices.ContainsFunc(current.GetCredentials(s.env.Guard), func(credential security.Credential) bool {
-		return !slices.ContainsFunc(remaining, func(other security.Credential) bool { return other.TokenHash == credential.TokenHash })
+		return !hasToken(remaining, credential.TokenHash)
 	})
 }
 

@@ -1,7 +1,7 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package clock
 
-// NewSystem returns the runtime's monotonic clock. Outside Linux it may omit suspend, so these
+// NewSystem returns the runtime's monotonic clock. Outside Linux and macOS it may omit suspend, so these
 // platforms are for clients and development, not for production nodes.
 func NewSystem() Clock { return NewRuntime() }

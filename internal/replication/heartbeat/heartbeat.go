@@ -34,8 +34,7 @@ const (
 	// heartbeatInterval, plus a round trip, is the longest freeze that a request can miss.
 	heartbeatInterval = 100 * time.Millisecond
 	// probeInterval bounds the tolerated drift, which hides a freeze of under a hundredth of it.
-	probeInterval  = time.Second
-	connectTimeout = 2 * time.Second
+	probeInterval = time.Second
 	// A peer is replaced after maxSilentIntervals times heartbeatInterval. They are counted and not measured,
 	// so that a pause of this node is one at most.
 	maxSilentIntervals = 15
@@ -114,7 +113,7 @@ func listPeers(placement *topology.Map, self topology.Node, upstream *topology.N
 func receiveFromPeer(ctx context.Context, env *environment.Environment, address string, upstream *topology.Node) {
 	// socket stays nil on a simulated network.
 	var socket *freeze.Socket
-	dialCtx, cancelDial := context.WithTimeout(ctx, connectTimeout)
+	dialCtx, cancelDial := context.WithTimeout(ctx, wire.DialTimeout)
 	defer cancelDial()
 	conn, err := env.Endpoint.Dial(wire.WithSocketWrapper(dialCtx, func(tcp *net.TCPConn) (_ net.Conn, err error) {
 		socket, err = freeze.NewSocket(tcp)

@@ -74,7 +74,6 @@ func ListUpstreams(placement *topology.Map, role topology.Role) []topology.Node 
 }
 
 const (
-	dialTimeout = 3 * time.Second
 	// redialDelay is shorter than an election, so a restarted member is known before it acknowledges a write.
 	redialDelay = 100 * time.Millisecond
 )
@@ -84,7 +83,7 @@ func ConnectUpstreams(ctx context.Context, env *environment.Environment, service
 	listNodes := func(placement *topology.Map) []topology.Node { return ListUpstreams(placement, env.Self.Role) }
 	RunForEach(ctx, env.Topology, listNodes, func(ctx context.Context, node topology.Node) {
 		for isRunning := true; isRunning; isRunning = watch.Sleep(ctx, watch.ComputeTickDelay(env.Self.Name, redialDelay)) {
-			dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+			dialCtx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
 			conn, err := env.Endpoint.Dial(dialCtx, node.NodeAddress, service)
 			cancel()
 			if err == nil {

@@ -66,7 +66,7 @@ func (s *supervisor) reportConflict(ctx context.Context, calls *sync.WaitGroup, 
 	s.env.Endpoint.Conflict.Store(&conflict.point)
 	for _, member := range members.List(s.env.Topology.Load()) {
 		calls.Go(func() {
-			dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+			dialCtx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
 			defer cancel()
 			if conn, err := s.env.Endpoint.Dial(dialCtx, member.NodeAddress, wire.ServiceRead); err == nil {
 				conn.Close()

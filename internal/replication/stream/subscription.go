@@ -23,8 +23,7 @@ const (
 	// minDemandInterval separates two demands on one subscription.
 	minDemandInterval = time.Millisecond
 	// The receiver answers a frame with a probe once probeInterval has passed, so probes need no timer.
-	probeInterval  = 200 * time.Millisecond
-	connectTimeout = 2 * time.Second
+	probeInterval = 200 * time.Millisecond
 	// maxSegmentBytes is above the size of any transaction.
 	maxSegmentBytes = 2 * wire.MaxPayloadBytes
 	// busyGrace is how long after a connect or a full queue an upstream's age is not judged.
@@ -101,7 +100,7 @@ func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node
 
 // run returns why the subscription ended, which is never nil.
 func (s *subscription) run(ctx context.Context, address string, request *Request) (err error) {
-	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	dialCtx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
 	defer cancel()
 	startedAt := time.Now()
 	if s.conn, err = s.env.Endpoint.Dial(dialCtx, address, wire.ServiceStream); err != nil {

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
 	redialDelay = 100 * time.Millisecond
 	// pingTimeout ends a silent connection, whose retransmission timer may have backed off for minutes.
 	pingTimeout = 3 * time.Second
@@ -180,7 +179,7 @@ func (p *Peer) endSilence(caller *wire.Caller) {
 }
 
 func (p *Peer) runConnection(ctx context.Context) error {
-	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	dialCtx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
 	caller, err := p.pool.endpoint.DialCaller(dialCtx, p.Address, p.pool.service)
 	cancel()
 	if err != nil {

@@ -21,6 +21,8 @@ const (
 	ProtocolVersion = 4
 	// MagicByte is the first byte that a dialer sends. No Redis command starts with it.
 	MagicByte = 0xF7
+	// DialTimeout covers TCP, TLS and the Hello between any two nodes, which take three round trips.
+	DialTimeout = 3 * time.Second
 
 	kindHello        Kind = 0
 	maxHelloBytes         = 8 << 10
