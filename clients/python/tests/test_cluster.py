@@ -204,6 +204,11 @@ class StandaloneTest(unittest.TestCase):
             index = session.commit(sets={self.stock: "1"})
             self.assertEqual(session.get_floor("prices"), 0)
             self.assertGreaterEqual(retry_while_stale(lambda: session.get(self.card)).as_of, index)
+        # The cache may have had that write anyway, but it never has this one.
+        cluster_id, _ = decode_token(session.encode_token())
+        ahead = self.client.resume_session(encode_token(cluster_id, {"_stock": 1 << 50}))
+        retry_while_stale(lambda: ahead.get(self.price))
+        self.assertRaises(freshpath.StaleError, ahead.get, self.card)
 
     def test_snapshot_has_one_as_of(self) -> None:
         keys = [self.stock, f"order:{self.id()}", self.card]

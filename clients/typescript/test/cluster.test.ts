@@ -173,7 +173,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
   });
 
   await test(`${mode}: a view reflects a write despite an outdated description`, async (context) => {
-    const { redis, stock, card, interceptReplies } = await setUp(context);
+    const { redis, client, price, stock, card, interceptReplies } = await setUp(context);
     interceptReplies("FDESCRIBE", (reply) => {
       const description = reply as Buffer;
       description.write(String(description).replace(/(?<="affected_paths":\[)[^\]]*/g, (paths) => " ".repeat(paths.length)));
@@ -182,6 +182,10 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     const index = await session.commit({ sets: { [stock]: "1" } });
     assert.equal(session.getFloor("prices"), 0);
     assert.ok((await retryWhileStale(() => session.get(card))).asOf >= index);
+    // The cache may have had that write anyway, but it never has this one.
+    const ahead = await client.resumeSession(encodeToken({ ...decodeToken(session.encodeToken()), floors: new Map([["_stock", 2 ** 50]]) }));
+    await retryWhileStale(() => ahead.get(price));
+    await assert.rejects(ahead.get(card), StaleError);
   });
 
   await test(`${mode}: a snapshot has one as-of`, async (context) => {
