@@ -9,11 +9,16 @@ const (
 	writeDelaySampleCount = 8
 	// maxWriteDelaySample bounds the effect of a pause, or of a step of the wall clock that dates packets.
 	maxWriteDelaySample = 200 * time.Millisecond
+	// shortageDelay takes a lane to its lowest rate, also with the largest transactions.
+	shortageDelay = 2 * time.Second
 )
 
 // WriteDelay is how long changes wait between their arrival at a host and the start of their
 // processing. It contains no network delay. The leader limits the write rate by it.
-type WriteDelay struct{ own, subscribers atomic.Int64 }
+type WriteDelay struct {
+	own, subscribers atomic.Int64
+	hasSpaceShortage atomic.Bool
+}
 
 // RecordWait adds a sample of this node. A lost update between two goroutines is harmless.
 func (d *WriteDelay) RecordWait(wait time.Duration) {
@@ -27,7 +32,13 @@ func (d *WriteDelay) GetOwn() time.Duration { return time.Duration(d.own.Load())
 // SetSubscribers records the delay that is typical of this node's subscribers.
 func (d *WriteDelay) SetSubscribers(delay time.Duration) { d.subscribers.Store(int64(delay)) }
 
-// GetLongest returns the longer of this node's delay and its subscribers'.
+// SetSpaceShortage records whether a source member lacks the disk space for the writes during its snapshot transfer.
+func (d *WriteDelay) SetSpaceShortage(isShort bool) { d.hasSpaceShortage.Store(isShort) }
+
+// GetLongest returns the longer of this node's delay and its subscribers', or shortageDelay.
 func (d *WriteDelay) GetLongest() time.Duration {
+	if d.hasSpaceShortage.Load() {
+		return shortageDelay
+	}
 	return time.Duration(max(d.own.Load(), d.subscribers.Load()))
 }

@@ -194,3 +194,23 @@ func TestSecondClusterStopsOnceTheFirstOneDialsIt(t *testing.T) {
 }
 
 func isRestartRequired(err error) bool { return errors.Is(err, consensus.ErrRestartRequired) }
+
+// The first member has written the first entry, and the others have not polled it since.
+func TestWipeJustAfterBootstrapLeavesOneClusterID(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.Placement.Nodes = append(c.Placement.Nodes, testenv.NewNode("third", topology.RoleSource), testenv.NewNode("witness", topology.RoleSource))
+		c.startNodes("source")
+		time.Sleep(50 * time.Millisecond)
+		c.startNodes("third", "witness")
+		testenv.Poller{Timeout: time.Minute, Interval: time.Millisecond}.WaitUntil(t, "the bootstrap", func() bool { return c.fetchStatus("source").ClusterID != "" })
+		require.Empty(t, c.fetchStatus("third").ClusterID+c.fetchStatus("witness").ClusterID)
+		c.stopNodes("third", "witness")
+		c.startNodes("head", "cache")
+		time.Sleep(5 * time.Second)
+		c.stopNodes("source")
+		delete(c.disks, "source")
+		c.startNodes("source", "third", "witness")
+		c.waitForVersions(firstVersions, "source", "head", "cache")
+	})
+}

@@ -46,6 +46,7 @@ func (n *Node) advance() {
 		n.finishRecoveryAtFloor()
 		hasStepped = n.submitWrite()
 	}
+	n.updateJoining()
 	n.publishStatus()
 	n.submitApply()
 }
@@ -62,6 +63,7 @@ func (n *Node) handleTick() {
 	n.tickBranchCheck()
 	n.expireReads()
 	n.snapshots.cancelObsolete()
+	n.tickShortage()
 	n.tickTruncation()
 	n.tickCommitRecord()
 	n.tickCount++

@@ -137,6 +137,7 @@ func newNode(env *environment.Environment, machine StateMachine, sizes limits) (
 		return nil, errors.Join(err, n.closeStorage())
 	}
 	n.scheduleFirstCampaign()
+	n.updateJoining()
 	n.publishStatus()
 	env.Server.Handle(wire.ServiceConsensus, n.transport.serveConnection)
 	env.Server.OnObservation = n.recordObservation

@@ -215,6 +215,12 @@ func decideBootstrap(ownName string, reports map[string]report) (shouldBootstrap
 	return sourceNames[0] == ownName, fmt.Sprintf("member=%s to start the cluster", sourceNames[0])
 }
 
+// updateJoining hides the cluster ID until a quorum has it. If the first member lost its disk before that, the members
+// would start with another ID, which a node that had adopted this one could never join.
+func (n *Node) updateJoining() {
+	n.env.Server.IsJoining.Store(n.writes.last.Index == bootstrapIndex && !n.isSoleMember())
+}
+
 // bootstrapCluster writes the first entry, which holds the cluster ID and the voters. That one atomic
 // record is the whole bootstrap: from there on, every member follows the restart rule.
 func (n *Node) bootstrapCluster(knownClusterID string) {
@@ -229,6 +235,7 @@ func (n *Node) bootstrapCluster(knownClusterID string) {
 		n.stop(err)
 		return
 	}
+	n.env.Server.IsJoining.Store(true)
 	n.env.Logger.Info("starting a new cluster", "cluster_id", first.ClusterID)
 	// Raft takes the entry as if a leader had sent it.
 	n.stepRaft(&raftpb.Message{

@@ -17,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/scratch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -31,18 +32,25 @@ const (
 
 // snapshotTransfers streams the state machine to members that the log no longer reaches, each on a
 // connection of its own. The entries committed meanwhile travel between the rows, so a transfer can take
-// longer than the log is retained.
+// longer than the log is retained. It holds only committed data, so it also continues after a change of leader.
 type snapshotTransfers struct {
 	node *Node
 	// bandwidth is shared by all outgoing transfers.
 	bandwidth *rate.Limiter
 	// restoreLock is held while a Restore is open.
 	restoreLock chan struct{}
-	// outgoing holds the running transfer to each member. Only the loop goroutine uses it.
-	outgoing map[uint64]*outgoingTransfer
+	shortage    spaceShortage
+
+	// Only the loop goroutine uses the remaining fields. outgoing holds the running transfer to each member.
+	outgoing        map[uint64]*outgoingTransfer
+	shortageEndTick int
 }
 
-type outgoingTransfer struct{ cancel context.CancelFunc }
+type outgoingTransfer struct {
+	cancel context.CancelFunc
+	// connectedTick is when the member last had a lane.
+	connectedTick int
+}
 
 func newSnapshotTransfers(node *Node) *snapshotTransfers {
 	return &snapshotTransfers{
@@ -59,35 +67,39 @@ func (s *snapshotTransfers) startSending(request *raftpb.Message) {
 		n.raft.ReportSnapshot(id, raft.SnapshotFailure)
 		return
 	}
-	if previous := s.outgoing[id]; previous != nil {
-		previous.cancel()
+	if s.outgoing[id] != nil {
+		return // Its end reports the outcome.
 	}
 	ctx, cancel := context.WithCancel(n.lifetime)
-	transfer := &outgoingTransfer{cancel: cancel}
-	s.outgoing[id] = transfer
+	s.outgoing[id] = &outgoingTransfer{cancel: cancel, connectedTick: n.tickCount}
 	n.goroutines.Go(func() {
 		defer cancel()
+		defer s.shortage.beginTransfer()()
 		outcome := raft.SnapshotFinish
 		if err := s.sendSnapshot(ctx, target, request); err != nil {
 			outcome = raft.SnapshotFailure
+			if errors.Is(err, scratch.ErrQuotaExceeded) {
+				s.shortage.recordShortage()
+			}
 			if ctx.Err() == nil {
 				n.env.Logger.Warn("sending a raft snapshot failed", "member", target.name, "error", err)
 			}
 			watch.Sleep(ctx, snapshotRetryDelay)
 		}
 		n.postEvent(func() {
-			if s.outgoing[id] == transfer {
-				delete(s.outgoing, id)
-				n.raft.ReportSnapshot(id, outcome)
-			}
+			delete(s.outgoing, id)
+			n.raft.ReportSnapshot(id, outcome)
 		})
 	})
 }
 
-// cancelObsolete ends the transfers that raft no longer waits for, and those to members that no longer answer.
+// cancelObsolete ends the transfers to members that have caught up, and to those that no longer answer.
 func (s *snapshotTransfers) cancelObsolete() {
 	for id, transfer := range s.outgoing {
-		if s.node.getProgress(id).State != tracker.StateSnapshot || s.node.tickCount > s.node.getFollower(id).responsiveEndTick+4*responsiveTicks {
+		if s.node.transport.isConnected(id) {
+			transfer.connectedTick = s.node.tickCount
+		}
+		if s.node.getProgress(id).State == tracker.StateReplicate || s.node.tickCount > transfer.connectedTick+2*responsiveTicks {
 			transfer.cancel()
 		}
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -34,31 +36,33 @@ func (s *snapshotTransfers) receiveSnapshot(conn *wire.Conn, header []byte) erro
 	if err != nil {
 		return err
 	}
+	// A new leader waits here for the transfer of its predecessor, and ends its own once that has succeeded.
 	select {
 	case s.restoreLock <- struct{}{}:
 		defer func() { <-s.restoreLock }()
-	default:
-		return errors.New("another snapshot is being restored, or the member has stopped")
+	case <-n.lifetime.Done():
+		return context.Cause(n.lifetime)
 	}
-	spool, err := scratch.CreateSpool(n.env.FileSystem, n.getDataPath(spoolFileName))
-	if err != nil {
+	defer s.shortage.beginTransfer()()
+	spool := &entrySpool{isOptional: s.shortage.isActive()}
+	if spool.file, err = scratch.CreateSpool(n.env.FileSystem, n.getDataPath(spoolFileName)); err != nil {
 		return err
 	}
-	defer func() { _ = spool.Close() }()
+	defer spool.discard()
 	restore, err := n.applier.machine.BeginRestore(index)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(receiveRows(conn, restore, spool), n.lifetime.Err()); err != nil {
+	if err := errors.Join(s.receiveRows(conn, restore, spool), n.lifetime.Err()); err != nil {
 		restore.Abort()
 		return err
 	}
 	var receiver sync.WaitGroup
 	defer receiver.Wait()
 	defer conn.Close()
-	receiver.Go(func() { receiveEntries(conn, spool) })
+	receiver.Go(func() { receiveEntries(conn, spool.file) })
 	if err = s.commitRestore(restore, state, message.GetTerm()); err == nil {
-		state, err = s.applySpool(spool, state)
+		state, err = s.applySpool(spool.file, state)
 	} else if errors.Is(err, errEarlierEpoch) {
 		return err
 	}
@@ -68,22 +72,64 @@ func (s *snapshotTransfers) receiveSnapshot(conn *wire.Conn, header []byte) erro
 	}
 	n.env.Logger.Info("raft snapshot restored", "index", state.Index, "member", conn.Peer.Name)
 	message.Snapshot = state.buildSnapshot()
-	n.postEvent(func() {
-		if n.admitLeaderMessage(message) {
-			n.stepRaft(message)
-			n.observeLeaderMessage(message)
-			n.processReady()
-		}
-	})
+	n.postEvent(func() { n.stepSnapshot(message) })
 	defer time.AfterFunc(snapshotIdleTimeout, conn.Close).Stop()
 	defer receiver.Wait() // The sender closes the connection.
 	return conn.Write(kindSnapshotEnd, nil)
 }
 
-// receiveEntries ends at the first error, after which raft sends the remaining entries.
+// stepSnapshot passes a restored snapshot to raft, which would ignore that of an earlier term. It acknowledges
+// one to the present leader only if its last entry is that leader's, because a deposed leader can lack the others.
+func (n *Node) stepSnapshot(message *raftpb.Message) {
+	state, snapshotTerm := n.raft.BasicStatus(), message.GetSnapshot().GetMetadata().GetTerm()
+	if term := max(state.GetTerm(), snapshotTerm); message.GetTerm() < term && computeEpoch(message.GetTerm()) == computeEpoch(term) {
+		message.From, message.Term = &state.Lead, &term
+		if state.Lead == raft.None || snapshotTerm != state.GetTerm() {
+			message.From = new(uint64(abstentionID))
+			n.stepRaft(message)
+			_ = n.raft.ForgetLeader()
+			n.processReady()
+			return
+		}
+	}
+	if n.admitLeaderMessage(message) {
+		n.stepRaft(message)
+		n.observeLeaderMessage(message)
+		n.processReady()
+	}
+}
+
+// entrySpool holds the entries that arrive between the rows.
+type entrySpool struct {
+	// file is nil after discard.
+	file *scratch.Spool
+	// isOptional says that the feed is slowed already. If it still does not fit, the leader's log has to hold it.
+	isOptional bool
+}
+
+func (s *entrySpool) appendEntries(encoded []byte) error {
+	if s.file == nil {
+		return nil
+	}
+	err := s.file.AppendRecord(encoded)
+	if s.isOptional && errors.Is(err, scratch.ErrQuotaExceeded) {
+		s.discard()
+		return nil
+	}
+	return err
+}
+
+func (s *entrySpool) discard() {
+	if s.file != nil {
+		_ = s.file.Close()
+		s.file = nil
+	}
+}
+
+// receiveEntries ends at the first error, after which raft sends the remaining entries. It drops them if spool is nil.
 func receiveEntries(conn *wire.Conn, spool *scratch.Spool) {
 	for {
-		if kind, payload, err := conn.ReadFrame(); err != nil || kind != kindSnapshotEntries || spool.AppendRecord(payload) != nil {
+		if kind, payload, err := conn.ReadFrame(); err != nil || kind != kindSnapshotEntries || spool != nil && spool.AppendRecord(payload) != nil {
 			return
 		}
 	}
@@ -91,6 +137,9 @@ func receiveEntries(conn *wire.Conn, spool *scratch.Spool) {
 
 // applySpool applies the entries that follow state until none is left, and returns the durable result.
 func (s *snapshotTransfers) applySpool(spool *scratch.Spool, state appliedState) (appliedState, error) {
+	if spool == nil {
+		return state, nil
+	}
 	for machine := s.node.applier; ; {
 		record, err := spool.ReadRecord()
 		if err != nil {
@@ -124,7 +173,7 @@ func decodeSpooledEntries(record []byte, start appliedState) (*applyBatch, error
 	return batch, err
 }
 
-func receiveRows(conn *wire.Conn, restore change.Restore, spool *scratch.Spool) error {
+func (s *snapshotTransfers) receiveRows(conn *wire.Conn, restore change.Restore, spool *entrySpool) error {
 	checksum := xxh3.New()
 	for {
 		timeout := time.AfterFunc(snapshotIdleTimeout, conn.Close)
@@ -136,7 +185,8 @@ func receiveRows(conn *wire.Conn, restore change.Restore, spool *scratch.Spool) 
 		case kind == kindSnapshotEnd && slices.Equal(payload, checksum.Sum(nil)):
 			return nil
 		case kind == kindSnapshotEntries:
-			if err := spool.AppendRecord(payload); err != nil {
+			if err := spool.appendEntries(payload); err != nil {
+				s.shortage.recordShortage()
 				return err
 			}
 			continue
@@ -151,6 +201,7 @@ func receiveRows(conn *wire.Conn, restore change.Restore, spool *scratch.Spool) 
 			return err
 		}
 		if err := restore.AddRows(rows); err != nil {
+			s.shortage.startBackoff()
 			return err
 		}
 	}

@@ -33,6 +33,7 @@ const (
 	kindHistoryQuery
 	kindHistoryAnswer
 	kindBranchNotice
+	kindShortageNotice
 )
 
 // laneOpening describes the dialer of a lane, which sends it again when its topology has changed.
@@ -234,8 +235,12 @@ func (t *transport) broadcastPoll(request poll) {
 // isCurrent reports whether the process behind the accepted lane conn still runs and has its name.
 func (t *transport) isCurrent(conn *wire.Conn) bool {
 	_, isOpen := t.dialers[conn]
-	p := t.peers[computeMemberID(conn.Peer.Name)]
-	return isOpen && !t.isSuperseded(conn) && p != nil && p.lanes[laneControl].Load() != nil
+	return isOpen && !t.isSuperseded(conn) && t.isConnected(computeMemberID(conn.Peer.Name))
+}
+
+func (t *transport) isConnected(id uint64) bool {
+	p := t.peers[id]
+	return p != nil && p.lanes[laneControl].Load() != nil
 }
 
 func (t *transport) requestRedial(id uint64) {
@@ -332,6 +337,8 @@ func (n *Node) decodeLaneFrame(conn *wire.Conn, kind wire.Kind, payload []byte) 
 		var notice branchNotice
 		err := json.Unmarshal(payload, &notice)
 		return func() { n.stopOnBranch(notice) }, err
+	case kindShortageNotice:
+		return n.receiveShortageNotice, nil
 	case kindHistoryQuery:
 		var query historyQuery
 		err := json.Unmarshal(payload, &query)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/memory"
@@ -46,6 +47,8 @@ type Server struct {
 	// OnObservation, if set, receives each Hello with an Observation from an authenticated node. Before
 	// this node has joined a cluster, that can be a node of any cluster.
 	OnObservation func(peer Hello)
+	// IsJoining keeps the cluster ID from all but the source members, while a single disk may have it.
+	IsJoining atomic.Bool
 
 	maxConnections int
 	endpoint       *Endpoint
@@ -180,7 +183,7 @@ func (s *Server) acceptHello(conn *Conn) (Handler, error) {
 	switch {
 	case handler == nil:
 		return nil, fmt.Errorf("service=%q is not offered on this address", conn.Peer.Service)
-	case clusterID == "" && conn.Peer.Service != ServiceConsensus:
+	case (clusterID == "" || s.IsJoining.Load()) && conn.Peer.Service != ServiceConsensus:
 		return nil, errNotJoined
 	}
 	return handler, nil
