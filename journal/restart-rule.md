@@ -100,3 +100,20 @@ member waited for its nonce from a quorum that included the leaving one.
 
 Checked once, with collectors as the fifth bound: 3,2,2,1,1 (22.6 M states), 4,1,2,1,1 (47.9 M), 3,2,1,1,0 (1.8 M), and
 3,1,3,1,1 with the demotion at index 2 (4.5 M). Removals from 5 members are covered only by the random tests.
+
+## How many members a recovery needs
+A member cannot tell a reboot from a reboot on an old disk, and a minority may have old disks. A recovery is therefore safe only if no majority
+consists of absent members and at most a minority of recovering ones. Such a majority could have committed a write that no running member has.
+
+| members | absent | recovering | the majority that could hide a write |
+| --- | --- | --- | --- |
+| 3 | 1 | 1 or 2 | the absent one and one old disk |
+| 5 | 1 | 2 or more | the absent one and two old disks |
+| 5 | 2 | 1 or more | the absent ones and one old disk |
+
+These are all the cases in which three or five members wait although a majority runs. With five, one absent and one recovering, the other three commit.
+It does not help that a running member was the leader. In one execution C stops and B reboots. In the other, the leader A is cut off from both, they elect C and commit,
+C stops, and B reboots on a copy from before that election. A sees both fall silent at the same times, and B has the same disk.
+
+The rule waits for more than this argument needs in two cases: for an absent learner, or a listed node that has not joined, and for one absent voter of four.
+Both arise only during a change of membership, and the model has refuted most arguments about those. `declare-lost` ends either wait.

@@ -1,0 +1,12 @@
+# A source on old copies serves them until a node with a later commit connects
+
+- **Found by:** an independent test (model-labelled), area history. It is what remains of [known-3-old-disk-after-reboot](known-3-old-disk-after-reboot.md).
+- **How it shows:** with the head down, a sole member on an old copy commits a write that requires the absence of an acknowledged key.
+- **Cause:** these two executions give the member the same disk, no evidence and the same messages:
+  1. The member is stopped, and its host reboots. The head stays down. The source must serve, because a write needs no replica, and the head may never return.
+  2. The member is stopped and copied. It runs again and commits, and the head applies that. Its host reboots on the copy, and the head stays down.
+
+  The same holds for a majority of three or five, whose other members report shorter logs.
+- **Fix:** none is possible without state outside the disk that survives a reboot. The case ends when a node with a lost commit subscribes anywhere, at any index ([later-node-after-source-has-passed-it](later-node-after-source-has-passed-it.md)).
+- **Test:** the expected failure `test/knownbugs/testdata/durability/old-copy-before-later-node`.
+- **Cost:** none.
