@@ -39,6 +39,8 @@ type Environment struct {
 	// ReplyMemory is shared by all client protocols and by the reads of other nodes, and InputMemory by the former.
 	ReplyMemory memory.Budget
 	InputMemory memory.InputBudget
+	// HostBytes, unless it is zero, replaces the memory of the host or the container.
+	HostBytes int64
 	// Admission decides for the reads of every protocol.
 	Admission  admission.Controller
 	WriteDelay WriteDelay

@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/hostmemory"
 )
 
 const (
@@ -19,12 +20,16 @@ const (
 	gcTuningInterval    = 250 * time.Millisecond
 )
 
-// TuneGarbageCollector adjusts the process's GC percentage to its live heap until ctx ends. It does
-// nothing if GOGC is set.
+// TuneGarbageCollector adjusts the process's GC percentage to its live heap until ctx ends. It keeps
+// a percentage from GOGC.
 //
 // Go's default lets garbage grow as large as the live heap. That collects a small heap many times a
 // second under load, and doubles the memory of a cache, a view builder or a gateway, whose heap is large but cheap to mark.
 func TuneGarbageCollector(ctx context.Context, role topology.Role, cacheMemoryBytes int64) {
+	if hostBytes := hostmemory.GetLimit(); role == topology.RoleView && os.Getenv("GOMEMLIMIT") == "" {
+		// All of a builder's memory is in the heap, so its garbage then never exhausts the host.
+		debug.SetMemoryLimit(hostBytes - hostBytes/16)
+	}
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
@@ -40,8 +39,6 @@ const (
 	// estimatedLabelBytes is the text of a result without its value.
 	estimatedLabelBytes = 160
 )
-
-var errReplyMemory = newRefusal(lookup.CodeOverloaded, new(memory.Budget).GetRefusalReason())
 
 // batchRead is the reusable memory of one batch read.
 type batchRead struct {
@@ -212,7 +209,7 @@ func (a *api) refuseForMemory(read *batchRead) error {
 	for _, path := range read.paths {
 		lookup.CountRefusal(a.reader, path.Name, lookup.CodeOverloaded)
 	}
-	return errReplyMemory
+	return newRefusal(lookup.CodeOverloaded, a.env.ReplyMemory.GetRefusalReason())
 }
 
 // encodeResults sets read.body, labeled at this moment, and returns its expiry.

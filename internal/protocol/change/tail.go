@@ -13,9 +13,8 @@ const segmentOverheadBytes = 64
 
 // Tail is the newest part of a change log, in memory under a byte limit. It is safe for concurrent use.
 type Tail struct {
+	mutex    sync.RWMutex
 	maxBytes int
-
-	mutex sync.RWMutex
 	// segments are consecutive, start at from, and hold changes. Between and after them are ranges
 	// without changes, so each one's From is the Through of its predecessor.
 	segments      []Segment
@@ -56,6 +55,18 @@ func (t *Tail) Append(segment Segment) {
 	segment.From = t.getLastChangedIndex()
 	t.segments = append(t.segments, segment)
 	t.byteCount += cap(segment.Changes) + segmentOverheadBytes
+	t.discardOldest()
+}
+
+// SetMaxBytes replaces the limit.
+func (t *Tail) SetMaxBytes(maxBytes int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.maxBytes = maxBytes
+	t.discardOldest()
+}
+
+func (t *Tail) discardOldest() {
 	for t.byteCount > t.maxBytes && len(t.segments) > 1 {
 		t.byteCount -= cap(t.segments[0].Changes) + segmentOverheadBytes
 		t.from = t.segments[0].Through

@@ -15,29 +15,41 @@ const (
 	UnchargedBytes = 128 << 10
 )
 
-var replyMemoryReason = describeLimit("unsent replies", MaxReplyBytes)
-
-func describeLimit(content string, maxBytes int) string {
-	return fmt.Sprintf("the %s of all clients exceed the limit of %d bytes", content, maxBytes)
-}
-
 // Budget counts the bytes of its reservations. Its zero value is that of a node's replies.
 type Budget struct {
 	usedBytes atomic.Int64
-	maxBytes  int
-	reason    string
+	limit     atomic.Pointer[limit]
+}
+
+// limit is the size of a Budget, with the text of its refusals.
+type limit struct {
+	maxBytes int
+	reason   string
+}
+
+var defaultLimit = newLimit(replyContent, MaxReplyBytes)
+
+const replyContent = "unsent replies"
+
+func newLimit(content string, maxBytes int) *limit {
+	return &limit{maxBytes: maxBytes, reason: fmt.Sprintf("the %s of all clients exceed the limit of %d bytes", content, maxBytes)}
 }
 
 // NewBudget returns a Budget of maxBytes. content is a plural noun for GetRefusalReason.
 func NewBudget(content string, maxBytes int) *Budget {
-	return &Budget{maxBytes: maxBytes, reason: describeLimit(content, maxBytes)}
+	b := &Budget{}
+	b.limit.Store(newLimit(content, maxBytes))
+	return b
 }
 
+// LimitReplies replaces MaxReplyBytes as the size of a Budget of replies.
+func (b *Budget) LimitReplies(maxBytes int) { b.limit.Store(newLimit(replyContent, maxBytes)) }
+
 // GetMaxBytes returns the size of b.
-func (b *Budget) GetMaxBytes() int { return cmp.Or(b.maxBytes, MaxReplyBytes) }
+func (b *Budget) GetMaxBytes() int { return cmp.Or(b.limit.Load(), defaultLimit).maxBytes }
 
 // GetRefusalReason returns the text for a failed TryResize.
-func (b *Budget) GetRefusalReason() string { return cmp.Or(b.reason, replyMemoryReason) }
+func (b *Budget) GetRefusalReason() string { return cmp.Or(b.limit.Load(), defaultLimit).reason }
 
 // GetUsedBytes returns the sum of all reservations.
 func (b *Budget) GetUsedBytes() int { return int(b.usedBytes.Load()) }

@@ -1,14 +1,15 @@
 package memory
 
 import (
-	"fmt"
+	"cmp"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// MaxInputBytes is the size of an InputBudget.
+	// MaxInputBytes is the size of the zero InputBudget.
 	MaxInputBytes = 1 << 30
 	// InputTimeout is how long one request may hold memory while more than half of the InputBudget is used.
 	InputTimeout = 30 * time.Second
@@ -17,11 +18,17 @@ const (
 )
 
 // ErrInputMemory refuses a request for a full InputBudget.
-var ErrInputMemory = fmt.Errorf("overloaded: %s", describeLimit("large requests", MaxInputBytes))
+var ErrInputMemory = errors.New("overloaded: the large requests of all clients exceed the limit of the cache")
 
 // InputBudget counts the large requests of all client protocols, from their first bytes until they are served.
 // Its zero value is ready for use.
-type InputBudget struct{ usedBytes atomic.Int64 }
+type InputBudget struct{ usedBytes, maxBytes atomic.Int64 }
+
+// SetMaxBytes replaces MaxInputBytes as the size of b.
+func (b *InputBudget) SetMaxBytes(maxBytes int) { b.maxBytes.Store(int64(maxBytes)) }
+
+// GetMaxBytes returns the size of b.
+func (b *InputBudget) GetMaxBytes() int { return cmp.Or(int(b.maxBytes.Load()), MaxInputBytes) }
 
 // GetUsedBytes returns the sum of all reservations.
 func (b *InputBudget) GetUsedBytes() int { return int(b.usedBytes.Load()) }
@@ -35,11 +42,11 @@ type InputReservation struct {
 	stopTimeout  func()
 }
 
-// TryResize is Resize for memory that is not allocated yet. It fails if the growth would exceed MaxInputBytes.
+// TryResize is Resize for memory that is not allocated yet. It fails if the growth would exceed the Budget.
 func (r *InputReservation) TryResize(byteCount int) bool {
 	previousBytes := r.chargedBytes
 	r.Resize(byteCount)
-	if r.chargedBytes > previousBytes && r.Budget.GetUsedBytes() > MaxInputBytes {
+	if r.chargedBytes > previousBytes && r.Budget.GetUsedBytes() > r.Budget.GetMaxBytes() {
 		r.Resize(previousBytes)
 		return false
 	}
@@ -77,7 +84,7 @@ func (b *InputBudget) startTimeout(onTimeout func()) (stop func()) {
 	defer mutex.Unlock()
 	timer = time.AfterFunc(InputTimeout, func() {
 		mutex.Lock()
-		isExpired := timer != nil && b.GetUsedBytes() > MaxInputBytes/2
+		isExpired := timer != nil && b.GetUsedBytes() > b.GetMaxBytes()/2
 		if timer != nil && !isExpired {
 			timer.Reset(overdueCheckInterval)
 		}

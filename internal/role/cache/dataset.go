@@ -20,16 +20,12 @@ import (
 type store struct {
 	table          *entrytable.Table
 	maxWindowBytes int
+	hostBytes      int64
 
 	_ [cacheLineBytes]byte
 	// mutex also guards the windows, fills and floor queues of the store's datasets.
 	mutex          sync.Mutex
 	lastGeneration uint32
-}
-
-func newStore(maxBytes int64) (*store, error) {
-	table, err := entrytable.New(maxBytes)
-	return &store{table: table, maxWindowBytes: int(max(maxBytes, minWindowBytes))}, err
 }
 
 func (s *store) closeTable() {
@@ -129,26 +125,6 @@ func (d *dataset) startGeneration(position freshness.CommitIndex) {
 	d.store.lastGeneration++
 	d.generation.Store(d.store.lastGeneration)
 	d.statuses.Store(nil)
-}
-
-// computeWindowLimit makes the windows of all views share one limit. Each may use what the others leave, and at
-// least an equal part. The caller holds store.mutex.
-func (d *dataset) computeWindowLimit() int {
-	maxBytes := d.store.maxWindowBytes
-	if d.view == nil {
-		return maxBytes
-	}
-	views := d.cache.layout.Load().datasets[1:]
-	equalBytes := maxBytes / max(1, len(views))
-	if d.window.byteCount <= equalBytes {
-		return equalBytes
-	}
-	for _, other := range views {
-		if other != d && other.store == d.store {
-			maxBytes -= other.window.byteCount
-		}
-	}
-	return max(equalBytes, maxBytes)
 }
 
 // ApplySegment implements stream.Sink.

@@ -113,7 +113,7 @@ func (c *Cache) buildLayout(previous *layout, configuration *config.Config, plac
 	next := &layout{config: configuration, placement: placement, self: c.env.FindSelf(placement), store: previous.store}
 	if next.store == nil || configuration.Cache.MaxMemory != previous.config.Cache.MaxMemory {
 		var err error
-		if next.store, err = newStore(configuration.Cache.MaxMemory); err != nil {
+		if next.store, err = newStore(c.env, configuration.Cache.MaxMemory); err != nil {
 			return nil, err
 		}
 	}

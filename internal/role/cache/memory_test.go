@@ -13,6 +13,10 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
 func listNumberedKeys(format string, keyCount int) []string {
@@ -163,4 +167,30 @@ func TestWindowsOfViewsShareOneLimit(t *testing.T) {
 		require.InDelta(t, maxBytes/2, applyChanges(current.datasets[2]), maxBytes/20)
 		require.InDelta(t, maxBytes/2, applyChanges(current.datasets[1]), maxBytes/20)
 	})
+}
+
+func TestCacheFitsIntoSmallHost(t *testing.T) {
+	const hostBytes = 64 << 20
+	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("cache", topology.RoleCache)}}
+	env := testenv.New(t, simnet.New(), placement, "cache", parseConfig(t, ""))
+	env.HostBytes = hostBytes
+	c, err := newCache(env, &fakeSource{model: &model{}})
+	require.NoError(t, err)
+	t.Cleanup(c.stopGoroutines)
+	current, usedBytes := c.layout.Load(), 0
+	value := make([]byte, 1000)
+	for _, key := range listNumberedKeys("price:%d", hostBytes/len(value)) {
+		hash := entrytable.ComputeHash([]byte(key))
+		current.store.table.Put(hash, []byte(key), &entrytable.Entry{Value: value, Found: true})
+		for _, d := range current.datasets {
+			from := d.window.through
+			require.NoError(t, d.ApplySegment(change.Segment{From: from, Through: from + 1, Changes: change.Batch(nil).AppendSet(from+1, []byte(key), value)}))
+		}
+	}
+	for _, d := range current.datasets {
+		usedBytes += d.getWindowBytes()
+	}
+	require.Less(t, usedBytes+int(current.store.table.GetStatistics().ResidentBytes), hostBytes)
+	require.Equal(t, minReplyBytes, env.ReplyMemory.GetMaxBytes())
+	require.Equal(t, minInputBytes, env.InputMemory.GetMaxBytes())
 }

@@ -14,8 +14,7 @@ import (
 
 const (
 	// minWindowBytes is the limit of the base tables' window, and of those of all views together, unless
-	// max_memory is higher. It holds over a minute of
-	// 30,000 changes a second.
+	// max_memory is higher or the host is small. It holds over a minute of 30,000 changes a second.
 	minWindowBytes = 768 << 20
 	// changeOverheadBytes is a windowChange and its share of window.buckets.
 	changeOverheadBytes = int(unsafe.Sizeof(windowChange{}) + unsafe.Sizeof(changeLink{}))

@@ -16,11 +16,9 @@ import (
 )
 
 const (
-	// maxTailBytes bounds the output changes that a subscriber can resume from.
-	maxTailBytes = 64 << 20
-	// maxUnloggedBytes bounds the state changes that wait for the disk. Past it they are dropped, and
-	// the next checkpoint replaces them, so a slow disk never ages the view.
-	maxUnloggedBytes = 64 << 20
+	// maxRecentBytes bounds the output changes that a subscriber can resume from, and again the state changes that wait for
+	// the disk. Past it those are dropped, and the next checkpoint replaces them, so a slow disk never ages the view.
+	maxRecentBytes = 64 << 20
 	// maxLockedChangeCount is how many changes are applied, up to a transaction boundary, before
 	// readers get a turn.
 	maxLockedChangeCount = 256
@@ -41,6 +39,8 @@ type dataset struct {
 	decoded []change.Change
 	// checkMemory is called after each change of the memory in metrics. Its error says that the view has been stopped.
 	checkMemory func() error
+	// computeRecentLimit returns what replaces maxRecentBytes at present.
+	computeRecentLimit func() int
 
 	// writeMutex guards the fields below, and is held for whole transactions. A change of pipeline's rows,
 	// or of the next three fields, also takes readMutex, after writeMutex. Reads take only readMutex.
@@ -58,9 +58,9 @@ type dataset struct {
 }
 
 func newDataset(view *config.View, slots keyspace.SlotRange, metrics *viewMetrics) *dataset {
-	d := &dataset{view: view, slots: slots, metrics: metrics, tracker: freshness.NewTracker(0), tail: change.NewTail(0, maxTailBytes)}
+	d := &dataset{view: view, slots: slots, metrics: metrics, tracker: freshness.NewTracker(0), tail: change.NewTail(0, maxRecentBytes)}
 	d.options = dataflow.Options{View: view, Slots: slots, ReportError: metrics.reportRowError, BeginLargeChange: d.servePreviousRows}
-	d.checkMemory = func() error { return nil }
+	d.checkMemory, d.computeRecentLimit = func() error { return nil }, func() int { return maxRecentBytes }
 	d.pipeline = d.newPipeline(0)
 	d.pipeline.CheckProgress = d.recordServingBytes
 	return d
@@ -74,6 +74,7 @@ func (d *dataset) newPipeline(index freshness.CommitIndex) *dataflow.Pipeline {
 
 // ApplySegment implements stream.Sink.
 func (d *dataset) ApplySegment(segment change.Segment) error {
+	maxUnloggedBytes := d.limitTail()
 	return d.splitSegment(segment, func(from, through freshness.CommitIndex, changes []change.Change) error {
 		d.writeMutex.Lock()
 		d.readMutex.Lock()
@@ -100,6 +101,13 @@ func (d *dataset) ApplySegment(segment change.Segment) error {
 		d.metrics.inputChanges.Add(float64(len(changes)))
 		return nil
 	})
+}
+
+// limitTail applies and returns the present limit of recent changes.
+func (d *dataset) limitTail() int {
+	maxBytes := d.computeRecentLimit()
+	d.tail.SetMaxBytes(maxBytes)
+	return maxBytes
 }
 
 // lockPipeline takes writeMutex, unless the view has been stopped.

@@ -172,3 +172,27 @@ func TestViewThatCachesComputeIsNotBuilt(t *testing.T) {
 		require.Contains(t, a.getWorkers(), "open_orders")
 	})
 }
+
+func TestRecentChangesStayWithinMemoryLimit(t *testing.T) {
+	const maxBytes = 16 << 20
+	runCluster(t, 1, fmt.Sprintf(limitedMemoryYAML, "small", "price", "16MiB"), func(t *testing.T, c *testCluster) {
+		a := c.startBuilder("a", nil)
+		time.Sleep(time.Second)
+		for range 200 {
+			c.commitTransaction(func(index freshness.CommitIndex) change.Batch {
+				return change.Batch(nil).AppendSet(index, []byte("blob:1"), []byte(strings.Repeat(fmt.Sprint(index%9+1), 32<<10)))
+			})
+			time.Sleep(commitInterval)
+		}
+		time.Sleep(time.Second)
+		require.Equal(t, "serving", a.getViewStatus("first").State)
+		d, tailBytes := a.getWorkers()["first"].dataset, 0
+		from, _ := d.tail.GetBounds()
+		require.NoError(t, d.ReadChanges(from, func(segment change.Segment) bool {
+			tailBytes += len(segment.Changes)
+			return true
+		}))
+		require.Positive(t, tailBytes)
+		require.Less(t, tailBytes, maxBytes/2)
+	})
+}

@@ -20,17 +20,31 @@ const (
 	maxRetryDelay = 16 * time.Minute
 )
 
-// getMemoryLimit by default leaves half for change logs, the scratch memory of large transactions and garbage.
+// minRecentBytes lets the subscribers and the log of a view continue while the rows fill the limit.
+const minRecentBytes = 4 << 20
+
+// getMemoryLimit by default leaves half of the host, and at least an eighth, for replies, the scratch memory of large
+// transactions and garbage.
 func (b *Builder) getMemoryLimit() int64 {
-	return cmp.Or(b.env.Config.Load().Builder.MaxMemory, hostmemory.GetLimit()/2)
+	hostBytes := cmp.Or(b.env.HostBytes, hostmemory.GetLimit())
+	return min(cmp.Or(b.env.Config.Load().Builder.MaxMemory, hostBytes/2), hostBytes-hostBytes/8)
 }
 
-func (b *Builder) exceedsMemoryLimit() bool {
-	var usedBytes int64
+// computeFreeBytes returns what the views' rows leave of the limit.
+func (b *Builder) computeFreeBytes() int64 {
+	freeBytes := b.getMemoryLimit()
 	for _, w := range b.getWorkers() {
-		usedBytes += w.dataset.metrics.getMemoryBytes()
+		freeBytes -= w.dataset.metrics.getMemoryBytes()
 	}
-	return usedBytes > b.getMemoryLimit()
+	return freeBytes
+}
+
+func (b *Builder) exceedsMemoryLimit() bool { return b.computeFreeBytes() < 0 }
+
+// computeRecentLimit divides the free memory among the tails and the unlogged changes of all views. Both can be
+// dropped, so they never cost a view its rows.
+func (b *Builder) computeRecentLimit() int {
+	return int(min(max(b.computeFreeBytes()/int64(2*max(1, len(b.getWorkers()))), minRecentBytes), maxRecentBytes))
 }
 
 // eviction asks Run to drop the state of a view.

@@ -56,6 +56,7 @@ func (w *worker) getIdentity() string { return formatIdentity(w.dataset.view, w.
 func (w *worker) start(ctx context.Context, fail func(error)) {
 	ctx, w.cancel = context.WithCancel(ctx)
 	w.dataset.checkMemory = func() error { return w.checkMemory(ctx) }
+	w.dataset.computeRecentLimit = w.builder.computeRecentLimit
 	w.goroutines.Go(func() {
 		w.persister.recoverState(ctx)
 		w.goroutines.Go(func() { w.persister.run(ctx) })
