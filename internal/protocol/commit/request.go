@@ -61,6 +61,8 @@ func (r *Request) IsClockQuery() bool {
 type Connection interface {
 	// HasPeerClosed reports whether the client can have stopped waiting. It does not block, and runs on any goroutine.
 	HasPeerClosed() bool
+	// MayHideClose reports whether a backlog of input can have hidden a close from HasPeerClosed ever since that time.
+	MayHideClose(since clock.Time) bool
 }
 
 // Outcome says whether a Request took effect.

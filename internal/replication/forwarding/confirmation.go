@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	reasonWithdrawn = "the client has closed its connection, and a later write can have overtaken this one"
+	reasonWithdrawn = "the client has closed its connection or stalled behind a backlog, and a later write can have overtaken this one"
 	// maxCacheHistoryKeys bounds a cache's writeHistory to about 30 MB.
 	maxCacheHistoryKeys = 100_000
 )
@@ -23,10 +23,17 @@ func (f *Forwarder) hashConnection(connection commit.Connection) uint64 {
 // A cache that was busy or paused reads its connections in any order. The caller holds the mutex.
 func (f *Forwarder) isOvertakenLocally(writes []commit.Write, entry *submission) bool {
 	isByOtherConnection, _ := f.history.findChanges(writes, f.hashConnection(entry.connection), entry.sentAfter)
-	return isByOtherConnection
+	return isByOtherConnection || f.history.mayLackChanges(f.hashConnection(entry.connection), entry.sentAfter)
 }
 
-// closedClient is what a confirmation states of a request whose connection has closed, or half-closed.
+// mayBeAbandoned reports whether the connection of entry has closed, or its client can have timed out in a stall and
+// a backlog can have hidden its close since. The caller holds the mutex.
+func (f *Forwarder) mayBeAbandoned(entry *submission, now clock.Time) bool {
+	timedOutAt, hasStalled := f.stalls.findTimeout(entry.sentAfter, now)
+	return entry.connection.HasPeerClosed() || hasStalled && entry.connection.MayHideClose(timedOutAt)
+}
+
+// closedClient is what a confirmation states of a request that may be abandoned. A half-close counts.
 type closedClient struct {
 	sentAfter clock.Time
 	// isOvertakenLocally says that another connection of the same cache has since changed one of the request's keys.
@@ -37,7 +44,7 @@ type closedClient struct {
 func (f *Forwarder) sendConfirmation(challenge *attemptReply, batch *pendingBatch, now clock.Time) {
 	confirmation := attempt{Batch: Batch{Session: challenge.session, Number: challenge.number, FirstPending: challenge.number}, ordinal: challenge.ordinal, isConfirmation: true}
 	if batch != nil {
-		confirmation.Requests, confirmation.deadline, confirmation.sentAfter = codec.AppendBytes(nil, f.encodeClosedClients(batch)), batch.deadline, batch.sentAfter
+		confirmation.Requests, confirmation.deadline, confirmation.sentAfter = codec.AppendBytes(nil, f.encodeClosedClients(batch, now)), batch.deadline, batch.sentAfter
 		confirmation.cost = len(confirmation.Requests)
 	}
 	if f.route.link != nil {
@@ -45,14 +52,15 @@ func (f *Forwarder) sendConfirmation(challenge *attemptReply, batch *pendingBatc
 	}
 }
 
-func (f *Forwarder) encodeClosedClients(batch *pendingBatch) (buffer []byte) {
+func (f *Forwarder) encodeClosedClients(batch *pendingBatch, now clock.Time) (buffer []byte) {
 	var request commit.Request
 	var connection commit.Connection
 	isClosed, index := false, 0
 	for encodedRequest := range SplitList(batch.Requests) {
 		entry := &batch.submissions[index]
+		// The first request of a run has waited longest.
 		if entry.connection != connection {
-			connection, isClosed = entry.connection, entry.connection != nil && entry.connection.HasPeerClosed()
+			connection, isClosed = entry.connection, entry.connection != nil && f.mayBeAbandoned(entry, now)
 		}
 		if isClosed {
 			entry.mayBeWithdrawn = true

@@ -54,6 +54,7 @@ type Forwarder struct {
 	needsResend bool
 	attempts    []attempt
 	history     writeHistory
+	stalls      stallDetector
 	// challengedAt is when the leader last asked for a confirmation.
 	challengedAt clock.Time
 }
@@ -61,7 +62,7 @@ type Forwarder struct {
 // New returns a Forwarder that connects in Run.
 func New(env *environment.Environment) *Forwarder {
 	now, session := env.Clock.Now(), rand.Uint64()
-	f := &Forwarder{startedAt: now, challengedAt: math.MinInt64}
+	f := &Forwarder{startedAt: now, challengedAt: math.MinInt64, stalls: newStallDetector(now)}
 	f.clockID.Store(session | 1)
 	f.uplink = newUplink(env, f.handleReply)
 	f.history.reset(0, now)
@@ -187,7 +188,7 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 	case target.queuedCost >= maxLaneCost:
 		reason := fmt.Sprintf("overloaded: queued_bytes=%d wait for the source on this cache, the limit is %d", target.queuedCost, maxLaneCost)
 		return commit.Result{Code: commit.CodeOverloaded, Reason: reason}
-	case entry.connection != nil && f.isOvertakenLocally(request.Writes, &entry) && entry.connection.HasPeerClosed():
+	case entry.connection != nil && f.isOvertakenLocally(request.Writes, &entry) && f.mayBeAbandoned(&entry, now):
 		return commit.Result{Code: commit.CodeUnconfirmed, Reason: reasonWithdrawn}
 	}
 	if entry.connection != nil || request.ComputeBulkBytes() == 0 {

@@ -13,10 +13,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
-type fakeConnection struct{ isClosed atomic.Bool }
+type fakeConnection struct {
+	isClosed   atomic.Bool
+	hasBacklog bool
+}
+
+func (c *fakeConnection) MayHideClose(clock.Time) bool { return c.hasBacklog }
 
 func (c *fakeConnection) HasPeerClosed() bool { return c.isClosed.Load() }
 
@@ -384,4 +390,64 @@ func TestHeldWriteOfDistantCacheGetsItsResult(t *testing.T) {
 		c.requireSet(t, 1, "near")
 		require.Equal(t, commit.OutcomeCommitted, (<-result).Outcome)
 	})
+}
+
+func TestStalledWriteBeforeBacklogCountsAsAbandoned(t *testing.T) {
+	for name, test := range map[string]struct {
+		laterCacheIndex int
+		stall           func(*fleet)
+		expected        []string
+	}{
+		"cache paused":      {1, nil, []string{"new"}},
+		"on the same cache": {0, nil, []string{"new"}},
+		"link stalled":      {1, func(c *fleet) { c.delayLink("cache-0", "source", 600*time.Millisecond) }, []string{"new"}},
+		"link always as slow": {1, func(c *fleet) {
+			c.delayLink("cache-0", "source", 600*time.Millisecond)
+			time.Sleep(4 * roundTripPeriod)
+		}, []string{"new", "old"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, database := startRecordedFleet(t, 0)
+				submitDelay := 600 * time.Millisecond
+				if test.stall != nil {
+					test.stall(c)
+					submitDelay = 0
+				}
+				request := c.newSet(0, "price:a", "old", &fakeConnection{hasBacklog: true})
+				time.AfterFunc(submitDelay, func() { submitRequest(c.forwarders[0].NewSequence(), request) })
+				time.Sleep(500 * time.Millisecond)
+				c.requireSet(t, test.laterCacheIndex, "new")
+				time.Sleep(3 * time.Second)
+				require.Equal(t, test.expected, database.listValues())
+			})
+		})
+	}
+}
+
+func TestWriteFromBeforeHistoryCountsAsOvertaken(t *testing.T) {
+	for name, forgetWrite := range map[string]func(*fleet, *fakeDatabase){
+		"new leader": func(c *fleet, database *fakeDatabase) {
+			c.requireSet(t, 1, "new")
+			database.leadership.Store(Leadership{IsLeader: true, Term: 2})
+		},
+		"full cache history": func(c *fleet, _ *fakeDatabase) {
+			c.forwarders[0].history.maxKeyCount = 1
+			c.requireSet(t, 0, "new")
+			for _, key := range []string{"price:b", "price:c"} {
+				<-submitRequest(c.forwarders[0].NewSequence(), c.newSet(0, key, "unrelated", &fakeConnection{}))
+			}
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, database := startRecordedFleet(t, 0)
+			abandoned := c.newSet(0, "price:a", "old", newClosedConnection())
+			time.Sleep(100 * time.Millisecond)
+			forgetWrite(c, database)
+			time.Sleep(500 * time.Millisecond)
+			abandoned.Deadline = 0
+			<-submitRequest(c.forwarders[0].NewSequence(), abandoned)
+			require.NotContains(t, database.listValues(), "old", name)
+		})
+	}
 }

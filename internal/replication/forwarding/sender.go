@@ -34,6 +34,7 @@ func (f *Forwarder) runStep() {
 	}
 	expired := f.expireBatches(now)
 	if f.route.link != nil {
+		f.stalls.recordRoute(f.route, now)
 		f.sendBatches(now)
 	}
 	f.mutex.Unlock()

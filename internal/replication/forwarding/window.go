@@ -53,7 +53,8 @@ func (w *window) recordReply(cost int, startedAt, now clock.Time, baseLatency ti
 		w.rate = max(w.rate*3/4, rate*target/max(target, latency))
 		w.roundStartedAt, w.roundCost = now, 0
 	}
-	minLimit := float64(w.minLimit)
+	// From a fixed minimum, a distant quorum would let a burst expire before the limit has grown.
+	minLimit := max(float64(w.minLimit), minRate*target/float64(time.Second))
 	if latency > 2*target {
 		// For a very slow Database, minLimit is seconds of work.
 		minLimit = min(minLimit, max(minWindow, w.rate*(target+float64(stallTimeout))))

@@ -21,6 +21,8 @@ type writeHistory struct {
 	startedAt, rotatedAt clock.Time
 	// maxKeyCount, unless it is zero, bounds current, and so shortens the history under load.
 	maxKeyCount int
+	// sessions has the writers of any key.
+	sessions recentValues
 	// request is scratch memory.
 	request commit.Request
 }
@@ -63,7 +65,7 @@ func (r *recentValues) findOtherTime(value uint64) clock.Time {
 
 // reset begins the history of term. It lacks the writes of earlier leaders, of which the first term has none.
 func (h *writeHistory) reset(term uint64, now clock.Time) {
-	*h = writeHistory{seed: maphash.MakeSeed(), term: term, current: newGeneration(generation{}), startedAt: now, rotatedAt: now}
+	*h = writeHistory{seed: maphash.MakeSeed(), term: term, current: newGeneration(generation{}), startedAt: now, rotatedAt: now, sessions: noValues}
 	if term == 1 {
 		h.startedAt = math.MinInt64
 	}
@@ -119,6 +121,7 @@ func (h *writeHistory) rotateGenerations(writtenAt clock.Time) {
 
 func (h *writeHistory) recordWrites(writes []commit.Write, session uint64, writtenAt clock.Time) {
 	h.rotateGenerations(writtenAt)
+	h.sessions.addValue(session, writtenAt)
 	for i := range writes {
 		keyHash := maphash.Bytes(h.seed, writes[i].Key)
 		recent := h.findWrites(keyHash)
@@ -146,6 +149,11 @@ func (h *writeHistory) findChanges(writes []commit.Write, session uint64, since 
 		}
 	}
 	return isByOtherSession, isByOtherCache
+}
+
+// mayLackChanges reports whether it can have forgotten a write of another session from since on.
+func (h *writeHistory) mayLackChanges(session uint64, since clock.Time) bool {
+	return since < h.startedAt && h.sessions.findOtherTime(session) >= since
 }
 
 // checkRequest is findChanges for an encoded request. It assumes a change if the history began after since.

@@ -3,6 +3,7 @@ package delivery
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -76,26 +77,44 @@ type requestArrival struct {
 	// backlogReadAt and backlogWait describe the recent read of at least minBacklogBytes whose last segment had waited longest.
 	backlogReadAt clock.Time
 	backlogWait   time.Duration
+	// backlogOutputBytes is the length of the output at that read.
+	backlogOutputBytes uint64
+	// backlogEndsAt is the clock.Time until which input can arrive that a stall has held back. Any goroutine may read it.
+	backlogEndsAt atomic.Int64
 }
 
 // recordWait takes a bound of the wait of the first byte, and the measured wait of the last segment.
-func (r *requestArrival) recordWait(readAt clock.Time, wait, segmentWait time.Duration, byteCount int) {
+func (c *Conn) recordWait(readAt clock.Time, wait, segmentWait time.Duration, byteCount int) {
+	r := &c.requestArrival
 	if segmentWait = max(0, segmentWait); segmentWait > wait || wait > maxUnstalledWait {
 		segmentWait = wait
 	}
 	r.lastSegmentAt, r.isDataTime = readAt.Add(-segmentWait), false
 	r.followsSilence = r.followsSilence || readAt.Sub(r.readAt) >= commit.MaxOrderingDelay
 	r.readAt, r.lastWait, r.longestWait = readAt, wait, max(r.longestWait, wait)
-	if readAt.Sub(r.backlogReadAt) >= backlogLifetime {
+	if r.lastSegmentAt.Sub(r.backlogReadAt) >= backlogLifetime {
 		r.backlogWait = 0
 	}
-	if byteCount >= minBacklogBytes && segmentWait > r.backlogWait {
-		r.backlogReadAt, r.backlogWait = readAt, segmentWait
+	if byteCount >= minBacklogBytes {
+		r.recordBacklog(segmentWait, c.writtenBytes.Load())
 	}
 	if wait >= commit.MaxOrderingDelay {
 		r.overdueBytes += byteCount
 	} else if !r.HasOverdueBacklog() {
 		r.overdueBytes = 0
+	}
+}
+
+// recordBacklog adds up consecutive stalls, unless output between them would have revealed a close.
+func (r *requestArrival) recordBacklog(wait time.Duration, outputBytes uint64) {
+	if wait >= minStallDuration {
+		r.backlogEndsAt.Store(int64(r.readAt.Add(backlogLifetime)))
+		if r.backlogWait >= minStallDuration && outputBytes == r.backlogOutputBytes {
+			wait = max(wait, r.backlogWait+r.readAt.Sub(r.backlogReadAt))
+		}
+	}
+	if wait > r.backlogWait {
+		r.backlogReadAt, r.backlogWait, r.backlogOutputBytes = r.readAt, wait, outputBytes
 	}
 }
 

@@ -45,6 +45,7 @@ type Conn struct {
 	encryption   *encryption
 	expiresAt    clock.Time
 	writtenBytes atomic.Uint64
+	output       outputLog
 	isAborted    atomic.Bool
 	// hasInputEnded says that a read has reached the end of the stream.
 	hasInputEnded atomic.Bool
@@ -53,6 +54,9 @@ type Conn struct {
 func newConn(accepted net.Conn, listener *Listener) *Conn {
 	c := &Conn{Conn: wire.AccelerateSocket(accepted), clock: listener.clock, listener: listener, expiresAt: NoExpiry}
 	c.readAt = c.clock.Now()
+	c.output.lastAt.Store(int64(listener.queueEmptyAt))
+	c.output.gapStartedAt.Store(int64(listener.queueEmptyAt))
+	c.backlogEndsAt.Store(int64(c.readAt))
 	if tcp, isTCP := accepted.(*net.TCPConn); isTCP {
 		c.raw, _ = tcp.SyscallConn() // It fails only for the zero TCPConn.
 		_ = c.raw.Control(func(fd uintptr) { c.descriptor = int32(fd) })
@@ -112,6 +116,9 @@ func (c *Conn) TryWriteParts(parts [][]byte) (int, error) {
 // endWrite records that the socket took byteCount of the offeredCount bytes of beginWrite.
 func (c *Conn) endWrite(byteCount, offeredCount int, err error) {
 	writtenBytes := c.writtenBytes.Add(uint64(byteCount))
+	if byteCount > 0 {
+		c.output.recordOutput(writtenBytes-uint64(byteCount), c.clock.Now())
+	}
 	if byteCount < offeredCount {
 		c.guard.truncateMarks(writtenBytes)
 	}

@@ -149,6 +149,29 @@ func TestInputBehindBacklogHasItsWait(t *testing.T) {
 	require.Zero(t, readRequest(10*time.Second, time.Second, minBacklogBytes))
 	require.Equal(t, 1100*time.Millisecond, readRequest(10100*time.Millisecond, 0, 100))
 	require.Zero(t, readRequest(12*time.Second, 0, 100))
+
+	require.Zero(t, readRequest(20*time.Second, 500*time.Millisecond, minBacklogBytes))
+	require.Equal(t, 500*time.Millisecond, readRequest(21500*time.Millisecond, 1500*time.Millisecond, minBacklogBytes), "a second stall")
+	require.Equal(t, 2*time.Second, readRequest(21500*time.Millisecond, 0, 100))
+}
+
+func TestBacklogHidesCloseUntilOutput(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		p := newConnPair(t)
+		p.clock.addPause(time.Second)
+		since := p.clock.Now()
+		require.False(t, p.server.MayHideClose(since), "without a backlog")
+		require.NoError(t, p.client.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+		_, _ = p.client.Write(make([]byte, 64<<20))
+		if isClosed {
+			require.NoError(t, p.client.Close())
+		}
+		require.False(t, p.server.HasPeerClosed())
+		require.True(t, p.server.MayHideClose(since))
+		_, err := p.server.TryWrite([]byte("a"))
+		require.NoError(t, err)
+		require.Eventually(t, func() bool { return p.server.HasPeerClosed() == isClosed && p.server.MayHideClose(since) == isClosed }, 10*time.Second, time.Millisecond)
+	}
 }
 
 // The kernel merges the FIN with the unread request, and gives both its timestamp.
