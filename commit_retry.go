@@ -242,7 +242,8 @@ func (r *commitRetrier) selectPeer() *routing.Peer {
 
 func (r *commitRetrier) startAttempt(ctx context.Context) {
 	// An attempt that is open at the deadline would turn a certain "nothing written" into an unknown outcome.
-	if deadline, _ := ctx.Deadline(); !r.hasUnknownAttempt && time.Until(deadline) <= r.refusalDuration {
+	// Refusals vary in duration, because the requests of a batch share its earliest deadline.
+	if deadline, _ := ctx.Deadline(); !r.hasUnknownAttempt && time.Until(deadline) <= r.refusalDuration*9/8 {
 		r.isClosed = true
 	}
 	peer := r.selectPeer()
