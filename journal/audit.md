@@ -251,6 +251,10 @@ This is a model-labelled review, by a model that wrote none of these tests. Only
 | Seed 2211 | Availability: the simulator had stretched a slowdown of 1.9 s to 107 s. No check of an answer changed. |
 | Refusals and dropped requests on a starved machine | Availability, and the accuracy of percentiles. |
 
+Both rules were then tightened. A late read counts if it was past its budget at its end, and a card keeps its version only if no read has shown the deleted row
+(`TestLateReturnCountsOnlyIfItBreaksAPromise`, `TestCardVersionFollowsDeleteOfObservedStock`). The one read in 10,000 stays: a caller that is suspended just before its call returns
+cannot be told from one that is suspended just after.
+
 `TestHotKeyDoesNotFillTheWindow` is stricter than its original, and fails without the compaction.
 `TestReturningSourceGetsEachKeyAtMostOnceAndNoneAfterItsWatermark` is weaker. The original allowed no escalation while the source returned, and the cache
 now sends one for each expired key that is read: 50 of 50. The cap bounds them, so that is load and no broken promise.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"net/http"
 	"strings"
 	"testing"
@@ -60,6 +61,23 @@ func TestCutOffNodesRefuseARevokedToken(t *testing.T) {
 	})
 	require.Contains(t, readKey().body, "settings not confirmed")
 	require.Contains(t, listProfiles().body, "may have been revoked")
+}
+
+func TestRevocationNamesTheIdentityForANodeThatLacksTheCallersToken(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, smallShape)
+	source := c.GetManifest().SelectNodes(topology.RoleSource, "")[0]
+	c.requireSuccess("fault partition cache")
+	var token string
+	poller.WaitUntil(t, "a new admin token was stored", func() bool {
+		token, _, _ = c.runWithToken(t, c.adminToken, source.HTTPAddress, "credential add --admin --timeout 1s ops"+strings.ToLower(rand.Text()))
+		return token != ""
+	})
+	poller.WaitUntil(t, "the command named the way to suspend the cache", func() bool {
+		_, output, _ := c.runWithToken(t, strings.TrimSpace(token), source.HTTPAddress, "credential revoke admin --timeout 1s")
+		return strings.Contains(output, "run the command again with --identity-dir")
+	})
+	c.requireFailure("credential revoke admin --timeout 5s", "serves no client until then")
 }
 
 func TestDeclareLostNamesTheIdentityForMembersWithoutSettings(t *testing.T) {

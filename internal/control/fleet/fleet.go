@@ -66,7 +66,8 @@ func FetchDocument(ctx context.Context, httpAddresses []string) (document *setti
 	}
 	calls.Wait()
 	for _, other := range documents {
-		if other != nil && !document.GetVersions().Covers(other.GetVersions()) {
+		// A node whose disk may be old shows no credentials.
+		if other != nil && (!document.GetVersions().Covers(other.GetVersions()) || len(document.Credentials) == 0 && other.GetVersions() == document.GetVersions()) {
 			document = other
 		}
 	}
@@ -123,8 +124,10 @@ func sendNotices(ctx context.Context, document *settings.Document, pendingNodes 
 	for i := range pendingNodes {
 		calls.Go(func() {
 			// The Reason of a node that the notice does not reach stays as it is.
-			if isSuspended, _ := settings.SendNotice(ctx, wire.TCP{}, pendingNodes[i].Node, document); isSuspended {
+			if isSuspended, err := settings.SendNotice(ctx, wire.TCP{}, pendingNodes[i].Node, document); isSuspended {
 				pendingNodes[i].Reason += ", and serves no client until then"
+			} else if errors.Is(err, wire.ErrUnauthorized) {
+				pendingNodes[i].Reason = "it refuses this token, and keeps its old budgets and tokens; to stop that, run the command again with --identity-dir"
 			}
 		})
 	}
@@ -265,7 +268,7 @@ func (f *Fleet) SplitShard(ctx context.Context, shard keyspace.SlotRange) error 
 			changed := next.SelectNodes(func(member *topology.Node) bool {
 				return member.Role == role && member.Region == region && shard.Covers(member.Slots)
 			})
-			if pendingNodes := waitForStatuses(ctx, changed, f.Timeout, 0, compareViews(ctx, next, describeUnready)); len(pendingNodes) > 0 {
+			if pendingNodes := waitForStatuses(ctx, changed, f.Timeout, 0, newViewComparison(ctx, next)(describeUnready)); len(pendingNodes) > 0 {
 				return fmt.Errorf("the split has stopped; run it again once these nodes are ready:\n%s", formatPendingNodes(pendingNodes))
 			}
 		}

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -147,4 +149,42 @@ func TestBuilderWithADroppedViewIsNoAlternative(t *testing.T) {
 		err := checkReadiness(t.Context(), previous, next)
 		require.Equal(t, isAccepted, err == nil, "error=%v", err)
 	}
+}
+
+func TestCachesWithAnOldViewShareOneSurvey(t *testing.T) {
+	var requestCount atomic.Int64
+	builder := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		response.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer builder.Close()
+	previous := &topology.Map{}
+	previous.AddNode(topology.Node{Name: "builder", Role: topology.RoleView, Slots: keyspace.AllSlots, HTTPAddress: builder.Listener.Addr().String()})
+	const cacheCount = 20
+	for i := range cacheCount {
+		previous.AddNode(serveStatus(t, topology.RoleCache, node.Status{Name: fmt.Sprint("cache", i), IsReady: true, AgeMilliseconds: new(int64(9000)), Details: map[string]any{
+			"streams": map[string]any{"base": map[string]any{"age_ms": 10}, "view:sales": map[string]any{"age_ms": 9000}},
+		}}))
+	}
+	next := previous.Clone()
+	next.RemoveNode("cache0")
+	require.NoError(t, checkReadiness(t.Context(), previous, next))
+	require.Less(t, requestCount.Load(), int64(cacheCount/4))
+}
+
+func TestFetchDocumentPrefersOneWithCredentials(t *testing.T) {
+	document := settings.Document{FormatVersion: 1, ConfigVersion: 1, Topology: &topology.Map{Version: 1}}
+	serveDocument := func(credentials ...security.Credential) string {
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			served := document
+			served.Credentials = credentials
+			_ = json.NewEncoder(response).Encode(&served)
+		}))
+		t.Cleanup(server.Close)
+		return server.Listener.Addr().String()
+	}
+	document.Topology.AddNode(topology.Node{Name: "source", Role: topology.RoleSource, Slots: keyspace.AllSlots, HTTPAddress: serveDocument(security.Credential{Name: "shop"})})
+	fetched, err := FetchDocument(t.Context(), []string{serveDocument()})
+	require.NoError(t, err)
+	require.Len(t, fetched.Credentials, 1)
 }

@@ -80,9 +80,10 @@ func newReadinessCheck(before node.Status) statusCheck {
 }
 
 func (f *Fleet) restartBatch(ctx context.Context, batch []topology.Node) error {
+	compareViews := newViewComparison(ctx, f.Document.Topology)
 	startIDs, checks := map[string]string{}, map[string]statusCheck{}
-	if pendingNodes := findPendingNodes(ctx, batch, compareViews(ctx, f.Document.Topology, func(member topology.Node, status node.Status) string {
-		startIDs[member.Name], checks[member.Name] = status.StartID, compareViews(ctx, f.Document.Topology, newReadinessCheck(status))
+	if pendingNodes := findPendingNodes(ctx, batch, compareViews(func(member topology.Node, status node.Status) string {
+		startIDs[member.Name], checks[member.Name] = status.StartID, compareViews(newReadinessCheck(status))
 		return ""
 	})); len(pendingNodes) > 0 {
 		return fmt.Errorf("only a running node can restart itself:\n%s", formatPendingNodes(pendingNodes))

@@ -49,6 +49,8 @@ func waitForStatuses(ctx context.Context, nodes []topology.Node, timeout time.Du
 		mutex.Lock()
 		defer mutex.Unlock()
 		switch {
+		case pendingCount <= toleratedCount:
+			return true
 		case err != nil:
 			reasons[i] = node.DescribeFailure(err)
 		case status.Name != nodes[i].Name:
@@ -94,10 +96,13 @@ func WaitForConfirmation(ctx context.Context, document *settings.Document, timeo
 	})
 }
 
-// compareViews gives check the statuses of node.CompareViews.
-func compareViews(ctx context.Context, placement *topology.Map, check statusCheck) statusCheck {
-	return func(member topology.Node, status node.Status) string {
-		return check(member, node.CompareViews(ctx, placement, member, status))
+// newViewComparison returns a function that gives a check the statuses of one node.ViewComparison.
+func newViewComparison(ctx context.Context, placement *topology.Map) func(statusCheck) statusCheck {
+	var views node.ViewComparison
+	return func(check statusCheck) statusCheck {
+		return func(member topology.Node, status node.Status) string {
+			return check(member, views.AdjustAge(ctx, placement, member, status))
+		}
 	}
 }
 
@@ -122,15 +127,16 @@ func describeUnreadyOrOlder(status node.Status, maxAge time.Duration) string {
 // checkReadiness refuses to route to a node that is not ready, and to give up a ready node whose
 // alternatives are not.
 func checkReadiness(ctx context.Context, previous, next *topology.Map) error {
+	compareViews := newViewComparison(ctx, previous)
 	arrivals := slices.DeleteFunc(listDepartures(next, previous), func(member topology.Node) bool { return member.Role == topology.RoleSource })
-	if pendingNodes := findPendingNodes(ctx, arrivals, compareViews(ctx, previous, describeUnready)); len(pendingNodes) > 0 {
+	if pendingNodes := findPendingNodes(ctx, arrivals, compareViews(describeUnready)); len(pendingNodes) > 0 {
 		return fmt.Errorf("these nodes would be used before they are ready; start them first, or pass --force:\n%s", formatPendingNodes(pendingNodes))
 	}
 	departures, checks := listDepartures(previous, next), map[string]statusCheck{}
-	findPendingNodes(ctx, departures, compareViews(ctx, previous, func(member topology.Node, status node.Status) string {
+	findPendingNodes(ctx, departures, compareViews(func(member topology.Node, status node.Status) string {
 		// A source member that lags is no part of the majority, but any other node still answers reads.
 		if status.IsCurrent() || status.IsReady && member.Role != topology.RoleSource {
-			checks[member.Name] = compareViews(ctx, previous, newReadinessCheck(status))
+			checks[member.Name] = compareViews(newReadinessCheck(status))
 		}
 		return ""
 	}))

@@ -148,6 +148,7 @@ func (n *node) startSettings() {
 // completeJoin activates the node whenever it is joining and has caught up, and removes the one that it replaces.
 func (n *node) completeJoin(ctx context.Context) {
 	change := settings.Change{Joined: n.env.Self.Name}
+	var views ViewComparison
 	for ctx.Err() == nil {
 		placement, changed := n.env.Topology.Watch()
 		self, _ := settings.FindByAddress(placement, n.env.Self.NodeAddress)
@@ -156,7 +157,7 @@ func (n *node) completeJoin(ctx context.Context) {
 			retryDue = time.After(activationInterval)
 			status := n.getStatus()
 			status.IsReady = n.getRoleStatus().IsReady // A restore does not delay a join.
-			if CompareViews(ctx, placement, self, status).IsCurrent() {
+			if views.AdjustAge(ctx, placement, self, status).IsCurrent() {
 				n.submitJoined(ctx, placement, change)
 			}
 		}

@@ -55,27 +55,6 @@ func surveyNodes(ctx context.Context, members []topology.Node) ([]*diagnosis.Nod
 	return nodes, statuses
 }
 
-// CompareViews returns status, which is that of member, with an age that compares it with the other nodes of placement.
-// A cache's omits each view that is not current on them either, because no choice of cache serves it better. A builder's
-// is unknown if it has dropped a view that another builder serves.
-func CompareViews(ctx context.Context, placement *topology.Map, member topology.Node, status Status) Status {
-	report, err := status.buildReport()
-	hasOldView := !status.IsCurrent() && report.GetOwnAge(member.Role) < report.GetAge()
-	if err != nil || !hasOldView && !report.HasDroppedView() {
-		return status
-	}
-	others, _ := surveyNodes(ctx, placement.SelectNodes(func(other *topology.Node) bool {
-		return other.Name != member.Name && (other.Role == member.Role || other.Role == topology.RoleView) && other.Slots.Overlaps(member.Slots)
-	}))
-	self := &diagnosis.Node{Node: member, Report: report}
-	if diagnosis.LacksViewOfOthers(self, others, diagnosis.Age(CurrentAge)) {
-		status.AgeMilliseconds = nil
-	} else if age := diagnosis.ComputeAgeWithoutStalledViews(self, others, diagnosis.Age(CurrentAge)); age < report.GetAge() {
-		status.AgeMilliseconds = new(time.Duration(age).Milliseconds())
-	}
-	return status
-}
-
 // IsCurrent reports whether the node is ready and within CurrentAge.
 func (s Status) IsCurrent() bool {
 	return s.IsReady && s.AgeMilliseconds != nil && *s.AgeMilliseconds <= CurrentAge.Milliseconds()

@@ -29,8 +29,8 @@ type Options struct {
 	ClockUncertainty time.Duration
 	// ReturnDelay bounds the time from a client's last age check to the recorded end of its read, in
 	// which the scheduler can suspend the caller. If it is zero, ages are checked at the end. Otherwise
-	// they are checked at Read.MeasuredAt, and one read in 10,000 may have exceeded its budget or label
-	// ReturnDelay before its end; without MeasuredAt they are checked ReturnDelay before the end, and never before the start.
+	// they are checked at Read.MeasuredAt, and one read in 10,000 may take longer and have exceeded its budget at
+	// its end, or its label ReturnDelay before that; without MeasuredAt they are checked ReturnDelay before the end, and never before the start.
 	ReturnDelay time.Duration
 	// MaxReadDuration is the time after which a read counts as unanswered. Zero means the default.
 	MaxReadDuration time.Duration
@@ -109,6 +109,7 @@ func checkHistories(ctx context.Context, options Options, inputs []Input, peers 
 		return nil, err
 	}
 	c.checkReturnDelays()
+	c.checkUnchangedCards()
 	c.checkCoverage()
 	return &c.report.Report, nil
 }

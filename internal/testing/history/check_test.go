@@ -266,11 +266,26 @@ func TestLateReturnCountsOnlyIfItBreaksAPromise(t *testing.T) {
 		return checkInputs(t, options, s.finish())
 	}
 	price, absentStock := newAnswer(priceKey, "1", 10, 10), Answer{Key: "stock:{s1}:absent", AsOf: 10}
-	require.NoError(t, check(price, StatusFresh, 5100*ms, 0).Err())
+	require.NoError(t, check(price, StatusFresh, 5000*ms, 0).Err())
+	requireOnlyViolation(t, check(price, StatusFresh, 5010*ms, 0), RuleBounded, "returned more than 100ms after")
 	requireOnlyViolation(t, check(price, StatusFresh, 5110*ms, 9000), RuleBounded, "1 of 9002 reads returned more than 100ms after")
 	require.NoError(t, check(price, StatusFresh, 5110*ms, 10_000).Err())
 	require.NoError(t, check(absentStock, StatusDegraded, 800*ms, 0).Err())
 	requireOnlyViolation(t, check(absentStock, StatusDegraded, 810*ms, 0), RuleBounded, "returned more than 100ms after")
+}
+
+func TestCardVersionFollowsDeleteOfObservedStock(t *testing.T) {
+	check := func(stock Answer) *Report {
+		s := newScript(t)
+		s.commit(100, setKey(priceKey, "1"))
+		s.read(stock)
+		s.commit(110, deleteKey(stockKey))
+		s.read(newAnswer(priceKey, "1", 100, 110))
+		s.read(newAnswer("card:{s1}:sku1", `{"price":1,"price_version":100,"stock":null,"stock_version":0}`, 100, 110))
+		return checkInputs(t, lenientOptions, s.finish())
+	}
+	require.NoError(t, check(newAnswer(stockKey, "", 0, 100)).Err())
+	requireOnlyViolation(t, check(newAnswer(stockKey, "5", 7, 100)), RuleState, "a read has shown the row")
 }
 
 func TestOverwrittenReadsAreCounted(t *testing.T) {

@@ -140,12 +140,12 @@ func (l *laneChecker) checkRead(read *sessionRecord, floors []uint64) {
 		l.checkAge(read, a, pathIndex, max(0, checkTime-supersededAt))
 		l.checkValue(read, a)
 		// An answer within its budget is true as long as the budget, but a label only at the moment.
-		limit := a.age
+		limit := a.age + l.options.ReturnDelay
 		if a.status == StatusFresh {
 			limit = l.header.Paths[pathIndex].Budget
 			isOverwritten = isOverwritten || supersededAt < checkTime-limit && l.isOverwrittenBefore(a, checkTime-limit)
 		}
-		isExpiredOnReturn = isExpiredOnReturn || supersededAt < read.end-l.options.ReturnDelay-limit
+		isExpiredOnReturn = isExpiredOnReturn || supersededAt < read.end-limit
 	}
 	if isExpiredOnReturn && checkTime < read.end-l.options.ReturnDelay {
 		l.totals.SuspendedReadCount++

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -100,6 +101,8 @@ type stateIndex struct {
 	unresolvedValues map[valueID]uint64
 	// inherited maps a key hash to the revision that its first read showed before any recorded write.
 	inherited sync.Map
+	// unchangedCards maps the key of a card to a version that is right only if its stock was inherited as absent.
+	unchangedCards sync.Map
 }
 
 // declareKnownState keeps the largest index of Recorder.DeclareKnownState. It ignores a nil index.
@@ -257,8 +260,10 @@ func (s *stateIndex) verifyAnswer(a *answer, isReadBack bool) (isVerified bool, 
 func (s *stateIndex) verifyViewRow(a *answer, line *timeline, expected revision) (isVerified bool, mismatch string) {
 	// The row's real last change can precede an index at which the evaluation lacked inherited inputs.
 	isVersionValid := !a.isFound || a.version >= expected.index || !expected.isSelfContained && expected.index <= s.knownFrom
-	if expected.mayBeUnchanged && expected.index <= s.knownFrom {
-		isVersionValid = isVersionValid || a.version >= line.findRevision(expected.index-1).index
+	if !isVersionValid && expected.mayBeUnchanged && expected.index <= s.knownFrom && a.version >= line.findRevision(expected.index-1).index {
+		if isVersionValid = true; a.asOf < line.uncertainFrom {
+			s.unchangedCards.Store(line.key, a.version)
+		}
 	}
 	switch {
 	case !s.isDetermined(expected, a.asOf):
@@ -269,6 +274,16 @@ func (s *stateIndex) verifyViewRow(a *answer, line *timeline, expected revision)
 		return false, ""
 	default:
 		return false, describeExpected(expected)
+	}
+}
+
+// checkUnchangedCards follows the reads, which are checked in no order.
+func (c *checker) checkUnchangedCards() {
+	for key, version := range c.state.unchangedCards.Range {
+		stockKey := "stock:" + strings.TrimPrefix(key.(string), "card:")
+		if stock, isSeen := c.state.inherited.Load(hashKey(stockKey)); isSeen && stock.(revision).isFound {
+			c.report.addViolation(RuleState, "key=%s kept version=%d through the delete of key=%s, but a read has shown the row", key, version, stockKey)
+		}
 	}
 }
 
