@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 func TestLocalCacheHasNoOldBudgetOnceConfigApplyHasSucceeded(t *testing.T) {
@@ -52,6 +53,13 @@ func TestCutOffNodesRefuseARevokedToken(t *testing.T) {
 	poller.WaitUntil(t, "the cache answered", func() bool { return readKey().statusCode == http.StatusNotFound })
 	require.Equal(t, http.StatusOK, listProfiles().statusCode)
 
+	document, err := node.FetchSettings(security.WithAccess(t.Context(), leaked), replica.HTTPAddress)
+	require.NoError(t, err)
+	listed, _ := document.Topology.FindNode(replica.Name)
+	conn, err := leaked.NewEndpoint(wire.TCP{}).DialCaller(t.Context(), listed.NodeAddress, wire.ServiceSettings)
+	require.NoError(t, err)
+	defer conn.Close()
+
 	c.requireSuccess("fault partition replica,cache")
 	// On a busy machine the source can miss the timeout.
 	poller.WaitUntil(t, "both nodes were suspended", func() bool {
@@ -59,6 +67,7 @@ func TestCutOffNodesRefuseARevokedToken(t *testing.T) {
 		require.Error(t, err, output)
 		return strings.Count(output, "serves no client until then") == 2
 	})
+	poller.WaitUntil(t, "the replica had closed the token's connection", func() bool { return conn.GetCloseCause() != nil })
 	require.Contains(t, readKey().body, "settings not confirmed")
 	require.Contains(t, listProfiles().body, "may have been revoked")
 }

@@ -225,6 +225,10 @@ func (n *node) start() error {
 		if err := env.VolatileFileSystem.MkdirAll(env.VolatileDirectory, 0o700); err != nil {
 			return fmt.Errorf("create the volatile directory: %w", err)
 		}
+		if env.Self.Role == topology.RoleCache {
+			n.loadMoment()
+			n.startTask(n.saveMoments)
+		}
 	}
 	if err := n.startHTTP(); err != nil {
 		return err

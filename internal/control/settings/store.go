@@ -127,7 +127,7 @@ func (s *Store) adopt(offered *Document, isAuthoritative bool) error {
 		var err error
 		if configuration, err = next.ParseConfig(); err != nil {
 			s.reportFailure("cannot adopt the cluster's settings", err)
-			s.suspendLocked(next.GetVersions())
+			s.suspendLocked(next)
 			return err
 		}
 	}

@@ -21,20 +21,21 @@ func (s *Store) serveNotice(compressed []byte) (reply []byte, err error) {
 	defer s.mutex.Unlock()
 	current := s.GetDocument()
 	next := current.mergeNewer(offered)
-	isRestricted := s.losesCredential(current, next)
+	isRestricted := len(s.listKeptCredentials(next)) < len(current.GetCredentials(s.env.Guard))
 	if s.env.Self.Role == topology.RoleCache && next.ConfigText != current.ConfigText {
 		configuration, err := next.ParseConfig()
 		isRestricted = isRestricted || err != nil || restrictsAnswers(s.env.Config.Load(), configuration)
 	}
 	if isRestricted {
-		s.suspendLocked(next.GetVersions())
+		s.suspendLocked(next)
 	}
 	return codec.AppendBool(nil, isRestricted), nil
 }
 
-func (s *Store) losesCredential(current, next *Document) bool {
+// listKeptCredentials returns those of the node's credentials that next has too.
+func (s *Store) listKeptCredentials(next *Document) []security.Credential {
 	remaining := next.GetCredentials(s.env.Guard)
-	return slices.ContainsFunc(current.GetCredentials(s.env.Guard), func(credential security.Credential) bool {
+	return slices.DeleteFunc(slices.Clone(s.GetDocument().GetCredentials(s.env.Guard)), func(credential security.Credential) bool {
 		return !hasToken(remaining, credential.TokenHash)
 	})
 }
@@ -47,9 +48,9 @@ func restrictsAnswers(current, next *config.Config) bool {
 	})
 }
 
-// suspendLocked makes the node await its settings as after a start, because it lacks a part of versions.
-func (s *Store) suspendLocked(versions Versions) {
-	env := s.env
+// suspendLocked makes the node await its settings as after a start, because it lacks a part of next.
+func (s *Store) suspendLocked(next *Document) {
+	env, versions := s.env, next.GetVersions()
 	s.raiseEvidenceLocked(versions)
 	published := *env.Settings.Load()
 	published.IncludesConfirmed, s.startedAt = false, env.Clock.Now()
@@ -58,5 +59,10 @@ func (s *Store) suspendLocked(versions Versions) {
 		env.Logger.Warn("this node lacks a change of the settings, and serves no client until it has it", "versions", versions.Describe())
 		// That wakes the role.
 		env.Config.Store(env.Config.Load())
+	}
+	// That closes the connections of the revoked tokens. Their new requests are refused like all others, and next may never come.
+	if current := s.GetDocument(); env.Guard != nil && !current.IsProvisional() {
+		env.Guard.SetCredentials(s.listKeptCredentials(next))
+		env.Guard.SetCredentials(current.GetCredentials(env.Guard))
 	}
 }

@@ -136,5 +136,8 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 			return err
 		}
 		f.Tracker.Advance(next.segment.Through, next.watermark)
+		if moment := f.Tracker.Load().Newest.Moment; moment != freshness.UnknownMoment && f.env.Self.Role == topology.RoleCache && f.Request.Dataset == BaseDataset {
+			f.env.Freezes.NewestMoment.Store(uint64(moment))
+		}
 	}
 }

@@ -83,14 +83,20 @@ func (s *subscription) discardWatermarks(detectedAt freshness.Moment, now clock.
 
 // admitWatermark returns what reported may add to a known age. An upstream may have been
 // frozen before its clock was first observed, and then understates the age of every watermark from before.
-// Such a one counts only as far as a second node agrees, which is true unless both were frozen.
+// Such a one counts only as far as a second node agrees, which is true unless both were frozen. For a stream without
+// an age, the node's own newest moment stands for that.
 func (s *subscription) admitWatermark(reported freshness.Watermark) freshness.Watermark {
+	ownMoment := freshness.Moment(s.env.Freezes.NewestMoment.Load())
 	switch {
 	case reported.Moment == freshness.UnknownMoment:
-	case s.clock.isTrusted || !s.hasAge || reported.Moment.IsAfter(s.clock.observedSince):
+	case s.clock.isTrusted || !s.hasAge && ownMoment == freshness.UnknownMoment || reported.Moment.IsAfter(s.clock.observedSince):
 		s.clock.isTrusted, s.hasAge = true, true
 	default:
-		second := cmp.Or(s.secondReport.Load(), &Status{})
+		second := *cmp.Or(s.secondReport.Load(), &Status{})
+		if !s.hasAge && ownMoment >= min(reported.Moment, second.Moment) {
+			// The changes that the node had then may be on no upstream, so its position is not required.
+			second = Status{Moment: ownMoment}
+		}
 		moment := min(reported.Moment, second.Moment)
 		if moment == freshness.UnknownMoment {
 			return freshness.Watermark{}

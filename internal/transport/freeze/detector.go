@@ -12,12 +12,15 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
-// Detector holds what one node knows of its own freezes. The zero value is ready for concurrent use.
+// Detector holds what one node knows of freezes. The zero value is ready for concurrent use.
 type Detector struct {
 	// Upstream is the node of the latest subscription, which is the preferred sender of heartbeats.
 	Upstream atomic.Pointer[topology.Node]
 	// Heartbeats is nil without a connection that receives them.
 	Heartbeats atomic.Pointer[Socket]
+	// NewestMoment is the freshness.Moment of a cache's base stream, or that from before its restart. It is what a
+	// stream without an age knows of an upstream that may have been frozen.
+	NewestMoment atomic.Uint64
 
 	detectedAt atomic.Uint64
 }
