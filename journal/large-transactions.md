@@ -85,11 +85,17 @@ That delay is ours: each layer applies all 22 MB before the next commit, and eig
 
 ## What the test requires
 
-The old assertion blamed freshpath for a commit that no connector had been sent. For the insert into the unmapped table alone, a refusal is now excused if the *fastest* connector's sender was within 750 ms
-of that path's budget at that time, and no connector had held it back. Every other refusal, and any in another event, still fails the test.
+The old assertion blamed freshpath for a commit that no connector had been sent. For the insert into the unmapped table alone, a refusal is now excused if the lag of the *fastest* connector's sender
+then exceeded that path's budget less the delivery reserve, and no connector had held it back. So is a read at a floor that no sender had reached. Every other refusal, and any in another event, fails the test.
+A first version excused 500 ms more, which a review (model-labelled) judged too loose. The probes of orders now poll at a tenth of their waiting time, because their own load caused most unexcused refusals.
 
-It still fails on four busy cores: 12,504 of the insert's 17,157 refusals were not excused, since the cache was overloaded and refused every path, and the `UPDATE` had 9,463. The nine other events had none.
-It has not been run on more cores since this change.
+Three runs of `-bulk-only` on four cores of a busy machine; one passed. The nine other events had no refusal in one whole run. No run has had more cores since this change.
+
+| fastest sender's lag in the insert | refused | not excused | refused in the `UPDATE` |
+| --- | --- | --- | --- |
+| 2.89 s | 3,412 | 1,800, with the cache overloaded | 64 |
+| 0.68 s | 0 | 0 | 4 |
+| 2.01 s | 348 | 0 | 0 |
 
 ## Not done
 

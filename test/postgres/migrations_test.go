@@ -166,6 +166,7 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 	run()
 	endedAt, keys, session := time.Now(), slices.Collect(maps.Keys(expected)), r.newSession()
 	var refusal error
+	var refusedAt time.Time
 	for isRefused := true; isRefused; time.Sleep(2 * time.Millisecond) {
 		results, err := session.GetMany(r.t.Context(), keys)
 		require.NoError(r.t, err)
@@ -176,12 +177,11 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 				require.Equal(r.t, expected[keys[i]], string(result.Value), "%s: key=%s", name, keys[i])
 			} else {
 				require.Less(r.t, time.Since(endedAt), pgtest.WaitTimeout, "%s: %v", name, result.Err)
-				refusal = result.Err
+				refusal, refusedAt = result.Err, time.Now()
 			}
 		}
 	}
 	servedAfter := time.Since(endedAt)
-	assert.True(r.t, mayRefuse || refusal == nil, "%s: %v", name, refusal)
 	if *isLong {
 		time.Sleep(2 * time.Second)
 	}
@@ -193,6 +193,8 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 	r.t.Logf("%s: refused=%d of %d reads; orders visible within %s, and in pg_recvlogical within %s; the affected keys served after %s", name, observed.Reads.RefusedCount,
 		observed.Reads.CountRequests(), workload.FormatDuration(orderDelay), workload.FormatDuration(receiverDelay), workload.FormatDuration(servedAfter))
 	r.t.Logf("%s: the connectors' WAL senders lagged by at most%s", name, senders.describeSlots())
+	isForced := r.writesOnlyUnmappedRows && senders.isUnsent(endedAt, refusedAt.Add(-deliveryReserve))
+	assert.True(r.t, mayRefuse || refusal == nil || isForced, "%s: %v", name, refusal)
 	require.Positive(r.t, observed.Reads.FreshCount)
 	ownReads := observed.FindSeries(workload.SeriesOwnRead)
 	refusedCount := observed.Reads.RefusedCount + ownReads.RefusedCount
@@ -216,7 +218,9 @@ func (r *migrationRun) startOrderProbes() (stop func() (orderDelay, receiverDela
 		id := newProbeID()
 		_, err := r.pool.Exec(r.t.Context(), "INSERT INTO "+r.database.Name+".order VALUES ($1, '{}', 0)", id)
 		acknowledgedAt := time.Now()
-		for ; assert.NoError(r.t, err) && assert.Less(r.t, time.Since(acknowledgedAt), pgtest.WaitTimeout); time.Sleep(5 * time.Millisecond) {
+		// At a fixed interval, the probes that wait through a lag would overload the cache.
+		sleepBeforePoll := func() { time.Sleep(max(5*time.Millisecond, time.Since(acknowledgedAt)/10)) }
+		for ; assert.NoError(r.t, err) && assert.Less(r.t, time.Since(acknowledgedAt), pgtest.WaitTimeout); sleepBeforePoll() {
 			if result, _ := r.client.NewSession().Get(r.t.Context(), "order:"+id); result.Found {
 				break
 			}

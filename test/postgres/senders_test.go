@@ -19,8 +19,8 @@ import (
 
 const (
 	senderSampleInterval = 20 * time.Millisecond
-	// maxOwnDelay is what freshpath may add to the lag of the fastest WAL sender. It includes the delivery reserve of 250 ms.
-	maxOwnDelay = 750 * time.Millisecond
+	// deliveryReserve is the default of cache.delivery_reserve, by which an answer must be younger than its budget.
+	deliveryReserve = 250 * time.Millisecond
 )
 
 // senderTrace is what PostgreSQL reports of one connector's WAL sender.
@@ -97,7 +97,7 @@ func (s *senderTraces) countForcedRefusals(series *workload.Series, budget time.
 	series.VisitUnserved(func(start, end time.Duration, count int64) {
 		unservedCount += count
 		for sampledAt, lag := range s.fastestLags {
-			if offset := sampledAt.Sub(startedAt); lag > budget-maxOwnDelay && start-series.MaxRefusalLatency-maxOwnDelay <= offset && offset <= end {
+			if offset := sampledAt.Sub(startedAt); lag > budget-deliveryReserve && start-series.MaxRefusalLatency-deliveryReserve <= offset && offset <= end {
 				forcedCount += count
 				return
 			}
@@ -105,4 +105,14 @@ func (s *senderTraces) countForcedRefusals(series *workload.Series, budget time.
 	})
 	// A degraded read is unserved too, and must not excuse a refusal.
 	return max(0, forcedCount-max(0, unservedCount-series.RefusedCount))
+}
+
+// isUnsent reports whether, at checkedAt or later, no sender had reached the WAL that was flushed at committedAt.
+func (s *senderTraces) isUnsent(committedAt, checkedAt time.Time) bool {
+	for sampledAt, lag := range s.fastestLags {
+		if lag > 0 && !sampledAt.Before(checkedAt) && !sampledAt.Add(-lag).After(committedAt) {
+			return true
+		}
+	}
+	return false
 }
