@@ -103,11 +103,9 @@ func (d *Database) completeSetup(ctx context.Context, url string, pool *pgxpool.
 	if err != nil {
 		return err
 	}
-	// The SQL of a warning would add event triggers to the whole database.
-	findings = slices.DeleteFunc(findings, func(finding catalog.Finding) bool { return finding.IsWarning })
 	// The SQL of a finding names the schema exactly if it concerns only this run's own objects.
 	serverFindings := slices.DeleteFunc(slices.Clone(findings), func(finding catalog.Finding) bool {
-		return strings.Contains(finding.SQL, d.Name) && finding.Hazard == ""
+		return finding.IsWarning || strings.Contains(finding.SQL, d.Name) && finding.Hazard == ""
 	})
 	if len(serverFindings) > 0 {
 		return errors.New("the server needs changes, which a superuser can make:\n" + catalog.FormatScript(serverFindings))

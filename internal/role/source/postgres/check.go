@@ -46,7 +46,6 @@ func Check(ctx context.Context, url string, cfg *config.Config, connectorCount i
 	if slices.ContainsFunc(findings, func(finding catalog.Finding) bool {
 		return finding.Table != "" && finding.SQL == "" && !finding.ConcernsView && !finding.IsWarning
 	}) {
-		findings = slices.DeleteFunc(findings, func(finding catalog.Finding) bool { return finding.IsWarning && finding.SQL != "" })
 		for i := range findings {
 			findings[i].SQL = ""
 		}
@@ -90,20 +89,16 @@ func checkPrimary(ctx context.Context, conn *pgx.Conn, host *pgx.ConnConfig, cfg
 	if err != nil {
 		return nil, err
 	}
-	triggerFindings, err := inspected.CheckEventTriggers(ctx, conn)
-	if err != nil {
-		return nil, err
-	}
 	findings := slices.Concat(nameFindings, limitFindings, stateFindings)
 	stream, err := ConnectForReplication(ctx, host)
 	if err == nil {
-		return slices.Concat(findings, inspected.Findings, triggerFindings), stream.Close(ctx)
+		return append(findings, inspected.Findings...), stream.Close(ctx)
 	}
 	finding := catalog.Finding{Problem: "a replication connection fails: " + err.Error()}
 	if hasErrorCode(err, codeInsufficientPrivilege) {
 		finding.SQL = "ALTER ROLE " + catalog.QuoteName(host.User) + " REPLICATION;"
 	}
-	return slices.Concat(append(findings, finding), inspected.Findings, triggerFindings), nil
+	return append(append(findings, finding), inspected.Findings...), nil
 }
 
 func hasErrorCode(err error, codes ...string) bool {

@@ -41,23 +41,16 @@ func (t *tableCheck) checkKey() bool {
 }
 
 // checkPartitionKey leaves the shape valid. It only warns if a partition shows that the operator sets the identity.
-// The event triggers give each new partition the identity FULL if the table itself has it.
 func (t *tableCheck) checkPartitionKey() {
-	columns := t.findKeyIndex(t.root).Columns
-	if !t.shape.IsPartitioned || containsAll(columns, t.mapping.KeyColumns) || t.root.Identity == "f" {
-		return
+	if columns := t.findKeyIndex(t.root).Columns; t.shape.IsPartitioned && !containsAll(columns, t.mapping.KeyColumns) {
+		t.findings = append(t.findings, Finding{
+			Problem: fmt.Sprintf("the key of the partitioned table %s has a column beside its primary key (%s), so a partition with the default replica identity blocks it; "+
+				"use the primary key, or give each partition REPLICA IDENTITY FULL in the transaction that creates it", t.root.Name, strings.Join(columns, ", ")),
+			IsWarning: slices.ContainsFunc(t.Members, func(m member) bool {
+				return m.isLeaf() && containsAll(m.listIdentityColumns(m.Identity), t.mapping.KeyColumns)
+			}),
+		})
 	}
-	finding := Finding{
-		Problem: fmt.Sprintf("the key of the partitioned table %s has a column beside its primary key (%s), so a partition with the default replica identity blocks it; "+
-			"use the primary key, or give the table itself REPLICA IDENTITY FULL, which the event triggers pass on to new partitions", t.root.Name, strings.Join(columns, ", ")),
-		IsWarning: slices.ContainsFunc(t.Members, func(m member) bool {
-			return m.isLeaf() && containsAll(m.listIdentityColumns(m.Identity), t.mapping.KeyColumns)
-		}),
-	}
-	if finding.IsWarning && t.root.OtherSubscriber == "" {
-		finding.SQL = formatAlterTableSQL(t.root.Name, "REPLICA IDENTITY FULL")
-	}
-	t.findings = append(t.findings, finding)
 }
 
 // listIdentityColumns returns the columns whose old values an update or a delete sends.

@@ -80,7 +80,6 @@ var errSearchPathChanged = errors.New("the search_path of the role or the databa
 // to_regclass fails on a schema that the role may not use.
 var relationsSQL = `SELECT parts[cardinality(parts)]::name::text, (SELECT json_build_object('schema', quote_ident(nspname), 'isPartition', relispartition,
 		'isSchemaUsable', has_schema_privilege(n.oid, 'USAGE'), 'isReadable', has_table_privilege(c.oid, 'SELECT'), 'hasRowSecurity', row_security_active(c.oid),
-		'isSuspended', EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE prrelid = c.oid AND pubname = $2 || '` + suspendedSuffix + `'),
 		'members', (` + membersSQL + `))
 		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
 		WHERE c.oid = (SELECT CASE WHEN cardinality(parts) > 2 THEN to_regclass(name)::oid ELSE (SELECT named.oid
@@ -93,8 +92,6 @@ var relationsSQL = `SELECT parts[cardinality(parts)]::name::text, (SELECT json_b
 type relation struct {
 	Schema                                                  string
 	IsPartition, IsSchemaUsable, IsReadable, HasRowSecurity bool
-	// IsSuspended says that the event triggers have taken the table out of the publication.
-	IsSuspended bool
 	// Members starts with the table itself.
 	Members []member
 }

@@ -183,8 +183,7 @@ func (t *tableCheck) checkPublication() {
 	// Without publish_via_partition_root, a partition's own filter applies.
 	if index := slices.IndexFunc(t.Members, func(m member) bool { return m.IsFiltered }); index >= 0 {
 		t.refuseTable("publication %s filters the rows or columns of table %s; drop the table from it if nothing else uses it, or choose another postgres.name", t.schema, t.Members[index].Name)
-	} else if t.root.Membership == 0 && (!t.IsSuspended || len(t.findings) == 0) {
-		// The statement that repairs a suspended table publishes it too.
+	} else if t.root.Membership == 0 {
 		t.requireSQL(t.formatAddTableSQL(name), "publication %s lacks table %s", t.schema, name)
 	}
 	for _, oid := range t.Version.PendingOIDs {
