@@ -55,6 +55,8 @@ type StateMachine interface {
 	// Contradicts reports whether the state has passed point.Index in another history. It runs concurrently with
 	// the other methods.
 	Contradicts(point freshness.LineagePoint) bool
+	// GetLineage returns that of all epochs, and the state's commit index. It runs concurrently with the other methods.
+	GetLineage() (freshness.Lineage, freshness.CommitIndex)
 	// Apply takes the consecutive entries that follow GetAppliedIndex. It need not sync: after a crash
 	// the log is applied again from GetAppliedIndex.
 	Apply(entries []Entry) error

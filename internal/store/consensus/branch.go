@@ -25,7 +25,9 @@ type branchCheck struct {
 // branchNotice stops the other members too, which would otherwise commit the restart nonce and go on.
 type branchNotice struct {
 	Epoch uint64 `json:"epoch"`
-	Cause string `json:"cause"`
+	// MembershipSequence keeps a member that has led alone from stopping those that have joined since.
+	MembershipSequence uint64 `json:"membership_sequence"`
+	Cause              string `json:"cause"`
 }
 
 func (n *Node) tickBranchCheck() {
@@ -46,7 +48,8 @@ func (n *Node) tickBranchCheck() {
 	case check.readIndex == 0 || applied.Index < check.readIndex:
 	default:
 		if cause := n.describeLostCommit(*check.observed); cause != "" {
-			check.notice, check.stopTick = &branchNotice{Epoch: computeEpoch(applied.Term), Cause: cause}, n.tickCount+noticeTicks
+			check.notice = &branchNotice{Epoch: computeEpoch(applied.Term), MembershipSequence: n.membership.Sequence, Cause: cause}
+			check.stopTick = n.tickCount + noticeTicks
 		} else {
 			*check = branchCheck{}
 		}
@@ -69,14 +72,14 @@ func (n *Node) confirmBranchCheck() {
 // stopOnBranch also makes the next recovery start an epoch if the operator restores a newer data directory,
 // because some subscribers hold the branch.
 func (n *Node) stopOnBranch(notice branchNotice) {
-	if n.recovery.phase != phaseTrusted || notice.Epoch != computeEpoch(n.writes.hardState.Term) {
+	if n.recovery.phase != phaseTrusted || notice.Epoch != computeEpoch(n.writes.hardState.Term) || notice.MembershipSequence < n.membership.Sequence {
 		n.branchCheck.notice = nil
 		return
 	}
 	if err := n.evidence.SaveBranch(); err != nil {
 		n.stop(fmt.Errorf("record a branch of the history: %w", err))
 	}
-	n.requireRestart(lossMarkerName, "%s", notice.Cause)
+	n.requireRestart(branchMarkerName, "%s", notice.Cause)
 }
 
 // startEpochAfterBranch makes this leader step down into a new epoch, which resets the subscribers of a member that has led alone.

@@ -42,6 +42,8 @@ type testCluster struct {
 	membership *watch.Value[*topology.Map]
 	members    []*testMember
 	history    *history
+	// hasConstantLineage applies to later starts. It stands for a lost history that only continues a common term.
+	hasConstantLineage bool
 }
 
 type testMember struct {
@@ -121,6 +123,7 @@ func (c *testCluster) tryStart(m *testMember) error {
 	require.NoError(c.T, PrepareDirectory(env, machinePath))
 	machine, err := openListMachine(m.name, c.history, env.FileSystem)
 	require.NoError(c.T, err)
+	machine.hasConstantLineage = c.hasConstantLineage
 	node, err := newNode(env, machine, testLimits)
 	if err != nil {
 		return err

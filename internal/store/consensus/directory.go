@@ -19,6 +19,8 @@ const (
 	lossMarkerName = "raft.incomplete"
 	// The file secondClusterMarkerName exists from detectSecondCluster until the operator keeps this cluster.
 	secondClusterMarkerName = "raft.second-cluster"
+	// The file branchMarkerName exists from stopOnBranch until the member has recovered.
+	branchMarkerName = "raft.branch"
 	// The file conflictMarkerName makes the next start move the log and the state to lostHistoryDirectoryName.
 	conflictMarkerName       = "raft.conflict"
 	lostHistoryDirectoryName = "lost-history"
@@ -84,5 +86,5 @@ func PrepareDirectory(env *environment.Environment, stateName string) error {
 	if err := errors.Join(atomicfile.SyncDirectory(fileSystem, lostPath), atomicfile.SyncDirectory(fileSystem, env.DataDirectory)); err != nil {
 		return err
 	}
-	return removeMarkers(env, conflictMarkerName)
+	return removeMarkers(env, branchMarkerName, conflictMarkerName)
 }

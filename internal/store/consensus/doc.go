@@ -14,6 +14,7 @@
 //     Evidence of a host that the member has left is refuted (TestPreviousHostIsRefutedWithoutLeader).
 //   - A recovery that can lose a committed entry needs the operator, and starts an epoch. A member sets
 //     aside what it has committed and a later epoch lacks (TestDeclaredLostMemberDiscardsItsHistory).
+//   - Members never keep two histories that have equal terms (TestNewerCopyOnOneMemberReplacesBranch).
 //   - A cluster starts only when every member reports an empty disk (TestEmptyMajorityDoesNotBootstrap).
 //   - The StateMachine can be ahead of the log, but never behind its first entry.
 package consensus

@@ -112,6 +112,14 @@ func (n *Node) checkEvidence(name string, answer report) {
 	voters := summarizeReports(reports).newest.Voters
 	others := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return name == n.env.Self.Name })
 	requiredCount := (len(others) + 1) / 2
+	// The source can have grown since, or the member have committed elsewhere, which only a dialer reveals.
+	if len(others) == 0 && n.tickCount < loopbackDialWaitTicks {
+		return
+	}
+	if observed := n.getObservations(); len(others) == 0 && observed.position > n.boundCommitIndex() {
+		n.requireRestart(lossMarkerName, "node=%s has commit_index=%d, which is beyond its log", observed.positionName, observed.position)
+		return
+	}
 	// An untrusted member can have lost its table.
 	if len(slices.DeleteFunc(others, func(name string) bool { return !reports[name].KnowsGenerations })) >= requiredCount {
 		n.evidenceCheck = nil

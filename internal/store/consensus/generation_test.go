@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/fault"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
 
 // The moved member and the lagging ones are a majority, and lack an entry.
@@ -67,4 +68,36 @@ func TestRecoveryOutbidsStoredGeneration(t *testing.T) {
 		c.start(c.members[:2]...)
 		c.waitForConvergence(c.members[:2]...)
 	})
+}
+
+func TestGrownMemberDoesNotLeadOnPreviousHost(t *testing.T) {
+	for name, areOthersDown := range map[string]bool{"members dial": false, "a head dials": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 3, func(c *testCluster) {
+				first, oldTopology := c.members[0], c.membership.Load()
+				c.waitForConvergence(first)
+				time.Sleep(time.Second)
+				c.kill(first)
+				oldDisk, oldVolatile := first.disk, first.volatile
+				first.disk, first.volatile = first.copyDisk(), vfs.NewMem()
+				c.start(first)
+				c.growFromOneMember()
+				if areOthersDown {
+					c.kill(c.members...)
+				}
+				first.disk, first.volatile, first.ownTopology = oldDisk, oldVolatile, watch.NewValue(oldTopology)
+				c.start(first)
+				if time.Sleep(300 * time.Millisecond); areOthersDown {
+					first.showPosition(uint64(len(c.history.listEntries())))
+				}
+				c.restartWhenRequired(first)
+				require.Empty(c.T, c.history.listViolations())
+				if areOthersDown {
+					c.start(c.members[1:]...)
+				}
+				c.waitForConvergence(c.members...)
+				require.Zero(c.T, computeEpoch(c.findLeader().getStatus().Term))
+			})
+		})
+	}
 }

@@ -28,7 +28,7 @@ func (n *Node) runLoop() {
 		select {
 		case event := <-n.events:
 			event()
-			for range len(n.events) {
+			for count := len(n.events); count > 0 && n.lifetime.Err() == nil; count-- {
 				(<-n.events)()
 			}
 		case <-ticker.C:
@@ -61,6 +61,9 @@ func (n *Node) handleTick() {
 	}
 	n.tickRecovery()
 	n.tickBranchCheck()
+	if n.tickCount%historyTipTicks == 0 {
+		n.broadcastHistoryTip()
+	}
 	n.expireReads()
 	n.snapshots.cancelObsolete()
 	n.tickShortage()

@@ -92,6 +92,13 @@ func (c *testCluster) loseHistory() *testMember {
 	return lost
 }
 
+// restartWithConstantLineage leaves only the terms to tell histories apart.
+func (c *testCluster) restartWithConstantLineage() {
+	c.kill(c.members...)
+	c.hasConstantLineage = true
+	c.start(c.members...)
+}
+
 func TestDeclaredLostMemberDiscardsItsHistory(t *testing.T) {
 	for name, prepare := range map[string]func(c *testCluster, lost *testMember){
 		"with its evidence": func(*testCluster, *testMember) {},
@@ -108,6 +115,7 @@ func TestDeclaredLostMemberDiscardsItsHistory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, 3, func(c *testCluster) {
+				c.restartWithConstantLineage()
 				lost := c.loseHistory()
 				prepare(c, lost)
 				c.start(lost)
@@ -122,6 +130,7 @@ func TestDeclaredLostMemberDiscardsItsHistory(t *testing.T) {
 
 func TestSnapshotReplacesLostHistory(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
+		c.restartWithConstantLineage()
 		lost := c.loseHistory()
 		c.commitBeyondRetention()
 		c.start(lost)

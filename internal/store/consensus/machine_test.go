@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -59,11 +60,13 @@ type listMachine struct {
 	history    *history
 	fileSystem vfs.FS
 	// fileLock is a channel because the simulated disk sleeps.
-	fileLock chan struct{}
-	epoch    uint64
+	fileLock           chan struct{}
+	epoch              uint64
+	hasConstantLineage bool
 
 	mutex        sync.Mutex
 	entries      []Entry
+	lineage      freshness.Lineage
 	restoreCount int
 	// chunkDelay is the duration of each read of a snapshot.
 	chunkDelay atomic.Int64
@@ -138,10 +141,22 @@ func (m *listMachine) BoundCommitIndex(entries []Entry) freshness.CommitIndex {
 	return freshness.CommitIndex(len(m.listEntries()) + len(entries))
 }
 
-// Contradicts takes the term of an entry as its ID.
+func (m *listMachine) GetLineage() (freshness.Lineage, freshness.CommitIndex) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.hasConstantLineage {
+		return freshness.Lineage{{ID: 1}}, freshness.CommitIndex(len(m.entries))
+	}
+	for _, entry := range m.entries[len(m.lineage):] {
+		id := xxh3.HashSeed(entry.Data, m.lineage.GetLast().ID+entry.Term)
+		m.lineage = append(m.lineage, freshness.LineagePoint{Index: freshness.CommitIndex(entry.Index), ID: id})
+	}
+	return m.lineage, freshness.CommitIndex(len(m.entries))
+}
+
 func (m *listMachine) Contradicts(point freshness.LineagePoint) bool {
-	entries := m.listEntries()
-	return int(point.Index) <= len(entries) && entries[point.Index-1].Term != point.ID && computeEpoch(point.ID) == computeEpoch(entries[len(entries)-1].Term)
+	lineage, position := m.GetLineage()
+	return lineage.Contradicts(position, point)
 }
 
 func (m *listMachine) Apply(entries []Entry) error {
@@ -223,7 +238,7 @@ func (r *listRestore) Commit() error {
 		r.machine.history.recordEntry(r.machine.name, entry)
 	}
 	r.machine.mutex.Lock()
-	r.machine.entries = r.entries
+	r.machine.entries, r.machine.lineage = r.entries, nil
 	r.machine.restoreCount++
 	r.machine.mutex.Unlock()
 	return r.machine.Sync()

@@ -96,6 +96,8 @@ type Node struct {
 	recovery      recoveryState
 	generations   generationTable
 	evidenceCheck *evidenceCheck
+	// startCommitIndex is the one that the log had at the start.
+	startCommitIndex uint64
 	// observations has an entry for each cluster ID.
 	observations map[string]peerObservations
 	branchCheck  branchCheck
@@ -185,7 +187,7 @@ func (n *Node) Propose(term uint64, data []byte) (index uint64, err error) {
 	}
 	taggedData := slices.Concat([]byte{tagData}, data)
 	err = n.callLoop(func() (err error) {
-		if n.hasAdoptedFloor && n.isBehindObservation() {
+		if (n.hasAdoptedFloor || n.isSoleMember()) && n.isBehindObservation() {
 			return ErrOverloaded // The entry could extend a branch (branchCheck).
 		}
 		index, err = n.appendProposal(term, taggedData)

@@ -48,6 +48,7 @@ type recoveryState struct {
 	// hasLostData says that the log is known to lack what this member may have acknowledged (lossMarkerName).
 	hasLostData      bool
 	isSecondCluster  bool
+	isOnBranch       bool
 	awaitsAcceptance bool
 }
 
@@ -181,7 +182,10 @@ func (n *Node) answerPoll(name string, request poll) {
 	n.processReady()
 	answer := n.buildReport(request.ObservedPosition)
 	answer.Poll, answer.Incarnation = request, n.incarnation
-	n.writes.pending.callbacks = append(n.writes.pending.callbacks, func() { n.transport.sendJSON(peer, kindReport, answer) })
+	n.writes.pending.callbacks = append(n.writes.pending.callbacks, func() {
+		n.transport.sendJSON(peer, kindHistoryTip, n.buildHistoryTip())
+		n.transport.sendJSON(peer, kindReport, answer)
+	})
 }
 
 func (n *Node) buildReport(observedPosition freshness.CommitIndex) report {
@@ -193,7 +197,7 @@ func (n *Node) buildReport(observedPosition freshness.CommitIndex) report {
 	isLeader := n.raft.BasicStatus().RaftState == raft.StateLeader
 	return report{
 		ClusterID: n.env.Endpoint.GetClusterID(), Term: n.writes.hardState.Term, Last: n.writes.last,
-		Generations: n.generations, KnowsGenerations: n.recovery.phase != phaseUntrusted,
+		Generations: n.generations, KnowsGenerations: n.recovery.phase != phaseUntrusted, IsReplaying: n.isReplaying(),
 		Applied: newEpochIndex(n.applier.getPosition()), HasQuarantine: n.recovery.hasQuarantine, HasLostData: n.recovery.hasLostData, MaxPosition: maxPosition,
 		ObservedPosition: n.getObservations().position, EvidenceHasBranched: n.recovery.evidence.HasBranched,
 		EvidenceClusterHash: n.recovery.evidence.ClusterHash, EvidenceCommit: epochIndex{Epoch: n.recovery.evidence.Epoch, Index: n.recovery.evidence.CommitIndex},
@@ -203,6 +207,8 @@ func (n *Node) buildReport(observedPosition freshness.CommitIndex) report {
 		SourceNames: listSourceNames(n.env.Topology.Load()), IsLearner: n.learner.isLearner && !isLeader,
 	}
 }
+
+func (n *Node) isReplaying() bool { return n.applier.getPosition().Index < n.startCommitIndex }
 
 func (n *Node) receiveReport(name string, answer report) {
 	if n.evidenceCheck != nil && answer.Poll.Incarnation == n.incarnation {
@@ -240,6 +246,8 @@ func (n *Node) evaluateReports() {
 			n.adoptFloor(decision)
 		}
 	case !decision.shouldBootstrap && (!decision.hasFloor || decision.hasWorkingQuorum):
+	case decision.isReplaying:
+		recovery.waitingFor = "the members to apply their logs"
 	case n.isWaitingForDialers(decision.voterCount):
 		recovery.waitingFor = "any other members to connect"
 	case decision.shouldBootstrap:

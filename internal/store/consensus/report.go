@@ -42,6 +42,8 @@ type report struct {
 	Last             raftlog.Position `json:"last"`
 	Generations      generationTable  `json:"generations"`
 	KnowsGenerations bool             `json:"knows_generations"`
+	// IsReplaying says that the member's historyTip does not cover its committed entries yet.
+	IsReplaying bool `json:"is_replaying"`
 	// IsCounted says that the member acknowledges entries before they are committed.
 	IsCounted bool `json:"is_counted"`
 	IsLeader  bool `json:"is_leader"`
@@ -95,6 +97,7 @@ type recoveryDecision struct {
 	observedPosition      freshness.CommitIndex
 	// hasWorkingQuorum says that the others can commit the restart nonce.
 	hasWorkingQuorum bool
+	isReplaying      bool
 	waitingFor       string
 	awaitsAcceptance bool
 }
@@ -110,6 +113,7 @@ type reportSummary struct {
 	observedPosition         freshness.CommitIndex
 	// hasBranched says that some subscribers can hold another history of the floor's epoch.
 	hasBranched bool
+	isReplaying bool
 	// newest has the latest membership.
 	newest report
 }
@@ -124,7 +128,7 @@ func summarizeReports(reports map[string]report) (summary reportSummary) {
 		summary.clusterID, summary.maxPosition = max(summary.clusterID, answer.ClusterID), max(summary.maxPosition, answer.MaxPosition)
 		summary.term, summary.applied = max(summary.term, answer.Term), findLaterIndex(summary.applied, answer.Applied)
 		summary.hasLeader, summary.hasQuarantine = summary.hasLeader || answer.IsLeader, summary.hasQuarantine || answer.HasQuarantine
-		summary.observedPosition = max(summary.observedPosition, answer.ObservedPosition)
+		summary.observedPosition, summary.isReplaying = max(summary.observedPosition, answer.ObservedPosition), summary.isReplaying || answer.IsReplaying
 		// A learner can hold entries that every voter has lost. No candidate could reach that floor.
 		if !answer.IsLearner && summary.floor.IsBefore(answer.Last) {
 			summary.floor = answer.Last
@@ -164,7 +168,7 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 	ownName, reports := input.ownName, input.reports
 	summary, sourceNames := summarizeReports(reports), reports[ownName].SourceNames
 	decision := recoveryDecision{clusterID: summary.clusterID, floor: summary.floor, term: summary.term, voterCount: cmp.Or(len(summary.newest.Voters), len(sourceNames))}
-	decision.observedPosition = summary.observedPosition
+	decision.observedPosition, decision.isReplaying = summary.observedPosition, summary.isReplaying
 	isEmpty := summary.floor.Index == 0 && summary.applied.Index == 0 && summary.committed.Index == 0 && !summary.hasQuarantine
 	absentNames := slices.DeleteFunc(slices.Concat(sourceNames, summary.newest.Voters, summary.newest.Learners, input.observedNames), func(name string) bool {
 		_, hasReported := reports[name]

@@ -66,6 +66,7 @@ func (n *Node) openStorage(machine StateMachine) error {
 	}
 	n.writes.batches = make(chan *writeBatch, 1)
 	n.writes.hardState, n.writes.last = n.log.GetHardState(), n.log.GetLastPosition()
+	n.startCommitIndex = n.writes.hardState.Commit
 	// The state machine can be ahead of the log. It then skips the entries that it already has.
 	if n.applied, err = n.readAppliedState(min(machine.GetAppliedIndex(), n.writes.hardState.Commit)); err != nil {
 		return err
@@ -75,22 +76,22 @@ func (n *Node) openStorage(machine StateMachine) error {
 		return err
 	}
 	n.writes.hasLossMarker = hasDataFile(n.env, lossMarkerName)
-	isSecondCluster := hasDataFile(n.env, secondClusterMarkerName)
-	if isTrusted && !n.writes.hasLossMarker && !isSecondCluster || negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
+	isSecondCluster, isOnBranch := hasDataFile(n.env, secondClusterMarkerName), hasDataFile(n.env, branchMarkerName)
+	if isTrusted && !n.writes.hasLossMarker && !isSecondCluster && !isOnBranch || negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
 		if !negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) {
 			n.evidenceCheck = &evidenceCheck{reports: map[string]report{}}
 		}
 		return n.evidence.SaveLogChecksum(n.writes.writer.GetLastChecksum())
 	}
 	isRolledBack := evidence.LogChecksum != 0 && evidence.ClusterHash == xxh3.HashString(n.membership.ClusterID)
-	if !n.writes.hasLossMarker && (n.writes.hardState.Term == 0 || isRolledBack || isSecondCluster) {
+	if !n.writes.hasLossMarker && (n.writes.hardState.Term == 0 || isRolledBack || isSecondCluster || isOnBranch) {
 		if err := writeMarker(n.env, lossMarkerName); err != nil {
 			return err
 		}
 		n.writes.hasLossMarker = true
 	}
 	n.startRecovery(evidence, hasDataFile(n.env, quarantineDirectoryName), n.writes.hasLossMarker)
-	n.recovery.isSecondCluster = isSecondCluster
+	n.recovery.isSecondCluster, n.recovery.isOnBranch = isSecondCluster, isOnBranch
 	return n.evidence.SaveLogChecksum(0)
 }
 
@@ -203,7 +204,7 @@ func (n *Node) runWriter() {
 				err = n.saveGenerations(batch.generations)
 			}
 			if err == nil && n.writes.hasLossMarker && !batch.hasLostData {
-				n.writes.hasLossMarker, err = false, removeMarkers(n.env, secondClusterMarkerName, lossMarkerName)
+				n.writes.hasLossMarker, err = false, removeMarkers(n.env, secondClusterMarkerName, branchMarkerName, lossMarkerName)
 			}
 			if err == nil && batch.isTrusted {
 				err = n.evidence.SaveLogChecksum(n.writes.writer.GetLastChecksum())

@@ -34,6 +34,7 @@ const (
 	kindHistoryAnswer
 	kindBranchNotice
 	kindShortageNotice
+	kindHistoryTip
 )
 
 // laneOpening describes the dialer of a lane, which sends it again when its topology has changed.
@@ -227,6 +228,7 @@ func (t *transport) sendJSON(id uint64, kind wire.Kind, value any) {
 }
 
 func (t *transport) broadcastPoll(request poll) {
+	t.node.broadcastHistoryTip()
 	for id := range t.peers {
 		t.sendJSON(id, kindPoll, request)
 	}
@@ -339,6 +341,10 @@ func (n *Node) decodeLaneFrame(conn *wire.Conn, kind wire.Kind, payload []byte) 
 		return func() { n.stopOnBranch(notice) }, err
 	case kindShortageNotice:
 		return n.receiveShortageNotice, nil
+	case kindHistoryTip:
+		var tip historyTip
+		err := json.Unmarshal(payload, &tip)
+		return func() { n.receiveHistoryTip(name, tip) }, err
 	case kindHistoryQuery:
 		var query historyQuery
 		err := json.Unmarshal(payload, &query)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -31,6 +32,8 @@ type lineageTable struct {
 	points     freshness.Lineage
 	epochStart freshness.CommitIndex
 	isChanged  bool
+	// published is points, for other goroutines.
+	published atomic.Pointer[freshness.Lineage]
 }
 
 func (t *lineageTable) load(store *storage.Store) error {
@@ -39,7 +42,7 @@ func (t *lineageTable) load(store *storage.Store) error {
 	if err = errors.Join(epochErr, err); err != nil {
 		return err
 	}
-	*t = lineageTable{points: freshness.Lineage{{ID: initialLineageID}}, epochStart: epochStart}
+	t.term, t.proposerID, t.points, t.epochStart = 0, 0, freshness.Lineage{{ID: initialLineageID}}, epochStart
 	if version != 0 {
 		decoder := codec.NewDecoder(value)
 		t.term, t.proposerID = decoder.ReadUint(), decoder.ReadUint()
@@ -64,6 +67,7 @@ func (t *lineageTable) recordEntry(index freshness.CommitIndex, term, proposerID
 // publishLineage precedes the changes that the new points cover.
 func (t *lineageTable) publishLineage(store *storage.Store) {
 	lineage := t.points
+	t.published.Store(new(lineage))
 	if t.epochStart > lineage.GetStart() {
 		lineage = slices.DeleteFunc(slices.Clone(lineage), func(point freshness.LineagePoint) bool { return point.Index <= t.epochStart })
 		lineage = slices.Insert(lineage, 0, freshness.LineagePoint{Index: t.epochStart, ID: initialLineageID})
@@ -85,6 +89,12 @@ func (m *stateMachine) Contradicts(point freshness.LineagePoint) bool {
 	tracker := m.store.GetTracker()
 	position := tracker.Load().Position
 	return tracker.GetLineage().Contradicts(position, point)
+}
+
+// GetLineage implements consensus.StateMachine.
+func (m *stateMachine) GetLineage() (freshness.Lineage, freshness.CommitIndex) {
+	position := m.store.GetTracker().Load().Position
+	return *m.lineage.published.Load(), position
 }
 
 // OpenSnapshot implements stream.Feed. The rows of a restore are readable before their lineage is loaded.

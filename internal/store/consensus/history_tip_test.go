@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// copyDisks stops the members, and returns their disks and their history.
+func (c *testCluster) copyDisks() (disks []*vfs.MemFS, entries []Entry) {
+	c.waitForConvergence(c.members...)
+	time.Sleep(2 * time.Second)
+	c.cutPower(c.members...)
+	for _, m := range c.members {
+		disks = append(disks, m.copyDisk())
+	}
+	return disks, c.history.listEntries()
+}
+
+// startOnCopies commits count entries. Each call with the same arguments uses the same terms.
+func (c *testCluster) startOnCopies(disks []*vfs.MemFS, entries []Entry, data string, count int) {
+	for i, m := range c.members {
+		m.disk = disks[i].CrashClone(vfs.CrashCloneCfg{})
+	}
+	c.history = &history{entries: slices.Clone(entries)}
+	c.start(c.members...)
+	for range count {
+		c.commit(data)
+	}
+}
+
+func TestNewerCopyOnOneMemberReplacesBranch(t *testing.T) {
+	for name, branchCount := range map[string]int{"shorter branch": 10, "longer branch": 60} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(c *testCluster) {
+				oldDisks, oldEntries := c.copyDisks()
+				c.startOnCopies(oldDisks, oldEntries, "restored", 30)
+				newerDisks, newerEntries := c.copyDisks()
+				c.startOnCopies(oldDisks, oldEntries, "branch", branchCount)
+				c.findLeader().showPosition(1000)
+				for _, m := range c.members {
+					c.restartWhenRequired(m)
+				}
+				time.Sleep(time.Second)
+
+				restored := c.members[2]
+				c.kill(restored)
+				restored.disk, c.history = newerDisks[2], &history{entries: newerEntries}
+				c.start(restored)
+				for _, m := range c.members[:2] {
+					c.restartWhenRequired(m)
+				}
+				time.Sleep(time.Second)
+				for _, m := range c.members {
+					require.True(c.T, m.getStatus().AwaitsAcceptance)
+					require.NoError(c.T, m.process.Load().DeclareLost(m.name))
+				}
+				c.waitForConvergence(c.members...)
+			})
+		})
+	}
+}
+
+// The copy's last entry has the term and the index of one of the leader's.
+func TestCopyOfAnotherHistoryDoesNotJoinWorkingQuorum(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		oldDisks, oldEntries := c.copyDisks()
+		c.startOnCopies(oldDisks, oldEntries, "abandoned", 10)
+		abandonedDisks, abandonedEntries := c.copyDisks()
+		c.startOnCopies(oldDisks, oldEntries, "current", 30)
+		restored, current := c.listOthers(c.findLeader())[0], c.history
+		c.kill(restored)
+		restored.disk, c.history = abandonedDisks[slices.Index(c.members, restored)], &history{entries: abandonedEntries}
+		c.start(restored)
+		c.history = current
+		c.restartWhenRequired(restored)
+		c.waitForConvergence(c.members...)
+	})
+}
