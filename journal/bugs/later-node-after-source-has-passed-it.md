@@ -7,6 +7,6 @@
   Each stream sends that lineage before the frames that it covers, and the subscriber compares it with its own. A check by the publisher of one presented ID would miss a publisher that is still behind, whose watermarks the subscriber takes. Replicas store the lineage in a private row, and builders in a file that precedes their log.
   A subscriber with a conflict takes no frame, and dials the members, which it may never do otherwise. They stop for `a newer data directory` if their own lineage contradicts it.
   A node without a lineage adopts one only from an upstream that has reached its position, and drops its own after changes from an upstream that has none. Either would otherwise stop a healthy source.
-  Between a replica's start and its first frame, a cache can still fill from it. The source's stop then ends such answers within their budget.
+  For fills, see [cache-fills-from-lost-history](cache-fills-from-lost-history.md).
 - **Test:** `TestNodeOfLostHistoryStopsSourceThatHasPassedIt` in `internal/control/node`, for a head, a replica and a builder below a gateway. `TestLineageTellsHistoriesApart` in `internal/role/source/embedded`, and `lineage_test.go` in `internal/replication/stream`.
 - **Cost:** log entries have version 3, and up to 10 more bytes. Each subscription gets up to 9 KiB at its start, and again twice for each election. A subscriber that is over 256 terms behind resets.

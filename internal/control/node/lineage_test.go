@@ -128,3 +128,21 @@ func TestNewerDirectoryAfterRebootResetsBranch(t *testing.T) {
 		c.requireValues(map[string]string{"price:a": "5", "price:b": ""})
 	})
 }
+
+// The head returns after the source and the gateway have stopped, so no stream shows it the conflict.
+func TestCacheDoesNotFillFromLostHistory(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startLineageCluster(t)
+		c.startBranch()
+		c.startNodes("gateway", "cache")
+		c.commitValues("price:a", 2)
+		c.commitValues("price:b", 20)
+		session := c.dialSession("cache")
+		c.stopNodes("source", "gateway")
+		c.startNodes("head")
+		time.Sleep(time.Second)
+		result, err := session.Get(t.Context(), "price:a")
+		require.ErrorContains(t, err, "another history", "value=%s", result.Value)
+	})
+}

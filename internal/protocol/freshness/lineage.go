@@ -59,6 +59,24 @@ func (l Lineage) FindConflict(position CommitIndex, upstream Lineage, upstreamPo
 	return point, upstream.Contradicts(upstreamPosition, point)
 }
 
+// EncodeRange returns the part of l that covers the indexes from start through position, for DivergesFrom. It is "" for nil.
+func (l Lineage) EncodeRange(start, position CommitIndex) string {
+	if len(l) == 0 {
+		return ""
+	}
+	count := sort.Search(len(l), func(i int) bool { return l[i].Index > start })
+	return string(l[max(0, count-1):].AppendTo(codec.AppendUint(make([]byte, 0, 32), position)))
+}
+
+// DivergesFrom reports whether l, whose holder is at position, contradicts a result of EncodeRange.
+func (l Lineage) DivergesFrom(position CommitIndex, encodedRange string) bool {
+	decoder := codec.NewDecoder([]byte(encodedRange))
+	otherPosition := ReadIndex(&decoder)
+	other, _ := DecodeLineage(decoder.ReadRemaining())
+	point, hasConflict := l.FindConflict(position, other, otherPosition)
+	return hasConflict && other.Contradicts(otherPosition, point)
+}
+
 // AppendTo appends the encoding of l.
 func (l Lineage) AppendTo(buffer []byte) []byte {
 	for _, point := range l {

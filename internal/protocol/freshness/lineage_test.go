@@ -43,3 +43,15 @@ func TestDecodeLineage(t *testing.T) {
 		require.Error(t, err)
 	}
 }
+
+func TestDivergesFrom(t *testing.T) {
+	cache := Lineage{{0, 1}, {10, 2}, {20, 3}}
+	window := cache.EncodeRange(15, 30)
+	require.False(t, cache[:1].DivergesFrom(9, window), "below the window")
+	require.False(t, cache[:2].DivergesFrom(19, window), "behind an election")
+	require.False(t, append(cache, LineagePoint{31, 4}).DivergesFrom(40, window), "ahead of an election")
+	require.False(t, Lineage{{1000, 1}}.DivergesFrom(1000, window), "ahead of an epoch")
+	require.False(t, Lineage(nil).DivergesFrom(25, window), "unknown")
+	require.True(t, cache[:2].DivergesFrom(20, window), "in a term that was cut off")
+	require.True(t, append(cache, LineagePoint{25, 4}).DivergesFrom(40, window), "on a branch")
+}

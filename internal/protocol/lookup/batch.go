@@ -80,6 +80,8 @@ type Batch struct {
 	IsForwarded bool
 	// Definition, in a read from a view builder, is the fingerprint that the keys' view must have there.
 	Definition string
+	// Lineage, in a fill, is the freshness.Lineage.EncodeRange of the cache's window. A dataset of another history refuses.
+	Lineage string
 	// Timeout is how long the caller still waits. Zero, or a longer one, stands for MaxDuration.
 	Timeout time.Duration
 	Scope   Scope

@@ -37,6 +37,7 @@ const (
 const (
 	flagLowPriority = 1
 	flagSharedFill  = 2
+	flagLineage     = 4
 )
 
 // AppendRequest encodes the options of b and the items at itemIndexes.
@@ -68,7 +69,7 @@ type RequestHeader struct {
 	Scope                                Scope
 	RequiresFresh, IsForwarded, IsPinned bool
 	HasLowPriority, IsSharedFill         bool
-	Definition, InputsOf                 string
+	Definition, InputsOf, Lineage        string
 }
 
 func (h RequestHeader) appendTo(buffer []byte, keyCount int) []byte {
@@ -82,7 +83,12 @@ func (h RequestHeader) appendTo(buffer []byte, keyCount int) []byte {
 	if h.IsSharedFill {
 		flags |= flagSharedFill
 	}
-	buffer = append(codec.AppendBool(buffer, h.IsPinned), flags)
+	if h.Lineage != "" {
+		flags |= flagLineage
+	}
+	if buffer = append(codec.AppendBool(buffer, h.IsPinned), flags); h.Lineage != "" {
+		buffer = codec.AppendBytes(buffer, h.Lineage)
+	}
 	return codec.AppendUint(codec.AppendBytes(codec.AppendBytes(buffer, h.Definition), h.InputsOf), keyCount)
 }
 
@@ -92,7 +98,10 @@ func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount i
 		Budget: decoder.ReadDuration(), Reserve: decoder.ReadDuration(), Timeout: decoder.ReadDuration(), Scope: Scope(decoder.ReadBoundedUint(uint64(ScopeBatch))),
 		RequiresFresh: decoder.ReadBool(), IsForwarded: decoder.ReadBool(), IsPinned: decoder.ReadBool(),
 	}
-	flags := decoder.ReadBoundedUint(flagLowPriority | flagSharedFill)
+	flags := decoder.ReadBoundedUint(flagLowPriority | flagSharedFill | flagLineage)
+	if flags&flagLineage != 0 {
+		header.Lineage = decoder.ReadString()
+	}
 	header.HasLowPriority, header.IsSharedFill = flags&flagLowPriority != 0, flags&flagSharedFill != 0
 	header.Definition, header.InputsOf = decoder.ReadString(), decoder.ReadString()
 	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))
@@ -103,6 +112,7 @@ func (b *Batch) GetHeader() RequestHeader {
 	return RequestHeader{
 		Budget: b.Budget, Reserve: b.Reserve, Timeout: b.Timeout, Scope: b.Scope, RequiresFresh: b.RequiresFresh, IsForwarded: b.IsForwarded,
 		IsPinned: b.IsPinned, HasLowPriority: b.HasLowPriority, IsSharedFill: b.IsSharedFill, Definition: b.Definition, InputsOf: b.InputsOf,
+		Lineage: b.Lineage,
 	}
 }
 
@@ -110,6 +120,7 @@ func (b *Batch) GetHeader() RequestHeader {
 func (b *Batch) SetHeader(h RequestHeader) {
 	b.Budget, b.Reserve, b.Timeout, b.Scope, b.RequiresFresh, b.IsForwarded = h.Budget, h.Reserve, h.Timeout, h.Scope, h.RequiresFresh, h.IsForwarded
 	b.IsPinned, b.HasLowPriority, b.IsSharedFill, b.Definition, b.InputsOf = h.IsPinned, h.HasLowPriority, h.IsSharedFill, h.Definition, h.InputsOf
+	b.Lineage = h.Lineage
 }
 
 // ReadKeys adds the keys that follow a RequestHeader. They alias the decoder's input.

@@ -107,6 +107,12 @@ func (g *keyGroup) isSkipped(position int) bool { return position >= len(g.itemI
 
 var keyGroupsPool = sync.Pool{New: func() any { return new([]keyGroup) }}
 
+func hasOtherHistory(dataset Dataset, batch *lookup.Batch) bool {
+	tracker := dataset.GetTracker()
+	position := tracker.Load().Position
+	return batch.Lineage != "" && tracker.GetLineage().DivergesFrom(position, batch.Lineage)
+}
+
 // visitGroups refuses the items that no dataset holds, and passes the others to visit. They become
 // pending, because all keys of a dataset must be read at one index.
 func (r *Reader) visitGroups(batch *lookup.Batch, visit func(*keyGroup)) {
@@ -131,7 +137,10 @@ func (r *Reader) visitGroups(batch *lookup.Batch, visit func(*keyGroup)) {
 			continue
 		}
 		position := slices.IndexFunc(groups, func(group keyGroup) bool { return group.dataset == dataset })
-		if position < 0 {
+		if position < 0 && hasOtherHistory(dataset, batch) {
+			item.Refuse("the node has another history than the cache")
+			continue
+		} else if position < 0 {
 			position, groups = len(groups), slices.Grow(groups, 1)[:len(groups)+1]
 			groups[position].dataset = dataset
 		}

@@ -62,13 +62,14 @@ func (f *fillCall) addKey(task *keyTask, floor freshness.CommitIndex) *fillLease
 func (f *fillCall) seal() {
 	d := f.dataset
 	now := d.cache.env.Clock.Now()
-	f.options = d.buildFillOptions(now, min(f.lastDeadline.Sub(now), fillTimeout))
+	f.options = d.prepareFill(&f.batch, now, min(f.lastDeadline.Sub(now), fillTimeout))
 	f.endsAtDeadline = f.options.Timeout < fillTimeout
 }
 
-// buildFillOptions requires store.mutex.
-func (d *dataset) buildFillOptions(now clock.Time, timeout time.Duration) routing.ReadOptions {
+// prepareFill sets the lineage of batch, and returns its options. It requires store.mutex.
+func (d *dataset) prepareFill(batch *lookup.Batch, now clock.Time, timeout time.Duration) routing.ReadOptions {
 	windowStart := d.window.from
+	batch.Lineage = d.tracker.GetLineage().EncodeRange(windowStart, d.window.through)
 	return routing.ReadOptions{
 		Peers: d.upstreams.Load().peers, HedgeDelay: hedgeDelay, Timeout: timeout, MaxReplies: maxUpstreamReplies,
 		IsFinal: func(item *lookup.Item) bool {

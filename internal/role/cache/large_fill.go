@@ -117,7 +117,7 @@ func (t *tableRead) fetchLargeValues(expectedBytes int) {
 		}
 	}
 	transferTime := time.Duration(expectedBytes) * time.Second / slowLinkBytesPerSecond
-	options := d.buildFillOptions(t.now, min(p.computeTimeout(), fillTimeout+transferTime))
+	options := d.prepareFill(batch, t.now, min(p.computeTimeout(), fillTimeout+transferTime))
 	t.hasLargeValue = false
 	d.store.mutex.Unlock()
 	if isTerminated || len(tasks) == 0 {
