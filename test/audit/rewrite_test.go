@@ -37,11 +37,20 @@ type rewriteCluster struct {
 
 func TestRewriteAfterFailedWriteSurvives(t *testing.T) {
 	binary := buildBinary(t)
-	started := startCluster(t, binary, t.TempDir(), makeRandomConfig(rand.New(rand.NewPCG(1, 0)), false), 1, 1)
-	c := &rewriteCluster{cluster: started, victim: started.caches[0], survivor: started.caches[len(started.caches)-1]}
+	for gatewayCount, upstreamRole := range []string{"source", "gateway"} {
+		t.Run(fmt.Sprintf("gateways=%d", gatewayCount), func(t *testing.T) {
+			t.Parallel()
+			started := startCluster(t, binary, t.TempDir(), makeRandomConfig(rand.New(rand.NewPCG(1, 0)), false), 1, gatewayCount)
+			c := &rewriteCluster{cluster: started, victim: started.caches[0], survivor: started.caches[len(started.caches)-1]}
+			c.requireSecondValues(c.rewriteKeys(upstreamRole))
+		})
+	}
+}
 
+// rewriteKeys runs every rewriter. upstreamRole is that of the node to which the victim sends its writes.
+func (c *rewriteCluster) rewriteKeys(upstreamRole string) []string {
 	rewriters := []rewriter{c.newGoRewriter("cancellation", true), c.newGoRewriter("lost connection", false), c.newPipelineRewriter()}
-	c.injectFault("delay %s gateway 1s", c.victim.Name)
+	c.injectFault("delay %s %s 1s", c.victim.Name, upstreamRole)
 	keys := c.runRewriters(rewriters[:2], func() {})
 	c.injectFault("heal")
 
@@ -52,15 +61,21 @@ func TestRewriteAfterFailedWriteSurvives(t *testing.T) {
 	// The victim has left its gateway during the faults, and returns to it within a second.
 	time.Sleep(2 * time.Second)
 	retrying := c.newRetryingRewriter()
-	// The survivor is in the other region, and uses the other gateway.
-	gateway := c.selectNodes("gateway")[0]
-	c.injectFault("pause %s", gateway.Name)
-	keys = append(keys, c.runRewriters([]rewriter{retrying}, func() { c.injectFault("kill %s", c.victim.Name) })...)
-	c.injectFault("resume %s", gateway.Name)
+	stallFault, recoveryFault := fmt.Sprintf("delay %s source 1s", c.victim.Name), "heal"
+	if upstreamRole == "gateway" {
+		// The survivor is in the other region, and uses the other gateway.
+		gateway := c.selectNodes("gateway")[0]
+		stallFault, recoveryFault = "pause "+gateway.Name, "resume "+gateway.Name
+	}
+	c.injectFault("%s", stallFault)
+	defer c.injectFault("%s", recoveryFault)
+	return append(keys, c.runRewriters([]rewriter{retrying}, func() { c.injectFault("kill %s", c.victim.Name) })...)
+}
 
+func (c *rewriteCluster) requireSecondValues(keys []string) {
 	// No attempt takes a position later than this, so a longer wait would show nothing more.
 	time.Sleep(3 * time.Second)
-	session := c.dialCache(c.survivor).NewSession()
+	t, session := c.t, c.dialCache(c.survivor).NewSession()
 	for _, key := range keys {
 		waitUntil(t, "the final value was read", func() bool {
 			_, commitErr := session.Commit(t.Context(), freshpath.Set("price:barrier", nil))

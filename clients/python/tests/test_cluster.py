@@ -274,6 +274,53 @@ class StandaloneTest(unittest.TestCase):
             self.session.commit(sets={self.price: "1"})
         self.require_refusal_of_attempts(attempts)
 
+    def test_each_attempt_can_reach_another_clock(self) -> None:
+        """Behind a load balancer, each connection that the pool returns has the clock ID of its own cache."""
+        send_command: Any = redis.connection.AbstractConnection.send_command
+        release: Any = redis.ConnectionPool.release
+        parse_response: Any = redis.Redis.parse_response
+        prefix_length = 1
+
+        def release_connection(pool: Any, connection: Any) -> None:
+            nonlocal prefix_length
+            prefix_length += 1
+            release(pool, connection)
+
+        def remove_prefix(connection: Any, *arguments: Any, **options: Any) -> None:
+            if arguments[0] == "FCOMMIT":
+                match = re.fullmatch(b"0{%d}([1-9a-f].*)" % prefix_length, arguments[2])
+                arguments = (*arguments[:2], match[1] if match else b"0:0", *arguments[3:])
+            send_command(connection, *arguments, **options)
+
+        def add_prefix(client: Any, connection: Any, name: str, **options: Any) -> Any:
+            try:
+                return parse_response(client, connection, name, **options)
+            except redis.ResponseError as error:
+                raise redis.ResponseError(re.sub("_time=0*", "_time=" + "0" * prefix_length, str(error))) from error
+
+        with (
+            mock.patch.object(redis.ConnectionPool, "release", release_connection),
+            mock.patch.object(redis.connection.AbstractConnection, "send_command", remove_prefix),
+            mock.patch.object(redis.Redis, "parse_response", add_prefix),
+        ):
+            for value in "12":
+                self.assertGreater(self.session.commit(sets={self.price: value}), 0)
+
+    def test_attempt_after_slow_commit_lives_longer(self) -> None:
+        self.session.commit(deletes=[self.price])
+        send_command: Any = redis.connection.AbstractConnection.send_command
+        delays = [1.5, 2.5]
+
+        def delay_command(connection: Any, *arguments: Any, **options: Any) -> None:
+            if arguments[0] == "FCOMMIT":
+                time.sleep(delays[0])
+            send_command(connection, *arguments, **options)
+
+        with mock.patch.object(redis.connection.AbstractConnection, "send_command", delay_command):
+            while delays:
+                self.assertGreater(self.session.commit(sets={self.price: "1"}), 0)
+                delays.pop(0)
+
     def test_late_repeat_is_refused(self) -> None:
         read_wall_clock = time.time
         with replace_commit_replies(redis.ConnectionError("reset"), redis.AuthenticationError("revoked")):

@@ -5,7 +5,7 @@ import { startStopwatch, waitWithTimeout, type Argument, type ClockSample, type 
 import { ConflictError, FreshpathError, InvalidError, RepeatExpiredError, UnauthorizedError, UnknownOutcomeError } from "./errors.js";
 
 const commitTimeoutMs = 5000;
-// An attempt expires this long after it is sent, plus the time that the earlier attempts took.
+// An attempt expires this long after it is sent, plus the time that the earlier attempts and the last commit took.
 const attemptLifetimeMs = 2000;
 // The client's commits in flight extend both by their transfer at this rate, up to maxTransferMs.
 const transferBytesPerMs = 64;
@@ -123,17 +123,23 @@ export class Commit {
     for (;;) {
       const startedAt = performance.now();
       try {
-        return await this.#sendAttempt(description, sample, ["ID", this.#requestId, ...operations]);
+        const index = await this.#sendAttempt(description, sample, ["ID", this.#requestId, ...operations]);
+        this.connection.lastCommitMs = performance.now() - startedAt;
+        return index;
       } catch (error) {
         if (error instanceof FreshpathError) throw error;
         const match = cacheTimePattern.exec(error instanceof Error ? error.message : "");
         const delayMs = match && !sample.time ? 0 : retryDelayMs;
-        sample = this.connection.commitSample = match
-          ? { node: sample.node, time: { clockId: match[1], milliseconds: Number(match[2]), receivedAt: performance.now() } }
-          : { node: this.connection.listNodes(sample.node)[0] };
+        const node: ClockSample["node"] = match ? sample.node : this.connection.listNodes(sample.node)[0];
+        if (match) sample = { node, time: { clockId: match[1], milliseconds: Number(match[2]), receivedAt: performance.now() } };
+        else if (node !== sample.node) sample = { node };
+        this.connection.commitSample = sample;
         // An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
         const refusalMs = match || this.#mayHaveCommitted() ? 0 : performance.now() - startedAt;
-        if (this.#measureRemainingMs() <= delayMs + refusalMs) throw this.#describeUnknownOutcome(error);
+        if (this.#measureRemainingMs() <= delayMs + refusalMs) {
+          this.connection.lastCommitMs = this.#measureMs();
+          throw this.#describeUnknownOutcome(error);
+        }
         if (delayMs > 0) await sleep(delayMs);
       }
     }
@@ -141,7 +147,7 @@ export class Commit {
 
   async #sendAttempt(description: Description, sample: ClockSample, commandArguments: Argument[]): Promise<number> {
     const [now, remainingMs] = [performance.now(), this.#measureRemainingMs()];
-    const lifetimeMs = attemptLifetimeMs + this.#transferMs + this.#measureMs();
+    const lifetimeMs = attemptLifetimeMs + this.#transferMs + this.#measureMs() + this.connection.lastCommitMs;
     const [expiresAt, timeoutMs] = [now + Math.min(lifetimeMs, remainingMs), Math.min(lifetimeMs + replyDelayMs, remainingMs)];
     const expiry = description.accepts_expires ? ["EXPIRES", convertExpiry(sample, expiresAt, description.max_drift)] : [];
     const earlierValidUntil = this.#validUntil;

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { createClient } from "@redis/client";
 import { Cluster, Redis } from "ioredis";
@@ -247,6 +248,14 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     await assert.rejects(session.commit({ sets: { [price]: "1" } }), { name: "UnknownOutcomeError" });
     assert.ok(attempts.length > 0);
     for (const send of attempts) await assert.rejects(send(), /expired/);
+  });
+
+  await test(`${mode}: an attempt after a slow commit lives longer`, async (context) => {
+    const { redis, session, price } = await setUp(context);
+    await session.commit({ deletes: [price] });
+    let delayMs = 0;
+    replaceCalls(context, redis, "FCOMMIT", (send) => sleep(delayMs).then(send));
+    for (delayMs of [1500, 2500]) assert.ok((await session.commit({ sets: { [price]: "1" } })) > 0);
   });
 
   await test(`${mode}: a refusal after a hidden resend is unknown, and a late repeat is refused`, async (context) => {

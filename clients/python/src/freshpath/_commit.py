@@ -15,13 +15,14 @@ from ._connection import (
     Description,
     NotSentError,
     Stopwatch,
+    parse_clock_sample,
     run_in_background,
     translate_error,
 )
 from ._errors import ConflictError, InvalidError, RepeatExpiredError, UnauthorizedError, UnknownOutcomeError
 
 COMMIT_TIMEOUT_SECONDS = 5.0
-# An attempt expires this long after it is sent, plus the time that the earlier attempts took.
+# An attempt expires this long after it is sent, plus the time that the earlier attempts and the last commit took.
 ATTEMPT_LIFETIME_SECONDS = 2.0
 # The client's commits in flight extend both by their transfer at this rate, up to MAX_TRANSFER_SECONDS.
 TRANSFER_BYTES_PER_SECOND = 64 << 10
@@ -29,13 +30,10 @@ MAX_TRANSFER_SECONDS = 10.0
 # A working cache answers this long after an attempt's expiry at the latest.
 REPLY_DELAY_SECONDS = 0.75
 RETRY_DELAY_SECONDS = 0.1
-# The drift allowance of an older sample would use too much of an attempt's lifetime.
-MAX_SAMPLE_AGE_SECONDS = 30.0
 # The source remembers a request ID for 100 s, so every attempt expires this long after the first at the latest.
 MAX_REPEAT_DELAY_SECONDS = 90.0
 # Exceeds the minute within which an UnknownOutcomeError invites a repeat.
 UNRESOLVED_ID_RETENTION_SECONDS = 120.0
-CACHE_TIME_PATTERN = re.compile(r"^UNKNOWN .*cache_time=([0-9a-f]+):(\d+)")
 REFUSAL_PATTERN = re.compile(r"^UNKNOWN .*; this attempt wrote nothing")
 # A generated ID has the milliseconds since 1970 of its first attempt, for a repeat in another process.
 GENERATED_ID_PATTERN = re.compile(r"freshpath\.([0-9]{1,16})\.[\w-]+")
@@ -150,48 +148,57 @@ class Commit:
         bytes_in_flight = sum(self._connection.commit_sizes.copy().values())
         self._transfer_seconds = min(bytes_in_flight / TRANSFER_BYTES_PER_SECOND, MAX_TRANSFER_SECONDS)
         sample = self._connection.commit_sample
-        if sample is None or time.monotonic() - sample.received_at > MAX_SAMPLE_AGE_SECONDS:
+        if sample is None or not sample.is_recent():
             sample = ClockSample(self._connection.list_nodes()[0])
         while True:
             started_at = time.monotonic()
             try:
-                return self._send_attempt(description, sample, arguments)
+                index = self._send_attempt(description, sample, arguments)
             except redis.RedisError as error:
-                match = CACHE_TIME_PATTERN.match(str(error))
-                delay_seconds = 0 if match and not sample.is_known() else RETRY_DELAY_SECONDS
-                if match:
-                    sample = ClockSample(sample.node, match[1], int(match[2]), time.monotonic())
-                    self._connection.commit_sample = sample
-                else:
-                    sample = ClockSample(self._connection.list_nodes(failed_node=sample.node)[0])
-                    self._connection.commit_sample = None
+                if stated := parse_clock_sample(sample.node, error):
+                    sample = self._connection.commit_sample = stated
+                elif (node := self._connection.list_nodes(failed_node=sample.node)[0]) != sample.node:
+                    sample, self._connection.commit_sample = ClockSample(node), None
                 # An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
-                refusal_seconds = 0 if match or self._may_have_committed() else time.monotonic() - started_at
-                if self.measure_remaining_seconds() <= delay_seconds + refusal_seconds:
+                refusal_seconds = 0 if stated or self._may_have_committed() else time.monotonic() - started_at
+                if self.measure_remaining_seconds() <= RETRY_DELAY_SECONDS + refusal_seconds:
+                    self._connection.last_commit_seconds = self._stopwatch.measure_seconds()
                     raise self._describe_unknown_outcome(str(error)) from error
-                time.sleep(delay_seconds)
+                time.sleep(RETRY_DELAY_SECONDS)
+            else:
+                self._connection.last_commit_seconds = time.monotonic() - started_at
+                return index
 
     def _send_attempt(self, description: Description, sample: ClockSample, arguments: list[bytes]) -> int:
         now, remaining_seconds = time.monotonic(), self.measure_remaining_seconds()
-        lifetime_seconds = ATTEMPT_LIFETIME_SECONDS + self._transfer_seconds + self._stopwatch.measure_seconds()
+        delay_seconds = (
+            self._transfer_seconds + self._stopwatch.measure_seconds() + self._connection.last_commit_seconds
+        )
+        lifetime_seconds = ATTEMPT_LIFETIME_SECONDS + delay_seconds
         expires_at = now + min(lifetime_seconds, remaining_seconds)
         timeout_seconds = max(0.001, min(lifetime_seconds + REPLY_DELAY_SECONDS, remaining_seconds))
-        if description.accepts_expires:
-            arguments = [b"EXPIRES", sample.convert_expiry(expires_at, description.max_drift), *arguments]
-        earlier_valid_until = self._valid_until
-        if sample.is_known() or not description.accepts_expires:
-            self._valid_until = max(expires_at, earlier_valid_until or expires_at)
-        reply = run_in_background(lambda: self._connection.call_commit(sample.node, arguments, timeout_seconds))
-        if not futures.wait([reply], timeout_seconds).done:
-            raise redis.TimeoutError(f"the cache has not answered within timeout={timeout_seconds:.1f}s")
+        earlier_valid_until, may_be_accepted = self._valid_until, threading.Event()
+        self._valid_until = max(expires_at, earlier_valid_until or expires_at)
+
+        def add_expiry(current: ClockSample) -> list[bytes]:
+            if current.is_known() or not description.accepts_expires:
+                may_be_accepted.set()
+            if not description.accepts_expires:
+                return arguments
+            return [b"EXPIRES", current.convert_expiry(expires_at, description.max_drift), *arguments]
+
+        reply = run_in_background(lambda: self._connection.call_commit(sample, add_expiry, timeout_seconds))
         try:
+            if not futures.wait([reply], timeout_seconds).done:
+                raise redis.TimeoutError(f"the cache has not answered within timeout={timeout_seconds:.1f}s")
             return reply.result()
         except redis.RedisError as error:
             if str(error).startswith("CONFLICT "):
                 raise ConflictError(str(error)) from error
             cause = error.cause if isinstance(error, NotSentError) else error
             refusal = translate_error(cause)
-            if refusal is not None or cause is not error or REFUSAL_PATTERN.match(str(error)):
+            # What the thread sends after the timeout has expired.
+            if refusal is not None or not may_be_accepted.is_set() or REFUSAL_PATTERN.match(str(error)):
                 self._valid_until = earlier_valid_until
             if refusal is not None:
                 raise refusal from cause

@@ -2,8 +2,10 @@ import contextvars
 import json
 import math
 import random
+import re
 import threading
 import time
+import weakref
 from collections.abc import Callable, Iterable
 from concurrent import futures
 from dataclasses import dataclass
@@ -19,6 +21,9 @@ REFRESH_INTERVAL_SECONDS = 2.0
 # Limits the refreshes that keys of unknown tables cause.
 MIN_REFRESH_INTERVAL_SECONDS = 0.1
 DESCRIBE_HEDGE_SECONDS = 0.2
+# The drift allowance of an older sample would use too much of an attempt's lifetime.
+MAX_SAMPLE_AGE_SECONDS = 30.0
+CACHE_TIME_PATTERN = re.compile(r"^UNKNOWN .*cache_time=([0-9a-f]+):(\d+)")
 
 Value = TypeVar("Value")
 
@@ -75,11 +80,20 @@ class ClockSample:
         """Return False if every cache refuses the result of convert_expiry, and states its time."""
         return self.clock_id != "0"
 
+    def is_recent(self) -> bool:
+        return time.monotonic() - self.received_at <= MAX_SAMPLE_AGE_SECONDS
+
     def convert_expiry(self, expires_at: float, max_drift: float) -> bytes:
         """Return a time on the cache's clock that is not later than expires_at, which is a time.monotonic()."""
         remaining = expires_at - self.received_at
         remaining -= 2 * max_drift * abs(remaining)
         return f"{self.clock_id}:{max(0, self.milliseconds + math.floor(1000 * remaining))}".encode()
+
+
+def parse_clock_sample(node: Any, error: redis.RedisError) -> ClockSample | None:
+    """Return the time that a cache has just stated in its refusal of an expiry."""
+    match = CACHE_TIME_PATTERN.match(str(error))
+    return ClockSample(node, match[1], int(match[2]), time.monotonic()) if match else None
 
 
 class NotSentError(redis.RedisError):
@@ -120,6 +134,10 @@ class Connection:
         self._redis: Any = redis_client
         self._description: Description | None = None
         self.commit_sample: ClockSample | None = None
+        # Behind a load balancer, each connection of the pool can lead to another cache.
+        self._samples_by_connection: weakref.WeakKeyDictionary[Any, ClockSample] = weakref.WeakKeyDictionary()
+        # How long the last commit's successful attempt took, or else the whole commit.
+        self.last_commit_seconds = 0.0
         # The bytes of each commit in flight, by its id().
         self.commit_sizes: dict[int, int] = {}
 
@@ -136,19 +154,37 @@ class Connection:
         except (redis.DataError, UnicodeEncodeError) as error:
             raise InvalidError(str(error)) from error
 
-    def call_commit(self, node: Any, arguments: list[bytes], timeout_seconds: float) -> int:
-        """Send FCOMMIT once. execute_command could repeat it, and return a refusal of the repeat."""
-        client = self._redis if node is None else self._redis.get_redis_connection(node)
+    def call_commit(
+        self, sample: ClockSample, build_arguments: Callable[[ClockSample], list[bytes]], timeout_seconds: float
+    ) -> int:
+        """Send FCOMMIT, and again on the same connection if the expiry was for another clock.
+
+        execute_command could repeat it after a failure, and return a refusal of the repeat.
+        """
+        client = self._redis if sample.node is None else self._redis.get_redis_connection(sample.node)
         try:
             connection = client.connection_pool.get_connection()
         except redis.RedisError as error:
             raise NotSentError(error) from error
-        try:
-            connection.send_command("FCOMMIT", *arguments)
+
+        def send_commit(current: ClockSample) -> int:
+            connection.send_command("FCOMMIT", *build_arguments(current))
             if not connection.can_read(timeout_seconds):
                 connection.disconnect()
                 raise redis.TimeoutError(f"the cache has not answered within timeout={timeout_seconds:.1f}s")
             return int(client.parse_response(connection, "FCOMMIT"))
+
+        if (own_sample := self._samples_by_connection.get(connection)) is not None and own_sample.is_recent():
+            sample = own_sample
+        try:
+            return send_commit(sample)
+        except redis.ResponseError as error:
+            if (stated := parse_clock_sample(sample.node, error)) is None:
+                raise
+            self._samples_by_connection[connection] = self.commit_sample = stated
+            if stated.clock_id == sample.clock_id:
+                raise
+            return send_commit(stated)
         finally:
             client.connection_pool.release(connection)
 
