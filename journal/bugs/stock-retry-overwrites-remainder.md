@@ -12,6 +12,7 @@ Near writers of a hot key now wait for a distant one. No rule avoids that: while
 another client's. It must either order that write second, or refuse the distant write, which on a hot key would never commit.
 
 In `TestHotKeysCommitThroughEveryCache`, with 1,000 writes a second to one key, the near caches took under 20 ms beside one that is 200 ms away, and now take under 220 ms. The distant one stays under 420 ms.
+On a link whose delay has only just begun, challenges repeat until the cache has measured it, and an independent review (model-labelled) saw up to 769 ms.
 
 Three alternating runs on three shared cores, with one source member and two caches. They include half-closed-write-refused-after-own-write.md:
 
