@@ -269,6 +269,19 @@ func TestChangeOfSearchPathReloadsTheTable(t *testing.T) {
 	require.Equal(t, 1, c.countLoads("database"))
 }
 
+// All sessions would end at once, and so take a snapshot while a connector is down.
+func TestChangeOfSearchPathKeepsTheSession(t *testing.T) {
+	t.Parallel()
+	for table, action := range map[string]string{"prices": "SET search_path = extensions, public", "public.prices": "RESET search_path"} {
+		f := newFixture(t, plainTable+"; ALTER DATABASE postgres SET search_path = public", strings.Replace(plainMapping, "prices", table, 1))
+		c := f.startConnector("a").waitUntilFresh()
+		session, start := c.streaming.Load(), c.GetPosition()
+		f.server.Execute("ALTER DATABASE postgres " + action)
+		require.Same(t, session, c.waitUntilFresh().streaming.Load(), action)
+		c.requireNoRefusal("price", start)
+	}
+}
+
 func TestPartitionedTable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, `CREATE TABLE prices (id integer PRIMARY KEY, cents integer) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF prices FOR VALUES FROM (0) TO (10);

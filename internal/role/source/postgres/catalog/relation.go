@@ -59,20 +59,24 @@ var membersSQL = `WITH RECURSIVE tree (member_id, attachment) AS (SELECT c.oid, 
 	FROM (SELECT *, min(member_id) OVER (PARTITION BY member_id = c.oid, layout_hash) AS template_id FROM (
 		SELECT *, hash_array_extended(ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = member_id AND attnum > 0 ORDER BY attnum), 0) AS layout_hash FROM tree) AS hashed) AS members`
 
-// schemasSQL stores the schemas of the role's own search path for relationsSQL. It runs under that path.
-const schemasSQL = `SELECT pg_catalog.set_config('freshpath.schemas', pg_catalog.current_schemas(true)::pg_catalog.text, true),
-	pg_catalog.set_config('freshpath.path', setting, true), pg_catalog.set_config('freshpath.path_source', source, true)
+// defaultPathSQL stores the search path with which the connection began, and its source. It runs under that path.
+const defaultPathSQL = `SELECT pg_catalog.set_config('freshpath.path', setting, true), pg_catalog.set_config('freshpath.path_source', source, true)
 	FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.=) 'search_path'`
 
 // ownSettingsSQL is the condition for the rows of pg_db_role_setting that apply to the session.
 const ownSettingsSQL = `setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)) AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))`
 
-// isPathCurrentSQL selects whether a new connection would have the search path that schemasSQL has found. ALTER ROLE and
-// ALTER DATABASE do not affect an open one.
-const isPathCurrentSQL = `SELECT current_setting('freshpath.path_source') = 'client' OR coalesce(
-	(SELECT entry = 'search_path=' || current_setting('freshpath.path') FROM pg_db_role_setting, unnest(setconfig) AS entry
-		WHERE ` + ownSettingsSQL + ` AND starts_with(entry, 'search_path=') ORDER BY setrole = 0, setdatabase = 0 LIMIT 1),
-	current_setting('freshpath.path_source') NOT IN ('global', 'database', 'user', 'database user'))`
+// currentPathSQL sets the search path that a new connection would have, since ALTER ROLE and ALTER DATABASE do not affect an
+// open one. It selects false if one of the table names $1 needs that path, and only a new connection can read it.
+const currentPathSQL = `SELECT stored_path IS NOT NULL OR source NOT IN ('global', 'database', 'user', 'database user')
+		OR NOT EXISTS (SELECT FROM unnest($1::text[]) AS name WHERE cardinality(parse_ident(name, false)) = 1),
+	set_config('search_path', coalesce(stored_path, current_setting('freshpath.path')), true)
+	FROM current_setting('freshpath.path_source') AS source LEFT JOIN (
+		SELECT substr(entry, length('search_path=') + 1) AS stored_path FROM pg_db_role_setting, unnest(setconfig) AS entry
+		WHERE ` + ownSettingsSQL + ` AND starts_with(entry, 'search_path=') ORDER BY setrole = 0, setdatabase = 0 LIMIT 1) AS stored ON source <> 'client'`
+
+// schemasSQL stores the schemas of the role's own search path for relationsSQL. It runs under that path.
+const schemasSQL = `SELECT pg_catalog.set_config('freshpath.schemas', pg_catalog.current_schemas(true)::pg_catalog.text, true)`
 
 var errSearchPathChanged = errors.New("the search_path of the role or the database has changed")
 
@@ -155,15 +159,17 @@ func (c *Catalog) queueRelations(batch *pgx.Batch, mappings []config.PostgresTab
 	}
 	relations := make([]*relation, len(names))
 	batch.Queue("SET LOCAL search_path TO DEFAULT")
-	batch.Queue(schemasSQL)
+	batch.Queue(defaultPathSQL)
 	batch.Queue("SET LOCAL search_path = " + SearchPath)
-	batch.Queue(isPathCurrentSQL).QueryRow(func(row pgx.Row) error {
+	batch.Queue(currentPathSQL, names).QueryRow(func(row pgx.Row) error {
 		var isCurrent bool
-		if err := row.Scan(&isCurrent); err != nil || isCurrent {
+		if err := row.Scan(&isCurrent, nil); err != nil || isCurrent {
 			return err
 		}
 		return errSearchPathChanged
 	})
+	batch.Queue(schemasSQL)
+	batch.Queue("SET LOCAL search_path = " + SearchPath)
 	batch.Queue(relationsSQL, names, c.name).Query(func(rows pgx.Rows) error {
 		unqualifiedNames := make([]string, len(names))
 		var tableOIDs, typeOIDs, partitionOIDs []uint32
