@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -36,6 +37,8 @@ func listFrontEnds(t *testing.T, cache localcluster.ManifestNode) map[string]fro
 		require.NoError(t, err)
 		if reply := sendRequest(t, security.Access{}, cache.HTTPAddress, "POST "+route, string(body)); reply.statusCode != http.StatusOK {
 			return fmt.Errorf("%d: %.200s", reply.statusCode, reply.body)
+		} else if _, refusal, isRefused := strings.Cut(reply.body, `"refusal_code"`); isRefused {
+			return fmt.Errorf("a key is refused: %.200s", refusal)
 		}
 		return nil
 	}
@@ -71,12 +74,13 @@ func listFrontEnds(t *testing.T, cache localcluster.ManifestNode) map[string]fro
 func TestEveryFrontEndHasTheSameLimits(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, localcluster.Options{Shape: localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 1}})
-	listKeys := func(count int) (keys []string) {
+	listNumberedKeys := func(prefix string, count int) (keys []string) {
 		for i := range count {
-			keys = append(keys, fmt.Sprint("rec:", i))
+			keys = append(keys, fmt.Sprint(prefix, i))
 		}
 		return keys
 	}
+	listKeys := func(count int) []string { return listNumberedKeys("rec:", count) }
 	longestKey, largestValue := "rec:"+strings.Repeat("k", keyspace.MaxKeyBytes-len("rec:")), strings.Repeat("v", keyspace.MaxValueBytes)
 	for name, frontEnd := range listFrontEnds(t, c.GetManifest().SelectNodes(topology.RoleCache, "")[0]) {
 		requireRefusal := func(err error, limit int) {
@@ -91,6 +95,12 @@ func TestEveryFrontEndHasTheSameLimits(t *testing.T) {
 		requireRefusal(frontEnd.write(listKeys(keyspace.MaxTransactionBytes/keyspace.MaxValueBytes), largestValue), keyspace.MaxTransactionBytes)
 		retryUntilSuccess(t, func() error { return frontEnd.write([]string{longestKey}, largestValue) })
 		retryUntilSuccess(t, func() error { return frontEnd.read(append(listKeys(keyspace.MaxBatchKeys-1), longestKey)) })
+		retryUntilSuccess(t, func() error { return frontEnd.write(listNumberedKeys("price:", keyspace.MaxBatchKeys), "v") })
+		// Each of these keys has 7 bytes.
+		retryUntilSuccess(t, func() error { return frontEnd.write(listNumberedKeys("order:", 4), largestValue[7:]) })
+		retryUntilSuccess(t, func() error {
+			return frontEnd.read(slices.Repeat([]string{longestKey}, keyspace.MaxReadBytes/keyspace.MaxValueBytes))
+		})
 	}
 	reply := sendRequest(t, security.Access{}, c.GetManifest().Nodes[0].HTTPAddress, "GET /healthz", "", "Cookie", strings.Repeat("c", 72<<10))
 	require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, reply.statusCode)
