@@ -21,6 +21,26 @@ func (c *compiler) listAlternatives(node ast.Node, path []string) (alternatives 
 	return alternatives
 }
 
+// listTextOperands returns the expression.textOperands of node itself, whose children must be compiled.
+func (c *compiler) listTextOperands(node ast.Node) (operands []reference) {
+	switch n := node.(type) {
+	case *ast.BuiltinNode:
+		if n.Name == "string" && len(n.Arguments) == 1 {
+			return c.listAlternatives(n.Arguments[0], nil)
+		}
+	case *ast.BinaryNode:
+		switch n.Operator {
+		case "in":
+			return append(c.listAlternatives(n.Left, nil), c.listAlternatives(n.Right, []string{keyformat.AnyElement})...)
+		case "==", "!=", "<", "<=", ">", ">=":
+			if c.compileNode(n.Left).types&c.compileNode(n.Right).types&typeString != 0 {
+				return append(c.listAlternatives(n.Left, nil), c.listAlternatives(n.Right, nil)...)
+			}
+		}
+	}
+	return nil
+}
+
 // listSelectedChildren returns the children whose value at childPath can be the value of node at path.
 func listSelectedChildren(node ast.Node, path []string) (children []ast.Node, childPath []string) {
 	elementPath := slices.Concat([]string{keyformat.AnyElement}, path)

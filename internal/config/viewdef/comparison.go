@@ -76,7 +76,8 @@ func (d *Definition) canMixRows(key *template) bool {
 	return false
 }
 
-// ListWholeValues returns the columns that are a whole row, and that a placeholder can return. It must follow ApplyKeyLayouts.
+// ListWholeValues returns the columns that are a whole row, and that a placeholder can return or an expression can
+// take as text. It must follow ApplyKeyLayouts.
 func (d *Definition) ListWholeValues() (columns []keyformat.Origin) {
 	placeholders := slices.Clone(d.key.expressions)
 	for _, join := range d.Joins {
@@ -84,6 +85,11 @@ func (d *Definition) ListWholeValues() (columns []keyformat.Origin) {
 	}
 	for _, placeholder := range placeholders {
 		columns = append(columns, d.describeExpression(placeholder).ListOrigins()...)
+	}
+	for _, e := range d.expressions {
+		for _, operand := range e.textOperands {
+			columns = append(columns, d.describeReference(operand).ListOrigins()...)
+		}
 	}
 	return slices.DeleteFunc(columns, func(column keyformat.Origin) bool { return column.Spelling != keyformat.SpellingValue })
 }

@@ -71,6 +71,8 @@ type expression struct {
 	variables []variable
 	// alternatives are the references that program can return unchanged, as through `??`, `?:` or `first`.
 	alternatives []reference
+	// textOperands are the references that it can compare with a string, or convert to one, without an error for another type.
+	textOperands []reference
 	// typeError describes an operation that no row can make valid.
 	typeError error
 }
@@ -172,6 +174,9 @@ func (c *compiler) compileChoice(branches ...ast.Node) {
 func (c *compiler) compileNode(node ast.Node) *program {
 	if c.programs[node] == nil {
 		c.programs[node] = c.buildProgram(node)
+		if c.err == nil {
+			c.textOperands = append(c.textOperands, c.listTextOperands(node)...)
+		}
 	}
 	return c.programs[node]
 }
