@@ -183,6 +183,7 @@ func (m *model) checkAnswer(item *lookup.Item) error {
 
 // fakeUpstream serves the model, lag behind it, as a replica, a view builder or the source's log.
 type fakeUpstream struct {
+	pausedUntil atomic.Pointer[time.Time]
 	*change.Tail
 	model   *model
 	filter  change.Filter
@@ -214,7 +215,13 @@ func (u *fakeUpstream) ReadRows(keys [][]byte, visit func(int, []byte, freshness
 	return index, nil
 }
 
-func (*fakeUpstream) ReadResident(*lookup.Batch) bool { return false }
+// ReadResident blocks its connection until pausedUntil.
+func (u *fakeUpstream) ReadResident(*lookup.Batch) bool {
+	if pausedUntil := u.pausedUntil.Load(); pausedUntil != nil {
+		time.Sleep(time.Until(*pausedUntil))
+	}
+	return false
+}
 
 func (u *fakeUpstream) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	if u.hasOtherDefinition.Load() && batch.Definition != "" {

@@ -67,10 +67,13 @@ type dataset struct {
 	window window
 	fills  fillQueue
 	floors floorQueue
+	// largeCalls are indexed by their keys.
+	largeCalls map[string]*largeCall
 }
 
 func newDataset(c *Cache, s *store, request stream.Request, view *config.View) *dataset {
 	d := &dataset{cache: c, store: s, request: request, view: view, tracker: freshness.NewTracker(0), floors: floorQueue{added: make(chan struct{}, 1)}}
+	d.largeCalls = map[string]*largeCall{}
 	d.ctx, d.cancel = context.WithCancel(c.ctx)
 	// Cache.SendFills no longer reaches a dataset that has left the layout.
 	context.AfterFunc(d.ctx, d.sendAllFills)

@@ -2,11 +2,14 @@ package cache
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/routing"
@@ -22,7 +25,11 @@ const (
 	maxLargeFillWait = lookup.MaxDuration / 2
 	// slowLinkBytesPerSecond extends fillTimeout, to about lookup.MaxDuration for the largest read.
 	slowLinkBytesPerSecond = 24 << 20
+	// After pingDelay without a reply, the upstreams have the rest of fillTimeout to answer a ping.
+	pingDelay = 100 * time.Millisecond
 )
+
+var errSilentUpstreams = errors.New("no upstream has answered a ping")
 
 var largeFillOverload = failure{lookup.CodeOverloaded, "overloaded: too many reads of large values are waiting"}
 
@@ -65,24 +72,89 @@ func (t *tableRead) needsLargeFill() bool {
 	return t.hasLargeValue || t.estimateFillBytes() >= minLargeFillBytes
 }
 
+// largeCall is a fill of large values, which the reads of the same keys share.
+type largeCall struct {
+	// done is closed after the other fields are set.
+	done chan struct{}
+	// answers has those that another read can use, by key.
+	answers      map[string]lookup.Answer
+	isOverloaded bool
+}
+
 // fillLargeValues blocks, and t must not be used afterwards.
 func (t *tableRead) fillLargeValues() {
-	fills, d := t.parent.cache.largeFills, t.route.dataset
-	byteCount, err := t.reserveLargeFill()
-	if err != nil {
-		d.store.mutex.Lock()
-		t.load(t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
-		t.observeKeys()
-		d.store.mutex.Unlock()
-		t.cause = largeFillOverload
-		t.finish()
+	d := t.route.dataset
+	call, endCall := t.joinLargeCall()
+	if endCall != nil {
+		byteCount, err := t.reserveLargeFill()
+		if call.isOverloaded = err != nil; err == nil && byteCount > 0 {
+			call.answers = t.fetchLargeValues(byteCount)
+			t.parent.cache.largeFills.expectedBytes.Release(int64(byteCount))
+		}
+		endCall()
+	} else if !t.waitForLargeCall(call) {
+		t.resume()
 		return
 	}
-	if byteCount > 0 {
-		t.fetchLargeValues(byteCount)
-		fills.expectedBytes.Release(int64(byteCount))
+	if !call.isOverloaded {
+		t.resume()
+		return
 	}
-	t.resume()
+	d.store.mutex.Lock()
+	t.load(t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
+	t.observeKeys()
+	d.store.mutex.Unlock()
+	t.cause = largeFillOverload
+	t.finish()
+}
+
+// joinLargeCall returns endCall only for a new call, which the caller must perform.
+func (t *tableRead) joinLargeCall() (_ *largeCall, endCall func()) {
+	d := t.route.dataset
+	d.store.mutex.Lock()
+	defer d.store.mutex.Unlock()
+	var identity []byte
+	for i := range t.tasks {
+		// A key that has an answer is asked for with a floor.
+		if task := &t.tasks[i]; task.needsFill() {
+			identity = codec.AppendBool(codec.AppendBytes(identity, task.item.Key), task.item.State == lookup.StateAnswered)
+		}
+	}
+	if call := d.largeCalls[string(identity)]; call != nil {
+		return call, nil
+	}
+	call := &largeCall{done: make(chan struct{})}
+	d.largeCalls[string(identity)] = call
+	return call, func() {
+		d.store.mutex.Lock()
+		defer d.store.mutex.Unlock()
+		delete(d.largeCalls, string(identity))
+		close(call.done)
+	}
+}
+
+// waitForLargeCall takes the answers of another read's call. It reports false if the read's deadline comes first.
+func (t *tableRead) waitForLargeCall(call *largeCall) bool {
+	select {
+	case <-call.done:
+	case <-time.After(t.parent.computeTimeout()):
+		return false
+	}
+	d, batch := t.route.dataset, &lookup.Batch{}
+	var tasks []*keyTask
+	d.store.mutex.Lock()
+	t.load(t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
+	t.observeKeys()
+	for i := range t.tasks {
+		if answer, isFound := call.answers[string(t.tasks[i].item.Key)]; isFound && t.tasks[i].needsFill() {
+			tasks = append(tasks, &t.tasks[i])
+			batch.Items = append(batch.Items, lookup.Item{Key: t.tasks[i].item.Key, Floor: t.tasks[i].takeFillFloor(), Answer: answer})
+		}
+	}
+	t.hasLargeValue = t.hasLargeValue && len(tasks) == 0
+	d.store.mutex.Unlock()
+	t.acceptLargeValues(tasks, batch)
+	return true
 }
 
 // reserveLargeFill returns the bytes that it has acquired, which are zero if the read no longer expects large values.
@@ -102,7 +174,8 @@ func (t *tableRead) reserveLargeFill() (byteCount int, _ error) {
 	return byteCount, c.largeFills.expectedBytes.Acquire(ctx, int64(byteCount))
 }
 
-func (t *tableRead) fetchLargeValues(expectedBytes int) {
+// fetchLargeValues returns largeCall.answers.
+func (t *tableRead) fetchLargeValues(expectedBytes int) map[string]lookup.Answer {
 	p, c, d := t.parent, t.parent.cache, t.route.dataset
 	batch := &lookup.Batch{Definition: d.request.Definition}
 	var tasks []*keyTask
@@ -121,12 +194,49 @@ func (t *tableRead) fetchLargeValues(expectedBytes int) {
 	t.hasLargeValue = false
 	d.store.mutex.Unlock()
 	if isTerminated || len(tasks) == 0 {
-		return
+		return nil
 	}
+	ctx, cancel := context.WithCancelCause(c.ctx)
+	defer cancel(nil)
+	sharedPeers := options.Peers
+	defer time.AfterFunc(pingDelay, func() {
+		if !isAnyResponsive(ctx, sharedPeers) {
+			cancel(errSilentUpstreams)
+		}
+	}).Stop()
 	options.Peers, options.HedgeDelay = c.largeFills.convertPeers(options.Peers), fillTimeout/4+transferTime/2
 	c.metrics.countFetch(fetchFill, len(tasks))
-	c.largeFills.pool.Read(c.ctx, batch, listItemIndexes(batch), &options)
+	c.largeFills.pool.Read(ctx, batch, listItemIndexes(batch), &options)
+	// Another read can have the time that this one lacked.
+	isConclusive := options.Timeout == fillTimeout+transferTime || ctx.Err() != nil
+	answers := map[string]lookup.Answer{}
+	for i := range batch.Items {
+		if item := &batch.Items[i]; isConclusive || item.State == lookup.StateAnswered || item.Code == lookup.CodeTooLarge {
+			answers[string(item.Key)] = item.Answer
+		}
+	}
+	if errors.Is(context.Cause(ctx), errSilentUpstreams) {
+		// No reply can correct the estimate, and the waiting reads may be of small values.
+		d.store.mutex.Lock()
+		t.route.valueBytes = 0
+		d.store.mutex.Unlock()
+	}
 	t.acceptLargeValues(tasks, batch)
+	return answers
+}
+
+// isAnyResponsive tells silent upstreams from a slow transfer, so that a read has the time to escalate.
+func isAnyResponsive(ctx context.Context, peers []*routing.Peer) bool {
+	ctx, cancel := context.WithTimeout(ctx, fillTimeout-pingDelay)
+	defer cancel()
+	outcomes := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() {
+			_, err := peer.Call(ctx, wire.MethodPing, nil)
+			outcomes <- err
+		}()
+	}
+	return slices.ContainsFunc(peers, func(*routing.Peer) bool { return <-outcomes == nil })
 }
 
 // convertPeers returns the peers of f.pool for those of the shared fills, whose ejections it follows.

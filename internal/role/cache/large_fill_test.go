@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -36,8 +37,9 @@ func TestSmallMissDoesNotWaitBehindLargeValues(t *testing.T) {
 		keys := c.commitLargeValues()
 		var reads sync.WaitGroup
 		var batches []*lookup.Batch
-		for range 5 {
-			batches = append(batches, buildBatch(0, keys...))
+		for i := range 5 {
+			// Reads of the same keys would share a fill.
+			batches = append(batches, buildBatch(0, append(keys, fmt.Sprint("price:other", i))...))
 			reads.Add(1)
 			c.caches[0].StartRead(batches[len(batches)-1], nil, reads.Done)
 		}
@@ -76,5 +78,41 @@ func TestOneLargeValueDoesNotSerializeTheReadsOfItsTable(t *testing.T) {
 			})
 		}
 		reads.Wait()
+	})
+}
+
+func TestReadsOfOneLargeValueShareAFill(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		key := c.commitLargeValues()[0]
+		c.requireFresh(0, key, 0)
+		readCount := c.countReplicaReads()
+		var reads sync.WaitGroup
+		for range 60 {
+			reads.Go(func() { assert.Len(t, c.readKey(0, key, 0).Value, 3<<20) })
+		}
+		reads.Wait()
+		require.Equal(t, readCount+1, c.countReplicaReads())
+	})
+}
+
+func TestReadsEscalateWhenReplicasAreSilentAfterALargeValue(t *testing.T) {
+	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
+		c.requireFresh(0, c.commitLargeValues()[0], 0)
+		pausedUntil := time.Now().Add(5 * time.Second)
+		for _, replica := range c.replicas {
+			replica.pausedUntil.Store(&pausedUntil)
+		}
+		// This read blocks the shared connections too.
+		c.requireFresh(0, "order:a", 0)
+		var reads sync.WaitGroup
+		for _, prefix := range listNumberedKeys("price:%d-", 20) {
+			reads.Go(func() {
+				for _, actual := range c.readBatch(0, buildBatch(0, listNumberedKeys(prefix+"%d", 20)...)) {
+					assert.Equal(t, lookup.StateAnswered, actual.State, actual.Reason)
+				}
+			})
+		}
+		reads.Wait()
+		time.Sleep(time.Until(pausedUntil))
 	})
 }
