@@ -93,6 +93,8 @@ type status struct {
 	position    freshness.CommitIndex
 	// groupingDelay is the least time between two frames of attempts.
 	groupingDelay time.Duration
+	// silence is how long the leader's log has answered nothing beyond its base latency, plus the age of that report.
+	silence time.Duration
 	// credits are the cost of unanswered batches at which a session stops sending, and sessionCount is the
 	// number of interactive sessions. Gateways pass both on unchanged.
 	credits      [laneCount]int
@@ -113,6 +115,7 @@ func (h *replyHeader) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, h.wallTime)
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.term), h.epoch), h.roundTrip)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.position), h.groupingDelay)
+	buffer = codec.AppendUint(buffer, h.silence)
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.credits[laneInteractive]), h.credits[laneBulk]), h.sessionCount)
 }
 
@@ -132,7 +135,7 @@ func decodeReplies(payload []byte) (header replyHeader, replies []attemptReply, 
 	decoder := codec.NewDecoder(payload)
 	header = replyHeader{probe: clock.Time(decoder.ReadUint()), echo: clock.Time(decoder.ReadUint()), held: decoder.ReadDuration(), wallTime: int64(decoder.ReadUint())}
 	header.term, header.epoch, header.roundTrip = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadDuration()
-	header.position, header.groupingDelay = freshness.ReadIndex(&decoder), decoder.ReadDuration()
+	header.position, header.groupingDelay, header.silence = freshness.ReadIndex(&decoder), decoder.ReadDuration(), decoder.ReadDuration()
 	for _, count := range []*int{&header.credits[laneInteractive], &header.credits[laneBulk], &header.sessionCount} {
 		*count = int(decoder.ReadBoundedUint(math.MaxInt32))
 	}

@@ -195,6 +195,9 @@ func (q *holdQueue) withdrawRequests(held *heldAttempt) {
 	index := 0
 	for encodedRequest := range SplitList(held.Requests) {
 		if client, isClosed := held.closedClients[index]; isClosed {
+			if client.waitedForSource {
+				client.sentAfter = max(client.sentAfter, q.history.startedAt)
+			}
 			_, isByOtherCache := q.history.checkRequest(encodedRequest, held.Session, client.sentAfter)
 			if isPassed, _ := q.history.checkRequest(encodedRequest, held.Session, held.challengedAt+1); isPassed || isByOtherCache || client.isOvertakenLocally {
 				encodedRequest = nil

@@ -115,7 +115,9 @@ func (r *Relay) watchStatus() (current status, changed <-chan struct{}) {
 	defer r.mutex.Unlock()
 	if r.route.link != nil {
 		current = r.route.status
-		current.term, current.roundTrip = r.route.term, r.route.computeLatency(r.env.Clock.Now())
+		now := r.env.Clock.Now()
+		current.term, current.roundTrip = r.route.term, r.route.computeLatency(now)
+		current.silence += max(0, now.Sub(r.route.receivedAt))
 	}
 	current.epoch, changed = r.epoch.Watch()
 	return current, changed

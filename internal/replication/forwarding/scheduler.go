@@ -96,9 +96,13 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 		return current, changed
 	}
 	// A frame costs the source less than an entry, so senders pause a quarter as long as the Database.
-	current = status{term: leadership.Term, position: s.database.GetPosition(), groupingDelay: ComputeGroupingDelay(s.database.GetLatencies().Base) / 4}
+	baseLatency := s.database.GetLatencies().Base
+	current = status{term: leadership.Term, position: s.database.GetPosition(), groupingDelay: ComputeGroupingDelay(baseLatency) / 4}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.startedCost > 0 {
+		current.silence = max(0, s.env.Clock.Now().Sub(s.progressAt)-baseLatency)
+	}
 	// No batch of a term is sent before this function has reported it.
 	if leadership.Term > s.held.history.term {
 		s.held.history.reset(leadership.Term, s.env.Clock.Now())

@@ -15,32 +15,50 @@ const (
 	noRoundTrip     = time.Duration(math.MaxInt64)
 )
 
-// stallDetector finds the periods in which a cache, the leader or the route between them stood still. A wait for
+// progressLog has the last progress of something, and the last stall before that.
+type progressLog struct{ progressAt, stallStartedAt, stallEndedAt clock.Time }
+
+func (p *progressLog) recordProgress(progressAt clock.Time, threshold time.Duration) {
+	if progressAt.Sub(p.progressAt) > threshold {
+		p.stallStartedAt, p.stallEndedAt = p.progressAt, progressAt
+	}
+	p.progressAt = max(p.progressAt, progressAt)
+}
+
+// findTimeout returns when a client that has waited since sentAfter can have timed out in the last stall.
+func (p *progressLog) findTimeout(sentAfter, now clock.Time, threshold time.Duration) (timedOutAt clock.Time, hasStalled bool) {
+	if timedOutAt = max(sentAfter, p.progressAt).Add(threshold); timedOutAt < now {
+		return timedOutAt, true
+	}
+	timedOutAt = max(sentAfter, p.stallStartedAt).Add(threshold)
+	return timedOutAt, timedOutAt < p.stallEndedAt
+}
+
+// stallDetector finds the periods in which a cache, the source or the route between them stood still. A wait for
 // credit or in the leader's queue is no stall, because frames still arrive.
 type stallDetector struct {
 	// These are the shortest round trips to the leader since rotatedAt, and in the period before.
 	roundTrip, previousRoundTrip time.Duration
 	rotatedAt                    clock.Time
-	// progressAt is when the leader was last heard. The last stall before that lasted from startedAt to endedAt.
-	progressAt, startedAt, endedAt clock.Time
+	// source is the source's progress as this cache has heard of it, and steps the cache's own.
+	source, steps progressLog
 }
 
 func newStallDetector(now clock.Time) stallDetector {
-	return stallDetector{roundTrip: noRoundTrip, previousRoundTrip: noRoundTrip, rotatedAt: now, progressAt: now, startedAt: now, endedAt: now}
+	started := progressLog{now, now, now}
+	return stallDetector{roundTrip: noRoundTrip, previousRoundTrip: noRoundTrip, rotatedAt: now, source: started, steps: started}
 }
 
-func (d *stallDetector) recordRoute(current route, now clock.Time) {
+func (d *stallDetector) recordStep(current route, now clock.Time) {
+	d.steps.recordProgress(now, stallMargin)
+	if current.link == nil {
+		return
+	}
 	if now.Sub(d.rotatedAt) >= roundTripPeriod {
 		d.roundTrip, d.previousRoundTrip, d.rotatedAt = noRoundTrip, d.roundTrip, now
 	}
 	d.roundTrip = min(d.roundTrip, current.status.roundTrip+current.roundTrip)
-	// A gateway answers while its own ping to the leader is overdue.
-	if threshold := d.computeThreshold(); current.status.roundTrip < threshold-busyPingDelay {
-		if current.receivedAt.Sub(d.progressAt) > threshold {
-			d.startedAt, d.endedAt = d.progressAt, current.receivedAt
-		}
-		d.progressAt = current.receivedAt
-	}
+	d.source.recordProgress(current.receivedAt.Add(-current.status.silence), d.computeThreshold())
 }
 
 // computeThreshold returns the longest silence that is no stall.
@@ -49,13 +67,4 @@ func (d *stallDetector) computeThreshold() time.Duration {
 		return roundTrip + stallMargin
 	}
 	return stallMargin
-}
-
-// findTimeout returns when a client that has waited since sentAfter can have timed out in the last stall.
-func (d *stallDetector) findTimeout(sentAfter, now clock.Time) (timedOutAt clock.Time, hasStalled bool) {
-	if timedOutAt = max(sentAfter, d.progressAt).Add(d.computeThreshold()); timedOutAt < now {
-		return timedOutAt, true
-	}
-	timedOutAt = max(sentAfter, d.startedAt).Add(d.computeThreshold())
-	return timedOutAt, timedOutAt < d.endedAt
 }
