@@ -21,6 +21,8 @@ const (
 type heldAttempt struct {
 	*attempt
 	heldAt, challengedAt clock.Time
+	// challengeRoute is its origin, or that of its last confirmation, because the cache can have left the first.
+	challengeRoute *downlink
 	// keyHashes are those of its requests that are not fenced. Later writes to them wait until reservedUntil.
 	keyHashes     []uint64
 	reservedUntil clock.Time
@@ -115,7 +117,7 @@ func (q *holdQueue) holdAttempt(next *attempt, now clock.Time) bool {
 	if len(sessionBlockers)+len(keyBlockers) == 0 && !q.isOvertaken(next, next.sentAfter, nil) {
 		return false
 	}
-	held := &heldAttempt{attempt: next, heldAt: now, reservedUntil: now, sessionBlockers: sessionBlockers, keyBlockers: keyBlockers, windowCost: next.cost}
+	held := &heldAttempt{attempt: next, challengeRoute: next.origin, heldAt: now, reservedUntil: now, sessionBlockers: sessionBlockers, keyBlockers: keyBlockers, windowCost: next.cost}
 	for encodedRequest := range SplitList(next.Requests) {
 		if !isFenced(encodedRequest) {
 			held.keyHashes = append(held.keyHashes, q.hashKeys(encodedRequest)...)
@@ -134,7 +136,7 @@ func (q *holdQueue) holdAttempt(next *attempt, now clock.Time) bool {
 // challenge, which the confirmation echoes, is its time.
 func (q *holdQueue) sendChallenge(held *heldAttempt, now clock.Time) {
 	held.challengedAt, held.awaitsConfirmation = now, true
-	held.origin.sendReply(&attemptReply{Reply: Reply{Verdict: verdictChallenged}, session: held.Session, number: held.Number, ordinal: uint64(now)})
+	held.challengeRoute.sendReply(&attemptReply{Reply: Reply{Verdict: verdictChallenged}, session: held.Session, number: held.Number, ordinal: uint64(now)})
 	if timeout := min(confirmationTimeout, held.deadline.Sub(now)); held.roundTrip < timeout {
 		held.reservedUntil = max(held.reservedUntil, now.Add(min(timeout, held.roundTrip*3/2+reservationMargin)))
 	}
@@ -179,6 +181,7 @@ func (q *holdQueue) recordConfirmation(confirmation *attempt, now clock.Time) {
 			q.cancelAttempt(held, now)
 		default:
 			held.closedClients, held.awaitsConfirmation, held.roundTrip = decodeClosedClients(confirmation), false, now.Sub(challengedAt)
+			held.challengedAt, held.challengeRoute = challengedAt, confirmation.origin
 			// The attempts of a session repeat their challenges concurrently, rather than each at its release.
 			q.repeatChallenge(held, now)
 		}

@@ -2,11 +2,18 @@ package forwarding
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
 // The write waits in the client's backlog until the stall has ended, while its cache keeps sending others.
@@ -51,6 +58,37 @@ func TestBacklogSurvivesFailoverUnlessItsCacheWasPaused(t *testing.T) {
 			}
 			<-submitRequest(c.forwarders[0].NewSequence(), request)
 			require.Equal(t, wasPaused, len(database.listValues()) == 0, "wasPaused=%v", wasPaused)
+		})
+	}
+}
+
+// The challenges of the first attempts are lost in the paused gateway.
+func TestHotKeySurvivesPausedGateway(t *testing.T) {
+	for _, gateway := range []string{"gateway-0", "gateway-1"} {
+		synctest.Test(t, func(t *testing.T) {
+			c, _ := startRecordedFleet(t, 2)
+			c.network.SetLinks(slices.Collect(maps.Keys(c.hosts)), func(from, to string) (link simnet.Link) {
+				// Each of two caches prefers another gateway.
+				if from == "cache-0" && to == "gateway-1" || from == "cache-1" && to == "gateway-0" {
+					link.Delay = latencyMargin + 10*time.Millisecond
+				} else if from == "source" {
+					link.Delay = 20 * time.Millisecond
+				}
+				return link
+			})
+			time.Sleep(5 * time.Second)
+			time.AfterFunc(500*time.Millisecond, func() { c.hosts[gateway].SetPaused(true) })
+			defer c.hosts[gateway].SetPaused(false)
+			var writers sync.WaitGroup
+			for i := range 300 {
+				writers.Go(func() {
+					startedAt := time.Now()
+					assert.Equal(t, commit.OutcomeCommitted, (<-c.submitSet(i%2, fmt.Sprint(i), &fakeConnection{})).Outcome)
+					assert.Less(t, time.Since(startedAt), confirmationTimeout)
+				})
+				time.Sleep(5 * time.Millisecond)
+			}
+			writers.Wait()
 		})
 	}
 }
