@@ -288,6 +288,7 @@ func TestFollowerBrieflyWaitsForItsRegionAfterOutage(t *testing.T) {
 func TestFollowerLeavesSilentMemberBeforeAnotherIsYounger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startTree(t)
+		synctest.Wait()
 		c.first.env.Self.Role, c.second.env.Self.Role = topology.RoleSource, topology.RoleSource
 		r := c.startRelay("subscriber", c.first, c.second)
 		c.source.stop()
