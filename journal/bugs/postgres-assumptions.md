@@ -15,3 +15,5 @@ The last case could be closed by making each `get_floor` wait for two further he
 a heartbeat in a socket buffer. That would add 20 to 40 ms to each call, and fail the application's statement whenever no connector streams. It is not built.
 
 - **Test:** `TestAsynchronousFailoverReloadsAndDeposedPrimaryIsRefused` and `rollback_test.go` cover the cases that can be told apart.
+- **Expected failures:** `floor-after-memory-rollback` and `indexes-repeat-after-restore`, in `test/knownbugs/testdata/failover`, show the last two cases on a restored backup.
+  Each edits one column of `freshpath.state` in place of the memory snapshot or the clocks. In the second, the lost row was still served as fresh after its budget.
