@@ -29,7 +29,7 @@ func (f *Forwarder) isOvertakenLocally(writes []commit.Write, entry *submission)
 // mayBeAbandoned reports whether the connection of entry has closed, or its client can have timed out in a stall and
 // a backlog can have hidden its close since. The caller holds the mutex.
 func (f *Forwarder) mayBeAbandoned(entry *submission, now clock.Time) bool {
-	timedOutAt, hasStalled := f.stalls.source.findTimeout(entry.sentAfter, now, f.stalls.computeThreshold())
+	timedOutAt, hasStalled := f.stalls.findTimeout(entry.sentAfter, now)
 	return entry.connection.HasPeerClosed() || hasStalled && entry.connection.MayHideClose(timedOutAt)
 }
 
@@ -38,9 +38,8 @@ type closedClient struct {
 	sentAfter clock.Time
 	// isOvertakenLocally says that another connection of the same cache has since changed one of the request's keys.
 	isOvertakenLocally bool
-	// waitedForSource says that no close was seen, and that the cache itself has kept running. A change of leader
-	// explains such a stall, and the previous leader has then acknowledged no later write of this client.
-	waitedForSource bool
+	// abandonedAfter is sentAfter if a close was seen, and otherwise the earliest timeout in a stall.
+	abandonedAfter clock.Time
 }
 
 // sendConfirmation answers challenge, which is for batch, or else for one that is resolved. See holdQueue.
@@ -58,20 +57,22 @@ func (f *Forwarder) sendConfirmation(challenge *attemptReply, batch *pendingBatc
 func (f *Forwarder) encodeClosedClients(batch *pendingBatch, now clock.Time) (buffer []byte) {
 	var request commit.Request
 	var connection commit.Connection
-	isClosed, waitedForSource, index := false, false, 0
+	var abandonedAfter clock.Time
+	isClosed, index := false, 0
 	for encodedRequest := range SplitList(batch.Requests) {
 		entry := &batch.submissions[index]
 		// The first request of a run has waited longest.
 		if entry.connection != connection {
 			connection, isClosed = entry.connection, entry.connection != nil && f.mayBeAbandoned(entry, now)
-			_, wasPaused := f.stalls.steps.findTimeout(entry.sentAfter, now, stallMargin)
-			waitedForSource = isClosed && !wasPaused && !connection.HasPeerClosed()
+			if abandonedAfter = batch.sentAfter; isClosed && !connection.HasPeerClosed() {
+				abandonedAfter, _ = f.stalls.findTimeout(entry.sentAfter, now)
+			}
 		}
 		if isClosed {
 			entry.mayBeWithdrawn = true
 			buffer = codec.AppendUint(codec.AppendUint(buffer, index), subtractDrift(entry.sentAfter.Sub(batch.sentAfter)))
 			buffer = codec.AppendBool(buffer, request.Decode(encodedRequest) == nil && f.isOvertakenLocally(request.Writes, entry))
-			buffer = codec.AppendBool(buffer, waitedForSource)
+			buffer = codec.AppendUint(buffer, subtractDrift(max(abandonedAfter, entry.sentAfter).Sub(batch.sentAfter)))
 		}
 		index++
 	}
@@ -86,7 +87,7 @@ func decodeClosedClients(confirmation *attempt) (clients map[int]closedClient) {
 				clients = map[int]closedClient{}
 			}
 			index := int(decoder.ReadUint())
-			clients[index] = closedClient{sentAfter: confirmation.sentAfter.Add(decoder.ReadDuration()), isOvertakenLocally: decoder.ReadBool(), waitedForSource: decoder.ReadBool()}
+			clients[index] = closedClient{sentAfter: confirmation.sentAfter.Add(decoder.ReadDuration()), isOvertakenLocally: decoder.ReadBool(), abandonedAfter: confirmation.sentAfter.Add(decoder.ReadDuration())}
 		}
 	}
 	return clients

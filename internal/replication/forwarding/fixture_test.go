@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -23,6 +24,7 @@ import (
 // fakeDatabase is a first-in, first-out server with a fixed time per row, behind a fixed latency.
 type fakeDatabase struct {
 	leadership                 *watch.Value[Leadership]
+	clock                      clock.Clock
 	latency, timePerRow        time.Duration
 	logDelay, measuredLogDelay atomic.Int64
 	isSilent, isRejected       atomic.Bool
@@ -94,6 +96,7 @@ func (c *fleet) newEnvironment(t testing.TB, name string) *environment.Environme
 func (c *fleet) startSource(t testing.TB, database *fakeDatabase, term uint64) {
 	database.leadership = watch.NewValue(Leadership{IsLeader: true, Term: term})
 	env := c.newEnvironment(t, "source")
+	database.clock = env.Clock
 	RegisterService(env, database)
 	c.stops["source"] = testenv.Serve(t, env)
 }

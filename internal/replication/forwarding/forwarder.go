@@ -65,7 +65,7 @@ func New(env *environment.Environment) *Forwarder {
 	f := &Forwarder{startedAt: now, challengedAt: math.MinInt64, stalls: newStallDetector(now)}
 	f.clockID.Store(session | 1)
 	f.uplink = newUplink(env, f.handleReply)
-	f.history.reset(0, now)
+	f.history.reset(0, now, now)
 	f.history.maxKeyCount = maxCacheHistoryKeys
 	f.onFreeze = f.correctForFreeze
 	f.lanes[laneInteractive].session, f.lanes[laneBulk].session = session&^laneBulk, session|laneBulk

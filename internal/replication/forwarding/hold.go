@@ -59,7 +59,7 @@ type holdQueue struct {
 
 func newHoldQueue(queues *[laneCount]attemptQueue, now clock.Time) holdQueue {
 	q := holdQueue{queues: queues, bySession: map[uint64]*heldAttempt{}, byKey: map[uint64]*heldAttempt{}, seed: maphash.MakeSeed()}
-	q.history.reset(0, now)
+	q.history.reset(0, now, now)
 	return q
 }
 
@@ -198,7 +198,8 @@ func (q *holdQueue) withdrawRequests(held *heldAttempt) {
 	index := 0
 	for encodedRequest := range SplitList(held.Requests) {
 		if client, isClosed := held.closedClients[index]; isClosed {
-			if client.waitedForSource {
+			// The writes that the history lacks are harmless if the client was still waiting then.
+			if client.abandonedAfter >= q.history.startedAt {
 				client.sentAfter = max(client.sentAfter, q.history.startedAt)
 			}
 			_, isByOtherCache := q.history.checkRequest(encodedRequest, held.Session, client.sentAfter)

@@ -337,7 +337,7 @@ func TestNewLeaderChallengesWritesFromBeforeItsTerm(t *testing.T) {
 		c.submitSet(0, "abandoned", closed)
 		awaited := c.submitSet(1, "awaited", &fakeConnection{})
 		time.Sleep(500 * time.Millisecond)
-		database.leadership.Store(Leadership{IsLeader: true, Term: 3})
+		database.leadership.Store(Leadership{IsLeader: true, Term: 3, InheritedAt: database.clock.Now()})
 		require.Equal(t, commit.OutcomeCommitted, (<-awaited).Outcome)
 		time.Sleep(3 * time.Second)
 		require.Equal(t, commit.OutcomeCommitted, (<-c.submitSet(0, "half-closed", closed)).Outcome)
@@ -429,7 +429,7 @@ func TestWriteFromBeforeHistoryCountsAsOvertaken(t *testing.T) {
 	for name, forgetWrite := range map[string]func(*fleet, *fakeDatabase){
 		"new leader": func(c *fleet, database *fakeDatabase) {
 			c.requireSet(t, 1, "new")
-			database.leadership.Store(Leadership{IsLeader: true, Term: 2})
+			database.leadership.Store(Leadership{IsLeader: true, Term: 2, InheritedAt: database.clock.Now()})
 		},
 		"full cache history": func(c *fleet, _ *fakeDatabase) {
 			c.forwarders[0].history.maxKeyCount = 1

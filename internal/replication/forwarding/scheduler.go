@@ -56,6 +56,8 @@ type Latencies struct {
 type Leadership struct {
 	IsLeader bool
 	Term     uint64
+	// InheritedAt is a time by which a leader had every write of the earlier terms in its log.
+	InheritedAt clock.Time
 }
 
 // scheduler is the only queue between the caches and a member's Database. An attempt takes its position in the
@@ -105,7 +107,7 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 	}
 	// No batch of a term is sent before this function has reported it.
 	if leadership.Term > s.held.history.term {
-		s.held.history.reset(leadership.Term, s.env.Clock.Now())
+		s.held.history.reset(leadership.Term, leadership.InheritedAt+1, s.env.Clock.Now())
 		for lane := range s.queues {
 			// The usual rate can have changed since this member last led.
 			s.queues[lane].allowedRate, s.queues[lane].usualRate, s.queues[lane].learningCount = maxRate, 0, laneSettings[lane].learningCount

@@ -33,8 +33,8 @@ func (f *Forwarder) runStep() {
 		f.needsResend, f.nextSendAt = true, now
 	}
 	expired := f.expireBatches(now)
-	f.stalls.recordStep(f.route, now)
 	if f.route.link != nil {
+		f.stalls.recordRoute(f.route, now)
 		f.sendBatches(now)
 	}
 	f.mutex.Unlock()

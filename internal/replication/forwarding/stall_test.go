@@ -44,20 +44,17 @@ func TestStallOfSourceCountsThroughGateway(t *testing.T) {
 	}
 }
 
-func TestBacklogSurvivesFailoverUnlessItsCacheWasPaused(t *testing.T) {
-	for _, wasPaused := range []bool{false, true} {
+// The cache has no leader for 700 ms. The previous one has failed at once, or has worked for other caches until then.
+func TestBacklogSurvivesFailoverUnlessPreviousLeaderOutlastedIt(t *testing.T) {
+	for workDuration, expected := range map[time.Duration][]string{50 * time.Millisecond: {"old"}, 600 * time.Millisecond: {}} {
 		synctest.Test(t, func(t *testing.T) {
 			c, database := startRecordedFleet(t, 0)
-			request := c.newSet(0, "price:a", "old", &fakeConnection{hasBacklog: true})
+			request, inheritedAt := c.newSet(0, "price:a", "old", &fakeConnection{hasBacklog: true}), database.clock.Now().Add(workDuration)
 			database.leadership.Store(Leadership{})
 			time.Sleep(time.Millisecond)
-			time.AfterFunc(700*time.Millisecond, func() { database.leadership.Store(Leadership{IsLeader: true, Term: 2}) })
-			if wasPaused {
-				// An idle Forwarder takes at most one step in this time, so it has a gap of over stallMargin.
-				time.Sleep(600 * time.Millisecond)
-			}
+			time.AfterFunc(700*time.Millisecond, func() { database.leadership.Store(Leadership{IsLeader: true, Term: 2, InheritedAt: inheritedAt}) })
 			<-submitRequest(c.forwarders[0].NewSequence(), request)
-			require.Equal(t, wasPaused, len(database.listValues()) == 0, "wasPaused=%v", wasPaused)
+			require.Equal(t, expected, database.listValues(), "workDuration=%v", workDuration)
 		})
 	}
 }

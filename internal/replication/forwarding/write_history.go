@@ -63,9 +63,9 @@ func (r *recentValues) findOtherTime(value uint64) clock.Time {
 	return r.lastAt
 }
 
-// reset begins the history of term. It lacks the writes of earlier leaders, of which the first term has none.
-func (h *writeHistory) reset(term uint64, now clock.Time) {
-	*h = writeHistory{seed: maphash.MakeSeed(), term: term, current: newGeneration(generation{}), startedAt: now, rotatedAt: now, sessions: noValues}
+// reset begins the history of term. It lacks the writes of earlier leaders, which precede startedAt. The first term has none.
+func (h *writeHistory) reset(term uint64, startedAt, now clock.Time) {
+	*h = writeHistory{seed: maphash.MakeSeed(), term: term, current: newGeneration(generation{}), startedAt: startedAt, rotatedAt: now, sessions: noValues}
 	if term == 1 {
 		h.startedAt = math.MinInt64
 	}

@@ -76,11 +76,15 @@ func (n *Node) processReady() {
 	for n.raft.HasReady() {
 		ready := n.raft.Ready()
 		if ready.Snapshot != nil {
+			n.appendTimes.recordAppend(nil, n.env.Clock.Now())
 			n.adoptSnapshot(ready.Snapshot)
 		}
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
+				if len(message.Entries) > 0 {
+					n.appendTimes.recordAppend(message.Entries, n.env.Clock.Now())
+				}
 				n.queueAppend(message)
 			case raftpb.MsgStorageApply:
 				n.queueApply(message)

@@ -70,6 +70,8 @@ type Node struct {
 	snapshots *snapshotTransfers
 	evidence  *raftlog.EvidenceFile
 
+	appendTimes appendTimes
+
 	// events run on the loop goroutine.
 	events chan func()
 	// lifetime ends when Run is about to return. Its cause is the result of Run.
@@ -127,6 +129,7 @@ func newNode(env *environment.Environment, machine StateMachine, sizes limits) (
 	}
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	n.transport = newTransport(n)
+	n.appendTimes.recordAppend(nil, env.Clock.Now())
 	n.snapshots = newSnapshotTransfers(n)
 	err := n.openStorage(machine)
 	if err == nil {

@@ -78,7 +78,12 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 		c.hasInputEnded.Store(true)
 		return 0, io.EOF
 	default:
-		c.recordWait(now, max(0, now.Sub(c.arrivals.recordRead(byteCount))), startedAt.Sub(arrivedAt), byteCount)
+		notBefore, segmentWait := c.arrivals.recordRead(byteCount), startedAt.Sub(arrivedAt)
+		// During a pause, the kernel merges segments of any age, and keeps the latest timestamp.
+		if c.listener.wasPausedSince(notBefore, now) {
+			segmentWait = now.Sub(notBefore)
+		}
+		c.recordWait(now, max(0, now.Sub(notBefore)), segmentWait, byteCount)
 	}
 	if byteCount < len(buffer) {
 		c.arrivals.addMark(0, now)

@@ -174,6 +174,21 @@ func TestBacklogHidesCloseUntilOutput(t *testing.T) {
 	}
 }
 
+func TestLateSegmentHidesNoPause(t *testing.T) {
+	for _, sweepsFirst := range []bool{false, true} {
+		p := newConnPair(t)
+		p.sendInput(t, "a", 1)
+		sentAt := p.clock.Now()
+		p.clock.addPause(maxSweepGap + time.Millisecond)
+		p.sendInput(t, "b", 2)
+		if sweepsFirst {
+			p.listener.sweepSockets()
+		}
+		p.readWaitHours(t)
+		require.LessOrEqual(t, p.server.EstimateSendTime(), sentAt)
+	}
+}
+
 // The kernel merges the FIN with the unread request, and gives both its timestamp.
 func TestSendTimeLiesBetweenSendAndClose(t *testing.T) {
 	t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,9 @@ import (
 
 // sweepInterval is half of the most by which the wait of a request is overestimated while the process runs.
 const sweepInterval = 200 * time.Millisecond
+
+// maxSweepGap without a sweep shows that the process was paused.
+const maxSweepGap = sweepInterval + 50*time.Millisecond
 
 // Listener accepts a *Conn for each connection. One goroutine must keep calling Accept, which also
 // observes, in one system call for all sockets, that the idle ones are still empty.
@@ -27,7 +31,9 @@ type Listener struct {
 	// queueEmptyAt precedes the arrival of every connection that is not accepted yet.
 	queueEmptyAt clock.Time
 	nextSweepAt  time.Time
-	conns        []*Conn
+	// sweptAt and pauseEndedAt are the clock.Time of the last sweep, and of the last one that was overdue.
+	sweptAt, pauseEndedAt atomic.Int64
+	conns                 []*Conn
 	// polled and descriptors are the memory of a sweep.
 	polled      []*Conn
 	descriptors []unix.PollFd
@@ -49,7 +55,10 @@ func NewListener(inner net.Listener, nodeClock clock.Clock, openedAt clock.Time,
 			_ = raw.Control(enableTimestamps)
 		}
 	}
-	return &Listener{Listener: inner, clock: nodeClock, queueEmptyAt: openedAt, replyMemory: replyMemory, onDropped: onDropped}
+	l := &Listener{Listener: inner, clock: nodeClock, queueEmptyAt: openedAt, replyMemory: replyMemory, onDropped: onDropped}
+	l.sweptAt.Store(int64(openedAt))
+	l.pauseEndedAt.Store(int64(openedAt))
+	return l
 }
 
 // Accept implements net.Listener.
@@ -88,6 +97,11 @@ func (l *Listener) observeQueue(tcp *net.TCPListener) {
 	}
 }
 
+// wasPausedSince reports whether a pause of the process has ended after since. Any goroutine may call it.
+func (l *Listener) wasPausedSince(since, now clock.Time) bool {
+	return now.Sub(clock.Time(l.sweptAt.Load())) > maxSweepGap || clock.Time(l.pauseEndedAt.Load()) > since
+}
+
 // sweepSockets adds an arrivalMark to every connection that has not emptied its socket since the previous
 // sweep. If a descriptor is reused meanwhile, the mark goes to a closed connection.
 func (l *Listener) sweepSockets() {
@@ -99,6 +113,10 @@ func (l *Listener) sweepSockets() {
 		}
 	}
 	now := l.clock.Now()
+	if l.wasPausedSince(now, now) {
+		l.pauseEndedAt.Store(int64(now))
+	}
+	l.sweptAt.Store(int64(now))
 	_, err := unix.Poll(l.descriptors, 0)
 	for errors.Is(err, unix.EINTR) {
 		_, err = unix.Poll(l.descriptors, 0)

@@ -94,7 +94,11 @@ func (d *Database) HandOver(ctx context.Context) { d.node.HandOver(ctx) }
 // WatchLeadership implements forwarding.Database.
 func (d *Database) WatchLeadership() (forwarding.Leadership, <-chan struct{}) {
 	status, changed := d.node.WatchStatus()
-	return forwarding.Leadership{IsLeader: status.IsLeader, Term: status.Term}, changed
+	leadership := forwarding.Leadership{IsLeader: status.IsLeader, Term: status.Term}
+	if status.IsLeader {
+		leadership.InheritedAt = d.node.GetAppendTimeBefore(status.Term)
+	}
+	return leadership, changed
 }
 
 // GetLatencies implements forwarding.Database.
