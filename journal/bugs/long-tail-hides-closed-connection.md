@@ -5,7 +5,7 @@
 - **Cause:** the FIN waited in the client behind the tail, so the cache confirmed the write. Only a reply provokes a reset, and the first reply was that of this write.
 - **Fix:** a connection counts as closed if it has a backlog, its cache has heard nothing from the leader for a round trip plus 250 ms since the write was sent, and its client has acknowledged no output since. The script now loses 0 of 5.
 - **Test:** `TestStalledWriteBeforeBacklogCountsAsAbandoned` in `internal/replication/forwarding`, and `TestBacklogHidesCloseUntilOutput` in `internal/transport/delivery`.
-- **Cost:** after such a stall, a live pipeline that exceeds the socket gets `UNAVAILABLE` for its overtaken writes in flight. If the cache was paused and the leader has changed, all of those count as overtaken. One clock reading for each write to a socket.
+- **Cost:** after such a stall, a live pipeline that exceeds the socket gets `UNAVAILABLE` for its overtaken writes in flight. If the previous leader kept working during the stall and was then replaced, all of those count as overtaken. One clock reading for each write to a socket.
 
 ## Options
 Six healthy pipelines of 40,000 `SET`s over 5,000 shared keys, with regions 60 ms apart, in one run each:
