@@ -30,6 +30,7 @@ type Result struct {
 	Value []byte
 	Found bool
 	// Version is the commit index of the key's last write, or zero if the key is absent.
+	// For a view row it is any index from its last change to AsOf.
 	Version uint64
 	// AsOf is a commit index at which Value, or the absence, was the source's state. The keys of one
 	// table in one read have the same AsOf.

@@ -1,0 +1,24 @@
+# What is left to try for the open bugs
+
+A model-labelled review read each argument that a [known issue](../../README.md#known-issues) has no fix, at 65f5899.
+
+It found these sound: a write that the network delays on an open connection, old copies before a later node connects, a misspelled JSON member, a promoted standby that no connector reaches,
+a frozen cache that is also cut off, a node that neither the cluster nor the command reaches, a PostgreSQL failover that loses commits, and a stock client that uses an answer late.
+
+For the others it named a fix, or a narrowing, that had not been tried.
+
+| bug | left to try |
+| --- | --- |
+| `long-tail-hides-closed-connection-remainder` | Send the first bytes of the reply, or read ahead, before confirming an overtaken write. On plain sockets either revealed the close within 1 ms. |
+| `isolated-empty-first-member-remainder` | Let an empty member start a cluster only after an explicit, one-time command. |
+| `frozen-upstream-understates-age-remainder` | Put the issuer's incarnation and elapsed time into each watermark. |
+| `known-7-stop-before-send` | A watchdog process that shuts the socket at the expiry, or a restartable sequence. |
+| `old-disk-accepts-revoked-token-remainder` | Give an unverified token only the reason for which the node waits. |
+| `new-admin-token-cannot-suspend-node` | A notice that the source has signed. |
+| `revocation-needs-source` | Revocations only accumulate, so each node could take one without a consensus. |
+| `reads-before-restore-are-absent` | A start that refuses clients until a restore has ended. |
+| PostgreSQL's rollbacks | A bounded wait for two heartbeats in `get_floor`, and a lineage for its subscribers. |
+| A virtual machine's memory is restored | The hypervisor's generation ID. |
+| Indexes above 2^53 | `BigInt` in the TypeScript client. |
+
+`revocation-needs-source`, `reads-before-restore-are-absent` and `sequential-clients-get-overloaded` were limits that the project had recorded. Each now has a script.
