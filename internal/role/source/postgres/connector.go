@@ -36,6 +36,8 @@ type Connector struct {
 	hosts    []*pgx.ConnConfig
 	metrics  metrics
 	fence    *fence
+	// snapshotSilenceTimeout bounds each wait for data while a snapshot reads the tables.
+	snapshotSilenceTimeout time.Duration
 
 	// checkpoint describes the content of the Store. It is nil while that is empty.
 	checkpoint atomic.Pointer[checkpoint]
@@ -79,7 +81,7 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 		return nil, err
 	}
 	c := &Connector{
-		env: env, name: env.Config.Load().Postgres.Name, settings: settings, hosts: hosts, fence: newFence(len(hosts)),
+		env: env, name: env.Config.Load().Postgres.Name, settings: settings, hosts: hosts, fence: newFence(len(hosts)), snapshotSilenceTimeout: defaultSnapshotSilenceTimeout,
 		streaming: watch.NewValue[*session](nil), tables: watch.NewValue(map[string]*tableState{}), viewProblems: watch.NewValue(map[string]string{}),
 	}
 	directory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-rows")

@@ -56,6 +56,8 @@ type fixture struct {
 	disks     map[string]vfs.FS
 	// volatileDisks holds the volatile file system for the next start of a connector. Without one its host has rebooted.
 	volatileDisks map[string]vfs.FS
+	// configureConnector, unless it is nil, is called before each connector runs.
+	configureConnector func(*Connector)
 }
 
 type runningConnector struct {
@@ -182,6 +184,9 @@ func (f *fixture) startConnector(name string) *runningConnector {
 			}
 			return dial(ctx, network, address)
 		}
+	}
+	if f.configureConnector != nil {
+		f.configureConnector(connector)
 	}
 	c.stop = testenv.Serve(f.t, env, connector.Run)
 	return c

@@ -151,27 +151,9 @@ func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, 
 	if err != nil {
 		return err
 	}
-	if err := s.stream.Exec(ctx, "SET LOCAL lock_timeout = '"+tableLockTimeout+"'; SAVEPOINT before_read").Close(); err != nil {
-		return err
-	}
-	readTable := func(shape *catalog.Shape) error {
-		return (&tableReader{conn: s.stream, encoding: s.encoding, shape: shape, isInSnapshot: true}).readInChunks(ctx, sorter)
-	}
-	if err := readTable(s.catalog.System); err != nil {
-		return err
-	}
-	for _, table := range records {
-		if table.Shape == nil {
-			continue
-		}
-		s.setActivity("the snapshot of table %s", table.Shape.From)
-		if err := readTable(table.Shape); isStatementError(err) || errors.Is(err, errUnreadable) {
-			reloadCauses[table.Token] = fmt.Sprintf("the snapshot of table %s failed: %v", table.Shape.From, err)
-		} else if err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(sorter.flushRows(), s.stream.Exec(ctx, "COMMIT").Close()); err != nil {
+	// The control connection holds the exclusive lock meanwhile, so a stalled WAL sender would block every connector.
+	readTables := func(ctx context.Context) error { return s.readTables(ctx, records, sorter, reloadCauses) }
+	if err := s.streamReader.runWithTimeout(ctx, s.snapshotSilenceTimeout, readTables); err != nil {
 		return err
 	}
 	sorted, err := sorter.OpenSnapshot(change.Filter{Slots: keyspace.AllSlots, IncludesPrivate: true})
@@ -195,6 +177,31 @@ func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, 
 		}
 		return versioned, err
 	})
+}
+
+// readTables adds the rows of records to sorter, and ends the transaction that createSlot began.
+func (s *session) readTables(ctx context.Context, records map[string]*record, sorter *sorter, reloadCauses map[string]string) error {
+	if err := s.stream.Exec(ctx, "SET LOCAL lock_timeout = '"+tableLockTimeout+"'; SAVEPOINT before_read").Close(); err != nil {
+		return err
+	}
+	readTable := func(shape *catalog.Shape) error {
+		return (&tableReader{conn: s.stream, encoding: s.encoding, shape: shape, isInSnapshot: true}).readInChunks(ctx, sorter)
+	}
+	if err := readTable(s.catalog.System); err != nil {
+		return err
+	}
+	for _, table := range records {
+		if table.Shape == nil {
+			continue
+		}
+		s.setActivity("the snapshot of table %s", table.Shape.From)
+		if err := readTable(table.Shape); isStatementError(err) || errors.Is(err, errUnreadable) {
+			reloadCauses[table.Token] = fmt.Sprintf("the snapshot of table %s failed: %v", table.Shape.From, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return errors.Join(sorter.flushRows(), s.stream.Exec(ctx, "COMMIT").Close())
 }
 
 // restoreRows replaces the content of the Store by the rows that readRows returns until io.EOF. They

@@ -39,6 +39,7 @@ type session struct {
 	// controlMutex guards control, warning and contactedAt, which the decoder shares with the heartbeats.
 	controlMutex sync.Mutex
 	stream       *pgconn.PgConn
+	streamReader silenceReader
 	// encoding is that of stream.
 	encoding textEncoding
 	// dialedAt precedes the connection of control, and contactedAt is the start of its last statement.
