@@ -18,5 +18,10 @@ Six healthy pipelines of 40,000 `SET`s over 5,000 shared keys, with regions 60 m
 
 ## What remains
 A client that closes such a pipeline without a stall, or in a shorter one. Take two executions. In the first, a client sends a long pipeline, closes it, and writes one of its keys elsewhere.
-In the second it waits, and that write is another client's. Every node receives the same segments at the same times until the first reply, which needs the outcome. A rule that
-refuses the first execution refuses the second, which is every pair of feeds with a common key, as in the first row above. Neither protocol has output that every client ignores, with which to provoke the reset.
+In the second it waits, and that write is another client's. Every node receives the same segments at the same times until the cache sends output or reads on. A passive rule that
+refuses the first execution refuses the second, which is every pair of feeds with a common key, as in the first row above.
+
+That does not rule out an active one. An independent check (model-labelled) revealed the close within 1 ms in two ways, neither of which is built:
+
+- Send the start of the reply before the outcome, such as `HTTP/1.1 `, and confirm once it is acknowledged. A Redis reply has no byte that success and error share.
+- Read ahead, up to a bound, until the FIN arrives. The deadlines of those writes then run, which widens long-pipelines-expire.md.
