@@ -117,3 +117,11 @@ C stops, and B reboots on a copy from before that election. A sees both fall sil
 
 The rule waits for more than this argument needs in two cases: for an absent learner, or a listed node that has not joined, and for one absent voter of four.
 Both arise only during a change of membership, and the model has refuted most arguments about those. `declare-lost` ends either wait.
+
+## A virtual machine whose memory is restored
+The evidence, the process and the disk then go back together. In one execution a member is paused and resumed. In the other it is copied during the pause, resumes and
+acknowledges more, and is then replaced by the copy. Its memory and its disk are equal, and it must go on in the first. It has not recovered, so its generation is current too.
+A leader that has counted the later acknowledgements refutes it with the next heartbeat, and a node beyond its log stops a sole member. Otherwise it counts as a lost disk that does not recover.
+A restored sole leader keeps its term and its proposer's number, so its lineage does not change either.
+
+Left to try: treat a detected freeze, or a change of the hypervisor's generation ID, as a reboot, and draw a new proposer number. Each long pause would then cost a recovery.

@@ -8,6 +8,6 @@
   1. An operator starts a new cluster on an empty directory, with a topology file that lists one source member. It must serve, as the documented commands promise.
   2. That cluster grows to three members. The first machine is installed again with the same file and command, and no node reaches it.
 
-  A marker that the first start consumes would tell them apart only if the operator creates it by hand once. A marker that any documented command or unit file creates returns with the installation, and without one those commands start no cluster. The one-time action that exists is to list the new members in the file.
+  **Left to try:** a marker that the operator creates once, and that the first start consumes, tells them apart for an empty disk. It adds a step to every first start of one member, because a marker that a unit file creates returns with the installation. It does not cover an old disk. The one-time action that exists is to list the new members in the file.
 - **Test:** `TestSecondClusterStopsOnceTheFirstOneDialsIt` in `internal/control/node`. The remainder is `test/knownbugs/testdata/durability/isolated-empty-first-member-remainder`.
 - **Cost:** a running member of an old cluster stops a new one-member cluster that has the name and address of one of its members.

@@ -7,6 +7,7 @@
   2. The member is stopped and copied. It runs again and commits, and the head applies that. Its host reboots on the copy, and the head stays down.
 
   The same holds for a majority of three or five, whose other members report shorter logs.
-- **Fix:** none is possible without state outside the disk that survives a reboot. The case ends when a node with a lost commit subscribes anywhere, at any index ([later-node-after-source-has-passed-it](later-node-after-source-has-passed-it.md)).
+- **Fix:** the start itself cannot be prevented without state outside the disk that survives a reboot. The case ends when a node with a lost commit subscribes anywhere, at any index ([later-node-after-source-has-passed-it](later-node-after-source-has-passed-it.md)).
+  **Left to try:** after the source has stopped, a cache still answers fresh from the old copy until its last watermark exceeds the budget. The stop could void the subscribers' watermarks.
 - **Test:** the expected failure `test/knownbugs/testdata/durability/old-copy-before-later-node`.
 - **Cost:** none.

@@ -7,8 +7,10 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
+	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
 )
 
 // generation numbers the recoveries of one member. Evidence on a host that the member has left still matches
@@ -91,9 +93,23 @@ func (n *Node) listUnconfirmedVoters() []string {
 
 // evidenceCheck keeps a member that has started on evidence out of raft, until enough voters for a quorum
 // with it have reported no later generation of it. It is nil afterwards, and for any other start.
-type evidenceCheck struct{ reports map[string]report }
+type evidenceCheck struct {
+	reports map[string]report
+	// mayHaveMoved says that the member was down for longer than a sole voter waits on another host before it commits.
+	mayHaveMoved bool
+}
+
+func (n *Node) newEvidenceCheck(evidence raftlog.Evidence) *evidenceCheck {
+	downtime := n.env.Clock.ReadWallTime().Sub(time.UnixMilli(int64(evidence.RunningAtMilliseconds)))
+	return &evidenceCheck{reports: map[string]report{}, mayHaveMoved: downtime < 0 || downtime >= time.Duration(n.computeDialWaitTicks(1))*tickInterval}
+}
 
 func (n *Node) tickEvidenceCheck() {
+	if n.evidenceCheck == nil && n.recovery.phase == phaseTrusted && n.membership.countVoters() == 1 && n.tickCount%pollIntervalTicks == 0 {
+		if err := n.evidence.SaveRunningTime(n.env.Clock.ReadWallTime()); err != nil {
+			n.stop(err)
+		}
+	}
 	if n.evidenceCheck != nil {
 		n.transport.broadcastPoll(poll{Incarnation: n.incarnation, HasEvidence: true})
 		// The membership that raft uses is behind until the log has been applied again.
@@ -113,7 +129,7 @@ func (n *Node) checkEvidence(name string, answer report) {
 	others := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return name == n.env.Self.Name })
 	requiredCount := (len(others) + 1) / 2
 	// The source can have grown since, or the member have committed elsewhere, which only a dialer reveals.
-	if len(others) == 0 && n.tickCount < loopbackDialWaitTicks {
+	if len(others) == 0 && n.evidenceCheck.mayHaveMoved && n.tickCount < loopbackDialWaitTicks {
 		return
 	}
 	if observed := n.getObservations(); len(others) == 0 && observed.position > n.boundCommitIndex() {

@@ -138,6 +138,16 @@ func TestSnapshotReplacesLostHistory(t *testing.T) {
 	})
 }
 
+func TestLineageRevealsLostHistoryBelowTheLog(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		lost := c.loseHistory()
+		c.commitBeyondRetention()
+		c.start(lost)
+		c.restartWhenRequired(lost)
+		c.waitForConvergence(c.members...)
+	})
+}
+
 func TestDeclaredLostMemberKeepsHistoryThatSurvived(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		c.waitForConvergence(c.members...)

@@ -130,13 +130,17 @@ func (n *Node) listObservedNames() (names []string) {
 
 // isWaitingForDialers reports whether a running node may not have reached this process yet.
 func (n *Node) isWaitingForDialers(voterCount int) bool {
+	return n.tickCount < n.computeDialWaitTicks(voterCount)
+}
+
+func (n *Node) computeDialWaitTicks(voterCount int) int {
 	host, _, _ := net.SplitHostPort(n.env.Self.NodeAddress)
 	switch {
 	case voterCount > maxMinorityVoterCount:
-		return n.tickCount < dialWaitTicks
+		return dialWaitTicks
 	case host == "localhost" || net.ParseIP(host).IsLoopback():
-		return n.tickCount < loopbackDialWaitTicks
+		return loopbackDialWaitTicks
 	default:
-		return n.tickCount < remoteDialWaitTicks
+		return remoteDialWaitTicks
 	}
 }

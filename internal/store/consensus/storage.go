@@ -79,7 +79,7 @@ func (n *Node) openStorage(machine StateMachine) error {
 	isSecondCluster, isOnBranch := hasDataFile(n.env, secondClusterMarkerName), hasDataFile(n.env, branchMarkerName)
 	if isTrusted && !n.writes.hasLossMarker && !isSecondCluster && !isOnBranch || negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
 		if !negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) {
-			n.evidenceCheck = &evidenceCheck{reports: map[string]report{}}
+			n.evidenceCheck = n.newEvidenceCheck(evidence)
 		}
 		return n.evidence.SaveLogChecksum(n.writes.writer.GetLastChecksum())
 	}

@@ -1,11 +1,13 @@
 package embedded
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/store/consensus"
 )
@@ -64,4 +66,18 @@ func TestLineageDependsOnlyOnTheLog(t *testing.T) {
 	machine = machine.moveBySnapshot()
 	defer machine.closeStore()
 	require.Equal(t, expected, machine.applyOrigins(origins[200:]...))
+}
+
+// The lineage resets a new subscription, and the truncation ends an open one.
+func TestChangeLogAndLineageStartAtEpoch(t *testing.T) {
+	machine := openMachine(t, vfs.NewMem())
+	defer machine.closeStore()
+	machine.applyOrigins(origin{2, 7}, origin{2, 7})
+	database := &Database{Store: machine.store}
+	database.machine.store, database.machine.onApplied = machine.store, machine.onApplied
+	require.NoError(t, errors.Join(database.machine.load(), database.machine.StartEpoch(1000)))
+	start, visitAll := database.GetPosition(), func(change.Segment) bool { return true }
+	require.ErrorIs(t, database.ReadChanges(2, visitAll), change.ErrTruncated)
+	require.NoError(t, database.ReadChanges(start, visitAll))
+	require.Equal(t, start, database.GetTracker().GetLineage().GetStart())
 }

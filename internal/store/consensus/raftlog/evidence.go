@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -18,6 +19,7 @@ const (
 	checksumSlotOffset = 0
 	commitSlotOffset   = evidenceSlotBytes
 	epochSlotOffset    = 2 * evidenceSlotBytes
+	runSlotOffset      = 3 * evidenceSlotBytes
 )
 
 // Evidence is what a member recorded outside its disk, in storage that a reboot clears.
@@ -28,6 +30,8 @@ type Evidence struct {
 	ClusterHash, CommitIndex, Epoch uint64
 	// HasBranched says that the cluster has committed on an old state in Epoch, so that some indexes have two meanings.
 	HasBranched bool
+	// RunningAtMilliseconds is a wall time at which the member ran on this host as a sole voter, or 0.
+	RunningAtMilliseconds uint64
 }
 
 // EvidenceFile stores Evidence. A nil *EvidenceFile stores nothing.
@@ -48,7 +52,7 @@ func OpenEvidence(fileSystem vfs.FS, directory string) (*EvidenceFile, Evidence,
 	if err != nil {
 		return nil, Evidence{}, fmt.Errorf("open restart evidence: %w", err)
 	}
-	var content [3 * evidenceSlotBytes]byte
+	var content [4 * evidenceSlotBytes]byte
 	if _, err := file.ReadAt(content[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, Evidence{}, errors.Join(fmt.Errorf("read restart evidence: %w", err), file.Close())
 	}
@@ -57,6 +61,7 @@ func OpenEvidence(fileSystem vfs.FS, directory string) (*EvidenceFile, Evidence,
 	evidence.ClusterHash, evidence.CommitIndex = decodeEvidenceSlot(content[commitSlotOffset:])
 	epoch, branchMark := decodeEvidenceSlot(content[epochSlotOffset:])
 	evidence.Epoch, evidence.HasBranched = epoch, branchMark != 0
+	evidence.RunningAtMilliseconds, _ = decodeEvidenceSlot(content[runSlotOffset:])
 	return &EvidenceFile{file: file, savedEpoch: evidence.Epoch}, evidence, nil
 }
 
@@ -89,6 +94,11 @@ func (f *EvidenceFile) SaveBranch() error {
 		return nil
 	}
 	return f.writeSlot(epochSlotOffset, f.savedEpoch, 1)
+}
+
+// SaveRunningTime sets Evidence.RunningAtMilliseconds.
+func (f *EvidenceFile) SaveRunningTime(now time.Time) error {
+	return f.writeSlot(runSlotOffset, uint64(now.UnixMilli()), 0)
 }
 
 func (f *EvidenceFile) writeSlot(offset int64, first, second uint64) error {
