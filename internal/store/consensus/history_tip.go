@@ -1,20 +1,18 @@
 package consensus
 
 import (
-	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
 )
 
 const historyTipTicks = 8
 
 // historyTip shows a member's history to another. Raft takes entries with one term and index as equal, but a start on
 // old disks repeats terms, and the operator can then give a member a directory of the other history. A tip
-// precedes each poll and report on their lane, so a conflict ends one of the two members before either uses a report.
+// precedes each poll and report on their lane, so both members know of a conflict before either uses a report.
 type historyTip struct {
 	Point freshness.LineagePoint `json:"point"`
 	// HasConflict answers a tip that the sender's state contradicts.
@@ -26,17 +24,20 @@ type historyTip struct {
 type historyRank struct {
 	AppliedEpoch uint64 `json:"applied_epoch"`
 	TermEpoch    uint64 `json:"term_epoch"`
-	// IsUnrefuted says that the member has not stopped on a branch.
-	IsUnrefuted        bool             `json:"is_unrefuted"`
-	MembershipSequence uint64           `json:"membership_sequence"`
-	IsLeader           bool             `json:"is_leader"`
-	IsTrusted          bool             `json:"is_trusted"`
-	Last               raftlog.Position `json:"last"`
+	// IsUnrefuted says that the member has neither stopped on a branch nor waited for a newer data directory.
+	IsUnrefuted        bool   `json:"is_unrefuted"`
+	MembershipSequence uint64 `json:"membership_sequence"`
+	IsLeader           bool   `json:"is_leader"`
 }
 
-func (r historyRank) listValues() []uint64 {
+// listValues omits the last fields unless hasLeader. Only the operator knows which of two stopped histories to keep.
+func (r historyRank) listValues(hasLeader bool) []uint64 {
 	toNumber := map[bool]uint64{true: 1}
-	return []uint64{r.AppliedEpoch, r.TermEpoch, toNumber[r.IsUnrefuted], r.MembershipSequence, toNumber[r.IsLeader], toNumber[r.IsTrusted], r.Last.Term, r.Last.Index}
+	values := []uint64{r.AppliedEpoch, r.TermEpoch, toNumber[r.IsUnrefuted]}
+	if hasLeader {
+		values = append(values, r.MembershipSequence, toNumber[r.IsLeader])
+	}
+	return values
 }
 
 func (n *Node) buildHistoryTip() historyTip {
@@ -46,7 +47,6 @@ func (n *Node) buildHistoryTip() historyTip {
 		Rank: historyRank{
 			AppliedEpoch: computeEpoch(n.applier.getPosition().Term), TermEpoch: computeEpoch(n.writes.hardState.Term), IsUnrefuted: !n.recovery.isOnBranch,
 			MembershipSequence: n.learner.membership.Sequence, IsLeader: n.raft.BasicStatus().RaftState == raft.StateLeader,
-			IsTrusted: n.recovery.phase == phaseTrusted, Last: n.writes.last,
 		},
 	}
 }
@@ -63,7 +63,9 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 		return
 	}
 	own := n.buildHistoryTip()
-	switch order := cmp.Or(slices.Compare(own.Rank.listValues(), tip.Rank.listValues()), cmp.Compare(name, n.env.Self.Name)); {
+	hasLeader := own.Rank.IsLeader || tip.Rank.IsLeader
+	n.conflictName, n.conflictEndTick = name, n.tickCount+responsiveTicks
+	switch order := slices.Compare(own.Rank.listValues(hasLeader), tip.Rank.listValues(hasLeader)); {
 	// The leader of the others starts an epoch for its subscribers (historyQuery.LeadsAlone).
 	case order < 0 && own.Rank.IsLeader && n.isSoleMember():
 	case order < 0:
@@ -71,4 +73,12 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 	case !tip.HasConflict:
 		n.transport.sendJSON(computeMemberID(name), kindHistoryTip, historyTip{Point: tip.Point, HasConflict: true, Rank: own.Rank})
 	}
+}
+
+// describeHistoryConflict returns "" unless a running member has another history.
+func (n *Node) describeHistoryConflict() string {
+	if n.tickCount >= n.conflictEndTick {
+		return ""
+	}
+	return "members=" + n.env.Self.Name + "," + n.conflictName + " hold different ones"
 }

@@ -53,9 +53,10 @@ func TestNewerCopyOnOneMemberReplacesBranch(t *testing.T) {
 				for _, m := range c.members[:2] {
 					c.restartWhenRequired(m)
 				}
-				time.Sleep(time.Second)
+				c.waitUntil("every member awaits the acceptance", func() bool {
+					return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().AwaitsAcceptance })
+				})
 				for _, m := range c.members {
-					require.True(c.T, m.getStatus().AwaitsAcceptance)
 					require.NoError(c.T, m.process.Load().DeclareLost(m.name))
 				}
 				c.waitForConvergence(c.members...)
@@ -79,4 +80,47 @@ func TestCopyOfAnotherHistoryDoesNotJoinWorkingQuorum(t *testing.T) {
 		c.restartWhenRequired(restored)
 		c.waitForConvergence(c.members...)
 	})
+}
+
+// The branch has the longer log, and no member has stopped on it.
+func TestNewerCopyIsNotSetAsideForUnmarkedBranch(t *testing.T) {
+	for name, hasWaited := range map[string]bool{"the others have waited for it": true, "nothing tells them apart": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(c *testCluster) {
+				oldDisks, oldEntries := c.copyDisks()
+				c.startOnCopies(oldDisks, oldEntries, "restored", 10)
+				newerDisks, newerEntries := c.copyDisks()
+				c.startOnCopies(oldDisks, oldEntries, "branch", 30)
+				c.copyDisks()
+				restored, others := c.members[2], c.members[:2]
+				c.start(others...)
+				if hasWaited {
+					c.start(restored)
+					for _, m := range c.members {
+						c.waitUntil("the cluster ID", func() bool { return m.process.Load().env.Endpoint.GetClusterID() != "" })
+						m.showPosition(1000)
+					}
+					time.Sleep(2 * time.Second)
+					c.kill(restored)
+				}
+				restored.disk, c.history = newerDisks[2], &history{entries: newerEntries}
+				c.start(restored)
+				for _, m := range others {
+					if hasWaited {
+						c.restartWhenRequired(m)
+					} else {
+						c.requireNoCommit()
+						c.requireWaitingFor(restored, "one history")
+						c.wipe(m)
+						c.start(m)
+					}
+				}
+				time.Sleep(3 * time.Second)
+				for _, m := range c.members {
+					require.NoError(c.T, m.process.Load().DeclareLost(m.name))
+				}
+				c.waitForConvergence(c.members...)
+			})
+		})
+	}
 }

@@ -100,6 +100,9 @@ type Node struct {
 	evidenceCheck *evidenceCheck
 	// startCommitIndex is the one that the log had at the start.
 	startCommitIndex uint64
+	// The member called conflictName has another history, unless conflictEndTick has passed.
+	conflictName    string
+	conflictEndTick int
 	// observations has an entry for each cluster ID.
 	observations map[string]peerObservations
 	branchCheck  branchCheck

@@ -198,7 +198,8 @@ func (n *Node) buildReport(observedPosition freshness.CommitIndex) report {
 	return report{
 		ClusterID: n.env.Endpoint.GetClusterID(), Term: n.writes.hardState.Term, Last: n.writes.last,
 		Generations: n.generations, KnowsGenerations: n.recovery.phase != phaseUntrusted, IsReplaying: n.isReplaying(),
-		Applied: newEpochIndex(n.applier.getPosition()), HasQuarantine: n.recovery.hasQuarantine, HasLostData: n.recovery.hasLostData, MaxPosition: maxPosition,
+		HistoryConflict: n.describeHistoryConflict(),
+		Applied:         newEpochIndex(n.applier.getPosition()), HasQuarantine: n.recovery.hasQuarantine, HasLostData: n.recovery.hasLostData, MaxPosition: maxPosition,
 		ObservedPosition: n.getObservations().position, EvidenceHasBranched: n.recovery.evidence.HasBranched,
 		EvidenceClusterHash: n.recovery.evidence.ClusterHash, EvidenceCommit: epochIndex{Epoch: n.recovery.evidence.Epoch, Index: n.recovery.evidence.CommitIndex},
 		IsCounted:          n.recovery.phase == phaseTrusted && n.evidenceCheck == nil && n.learner.maxCountedIndex == math.MaxUint64,
@@ -239,6 +240,7 @@ func (n *Node) evaluateReports() {
 		conflict: n.describeConflict(n.getObservations()), isSecondCluster: recovery.isSecondCluster,
 	})
 	recovery.waitingFor, recovery.awaitsAcceptance = decision.waitingFor, decision.awaitsAcceptance
+	recovery.isOnBranch = recovery.isOnBranch || decision.awaitsAcceptance && !decision.isReplaying
 	switch {
 	case recovery.phase == phaseBelowFloor:
 		// The floor follows a member that has lost its uncommitted entries since its last report.

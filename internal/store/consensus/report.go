@@ -44,6 +44,8 @@ type report struct {
 	KnowsGenerations bool             `json:"knows_generations"`
 	// IsReplaying says that the member's historyTip does not cover its committed entries yet.
 	IsReplaying bool `json:"is_replaying"`
+	// HistoryConflict is the result of describeHistoryConflict.
+	HistoryConflict string `json:"history_conflict"`
 	// IsCounted says that the member acknowledges entries before they are committed.
 	IsCounted bool `json:"is_counted"`
 	IsLeader  bool `json:"is_leader"`
@@ -112,8 +114,9 @@ type reportSummary struct {
 	hasLeader, hasQuarantine bool
 	observedPosition         freshness.CommitIndex
 	// hasBranched says that some subscribers can hold another history of the floor's epoch.
-	hasBranched bool
-	isReplaying bool
+	hasBranched     bool
+	isReplaying     bool
+	historyConflict string
 	// newest has the latest membership.
 	newest report
 }
@@ -129,6 +132,7 @@ func summarizeReports(reports map[string]report) (summary reportSummary) {
 		summary.term, summary.applied = max(summary.term, answer.Term), findLaterIndex(summary.applied, answer.Applied)
 		summary.hasLeader, summary.hasQuarantine = summary.hasLeader || answer.IsLeader, summary.hasQuarantine || answer.HasQuarantine
 		summary.observedPosition, summary.isReplaying = max(summary.observedPosition, answer.ObservedPosition), summary.isReplaying || answer.IsReplaying
+		summary.historyConflict = max(summary.historyConflict, answer.HistoryConflict)
 		// A learner can hold entries that every voter has lost. No candidate could reach that floor.
 		if !answer.IsLearner && summary.floor.IsBefore(answer.Last) {
 			summary.floor = answer.Last
@@ -187,6 +191,8 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 	// A learner's applied index can exceed the floor while a leader commits between two reports.
 	case decision.hasWorkingQuorum && (len(absentNames) > 0 || isAppliedBeyondLogs || loss != ""):
 		decision.waitingFor = "the leader to send the log through this member's restart nonce"
+	case summary.historyConflict != "":
+		decision.waitingFor = "one history: " + summary.historyConflict + "; empty the data directory of each member whose history is to be given up"
 	case missing != "" && isEmpty:
 		decision.waitingFor = fmt.Sprintf("reports from members=%s: a new cluster starts only when every member is empty", missing)
 	case missing != "":
