@@ -87,15 +87,15 @@ That delay is ours: each layer applies all 22 MB before the next commit, and eig
 
 The old assertion blamed freshpath for a commit that no connector had been sent. For the insert into the unmapped table alone, a refusal is now excused if the lag of the *fastest* connector's sender
 then exceeded that path's budget less the delivery reserve, and no connector had held it back. So is a read at a floor that no sender had reached. Every other refusal, and any in another event, fails the test.
-A first version excused 500 ms more, which a review (model-labelled) judged too loose. The probes of orders now poll at a tenth of their waiting time, because their own load caused most unexcused refusals.
+Only `budget_exceeded` and `floor_not_reached` are excused, and only by a sample from 20 ms before that read until its end. A read of several keys has the code of its last refused one.
+Reviews (model-labelled) rejected three looser versions: 500 ms more, any code within the slowest refusal's latency, and slower probes of orders, which changed the workload.
 
-Three runs of `-bulk-only` on four cores of a busy machine; one passed. The nine other events had no refusal in one whole run. No run has had more cores since this change.
+Two runs of `-long -bulk-only` on four cores of a busy machine both failed, and the insert overloaded the cache in each. No run has had more cores since this change.
 
-| fastest sender's lag in the insert | refused | not excused | refused in the `UPDATE` |
+| senders' largest lags in the insert | refused reads | not excused, with reads of own writes | refused in the `UPDATE` |
 | --- | --- | --- | --- |
-| 2.89 s | 3,412 | 1,800, with the cache overloaded | 64 |
-| 0.68 s | 0 | 0 | 4 |
-| 2.01 s | 348 | 0 | 0 |
+| 0.94-2.19 s | 6,498 | 6,516 | 787 |
+| 3.82-5.37 s | 10,305 | 8,665 | 2 |
 
 ## Not done
 

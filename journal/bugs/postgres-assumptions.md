@@ -14,6 +14,9 @@
 The last case could be closed by making each `get_floor` wait for two further heartbeats, since a restored server has no live connection. One is not enough: the snapshot can hold
 a heartbeat in a socket buffer. That would add 20 to 40 ms to each call, and fail the application's statement whenever no connector streams. It is not built.
 
+A lineage that subscribers store and compare would fix the repeated indexes for every node that saw the lost branch. It would narrow the rollback within 7 s
+to the case in which those nodes are unreachable too.
+
 - **Test:** `TestAsynchronousFailoverReloadsAndDeposedPrimaryIsRefused` and `rollback_test.go` cover the cases that can be told apart.
 - **Expected failures:** `floor-after-memory-rollback` and `indexes-repeat-after-restore`, in `test/knownbugs/testdata/failover`, show the last two cases on a restored backup.
   Each edits one column of `freshpath.state` in place of the memory snapshot or the clocks. In the second, the lost row was still served as fresh after its budget.

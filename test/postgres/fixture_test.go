@@ -86,7 +86,9 @@ func dialCluster(t testing.TB, cluster *localcluster.Cluster) *freshpath.Client 
 }
 
 // startWorkload loads the catalog of the Betterfield mix, with SQL unless database is nil. checkHistory ends the run, and requires that the checker accepts it.
-func startWorkload(t *testing.T, cluster *localcluster.Cluster, database *sqlstore.Database, catalog workload.Catalog, rates workload.Rates) (_ *workload.Driver, checkHistory func()) {
+func startWorkload(t *testing.T, cluster *localcluster.Cluster, database *sqlstore.Database, catalog workload.Catalog, rates workload.Rates,
+	configure ...func(*workload.Options),
+) (_ *workload.Driver, checkHistory func()) {
 	var recorded bytes.Buffer
 	options := workload.Options{Config: config.Default(), Catalog: catalog, Rates: rates, Seed: 1, SessionCount: 200, History: &recorded}
 	disconnect, err := workload.NewLocalTarget(cluster.GetManifest()).Connect(t.Context(), &options, commitTimeout)
@@ -94,6 +96,9 @@ func startWorkload(t *testing.T, cluster *localcluster.Cluster, database *sqlsto
 	t.Cleanup(disconnect)
 	if database != nil {
 		options.Store = database.WrapStore(options.Store, commitTimeout)
+	}
+	for _, apply := range configure {
+		apply(&options)
 	}
 	driver, err := workload.New(options)
 	require.NoError(t, err)

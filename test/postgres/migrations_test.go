@@ -61,6 +61,29 @@ type migrationRun struct {
 	rowCount int
 	// writesOnlyUnmappedRows says that the current event gives the connectors no work, and only delays PostgreSQL's WAL senders.
 	writesOnlyUnmappedRows bool
+
+	refusalMutex sync.Mutex
+	refusals     []timedRefusal
+}
+
+func (r *migrationRun) recordRefusal(read workload.RefusedRead) {
+	refusal := timedRefusal{RefusedRead: read, endedAt: time.Now()}
+	r.refusalMutex.Lock()
+	defer r.refusalMutex.Unlock()
+	r.refusals = append(r.refusals, refusal)
+}
+
+// countForcedRefusals returns the number of refusals before closedAt that the lag of senders explains.
+func (r *migrationRun) countForcedRefusals(senders *senderTraces, closedAt time.Time) (forcedCount int64) {
+	r.refusalMutex.Lock()
+	refusals := r.refusals
+	r.refusalMutex.Unlock()
+	for _, refusal := range refusals {
+		if refusal.endedAt.Before(closedAt) && senders.isForced(refusal) {
+			forcedCount++
+		}
+	}
+	return forcedCount
 }
 
 // TestMigrations requires that no request of the mix is refused during each event, unless PostgreSQL itself is too late to send
@@ -77,7 +100,8 @@ func TestMigrations(t *testing.T) {
 	cfg := r.prepareConfig("", "")
 	r.cluster = startCluster(t, executable, shape, cfg, pgtest.FormatURL(r.server))
 	var checkHistory func()
-	r.driver, checkHistory = startWorkload(t, r.cluster, r.database, workload.NewCatalog(r.rowCount, 4), rates)
+	r.driver, checkHistory = startWorkload(t, r.cluster, r.database, workload.NewCatalog(r.rowCount, 4), rates,
+		func(options *workload.Options) { options.OnRefusal = r.recordRefusal })
 	r.client, r.receiver = dialCluster(t, r.cluster), startReceiver(t, r.server, r.database.Name)
 	summary := r.driver.RunDuring(t.Context(), func(context.Context) { r.runEvents(executable) })
 	t.Logf("\n%s", summary.FormatTable())
@@ -165,6 +189,7 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 	defer stopTrace()
 	run()
 	endedAt, keys, session := time.Now(), slices.Collect(maps.Keys(expected)), r.newSession()
+	// refusal is the first that no lag explains, or else the last.
 	var refusal error
 	var refusedAt time.Time
 	for isRefused := true; isRefused; time.Sleep(2 * time.Millisecond) {
@@ -177,7 +202,9 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 				require.Equal(r.t, expected[keys[i]], string(result.Value), "%s: key=%s", name, keys[i])
 			} else {
 				require.Less(r.t, time.Since(endedAt), pgtest.WaitTimeout, "%s: %v", name, result.Err)
-				refusal, refusedAt = result.Err, time.Now()
+				if refusedAt = time.Now(); refusal == nil || isLagRefusal(refusal) {
+					refusal = result.Err
+				}
 			}
 		}
 	}
@@ -186,23 +213,20 @@ func (r *migrationRun) runEvent(name string, run func(), mayRefuse bool, expecte
 		time.Sleep(2 * time.Second)
 	}
 	time.Sleep(200 * time.Millisecond)
-	window.Close()
 	closedAt := time.Now()
+	window.Close()
 	orderDelay, receiverDelay := stopProbes()
 	observed, senders := window.Summarize(), stopTrace()
 	r.t.Logf("%s: refused=%d of %d reads; orders visible within %s, and in pg_recvlogical within %s; the affected keys served after %s", name, observed.Reads.RefusedCount,
 		observed.Reads.CountRequests(), workload.FormatDuration(orderDelay), workload.FormatDuration(receiverDelay), workload.FormatDuration(servedAfter))
 	r.t.Logf("%s: the connectors' WAL senders lagged by at most%s", name, senders.describeSlots())
-	isForced := r.writesOnlyUnmappedRows && senders.isUnsent(endedAt, refusedAt.Add(-deliveryReserve))
+	isForced := r.writesOnlyUnmappedRows && isLagRefusal(refusal) && senders.isUnsent(endedAt, refusedAt.Add(-deliveryReserve))
 	assert.True(r.t, mayRefuse || refusal == nil || isForced, "%s: %v", name, refusal)
 	require.Positive(r.t, observed.Reads.FreshCount)
 	ownReads := observed.FindSeries(workload.SeriesOwnRead)
 	refusedCount := observed.Reads.RefusedCount + ownReads.RefusedCount
-	if startedAt, paths := closedAt.Add(-observed.End), config.Default().Paths; r.writesOnlyUnmappedRows {
-		refusedCount -= senders.countForcedRefusals(ownReads, paths[0].Limits.Budget, startedAt)
-		for _, path := range paths {
-			refusedCount -= senders.countForcedRefusals(observed.FindSeries(path.Name), path.Limits.Budget, startedAt)
-		}
+	if r.writesOnlyUnmappedRows {
+		refusedCount -= r.countForcedRefusals(senders, closedAt)
 	}
 	assert.Zero(r.t, refusedCount, "%s:\n%s", name, observed.FormatTable())
 }
@@ -218,9 +242,7 @@ func (r *migrationRun) startOrderProbes() (stop func() (orderDelay, receiverDela
 		id := newProbeID()
 		_, err := r.pool.Exec(r.t.Context(), "INSERT INTO "+r.database.Name+".order VALUES ($1, '{}', 0)", id)
 		acknowledgedAt := time.Now()
-		// At a fixed interval, the probes that wait through a lag would overload the cache.
-		sleepBeforePoll := func() { time.Sleep(max(5*time.Millisecond, time.Since(acknowledgedAt)/10)) }
-		for ; assert.NoError(r.t, err) && assert.Less(r.t, time.Since(acknowledgedAt), pgtest.WaitTimeout); sleepBeforePoll() {
+		for ; assert.NoError(r.t, err) && assert.Less(r.t, time.Since(acknowledgedAt), pgtest.WaitTimeout); time.Sleep(5 * time.Millisecond) {
 			if result, _ := r.client.NewSession().Get(r.t.Context(), "order:"+id); result.Found {
 				break
 			}

@@ -103,15 +103,27 @@ func requireStatementInManual(t *testing.T, statement string) {
 	require.True(t, strings.Contains(strings.Join(strings.Fields(string(manual)), " "), strings.ReplaceAll(statement, `"`, "")+";"), "the manual lacks %s", statement)
 }
 
-// The backup replaces the promoted standby. No node is restarted or emptied.
+// The backup replaces the promoted standby. No node is emptied.
 func TestBackupFromBeforeTheFailoverIsServedOnceAccepted(t *testing.T) {
 	t.Parallel()
+	for _, hasAbsentConnector := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasAbsentConnector=", hasAbsentConnector), func(t *testing.T) {
+			t.Parallel()
+			runRestoreAfterFailover(t, hasAbsentConnector)
+		})
+	}
+}
+
+// With hasAbsentConnector, one connector is down from before the failover until after the restore.
+func runRestoreAfterFailover(t *testing.T, hasAbsentConnector bool) {
 	executable, first := testcluster.BuildExecutable(t), pgtest.StartServer(t, pgtest.ConnectorSettings...)
 	first.Execute("CREATE TABLE orders (id integer PRIMARY KEY, state text)", "INSERT INTO orders SELECT generate_series(1, 40), 'old'")
 	cfg := prepareDatabase(t, first, restoreConfig)
 	second := first.StartStandby("second")
 	options := newClusterOptions(t, executable, localcluster.Shape{Sources: 3, Regions: 2, Shards: 1, Replicas: 1, Views: 1, Caches: 1}, cfg, pgtest.FormatURL(first, second))
-	manifest, r := testcluster.Start(t, options).GetManifest(), &restoreRun{t: t}
+	options.AllowsFaults = true
+	cluster := testcluster.Start(t, options)
+	manifest, r := cluster.GetManifest(), &restoreRun{t: t}
 	for _, address := range manifest.ListRESPAddresses("") {
 		cache := redis.NewClient(&redis.Options{Addr: address, ReadTimeout: pgtest.WaitTimeout, PoolSize: 32})
 		t.Cleanup(func() { _ = cache.Close() })
@@ -121,12 +133,19 @@ func TestBackupFromBeforeTheFailoverIsServedOnceAccepted(t *testing.T) {
 	r.requireRows(first)
 	restoreBackup := first.TakeBaseBackup()
 
+	followers := manifest.SelectNodes("source", "")
+	absentName := followers[0].Name
+	if hasAbsentConnector {
+		_, err := cluster.InjectFault(t.Context(), localcluster.Action{Kind: localcluster.ActionKill, Nodes: absentName})
+		require.NoError(t, err)
+		followers = followers[1:]
+	}
 	first.Stop()
 	second.Promote()
 	second.Execute("UPDATE orders SET state = 'lost' WHERE id <= 10", "DELETE FROM orders WHERE id BETWEEN 11 AND 20", "INSERT INTO orders SELECT generate_series(41, 50), 'lost'")
 	r.requireRows(second)
 	lostFloor := pgtest.Query[int64](second, "SELECT freshpath.get_floor()")
-	for _, connector := range manifest.SelectNodes("source", "") {
+	for _, connector := range followers {
 		poller.WaitUntil(t, connector.Name+" had followed the failover", func() bool {
 			status, err := node.FetchStatus(t.Context(), connector.HTTPAddress)
 			return err == nil && status.IsReady && int64(status.AppliedIndex) >= lostFloor
@@ -136,6 +155,10 @@ func TestBackupFromBeforeTheFailoverIsServedOnceAccepted(t *testing.T) {
 	stoppedAt := time.Now()
 	restoreBackup(second)
 	second.Execute("UPDATE orders SET state = 'restored' WHERE id IN (1, 11, 21)", "INSERT INTO orders VALUES (41, 'restored')")
+	if hasAbsentConnector {
+		_, err := cluster.InjectFault(t.Context(), localcluster.Action{Kind: localcluster.ActionRestart, Nodes: absentName})
+		require.NoError(t, err)
+	}
 
 	// Until then, the budget allows the values from before the restore.
 	time.Sleep(restoreBudget - time.Since(stoppedAt))

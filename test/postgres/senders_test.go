@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 
+	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres"
 	"github.com/betterfield/freshpath/internal/testing/workload"
@@ -90,21 +92,27 @@ func (s *senderTraces) describeSlots() (description string) {
 	return description
 }
 
-// countForcedRefusals returns the refusals of series during which every sender was too far behind for budget. startedAt
-// is the time from which the periods of series count.
-func (s *senderTraces) countForcedRefusals(series *workload.Series, budget time.Duration, startedAt time.Time) (forcedCount int64) {
-	unservedCount := int64(0)
-	series.VisitUnserved(func(start, end time.Duration, count int64) {
-		unservedCount += count
-		for sampledAt, lag := range s.fastestLags {
-			if offset := sampledAt.Sub(startedAt); lag > budget-deliveryReserve && start-series.MaxRefusalLatency-deliveryReserve <= offset && offset <= end {
-				forcedCount += count
-				return
-			}
+// timedRefusal is a refused read of the mix.
+type timedRefusal struct {
+	workload.RefusedRead
+	endedAt time.Time
+}
+
+// isLagRefusal reports whether a lag of the WAL senders can cause err.
+func isLagRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[*freshpath.RefusalError](err)
+	return isRefusal && (refusal.Code == freshpath.RefusalBudgetExceeded || refusal.Code == freshpath.RefusalFloorNotReached)
+}
+
+// isForced reports whether every sender was too far behind for the budget of refusal, during it or in the sample before.
+func (s *senderTraces) isForced(refusal timedRefusal) bool {
+	earliest := refusal.endedAt.Add(-refusal.Duration - senderSampleInterval)
+	for sampledAt, lag := range s.fastestLags {
+		if lag > refusal.Budget-deliveryReserve && !sampledAt.Before(earliest) && !sampledAt.After(refusal.endedAt) {
+			return isLagRefusal(refusal.Err)
 		}
-	})
-	// A degraded read is unserved too, and must not excuse a refusal.
-	return max(0, forcedCount-max(0, unservedCount-series.RefusedCount))
+	}
+	return false
 }
 
 // isUnsent reports whether, at checkedAt or later, no sender had reached the WAL that was flushed at committedAt.

@@ -59,6 +59,16 @@ type Options struct {
 	KeepsHistograms bool
 	// OnInterval is called once a second during Run, from one goroutine.
 	OnInterval func(*Interval)
+	// OnRefusal is called concurrently, after each read of the mix that was sent and refused has been counted.
+	OnRefusal func(RefusedRead)
+}
+
+// RefusedRead describes one refused request.
+type RefusedRead struct {
+	// Budget is that of the path of its first key. Duration excludes the generator's lateness.
+	Budget, Duration time.Duration
+	// Err is that of the whole request, or of its last refused key.
+	Err error
 }
 
 // Driver generates the load of one run.

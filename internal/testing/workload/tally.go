@@ -57,12 +57,3 @@ func (i *Interval) CountWithoutWriters(s *Series) Counts {
 	writers := s.ByLastWrite.sumBuckets(int((i.End-i.Duration)/time.Second), math.MaxInt)
 	return Counts{s.CountRequests() - writers.Total, s.FreshCount - writers.Served}
 }
-
-// VisitUnserved passes each period, counted as Interval.End is, in which requests of s ended that were not fresh.
-func (s *Series) VisitUnserved(visit func(start, end time.Duration, count int64)) {
-	for bucket, counts := range s.ByEnd {
-		if start := time.Duration(bucket) * endResolution; counts.Served < counts.Total {
-			visit(start, start+endResolution, counts.Total-counts.Served)
-		}
-	}
-}

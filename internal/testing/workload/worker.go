@@ -144,6 +144,10 @@ func (w *worker) measureRead(ctx context.Context, u user, seriesIndex int) bool 
 		}
 		return true
 	}
+	if w.options.OnRefusal != nil {
+		budget := w.options.Config.Paths[w.pathIndexes[w.rows[0].table]].Limits.Budget
+		w.options.OnRefusal(RefusedRead{Budget: budget, Duration: w.read.End - w.read.Start, Err: outcome.err})
+	}
 	w.recordResult(w.collector.findSeries(classifyRefusal(w.read.Answers, outcome.err)), &result{status: outcome.status, latency: outcome.latency})
 	return false
 }
