@@ -190,7 +190,11 @@ func TestCacheFitsIntoSmallHost(t *testing.T) {
 	for _, d := range current.datasets {
 		usedBytes += d.getWindowBytes()
 	}
-	require.Less(t, usedBytes+int(current.store.table.GetStatistics().ResidentBytes), hostBytes)
+	// The windows leave at least half of the spare memory for requests and replies.
+	require.Less(t, usedBytes, (hostBytes-int(current.store.table.GetStatistics().ResidentBytes))/2)
 	require.Equal(t, minReplyBytes, env.ReplyMemory.GetMaxBytes())
 	require.Equal(t, minInputBytes, env.InputMemory.GetMaxBytes())
+	request := memory.InputReservation{Budget: &env.InputMemory}
+	require.True(t, request.TryResize(minInputBytes))
+	require.False(t, request.TryResize(minInputBytes+1))
 }

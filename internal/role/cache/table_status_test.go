@@ -117,3 +117,37 @@ func TestBlockedViewIsRefusedWithoutItsTables(t *testing.T) {
 		c.requireFresh(0, "card:a", 0)
 	})
 }
+
+func TestViewIsNotComputedFromBlockedAnswerBeforeTheGeneration(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		current := c.caches[0].layout.Load()
+		blocked := keyspace.FormatTableStatus("", []string{current.config.FindTable([]byte("card")).View.Fingerprint})
+		c.model.commitWrite("_table:price", blocked, "_table:stock", blocked, "price:a", "1")
+		time.Sleep(settleDelay)
+		setLag(c.replicas, time.Minute)
+		position := c.model.commitWrite("_table:price", "", "_table:stock", "")
+		time.Sleep(settleDelay)
+		current.getBaseDataset().startGeneration(position)
+		time.Sleep(settleDelay)
+		c.source.hasTokens.Store(false)
+		c.requireFresh(0, "price:a", 0)
+		actual := c.readKey(0, "card:a", 0)
+		require.Equal(t, lookup.StateRefused, actual.State)
+		require.Contains(t, actual.Reason, "does not fit the types")
+	})
+}
+
+func TestReportedViewStaysBlockedAfterEarlierStatusRow(t *testing.T) {
+	runWithCluster(t, withPostgres, 1, func(t *testing.T, c *testCluster) {
+		position := c.model.commitWrite("_table:price", "", "_table:stock", "", "price:a", "1")
+		time.Sleep(settleDelay)
+		current := c.caches[0].layout.Load()
+		d := current.getBaseDataset()
+		d.store.mutex.Lock()
+		d.recordBlockedViews(&lookup.Answer{AsOf: position + 2, Reason: current.config.FindTable([]byte("card")).View.Fingerprint})
+		d.store.mutex.Unlock()
+		require.Equal(t, position+1, c.model.commitWrite("_table:price", ""))
+		time.Sleep(settleDelay)
+		c.requireUnavailable("card:a", "does not fit the types")
+	})
+}

@@ -194,5 +194,34 @@ func TestRecentChangesStayWithinMemoryLimit(t *testing.T) {
 		}))
 		require.Positive(t, tailBytes)
 		require.Less(t, tailBytes, maxBytes/2)
+
+		// Each transaction exceeds the limit of unlogged changes, which is a quarter of maxBytes with two views.
+		// Their period differs from logInterval, so the persister cannot take all of them before the next sample.
+		small := a.getWorkers()["small"].dataset
+		for range 8 {
+			c.commitTransaction(func(index freshness.CommitIndex) (changes change.Batch) {
+				const valueBytes = 32 << 10
+				for i := range maxBytes/4/valueBytes + 16 {
+					changes = changes.AppendSet(index, []byte("price:large"), []byte(strings.Repeat(fmt.Sprint(i%9+1), valueBytes)))
+				}
+				return changes
+			})
+			for range (logInterval + commitInterval) / time.Millisecond {
+				time.Sleep(time.Millisecond)
+				small.writeMutex.Lock()
+				unloggedBytes := len(small.unlogged.Changes)
+				small.writeMutex.Unlock()
+				require.LessOrEqual(t, unloggedBytes, maxBytes/4)
+			}
+		}
+		require.Equal(t, "serving", a.getViewStatus("small").State)
+	})
+}
+
+func TestMemoryLimitLeavesAnEighthOfSmallHost(t *testing.T) {
+	runCluster(t, 1, fmt.Sprintf(limitedMemoryYAML, "small", "price", "1GiB"), func(t *testing.T, c *testCluster) {
+		env := c.NewEnvironment("a")
+		env.HostBytes = 64 << 20
+		require.EqualValues(t, 56<<20, (&Builder{env: env}).getMemoryLimit())
 	})
 }

@@ -272,7 +272,7 @@ views:
 }
 
 func TestValueFromFieldOrKeyPartHasOneGroup(t *testing.T) {
-	for _, expression := range []string{"row.name ?? row.code", "row.name ?? code", "row.label", "row.name == nil ? lower(code) : row.name", "(row.name ?? code) + ''"} {
+	for _, expression := range []string{"row.name ?? row.code", "row.name ?? code", "row.label", "row.name == nil ? lower(code) : row.name", "(row.name ?? code) + ''", "row.name ?? (code + '')"} {
 		for _, placeholder := range []string{expression, "code", "row.code", "row.lowered", "row.name ?? row.code"} {
 			for join, expected := range map[string]string{"grouped": `{"n":2}`, "u": "7"} {
 				h := newEscapeHarness(t, expression, fmt.Sprintf(`join: {j: "%s:<%s>"}, select: j`, join, placeholder))
@@ -301,8 +301,10 @@ func TestKeyPartIsDecodedOnlyWhereItMeetsAField(t *testing.T) {
 func TestJoinIsRefusedIfEscapesOfComputedTextAreUnknown(t *testing.T) {
 	for _, join := range []string{"u:<row.path>", "grouped:<row.name>"} {
 		h := newEscapeHarness(t, "row.lowered", `join: {j: "`+join+`"}, select: j != nil`)
-		h.writeRows(t, 2, "t:a%3Ab:1", `{"name":"a:b"}`, "t:c:2", `{"name":"c"}`, "t:d:3", `{"name":"e"}`, "u:cc", "7")
+		h.writeRows(t, 2, "t:a%3Ab:1", `{"name":"a:b"}`, "t:c:2", `{"name":"c"}`, "t:d:3", `{"name":"e"}`, "t:f:4", `{"name":"a%3ab"}`, "u:cc", "7")
 		h.requireFailure(t, "v:1", "compute that from the column's field")
+		// The name in row 4 equals the encoded group key of row 1, which it must not match.
+		h.requireFailure(t, "v:4", "compute that from the column's field")
 		require.Equal(t, []string{"true", "false"}, []string{h.readRow("v:2"), h.readRow("v:3")}, join)
 	}
 }
