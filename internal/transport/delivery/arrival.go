@@ -79,6 +79,9 @@ type requestArrival struct {
 	backlogWait   time.Duration
 	// backlogOutputBytes is the length of the output at that read.
 	backlogOutputBytes uint64
+	// lastReadOutputBytes is the length of the output at the last read. isDrained says that the socket was empty after it.
+	lastReadOutputBytes uint64
+	isDrained           bool
 	// backlogEndsAt is the clock.Time until which input can arrive that a stall has held back. Any goroutine may read it.
 	backlogEndsAt atomic.Int64
 }
@@ -103,6 +106,19 @@ func (c *Conn) recordWait(readAt clock.Time, wait, segmentWait time.Duration, by
 	} else if !r.HasOverdueBacklog() {
 		r.overdueBytes = 0
 	}
+}
+
+// endAcknowledgedBacklog precedes recordWait. A client that has acknowledged output from after the read that drained
+// the socket was still open then, so no close waited behind the backlog.
+func (c *Conn) endAcknowledgedBacklog() {
+	writtenBytes := c.writtenBytes.Load()
+	if c.socket != nil && c.backlogWait > 0 && c.isDrained && writtenBytes > c.lastReadOutputBytes {
+		// After a reset, readProgress reports all output as acknowledged.
+		if _, acknowledgedBytes := c.socket.readProgress(writtenBytes); acknowledgedBytes > c.lastReadOutputBytes && !c.HasPeerClosed() {
+			c.backlogWait = 0
+		}
+	}
+	c.lastReadOutputBytes = writtenBytes
 }
 
 // recordBacklog adds up consecutive stalls, unless output between them would have revealed a close.

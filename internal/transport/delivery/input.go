@@ -83,9 +83,10 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 		if c.listener.wasPausedSince(notBefore, now) {
 			segmentWait = now.Sub(notBefore)
 		}
+		c.endAcknowledgedBacklog()
 		c.recordWait(now, max(0, now.Sub(notBefore)), segmentWait, byteCount)
 	}
-	if byteCount < len(buffer) {
+	if c.isDrained = byteCount < len(buffer); c.isDrained {
 		c.arrivals.addMark(0, now)
 		c.wasEmptied.Store(true)
 	}

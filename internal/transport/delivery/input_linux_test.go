@@ -208,3 +208,26 @@ func TestSendTimeLiesBetweenSendAndClose(t *testing.T) {
 		require.Greater(collect, p.server.EstimateSendTime(), beforeSend.Add(-clock.MaxReadingError))
 	}, 20*time.Second, time.Millisecond)
 }
+
+// A client that has acknowledged a reply was open after its socket had emptied, so its next input is new.
+func TestAcknowledgedReplyEndsBacklog(t *testing.T) {
+	for _, hasReply := range []bool{false, true} {
+		p, buffer := newConnPair(t), make([]byte, 2*minBacklogBytes)
+		p.sendInput(t, string(buffer[:minBacklogBytes]), minBacklogBytes)
+		p.clock.addPause(time.Hour)
+		_, err := p.server.Read(buffer)
+		require.NoError(t, err)
+		p.server.EndRequest(false)
+		backlogSentAt := p.server.EstimateSendTime()
+		if hasReply {
+			_, err = p.server.TryWrite([]byte("a"))
+			require.NoError(t, err)
+			_, err = p.client.Read(buffer)
+			require.NoError(t, err)
+		}
+		p.sendInput(t, "b", 1)
+		_, err = p.server.Read(buffer)
+		require.NoError(t, err)
+		require.Equal(t, hasReply, p.server.EstimateSendTime().Sub(backlogSentAt) > time.Minute, "hasReply=%v", hasReply)
+	}
+}
