@@ -29,7 +29,7 @@ func (f *Forwarder) isOvertakenLocally(writes []commit.Write, entry *submission)
 // mayBeAbandoned reports whether the connection of entry has closed, or its client can have timed out in a stall and
 // a backlog can have hidden its close since. The caller holds the mutex.
 func (f *Forwarder) mayBeAbandoned(entry *submission, now clock.Time) bool {
-	timedOutAt, hasStalled := f.stalls.findTimeout(entry.sentAfter, now)
+	timedOutAt, hasStalled := f.stalls.findLastTimeout(entry.waitingSince, now)
 	return entry.connection.HasPeerClosed() || hasStalled && entry.connection.MayHideClose(timedOutAt)
 }
 
@@ -65,7 +65,7 @@ func (f *Forwarder) encodeClosedClients(batch *pendingBatch, now clock.Time) (bu
 		if entry.connection != connection {
 			connection, isClosed = entry.connection, entry.connection != nil && f.mayBeAbandoned(entry, now)
 			if abandonedAfter = batch.sentAfter; isClosed && !connection.HasPeerClosed() {
-				abandonedAfter, _ = f.stalls.findTimeout(entry.sentAfter, now)
+				abandonedAfter = f.stalls.findFirstTimeout(entry.waitingSince)
 			}
 		}
 		if isClosed {

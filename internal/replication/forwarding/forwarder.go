@@ -107,6 +107,8 @@ func (f *Forwarder) NewSequence() commit.Sequence { return &sequence{forwarder: 
 type sequence struct {
 	forwarder     *Forwarder
 	pendingCounts [laneCount]int32
+	// waitingSince is a lower bound of the sentAfter of the oldest unresolved submission, if there is one.
+	waitingSince clock.Time
 }
 
 // Submit implements commit.Sequence.
@@ -166,6 +168,7 @@ func (f *Forwarder) correctForFreeze(duration time.Duration) {
 			batch.moveEarlier(duration)
 			for i := range batch.submissions {
 				batch.submissions[i].sentAfter = batch.submissions[i].sentAfter.Add(-duration)
+				batch.submissions[i].waitingSince = batch.submissions[i].waitingSince.Add(-duration)
 			}
 		}
 	}
@@ -180,6 +183,10 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 		target = &f.lanes[laneBulk]
 	}
 	entry.sentAfter = cmp.Or(request.SentAfter, now)
+	if counts[laneInteractive]+counts[laneBulk] == 0 {
+		entry.sequence.waitingSince = entry.sentAfter
+	}
+	entry.waitingSince = min(entry.sequence.waitingSince, entry.sentAfter)
 	switch {
 	case now >= deadline:
 		return refusals[verdictExpired]

@@ -40,8 +40,10 @@ type submission struct {
 	// mayBeWithdrawn says that a confirmation has reported its connection as closed.
 	mayBeWithdrawn bool
 	// sentAfter is commit.Request.SentAfter.
-	sentAfter  clock.Time
-	connection commit.Connection
+	sentAfter clock.Time
+	// waitingSince is that of sequence at the submission. A client's timeout runs from its oldest unanswered request.
+	waitingSince clock.Time
+	connection   commit.Connection
 }
 
 // pendingBatch is a Batch from its first submission until its results. Its ordinal counts its attempts.
@@ -107,6 +109,7 @@ func (l *lane) findUnresolved(number uint64) *pendingBatch {
 func (l *lane) resolveBatch(batch *pendingBatch, failure commit.Result) {
 	for _, entry := range batch.submissions {
 		entry.sequence.pendingCounts[batch.getLane()]--
+		entry.sequence.waitingSince = max(entry.sequence.waitingSince, entry.sentAfter)
 	}
 	if batch.ordinal > 0 {
 		l.sentCost -= batch.cost

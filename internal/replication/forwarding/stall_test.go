@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
@@ -88,4 +90,36 @@ func TestHotKeySurvivesPausedGateway(t *testing.T) {
 			writers.Wait()
 		})
 	}
+}
+
+// The client's timeout runs from its first write. The last one waits for less than stallMargin of the stall.
+func TestLateWriteOfStalledPipelineIsWithdrawn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, database := startRecordedFleet(t, 0)
+		sequence, connection := c.forwarders[0].NewSequence(), &fakeConnection{hasBacklog: true}
+		c.hosts["source"].SetPaused(true)
+		submitRequest(sequence, c.newSet(0, "price:b", "first", connection))
+		time.Sleep(700 * time.Millisecond)
+		abandoned := c.newSet(0, "price:a", "old", connection)
+		time.Sleep(100 * time.Millisecond)
+		later := c.submitSet(0, "new", &fakeConnection{})
+		time.Sleep(time.Millisecond)
+		result := submitRequest(sequence, abandoned)
+		c.hosts["source"].SetPaused(false)
+		require.Equal(t, commit.OutcomeCommitted, (<-later).Outcome)
+		<-result
+		require.NotContains(t, database.listValues(), "old")
+	})
+}
+
+func TestConfirmationStatesTimeoutOfFirstStall(t *testing.T) {
+	f := &Forwarder{stalls: newStallDetector(0)}
+	for _, progressAt := range []time.Duration{time.Second, 2 * time.Second} {
+		f.stalls.recordRoute(route{link: &link{receivedAt: clock.Time(progressAt)}}, clock.Time(progressAt))
+	}
+	batch := &pendingBatch{submissions: []submission{{connection: &fakeConnection{hasBacklog: true}}}}
+	batch.Requests = codec.AppendBytes(nil, "")
+	encodedClients := f.encodeClosedClients(batch, clock.Time(2*time.Second))
+	clients := decodeClosedClients(&attempt{Batch: Batch{Requests: codec.AppendBytes(nil, encodedClients)}})
+	require.Equal(t, clock.Time(subtractDrift(stallMargin)), clients[0].abandonedAfter)
 }
