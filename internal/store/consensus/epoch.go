@@ -82,8 +82,8 @@ func isLeaderMessage(message *raftpb.Message) bool {
 }
 
 // admitLeaderMessage keeps raft from following a leader that may lack an entry that this member has
-// committed: one of a later epoch, or one that is not in its membership, as after a start on a disk from
-// before the cluster grew. Raft would acknowledge its own committed entries as the leader's.
+// committed: one of a later epoch, one that is not in its membership, or any while it leads as the sole voter, as after
+// a start on a disk from before the cluster grew. Raft would acknowledge its own committed entries as the leader's.
 func (n *Node) admitLeaderMessage(message *raftpb.Message) bool {
 	leader := leaderTerm{id: message.GetFrom(), term: message.GetTerm()}
 	if leader == n.verifiedLeader {
@@ -94,6 +94,7 @@ func (n *Node) admitLeaderMessage(message *raftpb.Message) bool {
 		panic(storageFailure{err})
 	}
 	query, applied := historyQuery{Term: leader.term, Committed: raftlog.Position{Term: term, Index: n.learner.commitIndex}}, n.applier.getPosition()
+	leadsAlone := n.isSoleVoter() && n.raft.BasicStatus().RaftState == raft.StateLeader
 	switch epoch := computeEpoch(max(term, applied.Term)); {
 	case computeEpoch(leader.term) < epoch:
 		return false
@@ -104,7 +105,7 @@ func (n *Node) admitLeaderMessage(message *raftpb.Message) bool {
 		if n.raft.BasicStatus().GetCommit() > query.Committed.Index {
 			return false // The query waits until that entry is applied.
 		}
-	case n.membership.hasMemberID(leader.id):
+	case n.membership.hasMemberID(leader.id) && !leadsAlone:
 		n.verifiedLeader = leader
 		return true
 	default:
@@ -112,7 +113,7 @@ func (n *Node) admitLeaderMessage(message *raftpb.Message) bool {
 		if n.applied.Index > query.Committed.Index {
 			query.Committed, query.MembershipSequence = n.applied.Position, n.applied.membership.Sequence
 		}
-		query.LeadsAlone = n.isSoleMember() && n.raft.BasicStatus().RaftState == raft.StateLeader
+		query.LeadsAlone = leadsAlone
 	}
 	if query.Committed.Index == 0 {
 		n.verifiedLeader = leader

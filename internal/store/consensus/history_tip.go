@@ -28,6 +28,15 @@ type historyRank struct {
 	IsUnrefuted        bool   `json:"is_unrefuted"`
 	MembershipSequence uint64 `json:"membership_sequence"`
 	IsLeader           bool   `json:"is_leader"`
+	// IsSoleVoter has no priority; only predatesGrowth uses it.
+	IsSoleVoter bool `json:"is_sole_voter"`
+}
+
+// predatesGrowth reports whether r is the sole voter of a cluster that has since grown in the history of other.
+// A node that has followed r can have refuted other, so that refutation is no evidence for r.
+func (r historyRank) predatesGrowth(other historyRank) bool {
+	return r.AppliedEpoch == other.AppliedEpoch && r.TermEpoch == other.TermEpoch &&
+		r.IsSoleVoter && !other.IsSoleVoter && r.MembershipSequence < other.MembershipSequence
 }
 
 // listValues omits the last fields unless hasLeader. Only the operator knows which of two stopped histories to keep.
@@ -46,7 +55,7 @@ func (n *Node) buildHistoryTip() historyTip {
 		Point: freshness.LineagePoint{Index: max(position, lineage.GetLast().Index), ID: lineage.GetLast().ID},
 		Rank: historyRank{
 			AppliedEpoch: computeEpoch(n.applier.getPosition().Term), TermEpoch: computeEpoch(n.writes.hardState.Term), IsUnrefuted: !n.recovery.isOnBranch,
-			MembershipSequence: n.learner.membership.Sequence, IsLeader: n.raft.BasicStatus().RaftState == raft.StateLeader,
+			MembershipSequence: n.learner.membership.Sequence, IsLeader: n.raft.BasicStatus().RaftState == raft.StateLeader, IsSoleVoter: n.isSoleVoter(),
 		},
 	}
 }
@@ -66,9 +75,12 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 	hasLeader := own.Rank.IsLeader || tip.Rank.IsLeader
 	n.conflictName, n.conflictEndTick = name, n.tickCount+responsiveTicks
 	switch order := slices.Compare(own.Rank.listValues(hasLeader), tip.Rank.listValues(hasLeader)); {
+	case own.Rank.IsLeader && own.Rank.predatesGrowth(tip.Rank) && !tip.Rank.IsUnrefuted:
+		cause := "member=" + name + " has another history with a later membership"
+		n.stopOnBranch(branchNotice{Epoch: own.Rank.TermEpoch, MembershipSequence: n.membership.Sequence, Cause: cause})
 	// The leader of the others starts an epoch for its subscribers (historyQuery.LeadsAlone).
-	case order < 0 && own.Rank.IsLeader && n.isSoleMember():
-	case order < 0:
+	case order < 0 && own.Rank.IsLeader && own.Rank.IsSoleVoter:
+	case order < 0 && !tip.Rank.predatesGrowth(own.Rank):
 		n.requireRestart(conflictMarkerName, "member=%s has another history at commit_index=%d", name, tip.Point.Index)
 	case !tip.HasConflict:
 		n.transport.sendJSON(computeMemberID(name), kindHistoryTip, historyTip{Point: tip.Point, HasConflict: true, Rank: own.Rank})

@@ -124,3 +124,50 @@ func TestNewerCopyIsNotSetAsideForUnmarkedBranch(t *testing.T) {
 		})
 	}
 }
+
+// startFirstMemberAlone returns once the first member of a grown cluster leads on its disk from before the growth.
+func (c *testCluster) startFirstMemberAlone() (first *testMember) {
+	first, shared := c.growFromOneMember(), c.history
+	c.partition(first)
+	c.history = &history{}
+	c.start(first)
+	c.history = shared
+	c.waitUntil("a second leader", func() bool { return first.getStatus().IsLeader })
+	time.Sleep(time.Second)
+	return first
+}
+
+func TestFirstMemberDoesNotReplaceHistoryOfStoppedMajority(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		first := c.startFirstMemberAlone()
+		others := c.listOthers(first)
+		for _, m := range others {
+			m.showPosition(1000)
+		}
+		for _, m := range others {
+			c.restartWhenRequired(m)
+		}
+		time.Sleep(time.Second)
+		c.heal()
+		shared := c.history
+		c.history = &history{} // The first member replays its branch.
+		c.restartWhenRequired(first)
+		c.history = shared
+		time.Sleep(10 * time.Second)
+		for _, m := range c.members {
+			c.requireWaitingFor(m, "one history")
+		}
+	})
+}
+
+func TestFirstMemberWithLearnersStartsEpochAfterGrowth(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		first := c.startFirstMemberAlone()
+		first.ownTopology.Store(c.membership.Load())
+		c.waitUntil("both learners", func() bool { return len(first.getStatus().Learners) == 2 })
+		c.heal()
+		c.restartWhenRequired(first)
+		c.waitForConvergence(c.members...)
+		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")
+	})
+}

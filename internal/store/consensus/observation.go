@@ -91,6 +91,10 @@ func (n *Node) isSoleMember() bool {
 	return len(n.membership.Members) == 1 && n.membership.hasVoter(n.env.Self.Name)
 }
 
+func (n *Node) isSoleVoter() bool {
+	return n.membership.hasVoter(n.env.Self.Name) && len(n.membership.listNames(false)) == 1
+}
+
 // boundCommitIndex returns a commit index that no entry of this member's log exceeds.
 func (n *Node) boundCommitIndex() freshness.CommitIndex {
 	applied, last := n.applier.getPosition(), n.log.GetLastPosition()
