@@ -321,6 +321,29 @@ class StandaloneTest(unittest.TestCase):
                 self.assertGreater(self.session.commit(sets={self.price: "1"}), 0)
                 delays.pop(0)
 
+    def test_commit_after_prompt_failures_repeats_a_silent_attempt(self) -> None:
+        self.session.commit(deletes=[self.price])
+        errors = [redis.ConnectionError("reset")] * 100
+        with replace_commit_replies(*errors), self.assertRaises(freshpath.UnknownOutcomeError):
+            self.session.commit(sets={self.price: "1"})
+        self.require_commit_after_silent_attempt()
+
+    def test_first_commit_repeats_a_silent_attempt(self) -> None:
+        self.require_commit_after_silent_attempt()
+
+    def require_commit_after_silent_attempt(self) -> None:
+        send_command: Any = redis.connection.AbstractConnection.send_command
+        attempt_count = 0
+
+        def drop_first_attempt(connection: Any, *arguments: Any, **options: Any) -> None:
+            nonlocal attempt_count
+            attempt_count += arguments[0] == "FCOMMIT"
+            if arguments[0] != "FCOMMIT" or attempt_count > 1:
+                send_command(connection, *arguments, **options)
+
+        with mock.patch.object(redis.connection.AbstractConnection, "send_command", drop_first_attempt):
+            self.assertGreater(self.session.commit(sets={self.price: "2"}), 0)
+
     def test_late_repeat_is_refused(self) -> None:
         read_wall_clock = time.time
         with replace_commit_replies(redis.ConnectionError("reset"), redis.AuthenticationError("revoked")):
@@ -380,6 +403,23 @@ class StandaloneTest(unittest.TestCase):
 class ClusterModeTest(StandaloneTest):
     def connect_redis(self, **options: Any) -> Any:
         return redis.RedisCluster(**OPTIONS | options)
+
+    def test_commits_stay_on_a_cache_whose_connection_has_a_sample(self) -> None:
+        connection, names = self.session._connection, set()
+        for _ in range(30):
+            # As after a failed attempt.
+            connection.commit_sample = None
+            self.session.commit(deletes=[self.price])
+        get_redis_connection: Any = self.redis.get_redis_connection
+
+        def record_node(node: Any) -> Any:
+            names.add(node.name)
+            return get_redis_connection(node)
+
+        with mock.patch.object(self.redis, "get_redis_connection", record_node):
+            for _ in range(20):
+                self.session.commit(deletes=[self.price])
+        self.assertEqual(len(names), 1)
 
     def test_silent_cache_does_not_block_the_description(self) -> None:
         execute_command, silent_node, released = (

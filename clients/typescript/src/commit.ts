@@ -5,7 +5,7 @@ import { startStopwatch, waitWithTimeout, type Argument, type ClockSample, type 
 import { ConflictError, FreshpathError, InvalidError, RepeatExpiredError, UnauthorizedError, UnknownOutcomeError } from "./errors.js";
 
 const commitTimeoutMs = 5000;
-// An attempt expires this long after it is sent, plus the time that the earlier attempts and the last commit took.
+// An attempt expires this long after it is sent, plus the time that the earlier attempts took, plus Connection.lastCommitMs.
 const attemptLifetimeMs = 2000;
 // The client's commits in flight extend both by their transfer at this rate, up to maxTransferMs.
 const transferBytesPerMs = 64;
@@ -120,6 +120,7 @@ export class Commit {
     this.#transferMs = Math.min(this.connection.commitBytesInFlight / transferBytesPerMs, maxTransferMs);
     let sample = this.connection.commitSample;
     if (!sample?.time || performance.now() - sample.time.receivedAt > maxSampleAgeMs) sample = { node: this.connection.listNodes()[0] };
+    let longestMs = 0;
     for (;;) {
       const startedAt = performance.now();
       try {
@@ -128,6 +129,7 @@ export class Commit {
         return index;
       } catch (error) {
         if (error instanceof FreshpathError) throw error;
+        longestMs = Math.max(longestMs, performance.now() - startedAt);
         const match = cacheTimePattern.exec(error instanceof Error ? error.message : "");
         const delayMs = match && !sample.time ? 0 : retryDelayMs;
         const node: ClockSample["node"] = match ? sample.node : this.connection.listNodes(sample.node)[0];
@@ -135,9 +137,10 @@ export class Commit {
         else if (node !== sample.node) sample = { node };
         this.connection.commitSample = sample;
         // An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
-        const refusalMs = match || this.#mayHaveCommitted() ? 0 : performance.now() - startedAt;
+        const isRefused = !match && !this.#mayHaveCommitted() && error instanceof Error && refusalPattern.test(error.message);
+        const refusalMs = isRefused ? performance.now() - startedAt : 0;
         if (this.#measureRemainingMs() <= delayMs + refusalMs) {
-          this.connection.lastCommitMs = this.#measureMs();
+          this.connection.lastCommitMs = longestMs;
           throw this.#describeUnknownOutcome(error);
         }
         if (delayMs > 0) await sleep(delayMs);

@@ -96,7 +96,7 @@ export class Connection {
   #known?: { description: Description; fetchedAt: number };
   #refresh?: Promise<Description>;
   commitSample?: ClockSample;
-  /** How long the last commit's successful attempt took, or else the whole commit. */
+  /** How long the last commit's successful attempt took, or else its longest one. */
   lastCommitMs = 0;
   commitBytesInFlight = 0;
 

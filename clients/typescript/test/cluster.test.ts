@@ -258,6 +258,26 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     for (delayMs of [1500, 2500]) assert.ok((await session.commit({ sets: { [price]: "1" } })) > 0);
   });
 
+  await test(`${mode}: the first commit repeats a silent attempt`, async (context) => {
+    const { redis, session, price } = await setUp(context);
+    let attemptCount = 0;
+    replaceCalls(context, redis, "FCOMMIT", (send) => (++attemptCount > 1 ? send() : new Promise(() => undefined)));
+    assert.ok((await session.commit({ deletes: [price] })) > 0);
+  });
+
+  await test(`${mode}: a commit after prompt failures repeats a silent attempt`, async (context) => {
+    const { redis, session, price } = await setUp(context);
+    await session.commit({ deletes: [price] });
+    let [isFailing, attemptCount] = [true, 0];
+    replaceCalls(context, redis, "FCOMMIT", (send) => {
+      if (isFailing) return Promise.reject(new Error("reset"));
+      return ++attemptCount > 1 ? send() : new Promise(() => undefined);
+    });
+    await assert.rejects(session.commit({ sets: { [price]: "1" } }), { name: "UnknownOutcomeError" });
+    isFailing = false;
+    assert.ok((await session.commit({ sets: { [price]: "2" } })) > 0);
+  });
+
   await test(`${mode}: a refusal after a hidden resend is unknown, and a late repeat is refused`, async (context) => {
     const { redis, session, price } = await setUp(context);
     await session.commit({ deletes: [price] });

@@ -22,7 +22,7 @@ from ._connection import (
 from ._errors import ConflictError, InvalidError, RepeatExpiredError, UnauthorizedError, UnknownOutcomeError
 
 COMMIT_TIMEOUT_SECONDS = 5.0
-# An attempt expires this long after it is sent, plus the time that the earlier attempts and the last commit took.
+# An attempt expires this long after it is sent, plus the time that the earlier attempts took, plus last_commit_seconds.
 ATTEMPT_LIFETIME_SECONDS = 2.0
 # The client's commits in flight extend both by their transfer at this rate, up to MAX_TRANSFER_SECONDS.
 TRANSFER_BYTES_PER_SECOND = 64 << 10
@@ -150,19 +150,22 @@ class Commit:
         sample = self._connection.commit_sample
         if sample is None or not sample.is_recent():
             sample = ClockSample(self._connection.list_nodes()[0])
+        longest_seconds = 0.0
         while True:
             started_at = time.monotonic()
             try:
                 index = self._send_attempt(description, sample, arguments)
             except redis.RedisError as error:
+                longest_seconds = max(longest_seconds, time.monotonic() - started_at)
                 if stated := parse_clock_sample(sample.node, error):
                     sample = self._connection.commit_sample = stated
                 elif (node := self._connection.list_nodes(failed_node=sample.node)[0]) != sample.node:
                     sample, self._connection.commit_sample = ClockSample(node), None
                 # An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
-                refusal_seconds = 0 if stated or self._may_have_committed() else time.monotonic() - started_at
+                is_refused = not stated and not self._may_have_committed() and REFUSAL_PATTERN.match(str(error))
+                refusal_seconds = time.monotonic() - started_at if is_refused else 0
                 if self.measure_remaining_seconds() <= RETRY_DELAY_SECONDS + refusal_seconds:
-                    self._connection.last_commit_seconds = self._stopwatch.measure_seconds()
+                    self._connection.last_commit_seconds = longest_seconds
                     raise self._describe_unknown_outcome(str(error)) from error
                 time.sleep(RETRY_DELAY_SECONDS)
             else:

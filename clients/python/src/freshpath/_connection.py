@@ -136,7 +136,7 @@ class Connection:
         self.commit_sample: ClockSample | None = None
         # Behind a load balancer, each connection of the pool can lead to another cache.
         self._samples_by_connection: weakref.WeakKeyDictionary[Any, ClockSample] = weakref.WeakKeyDictionary()
-        # How long the last commit's successful attempt took, or else the whole commit.
+        # How long the last commit's successful attempt took, or else its longest one.
         self.last_commit_seconds = 0.0
         # The bytes of each commit in flight, by its id().
         self.commit_sizes: dict[int, int] = {}
@@ -175,7 +175,7 @@ class Connection:
             return int(client.parse_response(connection, "FCOMMIT"))
 
         if (own_sample := self._samples_by_connection.get(connection)) is not None and own_sample.is_recent():
-            sample = own_sample
+            sample = self.commit_sample = own_sample
         try:
             return send_commit(sample)
         except redis.ResponseError as error:
