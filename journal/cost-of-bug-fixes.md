@@ -16,3 +16,15 @@ Only the loss of `SET`s is outside the ranges. It was not profiled. The likely c
 for [a stock client's writes](bugs/stock-retry-overwrites.md); the mix commits through the Go client, which needs none.
 
 An earlier comparison of the mix, at f49c471, gave a ratio of 1.02. Its machine waited for its host's processors, and one run of each commit was below 99% fresh.
+
+## From 7571966 to 6fe735e
+
+These fixes added heartbeats, lineages, and the checks of overtaken writes. The loads are the same. The machine's processors waited for their host's for 227 to 614 s in each run of 58 to 97 s,
+so the figures are below those above, and resolve no small change.
+
+| load | 7571966 | 6fe735e | ratio of medians |
+| --- | --- | --- | --- |
+| The mix, fresh requests/s per server core | 13,821, 7,069, 13,870 | 13,807, 13,483, 14,683 | 1.00 |
+| The mix, fresh share | 99.83, 29.07, 98.89% | 100.00% in each | |
+| Pipelined `GET`/s | 343,864, 623,004, 716,140 | 538,793, 670,747, 682,944 | 1.08 |
+| Pipelined `SET`/s | 57,521, 60,288, 44,976 | 40,912, 81,327, 120,438 | 1.41, with overlapping ranges |
