@@ -28,3 +28,15 @@ so the figures are below those above, and resolve no small change.
 | The mix, fresh share | 99.83, 29.07, 98.89% | 100.00% in each | |
 | Pipelined `GET`/s | 343,864, 623,004, 716,140 | 538,793, 670,747, 682,944 | 1.08 |
 | Pipelined `SET`/s | 57,521, 60,288, 44,976 | 40,912, 81,327, 120,438 | 1.41, with overlapping ranges |
+
+## All fixes through 025b523
+
+This machine did not wait for its host. The mix was 100.00% fresh in every run.
+
+| load | a95a575 | 025b523 | ratio of medians |
+| --- | --- | --- | --- |
+| The mix, fresh requests/s per server core | 17,613, 20,418, 17,528 | 15,847, 17,608, 15,427 | 0.90 |
+| Pipelined `GET`/s | 896,660, 922,084, 975,253 | 947,867, 915,227, 937,756 | 1.02 |
+| Pipelined `SET`/s | 205,044, 208,681, 211,461 | 166,861, 169,866, 167,898 | 0.80 |
+
+The mix was lower in each pair of runs, by 10 to 14%. That was not profiled. The likely causes are the poll of the heartbeats' socket for each group of reads, and the lineage in each fill.
