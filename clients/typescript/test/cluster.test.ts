@@ -109,7 +109,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
       let hasMoved = false;
       for (const node of [redis, ...("nodes" in redis ? redis.nodes() : [])]) {
         const sendCommand = node.sendCommand.bind(node) as (...callArguments: unknown[]) => Promise<unknown>;
-        context.mock.method(node, "sendCommand", async (command: { name: string }, ...others: unknown[]) => {
+        const moveTableBeforeReply = async (command: { name: string }, ...others: unknown[]) => {
           const reply = await sendCommand(command, ...others);
           if (command.name === "FDESCRIBE" && hasMoved) (reply as Buffer).write(String(reply).replace('"paths_version":0', '"paths_version":7'));
           // A key of an unknown table makes another call of the session fetch the description.
@@ -117,6 +117,12 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
             hasMoved = true;
             await assert.rejects(moving.get("unknown:a"), InvalidError);
           }
+          return reply;
+        };
+        context.mock.method(node, "sendCommand", (command: { name: string }, ...others: unknown[]) => {
+          const reply = moveTableBeforeReply(command, ...others);
+          // A Cluster discards the promise of its node, so an error reply would be an unhandled rejection.
+          reply.catch(() => undefined);
           return reply;
         });
       }
