@@ -76,3 +76,25 @@ func TestRestoreKeepsAConfigurationThatIsAppliedAfterItsStart(t *testing.T) {
 	require.NoError(t, command.Wait())
 	require.Contains(t, restored.requireSuccess("config show --yaml"), "# later")
 }
+
+func TestClusterWithPlaceholderPathRefusesClientsUntilItIsRestored(t *testing.T) {
+	t.Parallel()
+	original, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
+	original.requireSuccess("set price:a 349")
+	fileName := filepath.Join(t.TempDir(), "backup")
+	original.requireSuccess("backup --timeout 1m " + fileName)
+
+	restored, client := startDataCluster(t, 1, writeFile(t, "paths: {placeholder: {tables: [placeholder], budget: 1s, policy: refuse}}"))
+	restored.requireFailure("get price:a", "no path")
+	restored.requireFailure("set price:a 1", "no path")
+	session := client.NewSession()
+	_, err := session.Get(t.Context(), "price:a")
+	require.ErrorContains(t, err, "no path")
+
+	restored.requireSuccess("restore --timeout 1m " + fileName)
+	require.Contains(t, restored.requireSuccess("get price:a"), "349")
+	poller.WaitUntil(t, "the client that connected before the restore read the row", func() bool {
+		result, err := session.Get(t.Context(), "price:a")
+		return err == nil && string(result.Value) == "349"
+	})
+}

@@ -16,7 +16,6 @@ For the others it named a fix, or a narrowing, that had not been tried.
 | `old-disk-accepts-revoked-token-remainder` | Give an unverified token only the reason for which the node waits. |
 | `new-admin-token-cannot-suspend-node` | A notice that the source has signed. |
 | `revocation-needs-source` | Revocations only accumulate, so each node could take one without a consensus. |
-| `reads-before-restore-are-absent` | A start that refuses clients until a restore has ended. |
 | PostgreSQL's rollbacks | A bounded wait for two heartbeats in `get_floor`, and a lineage for its subscribers. |
 | A virtual machine's memory is restored | The hypervisor's generation ID. |
 | Indexes above 2^53 | `BigInt` in the TypeScript client. |
