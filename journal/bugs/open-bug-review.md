@@ -11,7 +11,6 @@ For the others it named a fix, or a narrowing, that had not been tried.
 | --- | --- |
 | `long-tail-hides-closed-connection-remainder` | Send the first bytes of the reply, or read ahead, before confirming an overtaken write. On plain sockets either revealed the close within 1 ms. |
 | `isolated-empty-first-member-remainder` | Let an empty member start a cluster only after an explicit, one-time command. |
-| `frozen-upstream-understates-age-remainder` | Put the issuer's incarnation and elapsed time into each watermark. |
 | `known-7-stop-before-send` | A watchdog process that shuts the socket at the expiry, or a restartable sequence. |
 | `old-disk-accepts-revoked-token-remainder` | Give an unverified token only the reason for which the node waits. |
 | `new-admin-token-cannot-suspend-node` | A notice that the source has signed. |

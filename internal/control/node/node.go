@@ -225,8 +225,8 @@ func (n *node) start() error {
 		if err := env.VolatileFileSystem.MkdirAll(env.VolatileDirectory, 0o700); err != nil {
 			return fmt.Errorf("create the volatile directory: %w", err)
 		}
-		if env.Self.Role == topology.RoleCache {
-			n.loadMoment()
+		if env.Self.Role != topology.RoleSource {
+			n.loadMoments()
 			n.startTask(n.saveMoments)
 		}
 	}

@@ -4,14 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
 const (
-	// momentFileName holds freeze.Detector.NewestMoment. It is in the volatile directory, because the host's clock
+	// momentFileName holds freeze.Detector.Watermarks. It is in the volatile directory, because the host's clock
 	// starts again at a reboot. A lost or wrong file never lowers an age, so no failure is reported.
 	momentFileName = "newest-moment.json"
 	// momentSaveInterval is what a restart at the start of a source outage can add to ages.
@@ -22,23 +24,25 @@ func (n *node) getMomentPath() string {
 	return n.env.VolatileFileSystem.PathJoin(n.env.VolatileDirectory, momentFileName)
 }
 
-// loadMoment must precede the role's first subscription.
-func (n *node) loadMoment() {
+// loadMoments must precede the role's first subscription.
+func (n *node) loadMoments() {
 	file, err := n.env.VolatileFileSystem.Open(n.getMomentPath())
 	if err != nil {
 		return
 	}
 	defer func() { _ = file.Close() }()
-	var moment uint64
-	if content, err := io.ReadAll(file); err == nil && json.Unmarshal(content, &moment) == nil {
-		n.env.Freezes.NewestMoment.Store(moment)
+	var saved map[string]freshness.Watermark
+	if content, err := io.ReadAll(file); err == nil && json.Unmarshal(content, &saved) == nil {
+		for dataset, watermark := range saved {
+			n.env.Freezes.Watermarks.Store(dataset, watermark)
+		}
 	}
 }
 
 func (n *node) saveMoments(ctx context.Context) {
-	for saved := n.env.Freezes.NewestMoment.Load(); watch.Sleep(ctx, momentSaveInterval); {
-		if moment := n.env.Freezes.NewestMoment.Load(); moment != saved {
-			_, saved = atomicfile.WriteJSON(n.env.VolatileFileSystem, n.getMomentPath(), moment), moment
+	for saved := n.env.Freezes.Watermarks.LoadAll(); watch.Sleep(ctx, momentSaveInterval); {
+		if newest := n.env.Freezes.Watermarks.LoadAll(); !maps.Equal(newest, saved) {
+			_, saved = atomicfile.WriteJSON(n.env.VolatileFileSystem, n.getMomentPath(), newest), newest
 		}
 	}
 }

@@ -22,7 +22,7 @@ func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t - earlier
 type Clock interface {
 	// Now reads the elapsed-time clock. Readings can regress by up to twice MaxReadingError.
 	Now() Time
-	// ReadWallTime reads the calendar clock. It is for display only: no age derives from it.
+	// ReadWallTime reads the calendar clock. It can raise an age, but never lowers one.
 	ReadWallTime() time.Time
 }
 

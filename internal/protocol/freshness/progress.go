@@ -1,6 +1,7 @@
 package freshness
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
@@ -23,6 +24,35 @@ type Watermark struct {
 	ID uint64
 	// ProbedAt is when the node sent the probe from which it has converted Moment. It is unknown on the issuer.
 	ProbedAt Moment
+	// WallTime is what the issuer's wall clock read at Moment, in Unix nanoseconds, or zero. It can only raise an age.
+	WallTime int64
+}
+
+// NewWatermark returns a watermark with a new ID. now and wallTime are readings of the issuer's clocks.
+func NewWatermark(index CommitIndex, moment Moment, now clock.Time, wallTime time.Time) Watermark {
+	return Watermark{Index: index, Moment: moment, ID: rand.Uint64(), WallTime: wallTime.UnixNano() - int64(NewMoment(now)-moment)}
+}
+
+// LimitMoment returns the Moment that other has by its WallTime, without the clocks of the nodes that have relayed
+// it. The result is off by the difference of the two issuers' wall clocks, so it is only an upper limit.
+func (w *Watermark) LimitMoment(other *Watermark) Moment {
+	elapsed := other.WallTime - w.WallTime
+	switch {
+	case w.WallTime == 0 || other.WallTime == 0:
+		return other.Moment
+	case other.Index >= w.Index:
+		// The statement of w also holds for a higher index.
+		elapsed = max(0, elapsed)
+	}
+	return w.Moment + Moment(elapsed)
+}
+
+// ConvertToWallTime returns what the wall clock of w's issuer read at moment, or zero.
+func (w *Watermark) ConvertToWallTime(moment Moment) int64 {
+	if w.WallTime == 0 {
+		return 0
+	}
+	return w.WallTime + int64(moment-w.Moment)
 }
 
 // Progress is what a node knows about one change stream at one instant.

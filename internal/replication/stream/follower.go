@@ -102,7 +102,6 @@ func (f *Follower) Run(ctx context.Context) error {
 
 // applyEvents publishes each position and watermark only after the Sink has applied its changes.
 func (f *Follower) applyEvents(ctx context.Context) error {
-	recordsMoment := f.env.Self.Role == topology.RoleCache && f.Request.Dataset == BaseDataset
 	var restore change.Restore
 	defer func() {
 		if restore != nil {
@@ -137,8 +136,6 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 			return err
 		}
 		f.Tracker.Advance(next.segment.Through, next.watermark)
-		if moment := f.Tracker.Load().Newest.Moment; moment != freshness.UnknownMoment && recordsMoment {
-			f.env.Freezes.NewestMoment.Store(uint64(moment))
-		}
+		f.env.Freezes.Watermarks.Store(f.Request.Dataset, f.Tracker.Load().Newest)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -125,7 +124,8 @@ func startSource(t *testing.T, wrapFeed func(stream.Feed) stream.Feed) *tree {
 	c.source.stop = testenv.Serve(t, c.source.env, func(ctx context.Context) error {
 		for index := freshness.CommitIndex(2); watch.Sleep(ctx, 20*time.Millisecond); index++ {
 			c.source.Append(change.Segment{From: index - 1, Through: index, Changes: change.Batch(nil).AppendSet(index, []byte("a:b"), make([]byte, c.valueBytes.Load()))})
-			c.source.tracker.Advance(index, freshness.Watermark{Index: index, Moment: freshness.NewMoment(c.source.env.Clock.Now()), ID: rand.Uint64()})
+			now := c.source.env.Clock.Now()
+			c.source.tracker.Advance(index, freshness.NewWatermark(index, freshness.NewMoment(now), now, c.source.env.Clock.ReadWallTime()))
 		}
 		return nil
 	})

@@ -72,6 +72,81 @@ func (c *freezingClock) Now() clock.Time {
 	return c.Clock.Now().Add(-time.Duration(c.lostDuration.Load()))
 }
 
+// skewedClock has a wall clock that is ahead by offset.
+type skewedClock struct {
+	clock.Clock
+	offset time.Duration
+}
+
+func (c skewedClock) ReadWallTime() time.Time { return c.Clock.ReadWallTime().Add(c.offset) }
+
+// Two relays are cut off for 10 s, and agree on an age that omits lostDuration. The leaf has never read their clocks.
+func TestWallTimeRevealsFrozenUpstreams(t *testing.T) {
+	const outage, view = 10 * time.Second, "total"
+	for name, test := range map[string]struct {
+		dataset string
+		// savedAges has the age of each dataset's watermark from before the leaf's restart.
+		savedAges                     map[string]time.Duration
+		lostDuration, wallClockOffset time.Duration
+		expectedAge                   time.Duration
+	}{
+		"new node":                        {lostDuration: 5 * time.Second, expectedAge: outage},
+		"new node that is 300 ms ahead":   {wallClockOffset: 300 * time.Millisecond, expectedAge: outage + 300*time.Millisecond},
+		"new node that is an hour behind": {wallClockOffset: -time.Hour, expectedAge: outage},
+		"restart an hour behind": {
+			savedAges: map[string]time.Duration{stream.BaseDataset: outage + time.Second}, lostDuration: 5 * time.Second, wallClockOffset: -time.Hour, expectedAge: outage,
+		},
+		"restart an hour ahead": {savedAges: map[string]time.Duration{stream.BaseDataset: outage + time.Minute}, wallClockOffset: time.Hour, expectedAge: outage},
+		"view with a healthy base stream": {
+			dataset: view, savedAges: map[string]time.Duration{stream.BaseDataset: 0}, lostDuration: 5 * time.Second, wallClockOffset: -time.Hour, expectedAge: outage,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+				first, second := c.newRelay("first", 0), c.newRelay("second", 0)
+				frozen := &freezingClock{Clock: first.env.Clock}
+				for _, upstream := range []*relay{first, second} {
+					upstream.env.Clock = frozen
+					testenv.Serve(t, upstream.env, c.newFollower(upstream, stream.ResetToPosition, c.source).Run)
+				}
+				time.Sleep(time.Second)
+				c.source.stop()
+				time.Sleep(outage - 2*time.Second)
+				frozen.lostDuration.Store(int64(test.lostDuration))
+
+				leaf := c.newRelay("leaf", 0)
+				leaf.env.Self.Role, leaf.env.Clock = topology.RoleCache, skewedClock{Clock: leaf.env.Clock, offset: test.wallClockOffset}
+				now := leaf.env.Clock.Now()
+				for dataset, age := range test.savedAges {
+					moment := freshness.NewMoment(now.Add(-max(0, age-2*time.Second)))
+					leaf.env.Freezes.Watermarks.Store(dataset, freshness.NewWatermark(freshness.MaxCommitIndex, moment, now, time.Now()))
+				}
+				follower := c.newFollower(leaf, stream.ResetToPosition, first, second)
+				follower.Request.Dataset = test.dataset
+				testenv.Serve(t, leaf.env, follower.Run)
+				time.Sleep(2 * time.Second)
+				require.InDelta(t, test.expectedAge+100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
+			})
+		})
+	}
+}
+
+// The relay's source member is an hour behind the one that the leaf followed before its restart.
+func TestSkewOfSourceMembersKeepsTheSavedAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		first, leaf := c.startRelay("first", c.source), c.newRelay("leaf", 0)
+		c.source.stop()
+		now := leaf.env.Clock.Now()
+		leaf.env.Freezes.Watermarks.Store(stream.BaseDataset, freshness.NewWatermark(first.tracker.Load().Position, freshness.NewMoment(now), now, time.Now().Add(time.Hour)))
+		time.Sleep(5 * time.Second)
+		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
+		time.Sleep(time.Second)
+		require.InDelta(t, 6100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
+	})
+}
+
 func TestNodeNoticesThatItsOwnClockStoodStill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })

@@ -255,6 +255,7 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 	}
 	decoded.watermark = freshness.Watermark{
 		Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID, ProbedAt: freshness.NewMoment(frame.echo.ProbeSentAt),
+		WallTime: frame.wallTime,
 	}
 	return decoded, decoded.segment.Validate()
 }

@@ -141,7 +141,7 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 	}
 	// The probe and the watermark are loaded before the one clock reading that measures both.
 	probe, now := s.probe.Load(), s.env.Clock.Now()
-	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, echo: freshness.Echo{
+	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, wallTime: s.watermark.WallTime, echo: freshness.Echo{
 		ProbeSentAt: probe.sentAt,
 		Held:        max(0, now.Sub(probe.receivedAt)),
 		Age:         s.watermark.Moment.ComputeAge(now),

@@ -18,9 +18,7 @@ type Detector struct {
 	Upstream atomic.Pointer[topology.Node]
 	// Heartbeats is nil without a connection that receives them.
 	Heartbeats atomic.Pointer[Socket]
-	// NewestMoment is the freshness.Moment of a cache's base stream, or that from before its restart. It is what a
-	// stream without an age knows of an upstream that may have been frozen.
-	NewestMoment atomic.Uint64
+	Watermarks Watermarks
 
 	detectedAt atomic.Uint64
 }

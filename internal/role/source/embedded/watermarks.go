@@ -2,7 +2,6 @@ package embedded
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -27,10 +26,11 @@ type watermarkQueue struct {
 	unapplied    []confirmation
 }
 
-// confirmation says that every write acknowledged before moment is in the log through logIndex.
+// confirmation says that every write acknowledged before the Moment of watermark is in the log through logIndex.
 type confirmation struct {
 	logIndex uint64
-	moment   freshness.Moment
+	// watermark has no Index until logIndex is applied.
+	watermark freshness.Watermark
 }
 
 func (q *watermarkQueue) addConfirmation(confirmed confirmation) {
@@ -48,15 +48,18 @@ func (q *watermarkQueue) recordApplied(appliedIndex uint64, position freshness.C
 }
 
 func (q *watermarkQueue) publishProgress() {
-	var moment freshness.Moment
+	var newest freshness.Watermark
 	q.unapplied = slices.DeleteFunc(q.unapplied, func(confirmed confirmation) bool {
 		if confirmed.logIndex > q.appliedIndex {
 			return false
 		}
-		moment = max(moment, confirmed.moment)
+		if confirmed.watermark.Moment > newest.Moment {
+			newest = confirmed.watermark
+		}
 		return true
 	})
-	q.tracker.Advance(q.position, freshness.Watermark{Index: q.position, Moment: moment, ID: rand.Uint64()})
+	newest.Index = q.position
+	q.tracker.Advance(q.position, newest)
 }
 
 // confirmWatermarks starts a confirmation every watermarkInterval, without waiting for earlier ones.
@@ -85,10 +88,11 @@ func (d *Database) confirmWatermark(ctx context.Context) {
 	defer cancel()
 	// The clock is read first: a write acknowledged before this reading is committed before the quorum answers.
 	startedAt := d.env.Clock.Now()
+	watermark := freshness.NewWatermark(0, freshness.NewMoment(startedAt), startedAt, d.env.Clock.ReadWallTime())
 	logIndex, err := d.node.ConfirmReadIndex(ctx)
 	if err != nil {
 		return
 	}
 	d.latencies.recordConfirmation(d.env.Clock.Now().Sub(startedAt))
-	d.watermarks.addConfirmation(confirmation{logIndex: logIndex, moment: freshness.NewMoment(startedAt)})
+	d.watermarks.addConfirmation(confirmation{logIndex: logIndex, watermark: watermark})
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -136,7 +135,7 @@ func (g *gate) publishWatermark(ctx context.Context, lsn pglogrepl.LSN, moment f
 		}
 	}
 	index := g.GetPosition()
-	g.GetTracker().Advance(index, freshness.Watermark{Index: index, Moment: limitedMoment, ID: rand.Uint64()})
+	g.GetTracker().Advance(index, freshness.NewWatermark(index, limitedMoment, g.env.Clock.Now(), g.env.Clock.ReadWallTime()))
 	g.isServing.Store(true)
 	g.observeHeartbeat("published", moment)
 	return nil
