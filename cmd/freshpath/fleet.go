@@ -62,7 +62,9 @@ func (f fleetFlags) findClusterID(ctx context.Context) (string, error) {
 		return readClusterID(f.Dir)
 	}
 	status, err := node.FetchStatus(ctx, f.getAddress())
-	if err != nil {
+	if reply := node.FindUnverifiedTokenError(err); reply != nil {
+		return reply.ClusterID, nil
+	} else if err != nil {
 		return "", wrapSeedFailure(err)
 	}
 	return status.ClusterID, nil

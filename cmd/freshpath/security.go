@@ -124,7 +124,7 @@ func (c *credentialRevokeCommand) Run(ctx context.Context) error {
 	if !slices.Contains(names, c.Name) && !slices.Contains(cluster.Document.RevokedNames, c.Name) {
 		return fmt.Errorf("no credential has that name; %s", yamlfile.SuggestName(c.Name, names))
 	}
-	return cluster.Apply(ctx, settings.Change{RevokeCredential: c.Name})
+	return cluster.RevokeCredential(ctx, c.Name)
 }
 
 func listCredentials(document *settings.Document) ([]security.Credential, error) {

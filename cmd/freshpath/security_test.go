@@ -332,9 +332,11 @@ func TestOldDiskExportsNothingToARevokedToken(t *testing.T) {
 	})
 
 	leaked := c.loadAccess(t, leakedToken)
-	for _, line := range []string{"GET /debug/pprof/", "PUT /v1/source/lost-members/source-r1-0"} {
+	for _, line := range []string{"GET /debug/pprof/", "PUT /v1/source/lost-members/source-r1-0", "GET /v1/status", "GET /metrics", "GET /"} {
 		require.Contains(t, sendRequest(t, leaked, replica.HTTPAddress, line, "").body, "may have been revoked", line)
 	}
+	_, output, _ := c.runWithToken(t, leakedToken, replica.HTTPAddress, "status")
+	require.Contains(t, output, "the node awaits the cluster's settings")
 	ctx := security.WithAccess(t.Context(), leaked)
 	document, err := node.FetchSettings(ctx, replica.HTTPAddress)
 	require.NoError(t, err)

@@ -2,7 +2,10 @@ package main
 
 import (
 	"crypto/rand"
+	"errors"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/testcluster"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -72,21 +76,90 @@ func TestCutOffNodesRefuseARevokedToken(t *testing.T) {
 	require.Contains(t, listProfiles().body, "may have been revoked")
 }
 
-func TestRevocationNamesTheIdentityForANodeThatLacksTheCallersToken(t *testing.T) {
+func TestRevocationSuspendsANodeThatLacksTheCallersToken(t *testing.T) {
 	t.Parallel()
 	c := startSecuredCluster(t, smallShape)
 	source := c.GetManifest().SelectNodes(topology.RoleSource, "")[0]
+	readKey := func() httpReply {
+		return sendRequest(t, c.loadAccess(t, c.adminToken), c.cache.HTTPAddress, "GET /v1/keys/rec:a", "")
+	}
+	poller.WaitUntil(t, "the cache answered", func() bool { return readKey().statusCode == http.StatusNotFound })
 	c.requireSuccess("fault partition cache")
 	var token string
 	poller.WaitUntil(t, "a new admin token was stored", func() bool {
 		token, _, _ = c.runWithToken(t, c.adminToken, source.HTTPAddress, "credential add --admin --timeout 1s ops"+strings.ToLower(rand.Text()))
 		return token != ""
 	})
-	poller.WaitUntil(t, "the command named the way to suspend the cache", func() bool {
-		_, output, _ := c.runWithToken(t, strings.TrimSpace(token), source.HTTPAddress, "credential revoke admin --timeout 1s")
-		return strings.Contains(output, "run the command again with --identity-dir")
+	token = strings.TrimSpace(token)
+	// A change that restricts nothing suspends nothing.
+	poller.WaitUntil(t, "the cache had the notice of a new credential", func() bool {
+		_, output, _ := c.runWithToken(t, token, source.HTTPAddress, "credential add --timeout 1s shop"+strings.ToLower(rand.Text()))
+		return strings.Contains(output, c.cache.Name+": it has yet to learn of this token\n")
 	})
-	c.requireFailure("credential revoke admin --timeout 5s", "serves no client until then")
+	require.Equal(t, http.StatusNotFound, readKey().statusCode)
+	poller.WaitUntil(t, "the cache was suspended", func() bool {
+		_, output, err := c.runWithToken(t, token, source.HTTPAddress, "credential revoke admin --timeout 1s")
+		require.Error(t, err, output)
+		return strings.Contains(output, c.cache.Name+": it has yet to learn of this token, and serves no client until then")
+	})
+	require.Contains(t, readKey().body, "settings not confirmed")
+}
+
+func TestRevocationWithoutTheSource(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Caches: 2})
+	caches := c.GetManifest().SelectNodes(topology.RoleCache, "")
+	leaked, admin := c.loadAccess(t, c.addCredential(t, "leaked --admin")), c.loadAccess(t, c.adminToken)
+	getStatusCode := func(access security.Access, address string) int {
+		_, err := node.FetchSettings(security.WithAccess(t.Context(), access), address)
+		if reply, hasReplied := errors.AsType[*node.HTTPError](err); hasReplied {
+			return reply.StatusCode
+		} else if err != nil {
+			return 0
+		}
+		return http.StatusOK
+	}
+	waitForRefusal := func(address string) {
+		t.Helper()
+		poller.WaitUntil(t, address+" accepted only the other token", func() bool {
+			return getStatusCode(admin, address) == http.StatusOK && getStatusCode(leaked, address) == http.StatusUnauthorized
+		})
+	}
+	c.requireSuccess("fault kill source," + caches[1].Name)
+
+	c.requireRefused(t, c.adminToken, "credential revoke leaked --timeout 100ms", "run the command again with --identity-dir")
+	document, err := node.FetchSettings(security.WithAccess(t.Context(), admin), c.cache.HTTPAddress)
+	require.NoError(t, err)
+	listed, _ := document.Topology.FindNode(c.cache.Name)
+	err = settings.SendRevocations(security.WithAccess(t.Context(), leaked), wire.TCP{}, listed, []string{document.Credentials[0].TokenHash})
+	require.ErrorContains(t, err, "needs the node identity")
+	require.Equal(t, http.StatusOK, getStatusCode(leaked, c.cache.HTTPAddress))
+
+	poller.WaitUntil(t, "both running nodes had the revocation", func() bool {
+		output, exitCode := c.runCommand("credential revoke leaked --timeout 100ms")
+		require.Equal(t, exitFailure, exitCode, output)
+		return strings.Contains(output, "2 of 6 nodes have saved the revocation") && strings.Contains(output, caches[1].Name+": down")
+	})
+	require.Equal(t, http.StatusUnauthorized, getStatusCode(leaked, c.cache.HTTPAddress))
+
+	// A node that is alone finds the revocation on an old disk too, and passes it on.
+	c.requireSuccess("fault kill replica,cache")
+	require.NoError(t, os.Remove(filepath.Join(c.cache.DataDirectory, "pending-revocations.json")))
+	c.requireSuccess("fault restart " + c.cache.Name)
+	waitForRefusal(c.cache.HTTPAddress)
+	c.requireSuccess("fault restart " + caches[1].Name)
+	waitForRefusal(caches[1].HTTPAddress)
+
+	c.requireSuccess("fault restart source,replica")
+	for _, member := range c.GetManifest().Nodes {
+		waitForRefusal(member.HTTPAddress)
+	}
+	poller.WaitUntil(t, "the source had stored the revocation", func() bool {
+		output, exitCode := c.runCommand("credential list")
+		return exitCode == 0 && !strings.Contains(output, "leaked")
+	})
+	c.requireSuccess("credential revoke leaked --timeout 1m")
+	require.Equal(t, http.StatusOK, getStatusCode(c.loadAccess(t, c.addCredential(t, "leaked")), c.cache.HTTPAddress))
 }
 
 func TestDeclareLostNamesTheIdentityForMembersWithoutSettings(t *testing.T) {
@@ -96,7 +169,9 @@ func TestDeclareLostNamesTheIdentityForMembersWithoutSettings(t *testing.T) {
 	c.requireSuccess("fault kill source")
 	c.requireSuccess("fault restart source-r1-0,source-r1-1 --wipe")
 	c.requireSuccess("fault restart source-r1-2")
-	ctx := security.WithAccess(t.Context(), c.loadAccess(t, c.adminToken))
+	identity, err := security.LoadIdentity(c.GetManifest().IdentityDirectory)
+	require.NoError(t, err)
+	ctx := security.WithAccess(t.Context(), identity.GetAccess())
 	for i, member := range c.GetManifest().SelectNodes(topology.RoleSource, "") {
 		poller.WaitUntil(t, member.Name+" ran, and waited for a declaration if it was empty", func() bool {
 			status, err := node.FetchStatus(ctx, member.HTTPAddress)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/node"
@@ -42,6 +41,8 @@ func (c *declareLostCommand) Run(ctx context.Context) error {
 	for i, failure := range failures {
 		if reply, hasReplied := errors.AsType[*node.HTTPError](failure); hasReplied && reply.StatusCode == http.StatusUnauthorized {
 			return fmt.Errorf("%s does not know the token, as after losing its disk; pass --identity-dir in its place", members[i].Name)
+		} else if node.FindUnverifiedTokenError(failure) != nil {
+			return fmt.Errorf("%s: %w", members[i].Name, failure)
 		}
 	}
 	// The members check the name, because they can wait for one that the topology no longer lists.
@@ -61,7 +62,7 @@ func (c *declareLostCommand) Run(ctx context.Context) error {
 			continue
 		}
 		if err := node.DeclareLost(ctx, member.HTTPAddress, name); err != nil {
-			if effect = err.Error(); strings.Contains(effect, security.ErrUnverifiedToken.Error()) {
+			if effect = err.Error(); node.FindUnverifiedTokenError(err) != nil {
 				refusal = fmt.Errorf("%s: %w", member.Name, security.ErrUnverifiedToken)
 			}
 		} else {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,7 +30,9 @@ type Guard struct {
 	identity *Identity
 	// principals maps Credential.TokenHash. Each map is immutable.
 	principals atomic.Pointer[map[string]*Principal]
-	failures   *prometheus.CounterVec
+	// revokedHashes are those of RevokeTokens.
+	revokedHashes map[string]bool
+	failures      *prometheus.CounterVec
 }
 
 // NewGuard returns nil if identity is nil. Until SetCredentials, the initial credentials of identity can
@@ -39,7 +42,7 @@ func NewGuard(identity *Identity, metrics prometheus.Registerer) *Guard {
 		return nil
 	}
 	factory := promauto.With(metrics)
-	g := &Guard{identity: identity, failures: factory.NewCounterVec(prometheus.CounterOpts{
+	g := &Guard{identity: identity, revokedHashes: map[string]bool{}, failures: factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "freshpath_security_authentication_failures_total", Help: "Refused tokens, and failed handshakes on the node port and on a cache's client ports.",
 	}, []string{"reason"})}
 	factory.NewGauge(prometheus.GaugeOpts{
@@ -61,6 +64,9 @@ func (g *Guard) GetInitialCredentials() []Credential { return g.identity.initial
 func (g *Guard) SetCredentials(credentials []Credential) {
 	previous, next := *g.principals.Load(), map[string]*Principal{}
 	for _, credential := range credentials {
+		if g.revokedHashes[credential.TokenHash] {
+			continue
+		}
 		principal := previous[credential.TokenHash]
 		if principal == nil || !principal.credential.isEqual(&credential) {
 			principal = &Principal{credential: credential}
@@ -76,6 +82,18 @@ func (g *Guard) SetCredentials(credentials []Credential) {
 	}
 }
 
+// RevokeTokens revokes the tokens with hashes, also in later SetCredentials, with which a call must not overlap.
+func (g *Guard) RevokeTokens(hashes []string) {
+	for _, hash := range hashes {
+		g.revokedHashes[hash] = true
+	}
+	var credentials []Credential
+	for _, principal := range *g.principals.Load() {
+		credentials = append(credentials, principal.credential)
+	}
+	g.SetCredentials(credentials)
+}
+
 // Authenticate returns the owner of token. name is that of its credential, "default" or empty.
 // The lookup is by hash, so its timing reveals nothing of a token.
 func (g *Guard) Authenticate(name, token string) (*Principal, error) {
@@ -87,7 +105,7 @@ func (g *Guard) Authenticate(name, token string) (*Principal, error) {
 	return principal, nil
 }
 
-// ErrUnverifiedToken refuses an admin request while Guard.MayLackRevocation is true.
+// ErrUnverifiedToken refuses a request for rows, status or admin access while Guard.MayLackRevocation is true.
 var ErrUnverifiedToken = errors.New("the node awaits the cluster's settings, so the token may have been revoked; pass --identity-dir in its place")
 
 // CheckTokenIsCurrent returns ErrUnverifiedToken if principal has a token that the node cannot verify. g may be nil.
@@ -166,6 +184,8 @@ func (g *Guard) AdmitConnection(ctx context.Context, conn *wire.Conn, token stri
 		return nil, &DeniedError{wire.UnauthorizedCode, "this service requires a node certificate"}
 	case token == "":
 		return nil, ErrUnauthenticated
+	case service == wire.ServiceSettings && strings.HasPrefix(token, grantPrefix):
+		return g.admitGrant(ctx, token)
 	}
 	if principal, err = g.Authenticate("", token); err == nil && conn.Peer.Service == wire.ServiceSettings {
 		err = principal.CheckAdmin()

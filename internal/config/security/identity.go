@@ -1,6 +1,8 @@
 package security
 
 import (
+	"crypto/hkdf"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -43,6 +45,8 @@ type Identity struct {
 	serverConfig, clientConfig *tls.Config
 	initialCredentials         []Credential
 	expiresAt                  time.Time
+	// grantKey derives from the node's private key.
+	grantKey []byte
 }
 
 // LoadIdentity reads an identity directory, and refuses a certificate that other nodes would refuse.
@@ -71,6 +75,13 @@ func loadIdentity(directory string) (*Identity, error) {
 	}}
 	if identity.expiresAt, err = verifyCertificate(certificate, clientConfig.RootCAs); err != nil {
 		return nil, fmt.Errorf("%s: %w", certificateFileName, err)
+	}
+	privateKey, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err == nil {
+		identity.grantKey, err = hkdf.Key(sha256.New, privateKey, nil, grantPrefix, sha256.Size)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", keyFileName, err)
 	}
 	identity.initialCredentials, err = readCredentials(filepath.Join(directory, credentialsFileName))
 	return identity, err

@@ -45,6 +45,9 @@ var (
 // IsAnonymous reports whether p has yet to authenticate.
 func (p *Principal) IsAnonymous() bool { return p == anonymous }
 
+// IsNode reports whether p has presented the node identity.
+func (p *Principal) IsNode() bool { return p == peerNode }
+
 // HasToken reports whether p has presented a token, which the cluster can revoke.
 func (p *Principal) HasToken() bool { return p != nil && p != anonymous && p != peerNode }
 

@@ -58,7 +58,11 @@ func FetchDocument(ctx context.Context, httpAddresses []string) (document *setti
 	if err != nil {
 		return nil, err
 	}
-	members := listSources(document.Topology)
+	return fetchLatestDocument(ctx, document, listSources(document.Topology)), nil
+}
+
+// fetchLatestDocument returns document, or a later one that one of members has.
+func fetchLatestDocument(ctx context.Context, document *settings.Document, members []topology.Node) *settings.Document {
 	documents := make([]*settings.Document, len(members))
 	var calls sync.WaitGroup
 	for i, member := range members {
@@ -71,7 +75,7 @@ func FetchDocument(ctx context.Context, httpAddresses []string) (document *setti
 			document = other
 		}
 	}
-	return document, nil
+	return document
 }
 
 func listSources(placement *topology.Map) []topology.Node {
@@ -119,15 +123,38 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 
 // sendNotices reaches the nodes that are cut off from the cluster, but not from its clients, and adds the effect to their Reason.
 func sendNotices(ctx context.Context, document *settings.Document, pendingNodes []PendingNode) {
+	notice := settings.NewNotice(document)
+	signers := slices.DeleteFunc(listSources(document.Topology), func(member topology.Node) bool {
+		return slices.ContainsFunc(pendingNodes, func(pending PendingNode) bool { return pending.Name == member.Name })
+	})
+	fetchSignedNotice := sync.OnceValues(func() (signed settings.Notice, err error) {
+		err = errors.New("no source member has confirmed")
+		for _, signer := range signers {
+			if signed, err = settings.FetchSignedNotice(ctx, wire.TCP{}, signer); err == nil {
+				break
+			}
+		}
+		return signed, err
+	})
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for i := range pendingNodes {
 		calls.Go(func() {
 			// The Reason of a node that the notice does not reach stays as it is.
-			if isSuspended, err := settings.SendNotice(ctx, wire.TCP{}, pendingNodes[i].Node, document); isSuspended {
-				pendingNodes[i].Reason += ", and serves no client until then"
-			} else if errors.Is(err, wire.ErrUnauthorized) {
-				pendingNodes[i].Reason = "it refuses this token, and keeps its old budgets and tokens; to stop that, run the command again with --identity-dir"
+			pending := &pendingNodes[i]
+			isSuspended, err := settings.SendNotice(ctx, wire.TCP{}, pending.Node, notice)
+			if errors.Is(err, wire.ErrUnauthorized) {
+				pending.Reason = "it has yet to learn of this token"
+				var signed settings.Notice
+				if signed, err = fetchSignedNotice(); err == nil {
+					isSuspended, err = settings.SendNotice(ctx, wire.TCP{}, pending.Node, signed)
+				}
+				if err != nil {
+					pending.Reason += ", and can keep its old budgets and tokens; to stop that, run the command again with --identity-dir"
+				}
+			}
+			if isSuspended {
+				pending.Reason += ", and serves no client until then"
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -62,6 +64,16 @@ func DeclareLost(ctx context.Context, httpAddress, name string) error {
 type HTTPError struct {
 	error
 	StatusCode int
+	// Body is that of the reply. ClusterID is set only in the refusal of an unverified token.
+	Body, ClusterID string
+}
+
+// FindUnverifiedTokenError returns the reply in err with which a node has refused a token as security.ErrUnverifiedToken, or nil.
+func FindUnverifiedTokenError(err error) *HTTPError {
+	if reply, hasReplied := errors.AsType[*HTTPError](err); hasReplied && strings.Contains(reply.Body, security.ErrUnverifiedToken.Error()) {
+		return reply
+	}
+	return nil
 }
 
 // CallNode sends body to a node's HTTP interface, and decodes a successful reply into result.
@@ -84,7 +96,11 @@ func CallNode(ctx context.Context, method, httpAddress, path string, body io.Rea
 		return err
 	}
 	if response.StatusCode != http.StatusOK {
-		return &HTTPError{StatusCode: response.StatusCode, error: fmt.Errorf("%s %s: %s: %.200s", method, request.URL, response.Status, strings.TrimSpace(string(content)))}
+		text := strings.TrimSpace(string(content))
+		return &HTTPError{
+			StatusCode: response.StatusCode, Body: text, ClusterID: response.Header.Get(wire.ClusterIDHeader),
+			error: fmt.Errorf("%s %s: %s: %.400s", method, request.URL, response.Status, text),
+		}
 	}
 	return json.Unmarshal(content, result)
 }

@@ -54,7 +54,7 @@ func (n *node) startHTTP() error {
 // newCommonRoutes returns the routes that every role has.
 func (n *node) newCommonRoutes() *http.ServeMux {
 	routes := http.NewServeMux()
-	routes.HandleFunc("GET /metrics", n.serveMetrics)
+	routes.HandleFunc("GET /metrics", n.requireCurrentToken(n.serveMetrics))
 	routes.HandleFunc("GET /healthz", func(response http.ResponseWriter, _ *http.Request) {
 		writeText(response, http.StatusOK, "ok")
 	})
@@ -68,32 +68,60 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 			writeText(response, http.StatusServiceUnavailable, "not ready: "+status.DescribeWait())
 		}
 	})
-	routes.HandleFunc("GET /v1/status", func(response http.ResponseWriter, _ *http.Request) { writeJSON(response, n.getStatus()) })
-	routes.HandleFunc("GET /v1/topology", func(response http.ResponseWriter, request *http.Request) {
+	routes.HandleFunc("GET /v1/status", n.requireCurrentToken(func(response http.ResponseWriter, _ *http.Request) { writeJSON(response, n.getStatus()) }))
+	routes.HandleFunc("GET /v1/topology", n.guardSettings(func(response http.ResponseWriter, request *http.Request) {
 		if request.URL.Query().Get("format") == "prometheus" {
 			writeJSON(response, listScrapeTargets(n.env.Topology.Load()))
 		} else {
 			writeJSON(response, n.env.Topology.Load())
 		}
-	})
-	routes.Handle("GET /{$}", statuspage.NewHandler(n.env.Self.Name, func() *diagnosis.Fleet {
+	}))
+	routes.HandleFunc("GET /{$}", n.requireCurrentToken(statuspage.NewHandler(n.env.Self.Name, func() *diagnosis.Fleet {
 		fleet, _ := SurveyFleet(wire.WithClusterID(n.ctx, n.env.Endpoint.GetClusterID()), n.env.Config.Load(), n.env.Topology.Load().ListAllNodes())
 		return fleet
-	}))
-	routes.HandleFunc("GET /v1/settings", func(response http.ResponseWriter, request *http.Request) {
+	}).ServeHTTP))
+	routes.HandleFunc("GET /v1/settings", n.guardSettings(func(response http.ResponseWriter, request *http.Request) {
 		document := *n.settings.GetDocument()
 		document.Credentials = document.GetCredentials(n.env.Guard)
 		if caller := n.env.Guard.GetPrincipal(request.Context()); caller.CheckAdmin() != nil || n.env.Guard.CheckTokenIsCurrent(caller) != nil {
 			document.Credentials, document.RevokedNames, document.RevokedHashes = nil, nil, nil
 		}
 		writeJSON(response, &document)
-	})
+	}))
 	if n.options.ServesProfiles || n.env.Guard != nil {
 		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
 	return routes
+}
+
+// requireCurrentToken gives a token that may have been revoked only the reason for which the node waits, and the
+// cluster ID, with which a command goes on to other nodes.
+func (n *node) requireCurrentToken(next http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if err := n.env.Guard.CheckTokenIsCurrent(n.env.Guard.GetPrincipal(request.Context())); err != nil {
+			if status := n.getStatus(); !status.IsReady {
+				err = fmt.Errorf("%w (waiting for: %s)", err, status.DescribeWait())
+			}
+			response.Header().Set(wire.ClusterIDHeader, n.env.Endpoint.GetClusterID())
+			writeText(response, http.StatusServiceUnavailable, err.Error())
+			return
+		}
+		next(response, request)
+	}
+}
+
+// guardSettings is requireCurrentToken while the node has only its own files, which can be later than a revocation.
+// The cluster's settings are not: those that accept a token are from a time at which it could read them.
+func (n *node) guardSettings(next http.HandlerFunc) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		if n.settings.GetDocument().IsProvisional() {
+			n.requireCurrentToken(next)(response, request)
+		} else {
+			next(response, request)
+		}
+	}
 }
 
 func writeText(response http.ResponseWriter, statusCode int, text string) {

@@ -71,5 +71,8 @@ func DescribeFailure(err error) string {
 	if failure, isReply := errors.AsType[*HTTPError](err); isReply && failure.StatusCode == http.StatusMisdirectedRequest {
 		return "down: a node of another cluster has its address"
 	}
+	if reply := FindUnverifiedTokenError(err); reply != nil {
+		return fmt.Sprintf("not ready: %.400s", reply.Body)
+	}
 	return "unreachable: " + err.Error()
 }

@@ -15,7 +15,7 @@ func (c *testCluster) sendNotice(name string, change settings.Change) (isSuspend
 	document, err := c.submitChange(change)
 	require.NoError(c.T, err)
 	member, _ := c.Placement.FindNode(name)
-	isSuspended, err = settings.SendNotice(c.T.Context(), c.Network, member, document)
+	isSuspended, err = settings.SendNotice(c.T.Context(), c.Network, member, settings.NewNotice(document))
 	require.NoError(c.T, err)
 	return isSuspended
 }
@@ -65,7 +65,7 @@ func TestNoticeOfSettingsThatWereNeverStoredHasNoLastingEffect(t *testing.T) {
 		invented := *stored
 		invented.ConfigVersion, invented.ConfigText = 99, *newBudgetChange("1m").ConfigText
 		member, _ := c.Placement.FindNode("cache")
-		isSuspended, err := settings.SendNotice(t.Context(), c.Network, member, &invented)
+		isSuspended, err := settings.SendNotice(t.Context(), c.Network, member, settings.NewNotice(&invented))
 		require.NoError(t, err)
 		require.True(t, isSuspended)
 		time.Sleep(2 * time.Second)

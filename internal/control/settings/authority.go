@@ -42,7 +42,7 @@ type Database interface {
 type Authority struct {
 	store    *Store
 	database Database
-	// isAheadOfRow says that the Store has a part that the row lacks.
+	// isAheadOfRow says that the Store has a part or a revocation that the row lacks.
 	isAheadOfRow atomic.Bool
 
 	// lock orders the reads and writes of the row, and guards the fields below. It is a channel because its
@@ -93,7 +93,8 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 	if moment != freshness.UnknownMoment {
 		a.store.recordRowComparison(moment)
 	}
-	a.isAheadOfRow.Store(!a.stored.Covers(a.store.GetDocument().GetVersions()))
+	pendingHashes := a.store.GetDocument().listUnrevoked(a.store.getPendingRevocations())
+	a.isAheadOfRow.Store(len(pendingHashes) > 0 || !a.stored.Covers(a.store.GetDocument().GetVersions()))
 	if leadership, _ := a.database.WatchLeadership(); !leadership.IsLeader {
 		return errRetryable
 	}
@@ -119,8 +120,11 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 			next, err = change.applyCredentials(next, guard, caller)
 		}
 	}
-	if err != nil || change.isEmpty() && a.stored.Covers(next.GetVersions()) {
+	if err != nil {
 		return err
+	}
+	if next = next.revokeTokens(pendingHashes, guard); change.isEmpty() && a.stored.Covers(next.GetVersions()) {
+		return nil
 	}
 	if err := checkVoterRemoval(a.database, current.Topology, next.Topology, voters); err != nil {
 		return err

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,10 +23,15 @@ const (
 	changeTimeout = 10 * time.Second
 	// changeRetryDelay is a mean, because only one of the changes that start together is taken.
 	changeRetryDelay = 200 * time.Millisecond
+	// noticeTimeout bounds the dial and the call of a notice, a grant or a revocation.
+	noticeTimeout = wire.DialTimeout + callTimeout
 )
 
 // ErrRefused reports a Change that is invalid or unsafe. Nothing was changed.
 var ErrRefused = errors.New("the change is refused")
+
+// ErrNotStored reports a Change that no leader has answered. It may yet be stored.
+var ErrNotStored = errors.New("no source member has confirmed the change, and repeating it is safe")
 
 // SubmitChange sends change to the source members of placement until their leader has stored or
 // refused it, or ctx ends. It returns the stored Document. It presents the security.Access of ctx.
@@ -60,7 +66,7 @@ func SubmitChange(ctx context.Context, network wire.Network, placement *topology
 			failures = roundFailures
 		}
 		if !watch.Sleep(ctx, changeRetryDelay/2+rand.N(changeRetryDelay)) {
-			return nil, fmt.Errorf("no source member has confirmed the change, and repeating it is safe:\n%w", errors.Join(failures...))
+			return nil, fmt.Errorf("%w:\n%w", ErrNotStored, errors.Join(failures...))
 		}
 	}
 }
@@ -82,17 +88,54 @@ func RequestRestart(ctx context.Context, network wire.Network, node topology.Nod
 	return nil
 }
 
-// SendNotice tells node, which has not confirmed document, that the source has stored it. A node whose own settings
-// allow more is suspended until the cluster has brought them up to date.
-func SendNotice(ctx context.Context, network wire.Network, node topology.Node, document *Document) (isSuspended bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, wire.DialTimeout+callTimeout)
-	defer cancel()
-	reply, err := callNode(ctx, security.GetAccess(ctx).NewEndpoint(network), node, methodNotice, document.compress())
+// Notice tells a node of a Document that the source has stored.
+type Notice struct {
+	compressed []byte
+	// grant, if set, replaces the sender's token.
+	grant string
+}
+
+// NewNotice returns a Notice that only a node which knows the sender's token accepts.
+func NewNotice(document *Document) Notice { return Notice{compressed: document.compress()} }
+
+// FetchSignedNotice returns a Notice of the Document of signer, which needs no token.
+func FetchSignedNotice(ctx context.Context, network wire.Network, signer topology.Node) (Notice, error) {
+	reply, err := callNodeBriefly(ctx, security.GetAccess(ctx).NewEndpoint(network), signer, methodGrant, nil)
+	if err != nil {
+		return Notice{}, err
+	}
+	return decodeNotice(reply)
+}
+
+func decodeNotice(reply []byte) (Notice, error) {
+	decoder := codec.NewDecoder(reply)
+	return Notice{grant: decoder.ReadString(), compressed: decoder.ReadRemaining()}, decoder.Finish()
+}
+
+// SendNotice sends notice to node, which has not confirmed its Document. A node whose own settings allow more is
+// suspended until the cluster has brought them up to date.
+func SendNotice(ctx context.Context, network wire.Network, node topology.Node, notice Notice) (isSuspended bool, err error) {
+	endpoint := security.GetAccess(ctx).NewEndpoint(network)
+	endpoint.Token = cmp.Or(notice.grant, endpoint.Token)
+	reply, err := callNodeBriefly(ctx, endpoint, node, methodNotice, notice.compressed)
 	if err != nil {
 		return false, err
 	}
 	decoder := codec.NewDecoder(reply)
 	return decoder.ReadBool(), decoder.Finish()
+}
+
+// SendRevocations returns nil once node refuses the tokens with hashes, also after a restart. It needs the node
+// identity, and no source. The node passes the revocations on, until the source has stored them.
+func SendRevocations(ctx context.Context, network wire.Network, node topology.Node, hashes []string) error {
+	_, err := callNodeBriefly(ctx, security.GetAccess(ctx).NewEndpoint(network), node, methodRevoke, appendHashes(nil, hashes))
+	return err
+}
+
+func callNodeBriefly(ctx context.Context, endpoint *wire.Endpoint, node topology.Node, method wire.Kind, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
+	defer cancel()
+	return callNode(ctx, endpoint, node, method, request)
 }
 
 func callNode(ctx context.Context, endpoint *wire.Endpoint, node topology.Node, method wire.Kind, request []byte) ([]byte, error) {

@@ -1,8 +1,8 @@
 package settings
 
 import (
-	"encoding/json"
-	"io"
+	"reflect"
+	"slices"
 
 	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
@@ -16,19 +16,13 @@ type evidence struct {
 	ClusterID string `json:"cluster_id"`
 	Name      string `json:"name"`
 	Versions
+	// PendingHashes are those of pendingFileName.
+	PendingHashes []string `json:"pending_revocations,omitempty"`
 }
 
 // readEvidence returns the zero value, which is that of no cluster, if there is none.
 func readEvidence(env *environment.Environment) (found evidence) {
-	if env.VolatileDirectory == "" {
-		return evidence{}
-	}
-	file, err := env.VolatileFileSystem.Open(env.VolatileFileSystem.PathJoin(env.VolatileDirectory, evidenceFileName))
-	if err != nil {
-		return evidence{}
-	}
-	defer func() { _ = file.Close() }()
-	if content, err := io.ReadAll(file); err != nil || json.Unmarshal(content, &found) != nil {
+	if env.VolatileDirectory == "" || readJSONFile(env.VolatileFileSystem, env.VolatileFileSystem.PathJoin(env.VolatileDirectory, evidenceFileName), &found) != nil {
 		return evidence{}
 	}
 	return found
@@ -45,14 +39,15 @@ func (s *Store) coversEvidenceLocked(candidate *revision) bool {
 // raiseEvidenceLocked must precede the use of versions. A node that awaits its settings does not know what it
 // has confirmed before, so it starts no evidence.
 func (s *Store) raiseEvidenceLocked(versions Versions) {
-	env, next := s.env, evidence{ClusterID: s.env.Endpoint.GetClusterID(), Name: s.env.Self.Name, Versions: versions}
+	env, next := s.env, evidence{ClusterID: s.env.Endpoint.GetClusterID(), Name: s.env.Self.Name, Versions: versions, PendingHashes: s.getPendingRevocations()}
 	if s.hasEvidenceLocked() {
 		known := s.evidence.Versions
 		next.Versions = Versions{max(known.Config, versions.Config), max(known.Topology, versions.Topology), max(known.Credentials, versions.Credentials)}
+		next.PendingHashes = s.saved.Load().listUnrevoked(slices.Concat(next.PendingHashes, s.evidence.PendingHashes))
 	} else if env.AwaitsSettings.Load() {
 		return
 	}
-	if next == s.evidence || env.VolatileDirectory == "" {
+	if reflect.DeepEqual(next, s.evidence) || env.VolatileDirectory == "" {
 		return
 	}
 	s.evidence = next

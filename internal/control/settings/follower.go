@@ -172,14 +172,18 @@ func (s *Store) callWatch(ctx context.Context, caller *wire.Caller, waits bool) 
 	defer cancel()
 	defer time.AfterFunc(watchDuration+pingInterval, func() { sendPings(ctx, caller) }).Stop()
 	own, sentAt := s.current.Load(), s.env.Clock.Now()
-	request := watchRequest{known: own.GetVersions(), digest: own.getDigest(), waits: waits}
+	request := watchRequest{known: own.GetVersions(), digest: own.getDigest(), waits: waits, pendingHashes: s.getPendingRevocations()}
 	payload, err := caller.Call(ctx, methodWatch, request.appendTo)
 	if err != nil {
 		return false
 	}
 	// Only an upstream is watched with waiting, so an authoritative Document never travels towards the source.
 	reply, isValid := decodeWatchReply(payload)
-	if !isValid || len(reply.compressed) > 0 && s.adoptCompressed(reply.compressed, waits && reply.isCurrent) != nil {
+	if !isValid {
+		return false
+	}
+	_ = s.addPendingRevocations(reply.pendingHashes) // The next comparison repeats a failed save.
+	if len(reply.compressed) > 0 && s.adoptCompressed(reply.compressed, waits && reply.isCurrent) != nil {
 		return false
 	}
 	s.recordComparison(freshness.ConvertAge(sentAt, reply.held, reply.age), reply.awaitsSettings)

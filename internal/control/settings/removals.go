@@ -21,9 +21,11 @@ func recordRemovals(current, next *Document, guard *security.Guard) *Document {
 		})
 	}
 	if next.CredentialsVersion != current.CredentialsVersion {
-		names, hashes := slices.Clone(current.RevokedNames), slices.Clone(current.RevokedHashes)
+		names, hashes := slices.Clone(current.RevokedNames), slices.Clone(next.RevokedHashes)
 		for _, credential := range current.GetCredentials(guard) {
-			names, hashes = append(names, credential.Name), append(hashes, credential.TokenHash)
+			if names = append(names, credential.Name); !slices.Contains(next.RevokedHashes, credential.TokenHash) {
+				hashes = append(hashes, credential.TokenHash)
+			}
 		}
 		recorded.RevokedHashes = keepAbsent(hashes, func(hash string) bool { return hasToken(next.Credentials, hash) })
 		recorded.RevokedNames = keepAbsent(names, func(name string) bool {
@@ -44,12 +46,17 @@ func keepRevocations(current, next *Document) *Document {
 	if len(revived) == 0 {
 		return next
 	}
-	kept := *next
-	kept.CredentialsVersion, kept.RevokedHashes = next.CredentialsVersion+1, slices.Concat(next.RevokedHashes, revived)
-	kept.Credentials = slices.DeleteFunc(slices.Clone(next.Credentials), func(credential security.Credential) bool {
-		return slices.Contains(revived, credential.TokenHash)
+	return next.removeTokens(next.Credentials, revived)
+}
+
+// removeTokens returns the successor of d, which has credentials, without the tokens with hashes.
+func (d *Document) removeTokens(credentials []security.Credential, hashes []string) *Document {
+	next := *d
+	next.CredentialsVersion, next.RevokedHashes = d.CredentialsVersion+1, slices.Concat(d.RevokedHashes, hashes)
+	next.Credentials = slices.DeleteFunc(slices.Clone(credentials), func(credential security.Credential) bool {
+		return slices.Contains(hashes, credential.TokenHash)
 	})
-	return &kept
+	return &next
 }
 
 // keepAbsent returns the last maxRemovalCount of items that are not present. It modifies items.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -23,6 +24,10 @@ const (
 	methodRestart
 	// methodNotice carries a compressed Document that the node has not confirmed, and returns whether the node is suspended for it.
 	methodNotice
+	// methodGrant is empty, and returns a grant for methodNotice and the compressed Document that it is signed for.
+	methodGrant
+	// methodRevoke carries the hashes of tokens, and returns nothing once the node has saved their revocation.
+	methodRevoke
 )
 
 const (
@@ -49,6 +54,10 @@ type Service struct {
 func (s *Service) Register() {
 	s.newerPeers = make(chan string, 1)
 	s.Store.env.Server.Handle(wire.ServiceSettings, func(ctx context.Context, conn *wire.Conn) {
+		if claim, hasGrant := security.GetGrantClaim(ctx); hasGrant {
+			s.Store.serveGrantHolder(conn, claim)
+			return
+		}
 		var dialedVersion freshness.CommitIndex
 		if s.Authority != nil {
 			dialedVersion = s.Authority.readRowVersion()
@@ -80,6 +89,10 @@ func (s *Service) serveCall(ctx context.Context, callerName string, dialedVersio
 	switch {
 	case call.Method == methodNotice:
 		return s.Store.serveNotice(call.Payload)
+	case call.Method == methodGrant:
+		return s.Store.serveGrantRequest()
+	case call.Method == methodRevoke:
+		return nil, s.Store.serveRevocations(ctx, call.Payload)
 	case call.Method == methodWatch:
 		return s.serveWatch(ctx, callerName, call.Payload)
 	case call.Method == methodChange && s.Authority != nil:
@@ -97,12 +110,16 @@ func (s *Service) serveWatch(ctx context.Context, callerName string, payload []b
 		return nil, err
 	}
 	env := s.Store.env
+	if env.Guard.GetPrincipal(ctx).IsNode() {
+		_ = s.Store.addPendingRevocations(request.pendingHashes) // The next comparison repeats a failed save.
+	}
 	receivedAt := env.Clock.Now()
 	ctx, cancel := context.WithTimeout(ctx, watchDuration)
 	defer cancel()
 	for {
 		// These are loaded first, so that they never vouch for an earlier Document.
 		reply, moment := watchReply{awaitsSettings: env.AwaitsSettings.Load()}, env.GetSettings().Moment
+		reply.pendingHashes = s.Store.getPendingRevocations()
 		current, changed := s.Store.current.Watch()
 		now := env.Clock.Now()
 		reply.age, reply.held = moment.ComputeAge(now), now.Sub(receivedAt)

@@ -61,10 +61,13 @@ type Store struct {
 	saved atomic.Pointer[revision]
 	// failure is why the latest Document was not adopted or not saved, or "".
 	failure *watch.Value[string]
+	// pendingHashes are those of pendingFileName, whether or not the file has them.
+	pendingHashes atomic.Pointer[[]string]
 
 	// mutex orders the changes of the Store, and guards the fields below.
-	mutex    sync.Mutex
-	evidence evidence
+	mutex              sync.Mutex
+	evidence           evidence
+	savedPendingHashes []string
 	// startedAt is the node's start, or its latest suspension.
 	startedAt clock.Time
 }
@@ -86,6 +89,8 @@ func NewStore(env *environment.Environment, forcedTopology *topology.Map) *Store
 	first := newRevision(NewProvisional(env.Config.Load().Text, env.Topology.Load()))
 	s := &Store{env: env, forcedTopology: forcedTopology, current: watch.NewValue(first), failure: watch.NewValue(""), evidence: readEvidence(env), startedAt: env.Clock.Now()}
 	s.saved.Store(first)
+	s.pendingHashes.Store(new([]string))
+	s.loadPendingRevocations()
 	if env.Guard != nil {
 		env.Guard.MayLackRevocation = func() bool { return env.AwaitsSettings.Load() && !env.GetSettings().IncludesConfirmed }
 	}
@@ -132,6 +137,7 @@ func (s *Store) adopt(offered *Document, isAuthoritative bool) error {
 		}
 	}
 	adopted := newRevision(next)
+	_ = s.updatePendingRevocationsLocked(nil) // The next comparison repeats a failed save.
 	s.raiseEvidenceLocked(next.GetVersions())
 	// A restart writes nothing, so it works on a full disk.
 	isSaved := previous.IsProvisional() && s.isSaved(adopted) || s.saveRevision(adopted)
@@ -195,6 +201,7 @@ func (s *Store) recordRowComparison(moment freshness.Moment) {
 func (s *Store) recordComparison(moment freshness.Moment, peerAwaitsSettings bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	_ = s.updatePendingRevocationsLocked(nil) // The next comparison repeats a failed save.
 	current, published := s.current.Load(), *s.env.Settings.Load()
 	if current.IsProvisional() {
 		return

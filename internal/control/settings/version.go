@@ -39,7 +39,7 @@ func (a *Authority) newFirstDocument(provisional *Document) (*Document, error) {
 // A history that replaces another has higher commit indexes, so position serves as the version there. In
 // such a history a change without effect gets one too, because a node may hold a lost part that differs.
 func (c *Change) issueVersions(current, next *Document, position freshness.CommitIndex, guard *security.Guard) *Document {
-	if position < minJumpedIndex || c.isEmpty() {
+	if position < minJumpedIndex {
 		return next
 	}
 	issued := *next
