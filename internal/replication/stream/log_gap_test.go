@@ -123,3 +123,33 @@ func TestResetWaitsForFailedUpstreamThatHasLog(t *testing.T) {
 		require.False(t, shouldFail.Load())
 	})
 }
+
+func TestStreamThatEveryMemberThrottlesRecovers(t *testing.T) {
+	for _, hasReplica := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+			var nodes []topology.Node
+			for i := range 3 {
+				member := c.startRelay(fmt.Sprint("member-", i), c.source)
+				member.publisher.BypassLimiter = slowLimiter{16 << 10}
+				nodes = append(nodes, member.env.Self)
+				nodes[i].Role = topology.RoleSource
+			}
+			if c.logBytes = 16 << 10; hasReplica {
+				nodes = append(nodes, c.startRelay("replica", c.source).env.Self)
+			}
+			cache := c.newRelay("cache", 0)
+			cache.env.Self.Role = topology.RoleCache
+			follower := c.newFollower(cache, stream.ResetToPosition)
+			follower.ListCandidates = func() []stream.Candidate { return stream.NewCandidates(nodes) }
+			testenv.Serve(t, cache.env, follower.Run)
+			time.Sleep(time.Second)
+			// A transaction waits over 1 s for the bandwidth of any member, and the replica's log cannot hold two.
+			c.valueBytes.Store(20_000)
+			time.Sleep(60 * time.Millisecond)
+			c.valueBytes.Store(0)
+			time.Sleep(10 * time.Second)
+			require.Less(t, cache.computeAge(), 300*time.Millisecond, "hasReplica=%t", hasReplica)
+		})
+	}
+}

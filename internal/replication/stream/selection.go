@@ -78,8 +78,12 @@ func (s *selector) isStarved() bool {
 }
 
 // isExcluded keeps a starved stream from the other members, which have the same limit, while a replica may be young.
+// It also tries each member only once for one frame, because every move restarts the wait for bandwidth.
 func (s *selector) isExcluded(o *observation) bool {
-	return o == s.current || o.Node.Role == topology.RoleSource && s.isStarved() && slices.ContainsFunc(s.observations, func(other *observation) bool {
+	if o == s.current || o.Node.Role != topology.RoleSource || !s.isStarved() {
+		return o == s.current
+	}
+	return o.throttledIndex == s.position+1 || slices.ContainsFunc(s.observations, func(other *observation) bool {
 		return other.Node.Role != topology.RoleSource && (other.replyCount == 0 || other.wasYoung)
 	})
 }
@@ -124,6 +128,9 @@ func (s *selector) selectUpstream(state streamState) bool {
 			s.returnedAt, s.returnDelay = s.now, min(2*s.returnDelay, maxReturnDelay)
 		} else if s.isStarved() {
 			s.starvedAt = s.now
+		}
+		if s.isThrottled {
+			s.current.throttledIndex = s.position + 1
 		}
 		s.current.discardStatus()
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
@@ -35,6 +36,8 @@ type observation struct {
 	// isStopped says that the last two replies had the same position.
 	isStopped                    bool
 	askedAt, repliedAt, failedAt time.Time
+	// throttledIndex is the first index of the frame that waited for bandwidth when the stream left the candidate, or zero.
+	throttledIndex freshness.CommitIndex
 	// retryAt ends the failureBackoff.
 	retryAt time.Time
 	// acceptableSince is the first of the consecutive replies that were good enough to return to the candidate.
