@@ -165,6 +165,35 @@ func TestNodeNoticesThatItsOwnClockStoodStill(t *testing.T) {
 	})
 }
 
+// A node whose memory is restored has lost its connections, so no frame echoes a probe from before.
+func TestNodeNoticesItsFreezeOnANewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		first, leaf := c.startRelay("first", c.source), c.newRelay("leaf", 0)
+		var isDisconnected atomic.Bool
+		first.publisher.FindFeed = func(*stream.Request) (stream.Feed, error) {
+			if isDisconnected.Load() {
+				return nil, errors.ErrUnsupported
+			}
+			return first, nil
+		}
+		frozen := &freezingClock{Clock: leaf.env.Clock}
+		leaf.env.Clock = frozen
+		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
+		time.Sleep(time.Second)
+		isDisconnected.Store(true)
+		time.Sleep(time.Second)
+		c.source.stop()
+		for range 5000 {
+			time.Sleep(time.Millisecond)
+			frozen.lostDuration.Add(int64(time.Millisecond))
+		}
+		isDisconnected.Store(false)
+		time.Sleep(time.Second)
+		require.InDelta(t, 6100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
+	})
+}
+
 func TestTightenedBudgetShortensTheWatermarkInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })

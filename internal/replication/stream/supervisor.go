@@ -160,7 +160,9 @@ func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, add
 	recordStatus := func() {
 		// The clock of the current upstream belongs to its subscription.
 		if name := polled.Node.Name; err == nil && (s.selector.current == nil || s.selector.current.Node.Name != name) {
-			s.findUpstreamClock(name).convertEcho(status.echo, status.receivedAt)
+			observed := s.findUpstreamClock(name)
+			observed.checkLocalClock(&s.env.Freezes, status.echo, status.receivedAt)
+			observed.convertEcho(status.echo, status.receivedAt)
 		}
 		s.selector.recordStatus(polled, status, time.Now())
 		s.shareSecondReport()

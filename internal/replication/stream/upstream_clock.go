@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/transport/freeze"
 )
 
 // maxClockGap is the silence above which a freeze that the tolerated drift could hide, of under a hundredth
@@ -18,10 +19,10 @@ const maxClockGap = time.Minute
 // upstreamClock is what a Follower has seen of one upstream's clock, in subscriptions and status calls.
 type upstreamClock struct {
 	link freshness.Link
-	// link has seen every freeze from observedSince through receivedAt, if isObserved. elapsed is the latest reading.
+	// link has seen every freeze from observedSince through receivedAt, if isObserved. latest has the latest reading.
 	observedSince, receivedAt clock.Time
 	isObserved                bool
-	elapsed                   time.Duration
+	latest                    freshness.Echo
 	// Silences above maxClockGap, of which the last ended at gapEndedAt, could hide freezes of hiddenDuration.
 	gapEndedAt     clock.Time
 	hiddenDuration time.Duration
@@ -32,17 +33,26 @@ type upstreamClock struct {
 
 func (c *upstreamClock) convertEcho(echo freshness.Echo, receivedAt clock.Time) freshness.Moment {
 	// A lower reading follows a restart.
-	if !c.isObserved || echo.Elapsed < c.elapsed {
+	if !c.isObserved || echo.Elapsed < c.latest.Elapsed {
 		*c = upstreamClock{observedSince: receivedAt, isObserved: true}
 	} else if gap := receivedAt.Sub(c.receivedAt); gap > maxClockGap {
 		c.gapEndedAt, c.hiddenDuration = receivedAt, c.hiddenDuration+gap/100
 	}
-	c.receivedAt, c.elapsed = receivedAt, echo.Elapsed
+	c.receivedAt, c.latest = receivedAt, echo
 	moment := c.link.ConvertEcho(echo, receivedAt)
 	if moment != freshness.UnknownMoment && !moment.IsAfter(c.gapEndedAt) {
 		moment -= freshness.Moment(c.hiddenDuration)
 	}
 	return moment
+}
+
+// checkLocalClock precedes convertEcho. It finds a freeze of this node that has also ended its connections, so that
+// no frame echoes a probe from before.
+func (c *upstreamClock) checkLocalClock(freezes *freeze.Detector, echo freshness.Echo, receivedAt clock.Time) {
+	if extended := c.latest; c.isObserved && freshness.NewMoment(extended.ProbeSentAt) > freezes.GetDetectionMoment() {
+		extended.Held += echo.Elapsed - extended.Elapsed
+		freezes.CheckEcho(extended, receivedAt)
+	}
 }
 
 func (f *Follower) findUpstreamClock(name string) *upstreamClock {
@@ -63,6 +73,7 @@ func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshnes
 		// No probe of this connection was sent in the future.
 		return freshness.UnknownMoment
 	}
+	s.clock.checkLocalClock(&s.env.Freezes, echo, now)
 	probedAt := freshness.NewMoment(echo.ProbeSentAt)
 	if probedAt > s.discardedAt {
 		s.env.Freezes.CheckEcho(echo, now)
