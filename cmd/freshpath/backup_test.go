@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/rowfile"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 )
@@ -97,4 +98,43 @@ func TestClusterWithPlaceholderPathRefusesClientsUntilItIsRestored(t *testing.T)
 		result, err := session.Get(t.Context(), "price:a")
 		return err == nil && string(result.Value) == "349"
 	})
+}
+
+func TestRestoreRunsAgainAfterTheSourceIsRolledBack(t *testing.T) {
+	t.Parallel()
+	original, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
+	arguments, expected := writeShelves(t, 3000)
+	original.requireSuccess("import " + arguments)
+	fileName := filepath.Join(t.TempDir(), "backup")
+	original.requireSuccess("backup --timeout 1m " + fileName)
+
+	for name, hasBegun := range map[string]bool{"before the restore": false, "during the restore": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
+			if hasBegun {
+				c.killAfterProgress("restore --rate 20 "+fileName, "restored")
+			}
+			dataDirectory, copyDirectory := filepath.Join(c.directory, "source-r1-0"), t.TempDir()
+			c.requireSuccess("fault kill source")
+			require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
+			c.requireSuccess("fault restart source")
+			c.requireSuccess("restore --timeout 1m " + fileName)
+
+			c.requireSuccess("fault kill source")
+			require.NoError(t, os.RemoveAll(dataDirectory))
+			require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
+			c.requireSuccess("fault restart source")
+			poller.WaitUntil(t, "the member accepted the declaration", func() bool {
+				_, exitCode := c.runCommand("source declare-lost source-r1-0 --accept-data-loss")
+				return exitCode == 0
+			})
+			if hasBegun {
+				poller.WaitUntil(t, "the cache hid the partial restore", func() bool { return c.fetchStatus("cache-r1-0").DescribeWait() == config.RestoringReason })
+			}
+			c.requireSuccess("restore --timeout 1m " + fileName)
+			require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
+			c.requireSuccess("set price:a 1")
+		})
+	}
 }

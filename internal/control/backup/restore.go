@@ -140,6 +140,12 @@ func fenceEmptyCluster(ctx context.Context, database settings.Database, current 
 	return current, err
 }
 
+// IsRestoreUnfinished reports whether a restore has begun in database, and has not written its last row.
+func IsRestoreUnfinished(database settings.Database) bool {
+	state, err := readState(database)
+	return err == nil && state.HasBegunEmpty && !state.IsComplete
+}
+
 // readState returns the zero value if no restore has begun.
 func readState(database settings.Database) (state storedState, _ error) {
 	var encodedState []byte

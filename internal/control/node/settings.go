@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/backup"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -127,6 +128,7 @@ func (n *node) startSettings() {
 	}}
 	if member, isSource := n.started.Load().role.(*source.Source); isSource {
 		service.Authority = settings.NewAuthority(n.settings, member.GetDatabase())
+		service.Authority.IsRestoreUnfinished = func() bool { return backup.IsRestoreUnfinished(member.GetDatabase()) }
 		n.startTask(service.Authority.Run)
 	} else {
 		n.startTask(n.settings.Verify)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -40,6 +41,9 @@ type Database interface {
 
 // Authority connects the Store of a source member to the row.
 type Authority struct {
+	// IsRestoreUnfinished reports whether the Database has only a part of a backup. It must be set before Run.
+	IsRestoreUnfinished func() bool
+
 	store    *Store
 	database Database
 	// isAheadOfRow says that the Store has a part or a revocation that the row lacks.
@@ -111,7 +115,7 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 		}
 	}
 	voters, _ := a.database.GetDetails()["voters"].([]string)
-	next, err := change.applyTo(current, voters)
+	next, err := change.applyTo(a.reopenRestore(current), voters)
 	guard := a.store.env.Guard
 	if err == nil && !change.isEmpty() {
 		// The row has been read, so this sees every revocation.
@@ -142,6 +146,17 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 		a.operatorVersion = operatorVersion // Many joining nodes must not starve an operator.
 	}
 	return err
+}
+
+// reopenRestore returns current, or a successor that hides the rows again if the source has lost the end of its restore.
+// It must follow readRow: a member that has yet to apply that end then fails the condition of writeRow.
+func (a *Authority) reopenRestore(current *Document) *Document {
+	if current.Restore.Floor == 0 || !a.IsRestoreUnfinished() {
+		return current
+	}
+	reopened := *current
+	reopened.ConfigVersion, reopened.Restore = max(current.ConfigVersion+1, uint64(a.database.GetPosition())), config.Restore{IsRunning: true}
+	return &reopened
 }
 
 func (a *Authority) readRow() error {
