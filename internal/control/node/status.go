@@ -45,7 +45,7 @@ type Status struct {
 	SettingsError string `json:"settings_error,omitempty"`
 	// StartID changes when the node restarts.
 	StartID string `json:"start_id"`
-	// WallTime is the node's calendar clock. No age derives from it.
+	// WallTime is the node's calendar clock.
 	WallTime      time.Time `json:"wall_time"`
 	UptimeSeconds int64     `json:"uptime_s"`
 	// PeakAgeMilliseconds is diagnosis.Report.PeakAgeMilliseconds.
@@ -162,7 +162,7 @@ func (n *node) registerMetrics() {
 		}
 		return 0
 	})
-	register("wall_time_seconds", "The node's calendar clock, in Unix time. No age derives from it.",
+	register("wall_time_seconds", "The node's calendar clock, in Unix time.",
 		func(status Status) float64 { return float64(status.WallTime.UnixMilli()) / 1000 })
 	n.env.Metrics.MustRegister(budgetCollector{n})
 	n.env.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
