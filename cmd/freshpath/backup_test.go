@@ -138,3 +138,23 @@ func TestRestoreRunsAgainAfterTheSourceIsRolledBack(t *testing.T) {
 		})
 	}
 }
+
+func TestStaleExportTakesTheRowsOfAWaitingMember(t *testing.T) {
+	t.Parallel()
+	c, _ := startDataCluster(t, 3, writeFile(t, dataConfig))
+	c.requireSuccess("set price:a 1")
+	require.Len(t, c.exportRows(rowfile.FormatCSV, ""), 1)
+	c.requireSuccess("fault lag replica 1h")
+	c.requireSuccess("set price:b 2")
+	var lastIndex uint64
+	for _, name := range []string{"source-r1-0", "source-r1-1", "source-r1-2"} {
+		lastIndex = max(lastIndex, c.fetchStatus(name).AppliedIndex)
+	}
+	poller.WaitUntil(t, "the member had both rows", func() bool { return c.fetchStatus("source-r1-0").AppliedIndex >= lastIndex })
+	c.requireSuccess("fault kill source")
+	c.requireSuccess("fault restart source-r1-0")
+	poller.WaitUntil(t, "the restarted member had both rows", func() bool { return c.fetchStatus("source-r1-0").AppliedIndex >= lastIndex })
+	expected := map[string]string{"price:a": "1", "price:b": "2"}
+	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, "--allow-stale"))
+	c.requireFailure("export - --format csv --timeout 0s", "--allow-stale")
+}

@@ -30,30 +30,42 @@ type snapshotFlags struct {
 	Timeout    time.Duration `default:"10s" help:"How long to look for a node that is current."`
 }
 
-// listSnapshotNodes puts head replicas first, to spare the source. For AllowStale, the highest index is first.
-func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topology.Map) []topology.Node {
+// listSnapshotNodes puts head replicas first, to spare the source. For AllowStale, it returns only those with the highest index.
+func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topology.Map) ([]topology.Node, error) {
 	nodes := append(placement.SelectNodes(func(member *topology.Node) bool { return member.IsHead }), listSourceMembers(placement)...)
 	var addresses []string
 	for _, member := range nodes {
 		addresses = append(addresses, member.HTTPAddress)
 	}
-	statuses, _ := node.FetchStatuses(ctx, addresses)
+	statuses, failures := node.FetchStatuses(ctx, addresses)
 	ranks := map[string]uint64{}
 	for i, status := range statuses {
-		if f.AllowStale {
+		switch {
+		case f.AllowStale && node.FindUnverifiedTokenError(failures[i]) != nil:
+			return nil, fmt.Errorf("%s may have the most recent data: %w", nodes[i].Name, failures[i])
+		case f.AllowStale:
 			ranks[nodes[i].Name] = status.AppliedIndex
-		} else if status.AgeMilliseconds != nil && *status.AgeMilliseconds < time.Second.Milliseconds() {
+		case status.AgeMilliseconds != nil && *status.AgeMilliseconds < time.Second.Milliseconds():
 			ranks[nodes[i].Name] = 1
 		}
 	}
 	slices.SortStableFunc(nodes, func(a, b topology.Node) int { return cmp.Compare(ranks[b.Name], ranks[a.Name]) })
-	return nodes
+	if i := slices.IndexFunc(nodes, func(member topology.Node) bool { return ranks[member.Name] < ranks[nodes[0].Name] }); f.AllowStale && i >= 0 {
+		nodes = nodes[:i]
+	}
+	return nodes, nil
 }
 
 func (f snapshotFlags) fetchSnapshot(ctx context.Context, placement *topology.Map, tables []string) (io.ReadCloser, error) {
-	snapshot, err := backup.FetchSnapshot(ctx, f.listSnapshotNodes(ctx, placement), tables, f.AllowStale, f.Timeout)
+	nodes, err := f.listSnapshotNodes(ctx, placement)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := backup.FetchSnapshot(ctx, nodes, tables, f.AllowStale, f.Timeout)
 	if errors.Is(err, backup.ErrUnavailable) && !f.AllowStale {
 		return nil, fmt.Errorf("%w\nif the source is down, --allow-stale takes what a replica has", err)
+	} else if errors.Is(err, backup.ErrUnavailable) {
+		return nil, fmt.Errorf("%w\nto take older data from another node, stop these", err)
 	}
 	return snapshot, err
 }

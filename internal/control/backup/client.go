@@ -52,12 +52,16 @@ func StoreRestoreState(ctx context.Context, members []topology.Node, state Resto
 func callNodes(ctx context.Context, nodes []topology.Node, timeout time.Duration, method, target string, body []byte) (io.ReadCloser, error) {
 	for deadline := time.Now().Add(timeout); ; {
 		var failures []error
+		isRetryable := len(nodes) == 0
 		for _, node := range nodes {
 			reply, err := callNode(ctx, method, "http://"+node.HTTPAddress+target, body)
 			if err == nil || errors.As(err, new(refusal)) {
 				return reply, err
 			}
-			failures = append(failures, fmt.Errorf("%s: %w", node.Name, err))
+			failures, isRetryable = append(failures, fmt.Errorf("%s: %w", node.Name, err)), isRetryable || !errors.As(err, new(nodeRefusal))
+		}
+		if !isRetryable {
+			return nil, errors.Join(failures...)
 		}
 		if time.Now().After(deadline) || !watch.Sleep(ctx, retryDelay) {
 			return nil, fmt.Errorf("%w within timeout=%v:\n%w", ErrUnavailable, timeout, errors.Join(failures...))
@@ -67,6 +71,9 @@ func callNodes(ctx context.Context, nodes []topology.Node, timeout time.Duration
 
 // ErrUnavailable reports that every node has failed, in a way that may pass.
 var ErrUnavailable = errors.New("no node could answer")
+
+// nodeRefusal is final for one node, such as one of another cluster or one that has lost the credentials with its disk.
+type nodeRefusal struct{ error }
 
 func callNode(ctx context.Context, method, target string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
@@ -86,7 +93,9 @@ func callNode(ctx context.Context, method, target string, body []byte) (io.ReadC
 	defer func() { _ = response.Body.Close() }()
 	message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	err = errors.New(string(bytes.TrimSpace(message)))
-	if response.StatusCode < http.StatusInternalServerError {
+	if response.StatusCode == http.StatusMisdirectedRequest || response.StatusCode == http.StatusUnauthorized {
+		return nil, nodeRefusal{err}
+	} else if response.StatusCode < http.StatusInternalServerError {
 		return nil, refusal{err}
 	}
 	return nil, err

@@ -49,15 +49,18 @@ func selectTables(cfg *config.Config, requestedNames []string) ([]string, error)
 	return names, nil
 }
 
+// FindDataset returns a dataset that holds every slot. With allowsStale, it need not follow the source.
+type FindDataset func(allowsStale bool) (serving.Dataset, error)
+
 type snapshotServer struct {
 	env         *environment.Environment
-	findDataset func() (serving.Dataset, error)
+	findDataset FindDataset
 	parseRow    ParseRow
 	limiter     *rate.Limiter
 }
 
-// RegisterSnapshotRoute serves snapshots of the dataset that findDataset returns, which must hold every slot.
-func RegisterSnapshotRoute(routes *http.ServeMux, env *environment.Environment, findDataset func() (serving.Dataset, error), parseRow ParseRow) {
+// RegisterSnapshotRoute serves snapshots of the dataset that findDataset returns.
+func RegisterSnapshotRoute(routes *http.ServeMux, env *environment.Environment, findDataset FindDataset, parseRow ParseRow) {
 	routes.Handle("GET "+snapshotRoute, &snapshotServer{env: env, findDataset: findDataset, parseRow: parseRow, limiter: rate.NewLimiter(snapshotBytesPerSecond, targetFrameBytes)})
 }
 
@@ -90,8 +93,9 @@ func (s *snapshotServer) openSnapshot(dataset serving.Dataset, requestedTables [
 func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	ctx, query := request.Context(), request.URL.Query()
 	response.Header().Set("Cache-Control", "no-store")
-	dataset, err := s.findDataset()
-	if err == nil && query.Get("allow_stale") != "true" {
+	allowsStale := query.Get("allow_stale") == "true"
+	dataset, err := s.findDataset(allowsStale)
+	if err == nil && !allowsStale {
 		err = waitForAcknowledgedWrites(ctx, s.env, dataset.GetTracker())
 	}
 	if err != nil {

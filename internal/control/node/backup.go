@@ -22,7 +22,11 @@ func (n *node) registerBackupRoutes(started *startedRole) {
 	default:
 		return
 	}
-	backup.RegisterSnapshotRoute(started.routes, n.env, func() (serving.Dataset, error) {
+	backup.RegisterSnapshotRoute(started.routes, n.env, func(allowsStale bool) (serving.Dataset, error) {
+		// A waiting member's store holds only committed rows. A waiting connector's may await its replacement by a snapshot.
+		if member, isSource := started.role.(*source.Source); isSource && allowsStale && n.env.Config.Load().Postgres == nil {
+			return member.GetDatabase(), nil
+		}
 		feed, err := findFeed(&stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}})
 		if err != nil {
 			return nil, err
