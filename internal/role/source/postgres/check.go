@@ -29,20 +29,19 @@ func Check(ctx context.Context, url string, cfg *config.Config, connectorCount i
 	}
 	var failures []error
 	var servers []*catalog.Server
+	hostCount := 0
 	for _, host := range hosts {
-		hostFindings, server, err := checkHost(ctx, host, cfg, connectorCount)
+		hostFindings, hostServers, err := checkHost(ctx, host, cfg, connectorCount)
 		if err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", FormatAddress(host), err))
-			hostFindings = []catalog.Finding{{IsWarning: true, Problem: failures[len(failures)-1].Error()}}
-		} else {
-			servers = append(servers, server)
+			failures = append(failures, err)
+			hostFindings = append(hostFindings, catalog.Finding{IsWarning: true, Problem: err.Error()})
 		}
-		findings = append(findings, hostFindings...)
+		findings, servers, hostCount = append(findings, hostFindings...), append(servers, hostServers...), hostCount+max(1, len(hostServers))
 	}
 	if !slices.ContainsFunc(servers, func(server *catalog.Server) bool { return !server.IsStandby }) {
 		return nil, errors.Join(append([]error{errors.New("no primary server could be checked")}, failures...)...)
 	}
-	findings = append(catalog.CheckServers(servers, len(hosts), connectorCount), findings...)
+	findings = append(catalog.CheckServers(servers, hostCount, connectorCount), findings...)
 	if slices.ContainsFunc(findings, func(finding catalog.Finding) bool {
 		return finding.Table != "" && finding.SQL == "" && !finding.ConcernsView && !finding.IsWarning
 	}) {
@@ -53,7 +52,23 @@ func Check(ctx context.Context, url string, cfg *config.Config, connectorCount i
 	return findings, nil
 }
 
-func checkHost(ctx context.Context, host *pgx.ConnConfig, cfg *config.Config, connectorCount int) ([]catalog.Finding, *catalog.Server, error) {
+// checkHost returns the server at each address of host that answers. It can return an error for the others as well.
+func checkHost(ctx context.Context, host *pgx.ConnConfig, cfg *config.Config, connectorCount int) (findings []catalog.Finding, servers []*catalog.Server, failures error) {
+	// The dial reports a failure of the resolver.
+	addresses, _ := resolveAddresses(ctx, host)
+	for _, address := range addresses {
+		name := formatResolvedAddress(host, address)
+		addressFindings, server, err := checkAddress(ctx, copyWithAddress(host, address), name, cfg, connectorCount)
+		if err != nil {
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
+		} else {
+			findings, servers = append(findings, addressFindings...), append(servers, server)
+		}
+	}
+	return findings, servers, failures
+}
+
+func checkAddress(ctx context.Context, host *pgx.ConnConfig, name string, cfg *config.Config, connectorCount int) ([]catalog.Finding, *catalog.Server, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	delete(host.RuntimeParams, "synchronous_commit")
@@ -64,7 +79,7 @@ func checkHost(ctx context.Context, host *pgx.ConnConfig, cfg *config.Config, co
 		return nil, nil, err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	server, err := catalog.ReadServer(ctx, conn, FormatAddress(host), FormatSlotPrefix(cfg.Postgres.Name))
+	server, err := catalog.ReadServer(ctx, conn, name, FormatSlotPrefix(cfg.Postgres.Name))
 	if err != nil || server.IsStandby {
 		return nil, server, err
 	}

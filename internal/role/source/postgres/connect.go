@@ -119,7 +119,7 @@ func ConnectForReplication(ctx context.Context, host *pgx.ConnConfig) (*pgconn.P
 	return pgconn.ConnectConfig(ctx, settings)
 }
 
-// connectToPrimary tries every host at once, until one has committed a transaction. A primary that is
+// connectToPrimary tries every address of every host at once, until one has committed a transaction. A primary that is
 // cut off from its standbys cannot, however writable it claims to be.
 func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 	raceCtx, endRace := context.WithCancel(ctx)
@@ -131,33 +131,47 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 	)
 	// Every role can read an application name, so it must not reveal the nonce.
 	slot := formatSlotName(c.name, c.env.Self.Name)
-	failures, applicationName := make([]string, len(c.hosts)), fmt.Sprintf("%s:%08x", slot, rand.Uint32())
-	for i, host := range c.hosts {
-		attempts.Go(func() {
-			for raceCtx.Err() == nil {
-				s := &session{Connector: c, host: host.Copy(), nonce: rand.Uint64(), slot: slot, schema: catalog.QuoteName(c.name)}
-				s.host.RuntimeParams["application_name"] = applicationName
-				err := s.connect(raceCtx)
-				mutex.Lock()
-				if err == nil && winner == nil {
-					winner = s
-					endRace()
-				} else if err != nil && raceCtx.Err() == nil {
-					failures[i] = fmt.Sprintf("%s: %v; ", FormatAddress(host), err)
-					if !errors.Is(err, errStandby) || !slices.Contains(failures, "") {
-						c.reportFailure(errors.New(strings.TrimSuffix(strings.Join(failures, ""), "; ")))
-					}
-				}
-				isWinner := winner == s
-				mutex.Unlock()
-				if !isWinner {
-					s.close()
-					if s.catalog != nil && s.catalog.GetError() != nil || errors.Is(err, errForeignSettings) {
-						watch.Sleep(raceCtx, setupRetryDelay)
-					}
-					watch.Sleep(raceCtx, reconnectDelay)
+	// failures holds the last one of each address, or "".
+	failures, applicationName := map[string]string{}, fmt.Sprintf("%s:%08x", slot, rand.Uint32())
+	connectRepeatedly := func(ctx context.Context, host *pgx.ConnConfig, name string) {
+		mutex.Lock()
+		failures[name] = ""
+		mutex.Unlock()
+		defer func() {
+			mutex.Lock()
+			defer mutex.Unlock()
+			delete(failures, name)
+		}()
+		for ctx.Err() == nil {
+			s := &session{Connector: c, host: host.Copy(), nonce: rand.Uint64(), slot: slot, schema: catalog.QuoteName(c.name)}
+			s.host.RuntimeParams["application_name"] = applicationName
+			err := s.connect(ctx)
+			mutex.Lock()
+			if err == nil && winner == nil {
+				winner = s
+				endRace()
+			} else if err != nil && ctx.Err() == nil {
+				failures[name] = fmt.Sprintf("%s: %v; ", name, err)
+				if sorted := slices.Sorted(maps.Values(failures)); !errors.Is(err, errStandby) || sorted[0] != "" && len(sorted) >= len(c.hosts) {
+					c.reportFailure(errors.New(strings.TrimSuffix(strings.Join(sorted, ""), "; ")))
 				}
 			}
+			isWinner := winner == s
+			mutex.Unlock()
+			if !isWinner {
+				s.close()
+				if s.catalog != nil && s.catalog.GetError() != nil || errors.Is(err, errForeignSettings) {
+					watch.Sleep(ctx, setupRetryDelay)
+				}
+				watch.Sleep(ctx, reconnectDelay)
+			}
+		}
+	}
+	for _, host := range c.hosts {
+		attempts.Go(func() {
+			runForEachAddress(raceCtx, host, soleAddressRedialInterval, func() {}, func(ctx context.Context, address string, _ func()) {
+				connectRepeatedly(ctx, copyWithAddress(host, address), formatResolvedAddress(host, address))
+			})
 		})
 	}
 	attempts.Wait()

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -46,6 +45,8 @@ type timelineReport struct {
 
 	// IsReplaced says that the address of the server reached another primary at UsedAt.
 	IsReplaced bool
+	// IsOneOfSeveral says that the server was reached through a host name with several addresses.
+	IsOneOfSeveral bool
 }
 
 // hasSameState ignores the times of the answers.
@@ -87,8 +88,9 @@ type fence struct {
 	servers, connectors map[string]timelineReport
 	// dialedPrimaries holds, by address, the last primary that a new connection of this connector has reached.
 	dialedPrimaries map[string]timelineReport
-	// standbyMoments holds, for each host, the last freshness.Moment at which it was a standby.
-	standbyMoments []atomic.Int64
+	// standbyMoments holds, for each probe, the last freshness.Moment at which its server was a standby.
+	standbyMoments sync.Map
+	hostCount      int
 
 	// isUnsaved says that the data directory lacks a report that matters. saveMutex orders the saves, and guards hasSaveFailed.
 	isUnsaved     bool
@@ -99,11 +101,11 @@ type fence struct {
 func newFence(hostCount int) *fence {
 	return &fence{
 		servers: map[string]timelineReport{}, connectors: map[string]timelineReport{}, dialedPrimaries: map[string]timelineReport{},
-		standbyMoments: make([]atomic.Int64, hostCount),
+		hostCount: hostCount,
 	}
 }
 
-// recordServer ignores a forwarded report unless it is newer than the known one.
+// recordServer ignores a report that is older than the known one.
 func (f *fence) recordServer(address string, report timelineReport, isForwarded bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -112,12 +114,13 @@ func (f *fence) recordServer(address string, report timelineReport, isForwarded 
 		report.answeredAt = report.receivedAt
 	}
 	known := f.servers[address]
-	if isForwarded && !report.isNewerThan(known) {
+	// Two addresses can reach one server, and their answers can overtake each other.
+	if (isForwarded || report.IsOneOfSeveral) && !report.isNewerThan(known) {
 		return
 	}
 	// An address can move, which says nothing about the server that it has left. Only a listed host that has become
 	// a standby on an earlier timeline has given up its own.
-	isSameSystem, isSoleAddress := report.SystemID == known.SystemID, len(f.standbyMoments) == 1
+	isSameSystem, isSoleAddress := report.SystemID == known.SystemID, f.hostCount == 1
 	if known.Timeline > 1 && (!isSameSystem || report.Timeline < known.Timeline && (report.IsPrimary || isSoleAddress)) {
 		f.storeReportLocked(f.servers, fmt.Sprintf("%s (formerly, with timeline=%d)", address, known.Timeline), known)
 	}
@@ -132,7 +135,9 @@ func (f *fence) storeReportLocked(reports map[string]timelineReport, name string
 	f.isUnsaved = f.isUnsaved || !report.hasSameState(reports[name])
 	reports[name] = report
 	if report.IsReplaced {
-		f.pruneReplacedLocked()
+		f.pruneReportsLocked(maxReplacedCount, func(stored timelineReport) bool { return stored.IsReplaced })
+	} else if report.IsOneOfSeveral && len(reports) > maxOneOfSeveralCount {
+		f.pruneReportsLocked(maxOneOfSeveralCount, func(stored timelineReport) bool { return stored.IsOneOfSeveral })
 	}
 }
 
@@ -174,8 +179,8 @@ func (f *fence) mergeServers(encoded []byte, requestedAt time.Time) error {
 // limitMoment returns the last moment, up to moment, at which no nearby standby had been promoted. checkFence must follow.
 func (f *fence) limitMoment(moment freshness.Moment) freshness.Moment {
 	limited := moment
-	for i := range f.standbyMoments {
-		if probed := freshness.Moment(f.standbyMoments[i].Load()); probed != freshness.UnknownMoment && time.Duration(moment-probed) < maxProbeLag {
+	for _, stored := range f.standbyMoments.Range {
+		if probed := stored.(freshness.Moment); probed != freshness.UnknownMoment && time.Duration(moment-probed) < maxProbeLag {
 			limited = min(limited, probed)
 		}
 	}

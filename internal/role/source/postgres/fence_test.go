@@ -6,6 +6,7 @@ import (
 	"net"
 	"regexp"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -217,9 +218,9 @@ func TestQuorumThatNoConnectorUsedNeedsNoAcceptance(t *testing.T) {
 
 func TestOnlyNearbyStandbysLimitTheMoment(t *testing.T) {
 	f, now := newFence(3), freshness.Moment(time.Hour)
-	f.standbyMoments[0].Store(int64(now) - int64(200*time.Millisecond))
+	f.standbyMoments.Store(0, now-freshness.Moment(200*time.Millisecond))
 	require.Equal(t, now, f.limitMoment(now))
-	f.standbyMoments[1].Store(int64(now) - int64(20*time.Millisecond))
+	f.standbyMoments.Store(1, now-freshness.Moment(20*time.Millisecond))
 	require.Equal(t, now-freshness.Moment(20*time.Millisecond), f.limitMoment(now))
 }
 
@@ -235,7 +236,8 @@ func (c *runningConnector) countProbesBeforeRedial() int64 {
 		}
 		return c.hosts[0].DialFunc(dialCtx, network, address)
 	}
-	(&Connector{env: c.env, hosts: []*pgx.ConnConfig{host}, fence: newFence(1)}).probeHost(ctx, 0, func() { probeCount.Add(1) })
+	second := &Connector{env: c.env, hosts: []*pgx.ConnConfig{host}, fence: newFence(1)}
+	(&probe{Connector: second, host: host, owners: &sync.Map{}, onAttempt: func() { probeCount.Add(1) }}).run(ctx)
 	return probeCount.Load()
 }
 

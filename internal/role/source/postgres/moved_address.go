@@ -7,8 +7,11 @@ import (
 	"time"
 )
 
-// maxReplacedCount bounds the reports with IsReplaced, since each restart of a server leaves one.
-const maxReplacedCount = 16
+// These bound the reports with IsReplaced and with IsOneOfSeveral, since each restart of a server leaves one.
+const (
+	maxReplacedCount     = 16
+	maxOneOfSeveralCount = 64
+)
 
 // recordDial takes the first report of a connection that was begun at dialedAt. If the address has left a primary for one
 // that no timeline orders against it, as a restored dump, the application may have left it too. Other connectors may
@@ -30,9 +33,10 @@ func (f *fence) recordDial(address string, report timelineReport, dialedAt time.
 	}
 }
 
-func (f *fence) pruneReplacedLocked() {
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(f.servers)), func(name string) bool { return !f.servers[name].IsReplaced })
-	if len(names) > maxReplacedCount {
+// pruneReportsLocked deletes the oldest of the reports that isCounted selects, if there are more than maxCount.
+func (f *fence) pruneReportsLocked(maxCount int, isCounted func(timelineReport) bool) {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(f.servers)), func(name string) bool { return !isCounted(f.servers[name]) })
+	if len(names) > maxCount {
 		delete(f.servers, slices.MinFunc(names, func(a, b string) int { return f.servers[a].UsedAt.Compare(f.servers[b].UsedAt) }))
 	}
 }

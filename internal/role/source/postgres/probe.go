@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"sync"
 	"time"
@@ -33,15 +34,29 @@ const (
 		FROM pg_is_in_recovery() AS is_standby`
 )
 
+// probe asks one address of a host for its timeline.
+type probe struct {
+	*Connector
+	// host dials only address, unless that is anyAddress.
+	host    *pgx.ConnConfig
+	address string
+	// owners holds, by the name of its report, the one probe of the host that stays connected to a server.
+	owners *sync.Map
+	// onAttempt is called after each answer or failure.
+	onAttempt func()
+	// primaryName is that of the last report of a primary with IsOneOfSeveral.
+	primaryName string
+}
+
 // startProbes returns once each host has been asked. The probes end with ctx.
 func (c *Connector) startProbes(ctx context.Context, probes *sync.WaitGroup) {
 	firstCtx, cancel := context.WithTimeout(ctx, firstProbeTimeout)
 	defer cancel()
 	var attempts []context.Context
-	for index := range c.hosts {
+	for _, host := range c.hosts {
 		attemptCtx, endAttempt := context.WithCancel(firstCtx)
 		attempts = append(attempts, attemptCtx)
-		probes.Go(func() { c.probeHost(ctx, index, endAttempt) })
+		probes.Go(func() { c.probeHost(ctx, host, endAttempt) })
 	}
 	probes.Go(func() { c.probePeers(ctx) })
 	probes.Go(func() {
@@ -54,22 +69,39 @@ func (c *Connector) startProbes(ctx context.Context, probes *sync.WaitGroup) {
 	}
 }
 
-// probeHost asks the host with index for its timeline until ctx ends. It calls onAttempt after each answer or failure. It
-// keeps a connection until the next one has answered, because the server may accept no new ones.
-func (c *Connector) probeHost(ctx context.Context, index int, onAttempt func()) {
-	address, dialed, lost := FormatAddress(c.hosts[index]), make(chan *pgx.Conn), make(chan struct{}, 1)
+func (c *Connector) getRedialInterval() time.Duration {
+	if len(c.hosts) == 1 {
+		return soleAddressRedialInterval
+	}
+	return hostRedialInterval
+}
+
+// probeHost keeps a probe for each address of host until ctx ends. It calls onAttempts once each has had an answer or a failure.
+func (c *Connector) probeHost(ctx context.Context, host *pgx.ConnConfig, onAttempts func()) {
+	var owners sync.Map
+	runForEachAddress(ctx, host, c.getRedialInterval(), onAttempts, func(ctx context.Context, address string, onAttempt func()) {
+		(&probe{Connector: c, host: copyWithAddress(host, address), address: address, owners: &owners, onAttempt: onAttempt}).run(ctx)
+	})
+}
+
+// run works until ctx ends. It keeps a connection until the next one has answered, because the server may accept no new ones.
+func (p *probe) run(ctx context.Context) {
+	defer p.fence.standbyMoments.Delete(p)
+	dialed, lost := make(chan *pgx.Conn), make(chan struct{}, 1)
 	var dialer sync.WaitGroup
 	defer dialer.Wait()
-	dialer.Go(func() { c.dialRepeatedly(ctx, index, dialed, lost, onAttempt) })
+	dialer.Go(func() { p.dialRepeatedly(ctx, dialed, lost) })
 	var conn *pgx.Conn
+	var reportName string
 	replaceConn := func(next *pgx.Conn) {
 		if conn != nil {
 			_ = conn.Close(ctx)
 		}
 		conn = next
+		p.owners.CompareAndDelete(reportName, p)
 	}
 	defer replaceConn(nil)
-	for due := (<-chan time.Time)(nil); ; onAttempt() {
+	for due := (<-chan time.Time)(nil); ; p.onAttempt() {
 		select {
 		case <-ctx.Done():
 			return
@@ -77,38 +109,54 @@ func (c *Connector) probeHost(ctx context.Context, index int, onAttempt func()) 
 			replaceConn(next)
 		case <-due:
 		}
-		moment := freshness.NewMoment(c.env.Clock.Now())
+		moment := freshness.NewMoment(p.env.Clock.Now())
 		report, err := readTimelineReport(ctx, conn)
-		switch {
-		case err != nil:
-			replaceConn(nil)
+		var owner any
+		if err == nil {
+			reportName = p.recordReport(report)
+			owner, _ = p.owners.LoadOrStore(reportName, p)
+		} else {
 			watch.SendSignal(lost)
+		}
+		switch {
+		case owner != p:
+			replaceConn(nil)
 			moment, due = freshness.UnknownMoment, nil
 		case report.IsPrimary:
 			moment, due = freshness.UnknownMoment, time.After(probeInterval)
 		default:
 			due = time.After(standbyProbeInterval)
 		}
-		if err == nil {
-			c.fence.recordServer(address, report, false)
-		}
-		c.fence.standbyMoments[index].Store(int64(moment))
+		p.fence.standbyMoments.Store(p, moment)
 	}
 }
 
-// dialRepeatedly sends each new connection to the host with index to dialed. A signal on lost brings the next one forward.
-func (c *Connector) dialRepeatedly(ctx context.Context, index int, dialed chan<- *pgx.Conn, lost <-chan struct{}, onFailure func()) {
-	redialInterval := hostRedialInterval
-	if len(c.hosts) == 1 {
-		redialInterval = soleAddressRedialInterval
+// recordReport returns the name under which it has stored report. The addresses of a load balancer change, and share
+// servers, so the name of a report from one of several is that of the server.
+func (p *probe) recordReport(report timelineReport) (name string) {
+	name = FormatAddress(p.host)
+	if report.IsOneOfSeveral = p.address != anyAddress; report.IsOneOfSeveral {
+		name = fmt.Sprintf("%s (the one with start_time=%s)", name, report.StartedAt.UTC().Format(time.RFC3339Nano))
+		if report.IsPrimary {
+			p.primaryName = name
+		} else if p.primaryName != "" {
+			// The primary may have given up its timeline, and restarted as a standby.
+			p.fence.recordServer(p.primaryName, report, false)
+		}
 	}
+	p.fence.recordServer(name, report, false)
+	return name
+}
+
+// dialRepeatedly sends each new connection to dialed. A signal on lost brings the next one forward.
+func (p *probe) dialRepeatedly(ctx context.Context, dialed chan<- *pgx.Conn, lost <-chan struct{}) {
 	for hasFailed := false; ctx.Err() == nil; {
-		conn, err := c.dialProbe(ctx, c.hosts[index])
+		conn, err := p.dialServer(ctx)
 		if err != nil && !hasFailed && ctx.Err() == nil {
-			c.env.Logger.Warn("the connector cannot open a connection for its probes", "host", FormatAddress(c.hosts[index]), "error", err)
+			p.env.Logger.Warn("the connector cannot open a connection for its probes", "host", formatResolvedAddress(p.host, p.address), "error", err)
 		}
 		if hasFailed = err != nil; hasFailed {
-			onFailure()
+			p.onAttempt()
 			watch.Sleep(ctx, failedRedialInterval)
 			continue
 		}
@@ -118,7 +166,7 @@ func (c *Connector) dialRepeatedly(ctx context.Context, index int, dialed chan<-
 			_ = conn.Close(ctx)
 		}
 		select {
-		case <-time.After(redialInterval):
+		case <-time.After(p.getRedialInterval()):
 		case <-lost:
 			watch.Sleep(ctx, failedRedialInterval)
 		case <-ctx.Done():
@@ -126,12 +174,12 @@ func (c *Connector) dialRepeatedly(ctx context.Context, index int, dialed chan<-
 	}
 }
 
-// dialProbe returns a connection that has answered.
-func (c *Connector) dialProbe(ctx context.Context, host *pgx.ConnConfig) (*pgx.Conn, error) {
+// dialServer returns a connection that has answered.
+func (p *probe) dialServer(ctx context.Context) (*pgx.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	settings, dialedAt := copyWithIdleTimeout(host), time.Now()
-	settings.RuntimeParams["application_name"] = formatSlotName(c.name, c.env.Self.Name) + " probe"
+	settings, dialedAt := copyWithIdleTimeout(p.host), time.Now()
+	settings.RuntimeParams["application_name"] = formatSlotName(p.name, p.env.Self.Name) + " probe"
 	conn, err := pgx.ConnectConfig(ctx, settings)
 	if err != nil {
 		return nil, err
@@ -140,7 +188,7 @@ func (c *Connector) dialProbe(ctx context.Context, host *pgx.ConnConfig) (*pgx.C
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
-	c.fence.recordDial(FormatAddress(host), report, dialedAt)
+	p.fence.recordDial(FormatAddress(p.host), report, dialedAt)
 	return conn, nil
 }
 
