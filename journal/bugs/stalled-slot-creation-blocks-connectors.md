@@ -2,9 +2,8 @@
 
 - **Found by:** a review of the code (model-labelled).
 - **Symptom:** the connection of the snapshot delivered no data and stayed open. The connector never retried, and no table was served.
-- **Cause:** the statements of a snapshot had no timeout, and the healthy control connection kept the exclusive lock.
-- **Fix:** while a snapshot reads the tables, a read of the connection that waits for 2 minutes ends the session. The transfer of a large result and the time spent on its rows do not count.
-- **Test:** `TestStalledSnapshotIsRetried`, `TestSilenceTimeoutBoundsOnlySingleReads`.
-- **Cost:** a snapshot fails, and is retried, if the server needs 2 minutes for a chunk of pages without sending anything.
-- **Open:** the creation of the slot has no timeout, because a healthy server is silent while it waits for transactions and then decodes their WAL. The script shows that case.
-  The reads of a table's reload have none either, by the code; that was not run.
+- **Cause:** the statements of a snapshot, of a slot's creation and of a reload had no timeout, and the connector kept its advisory lock.
+- **Fix:** while a snapshot or a reload reads tables, a read of the connection that waits for 2 minutes fails it. The transfer of a large result and the time spent on its rows do not count. The next reload ignores the lock of the stalled one.
+  A healthy sender is silent while it creates a slot, so the control connection observes it. After 20 s without a wait for a lock or a change of its wait event, the session ends. That timeout doubles each time.
+- **Test:** `TestStalledSnapshotIsRetried`, `TestSilenceTimeoutBoundsOnlySingleReads`, `slot_test.go`.
+- **Cost:** a load is retried if the server needs 2 minutes for a chunk of pages without sending anything. A stopped sender keeps its slot, so only another connector can take over.

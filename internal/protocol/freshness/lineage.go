@@ -15,7 +15,7 @@ type LineagePoint struct {
 // Lineage identifies a history of the source, which an index alone does not once the source has committed on
 // an old disk. It is an immutable list of the committed indexes at which the ID changes, in ascending order. It
 // is complete from its first index through its holder's position or its last index, whichever is higher.
-// It is nil where it is unknown, as on PostgreSQL.
+// It is nil where it is unknown, as in the data of earlier releases.
 type Lineage []LineagePoint
 
 // GetStart returns the lowest index that has a known ID, or zero.

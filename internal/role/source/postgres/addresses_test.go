@@ -36,6 +36,12 @@ func TestPromotionBehindSecondAddressStopsTheDeposedPrimary(t *testing.T) {
 	c.waitForFailure("it is a deposed primary")
 	deposed.Crash()
 	c.requireRows("price:1", "101")
+
+	// The name still has the address of the session.
+	running := c.streaming.Load()
+	deposed.Start()
+	deposed.WaitUntil("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE application_name LIKE '% probe' AND backend_start < now() - '300ms'::interval)")
+	require.Same(t, running, c.waitUntilFresh().streaming.Load())
 }
 
 func TestPrimaryBehindStandbysAddressIsFollowed(t *testing.T) {

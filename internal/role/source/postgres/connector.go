@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -36,8 +37,13 @@ type Connector struct {
 	hosts    []*pgx.ConnConfig
 	metrics  metrics
 	fence    *fence
-	// snapshotSilenceTimeout bounds each wait for data while a snapshot reads the tables.
-	snapshotSilenceTimeout time.Duration
+	observer observer
+	// loadSilenceTimeout bounds each wait for data while a snapshot or a loader reads tables.
+	loadSilenceTimeout time.Duration
+	// slotStallTimeout is that of the next call of detectSenderStall.
+	slotStallTimeout time.Duration
+	// dialGrace is that of checkObservations.
+	dialGrace time.Duration
 
 	// checkpoint describes the content of the Store. It is nil while that is empty.
 	checkpoint atomic.Pointer[checkpoint]
@@ -48,6 +54,8 @@ type Connector struct {
 	published atomic.Pointer[checkpoint]
 	// volatileWarning logs the first failure to save published.
 	volatileWarning sync.Once
+	// connection is that of the last session.
+	connection atomic.Pointer[connection]
 	// streaming is the session that streams, or nil.
 	streaming *watch.Value[*session]
 	activity  atomic.Pointer[string]
@@ -81,7 +89,8 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 		return nil, err
 	}
 	c := &Connector{
-		env: env, name: env.Config.Load().Postgres.Name, settings: settings, hosts: hosts, fence: newFence(len(hosts)), snapshotSilenceTimeout: defaultSnapshotSilenceTimeout,
+		env: env, name: env.Config.Load().Postgres.Name, settings: settings, hosts: hosts, fence: newFence(len(hosts)),
+		loadSilenceTimeout: defaultLoadSilenceTimeout, slotStallTimeout: initialSlotStallTimeout, dialGrace: defaultDialGrace,
 		streaming: watch.NewValue[*session](nil), tables: watch.NewValue(map[string]*tableState{}), viewProblems: watch.NewValue(map[string]string{}),
 	}
 	directory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-rows")
@@ -90,7 +99,7 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 	}); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(c.loadCheckpoint(), c.loadPublished(), c.loadFence(), c.loadTableStates(), env.FileSystem.RemoveAll(c.getSorterDirectory())); err != nil {
+	if err := errors.Join(c.loadCheckpoint(), c.loadLineage(), c.loadPublished(), c.loadFence(), c.loadTableStates(), env.FileSystem.RemoveAll(c.getSorterDirectory())); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	factory := promauto.With(env.Metrics)
@@ -108,6 +117,7 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 	env.Metrics.MustRegister(prometheus.CollectorFunc(c.collectMetrics))
 	c.setActivity("a connection to PostgreSQL")
 	env.Server.Handle(serviceConnector, c.servePeer)
+	env.Server.OnObservation = c.observer.recordObservation
 	return c, nil
 }
 
@@ -134,12 +144,12 @@ func (c *Connector) Run(ctx context.Context) error {
 }
 
 func (c *Connector) runSession(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	go func() {
 		select {
 		case <-c.Failed():
-			cancel()
+			cancel(nil)
 		case <-ctx.Done():
 		}
 	}()
@@ -148,7 +158,11 @@ func (c *Connector) runSession(ctx context.Context) error {
 		return err
 	}
 	defer s.close()
-	return s.run(ctx)
+	c.connection.Store(&connection{
+		address: FormatAddress(s.host), remoteAddress: s.control.PgConn().Conn().RemoteAddr().String(), serverStart: s.serverStart, dialedAt: s.dialedAt, end: cancel,
+	})
+	err = s.run(ctx)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // WatchLeadership implements forwarding.Database. Every connector that streams leads, because

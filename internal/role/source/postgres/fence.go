@@ -47,6 +47,8 @@ type timelineReport struct {
 	IsReplaced bool
 	// IsOneOfSeveral says that the server was reached through a host name with several addresses.
 	IsOneOfSeveral bool
+	// ForeignNode is a node that had, at UsedAt, a commit which the history of the snapshot with Offset lacks.
+	ForeignNode string `json:",omitempty"`
 }
 
 // hasSameState ignores the times of the answers.
@@ -235,6 +237,8 @@ func (s *session) checkTimelineReport(kind, name string, report timelineReport) 
 		problem = fmt.Sprintf("connector %s has moved to another server, which has a later snapshot", name)
 	case report.SystemID != s.systemID:
 		return nil
+	case report.ForeignNode != "" && report.Offset == s.offset:
+		problem = fmt.Sprintf("node %s has commits that it lacks, from before a restore or from another primary", report.ForeignNode)
 	case report.IsReplaced && report.StartedAt.UnixMicro() == s.serverStart:
 		problem = "its address has moved to another primary"
 	case report.Timeline > s.timeline:

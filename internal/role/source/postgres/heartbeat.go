@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -16,7 +17,8 @@ import (
 // commitHeartbeat commits a heartbeat, and then, in the same round trip, reads what could make the stream
 // incomplete. That read sees every DDL statement that was acknowledged before the heartbeat's moment, or
 // before a floor that the heartbeat's index reaches.
-func (s *session) commitHeartbeat(ctx context.Context, versionArguments []any) (*acknowledgement, error) {
+func (s *session) commitHeartbeat(ctx context.Context, versionArguments []any, isVerified bool) (*acknowledgement, error) {
+	observed := s.getObservations()
 	// The clock is read first: a write acknowledged before this reading precedes the heartbeat in the WAL.
 	moment := freshness.NewMoment(s.env.Clock.Now())
 	content := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.nonce), uint64(moment))
@@ -32,6 +34,7 @@ func (s *session) commitHeartbeat(ctx context.Context, versionArguments []any) (
 		QueryRow(func(row pgx.Row) error {
 			return row.Scan(append(result.version.ListFields(), &standbyNames, &offset, &result.hasChallenge)...)
 		})
+	s.queueConfirmation(&batch, isVerified)
 	switch err := s.commitWithQuorum(ctx, &batch); {
 	case err != nil:
 		return nil, err
@@ -42,7 +45,10 @@ func (s *session) commitHeartbeat(ctx context.Context, versionArguments []any) (
 		return nil, err
 	}
 	s.observeHeartbeat("acknowledged", moment)
-	return &result, nil
+	if !isVerified {
+		return &result, nil
+	}
+	return &result, s.checkObservations(ctx, observed, result.lsn)
 }
 
 // sendHeartbeats commits one heartbeat at a time.
@@ -50,8 +56,8 @@ func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 	var measuredAt, loweredAt time.Time
 	r, versionArguments := &reconciler{session: s}, s.catalog.VersionArguments
 	for {
-		sentAt := time.Now()
-		acknowledged, err := s.commitHeartbeat(ctx, versionArguments)
+		sentAt, isVerified := time.Now(), s.isVerified || g.hasWatermark.Load()
+		acknowledged, err := s.commitHeartbeat(ctx, versionArguments, isVerified)
 		if err != nil {
 			return err
 		}
@@ -63,7 +69,7 @@ func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 		}
 		acknowledged.records = r.agreed.records
 		g.acknowledged.Store(acknowledged)
-		if acknowledged.hasChallenge && (s.isVerified || g.hasWatermark.Load()) {
+		if acknowledged.hasChallenge && isVerified {
 			if err := s.answerChallenge(ctx); err != nil {
 				return err
 			}
@@ -81,7 +87,13 @@ func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 			measuredAt = time.Now()
 		}
 		interval := r.agreed.cfg.Postgres.HeartbeatInterval
-		watch.Sleep(ctx, interval/earlyHeartbeatDivisor-time.Since(sentAt))
+		// On a distant server the round trip would delay the next heartbeat, which confirms as well.
+		if isVerified && time.Since(sentAt) < interval/earlyHeartbeatDivisor {
+			err = s.sendConfirmation(ctx)
+		}
+		if err != nil || !watch.Sleep(ctx, interval/earlyHeartbeatDivisor-time.Since(sentAt)) {
+			return cmp.Or(err, ctx.Err())
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()

@@ -40,6 +40,8 @@ func (s *session) newDivergence(format string, arguments ...any) *invalidation {
 // checkHistory compares the database with what a connector has published. The stream checks the commit itself.
 func (s *session) checkHistory(known *checkpoint) error {
 	switch {
+	case known.offset < s.offset && uint64(known.computeIndex(known.last.lsn)) > s.offset+uint64(s.walEnd):
+		return s.newDivergence("its indexes are below the published index=%d", known.computeIndex(known.last.lsn))
 	case known.offset < s.offset || known.offset == s.offset && known.last.xid == 0:
 		return nil
 	case known.offset > s.offset || !s.isLoaded:
@@ -61,10 +63,12 @@ func (s *session) checkHistory(known *checkpoint) error {
 }
 
 // raiseOffset ends the snapshot with the offset expected, on every connector. The new indexes start at
-// the ceiling, so they exceed every published one, even if the database was restored to an earlier state.
+// the ceiling, so they exceed every published one, even if the database was restored to an earlier state. In case
+// the clocks are behind, they also exceed those that the other nodes have shown.
 // Nothing was published with the new offset, so the session that sets it is verified.
 func (s *session) raiseOffset(ctx context.Context, expected uint64) error {
-	offset := expected
+	observedIndex := uint64(s.getObservations().index)
+	offset := max(expected, observedIndex-min(observedIndex, uint64(s.walEnd)))
 	for _, known := range s.known {
 		offset = max(offset, known.offset+uint64(known.last.lsn-min(known.last.lsn, s.walEnd)))
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pglogrepl"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -96,8 +95,7 @@ func (s *session) replaceSnapshot(ctx context.Context) error {
 	return err
 }
 
-// runWithKeepAlive keeps the control connection and its locks, and answers challenges, while run works.
-// run must not use that connection.
+// runWithKeepAlive keeps the control connection and its locks, answers challenges and sends confirmations, while run works.
 func (s *session) runWithKeepAlive(ctx context.Context, run func(context.Context) error) error {
 	group, groupCtx := errgroup.WithContext(ctx)
 	runningCtx, finish := context.WithCancel(groupCtx)
@@ -113,31 +111,17 @@ func (s *session) runWithKeepAlive(ctx context.Context, run func(context.Context
 		}
 		return nil
 	})
+	group.Go(func() (err error) {
+		for err == nil && s.isVerified && watch.Sleep(runningCtx, loadConfirmationInterval) {
+			err = s.sendConfirmation(ctx)
+		}
+		return err
+	})
 	group.Go(func() error {
 		defer finish()
 		return run(groupCtx)
 	})
 	return group.Wait()
-}
-
-// createSlot replaces the session's slot, and returns the position from which it streams. With
-// usesSnapshot, it leaves the stream connection in a transaction that sees exactly the earlier commits.
-func (s *session) createSlot(ctx context.Context, usesSnapshot bool) (pglogrepl.LSN, error) {
-	s.setActivity("the transactions in progress to end, which the creation of slot %s requires", s.slot)
-	sql := fmt.Sprintf("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%s' AND database = current_database()", s.slot)
-	err, action := s.stream.Exec(ctx, sql).Close(), "nothing"
-	if err == nil && usesSnapshot {
-		err, action = s.stream.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").Close(), "use"
-	}
-	if err != nil {
-		return 0, err
-	}
-	options := pglogrepl.CreateReplicationSlotOptions{Mode: pglogrepl.LogicalReplication, SnapshotAction: "(SNAPSHOT '" + action + "', FAILOVER)"}
-	created, err := pglogrepl.CreateReplicationSlot(ctx, s.stream, s.slot, "pgoutput", options)
-	if err != nil {
-		return 0, fmt.Errorf("create slot %s: %w", s.slot, err)
-	}
-	return pglogrepl.ParseLSN(created.ConsistentPoint)
 }
 
 // takeSnapshot loads the tables of records. It adds each one that it cannot read to reloadCauses.
@@ -151,9 +135,14 @@ func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, 
 	if err != nil {
 		return err
 	}
+	state := s.newCheckpoint(commitID{lsn: start})
+	index := state.computeIndex(start)
+	if err := sorter.addRow(lineageKey, newLineage(index).AppendTo(nil)); err != nil {
+		return err
+	}
 	// The control connection holds the exclusive lock meanwhile, so a stalled WAL sender would block every connector.
 	readTables := func(ctx context.Context) error { return s.readTables(ctx, records, sorter, reloadCauses) }
-	if err := s.streamReader.runWithTimeout(ctx, s.snapshotSilenceTimeout, readTables); err != nil {
+	if err := s.streamReader.runWithTimeout(ctx, s.loadSilenceTimeout, readTables); err != nil {
 		return err
 	}
 	sorted, err := sorter.OpenSnapshot(change.Filter{Slots: keyspace.AllSlots, IncludesPrivate: true})
@@ -161,8 +150,6 @@ func (s *session) takeSnapshot(ctx context.Context, records map[string]*record, 
 		return err
 	}
 	defer func() { _ = sorted.Close() }()
-	state := s.newCheckpoint(commitID{lsn: start})
-	index := state.computeIndex(start)
 	rows := change.Batch(nil).AppendSet(index, checkpointKey, state.appendTo(nil))
 	return s.restoreRows(ctx, index, func() (change.Batch, error) {
 		if first := rows; first != nil {
@@ -211,10 +198,14 @@ func (s *session) restoreRows(ctx context.Context, index freshness.CommitIndex, 
 	if err != nil {
 		return err
 	}
+	var lineage freshness.Lineage
 	for err == nil {
 		var rows change.Batch
 		if rows, err = readRows(); err == nil {
 			err = errors.Join(restore.AddRows(rows), ctx.Err())
+		}
+		if err == nil && lineage == nil {
+			lineage, err = findLineage(rows)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -222,8 +213,10 @@ func (s *session) restoreRows(ctx context.Context, index freshness.CommitIndex, 
 		return err
 	}
 	s.isServing.Store(false)
+	s.GetTracker().SetLineage(lineage)
 	if err := restore.Commit(); err != nil {
-		return err
+		return errors.Join(err, s.loadLineage())
 	}
+	s.hasLoadedRows = true
 	return s.loadCheckpoint()
 }

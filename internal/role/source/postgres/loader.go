@@ -43,7 +43,10 @@ type loader struct {
 	*session
 	table    *tableState
 	conn     *pgx.Conn
+	reader   silenceReader
 	encoding textEncoding
+	// skipsLock says that the backend of an earlier loader may hold the advisory lock without end.
+	skipsLock bool
 
 	lastPatchLSN pglogrepl.LSN
 	nextPatchAt  time.Time
@@ -80,13 +83,15 @@ func (s *session) runLoaders(ctx context.Context) error {
 // maintainTable completes the load with token, and then reads incomplete rows again.
 func (s *session) maintainTable(ctx context.Context, name, token string, connections *semaphore.Weighted) {
 	defer s.loadDelayCauses.Delete(token)
-	for delay := time.Duration(0); watch.Sleep(ctx, delay); {
+	for delay, hasStalled := time.Duration(0), false; watch.Sleep(ctx, delay); {
 		table, err := s.tables.Load()[name], error(nil)
 		if table.getRecord().getToken() != token {
 			return
 		}
 		if (table.isLoading() || table.Shape != nil && s.failedRows.listIncompleteKeys(name, 1) != nil) && connections.Acquire(ctx, 1) == nil {
-			err = (&loader{session: s, table: table}).run(ctx)
+			l := &loader{session: s, table: table, skipsLock: hasStalled}
+			err = l.reader.runWithTimeout(ctx, s.loadSilenceTimeout, l.run)
+			hasStalled = hasStalled || errors.Is(err, errSilence)
 			connections.Release(1)
 		}
 		delay = min(max(2*delay, minLoadRetryDelay), maxLoadRetryDelay)
@@ -100,7 +105,9 @@ func (s *session) maintainTable(ctx context.Context, name, token string, connect
 }
 
 func (l *loader) connect(ctx context.Context) (err error) {
-	if l.conn, err = pgx.ConnectConfig(ctx, copyWithIdleTimeout(l.host)); err != nil {
+	settings := copyWithIdleTimeout(l.host)
+	settings.BuildFrontend = l.reader.buildFrontend
+	if l.conn, err = pgx.ConnectConfig(ctx, settings); err != nil {
 		return err
 	}
 	if l.encoding, err = disableConversion(ctx, l.conn.PgConn()); err != nil {
@@ -118,7 +125,7 @@ func (l *loader) run(ctx context.Context) (err error) {
 	}
 	defer func() { _ = l.conn.Close(ctx) }()
 	var isLocked bool
-	if err := l.conn.QueryRow(connectCtx, "SELECT pg_try_advisory_lock(hashtextextended($1, 0))", l.table.Token).Scan(&isLocked); err != nil || !isLocked {
+	if err := l.conn.QueryRow(connectCtx, "SELECT pg_try_advisory_lock(hashtextextended($1, 0))", l.table.Token).Scan(&isLocked); err != nil || !isLocked && !l.skipsLock {
 		return cmp.Or(err, errLoadedElsewhere)
 	}
 	if !l.table.isLoading() {

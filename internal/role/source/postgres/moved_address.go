@@ -1,8 +1,10 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
 	"maps"
+	"net"
 	"slices"
 	"time"
 )
@@ -31,6 +33,30 @@ func (f *fence) recordDial(address string, report timelineReport, dialedAt time.
 			IsReplaced: true, SystemID: previous.SystemID, StartedAt: previous.StartedAt, UsedAt: report.UsedAt, ProbedAt: report.ProbedAt, answeredAt: report.answeredAt,
 		})
 	}
+}
+
+// connection says how a session has reached its server. address is that of the URL.
+type connection struct {
+	address, remoteAddress string
+	serverStart            int64
+	dialedAt               time.Time
+	end                    context.CancelCauseFunc
+}
+
+// endMovedSession takes the same arguments as recordDial. The application follows the address, also to an earlier timeline,
+// so a session must too. Nothing is stored, because a resolver can return the deposed primary briefly after a failover.
+func (p *probe) endMovedSession(ctx context.Context, report timelineReport, dialedAt time.Time) {
+	current := p.connection.Load()
+	if current == nil || current.address != FormatAddress(p.host) || !report.IsPrimary || report.StartedAt.UnixMicro() == current.serverStart || dialedAt.Before(current.dialedAt) {
+		return
+	}
+	if p.address != anyAddress {
+		remoteHost, _, _ := net.SplitHostPort(current.remoteAddress)
+		if addresses, err := resolveAddresses(ctx, p.unresolvedHost); err != nil || slices.Contains(addresses, remoteHost) || slices.Contains(addresses, current.remoteAddress) || len(addresses) == 1 {
+			return
+		}
+	}
+	current.end(fmt.Errorf("address %s has moved to another primary, with timeline=%d", current.address, report.Timeline))
 }
 
 // pruneReportsLocked deletes the oldest of the reports that isCounted selects, if there are more than maxCount.

@@ -1,7 +1,10 @@
 package postgres
 
 import (
+	"context"
+	"fmt"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,6 +74,40 @@ func TestOlderDumpIsServedWithoutAcceptance(t *testing.T) {
 	}
 	for _, c := range connectors {
 		c.requireRows("price:1", "101")
+	}
+}
+
+// The server with the later timeline keeps running, and keeps the connections that it has.
+func TestAddressMovesToEarlierTimeline(t *testing.T) {
+	t.Parallel()
+	for _, addressCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("address_count=", addressCount), func(t *testing.T) {
+			t.Parallel()
+			earlier := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+			f := newFixture(t, plainTable, plainMapping, earlier)
+			f.placement.Nodes = f.placement.Nodes[:1]
+			later := earlier.StartStandby("standby")
+			later.Promote()
+			var target atomic.Pointer[pgtest.Server]
+			target.Store(later)
+			f.configureConnector = func(c *Connector) {
+				c.hosts[0].LookupFunc = func(context.Context, string) ([]string, error) {
+					return []string{formatLoopbackAddress(target.Load()), "127.0.0.2"}[:addressCount], nil
+				}
+			}
+			c := f.startConnector("a").waitUntilFresh()
+			target.Store(earlier)
+			c.waitForFailure("it is a deposed primary")
+			target.Store(later)
+			c.waitUntilFresh()
+
+			target.Store(earlier)
+			earlier.Execute("UPDATE prices SET cents = 101")
+			c.waitForFailure("it is a deposed primary")
+			later.Crash()
+			c.acceptServer(earlier, "it is a deposed primary")
+			c.requireRows("price:1", "101")
+		})
 	}
 }
 

@@ -38,8 +38,8 @@ const (
 type probe struct {
 	*Connector
 	// host dials only address, unless that is anyAddress.
-	host    *pgx.ConnConfig
-	address string
+	host, unresolvedHost *pgx.ConnConfig
+	address              string
 	// owners holds, by the name of its report, the one probe of the host that stays connected to a server.
 	owners *sync.Map
 	// onAttempt is called after each answer or failure.
@@ -80,7 +80,7 @@ func (c *Connector) getRedialInterval() time.Duration {
 func (c *Connector) probeHost(ctx context.Context, host *pgx.ConnConfig, onAttempts func()) {
 	var owners sync.Map
 	runForEachAddress(ctx, host, c.getRedialInterval(), onAttempts, func(ctx context.Context, address string, onAttempt func()) {
-		(&probe{Connector: c, host: copyWithAddress(host, address), address: address, owners: &owners, onAttempt: onAttempt}).run(ctx)
+		(&probe{Connector: c, host: copyWithAddress(host, address), unresolvedHost: host, address: address, owners: &owners, onAttempt: onAttempt}).run(ctx)
 	})
 }
 
@@ -189,6 +189,7 @@ func (p *probe) dialServer(ctx context.Context) (*pgx.Conn, error) {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
 	p.fence.recordDial(FormatAddress(p.host), report, dialedAt)
+	p.endMovedSession(ctx, report, dialedAt)
 	return conn, nil
 }
 

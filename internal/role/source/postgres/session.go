@@ -64,6 +64,10 @@ type session struct {
 	// isVerified says that the server is known to have every commit that was published with offset. It does
 	// not change while the session streams; a watermark then proves the same.
 	isVerified bool
+	// lastReadLSN is the server's position at the last confirmation. controlMutex guards it.
+	lastReadLSN pglogrepl.LSN
+	// hasLoadedRows says that the session has replaced the content of the Store.
+	hasLoadedRows bool
 	// known holds the checkpoints of this connector and its reachable peers when the session began.
 	known          []*checkpoint
 	peerCalls      peerCalls

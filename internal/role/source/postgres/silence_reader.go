@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -9,8 +10,10 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 )
 
-// defaultSnapshotSilenceTimeout lets a slow disk read the pages of one chunk, which may hold no visible row.
-const defaultSnapshotSilenceTimeout = 2 * time.Minute
+// defaultLoadSilenceTimeout lets a slow disk read the pages of one chunk, which may hold no visible row.
+const defaultLoadSilenceTimeout = 2 * time.Minute
+
+var errSilence = errors.New("the server sent no data")
 
 // silenceReader bounds each read of a connection. Unlike the timeout of a statement, that counts neither the
 // transfer of a large result nor the time that the caller spends on its rows. It is not safe for concurrent use.
@@ -38,7 +41,7 @@ func (r *silenceReader) Read(buffer []byte) (int, error) {
 func (r *silenceReader) runWithTimeout(ctx context.Context, timeout time.Duration, run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	r.timeout, r.onTimeout = timeout, func() { cancel(fmt.Errorf("the server sent no data for timeout=%v", timeout)) }
+	r.timeout, r.onTimeout = timeout, func() { cancel(fmt.Errorf("%w for timeout=%v", errSilence, timeout)) }
 	err := run(ctx)
 	r.onTimeout = nil
 	if err != nil && ctx.Err() != nil {

@@ -31,7 +31,7 @@ func TestStalledSnapshotIsRetried(t *testing.T) {
 	f := newFixture(t, plainTable, plainMapping)
 	var hasStalled atomic.Bool
 	f.configureConnector = func(c *Connector) {
-		c.snapshotSilenceTimeout = 2 * time.Second
+		c.loadSilenceTimeout = 2 * time.Second
 		dial := c.hosts[0].DialFunc
 		c.hosts[0].DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := dial(ctx, network, address)

@@ -80,9 +80,9 @@ type Catalog struct {
 	VersionArguments []any
 
 	// schema is the quoted config.Postgres.Name, and role the quoted current user.
-	name, schema, role string
-	serverVersion      int
-	isInstalled        bool
+	name, schema, role                   string
+	serverVersion                        int
+	isInstalled, hasConfirmationSequence bool
 	// unusedLocale is the database's lc_monetary, if that formats money otherwise than the connector does by default.
 	unusedLocale string
 	// publication is nil if it does not exist.

@@ -9,27 +9,14 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
-// installationSQL takes the schema, the format version, CeilingMargin and the SQL that prepares the schema. get_floor adds 1, so that a
-// connector reaches the floor only through a heartbeat that commits after the call, and checks for DDL then. It waits
-// for the verification of a new run, because after a restore the old offset gives floors that lost commits satisfy.
+// installationSQL takes the schema, the format version, CeilingMargin, the SQL that prepares the schema, and that of formatFloorSQL.
 const installationSQL = `BEGIN; SET LOCAL search_path = ` + SearchPath + `;
 %[4]s
 CREATE TABLE %[1]s.state (format_version integer PRIMARY KEY, cluster_id text NOT NULL, index_offset bigint NOT NULL, is_loaded boolean NOT NULL,
   verified_start timestamptz NOT NULL, ceiling_index bigint NOT NULL, ceiling_time timestamptz NOT NULL);
 INSERT INTO %[1]s.state VALUES (%[2]d, gen_random_uuid(), 0, false, pg_postmaster_start_time(), pg_current_wal_insert_lsn() - '0/0' + %[3]d, now());
 CREATE TABLE %[1]s.system_rows (name text PRIMARY KEY, value bytea NOT NULL);
-CREATE FUNCTION %[1]s.get_floor() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER SET search_path = ` + SearchPath + ` AS $$
-DECLARE
-  next_lsn bigint := pg_current_wal_insert_lsn() - '0/0' + 1;
-  verified_offset bigint;
-BEGIN
-  FOR attempt IN 1..250 LOOP
-    SELECT index_offset INTO verified_offset FROM %[1]s.state WHERE verified_start = pg_postmaster_start_time();
-    IF FOUND THEN RETURN verified_offset + next_lsn; END IF;
-    PERFORM pg_sleep(0.02);
-  END LOOP;
-  RAISE 'no freshpath connector has verified the history of this server since it started; waited for 5 s';
-END $$;
+%[5]s
 GRANT EXECUTE ON FUNCTION %[1]s.get_floor() TO PUBLIC;
 COMMIT;`
 
@@ -44,7 +31,8 @@ var installedSQL = `SELECT count(*) FILTER (WHERE privilege = 'SELECT'), bool_an
 	(SELECT bool_and(has_function_privilege(p.oid, 'EXECUTE')) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE nspname = $1 AND proname = 'get_floor'),
 	coalesce((` + formatImplicitPublicationSQL("$1", "(SELECT oid FROM pg_namespace WHERE nspname = $1)") + `), ''),
 	(SELECT json_build_object('hasObjects', EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid AND deptype = 'n'),
-		'foreignOwner', (SELECT quote_ident(rolname) FROM pg_roles WHERE oid = nspowner AND NOT rolsuper AND rolname <> current_user)) FROM pg_namespace n WHERE nspname = $1)
+		'foreignOwner', (SELECT quote_ident(rolname) FROM pg_roles WHERE oid = nspowner AND NOT rolsuper AND rolname <> current_user)) FROM pg_namespace n WHERE nspname = $1),
+	has_sequence_privilege((SELECT s.oid FROM pg_class s JOIN pg_namespace n ON n.oid = s.relnamespace WHERE nspname = $1 AND s.relname = '` + ConfirmationSequence + `' AND s.relkind = 'S'), 'UPDATE')
 	FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, unnest('{SELECT,INSERT,UPDATE}'::text[]) AS privilege
 	WHERE nspname = $1 AND relname IN ('state', 'system_rows')`
 
@@ -69,7 +57,7 @@ func (c *Catalog) newInstallation(schema existingSchema, implicitPublication str
 	if schema.HasObjects {
 		schemaSQL = fmt.Sprintf("GRANT USAGE ON SCHEMA %s TO %s;", c.schema, c.role)
 	}
-	finding := Finding{Problem: "schema " + c.schema + " has no state table", SQL: fmt.Sprintf(installationSQL, c.schema, FormatVersion, CeilingMargin, schemaSQL)}
+	finding := Finding{Problem: "schema " + c.schema + " has no state table", SQL: fmt.Sprintf(installationSQL, c.schema, FormatVersion, CeilingMargin, schemaSQL, c.formatFloorSQL(0))}
 	if schema.ForeignOwner != "" {
 		finding.Hazard, finding.IsPrerequisite = "role "+schema.ForeignOwner+" owns the schema, and could replace what get_floor runs with your privileges; choose another postgres.name", true
 	}
@@ -90,10 +78,10 @@ func (c *Catalog) checkPublicationOwner(relations []*relation) {
 // checkInstallation checks the connector's own schema and its publication.
 func (c *Catalog) checkInstallation(row pgx.Row) error {
 	var tableCount int
-	var mayWrite, mayUse, mayGetFloor pgtype.Bool
+	var mayWrite, mayUse, mayGetFloor, mayConfirm pgtype.Bool
 	var implicitPublication string
 	var schema *existingSchema
-	if err := row.Scan(&tableCount, &mayWrite, &mayUse, &c.publication, &mayGetFloor, &implicitPublication, &schema); err != nil {
+	if err := row.Scan(&tableCount, &mayWrite, &mayUse, &c.publication, &mayGetFloor, &implicitPublication, &schema, &mayConfirm); err != nil {
 		return err
 	}
 	switch {
@@ -110,6 +98,9 @@ func (c *Catalog) checkInstallation(row pgx.Row) error {
 	}
 	if mayGetFloor.Valid && !mayGetFloor.Bool {
 		c.addError(fmt.Sprintf("GRANT EXECUTE ON FUNCTION %s.get_floor() TO %s;", c.schema, c.role), "role %s may not call %s.get_floor()", c.role, c.schema)
+	}
+	if c.hasConfirmationSequence = mayConfirm.Valid; mayConfirm.Valid && !mayConfirm.Bool {
+		c.addError(c.formatConfirmationGrant(), "role %s may not set sequence %s.%s", c.role, c.schema, ConfirmationSequence)
 	}
 	c.isInstalled = tableCount == 2 && mayWrite.Bool && mayUse.Bool
 	switch {

@@ -126,6 +126,9 @@ func (c *Catalog) CheckState(ctx context.Context, conn *pgx.Conn, slotPrefix, se
 	if !slices.Equal(versions, []int{FormatVersion}) {
 		findings = append(findings, Finding{Problem: fmt.Sprintf("table %s.state has rows with format_version=%v, expected one with %d; drop the schema and check again", c.schema, versions, FormatVersion)})
 	}
+	if !c.hasConfirmationSequence {
+		findings = append(findings, c.newFloorUpgrade())
+	}
 	if hasUnusedSettings {
 		findings = append(findings, Finding{IsWarning: true, Problem: "the database holds the settings of a cluster that is not running; a new cluster with other settings starts only after " +
 			FormatSettingsRemoval(c.name, settingsName)})

@@ -1,0 +1,77 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+const (
+	// initialSlotStallTimeout exceeds the 15 s in which the server logs its running transactions.
+	initialSlotStallTimeout = 20 * time.Second
+	senderPollInterval      = 250 * time.Millisecond
+
+	// senderStateSQL selects whether the session's WAL sender waits for a lock, such as that of a transaction, and its wait event.
+	senderStateSQL = `SELECT coalesce(bool_or(pid IN (SELECT pid FROM pg_locks WHERE NOT granted)), false), coalesce(min(wait_event), '')
+		FROM pg_stat_activity WHERE backend_type = 'walsender' AND application_name = current_setting('application_name')`
+)
+
+// createSlot replaces the session's slot, and returns the position from which it streams. With
+// usesSnapshot, it leaves the stream connection in a transaction that sees exactly the earlier commits.
+func (s *session) createSlot(ctx context.Context, usesSnapshot bool) (start pglogrepl.LSN, _ error) {
+	s.setActivity("the transactions in progress to end, which the creation of slot %s requires", s.slot)
+	group, groupCtx := errgroup.WithContext(ctx)
+	runningCtx, finish := context.WithCancel(groupCtx)
+	group.Go(func() error { return s.detectSenderStall(runningCtx) })
+	group.Go(func() (err error) {
+		defer finish()
+		start, err = s.runSlotStatements(groupCtx, usesSnapshot)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return 0, fmt.Errorf("create slot %s: %w", s.slot, err)
+	}
+	return start, nil
+}
+
+func (s *session) runSlotStatements(ctx context.Context, usesSnapshot bool) (pglogrepl.LSN, error) {
+	sql := fmt.Sprintf("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%s' AND database = current_database()", s.slot)
+	err, action := s.stream.Exec(ctx, sql).Close(), "nothing"
+	if err == nil && usesSnapshot {
+		err, action = s.stream.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").Close(), "use"
+	}
+	if err != nil {
+		return 0, err
+	}
+	options := pglogrepl.CreateReplicationSlotOptions{Mode: pglogrepl.LogicalReplication, SnapshotAction: "(SNAPSHOT '" + action + "', FAILOVER)"}
+	created, err := pglogrepl.CreateReplicationSlot(ctx, s.stream, s.slot, "pgoutput", options)
+	if err != nil {
+		return 0, err
+	}
+	return pglogrepl.ParseLSN(created.ConsistentPoint)
+}
+
+// detectSenderStall returns nil when ctx ends. A healthy WAL sender is silent while it waits for transactions and decodes their
+// WAL, so the control connection observes it. The timeout doubles each time, because a slow disk can look like a stall.
+func (s *session) detectSenderStall(ctx context.Context) error {
+	for progressAt, previousEvent := time.Now(), ""; watch.Sleep(ctx, senderPollInterval); {
+		var isBlocked bool
+		var event string
+		// To cancel the statement would close the connection.
+		if err := s.query(context.WithoutCancel(ctx), senderStateSQL, nil, &isBlocked, &event); err != nil {
+			return err
+		}
+		if timeout := s.slotStallTimeout; isBlocked || event != previousEvent {
+			progressAt, previousEvent = time.Now(), event
+		} else if time.Since(progressAt) > timeout {
+			s.slotStallTimeout *= 2
+			return fmt.Errorf("the WAL sender waits for no transaction, and has shown no progress for timeout=%v", timeout)
+		}
+	}
+	return nil
+}
