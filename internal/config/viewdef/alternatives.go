@@ -21,57 +21,6 @@ func (c *compiler) listAlternatives(node ast.Node, path []string) (alternatives 
 	return alternatives
 }
 
-// listTextOperands returns the expression.textOperands of node itself, whose children must be compiled.
-func (c *compiler) listTextOperands(node ast.Node) (operands []reference) {
-	switch n := node.(type) {
-	case *ast.MemberNode:
-		// The container of a constant path has no program.
-		if container := c.programs[n.Node]; container != nil && container.types&typeObject != 0 {
-			return c.listAlternatives(n.Property, nil)
-		}
-	case *ast.BuiltinNode:
-		if n.Name == "string" && len(n.Arguments) == 1 {
-			return c.listAlternatives(n.Arguments[0], nil)
-		}
-		if loops[n.Name] != nil && len(n.Arguments) > 1 {
-			return c.listLiteralElements(n.Arguments[0])
-		}
-	case *ast.BinaryNode:
-		switch n.Operator {
-		case "in":
-			return slices.Concat(c.listAlternatives(n.Left, nil), c.listAlternatives(n.Right, []string{keyformat.AnyElement}), c.listLiteralElements(n.Left, n.Right))
-		case "==", "!=", "<", "<=", ">", ">=":
-			commonTypes := c.compileNode(n.Left).types & c.compileNode(n.Right).types
-			if commonTypes&typeString != 0 {
-				operands = append(c.listAlternatives(n.Left, nil), c.listAlternatives(n.Right, nil)...)
-			}
-			if commonTypes&(typeArray|typeObject) != 0 {
-				operands = append(operands, c.listLiteralElements(n.Left, n.Right)...)
-			}
-		}
-	}
-	return operands
-}
-
-// listLiteralElements returns the references that can be an element of a literal in nodes, or of a nested literal.
-func (c *compiler) listLiteralElements(nodes ...ast.Node) (elements []reference) {
-	for _, node := range nodes {
-		children, childPath := listSelectedChildren(node, []string{keyformat.AnyElement})
-		switch n := node.(type) {
-		case *ast.ArrayNode, *ast.MapNode:
-			for _, child := range children {
-				elements = append(elements, c.listAlternatives(child, childPath)...)
-			}
-		case *ast.BuiltinNode:
-			children = n.Arguments
-		case *ast.PredicateNode:
-			children = []ast.Node{n.Node}
-		}
-		elements = append(elements, c.listLiteralElements(children...)...)
-	}
-	return elements
-}
-
 // listSelectedChildren returns the children whose value at childPath can be the value of node at path.
 func listSelectedChildren(node ast.Node, path []string) (children []ast.Node, childPath []string) {
 	elementPath := slices.Concat([]string{keyformat.AnyElement}, path)

@@ -2,7 +2,6 @@ package viewdef
 
 import (
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/betterfield/freshpath/internal/config/keyformat"
@@ -76,12 +75,20 @@ func (d *Definition) canMixRows(key *template) bool {
 	return false
 }
 
-// ListWholeValues returns the columns that are a whole row, and that a placeholder can return or an expression can
-// take as text. It must follow ApplyKeyLayouts.
+// ListWholeValues returns the columns that are a whole row, and that a placeholder or a rank can return or an expression
+// can take as text. It must follow ApplyKeyLayouts.
 func (d *Definition) ListWholeValues() (columns []keyformat.Origin) {
 	placeholders := slices.Clone(d.key.expressions)
 	for _, join := range d.Joins {
 		placeholders = append(placeholders, join.key.expressions...)
+	}
+	if d.rank != nil {
+		placeholders = append(placeholders, d.rank)
+	}
+	for _, aggregate := range d.Aggregates {
+		if aggregate.Function == FunctionMin || aggregate.Function == FunctionMax {
+			placeholders = append(placeholders, aggregate.argument)
+		}
 	}
 	for _, placeholder := range placeholders {
 		columns = append(columns, d.describeExpression(placeholder).ListOrigins()...)
@@ -105,7 +112,7 @@ func (d *Definition) ListMemberReads() (reads []MemberRead) {
 	for _, target := range d.references {
 		for i, name := range target.path {
 			parent := d.describeReference(reference{kind: target.kind, index: target.index, path: target.path[:i]}).Origin
-			if _, err := strconv.Atoi(name); err != nil && parent.Column != "" {
+			if !isIndex(name) && parent.Column != "" {
 				reads = append(reads, MemberRead{Column: parent, Name: name})
 			}
 		}

@@ -71,7 +71,7 @@ type expression struct {
 	variables []variable
 	// alternatives are the references that program can return unchanged, as through `??`, `?:` or `first`.
 	alternatives []reference
-	// textOperands are the references that it can compare with a string, or convert to one, without an error for another type.
+	// textOperands are the references that it uses where they can be meant as strings.
 	textOperands []reference
 	// typeError describes an operation that no row can make valid.
 	typeError error
@@ -105,12 +105,15 @@ func compileExpression(source string, scope map[string]reference) (*expression, 
 	if err != nil {
 		return nil, fmt.Errorf("expression %.80q: %w", source, shortenError(err))
 	}
-	c := &compiler{source: []rune(source), scope: scope, programs: map[ast.Node]*program{}}
+	c := &compiler{source: []rune(source), scope: scope, programs: map[ast.Node]*program{}, isNonText: map[ast.Node]bool{}}
 	c.program = c.compileNode(tree.Node)
 	if _, isReference := c.findReference(tree.Node); isReference {
 		c.program = nil
 	} else if c.err == nil {
 		c.alternatives = c.listAlternatives(tree.Node, nil)
+	}
+	if c.err == nil {
+		c.textOperands = c.listTextOperands(tree.Node)
 	}
 	if c.typeError != nil {
 		c.typeError = fmt.Errorf("expression %.80q: %w", source, c.typeError)
@@ -140,7 +143,10 @@ type compiler struct {
 	source []rune
 	scope  map[string]reference
 	// programs holds the compiled nodes, because `a < x < b` and `x ?: y` have x in the tree twice.
-	programs      map[ast.Node]*program
+	programs map[ast.Node]*program
+	// nodes are the keys of programs, in order. isNonText holds those of markNonText.
+	nodes         []ast.Node
+	isNonText     map[ast.Node]bool
 	isInPredicate bool
 	// usage is that of the node that is being compiled. isInChoice says that this is in a branch of `??` or `?:`.
 	usage      usage
@@ -174,9 +180,7 @@ func (c *compiler) compileChoice(branches ...ast.Node) {
 func (c *compiler) compileNode(node ast.Node) *program {
 	if c.programs[node] == nil {
 		c.programs[node] = c.buildProgram(node)
-		if c.err == nil {
-			c.textOperands = append(c.textOperands, c.listTextOperands(node)...)
-		}
+		c.nodes = append(c.nodes, node)
 	}
 	return c.programs[node]
 }
@@ -269,6 +273,9 @@ func (c *compiler) compileReference(target reference) *program {
 // compileOperand returns a program that fails unless its value has one of the accepted types.
 func (c *compiler) compileOperand(parent, node ast.Node, accepted typeSet) *program {
 	operand := c.compileNode(node)
+	if accepted&typeString == 0 {
+		c.markNonText(node)
+	}
 	if operand.types&^accepted == 0 {
 		return operand
 	}

@@ -105,6 +105,7 @@ views:
 func TestColumnIsFollowedThroughExpressionsAndViews(t *testing.T) {
 	t.Parallel()
 	const selection = `key: "below:<id>:<rate>:<flag>", select: {id: id, rate: rate, flag: flag, either: "row ?? row", email: row.email}`
+	const noteList = `join: {k: "note:a"}, key: "below:<id>", top: {limit: 3}, select: k`
 	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
 	server.Execute(`CREATE EXTENSION citext; CREATE EXTENSION hstore; CREATE TABLE users (email citext PRIMARY KEY, note text, amount int);
 		CREATE TABLE items (id int PRIMARY KEY, rate numeric(4,2) NOT NULL, flag boolean NOT NULL, email citext NOT NULL, copies citext[],
@@ -140,7 +141,22 @@ func TestColumnIsFollowedThroughExpressionsAndViews(t *testing.T) {
 		{selection, "item", `join: {k: "note:a"}, where: "any([k], # in ['4.10'])"`, "as JSON"},
 		{selection, "item", `join: {k: "note:a"}, where: "[k] == ['1042']"`, "as JSON"},
 		{selection, "item", `join: {k: "note:a"}, where: "{a: [k]} in [{a: ['1042']}]"`, "as JSON"},
-		{selection, "item", `join: {k: "note:a"}, where: "any(k, # == 'a')", select: "[k, {a: k}, [1, 2][k], k[id]]"`, ""},
+		{selection, "item", `join: {k: "note:a"}, where: "any(k, # == 'a')", select: "[[1, 2][k], float(k), (k ?? 0) + 1, (k ?? row).a]"`, ""},
+		{selection, "item", `join: {k: "note:a"}, select: {copy: k, count: "k ?? 0", document: "k ?? {}"}`, ""},
+		{selection, "item", `join: {k: "note:a"}, aggregate: {a: sum(k), b: "sum(row.flag ? k : 0)", c: max(float(k))}`, ""},
+		{selection, "item", `join: {k: "note:a"}, select: "k ?? 'none'"`, "as JSON"},
+		{selection, "item", `join: {k: "note:a"}, select: "{a: k}"`, "as JSON"},
+		{selection, "item", `join: {k: "note:a"}, select: "'1042' in map(1..1, k)"`, "as JSON"},
+		{selection, "item", `join: {k: "note:a"}, select: "len(k)"`, "as JSON"},
+		{selection, "item", `join: {k: "note:a"}, select: "k + row.email"`, "as JSON"},
+		{selection, "item", `join: {k: "note:a"}, select: "k[0]"`, "as JSON"},
+		{selection, "item", `join: {k: "note:a"}, select: "k[id]"`, "as JSON"},
+		{selection, "item", `join: {k: "note:a"}, where: "k startsWith 'n'"`, "as JSON"},
+		{selection, "item", `join: {k: "note:a"}, aggregate: {a: min(k)}`, "as JSON"},
+		{selection, "item", `join: {k: "note:a"}, top: {limit: 1, by: k}`, "as JSON"},
+		{noteList, "item", `join: {j: "below:a"}, where: "any(j, # == '1042')"`, "as JSON"},
+		{noteList, "item", `join: {j: "below:a"}, where: "first(j) == '1042'"`, "as JSON"},
+		{noteList, "item", `join: {j: "below:a"}, select: "[len(j), map(j, #.a), first(j).a, j[0].a]"`, ""},
 		{selection, "item", `join: {k: "note:a"}, where: "k != nil && k > 1 && k.a == 'b'", select: k`, ""},
 		{selection, "item", `join: {k: "note:a", j: "user:<k.email>"}`, ""},
 		{selection, "item", `join: {k: "amount:a", j: "item:1:<k>:t"}`, ""},

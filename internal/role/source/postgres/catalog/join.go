@@ -64,7 +64,7 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 		}
 		for _, origin := range table.View.ListWholeValues() {
 			if column := findColumn(origin); !column.isExactAsWholeValue() {
-				addProblem(origin.Table, fmt.Sprintf("view %s compares or renders %s, and would take text such as 4.10 as JSON; map it under `columns` instead of `value`, and use row.%s", table.Name, &column, column.Name))
+				addProblem(origin.Table, fmt.Sprintf("view %s can use %s as a string, and would take text such as 4.10 as JSON; map it under `columns` instead of `value`, and use row.%s; for a number use float(), and for a document the type json", table.Name, &column, column.Name))
 			}
 		}
 		for _, read := range table.View.ListMemberReads() {
