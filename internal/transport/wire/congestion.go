@@ -3,7 +3,7 @@ package wire
 import "time"
 
 const (
-	// A connection is congested once nearly all replies take congestedLatency. Its queue then stands where the
+	// A connection is congested once nearly all replies take congestedLatency more than its round trip. Its queue then stands where the
 	// peer's admission does not see it grow, such as in the network. By Little's law, 1/congestionDivisor of the
 	// open calls gives that share of the latency, which the limit then follows.
 	congestedLatency  = time.Second
@@ -21,7 +21,8 @@ type congestion struct {
 // IsCongested reports whether a new read should be refused without being sent.
 func (c *Caller) IsCongested() bool {
 	const targetLatency = congestedLatency / congestionDivisor
-	latency := time.Duration(c.latency.p20.Load())
+	// No limit shortens the round trip itself.
+	latency := time.Duration(c.latency.p20.Load() - c.latency.roundTrip.Load())
 	if latency < targetLatency/congestionDivisor {
 		return false
 	}
