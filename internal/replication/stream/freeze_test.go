@@ -132,14 +132,18 @@ func TestWallTimeRevealsFrozenUpstreams(t *testing.T) {
 	}
 }
 
-// The relay's source member is an hour behind the one that the leaf followed before its restart.
+// The relay's source member is an hour behind the one that the leaf followed before its restart. The relay has the
+// last change, but no watermark that covers it.
 func TestSkewOfSourceMembersKeepsTheSavedAge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
 		first, leaf := c.startRelay("first", c.source), c.newRelay("leaf", 0)
 		c.source.stop()
-		now := leaf.env.Clock.Now()
-		leaf.env.Freezes.Watermarks.Store(stream.BaseDataset, freshness.NewWatermark(first.tracker.Load().Position, freshness.NewMoment(now), now, time.Now().Add(time.Hour)))
+		time.Sleep(10 * time.Millisecond)
+		now, position := leaf.env.Clock.Now(), first.tracker.Load().Position
+		first.Append(change.Segment{From: position, Through: position + 1})
+		first.tracker.Advance(position+1, freshness.Watermark{})
+		leaf.env.Freezes.Watermarks.Store(stream.BaseDataset, freshness.NewWatermark(position+1, freshness.NewMoment(now), now, time.Now().Add(time.Hour)))
 		time.Sleep(5 * time.Second)
 		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
 		time.Sleep(time.Second)

@@ -106,6 +106,10 @@ func (s *subscription) admitWatermark(reported freshness.Watermark) freshness.Wa
 		return reported
 	}
 	reference := s.findReference()
+	if s.nextFrom >= reference.Index {
+		// The stream has every change that reference covers, so no wall clock can make it older than that.
+		reported.Index = max(reported.Index, reference.Index)
+	}
 	second := s.findSecondReport(reported.Moment)
 	moment := min(reported.Moment, second.Moment, reference.LimitMoment(&reported))
 	switch {
