@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,4 +31,17 @@ func TestConcurrentDrainsKeepAReadyCache(t *testing.T) {
 	require.ErrorContains(t, apply(settings.Change{Drain: []string{"cache-r1-2"}}), "too few ready nodes would remain without cache-r1-2")
 	last, _ := cluster.fetchTopology().FindNode("cache-r1-2")
 	require.Equal(t, topology.StateActive, last.State)
+}
+
+func TestChangeReportsOnlyItsOwnDepartures(t *testing.T) {
+	t.Parallel()
+	shape := smallShape
+	shape.Replicas = 3
+	cluster := startCluster(t, localcluster.Options{Shape: shape})
+	document, err := fleet.FetchDocument(t.Context(), []string{cluster.GetManifest().Nodes[0].HTTPAddress})
+	require.NoError(t, err)
+	require.Contains(t, cluster.requireSuccess("topology drain replica-r1-2"), "safe to stop: replica-r1-2")
+	var output strings.Builder
+	require.NoError(t, (&fleet.Fleet{Document: document, Timeout: time.Minute, Output: &output}).Apply(t.Context(), settings.Change{ConfigText: new(dataConfig), IsForced: true}))
+	require.NotContains(t, output.String(), "safe to stop")
 }

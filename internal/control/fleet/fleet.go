@@ -93,7 +93,12 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 	if err != nil {
 		return err
 	}
+	// The stored topology can also hold a concurrent change, for whose nodes this call does not wait.
 	previous := f.Document.Topology
+	edited, err := change.EditTopology(previous)
+	if err != nil {
+		return err
+	}
 	f.Document = document
 	f.printLine("stored %s", document.GetVersions().Describe())
 	pendingNodes, nodeCount := WaitForConfirmation(ctx, document, f.Timeout), len(document.Topology.ListAllNodes())
@@ -112,7 +117,7 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 		}
 	}
 	// The nodes of an interrupted run have left the topology, but clients may still use them.
-	departures := listDepartures(previous, document.Topology)
+	departures := listDepartures(previous, edited)
 	for _, name := range slices.Concat(change.Drain, change.Remove) {
 		if member, err := document.FindListedOrRemovedNode(name); err == nil && !slices.ContainsFunc(departures, func(other topology.Node) bool { return other.Name == name }) {
 			departures = append(departures, member)
