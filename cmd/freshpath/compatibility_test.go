@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 // requireReleasedRows checks what scripts/write-release-data has written.
@@ -42,9 +44,9 @@ func TestReleasedDataOpens(t *testing.T) {
 			directory := t.TempDir()
 			require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 			listStores := func() []string {
-				paths, err := filepath.Glob(filepath.Join(directory, "*", "*", "generation-*"))
+				paths, err := filepath.Glob(filepath.Join(directory, "source-*", "*", "generation-*"))
 				require.NoError(t, err)
-				require.Len(t, paths, 4)
+				require.Len(t, paths, 3)
 				return paths
 			}
 			expectedStores := listStores()
@@ -78,8 +80,10 @@ func TestReleasedDataOpens(t *testing.T) {
 				log, err := os.ReadFile(member.LogFile)
 				require.NoError(t, err)
 				require.NotContains(t, string(log), "level=ERROR", member.Name)
+				// A replica logs this once it has opened the store and found rows.
+				require.Equal(t, member.Role == topology.RoleReplica, strings.Contains(string(log), "replacing the store of an earlier release"), member.Name)
 			}
-			require.Equal(t, expectedStores, listStores(), "a store was replaced by a snapshot")
+			require.Equal(t, expectedStores, listStores(), "a member's store was replaced by a snapshot")
 
 			if hasSettings {
 				restored := startSecuredCluster(t, smallShape)

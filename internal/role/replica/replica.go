@@ -6,7 +6,8 @@
 //     TestSlotChangeRebuildsBesideOldShard), and never before it has a position (TestBootstrapAndFollow).
 //   - Its age comes only from upstream watermarks, never from its disk (TestRestartDuringSourceOutage).
 //   - On a full disk it refuses, and resumes by itself once there is space (TestWaitsOutFullDisk).
-//   - A corrupt store is fetched again, and not served (TestRebuildsCorruptStore).
+//   - A corrupt store is fetched again, and not served (TestRebuildsCorruptStore). So is one of an earlier
+//     release (TestReplacesStoreOfEarlierRelease).
 package replica
 
 import (

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -17,6 +18,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/store/storage"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -302,5 +304,38 @@ func FuzzParseDirectoryName(f *testing.F) {
 			require.True(t, slots.Start < slots.End && keyspace.AllSlots.Covers(slots))
 			require.Equal(t, "slots-"+slots.String(), name)
 		}
+	})
+}
+
+func TestReplacesStoreOfEarlierRelease(t *testing.T) {
+	runCluster(t, oneHead, func(t *testing.T, c *testCluster) {
+		disk, options, position := vfs.NewMem(), testStoreSizes, c.sourceStore.GetPosition()
+		options.FileSystem, options.Directory = disk, "/"+formatDirectoryName(keyspace.AllSlots)
+		store, err := storage.Open(options)
+		require.NoError(t, err)
+		wrongRow := change.Batch{}.AppendSet(position, []byte("price:lost"), []byte("1"))
+		require.NoError(t, errors.Join(store.ApplySegment(change.Segment{Through: position, Changes: wrongRow}), store.Close()))
+		hasEarlierStore := func() bool {
+			_, err := disk.Stat(options.Directory + earlierStoreSuffix)
+			return err == nil
+		}
+
+		c.stopSource()
+		for range 2 {
+			head := c.startReplica("head1", disk)
+			time.Sleep(time.Second)
+			require.Equal(t, lookup.StateRefused, head.read(0, []byte("price:lost"))[0].State)
+			require.True(t, hasEarlierStore(), "the rows were deleted before their replacement")
+			head.stop()
+		}
+		c.startSource()
+		for range 2 {
+			head := c.startReplica("head1", disk)
+			head.waitUntilFresh(2 * time.Second)
+			require.False(t, head.read(0, []byte("price:lost"))[0].Found)
+			require.False(t, hasEarlierStore())
+			head.stop()
+		}
+		require.Equal(t, 1, countSentSnapshots(t, c.source))
 	})
 }

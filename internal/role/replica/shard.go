@@ -90,8 +90,9 @@ func (s *shard) run(ctx context.Context) error {
 		err := s.serveStore(ctx, options)
 		switch {
 		case errors.Is(context.Cause(ctx), errRetired):
-			return storage.Remove(options.FileSystem, options.Directory)
+			return errors.Join(storage.Remove(options.FileSystem, options.Directory), removeEarlierStore(options))
 		case isDiskFull(err):
+			_ = removeEarlierStore(options) // Its replacement needs the space. The next attempt repeats a failed removal.
 			env.Logger.Error("the disk is full, so the store stays closed until it can be written", "slots", s.slots, "error", err)
 			s.replica.metrics.diskFullCount.Inc()
 			s.diskFailure.Store(&err)
@@ -116,7 +117,7 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 	if err := probeDisk(options.FileSystem, s.replica.env.DataDirectory); err != nil {
 		return err
 	}
-	store, err := storage.Open(options)
+	store, err := openStore(options)
 	if err != nil {
 		return err
 	}
@@ -124,7 +125,7 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 	if err == nil {
 		s.store.Store(store)
 		s.diskFailure.Store(nil)
-		err = s.followUpstream(ctx, sink)
+		err = s.followUpstream(ctx, sink, options)
 	}
 	s.store.Store(nil)
 	s.follower.Store(nil)
@@ -136,7 +137,7 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 }
 
 // followUpstream returns nil when ctx ends.
-func (s *shard) followUpstream(ctx context.Context, sink *lineageSink) error {
+func (s *shard) followUpstream(ctx context.Context, sink *lineageSink, options storage.Options) error {
 	r, store := s.replica, sink.store
 	// A head must not trail the caches, because in a source outage the other nodes get the last changes from it.
 	follower := stream.NewFollower(r.env, stream.FollowerOptions{
@@ -150,6 +151,7 @@ func (s *shard) followUpstream(ctx context.Context, sink *lineageSink) error {
 	s.follower.Store(follower)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })
+	group.Go(func() error { return removeReplacedStore(ctx, store, options) })
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():
