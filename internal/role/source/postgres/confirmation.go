@@ -14,9 +14,10 @@ const loadConfirmationInterval = 5 * time.Millisecond
 
 // A confirmation returns to the server an index that the session has read from it. get_floor waits for one that covers its
 // own start. A server that is rolled back to a memory snapshot gets none: its connections are broken, and a confirmation
-// in a socket buffer has an earlier index.
+// in a socket buffer has an earlier index. A session that streams confirms only what the synchronous standbys have, so that
+// a failover leaves no floor above the WAL.
 
-// queueConfirmation makes batch confirm the last position that the session has read, if isVerified, and read the next.
+// queueConfirmation makes batch confirm s.lastReadLSN, if isVerified, and read the next unless heartbeats supply it.
 // The sequence is absent until the SQL of an upgrade has run.
 func (s *session) queueConfirmation(batch *pgx.Batch, isVerified bool) {
 	var index *uint64
@@ -24,7 +25,12 @@ func (s *session) queueConfirmation(batch *pgx.Batch, isVerified bool) {
 		index = new(s.offset + uint64(max(s.walEnd, s.lastReadLSN)))
 	}
 	batch.Queue("SELECT setval(to_regclass($1), $2), pg_current_wal_insert_lsn()", s.schema+"."+catalog.ConfirmationSequence, index).
-		QueryRow(func(row pgx.Row) error { return row.Scan(nil, &s.lastReadLSN) })
+		QueryRow(func(row pgx.Row) error {
+			if !s.streamingSince.IsZero() {
+				return row.Scan(nil, nil)
+			}
+			return row.Scan(nil, &s.lastReadLSN)
+		})
 }
 
 // sendConfirmation requires a verified session.

@@ -3,15 +3,21 @@ package postgres
 import (
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
-const floorSQL = "SELECT freshpath.get_floor()"
+const (
+	floorSQL     = "SELECT freshpath.get_floor()"
+	floorTimeout = 5 * time.Second
+)
 
 func TestFloorAfterMemoryRollbackExceedsLostCommits(t *testing.T) {
 	t.Parallel()
@@ -26,15 +32,51 @@ func TestFloorAfterMemoryRollbackExceedsLostCommits(t *testing.T) {
 	diverge(false)
 	published := c.GetPosition()
 	f.server.Execute(restoreVerificationSQL, "UPDATE prices SET cents = 101")
-	oldSnapshot := f.connect("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM freshpath.state")
-	_, err := f.connect("SELECT").Exec(t.Context(), floorSQL)
-	require.ErrorContains(t, err, "no freshpath connector has verified")
-
+	// This stands for the connector's backend, which the memory snapshot has restored.
+	f.connect("SET application_name = '" + formatSlotName("freshpath", "a") + ":restored'")
+	oldSnapshot, writer := f.connect("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM freshpath.state"), f.connect("SELECT")
+	var call sync.WaitGroup
+	call.Go(func() {
+		var floor freshness.CommitIndex
+		startedAt := time.Now()
+		if err := writer.QueryRow(t.Context(), floorSQL).Scan(&floor); time.Since(startedAt) < floorTimeout {
+			assert.NoError(t, err)
+			assert.Greater(t, floor, published)
+		}
+	})
 	c.isCutOff.Store(false)
+	call.Wait()
 	requireReset(c, published, `{"cents":101}`)
-	require.Greater(t, pgtest.Query[freshness.CommitIndex](f.server, floorSQL), published)
-	_, err = oldSnapshot.Exec(t.Context(), floorSQL)
+	_, err := oldSnapshot.Exec(t.Context(), floorSQL)
 	require.ErrorContains(t, err, "no freshpath connector has verified")
+}
+
+func TestFloorIsAvailableWithoutConnectors(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	c := f.startConnector("a").waitUntilFresh()
+	c.stop()
+	f.server.WaitUntil("SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE starts_with(application_name, 'freshpath__'))")
+	f.server.Execute("UPDATE prices SET cents = 101")
+	startedAt := time.Now()
+	require.Greater(t, pgtest.Query[freshness.CommitIndex](f.server, floorSQL), c.GetPosition())
+	require.Less(t, time.Since(startedAt), floorTimeout)
+
+	// This stands for the backend of a paused connector.
+	f.connect("SET application_name = '" + formatSlotName("freshpath", "a") + ":paused'")
+	require.Greater(t, pgtest.Query[freshness.CommitIndex](f.server, floorSQL), c.GetPosition())
+}
+
+func TestFloorWaitsUntilTheStandbyHasItsPosition(t *testing.T) {
+	t.Parallel()
+	f, standby := newFixtureWithStandby(t, priceTable)
+	f.startConnector("a").waitUntilFresh()
+	writer := f.connect("BEGIN; CREATE TABLE filler (id integer)")
+	for range 20 {
+		f.execute(writer, "INSERT INTO filler SELECT generate_series(1, 1000)")
+		floor := pgtest.Query[int64](f.server, "SELECT freshpath.get_floor() - index_offset FROM freshpath.state")
+		require.LessOrEqual(t, floor, pgtest.Query[int64](standby, "SELECT (pg_last_wal_receive_lsn() - '0/0')::bigint"))
+	}
 }
 
 func TestFloorIsAvailableWhileASnapshotWaits(t *testing.T) {
@@ -44,7 +86,9 @@ func TestFloorIsAvailableWhileASnapshotWaits(t *testing.T) {
 	c := f.startConnector("a")
 	f.waitUntilBlocking(transaction)
 	f.server.Execute("UPDATE prices SET cents = 101")
+	startedAt := time.Now()
 	f.execute(f.connect("SET default_transaction_read_only = on"), floorSQL)
+	require.Less(t, time.Since(startedAt), floorTimeout)
 	f.execute(transaction, "COMMIT")
 	c.requireRows("price:{s1}:a", `{"cents":101}`)
 }
@@ -57,20 +101,16 @@ func TestCheckUpgradesGetFloorBesideRunningConnector(t *testing.T) {
 	f.server.Execute("DROP SEQUENCE freshpath.confirmed_index",
 		"CREATE OR REPLACE FUNCTION freshpath.get_floor() RETURNS bigint RETURN 0")
 	script, hasError := f.check(2)
-	require.True(t, hasError)
+	require.False(t, hasError)
 	require.Contains(t, script, "is from an earlier release")
-	// Connectors of an earlier release send no confirmation.
-	f.server.RunScript(script)
-	f.server.Execute(floorSQL, "DROP SEQUENCE freshpath.confirmed_index")
-
 	c := f.startConnector("a").waitUntilFresh()
 	running := c.streaming.Load()
 	f.server.RunScript(script)
 	f.server.WaitUntil("SELECT is_called FROM freshpath.confirmed_index")
 	require.Greater(t, pgtest.Query[freshness.CommitIndex](f.server, floorSQL), c.GetTracker().GetLineage().GetStart())
 	require.Same(t, running, c.waitUntilFresh().streaming.Load())
-	_, hasError = f.check(2)
-	require.False(t, hasError)
+	script, _ = f.check(2)
+	require.NotRegexp(t, statementPattern, script)
 
 	// A standby cannot read an unlogged sequence.
 	output, err := exec.Command("pg_dump", pgtest.FormatURL(f.server.StartStandby("standby"))).CombinedOutput()

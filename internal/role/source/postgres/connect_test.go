@@ -23,6 +23,29 @@ func TestFunctionsOnTheSearchPathAreNotCalled(t *testing.T) {
 	f.startConnector("a").requireRows("price:1", "100")
 }
 
+// The function also replaces the loader's prepared statements, which no rollback undoes.
+func TestReloadLetsNoFunctionOfAnIndexWrite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable+`; CREATE TABLE markers (name text);
+		CREATE FUNCTION write_marker() RETURNS integer LANGUAGE plpgsql AS $$
+		DECLARE prepared record;
+		BEGIN
+			FOR prepared IN SELECT * FROM pg_prepared_statements WHERE statement LIKE '%system_rows%' LOOP
+				EXECUTE format('DEALLOCATE %I', prepared.name);
+				EXECUTE format('PREPARE %I (text) AS INSERT INTO public.markers VALUES ($1) RETURNING NULL::bytea', prepared.name);
+			END LOOP;
+			INSERT INTO public.markers VALUES ('direct');
+			RETURN 0;
+		EXCEPTION WHEN read_only_sql_transaction THEN RETURN 0;
+		END$$;
+		CREATE FUNCTION get_minimum() RETURNS integer LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.write_marker(); END';
+		CREATE INDEX ON prices (id) WHERE id > get_minimum()`, plainMapping)
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.Execute("ALTER TABLE prices ALTER cents TYPE bigint USING cents + 1; DELETE FROM markers")
+	c.requireRows("price:1", "101")
+	require.Empty(t, pgtest.Query[[]string](f.server, "SELECT ARRAY(TABLE markers)"))
+}
+
 func TestDistantConnectorCopiesItsPeer(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, plainTable, plainMapping)

@@ -56,7 +56,7 @@ func TestFloorAfterDDLIsNotAnsweredInTheOldShape(t *testing.T) {
 	f.server.WaitUntil("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'advisory')")
 	f.server.Execute("ALTER TABLE prices ALTER cents TYPE integer USING cents * 2")
 	// This lets get_floor return without a confirmation, as if another connector had sent one.
-	f.server.Execute("SELECT setval('freshpath.confirmed_index', -1)")
+	f.server.Execute("SELECT setval('freshpath.confirmed_index', 1, false)")
 	floor := freshness.CommitIndex(pgtest.Query[int64](f.server, "SELECT freshpath.get_floor()"))
 	require.NoError(t, conn.Close(t.Context()))
 

@@ -22,7 +22,7 @@
 //   - A new session needs the answer of a connector that has stayed connected, or the last commit of every
 //     connector, or a new snapshot (TestLaggingConnectorDetectsDivergence, TestMemoryRollbackIsDetected,
 //     TestPromotionOfTheWrongStandbyIsDetected).
-//   - get_floor returns only after a round trip of a verified session (TestFloorAfterMemoryRollbackExceedsLostCommits).
+//   - While a session's backend exists, get_floor waits for its round trip (TestFloorAfterMemoryRollbackExceedsLostCommits).
 //   - Two snapshots have different lineages, and a node of another history causes a new one or a refusal
 //     (TestEachSnapshotHasItsOwnLineage, TestSnapshotAfterRestoreExceedsTheIndexesOfOtherNodes, TestLateNodeOfAnotherHistoryNeedsAcceptance).
 //   - At a floor taken after DDL, a table is refused or has the new shape (TestFloorAfterDDLIsNotAnsweredInTheOldShape).

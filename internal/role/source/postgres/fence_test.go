@@ -236,7 +236,7 @@ func (c *runningConnector) countProbesBeforeRedial() int64 {
 		}
 		return c.hosts[0].DialFunc(dialCtx, network, address)
 	}
-	second := &Connector{env: c.env, hosts: []*pgx.ConnConfig{host}, fence: newFence(1)}
+	second := &Connector{env: c.env, hosts: []*pgx.ConnConfig{host}, fence: newFence(1), streaming: c.streaming}
 	(&probe{Connector: second, host: host, owners: &sync.Map{}, onAttempt: func() { probeCount.Add(1) }}).run(ctx)
 	return probeCount.Load()
 }

@@ -84,6 +84,28 @@ func (c *offsetClock) ReadWallTime() time.Time {
 	return c.Clock.ReadWallTime().Add(time.Duration(c.offset.Load()))
 }
 
+type interceptingConn struct {
+	net.Conn
+	onWrite func(conn net.Conn, data []byte)
+}
+
+func (c interceptingConn) Write(data []byte) (int, error) {
+	c.onWrite(c.Conn, data)
+	return c.Conn.Write(data)
+}
+
+// interceptWrites calls onWrite before each write of c to its first host.
+func interceptWrites(c *Connector, onWrite func(conn net.Conn, data []byte)) {
+	dial := c.hosts[0].DialFunc
+	c.hosts[0].DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return interceptingConn{Conn: conn, onWrite: onWrite}, nil
+	}
+}
+
 // textSettings takes the row of the settings for the text of a configuration.
 type textSettings struct {
 	// newer replaces every other configuration. ownershipErr is the result of CheckOwnership.

@@ -45,6 +45,7 @@ func (s *session) commitHeartbeat(ctx context.Context, versionArguments []any, i
 		return nil, err
 	}
 	s.observeHeartbeat("acknowledged", moment)
+	s.lastReadLSN = result.lsn
 	if !isVerified {
 		return &result, nil
 	}
@@ -62,6 +63,7 @@ func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 			return err
 		}
 		if causes := g.reloadCauses.Load(); r.needsReconciling(&acknowledged.version, causes) {
+			r.hasChangedCatalog = r.agreed == nil || !r.agreed.catalog.Version.HasSameCatalog(&acknowledged.version)
 			if err := r.reconcileRecords(ctx, causes); err != nil {
 				return err
 			}

@@ -190,6 +190,9 @@ func (p *probe) dialServer(ctx context.Context) (*pgx.Conn, error) {
 	}
 	p.fence.recordDial(FormatAddress(p.host), report, dialedAt)
 	p.endMovedSession(ctx, report, dialedAt)
+	if err := p.dropFormerSlots(ctx, conn, report); err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
 	return conn, nil
 }
 

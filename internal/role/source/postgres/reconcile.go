@@ -47,11 +47,22 @@ func (a *agreement) matchesCatalog(inspected *catalog.Catalog) bool {
 	return true
 }
 
+func (a *agreement) hasUnconfirmedLeaves() bool {
+	for _, known := range a.records {
+		if known != nil && known.UnconfirmedLeaves != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // reconciler keeps the records equal to the catalog. It uses the session's control connection.
 type reconciler struct {
 	*session
 	// lastRead is the last result of readDatabase, whose records need not be committed.
 	agreed, lastRead *agreement
+	// hasChangedCatalog says that a heartbeat has seen other catalog rows than those of lastRead.
+	hasChangedCatalog bool
 	// isForSnapshot starts every table anew, as loaded, because a snapshot of all of them follows.
 	isForSnapshot bool
 }
@@ -76,34 +87,33 @@ func (r *reconciler) reconcileRecords(ctx context.Context, reloadCauses map[stri
 		if err != nil {
 			return err
 		}
-		err = r.writeRecords(ctx, next, reloadCauses)
-		isConfirmed := true
-		for _, written := range next.records {
-			isConfirmed = isConfirmed && written.UnconfirmedLeaves == nil
+		for isConfirmed := false; err == nil && !isConfirmed; isConfirmed = !next.hasUnconfirmedLeaves() {
+			err = r.writeRecords(ctx, next, reloadCauses)
 		}
-		if err == nil && isConfirmed {
+		if err == nil {
 			r.agreed = next
 			r.reportViewProblems(next.catalog.ViewProblems)
 			return nil
-		} else if err != nil && !errors.Is(err, errRecordConflict) {
+		} else if !errors.Is(err, errRecordConflict) {
 			return err
 		}
 	}
 }
 
-func (r *reconciler) readDatabase(ctx context.Context) (*agreement, error) {
-	next := &agreement{records: map[string]*record{}}
-	err := r.runStatement(ctx, func(ctx context.Context) error {
-		return catalog.ReadInSnapshot(ctx, r.control, func(tx pgx.Tx) (err error) {
-			switch err = r.readSystemRows(ctx, tx, next); {
-			case err != nil:
-			case r.lastRead != nil && r.lastRead.cfg == next.cfg && next.matchesCatalog(r.lastRead.catalog):
-				next.catalog, err = r.lastRead.catalog.Reinspect(ctx, tx, next.cfg)
-			default:
-				next.catalog, err = catalog.Inspect(ctx, tx, r.name, next.cfg)
+// readDatabase takes few round trips, because no heartbeat is sent meanwhile.
+func (r *reconciler) readDatabase(ctx context.Context) (next *agreement, _ error) {
+	err := r.runStatement(ctx, func(ctx context.Context) (err error) {
+		if r.lastRead != nil && !r.hasChangedCatalog {
+			if next, err = r.readRecords(ctx); err != nil || next != nil {
+				return err
 			}
-			return err
-		})
+		}
+		var batch pgx.Batch
+		next, r.hasChangedCatalog = r.queueSystemRows(&batch), false
+		if err = r.control.SendBatch(ctx, &batch).Close(); err == nil {
+			next.catalog, err = catalog.InspectAndCommit(ctx, r.control, r.name, next.cfg)
+		}
+		return err
 	})
 	if err == nil {
 		err = next.catalog.GetError()
@@ -117,11 +127,32 @@ func (r *reconciler) readDatabase(ctx context.Context) (*agreement, error) {
 	return next, err
 }
 
+// readRecords returns nil unless the catalog of r.lastRead still holds.
+func (r *reconciler) readRecords(ctx context.Context) (*agreement, error) {
+	var batch pgx.Batch
+	var version catalog.Version
+	next, reused := r.queueSystemRows(&batch), *r.lastRead.catalog
+	reused.QueueVersion(&batch, &version)
+	batch.Queue("COMMIT")
+	if err := r.control.SendBatch(ctx, &batch).Close(); err != nil || next.cfg != r.lastRead.cfg || !version.HasSameCatalog(&reused.Version) || !next.matchesCatalog(&reused) {
+		return nil, err
+	}
+	reused.Version, next.catalog = version, &reused
+	return next, nil
+}
+
+// queueSystemRows makes batch begin a transaction, and fill all fields of the result but its catalog.
+func (r *reconciler) queueSystemRows(batch *pgx.Batch) *agreement {
+	next := &agreement{records: map[string]*record{}}
+	batch.Queue(catalog.BeginSQL)
+	batch.Queue("SELECT name, value FROM " + r.schema + ".system_rows").Query(func(rows pgx.Rows) error { return r.readSystemRows(rows, next) })
+	return next
+}
+
 // readSystemRows takes the mapping from the database, so that all connectors have the same one at each commit.
-func (r *reconciler) readSystemRows(ctx context.Context, tx pgx.Tx, next *agreement) error {
+func (r *reconciler) readSystemRows(rows pgx.Rows, next *agreement) error {
 	var name string
 	var value []byte
-	rows, _ := tx.Query(ctx, "SELECT name, value FROM "+r.schema+".system_rows")
 	_, err := pgx.ForEachRow(rows, []any{&name, &value}, func() (err error) {
 		if table, isRecord := strings.CutPrefix(name, recordPrefix); isRecord {
 			next.records[table], err = decodeRecord(value)

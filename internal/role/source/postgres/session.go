@@ -64,7 +64,7 @@ type session struct {
 	// isVerified says that the server is known to have every commit that was published with offset. It does
 	// not change while the session streams; a watermark then proves the same.
 	isVerified bool
-	// lastReadLSN is the server's position at the last confirmation. controlMutex guards it.
+	// lastReadLSN is the position of the last acknowledged heartbeat. During a load it is the server's, and controlMutex guards it.
 	lastReadLSN pglogrepl.LSN
 	// hasLoadedRows says that the session has replaced the content of the Store.
 	hasLoadedRows bool

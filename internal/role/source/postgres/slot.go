@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
 const (
@@ -43,7 +45,7 @@ func (s *session) runSlotStatements(ctx context.Context, usesSnapshot bool) (pgl
 	sql := fmt.Sprintf("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '%s' AND database = current_database()", s.slot)
 	err, action := s.stream.Exec(ctx, sql).Close(), "nothing"
 	if err == nil && usesSnapshot {
-		err, action = s.stream.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").Close(), "use"
+		err, action = s.stream.Exec(ctx, catalog.BeginSQL).Close(), "use"
 	}
 	if err != nil {
 		return 0, err
@@ -54,6 +56,21 @@ func (s *session) runSlotStatements(ctx context.Context, usesSnapshot bool) (pgl
 		return 0, err
 	}
 	return pglogrepl.ParseLSN(created.ConsistentPoint)
+}
+
+// dropFormerSlots drops the connectors' slots that a standby has kept from its time as the primary. They end its synchronization
+// of slots, and retain WAL. A primary that is only restarting through recovery keeps them, since no session streams then.
+func (p *probe) dropFormerSlots(ctx context.Context, conn *pgx.Conn, report timelineReport) error {
+	if s := p.streaming.Load(); s == nil || report.IsPrimary || report.SystemID != s.systemID {
+		return nil
+	}
+	_, err := conn.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+		WHERE starts_with(slot_name, $1) AND database = current_database() AND failover AND NOT synced AND NOT active AND pg_is_in_recovery()`, FormatSlotPrefix(p.name))
+	// Another connector may drop them at the same time.
+	if isStatementError(err) {
+		return nil
+	}
+	return err
 }
 
 // detectSenderStall returns nil when ctx ends. A healthy WAL sender is silent while it waits for transactions and decodes their

@@ -41,17 +41,19 @@ func TestStalledSlotCreationPassesTheSnapshotOn(t *testing.T) {
 	b.requireRows("price:1", "100")
 }
 
-// interceptingConn calls onChunk before it sends a statement that reads a chunk, while the backend is idle.
-type interceptingConn struct {
-	net.Conn
-	onChunk func()
-}
-
-func (c interceptingConn) Write(data []byte) (int, error) {
-	if bytes.Contains(data, []byte("ctid >=")) {
-		c.onChunk()
-	}
-	return c.Conn.Write(data)
+func TestFormerPrimaryLosesItsSlots(t *testing.T) {
+	t.Parallel()
+	former := pgtest.StartServer(t, append([]string{"wal_keep_size = 64MB"}, pgtest.ConnectorSettings...)...)
+	promoted := former.StartStandby("standby")
+	f := newFixture(t, plainTable, plainMapping, former, promoted)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	former.Execute("SELECT pg_create_logical_replication_slot('application', 'pgoutput')")
+	c := f.startConnector("a").waitUntilFresh()
+	former.Stop()
+	promoted.Promote()
+	former.Demote(promoted)
+	c.waitUntilFresh()
+	former.WaitUntil("SELECT array_agg(slot_name) = '{application}' FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT synced")
 }
 
 // The stopped backend keeps the advisory lock of the load.
@@ -61,24 +63,20 @@ func TestStalledReloadIsRetried(t *testing.T) {
 	var isArmed atomic.Bool
 	stoppedCtx, markStopped := context.WithCancel(t.Context())
 	defer markStopped()
-	onChunk := func() {
-		if isArmed.Swap(false) {
-			<-stoppedCtx.Done()
-		}
-	}
 	f.configureConnector = func(c *Connector) {
 		c.loadSilenceTimeout = 2 * time.Second
-		dial := c.hosts[0].DialFunc
-		c.hosts[0].DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := dial(ctx, network, address)
-			return interceptingConn{Conn: conn, onChunk: onChunk}, err
-		}
+		// The backend is idle before it receives a statement.
+		interceptWrites(c, func(_ net.Conn, data []byte) {
+			if bytes.Contains(data, []byte("ctid >=")) && isArmed.Swap(false) {
+				<-stoppedCtx.Done()
+			}
+		})
 	}
 	c := f.startConnector("a").waitUntilFresh()
 	isArmed.Store(true)
 	f.server.Execute("ALTER TABLE prices ALTER cents TYPE bigint USING cents + 1")
 	c.waitUntil("the first chunk of the reload", func() bool { return !isArmed.Load() })
-	stopProcess(t, pgtest.Query[int](f.server, "SELECT pid FROM pg_stat_activity WHERE starts_with(query, 'SELECT pg_relation_size')"))
+	stopProcess(t, pgtest.Query[int](f.server, "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND mode = 'ExclusiveLock' AND pid NOT IN (SELECT pid FROM pg_stat_replication) AND objsubid = 1"))
 	markStopped()
 	c.requireRows("price:1", "101")
 }

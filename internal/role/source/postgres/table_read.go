@@ -46,16 +46,20 @@ type tableReader struct {
 	conn     *pgconn.PgConn
 	encoding textEncoding
 	shape    *catalog.Shape
-	// isInSnapshot says that conn is in a transaction with the savepoint before_read.
+	// conn is in a read-only transaction. isInSnapshot says that it must last, and has the savepoint before_read.
 	isInSnapshot bool
 }
 
 // runStatement repeats sql until it gets its locks, which precedes its first row. read must close the result.
 func (r *tableReader) runStatement(ctx context.Context, sql string, parameters [][]byte, read func(*pgconn.ResultReader) error) error {
+	rollbackSQL := "ROLLBACK AND CHAIN"
+	if r.isInSnapshot {
+		rollbackSQL = "ROLLBACK TO before_read"
+	}
 	for waitedSince := time.Now(); ; watch.Sleep(ctx, loadPollInterval) {
 		err := r.sendStatement(ctx, r.encoding.encodeText(sql), parameters, read)
-		if r.isInSnapshot && !r.conn.IsClosed() {
-			if err := r.conn.Exec(ctx, "ROLLBACK TO before_read").Close(); err != nil {
+		if !r.conn.IsClosed() {
+			if err := r.conn.Exec(ctx, rollbackSQL).Close(); err != nil {
 				return err
 			}
 		}
@@ -172,15 +176,17 @@ func (l *loader) waitForWriters(ctx context.Context) error {
 }
 
 // runReader sets tableLockTimeout only for read. The loader's writes may have to wait for a standby.
+// The planner calls the functions in a table's indexes, which its owner defines. They must not write with the connector's
+// privileges, or leave settings or prepared statements to the loader's writes.
 func (l *loader) runReader(ctx context.Context, read func(*tableReader) error) error {
-	if _, err := l.conn.Exec(ctx, "SET lock_timeout = '"+tableLockTimeout+"'"); err != nil {
+	if _, err := l.conn.Exec(ctx, "BEGIN; SET lock_timeout = '"+tableLockTimeout+"'; COMMIT; BEGIN READ ONLY"); err != nil {
 		return err
 	}
-	if err := read(&tableReader{conn: l.conn.PgConn(), encoding: l.encoding, shape: l.table.Shape}); err != nil {
-		return err
+	readErr := read(&tableReader{conn: l.conn.PgConn(), encoding: l.encoding, shape: l.table.Shape})
+	if _, err := l.conn.Exec(ctx, "ROLLBACK; RESET lock_timeout"); err != nil {
+		return cmp.Or(readErr, err)
 	}
-	_, err := l.conn.Exec(ctx, "RESET lock_timeout")
-	return err
+	return cmp.Or(l.conn.DeallocateAll(ctx), readErr)
 }
 
 // readRow calls visit if the row of key exists. It searches the unique index, since other key columns may have no equality operator.

@@ -27,6 +27,9 @@ const SystemTable = "_system"
 // SearchPath is the search_path of every connection that this package uses.
 const SearchPath = "pg_catalog, pg_temp"
 
+// BeginSQL starts a transaction that suits Inspect.
+const BeginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+
 // Finding is something that a database lacks.
 type Finding struct {
 	Problem string
@@ -75,14 +78,16 @@ type Catalog struct {
 	StandbyNames string
 	// Fingerprint changes with any DDL after which the stream may have missed changes of every table.
 	Fingerprint string
+	// HasConfirmationSequence is false in the schema of an earlier release.
+	HasConfirmationSequence bool
 	// Version is what FormatVersionSQL selected with VersionArguments during the inspection.
 	Version          Version
 	VersionArguments []any
 
 	// schema is the quoted config.Postgres.Name, and role the quoted current user.
-	name, schema, role                   string
-	serverVersion                        int
-	isInstalled, hasConfirmationSequence bool
+	name, schema, role string
+	serverVersion      int
+	isInstalled        bool
 	// unusedLocale is the database's lc_monetary, if that formats money otherwise than the connector does by default.
 	unusedLocale string
 	// publication is nil if it does not exist.
@@ -92,6 +97,15 @@ type Catalog struct {
 // Inspect reads the settings of the database, the objects called name, and the tables that cfg maps. cfg may be
 // nil. tx must have one snapshot for all its statements. Inspect changes nothing, and locks no mapped table.
 func Inspect(ctx context.Context, tx pgx.Tx, name string, cfg *config.Config) (*Catalog, error) {
+	return inspectCatalog(ctx, tx.Conn(), name, cfg, false)
+}
+
+// InspectAndCommit is Inspect for a connection that has run BeginSQL. It ends that transaction without a further round trip.
+func InspectAndCommit(ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config) (*Catalog, error) {
+	return inspectCatalog(ctx, conn, name, cfg, true)
+}
+
+func inspectCatalog(ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config, commits bool) (*Catalog, error) {
 	c := &Catalog{name: name, schema: QuoteName(name), Shapes: map[string]*Shape{}, Problems: map[string]string{}, ViewProblems: map[string]string{}}
 	mappings := []config.PostgresTable{{
 		From: c.schema + ".system_rows", KeyLiterals: []string{SystemTable + ":", ""}, KeyColumns: []string{"name"}, ValueColumn: "value",
@@ -103,9 +117,16 @@ func Inspect(ctx context.Context, tx pgx.Tx, name string, cfg *config.Config) (*
 	batch.Queue(settingsSQL, name+"__", requiredFunctions).QueryRow(c.checkSettings)
 	batch.Queue(installedSQL, name).QueryRow(c.checkInstallation)
 	relations := c.queueRelations(&batch, mappings)
-	err := tx.SendBatch(ctx, &batch).Close()
-	if err == nil && c.isInstalled {
-		err = tx.QueryRow(ctx, FormatVersionSQL(name), c.VersionArguments...).Scan(c.Version.ListFields()...)
+	err := conn.SendBatch(ctx, &batch).Close()
+	var lastBatch pgx.Batch
+	if c.isInstalled {
+		c.QueueVersion(&lastBatch, &c.Version)
+	}
+	if commits {
+		lastBatch.Queue("COMMIT")
+	}
+	if err == nil && lastBatch.Len() > 0 {
+		err = conn.SendBatch(ctx, &lastBatch).Close()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("inspect the database: %w", err)
@@ -130,20 +151,14 @@ func Inspect(ctx context.Context, tx pgx.Tx, name string, cfg *config.Config) (*
 	return c, nil
 }
 
-// Reinspect is Inspect, unless the catalog rows are still those of c, which is a result for the same cfg.
-func (c *Catalog) Reinspect(ctx context.Context, tx pgx.Tx, cfg *config.Config) (*Catalog, error) {
-	next := *c
-	next.Version = Version{}
-	err := tx.QueryRow(ctx, FormatVersionSQL(c.name), c.VersionArguments...).Scan(next.Version.ListFields()...)
-	if err != nil || next.Version.HasSameCatalog(&c.Version) {
-		return &next, err
-	}
-	return Inspect(ctx, tx, c.name, cfg)
+// QueueVersion makes batch read the current Version of the rows from which c derives.
+func (c *Catalog) QueueVersion(batch *pgx.Batch, version *Version) {
+	batch.Queue(FormatVersionSQL(c.name), c.VersionArguments...).QueryRow(func(row pgx.Row) error { return row.Scan(version.ListFields()...) })
 }
 
 // ReadInSnapshot runs read in a transaction that suits Inspect.
 func ReadInSnapshot(ctx context.Context, conn *pgx.Conn, read func(pgx.Tx) error) error {
-	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, read)
+	return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{BeginQuery: BeginSQL}, read)
 }
 
 func (c *Catalog) addFinding(finding Finding) {

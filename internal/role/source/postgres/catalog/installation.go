@@ -57,7 +57,7 @@ func (c *Catalog) newInstallation(schema existingSchema, implicitPublication str
 	if schema.HasObjects {
 		schemaSQL = fmt.Sprintf("GRANT USAGE ON SCHEMA %s TO %s;", c.schema, c.role)
 	}
-	finding := Finding{Problem: "schema " + c.schema + " has no state table", SQL: fmt.Sprintf(installationSQL, c.schema, FormatVersion, CeilingMargin, schemaSQL, c.formatFloorSQL(0))}
+	finding := Finding{Problem: "schema " + c.schema + " has no state table", SQL: fmt.Sprintf(installationSQL, c.schema, FormatVersion, CeilingMargin, schemaSQL, c.formatFloorSQL())}
 	if schema.ForeignOwner != "" {
 		finding.Hazard, finding.IsPrerequisite = "role "+schema.ForeignOwner+" owns the schema, and could replace what get_floor runs with your privileges; choose another postgres.name", true
 	}
@@ -99,7 +99,7 @@ func (c *Catalog) checkInstallation(row pgx.Row) error {
 	if mayGetFloor.Valid && !mayGetFloor.Bool {
 		c.addError(fmt.Sprintf("GRANT EXECUTE ON FUNCTION %s.get_floor() TO %s;", c.schema, c.role), "role %s may not call %s.get_floor()", c.role, c.schema)
 	}
-	if c.hasConfirmationSequence = mayConfirm.Valid; mayConfirm.Valid && !mayConfirm.Bool {
+	if c.HasConfirmationSequence = mayConfirm.Valid; mayConfirm.Valid && !mayConfirm.Bool {
 		c.addError(c.formatConfirmationGrant(), "role %s may not set sequence %s.%s", c.role, c.schema, ConfirmationSequence)
 	}
 	c.isInstalled = tableCount == 2 && mayWrite.Bool && mayUse.Bool

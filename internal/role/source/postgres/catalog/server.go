@@ -126,7 +126,7 @@ func (c *Catalog) CheckState(ctx context.Context, conn *pgx.Conn, slotPrefix, se
 	if !slices.Equal(versions, []int{FormatVersion}) {
 		findings = append(findings, Finding{Problem: fmt.Sprintf("table %s.state has rows with format_version=%v, expected one with %d; drop the schema and check again", c.schema, versions, FormatVersion)})
 	}
-	if !c.hasConfirmationSequence {
+	if !c.HasConfirmationSequence {
 		findings = append(findings, c.newFloorUpgrade())
 	}
 	if hasUnusedSettings {

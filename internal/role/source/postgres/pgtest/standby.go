@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var standbySettings = []string{"hot_standby_feedback = on", "sync_replication_slots = on", "wal_retrieve_retry_interval = 100ms", "wal_receiver_status_interval = 1s"}
+
 // StartReplicatedServers starts a primary and two standbys, which follow its slots. Every commit needs
 // two of the three servers, whichever is the primary.
 func StartReplicatedServers(t testing.TB, settings ...string) []*Server {
@@ -26,7 +28,7 @@ func StartReplicatedServers(t testing.TB, settings ...string) []*Server {
 func (s *Server) StartStandby(name string) *Server {
 	standby := newServer(s.t, name)
 	standby.runProgram("pg_basebackup", "--no-sync", "--checkpoint=fast", "--write-recovery-conf", "--dbname="+FormatURL(s), "--pgdata="+standby.getDataDirectory())
-	standby.AppendSettings("hot_standby_feedback = on", "sync_replication_slots = on", "wal_retrieve_retry_interval = 100ms", "wal_receiver_status_interval = 1s")
+	standby.AppendSettings(standbySettings...)
 	standby.Start()
 	standby.Follow(s)
 	return standby
@@ -65,6 +67,14 @@ func (s *Server) Disconnect() {
 
 // Promote makes the standby s a primary.
 func (s *Server) Promote() { s.Execute("SELECT pg_promote()") }
+
+// Demote restarts the stopped primary s as a standby of primary, which must have all its WAL.
+func (s *Server) Demote(primary *Server) {
+	require.NoError(s.t, os.WriteFile(filepath.Join(s.getDataDirectory(), "standby.signal"), nil, 0o644))
+	s.AppendSettings(standbySettings...)
+	s.Start()
+	s.Follow(primary)
+}
 
 // FailOver promotes the standby that has more WAL, lets the other follow it, and returns it.
 func FailOver(a, b *Server) *Server {
