@@ -44,6 +44,7 @@ func TestLeadingNegationIsRefusedInFileAndAppliedInStoredConfiguration(t *testin
 func TestTypeErrorIsRefusedInFileAndLoadsInStoredConfiguration(t *testing.T) {
 	for source, expected := range map[string]string{
 		"id == 5": "a string never equals a number at column 4", "id * 2": "an operand is a string, expected a number", "upper(1)": "expected a string",
+		"id in ['1', 2]": "never equals a number", "id not in 1..3": "never equals a number", "any([1, 2], (#) == id)": "never equals a number",
 		"len(row.a) && true": "expected a boolean", "all(row.a, 1)": "expected a boolean", "last()": "does not take 0 arguments", "map(row.a,#x)": "unknown name #x",
 	} {
 		content := viewFileStart + "select: " + source

@@ -32,6 +32,8 @@ const (
 	referenceVersion
 )
 
+var referenceTypes = map[referenceKind]typeSet{referenceKeyPart: typeString, referenceRow: typeAny, referenceVersion: typeNumber}
+
 // reference is a key part, a row's version, or a row or one of its nested fields.
 type reference struct {
 	kind referenceKind
@@ -73,6 +75,7 @@ type expression struct {
 	alternatives []reference
 	// textOperands are the references that it uses where they can be meant as strings.
 	textOperands []reference
+	comparisons  [][2]comparedValue
 	// typeError describes an operation that no row can make valid.
 	typeError error
 }
@@ -148,6 +151,8 @@ type compiler struct {
 	nodes         []ast.Node
 	isNonText     map[ast.Node]bool
 	isInPredicate bool
+	// loopArray is that of the predicate that is being compiled.
+	loopArray ast.Node
 	// usage is that of the node that is being compiled. isInChoice says that this is in a branch of `??` or `?:`.
 	usage      usage
 	isInChoice bool
@@ -181,6 +186,9 @@ func (c *compiler) compileNode(node ast.Node) *program {
 	if c.programs[node] == nil {
 		c.programs[node] = c.buildProgram(node)
 		c.nodes = append(c.nodes, node)
+		if n, isBinary := node.(*ast.BinaryNode); isBinary && c.err == nil {
+			c.recordComparison(n)
+		}
 	}
 	return c.programs[node]
 }
@@ -266,8 +274,7 @@ func (c *compiler) compileReference(target reference) *program {
 	if index < 0 {
 		index, c.variables = len(c.variables), append(c.variables, variable{reference: target, usage: c.usage})
 	}
-	types := map[referenceKind]typeSet{referenceKeyPart: typeString, referenceRow: typeAny, referenceVersion: typeNumber}[target.kind]
-	return &program{types: types, run: func(m *machine) (any, error) { return m.loadVariable(index) }}
+	return &program{types: referenceTypes[target.kind], run: func(m *machine) (any, error) { return m.loadVariable(index) }}
 }
 
 // compileOperand returns a program that fails unless its value has one of the accepted types.

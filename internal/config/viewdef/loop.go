@@ -108,7 +108,7 @@ func (c *compiler) compilePredicate(n *ast.BuiltinNode, arguments []ast.Node, ac
 	if c.isInPredicate {
 		return c.fail("predicates cannot be nested")
 	}
-	c.isInPredicate = true
+	c.isInPredicate, c.loopArray = true, n.Arguments[0]
 	defer func() { c.isInPredicate = false }()
 	return c.compileOperand(n, arguments[0].(*ast.PredicateNode).Node, accepted)
 }

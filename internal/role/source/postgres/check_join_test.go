@@ -87,7 +87,7 @@ func TestJoinThatCanMissRowsIsRefusedByName(t *testing.T) {
 }
 
 const checkedViewConfig = `
-paths: {all: {tables: [item, twin, user, note, amount, slot, bare_slot, start, below, v], budget: 5s}}
+paths: {all: {tables: [item, twin, user, note, amount, slot, bare_slot, start, open, below, v], budget: 5s}}
 postgres:
   tables:
     - {from: items, key: "item:id:rate:flag"}
@@ -98,6 +98,7 @@ postgres:
     - {from: slots, key: "slot:start"}
     - {from: slots, key: "bare_slot:start", columns: [is_open]}
     - {from: slots, key: "start:start", value: start}
+    - {from: slots, key: "open:start", value: is_open}
 views:
   below: {from: "item:<id>:<rate>:<flag>", %s}
   v: {from: "%s:<id>:<rate>:<flag>", key: "v:<id>", %s}`
@@ -160,6 +161,17 @@ func TestColumnIsFollowedThroughExpressionsAndViews(t *testing.T) {
 		{selection, "item", `join: {k: "note:a"}, where: "k != nil && k > 1 && k.a == 'b'", select: k`, ""},
 		{selection, "item", `join: {k: "note:a", j: "user:<k.email>"}`, ""},
 		{selection, "item", `join: {k: "amount:a", j: "item:1:<k>:t"}`, ""},
+		{selection, "item", `join: {k: "open:a"}, where: "k != true"`, "different types or spellings"},
+		{selection, "item", `where: "flag == 'true'"`, "different types or spellings"},
+		{selection, "item", `where: "id == row.id"`, "different types or spellings"},
+		{selection, "item", `where: "(row.rate ?? 0) in ['1', '2']"`, "different types or spellings"},
+		{selection, "item", `where: "row.id in row.names"`, "different types or spellings"},
+		{selection, "item", `where: "any(row.names, # == row.flag)"`, "different types or spellings"},
+		{selection, "item", `join: {k: "start:a"}, where: "k < row.start"`, "different types or spellings"},
+		{selection, "below", `where: "row.id == 1"`, "different types or spellings"},
+		{selection, "item", `join: {k: "open:a", n: "amount:a", s: "slot:a"}, select: "[k == 't', k == flag, n == row.rate, float(id) == row.id, id == string(row.id),
+			row.rate != 'NaN', s.start < row.start, row.start > '2024', row.details.a == 1, row.email == id, id in row.names, row.id in 1..3, row.flag == nil,
+			row.flag == s.is_open, row.id in row.details, row.id in row.tags, row.id in {a: 1}, row.names == ['a'], (row.id ?? id) == id]"`, ""},
 		{selection, "item", `select: row.email.domain`, `member "domain"`},
 		{selection, "item", `select: row.names.first`, `member "first"`},
 		{selection, "item", `select: "row.names[0].first"`, `member "first"`},

@@ -67,6 +67,9 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 				addProblem(origin.Table, fmt.Sprintf("view %s can use %s as a string, and would take text such as 4.10 as JSON; map it under `columns` instead of `value`, and use row.%s; for a number use float(), and for a document the type json", table.Name, &column, column.Name))
 			}
 		}
+		if problem, input := findComparisonProblem(table.View.Definition, findColumn); problem != "" {
+			addProblem(input, fmt.Sprintf("view %s compares %s", table.Name, problem))
+		}
 		for _, read := range table.View.ListMemberReads() {
 			if column := findColumn(read.Column); !column.canHaveMembers() {
 				addProblem(read.Column.Table, fmt.Sprintf("view %s reads the member %q of %s, which has none", table.Name, read.Name, &column))

@@ -1,0 +1,132 @@
+package viewdef
+
+import (
+	"slices"
+
+	"github.com/expr-lang/expr/ast"
+
+	"github.com/betterfield/freshpath/internal/config/keyformat"
+)
+
+// comparedValue lists what one side of a comparison can be.
+type comparedValue struct {
+	// types are those of the values that are neither references nor strings.
+	types      typeSet
+	references []reference
+	strings    []string
+}
+
+// listStaticTypes omits null, which is equal to itself whatever the other types are.
+func (v *comparedValue) listStaticTypes() typeSet {
+	types := v.types
+	if len(v.strings) > 0 {
+		types |= typeString
+	}
+	for _, target := range v.references {
+		types |= referenceTypes[target.kind]
+	}
+	return types &^ typeNull
+}
+
+func (v *comparedValue) isKeyPart() bool {
+	return len(v.references) > 0 && v.listStaticTypes() == typeString
+}
+
+// addComparedValue adds to value what can be at path within the value of node.
+func (c *compiler) addComparedValue(value *comparedValue, node ast.Node, path []string) {
+	if target, isReference := c.findReference(node); isReference {
+		target.path = slices.Concat(target.path, path)
+		value.references = append(value.references, target)
+		return
+	}
+	children, childPath := listSelectedChildren(node, path)
+	switch n := node.(type) {
+	case *ast.StringNode:
+		if len(path) == 0 {
+			value.strings = append(value.strings, n.Value)
+			return
+		}
+	case *ast.PointerNode:
+		if n.Name == "" {
+			children, childPath = []ast.Node{c.loopArray}, slices.Concat([]string{keyformat.AnyElement}, path)
+		}
+	case *ast.BinaryNode:
+		if n.Operator == ".." && len(path) == 1 {
+			value.types |= typeNumber
+			return
+		}
+	case *ast.ConditionalNode:
+		if n.Cond == n.Exp1 {
+			value.types |= typeBoolean
+		}
+	}
+	for _, child := range children {
+		c.addComparedValue(value, child, childPath)
+	}
+	if compiled := c.programs[node]; len(children) == 0 && len(path) == 0 && compiled != nil {
+		value.types |= compiled.types
+	} else if len(children) == 0 {
+		value.types = typeAny
+	}
+}
+
+// recordComparison adds n, whose operands are compiled, to expression.comparisons if it is a comparison.
+func (c *compiler) recordComparison(n *ast.BinaryNode) {
+	others, path := []ast.Node{n.Right}, []string(nil)
+	if array, isLiteral := n.Right.(*ast.ArrayNode); n.Operator == "in" && isLiteral {
+		others = array.Nodes
+	} else if n.Operator == "in" && c.programs[n.Right].types != typeObject {
+		path = []string{keyformat.AnyElement}
+	} else if !slices.Contains([]string{"==", "!=", "<", "<=", ">", ">="}, n.Operator) {
+		return
+	}
+	for _, other := range others {
+		var sides [2]comparedValue
+		c.addComparedValue(&sides[0], n.Left, nil)
+		c.addComparedValue(&sides[1], other, path)
+		for i := range sides {
+			if types := sides[1-i].listStaticTypes(); sides[i].isKeyPart() && types != 0 && types&^(typeNumber|typeBoolean) == 0 {
+				c.reportTypeError(n, "a key part is a string, which never equals %s", types)
+			}
+		}
+		c.comparisons = append(c.comparisons, sides)
+	}
+}
+
+// ComparedValue is what one side of a comparison in an expression can be, apart from null.
+type ComparedValue struct {
+	// Columns has a zero Origin for a value of an unknown type.
+	Columns []keyformat.Origin
+	// Strings are constants.
+	Strings []string
+	// These are of computed values.
+	CanBeString, CanBeNumber, CanBeBoolean bool
+}
+
+// ListComparedValues returns the sides of each comparison in an expression. It must follow ApplyKeyLayouts.
+func (d *Definition) ListComparedValues() (pairs [][2]ComparedValue) {
+	for _, e := range d.expressions {
+		for _, sides := range e.comparisons {
+			pairs = append(pairs, [2]ComparedValue{d.describeComparedValue(sides[0]), d.describeComparedValue(sides[1])})
+		}
+	}
+	return pairs
+}
+
+func (d *Definition) describeComparedValue(value comparedValue) ComparedValue {
+	described, types := ComparedValue{Strings: value.strings}, value.types
+	for _, target := range value.references {
+		for _, origin := range d.describeReference(target).ListOrigins() {
+			if origin.Column != "" {
+				described.Columns = append(described.Columns, origin)
+			} else {
+				types |= referenceTypes[target.kind]
+			}
+		}
+	}
+	if types&(typeArray|typeObject) != 0 {
+		described.Columns = append(described.Columns, keyformat.Origin{})
+	}
+	described.CanBeString, described.CanBeNumber, described.CanBeBoolean = types&typeString != 0, types&typeNumber != 0, types&typeBoolean != 0
+	return described
+}
