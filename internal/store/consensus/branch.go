@@ -69,17 +69,21 @@ func (n *Node) confirmBranchCheck() {
 	})
 }
 
-// stopOnBranch also makes the next recovery start an epoch if the operator restores a newer data directory,
-// because some subscribers hold the branch.
 func (n *Node) stopOnBranch(notice branchNotice) {
 	if n.recovery.phase != phaseTrusted || notice.Epoch != computeEpoch(n.writes.hardState.Term) || notice.MembershipSequence < n.membership.Sequence {
 		n.branchCheck.notice = nil
 		return
 	}
+	n.restartOnBranch(branchMarkerName, notice.Cause)
+}
+
+// restartOnBranch also makes the next recovery start an epoch if the operator restores a newer data directory,
+// because some subscribers hold the branch.
+func (n *Node) restartOnBranch(markerName, cause string) {
 	if err := n.evidence.SaveBranch(); err != nil {
 		n.stop(fmt.Errorf("record a branch of the history: %w", err))
 	}
-	n.requireRestart(branchMarkerName, "%s", notice.Cause)
+	n.requireRestart(markerName, "%s", cause)
 }
 
 // startEpochAfterBranch makes this leader step down into a new epoch, which resets the subscribers of a member that has led alone.

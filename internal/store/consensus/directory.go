@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/betterfield/freshpath/internal/config/environment"
@@ -48,7 +47,8 @@ func removeMarkers(env *environment.Environment, names ...string) error {
 	return atomicfile.SyncDirectory(env.FileSystem, env.DataDirectory)
 }
 
-// requireRestart ends Run with ErrRestartRequired, and then writes the marker for the next start.
+// requireRestart ends Run with ErrRestartRequired, and then writes the marker for the next start. Without a
+// markerName it withdraws the evidence, so that the member recovers as after a reboot.
 func (n *Node) requireRestart(markerName, format string, values ...any) {
 	n.stop(restartError{error: fmt.Errorf("%w: %s", ErrRestartRequired, fmt.Sprintf(format, values...)), markerName: markerName})
 }
@@ -58,32 +58,49 @@ type restartError struct {
 	markerName string
 }
 
+// recordRestart runs after the last write of the log.
+func (n *Node) recordRestart(markerName string) error {
+	if markerName == "" {
+		return n.evidence.SaveLogChecksum(0)
+	}
+	return writeMarker(n.env, markerName)
+}
+
 func (e restartError) Unwrap() error { return e.error }
 
 // PrepareDirectory completes what the previous process has left to this one. It must run before the
 // StateMachine opens stateName, its file or directory in env.DataDirectory.
 func PrepareDirectory(env *environment.Environment, stateName string) error {
-	fileSystem, lostPath := env.FileSystem, getDataPath(env, lostHistoryDirectoryName)
+	fileSystem, temporaryName := env.FileSystem, lostHistoryDirectoryName+atomicfile.TemporarySuffix
 	if err := fileSystem.RemoveAll(getDataPath(env, spoolFileName)); err != nil || !hasDataFile(env, conflictMarkerName) {
 		return err
 	}
-	env.Logger.Warn("setting aside a history that the cluster no longer has; delete it once it is not needed", "directory", lostPath)
-	if err := atomicfile.CreateDirectory(fileSystem, lostPath); err != nil {
-		return err
-	}
+	temporaryPath := getDataPath(env, temporaryName)
 	for _, name := range []string{logDirectoryName, stateName} {
 		if !hasDataFile(env, name) {
 			continue
 		}
-		destination := fileSystem.PathJoin(lostPath, name)
-		if err := fileSystem.RemoveAll(destination); err != nil {
+		if err := atomicfile.CreateDirectory(fileSystem, temporaryPath); err != nil {
 			return err
 		}
-		if err := fileSystem.Rename(getDataPath(env, name), destination); err != nil {
+		if err := fileSystem.Rename(getDataPath(env, name), fileSystem.PathJoin(temporaryPath, name)); err != nil {
 			return err
 		}
 	}
-	if err := errors.Join(atomicfile.SyncDirectory(fileSystem, lostPath), atomicfile.SyncDirectory(fileSystem, env.DataDirectory)); err != nil {
+	if hasDataFile(env, temporaryName) {
+		lostName := lostHistoryDirectoryName
+		for number := 2; hasDataFile(env, lostName); number++ {
+			lostName = fmt.Sprintf("%s-%d", lostHistoryDirectoryName, number)
+		}
+		env.Logger.Warn("setting aside a history that the cluster no longer has; delete it once it is not needed", "directory", getDataPath(env, lostName))
+		if err := atomicfile.SyncDirectory(fileSystem, temporaryPath); err != nil {
+			return err
+		}
+		if err := fileSystem.Rename(temporaryPath, getDataPath(env, lostName)); err != nil {
+			return err
+		}
+	}
+	if err := atomicfile.SyncDirectory(fileSystem, env.DataDirectory); err != nil {
 		return err
 	}
 	return removeMarkers(env, branchMarkerName, conflictMarkerName)

@@ -14,7 +14,8 @@
 //     Evidence of a host that the member has left is refuted (TestPreviousHostIsRefutedWithoutLeader).
 //   - A recovery that can lose a committed entry needs the operator, and starts an epoch. A member sets
 //     aside what it has committed and a later epoch lacks (TestDeclaredLostMemberDiscardsItsHistory).
-//   - Members never keep two histories that have equal terms (TestNewerCopyOnOneMemberReplacesBranch).
+//   - No raft message passes between two histories (admitMessage). A member gives up committed entries only
+//     by decideConflict, and a branch stops once it meets the other history (TestOldSoleLeaderNeverReplacesMajority).
 //   - A cluster starts only when every member reports an empty disk (TestEmptyMajorityDoesNotBootstrap).
 //   - The StateMachine can be ahead of the log, but never behind its first entry.
 package consensus

@@ -1,96 +1,199 @@
 package consensus
 
 import (
-	"slices"
+	"errors"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
 )
 
-const historyTipTicks = 8
+// Raft assumes that entries with one term and index are equal, and that a leader holds every committed entry. A start
+// on old disks breaks both. So raft receives nothing from a process until the two have compared their histories, and
+// nothing from a leader that is not known to hold this member's committed entries (admitMessage).
+const (
+	historyTipTicks = 8
+	// comparisonTicks is the lifetime of a comparison. The next tip renews it.
+	comparisonTicks = int(keepaliveTimeout / tickInterval)
+)
 
-// historyTip shows a member's history to another. Raft takes entries with one term and index as equal, but a start on
-// old disks repeats terms, and the operator can then give a member a directory of the other history. A tip
-// precedes each poll and report on their lane, so both members know of a conflict before either uses a report.
+// historyTip shows a member's history to another. Only the one that is ahead can compare them, so each answers with a verdict.
 type historyTip struct {
-	Point freshness.LineagePoint `json:"point"`
-	// HasConflict answers a tip that the sender's state contradicts.
-	HasConflict bool        `json:"has_conflict"`
-	Rank        historyRank `json:"rank"`
+	Incarnation uint64                 `json:"incarnation"`
+	Point       freshness.LineagePoint `json:"point"`
+	// Committed is the last entry that the member knows as committed. Applied is applier.getPosition.
+	Committed raftlog.Position `json:"committed"`
+	Applied   raftlog.Position `json:"applied"`
+	// LeaderTerm is zero unless the member leads.
+	LeaderTerm uint64      `json:"leader_term"`
+	Rank       historyRank `json:"rank"`
+	// IsQuery asks for an answer with a Verdict.
+	IsQuery bool            `json:"is_query"`
+	Verdict *historyVerdict `json:"verdict"`
 }
 
-// historyRank decides which of two conflicting members keeps its history. Its fields are in the order of their priority.
-type historyRank struct {
-	AppliedEpoch uint64 `json:"applied_epoch"`
-	TermEpoch    uint64 `json:"term_epoch"`
-	// IsUnrefuted says that the member has neither stopped on a branch nor waited for a newer data directory.
-	IsUnrefuted        bool   `json:"is_unrefuted"`
-	MembershipSequence uint64 `json:"membership_sequence"`
-	IsLeader           bool   `json:"is_leader"`
-	// IsSoleVoter has no priority; only predatesGrowth uses it.
-	IsSoleVoter bool `json:"is_sole_voter"`
+// historyVerdict is about the tip of the process Incarnation, which covered its log through Index.
+type historyVerdict struct {
+	Incarnation uint64 `json:"incarnation"`
+	Index       uint64 `json:"index"`
+	HasConflict bool   `json:"has_conflict"`
 }
 
-// predatesGrowth reports whether r is the sole voter of a cluster that has since grown in the history of other.
-// A node that has followed r can have refuted other, so that refutation is no evidence for r.
-func (r historyRank) predatesGrowth(other historyRank) bool {
-	return r.AppliedEpoch == other.AppliedEpoch && r.TermEpoch == other.TermEpoch &&
-		r.IsSoleVoter && !other.IsSoleVoter && r.MembershipSequence < other.MembershipSequence
+// comparison is the result for one process of another member. It holds before endTick.
+type comparison struct {
+	name        string
+	incarnation uint64
+	endTick     int
+	hasConflict bool
+	// leaderTerm is the last term in which the process has led with this member's committed entries.
+	leaderTerm uint64
+	// wasRecovering says that the member was recovering when it last shared this member's history.
+	wasRecovering bool
+	// nextQueryTick limits the queries that dropped messages cause.
+	nextQueryTick int
 }
 
-// listValues omits the last fields unless hasLeader. Only the operator knows which of two stopped histories to keep.
-func (r historyRank) listValues(hasLeader bool) []uint64 {
-	toNumber := map[bool]uint64{true: 1}
-	values := []uint64{r.AppliedEpoch, r.TermEpoch, toNumber[r.IsUnrefuted]}
-	if hasLeader {
-		values = append(values, r.MembershipSequence, toNumber[r.IsLeader])
+func (n *Node) getComparison(id uint64) *comparison {
+	if n.comparisons[id] == nil {
+		n.comparisons[id] = &comparison{}
 	}
-	return values
+	return n.comparisons[id]
+}
+
+// sharesHistory reports whether the history of this member or of the given process continues that of the other.
+func (n *Node) sharesHistory(id, incarnation uint64) bool {
+	result := n.getComparison(id)
+	return result.incarnation == incarnation && n.tickCount < result.endTick && !result.hasConflict
+}
+
+// admitMessage decides whether a raft message or a snapshot from the given process may have any effect.
+func (n *Node) admitMessage(id, incarnation uint64, message *raftpb.Message) bool {
+	if n.sharesHistory(id, incarnation) && (!isLeaderMessage(message) || n.admitLeader(id, message.GetTerm())) {
+		return true
+	}
+	if result := n.getComparison(id); n.tickCount >= result.nextQueryTick {
+		result.nextQueryTick = n.tickCount + 1
+		n.sendHistoryQuery(id)
+	}
+	return false
+}
+
+func isLeaderMessage(message *raftpb.Message) bool {
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow:
+		return true
+	}
+	return false
+}
+
+// admitLeader also admits a deposed leader, which raft only tells of the later term. One of a lost history must not learn that term.
+func (n *Node) admitLeader(id, term uint64) bool {
+	return term == n.getComparison(id).leaderTerm || term < n.raft.BasicStatus().GetTerm() && computeEpoch(term) >= n.getCommittedEpoch()
+}
+
+// trustCandidate follows a granted vote. A log that ends in the same term as this member's, and is no shorter,
+// holds all its entries. So a failover needs no further round trip.
+func (n *Node) trustCandidate(request *raftpb.Message) {
+	if request.GetLogTerm() == n.writes.last.Term && computeEpoch(request.GetTerm()) == n.getCommittedEpoch() {
+		n.getComparison(request.GetFrom()).leaderTerm = request.GetTerm()
+	}
+}
+
+func (n *Node) getCommittedPosition() raftlog.Position {
+	if term, err := n.log.Term(n.learner.commitIndex); err == nil && n.learner.commitIndex > n.applied.Index {
+		return raftlog.Position{Term: term, Index: n.learner.commitIndex}
+	}
+	return n.applied.Position
+}
+
+func (n *Node) getCommittedEpoch() uint64 {
+	return computeEpoch(max(n.getCommittedPosition().Term, n.applier.getPosition().Term))
 }
 
 func (n *Node) buildHistoryTip() historyTip {
 	lineage, position := n.applier.machine.GetLineage()
-	return historyTip{
-		Point: freshness.LineagePoint{Index: max(position, lineage.GetLast().Index), ID: lineage.GetLast().ID},
-		Rank: historyRank{
-			AppliedEpoch: computeEpoch(n.applier.getPosition().Term), TermEpoch: computeEpoch(n.writes.hardState.Term), IsUnrefuted: !n.recovery.isOnBranch,
-			MembershipSequence: n.learner.membership.Sequence, IsLeader: n.raft.BasicStatus().RaftState == raft.StateLeader, IsSoleVoter: n.isSoleVoter(),
-		},
+	tip := historyTip{
+		Incarnation: n.incarnation, Point: freshness.LineagePoint{Index: max(position, lineage.GetLast().Index), ID: lineage.GetLast().ID},
+		Committed: n.getCommittedPosition(), Applied: n.applier.getPosition(),
 	}
+	if state := n.raft.BasicStatus(); state.RaftState == raft.StateLeader {
+		tip.LeaderTerm = state.GetTerm()
+	}
+	tip.Rank = n.buildHistoryRank(tip.LeaderTerm)
+	return tip
 }
 
-func (n *Node) broadcastHistoryTip() {
-	tip := n.buildHistoryTip()
-	for id := range n.transport.peers {
+// sendHistoryQuery waits until the lineage covers the committed entries of the log.
+func (n *Node) sendHistoryQuery(id uint64) {
+	if !n.isReplaying() {
+		tip := n.buildHistoryTip()
+		tip.IsQuery = true
 		n.transport.sendJSON(id, kindHistoryTip, tip)
 	}
 }
 
-func (n *Node) receiveHistoryTip(name string, tip historyTip) {
-	if lineage, position := n.applier.machine.GetLineage(); !tip.HasConflict && !lineage.Contradicts(position, tip.Point) {
-		return
-	}
-	own := n.buildHistoryTip()
-	hasLeader := own.Rank.IsLeader || tip.Rank.IsLeader
-	n.conflictName, n.conflictEndTick = name, n.tickCount+responsiveTicks
-	switch order := slices.Compare(own.Rank.listValues(hasLeader), tip.Rank.listValues(hasLeader)); {
-	case own.Rank.IsLeader && own.Rank.predatesGrowth(tip.Rank) && !tip.Rank.IsUnrefuted:
-		cause := "member=" + name + " has another history with a later membership"
-		n.stopOnBranch(branchNotice{Epoch: own.Rank.TermEpoch, MembershipSequence: n.membership.Sequence, Cause: cause})
-	// The leader of the others starts an epoch for its subscribers (historyQuery.LeadsAlone).
-	case order < 0 && own.Rank.IsLeader && own.Rank.IsSoleVoter:
-	case order < 0 && !tip.Rank.predatesGrowth(own.Rank):
-		n.requireRestart(conflictMarkerName, "member=%s has another history at commit_index=%d", name, tip.Point.Index)
-	case !tip.HasConflict:
-		n.transport.sendJSON(computeMemberID(name), kindHistoryTip, historyTip{Point: tip.Point, HasConflict: true, Rank: own.Rank})
+func (n *Node) broadcastHistoryQuery() {
+	for id := range n.transport.peers {
+		n.sendHistoryQuery(id)
 	}
 }
 
-// describeHistoryConflict returns "" unless a running member has another history.
-func (n *Node) describeHistoryConflict() string {
-	if n.tickCount >= n.conflictEndTick {
-		return ""
+// getLastEntry returns the last committed entry that a leader of term must hold. The term of Applied can be too
+// low, which is harmless only where the member would give way to that leader.
+func (t *historyTip) getLastEntry(term uint64) raftlog.Position {
+	if t.Applied.Index > t.Committed.Index && t.Rank.Epoch < computeEpoch(term) {
+		return t.Applied
 	}
-	return "members=" + n.env.Self.Name + "," + n.conflictName + " hold different ones"
+	return t.Committed
+}
+
+// lacksEntry reports whether this member, which leads in term, lacks a committed entry without having been deposed.
+func (n *Node) lacksEntry(term uint64, committed raftlog.Position) bool {
+	if committed.Term > term {
+		return n.isSoleVoter() // No other member can have been elected.
+	}
+	switch ownTerm, err := n.log.Term(committed.Index); {
+	case errors.Is(err, raft.ErrCompacted): // The member gets a snapshot, which replaces its state.
+		return false
+	case err != nil: // The entries that the leader has not synced are of its own term.
+		return committed.Index > n.writes.last.Index || committed.Term != term
+	default:
+		return ownTerm != committed.Term
+	}
+}
+
+func (n *Node) receiveHistoryTip(name string, tip historyTip) {
+	if n.isReplaying() {
+		return
+	}
+	n.processReady()
+	id, own := computeMemberID(name), n.buildHistoryTip()
+	lineage, position := n.applier.machine.GetLineage()
+	entry, isAnswer := tip.getLastEntry(own.LeaderTerm), tip.Verdict != nil && tip.Verdict.Incarnation == n.incarnation
+	hasConflict := lineage.Contradicts(position, tip.Point) || own.LeaderTerm != 0 && n.lacksEntry(own.LeaderTerm, entry) || isAnswer && tip.Verdict.HasConflict
+
+	result := n.getComparison(id)
+	if hasConflict || isAnswer {
+		if hasConflict || result.incarnation != tip.Incarnation {
+			result.leaderTerm = 0
+		}
+		result.name, result.incarnation, result.hasConflict, result.endTick = name, tip.Incarnation, hasConflict, n.tickCount+comparisonTicks
+	}
+	if isAnswer && !hasConflict {
+		result.wasRecovering = tip.Rank.IsRecovering
+		// A later epoch can lack any entry that the query has not covered.
+		if epoch := computeEpoch(tip.LeaderTerm); epoch == own.Rank.Epoch || epoch > own.Rank.Epoch && tip.Verdict.Index >= n.raft.BasicStatus().GetCommit() {
+			result.leaderTerm = max(result.leaderTerm, tip.LeaderTerm)
+		}
+	}
+	if tip.IsQuery {
+		own.Verdict = &historyVerdict{Incarnation: tip.Incarnation, Index: entry.Index, HasConflict: hasConflict}
+		own.IsQuery = tip.Verdict == nil && !n.sharesHistory(id, tip.Incarnation)
+		n.transport.sendJSON(id, kindHistoryTip, own)
+	}
+	if hasConflict {
+		n.handleConflict(name, own, tip)
+	}
 }

@@ -1,12 +1,16 @@
 package consensus
 
 import (
+	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
 )
 
 // copyDisks stops the members, and returns their disks and their history.
@@ -65,21 +69,65 @@ func TestNewerCopyOnOneMemberReplacesBranch(t *testing.T) {
 	}
 }
 
-// The copy's last entry has the term and the index of one of the leader's.
-func TestCopyOfAnotherHistoryDoesNotJoinWorkingQuorum(t *testing.T) {
+// The copy's last entry has the term and the index of one of the leader's. Either history can be the one to keep.
+func TestCopyOfAnotherHistoryStopsWorkingQuorum(t *testing.T) {
 	runCluster(t, 3, 3, func(c *testCluster) {
 		oldDisks, oldEntries := c.copyDisks()
-		c.startOnCopies(oldDisks, oldEntries, "abandoned", 10)
-		abandonedDisks, abandonedEntries := c.copyDisks()
+		c.startOnCopies(oldDisks, oldEntries, "copied", 10)
+		copiedDisks, copiedEntries := c.copyDisks()
 		c.startOnCopies(oldDisks, oldEntries, "current", 30)
-		restored, current := c.listOthers(c.findLeader())[0], c.history
+		restored := c.listOthers(c.findLeader())[0]
 		c.kill(restored)
-		restored.disk, c.history = abandonedDisks[slices.Index(c.members, restored)], &history{entries: abandonedEntries}
+		restored.disk = copiedDisks[slices.Index(c.members, restored)]
+		c.startWithHistory(restored, &history{entries: copiedEntries})
+		for _, m := range c.listOthers(restored) {
+			c.restartWhenRequired(m)
+		}
+		c.requireNoCommit()
+		for _, m := range c.members {
+			c.requireWaitingFor(m, "one history")
+			require.False(c.T, m.hasFile(lostHistoryDirectoryName), "member=%s", m.name)
+		}
+		c.wipe(restored)
 		c.start(restored)
-		c.history = current
-		c.restartWhenRequired(restored)
 		c.waitForConvergence(c.members...)
+		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the copy must reset")
 	})
+}
+
+// A subscriber of the absent member's history has stopped the other two. No operator has chosen that history.
+func TestStoppedMajorityDoesNotGiveWayToAbsentMember(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		oldDisks, oldEntries := c.copyDisks()
+		c.startOnCopies(oldDisks, oldEntries, "diverged", 10)
+		divergedDisks, divergedEntries := c.copyDisks()
+		c.startOnCopies(oldDisks, oldEntries, "current", 10)
+		absent := c.listOthers(c.findLeader())[0]
+		c.kill(absent)
+		c.findLeader().showPosition(1000)
+		for _, m := range c.listOthers(absent) {
+			c.restartWhenRequired(m)
+		}
+		absent.disk = divergedDisks[slices.Index(c.members, absent)]
+		c.startWithHistory(absent, &history{entries: divergedEntries})
+		c.requireNoCommit()
+		for _, m := range c.members {
+			c.requireWaitingFor(m, "one history")
+		}
+	})
+}
+
+func TestSecondConflictKeepsFirstLostHistory(t *testing.T) {
+	env := &environment.Environment{FileSystem: vfs.NewMem(), DataDirectory: "/", Logger: slog.New(slog.DiscardHandler)}
+	expected := []string{lostHistoryDirectoryName, lostHistoryDirectoryName + "-2"}
+	for _, name := range expected {
+		require.NoError(t, errors.Join(writeFile(env.FileSystem, machinePath, []byte(name)), writeMarker(env, conflictMarkerName), PrepareDirectory(env, machinePath)))
+	}
+	for _, name := range expected {
+		content, err := readFile(env.FileSystem, "/"+name+machinePath)
+		require.NoError(t, err)
+		require.Equal(t, name, string(content))
+	}
 }
 
 // The branch has the longer log, and no member has stopped on it.
@@ -127,14 +175,20 @@ func TestNewerCopyIsNotSetAsideForUnmarkedBranch(t *testing.T) {
 
 // startFirstMemberAlone returns once the first member of a grown cluster leads on its disk from before the growth.
 func (c *testCluster) startFirstMemberAlone() (first *testMember) {
-	first, shared := c.growFromOneMember(), c.history
+	first = c.growFromOneMember()
 	c.partition(first)
-	c.history = &history{}
-	c.start(first)
-	c.history = shared
+	c.startWithHistory(first, &history{})
 	c.waitUntil("a second leader", func() bool { return first.getStatus().IsLeader })
 	time.Sleep(time.Second)
 	return first
+}
+
+// restartOnOwnHistory is restartWhenRequired for a member that replays its branch.
+func (c *testCluster) restartOnOwnHistory(m *testMember) {
+	shared := c.history
+	c.history = m.process.Load().machine.history
+	c.restartWhenRequired(m)
+	c.history = shared
 }
 
 func TestFirstMemberDoesNotReplaceHistoryOfStoppedMajority(t *testing.T) {
@@ -149,10 +203,7 @@ func TestFirstMemberDoesNotReplaceHistoryOfStoppedMajority(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		c.heal()
-		shared := c.history
-		c.history = &history{} // The first member replays its branch.
-		c.restartWhenRequired(first)
-		c.history = shared
+		c.restartOnOwnHistory(first)
 		time.Sleep(10 * time.Second)
 		for _, m := range c.members {
 			c.requireWaitingFor(m, "one history")
@@ -166,6 +217,7 @@ func TestFirstMemberWithLearnersStartsEpochAfterGrowth(t *testing.T) {
 		first.ownTopology.Store(c.membership.Load())
 		c.waitUntil("both learners", func() bool { return len(first.getStatus().Learners) == 2 })
 		c.heal()
+		c.restartOnOwnHistory(first)
 		c.restartWhenRequired(first)
 		c.waitForConvergence(c.members...)
 		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")

@@ -62,7 +62,7 @@ func (n *Node) handleTick() {
 	n.tickRecovery()
 	n.tickBranchCheck()
 	if n.tickCount%historyTipTicks == 0 {
-		n.broadcastHistoryTip()
+		n.broadcastHistoryQuery()
 	}
 	n.expireReads()
 	n.snapshots.cancelObsolete()
@@ -129,8 +129,8 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 	}
 }
 
-func (n *Node) receiveMessage(message *raftpb.Message) {
-	if n.evidenceCheck != nil || isLeaderMessage(message) && !n.admitLeaderMessage(message) || !n.restrictIncoming(message) {
+func (n *Node) receiveMessage(id, incarnation uint64, message *raftpb.Message) {
+	if n.evidenceCheck != nil || !n.admitMessage(id, incarnation, message) || !n.restrictIncoming(message) {
 		return
 	}
 	switch message.GetType() {

@@ -79,6 +79,10 @@ func (c *testCluster) loseHistory() *testMember {
 	for range 2 {
 		c.commit("lost")
 	}
+	// The member would apply any later entry at its next start, which is a violation of the new history.
+	last, err := c.propose("lost")
+	require.NoError(c.T, err)
+	c.waitUntil("the last entry", func() bool { return lost.process.Load().machine.GetAppliedIndex() >= last.Index })
 	require.NoError(c.T, lost.process.Load().machine.Sync())
 	c.kill(lost)
 	c.cutPower(erased)
@@ -198,14 +202,9 @@ func TestFirstMemberDoesNotLeadAloneAfterGrowth(t *testing.T) {
 // No node reaches the first member, which therefore cannot know of the growth.
 func TestIsolatedFirstMemberGivesWayAfterGrowth(t *testing.T) {
 	runCluster(t, 1, 3, func(c *testCluster) {
-		first, shared := c.growFromOneMember(), c.history
-		c.partition(first)
-		c.history = &history{}
-		c.start(first)
-		c.history = shared
-		c.waitUntil("a second leader", func() bool { return c.members[0].getStatus().IsLeader })
-		time.Sleep(time.Second)
+		first := c.startFirstMemberAlone()
 		c.heal()
+		c.restartOnOwnHistory(first)
 		c.restartWhenRequired(first)
 		c.waitForConvergence(c.members...)
 		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")

@@ -82,10 +82,6 @@ func (m *membership) findMember(name string) (member, bool) {
 	return member{}, false
 }
 
-func (m *membership) hasMemberID(id uint64) bool {
-	return slices.ContainsFunc(m.Members, func(other member) bool { return other.id == id })
-}
-
 func (m *membership) hasVoter(name string) bool {
 	found, isMember := m.findMember(name)
 	return isMember && !found.IsLearner

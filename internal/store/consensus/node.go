@@ -100,18 +100,15 @@ type Node struct {
 	evidenceCheck *evidenceCheck
 	// startCommitIndex is the one that the log had at the start.
 	startCommitIndex uint64
-	// The member called conflictName has another history, unless conflictEndTick has passed.
-	conflictName    string
-	conflictEndTick int
+	// comparisons has an entry for each raft ID that has sent a message.
+	comparisons map[uint64]*comparison
 	// observations has an entry for each cluster ID.
 	observations map[string]peerObservations
 	branchCheck  branchCheck
 	// hasAdoptedFloor says that this process has recovered from reports, which can all be of old disks.
 	hasAdoptedFloor bool
-	// verifiedLeader is the last leader whose log is known to continue this member's committed entries.
-	verifiedLeader leaderTerm
-	reads          readState
-	publishedState publishedState
+	reads           readState
+	publishedState  publishedState
 }
 
 // New opens the log in env.DataDirectory/raft and registers wire.ServiceConsensus. The members are
@@ -129,6 +126,7 @@ func newNode(env *environment.Environment, machine StateMachine, sizes limits) (
 		env: env, limits: sizes, id: computeMemberID(env.Self.Name), incarnation: rand.Uint64(),
 		status: watch.NewValue(Status{}), metrics: newMetrics(env.Metrics), events: make(chan func(), eventQueueLength),
 		loopEnded: make(chan struct{}), reads: readState{pending: map[uint64]pendingRead{}}, observations: map[string]peerObservations{},
+		comparisons: map[uint64]*comparison{},
 	}
 	n.lifetime, n.stop = context.WithCancelCause(context.Background())
 	n.transport = newTransport(n)
@@ -177,7 +175,7 @@ func (n *Node) Run(ctx context.Context) error {
 	if errors.Is(err, ErrStopped) {
 		err = nil
 	} else if restart, isRestart := errors.AsType[restartError](err); isRestart {
-		if markerErr := writeMarker(n.env, restart.markerName); markerErr != nil {
+		if markerErr := n.recordRestart(restart.markerName); markerErr != nil {
 			err = fmt.Errorf("record that %v: %w", restart, markerErr) //nolint:errorlint // Without the marker, a restart changes nothing.
 		}
 	}

@@ -71,7 +71,7 @@ func (n *Node) finishRecovery() {
 }
 
 func (n *Node) finishRecoveryAtNonce() {
-	if n.recovery.phase != phaseUntrusted || !n.recovery.hasAppliedNonce {
+	if n.recovery.phase != phaseUntrusted || !n.recovery.hasAppliedNonce || n.describeHistoryConflict() != "" {
 		return
 	}
 	if names := n.listUnconfirmedVoters(); names != nil {
@@ -153,6 +153,9 @@ func (n *Node) answerVoteRequest(request *raftpb.Message) {
 	for _, response := range n.writes.pending.messages {
 		if response.GetType() == raftpb.MsgVoteResp && response.GetTo() == request.GetFrom() && response.Vote == nil {
 			response.Vote = new(request.GetVote())
+			if !response.GetReject() {
+				n.trustCandidate(request)
+			}
 		}
 	}
 }
@@ -182,10 +185,7 @@ func (n *Node) answerPoll(name string, request poll) {
 	n.processReady()
 	answer := n.buildReport(request.ObservedPosition)
 	answer.Poll, answer.Incarnation = request, n.incarnation
-	n.writes.pending.callbacks = append(n.writes.pending.callbacks, func() {
-		n.transport.sendJSON(peer, kindHistoryTip, n.buildHistoryTip())
-		n.transport.sendJSON(peer, kindReport, answer)
-	})
+	n.writes.pending.callbacks = append(n.writes.pending.callbacks, func() { n.transport.sendJSON(peer, kindReport, answer) })
 }
 
 func (n *Node) buildReport(observedPosition freshness.CommitIndex) report {
@@ -232,6 +232,7 @@ func (n *Node) evaluateReports() {
 	for name, answer := range recovery.reports {
 		// The report of a member that has stopped could promise a leader, or a log, that never comes.
 		if answer.Poll.Sequence >= recovery.firstValidSequence && n.confirmsGeneration(answer) && n.transport.isCurrent(answer.lane) {
+			answer.IsReplaying = answer.IsReplaying || !n.sharesHistory(computeMemberID(name), answer.Incarnation)
 			validReports[name] = answer
 		}
 	}

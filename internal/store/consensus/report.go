@@ -42,7 +42,7 @@ type report struct {
 	Last             raftlog.Position `json:"last"`
 	Generations      generationTable  `json:"generations"`
 	KnowsGenerations bool             `json:"knows_generations"`
-	// IsReplaying says that the member's historyTip does not cover its committed entries yet.
+	// IsReplaying says that the member's history has not been compared, which needs its committed entries applied.
 	IsReplaying bool `json:"is_replaying"`
 	// HistoryConflict is the result of describeHistoryConflict.
 	HistoryConflict string `json:"history_conflict"`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -39,6 +40,7 @@ type snapshotTransfers struct {
 	bandwidth *rate.Limiter
 	// restoreLock is held while a Restore is open.
 	restoreLock chan struct{}
+	incoming    atomic.Pointer[incomingTransfer]
 	shortage    spaceShortage
 
 	// Only the loop goroutine uses the remaining fields. outgoing holds the running transfer to each member.
@@ -128,7 +130,7 @@ func (s *snapshotTransfers) sendSnapshot(ctx context.Context, target *peer, requ
 	}
 	message := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: request.From, To: request.To, Term: request.Term, Snapshot: state.buildSnapshot()}
 	err = conn.Write(kindSnapshotStart, func(buffer []byte) []byte {
-		return encodeRaftMessage(message)(codec.AppendUint(buffer, rows.GetIndex()))
+		return encodeRaftMessage(message)(codec.AppendUint(codec.AppendUint(buffer, s.node.incarnation), rows.GetIndex()))
 	})
 	entries := &entrySender{node: s.node, conn: conn, sentIndex: state.Index}
 	if err == nil {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,13 +19,17 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-var errEarlierEpoch = errors.New("the snapshot and the member's state are from different epochs")
+var (
+	errEarlierEpoch = errors.New("the snapshot and the member's state are from different epochs")
+	errOtherHistory = errors.New("the sender is not known to share the member's history")
+)
 
 // receiveSnapshot replaces the state machine first and tells raft afterwards. A snapshot holds only
 // committed data, so a crash in between, or raft ignoring it, merely leaves the machine ahead of the log.
 func (s *snapshotTransfers) receiveSnapshot(conn *wire.Conn, header []byte) error {
 	n := s.node
 	decoder := codec.NewDecoder(header)
+	incarnation := decoder.ReadUint()
 	index := freshness.CommitIndex(decoder.ReadBoundedUint(uint64(freshness.MaxCommitIndex)))
 	message, err := decodeRaftMessage(decoder.ReadRemaining(), computeMemberID(conn.Peer.Name), n.id)
 	if err != nil || message.GetType() != raftpb.MsgSnap {
@@ -36,13 +39,19 @@ func (s *snapshotTransfers) receiveSnapshot(conn *wire.Conn, header []byte) erro
 	if err != nil {
 		return err
 	}
-	// A new leader waits here for the transfer of its predecessor, and ends its own once that has succeeded.
-	select {
-	case s.restoreLock <- struct{}{}:
-		defer func() { <-s.restoreLock }()
-	case <-n.lifetime.Done():
-		return context.Cause(n.lifetime)
+	err = n.callLoop(func() error {
+		if !n.admitMessage(message.GetFrom(), incarnation, message) {
+			return errOtherHistory
+		}
+		return nil
+	})
+	if err == nil {
+		err = s.acquireRestoreLock(conn, message.GetTerm())
 	}
+	if err != nil {
+		return err
+	}
+	defer func() { <-s.restoreLock }()
 	defer s.shortage.beginTransfer()()
 	spool := &entrySpool{isOptional: s.shortage.isActive()}
 	if spool.file, err = scratch.CreateSpool(n.env.FileSystem, n.getDataPath(spoolFileName)); err != nil {
@@ -53,7 +62,15 @@ func (s *snapshotTransfers) receiveSnapshot(conn *wire.Conn, header []byte) erro
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.receiveRows(conn, restore, spool), n.lifetime.Err()); err != nil {
+	if err = s.receiveRows(&incomingTransfer{conn: conn, term: message.GetTerm()}, restore, spool); err == nil {
+		err = n.callLoop(func() error {
+			if n.getComparison(message.GetFrom()).hasConflict {
+				return errOtherHistory
+			}
+			return nil
+		})
+	}
+	if err != nil {
 		restore.Abort()
 		return err
 	}
@@ -92,7 +109,7 @@ func (n *Node) stepSnapshot(message *raftpb.Message) {
 			return
 		}
 	}
-	if n.admitLeaderMessage(message) {
+	if n.admitLeader(message.GetFrom(), message.GetTerm()) {
 		n.stepRaft(message)
 		n.observeLeaderMessage(message)
 		n.processReady()
@@ -173,11 +190,15 @@ func decodeSpooledEntries(record []byte, start appliedState) (*applyBatch, error
 	return batch, err
 }
 
-func (s *snapshotTransfers) receiveRows(conn *wire.Conn, restore change.Restore, spool *entrySpool) error {
+func (s *snapshotTransfers) receiveRows(transfer *incomingTransfer, restore change.Restore, spool *entrySpool) error {
+	s.incoming.Store(transfer)
+	defer s.incoming.Store(nil)
 	checksum := xxh3.New()
 	for {
-		timeout := time.AfterFunc(snapshotIdleTimeout, conn.Close)
-		kind, payload, err := conn.ReadFrame()
+		timeout := time.AfterFunc(snapshotIdleTimeout, transfer.conn.Close)
+		transfer.isReading.Store(true)
+		kind, payload, err := transfer.conn.ReadFrame()
+		transfer.isReading.Store(false)
 		timeout.Stop()
 		switch {
 		case err != nil:
@@ -195,6 +216,7 @@ func (s *snapshotTransfers) receiveRows(conn *wire.Conn, restore change.Restore,
 		case len(payload) == 0:
 			continue
 		}
+		transfer.rowBytes.Add(int64(len(payload)))
 		_, _ = checksum.Write(payload)
 		rows := change.Batch(slices.Clone(payload))
 		if err := rows.Validate(); err != nil {

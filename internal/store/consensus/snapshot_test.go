@@ -80,3 +80,18 @@ func TestSnapshotConvergesWithSmallSpool(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowFormerLeaderDoesNotBlockSnapshot(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.commitBeyondRetention()
+		slow := c.findLeader()
+		slow.process.Load().machine.chunkDelay.Store(int64(4 * time.Second))
+		rebuilt := c.listOthers(slow)[0]
+		c.wipe(rebuilt)
+		c.start(rebuilt)
+		time.Sleep(2 * time.Second)
+		slow.process.Load().HandOver(c.T.Context())
+		require.Less(c.T, c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering }), 10*time.Second)
+		c.waitForConvergence(c.members...)
+	})
+}

@@ -30,8 +30,6 @@ const (
 	kindSnapshotRows
 	kindSnapshotEnd
 	kindSnapshotEntries
-	kindHistoryQuery
-	kindHistoryAnswer
 	kindBranchNotice
 	kindShortageNotice
 	kindHistoryTip
@@ -40,6 +38,7 @@ const (
 // laneOpening describes the dialer of a lane, which sends it again when its topology has changed.
 type laneOpening struct {
 	Address         string `json:"address"`
+	Incarnation     uint64 `json:"incarnation"`
 	TopologyVersion uint64 `json:"topology_version"`
 	// SourceAddresses are those of its topology, by name. They show to a member with an old topology that a name has passed
 	// from a removed member to another node, which has the same raft ID.
@@ -181,7 +180,9 @@ func (t *transport) holdLane(ctx context.Context, conn *wire.Conn, lane *atomic.
 			return nil
 		}
 		sentPlacement = placement
-		return conn.Send(kindOpenLane, encodeJSON(newLaneOpening(t.node.env.Self.NodeAddress, placement)))
+		opening := newLaneOpening(t.node.env.Self.NodeAddress, placement)
+		opening.Incarnation = t.node.incarnation
+		return conn.Send(kindOpenLane, encodeJSON(opening))
 	}
 	err := sendOpening()
 	lane.Store(conn)
@@ -228,7 +229,7 @@ func (t *transport) sendJSON(id uint64, kind wire.Kind, value any) {
 }
 
 func (t *transport) broadcastPoll(request poll) {
-	t.node.broadcastHistoryTip()
+	t.node.broadcastHistoryQuery()
 	for id := range t.peers {
 		t.sendJSON(id, kindPoll, request)
 	}
@@ -326,7 +327,7 @@ func (n *Node) decodeLaneFrame(conn *wire.Conn, kind wire.Kind, payload []byte) 
 		if err == nil && !isLaneMessage(message) {
 			err = fmt.Errorf("raft message type=%s is not valid on this connection", message.GetType())
 		}
-		return func() { n.receiveMessage(message) }, err
+		return func() { n.receiveMessage(id, n.transport.dialers[conn].Incarnation, message) }, err
 	case kindPoll:
 		var request poll
 		err := json.Unmarshal(payload, &request)
@@ -338,21 +339,17 @@ func (n *Node) decodeLaneFrame(conn *wire.Conn, kind wire.Kind, payload []byte) 
 	case kindBranchNotice:
 		var notice branchNotice
 		err := json.Unmarshal(payload, &notice)
-		return func() { n.stopOnBranch(notice) }, err
+		return func() {
+			if n.sharesHistory(id, n.transport.dialers[conn].Incarnation) {
+				n.stopOnBranch(notice)
+			}
+		}, err
 	case kindShortageNotice:
 		return n.receiveShortageNotice, nil
 	case kindHistoryTip:
 		var tip historyTip
 		err := json.Unmarshal(payload, &tip)
 		return func() { n.receiveHistoryTip(name, tip) }, err
-	case kindHistoryQuery:
-		var query historyQuery
-		err := json.Unmarshal(payload, &query)
-		return func() { n.answerHistoryQuery(id, query) }, err
-	case kindHistoryAnswer:
-		var answer historyAnswer
-		err := json.Unmarshal(payload, &answer)
-		return func() { n.receiveHistoryAnswer(name, answer) }, err
 	}
 	return nil, fmt.Errorf("unexpected frame kind=%d length=%d", kind, len(payload))
 }

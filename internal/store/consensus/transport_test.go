@@ -18,7 +18,7 @@ func FuzzDecodeLaneFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind uint8, payload []byte) {
 		if event, err := receiver.decodeLaneFrame(&wire.Conn{Peer: wire.Hello{Name: "sender"}}, wire.Kind(kind), payload); err == nil {
 			require.NotNil(t, event)
-			require.Contains(t, []wire.Kind{kindOpenLane, kindRaftMessage, kindPoll, kindReport, kindHistoryQuery, kindHistoryAnswer, kindBranchNotice, kindShortageNotice, kindHistoryTip}, wire.Kind(kind))
+			require.Contains(t, []wire.Kind{kindOpenLane, kindRaftMessage, kindPoll, kindReport, kindBranchNotice, kindShortageNotice, kindHistoryTip}, wire.Kind(kind))
 		}
 	})
 }

@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// historyRank is what decides between two members with conflicting histories.
+type historyRank struct {
+	// Epoch is that of the member's committed entries, or of the term in which it leads.
+	Epoch     uint64 `json:"epoch"`
+	TermEpoch uint64 `json:"term_epoch"`
+	// IsRecovering says that the member takes part in no quorum.
+	IsRecovering bool `json:"is_recovering"`
+	// IsRefuted says that the member has stopped on a branch, or has waited for a newer data directory.
+	IsRefuted          bool     `json:"is_refuted"`
+	IsSoleVoter        bool     `json:"is_sole_voter"`
+	MembershipSequence uint64   `json:"membership_sequence"`
+	Voters             []string `json:"voters"`
+}
+
+func (n *Node) buildHistoryRank(leaderTerm uint64) historyRank {
+	return historyRank{
+		Epoch: max(n.getCommittedEpoch(), computeEpoch(leaderTerm)), TermEpoch: computeEpoch(n.writes.hardState.Term),
+		IsRecovering: n.recovery.phase == phaseUntrusted, IsRefuted: n.recovery.isOnBranch,
+		IsSoleVoter: n.isSoleVoter(), MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false),
+	}
+}
+
+// predatesGrowth reports whether r is the sole voter of a source that has since got other voters in the history of other.
+func (r historyRank) predatesGrowth(other historyRank) bool {
+	return r.IsSoleVoter && r.MembershipSequence < other.MembershipSequence && !slices.Equal(r.Voters, other.Voters)
+}
+
+type conflictAction uint8
+
+const (
+	// actionWait keeps the history. A recovery does not end while the conflict lasts.
+	actionWait conflictAction = iota
+	// actionStop keeps the history, and restarts the member into a recovery.
+	actionStop
+	// actionStartEpoch is for a leader. The other member then gives way, and its subscribers reset.
+	actionStartEpoch
+	// actionSetAside moves the history to lostHistoryDirectoryName.
+	actionSetAside
+)
+
+// decideConflict is the only rule by which a member gives up committed entries. Both histories hold acknowledged
+// writes, so neither their length, nor their terms, nor a leader shows which to keep. One gives way only:
+//   - to a later epoch;
+//   - if it predates a growth, and so is the history of one old disk;
+//   - if it waits for a newer data directory, and isRestored: the other member has waited with the same
+//     history, so the operator has since given it the directory that it has now.
+//
+// In any other conflict both members stop, and the operator chooses.
+func decideConflict(own, other historyRank, isRestored bool) conflictAction {
+	switch order := cmp.Or(cmp.Compare(own.Epoch, other.Epoch), cmp.Compare(own.TermEpoch, other.TermEpoch)); {
+	case order < 0:
+		return actionSetAside
+	case order > 0:
+		return actionWait
+	case other.predatesGrowth(own):
+		return actionStartEpoch
+	case !own.IsRecovering:
+		return actionStop
+	// A subscriber of either history can have refuted the other, so a refuted one replaces none.
+	case other.IsRecovering && !other.IsRefuted && (own.predatesGrowth(other) || own.IsRefuted && isRestored):
+		return actionSetAside
+	}
+	return actionWait
+}
+
+func (n *Node) handleConflict(name string, own, other historyTip) {
+	cause := fmt.Sprintf("member=%s has another history, with commit_index=%d and voters=%v", name, other.Point.Index, other.Rank.Voters)
+	switch decideConflict(own.Rank, other.Rank, n.getComparison(computeMemberID(name)).wasRecovering) {
+	case actionWait:
+	case actionStop:
+		// A recovery waits for every voter, so the absence of one cannot end the stop. That of any other member could.
+		markerName := lossMarkerName
+		if n.membership.hasVoter(name) {
+			markerName = ""
+		}
+		n.restartOnBranch(markerName, cause)
+	case actionStartEpoch:
+		if own.LeaderTerm != 0 {
+			n.startEpochAfterBranch(own.LeaderTerm)
+		}
+	case actionSetAside:
+		n.requireRestart(conflictMarkerName, "%s", cause)
+	}
+}
+
+// describeHistoryConflict returns "" unless a running member has another history.
+func (n *Node) describeHistoryConflict() string {
+	var names []string
+	for _, result := range n.comparisons {
+		if result.hasConflict && n.tickCount < result.endTick {
+			names = append(names, result.name)
+		}
+	}
+	if slices.Sort(names); names == nil {
+		return ""
+	}
+	return fmt.Sprintf("member=%s conflicts with members=%s", n.env.Self.Name, strings.Join(names, ","))
+}

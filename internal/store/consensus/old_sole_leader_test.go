@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+)
+
+// splitCase describes a first member that leads alone on a disk from before the growth, and then meets the others.
+type splitCase struct {
+	memberCount int
+	// branchCount entries are proposed on the branch. The saved history has about 30.
+	branchCount int
+	// restartCount is the number of terms that the saved history adds to that of the old disk. The branch adds one.
+	restartCount int
+	hasLearners  bool
+	// others is "running", "restarted" or "rebooted".
+	others string
+}
+
+func (m *testMember) hasFile(name string) bool {
+	_, err := m.disk.Stat("/" + name)
+	return err == nil
+}
+
+// startSplit returns the history of the branch, on which the first member leads.
+func (c *testCluster) startSplit(split splitCase) (branch *history) {
+	first, others := c.members[0], c.members[1:]
+	c.waitForConvergence(first)
+	time.Sleep(time.Second)
+	oldDisk, oldTopology := first.copyDisk(), c.membership.Load()
+	for range split.restartCount {
+		c.kill(first)
+		c.start(first)
+		c.commit("restarted")
+	}
+	c.setSources(c.members...)
+	c.start(others...)
+	c.waitUntil("the growth", func() bool { return len(first.getStatus().Voters) == len(c.members) })
+	for range 20 {
+		_, _ = c.propose("saved")
+	}
+	c.waitForConvergence(c.members...)
+	switch split.others {
+	case "restarted":
+		c.kill(c.members...)
+	case "rebooted":
+		c.cutPower(c.members...)
+	}
+	c.cutPower(first)
+	c.partition(first)
+	first.disk, first.ownTopology, branch = oldDisk, watch.NewValue(oldTopology), &history{}
+	c.startWithHistory(first, branch)
+	c.waitUntil("a second leader", func() bool { return first.getStatus().IsLeader })
+	if split.hasLearners {
+		first.ownTopology.Store(c.membership.Load())
+		c.waitUntil("the learners", func() bool { return len(first.getStatus().Learners) == len(others) })
+	}
+	for range split.branchCount {
+		_, err := first.process.Load().Propose(first.getStatus().Term, []byte("branch"))
+		require.NoError(c.T, err)
+	}
+	time.Sleep(time.Second)
+	return branch
+}
+
+// startWithHistory checks the entries that m applies against entries, and not against those of the other members.
+func (c *testCluster) startWithHistory(m *testMember, entries *history) {
+	shared := c.history
+	c.history = entries
+	c.start(m)
+	c.history = shared
+}
+
+func runSplit(c *testCluster, split splitCase) {
+	first, others, branch := c.members[0], c.members[1:], c.startSplit(split)
+	c.heal()
+	if split.others != "running" {
+		c.start(others...)
+	}
+	branchProcess := first.process.Load()
+	require.Less(c.T, c.waitUntil("the branch stops", func() bool { return branchProcess.lifetime.Err() != nil }), 5*time.Second)
+	c.waitUntil("one history", func() bool {
+		if process := first.process.Load(); process.lifetime.Err() != nil {
+			require.ErrorIs(c.T, first.process.Swap(nil).stop(), ErrRestartRequired)
+			if first.hasFile(conflictMarkerName) {
+				branch = c.history
+			}
+			c.startWithHistory(first, branch)
+		}
+		require.Empty(c.T, branch.listViolations())
+		// The evidence of the first member shows the loss if the branch is the longer history.
+		for _, m := range c.members {
+			if m.getStatus().AwaitsAcceptance {
+				require.NoError(c.T, m.process.Load().DeclareLost(m.name))
+			}
+		}
+		return !slices.ContainsFunc(c.members, func(m *testMember) bool {
+			return m.getStatus().IsRecovering || len(m.getStatus().Voters) < len(c.members)
+		})
+	})
+	c.waitForConvergence(c.members...)
+	for _, m := range others {
+		require.False(c.T, m.hasFile(lostHistoryDirectoryName), "member=%s", m.name)
+	}
+	if split.branchCount > 0 {
+		require.True(c.T, first.hasFile(lostHistoryDirectoryName))
+		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the branch must reset")
+	}
+}
+
+func TestOldSoleLeaderNeverReplacesMajority(t *testing.T) {
+	for _, others := range []string{"running", "restarted", "rebooted"} {
+		for _, branchCount := range []int{0, 2, 100} {
+			for restartCount := range 3 {
+				for i := range 4 {
+					split := splitCase{memberCount: 3 + i/2*2, branchCount: branchCount, restartCount: restartCount, hasLearners: i%2 == 1, others: others}
+					t.Run(strings.Trim(fmt.Sprintf("%+v", split), "{}"), func(t *testing.T) {
+						t.Parallel()
+						runCluster(t, 1, split.memberCount, func(c *testCluster) { runSplit(c, split) })
+					})
+				}
+			}
+		}
+	}
+}
+
+// The branch has grown with other members, so nothing shows which history is that of an old disk.
+func TestGrownBranchAndMajorityBothStop(t *testing.T) {
+	runCluster(t, 1, 5, func(c *testCluster) {
+		all := c.members
+		c.members = all[:3]
+		branch := c.startSplit(splitCase{branchCount: 2, others: "restarted"})
+		shared := c.history
+		c.members, c.history = all, branch
+		c.heal()
+		c.setSources(all[0], all[3], all[4])
+		all[0].ownTopology.Store(c.membership.Load())
+		c.start(all[3:]...)
+		c.waitUntil("the growth of the branch", func() bool { return len(all[0].getStatus().Voters) == 3 })
+		c.waitForConvergence(all[0], all[3], all[4])
+
+		c.setSources(all...)
+		all[0].ownTopology.Store(c.membership.Load())
+		c.startWithHistory(all[1], shared)
+		c.startWithHistory(all[2], shared)
+		for _, m := range all {
+			c.restartOnOwnHistory(m)
+		}
+		c.requireNoCommit()
+		for _, m := range all {
+			c.requireWaitingFor(m, "one history")
+			require.False(c.T, m.hasFile(lostHistoryDirectoryName), "member=%s", m.name)
+		}
+		require.Empty(c.T, shared.listViolations())
+	})
+}
