@@ -70,6 +70,9 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 		} else if log.table != d.systemTable {
 			continue
 		}
+		if err := log.loadSpool(); err != nil {
+			return err
+		}
 		if log.table.isLoading() && log.findLastNumber(truncateKey) != 0 {
 			log.problem = "table " + log.table.Shape.From + " was truncated during a load"
 		}
@@ -80,6 +83,8 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 			remainingBytes, d.pending = remainingBytes-byteCount, memory.GrowByDoubling(d.pending, byteCount)
 			err = d.writeEntries(index, log)
 		}
+		// The next log can need as much memory.
+		log.entries, log.content, log.lastNumbers, log.partialRows = nil, nil, nil, nil
 		if err != nil {
 			return err
 		} else if log.table == d.systemTable && log.problem != "" {

@@ -43,6 +43,11 @@ type changeLog struct {
 	// partialRows holds the updates with unchanged TOAST values, by the number of their entry.
 	partialRows map[int32]*partialRow
 	byteCount   int
+	// spool, if set, continues entries. createSpool, unless it is nil, returns one if memory is short.
+	spool       *changeSpool
+	createSpool func() *changeSpool
+	// checkedBytes is byteCount at the last call of createSpool.
+	checkedBytes int
 	// problem says why changes are missing, and newFacts are those that the table's record lacked.
 	problem  string
 	newFacts map[catalog.Fact]bool
@@ -83,6 +88,10 @@ func (l *changeLog) addContent(added []byte) contentRange {
 	if added == nil {
 		return contentRange{}
 	}
+	// The collector allows as much garbage as there is capacity, also capacity that maxLogBytes leaves unused.
+	if length := len(l.content) + len(added); length > cap(l.content) && length > maxLogBytes/2 && length <= maxResidentBytes {
+		l.content = append(make([]byte, 0, maxResidentBytes), l.content...)
+	}
 	l.content = append(memory.GrowByDoubling(l.content, len(added)), added...)
 	return contentRange{start: uint32(len(l.content) - len(added)), end: uint32(len(l.content))}
 }
@@ -115,8 +124,12 @@ func (l *changeLog) markPredecessor(entry logEntry, isSuperseded bool) {
 }
 
 func (l *changeLog) computeLastEntrySize() int {
-	size := entryOverheadBytes + len(l.content) - int(l.entries[len(l.entries)-1].key.start)
-	if partial := l.partialRows[int32(len(l.entries))]; partial != nil {
+	return computeEntrySize(len(l.content)-int(l.entries[len(l.entries)-1].key.start), l.partialRows[int32(len(l.entries))])
+}
+
+func computeEntrySize(contentBytes int, partial *partialRow) int {
+	size := entryOverheadBytes + contentBytes
+	if partial != nil {
 		for _, field := range partial.fields {
 			size += entryOverheadBytes/2 + len(field.Text)
 		}
@@ -144,7 +157,16 @@ func (l *changeLog) noteFact(fact catalog.Fact) {
 // appendEntry drops entries after the one that exceeds maxLogBytes. A rollback that removes that one covers them too.
 // value is nil for a delete, and if partial is set.
 func (l *changeLog) appendEntry(sequence int, key, value []byte, partial *partialRow) {
-	if l.byteCount > maxLogBytes {
+	if l.byteCount > maxLogBytes || l.spool != nil && l.byteCount+l.spool.last.byteCount > maxLogBytes {
+		return
+	}
+	if l.spool == nil && l.createSpool != nil && l.byteCount >= l.checkedBytes+spoolChunkBytes {
+		if l.checkedBytes, l.spool = l.byteCount, l.createSpool(); l.spool != nil {
+			l.spool.firstSequence = sequence
+		}
+	}
+	if l.spool != nil {
+		l.spool.appendEntry(sequence, key, value, partial)
 		return
 	}
 	hash, number := computeKeyHash(key), int32(len(l.entries)+1)
@@ -159,6 +181,11 @@ func (l *changeLog) appendEntry(sequence int, key, value []byte, partial *partia
 
 // removeEntries undoes the messages from sequence on.
 func (l *changeLog) removeEntries(sequence int) {
+	if l.spool != nil && sequence > l.spool.firstSequence {
+		l.spool.removeEntries(sequence)
+		return
+	}
+	l.closeSpool()
 	for last := len(l.entries) - 1; last >= 0 && l.entries[last].sequence >= sequence; last-- {
 		entry := l.entries[last]
 		l.markPredecessor(entry, false)
@@ -170,11 +197,12 @@ func (l *changeLog) removeEntries(sequence int) {
 		delete(l.partialRows, int32(last+1))
 		l.entries, l.content = l.entries[:last], l.content[:entry.key.start]
 	}
+	l.checkedBytes = min(l.checkedBytes, l.byteCount)
 }
 
-// needsStore reports whether resolveEntries reads the Store.
+// needsStore reports whether resolveEntries can read the Store.
 func (l *changeLog) needsStore() bool {
-	return l.findLastNumber(truncateKey) != 0 || len(l.partialRows) > 0
+	return l.spool != nil || l.findLastNumber(truncateKey) != 0 || len(l.partialRows) > 0
 }
 
 // resolveEntries leaves the net effect of the transaction in the entries that are not superseded, and returns its

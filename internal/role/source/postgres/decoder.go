@@ -36,14 +36,18 @@ type decoder struct {
 	begunXID  uint32
 	// row is the current message, if that changes a row.
 	row rowMessage
+	// createSpool is createSpoolIfFull, bound once.
+	createSpool func() *changeSpool
 }
 
 func (s *session) newDecoder() *decoder {
 	system := finishRecord(record{Shape: s.catalog.System, IsLoaded: true, MaxTransactionSize: config.MaxMaxTransactionSize})
-	return &decoder{
+	d := &decoder{
 		gate: s.newGate(), resumedAt: s.checkpoint.Load().last, relations: map[uint32]*relation{}, running: map[uint32]*transaction{},
 		tablesVersion: 1, systemTable: &tableState{name: catalog.SystemTable, record: system},
 	}
+	d.createSpool = d.createSpoolIfFull
+	return d
 }
 
 func (d *decoder) handleCopyData(ctx context.Context, data []byte) error {
@@ -66,6 +70,7 @@ func (d *decoder) handleCopyData(ctx context.Context, data []byte) error {
 	case *pglogrepl.BeginMessage:
 		d.current, d.begunXID = &transaction{relations: d.relations}, message.Xid
 	case *pglogrepl.CommitMessage:
+		defer d.current.closeSpools()
 		return d.commitTransaction(ctx, d.current, commitID{lsn: message.CommitLSN, xid: d.begunXID, microseconds: message.CommitTime.UnixMicro()}, message.TransactionEndLSN)
 	case *pglogrepl.StreamStartMessageV2:
 		d.current, d.isInBlock = d.getRunning(message.Xid), true
@@ -74,11 +79,13 @@ func (d *decoder) handleCopyData(ctx context.Context, data []byte) error {
 		d.isInBlock = false
 	case *pglogrepl.StreamAbortMessageV2:
 		if message.SubXid == message.Xid {
+			d.running[message.Xid].closeSpools()
 			delete(d.running, message.Xid)
 		}
 	case *pglogrepl.StreamCommitMessageV2:
 		t := d.getRunning(message.Xid)
 		delete(d.running, message.Xid)
+		defer t.closeSpools()
 		if err := d.removeAbortedChanges(ctx, t); err != nil {
 			return err
 		}
@@ -132,7 +139,7 @@ func (d *decoder) visitBindings(index freshness.CommitIndex, relationID uint32, 
 	}
 	for _, b := range d.listBindings(r) {
 		if index >= b.startIndex {
-			visit(b, d.current.getLog(b.table))
+			visit(b, d.current.getLog(b.table, d.createSpool))
 		}
 	}
 	return nil

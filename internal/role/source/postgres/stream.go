@@ -37,6 +37,7 @@ func (s *session) followStream(ctx context.Context) error {
 		return err
 	}
 	d := s.newDecoder()
+	defer d.closeSpools()
 	options := pglogrepl.StartReplicationOptions{
 		Mode:       pglogrepl.LogicalReplication,
 		PluginArgs: []string{"proto_version '2'", "streaming 'on'", "messages 'true'", "publication_names '" + s.name + "'"},

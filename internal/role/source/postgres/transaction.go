@@ -74,12 +74,13 @@ func (s *session) removeAbortedChanges(ctx context.Context, t *transaction) (err
 	return nil
 }
 
-func (t *transaction) getLog(table *tableState) *changeLog {
+func (t *transaction) getLog(table *tableState, createSpool func() *changeSpool) *changeLog {
 	for _, log := range t.logs {
 		if log.table == table || log.table.Token == table.Token {
 			return log
 		}
 	}
-	t.logs = append(t.logs, newChangeLog(table))
-	return t.logs[len(t.logs)-1]
+	log := newChangeLog(table)
+	log.createSpool, t.logs = createSpool, append(t.logs, log)
+	return log
 }

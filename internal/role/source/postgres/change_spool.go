@@ -1,0 +1,183 @@
+package postgres
+
+import (
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/store/scratch"
+)
+
+const (
+	// maxResidentBytes bounds the changeLogs of all open transactions in memory. It lets one of them reach its own limit.
+	maxResidentBytes = maxLogBytes + 32<<20
+	// spoolChunkBytes is the size of a write, and what a changeLog may grow by without a look at the others.
+	spoolChunkBytes = 256 << 10
+	// spoolFileName is unlinked once it is open, so every changeSpool can use it.
+	spoolFileName = "transaction.spool"
+)
+
+// changeSpool holds the later calls of appendEntry and removeEntries of a changeLog in a file. The log repeats them at
+// its commit, so its content does not depend on the transactions that were open beside it.
+type changeSpool struct {
+	file   *scratch.Spool
+	buffer []byte
+	// No entry precedes firstSequence or follows last.sequence. They add at least last.byteCount to the log, or exceed its limit.
+	firstSequence int
+	last          spoolMark
+	// marks holds last as of each write that no rollback has reached.
+	marks []spoolMark
+	// hasFailed says that the disk takes no more, so buffer holds all further calls.
+	hasFailed bool
+}
+
+type spoolMark struct{ sequence, byteCount int }
+
+// createChangeSpool returns nil if it cannot create a file.
+func createChangeSpool(env *environment.Environment) *changeSpool {
+	path := env.FileSystem.PathJoin(env.DataDirectory, spoolFileName)
+	file, err := scratch.CreateSpool(env.FileSystem, path)
+	if err != nil {
+		return nil
+	}
+	if env.FileSystem.Remove(path) != nil {
+		_ = file.Close()
+		return nil
+	}
+	return &changeSpool{file: file}
+}
+
+// appendOptional keeps nil apart from an empty value.
+func appendOptional(buffer, value []byte) []byte {
+	return codec.AppendBytes(codec.AppendBool(buffer, value != nil), value)
+}
+
+func readOptional(decoder *codec.Decoder) []byte {
+	if isPresent, value := decoder.ReadBool(), decoder.ReadBytes(); isPresent {
+		return append([]byte{}, value...)
+	}
+	return nil
+}
+
+func (s *changeSpool) appendEntry(sequence int, key, value []byte, partial *partialRow) {
+	s.buffer = codec.AppendUint(codec.AppendBool(s.buffer, true), sequence)
+	s.buffer = codec.AppendBool(appendOptional(codec.AppendBytes(s.buffer, key), value), partial != nil)
+	if partial != nil {
+		s.buffer = codec.AppendUint(codec.AppendBytes(s.buffer, partial.sourceKey), len(partial.fields))
+		for _, field := range partial.fields {
+			s.buffer = codec.AppendBool(appendOptional(s.buffer, field.Text), field.IsUnchanged)
+		}
+	}
+	s.last = spoolMark{sequence: sequence, byteCount: s.last.byteCount + computeEntrySize(len(key)+len(value), partial)}
+	if len(s.buffer) < spoolChunkBytes || s.hasFailed {
+		return
+	}
+	if s.hasFailed = s.file.AppendRecord(s.buffer) != nil; !s.hasFailed {
+		s.buffer, s.marks = s.buffer[:0], append(s.marks, s.last)
+	}
+}
+
+func (s *changeSpool) removeEntries(sequence int) {
+	if sequence > s.last.sequence {
+		return
+	}
+	s.buffer = codec.AppendUint(codec.AppendBool(s.buffer, false), sequence)
+	s.marks = slices.DeleteFunc(s.marks, func(mark spoolMark) bool { return mark.sequence >= sequence })
+	if s.last = (spoolMark{sequence: sequence - 1}); len(s.marks) > 0 {
+		s.last.byteCount = s.marks[len(s.marks)-1].byteCount
+	}
+}
+
+// closeSpool discards the spooled calls.
+func (l *changeLog) closeSpool() {
+	if l.spool != nil {
+		_ = l.spool.file.Close() // It fails to remove the file again.
+		l.spool = nil
+	}
+}
+
+// loadSpool repeats the spooled calls, unless they are certain to exceed maxLogBytes.
+func (l *changeLog) loadSpool() error {
+	spool := l.spool
+	if spool == nil {
+		return nil
+	}
+	defer func() { _ = spool.file.Close() }()
+	l.spool, l.createSpool = nil, nil
+	if l.byteCount+spool.last.byteCount > maxLogBytes {
+		l.byteCount += spool.last.byteCount
+		return nil
+	}
+	for {
+		chunk, err := spool.file.ReadRecord()
+		if err != nil {
+			return err
+		} else if chunk == nil {
+			return l.repeatCalls(spool.buffer)
+		}
+		if err := l.repeatCalls(chunk); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *changeLog) repeatCalls(chunk []byte) error {
+	decoder := codec.NewDecoder(chunk)
+	for len(decoder.GetRemaining()) > 0 {
+		isEntry, sequence := decoder.ReadBool(), int(decoder.ReadUint())
+		if !isEntry {
+			l.removeEntries(sequence)
+			continue
+		}
+		key, value := decoder.ReadBytes(), readOptional(&decoder)
+		var partial *partialRow
+		if decoder.ReadBool() {
+			sourceKey, fields := decoder.ReadBytes(), make([]catalog.Field, decoder.ReadCount())
+			for i := range fields {
+				fields[i] = catalog.Field{Text: readOptional(&decoder), IsUnchanged: decoder.ReadBool()}
+			}
+			partial = l.newPartialRow(sourceKey, fields)
+		}
+		l.appendEntry(sequence, key, value, partial)
+	}
+	return decoder.Finish()
+}
+
+// createSpoolIfFull is changeLog.createSpool.
+func (d *decoder) createSpoolIfFull() *changeSpool {
+	residentBytes := d.current.countResidentBytes()
+	for _, t := range d.running {
+		if t != d.current {
+			residentBytes += t.countResidentBytes()
+		}
+	}
+	if residentBytes <= maxResidentBytes {
+		return nil
+	}
+	return createChangeSpool(d.env)
+}
+
+func (t *transaction) countResidentBytes() (byteCount int) {
+	for _, log := range t.logs {
+		byteCount += log.byteCount
+	}
+	return byteCount
+}
+
+// closeSpools accepts a nil t.
+func (t *transaction) closeSpools() {
+	if t != nil {
+		for _, log := range t.logs {
+			log.closeSpool()
+		}
+	}
+}
+
+// closeSpools follows the end of the stream.
+func (d *decoder) closeSpools() {
+	d.current.closeSpools()
+	for _, t := range d.running {
+		t.closeSpools()
+	}
+}
