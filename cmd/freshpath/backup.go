@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -94,6 +95,12 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if !c.DryRun {
 		if cluster, err = c.connect(ctx, c.Timeout); err != nil {
 			return err
+		}
+		for _, credential := range cluster.Document.Credentials {
+			if slices.Contains(reader.Header.RevokedHashes, credential.TokenHash) {
+				return fmt.Errorf("nothing was restored from %s: the original cluster had revoked the token of credential %s, which this one accepts; "+
+					"run `credential add NAME --admin` and `credential revoke %[2]s` first", c.File, credential.Name)
+			}
 		}
 	}
 	verified := progress{verb: "verified"}

@@ -60,6 +60,20 @@ func NewGuard(identity *Identity, metrics prometheus.Registerer) *Guard {
 // GetInitialCredentials returns those that count until the cluster has stored any.
 func (g *Guard) GetInitialCredentials() []Credential { return g.identity.initialCredentials }
 
+// ListRevokedInitialHashes returns the Credential.TokenHash of each initial credential that the node refuses. A new
+// cluster with the same identity would accept it. g may be nil.
+func (g *Guard) ListRevokedInitialHashes() (hashes []string) {
+	if g == nil {
+		return nil
+	}
+	for _, credential := range g.identity.initialCredentials {
+		if (*g.principals.Load())[credential.TokenHash] == nil {
+			hashes = append(hashes, credential.TokenHash)
+		}
+	}
+	return hashes
+}
+
 // SetCredentials revokes every other credential. Calls must not overlap.
 func (g *Guard) SetCredentials(credentials []Credential) {
 	previous, next := *g.principals.Load(), map[string]*Principal{}

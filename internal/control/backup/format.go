@@ -39,6 +39,8 @@ type Header struct {
 	CreatedAt       time.Time `json:"created_at"`
 	// ConfigText is empty for a cluster with the default configuration.
 	ConfigText string `json:"config_text"`
+	// RevokedHashes are those of the first tokens of the node identity, if the cluster has revoked them.
+	RevokedHashes []string `json:"revoked_token_sha256,omitempty"`
 }
 
 // Writer writes a file.
