@@ -8,6 +8,7 @@
 
   The same holds for a majority of three or five, whose other members report shorter logs.
 - **Fix:** the start itself cannot be prevented without state outside the disk that survives a reboot. The case ends when a node with a lost commit subscribes anywhere, at any index ([later-node-after-source-has-passed-it](later-node-after-source-has-passed-it.md)).
-  **Left to try:** after the source has stopped, a cache still answers fresh from the old copy until its last watermark exceeds the budget. The stop could void the subscribers' watermarks.
-- **Test:** the expected failure `test/knownbugs/testdata/durability/old-copy-before-later-node`.
-- **Cost:** none.
+  The member then revokes its watermarks before it stops. Every node passes that on to its subscribers and treats it as a freeze of its clock, which voids all its ages, also those of views and fills. Caches used to answer from the old copy for one more budget.
+  A node that is cut off at that moment still does, and so does a client's own cache: each sees the same as in an outage of a healthy source.
+- **Test:** `TestStopOnBranchRevokesWatermarks` in `internal/control/node`. The remainder is the expected failure `test/knownbugs/testdata/durability/old-copy-before-later-node`.
+- **Cost:** after such a stop, a path with the policy `degrade` refuses too. Each subscription has one more goroutine on its publisher.

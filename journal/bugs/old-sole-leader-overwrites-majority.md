@@ -9,8 +9,8 @@
   `decideConflict` replaces the ranking: a history gives way to a later epoch, as that of a sole voter from before a growth, or to a directory that the operator has restored while both members waited. In any other conflict both stop.
   A second conflict no longer overwrites `lost-history`.
   **Not decidable:** a sole voter's current disk that returns to a source which has grown on its old copy looks the same as the case above. It gives way, and its history stays in `lost-history`.
-  The lineage covers only applied entries. If two logs differ only in entries with equal terms that one member does not know as committed, the conflict shows once it has applied them.
-- **Test:** `TestOldSoleLeaderNeverReplacesMajority` (108 combinations of length, term, learners, size and the others' restart), `TestGrownBranchAndMajorityBothStop`, `TestCopyOfAnotherHistoryStopsWorkingQuorum` and
+  The lineage covers only applied entries, and the first version of this fix let a member keep an uncommitted entry of the branch. A leader therefore also compares the hashes of a follower's first 256 uncommitted entries.
+- **Test:** `TestOldSoleLeaderNeverReplacesMajority` (108 combinations of length, term, learners, size and the others' restart), `TestGrownBranchAndMajorityBothStop`, `TestCopyOfAnotherHistoryStopsWorkingQuorum`, `TestUncommittedEntriesOfAnotherHistoryAreNotApplied` and
   `TestSecondConflictKeepsFirstLostHistory` in `internal/store/consensus`.
-- **Cost:** a new connection between members carries Raft messages after one round trip. A follower that has not voted for a new leader follows it one round trip later. A member takes no part in Raft until it has applied its committed log.
+- **Cost:** a new connection between members carries Raft messages after one round trip. A follower that has restarted, or has not voted for a new leader, follows it one round trip later. A member takes no part in Raft until it has applied its committed log.
   A copy of another history on one member now stops a working quorum, which used to set that copy aside.

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
@@ -144,5 +145,26 @@ func TestCacheDoesNotFillFromLostHistory(t *testing.T) {
 		time.Sleep(time.Second)
 		result, err := session.Get(t.Context(), "price:a")
 		require.ErrorContains(t, err, "another history", "value=%s", result.Value)
+	})
+}
+
+func TestStopOnBranchRevokesWatermarks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startLineageCluster(t)
+		c.startBranch()
+		delete(c.disks, "head")
+		delete(c.disks, "builder")
+		c.startNodes("gateway", "head", "builder", "cache")
+		c.commitValues("price:b", 1)
+		c.requireValues(map[string]string{"price:a": "1", "copy:a": `[{"value":1}]`})
+		c.startNodes("replica")
+		recoveryPoller.WaitUntil(t, "the source stops", func() bool { return c.fetchStatus("source").Details["awaits_acceptance"] == true })
+		for _, key := range []string{"price:a", "copy:a", "price:unread"} {
+			result, err := c.dialSession("cache").Get(t.Context(), key)
+			require.ErrorIs(t, err, freshpath.ErrStale, "key=%s value=%s", key, result.Value)
+		}
+		c.declareLost("source")
+		c.requireValues(map[string]string{"price:a": "1", "copy:a": `[{"value":1}]`})
 	})
 }

@@ -31,6 +31,8 @@ const (
 	kindTruncated
 	// kindLineage carries the freshness.Lineage of the frames that follow. It is nil until the first.
 	kindLineage
+	// kindRevocation voids the watermarks of the earlier frames (freeze.Detector.RevokeWatermarks).
+	kindRevocation
 )
 
 // BaseDataset names the base tables. Each view is a dataset under its own name.

@@ -167,6 +167,7 @@ func (s *publication) run(ctx context.Context) error {
 	}
 	// A new subscriber has no earlier reading of this node's clock, from which it could detect a freeze.
 	s.env.Freezes.WaitForHeartbeats()
+	go s.sendRevocations(s.env.Freezes.WatchRevocation())
 	feed, err := s.findReadyFeed(&s.request)
 	if err != nil {
 		return err

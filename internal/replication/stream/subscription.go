@@ -153,6 +153,10 @@ func (s *subscription) receiveFrame() error {
 		return err
 	}
 	now := s.env.Clock.Now()
+	if kind == kindRevocation {
+		s.receiveRevocation(now)
+		return nil
+	}
 	received, err := s.decodeEvent(kind, payload, now)
 	if err != nil {
 		return err

@@ -7,8 +7,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// noticeTicks lets a branchNotice leave before the member stops.
+// noticeTicks lets a branchNotice, and the revocation of the watermarks, leave before the member stops.
 const noticeTicks = 4
+
+// pendingRestart is the state of a member that has found that it is on a branch. It takes no proposal, read or raft message.
+type pendingRestart struct {
+	markerName, cause string
+	tick              int
+}
 
 // branchCheck compares the state with a commit that a node has shown after the recovery. A read index that is
 // confirmed later covers every commit that the node can have seen. If the state still lacks it once that is applied,
@@ -17,9 +23,8 @@ type branchCheck struct {
 	// observed is nil while no check runs, and readIndex is zero until it is confirmed.
 	observed  *peerObservations
 	readIndex uint64
-	// notice is set once a branch is found. The member stops at stopTick.
-	notice   *branchNotice
-	stopTick int
+	// notice is set once a branch is found.
+	notice *branchNotice
 }
 
 // branchNotice stops the other members too, which would otherwise commit the restart nonce and go on.
@@ -37,9 +42,6 @@ func (n *Node) tickBranchCheck() {
 		for id := range n.transport.peers {
 			n.transport.sendJSON(id, kindBranchNotice, check.notice)
 		}
-		if n.tickCount >= check.stopTick {
-			n.stopOnBranch(*check.notice)
-		}
 	case check.observed == nil:
 		if n.recovery.phase == phaseTrusted && n.publishedState.leader != raft.None && n.isBehindObservation() {
 			check.observed = new(n.getObservations())
@@ -49,7 +51,7 @@ func (n *Node) tickBranchCheck() {
 	default:
 		if cause := n.describeLostCommit(*check.observed); cause != "" {
 			check.notice = &branchNotice{Epoch: computeEpoch(applied.Term), MembershipSequence: n.membership.Sequence, Cause: cause}
-			check.stopTick = n.tickCount + noticeTicks
+			n.stopOnBranch(*check.notice)
 		} else {
 			*check = branchCheck{}
 		}
@@ -83,7 +85,21 @@ func (n *Node) restartOnBranch(markerName, cause string) {
 	if err := n.evidence.SaveBranch(); err != nil {
 		n.stop(fmt.Errorf("record a branch of the history: %w", err))
 	}
-	n.requireRestart(markerName, "%s", cause)
+	n.scheduleRestart(markerName, cause)
+}
+
+// scheduleRestart keeps the subscribers from answering from the branch for the rest of their budgets.
+func (n *Node) scheduleRestart(markerName, cause string) {
+	if n.pendingRestart == nil {
+		n.pendingRestart = &pendingRestart{markerName: markerName, cause: cause, tick: n.tickCount + noticeTicks}
+		n.env.Freezes.RevokeWatermarks(n.env.Clock.Now())
+	}
+}
+
+func (n *Node) tickPendingRestart() {
+	if restart := n.pendingRestart; restart != nil && n.tickCount >= restart.tick {
+		n.requireRestart(restart.markerName, "%s", restart.cause)
+	}
 }
 
 // startEpochAfterBranch makes this leader step down into a new epoch, which resets the subscribers of a member that has led alone.

@@ -88,7 +88,7 @@ func (n *Node) handleConflict(name string, own, other historyTip) {
 			n.startEpochAfterBranch(own.LeaderTerm)
 		}
 	case actionSetAside:
-		n.requireRestart(conflictMarkerName, "%s", cause)
+		n.scheduleRestart(conflictMarkerName, cause)
 	}
 }
 

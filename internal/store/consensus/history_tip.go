@@ -26,6 +26,8 @@ type historyTip struct {
 	// Committed is the last entry that the member knows as committed. Applied is applier.getPosition.
 	Committed raftlog.Position `json:"committed"`
 	Applied   raftlog.Position `json:"applied"`
+	// Tail is set in a query that asks whether the member may follow the receiver.
+	Tail *logTail `json:"tail"`
 	// LeaderTerm is zero unless the member leads.
 	LeaderTerm uint64      `json:"leader_term"`
 	Rank       historyRank `json:"rank"`
@@ -39,6 +41,7 @@ type historyVerdict struct {
 	Incarnation uint64 `json:"incarnation"`
 	Index       uint64 `json:"index"`
 	HasConflict bool   `json:"has_conflict"`
+	CoversTail  bool   `json:"covers_tail"`
 }
 
 // comparison is the result for one process of another member. It holds before endTick.
@@ -75,7 +78,7 @@ func (n *Node) admitMessage(id, incarnation uint64, message *raftpb.Message) boo
 	}
 	if result := n.getComparison(id); n.tickCount >= result.nextQueryTick {
 		result.nextQueryTick = n.tickCount + 1
-		n.sendHistoryQuery(id)
+		n.sendHistoryQuery(id, isLeaderMessage(message))
 	}
 	return false
 }
@@ -96,7 +99,7 @@ func (n *Node) admitLeader(id, term uint64) bool {
 // trustCandidate follows a granted vote. A log that ends in the same term as this member's, and is no shorter,
 // holds all its entries. So a failover needs no further round trip.
 func (n *Node) trustCandidate(request *raftpb.Message) {
-	if request.GetLogTerm() == n.writes.last.Term && computeEpoch(request.GetTerm()) == n.getCommittedEpoch() {
+	if n.hasVerifiedTail && request.GetLogTerm() == n.writes.last.Term && computeEpoch(request.GetTerm()) == n.getCommittedEpoch() {
 		n.getComparison(request.GetFrom()).leaderTerm = request.GetTerm()
 	}
 }
@@ -126,17 +129,19 @@ func (n *Node) buildHistoryTip() historyTip {
 }
 
 // sendHistoryQuery waits until the lineage covers the committed entries of the log.
-func (n *Node) sendHistoryQuery(id uint64) {
+func (n *Node) sendHistoryQuery(id uint64, includesTail bool) {
 	if !n.isReplaying() {
 		tip := n.buildHistoryTip()
-		tip.IsQuery = true
+		if tip.IsQuery = true; includesTail {
+			tip.Tail = n.readLogTail(tip.Committed.Index + 1)
+		}
 		n.transport.sendJSON(id, kindHistoryTip, tip)
 	}
 }
 
 func (n *Node) broadcastHistoryQuery() {
 	for id := range n.transport.peers {
-		n.sendHistoryQuery(id)
+		n.sendHistoryQuery(id, false)
 	}
 }
 
@@ -172,7 +177,8 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 	id, own := computeMemberID(name), n.buildHistoryTip()
 	lineage, position := n.applier.machine.GetLineage()
 	entry, isAnswer := tip.getLastEntry(own.LeaderTerm), tip.Verdict != nil && tip.Verdict.Incarnation == n.incarnation
-	hasConflict := lineage.Contradicts(position, tip.Point) || own.LeaderTerm != 0 && n.lacksEntry(own.LeaderTerm, entry) || isAnswer && tip.Verdict.HasConflict
+	hasConflict := lineage.Contradicts(position, tip.Point) || isAnswer && tip.Verdict.HasConflict ||
+		own.LeaderTerm != 0 && (n.lacksEntry(own.LeaderTerm, entry) || tip.Tail != nil && n.contradictsTail(tip.Tail))
 
 	result := n.getComparison(id)
 	if hasConflict || isAnswer {
@@ -184,12 +190,13 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 	if isAnswer && !hasConflict {
 		result.wasRecovering = tip.Rank.IsRecovering
 		// A later epoch can lack any entry that the query has not covered.
-		if epoch := computeEpoch(tip.LeaderTerm); epoch == own.Rank.Epoch || epoch > own.Rank.Epoch && tip.Verdict.Index >= n.raft.BasicStatus().GetCommit() {
-			result.leaderTerm = max(result.leaderTerm, tip.LeaderTerm)
+		epoch, coversCommits := computeEpoch(tip.LeaderTerm), tip.Verdict.Index >= n.raft.BasicStatus().GetCommit()
+		if tip.LeaderTerm != 0 && tip.Verdict.CoversTail && (epoch == own.Rank.Epoch || epoch > own.Rank.Epoch && coversCommits) {
+			result.leaderTerm, n.hasVerifiedTail = max(result.leaderTerm, tip.LeaderTerm), true
 		}
 	}
 	if tip.IsQuery {
-		own.Verdict = &historyVerdict{Incarnation: tip.Incarnation, Index: entry.Index, HasConflict: hasConflict}
+		own.Verdict = &historyVerdict{Incarnation: tip.Incarnation, Index: entry.Index, HasConflict: hasConflict, CoversTail: tip.Tail != nil}
 		own.IsQuery = tip.Verdict == nil && !n.sharesHistory(id, tip.Incarnation)
 		n.transport.sendJSON(id, kindHistoryTip, own)
 	}

@@ -117,6 +117,34 @@ func TestStoppedMajorityDoesNotGiveWayToAbsentMember(t *testing.T) {
 	})
 }
 
+// The copy's committed entries are those of the leader, and its next ones have the same term.
+func TestUncommittedEntriesOfAnotherHistoryAreNotApplied(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		oldDisks, oldEntries := c.copyDisks()
+		c.startOnCopies(oldDisks, oldEntries, "", 0)
+		time.Sleep(3 * time.Second)
+		restored := c.findLeader()
+		c.kill(c.listOthers(restored)...)
+		_, err := c.propose("abandoned")
+		require.NoError(c.T, err)
+		time.Sleep(100 * time.Millisecond)
+		c.cutPower(c.members...)
+		copiedDisk, copiedHistory := restored.disk, c.history
+
+		c.startOnCopies(oldDisks, oldEntries, "", 0)
+		time.Sleep(3 * time.Second)
+		c.commit("current")
+		c.kill(restored)
+		c.commit("current")
+		restored.disk = copiedDisk
+		leader := c.findLeader()
+		c.startWithHistory(restored, copiedHistory)
+		time.Sleep(3 * time.Second)
+		require.False(c.T, slices.ContainsFunc(copiedHistory.listEntries(), func(entry Entry) bool { return string(entry.Data) == "abandoned" }))
+		c.restartWhenRequired(leader)
+	})
+}
+
 func TestSecondConflictKeepsFirstLostHistory(t *testing.T) {
 	env := &environment.Environment{FileSystem: vfs.NewMem(), DataDirectory: "/", Logger: slog.New(slog.DiscardHandler)}
 	expected := []string{lostHistoryDirectoryName, lostHistoryDirectoryName + "-2"}

@@ -151,6 +151,7 @@ func (n *Node) getProgress(id uint64) (found tracker.Progress) {
 
 func (n *Node) tickLeader() {
 	n.extendLease(n.id)
+	n.hasVerifiedTail = true
 	n.raft.Tick()
 	if n.tickCount%membershipIntervalTicks != 0 || n.raft.BasicStatus().RaftState != raft.StateLeader {
 		return

@@ -61,6 +61,7 @@ func (n *Node) handleTick() {
 	}
 	n.tickRecovery()
 	n.tickBranchCheck()
+	n.tickPendingRestart()
 	if n.tickCount%historyTipTicks == 0 {
 		n.broadcastHistoryQuery()
 	}
@@ -130,7 +131,7 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 }
 
 func (n *Node) receiveMessage(id, incarnation uint64, message *raftpb.Message) {
-	if n.evidenceCheck != nil || !n.admitMessage(id, incarnation, message) || !n.restrictIncoming(message) {
+	if n.evidenceCheck != nil || n.pendingRestart != nil || !n.admitMessage(id, incarnation, message) || !n.restrictIncoming(message) {
 		return
 	}
 	switch message.GetType() {

@@ -102,9 +102,12 @@ type Node struct {
 	startCommitIndex uint64
 	// comparisons has an entry for each raft ID that has sent a message.
 	comparisons map[uint64]*comparison
+	// hasVerifiedTail says that this process has led, or that a leader has compared its logTail.
+	hasVerifiedTail bool
 	// observations has an entry for each cluster ID.
-	observations map[string]peerObservations
-	branchCheck  branchCheck
+	observations   map[string]peerObservations
+	branchCheck    branchCheck
+	pendingRestart *pendingRestart
 	// hasAdoptedFloor says that this process has recovered from reports, which can all be of old disks.
 	hasAdoptedFloor bool
 	reads           readState
@@ -191,7 +194,7 @@ func (n *Node) Propose(term uint64, data []byte) (index uint64, err error) {
 	}
 	taggedData := slices.Concat([]byte{tagData}, data)
 	err = n.callLoop(func() (err error) {
-		if (n.hasAdoptedFloor || n.isSoleMember()) && n.isBehindObservation() {
+		if n.pendingRestart != nil || (n.hasAdoptedFloor || n.isSoleMember()) && n.isBehindObservation() {
 			return ErrOverloaded // The entry could extend a branch (branchCheck).
 		}
 		index, err = n.appendProposal(term, taggedData)

@@ -39,9 +39,10 @@ type peerObservations struct {
 
 // recordObservation is wire.Server.OnObservation.
 func (n *Node) recordObservation(peer wire.Hello) {
+	placement := n.env.Topology.Load() // The peer's may replace it before the event runs.
 	n.postEvent(func() {
-		if peer.Role == topology.RoleSource {
-			n.detectSecondCluster(peer)
+		n.detectForgottenGrowth(peer, placement)
+		if n.detectSecondCluster(peer); peer.Role == topology.RoleSource {
 			return
 		}
 		known, position := n.observations[peer.ClusterID], freshness.CommitIndex(peer.Observation.Position)
@@ -58,12 +59,23 @@ func (n *Node) recordObservation(peer wire.Hello) {
 	})
 }
 
-// detectSecondCluster stops a cluster that this member has started alone, once a member of another cluster dials it as
-// one of its own. That dial would have prevented the start. Here the member has lost its disk, and was cut off meanwhile.
+// detectForgottenGrowth restarts a sole leader into a recovery, which waits for the members of the peer's later topology.
+// Only this member can have committed that topology, and it would have had it first.
+func (n *Node) detectForgottenGrowth(peer wire.Hello, placement *topology.Map) {
+	ownNames := listSourceNames(placement)
+	if n.isSoleVoter() && n.publishedState.isLeader && peer.ClusterID == n.membership.ClusterID && peer.Observation.TopologyVersion > placement.Version &&
+		slices.ContainsFunc(peer.Observation.SourceNames, func(name string) bool { return !slices.Contains(ownNames, name) }) {
+		n.restartOnBranch("", fmt.Sprintf("node=%s has topology_version=%d with members=%v, which this member's log lacks", peer.Name, peer.Observation.TopologyVersion, peer.Observation.SourceNames))
+	}
+}
+
+// detectSecondCluster stops a cluster that this member has started alone, once a node of another cluster dials it as
+// one of several members. That dial would have prevented the start. Here the member has lost its disk, and was cut off meanwhile.
 func (n *Node) detectSecondCluster(peer wire.Hello) {
-	if peer.Service == wire.ServiceConsensus && n.isSoleMember() && n.membership.Sequence == 1 && peer.ClusterID != n.membership.ClusterID &&
-		slices.Contains(peer.Observation.SourceNames, n.env.Self.Name) && !n.recovery.isSecondCluster {
-		n.requireRestart(secondClusterMarkerName, "member=%s of cluster_id=%s lists this member, which has started cluster_id=%s", peer.Name, peer.ClusterID, n.membership.ClusterID)
+	names := peer.Observation.SourceNames
+	if len(names) > 1 && slices.Contains(names, n.env.Self.Name) && peer.ClusterID != n.membership.ClusterID &&
+		n.isSoleMember() && n.membership.Sequence == 1 && !n.recovery.isSecondCluster {
+		n.scheduleRestart(secondClusterMarkerName, fmt.Sprintf("node=%s of cluster_id=%s lists this member, which has started cluster_id=%s", peer.Name, peer.ClusterID, n.membership.ClusterID))
 	}
 }
 

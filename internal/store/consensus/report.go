@@ -186,7 +186,7 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 
 	switch {
 	case input.isSecondCluster && !slices.Contains(input.lostNames, ownName):
-		decision.waitingFor, decision.awaitsAcceptance = fmt.Sprintf("an empty data directory: this member has started a second cluster, and members of the first one list it; "+
+		decision.waitingFor, decision.awaitsAcceptance = fmt.Sprintf("an empty data directory: this member has started a second cluster, and nodes of the first one list it; "+
 			"empty it to rejoin those, or stop them and declare member=%s lost to keep this cluster", ownName), true
 	// A learner's applied index can exceed the floor while a leader commits between two reports.
 	case decision.hasWorkingQuorum && (len(absentNames) > 0 || isAppliedBeyondLogs || loss != ""):

@@ -21,6 +21,8 @@ type Detector struct {
 	Watermarks Watermarks
 
 	detectedAt atomic.Uint64
+	// revoked is closed and replaced by each RevokeWatermarks. It is nil until it is watched.
+	revoked atomic.Pointer[chan struct{}]
 }
 
 // WaitForHeartbeats returns once every heartbeat that has reached this host has passed CheckEcho. It belongs
@@ -33,9 +35,31 @@ func (d *Detector) WaitForHeartbeats() {
 
 // CheckEcho records a freeze if echo, which was read at now, shows one.
 func (d *Detector) CheckEcho(echo freshness.Echo, now clock.Time) {
-	if !echo.ShowsLocalFreeze(now) {
-		return
+	if echo.ShowsLocalFreeze(now) {
+		d.invalidateThrough(now)
 	}
+}
+
+// RevokeWatermarks has the effect of a freeze at now, on this node and on its subscribers. The source has issued
+// their watermarks on a history that lacks acknowledged writes.
+func (d *Detector) RevokeWatermarks(now clock.Time) {
+	d.invalidateThrough(now)
+	if revoked := d.revoked.Swap(nil); revoked != nil {
+		close(*revoked)
+	}
+}
+
+// WatchRevocation returns a channel that the next RevokeWatermarks closes.
+func (d *Detector) WatchRevocation() <-chan struct{} {
+	for {
+		if revoked := d.revoked.Load(); revoked != nil {
+			return *revoked
+		}
+		d.revoked.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
+func (d *Detector) invalidateThrough(now clock.Time) {
 	for next := uint64(freshness.NewMoment(now)); ; {
 		if previous := d.detectedAt.Load(); previous >= next || d.detectedAt.CompareAndSwap(previous, next) {
 			return

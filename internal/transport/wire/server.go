@@ -44,8 +44,7 @@ type Server struct {
 	Guard Guard
 	// ReplyMemory, unless it is nil, is charged for the unsent output of the connections.
 	ReplyMemory *memory.Budget
-	// OnObservation, if set, receives each Hello with an Observation from an authenticated node. Before
-	// this node has joined a cluster, that can be a node of any cluster.
+	// OnObservation, if set, receives each Hello with an Observation from an authenticated node of any cluster.
 	OnObservation func(peer Hello)
 	// IsJoining keeps the cluster ID from all but the source members, while a single disk may have it.
 	IsJoining atomic.Bool
@@ -143,7 +142,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, isMagicByteRe
 	handler, rejection := s.acceptHello(conn)
 	token := conn.Peer.Token
 	conn.Peer.Token = ""
-	if rejection == nil || errors.Is(rejection, errNotJoined) || errors.Is(rejection, ErrClusterMismatch) && conn.Peer.Service == ServiceConsensus {
+	if rejection == nil || errors.Is(rejection, errNotJoined) || errors.Is(rejection, ErrClusterMismatch) {
 		s.reportObservation(ctx, conn)
 	}
 	if s.Guard != nil {
