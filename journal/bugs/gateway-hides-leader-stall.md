@@ -6,3 +6,4 @@
 - **Fix:** the leader reports how long its log has answered nothing, and a gateway adds the age of that report. The script now loses 0 of 5, and 0 of 10 with paused followers.
 - **Test:** `TestStallOfSourceCountsThroughGateway` in `internal/replication/forwarding`.
 - **Cost:** one field in each frame of replies. A slow disk now counts as a stall too.
+- **Since replaced:** the probe of long-tail-hides-closed-connection-remainder.md has replaced the stall detector, with its costs. The script still passes.

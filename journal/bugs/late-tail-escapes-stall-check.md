@@ -6,3 +6,4 @@
 - **Fix:** the wait counts from the connection's oldest write that was unanswered at the submission. The script now loses 0 of 5.
 - **Test:** `TestLateWriteOfStalledPipelineIsWithdrawn` in `internal/replication/forwarding`.
 - **Cost:** after a stall, the overtaken late writes of an open connection with a backlog are refused too, until it acknowledges a reply.
+- **Since replaced:** the probe of long-tail-hides-closed-connection-remainder.md has replaced the stall detector, with its costs. The script still passes.

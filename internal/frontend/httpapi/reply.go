@@ -14,6 +14,9 @@ import (
 // maxJoinedBytes bounds the output that is copied to save a system call.
 const maxJoinedBytes = 64 << 10
 
+// replyPrefix starts every reply, so it can be sent before the outcome is known.
+const replyPrefix = "HTTP/1.1 "
+
 var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // replyBuffer is the output of a connection. Pipelined replies leave in one write.
@@ -22,6 +25,9 @@ type replyBuffer struct {
 	output    *[]byte
 	expiresAt clock.Time
 	writeErr  error
+	// sentPrefixBytes of the next reply were sent for delivery.Conn.ProbePeer, which signals outputRequests.
+	sentPrefixBytes int
+	outputRequests  chan struct{}
 }
 
 // addHeader adds a header whose value holds no user's text.
@@ -68,7 +74,8 @@ func (c *connection) writeExpiringReply(status int, body []byte, expiresAt clock
 	} else if !c.request.Header.IsHTTP11() {
 		c.addHeader("Connection", "keep-alive")
 	}
-	c.appendOutput([]byte("HTTP/1.1 "))
+	c.appendOutput([]byte(replyPrefix)[c.sentPrefixBytes:])
+	c.sentPrefixBytes = 0
 	head := append(append(append(strconv.AppendInt(*c.output, int64(status), 10), ' '), http.StatusText(status)...), "\r\n"...)
 	*c.output = append(append(append(head, c.headerLines...), c.getDateLine()...), "\r\n"...)
 	c.headerLines, c.expiresAt = c.headerLines[:0], min(c.expiresAt, expiresAt)

@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
@@ -176,11 +177,8 @@ func (a *api) submitRequest(c *connection, request *commit.Request, conflictStat
 		return nil, err
 	}
 	request.Deadline, c.isClosing = c.socket.GetOrderingDeadline(), c.isClosing || c.socket.HasOverdueBacklog()
-	request.Connection, request.SentAfter = c.socket, c.socket.EstimateSendTime()
-	results := make(chan commit.Result, 1)
-	a.committer.NewSequence().Submit(request, func(result commit.Result) { results <- result })
-	c.flushOutput()
-	switch result := <-results; result.Outcome {
+	request.Connection, request.SentAfter, request.PrecedesBacklog = c.socket, c.socket.EstimateSendTime(), c.socket.IsReadingBurst()
+	switch result := c.commitRequest(a.committer.NewSequence(), request); result.Outcome {
 	case commit.OutcomeCommitted:
 		return &commitReply{CommitIndex: result.Index, DeletedCount: result.DeletedCount, Paths: a.listAffectedPaths(request)}, nil
 	case commit.OutcomeConflict:
@@ -195,6 +193,28 @@ func (a *api) submitRequest(c *connection, request *commit.Request, conflictStat
 		return nil, &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: result.Reason, isCommitResult: true}
 	default:
 		return nil, &failure{status: http.StatusGatewayTimeout, Code: codeUnknown, Message: result.Reason}
+	}
+}
+
+// commitRequest sends one byte of the reply's prefix for each probe of the connection, until the result arrives.
+func (c *connection) commitRequest(sequence commit.Sequence, request *commit.Request) commit.Result {
+	if c.outputRequests == nil {
+		c.outputRequests = make(chan struct{}, 1)
+		c.socket.OnOutputRequest = func() { watch.SendSignal(c.outputRequests) }
+	}
+	results := make(chan commit.Result, 1)
+	sequence.Submit(request, func(result commit.Result) { results <- result })
+	c.flushOutput()
+	for {
+		select {
+		case result := <-results:
+			return result
+		case <-c.outputRequests:
+			if isNeeded, _ := c.socket.NeedsOutput(); isNeeded && c.sentPrefixBytes < len(replyPrefix) {
+				c.writeSocket([]byte{replyPrefix[c.sentPrefixBytes]}, delivery.NoExpiry)
+				c.sentPrefixBytes++
+			}
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +96,7 @@ func (c *connection) enqueueJob(j *job, isComplete bool) {
 	q := &c.queue
 	if q.progressed == nil {
 		q.progressed, q.shrank = make(chan struct{}, 1), make(chan struct{}, 1)
+		c.socket.OnOutputRequest = func() { signal(q.progressed) }
 		c.sequence = c.server.committer.NewSequence()
 	}
 	j.deadline = time.Now().Add(commandTimeout)
@@ -195,20 +197,30 @@ func (c *connection) discardReplies() {
 func (c *connection) drainQueue() {
 	var repeater repeater
 	defer repeater.batch.Reset()
+	// outputDeadline is zero for the first output, of which a part can be written already.
+	var outputDeadline time.Time
 	for c.ctx.Err() == nil {
 		jobs, isDrained := c.advanceQueue()
 		if isDrained {
 			return
 		}
 		if c.writer.hasOutput() {
-			if err := c.writer.flush(); err != nil {
+			if err := c.writer.flush(outputDeadline); errors.Is(err, errWrongPrefix) {
+				c.disconnect("failed_probed_write")
+			} else if err != nil {
 				c.cancel()
 			}
 			continue
 		}
+		if len(jobs) == 0 {
+			c.waitForBacklog()
+			continue
+		}
+		outputDeadline = jobs[0].deadline
 		switch state := c.writer.encodeJobs(jobs); {
 		case c.writer.hasOutput():
 		case state == stateRepeat:
+			c.releaseReserve()
 			repeater.repeatReads(c, jobs)
 		case state == stateWaiting:
 			c.waitForProgress(jobs[0])
@@ -238,7 +250,7 @@ func (c *connection) advanceQueue() (jobs []*job, isDrained bool) {
 	}
 	q.floors = append(q.floors[:0], c.writer.floors...)
 	c.submitHeldWrites()
-	if len(q.jobs) == 0 && !c.writer.hasOutput() {
+	if len(q.jobs) == 0 && !c.writer.hasOutput() && len(c.writer.probes.reserved) == 0 {
 		q.jobs = nil
 		q.isDraining.Store(false)
 		return nil, true
@@ -260,14 +272,25 @@ func (c *connection) waitForProgress(head *job) {
 	var timeout <-chan time.Time
 	next := head.commands[head.encodedCount]
 	if next.kind == kindWrite {
-		timer := time.NewTimer(time.Until(head.deadline))
+		if c.writer.probes.writeProbe(c.socket, head.writes[next.start]) != nil {
+			c.cancel()
+		}
+		deadline := head.deadline
+		if len(c.writer.probes.reserved) > 0 {
+			deadline = c.writer.probes.reserveDeadline
+		}
+		timer := time.NewTimer(time.Until(deadline))
 		defer timer.Stop()
 		timeout = timer.C
+	} else {
+		c.releaseReserve()
 	}
 	select {
 	case <-c.queue.progressed:
 	case <-c.ctx.Done():
 	case <-timeout:
-		head.writes[next.start].result.CompareAndSwap(nil, &commit.Result{Reason: "no result within " + commandTimeout.String()})
+		if !time.Now().Before(head.deadline) {
+			head.writes[next.start].result.CompareAndSwap(nil, &commit.Result{Reason: "no result within " + commandTimeout.String()})
+		}
 	}
 }

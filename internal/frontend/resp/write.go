@@ -46,7 +46,7 @@ func (c *connection) addWrite(w *write) error {
 		return err
 	}
 	w.request.Deadline, c.closesWhenIdle = c.socket.GetOrderingDeadline(), c.socket.HasOverdueBacklog()
-	w.request.Connection, w.request.SentAfter = c.socket, c.socket.EstimateSendTime()
+	w.request.Connection, w.request.SentAfter, w.request.PrecedesBacklog = c.socket, c.socket.EstimateSendTime(), c.socket.IsReadingBurst()
 	for i := range w.request.Writes {
 		w.writtenPaths = j.catalog.addAffectedPaths(w.writtenPaths, w.request.Writes[i].Key)
 	}

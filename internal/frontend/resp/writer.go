@@ -2,6 +2,7 @@ package resp
 
 import (
 	"sync"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -31,6 +32,8 @@ type outputBuffer struct {
 	writtenCount int
 	expiresAt    clock.Time
 	memory       memory.Reservation
+	// awaitsWrite says that the next reply is that of a write without a result.
+	awaitsWrite, hasWriteReply bool
 	// paths is indexed by pathID.
 	paths []pathOutput
 	// floors holds those from before the current command.
@@ -46,6 +49,7 @@ type replyWriter struct {
 	socket *delivery.Conn
 	floors pathFloors
 	output *outputBuffer
+	probes probeOutput
 	// allowsReferences says that the output is written before its job is released.
 	allowsReferences bool
 	// lastWriteIndex is the largest index of a write's result, and catalogRevision that of the latest job.
@@ -95,12 +99,18 @@ func (w *replyWriter) writeWithoutWaiting(j *job) (isFinished bool, err error) {
 	}
 }
 
-// flush blocks until the output is written.
-func (w *replyWriter) flush() error {
-	w.socket.SetExpiry(w.output.expiresAt)
-	_, err := w.socket.Write(w.output.data[w.output.writtenCount:])
-	w.releaseOutput()
-	return err
+// flush blocks until the output is written. Behind a backlog, it can reserve the end for probes until dueAt.
+func (w *replyWriter) flush(dueAt time.Time) error {
+	defer w.releaseOutput()
+	reservedCount := 0
+	if w.output.hasWriteReply && time.Now().Before(dueAt) && (w.socket.HasBacklog() || w.output.awaitsWrite && w.socket.MayHideClose()) {
+		delay := time.Until(dueAt)
+		if w.output.expiresAt != delivery.NoExpiry {
+			delay = min(delay, w.output.expiresAt.Sub(w.server.env.Clock.Now())/reserveLifetimeDivisor)
+		}
+		reservedCount, w.probes.reserveDeadline = maxReservedBytes, time.Now().Add(delay)
+	}
+	return w.probes.writeOutput(w.socket, w.output, reservedCount)
 }
 
 func (w *replyWriter) releaseOutput() {
@@ -127,7 +137,7 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 	if w.output == nil {
 		w.output = outputPool.Get().(*outputBuffer)
 		w.output.data, w.output.writtenCount, w.output.expiresAt = w.output.data[:0], 0, delivery.NoExpiry
-		w.output.memory.Budget = &w.server.env.ReplyMemory
+		w.output.memory.Budget, w.output.awaitsWrite, w.output.hasWriteReply = &w.server.env.ReplyMemory, false, false
 	}
 	if j.catalog.revision > w.catalogRevision {
 		w.adoptCatalog(j.catalog)
@@ -178,10 +188,11 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 
 func (w *replyWriter) encodeWrite(pending *write, isRESP3 bool) encodeState {
 	if !pending.raiseFloors(&w.floors) {
+		w.output.awaitsWrite = true
 		return stateWaiting
 	}
 	w.lastWriteIndex = max(w.lastWriteIndex, pending.result.Load().Index)
-	w.output.data = pending.appendReply(w.output.data, isRESP3)
+	w.output.data, w.output.hasWriteReply = pending.appendReply(w.output.data, isRESP3), true
 	return stateEncoded
 }
 

@@ -50,6 +50,8 @@ type Request struct {
 	SentAfter clock.Time
 	// Connection, if set, is the one on which the client waits for the result. It is not encoded.
 	Connection Connection
+	// PrecedesBacklog says that Connection is likely to need ProbePeer, which it can serve only a few times. It is not encoded.
+	PrecedesBacklog bool
 }
 
 // IsClockQuery reports whether r is the Go client's and has no content, so that its result only states the cache's time.
@@ -61,8 +63,12 @@ func (r *Request) IsClockQuery() bool {
 type Connection interface {
 	// HasPeerClosed reports whether the client can have stopped waiting. It does not block, and runs on any goroutine.
 	HasPeerClosed() bool
-	// MayHideClose reports whether a backlog of input can have hidden a close from HasPeerClosed ever since that time.
-	MayHideClose(since clock.Time) bool
+	// MayHideClose reports whether a backlog of input can hide a close from HasPeerClosed. It does not block.
+	MayHideClose() bool
+	// ProbePeer reports whether the client had not closed before the call, also behind a backlog. It blocks for about a
+	// round trip to the client. It reports false if a backlog remains and the connection has had no output within timeout.
+	// isForOldest says that the caller holds back the connection's oldest unanswered write, so that no reply can come.
+	ProbePeer(timeout time.Duration, isForOldest bool) (isOpen bool)
 }
 
 // Outcome says whether a Request took effect.

@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"hash/maphash"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
@@ -9,7 +10,9 @@ import (
 )
 
 const (
-	reasonWithdrawn = "the client has closed its connection or stalled behind a backlog, and a later write can have overtaken this one"
+	reasonWithdrawn = "the client can have closed its connection, and a later write can have overtaken this one"
+	// probeMargin ends a probe before confirmationTimeout, which would also fail the other requests of its batch.
+	probeMargin = 150 * time.Millisecond
 	// maxCacheHistoryKeys bounds a cache's writeHistory to about 30 MB.
 	maxCacheHistoryKeys = 100_000
 )
@@ -19,18 +22,11 @@ func (f *Forwarder) hashConnection(connection commit.Connection) uint64 {
 	return maphash.Comparable(f.history.seed, connection)
 }
 
-// isOvertakenLocally reports whether another connection of this cache has changed a key of writes since entry was sent.
+// isOvertakenLocally reports whether another connection of this cache has changed a key of request since entry was sent.
 // A cache that was busy or paused reads its connections in any order. The caller holds the mutex.
-func (f *Forwarder) isOvertakenLocally(writes []commit.Write, entry *submission) bool {
-	isByOtherConnection, _ := f.history.findChanges(writes, f.hashConnection(entry.connection), entry.sentAfter)
+func (f *Forwarder) isOvertakenLocally(request *commit.Request, entry *submission) bool {
+	isByOtherConnection, _ := f.history.findChanges(request, f.hashConnection(entry.connection), entry.sentAfter)
 	return isByOtherConnection || f.history.mayLackChanges(f.hashConnection(entry.connection), entry.sentAfter)
-}
-
-// mayBeAbandoned reports whether the connection of entry has closed, or its client can have timed out in a stall and
-// a backlog can have hidden its close since. The caller holds the mutex.
-func (f *Forwarder) mayBeAbandoned(entry *submission, now clock.Time) bool {
-	timedOutAt, hasStalled := f.stalls.findLastTimeout(entry.waitingSince, now)
-	return entry.connection.HasPeerClosed() || hasStalled && entry.connection.MayHideClose(timedOutAt)
 }
 
 // closedClient is what a confirmation states of a request that may be abandoned. A half-close counts.
@@ -38,41 +34,65 @@ type closedClient struct {
 	sentAfter clock.Time
 	// isOvertakenLocally says that another connection of the same cache has since changed one of the request's keys.
 	isOvertakenLocally bool
-	// abandonedAfter is sentAfter if a close was seen, and otherwise the earliest timeout in a stall.
-	abandonedAfter clock.Time
 }
 
-// sendConfirmation answers challenge, which is for batch, or else for one that is resolved. See holdQueue.
-func (f *Forwarder) sendConfirmation(challenge *attemptReply, batch *pendingBatch, now clock.Time) {
+// answerChallenge confirms batch, which is nil if it is resolved, once each of its connections is known to be open or
+// closed. The caller holds the mutex. See holdQueue.
+func (f *Forwarder) answerChallenge(challenge attemptReply, batch *pendingBatch) {
+	if batch == nil {
+		f.sendConfirmation(&challenge, nil, nil)
+		return
+	}
+	var probes []peerProbe
+	// The last resort of a probe is the start of a success, which a write that will expire must not get.
+	timeLeft := batch.deadline.Sub(f.env.Clock.Now()) - batch.roundTrip
+	areOpen := map[commit.Connection]bool{nil: true}
+	for i := range batch.submissions {
+		entry := &batch.submissions[i]
+		if _, isKnown := areOpen[entry.connection]; isKnown {
+			continue
+		}
+		if entry.connection.MayHideClose() {
+			probes = append(probes, peerProbe{connection: entry.connection, isForOldest: timeLeft > 2*probeMargin && entry.index <= entry.sequence.resolvedCount})
+		}
+		areOpen[entry.connection] = !entry.connection.HasPeerClosed()
+	}
+	if len(probes) == 0 {
+		f.sendConfirmation(&challenge, batch, areOpen)
+		return
+	}
+	timeout := max(probeMargin, min(timeLeft, batch.getConfirmationTimeout()-batch.roundTrip)-probeMargin)
+	go func() {
+		runProbes(probes, timeout)
+		for _, probe := range probes {
+			areOpen[probe.connection] = probe.isOpen
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.sendConfirmation(&challenge, f.lanes[challenge.session&laneBulk].findUnresolved(challenge.number), areOpen)
+	}()
+}
+
+// sendConfirmation withdraws the whole attempt if batch is nil.
+func (f *Forwarder) sendConfirmation(challenge *attemptReply, batch *pendingBatch, areOpen map[commit.Connection]bool) {
 	confirmation := attempt{Batch: Batch{Session: challenge.session, Number: challenge.number, FirstPending: challenge.number}, ordinal: challenge.ordinal, isConfirmation: true}
 	if batch != nil {
-		confirmation.Requests, confirmation.deadline, confirmation.sentAfter = codec.AppendBytes(nil, f.encodeClosedClients(batch, now)), batch.deadline, batch.sentAfter
+		confirmation.Requests, confirmation.deadline, confirmation.sentAfter = codec.AppendBytes(nil, f.encodeClosedClients(batch, areOpen)), batch.deadline, batch.sentAfter
 		confirmation.cost = len(confirmation.Requests)
 	}
 	if f.route.link != nil {
-		f.route.sendAttempts([]attempt{confirmation}, now)
+		f.route.sendAttempts([]attempt{confirmation}, f.env.Clock.Now())
 	}
 }
 
-func (f *Forwarder) encodeClosedClients(batch *pendingBatch, now clock.Time) (buffer []byte) {
+func (f *Forwarder) encodeClosedClients(batch *pendingBatch, areOpen map[commit.Connection]bool) (buffer []byte) {
 	var request commit.Request
-	var connection commit.Connection
-	var abandonedAfter clock.Time
-	isClosed, index := false, 0
+	index := 0
 	for encodedRequest := range SplitList(batch.Requests) {
-		entry := &batch.submissions[index]
-		// The first request of a run has waited longest.
-		if entry.connection != connection {
-			connection, isClosed = entry.connection, entry.connection != nil && f.mayBeAbandoned(entry, now)
-			if abandonedAfter = batch.sentAfter; isClosed && !connection.HasPeerClosed() {
-				abandonedAfter = f.stalls.findFirstTimeout(entry.waitingSince)
-			}
-		}
-		if isClosed {
+		if entry := &batch.submissions[index]; !areOpen[entry.connection] {
 			entry.mayBeWithdrawn = true
 			buffer = codec.AppendUint(codec.AppendUint(buffer, index), subtractDrift(entry.sentAfter.Sub(batch.sentAfter)))
-			buffer = codec.AppendBool(buffer, request.Decode(encodedRequest) == nil && f.isOvertakenLocally(request.Writes, entry))
-			buffer = codec.AppendUint(buffer, subtractDrift(max(abandonedAfter, entry.sentAfter).Sub(batch.sentAfter)))
+			buffer = codec.AppendBool(buffer, request.Decode(encodedRequest) == nil && f.isOvertakenLocally(&request, entry))
 		}
 		index++
 	}
@@ -87,7 +107,7 @@ func decodeClosedClients(confirmation *attempt) (clients map[int]closedClient) {
 				clients = map[int]closedClient{}
 			}
 			index := int(decoder.ReadUint())
-			clients[index] = closedClient{sentAfter: confirmation.sentAfter.Add(decoder.ReadDuration()), isOvertakenLocally: decoder.ReadBool(), abandonedAfter: confirmation.sentAfter.Add(decoder.ReadDuration())}
+			clients[index] = closedClient{sentAfter: confirmation.sentAfter.Add(decoder.ReadDuration()), isOvertakenLocally: decoder.ReadBool()}
 		}
 	}
 	return clients

@@ -17,7 +17,8 @@
 //   - The first attempt of a write does not overwrite what its client wrote after a retry through another cache, whether
 //     the cache or only the connection has ended (TestAbandonedWriteNeverOverwritesLaterOne, TestRetryWaitsForHeldAttempt),
 //     or through the same one (TestAbandonedWriteIsNotOrderedBehindAnotherConnection).
-//     Hot keys still commit, and a slow cache delays no other's (TestHotKeysCommitThroughEveryCache).
+//     That holds behind a backlog too (TestOvertakenWriteBeforeBacklogCommitsOnlyIfOpen). Hot keys still commit, within
+//     a round trip of the slowest cache that writes them (TestHotKeysCommitThroughEveryCache).
 //   - OutcomeUnavailable means that no attempt can commit, and every result arrives within 2.5 s (TestTimeoutOutcomes),
 //     or 2.8 s if a distant cache's batch is held.
 //   - A slow Database causes no resend (TestAcknowledgementsResumeAfterStall).

@@ -54,7 +54,6 @@ type Forwarder struct {
 	needsResend bool
 	attempts    []attempt
 	history     writeHistory
-	stalls      stallDetector
 	// challengedAt is when the leader last asked for a confirmation.
 	challengedAt clock.Time
 }
@@ -62,7 +61,7 @@ type Forwarder struct {
 // New returns a Forwarder that connects in Run.
 func New(env *environment.Environment) *Forwarder {
 	now, session := env.Clock.Now(), rand.Uint64()
-	f := &Forwarder{startedAt: now, challengedAt: math.MinInt64, stalls: newStallDetector(now)}
+	f := &Forwarder{startedAt: now, challengedAt: math.MinInt64}
 	f.clockID.Store(session | 1)
 	f.uplink = newUplink(env, f.handleReply)
 	f.history.reset(0, now, now)
@@ -107,8 +106,9 @@ func (f *Forwarder) NewSequence() commit.Sequence { return &sequence{forwarder: 
 type sequence struct {
 	forwarder     *Forwarder
 	pendingCounts [laneCount]int32
-	// waitingSince is a lower bound of the sentAfter of the oldest unresolved submission, if there is one.
-	waitingSince clock.Time
+	resolvedCount uint64
+	// The connection was open after its first verifiedCount submissions. Probes run while that is below unverifiedCount.
+	verifiedCount, unverifiedCount uint64
 }
 
 // Submit implements commit.Sequence.
@@ -168,7 +168,6 @@ func (f *Forwarder) correctForFreeze(duration time.Duration) {
 			batch.moveEarlier(duration)
 			for i := range batch.submissions {
 				batch.submissions[i].sentAfter = batch.submissions[i].sentAfter.Add(-duration)
-				batch.submissions[i].waitingSince = batch.submissions[i].waitingSince.Add(-duration)
 			}
 		}
 	}
@@ -183,10 +182,6 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 		target = &f.lanes[laneBulk]
 	}
 	entry.sentAfter = cmp.Or(request.SentAfter, now)
-	if counts[laneInteractive]+counts[laneBulk] == 0 {
-		entry.sequence.waitingSince = entry.sentAfter
-	}
-	entry.waitingSince = min(entry.sequence.waitingSince, entry.sentAfter)
 	switch {
 	case now >= deadline:
 		return refusals[verdictExpired]
@@ -195,8 +190,10 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 	case target.queuedCost >= maxLaneCost:
 		reason := fmt.Sprintf("overloaded: queued_bytes=%d wait for the source on this cache, the limit is %d", target.queuedCost, maxLaneCost)
 		return commit.Result{Code: commit.CodeOverloaded, Reason: reason}
-	case entry.connection != nil && f.isOvertakenLocally(request.Writes, &entry) && f.mayBeAbandoned(&entry, now):
-		return commit.Result{Code: commit.CodeUnconfirmed, Reason: reasonWithdrawn}
+	case entry.connection != nil && f.isOvertakenLocally(request, &entry):
+		if entry.needsProbe = entry.connection.MayHideClose(); entry.connection.HasPeerClosed() {
+			return commit.Result{Code: commit.CodeUnconfirmed, Reason: reasonWithdrawn}
+		}
 	}
 	if entry.connection != nil || request.ComputeBulkBytes() == 0 {
 		f.history.recordWrites(request.Writes, f.hashConnection(entry.connection), now)
@@ -204,7 +201,12 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 	if !target.hasQueued() {
 		f.scheduleSend(now)
 	}
-	entry.isQueued = true
+	pendingCount := uint64(counts[laneInteractive] + counts[laneBulk])
+	entry.isQueued, entry.precedesBacklog = true, request.PrecedesBacklog && pendingCount == 0
+	entry.index = entry.sequence.resolvedCount + pendingCount
+	if entry.needsProbe {
+		entry.sequence.startProbes(&entry)
+	}
 	target.addRequest(encodedRequest, len(request.Conditions)+len(request.Writes), entry, deadline, now)
 	return commit.Result{}
 }

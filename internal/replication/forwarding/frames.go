@@ -28,9 +28,15 @@ type attempt struct {
 	// isConfirmation says that this only answers verdictChallenged, and gets no reply. Its one request lists each
 	// closedClient of the Batch. Without it, the whole attempt is withdrawn.
 	isConfirmation bool
+	// needsChallenge says that another connection of its cache has overtaken a request whose own has not passed a probe.
+	needsChallenge bool
+	// precedesBacklog is the commit.Request.PrecedesBacklog of any request that had no unanswered one before it.
+	precedesBacklog bool
 	// deadline and sentAfter, the earliest commit.Request.SentAfter, are on the clock of the node that holds the attempt.
 	deadline, sentAfter clock.Time
-	// echo is the receiver's probe from which both were converted.
+	// sentAt, on the same clock, is when the cache sent it. Its arrival follows that by a round trip.
+	sentAt clock.Time
+	// echo is the receiver's probe from which all three were converted.
 	echo clock.Time
 	// writeDelay is the longest environment.WriteDelay of the nodes that the attempt has passed.
 	writeDelay time.Duration
@@ -42,11 +48,11 @@ type attempt struct {
 }
 
 // cancel removes the transactions. The empty Batch still takes its Number, so the session's later batches apply.
-func (a *attempt) cancel() { a.Requests, a.Predecessor, a.cost = nil, 0, 0 }
+func (a *attempt) cancel() { a.Requests, a.Predecessor, a.cost, a.needsChallenge = nil, 0, 0, false }
 
 // moveEarlier corrects the times of a for a freeze of its node's clock.
 func (a *attempt) moveEarlier(duration time.Duration) {
-	a.deadline, a.sentAfter = a.deadline.Add(-duration), a.sentAfter.Add(-duration)
+	a.deadline, a.sentAfter, a.sentAt = a.deadline.Add(-duration), a.sentAfter.Add(-duration), a.sentAt.Add(-duration)
 }
 
 func (a *attempt) isCanceled() bool { return len(a.Requests) == 0 }
@@ -54,11 +60,12 @@ func (a *attempt) isCanceled() bool { return len(a.Requests) == 0 }
 // appendTo takes the time at which the frame's echoed probe was received.
 func (a *attempt) appendTo(buffer []byte, probeReceivedAt clock.Time) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, a.ordinal), a.cost), a.writeDelay)
-	buffer = codec.AppendUint(buffer, a.roundTrip)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, a.roundTrip), a.sentAt.Sub(probeReceivedAt))
 	// The offset can be negative, and the drift must only lower it.
 	sentOffset := a.sentAfter.Sub(probeReceivedAt)
 	buffer = codec.AppendUint(buffer, sentOffset-sentOffset.Abs()+subtractDrift(sentOffset.Abs()))
 	buffer = codec.AppendBool(codec.AppendUint(buffer, subtractDrift(a.deadline.Sub(probeReceivedAt))), a.isConfirmation)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, a.needsChallenge), a.precedesBacklog)
 	header := a.appendHeader(make([]byte, 0, 64))
 	return append(append(codec.AppendUint(buffer, len(header)+len(a.Requests)), header...), a.Requests...)
 }
@@ -75,7 +82,9 @@ func decodeAttempts(payload []byte) (probe clock.Time, attempts []attempt, _ err
 	for len(decoder.GetRemaining()) > 0 {
 		next := attempt{
 			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)), writeDelay: decoder.ReadDuration(), roundTrip: decoder.ReadDuration(),
-			echo: echo, sentAfter: echo.Add(time.Duration(decoder.ReadUint())), deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError), isConfirmation: decoder.ReadBool(),
+			sentAt: echo.Add(time.Duration(decoder.ReadUint())),
+			echo:   echo, sentAfter: echo.Add(time.Duration(decoder.ReadUint())), deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError), isConfirmation: decoder.ReadBool(),
+			needsChallenge: decoder.ReadBool(), precedesBacklog: decoder.ReadBool(),
 		}
 		if next.Decode(decoder.ReadBytes()) != nil || next.cost < len(next.Requests) {
 			decoder.MarkMalformed()
@@ -93,8 +102,6 @@ type status struct {
 	position    freshness.CommitIndex
 	// groupingDelay is the least time between two frames of attempts.
 	groupingDelay time.Duration
-	// silence is how long the leader's log has answered nothing beyond its base latency, plus the age of that report.
-	silence time.Duration
 	// credits are the cost of unanswered batches at which a session stops sending, and sessionCount is the
 	// number of interactive sessions. Gateways pass both on unchanged.
 	credits      [laneCount]int
@@ -115,7 +122,6 @@ func (h *replyHeader) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, h.wallTime)
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.term), h.epoch), h.roundTrip)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.position), h.groupingDelay)
-	buffer = codec.AppendUint(buffer, h.silence)
 	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.credits[laneInteractive]), h.credits[laneBulk]), h.sessionCount)
 }
 
@@ -135,7 +141,7 @@ func decodeReplies(payload []byte) (header replyHeader, replies []attemptReply, 
 	decoder := codec.NewDecoder(payload)
 	header = replyHeader{probe: clock.Time(decoder.ReadUint()), echo: clock.Time(decoder.ReadUint()), held: decoder.ReadDuration(), wallTime: int64(decoder.ReadUint())}
 	header.term, header.epoch, header.roundTrip = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadDuration()
-	header.position, header.groupingDelay, header.silence = freshness.ReadIndex(&decoder), decoder.ReadDuration(), decoder.ReadDuration()
+	header.position, header.groupingDelay = freshness.ReadIndex(&decoder), decoder.ReadDuration()
 	for _, count := range []*int{&header.credits[laneInteractive], &header.credits[laneBulk], &header.sessionCount} {
 		*count = int(decoder.ReadBoundedUint(math.MaxInt32))
 	}

@@ -17,6 +17,14 @@ const (
 	reservationMargin = 50 * time.Millisecond
 )
 
+// getConfirmationTimeout leaves a bulk attempt its whole time, because a probe of its connection can wait for an earlier reply.
+func (a *attempt) getConfirmationTimeout() time.Duration {
+	if a.getLane() == laneBulk {
+		return commit.MaxOrderingDelay
+	}
+	return confirmationTimeout
+}
+
 // heldAttempt has left its queue, and waits for a confirmation from its cache and for its blockers.
 type heldAttempt struct {
 	*attempt
@@ -27,8 +35,8 @@ type heldAttempt struct {
 	keyHashes     []uint64
 	reservedUntil clock.Time
 	// It waits for the release of sessionBlockers, and for that of keyBlockers while their reservations last.
-	sessionBlockers, keyBlockers   []*heldAttempt
-	awaitsConfirmation, isReleased bool
+	sessionBlockers, keyBlockers                 []*heldAttempt
+	awaitsConfirmation, wasConfirmed, isReleased bool
 	// windowCost is the part of its cost that still counts in the window of its lane.
 	windowCost int
 	// closedClients has the last confirmation, by the index of the request.
@@ -114,7 +122,7 @@ func (q *holdQueue) isOvertaken(next *attempt, since clock.Time, closedClients m
 func (q *holdQueue) holdAttempt(next *attempt, now clock.Time) bool {
 	sessionBlockers := appendBlocker(appendBlocker(nil, q.bySession[next.Session]), q.bySession[next.GetInteractiveSession()])
 	keyBlockers := q.findKeyBlockers(next, now)
-	if len(sessionBlockers)+len(keyBlockers) == 0 && !q.isOvertaken(next, next.sentAfter, nil) {
+	if len(sessionBlockers)+len(keyBlockers) == 0 && !next.needsChallenge && !q.isOvertaken(next, next.sentAfter, nil) {
 		return false
 	}
 	held := &heldAttempt{attempt: next, challengeRoute: next.origin, heldAt: now, reservedUntil: now, sessionBlockers: sessionBlockers, keyBlockers: keyBlockers, windowCost: next.cost}
@@ -138,7 +146,12 @@ func (q *holdQueue) sendChallenge(held *heldAttempt, now clock.Time) {
 	held.challengedAt, held.awaitsConfirmation = now, true
 	held.challengeRoute.sendReply(&attemptReply{Reply: Reply{Verdict: verdictChallenged}, session: held.Session, number: held.Number, ordinal: uint64(now)})
 	if timeout := min(confirmationTimeout, held.deadline.Sub(now)); held.roundTrip < timeout {
-		held.reservedUntil = max(held.reservedUntil, now.Add(min(timeout, held.roundTrip*3/2+reservationMargin)))
+		// A connection with a backlog can serve only a few challenges, and a cache that has confirmed one still runs.
+		if !held.precedesBacklog && !held.wasConfirmed {
+			// The attempt's own age shows a delay that its cache has not measured yet.
+			timeout = min(timeout, max(held.roundTrip, held.arrivedAt.Sub(held.sentAt))*3/2+reservationMargin)
+		}
+		held.reservedUntil = max(held.reservedUntil, now.Add(timeout))
 	}
 	for _, keyHash := range held.keyHashes {
 		q.byKey[keyHash] = held
@@ -181,7 +194,7 @@ func (q *holdQueue) recordConfirmation(confirmation *attempt, now clock.Time) {
 			q.cancelAttempt(held, now)
 		default:
 			held.closedClients, held.awaitsConfirmation, held.roundTrip = decodeClosedClients(confirmation), false, now.Sub(challengedAt)
-			held.challengedAt, held.challengeRoute = challengedAt, confirmation.origin
+			held.challengedAt, held.challengeRoute, held.wasConfirmed = challengedAt, confirmation.origin, true
 			// The attempts of a session repeat their challenges concurrently, rather than each at its release.
 			q.repeatChallenge(held, now)
 		}
@@ -198,10 +211,6 @@ func (q *holdQueue) withdrawRequests(held *heldAttempt) {
 	index := 0
 	for encodedRequest := range SplitList(held.Requests) {
 		if client, isClosed := held.closedClients[index]; isClosed {
-			// The writes that the history lacks are harmless if the client was still waiting then.
-			if client.abandonedAfter >= q.history.startedAt {
-				client.sentAfter = max(client.sentAfter, q.history.startedAt)
-			}
 			_, isByOtherCache := q.history.checkRequest(encodedRequest, held.Session, client.sentAfter)
 			if isPassed, _ := q.history.checkRequest(encodedRequest, held.Session, held.challengedAt+1); isPassed || isByOtherCache || client.isOvertakenLocally {
 				encodedRequest = nil
@@ -228,7 +237,7 @@ func (q *holdQueue) setWindowCost(held *heldAttempt, cost int) {
 // releaseAttempts passes the attempts that no longer wait to start, in order. One that has expired is canceled.
 func (q *holdQueue) releaseAttempts(now clock.Time, start func(*attempt)) {
 	q.attempts = slices.DeleteFunc(q.attempts, func(held *heldAttempt) bool {
-		if now >= held.deadline || held.awaitsConfirmation && now.Sub(held.challengedAt) >= confirmationTimeout {
+		if now >= held.deadline || held.awaitsConfirmation && now.Sub(held.challengedAt) >= held.getConfirmationTimeout() {
 			q.cancelAttempt(held, now)
 		} else if now.Sub(held.heldAt) >= q.queues[held.getLane()].pacingCredit {
 			// It is no longer part of a burst that the window must limit, and would only keep other caches out.

@@ -13,18 +13,29 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
+// fakeConnection reveals isClosed only to a probe if it has a backlog.
 type fakeConnection struct {
 	isClosed   atomic.Bool
 	hasBacklog bool
+	// probeDelay is the duration of each probe, and oldestProbeCount the number of those with isForOldest.
+	probeDelay       time.Duration
+	oldestProbeCount atomic.Int32
 }
 
-func (c *fakeConnection) MayHideClose(clock.Time) bool { return c.hasBacklog }
+func (c *fakeConnection) MayHideClose() bool { return c.hasBacklog }
 
-func (c *fakeConnection) HasPeerClosed() bool { return c.isClosed.Load() }
+func (c *fakeConnection) HasPeerClosed() bool { return c.isClosed.Load() && !c.hasBacklog }
+
+func (c *fakeConnection) ProbePeer(_ time.Duration, isForOldest bool) bool {
+	if isForOldest {
+		c.oldestProbeCount.Add(1)
+	}
+	defer time.Sleep(c.probeDelay)
+	return !c.isClosed.Load()
+}
 
 func (d *fakeDatabase) listValues() []string {
 	d.mutex.Lock()
@@ -53,6 +64,12 @@ func (c *fleet) newSet(cacheIndex int, key, value string, connection commit.Conn
 func (c *fleet) delayMeasuredLink(receiver string, delay time.Duration) {
 	c.delayLink("cache-0", receiver, delay)
 	time.Sleep(2*idleStepInterval + 2*delay)
+}
+
+// delayConfirmation delays the next attempt of cache-0 by 60 ms, and then its confirmation by more than its reservation.
+func (c *fleet) delayConfirmation(receiver string, delay time.Duration) {
+	c.delayLink("cache-0", receiver, 60*time.Millisecond)
+	time.AfterFunc(70*time.Millisecond, func() { c.delayLink("cache-0", receiver, delay) })
 }
 
 func newClosedConnection() *fakeConnection {
@@ -96,8 +113,7 @@ func TestAbandonedWriteNeverOverwritesLaterOne(t *testing.T) {
 
 // On a hot key, the connection can end after the cache has confirmed its write, while the confirmation is delayed.
 func TestRetryWaitsForHeldAttempt(t *testing.T) {
-	// If the delay has just begun, the reservation ends early, and the held attempt is withdrawn.
-	for isMeasured, expected := range map[bool][]string{true: {"unrelated", "old", "old", "new"}, false: {"unrelated", "old", "new"}} {
+	for _, isMeasured := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			c, database := startRecordedFleet(t, 0)
 			if isMeasured {
@@ -114,7 +130,7 @@ func TestRetryWaitsForHeldAttempt(t *testing.T) {
 			c.requireSet(t, 1, "old")
 			c.requireSet(t, 1, "new")
 			time.Sleep(3 * time.Second)
-			require.Equal(t, expected, database.listValues(), "isMeasured=%v", isMeasured)
+			require.Equal(t, []string{"unrelated", "old", "old", "new"}, database.listValues(), "isMeasured=%v", isMeasured)
 		})
 	}
 }
@@ -132,7 +148,7 @@ func TestConfirmedWriteNeverOverwritesLaterOne(t *testing.T) {
 							c.delayMeasuredLink(receiver, 300*time.Millisecond)
 							expected = []string{"other", "old", "new"}
 						} else {
-							c.delayLink("cache-0", receiver, 300*time.Millisecond)
+							c.delayConfirmation(receiver, 400*time.Millisecond)
 						}
 						connection := &fakeConnection{}
 						c.submitSet(0, "old", connection)
@@ -250,7 +266,7 @@ func TestAbandonedWriteIsNotOrderedBehindAnotherConnection(t *testing.T) {
 func TestAbandonedWriteIsWithdrawnIfOvertakenWhileHeld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, database := startRecordedFleet(t, 0)
-		c.delayLink("cache-0", "source", 200*time.Millisecond)
+		c.delayConfirmation("source", 340*time.Millisecond)
 		submitRequest(c.forwarders[0].NewSequence(), c.newSet(0, "price:hot", "hot", &fakeConnection{}))
 		c.submitSet(0, "old", newClosedConnection())
 		time.Sleep(50 * time.Millisecond)
@@ -269,7 +285,7 @@ func TestWriteOvertakenAfterConfirmationIsChallengedAgain(t *testing.T) {
 			t.Run(fmt.Sprint(receiver, " isClosed=", isClosed), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					c, database := startRecordedFleet(t, gatewayCount)
-					c.delayLink("cache-0", receiver, 200*time.Millisecond)
+					c.delayConfirmation(receiver, 340*time.Millisecond)
 					connection := &fakeConnection{}
 					submitRequest(c.forwarders[0].NewSequence(), c.newSet(0, "price:hot", "hot", &fakeConnection{}))
 					c.submitSet(0, "old", connection)
@@ -346,18 +362,16 @@ func TestNewLeaderChallengesWritesFromBeforeItsTerm(t *testing.T) {
 }
 
 // Every writer of the key waits for the round trip of the slow cache, and none for more.
-// Until that cache has measured its round trip, writes are challenged repeatedly, but all commit.
 func TestHotKeysCommitThroughEveryCache(t *testing.T) {
 	const slowDelay = 200 * time.Millisecond
 	for _, test := range []struct{ sharesValues, isMeasured bool }{{false, true}, {true, true}, {false, false}, {true, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			c, _ := startRecordedFleet(t, 0)
-			maxLatency := slowDelay + 20*time.Millisecond
+			const maxLatency = slowDelay + 20*time.Millisecond
 			if test.isMeasured {
 				c.delayMeasuredLink("source", slowDelay)
 			} else {
 				c.delayLink("cache-0", "source", slowDelay)
-				maxLatency = commit.MaxOrderingDelay
 			}
 			var writers sync.WaitGroup
 			for i := range 3000 {
@@ -392,36 +406,20 @@ func TestHeldWriteOfDistantCacheGetsItsResult(t *testing.T) {
 	})
 }
 
-func TestStalledWriteBeforeBacklogCountsAsAbandoned(t *testing.T) {
-	for name, test := range map[string]struct {
-		laterCacheIndex int
-		stall           func(*fleet)
-		expected        []string
-	}{
-		"cache paused":      {1, nil, []string{"new"}},
-		"on the same cache": {0, nil, []string{"new"}},
-		"link stalled":      {1, func(c *fleet) { c.delayLink("cache-0", "source", 600*time.Millisecond) }, []string{"new"}},
-		"link always as slow": {1, func(c *fleet) {
-			c.delayLink("cache-0", "source", 600*time.Millisecond)
-			time.Sleep(4 * roundTripPeriod)
-		}, []string{"new", "old"}},
-	} {
-		t.Run(name, func(t *testing.T) {
+// Only a delete can make the condition true again.
+func TestGuardedWriteIsOvertakenOnlyByDelete(t *testing.T) {
+	for cacheIndex := range 2 {
+		for _, isDelete := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				c, database := startRecordedFleet(t, 0)
-				submitDelay := 600 * time.Millisecond
-				if test.stall != nil {
-					test.stall(c)
-					submitDelay = 0
-				}
-				request := c.newSet(0, "price:a", "old", &fakeConnection{hasBacklog: true})
-				time.AfterFunc(submitDelay, func() { submitRequest(c.forwarders[0].NewSequence(), request) })
-				time.Sleep(500 * time.Millisecond)
-				c.requireSet(t, test.laterCacheIndex, "new")
-				time.Sleep(3 * time.Second)
-				require.Equal(t, test.expected, database.listValues())
+				guarded, later := c.newSet(0, "price:a", "guarded", newClosedConnection()), c.newSet(cacheIndex, "price:a", "", &fakeConnection{})
+				guarded.Conditions, later.Writes[0].IsDelete = []commit.Condition{{Key: []byte("price:a")}}, isDelete
+				time.Sleep(100 * time.Millisecond)
+				<-submitRequest(c.forwarders[cacheIndex].NewSequence(), later)
+				<-submitRequest(c.forwarders[0].NewSequence(), guarded)
+				require.Equal(t, !isDelete, slices.Contains(database.listValues(), "guarded"), "cacheIndex=%d", cacheIndex)
 			})
-		})
+		}
 	}
 }
 

@@ -37,13 +37,17 @@ type submission struct {
 	// isLimitedByExpiry says that commit.Request.Expiry set the deadline.
 	hasExpiry, isLimitedByExpiry bool
 	isQueued                     bool
+	// needsProbe says that another connection of the cache has overtaken it, and that its own can hide a close.
+	needsProbe bool
+	// precedesBacklog is passed on to its attempt.
+	precedesBacklog bool
+	// index is its position in sequence.
+	index uint64
 	// mayBeWithdrawn says that a confirmation has reported its connection as closed.
 	mayBeWithdrawn bool
 	// sentAfter is commit.Request.SentAfter.
-	sentAfter clock.Time
-	// waitingSince is that of sequence at the submission. A client's timeout runs from its oldest unanswered request.
-	waitingSince clock.Time
-	connection   commit.Connection
+	sentAfter  clock.Time
+	connection commit.Connection
 }
 
 // pendingBatch is a Batch from its first submission until its results. Its ordinal counts its attempts.
@@ -92,6 +96,7 @@ func (l *lane) addRequest(encodedRequest []byte, keyCount int, entry submission,
 	batch.Requests, batch.submissions = codec.AppendBytes(batch.Requests, encodedRequest), append(batch.submissions, entry)
 	batch.deadline, batch.latestDeadline = min(deadline, batch.deadline), max(deadline, batch.latestDeadline)
 	batch.sentAfter = min(batch.sentAfter, entry.sentAfter)
+	batch.precedesBacklog = batch.precedesBacklog || entry.precedesBacklog
 	batch.cost += cost
 	l.queuedCost += cost
 	entry.sequence.pendingCounts[batch.getLane()]++
@@ -109,7 +114,7 @@ func (l *lane) findUnresolved(number uint64) *pendingBatch {
 func (l *lane) resolveBatch(batch *pendingBatch, failure commit.Result) {
 	for _, entry := range batch.submissions {
 		entry.sequence.pendingCounts[batch.getLane()]--
-		entry.sequence.waitingSince = max(entry.sequence.waitingSince, entry.sentAfter)
+		entry.sequence.resolvedCount++
 	}
 	if batch.ordinal > 0 {
 		l.sentCost -= batch.cost

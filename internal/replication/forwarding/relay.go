@@ -115,9 +115,7 @@ func (r *Relay) watchStatus() (current status, changed <-chan struct{}) {
 	defer r.mutex.Unlock()
 	if r.route.link != nil {
 		current = r.route.status
-		now := r.env.Clock.Now()
-		current.term, current.roundTrip = r.route.term, r.route.computeLatency(now)
-		current.silence += max(0, now.Sub(r.route.receivedAt))
+		current.term, current.roundTrip = r.route.term, r.route.computeLatency(r.env.Clock.Now())
 	}
 	current.epoch, changed = r.epoch.Watch()
 	return current, changed

@@ -102,9 +102,6 @@ func (s *scheduler) watchStatus() (current status, _ <-chan struct{}) {
 	current = status{term: leadership.Term, position: s.database.GetPosition(), groupingDelay: ComputeGroupingDelay(baseLatency) / 4}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.startedCost > 0 {
-		current.silence = max(0, s.env.Clock.Now().Sub(s.progressAt)-baseLatency)
-	}
 	// No batch of a term is sent before this function has reported it.
 	if leadership.Term > s.held.history.term {
 		s.held.history.reset(leadership.Term, leadership.InheritedAt+1, s.env.Clock.Now())

@@ -34,7 +34,6 @@ func (f *Forwarder) runStep() {
 	}
 	expired := f.expireBatches(now)
 	if f.route.link != nil {
-		f.stalls.recordRoute(f.route, now)
 		f.sendBatches(now)
 	}
 	f.mutex.Unlock()
@@ -105,14 +104,18 @@ func (f *Forwarder) sendBatches(now clock.Time) {
 	}
 	f.needsResend = false
 	for i := range f.lanes {
-		l := &f.lanes[i]
+		l, awaitsProbe := &f.lanes[i], false
 		for limit := min(granted.credits[i], l.sentCost+maxFrameCost); l.hasQueued() && l.sentCost < limit; l.sentCount++ {
 			batch := l.batches[l.sentCount]
+			if _, isProbing := batch.checkProbes(); isProbing && now.Sub(batch.createdAt) < maxProbeWait {
+				awaitsProbe = true
+				break
+			}
 			l.queuedCost, l.sentCost = l.queuedCost-batch.cost, l.sentCost+batch.cost
 			f.addAttempt(batch)
 		}
 		if l.hasQueued() {
-			if l.sentCost < granted.credits[i] {
+			if l.sentCost < granted.credits[i] && !awaitsProbe {
 				f.scheduleStep(now, now)
 			}
 			break
@@ -143,10 +146,11 @@ func (f *Forwarder) addAttempt(batch *pendingBatch) {
 			batch.KnownIndex = f.route.status.position
 		}
 		batch.ordinal++
+		batch.needsChallenge, _ = batch.checkProbes()
 	}
 	batch.roundTrip = f.route.status.roundTrip + f.route.roundTrip
 	next := batch.attempt
-	next.writeDelay = f.measureWriteDelay()
+	next.writeDelay, next.sentAt = f.measureWriteDelay(), f.env.Clock.Now()
 	next.Term, next.FirstPending = f.route.term, f.lanes[batch.getLane()].batches[0].Number
 	if interactive := &f.lanes[laneInteractive]; batch.getLane() == laneBulk && interactive.sentCount > 0 {
 		next.Predecessor = interactive.batches[interactive.sentCount-1].Number
@@ -173,7 +177,7 @@ func (f *Forwarder) recordReply(reply *attemptReply) *pendingBatch {
 	batch := l.findUnresolved(reply.number)
 	if reply.Verdict == verdictChallenged {
 		f.challengedAt = now
-		f.sendConfirmation(reply, batch, now)
+		f.answerChallenge(*reply, batch)
 		return nil
 	}
 	if batch == nil {

@@ -1,8 +1,10 @@
 package forwarding
 
 import (
+	"bytes"
 	"hash/maphash"
 	"math"
+	"slices"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
@@ -40,7 +42,10 @@ func newGeneration(last generation) generation {
 }
 
 // keyWrites has the sessions that have written a key, their caches, and the hashes of their values.
-type keyWrites struct{ sessions, caches, values recentValues }
+type keyWrites struct {
+	sessions, caches, values recentValues
+	deletedAt                clock.Time
+}
 
 // recentValues has the last value of a series, and the time of the last one that differed from it.
 type recentValues struct {
@@ -77,7 +82,7 @@ func (h *writeHistory) findWrites(keyHash uint64) keyWrites {
 	} else if writes, isKnown = h.previous.writes[keyHash]; isKnown {
 		return writes
 	}
-	return keyWrites{noValues, noValues, noValues}
+	return keyWrites{noValues, noValues, noValues, math.MinInt64}
 }
 
 func (h *writeHistory) hashValue(write *commit.Write) uint64 {
@@ -128,6 +133,9 @@ func (h *writeHistory) recordWrites(writes []commit.Write, session uint64, writt
 		recent.sessions.addValue(session, writtenAt)
 		recent.caches.addValue(session&^laneBulk, writtenAt)
 		recent.values.addValue(h.hashValue(&writes[i]), writtenAt)
+		if writes[i].IsDelete {
+			recent.deletedAt = max(recent.deletedAt, writtenAt)
+		}
 		h.current.writes[keyHash] = recent
 	}
 }
@@ -137,18 +145,29 @@ func (g *generation) hasBulkWrite(keyHash uint64, since clock.Time) bool {
 	return isKnown && writtenAt >= since
 }
 
-// findChanges reports whether another session, and one of another cache, can have given a key of writes another value from since on.
-func (h *writeHistory) findChanges(writes []commit.Write, session uint64, since clock.Time) (isByOtherSession, isByOtherCache bool) {
+// findChanges reports whether another session, and one of another cache, can have given a key of request another value from since on.
+// A change that fails a condition of request does not count. Only a delete can restore a version.
+func (h *writeHistory) findChanges(request *commit.Request, session uint64, since clock.Time) (isByOtherSession, isByOtherCache bool) {
+	writes := request.Writes
 	for i := 0; i < len(writes) && !isByOtherCache; i++ {
 		keyHash := maphash.Bytes(h.seed, writes[i].Key)
 		if h.current.hasBulkWrite(keyHash, since) || h.previous.hasBulkWrite(keyHash, since) {
 			return true, true
 		}
-		if recent := h.findWrites(keyHash); recent.sessions.findOtherTime(session) >= since && recent.values.findOtherTime(h.hashValue(&writes[i])) >= since {
+		recent := h.findWrites(keyHash)
+		if recent.sessions.findOtherTime(session) >= since && recent.values.findOtherTime(h.hashValue(&writes[i])) >= since &&
+			(recent.deletedAt >= since || !hasCondition(request, writes[i].Key)) {
 			isByOtherSession, isByOtherCache = true, recent.caches.findOtherTime(session&^laneBulk) >= since
 		}
 	}
 	return isByOtherSession, isByOtherCache
+}
+
+// hasCondition can miss a condition of a large request.
+func hasCondition(request *commit.Request, key []byte) bool {
+	const maxSearchedCount = 32
+	conditions := request.Conditions[:min(len(request.Conditions), maxSearchedCount)]
+	return slices.ContainsFunc(conditions, func(condition commit.Condition) bool { return bytes.Equal(condition.Key, key) })
 }
 
 // mayLackChanges reports whether it can have forgotten a write of another session from since on.
@@ -161,5 +180,5 @@ func (h *writeHistory) checkRequest(encodedRequest []byte, session uint64, since
 	if since < h.startedAt || h.request.Decode(encodedRequest) != nil {
 		return true, true
 	}
-	return h.findChanges(h.request.Writes, session, since)
+	return h.findChanges(&h.request, session, since)
 }

@@ -3,7 +3,6 @@ package delivery
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -17,6 +16,8 @@ const (
 	minBacklogBytes = 4 << 10
 	// backlogLifetime is how long after a backlog was read the input that it held back can still arrive.
 	backlogLifetime = time.Second
+	// minBacklogWait tells input that waits for the reader from that of a slow sender.
+	minBacklogWait = 5 * time.Millisecond
 	// A bound above maxUnstalledWait shows a stall, in which the kernel can have merged segments of any age.
 	maxUnstalledWait = 3 * sweepInterval
 )
@@ -77,13 +78,12 @@ type requestArrival struct {
 	// backlogReadAt and backlogWait describe the recent read of at least minBacklogBytes whose last segment had waited longest.
 	backlogReadAt clock.Time
 	backlogWait   time.Duration
-	// backlogOutputBytes is the length of the output at that read.
-	backlogOutputBytes uint64
+	// runSentAt is the earliest segment of such reads since the output has had the length runOutputBytes.
+	runSentAt      clock.Time
+	runOutputBytes uint64
 	// lastReadOutputBytes is the length of the output at the last read. isDrained says that the socket was empty after it.
 	lastReadOutputBytes uint64
 	isDrained           bool
-	// backlogEndsAt is the clock.Time until which input can arrive that a stall has held back. Any goroutine may read it.
-	backlogEndsAt atomic.Int64
 }
 
 // recordWait takes a bound of the wait of the first byte, and the measured wait of the last segment.
@@ -99,7 +99,7 @@ func (c *Conn) recordWait(readAt clock.Time, wait, segmentWait time.Duration, by
 		r.backlogWait = 0
 	}
 	if byteCount >= minBacklogBytes {
-		r.recordBacklog(segmentWait, c.writtenBytes.Load())
+		c.recordBacklog(segmentWait)
 	}
 	if wait >= commit.MaxOrderingDelay {
 		r.overdueBytes += byteCount
@@ -121,16 +121,17 @@ func (c *Conn) endAcknowledgedBacklog() {
 	c.lastReadOutputBytes = writtenBytes
 }
 
-// recordBacklog adds up consecutive stalls, unless output between them would have revealed a close.
-func (r *requestArrival) recordBacklog(wait time.Duration, outputBytes uint64) {
-	if wait >= minStallDuration {
-		r.backlogEndsAt.Store(int64(r.readAt.Add(backlogLifetime)))
-		if r.backlogWait >= minStallDuration && outputBytes == r.backlogOutputBytes {
-			wait = max(wait, r.backlogWait+r.readAt.Sub(r.backlogReadAt))
-		}
+// recordBacklog adds up consecutive waits, unless the client has stayed open after output between them.
+func (c *Conn) recordBacklog(wait time.Duration) {
+	outputBytes := c.writtenBytes.Load()
+	if c.backlogWait == 0 || outputBytes != c.runOutputBytes && !c.HasPeerClosed() {
+		c.runSentAt, c.runOutputBytes = c.lastSegmentAt, outputBytes
 	}
-	if wait > r.backlogWait {
-		r.backlogReadAt, r.backlogWait, r.backlogOutputBytes = r.readAt, wait, outputBytes
+	if wait >= minBacklogWait {
+		wait = max(wait, c.readAt.Sub(c.runSentAt))
+	}
+	if wait > c.backlogWait {
+		c.backlogReadAt, c.backlogWait = c.readAt, wait
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"sync/atomic"
@@ -39,13 +40,13 @@ type Conn struct {
 	isUnobserved, wasEmptied atomic.Bool
 	arrivals                 arrivalLog
 	inputState
+	probeState
 
 	guard guard
 	// encryption is nil without TLS. With it, the embedded Conn carries ciphertext.
 	encryption   *encryption
 	expiresAt    clock.Time
 	writtenBytes atomic.Uint64
-	output       outputLog
 	isAborted    atomic.Bool
 	// hasInputEnded says that a read has reached the end of the stream.
 	hasInputEnded atomic.Bool
@@ -54,9 +55,9 @@ type Conn struct {
 func newConn(accepted net.Conn, listener *Listener) *Conn {
 	c := &Conn{Conn: wire.AccelerateSocket(accepted), clock: listener.clock, listener: listener, expiresAt: NoExpiry}
 	c.readAt = c.clock.Now()
-	c.output.lastAt.Store(int64(listener.queueEmptyAt))
-	c.output.gapStartedAt.Store(int64(listener.queueEmptyAt))
-	c.backlogEndsAt.Store(int64(c.readAt))
+	for _, unset := range []*atomic.Int64{&c.burstReadAt, &c.outputStartedAt, &c.probeStartedAt, &c.oldestProbeStartedAt} {
+		unset.Store(math.MinInt64)
+	}
 	if tcp, isTCP := accepted.(*net.TCPConn); isTCP {
 		c.raw, _ = tcp.SyscallConn() // It fails only for the zero TCPConn.
 		_ = c.raw.Control(func(fd uintptr) { c.descriptor = int32(fd) })
@@ -91,8 +92,9 @@ func (c *Conn) tryWriteSocket(data []byte) (int, error) {
 	if _, err := c.beginWrite(len(data)); err != nil {
 		return 0, err
 	}
+	startedAt := c.clock.Now()
 	byteCount, err := c.socket.tryWrite(data)
-	c.endWrite(byteCount, len(data), err)
+	c.endWrite(startedAt, byteCount, len(data), err)
 	return byteCount, err
 }
 
@@ -108,16 +110,17 @@ func (c *Conn) TryWriteParts(parts [][]byte) (int, error) {
 	if _, err := c.beginWrite(totalCount); err != nil {
 		return 0, err
 	}
+	startedAt := c.clock.Now()
 	byteCount, err := c.socket.tryWriteParts(parts)
-	c.endWrite(byteCount, totalCount, err)
+	c.endWrite(startedAt, byteCount, totalCount, err)
 	return byteCount, err
 }
 
 // endWrite records that the socket took byteCount of the offeredCount bytes of beginWrite.
-func (c *Conn) endWrite(byteCount, offeredCount int, err error) {
+func (c *Conn) endWrite(startedAt clock.Time, byteCount, offeredCount int, err error) {
 	writtenBytes := c.writtenBytes.Add(uint64(byteCount))
 	if byteCount > 0 {
-		c.output.recordOutput(writtenBytes-uint64(byteCount), c.clock.Now())
+		c.outputStartedAt.Store(int64(startedAt))
 	}
 	if byteCount < offeredCount {
 		c.guard.truncateMarks(writtenBytes)

@@ -8,6 +8,7 @@
 //     (TestWaitInKernelCounts), and an idle period does not make it early (TestIdleTimeDoesNotCount).
 //   - Input that a full socket can have held back past the ordering deadline never commits
 //     (TestOverdueBacklogEndsWrites in packages resp and httpapi).
+//   - A close behind a backlog is revealed within a round trip of the next output (TestProbeRevealsCloseBehindBacklog).
 //   - The clock is read after every step of a write but the system call itself (TestExpiredReplyIsNotWritten,
 //     TestPauseDuringWriteSendsNothing).
 //   - Bytes that the peer has not acknowledged at their expiry are discarded, also after Close

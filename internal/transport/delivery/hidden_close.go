@@ -7,37 +7,93 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 )
 
-// minStallDuration is the least gap in a connection's output, or wait of its input, that counts as a stall.
-const minStallDuration = 100 * time.Millisecond
+const (
+	// minBurstBytes is the least input that counts as a full receive window once it is read: a quarter of the initial one.
+	minBurstBytes = 16 << 10
+	// responseMargin is the time that a peer's kernel gets for a response, beyond the network's round trip.
+	responseMargin = 5 * time.Millisecond
+	// probeDelay lets a backlog drain, or a reply leave, before ProbePeer requests output.
+	probeDelay        = 5 * time.Millisecond
+	probePollInterval = time.Millisecond
+)
 
-// outputLog dates the output of a Conn. Only its writer changes it.
-type outputLog struct {
-	// lastAt and gapStartedAt are clock.Time values. The last stall of the output ended at the offset gapEndOffset.
-	lastAt, gapStartedAt atomic.Int64
-	gapEndOffset         atomic.Uint64
+// probeState reveals a close behind a backlog. A FIN waits in the client behind the input that does not fit the
+// socket, but a closed socket answers output with a reset (journal/bugs/long-tail-hides-closed-connection.md).
+type probeState struct {
+	// burstBytes counts the input since the socket was last empty. It belongs to the reader.
+	burstBytes int
+	// burstReadAt and outputStartedAt are the clock.Time after the last read of a burst, and before the last write.
+	burstReadAt, outputStartedAt atomic.Int64
+	// These are the starts of the last ProbePeer that has requested output, and of the last one with isForOldest.
+	probeStartedAt, oldestProbeStartedAt atomic.Int64
+	// OnOutputRequest, if set before the first ProbePeer, tells the writer to check NeedsOutput. It must not block.
+	OnOutputRequest func()
 }
 
-func (l *outputLog) recordOutput(offset uint64, now clock.Time) {
-	if lastAt := clock.Time(l.lastAt.Load()); now.Sub(lastAt) >= minStallDuration {
-		l.gapStartedAt.Store(int64(lastAt))
-		l.gapEndOffset.Store(offset)
+// recordBurst follows each read of the socket, under the mutex of arrivals.
+func (c *Conn) recordBurst(byteCount int) {
+	if c.burstBytes += byteCount; c.burstBytes >= minBurstBytes {
+		c.burstReadAt.Store(int64(c.clock.Now()))
 	}
-	l.lastAt.Store(int64(now))
+	if c.isDrained {
+		c.burstBytes = 0
+	}
 }
 
-// MayHideClose implements commit.Connection. A FIN waits in the client behind the input that does not fit the socket,
-// and only output reveals it: a closed socket answers that with a reset in place of an acknowledgement.
-func (c *Conn) MayHideClose(since clock.Time) bool {
+// NeedsOutput reports whether a ProbePeer waits for a byte of output, and whether one with isForOldest does.
+func (p *probeState) NeedsOutput() (isNeeded, isForOldest bool) {
+	outputStartedAt := p.outputStartedAt.Load()
+	return outputStartedAt < p.probeStartedAt.Load(), outputStartedAt < p.oldestProbeStartedAt.Load()
+}
+
+// IsReadingBurst reports, without a system call, whether a backlog can follow the request that was read last.
+func (c *Conn) IsReadingBurst() bool { return c.burstBytes >= minBacklogBytes }
+
+// HasBacklog reports whether the socket holds enough unread input to have closed the receive window.
+func (c *Conn) HasBacklog() bool { return c.socket != nil && c.observeUnreadBytes() >= minBacklogBytes }
+
+// MayHideClose implements commit.Connection. The input behind a backlog arrives a round trip after that was read.
+func (c *Conn) MayHideClose() bool {
 	if c.socket == nil {
 		return false
 	}
-	if clock.Time(c.output.lastAt.Load()) >= since {
-		if clock.Time(c.output.gapStartedAt.Load()) >= since {
+	now := c.clock.Now()
+	if c.HasBacklog() {
+		return true
+	}
+	burstReadAt := clock.Time(c.burstReadAt.Load())
+	return burstReadAt > now.Add(-backlogLifetime) && burstReadAt > now.Add(-c.measureResponseTime())
+}
+
+// measureResponseTime returns the time in which the peer's kernel answers a segment, unless the network delays either.
+func (c *Conn) measureResponseTime() time.Duration {
+	return c.socket.readRoundTrip()*3/2 + responseMargin
+}
+
+// ProbePeer implements commit.Connection. Output that the peer has no space for serves too: a client that closes
+// with unread input sends a reset at once.
+func (c *Conn) ProbePeer(timeout time.Duration, isForOldest bool) (isOpen bool) {
+	startedAt := c.clock.Now()
+	for ; c.MayHideClose(); time.Sleep(probePollInterval) {
+		switch waited := c.clock.Now().Sub(startedAt); {
+		case clock.Time(c.outputStartedAt.Load()) >= startedAt || c.socket.hasUnsentOutput():
+			time.Sleep(c.measureResponseTime())
+			return !c.HasPeerClosed()
+		case waited >= timeout || c.HasPeerClosed():
 			return false
-		}
-		if _, acknowledgedBytes := c.socket.readProgress(c.writtenBytes.Load()); acknowledgedBytes > c.output.gapEndOffset.Load() {
-			return c.HasPeerClosed()
+		case waited >= probeDelay && c.HasBacklog() || waited > c.measureResponseTime():
+			c.requestOutput(startedAt, isForOldest)
 		}
 	}
-	return c.clock.Now() < clock.Time(c.backlogEndsAt.Load()) || c.observeUnreadBytes() >= minBacklogBytes
+	return !c.HasPeerClosed()
+}
+
+// requestOutput can lower probeStartedAt, which the other ProbePeer raises again in its next iteration.
+func (p *probeState) requestOutput(probeStartedAt clock.Time, isForOldest bool) {
+	if isForOldest {
+		p.oldestProbeStartedAt.Store(int64(probeStartedAt))
+	}
+	if p.probeStartedAt.Store(int64(probeStartedAt)); p.OnOutputRequest != nil {
+		p.OnOutputRequest()
+	}
 }

@@ -21,6 +21,8 @@ const (
 	limitedInputBytes = 128 << 10
 	// minContendedWait is the wait between turns from which the node counts as busy.
 	minContendedWait = time.Millisecond / 2
+	// minBusyDuration is half of the least time after which a sender probes a closed window with one more segment.
+	minBusyDuration = minAcknowledgementDelay / 2
 )
 
 // inputTimer is a connection without a socket that knows how long the input of its last Read had waited.
@@ -32,6 +34,8 @@ type inputState struct {
 	// turnWaits are the last two waits of EndTurn.
 	turnWaits      [2]time.Duration
 	isInputLimited bool
+	// wasReaderBusy says that the next attempt to read follows minBusyDuration in which the reader did not wait for input.
+	wasReaderBusy bool
 
 	// These fields pass the argument and results of attemptRead without allocating a closure.
 	attemptRead func(fd uintptr) (isDone bool)
@@ -56,6 +60,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 		return byteCount, err
 	}
 	c.buffer = buffer
+	c.resumeReading()
 	err := c.raw.Read(c.attemptRead)
 	c.buffer = nil
 	if err != nil {
@@ -63,6 +68,9 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	}
 	return c.readCount, c.readErr
 }
+
+// resumeReading precedes each wait for input.
+func (c *Conn) resumeReading() { c.wasReaderBusy = c.clock.Now().Sub(c.readAt) >= minBusyDuration }
 
 // readSocket returns zero and nil if the socket is empty.
 func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
@@ -79,8 +87,8 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 		return 0, io.EOF
 	default:
 		notBefore, segmentWait := c.arrivals.recordRead(byteCount), startedAt.Sub(arrivedAt)
-		// During a pause, the kernel merges segments of any age, and keeps the latest timestamp.
-		if c.listener.wasPausedSince(notBefore, now) {
+		// While nothing reads, the kernel merges segments of any age, and keeps the latest timestamp.
+		if c.listener.wasPausedSince(notBefore, now) || c.wasReaderBusy && byteCount >= minBacklogBytes {
 			segmentWait = now.Sub(notBefore)
 		}
 		c.endAcknowledgedBacklog()
@@ -90,6 +98,8 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 		c.arrivals.addMark(0, now)
 		c.wasEmptied.Store(true)
 	}
+	c.recordBurst(byteCount)
+	c.wasReaderBusy = false
 	return byteCount, nil
 }
 

@@ -155,23 +155,46 @@ func TestInputBehindBacklogHasItsWait(t *testing.T) {
 	require.Equal(t, 2*time.Second, readRequest(21500*time.Millisecond, 0, 100))
 }
 
-func TestBacklogHidesCloseUntilOutput(t *testing.T) {
+func TestShortWaitsOfBacklogAddUp(t *testing.T) {
+	var c Conn
+	for _, readAt := range []time.Duration{30 * time.Millisecond, 90 * time.Millisecond} {
+		c.recordWait(clock.Time(readAt), readAt/2, readAt/2, minBacklogBytes)
+	}
+	require.Equal(t, clock.Time(15*time.Millisecond), c.EstimateSendTime())
+}
+
+// sendBacklog leaves output in the client that the server's socket has no space for.
+func (p *connPair) sendBacklog(t *testing.T) {
+	require.NoError(t, p.client.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
+	_, _ = p.client.Write(make([]byte, 64<<20))
+	require.True(t, p.server.MayHideClose())
+}
+
+func TestProbeRevealsCloseBehindBacklog(t *testing.T) {
+	t.Parallel()
 	for _, isClosed := range []bool{false, true} {
 		p := newConnPair(t)
-		p.clock.addPause(time.Second)
-		since := p.clock.Now()
-		require.False(t, p.server.MayHideClose(since), "without a backlog")
-		require.NoError(t, p.client.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
-		_, _ = p.client.Write(make([]byte, 64<<20))
+		require.True(t, p.server.ProbePeer(0, true), "without a backlog")
+		p.sendBacklog(t)
 		if isClosed {
 			require.NoError(t, p.client.Close())
 		}
 		require.False(t, p.server.HasPeerClosed())
-		require.True(t, p.server.MayHideClose(since))
-		_, err := p.server.TryWrite([]byte("a"))
-		require.NoError(t, err)
-		require.Eventually(t, func() bool { return p.server.HasPeerClosed() == isClosed && p.server.MayHideClose(since) == isClosed }, 10*time.Second, time.Millisecond)
+		require.False(t, p.server.ProbePeer(2*probeDelay, true), "without output")
+		p.server.OnOutputRequest = func() { _, _ = p.server.TryWrite([]byte("a")) }
+		require.Equal(t, !isClosed, p.server.ProbePeer(time.Minute, true))
+		require.LessOrEqual(t, p.server.writtenBytes.Load(), uint64(1))
 	}
+}
+
+func TestProbeOfClientThatDoesNotReadNeedsNoOutput(t *testing.T) {
+	t.Parallel()
+	p := newConnPair(t)
+	p.fillSocket(t)
+	p.sendBacklog(t)
+	require.True(t, p.server.ProbePeer(time.Minute, true))
+	require.NoError(t, p.client.Close())
+	require.False(t, p.server.ProbePeer(time.Minute, true))
 }
 
 func TestLateSegmentHidesNoPause(t *testing.T) {
@@ -187,6 +210,25 @@ func TestLateSegmentHidesNoPause(t *testing.T) {
 		p.readWaitHours(t)
 		require.LessOrEqual(t, p.server.EstimateSendTime(), sentAt)
 	}
+}
+
+func TestLateSegmentHidesNoWaitForBusyReader(t *testing.T) {
+	p, buffer := newConnPair(t), make([]byte, 2*minBacklogBytes)
+	p.sendInput(t, string(buffer[:minBacklogBytes]), minBacklogBytes)
+	sentAt := p.clock.Now()
+	p.clock.addPause(minBusyDuration)
+	p.sendInput(t, "b", minBacklogBytes+1)
+	_, err := p.server.Read(buffer)
+	require.NoError(t, err)
+	require.LessOrEqual(t, p.server.EstimateSendTime(), sentAt)
+}
+
+func TestOutputIsDatedBeforeItsSystemCall(t *testing.T) {
+	p := newConnPair(t)
+	p.clock.nextPause.Store(int64(time.Hour))
+	_, err := p.server.TryWrite([]byte("a"))
+	require.NoError(t, err)
+	require.Greater(t, p.clock.Now().Sub(clock.Time(p.server.outputStartedAt.Load())), time.Minute)
 }
 
 // The kernel merges the FIN with the unread request, and gives both its timestamp.

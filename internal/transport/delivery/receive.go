@@ -61,7 +61,7 @@ func (c *Conn) Receive(receiver Receiver) error {
 		if last.isBufferFull {
 			last.queueingDelay = c.EndTurn()
 		}
-		if c.raw == nil {
+		if c.resumeReading(); c.raw == nil {
 			last.readInput(receiver, c.Read)
 		} else if err := c.raw.Read(serveEvent); err != nil {
 			return err

@@ -145,6 +145,17 @@ func (s *socket) measureInputSilence() time.Duration {
 	return max(0, time.Duration(info.Last_data_recv)*time.Millisecond-maxTickDuration)
 }
 
+// readRoundTrip returns the recent minimum, which no delayed acknowledgement raises.
+func (s *socket) readRoundTrip() time.Duration {
+	info, _ := s.readInfo()
+	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+}
+
+func (s *socket) hasUnsentOutput() bool {
+	info, _ := s.readInfo()
+	return info.Notsent_bytes > 0
+}
+
 // readProgress returns how much of the stream was transmitted and acknowledged. writtenBytes is a
 // lower bound of what the kernel has accepted.
 func (s *socket) readProgress(writtenBytes uint64) (sentBytes, acknowledgedBytes uint64) {

@@ -39,4 +39,6 @@ func (*socket) growReceiveBuffer(int)                {}
 func (*socket) recordWrite(int, bool)                {}
 func (*socket) wakeReader()                          {}
 func (*socket) measureInputSilence() time.Duration   { return 0 }
+func (*socket) readRoundTrip() time.Duration         { return 0 }
+func (*socket) hasUnsentOutput() bool                { return false }
 func (*socket) shutDown()                            {}

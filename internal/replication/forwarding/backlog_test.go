@@ -12,11 +12,63 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
+
+func newBackloggedConnection(isClosed bool) *fakeConnection {
+	connection := &fakeConnection{hasBacklog: true, probeDelay: 10 * time.Millisecond}
+	connection.isClosed.Store(isClosed)
+	return connection
+}
+
+// The write waits in its cache's socket or on the link, while another connection writes its key.
+func TestOvertakenWriteBeforeBacklogCommitsOnlyIfOpen(t *testing.T) {
+	for _, delay := range []time.Duration{20 * time.Millisecond, 600 * time.Millisecond} {
+		for _, test := range []struct {
+			laterCacheIndex int
+			delaysLink      bool
+		}{{0, false}, {1, false}, {1, true}} {
+			for isClosed, expected := range map[bool][]string{false: {"new", "old"}, true: {"new"}} {
+				synctest.Test(t, func(t *testing.T) {
+					c, database := startRecordedFleet(t, 0)
+					submitDelay := delay
+					if test.delaysLink {
+						c.delayLink("cache-0", "source", delay)
+						submitDelay = 0
+					}
+					request := c.newSet(0, "price:a", "old", newBackloggedConnection(isClosed))
+					time.AfterFunc(submitDelay, func() { submitRequest(c.forwarders[0].NewSequence(), request) })
+					time.Sleep(delay / 2)
+					c.requireSet(t, test.laterCacheIndex, "new")
+					time.Sleep(3 * time.Second)
+					require.Equal(t, expected, database.listValues(), "delay=%v %+v", delay, test)
+				})
+			}
+		}
+	}
+}
+
+// The probes outlast the usual reservation, and the key is hot. The later batches of the connection can wait for a reply.
+func TestOldestWriteBeforeBacklogNeedsOneProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startRecordedFleet(t, 0)
+		sequence, connection := c.forwarders[0].NewSequence(), &fakeConnection{hasBacklog: true, probeDelay: 4 * reservationMargin}
+		template := c.newSet(0, "price:a", "pipelined", connection)
+		template.PrecedesBacklog = true
+		var results []<-chan commit.Result
+		for i := range 100 {
+			results = append(results, c.submitSet(1, fmt.Sprint(i), &fakeConnection{}))
+			if time.Sleep(5 * time.Millisecond); i < 10 {
+				results = append(results, submitRequest(sequence, template))
+			}
+		}
+		for _, result := range results {
+			require.Equal(t, commit.OutcomeCommitted, (<-result).Outcome)
+		}
+		require.EqualValues(t, 1, connection.oldestProbeCount.Load())
+	})
+}
 
 // The write waits in the client's backlog until the stall has ended, while its cache keeps sending others.
 func TestStallOfSourceCountsThroughGateway(t *testing.T) {
@@ -33,7 +85,7 @@ func TestStallOfSourceCountsThroughGateway(t *testing.T) {
 						c.hosts["source"].SetPaused(true)
 					}
 					submitRequest(c.forwarders[0].NewSequence(), c.newSet(0, "price:b", "earlier", &fakeConnection{}))
-					abandoned := c.newSet(0, "price:a", "old", &fakeConnection{hasBacklog: true})
+					abandoned := c.newSet(0, "price:a", "old", newBackloggedConnection(true))
 					time.Sleep(stallDuration)
 					database.logDelay.Store(0)
 					c.hosts["source"].SetPaused(false)
@@ -47,17 +99,19 @@ func TestStallOfSourceCountsThroughGateway(t *testing.T) {
 }
 
 // The cache has no leader for 700 ms. The previous one has failed at once, or has worked for other caches until then.
-func TestBacklogSurvivesFailoverUnlessPreviousLeaderOutlastedIt(t *testing.T) {
-	for workDuration, expected := range map[time.Duration][]string{50 * time.Millisecond: {"old"}, 600 * time.Millisecond: {}} {
-		synctest.Test(t, func(t *testing.T) {
-			c, database := startRecordedFleet(t, 0)
-			request, inheritedAt := c.newSet(0, "price:a", "old", &fakeConnection{hasBacklog: true}), database.clock.Now().Add(workDuration)
-			database.leadership.Store(Leadership{})
-			time.Sleep(time.Millisecond)
-			time.AfterFunc(700*time.Millisecond, func() { database.leadership.Store(Leadership{IsLeader: true, Term: 2, InheritedAt: inheritedAt}) })
-			<-submitRequest(c.forwarders[0].NewSequence(), request)
-			require.Equal(t, expected, database.listValues(), "workDuration=%v", workDuration)
-		})
+func TestBacklogSurvivesFailoverUnlessClosed(t *testing.T) {
+	for _, workDuration := range []time.Duration{50 * time.Millisecond, 600 * time.Millisecond} {
+		for isClosed, expected := range map[bool][]string{false: {"old"}, true: {}} {
+			synctest.Test(t, func(t *testing.T) {
+				c, database := startRecordedFleet(t, 0)
+				request, inheritedAt := c.newSet(0, "price:a", "old", newBackloggedConnection(isClosed)), database.clock.Now().Add(workDuration)
+				database.leadership.Store(Leadership{})
+				time.Sleep(time.Millisecond)
+				time.AfterFunc(700*time.Millisecond, func() { database.leadership.Store(Leadership{IsLeader: true, Term: 2, InheritedAt: inheritedAt}) })
+				<-submitRequest(c.forwarders[0].NewSequence(), request)
+				require.Equal(t, expected, database.listValues(), "workDuration=%v", workDuration)
+			})
+		}
 	}
 }
 
@@ -92,11 +146,11 @@ func TestHotKeySurvivesPausedGateway(t *testing.T) {
 	}
 }
 
-// The client's timeout runs from its first write. The last one waits for less than stallMargin of the stall.
+// The client's timeout runs from its first write. The last one waits for only a part of the stall.
 func TestLateWriteOfStalledPipelineIsWithdrawn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, database := startRecordedFleet(t, 0)
-		sequence, connection := c.forwarders[0].NewSequence(), &fakeConnection{hasBacklog: true}
+		sequence, connection := c.forwarders[0].NewSequence(), newBackloggedConnection(true)
 		c.hosts["source"].SetPaused(true)
 		submitRequest(sequence, c.newSet(0, "price:b", "first", connection))
 		time.Sleep(700 * time.Millisecond)
@@ -110,16 +164,4 @@ func TestLateWriteOfStalledPipelineIsWithdrawn(t *testing.T) {
 		<-result
 		require.NotContains(t, database.listValues(), "old")
 	})
-}
-
-func TestConfirmationStatesTimeoutOfFirstStall(t *testing.T) {
-	f := &Forwarder{stalls: newStallDetector(0)}
-	for _, progressAt := range []time.Duration{time.Second, 2 * time.Second} {
-		f.stalls.recordRoute(route{link: &link{receivedAt: clock.Time(progressAt)}}, clock.Time(progressAt))
-	}
-	batch := &pendingBatch{submissions: []submission{{connection: &fakeConnection{hasBacklog: true}}}}
-	batch.Requests = codec.AppendBytes(nil, "")
-	encodedClients := f.encodeClosedClients(batch, clock.Time(2*time.Second))
-	clients := decodeClosedClients(&attempt{Batch: Batch{Requests: codec.AppendBytes(nil, encodedClients)}})
-	require.Equal(t, clock.Time(subtractDrift(stallMargin)), clients[0].abandonedAfter)
 }
