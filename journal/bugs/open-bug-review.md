@@ -9,7 +9,6 @@ For the others it named a fix, or a narrowing, that had not been tried.
 
 | bug | left to try |
 | --- | --- |
-| `long-tail-hides-closed-connection-remainder` | Send the first bytes of the reply, or read ahead, before confirming an overtaken write. On plain sockets either revealed the close within 1 ms. |
 | `known-7-stop-before-send` | A watchdog process or a restartable sequence would narrow it. Prototypes of both were measured and not adopted. |
 | `restored-memory-forgets-write` | The hypervisor's generation ID, on a machine where a test can change it. |
 | Indexes above 2^53 | `BigInt` in the TypeScript client. |
