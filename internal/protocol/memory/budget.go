@@ -11,14 +11,16 @@ const (
 	// MaxReplyBytes is the size of the zero Budget.
 	MaxReplyBytes = 256 << 20
 	// UnchargedBytes of each Reservation are free, so an ordinary read is never refused and touches no
-	// shared counter. The connection limits bound their sum.
+	// shared counter. TryChargeBlockedWrite bounds the sum that clients can keep.
 	UnchargedBytes = 128 << 10
 )
 
 // Budget counts the bytes of its reservations. Its zero value is that of a node's replies.
 type Budget struct {
 	usedBytes atomic.Int64
-	limit     atomic.Pointer[limit]
+	// overflowBytes are those of the writes that have blocked while the Budget was full.
+	overflowBytes atomic.Int64
+	limit         atomic.Pointer[limit]
 }
 
 // limit is the size of a Budget, with the text of its refusals.

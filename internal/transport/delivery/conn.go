@@ -27,6 +27,8 @@ const (
 // ErrExpired reports that the connection was reset because a reply was not delivered in time.
 var ErrExpired = errors.New("the reply expired before the client received it")
 
+var errBlockedWriteMemory = errors.New("the socket is full, and so is the memory of replies")
+
 // Conn is a net.Conn whose output expires. One goroutine at a time may read, and one may write.
 type Conn struct {
 	net.Conn
@@ -149,6 +151,12 @@ func (c *Conn) writeSocket(data []byte) (totalCount int, err error) {
 			return totalCount, err
 		}
 	}
+	release, isCharged := c.listener.replyMemory.TryChargeBlockedWrite(len(data))
+	if !isCharged {
+		c.dropConnection(DropUnreadReply)
+		return totalCount, errBlockedWriteMemory
+	}
+	defer release()
 	for progressedAt := time.Now(); ; {
 		lifetime, err := c.beginWrite(0)
 		if err != nil {
