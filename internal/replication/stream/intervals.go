@@ -17,6 +17,8 @@ const (
 	// closes the connection even without one.
 	stallTimeout   = 230 * time.Millisecond
 	silenceTimeout = 3 * time.Second
+	// A frame can wait longer for bandwidth, so its timeout doubles with each attempt, up to maxThrottleTimeout.
+	maxThrottleTimeout = 32 * silenceTimeout
 )
 
 // ComputeLagThreshold returns the age above which a stream with this budget is lagging. It leaves

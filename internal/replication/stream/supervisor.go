@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
@@ -30,6 +31,9 @@ type supervisor struct {
 	replies              chan func()
 	placement            *topology.Map
 	listedAt, reportedAt time.Time
+	// throttleTimeout is the timeout of a frame that waits for bandwidth at throttledPosition, or zero.
+	throttleTimeout   time.Duration
+	throttledPosition freshness.CommitIndex
 }
 
 func (s *supervisor) run(ctx context.Context) error {
@@ -101,7 +105,14 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 			// A host that has rebooted resets the connection only when it receives something.
 			watch.SendSignal(s.subscription.probeRequests)
 		}
-		if silence > silenceTimeout {
+		timeout, position := silenceTimeout, s.getReceivedPosition()
+		if state.isThrottled && position == s.throttledPosition {
+			timeout = max(timeout, s.throttleTimeout)
+		}
+		if silence > timeout {
+			if state.isThrottled {
+				s.throttledPosition, s.throttleTimeout = position, min(2*timeout, maxThrottleTimeout)
+			}
 			s.failSubscription(fmt.Errorf("no frame for %v", silence.Round(time.Millisecond)))
 		} else {
 			isBusy = state.reading < received.busyUntil && !state.isThrottled
