@@ -16,9 +16,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
 const (
@@ -33,7 +31,6 @@ const (
 	maxPatchRate = 8 << 20
 	// keepAliveInterval is well below idleTimeout.
 	keepAliveInterval = 2 * time.Second
-	maxRepairKeyCount = 256
 )
 
 var errLoadedElsewhere = errors.New("another connector loads the table")
@@ -243,34 +240,4 @@ func (l *loader) emitDifferences(ctx context.Context, sorted *sorter) error {
 		return err
 	}
 	return l.commitPatch(ctx, changes)
-}
-
-// repairRows reads rows whose value is catalog.IncompleteValue. A later change of an omitted field voids the patch.
-func (l *loader) repairRows(ctx context.Context) error {
-	var changes change.Batch
-	var rowErr error
-	err := l.runReader(ctx, func(reader *tableReader) error {
-		for _, key := range l.failedRows.listIncompleteKeys(l.table.name, maxRepairKeyCount) {
-			stored, version, err := l.Get([]byte(key))
-			if err == nil && bytes.Equal(stored, catalog.IncompleteValue) && len(changes) < keyspace.MaxValueBytes {
-				err = reader.readRow(ctx, key, func(value []byte) {
-					if value == nil {
-						changes = changes.AppendDelete(version, []byte(key))
-					} else {
-						changes = changes.AppendSet(version, []byte(key), value)
-					}
-				})
-			}
-			if isStatementError(err) {
-				rowErr = err
-			} else if err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err == nil && len(changes) > 0 {
-		err = l.commitPatch(ctx, changes)
-	}
-	return cmp.Or(err, rowErr)
 }

@@ -1,7 +1,10 @@
 package postgres
 
 import (
+	"bytes"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,6 +92,30 @@ func TestPatchCompletesRowThatWasUpdatedMeanwhile(t *testing.T) {
 	f.execute(holder, "SELECT pg_advisory_unlock(1), pg_advisory_lock(1)")
 	c.requireRows("price:k", `{"id":"k","units":2,"a":"`+strings.Repeat("c", 3000)+`","b":"`+strings.Repeat("b", 3000)+`","large":null}`)
 	require.Empty(t, c.GetDetails()["table_problems"])
+}
+
+// The open transaction delays the reload, so that each update finds no stored row for the omitted field.
+func TestIncompleteRowsAreReadTogether(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE TABLE prices (store text, id integer, units integer, note text STORAGE EXTERNAL, PRIMARY KEY (store, id));
+		INSERT INTO prices SELECT i % 7, i, 0, repeat('x', 2100) || i FROM generate_series(0, 1000) AS i`, `tables: [{from: prices, key: "price:store:id", columns: [note]}]`)
+	var statementCount atomic.Int64
+	f.configureConnector = func(c *Connector) {
+		interceptWrites(c, func(_ net.Conn, data []byte) {
+			if bytes.Contains(data, []byte(`"id" OPERATOR`)) {
+				statementCount.Add(1)
+			}
+		})
+	}
+	c := f.startConnector("a").waitUntilFresh()
+	writer := f.connect("BEGIN; DELETE FROM prices WHERE id = 0")
+	f.applyConfig(parseConfig(t, `tables: [{from: prices, key: "price:store:id", columns: [units, note]}]`))
+	c.requireRefusal("it is being loaded")
+	f.server.Execute("UPDATE prices SET units = id WHERE id > 0")
+	c.waitUntilFresh()
+	f.execute(writer, "COMMIT")
+	c.requireRowsOfQuery(`SELECT concat('price:', store, ':', id), format('{"units":%s,"note":"%s"}', units, note) FROM prices`)
+	require.InDelta(t, 25, statementCount.Load(), 24)
 }
 
 // The row that the patch has read is replaced by another one, whose omitted field differs.

@@ -189,28 +189,28 @@ func (l *loader) runReader(ctx context.Context, read func(*tableReader) error) e
 	return cmp.Or(l.conn.DeallocateAll(ctx), readErr)
 }
 
-// readRow calls visit if the row of key exists. It searches the unique index, since other key columns may have no equality operator.
-func (r *tableReader) readRow(ctx context.Context, key string, visit func(value []byte)) error {
+// readKeys is readRows for the rows of keys. It searches the unique index, since other key columns may have no equality
+// operator, so it can visit other keys too.
+func (r *tableReader) readKeys(ctx context.Context, keys []string, visit func(key, value []byte) error) error {
 	shape := r.shape
-	var conditions []string
+	var alternatives []string
 	var parameters [][]byte
-	for i, text := range shape.SplitKey(key) {
-		column := shape.Columns[shape.KeyIndexes[i]]
-		operand, operator := catalog.QuoteName(column.Name), shape.KeyOperators[column.Name]
-		if operator == "" {
-			continue
+	for _, key := range keys {
+		var conditions []string
+		for i, text := range shape.SplitKey(key) {
+			column := shape.Columns[shape.KeyIndexes[i]]
+			operand, operator := catalog.QuoteName(column.Name), shape.KeyOperators[column.Name]
+			if operator == "" {
+				continue
+			}
+			// A domain over an enum has no equality operator.
+			if column.IsEnum && column.TypeOID != column.BaseOID {
+				operand += "::text"
+			}
+			parameters = append(parameters, []byte(r.encoding.encodeText(text)))
+			conditions = append(conditions, fmt.Sprintf("%s %s $%d", operand, operator, len(parameters)))
 		}
-		// A domain over an enum has no equality operator.
-		if column.IsEnum && column.TypeOID != column.BaseOID {
-			operand += "::text"
-		}
-		parameters = append(parameters, []byte(r.encoding.encodeText(text)))
-		conditions = append(conditions, fmt.Sprintf("%s %s $%d", operand, operator, len(parameters)))
+		alternatives = append(alternatives, strings.Join(conditions, " AND "))
 	}
-	return r.readRows(ctx, strings.Join(conditions, " AND "), parameters, func(actualKey, value []byte) error {
-		if string(actualKey) == key {
-			visit(value)
-		}
-		return nil
-	})
+	return r.readRows(ctx, strings.Join(alternatives, " OR "), parameters, visit)
 }
