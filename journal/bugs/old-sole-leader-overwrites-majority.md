@@ -13,4 +13,6 @@
 - **Test:** `TestOldSoleLeaderNeverReplacesMajority` (108 combinations of length, term, learners, size and the others' restart), `TestGrownBranchAndMajorityBothStop`, `TestCopyOfAnotherHistoryStopsWorkingQuorum`, `TestUncommittedEntriesOfAnotherHistoryAreNotApplied` and
   `TestSecondConflictKeepsFirstLostHistory` in `internal/store/consensus`.
 - **Cost:** a new connection between members carries Raft messages after one round trip. A follower that has restarted, or has not voted for a new leader, follows it one round trip later. A member takes no part in Raft until it has applied its committed log.
+  In simulated time with round trips of 80 ms, the first read after a restart of all members came after 0.77 s instead of 0.58 s. A failover took 0.39 s before and after (means of 12 runs).
+  A follower answers heartbeats during the check, because a leader 900 ms away otherwise stepped down before it ended (`TestDistantMembersFollowNewLeader`).
   A copy of another history on one member now stops a working quorum, which used to set that copy aside.

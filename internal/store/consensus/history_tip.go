@@ -71,16 +71,22 @@ func (n *Node) sharesHistory(id, incarnation uint64) bool {
 	return result.incarnation == incarnation && n.tickCount < result.endTick && !result.hasConflict
 }
 
-// admitMessage decides whether a raft message or a snapshot from the given process may have any effect.
+// admitMessage decides whether a raft message or a snapshot from the given process may have any effect. It can modify message.
 func (n *Node) admitMessage(id, incarnation uint64, message *raftpb.Message) bool {
-	if n.sharesHistory(id, incarnation) && (!isLeaderMessage(message) || n.admitLeader(id, message.GetTerm())) {
+	isShared := n.sharesHistory(id, incarnation)
+	if isShared && (!isLeaderMessage(message) || n.admitLeader(id, message.GetTerm())) {
 		return true
 	}
 	if result := n.getComparison(id); n.tickCount >= result.nextQueryTick {
 		result.nextQueryTick = n.tickCount + 1
 		n.sendHistoryQuery(id, isLeaderMessage(message))
 	}
-	return false
+	if !isShared || message.GetType() != raftpb.MsgHeartbeat || computeEpoch(message.GetTerm()) < n.getCommittedEpoch() {
+		return false
+	}
+	// This commits nothing and confirms no read. It keeps a distant leader in office for the round trip of the query.
+	message.Commit, message.Context, message.LogTerm = nil, nil, nil
+	return true
 }
 
 func isLeaderMessage(message *raftpb.Message) bool {
