@@ -200,7 +200,9 @@ func (a *api) submitRequest(c *connection, request *commit.Request, conflictStat
 func (c *connection) commitRequest(sequence commit.Sequence, request *commit.Request) commit.Result {
 	if c.outputRequests == nil {
 		c.outputRequests = make(chan struct{}, 1)
-		c.socket.OnOutputRequest = func() { watch.SendSignal(c.outputRequests) }
+		// A timer can keep the socket after its close, so that must not refer to c.
+		outputRequests := c.outputRequests
+		c.socket.OnOutputRequest = func() { watch.SendSignal(outputRequests) }
 	}
 	results := make(chan commit.Result, 1)
 	sequence.Submit(request, func(result commit.Result) { results <- result })

@@ -96,7 +96,9 @@ func (c *connection) enqueueJob(j *job, isComplete bool) {
 	q := &c.queue
 	if q.progressed == nil {
 		q.progressed, q.shrank = make(chan struct{}, 1), make(chan struct{}, 1)
-		c.socket.OnOutputRequest = func() { signal(q.progressed) }
+		// A timer can keep the socket after its close, so that must not refer to the jobs.
+		progressed := q.progressed
+		c.socket.OnOutputRequest = func() { signal(progressed) }
 		c.sequence = c.server.committer.NewSequence()
 	}
 	j.deadline = time.Now().Add(commandTimeout)

@@ -26,7 +26,7 @@ func TestSmallBlockedWritesShareTheMemoryOfReplies(t *testing.T) {
 	go writeUntilFailure()
 	require.Eventually(t, func() bool { return budget.GetUsedBytes() == memory.UnchargedBytes }, 20*time.Second, time.Millisecond)
 	p.server.Abort()
-	<-results
+	require.Error(t, <-results)
 	require.Zero(t, budget.GetUsedBytes())
 
 	// A full Budget takes a quarter more, and any reply that it has admitted.
