@@ -10,8 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/rowfile"
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 var configWithoutShelves = strings.Replace(dataConfig, "stock, shelf", "stock", 1)
@@ -157,4 +160,23 @@ func TestStaleExportTakesTheRowsOfAWaitingMember(t *testing.T) {
 	expected := map[string]string{"price:a": "1", "price:b": "2"}
 	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, "--allow-stale"))
 	c.requireFailure("export - --format csv --timeout 0s", "--allow-stale")
+}
+
+func TestStaleBackupPassesAMemberThatCannotVerifyTheToken(t *testing.T) {
+	t.Parallel()
+	shape := smallShape
+	shape.Sources = 3
+	c := startSecuredCluster(t, shape)
+	c.requireSuccess("fault partition source-r1-0")
+	c.requireSuccess("fault restart source-r1-0 --wipe")
+	member := c.GetManifest().SelectNodes(topology.RoleSource, "")[0]
+	ctx := security.WithAccess(t.Context(), c.loadAccess(t, c.adminToken))
+	poller.WaitUntil(t, "the member withheld its status", func() bool {
+		_, err := node.FetchStatus(ctx, member.HTTPAddress)
+		return node.FindUnverifiedTokenError(err) != nil
+	})
+	commandLine := "backup --allow-stale " + filepath.Join(t.TempDir(), "backup")
+	c.requireAllowed(t, c.adminToken, commandLine)
+	c.requireSuccess("fault kill source-r1-1,source-r1-2")
+	c.requireAllowed(t, c.adminToken, commandLine)
 }

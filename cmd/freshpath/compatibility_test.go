@@ -36,6 +36,13 @@ func requireReleasedRows(t *testing.T, session *freshpath.Session) {
 	}
 }
 
+// releasedVersions are those that a95a575 reads from each archive. The first key is in a table, and the second only in the logs.
+var releasedVersions = map[string]map[string]uint64{
+	"54cf656": {"price:1": 5, "price:29": 45},
+	"0b00a3f": {"price:1": 6, "price:29": 48},
+	"a95a575": {"price:1": 6, "price:29": 48},
+}
+
 func TestReleasedDataOpens(t *testing.T) {
 	for release, hasSettings := range map[string]bool{"54cf656": false, "0b00a3f": true, "a95a575": true} {
 		t.Run(release, func(t *testing.T) {
@@ -69,9 +76,10 @@ func TestReleasedDataOpens(t *testing.T) {
 			}
 			session := c.dialSession(t, c.adminToken)
 			requireReleasedRows(t, session)
-			for _, key := range []string{"price:1", "price:29"} { // The source has the versions that the replica has.
+			for key, expectedVersion := range releasedVersions[release] {
 				result, err := session.Get(t.Context(), key)
 				require.NoError(t, err)
+				require.Equal(t, expectedVersion, result.Version, key)
 				_, err = session.Commit(t.Context(), freshpath.IfVersion(key, result.Version), freshpath.Set(key, nil))
 				require.NoError(t, err)
 			}

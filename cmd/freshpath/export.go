@@ -39,13 +39,18 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 	}
 	statuses, failures := node.FetchStatuses(ctx, addresses)
 	ranks := map[string]uint64{}
+	isCurrent := func(status node.Status) bool {
+		return status.AgeMilliseconds != nil && *status.AgeMilliseconds < time.Second.Milliseconds()
+	}
+	isOutage := !slices.ContainsFunc(statuses, isCurrent)
 	for i, status := range statuses {
-		switch {
-		case f.AllowStale && node.FindUnverifiedTokenError(failures[i]) != nil:
+		// A node without a cluster ID has no rows.
+		switch withheld := node.FindUnverifiedTokenError(failures[i]); {
+		case f.AllowStale && isOutage && withheld != nil && withheld.ClusterID != "":
 			return nil, fmt.Errorf("%s may have the most recent data: %w", nodes[i].Name, failures[i])
 		case f.AllowStale:
 			ranks[nodes[i].Name] = status.AppliedIndex
-		case status.AgeMilliseconds != nil && *status.AgeMilliseconds < time.Second.Milliseconds():
+		case isCurrent(status):
 			ranks[nodes[i].Name] = 1
 		}
 	}

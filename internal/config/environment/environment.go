@@ -113,6 +113,8 @@ type Role interface {
 // Status is what a role reports about itself.
 type Status struct {
 	AppliedIndex freshness.CommitIndex
+	// UnservedIndex is the position of a store that awaits its replacement, or zero. The source must have reached it.
+	UnservedIndex freshness.CommitIndex
 	// Moment is that of the role's oldest dataset.
 	Moment freshness.Moment
 	// IsReady says that the role has caught up and serves.

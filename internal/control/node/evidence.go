@@ -30,7 +30,8 @@ func (n *node) getObservation() *wire.Observation {
 	document := n.settings.GetDocument()
 	observation := &wire.Observation{TopologyVersion: document.GetVersions().Topology, SourceNames: listSourceNames(document.Topology)}
 	if n.env.Self.Role != topology.RoleSource {
-		observation.Position = uint64(n.getRoleStatus().AppliedIndex)
+		status := n.getRoleStatus()
+		observation.Position = uint64(max(status.AppliedIndex, status.UnservedIndex))
 	}
 	return observation
 }

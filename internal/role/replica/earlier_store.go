@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 	"errors"
+	"io/fs"
 
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
 
@@ -12,36 +14,58 @@ const earlierStoreSuffix = ".earlier-release"
 
 // openStore opens the store, or an empty one in place of one without a lineage. Releases that stored no lineage could
 // omit a transaction, or continue in another history, and each replica copied that from its upstream.
-func openStore(options storage.Options) (*storage.Store, error) {
+func (s *shard) openStore(options storage.Options) (*storage.Store, error) {
+	if err := s.loadEarlierPosition(options); err != nil {
+		return nil, err
+	}
 	store, err := storage.Open(options)
 	if err != nil {
 		return nil, err
 	}
 	version, err := store.GetVersion([]byte(lineageKey))
-	if err == nil && (version != 0 || store.GetPosition() == 0) {
+	position := store.GetPosition()
+	if err == nil && (version != 0 || position == 0) {
 		return store, nil
 	} else if err = errors.Join(err, store.Close()); err != nil {
 		return nil, err
 	}
-	options.Logger.Info("replacing the store of an earlier release with a snapshot", "directory", options.Directory)
+	options.Logger.Info("replacing the store of an earlier release with a snapshot", "directory", options.Directory, "position", position)
 	if err := removeEarlierStore(options); err != nil {
 		return nil, err
 	}
 	if err := options.FileSystem.Rename(options.Directory, options.Directory+earlierStoreSuffix); err != nil {
 		return nil, err
 	}
+	s.earlierPosition.Store(uint64(position))
 	return storage.Open(options)
 }
 
-func removeEarlierStore(options storage.Options) error {
-	return options.FileSystem.RemoveAll(options.Directory + earlierStoreSuffix)
+func (s *shard) loadEarlierPosition(options storage.Options) error {
+	earlier := options
+	earlier.Directory += earlierStoreSuffix
+	if _, err := earlier.FileSystem.Stat(earlier.Directory); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	store, err := storage.Open(earlier)
+	if errors.Is(err, storage.ErrCorrupt) {
+		return removeEarlierStore(options)
+	} else if err != nil {
+		return err
+	}
+	s.earlierPosition.Store(uint64(store.GetPosition()))
+	return store.Close()
 }
 
-// removeReplacedStore waits until store has rows, and returns nil if ctx ends first.
-func removeReplacedStore(ctx context.Context, store *storage.Store, options storage.Options) error {
+func removeEarlierStore(options storage.Options) error {
+	return storage.Remove(options.FileSystem, options.Directory+earlierStoreSuffix)
+}
+
+// removeReplacedStore waits until store has reached the earlier store's position, and returns nil if ctx ends first.
+func (s *shard) removeReplacedStore(ctx context.Context, store *storage.Store, options storage.Options) error {
 	for {
 		progress, changed := store.GetTracker().Watch()
-		if progress.Position > 0 {
+		if progress.Position >= freshness.CommitIndex(s.earlierPosition.Load()) {
+			s.earlierPosition.Store(0)
 			return removeEarlierStore(options)
 		}
 		select {

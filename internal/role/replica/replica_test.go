@@ -309,7 +309,8 @@ func FuzzParseDirectoryName(f *testing.F) {
 
 func TestReplacesStoreOfEarlierRelease(t *testing.T) {
 	runCluster(t, oneHead, func(t *testing.T, c *testCluster) {
-		disk, options, position := vfs.NewMem(), testStoreSizes, c.sourceStore.GetPosition()
+		// The source reaches this position after 2 s.
+		disk, options, position := vfs.NewMem(), testStoreSizes, c.sourceStore.GetPosition()+100
 		options.FileSystem, options.Directory = disk, "/"+formatDirectoryName(keyspace.AllSlots)
 		store, err := storage.Open(options)
 		require.NoError(t, err)
@@ -326,14 +327,19 @@ func TestReplacesStoreOfEarlierRelease(t *testing.T) {
 			time.Sleep(time.Second)
 			require.Equal(t, lookup.StateRefused, head.read(0, []byte("price:lost"))[0].State)
 			require.True(t, hasEarlierStore(), "the rows were deleted before their replacement")
+			require.Equal(t, position, head.GetStatus().UnservedIndex)
 			head.stop()
 		}
 		c.startSource()
-		for range 2 {
+		for _, isKept := range []bool{true, false, false} {
 			head := c.startReplica("head1", disk)
-			head.waitUntilFresh(2 * time.Second)
+			head.waitUntilFresh(time.Second)
 			require.False(t, head.read(0, []byte("price:lost"))[0].Found)
-			require.False(t, hasEarlierStore())
+			if !isKept {
+				time.Sleep(2 * time.Second)
+			}
+			require.Equal(t, isKept, hasEarlierStore())
+			require.Equal(t, isKept, head.GetStatus().UnservedIndex == position)
 			head.stop()
 		}
 		require.Equal(t, 1, countSentSnapshots(t, c.source))

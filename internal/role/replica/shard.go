@@ -49,6 +49,8 @@ type shard struct {
 	follower atomic.Pointer[stream.Follower]
 	// diskFailure is set while the store is closed because the disk is full.
 	diskFailure atomic.Pointer[error]
+	// earlierPosition is that of the store of an earlier release until store has reached it, and otherwise zero.
+	earlierPosition atomic.Uint64
 }
 
 func (r *Replica) startShard(ctx context.Context, group *errgroup.Group, slots keyspace.SlotRange) *shard {
@@ -117,7 +119,7 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 	if err := probeDisk(options.FileSystem, s.replica.env.DataDirectory); err != nil {
 		return err
 	}
-	store, err := openStore(options)
+	store, err := s.openStore(options)
 	if err != nil {
 		return err
 	}
@@ -151,7 +153,7 @@ func (s *shard) followUpstream(ctx context.Context, sink *lineageSink, options s
 	s.follower.Store(follower)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return follower.Run(ctx) })
-	group.Go(func() error { return removeReplacedStore(ctx, store, options) })
+	group.Go(func() error { return s.removeReplacedStore(ctx, store, options) })
 	group.Go(func() error {
 		select {
 		case <-ctx.Done():

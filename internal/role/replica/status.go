@@ -25,6 +25,9 @@ func (r *Replica) GetStatus() environment.Status {
 		AppliedIndex: progress.Position, Moment: progress.Newest.Moment, IsReady: s.isCaughtUp(),
 		Details: map[string]any{"slots": s.slots.String()},
 	}
+	for _, other := range shards {
+		status.UnservedIndex = max(status.UnservedIndex, freshness.CommitIndex(other.earlierPosition.Load()))
+	}
 	if failure := s.diskFailure.Load(); failure != nil {
 		status.Details["waiting_for"] = "free disk space: " + (*failure).Error()
 	}
