@@ -112,6 +112,9 @@ func (c *credentialRevokeCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !slices.ContainsFunc(cluster.Document.Credentials, func(credential security.Credential) bool { return credential.Name == c.Name }) {
+		cluster.RefreshDocument(ctx)
+	}
 	credentials, err := listCredentials(cluster.Document)
 	if err != nil {
 		return err

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -160,6 +162,40 @@ func TestRevocationWithoutTheSource(t *testing.T) {
 	})
 	c.requireSuccess("credential revoke leaked --timeout 1m")
 	require.Equal(t, http.StatusOK, getStatusCode(c.loadAccess(t, c.addCredential(t, "leaked")), c.cache.HTTPAddress))
+}
+
+func TestTokenThatWasRevokedWithoutTheSourceAddsNoCredentialAtItsReturn(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, testcluster.SmallestShape)
+	leaked := security.WithAccess(t.Context(), c.loadAccess(t, c.addCredential(t, "leaked --admin")))
+	document, err := node.FetchSettings(leaked, c.cache.HTTPAddress)
+	require.NoError(t, err)
+	c.requireSuccess("fault kill source,replica,view")
+	poller.WaitUntil(t, "the cache had the revocation", func() bool {
+		output, _ := c.runCommand("credential revoke leaked --timeout 100ms")
+		return strings.Contains(output, "1 of 4 nodes have saved the revocation")
+	})
+	added := security.Credential{Name: "added", IsAdmin: true}
+	added.GenerateToken()
+	c.requireSuccess("fault restart source")
+	ctx, cancel := context.WithTimeout(leaked, testcluster.WaitTimeout)
+	defer cancel()
+	_, err = settings.SubmitChange(ctx, wire.TCP{}, document.Topology, settings.Change{AddCredential: &added})
+	require.ErrorContains(t, err, "invalid credential")
+}
+
+func TestMemberWithAnEmptyDiskHidesNoCredential(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Caches: 1})
+	c.addCredential(t, "leaked")
+	c.requireSuccess("fault kill source")
+	c.requireSuccess("fault restart source-r1-0 --wipe")
+	poller.WaitUntil(t, "status with a token showed that the member waits", func() bool {
+		_, output, _ := c.runWithToken(t, c.adminToken, c.cache.HTTPAddress, "status --json")
+		return regexp.MustCompile(`"waiting_for": *"[^"]*may have been revoked`).MatchString(output)
+	})
+	require.Contains(t, c.requireSuccess("credential list"), "leaked")
+	c.requireFailure("credential revoke leaked --timeout 100ms", "nodes have saved the revocation")
 }
 
 func TestDeclareLostNamesTheIdentityForMembersWithoutSettings(t *testing.T) {

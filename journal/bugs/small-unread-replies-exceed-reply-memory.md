@@ -1,6 +1,11 @@
-# Small unread replies of many connections exceed the memory of replies
+# Small unread replies of many connections exceeded the memory of replies
 
 - **Found by:** an audit of the limits (model-labelled).
-- **How it shows:** 4,000 connections that pipeline reads of 120,000 bytes and read nothing grow a cache by 490 MiB. At the limit of 50,000 connections that would be 6 GiB.
-- **Cause:** The first 128 KiB of each connection's replies are not charged, so that an ordinary read touches no shared counter and is never refused. Only the 30 s limit of a stalled client frees them.
-- **Open.** A fix can charge all of a connection's output once its socket is full, and reset such connections at once while the memory of replies is full.
+- **How it showed:** 3,000 connections that each sent five reads of 120,000 bytes and read nothing grew a cache by 1,087 to 1,119 MiB, for 30 s.
+- **Cause:** The first 128 KiB of each connection's replies were not charged, so that an ordinary read touches no shared counter and is never refused.
+- **Fix:** A connection whose socket is full is charged those 128 KiB, for Redis, HTTP and Go clients. While the memory is full, small writes can block for a quarter more, and further ones reset their connection.
+  The same load grows the cache by 619 to 651 MiB. A closed connection also kept its values for as long as a stopped timer kept its socket, which was 0.5 GiB here.
+- **What remains:** the script's burst of 4,000 pipelines still peaks at about 480 MiB, of which 190 MiB are live after 5 s. The peak is the full 256 MiB, the slack of their buffers, garbage, and about 40 KiB of input
+  and keys for each connection that is being served at once. Only the limit of connections bounds the last. With 300 connections the peak is 284 MiB. Charging 256 KiB did not lower it.
+- **Test:** `TestSmallBlockedWritesShareTheMemoryOfReplies` and `TestClosedSocketDoesNotKeepItsConnection`.
+- **Cost:** 1,024 full sockets shorten the time for which a client may accept no output to 1 s, and 2,048 get large reads refused.

@@ -48,7 +48,7 @@ type Fleet struct {
 }
 
 // FetchDocument returns the settings of the first node at httpAddresses that answers, or later ones
-// from a source member. It works while the source is down.
+// from a source member, or from any node if those have only their files. It works while the source is down.
 func FetchDocument(ctx context.Context, httpAddresses []string) (document *settings.Document, err error) {
 	for _, address := range httpAddresses[:min(len(httpAddresses), maxSeedAttempts)] {
 		if document, err = node.FetchSettings(ctx, address); err == nil {
@@ -58,7 +58,15 @@ func FetchDocument(ctx context.Context, httpAddresses []string) (document *setti
 	if err != nil {
 		return nil, err
 	}
-	return fetchLatestDocument(ctx, document, listSources(document.Topology)), nil
+	if document = fetchLatestDocument(ctx, document, listSources(document.Topology)); document.IsProvisional() {
+		document = fetchLatestDocument(ctx, document, document.Topology.ListAllNodes())
+	}
+	return document, nil
+}
+
+// RefreshDocument asks every node for a later Document, which one can have while the source is down.
+func (f *Fleet) RefreshDocument(ctx context.Context) {
+	f.Document = fetchLatestDocument(ctx, f.Document, f.Document.Topology.ListAllNodes())
 }
 
 // fetchLatestDocument returns document, or a later one that one of members has.

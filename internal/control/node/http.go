@@ -102,7 +102,7 @@ func (n *node) requireCurrentToken(next http.HandlerFunc) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		if err := n.env.Guard.CheckTokenIsCurrent(n.env.Guard.GetPrincipal(request.Context())); err != nil {
 			if status := n.getStatus(); !status.IsReady {
-				err = fmt.Errorf("%w (waiting for: %s)", err, status.DescribeWait())
+				err = fmt.Errorf("%s (%w)", status.DescribeWait(), err)
 			}
 			response.Header().Set(wire.ClusterIDHeader, n.env.Endpoint.GetClusterID())
 			writeText(response, http.StatusServiceUnavailable, err.Error())
