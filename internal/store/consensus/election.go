@@ -24,6 +24,9 @@ const (
 	// voteTicks is the time that an election gets. It doubles with each one that finds no leader.
 	voteTicks       = 16
 	maxVoteDoubling = 3
+	// After maxYieldingCampaigns without a leader, a pre-candidate no longer yields to a later name. Pre-votes that
+	// are slower than the next campaign of another member would make every one yield.
+	maxYieldingCampaigns = 2
 )
 
 type electionState struct {
@@ -34,6 +37,8 @@ type electionState struct {
 	// lastCampaignTick is when its last pre-vote started; hasYielded says that it has given that up.
 	lastCampaignTick int
 	hasYielded       bool
+	// campaignCount is the number of its pre-votes since it last heard a leader.
+	campaignCount int
 	// votedTerm is the last term in which the member voted, and failedCount the number of such terms
 	// since it last heard a leader.
 	votedTerm   uint64
@@ -62,7 +67,7 @@ func (n *Node) scheduleFirstCampaign() {
 
 // extendLease restarts the timers after a sign of life from leader, which can be this member.
 func (n *Node) extendLease(leader uint64) {
-	n.election.formerLeader, n.election.failedCount = leader, 0
+	n.election.formerLeader, n.election.failedCount, n.election.campaignCount = leader, 0, 0
 	n.election.leaseEndTick = n.tickCount + leaseTicks
 	n.election.campaignTick = n.tickCount + electionTicks + n.computeStaggerTicks()
 }
@@ -102,6 +107,7 @@ func (n *Node) startCampaign() {
 	}
 	n.applyCommitHint()
 	n.election.lastCampaignTick, n.election.hasYielded = n.tickCount, false
+	n.election.campaignCount++
 	n.election.campaignTick = n.tickCount + retryTicks + rand.IntN(retryTicks)
 	_ = n.raft.Campaign()
 }
@@ -154,14 +160,16 @@ func (n *Node) admitPreVoteMessage(message *raftpb.Message) bool {
 	if state.Lead != raft.None || message.GetTerm() <= state.GetTerm() {
 		return true
 	}
-	isCampaigning := state.RaftState == raft.StatePreCandidate && !n.election.hasYielded && n.tickCount-n.election.lastCampaignTick < staggerTicks
-	switch candidateLast := (raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}); {
+	candidateLast := raftlog.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	hasPriority := state.RaftState == raft.StatePreCandidate && !n.election.hasYielded && candidateLast == n.writes.last && n.env.Self.Name < n.findMemberName(message.GetFrom())
+	switch {
 	case candidateLast.IsBefore(n.writes.last):
 		if state.RaftState == raft.StateFollower && n.election.failedCount == 0 {
 			n.startCampaign()
 		}
-	case isCampaigning && candidateLast == n.writes.last && n.env.Self.Name < n.findMemberName(message.GetFrom()):
+	case hasPriority && n.tickCount-n.election.lastCampaignTick < staggerTicks:
 		return false
+	case hasPriority && n.election.campaignCount > maxYieldingCampaigns:
 	default:
 		n.election.hasYielded = true
 		n.election.campaignTick = max(n.election.campaignTick, n.tickCount+retryTicks-2)

@@ -347,3 +347,18 @@ func TestRepeatedProbeHasNoEntries(t *testing.T) {
 		c.waitForConvergence(c.members...)
 	})
 }
+
+// Each pre-vote returns after the next member has started its own. The timers are random, so the case is repeated.
+func TestDistantMembersElectLeader(t *testing.T) {
+	t.Parallel()
+	for range 16 {
+		runCluster(t, 5, 5, func(c *testCluster) {
+			c.waitForConvergence(c.members...)
+			c.SetRoundTrips(400*time.Millisecond, 400*time.Millisecond, 400*time.Millisecond)
+			time.Sleep(time.Second)
+			c.kill(c.members...)
+			c.start(c.members...)
+			c.waitUntil("a leader", func() bool { return c.findLeader() != nil })
+		})
+	}
+}
