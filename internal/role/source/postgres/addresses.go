@@ -40,6 +40,11 @@ func copyWithAddress(host *pgx.ConnConfig, address string) *pgx.ConnConfig {
 	return settings
 }
 
+// copyWithRemoteAddress returns a configuration that dials the address of conn. The resolver's next answer may lack it.
+func copyWithRemoteAddress(host *pgx.ConnConfig, conn *pgconn.PgConn) *pgx.ConnConfig {
+	return copyWithAddress(host, conn.Conn().RemoteAddr().String())
+}
+
 func formatResolvedAddress(host *pgx.ConnConfig, address string) string {
 	if address == anyAddress {
 		return FormatAddress(host)
@@ -48,7 +53,8 @@ func formatResolvedAddress(host *pgx.ConnConfig, address string) string {
 }
 
 // runForEachAddress resolves host at each interval until ctx ends, and keeps a call of run for each address. A failure of
-// the resolver ends none. It calls onAttempts once each of the first calls has called its onAttempt, or has ended.
+// the resolver ends none. A call lasts at least until its onAttempt, because answers can rotate faster than a distant server accepts
+// a connection. onAttempts is called once each of the first calls has called its onAttempt, or has ended.
 func runForEachAddress(ctx context.Context, host *pgx.ConnConfig, interval time.Duration, onAttempts func(), run func(ctx context.Context, address string, onAttempt func())) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -68,9 +74,10 @@ func runForEachAddress(ctx context.Context, host *pgx.ConnConfig, interval time.
 		for _, address := range addresses {
 			if stopFunctions[address] == nil {
 				workerCtx, cancel := context.WithCancel(ctx)
-				stopFunctions[address] = cancel
+				attemptCtx, onAttempt := context.WithCancel(ctx)
+				stopFunctions[address] = func() { context.AfterFunc(attemptCtx, cancel) }
 				attempts.Add(1)
-				onAttempt := sync.OnceFunc(attempts.Done)
+				context.AfterFunc(attemptCtx, attempts.Done)
 				workers.Go(func() {
 					defer onAttempt()
 					run(workerCtx, address, onAttempt)

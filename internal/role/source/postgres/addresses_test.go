@@ -1,13 +1,22 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"net/netip"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
@@ -20,6 +29,140 @@ func (f *fixture) resolveHostTo(addresses ...string) {
 	f.configureConnector = func(c *Connector) {
 		c.hosts[0].LookupFunc = func(context.Context, string) ([]string, error) { return addresses, nil }
 	}
+}
+
+// proxies maps the addresses firstProxy and secondProxy to servers. A change affects only new connections.
+type proxies struct {
+	targets atomic.Pointer[map[string]*pgtest.Server]
+	// isSilent makes a dial of an address without a server wait, instead of fail.
+	isSilent atomic.Bool
+}
+
+const firstProxy, secondProxy = "127.0.0.2:1", "127.0.0.3:1"
+
+func (p *proxies) setTargets(first, second *pgtest.Server) {
+	p.targets.Store(&map[string]*pgtest.Server{firstProxy: first, secondProxy: second})
+}
+
+// useProxies gives each connector that starts later the two addresses: as hosts of its URL if areListed, or else through one name.
+func (f *fixture) useProxies(areListed bool, first, second *pgtest.Server) *proxies {
+	p := &proxies{}
+	p.setTargets(first, second)
+	if areListed {
+		f.url = strings.Replace(f.url, formatLoopbackAddress(f.server), firstProxy+","+secondProxy, 1)
+	}
+	f.configureConnector = func(c *Connector) {
+		for _, host := range c.hosts {
+			if !areListed {
+				host.LookupFunc = func(context.Context, string) ([]string, error) { return []string{firstProxy, secondProxy}, nil }
+			}
+			dial := host.DialFunc
+			host.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+				target := (*p.targets.Load())[address]
+				if target == nil {
+					if p.isSilent.Load() {
+						<-ctx.Done()
+					}
+					return nil, errors.New("the proxy is drained")
+				}
+				conn, err := dial(ctx, network, formatLoopbackAddress(target))
+				if err != nil {
+					return nil, err
+				}
+				return proxiedConn{Conn: conn, address: address}, nil
+			}
+		}
+	}
+	return p
+}
+
+type proxiedConn struct {
+	net.Conn
+	address string
+}
+
+func (c proxiedConn) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(c.address))
+}
+
+func TestDrainedAddressIsReplacedWithinTheSession(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ areListed, isSilent, hasStandby bool }{
+		"refused": {}, "listed hosts": {areListed: true}, "silent": {isSilent: true}, "moved to a standby": {hasStandby: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, plainTable, plainMapping)
+			p := f.useProxies(test.areListed, f.server, nil)
+			c := f.startConnector("a").waitUntilFresh()
+			running := c.streaming.Load()
+			var standby *pgtest.Server
+			if test.hasStandby {
+				standby = f.server.StartStandby("standby")
+			}
+			p.isSilent.Store(test.isSilent)
+			p.setTargets(standby, f.server)
+			f.server.Execute("ALTER TABLE prices ALTER cents TYPE bigint USING cents + 1")
+			c.requireRows("price:1", "101")
+
+			p.setTargets(f.server, standby)
+			require.NoError(t, c.CheckConfig(f.cfg, f.cfg, false))
+
+			p.setTargets(standby, f.server)
+			result, err := running.writeSystemRow(commit.Write{Key: []byte(systemKeyPrefix + "test"), Value: []byte("1")}, 0)
+			require.NoError(t, err)
+			require.Equal(t, commit.OutcomeCommitted, result.Outcome)
+			require.Same(t, running, c.streaming.Load())
+		})
+	}
+}
+
+func TestSessionKeepsItsAddressWhileAnswersRotate(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	standby := f.server.StartStandby("standby")
+	// The answer changes after the dial of the control connection, which has a colon in its application name.
+	var target atomic.Pointer[pgtest.Server]
+	target.Store(f.server)
+	f.configureConnector = func(c *Connector) {
+		c.hosts[0].LookupFunc = func(context.Context, string) ([]string, error) {
+			return []string{formatLoopbackAddress(target.Load())}, nil
+		}
+		interceptWrites(c, func(_ net.Conn, data []byte) {
+			if bytes.Contains(data, []byte(formatSlotName(c.name, "a")+":")) {
+				target.Store(standby)
+			}
+		})
+	}
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.Execute("ALTER TABLE prices ALTER cents TYPE bigint USING cents + 1")
+	c.requireRows("price:1", "101")
+}
+
+func TestFirstAttemptOutlastsTheAnswerOfTheResolver(t *testing.T) {
+	hosts, err := ParseHosts("postgres://db/shop")
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		hosts[0].LookupFunc = func(context.Context, string) ([]string, error) {
+			if time.Since(start) == 0 {
+				return []string{"dropped", "kept"}, nil
+			}
+			return []string{"added", "kept"}, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		const attemptDuration = 2500 * time.Millisecond
+		var lifetime time.Duration
+		runForEachAddress(ctx, hosts[0], time.Second, func() {}, func(ctx context.Context, address string, onAttempt func()) {
+			watch.Sleep(ctx, attemptDuration)
+			onAttempt()
+			if <-ctx.Done(); address == "dropped" {
+				lifetime = time.Since(start)
+			}
+		})
+		require.Equal(t, attemptDuration, lifetime)
+	})
 }
 
 func TestPromotionBehindSecondAddressStopsTheDeposedPrimary(t *testing.T) {

@@ -59,10 +59,8 @@ func isSystemWrite(request *commit.Request) bool {
 func (s *session) writeSystemRow(write commit.Write, expected freshness.CommitIndex) (result commit.Result, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), settingsTimeout)
 	defer cancel()
-	settings := s.host.Copy()
-	// This spares the round trip that prepares each statement.
-	settings.DefaultQueryExecMode = pgx.QueryExecModeExec
-	conn, err := pgx.ConnectConfig(ctx, settings)
+	// The mode spares the round trip that prepares each statement.
+	conn, err := s.openConnection(ctx, func(settings *pgx.ConnConfig) { settings.DefaultQueryExecMode = pgx.QueryExecModeExec })
 	if err != nil {
 		return result, err
 	}

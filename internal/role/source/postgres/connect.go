@@ -69,12 +69,7 @@ func ParseHosts(url string) ([]*pgx.ConnConfig, error) {
 	}
 	maps.Copy(parsed.RuntimeParams, sessionSettings)
 	parsed.ValidateConnect = nil
-	// Unlike startup parameters, these leave the database's own values readable. Any role that may create objects in a
-	// schema of the search path could have them called in place of those in pg_catalog.
-	setupSQL := "SET search_path = " + catalog.SearchPath
-	if parsed.RuntimeParams["lc_monetary"] == "" {
-		setupSQL += "; SET lc_monetary = 'C'"
-	}
+	setupSQL := formatSetupSQL(parsed)
 	parsed.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return conn.Exec(ctx, setupSQL).Close() }
 	var hosts []*pgx.ConnConfig
 	// One host can have two entries, with and without TLS.
@@ -90,10 +85,24 @@ func ParseHosts(url string) ([]*pgx.ConnConfig, error) {
 	return hosts, nil
 }
 
-func copyWithIdleTimeout(host *pgx.ConnConfig) *pgx.ConnConfig {
-	settings := host.Copy()
+// formatSetupSQL returns the first statements of each connection. Unlike startup parameters, they leave the database's own values
+// readable. Any role that may create objects in a schema of the search path could have them called in place of those in pg_catalog.
+func formatSetupSQL(host *pgx.ConnConfig) string {
+	sql := "SET search_path = " + catalog.SearchPath
+	if host.RuntimeParams["lc_monetary"] == "" {
+		sql += "; SET lc_monetary = 'C'"
+	}
+	return sql
+}
+
+func setIdleTimeout(settings *pgx.ConnConfig) {
 	settings.RuntimeParams["idle_session_timeout"], settings.RuntimeParams["idle_in_transaction_session_timeout"] = idleTimeout, idleTimeout
 	settings.RuntimeParams["tcp_user_timeout"] = idleTimeout
+}
+
+func copyWithIdleTimeout(host *pgx.ConnConfig) *pgx.ConnConfig {
+	settings := host.Copy()
+	setIdleTimeout(settings)
 	return settings
 }
 
@@ -133,7 +142,7 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 	slot := formatSlotName(c.name, c.env.Self.Name)
 	// failures holds the last one of each address, or "".
 	failures, applicationName := map[string]string{}, fmt.Sprintf("%s:%08x", slot, rand.Uint32())
-	connectRepeatedly := func(ctx context.Context, host *pgx.ConnConfig, name string) {
+	connectRepeatedly := func(ctx context.Context, host *pgx.ConnConfig, name string, onAttempt func()) {
 		mutex.Lock()
 		failures[name] = ""
 		mutex.Unlock()
@@ -158,6 +167,7 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 			}
 			isWinner := winner == s
 			mutex.Unlock()
+			onAttempt()
 			if !isWinner {
 				s.close()
 				if s.catalog != nil && s.catalog.GetError() != nil || errors.Is(err, errForeignSettings) {
@@ -169,8 +179,8 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 	}
 	for _, host := range c.hosts {
 		attempts.Go(func() {
-			runForEachAddress(raceCtx, host, soleAddressRedialInterval, func() {}, func(ctx context.Context, address string, _ func()) {
-				connectRepeatedly(ctx, copyWithAddress(host, address), formatResolvedAddress(host, address))
+			runForEachAddress(raceCtx, host, soleAddressRedialInterval, func() {}, func(ctx context.Context, address string, onAttempt func()) {
+				connectRepeatedly(ctx, copyWithAddress(host, address), formatResolvedAddress(host, address), onAttempt)
 			})
 		})
 	}
@@ -209,6 +219,7 @@ func (s *session) connectControl(ctx context.Context) (err error) {
 	if s.control.PgConn().ParameterStatus("in_hot_standby") == "on" {
 		return errStandby
 	}
+	s.host, s.dialDuration = copyWithRemoteAddress(s.host, s.control.PgConn()), time.Since(s.dialedAt)
 	return nil
 }
 
@@ -239,6 +250,8 @@ func (s *session) terminateEarlierSession(ctx context.Context) error {
 func (s *session) identifyServer(ctx context.Context) error {
 	report, err := readTimelineReport(ctx, s.control)
 	if err == nil {
+		s.serverStart = report.StartedAt.UnixMicro()
+		s.workingHost.Store(s.copyWithServerCheck(s.host))
 		s.fence.recordDial(FormatAddress(s.host), report, s.dialedAt)
 	}
 	return err

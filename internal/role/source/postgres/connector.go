@@ -158,9 +158,12 @@ func (c *Connector) runSession(ctx context.Context) error {
 		return err
 	}
 	defer s.close()
-	c.connection.Store(&connection{
-		address: FormatAddress(s.host), remoteAddress: s.control.PgConn().Conn().RemoteAddr().String(), serverStart: s.serverStart, dialedAt: s.dialedAt, end: cancel,
-	})
+	current := &connection{
+		address: FormatAddress(s.host), remoteAddress: s.control.PgConn().Conn().RemoteAddr().String(), serverStart: s.serverStart, dialedAt: s.dialedAt,
+		end: cancel, otherPrimaries: make(chan string, 1),
+	}
+	c.connection.Store(current)
+	go func() { cancel(s.detectAbandonment(ctx, current.otherPrimaries)) }()
 	err = s.run(ctx)
 	return cmp.Or(context.Cause(ctx), err)
 }

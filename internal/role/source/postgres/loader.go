@@ -102,9 +102,11 @@ func (s *session) maintainTable(ctx context.Context, name, token string, connect
 }
 
 func (l *loader) connect(ctx context.Context) (err error) {
-	settings := copyWithIdleTimeout(l.host)
-	settings.BuildFrontend = l.reader.buildFrontend
-	if l.conn, err = pgx.ConnectConfig(ctx, settings); err != nil {
+	l.conn, err = l.openConnection(ctx, func(settings *pgx.ConnConfig) {
+		setIdleTimeout(settings)
+		settings.BuildFrontend = l.reader.buildFrontend
+	})
+	if err != nil {
 		return err
 	}
 	if l.encoding, err = disableConversion(ctx, l.conn.PgConn()); err != nil {

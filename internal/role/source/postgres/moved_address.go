@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -41,22 +42,58 @@ type connection struct {
 	serverStart            int64
 	dialedAt               time.Time
 	end                    context.CancelCauseFunc
+	// otherPrimaries is the argument of detectAbandonment.
+	otherPrimaries chan string
+}
+
+// usesAddress takes a result of resolveAddresses.
+func (c *connection) usesAddress(resolved string) bool {
+	remoteHost, _, _ := net.SplitHostPort(c.remoteAddress)
+	return resolved == anyAddress || resolved == remoteHost || resolved == c.remoteAddress
 }
 
 // endMovedSession takes the same arguments as recordDial. The application follows the address, also to an earlier timeline,
 // so a session must too. Nothing is stored, because a resolver can return the deposed primary briefly after a failover.
 func (p *probe) endMovedSession(ctx context.Context, report timelineReport, dialedAt time.Time) {
 	current := p.connection.Load()
-	if current == nil || current.address != FormatAddress(p.host) || !report.IsPrimary || report.StartedAt.UnixMicro() == current.serverStart || dialedAt.Before(current.dialedAt) {
+	if current == nil || !report.IsPrimary || report.StartedAt.UnixMicro() == current.serverStart || dialedAt.Before(current.dialedAt) {
 		return
 	}
-	if p.address != anyAddress {
-		remoteHost, _, _ := net.SplitHostPort(current.remoteAddress)
-		if addresses, err := resolveAddresses(ctx, p.unresolvedHost); err != nil || slices.Contains(addresses, remoteHost) || slices.Contains(addresses, current.remoteAddress) || len(addresses) == 1 {
-			return
+	if p.replacesAddressOf(ctx, current) {
+		current.end(fmt.Errorf("address %s has moved to another primary, with timeline=%d", current.address, report.Timeline))
+		return
+	}
+	select {
+	case current.otherPrimaries <- formatResolvedAddress(p.host, p.address):
+	default:
+	}
+}
+
+// replacesAddressOf reports whether the probe dials the address of current, or another of a host name that has lost it.
+func (p *probe) replacesAddressOf(ctx context.Context, current *connection) bool {
+	if isSameHost := current.address == FormatAddress(p.host); !isSameHost || current.usesAddress(p.address) {
+		return isSameHost
+	}
+	addresses, _ := resolveAddresses(ctx, p.unresolvedHost)
+	return !slices.ContainsFunc(addresses, current.usesAddress)
+}
+
+// detectAbandonment receives the addresses at which a probe has found another primary, until ctx ends. That may be a predecessor that
+// has restarted. But the application's new connections reach only that one if the session's address now leads to a standby or
+// to nothing, and no other leads to the session's server.
+func (s *session) detectAbandonment(ctx context.Context, otherPrimaries <-chan string) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case address := <-otherPrimaries:
+			searchCtx, cancel := context.WithTimeout(ctx, queryTimeout+s.dialDuration)
+			_, err := s.findWorkingHost(searchCtx)
+			if cancel(); errors.Is(err, errNoAddress) {
+				return fmt.Errorf("%w, and %s reaches another primary", err, address)
+			}
 		}
 	}
-	current.end(fmt.Errorf("address %s has moved to another primary, with timeline=%d", current.address, report.Timeline))
 }
 
 // pruneReportsLocked deletes the oldest of the reports that isCounted selects, if there are more than maxCount.

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"net"
 	"os/exec"
 	"sync/atomic"
 	"testing"
@@ -108,6 +109,62 @@ func TestAddressMovesToEarlierTimeline(t *testing.T) {
 			c.acceptServer(earlier, "it is a deposed primary")
 			c.requireRows("price:1", "101")
 		})
+	}
+}
+
+// The URL and the resolver's answer stay the same, and the server with the later timeline keeps its connections.
+func TestTwoAddressesMoveToEarlierTimeline(t *testing.T) {
+	t.Parallel()
+	for _, areListed := range []bool{false, true} {
+		for _, firstTarget := range []string{"primary", "standby", "none"} {
+			t.Run(fmt.Sprintf("are_listed=%v,first_target=%s", areListed, firstTarget), func(t *testing.T) {
+				t.Parallel()
+				f := newFixture(t, plainTable, plainMapping)
+				f.placement.Nodes = f.placement.Nodes[:1]
+				earlier, later := f.server, f.server.StartStandby("later")
+				later.Promote()
+				p := f.useProxies(areListed, later, nil)
+				c := f.startConnector("a").waitUntilFresh()
+				switch firstTarget {
+				case "primary":
+					p.setTargets(earlier, earlier)
+				case "standby":
+					p.setTargets(earlier.StartStandby("standby"), earlier)
+				case "none":
+					p.isSilent.Store(true)
+					p.setTargets(nil, earlier)
+				}
+				c.waitForFailure("it is a deposed primary")
+				p.setTargets(later, later)
+				c.waitUntilFresh()
+			})
+		}
+	}
+}
+
+// The second send of each pair returns only after the search for the first has ended.
+func TestOtherPrimaryEndsNoSessionWhoseServerMayBeReachable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	var isResolverDown atomic.Bool
+	f.configureConnector = func(c *Connector) {
+		c.hosts[0].LookupFunc = func(context.Context, string) ([]string, error) {
+			if isResolverDown.Load() {
+				return nil, &net.DNSError{IsTimeout: true}
+			}
+			return []string{firstProxy, formatLoopbackAddress(f.server)}, nil
+		}
+	}
+	running := f.startConnector("a").waitUntilFresh().streaming.Load()
+	otherPrimaries, ended := make(chan string), make(chan error, 1)
+	go func() { ended <- running.detectAbandonment(t.Context(), otherPrimaries) }()
+	for _, isDown := range []bool{false, false, true, true} {
+		isResolverDown.Store(isDown)
+		select {
+		case otherPrimaries <- secondProxy:
+		case err := <-ended:
+			require.NoError(t, err)
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pglogrepl"
@@ -26,7 +27,9 @@ const (
 // session is two connections to one run of one primary. Any error ends it.
 type session struct {
 	*Connector
-	host *pgx.ConnConfig
+	// host dials the address of control, and workingHost the last one that is known to accept connections to the same server.
+	host        *pgx.ConnConfig
+	workingHost atomic.Pointer[pgx.ConnConfig]
 	// nonce marks the session's own heartbeats.
 	nonce uint64
 	// schema is quoted.
@@ -45,6 +48,8 @@ type session struct {
 	// dialedAt precedes the connection of control, and contactedAt is the start of its last statement.
 	dialedAt    time.Time
 	contactedAt clock.Time
+	// dialDuration is the time that the connection of control took.
+	dialDuration time.Duration
 
 	// catalog is from the start of the session, and covers no mapped table.
 	catalog  *catalog.Catalog
@@ -176,9 +181,8 @@ func (s *session) callLockFunction(ctx context.Context, function string) (hasSuc
 func (s *session) readState(ctx context.Context) error {
 	var version int
 	var clusterID string
-	sql := `SELECT format_version, cluster_id, index_offset, is_loaded,
-		(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint, pg_current_wal_insert_lsn() FROM ` + s.schema + ".state"
-	if err := s.query(ctx, sql, nil, &version, &clusterID, &s.offset, &s.isLoaded, &s.serverStart, &s.walEnd); err != nil {
+	sql := "SELECT format_version, cluster_id, index_offset, is_loaded, pg_current_wal_insert_lsn() FROM " + s.schema + ".state"
+	if err := s.query(ctx, sql, nil, &version, &clusterID, &s.offset, &s.isLoaded, &s.walEnd); err != nil {
 		return fmt.Errorf("read table %s.state: %w", s.schema, err)
 	}
 	if version != catalog.FormatVersion {

@@ -96,7 +96,7 @@ func (c *Connector) inspectConfigs(previous, next *config.Config) (before, after
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), settingsTimeout)
 	defer cancel()
-	conn, err := pgx.ConnectConfig(ctx, s.host)
+	conn, err := s.openConnection(ctx, func(*pgx.ConnConfig) {})
 	if err != nil {
 		return nil, nil, err
 	}
