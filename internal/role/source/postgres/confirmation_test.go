@@ -93,6 +93,21 @@ func TestFloorIsAvailableWhileASnapshotWaits(t *testing.T) {
 	c.requireRows("price:{s1}:a", `{"cents":101}`)
 }
 
+func TestFloorUpgradeCoversTheRoleOfEachConnector(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable+`; CREATE ROLE "Reader" LOGIN REPLICATION; CREATE ROLE guest`, priceMapping)
+	administratorURL := f.url
+	f.url = strings.Replace(f.url, "postgres@", "Reader@", 1)
+	f.completeSetup()
+	f.server.Execute("DROP SEQUENCE freshpath.confirmed_index", "GRANT SELECT ON freshpath.state TO guest")
+	c := f.startConnector("a").waitUntilFresh()
+	running := c.streaming.Load()
+	f.url = administratorURL
+	f.completeSetup()
+	require.Same(t, running, c.waitUntilFresh().streaming.Load())
+	require.False(t, pgtest.Query[bool](f.server, "SELECT has_sequence_privilege('guest', 'freshpath.confirmed_index', 'UPDATE')"))
+}
+
 func TestCheckUpgradesGetFloorBesideRunningConnector(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, priceTable+"; CREATE ROLE reader LOGIN REPLICATION", priceMapping)

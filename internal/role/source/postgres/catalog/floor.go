@@ -42,6 +42,18 @@ BEGIN
   RAISE 'no freshpath connector has verified the history of this server; waited for 5 s';
 END $$;`
 
+// writersGrantSQL takes the schema. Running connectors may use other roles than the one that has checked the database, and
+// would fail as soon as the sequence exists. A role that may update the state table already controls get_floor.
+const writersGrantSQL = `DO $$
+DECLARE writer text;
+BEGIN
+  FOR writer IN SELECT coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') FROM pg_class, aclexplode(coalesce(relacl, acldefault('r', relowner)))
+    WHERE oid = '%[1]s.state'::regclass AND privilege_type = 'UPDATE'
+  LOOP
+    EXECUTE 'GRANT UPDATE ON SEQUENCE %[1]s.` + ConfirmationSequence + ` TO ' || writer;
+  END LOOP;
+END $$;`
+
 func (c *Catalog) formatConfirmationGrant() string {
 	return fmt.Sprintf("GRANT UPDATE ON SEQUENCE %s.%s TO %s;", c.schema, ConfirmationSequence, c.role)
 }
@@ -55,6 +67,6 @@ func (c *Catalog) newFloorUpgrade() Finding {
 	return Finding{
 		Problem:   fmt.Sprintf("function %s.get_floor() is from an earlier release, and does not detect a rollback to a memory snapshot", c.schema),
 		IsWarning: true,
-		SQL:       "BEGIN; SET LOCAL search_path = " + SearchPath + ";\n" + c.formatFloorSQL() + "\nCOMMIT;",
+		SQL:       "BEGIN; SET LOCAL search_path = " + SearchPath + ";\n" + c.formatFloorSQL() + "\n" + fmt.Sprintf(writersGrantSQL, c.schema) + "\nCOMMIT;",
 	}
 }
