@@ -13,10 +13,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
@@ -115,6 +117,81 @@ func TestDrainedAddressIsReplacedWithinTheSession(t *testing.T) {
 			require.Same(t, running, c.streaming.Load())
 		})
 	}
+}
+
+func TestRebuiltStandbyEndsTheRefusalOfThePrimary(t *testing.T) {
+	t.Parallel()
+	for _, restartsConnectors := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts_connectors=", restartsConnectors), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, plainTable, plainMapping)
+			promoted := f.server.StartStandby("promoted")
+			// No connector can commit on it.
+			promoted.ChangeSetting("synchronous_standby_names", "absent")
+			p := f.useProxies(false, f.server, promoted)
+			connectors := []*runningConnector{f.startConnector("a").waitUntilFresh(), f.startConnector("b").waitUntilFresh()}
+			promoted.Promote()
+			for _, c := range connectors {
+				c.waitForFailure("it is a deposed primary")
+			}
+			promoted.Crash()
+			if restartsConnectors {
+				connectors[0].stop()
+				connectors[1].stop()
+				connectors = []*runningConnector{f.startConnector("a"), f.startConnector("b")}
+			}
+			p.setTargets(f.server, f.server.StartStandby("rebuilt"))
+			f.server.Execute("UPDATE prices SET cents = 101")
+			for _, c := range connectors {
+				c.requireRows("price:1", "101")
+			}
+		})
+	}
+}
+
+func TestOnlyRebuiltStandbyReplacesTheReportsOfItsAddress(t *testing.T) {
+	newReport := func(timeline uint64, isPrimary bool, start int64) timelineReport {
+		probedAt := time.UnixMicro(start + 5)
+		return timelineReport{SystemID: "1", Timeline: timeline, IsPrimary: isPrimary, StartedAt: time.UnixMicro(start), ProbedAt: probedAt, UsedAt: probedAt}
+	}
+	for name, test := range map[string]struct {
+		address   string
+		next      []timelineReport
+		isRefused bool
+	}{
+		"rebuilt after two restarts":  {secondProxy, []timelineReport{newReport(2, true, 20), newReport(2, false, 30), newReport(1, false, 40)}, false},
+		"restarted in recovery":       {secondProxy, []timelineReport{newReport(2, false, 20)}, true},
+		"moved to a running standby":  {secondProxy, []timelineReport{newReport(1, false, 12)}, true},
+		"moved to an earlier primary": {secondProxy, []timelineReport{newReport(1, true, 20)}, true},
+		"standby at another address":  {firstProxy, []timelineReport{newReport(1, false, 20)}, true},
+	} {
+		c, peer := &Connector{fence: newFence(1)}, &Connector{fence: newFence(1)}
+		(&probe{Connector: c, host: &pgx.ConnConfig{}, address: secondProxy}).recordReport(newReport(2, true, 10))
+		forwardServers(t, c.fence, peer.fence)
+		for _, report := range test.next {
+			(&probe{Connector: c, host: &pgx.ConnConfig{}, address: test.address}).recordReport(report)
+		}
+		forwardServers(t, peer.fence, c.fence)
+		s := &session{Connector: c, catalog: &catalog.Catalog{}, systemID: "1", timeline: 1}
+		require.Equal(t, test.isRefused, s.checkTimelineReports() != nil, name)
+	}
+}
+
+func TestRebuiltSecondPrimaryOfOneTimelineEndsTheRefusal(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	primary, second := f.server.StartStandby("first"), f.server.StartStandby("second")
+	second.ChangeSetting("synchronous_standby_names", "absent")
+	f.server.Stop()
+	primary.Promote()
+	p := f.useProxies(false, primary, second)
+	c := f.startConnector("a").waitUntilFresh()
+	second.Promote()
+	c.waitForFailure("its address has moved to another primary")
+	second.Crash()
+	p.setTargets(primary, primary.StartStandby("rebuilt"))
+	c.waitUntilFresh()
 }
 
 func TestSessionKeepsItsAddressWhileAnswersRotate(t *testing.T) {

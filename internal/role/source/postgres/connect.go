@@ -142,7 +142,8 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 	slot := formatSlotName(c.name, c.env.Self.Name)
 	// failures holds the last one of each address, or "".
 	failures, applicationName := map[string]string{}, fmt.Sprintf("%s:%08x", slot, rand.Uint32())
-	connectRepeatedly := func(ctx context.Context, host *pgx.ConnConfig, name string, onAttempt func()) {
+	connectRepeatedly := func(ctx context.Context, host *pgx.ConnConfig, address string, onAttempt func()) {
+		name := formatResolvedAddress(host, address)
 		mutex.Lock()
 		failures[name] = ""
 		mutex.Unlock()
@@ -152,7 +153,7 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 			delete(failures, name)
 		}()
 		for ctx.Err() == nil {
-			s := &session{Connector: c, host: host.Copy(), nonce: rand.Uint64(), slot: slot, schema: catalog.QuoteName(c.name)}
+			s := &session{Connector: c, host: copyWithAddress(host, address), reportAddress: c.formatReportAddress(host, address), nonce: rand.Uint64(), slot: slot, schema: catalog.QuoteName(c.name)}
 			s.host.RuntimeParams["application_name"] = applicationName
 			err := s.connect(ctx)
 			mutex.Lock()
@@ -180,7 +181,7 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 	for _, host := range c.hosts {
 		attempts.Go(func() {
 			runForEachAddress(raceCtx, host, soleAddressRedialInterval, func() {}, func(ctx context.Context, address string, onAttempt func()) {
-				connectRepeatedly(ctx, copyWithAddress(host, address), formatResolvedAddress(host, address), onAttempt)
+				connectRepeatedly(ctx, host, address, onAttempt)
 			})
 		})
 	}
@@ -250,7 +251,7 @@ func (s *session) terminateEarlierSession(ctx context.Context) error {
 func (s *session) identifyServer(ctx context.Context) error {
 	report, err := readTimelineReport(ctx, s.control)
 	if err == nil {
-		s.serverStart = report.StartedAt.UnixMicro()
+		s.serverStart, report.Address = report.StartedAt.UnixMicro(), s.reportAddress
 		s.workingHost.Store(s.copyWithServerCheck(s.host))
 		s.fence.recordDial(FormatAddress(s.host), report, s.dialedAt)
 	}

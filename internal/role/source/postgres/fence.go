@@ -47,6 +47,8 @@ type timelineReport struct {
 	IsReplaced bool
 	// IsOneOfSeveral says that the server was reached through a host name with several addresses.
 	IsOneOfSeveral bool
+	// Address is the one that has answered, or "" if the URL has no other. With IsReplaced, it is that of the other primary.
+	Address string `json:",omitempty"`
 	// ForeignNode is a node that had, at UsedAt, a commit which the history of the snapshot with Offset lacks.
 	ForeignNode string `json:",omitempty"`
 }
@@ -111,6 +113,25 @@ func newFence(hostCount int) *fence {
 func (f *fence) recordServer(address string, report timelineReport, isForwarded bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.recordServerLocked(address, report, isForwarded)
+}
+
+// replaceEarlierRuns stores report, which is not forwarded, in place of those from before its server restarted as a standby. Peers
+// would bring back a deleted one. A standby that had already started is another server, to which the address has moved.
+func (f *fence) replaceEarlierRuns(report timelineReport) {
+	if report.IsPrimary || report.Address == "" {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for name, known := range f.servers {
+		if known.Address == report.Address && known.SystemID == report.SystemID && report.StartedAt.After(known.ProbedAt) {
+			f.recordServerLocked(name, report, false)
+		}
+	}
+}
+
+func (f *fence) recordServerLocked(address string, report timelineReport, isForwarded bool) {
 	report.receivedAt = time.Now()
 	if !isForwarded {
 		report.answeredAt = report.receivedAt
@@ -122,7 +143,7 @@ func (f *fence) recordServer(address string, report timelineReport, isForwarded 
 	}
 	// An address can move, which says nothing about the server that it has left. Only a listed host that has become
 	// a standby on an earlier timeline has given up its own.
-	isSameSystem, isSoleAddress := report.SystemID == known.SystemID, f.hostCount == 1
+	isSameSystem, isSoleAddress := report.SystemID == known.SystemID, f.hostCount == 1 && !report.IsOneOfSeveral
 	if known.Timeline > 1 && (!isSameSystem || report.Timeline < known.Timeline && (report.IsPrimary || isSoleAddress)) {
 		f.storeReportLocked(f.servers, fmt.Sprintf("%s (formerly, with timeline=%d)", address, known.Timeline), known)
 	}

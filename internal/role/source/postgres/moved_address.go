@@ -30,8 +30,13 @@ func (f *fence) recordDial(address string, report timelineReport, dialedAt time.
 	report.answeredAt = time.Now()
 	f.dialedPrimaries[address] = report
 	if isKnown && !isSame && (previous.SystemID != report.SystemID || previous.Timeline == report.Timeline) {
+		// Only a second primary at another address can give up its role. An address that has moved says nothing about that.
+		if report.Address == previous.Address {
+			report.Address = ""
+		}
 		f.storeReportLocked(f.servers, fmt.Sprintf("%s (started at %d)", address, previous.StartedAt.UnixMicro()), timelineReport{
-			IsReplaced: true, SystemID: previous.SystemID, StartedAt: previous.StartedAt, UsedAt: report.UsedAt, ProbedAt: report.ProbedAt, answeredAt: report.answeredAt,
+			IsReplaced: true, SystemID: previous.SystemID, StartedAt: previous.StartedAt,
+			Address: report.Address, UsedAt: report.UsedAt, ProbedAt: report.ProbedAt, answeredAt: report.answeredAt,
 		})
 	}
 }

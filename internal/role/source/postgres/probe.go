@@ -44,8 +44,6 @@ type probe struct {
 	owners *sync.Map
 	// onAttempt is called after each answer or failure.
 	onAttempt func()
-	// primaryName is that of the last report of a primary with IsOneOfSeveral.
-	primaryName string
 }
 
 // startProbes returns once each host has been asked. The probes end with ctx.
@@ -74,6 +72,14 @@ func (c *Connector) getRedialInterval() time.Duration {
 		return soleAddressRedialInterval
 	}
 	return hostRedialInterval
+}
+
+// formatReportAddress returns timelineReport.Address. A sole address follows the primary, so it identifies no machine.
+func (c *Connector) formatReportAddress(host *pgx.ConnConfig, address string) string {
+	if len(c.hosts) == 1 && address == anyAddress {
+		return ""
+	}
+	return formatResolvedAddress(host, address)
 }
 
 // probeHost keeps a probe for each address of host until ctx ends. It calls onAttempts once each has had an answer or a failure.
@@ -134,17 +140,12 @@ func (p *probe) run(ctx context.Context) {
 // recordReport returns the name under which it has stored report. The addresses of a load balancer change, and share
 // servers, so the name of a report from one of several is that of the server.
 func (p *probe) recordReport(report timelineReport) (name string) {
-	name = FormatAddress(p.host)
+	name, report.Address = FormatAddress(p.host), p.formatReportAddress(p.host, p.address)
 	if report.IsOneOfSeveral = p.address != anyAddress; report.IsOneOfSeveral {
 		name = fmt.Sprintf("%s (the one with start_time=%s)", name, report.StartedAt.UTC().Format(time.RFC3339Nano))
-		if report.IsPrimary {
-			p.primaryName = name
-		} else if p.primaryName != "" {
-			// The primary may have given up its timeline, and restarted as a standby.
-			p.fence.recordServer(p.primaryName, report, false)
-		}
 	}
 	p.fence.recordServer(name, report, false)
+	p.fence.replaceEarlierRuns(report)
 	return name
 }
 
@@ -188,6 +189,7 @@ func (p *probe) dialServer(ctx context.Context) (*pgx.Conn, error) {
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
+	report.Address = p.formatReportAddress(p.host, p.address)
 	p.fence.recordDial(FormatAddress(p.host), report, dialedAt)
 	p.endMovedSession(ctx, report, dialedAt)
 	if err := p.dropFormerSlots(ctx, conn, report); err != nil {

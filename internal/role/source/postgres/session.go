@@ -30,6 +30,8 @@ type session struct {
 	// host dials the address of control, and workingHost the last one that is known to accept connections to the same server.
 	host        *pgx.ConnConfig
 	workingHost atomic.Pointer[pgx.ConnConfig]
+	// reportAddress is the timelineReport.Address of host.
+	reportAddress string
 	// nonce marks the session's own heartbeats.
 	nonce uint64
 	// schema is quoted.
