@@ -53,7 +53,9 @@ type fakeCluster struct {
 	// writeCount counts the client's write calls. Those on a socket from before the last of rebootCount reboots fail.
 	writeCount, rebootCount int
 	// editAnswer, if set, follows each answer.
-	editAnswer     func(cacheName string, batch *lookup.Batch, item *lookup.Item)
+	editAnswer func(cacheName string, batch *lookup.Batch, item *lookup.Item)
+	// commitDelay is the source's latency, which a clock query does not wait for.
+	commitDelay    time.Duration
 	leaderlessName string
 }
 
@@ -107,8 +109,14 @@ func (c fakeCache) Submit(request *commit.Request, onResult func(commit.Result))
 			onResult(commit.Result{Outcome: commit.OutcomeUnavailable, Code: commit.CodeNoLeader})
 			return
 		}
-		onResult(c.results[min(len(c.requestIDs), len(c.results)-1)])
-		c.requestIDs = append(c.requestIDs, string(request.ID))
+		if result := c.results[min(len(c.requestIDs), len(c.results)-1)]; c.commitDelay == 0 || request.IsClockQuery() {
+			onResult(result)
+		} else {
+			time.AfterFunc(c.commitDelay, func() { onResult(result) })
+		}
+		if !request.IsClockQuery() {
+			c.requestIDs = append(c.requestIDs, string(request.ID))
+		}
 	})
 }
 

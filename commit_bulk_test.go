@@ -15,20 +15,15 @@ import (
 func TestBulkCommitsWaitInClientAndOthersDoNot(t *testing.T) {
 	runWithOptions(t, freshpath.Options{CommitTimeout: 400 * time.Millisecond}, func(t *testing.T, cluster *fakeCluster, client *freshpath.Client) {
 		const admittedCount, excessCount = 8, 4
-		cluster.update(func() {
-			cluster.results = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 7, CacheTime: commit.CacheTime{ClockID: 1}}}
-		})
+		cluster.update(func() { cluster.results = []commit.Result{{Outcome: commit.OutcomeCommitted, Index: 7}} })
 		results := make(chan error)
 		commitValue := func(valueBytes int) {
 			_, err := client.NewSession().Commit(t.Context(), freshpath.Set("rec:1", make([]byte, valueBytes)))
 			results <- err
 		}
-		// These go to random caches, open the connections, and sample the clocks.
-		for range 64 {
-			go commitValue(200_000)
-			require.NoError(t, <-results)
-		}
-		cluster.update(func() { cluster.replyDelay, cluster.requestIDs = 250*time.Millisecond, nil })
+		go commitValue(1) // It opens the connection.
+		require.NoError(t, <-results)
+		cluster.update(func() { cluster.commitDelay, cluster.requestIDs = 250*time.Millisecond, nil })
 		for range admittedCount + excessCount {
 			go commitValue(1_000_000)
 		}
@@ -40,7 +35,7 @@ func TestBulkCommitsWaitInClientAndOthersDoNot(t *testing.T) {
 			require.ErrorContains(t, err, "bulk transaction was not sent")
 		}
 		cluster.update(func() {
-			cluster.replyDelay = 0
+			cluster.commitDelay = 0
 			require.Len(t, slices.Compact(slices.Sorted(slices.Values(cluster.requestIDs))), admittedCount+1)
 		})
 		go commitValue(1_000_000)

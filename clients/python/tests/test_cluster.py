@@ -262,6 +262,7 @@ class StandaloneTest(unittest.TestCase):
         with withhold_commits() as attempts:
             self.require_unknown_outcome()
         self.require_refusal_of_attempts(attempts)
+        self.require_commit_after_silent_attempt()
 
     def test_interrupted_commit_ends_after_its_attempts(self) -> None:
         self.session.commit(deletes=[self.price])
@@ -306,20 +307,17 @@ class StandaloneTest(unittest.TestCase):
             for value in "12":
                 self.assertGreater(self.session.commit(sets={self.price: value}), 0)
 
-    def test_attempt_after_slow_commit_lives_longer(self) -> None:
+    def test_commit_survives_a_link_that_has_just_slowed(self) -> None:
         self.session.commit(deletes=[self.price])
         send_command: Any = redis.connection.AbstractConnection.send_command
-        delays = [1.5, 2.5]
 
         def delay_command(connection: Any, *arguments: Any, **options: Any) -> None:
             if arguments[0] == "FCOMMIT":
-                time.sleep(delays[0])
+                time.sleep(3)
             send_command(connection, *arguments, **options)
 
         with mock.patch.object(redis.connection.AbstractConnection, "send_command", delay_command):
-            while delays:
-                self.assertGreater(self.session.commit(sets={self.price: "1"}), 0)
-                delays.pop(0)
+            self.assertGreater(self.session.commit(sets={self.price: "1"}), 0)
 
     def test_commit_after_prompt_failures_repeats_a_silent_attempt(self) -> None:
         self.session.commit(deletes=[self.price])

@@ -5,13 +5,11 @@ import { startStopwatch, waitWithTimeout, type Argument, type ClockSample, type 
 import { ConflictError, FreshpathError, InvalidError, RepeatExpiredError, UnauthorizedError, UnknownOutcomeError } from "./errors.js";
 
 const commitTimeoutMs = 5000;
-// An attempt expires this long after it is sent, plus the time that the earlier attempts took, plus Connection.lastCommitMs.
-const attemptLifetimeMs = 2000;
+// A working cache answers sooner. After this delay another cache gets an attempt too, and the first stays open.
+const hedgeDelayMs = 2750;
 // The client's commits in flight extend both by their transfer at this rate, up to maxTransferMs.
 const transferBytesPerMs = 64;
 const maxTransferMs = 10_000;
-// A working cache answers this long after an attempt's expiry at the latest.
-const replyDelayMs = 750;
 const retryDelayMs = 100;
 // The drift allowance of an older sample would use too much of an attempt's lifetime.
 const maxSampleAgeMs = 30_000;
@@ -44,6 +42,15 @@ function convertExpiry({ time }: ClockSample, expiresAt: number, maxDrift: numbe
   return `${time.clockId}:${Math.max(0, Math.floor(time.milliseconds + remainingMs - 2 * maxDrift * Math.abs(remainingMs)))}`;
 }
 
+interface Attempt {
+  sample: ClockSample;
+  startedAt: number;
+  /** A performance.now(). Every attempt lasts until the commit's timeout, because the link can take that long. */
+  expiresAt: number;
+}
+
+type AttemptResult = { attempt: Attempt } & ({ index: number } | { error: unknown });
+
 /** The attempts of one call of Session.commit. */
 export class Commit {
   readonly #measureMs = startStopwatch();
@@ -52,8 +59,8 @@ export class Commit {
   readonly #measureSinceFirstAttemptMs?: () => number;
   #byteCount = 0;
   #transferMs = 0;
-  /** The performance.now() until which an attempt without a definite reply can take a position. */
-  #validUntil?: number;
+  /** These have taken a position, or can until their expiry, for all that is known. */
+  readonly #uncertainAttempts = new Set<Attempt>();
 
   constructor(
     private readonly connection: Connection,
@@ -73,7 +80,7 @@ export class Commit {
   }
 
   #mayHaveCommitted(): boolean {
-    return this.#measureSinceFirstAttemptMs !== undefined || this.#validUntil !== undefined;
+    return this.#measureSinceFirstAttemptMs !== undefined || this.#uncertainAttempts.size > 0;
   }
 
   /** Lets no error of run claim more than is known, or pass while an attempt can still overwrite a later commit. */
@@ -93,7 +100,8 @@ export class Commit {
       unresolvedIds.delete(this.#requestId);
       if (!isResolved && this.#mayHaveCommitted()) {
         unresolvedIds.set(this.#requestId, { measureMs: this.#measureSinceFirstAttemptMs ?? this.#measureMs, usedAt: performance.now() });
-        while (performance.now() < (this.#validUntil ?? 0)) await sleep((this.#validUntil ?? 0) - performance.now());
+        const validUntil = Math.max(0, ...[...this.#uncertainAttempts].map(({ expiresAt }) => expiresAt));
+        while (performance.now() < validUntil) await sleep(validUntil - performance.now());
       }
     }
   }
@@ -120,53 +128,59 @@ export class Commit {
     this.#transferMs = Math.min(this.connection.commitBytesInFlight / transferBytesPerMs, maxTransferMs);
     let sample = this.connection.commitSample;
     if (!sample?.time || performance.now() - sample.time.receivedAt > maxSampleAgeMs) sample = { node: this.connection.listNodes()[0] };
-    let longestMs = 0;
-    for (;;) {
-      const startedAt = performance.now();
-      try {
-        const index = await this.#sendAttempt(description, sample, ["ID", this.#requestId, ...operations]);
-        this.connection.lastCommitMs = performance.now() - startedAt;
-        return index;
-      } catch (error) {
-        if (error instanceof FreshpathError) throw error;
-        longestMs = Math.max(longestMs, performance.now() - startedAt);
-        const match = cacheTimePattern.exec(error instanceof Error ? error.message : "");
-        const delayMs = match && !sample.time ? 0 : retryDelayMs;
-        const node: ClockSample["node"] = match ? sample.node : this.connection.listNodes(sample.node)[0];
-        if (match) sample = { node, time: { clockId: match[1], milliseconds: Number(match[2]), receivedAt: performance.now() } };
-        else if (node !== sample.node) sample = { node };
-        this.connection.commitSample = sample;
-        // An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
-        const isRefused = !match && !this.#mayHaveCommitted() && error instanceof Error && refusalPattern.test(error.message);
-        const refusalMs = isRefused ? performance.now() - startedAt : 0;
-        if (this.#measureRemainingMs() <= delayMs + refusalMs) {
-          this.connection.lastCommitMs = longestMs;
-          throw this.#describeUnknownOutcome(error);
-        }
-        if (delayMs > 0) await sleep(delayMs);
+    const openAttempts = new Map<Attempt, Promise<AttemptResult>>();
+    let latest: Attempt | undefined;
+    let cause: unknown = "no cache has answered within the commit's timeout";
+    for (let nextAttemptAt = 0; nextAttemptAt < Infinity || openAttempts.size > 0; ) {
+      const [now, remainingMs] = [performance.now(), this.#measureRemainingMs()];
+      if (remainingMs <= 0) break;
+      if (now >= nextAttemptAt) {
+        if (latest && openAttempts.has(latest)) sample = this.#selectOtherCache(sample);
+        latest = { sample, startedAt: now, expiresAt: now + remainingMs };
+        openAttempts.set(latest, this.#sendAttempt(description, latest, ["ID", this.#requestId, ...operations]));
+        nextAttemptAt = now + hedgeDelayMs + this.#transferMs;
       }
+      const result = await waitWithTimeout(Promise.race(openAttempts.values()), Math.min(remainingMs, nextAttemptAt - now));
+      if (!result) continue;
+      if ("index" in result) return result.index;
+      if (result.error instanceof FreshpathError) throw result.error;
+      openAttempts.delete(result.attempt);
+      cause = result.error;
+      if (result.attempt === latest) [sample, nextAttemptAt] = this.#scheduleRetry(result.attempt, cause instanceof Error ? cause.message : "");
     }
+    throw this.#describeUnknownOutcome(cause);
   }
 
-  async #sendAttempt(description: Description, sample: ClockSample, commandArguments: Argument[]): Promise<number> {
-    const [now, remainingMs] = [performance.now(), this.#measureRemainingMs()];
-    const lifetimeMs = attemptLifetimeMs + this.#transferMs + this.#measureMs() + this.connection.lastCommitMs;
-    const [expiresAt, timeoutMs] = [now + Math.min(lifetimeMs, remainingMs), Math.min(lifetimeMs + replyDelayMs, remainingMs)];
+  #selectOtherCache(sample: ClockSample): ClockSample {
+    const [node] = this.connection.listNodes(sample.node);
+    return (this.connection.commitSample = node === sample.node ? sample : { node });
+  }
+
+  /** Returns the sample and the performance.now() of the next attempt. That time is Infinity if there is none. */
+  #scheduleRetry({ sample, startedAt }: Attempt, message: string): [ClockSample, number] {
+    const [now, match] = [performance.now(), cacheTimePattern.exec(message)];
+    const delayMs = match && !sample.time ? 0 : retryDelayMs;
+    // An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
+    const refusalMs = !match && !this.#mayHaveCommitted() && refusalPattern.test(message) ? now - startedAt : 0;
+    const stated = match && { node: sample.node, time: { clockId: match[1], milliseconds: Number(match[2]), receivedAt: now } };
+    const next = stated ? (this.connection.commitSample = stated) : this.#selectOtherCache(sample);
+    return [next, this.#measureRemainingMs() > delayMs + refusalMs ? now + delayMs : Infinity];
+  }
+
+  async #sendAttempt(description: Description, attempt: Attempt, commandArguments: Argument[]): Promise<AttemptResult> {
+    const { sample, expiresAt } = attempt;
     const expiry = description.accepts_expires ? ["EXPIRES", convertExpiry(sample, expiresAt, description.max_drift)] : [];
-    const earlierValidUntil = this.#validUntil;
-    if (sample.time || !description.accepts_expires) this.#validUntil = Math.max(expiresAt, earlierValidUntil ?? expiresAt);
+    if (sample.time || !description.accepts_expires) this.#uncertainAttempts.add(attempt);
     const { node } = sample;
     const socket = "stream" in node ? node.stream : undefined;
     try {
-      const index = await waitWithTimeout(this.connection.callCommand("FCOMMIT", [...expiry, ...commandArguments], node), timeoutMs);
-      if (index === undefined) throw new Error(`the cache has not answered within timeoutMs=${Math.round(timeoutMs)}`);
-      return Number(index);
+      return { attempt, index: Number(await this.connection.callCommand("FCOMMIT", [...expiry, ...commandArguments], node)) };
     } catch (error) {
       // After a reconnection, ioredis has sent the command again, and the refusal is only of that repeat.
       const isSameSocket = "stream" in node && node.stream === socket && node.status === "ready";
       const isRefusal = error instanceof FreshpathError || (error instanceof Error && refusalPattern.test(error.message));
-      if (isSameSocket && isRefusal) this.#validUntil = earlierValidUntil;
-      throw error;
+      if (isSameSocket && isRefusal) this.#uncertainAttempts.delete(attempt);
+      return { attempt, error };
     }
   }
 }

@@ -96,8 +96,6 @@ export class Connection {
   #known?: { description: Description; fetchedAt: number };
   #refresh?: Promise<Description>;
   commitSample?: ClockSample;
-  /** How long the last commit's successful attempt took, or else its longest one. */
-  lastCommitMs = 0;
   commitBytesInFlight = 0;
 
   constructor(private readonly redis: Redis | Cluster) {}

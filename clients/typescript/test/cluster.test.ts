@@ -250,18 +250,21 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     const { redis, session, price } = await setUp(context);
     await session.commit({ deletes: [price] });
     const attempts: (() => Promise<unknown>)[] = [];
-    replaceCalls(context, redis, "FCOMMIT", (send) => new Promise(() => attempts.push(send)));
+    let silentCount = Infinity;
+    replaceCalls(context, redis, "FCOMMIT", (send) => (silentCount-- > 0 ? new Promise(() => attempts.push(send)) : send()));
     await assert.rejects(session.commit({ sets: { [price]: "1" } }), { name: "UnknownOutcomeError" });
     assert.ok(attempts.length > 0);
     for (const send of attempts) await assert.rejects(send(), /expired/);
+    silentCount = 1;
+    assert.ok((await session.commit({ sets: { [price]: "2" } })) > 0, "the next commit repeats a silent attempt");
   });
 
-  await test(`${mode}: an attempt after a slow commit lives longer`, async (context) => {
+  await test(`${mode}: a commit survives a link that has just slowed`, async (context) => {
     const { redis, session, price } = await setUp(context);
     await session.commit({ deletes: [price] });
-    let delayMs = 0;
-    replaceCalls(context, redis, "FCOMMIT", (send) => sleep(delayMs).then(send));
-    for (delayMs of [1500, 2500]) assert.ok((await session.commit({ sets: { [price]: "1" } })) > 0);
+    let attemptCount = 0;
+    replaceCalls(context, redis, "FCOMMIT", (send) => (++attemptCount > 1 ? new Promise(() => undefined) : sleep(3000).then(send)));
+    assert.ok((await session.commit({ sets: { [price]: "1" } })) > 0);
   });
 
   await test(`${mode}: the first commit repeats a silent attempt`, async (context) => {

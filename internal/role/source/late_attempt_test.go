@@ -117,21 +117,26 @@ func (c *cluster) dialCongestedClient(options freshpath.Options, delay time.Dura
 	return client
 }
 
+// A call ends at its attempt's reply or at its timeout, whichever is first. Until then the attempt can still commit, which a slow link needs.
 func TestReturnedCommitCannotOverwriteNextOne(t *testing.T) {
-	const commitTimeout = 5 * time.Second
+	const defaultTimeout, replyDelay = 5 * time.Second, 100 * time.Millisecond
+	cancelCommit := func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }
+	closeClient := func(client *freshpath.Client, _ context.CancelFunc) { _ = client.Close() }
 	for name, test := range map[string]struct {
-		delay, maxDuration time.Duration
-		interrupt          func(*freshpath.Client, context.CancelFunc)
+		delay, timeout, maxDuration time.Duration
+		interrupt                   func(*freshpath.Client, context.CancelFunc)
 	}{
-		"canceled within the lifetime": {time.Second, commit.MaxOrderingDelay, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
-		"canceled":                     {5500 * time.Millisecond, commitTimeout, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
-		"canceled on a slow link":      {2500 * time.Millisecond, 2600 * time.Millisecond, func(_ *freshpath.Client, cancel context.CancelFunc) { cancel() }},
-		"connection lost":              {time.Second, commitTimeout, func(client *freshpath.Client, _ context.CancelFunc) { _ = client.Close() }},
+		"canceled within the lifetime":         {time.Second, defaultTimeout, time.Second + replyDelay, cancelCommit},
+		"canceled on a slow link":              {2500 * time.Millisecond, defaultTimeout, 2500*time.Millisecond + replyDelay, cancelCommit},
+		"canceled":                             {5500 * time.Millisecond, defaultTimeout, defaultTimeout, cancelCommit},
+		"connection lost":                      {time.Second, defaultTimeout, defaultTimeout, closeClient},
+		"canceled with a short timeout":        {2500 * time.Millisecond, commit.MaxOrderingDelay, commit.MaxOrderingDelay, cancelCommit},
+		"connection lost with a short timeout": {time.Second, commit.MaxOrderingDelay, commit.MaxOrderingDelay, closeClient},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)
-				client := c.dialCongestedClient(freshpath.Options{CommitTimeout: commitTimeout}, test.delay)
+				client := c.dialCongestedClient(freshpath.Options{CommitTimeout: test.timeout}, test.delay)
 				ctx, cancel := context.WithCancel(t.Context())
 				defer cancel()
 				time.AfterFunc(100*time.Millisecond, func() { test.interrupt(client, cancel) })

@@ -1,3 +1,4 @@
+import math
 import re
 import secrets
 import threading
@@ -5,11 +6,12 @@ import time
 from collections.abc import Iterator
 from concurrent import futures
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import redis
 
 from ._connection import (
+    REPLY_POLL_SECONDS,
     ClockSample,
     Connection,
     Description,
@@ -22,13 +24,11 @@ from ._connection import (
 from ._errors import ConflictError, InvalidError, RepeatExpiredError, UnauthorizedError, UnknownOutcomeError
 
 COMMIT_TIMEOUT_SECONDS = 5.0
-# An attempt expires this long after it is sent, plus the time that the earlier attempts took, plus last_commit_seconds.
-ATTEMPT_LIFETIME_SECONDS = 2.0
+# A working cache answers sooner. After this delay another cache gets an attempt too, and the first stays open.
+HEDGE_DELAY_SECONDS = 2.75
 # The client's commits in flight extend both by their transfer at this rate, up to MAX_TRANSFER_SECONDS.
 TRANSFER_BYTES_PER_SECOND = 64 << 10
 MAX_TRANSFER_SECONDS = 10.0
-# A working cache answers this long after an attempt's expiry at the latest.
-REPLY_DELAY_SECONDS = 0.75
 RETRY_DELAY_SECONDS = 0.1
 # The source remembers a request ID for 100 s, so every attempt expires this long after the first at the latest.
 MAX_REPEAT_DELAY_SECONDS = 90.0
@@ -80,6 +80,15 @@ def wait_until(deadline: float) -> None:
         time.sleep(max(0, deadline - time.monotonic()))
 
 
+@dataclass(eq=False)
+class Attempt:
+    sample: ClockSample
+    expires_at: float
+    """A time.monotonic(). Every attempt lasts until the commit's timeout, because the link can take that long."""
+    started_at: float = field(default_factory=time.monotonic)
+    may_be_accepted: threading.Event = field(default_factory=threading.Event)
+
+
 class Commit:
     """The attempts of one call of Session.commit."""
 
@@ -92,8 +101,10 @@ class Commit:
         if self._since_first_attempt is None and (match := GENERATED_ID_PATTERN.fullmatch(request_id or "")):
             self._since_first_attempt = Stopwatch(wall_start=int(match[1]) / 1000)
         self._transfer_seconds = 0.0
-        # The time.monotonic() until which an attempt without a definite reply can take a position, or None.
-        self._valid_until: float | None = None
+        # These have taken a position, or can until their expiry, for all that is known.
+        self._uncertain_attempts: set[Attempt] = set()
+        self._open_attempts: dict[futures.Future[int], Attempt] = {}
+        self._has_ended = threading.Event()
 
     def measure_remaining_seconds(self) -> float:
         timeout_seconds = COMMIT_TIMEOUT_SECONDS + self._transfer_seconds
@@ -103,7 +114,7 @@ class Commit:
         return MAX_REPEAT_DELAY_SECONDS - (self._since_first_attempt or self._stopwatch).measure_seconds()
 
     def _may_have_committed(self) -> bool:
-        return self._since_first_attempt is not None or self._valid_until is not None
+        return self._since_first_attempt is not None or bool(self._uncertain_attempts)
 
     @contextmanager
     def guard_outcome(self) -> Iterator[None]:
@@ -125,12 +136,15 @@ class Commit:
                 raise self._describe_unknown_outcome(str(error)) from error
             raise
         finally:
+            self._has_ended.set()
             self._connection.commit_sizes.pop(id(self), None)
             is_unresolved = not is_resolved and self._may_have_committed()
             stopwatch = self._since_first_attempt or self._stopwatch
             UNRESOLVED_IDS.store_stopwatch(self._request_id, stopwatch if is_unresolved else None)
-            if is_unresolved and self._valid_until is not None:
-                wait_until(self._valid_until)
+            if is_unresolved and self._uncertain_attempts:
+                wait_until(max(attempt.expires_at for attempt in self._uncertain_attempts))
+            # If the caller closed its Redis client under a reading thread, that could read a reused descriptor.
+            futures.wait(self._open_attempts, 4 * REPLY_POLL_SECONDS)
 
     def _describe_unknown_outcome(self, cause: str) -> UnknownOutcomeError:
         if self._measure_repeat_seconds() <= 0:
@@ -150,59 +164,70 @@ class Commit:
         sample = self._connection.commit_sample
         if sample is None or not sample.is_recent():
             sample = ClockSample(self._connection.list_nodes()[0])
-        longest_seconds = 0.0
-        while True:
-            started_at = time.monotonic()
-            try:
-                index = self._send_attempt(description, sample, arguments)
-            except redis.RedisError as error:
-                longest_seconds = max(longest_seconds, time.monotonic() - started_at)
-                if stated := parse_clock_sample(sample.node, error):
-                    sample = self._connection.commit_sample = stated
-                elif (node := self._connection.list_nodes(failed_node=sample.node)[0]) != sample.node:
-                    sample, self._connection.commit_sample = ClockSample(node), None
-                # An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
-                is_refused = not stated and not self._may_have_committed() and REFUSAL_PATTERN.match(str(error))
-                refusal_seconds = time.monotonic() - started_at if is_refused else 0
-                if self.measure_remaining_seconds() <= RETRY_DELAY_SECONDS + refusal_seconds:
-                    self._connection.last_commit_seconds = longest_seconds
-                    raise self._describe_unknown_outcome(str(error)) from error
-                time.sleep(RETRY_DELAY_SECONDS)
-            else:
-                self._connection.last_commit_seconds = time.monotonic() - started_at
-                return index
+        open_attempts = self._open_attempts
+        latest, next_attempt_at = None, time.monotonic()
+        error: redis.RedisError = redis.TimeoutError("no cache has answered within the commit's timeout")
+        while (remaining_seconds := self.measure_remaining_seconds()) > 0:
+            if time.monotonic() >= next_attempt_at:
+                if latest in open_attempts.values():
+                    sample = self._select_other_cache(sample)
+                latest = Attempt(sample, time.monotonic() + remaining_seconds)
+                open_attempts[self._start_attempt(description, latest, arguments)] = latest
+                next_attempt_at = latest.started_at + HEDGE_DELAY_SECONDS + self._transfer_seconds
+            wait_seconds = max(0, min(remaining_seconds, next_attempt_at - time.monotonic()))
+            if not open_attempts:
+                time.sleep(wait_seconds)
+                continue
+            for reply in futures.wait(open_attempts, wait_seconds, futures.FIRST_COMPLETED).done:
+                attempt = open_attempts.pop(reply)
+                try:
+                    return reply.result()
+                except redis.RedisError as failure:
+                    self._record_failure(attempt, error := failure)
+                if attempt is latest:
+                    if stated := parse_clock_sample(sample.node, error):
+                        sample = self._connection.commit_sample = stated
+                    else:
+                        sample = self._select_other_cache(sample)
+                    next_attempt_at = self._schedule_retry(attempt, error, is_expiry_refused=stated is not None)
+            if next_attempt_at == math.inf and not open_attempts:
+                break
+        # What a thread sends from now on has expired.
+        self._uncertain_attempts = {attempt for attempt in self._uncertain_attempts if attempt.may_be_accepted.is_set()}
+        raise self._describe_unknown_outcome(str(error)) from error
 
-    def _send_attempt(self, description: Description, sample: ClockSample, arguments: list[bytes]) -> int:
-        now, remaining_seconds = time.monotonic(), self.measure_remaining_seconds()
-        delay_seconds = (
-            self._transfer_seconds + self._stopwatch.measure_seconds() + self._connection.last_commit_seconds
-        )
-        lifetime_seconds = ATTEMPT_LIFETIME_SECONDS + delay_seconds
-        expires_at = now + min(lifetime_seconds, remaining_seconds)
-        timeout_seconds = max(0.001, min(lifetime_seconds + REPLY_DELAY_SECONDS, remaining_seconds))
-        earlier_valid_until, may_be_accepted = self._valid_until, threading.Event()
-        self._valid_until = max(expires_at, earlier_valid_until or expires_at)
+    def _select_other_cache(self, sample: ClockSample) -> ClockSample:
+        if (node := self._connection.list_nodes(failed_node=sample.node)[0]) == sample.node:
+            return sample
+        self._connection.commit_sample = None
+        return ClockSample(node)
 
+    def _schedule_retry(self, failed: Attempt, error: redis.RedisError, is_expiry_refused: bool) -> float:
+        """Return the time.monotonic() of the next attempt, or infinity."""
+        # An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
+        is_refused = not is_expiry_refused and not self._may_have_committed() and REFUSAL_PATTERN.match(str(error))
+        refusal_seconds = time.monotonic() - failed.started_at if is_refused else 0
+        has_time = self.measure_remaining_seconds() > RETRY_DELAY_SECONDS + refusal_seconds
+        return time.monotonic() + RETRY_DELAY_SECONDS if has_time else math.inf
+
+    def _start_attempt(self, description: Description, attempt: Attempt, arguments: list[bytes]) -> futures.Future[int]:
         def add_expiry(current: ClockSample) -> list[bytes]:
             if current.is_known() or not description.accepts_expires:
-                may_be_accepted.set()
+                attempt.may_be_accepted.set()
             if not description.accepts_expires:
                 return arguments
-            return [b"EXPIRES", current.convert_expiry(expires_at, description.max_drift), *arguments]
+            return [b"EXPIRES", current.convert_expiry(attempt.expires_at, description.max_drift), *arguments]
 
-        reply = run_in_background(lambda: self._connection.call_commit(sample, add_expiry, timeout_seconds))
-        try:
-            if not futures.wait([reply], timeout_seconds).done:
-                raise redis.TimeoutError(f"the cache has not answered within timeout={timeout_seconds:.1f}s")
-            return reply.result()
-        except redis.RedisError as error:
-            if str(error).startswith("CONFLICT "):
-                raise ConflictError(str(error)) from error
-            cause = error.cause if isinstance(error, NotSentError) else error
-            refusal = translate_error(cause)
-            # What the thread sends after the timeout has expired.
-            if refusal is not None or not may_be_accepted.is_set() or REFUSAL_PATTERN.match(str(error)):
-                self._valid_until = earlier_valid_until
-            if refusal is not None:
-                raise refusal from cause
-            raise
+        self._uncertain_attempts.add(attempt)
+        return run_in_background(lambda: self._connection.call_commit(attempt.sample, add_expiry, self._has_ended))
+
+    def _record_failure(self, attempt: Attempt, error: redis.RedisError) -> None:
+        """Raise if no other attempt would succeed."""
+        if str(error).startswith("CONFLICT "):
+            raise ConflictError(str(error)) from error
+        cause = error.cause if isinstance(error, NotSentError) else error
+        refusal = translate_error(cause)
+        if refusal is not None or not attempt.may_be_accepted.is_set() or REFUSAL_PATTERN.match(str(error)):
+            self._uncertain_attempts.remove(attempt)
+        if refusal is not None:
+            raise refusal from cause

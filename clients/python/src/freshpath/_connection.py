@@ -21,6 +21,8 @@ REFRESH_INTERVAL_SECONDS = 2.0
 # Limits the refreshes that keys of unknown tables cause.
 MIN_REFRESH_INTERVAL_SECONDS = 0.1
 DESCRIBE_HEDGE_SECONDS = 0.2
+# A thread that waits for a commit's reply notices the end of that commit within this time.
+REPLY_POLL_SECONDS = 0.05
 # The drift allowance of an older sample would use too much of an attempt's lifetime.
 MAX_SAMPLE_AGE_SECONDS = 30.0
 CACHE_TIME_PATTERN = re.compile(r"^UNKNOWN .*cache_time=([0-9a-f]+):(\d+)")
@@ -136,8 +138,6 @@ class Connection:
         self.commit_sample: ClockSample | None = None
         # Behind a load balancer, each connection of the pool can lead to another cache.
         self._samples_by_connection: weakref.WeakKeyDictionary[Any, ClockSample] = weakref.WeakKeyDictionary()
-        # How long the last commit's successful attempt took, or else its longest one.
-        self.last_commit_seconds = 0.0
         # The bytes of each commit in flight, by its id().
         self.commit_sizes: dict[int, int] = {}
 
@@ -155,7 +155,7 @@ class Connection:
             raise InvalidError(str(error)) from error
 
     def call_commit(
-        self, sample: ClockSample, build_arguments: Callable[[ClockSample], list[bytes]], timeout_seconds: float
+        self, sample: ClockSample, build_arguments: Callable[[ClockSample], list[bytes]], has_ended: threading.Event
     ) -> int:
         """Send FCOMMIT, and again on the same connection if the expiry was for another clock.
 
@@ -169,9 +169,10 @@ class Connection:
 
         def send_commit(current: ClockSample) -> int:
             connection.send_command("FCOMMIT", *build_arguments(current))
-            if not connection.can_read(timeout_seconds):
-                connection.disconnect()
-                raise redis.TimeoutError(f"the cache has not answered within timeout={timeout_seconds:.1f}s")
+            while not connection.can_read(REPLY_POLL_SECONDS):
+                if has_ended.is_set():
+                    connection.disconnect()
+                    raise redis.TimeoutError("the commit has ended before the cache has answered")
             return int(client.parse_response(connection, "FCOMMIT"))
 
         if (own_sample := self._samples_by_connection.get(connection)) is not None and own_sample.is_recent():
