@@ -40,7 +40,8 @@ views: {offer: {from: "price:<id>", %skey: "offer:<id>", select: {revision: "%d"
 // settingsAudit checks each reply of a cache against the highest versions that it had confirmed before the request.
 type settingsAudit struct {
 	*cluster
-	client *http.Client
+	// nodeClient has a node's identity, because a cache that awaits its settings gives its status to no token.
+	client, nodeClient *http.Client
 	// readerToken may read every path, and partnerToken only prices.
 	readerToken, partnerToken string
 	// revokedTokens[i] is revoked by the credentials version firstRevocation+i.
@@ -54,12 +55,20 @@ type confirmedVersions struct{ Revision, Credentials int }
 
 var revisionPattern = regexp.MustCompile(`revision: "(\d+)"`)
 
-// callCache returns the status code zero if the cache does not answer.
+func newTLSClient(roots *x509.CertPool, certificates ...tls.Certificate) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, Certificates: certificates}}, Timeout: 5 * time.Second}
+}
+
+// callCache returns the status code zero if the cache does not answer. An empty token selects nodeClient.
 func (a *settingsAudit) callCache(cache node, token, method, path, body string, reply any) (statusCode int) {
 	request, _ := http.NewRequestWithContext(a.t.Context(), method, "https://"+cache.HTTPAddress+path, strings.NewReader(body))
-	request.Header.Set("Authorization", "Bearer "+token)
+	client := a.nodeClient
+	if token != "" {
+		client = a.client
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := a.client.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return 0
 	}
@@ -75,9 +84,9 @@ func (a *settingsAudit) fetchVersions(cache node) (versions confirmedVersions) {
 		Credentials int    `json:"credentials_version"`
 		Text        string `json:"config_text"`
 	}
-	a.callCache(cache, a.readerToken, http.MethodGet, "/v1/status", "", &earlier)
-	a.callCache(cache, a.readerToken, http.MethodGet, "/v1/settings", "", &held)
-	a.callCache(cache, a.readerToken, http.MethodGet, "/v1/status", "", &confirmed)
+	a.callCache(cache, "", http.MethodGet, "/v1/status", "", &earlier)
+	a.callCache(cache, "", http.MethodGet, "/v1/settings", "", &held)
+	a.callCache(cache, "", http.MethodGet, "/v1/status", "", &confirmed)
 	// The revision comes from the cache itself, so it would hide a confirmation that precedes the adoption.
 	if held.Config > 0 && earlier.StartID == confirmed.StartID {
 		assert.GreaterOrEqual(a.t, held.Config, earlier.Config, "cache=%s has confirmed a config_version that it does not hold", cache.Name)
@@ -162,7 +171,10 @@ func TestConfirmedSettingsHold(t *testing.T) {
 	require.NoError(t, err)
 	roots := x509.NewCertPool()
 	require.True(t, roots.AppendCertsFromPEM(authority))
-	a.client = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}, Timeout: 5 * time.Second}
+	identityDirectory := filepath.Join(a.directory, "security", "node")
+	identity, err := tls.LoadX509KeyPair(filepath.Join(identityDirectory, "node.crt"), filepath.Join(identityDirectory, "node.key"))
+	require.NoError(t, err)
+	a.client, a.nodeClient = newTLSClient(roots), newTLSClient(roots, identity)
 	a.readerToken, a.partnerToken = a.addCredential("reader", "--read", "*", "--write", "*"), a.addCredential("partner", "--read", "prices")
 	first, second := a.caches[0], a.caches[1]
 	faults := []string{"", "delay source,replica " + second.Name + " 1h", "delay source,replica " + second.Name + " 1h", "partition replica"}
