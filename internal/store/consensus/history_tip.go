@@ -81,11 +81,15 @@ func (n *Node) admitMessage(id, incarnation uint64, message *raftpb.Message) boo
 		result.nextQueryTick = n.tickCount + 1
 		n.sendHistoryQuery(id, isLeaderMessage(message))
 	}
-	if !isShared || message.GetType() != raftpb.MsgHeartbeat || computeEpoch(message.GetTerm()) < n.getCommittedEpoch() {
+	// A new leader's append precedes its heartbeats. Only the first gets a response, because each response causes another append.
+	state := n.raft.BasicStatus()
+	isFirstAppend := message.GetType() == raftpb.MsgApp && (message.GetTerm() > state.GetTerm() || message.GetTerm() == state.GetTerm() && state.Lead == raft.None)
+	if !isShared || message.GetType() != raftpb.MsgHeartbeat && !isFirstAppend || computeEpoch(message.GetTerm()) < n.getCommittedEpoch() {
 		return false
 	}
 	// This commits nothing and confirms no read. It keeps a distant leader in office for the round trip of the query.
-	message.Commit, message.Context, message.LogTerm = nil, nil, nil
+	message.Type = raftpb.MsgHeartbeat.Enum()
+	message.Commit, message.Context, message.LogTerm, message.Index, message.Entries = nil, nil, nil, nil, nil
 	return true
 }
 

@@ -148,16 +148,18 @@ func TestUncommittedEntriesOfAnotherHistoryAreNotApplied(t *testing.T) {
 // The check of a new leader takes longer than one without a response stays in office.
 func TestDistantMembersFollowNewLeader(t *testing.T) {
 	for name, stop := range map[string]func(*testCluster, ...*testMember){"kill": (*testCluster).kill, "power loss": (*testCluster).cutPower} {
-		t.Run(name, func(t *testing.T) {
-			runForEachSize(t, []int{3, 5}, func(c *testCluster) {
-				c.waitForConvergence(c.members...)
-				c.SetRoundTrips(900*time.Millisecond, 900*time.Millisecond, 900*time.Millisecond)
-				stop(c, c.members...)
-				c.start(c.members...)
-				time.Sleep(20 * time.Second) // Such elections take several terms.
-				c.waitForConvergence(c.members...)
+		for _, roundTrip := range []time.Duration{900 * time.Millisecond, 960 * time.Millisecond} {
+			t.Run(name+"/"+roundTrip.String(), func(t *testing.T) {
+				runForEachSize(t, []int{3, 5}, func(c *testCluster) {
+					c.waitForConvergence(c.members...)
+					c.SetRoundTrips(roundTrip, roundTrip, roundTrip)
+					stop(c, c.members...)
+					c.start(c.members...)
+					time.Sleep(20 * time.Second) // Such elections take several terms.
+					c.waitForConvergence(c.members...)
+				})
 			})
-		})
+		}
 	}
 }
 
