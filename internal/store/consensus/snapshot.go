@@ -52,6 +52,8 @@ type outgoingTransfer struct {
 	cancel context.CancelFunc
 	// connectedTick is when the member last had a lane.
 	connectedTick int
+	// sentIndex is the last entry that the transfer no longer needs.
+	sentIndex atomic.Uint64
 }
 
 func newSnapshotTransfers(node *Node) *snapshotTransfers {
@@ -73,12 +75,14 @@ func (s *snapshotTransfers) startSending(request *raftpb.Message) {
 		return // Its end reports the outcome.
 	}
 	ctx, cancel := context.WithCancel(n.lifetime)
-	s.outgoing[id] = &outgoingTransfer{cancel: cancel, connectedTick: n.tickCount}
+	transfer := &outgoingTransfer{cancel: cancel, connectedTick: n.tickCount}
+	transfer.sentIndex.Store(n.applied.Index)
+	s.outgoing[id] = transfer
 	n.goroutines.Go(func() {
 		defer cancel()
 		defer s.shortage.beginTransfer()()
 		outcome := raft.SnapshotFinish
-		if err := s.sendSnapshot(ctx, target, request); err != nil {
+		if err := s.sendSnapshot(ctx, target, request, &transfer.sentIndex); err != nil {
 			outcome = raft.SnapshotFailure
 			if errors.Is(err, scratch.ErrQuotaExceeded) {
 				s.shortage.recordShortage()
@@ -107,7 +111,7 @@ func (s *snapshotTransfers) cancelObsolete() {
 	}
 }
 
-func (s *snapshotTransfers) sendSnapshot(ctx context.Context, target *peer, request *raftpb.Message) error {
+func (s *snapshotTransfers) sendSnapshot(ctx context.Context, target *peer, request *raftpb.Message, sentIndex *atomic.Uint64) error {
 	conn, err := s.node.transport.dialPeer(ctx, target)
 	if err != nil {
 		return err
@@ -132,7 +136,8 @@ func (s *snapshotTransfers) sendSnapshot(ctx context.Context, target *peer, requ
 	err = conn.Write(kindSnapshotStart, func(buffer []byte) []byte {
 		return encodeRaftMessage(message)(codec.AppendUint(codec.AppendUint(buffer, s.node.incarnation), rows.GetIndex()))
 	})
-	entries := &entrySender{node: s.node, conn: conn, sentIndex: state.Index}
+	sentIndex.Store(state.Index)
+	entries := &entrySender{node: s.node, conn: conn, sentIndex: sentIndex}
 	if err == nil {
 		err = s.sendRows(ctx, conn, rows, entries)
 	}
@@ -155,25 +160,25 @@ func (s *snapshotTransfers) sendSnapshot(ctx context.Context, target *peer, requ
 type entrySender struct {
 	node      *Node
 	conn      *wire.Conn
-	sentIndex uint64
+	sentIndex *atomic.Uint64
 }
 
 // sendCommitted sends the entries that are committed at the start of the call.
 func (s *entrySender) sendCommitted() error {
-	for endIndex := uint64(math.MaxUint64); s.sentIndex < endIndex; {
+	for endIndex := uint64(math.MaxUint64); s.sentIndex.Load() < endIndex; {
 		message := &raftpb.Message{}
 		err := s.node.callLoop(func() (err error) {
 			endIndex = min(endIndex, s.node.log.GetHardState().Commit)
-			message.Entries, err = s.node.log.Entries(s.sentIndex+1, endIndex+1, maxMessageBytes)
+			message.Entries, err = s.node.log.Entries(s.sentIndex.Load()+1, endIndex+1, maxMessageBytes)
 			return err
 		})
 		if err == nil && len(message.Entries) > 0 {
 			err = s.conn.Write(kindSnapshotEntries, encodeRaftMessage(message))
 		}
 		if err != nil {
-			return fmt.Errorf("send the entries after index=%d: %w", s.sentIndex, err)
+			return fmt.Errorf("send the entries after index=%d: %w", s.sentIndex.Load(), err)
 		}
-		s.sentIndex += uint64(len(message.Entries))
+		s.sentIndex.Add(uint64(len(message.Entries)))
 	}
 	return nil
 }

@@ -62,10 +62,13 @@ func (n *Node) runTruncationStep(work func() error, finish func()) {
 	})
 }
 
-// computeFollowerLimit returns the highest index that a leader can discard without sending another
+// computeFollowerLimit returns the highest index that this member can discard without sending another
 // snapshot to a responsive member, as far as maxRetainedBytes allows.
 func (n *Node) computeFollowerLimit() uint64 {
 	limit := n.applied.Index
+	for _, transfer := range n.snapshots.outgoing { // A transfer outlives its sender's leadership.
+		limit = min(limit, transfer.sentIndex.Load())
+	}
 	if n.raft.BasicStatus().RaftState == raft.StateLeader {
 		n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if n.isResponsive(id) {
