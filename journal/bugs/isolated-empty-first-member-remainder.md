@@ -2,8 +2,8 @@
 
 - **Found by:** an independent test (model-labelled), area source recovery.
 - **How it shows:** the first machine of a source that has grown from one member starts on an empty or old disk while every other node is paused. It acknowledges writes that the majority never gets.
-- **Narrowed:** only another member, or a node with a later commit, used to stop it. Now any node that knows of the growth does, such as a cache that has restarted. On an old disk, that node's later topology restarts the member into a
-  recovery, where the member used to adopt it and go on. On an empty disk, a node of the first cluster that lists it among several members stops it. The stop revokes the watermarks, and the branch never replaces the majority
+- **Narrowed:** only another member, or a node with a later commit, used to stop it. That still holds on an old disk, where [an earlier stop was undone](stopped-old-first-member-starts-epoch.md).
+  On an empty disk, a node of the first cluster that lists it among several members stops it. The stop revokes the watermarks, and the branch never replaces the majority
   ([old-sole-leader-overwrites-majority](old-sole-leader-overwrites-majority.md)).
 - **What remains** is the time until the first such dial. These executions give the member the same command, files and messages:
 

@@ -217,7 +217,7 @@ func TestWipeJustAfterBootstrapLeavesOneClusterID(t *testing.T) {
 
 // Only the cache knows of the growth. It has restarted, and so shows no commit index.
 func TestLateCacheStopsFirstMemberFromBeforeGrowth(t *testing.T) {
-	for expected, isEmpty := range map[string]bool{"reports from members=second": false, "an empty data directory": true} {
+	for expected, isEmpty := range map[string]bool{"an empty data directory": true} {
 		t.Run(expected, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startTestCluster(t)

@@ -39,9 +39,7 @@ type peerObservations struct {
 
 // recordObservation is wire.Server.OnObservation.
 func (n *Node) recordObservation(peer wire.Hello) {
-	placement := n.env.Topology.Load() // The peer's may replace it before the event runs.
 	n.postEvent(func() {
-		n.detectForgottenGrowth(peer, placement)
 		if n.detectSecondCluster(peer); peer.Role == topology.RoleSource {
 			return
 		}
@@ -57,16 +55,6 @@ func (n *Node) recordObservation(peer wire.Hello) {
 		}
 		n.observations[peer.ClusterID] = known
 	})
-}
-
-// detectForgottenGrowth restarts a sole leader into a recovery, which waits for the members of the peer's later topology.
-// Only this member can have committed that topology, and it would have had it first.
-func (n *Node) detectForgottenGrowth(peer wire.Hello, placement *topology.Map) {
-	ownNames := listSourceNames(placement)
-	if n.isSoleVoter() && n.publishedState.isLeader && peer.ClusterID == n.membership.ClusterID && peer.Observation.TopologyVersion > placement.Version &&
-		slices.ContainsFunc(peer.Observation.SourceNames, func(name string) bool { return !slices.Contains(ownNames, name) }) {
-		n.restartOnBranch("", fmt.Sprintf("node=%s has topology_version=%d with members=%v, which this member's log lacks", peer.Name, peer.Observation.TopologyVersion, peer.Observation.SourceNames))
-	}
 }
 
 // detectSecondCluster stops a cluster that this member has started alone, once a node of another cluster dials it as
