@@ -5,4 +5,4 @@
 - **Cause:** 709e5c4 restarted the member at the cache's later topology. It saved the branch but not the observed members, so the next process started an epoch alone, and the majority gave way to that.
 - **Fix:** that stop is undone, with the old-disk case of `TestLateCacheStopsFirstMemberFromBeforeGrowth`. Such a member again serves until another member, or a node with a later commit, reaches it.
   Left to try: the same stop with the observed members in a marker file.
-- **Test:** none in the project yet.
+- **Test:** `TestOldFirstMemberStartsNoEpochAlone` in `test/knownbugs`.

@@ -36,6 +36,9 @@ const (
 // tracebackPattern matches an uncaught exception, for which Python also exits with 1.
 var tracebackPattern = regexp.MustCompile(`(?m)^  File ".*(\n.*){0,3}\s*\z`)
 
+// releasePattern matches the earlier commit that a script builds.
+var releasePattern = regexp.MustCompile(`(?m)^RELEASED_COMMIT = "(\w+)"`)
+
 // listScripts returns AREA/NAME of each script.
 func listScripts(t *testing.T) (names []string) {
 	paths, err := filepath.Glob("testdata/*/*/run")
@@ -103,6 +106,9 @@ func TestKnownBugsShow(t *testing.T) {
 			require.NoError(t, err)
 			content, err := os.ReadFile(script)
 			require.NoError(t, err)
+			if match := releasePattern.FindSubmatch(content); match != nil && exec.CommandContext(t.Context(), "git", "cat-file", "-e", string(match[1])).Run() != nil {
+				t.Skipf("the script builds commit=%s, which this checkout lacks", match[1])
+			}
 			assigned := <-workers
 			defer func() { workers <- assigned }()
 			for range maxAttemptCount {
@@ -117,4 +123,15 @@ func TestKnownBugsShow(t *testing.T) {
 			t.Errorf("the bug did not show in %d runs", maxAttemptCount)
 		})
 	}
+}
+
+func TestOldFirstMemberStartsNoEpochAlone(t *testing.T) {
+	if !*runsScripts {
+		t.Skip("pass -known-bugs")
+	}
+	script, err := filepath.Abs("testdata/durability/stopped-old-first-member-starts-epoch/regression")
+	require.NoError(t, err)
+	showsBug, err := (<-newWorkers(t)).runScript(t, testcluster.BuildExecutable(t), script)
+	require.NoError(t, err)
+	require.False(t, showsBug)
 }
