@@ -162,6 +162,28 @@ func TestStaleExportTakesTheRowsOfAWaitingMember(t *testing.T) {
 	c.requireFailure("export - --format csv --timeout 0s", "--allow-stale")
 }
 
+func TestStaleExportTakesTheRowsOfAHeadsEarlierStore(t *testing.T) {
+	t.Parallel()
+	c, _ := startDataCluster(t, 3, writeFile(t, dataConfig))
+	c.requireSuccess("set price:a 1")
+	c.requireSuccess("fault kill source-r1-0")
+	poller.WaitUntil(t, "the majority had committed", func() bool {
+		_, exitCode := c.runCommand("set price:b 2")
+		return exitCode == 0
+	})
+	lastIndex := max(c.fetchStatus("source-r1-1").AppliedIndex, c.fetchStatus("source-r1-2").AppliedIndex)
+	poller.WaitUntil(t, "the head had both rows", func() bool { return c.fetchStatus("replica-r1-0").AppliedIndex >= lastIndex })
+	c.requireSuccess("fault kill source-r1-1,source-r1-2,replica-r1-0")
+	// A head leaves this directory at its first start after the upgrade.
+	storeDirectory := filepath.Join(c.directory, "replica-r1-0", "slots-0-16383")
+	require.NoError(t, os.Rename(storeDirectory, storeDirectory+".earlier-release"))
+	c.requireSuccess("fault restart source-r1-0,replica-r1-0")
+	poller.WaitUntil(t, "the member answered", func() bool { return c.fetchStatus("source-r1-0").Name != "" })
+	poller.WaitUntil(t, "the head had opened its earlier store", func() bool { return c.fetchStatus("replica-r1-0").UnservedIndex >= lastIndex })
+	require.Equal(t, map[string]string{"price:a": "1", "price:b": "2"}, c.exportRows(rowfile.FormatCSV, "--allow-stale"))
+	c.requireFailure("export - --format csv --timeout 0s", "--allow-stale")
+}
+
 func TestStaleBackupPassesAMemberThatCannotVerifyTheToken(t *testing.T) {
 	t.Parallel()
 	shape := smallShape

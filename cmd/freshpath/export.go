@@ -43,11 +43,18 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 		return status.AgeMilliseconds != nil && *status.AgeMilliseconds < time.Second.Milliseconds()
 	}
 	isOutage := !slices.ContainsFunc(statuses, isCurrent)
+	var highestIndex uint64
+	for _, status := range statuses {
+		highestIndex = max(highestIndex, status.AppliedIndex)
+	}
 	for i, status := range statuses {
 		// A node without a cluster ID has no rows.
 		switch withheld := node.FindUnverifiedTokenError(failures[i]); {
 		case f.AllowStale && isOutage && withheld != nil && withheld.ClusterID != "":
 			return nil, fmt.Errorf("%s may have the most recent data: %w", nodes[i].Name, failures[i])
+		case f.AllowStale && status.UnservedIndex > highestIndex:
+			// A head's store of an earlier release can lack a transaction, so any other store of that index is preferred.
+			ranks[nodes[i].Name] = status.UnservedIndex
 		case f.AllowStale:
 			ranks[nodes[i].Name] = status.AppliedIndex
 		case isCurrent(status):

@@ -23,9 +23,16 @@ func (n *node) registerBackupRoutes(started *startedRole) {
 		return
 	}
 	backup.RegisterSnapshotRoute(started.routes, n.env, func(allowsStale bool) (serving.Dataset, error) {
-		// A waiting member's store holds only committed rows. A waiting connector's may await its replacement by a snapshot.
-		if member, isSource := started.role.(*source.Source); isSource && allowsStale && n.env.Config.Load().Postgres == nil {
-			return member.GetDatabase(), nil
+		// A store that the embedded source's nodes do not serve can have its only copy of a write. PostgreSQL has its own.
+		if allowsStale && n.env.Config.Load().Postgres == nil {
+			switch role := started.role.(type) {
+			case *source.Source:
+				return role.GetDatabase(), nil
+			case *replica.Replica:
+				if store, err := role.FindEarlierStore(); store != nil || err != nil {
+					return store, err
+				}
+			}
 		}
 		feed, err := findFeed(&stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}})
 		if err != nil {

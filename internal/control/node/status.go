@@ -32,6 +32,8 @@ type Status struct {
 	Region       string        `json:"region"`
 	Slots        string        `json:"slots"`
 	AppliedIndex uint64        `json:"applied_index"`
+	// UnservedIndex is the position of a replica's store of an earlier release, which only a stale snapshot reads.
+	UnservedIndex uint64 `json:"unserved_index,omitempty"`
 	// AgeMilliseconds is nil while the age is unknown.
 	AgeMilliseconds *int64 `json:"age_ms"`
 	IsReady         bool   `json:"is_ready"`
@@ -129,6 +131,9 @@ func (n *node) getStatus() Status {
 	}
 	if forwarder := n.forwarder.Load(); forwarder != nil && n.env.Config.Load().Postgres == nil {
 		status.CannotCommit = !forwarder.CanReachLeader()
+	}
+	if n.env.Config.Load().Postgres == nil {
+		status.UnservedIndex = uint64(role.UnservedIndex)
 	}
 	if server := n.respServer.Load(); server != nil {
 		status.HasRedisClients = server.HasActiveHintedClient()

@@ -3,9 +3,11 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
 
@@ -15,7 +17,7 @@ const earlierStoreSuffix = ".earlier-release"
 // openStore opens the store, or an empty one in place of one without a lineage. Releases that stored no lineage could
 // omit a transaction, or continue in another history, and each replica copied that from its upstream.
 func (s *shard) openStore(options storage.Options) (*storage.Store, error) {
-	if err := s.loadEarlierPosition(options); err != nil {
+	if err := s.openEarlierStore(options); err != nil {
 		return nil, err
 	}
 	store, err := storage.Open(options)
@@ -30,17 +32,19 @@ func (s *shard) openStore(options storage.Options) (*storage.Store, error) {
 		return nil, err
 	}
 	options.Logger.Info("replacing the store of an earlier release with a snapshot", "directory", options.Directory, "position", position)
-	if err := removeEarlierStore(options); err != nil {
+	if err := s.removeEarlierStore(options); err != nil {
 		return nil, err
 	}
 	if err := options.FileSystem.Rename(options.Directory, options.Directory+earlierStoreSuffix); err != nil {
 		return nil, err
 	}
-	s.earlierPosition.Store(uint64(position))
+	if err := s.openEarlierStore(options); err != nil {
+		return nil, err
+	}
 	return storage.Open(options)
 }
 
-func (s *shard) loadEarlierPosition(options storage.Options) error {
+func (s *shard) openEarlierStore(options storage.Options) error {
 	earlier := options
 	earlier.Directory += earlierStoreSuffix
 	if _, err := earlier.FileSystem.Stat(earlier.Directory); errors.Is(err, fs.ErrNotExist) {
@@ -48,15 +52,24 @@ func (s *shard) loadEarlierPosition(options storage.Options) error {
 	}
 	store, err := storage.Open(earlier)
 	if errors.Is(err, storage.ErrCorrupt) {
-		return removeEarlierStore(options)
+		return s.removeEarlierStore(options)
 	} else if err != nil {
 		return err
 	}
+	s.earlierStore.Store(store)
 	s.earlierPosition.Store(uint64(store.GetPosition()))
-	return store.Close()
+	return nil
 }
 
-func removeEarlierStore(options storage.Options) error {
+// closeEarlierStore ignores that store's failure, because nothing was written to it and the next open repeats the check.
+func (s *shard) closeEarlierStore() {
+	if store := s.earlierStore.Swap(nil); store != nil {
+		_ = store.Close()
+	}
+}
+
+func (s *shard) removeEarlierStore(options storage.Options) error {
+	s.closeEarlierStore()
 	return storage.Remove(options.FileSystem, options.Directory+earlierStoreSuffix)
 }
 
@@ -66,7 +79,7 @@ func (s *shard) removeReplacedStore(ctx context.Context, store *storage.Store, o
 		progress, changed := store.GetTracker().Watch()
 		if progress.Position >= freshness.CommitIndex(s.earlierPosition.Load()) {
 			s.earlierPosition.Store(0)
-			return removeEarlierStore(options)
+			return s.removeEarlierStore(options)
 		}
 		select {
 		case <-ctx.Done():
@@ -74,4 +87,17 @@ func (s *shard) removeReplacedStore(ctx context.Context, store *storage.Store, o
 		case <-changed:
 		}
 	}
+}
+
+// FindEarlierStore returns the store of an earlier release if it holds every slot and is ahead of its replacement, or else nil.
+func (r *Replica) FindEarlierStore() (*storage.Store, error) {
+	for _, s := range r.shards.Load() {
+		if position := s.earlierPosition.Load(); position != 0 && s.slots.Covers(keyspace.AllSlots) {
+			if store := s.earlierStore.Load(); store != nil {
+				return store, nil
+			}
+			return nil, fmt.Errorf("replica=%s cannot read its store of an earlier release, which has reached position=%d", r.env.Self.Name, position)
+		}
+	}
+	return nil, nil
 }

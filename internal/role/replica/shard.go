@@ -51,6 +51,8 @@ type shard struct {
 	diskFailure atomic.Pointer[error]
 	// earlierPosition is that of the store of an earlier release until store has reached it, and otherwise zero.
 	earlierPosition atomic.Uint64
+	// earlierStore is nil while that store is not open.
+	earlierStore atomic.Pointer[storage.Store]
 }
 
 func (r *Replica) startShard(ctx context.Context, group *errgroup.Group, slots keyspace.SlotRange) *shard {
@@ -92,9 +94,9 @@ func (s *shard) run(ctx context.Context) error {
 		err := s.serveStore(ctx, options)
 		switch {
 		case errors.Is(context.Cause(ctx), errRetired):
-			return errors.Join(storage.Remove(options.FileSystem, options.Directory), removeEarlierStore(options))
+			return errors.Join(storage.Remove(options.FileSystem, options.Directory), s.removeEarlierStore(options))
 		case isDiskFull(err):
-			_ = removeEarlierStore(options) // Its replacement needs the space. The next attempt repeats a failed removal.
+			_ = s.removeEarlierStore(options) // Its replacement needs the space. The next attempt repeats a failed removal.
 			env.Logger.Error("the disk is full, so the store stays closed until it can be written", "slots", s.slots, "error", err)
 			s.replica.metrics.diskFullCount.Inc()
 			s.diskFailure.Store(&err)
@@ -119,6 +121,7 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 	if err := probeDisk(options.FileSystem, s.replica.env.DataDirectory); err != nil {
 		return err
 	}
+	defer s.closeEarlierStore()
 	store, err := s.openStore(options)
 	if err != nil {
 		return err
