@@ -2,6 +2,7 @@ package viewdef
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/expr-lang/expr/ast"
 
@@ -14,7 +15,11 @@ type comparedValue struct {
 	types      typeSet
 	references []reference
 	strings    []string
+	operator   string
 }
+
+// operandSwapper turns a comparison operator into the one for swapped operands.
+var operandSwapper = strings.NewReplacer("<", ">", ">", "<")
 
 // listStaticTypes omits null, which is equal to itself whatever the other types are.
 func (v *comparedValue) listStaticTypes() typeSet {
@@ -81,7 +86,7 @@ func (c *compiler) recordComparison(n *ast.BinaryNode) {
 		return
 	}
 	for _, other := range others {
-		var sides [2]comparedValue
+		sides := [2]comparedValue{{operator: n.Operator}, {operator: operandSwapper.Replace(n.Operator)}}
 		c.addComparedValue(&sides[0], n.Left, nil)
 		c.addComparedValue(&sides[1], other, path)
 		for i := range sides {
@@ -95,6 +100,8 @@ func (c *compiler) recordComparison(n *ast.BinaryNode) {
 
 // ComparedValue is what one side of a comparison in an expression can be, apart from null.
 type ComparedValue struct {
+	// Operator is that of the comparison with this side on its left.
+	Operator string
 	// Columns has a zero Origin for a value of an unknown type.
 	Columns []keyformat.Origin
 	// Strings are constants.
@@ -114,7 +121,7 @@ func (d *Definition) ListComparedValues() (pairs [][2]ComparedValue) {
 }
 
 func (d *Definition) describeComparedValue(value comparedValue) ComparedValue {
-	described, types := ComparedValue{Strings: value.strings}, value.types
+	described, types := ComparedValue{Operator: value.operator, Strings: value.strings}, value.types
 	for _, target := range value.references {
 		for _, origin := range d.describeReference(target).ListOrigins() {
 			if origin.Column != "" {

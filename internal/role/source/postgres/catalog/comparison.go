@@ -28,9 +28,13 @@ const (
 	formAny    = formNumber | formBoolean | formString
 )
 
+func (c *joinColumn) isKeyPart() bool {
+	return c.spelling != keyformat.SpellingField && c.spelling != keyformat.SpellingValue
+}
+
 // listForms returns those of c in an expression.
 func (c *joinColumn) listForms() valueForms {
-	oid, isKeyPart := c.baseType.OID, c.spelling != keyformat.SpellingField && c.spelling != keyformat.SpellingValue
+	oid, isKeyPart := c.baseType.OID, c.isKeyPart()
 	isTimestamp := oid == pgtype.TimestampOID || oid == pgtype.TimestamptzOID
 	switch {
 	case oid == pgtype.BoolOID && c.spelling.HasColumnText():
@@ -39,7 +43,7 @@ func (c *joinColumn) listForms() valueForms {
 		return formTimestampText
 	case isTimestamp:
 		return formTimestampJSON
-	case isKeyPart && typeFamilies[oid] == pgtype.NumericOID:
+	case isKeyPart && (typeFamilies[oid] == pgtype.NumericOID || oid == pgtype.BoolOID):
 		return formOtherString
 	case isKeyPart:
 		return formString
@@ -82,7 +86,7 @@ func describeComparedValue(value viewdef.ComparedValue, findColumn func(keyforma
 	return forms, name
 }
 
-// findComparisonProblem describes a comparison of view whose result does not depend on the values of its columns, or returns "".
+// findComparisonProblem describes a comparison of view whose result depends on the types or spellings of its columns, or returns "".
 func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	for _, sides := range view.ListComparedValues() {
 		left, leftName := describeComparedValue(sides[0], findColumn)
@@ -94,6 +98,11 @@ func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.O
 		}
 		if columns := slices.Concat(sides[0].Columns, sides[1].Columns); common == 0 && left != 0 && right != 0 && len(columns) > 0 {
 			return fmt.Sprintf("%s with %s, which have different types or spellings; list each column under `columns` and use its field, or convert it, as with float() or string()", leftName, rightName), columns[0].Table
+		}
+		for i, side := range sides {
+			if problem, input = findSpellingProblem(side, sides[1-i], findColumn); problem != "" {
+				return problem, input
+			}
 		}
 	}
 	return "", ""

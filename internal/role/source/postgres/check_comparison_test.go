@@ -1,0 +1,71 @@
+package postgres
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+)
+
+const comparingViewConfig = `
+paths: {all: {tables: [offer, rendered, v], budget: 5s}}
+postgres:
+  tables:
+    - {from: offers, key: "offer:id:rate:flag:start"}
+views:
+  rendered: {from: "offer:<id>:<rate>:<flag>:<start>", key: "rendered:<row.id>:<row.rate>:<row.flag>:<row.start>"}
+  v: {from: "%s:<id>:<rate>:<flag>:<start>", key: "v:<id>", where: "%s"}`
+
+func TestComparisonOfDifferentSpellingsIsRefused(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute(`CREATE EXTENSION citext;
+		CREATE TABLE offers (id int, rate numeric(4,2), flag boolean, start timestamp, finish timestamp, published timestamptz, day date,
+			opens time, closes timetz, duration interval, delay interval, country char(3), region char(3), origin text, email citext, copy citext,
+			host inet, network cidr, token uuid, PRIMARY KEY (id, rate, flag, start))`)
+	for _, test := range []struct {
+		from       string
+		isRefused  bool
+		conditions []string
+	}{
+		{"offer", true, []string{
+			"row.start < '2027-01-09 18:00:00'", "start == '2027-01-09T15:00:00'", "row.start == '2027-01-09'", "'2027-01-09' >= row.start",
+			"row.start in ['2027-01-09T15:00:00.50']", "row.start != '2027'", "row.start > 'now'", "row.published >= '2027-01-09T15:00:00Z'",
+			"row.published < '2027-01-09T15:00:00+02:00'", "row.published == '2027-01-09T15:00:00'", "(row.finish ?? '2027-01-09 18:00') > row.start",
+			"row.day == '2027-1-9'", "row.day >= '2027-01-09T00:00:00'", "row.opens < '9:00'", "row.opens <= '09:00'",
+			"row.start == row.published", "row.published <= row.start", "row.start <= row.day", "row.day < row.published", "row.opens == row.closes",
+			"row.country == row.origin", "row.country == 'DE'", "row.country != ''", "row.host == row.network", "row.email == row.copy",
+			"row.email == 'a@example.com'", "row.duration < row.delay", "row.duration == '1 day'", "id == rate", "rate == '19'",
+			"row.token == 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'",
+		}},
+		{"offer", false, []string{
+			"row.start < '2027-01-09T18:00:00' && start == '2027-01-09 15:00:00.5' && row.published == '2027-01-09T15:00:00+00:00'",
+			"row.start >= '2027-01-09' && '2027-01-10T18:00' > row.published && row.start > '2027-01' && row.finish != 'infinity'",
+			"(row.finish ?? '9999-12-31') > row.start && (row.finish ?? 'never') != 'never' && (row.finish ?? 'z') > row.start && row.start != ''",
+			"row.day == '2027-01-09' && row.day <= '2027-01-09 18:00' && row.opens >= '09:00' && row.opens == '09:00:00'",
+			"row.start >= row.day && row.day > row.published && row.published >= row.start && row.start <= row.finish && start < row.day",
+			"row.country == 'DEU' && row.country == 'DE ' && row.country == row.region && trim(row.country) == row.origin",
+			"lower(row.email) == lower(row.copy) && row.email != '' && row.email == row.origin && string(row.duration) == '1 day'",
+			"rate == '19.00' && id == '7' && id != 'all' && flag == 't' && row.token == 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'",
+		}},
+		{"rendered", true, []string{"flag == 't'", "rate == '19.00'", "start == '2027-01-09 15:00:00'"}},
+		{"rendered", false, []string{"flag == 'true' && rate in ['19', '7.5'] && start == '2027-01-09T15:00:00'"}},
+	} {
+		for _, condition := range test.conditions {
+			cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, comparingViewConfig, test.from, condition))
+			require.NoError(t, err, condition)
+			findings, err := Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+			require.NoError(t, err)
+			if script := catalog.FormatScript(findings); test.isRefused {
+				assert.Contains(t, script, "error: view v compares", condition)
+			} else {
+				assert.NotContains(t, script, "view v", condition)
+			}
+		}
+	}
+}
