@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/jsontext"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -61,6 +62,9 @@ func (c *connection) receiveBody(length, maxBytes int) (body []byte, err error) 
 	input, endOffset := io.Reader(c.reader), length
 	if length == chunkedLength {
 		input, endOffset = httputil.NewChunkedReader(c.reader), maxBytes+1
+	}
+	if endOffset > maxSmallBodyBytes {
+		input = &wire.YieldingReader{Reader: input}
 	}
 	for body = c.smallBody[:0]; len(body) < endOffset && err == nil; {
 		if len(body) == cap(body) {

@@ -39,9 +39,9 @@ func (c *Conn) reserveInput(byteCount int) error {
 // readLargePayload grows its buffer with the bytes that arrive, so a false length allocates little. Of a refused
 // frame it returns only enough for a call's ID, and sets inputRefusal.
 func (c *Conn) readLargePayload(length int) ([]byte, error) {
-	isLimited, minGrowth := c.inputMemory.Budget != nil, maxRetainedBytes
-	if isLimited {
-		minGrowth = unchargedPayloadBytes
+	input, minGrowth := io.Reader(c.reader), maxRetainedBytes
+	if c.inputMemory.Budget != nil {
+		input, minGrowth = &YieldingReader{Reader: c.reader}, unchargedPayloadBytes
 	}
 	payload := c.largePayload[:0]
 	for len(payload) < length {
@@ -49,11 +49,11 @@ func (c *Conn) readLargePayload(length int) ([]byte, error) {
 		if c.inputRefusal = c.reserveInput(start + count); c.inputRefusal != nil {
 			payload = slices.Clone(payload[:binary.MaxVarintLen64])
 			c.inputMemory.Resize(0)
-			_, err := c.reader.Discard(length - start)
+			_, err := io.CopyN(io.Discard, input, int64(length-start))
 			return payload, err
 		}
 		payload = slices.Grow(payload, count)[:start+count]
-		if _, err := io.ReadFull(c.reader, payload[start:]); err != nil {
+		if _, err := io.ReadFull(input, payload[start:]); err != nil {
 			return nil, err
 		}
 	}

@@ -1,0 +1,31 @@
+package wire
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/testing/scheduling"
+)
+
+func TestLargeFrameOfFastClientYieldsProcessor(t *testing.T) {
+	input := bytes.Repeat([]byte("0123456"), 1<<20)
+	for _, refusal := range []error{nil, errors.New("forbidden")} {
+		c := &Conn{reader: bufio.NewReader(bytes.NewReader(append(input, 'z')))}
+		c.LimitInput(new(memory.InputBudget), func() error { return refusal })
+		var payload []byte
+		var err error
+		yieldCount := scheduling.CountYields(func() { payload, err = c.readLargePayload(len(input)) })
+		c.inputMemory.Resize(0)
+		require.NoError(t, err)
+		require.Equal(t, refusal == nil, bytes.Equal(input, payload))
+		require.Greater(t, yieldCount, len(input)/yieldIntervalBytes/2)
+		nextByte, err := c.reader.ReadByte()
+		require.NoError(t, err)
+		require.EqualValues(t, 'z', nextByte)
+	}
+}
