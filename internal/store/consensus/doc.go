@@ -13,7 +13,7 @@
 //     Otherwise it follows the restart rule in recovery.go (TestRolledBackMemberDoesNotVote).
 //     Evidence of a host that the member has left is refuted (TestPreviousHostIsRefutedWithoutLeader).
 //   - A recovery that can lose a committed entry needs the operator, and starts an epoch. A member sets
-//     aside what it has committed and a later epoch lacks (TestDeclaredLostMemberDiscardsItsHistory).
+//     aside what it has committed and a later epoch lacks (TestDeclaredLostMemberDiscardsItsHistory, hasEpochConflict).
 //   - No raft message passes between two histories (admitMessage). A member gives up committed entries only
 //     by decideConflict, and a branch stops once it meets the other history (TestOldSoleLeaderNeverReplacesMajority).
 //   - A cluster starts only when every member reports an empty disk (TestEmptyMajorityDoesNotBootstrap).

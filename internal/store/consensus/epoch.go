@@ -13,6 +13,9 @@ import (
 const (
 	epochShift     = 20
 	firstEpochTerm = 1 << 40
+	// undeclaredEpochBit is set in the terms of an epoch that a sole voter has started with no declaration of the
+	// operator. Its directory can be from before a growth. Elections change only the lower bits.
+	undeclaredEpochBit = 1 << (epochShift - 1)
 )
 
 func computeEpoch(term uint64) uint64 {

@@ -12,6 +12,8 @@ type historyRank struct {
 	// Epoch is that of the member's committed entries, or of the term in which it leads.
 	Epoch     uint64 `json:"epoch"`
 	TermEpoch uint64 `json:"term_epoch"`
+	// IsEpochUndeclared says that the member's term has undeclaredEpochBit.
+	IsEpochUndeclared bool `json:"is_epoch_undeclared,omitempty"`
 	// IsRecovering says that the member takes part in no quorum.
 	IsRecovering bool `json:"is_recovering"`
 	// IsRefuted says that the member has stopped on a branch, or has waited for a newer data directory.
@@ -24,7 +26,7 @@ type historyRank struct {
 func (n *Node) buildHistoryRank(leaderTerm uint64) historyRank {
 	return historyRank{
 		Epoch: max(n.getCommittedEpoch(), computeEpoch(leaderTerm)), TermEpoch: computeEpoch(n.writes.hardState.Term),
-		IsRecovering: n.recovery.phase == phaseUntrusted, IsRefuted: n.recovery.isOnBranch,
+		IsRecovering: n.recovery.phase == phaseUntrusted, IsRefuted: n.recovery.isOnBranch, IsEpochUndeclared: n.writes.hardState.Term&undeclaredEpochBit != 0,
 		IsSoleVoter: n.isSoleVoter(), MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false),
 	}
 }
@@ -32,6 +34,19 @@ func (n *Node) buildHistoryRank(leaderTerm uint64) historyRank {
 // predatesGrowth reports whether r is the sole voter of a source that has since got other voters in the history of other.
 func (r historyRank) predatesGrowth(other historyRank) bool {
 	return r.IsSoleVoter && r.MembershipSequence < other.MembershipSequence && !slices.Equal(r.Voters, other.Voters)
+}
+
+func (r historyRank) compareEpochs(other historyRank) int {
+	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.TermEpoch, other.TermEpoch))
+}
+
+// hasEpochConflict reports whether the later epoch is an undeclared one of a sole voter that predates the other's growth.
+// No operator has accepted the loss of the grown history, which a lineage that starts at that epoch cannot contradict.
+func hasEpochConflict(a, b historyRank) bool {
+	if a.compareEpochs(b) < 0 {
+		a, b = b, a
+	}
+	return a.compareEpochs(b) > 0 && a.IsEpochUndeclared && a.predatesGrowth(b)
 }
 
 type conflictAction uint8
@@ -49,14 +64,18 @@ const (
 
 // decideConflict is the only rule by which a member gives up committed entries. Both histories hold acknowledged
 // writes, so neither their length, nor their terms, nor a leader shows which to keep. One gives way only:
-//   - to a later epoch;
+//   - to a later epoch, unless hasEpochConflict;
 //   - if it predates a growth, and so is the history of one old disk;
 //   - if it waits for a newer data directory, and isRestored: the other member has waited with the same
 //     history, so the operator has since given it the directory that it has now.
 //
 // In any other conflict both members stop, and the operator chooses.
 func decideConflict(own, other historyRank, isRestored bool) conflictAction {
-	switch order := cmp.Or(cmp.Compare(own.Epoch, other.Epoch), cmp.Compare(own.TermEpoch, other.TermEpoch)); {
+	switch order := own.compareEpochs(other); {
+	case hasEpochConflict(own, other):
+		if !own.IsRecovering {
+			return actionStop
+		}
 	case order < 0:
 		return actionSetAside
 	case order > 0:

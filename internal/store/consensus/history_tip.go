@@ -187,7 +187,7 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 	id, own := computeMemberID(name), n.buildHistoryTip()
 	lineage, position := n.applier.machine.GetLineage()
 	entry, isAnswer := tip.getLastEntry(own.LeaderTerm), tip.Verdict != nil && tip.Verdict.Incarnation == n.incarnation
-	hasConflict := lineage.Contradicts(position, tip.Point) || isAnswer && tip.Verdict.HasConflict ||
+	hasConflict := lineage.Contradicts(position, tip.Point) || isAnswer && tip.Verdict.HasConflict || hasEpochConflict(own.Rank, tip.Rank) ||
 		own.LeaderTerm != 0 && (n.lacksEntry(own.LeaderTerm, entry) || tip.Tail != nil && n.contradictsTail(tip.Tail))
 
 	result := n.getComparison(id)

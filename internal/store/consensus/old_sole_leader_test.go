@@ -161,3 +161,52 @@ func TestGrownBranchAndMajorityBothStop(t *testing.T) {
 		require.Empty(c.T, shared.listViolations())
 	})
 }
+
+// A head stops the first member on an old disk. The operator restores a newer copy, which also predates the growth.
+func TestUndeclaredEpochOfFirstMemberDoesNotReplaceMajority(t *testing.T) {
+	for name, isRebooted := range map[string]bool{"running majority": false, "rebooted majority": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 3, func(c *testCluster) {
+				first := c.startFirstMemberAlone()
+				others, newerDisk := c.listOthers(first), first.copyDisk()
+				first.showPosition(1000)
+				c.restartOnOwnHistory(first)
+				c.waitUntil("the wait for a newer data directory", func() bool { return first.getStatus().AwaitsAcceptance })
+				c.kill(first)
+				first.disk = newerDisk
+				c.startWithHistory(first, &history{})
+				c.waitUntil("a leader of a new epoch", func() bool { return first.getStatus().IsLeader && computeEpoch(first.getStatus().Term) > 0 })
+				time.Sleep(time.Second)
+
+				if isRebooted {
+					c.cutPower(others...)
+					c.start(others...)
+				}
+				c.heal()
+				c.restartOnOwnHistory(first)
+				if !isRebooted {
+					for _, m := range others {
+						c.restartWhenRequired(m)
+					}
+				}
+				c.requireNoCommit()
+				for _, m := range c.members {
+					c.requireWaitingFor(m, "one history")
+					require.False(c.T, m.hasFile(conflictMarkerName) || m.hasFile(lostHistoryDirectoryName), "member=%s", m.name)
+				}
+
+				branchEpoch := computeEpoch(first.getStatus().Term)
+				c.wipe(first)
+				c.start(first)
+				c.waitUntil("the wait for the acceptance", func() bool {
+					return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().AwaitsAcceptance })
+				})
+				for _, m := range c.members {
+					require.NoError(c.T, m.process.Load().DeclareLost(m.name))
+				}
+				c.waitForConvergence(c.members...)
+				require.Greater(c.T, computeEpoch(c.findLeader().getStatus().Term), branchEpoch, "the subscribers of the first member must reset")
+			})
+		})
+	}
+}

@@ -272,6 +272,9 @@ func (n *Node) adoptFloor(decision recoveryDecision) {
 	}
 	if decision.acceptsLoss {
 		term := n.computeNextEpochTerm(decision.term, decision.observedPosition)
+		if !decision.isDeclared && decision.voterCount == 1 {
+			term |= undeclaredEpochBit
+		}
 		n.env.Logger.Warn("accepting a possible loss; commit indexes will jump, and the other roles will reset", "epoch", computeEpoch(term))
 		n.abstainThrough(term)
 	} else if n.recovery.phase == phaseUntrusted {

@@ -97,6 +97,8 @@ type recoveryDecision struct {
 	floor                 raftlog.Position
 	term                  uint64
 	observedPosition      freshness.CommitIndex
+	// isDeclared says that the decision depends on DeclareLost.
+	isDeclared bool
 	// hasWorkingQuorum says that the others can commit the restart nonce.
 	hasWorkingQuorum bool
 	isReplaying      bool
@@ -205,7 +207,8 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 	case loss != "" && !slices.Contains(input.lostNames, ownName):
 		decision.waitingFor, decision.awaitsAcceptance = fmt.Sprintf("a newer data directory: %s; declare member=%s lost to accept the loss", loss, ownName), true
 	default:
-		decision.hasFloor, decision.acceptsLoss = true, len(absentNames) > 0 || loss != "" || summary.hasBranched
+		decision.isDeclared = len(absentNames) > 0 || loss != ""
+		decision.hasFloor, decision.acceptsLoss = true, decision.isDeclared || summary.hasBranched
 		decision.waitingFor = "the leader to send the log through this member's restart nonce"
 	}
 	return decision
