@@ -217,29 +217,20 @@ func TestWipeJustAfterBootstrapLeavesOneClusterID(t *testing.T) {
 
 // Only the cache knows of the growth. It has restarted, and so shows no commit index.
 func TestLateCacheStopsFirstMemberFromBeforeGrowth(t *testing.T) {
-	for expected, isEmpty := range map[string]bool{"an empty data directory": true} {
-		t.Run(expected, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := startTestCluster(t)
-				c.stopNodes("source", "head")
-				oldDisk := c.copyDataDirectory("source")
-				c.startNodes("source")
-				c.waitForVersions(firstVersions, "source")
-				document, err := c.submitChange(settings.Change{Join: new(testenv.NewNode("second", topology.RoleSource))})
-				require.NoError(t, err)
-				c.waitForVersions(document.GetVersions(), "source")
-				time.Sleep(5 * time.Second)
-				c.stopNodes("source", "cache")
-				if c.disks["source"] = oldDisk; isEmpty {
-					delete(c.disks, "source")
-				}
-				c.startNodeWithRestarts("source", c.newOptions("source"), isRestartRequired)
-				c.waitForVersions(firstVersions, "source")
-				c.Placement = document.Topology
-				c.startNodes("cache")
-				time.Sleep(20 * time.Second)
-				require.Contains(t, c.fetchStatus("source").Details["waiting_for"], expected)
-			})
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.stopNodes("head")
+		document, err := c.submitChange(settings.Change{Join: new(testenv.NewNode("second", topology.RoleSource))})
+		require.NoError(t, err)
+		c.waitForVersions(document.GetVersions(), "source")
+		time.Sleep(5 * time.Second)
+		c.stopNodes("source", "cache")
+		delete(c.disks, "source")
+		c.startNodeWithRestarts("source", c.newOptions("source"), isRestartRequired)
+		c.waitForVersions(firstVersions, "source")
+		c.Placement = document.Topology
+		c.startNodes("cache")
+		time.Sleep(20 * time.Second)
+		require.Contains(t, c.fetchStatus("source").Details["waiting_for"], "an empty data directory")
+	})
 }
