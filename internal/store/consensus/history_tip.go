@@ -28,6 +28,8 @@ type historyTip struct {
 	Applied   raftlog.Position `json:"applied"`
 	// Tail is set in a query that asks whether the member may follow the receiver.
 	Tail *logTail `json:"tail"`
+	// Term is the member's current one. No leader of a later term has told it of a commit.
+	Term uint64 `json:"term,omitempty"`
 	// LeaderTerm is zero unless the member leads.
 	LeaderTerm uint64      `json:"leader_term"`
 	Rank       historyRank `json:"rank"`
@@ -131,8 +133,9 @@ func (n *Node) buildHistoryTip() historyTip {
 		Incarnation: n.incarnation, Point: freshness.LineagePoint{Index: max(position, lineage.GetLast().Index), ID: lineage.GetLast().ID},
 		Committed: n.getCommittedPosition(), Applied: n.applier.getPosition(),
 	}
-	if state := n.raft.BasicStatus(); state.RaftState == raft.StateLeader {
-		tip.LeaderTerm = state.GetTerm()
+	state := n.raft.BasicStatus()
+	if tip.Term = state.GetTerm(); state.RaftState == raft.StateLeader {
+		tip.LeaderTerm = tip.Term
 	}
 	tip.Rank = n.buildHistoryRank(tip.LeaderTerm)
 	return tip
@@ -165,9 +168,13 @@ func (t *historyTip) getLastEntry(term uint64) raftlog.Position {
 }
 
 // lacksEntry reports whether this member, which leads in term, lacks a committed entry without having been deposed.
-func (n *Node) lacksEntry(term uint64, committed raftlog.Position) bool {
+// The member that shows the entry is in memberTerm.
+func (n *Node) lacksEntry(term uint64, committed raftlog.Position, memberTerm uint64) bool {
 	if committed.Term > term {
 		return n.isSoleVoter() // No other member can have been elected.
+	}
+	if memberTerm > term && computeEpoch(memberTerm) == computeEpoch(term) && !n.isSoleVoter() {
+		return false // A later leader can have committed an entry of an earlier term. The member does not follow this one.
 	}
 	switch ownTerm, err := n.log.Term(committed.Index); {
 	case errors.Is(err, raft.ErrCompacted): // The member gets a snapshot, which replaces its state.
@@ -188,7 +195,7 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 	lineage, position := n.applier.machine.GetLineage()
 	entry, isAnswer := tip.getLastEntry(own.LeaderTerm), tip.Verdict != nil && tip.Verdict.Incarnation == n.incarnation
 	hasConflict := lineage.Contradicts(position, tip.Point) || isAnswer && tip.Verdict.HasConflict || hasEpochConflict(own.Rank, tip.Rank) ||
-		own.LeaderTerm != 0 && (n.lacksEntry(own.LeaderTerm, entry) || tip.Tail != nil && n.contradictsTail(tip.Tail))
+		own.LeaderTerm != 0 && (n.lacksEntry(own.LeaderTerm, entry, tip.Term) || tip.Tail != nil && n.contradictsTail(tip.Tail))
 
 	result := n.getComparison(id)
 	if hasConflict || isAnswer {
@@ -201,7 +208,7 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 		result.wasRecovering = tip.Rank.IsRecovering
 		// A later epoch can lack any entry that the query has not covered.
 		epoch, coversCommits := computeEpoch(tip.LeaderTerm), tip.Verdict.Index >= n.raft.BasicStatus().GetCommit()
-		if tip.LeaderTerm != 0 && tip.Verdict.CoversTail && (epoch == own.Rank.Epoch || epoch > own.Rank.Epoch && coversCommits) {
+		if tip.LeaderTerm != 0 && tip.LeaderTerm >= own.Term && tip.Verdict.CoversTail && (epoch == own.Rank.Epoch || epoch > own.Rank.Epoch && coversCommits) {
 			result.leaderTerm, n.hasVerifiedTail = max(result.leaderTerm, tip.LeaderTerm), true
 		}
 	}

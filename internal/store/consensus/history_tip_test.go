@@ -269,3 +269,40 @@ func TestFirstMemberWithLearnersStartsEpochAfterGrowth(t *testing.T) {
 		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")
 	})
 }
+
+// A later leader can commit an entry of an earlier term that a deposed leader lacks (Figure 8 of the Raft paper).
+// A member that has applied only that entry shows it as its last committed one.
+func TestDeposedLeaderLacksEntryWithoutConflict(t *testing.T) {
+	for name, isDeposed := range map[string]bool{"member in a later term": true, "member in the leader's term": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, 3, func(c *testCluster) {
+				c.waitForConvergence(c.members...)
+				leader := c.findLeader()
+				follower, node := c.listOthers(leader)[0], leader.process.Load()
+				var tip historyTip
+				followerNode := follower.process.Load()
+				require.NoError(c.T, followerNode.callLoop(func() error {
+					if isDeposed {
+						followerNode.abstainThrough(leader.getStatus().Term + 1)
+					}
+					tip = followerNode.buildHistoryTip()
+					return nil
+				}))
+				tip.Committed.Term--
+				require.NoError(c.T, node.callLoop(func() error {
+					node.receiveHistoryTip(follower.name, tip)
+					return nil
+				}))
+				if !isDeposed {
+					c.restartWhenRequired(leader)
+					return
+				}
+				time.Sleep(time.Second)
+				for _, m := range c.members {
+					require.NoError(c.T, m.process.Load().lifetime.Err(), "member=%s", m.name)
+				}
+				c.waitForConvergence(c.members...)
+			})
+		})
+	}
+}
