@@ -20,3 +20,4 @@
     and every restart of a sole member after 4 s would pay for it, against the 2 s of `TestWholeClusterRestart`.
 - **Test:** `TestLateCacheStopsFirstMemberFromBeforeGrowth` in `internal/control/node`. The remainder is the expected failure `test/knownbugs/testdata/durability/isolated-empty-first-member-remainder`.
 - **Cost:** a forgotten node of an old cluster with several members stops a new cluster of one that has the name and address of one of them. `declare-lost` keeps the new one.
+  [That stop is the only safe answer](../stops-of-a-healthy-source.md).

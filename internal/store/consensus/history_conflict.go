@@ -40,13 +40,15 @@ func (r historyRank) compareEpochs(other historyRank) int {
 	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.TermEpoch, other.TermEpoch))
 }
 
-// hasEpochConflict reports whether the later epoch is an undeclared one of a sole voter that predates the other's growth.
+// hasEpochConflict reports whether the later epoch is an undeclared one, and the other history has grown without it.
 // No operator has accepted the loss of the grown history, which a lineage that starts at that epoch cannot contradict.
 func hasEpochConflict(a, b historyRank) bool {
 	if a.compareEpochs(b) < 0 {
 		a, b = b, a
 	}
-	return a.compareEpochs(b) > 0 && a.IsEpochUndeclared && a.predatesGrowth(b)
+	// Once both have grown, their membership sequences no longer show which growth came first.
+	haveBothGrown := len(a.Voters) > 1 && len(b.Voters) > 1 && a.TermEpoch > b.TermEpoch
+	return a.compareEpochs(b) > 0 && a.IsEpochUndeclared && (a.predatesGrowth(b) || haveBothGrown)
 }
 
 type conflictAction uint8

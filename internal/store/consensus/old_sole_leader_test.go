@@ -133,50 +133,65 @@ func TestOldSoleLeaderNeverReplacesMajority(t *testing.T) {
 
 // The branch has grown with other members, so nothing shows which history is that of an old disk.
 func TestGrownBranchAndMajorityBothStop(t *testing.T) {
-	runCluster(t, 1, 5, func(c *testCluster) {
-		all := c.members
-		c.members = all[:3]
-		branch := c.startSplit(splitCase{branchCount: 2, others: "restarted"})
-		shared := c.history
-		c.members, c.history = all, branch
-		c.heal()
-		c.setSources(all[0], all[3], all[4])
-		all[0].ownTopology.Store(c.membership.Load())
-		c.start(all[3:]...)
-		c.waitUntil("the growth of the branch", func() bool { return len(all[0].getStatus().Voters) == 3 })
-		c.waitForConvergence(all[0], all[3], all[4])
-
-		c.setSources(all...)
-		all[0].ownTopology.Store(c.membership.Load())
-		c.startWithHistory(all[1], shared)
-		c.startWithHistory(all[2], shared)
-		for _, m := range all {
-			c.restartOnOwnHistory(m)
-		}
-		c.requireNoCommit()
-		for _, m := range all {
-			c.requireWaitingFor(m, "one history")
-			require.False(c.T, m.hasFile(lostHistoryDirectoryName), "member=%s", m.name)
-		}
-		require.Empty(c.T, shared.listViolations())
-	})
+	for name, hasEpoch := range map[string]bool{"one epoch": false, "undeclared epoch": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 5, func(c *testCluster) { runGrownBranch(c, hasEpoch) })
+		})
+	}
 }
 
-// A head stops the first member on an old disk. The operator restores a newer copy, which also predates the growth.
+func runGrownBranch(c *testCluster, hasEpoch bool) {
+	all := c.members
+	c.members = all[:3]
+	branch := c.startSplit(splitCase{branchCount: 2, others: "restarted"})
+	if hasEpoch {
+		c.startUndeclaredEpoch(all[0])
+	}
+	shared := c.history
+	c.members, c.history = all, branch
+	c.heal()
+	c.setSources(all[0], all[3], all[4])
+	all[0].ownTopology.Store(c.membership.Load())
+	c.start(all[3:]...)
+	c.waitUntil("the growth of the branch", func() bool { return len(all[0].getStatus().Voters) == 3 })
+	c.waitForConvergence(all[0], all[3], all[4])
+
+	c.setSources(all...)
+	all[0].ownTopology.Store(c.membership.Load())
+	c.startWithHistory(all[1], shared)
+	c.startWithHistory(all[2], shared)
+	for _, m := range all {
+		c.restartOnOwnHistory(m)
+	}
+	c.requireNoCommit()
+	for _, m := range all {
+		c.requireWaitingFor(m, "one history")
+		require.False(c.T, m.hasFile(lostHistoryDirectoryName), "member=%s", m.name)
+	}
+	require.Empty(c.T, shared.listViolations())
+}
+
+// startUndeclaredEpoch lets a head stop the sole leader m, and restores a copy that has no marker.
+func (c *testCluster) startUndeclaredEpoch(m *testMember) {
+	newerDisk, branch := m.copyDisk(), m.process.Load().machine.history
+	m.showPosition(1000)
+	c.restartOnOwnHistory(m)
+	c.waitUntil("the wait for a newer data directory", func() bool { return m.getStatus().AwaitsAcceptance })
+	c.kill(m)
+	m.disk = newerDisk
+	c.startWithHistory(m, branch)
+	c.waitUntil("a leader of a new epoch", func() bool { return m.getStatus().IsLeader && computeEpoch(m.getStatus().Term) > 0 })
+	time.Sleep(time.Second)
+}
+
+// The newer copy also predates the growth.
 func TestUndeclaredEpochOfFirstMemberDoesNotReplaceMajority(t *testing.T) {
 	for name, isRebooted := range map[string]bool{"running majority": false, "rebooted majority": true} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 1, 3, func(c *testCluster) {
 				first := c.startFirstMemberAlone()
-				others, newerDisk := c.listOthers(first), first.copyDisk()
-				first.showPosition(1000)
-				c.restartOnOwnHistory(first)
-				c.waitUntil("the wait for a newer data directory", func() bool { return first.getStatus().AwaitsAcceptance })
-				c.kill(first)
-				first.disk = newerDisk
-				c.startWithHistory(first, &history{})
-				c.waitUntil("a leader of a new epoch", func() bool { return first.getStatus().IsLeader && computeEpoch(first.getStatus().Term) > 0 })
-				time.Sleep(time.Second)
+				others := c.listOthers(first)
+				c.startUndeclaredEpoch(first)
 
 				if isRebooted {
 					c.cutPower(others...)
