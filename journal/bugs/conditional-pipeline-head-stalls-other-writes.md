@@ -1,7 +1,7 @@
-# A pipeline that starts with a conditional write stalls its cache's other writes (open)
+# A pipeline that starts with a conditional write delays its cache's other writes (open)
 
-- **Found by:** an independent test (model-labelled), area histories.
-- **How it showed:** unrelated writes took up to 0.87 s, against 0.05 s in the control, with no fault.
-- **Cause:** the probe of a1f801b has no byte to send for that write, and waits for its whole timeout. The leader holds the lane's later batches meanwhile.
-- **Fix:** none yet. Left to try: give such a write a batch of its own.
+- **Found by:** an independent test (model-labelled), area histories. It is a regression from long-tail-hides-closed-connection-remainder.md.
+- **How it shows:** three feeds with common keys start each pipeline with `SET NX`. Over 1,200 of their writes are refused in 8 s, and unrelated writes wait about 850 ms. Nothing is lost.
+- **Cause:** that reply has no predictable byte, so the probe waits for its whole timeout, and the leader holds the later batches of the lane.
+- **Fix:** none. With that write in a batch of its own, one run still had 321 refusals and the same delay.
 - **Test:** the expected failure in `test/knownbugs`.

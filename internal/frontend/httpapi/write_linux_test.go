@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func TestProbeRevealsCloseAndKeepsReplyIntact(t *testing.T) {
 			require.NoError(t, c.socket.Close())
 		}
 		for range 2 {
-			require.Equal(t, !isClosed, connection.ProbePeer(10*time.Second, true))
+			require.Equal(t, !isClosed, connection.ProbePeer(math.MaxInt64, 10*time.Second, true))
 		}
 		isFinished <- struct{}{}
 		if !isClosed {

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"io"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -45,7 +46,7 @@ func sendBeforeBacklog(t *testing.T, head string) (*client, []pendingWrite) {
 		writes = append(writes, <-committer)
 	}
 	// Without a backlog, a probe needs no output.
-	require.Eventually(t, func() bool { return !writes[0].ProbePeer(20*time.Millisecond, false) }, 10*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return !writes[0].ProbePeer(math.MaxInt64, 20*time.Millisecond, false) }, 10*time.Second, time.Millisecond)
 	return c, writes
 }
 
@@ -53,7 +54,7 @@ func TestProbeRevealsCloseOfFirstWrite(t *testing.T) {
 	t.Parallel()
 	c, writes := sendBeforeBacklog(t, "SET price:held 1\r\n")
 	require.NoError(t, c.socket.Close())
-	require.False(t, writes[0].ProbePeer(time.Minute, true))
+	require.False(t, writes[0].ProbePeer(math.MaxInt64, time.Minute, true))
 	require.True(t, writes[0].HasPeerClosed())
 }
 
@@ -63,9 +64,9 @@ func TestProbesKeepRepliesIntact(t *testing.T) {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
 			c, writes := sendBeforeBacklog(t, command+"\r\nFCOMMIT IFVERSION price:a 0 SET price:held 2\r\n")
-			require.True(t, writes[0].ProbePeer(time.Minute, true))
+			require.True(t, writes[0].ProbePeer(math.MaxInt64, time.Minute, true))
 			writes[0].onResult(commit.Result{Outcome: commit.OutcomeCommitted, Index: 7})
-			require.True(t, writes[1].ProbePeer(time.Minute, false), "the end of the first reply serves a write without a prefix")
+			require.True(t, writes[1].ProbePeer(math.MaxInt64, time.Minute, false), "the end of the first reply serves a write without a prefix")
 			writes[1].onResult(commit.Result{Outcome: commit.OutcomeUnavailable, Reason: "refused"})
 			require.Equal(t, []string{expected}, c.readReplies(1))
 			require.Regexp(t, "^-(UNAVAILABLE|UNKNOWN) ", c.readReplies(1)[0])
@@ -76,7 +77,7 @@ func TestProbesKeepRepliesIntact(t *testing.T) {
 func TestFailureAfterPrefixEndsConnection(t *testing.T) {
 	t.Parallel()
 	c, writes := sendBeforeBacklog(t, "SET price:held 1\r\n")
-	require.True(t, writes[0].ProbePeer(time.Minute, true))
+	require.True(t, writes[0].ProbePeer(math.MaxInt64, time.Minute, true))
 	writes[0].onResult(commit.Result{Outcome: commit.OutcomeUnavailable})
 	c.requireClosed()
 }

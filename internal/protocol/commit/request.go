@@ -65,10 +65,11 @@ type Connection interface {
 	HasPeerClosed() bool
 	// MayHideClose reports whether a backlog of input can hide a close from HasPeerClosed. It does not block.
 	MayHideClose() bool
-	// ProbePeer reports whether the client had not closed before the call, also behind a backlog. It blocks for about a
-	// round trip to the client. It reports false if a backlog remains and the connection has had no output within timeout.
+	// ProbePeer reports whether the client had not closed before the call, also behind a backlog. It blocks until the
+	// client has acknowledged output. It reports false if a backlog remains, and either that exceeds timeout or the
+	// process has had a long pause since sentAfter, which is the Request.SentAfter of the write in question.
 	// isForOldest says that the caller holds back the connection's oldest unanswered write, so that no reply can come.
-	ProbePeer(timeout time.Duration, isForOldest bool) (isOpen bool)
+	ProbePeer(sentAfter clock.Time, timeout time.Duration, isForOldest bool) (isOpen bool)
 }
 
 // Outcome says whether a Request took effect.

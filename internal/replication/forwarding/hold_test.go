@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
@@ -29,7 +30,7 @@ func (c *fakeConnection) MayHideClose() bool { return c.hasBacklog }
 
 func (c *fakeConnection) HasPeerClosed() bool { return c.isClosed.Load() && !c.hasBacklog }
 
-func (c *fakeConnection) ProbePeer(_ time.Duration, isForOldest bool) bool {
+func (c *fakeConnection) ProbePeer(_ clock.Time, _ time.Duration, isForOldest bool) bool {
 	if isForOldest {
 		c.oldestProbeCount.Add(1)
 	}

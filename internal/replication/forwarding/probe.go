@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
@@ -16,13 +17,14 @@ const (
 // peerProbe is one call of commit.Connection.ProbePeer.
 type peerProbe struct {
 	connection          commit.Connection
+	sentAfter           clock.Time
 	isForOldest, isOpen bool
 }
 
 func runProbes(probes []peerProbe, timeout time.Duration) {
 	var running sync.WaitGroup
 	for i, probe := range probes {
-		running.Go(func() { probes[i].isOpen = probe.connection.ProbePeer(timeout, probe.isForOldest) })
+		running.Go(func() { probes[i].isOpen = probe.connection.ProbePeer(probe.sentAfter, timeout, probe.isForOldest) })
 	}
 	running.Wait()
 }
@@ -30,7 +32,7 @@ func runProbes(probes []peerProbe, timeout time.Duration) {
 // startProbes probes the connection of entry until a probe has followed its last submission with needsProbe, or has
 // failed. The caller holds the mutex.
 func (s *sequence) startProbes(entry *submission) {
-	f, connection, isRunning := s.forwarder, entry.connection, s.verifiedCount < s.unverifiedCount
+	f, connection, sentAfter, isRunning := s.forwarder, entry.connection, entry.sentAfter, s.verifiedCount < s.unverifiedCount
 	if s.unverifiedCount = entry.index + 1; isRunning {
 		return
 	}
@@ -40,7 +42,7 @@ func (s *sequence) startProbes(entry *submission) {
 		for s.verifiedCount < s.unverifiedCount {
 			submittedCount := s.unverifiedCount
 			f.mutex.Unlock()
-			isOpen := connection.ProbePeer(earlyProbeTimeout, false)
+			isOpen := connection.ProbePeer(sentAfter, earlyProbeTimeout, false)
 			if f.mutex.Lock(); isOpen {
 				s.verifiedCount = submittedCount
 			} else {

@@ -15,6 +15,10 @@ const (
 	// probeDelay lets a backlog drain, or a reply leave, before ProbePeer requests output.
 	probeDelay        = 5 * time.Millisecond
 	probePollInterval = time.Millisecond
+	// drainTimeout limits a ProbePeer that only the end of the backlog can satisfy. Other writes wait behind it.
+	drainTimeout = 100 * time.Millisecond
+	// acknowledgementMargin is the least time that a probe's output gets for a delayed acknowledgement. Linux takes 40 ms.
+	acknowledgementMargin = 100 * time.Millisecond
 )
 
 // probeState reveals a close behind a backlog. A FIN waits in the client behind the input that does not fit the
@@ -70,22 +74,44 @@ func (c *Conn) measureResponseTime() time.Duration {
 	return c.socket.readRoundTrip()*3/2 + responseMargin
 }
 
-// ProbePeer implements commit.Connection. Output that the peer has no space for serves too: a client that closes
-// with unread input sends a reset at once.
-func (c *Conn) ProbePeer(timeout time.Duration, isForOldest bool) (isOpen bool) {
+// ProbePeer implements commit.Connection.
+func (c *Conn) ProbePeer(sentAfter clock.Time, timeout time.Duration, isForOldest bool) (isOpen bool) {
 	startedAt := c.clock.Now()
+	// A client that has timed out in a pause can have half-closed, and its socket then accepts output like an open one.
+	needsDrain := c.listener.hadLongPauseSince(sentAfter, startedAt)
+	if needsDrain && c.socket != nil {
+		timeout = min(timeout, drainTimeout+c.measureResponseTime())
+	}
 	for ; c.MayHideClose(); time.Sleep(probePollInterval) {
 		switch waited := c.clock.Now().Sub(startedAt); {
-		case clock.Time(c.outputStartedAt.Load()) >= startedAt || c.socket.hasUnsentOutput():
-			time.Sleep(c.measureResponseTime())
-			return !c.HasPeerClosed()
+		case !needsDrain && (clock.Time(c.outputStartedAt.Load()) >= startedAt || c.socket.hasUnsentOutput()):
+			return c.waitForAcknowledgement(max(timeout-waited, c.measureResponseTime()+acknowledgementMargin))
 		case waited >= timeout || c.HasPeerClosed():
 			return false
-		case waited >= probeDelay && c.HasBacklog() || waited > c.measureResponseTime():
+		case !needsDrain && (waited >= probeDelay && c.HasBacklog() || waited > c.measureResponseTime()):
 			c.requestOutput(startedAt, isForOldest)
 		}
 	}
 	return !c.HasPeerClosed()
+}
+
+// waitForAcknowledgement reports whether an open peer acknowledges the output so far. The absence of a reset shows
+// nothing, because the kernel discards one whose sequence number is not the next that it expects. Output that the
+// peer has no space for needs no acknowledgement: a client that closes with unread input sends a reset at once.
+func (c *Conn) waitForAcknowledgement(timeout time.Duration) (isOpen bool) {
+	writtenBytes := c.writtenBytes.Load()
+	for deadline := c.clock.Now().Add(timeout); ; time.Sleep(probePollInterval) {
+		isOverdue := c.clock.Now() >= deadline
+		switch _, acknowledgedBytes := c.socket.readProgress(writtenBytes); {
+		case acknowledgedBytes >= writtenBytes || c.HasPeerClosed():
+			return !c.HasPeerClosed()
+		case c.socket.isPeerWindowFull():
+			time.Sleep(c.measureResponseTime())
+			return !c.HasPeerClosed()
+		case isOverdue:
+			return false
+		}
+	}
 }
 
 // requestOutput can lower probeStartedAt, which the other ProbePeer raises again in its next iteration.

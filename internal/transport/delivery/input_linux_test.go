@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"io"
+	"math"
 	mathrand "math/rand/v2"
 	"slices"
 	"sync"
@@ -174,16 +175,46 @@ func TestProbeRevealsCloseBehindBacklog(t *testing.T) {
 	t.Parallel()
 	for _, isClosed := range []bool{false, true} {
 		p := newConnPair(t)
-		require.True(t, p.server.ProbePeer(0, true), "without a backlog")
+		require.True(t, p.server.ProbePeer(math.MaxInt64, 0, true), "without a backlog")
 		p.sendBacklog(t)
 		if isClosed {
 			require.NoError(t, p.client.Close())
 		}
 		require.False(t, p.server.HasPeerClosed())
-		require.False(t, p.server.ProbePeer(2*probeDelay, true), "without output")
+		require.False(t, p.server.ProbePeer(math.MaxInt64, 2*probeDelay, true), "without output")
 		p.server.OnOutputRequest = func() { _, _ = p.server.TryWrite([]byte("a")) }
-		require.Equal(t, !isClosed, p.server.ProbePeer(time.Minute, true))
+		require.Equal(t, !isClosed, p.server.ProbePeer(math.MaxInt64, time.Minute, true))
 		require.LessOrEqual(t, p.server.writtenBytes.Load(), uint64(1))
+	}
+}
+
+// The filter discards every segment of the client, and so its reset.
+func TestProbeWithoutAcknowledgementFails(t *testing.T) {
+	t.Parallel()
+	p := newConnPair(t)
+	p.sendBacklog(t)
+	filter := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(t, unix.SetsockoptSockFprog(int(p.server.descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter))
+	require.NoError(t, p.client.Close())
+	p.server.OnOutputRequest = func() { _, _ = p.server.TryWrite([]byte("a")) }
+	require.False(t, p.server.ProbePeer(math.MaxInt64, time.Second, true))
+}
+
+func TestProbeAfterLongPauseNeedsEndOfBacklog(t *testing.T) {
+	t.Parallel()
+	for _, sweepsFirst := range []bool{false, true} {
+		p := newConnPair(t)
+		p.server.OnOutputRequest = func() { _, _ = p.server.TryWrite([]byte("a")) }
+		sentAt := p.clock.Now()
+		p.clock.addPause(minLongSweepGap)
+		require.True(t, p.server.ProbePeer(sentAt, time.Minute, true), "without a backlog")
+		p.sendBacklog(t)
+		require.NoError(t, p.client.CloseWrite())
+		if sweepsFirst {
+			p.listener.sweepSockets()
+		}
+		require.False(t, p.server.ProbePeer(sentAt, time.Minute, true), "sweepsFirst=%v", sweepsFirst)
+		require.True(t, p.server.ProbePeer(math.MaxInt64, time.Minute, true), "a write from after the pause")
 	}
 }
 
@@ -192,9 +223,9 @@ func TestProbeOfClientThatDoesNotReadNeedsNoOutput(t *testing.T) {
 	p := newConnPair(t)
 	p.fillSocket(t)
 	p.sendBacklog(t)
-	require.True(t, p.server.ProbePeer(time.Minute, true))
+	require.True(t, p.server.ProbePeer(math.MaxInt64, time.Minute, true))
 	require.NoError(t, p.client.Close())
-	require.False(t, p.server.ProbePeer(time.Minute, true))
+	require.False(t, p.server.ProbePeer(math.MaxInt64, time.Minute, true))
 }
 
 func TestLateSegmentHidesNoPause(t *testing.T) {

@@ -20,6 +20,9 @@ const sweepInterval = 200 * time.Millisecond
 // maxSweepGap without a sweep shows that the process was paused.
 const maxSweepGap = sweepInterval + 50*time.Millisecond
 
+// minLongSweepGap without a sweep shows a pause of at least 250 ms, in which a client can have timed out.
+const minLongSweepGap = sweepInterval + 250*time.Millisecond
+
 // Listener accepts a *Conn for each connection. One goroutine must keep calling Accept, which also
 // observes, in one system call for all sockets, that the idle ones are still empty.
 type Listener struct {
@@ -33,7 +36,9 @@ type Listener struct {
 	nextSweepAt  time.Time
 	// sweptAt and pauseEndedAt are the clock.Time of the last sweep, and of the last one that was overdue.
 	sweptAt, pauseEndedAt atomic.Int64
-	conns                 []*Conn
+	// longPauseEndedAt is that of the last sweep after minLongSweepGap.
+	longPauseEndedAt atomic.Int64
+	conns            []*Conn
 	// polled and descriptors are the memory of a sweep.
 	polled      []*Conn
 	descriptors []unix.PollFd
@@ -58,6 +63,7 @@ func NewListener(inner net.Listener, nodeClock clock.Clock, openedAt clock.Time,
 	l := &Listener{Listener: inner, clock: nodeClock, queueEmptyAt: openedAt, replyMemory: replyMemory, onDropped: onDropped}
 	l.sweptAt.Store(int64(openedAt))
 	l.pauseEndedAt.Store(int64(openedAt))
+	l.longPauseEndedAt.Store(int64(openedAt))
 	return l
 }
 
@@ -102,6 +108,11 @@ func (l *Listener) wasPausedSince(since, now clock.Time) bool {
 	return now.Sub(clock.Time(l.sweptAt.Load())) > maxSweepGap || clock.Time(l.pauseEndedAt.Load()) > since
 }
 
+// hadLongPauseSince is wasPausedSince for a gap of minLongSweepGap.
+func (l *Listener) hadLongPauseSince(since, now clock.Time) bool {
+	return now >= since && now.Sub(clock.Time(l.sweptAt.Load())) >= minLongSweepGap || clock.Time(l.longPauseEndedAt.Load()) > since
+}
+
 // sweepSockets adds an arrivalMark to every connection that has not emptied its socket since the previous
 // sweep. If a descriptor is reused meanwhile, the mark goes to a closed connection.
 func (l *Listener) sweepSockets() {
@@ -115,6 +126,9 @@ func (l *Listener) sweepSockets() {
 	now := l.clock.Now()
 	if l.wasPausedSince(now, now) {
 		l.pauseEndedAt.Store(int64(now))
+	}
+	if l.hadLongPauseSince(now, now) {
+		l.longPauseEndedAt.Store(int64(now))
 	}
 	l.sweptAt.Store(int64(now))
 	_, err := unix.Poll(l.descriptors, 0)

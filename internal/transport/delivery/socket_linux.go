@@ -156,6 +156,11 @@ func (s *socket) hasUnsentOutput() bool {
 	return info.Notsent_bytes > 0
 }
 
+func (s *socket) isPeerWindowFull() bool {
+	info, _ := s.readInfo()
+	return info.Notsent_bytes > 0 && info.Unacked == 0
+}
+
 // readProgress returns how much of the stream was transmitted and acknowledged. writtenBytes is a
 // lower bound of what the kernel has accepted.
 func (s *socket) readProgress(writtenBytes uint64) (sentBytes, acknowledgedBytes uint64) {

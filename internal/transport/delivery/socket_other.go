@@ -41,4 +41,5 @@ func (*socket) wakeReader()                          {}
 func (*socket) measureInputSilence() time.Duration   { return 0 }
 func (*socket) readRoundTrip() time.Duration         { return 0 }
 func (*socket) hasUnsentOutput() bool                { return false }
+func (*socket) isPeerWindowFull() bool               { return false }
 func (*socket) shutDown()                            {}
