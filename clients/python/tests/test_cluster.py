@@ -318,6 +318,31 @@ class StandaloneTest(unittest.TestCase):
 
         with mock.patch.object(redis.connection.AbstractConnection, "send_command", delay_command):
             self.assertGreater(self.session.commit(sets={self.price: "1"}), 0)
+        self.assertIsNotNone(self.session._connection.commit_sample)
+
+    def test_commit_that_a_clock_step_has_ended_sends_nothing(self) -> None:
+        self.session.commit(deletes=[self.price])
+        connection, read_wall_clock = self.session._connection, time.time
+        call_commit = connection.call_commit
+        has_started, has_raised, has_finished = threading.Event(), threading.Event(), threading.Event()
+
+        def call_after_end(*arguments: Any) -> int:
+            has_started.set()
+            has_raised.wait(60)
+            try:
+                return call_commit(*arguments)
+            finally:
+                has_finished.set()
+
+        with (
+            mock.patch.object(connection, "call_commit", call_after_end),
+            mock.patch("time.time", lambda: read_wall_clock() + 10 * has_started.is_set()),
+            withhold_commits() as attempts,
+        ):
+            self.require_unknown_outcome()
+            has_raised.set()
+            self.assertTrue(has_finished.wait(60))
+        self.assertEqual(attempts, [])
 
     def test_commit_after_prompt_failures_repeats_a_silent_attempt(self) -> None:
         self.session.commit(deletes=[self.price])

@@ -142,11 +142,18 @@ export class Commit {
       }
       const result = await waitWithTimeout(Promise.race(openAttempts.values()), Math.min(remainingMs, nextAttemptAt - now));
       if (!result) continue;
-      if ("index" in result) return result.index;
+      if ("index" in result) {
+        // The hedge has discarded this sample, without which a slow link is crossed twice.
+        if (result.attempt !== latest) this.connection.commitSample = result.attempt.sample;
+        return result.index;
+      }
       if (result.error instanceof FreshpathError) throw result.error;
       openAttempts.delete(result.attempt);
       cause = result.error;
-      if (result.attempt === latest) [sample, nextAttemptAt] = this.#scheduleRetry(result.attempt, cause instanceof Error ? cause.message : "");
+      const message = cause instanceof Error ? cause.message : "";
+      // A slow link states its time after the hedge has left, and the hedge's reply would come after the timeout.
+      const isFirstSample = !sample.time && cacheTimePattern.test(message);
+      if (result.attempt === latest || isFirstSample) [sample, nextAttemptAt] = this.#scheduleRetry((latest = result.attempt), message);
     }
     throw this.#describeUnknownOutcome(cause);
   }

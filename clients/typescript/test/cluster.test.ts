@@ -264,7 +264,20 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     await session.commit({ deletes: [price] });
     let attemptCount = 0;
     replaceCalls(context, redis, "FCOMMIT", (send) => (++attemptCount > 1 ? new Promise(() => undefined) : sleep(3000).then(send)));
-    assert.ok((await session.commit({ sets: { [price]: "1" } })) > 0);
+    for (const value of ["1", "2"]) {
+      attemptCount = 0;
+      assert.ok((await session.commit({ sets: { [price]: value } })) > 0);
+    }
+  });
+
+  await test(`${mode}: a commit uses a clock sample that arrives after its hedge has left`, async (context) => {
+    const { redis, session, price } = await setUp(context);
+    let [attemptCount, sendFirstAttempt] = [0, (): void => undefined];
+    replaceCalls(context, redis, "FCOMMIT", (send) => {
+      if (++attemptCount === 1) return new Promise((resolve) => (sendFirstAttempt = () => resolve(send())));
+      return attemptCount === 2 ? new Promise(sendFirstAttempt) : send();
+    });
+    assert.ok((await session.commit({ deletes: [price] })) > 0);
   });
 
   await test(`${mode}: the first commit repeats a silent attempt`, async (context) => {

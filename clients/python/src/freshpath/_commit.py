@@ -181,9 +181,14 @@ class Commit:
             for reply in futures.wait(open_attempts, wait_seconds, futures.FIRST_COMPLETED).done:
                 attempt = open_attempts.pop(reply)
                 try:
-                    return reply.result()
+                    index = reply.result()
                 except redis.RedisError as failure:
                     self._record_failure(attempt, error := failure)
+                else:
+                    if attempt is not latest and attempt.sample.is_known():
+                        # The hedge has discarded this sample, without which a slow link is crossed twice.
+                        self._connection.commit_sample = attempt.sample
+                    return index
                 if attempt is latest:
                     if stated := parse_clock_sample(sample.node, error):
                         sample = self._connection.commit_sample = stated
@@ -192,7 +197,8 @@ class Commit:
                     next_attempt_at = self._schedule_retry(attempt, error, is_expiry_refused=stated is not None)
             if next_attempt_at == math.inf and not open_attempts:
                 break
-        # What a thread sends from now on has expired.
+        # A step of the wall clock ends the commit before its attempts expire, so no thread may send from now on.
+        self._has_ended.set()
         self._uncertain_attempts = {attempt for attempt in self._uncertain_attempts if attempt.may_be_accepted.is_set()}
         raise self._describe_unknown_outcome(str(error)) from error
 
@@ -214,6 +220,9 @@ class Commit:
         def add_expiry(current: ClockSample) -> list[bytes]:
             if current.is_known() or not description.accepts_expires:
                 attempt.may_be_accepted.set()
+            # send_operations sets and tests these two events in the opposite order.
+            if self._has_ended.is_set():
+                raise redis.TimeoutError("the commit has ended before this attempt was sent")
             if not description.accepts_expires:
                 return arguments
             return [b"EXPIRES", current.convert_expiry(attempt.expires_at, description.max_drift), *arguments]
