@@ -6,4 +6,4 @@
 - **Fix:** for a write from before a long pause of the cache, only the end of the backlog shows an open client. The script then lost 0 of 5 rounds.
 - **Test:** `TestProbeAfterLongPauseNeedsEndOfBacklog` in `internal/transport/delivery`.
 - **Cost:** after such a pause, an open pipeline that exceeds the socket gets `UNAVAILABLE` for its overtaken writes from before it.
-- **What remains:** the rule does not cover a half-close in a shorter pause, or in a stall of a link or the source.
+- **What remains:** the rule does not cover a half-close in a shorter pause, or in a stall of a link or the source. With a link delayed by 600 ms, the old value wins in 5 of 5 rounds: see the expected failure in `test/knownbugs`.
