@@ -210,6 +210,13 @@ class StandaloneTest(unittest.TestCase):
         retry_while_stale(lambda: ahead.get(self.price))
         self.assertRaises(freshpath.StaleError, ahead.get, self.card)
 
+    def test_view_described_as_table_gets_write_floors(self) -> None:
+        cluster_id, _ = decode_token(self.session.encode_token())
+        retry_while_stale(lambda: self.session.get(self.card))
+        with self.edit_description(rb'(?<="is_view":)true', b"false"):
+            ahead = freshpath.Client(self.redis).resume_session(encode_token(cluster_id, {"_stock": 1 << 50}))
+            self.assertRaises(freshpath.StaleError, ahead.get, self.card)
+
     def test_snapshot_has_one_as_of(self) -> None:
         keys = [self.stock, f"order:{self.id()}", self.card]
         for _ in range(3):

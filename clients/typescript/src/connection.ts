@@ -22,8 +22,6 @@ export interface Table {
   path: string;
   affected_paths: string[];
   max_stale_ms: number;
-  /** Missing from a cache that predates the option WROTE. */
-  is_view?: boolean;
 }
 
 /** The reply to FDESCRIBE. */

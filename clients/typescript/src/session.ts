@@ -118,7 +118,7 @@ export class Session {
     const tables = keys.map((key) => getTable(description, key));
     const paths = [...new Set(tables.map(({ path }) => path))];
     const floors = ["PATHS", description.floor_names.paths_version, ...paths.flatMap((path) => ["FLOOR", path, this.getFloor(path)])];
-    floors.push(...this.#listWriteFloorOptions(tables.some((table) => table.is_view)));
+    floors.push(...this.#listWriteFloorOptions());
     const options = budgetMs === undefined ? [] : ["BUDGET", budgetMs];
     if (snapshot) options.push("SNAPSHOT");
     const measureMs = startStopwatch();
@@ -168,11 +168,10 @@ export class Session {
     });
   }
 
-  /** Lets the cache derive floors, because the description can lack a new view, an input or a moved table. */
-  #listWriteFloorOptions(hasView: boolean): (string | number)[] {
-    const prefix = hasView ? writeFloorPrefix : writeFloorPrefix + pathWritePrefix;
+  /** Lets the cache derive floors, because any table can have moved or become a view since the description. */
+  #listWriteFloorOptions(): (string | number)[] {
     return [...this.state.floors]
-      .filter(([name]) => name.startsWith(prefix))
+      .filter(([name]) => name.startsWith(writeFloorPrefix))
       .flatMap(([name, index]) => ["WROTE", name.slice(writeFloorPrefix.length), index]);
   }
 

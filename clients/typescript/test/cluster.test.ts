@@ -195,6 +195,18 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     await assert.rejects(ahead.get(card), StaleError);
   });
 
+  await test(`${mode}: a view that is described as a table gets the write floors`, async (context) => {
+    const { redis, session, card, interceptReplies } = await setUp(context);
+    await retryWhileStale(() => session.get(card));
+    interceptReplies("FDESCRIBE", (reply) => {
+      const description = reply as Buffer;
+      description.write(String(description).replace(/(?<="is_view":)true/g, "null"));
+    });
+    const token = encodeToken({ ...decodeToken(session.encodeToken()), floors: new Map([["_stock", 2 ** 50]]) });
+    const ahead = await new Client(redis).resumeSession(token);
+    await assert.rejects(ahead.get(card), StaleError);
+  });
+
   await test(`${mode}: a snapshot has one as-of`, async (context) => {
     const { session, stock, card } = await setUp(context);
     const keys = [stock, `order:${context.name}`, card];

@@ -36,8 +36,6 @@ class Table:
     path: str
     affected_paths: list[str]
     max_stale_ms: int
-    is_view: bool
-    """False from a cache that predates the option WROTE."""
 
 
 @dataclass(frozen=True)
@@ -229,9 +227,7 @@ class Connection:
         if not reply["cluster_id"]:
             raise redis.BusyLoadingError("the cache has not joined its cluster yet")
         tables = {
-            name: Table(
-                name, table["path"], table["affected_paths"], table["max_stale_ms"], table.get("is_view", False)
-            )
+            name: Table(name, table["path"], table["affected_paths"], table["max_stale_ms"])
             for name, table in reply["tables"].items()
         }
         self._description = Description(

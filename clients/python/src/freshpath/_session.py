@@ -123,7 +123,7 @@ class Session:
         options += ["PATHS", description.paths_version]
         for path in {table.path for table in tables}:
             options += ["FLOOR", path, self.get_floor(path)]
-        options += self._list_write_floor_options(has_view=any(table.is_view for table in tables))
+        options += self._list_write_floor_options()
         stopwatch = Stopwatch()
         replies = self._connection.call_command("FMGET", len(keys), *keys, *options)
         for table, reply in zip(tables, replies, strict=True):
@@ -178,13 +178,12 @@ class Session:
         for path in {path for table in tables for path in (*table.affected_paths, WRITE_FLOOR_PREFIX + table.name)}:
             self._raise_floor(path, index)
 
-    def _list_write_floor_options(self, *, has_view: bool) -> list[str | int]:
-        """Let the cache derive floors, because the description can lack a new view, an input or a moved table."""
-        prefix = WRITE_FLOOR_PREFIX if has_view else WRITE_FLOOR_PREFIX + PATH_WRITE_PREFIX
+    def _list_write_floor_options(self) -> list[str | int]:
+        """Let the cache derive floors, because any table can have moved or become a view since the description."""
         options: list[str | int] = []
         with self._lock:
             for name, index in self._floors.items():
-                if name.startswith(prefix):
+                if name.startswith(WRITE_FLOOR_PREFIX):
                     options += ["WROTE", name.removeprefix(WRITE_FLOOR_PREFIX), index]
         return options
 
