@@ -10,7 +10,8 @@
 //
 //   - A member's arrivals in any one second do not exceed its share, and the shares sum to max_rate
 //     (TestLedgerCapsArrivals, TestCapHoldsThroughDelaysAndRestarts).
-//   - That holds however late a member learns of a change of the members (TestCapHoldsWhileMemberMissesChange).
+//   - That holds however late a member learns of a change of the members (TestCapHoldsWhileMemberMissesChange,
+//     TestCapHoldsWhileMemberLoadsSettingsSlowly).
 //   - Under contention paths get tokens in proportion to their weights, and reads of low priority get
 //     what they leave (TestLedgerSharesByWeight, TestLowPriorityComesLast).
 //   - Without a token a read is refused within 50 ms, and with one it ends within 500 ms

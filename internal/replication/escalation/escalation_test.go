@@ -232,6 +232,19 @@ func TestMemberStartedFromAFileWaitsForTheHandover(t *testing.T) {
 }
 
 func TestCapHoldsWhileMemberMissesChange(t *testing.T) {
+	checkCapAfterUnnoticedRemoval(t, func(removed *member) { removed.isStalled.Store(true) })
+}
+
+func TestCapHoldsWhileMemberLoadsSettingsSlowly(t *testing.T) {
+	checkCapAfterUnnoticedRemoval(t, func(removed *member) {
+		// The watermarks continue, but the moment of the settings no longer advances.
+		settings := removed.env.GetSettings()
+		settings.ConfigVersion = 1
+		removed.env.Settings.Store(settings)
+	})
+}
+
+func checkCapAfterUnnoticedRemoval(t *testing.T, injectFault func(removed *member)) {
 	synctest.Test(t, func(t *testing.T) {
 		const maxRate = 600
 		c := startCluster(t, maxRate, 3)
@@ -239,8 +252,8 @@ func TestCapHoldsWhileMemberMissesChange(t *testing.T) {
 			c.startLoad(client, "stock", 50, 20*time.Millisecond)
 		}
 		time.Sleep(2 * time.Second)
-		// source-2 is cut off from the other members, which remove it. It still serves its region.
-		c.members[2].isStalled.Store(true)
+		// source-2 does not learn that the other members remove it. It still serves its region.
+		injectFault(c.members[2])
 		next := &topology.Map{Version: 2, Nodes: c.Placement.SelectNodes(func(node *topology.Node) bool { return node.Name != "source-2" })}
 		c.members[0].env.Topology.Store(next)
 		c.members[1].env.Topology.Store(next)

@@ -122,9 +122,8 @@ func (s *Server) Run(ctx context.Context) error {
 		}
 		s.mutex.Lock()
 		if isReviewDue {
-			age := s.computeAge()
-			s.updateShare(age)
-			s.reviewHolders(age)
+			s.updateShare(s.computeShareAge())
+			s.reviewHolders(s.computeAge())
 		}
 		if s.mayGrant() {
 			s.sendGrants()
@@ -232,7 +231,7 @@ func findWeight(cfg *config.Config, class string) int {
 // admitRead counts the keys before it reads the clock for their reissue, so that a pause between the two
 // delays the reissue.
 func (s *Server) admitRead(h *holder, batch *lookup.Batch) error {
-	if s.computeAge() > maxSettingsAge {
+	if s.computeShareAge() > maxSettingsAge {
 		// The member was paused past the review that would have closed the connection.
 		return errStaleMember
 	}

@@ -36,6 +36,16 @@ func (s *share) mayGrant() bool {
 	return !s.currentSince.IsZero() && time.Since(s.currentSince) >= settingsDelay
 }
 
+// computeShareAge returns the member's age, or more if loading the settings takes longer than settingsDelay.
+// That load waits for the disk, which the member's watermarks need not.
+func (s *Server) computeShareAge() time.Duration {
+	age := s.computeAge()
+	if settings := s.env.GetSettings(); settings.ConfigVersion > 0 {
+		age = max(age, settings.Moment.ComputeAge(s.env.Clock.Now())-settingsDelay)
+	}
+	return age
+}
+
 // updateShare follows the settings and the member's age. It voids all held tokens if they exceed a
 // reduced share, or if the share may have been reduced unnoticed.
 func (s *Server) updateShare(age time.Duration) {
