@@ -91,11 +91,31 @@ func (f *fixture) sendRequest(line, body string, headers ...string) response {
 	return response{reply.Header, reply.StatusCode, string(content)}
 }
 
+func (f *fixture) formatEntityTag(version freshness.CommitIndex) string {
+	return (&api{env: f.env}).formatEntityTag(version)
+}
+
+func TestEntityTagOfAnotherClusterMatchesNothing(t *testing.T) {
+	f := newFixture(t)
+	other := &api{env: &environment.Environment{Endpoint: &wire.Endpoint{}}}
+	require.NoError(t, other.env.Endpoint.AdoptClusterID("other-cluster"))
+	version := f.cache.SetRows("rec:a", "199")
+	for _, tag := range []string{other.formatEntityTag(version), `"` + formatIndex(version) + `"`} {
+		require.Equal(t, "199", f.requireStatus(200, "GET /v1/keys/rec:a", "", "If-None-Match", tag).body)
+	}
+	f.requireStatus(412, "PUT /v1/keys/rec:a", "1", "If-Match", other.formatEntityTag(version))
+	f.requireStatus(412, "DELETE /v1/keys/rec:a", "", "If-Match", other.formatEntityTag(version))
+	found := f.requireStatus(200, "GET /v1/keys/rec:a", "")
+	written := f.requireStatus(200, "PUT /v1/keys/rec:a", "1", "If-Match", found.Get("ETag"))
+	f.requireStatus(304, "GET /v1/keys/rec:a", "", "If-None-Match", written.Get("ETag"))
+	f.requireStatus(412, "PUT /v1/keys/rec:a", "2", "If-Match", found.Get("ETag"))
+}
+
 // A changed definition can give a view row another value at the same version.
 func TestViewRowIsNeverRevalidated(t *testing.T) {
 	f := newFixture(t)
 	version := f.cache.SetRows("card:a", "{}")
-	found := f.requireStatus(200, "GET /v1/keys/card:a", "", "If-None-Match", formatEntityTag(version))
+	found := f.requireStatus(200, "GET /v1/keys/card:a", "", "If-None-Match", f.formatEntityTag(version))
 	require.Equal(t, []string{"{}", ""}, []string{found.body, found.Get("ETag")})
 }
 
@@ -107,8 +127,8 @@ func TestKeyLifecycle(t *testing.T) {
 	written := f.requireStatus(200, "PUT /v1/keys/rec:a", "<b>\x00\xff", "If-None-Match", "*")
 	require.JSONEq(t, `{"commit_index":2,"deleted_count":0,"paths":["recommendations"]}`, written.body)
 	found := f.requireStatus(200, "GET /v1/keys/rec:a", "")
-	require.Equal(t, []string{"<b>\x00\xff", `"2"`, "application/octet-stream", "nosniff"}, []string{found.body, found.Get("ETag"), found.Get("Content-Type"), found.Get("X-Content-Type-Options")})
-	require.Equal(t, "2", f.requireStatus(304, "GET /v1/keys/rec:a", "", "If-None-Match", `"1", W/"2"`).Get(headerAsOf))
+	require.Equal(t, []string{"<b>\x00\xff", f.formatEntityTag(2), "application/octet-stream", "nosniff"}, []string{found.body, found.Get("ETag"), found.Get("Content-Type"), found.Get("X-Content-Type-Options")})
+	require.Equal(t, "2", f.requireStatus(304, "GET /v1/keys/rec:a", "", "If-None-Match", `"1", W/`+found.Get("ETag")).Get(headerAsOf))
 	require.Empty(t, f.requireStatus(200, "HEAD /v1/keys/rec:a", "").body)
 
 	require.Contains(t, f.requireStatus(412, "PUT /v1/keys/rec:a", "x", "If-None-Match", "*").body, `"conflicts":[{"key":"rec:a","version":2}]`)
@@ -146,9 +166,9 @@ func TestDegradedReadIsLabeled(t *testing.T) {
 	f.cache.SetRows("price:a", "1", "stock:a", "2")
 	require.Regexp(t, `^max-age=0, s-maxage=2\d, must-revalidate, stale-while-revalidate=0, stale-if-error=0$`, f.requireStatus(200, "GET /v1/keys/stock:a", "").Get("Cache-Control"))
 	f.cache.SetBehavior(fakecache.Behavior{Age: 28 * time.Second})
-	require.Equal(t, "no-store", f.requireStatus(200, "GET /v1/keys/stock:a", "", "If-None-Match", `"2"`).Get("Cache-Control"))
+	require.Equal(t, "no-store", f.requireStatus(200, "GET /v1/keys/stock:a", "", "If-None-Match", f.formatEntityTag(2)).Get("Cache-Control"))
 	f.cache.SetBehavior(fakecache.Behavior{Age: time.Minute})
-	degraded := f.requireStatus(200, "GET /v1/keys/stock:a", "", "If-None-Match", `"2"`)
+	degraded := f.requireStatus(200, "GET /v1/keys/stock:a", "", "If-None-Match", f.formatEntityTag(2))
 	require.Equal(t, []string{"2", "degraded", "0", "no-store"}, []string{degraded.body, degraded.Get(headerStatus), degraded.Get(headerTTL), degraded.Get("Cache-Control")})
 	require.Regexp(t, `^6\d$`, degraded.Get("Age"))
 	refused := f.requireStatus(503, "GET /v1/keys/price:a", "")

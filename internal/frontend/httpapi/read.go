@@ -62,7 +62,12 @@ func (a *api) serveGet(c *connection, key, query []byte) error {
 	}
 	// A changed definition can give a view row another value at the same version, so it has no validator.
 	isTagged := answer.Found && table.View == nil
-	c.addMetadata(answer, age, isTagged)
+	c.addMetadata(answer, age)
+	var entityTag string
+	if isTagged {
+		entityTag = a.formatEntityTag(answer.Version)
+		c.addHeader("Etag", entityTag)
+	}
 	seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve)
 	// After a 304 without a lifetime, nginx serves its stored reply for that reply's whole lifetime again.
 	hasLifetime := status == freshness.StatusFresh && seconds > 0
@@ -78,7 +83,7 @@ func (a *api) serveGet(c *connection, key, query []byte) error {
 	switch {
 	case !answer.Found:
 		c.writeExpiringReply(http.StatusNotFound, nil, expiresAt)
-	case isTagged && hasLifetime && hasEntityTag(c.getHeader("If-None-Match"), answer.Version):
+	case isTagged && hasLifetime && hasEntityTag(c.getHeader("If-None-Match"), entityTag):
 		c.writeExpiringReply(http.StatusNotModified, nil, expiresAt)
 	default:
 		c.addContentType("application/octet-stream")
@@ -172,16 +177,13 @@ func (a *api) countAgedAnswer(path *config.Path, answer *lookup.Answer) {
 	}
 }
 
-func (c *connection) addMetadata(answer *lookup.Answer, age time.Duration, isTagged bool) {
+func (c *connection) addMetadata(answer *lookup.Answer, age time.Duration) {
 	ageMilliseconds := freshness.RoundUpToMilliseconds(age)
 	c.addNumberHeader(headerVersion, "", int64(answer.Version), "")
 	c.addNumberHeader(headerAsOf, "", int64(answer.AsOf), "")
 	c.addNumberHeader(headerAge, "", ageMilliseconds, "")
 	c.addNumberHeader(headerTTL, "", answer.Limits.ComputeTTL(age).Milliseconds(), "")
 	c.addNumberHeader("Age", "", (ageMilliseconds+999)/1000, "")
-	if isTagged {
-		c.addNumberHeader("Etag", `"`, int64(answer.Version), `"`)
-	}
 }
 
 // computeCacheSeconds returns the lifetime for a shared cache. It counts from the reply and not from
@@ -193,13 +195,3 @@ func computeCacheSeconds(limits freshness.Limits, age, reserve time.Duration) in
 }
 
 func formatIndex(index freshness.CommitIndex) string { return strconv.FormatUint(uint64(index), 10) }
-
-func formatEntityTag(version freshness.CommitIndex) string { return `"` + formatIndex(version) + `"` }
-
-// hasEntityTag makes the weak comparison of If-None-Match.
-func hasEntityTag(list string, version freshness.CommitIndex) bool {
-	return list != "" && slices.ContainsFunc(strings.Split(list, ","), func(tag string) bool {
-		tag = strings.TrimPrefix(strings.TrimSpace(tag), "W/")
-		return tag == "*" || tag == formatEntityTag(version)
-	})
-}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -58,7 +56,7 @@ func (a *api) servePut(c *connection, key []byte) error {
 }
 
 func (a *api) writeKey(c *connection, write commit.Write) error {
-	conditions, err := c.parseConditions(write.Key)
+	conditions, err := a.parseConditions(c, write.Key)
 	if err != nil {
 		return err
 	}
@@ -68,20 +66,20 @@ func (a *api) writeKey(c *connection, write commit.Write) error {
 		return err
 	}
 	if !write.IsDelete {
-		c.addHeader("Etag", formatEntityTag(reply.CommitIndex))
+		c.addHeader("Etag", a.formatEntityTag(reply.CommitIndex))
 	}
 	c.writeJSON(http.StatusOK, encodeJSON(reply), delivery.NoExpiry)
 	return nil
 }
 
 // parseConditions rejects every precondition that it cannot honor.
-func (c *connection) parseConditions(key []byte) (conditions []commit.Condition, err error) {
+func (a *api) parseConditions(c *connection, key []byte) (conditions []commit.Condition, err error) {
 	if tag, isPresent := c.joinHeaders("If-Match"); isPresent {
-		version, err := strconv.ParseUint(strings.Trim(tag, `"`), 10, 63)
+		version, err := a.parseIfMatch(tag)
 		if err != nil {
-			return nil, fmt.Errorf(`invalid If-Match=%.40q: expected one version, such as "42"`, tag)
+			return nil, err
 		}
-		conditions = append(conditions, commit.Condition{Key: key, Version: freshness.CommitIndex(version)})
+		conditions = append(conditions, commit.Condition{Key: key, Version: version})
 	}
 	if tag, isPresent := c.joinHeaders("If-None-Match"); isPresent {
 		if tag != "*" {
