@@ -207,7 +207,7 @@ class StandaloneTest(unittest.TestCase):
         # The cache may have had that write anyway, but it never has this one.
         cluster_id, _ = decode_token(session.encode_token())
         ahead = self.client.resume_session(encode_token(cluster_id, {"_stock": 1 << 50}))
-        retry_while_stale(lambda: ahead.get(self.price))
+        retry_while_stale(lambda: ahead.get(f"order:{self.id()}"))
         self.assertRaises(freshpath.StaleError, ahead.get, self.card)
 
     def test_view_described_as_table_gets_write_floors(self) -> None:

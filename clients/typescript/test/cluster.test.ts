@@ -180,7 +180,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
   });
 
   await test(`${mode}: a view reflects a write despite an outdated description`, async (context) => {
-    const { redis, client, price, stock, card, interceptReplies } = await setUp(context);
+    const { redis, client, stock, card, interceptReplies } = await setUp(context);
     interceptReplies("FDESCRIBE", (reply) => {
       const description = reply as Buffer;
       description.write(String(description).replace(/(?<="affected_paths":\[)[^\]]*/g, (paths) => " ".repeat(paths.length)));
@@ -191,7 +191,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     assert.ok((await retryWhileStale(() => session.get(card))).asOf >= index);
     // The cache may have had that write anyway, but it never has this one.
     const ahead = await client.resumeSession(encodeToken({ ...decodeToken(session.encodeToken()), floors: new Map([["_stock", 2 ** 50]]) }));
-    await retryWhileStale(() => ahead.get(price));
+    await retryWhileStale(() => ahead.get(`order:${context.name}`));
     await assert.rejects(ahead.get(card), StaleError);
   });
 
