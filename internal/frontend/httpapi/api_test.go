@@ -111,6 +111,13 @@ func TestEntityTagOfAnotherClusterMatchesNothing(t *testing.T) {
 	f.requireStatus(412, "PUT /v1/keys/rec:a", "2", "If-Match", found.Get("ETag"))
 }
 
+func TestCacheWithoutClusterIDReportsNoConflictForEntityTag(t *testing.T) {
+	_, err := (&api{env: &environment.Environment{Endpoint: &wire.Endpoint{}}}).parseIfMatch(newFixture(t).formatEntityTag(2))
+	var reply *failure
+	require.ErrorAs(t, err, &reply)
+	require.Equal(t, http.StatusServiceUnavailable, reply.status)
+}
+
 // A changed definition can give a view row another value at the same version.
 func TestViewRowIsNeverRevalidated(t *testing.T) {
 	f := newFixture(t)

@@ -27,8 +27,12 @@ func (a *api) formatEntityTag(version freshness.CommitIndex) string {
 
 // parseIfMatch returns the version in an entity tag of this cluster, or a version that stands alone.
 func (a *api) parseIfMatch(tag string) (freshness.CommitIndex, error) {
+	hasJoined := a.env.Endpoint.GetClusterID() != ""
 	if parts := ifMatchPattern.FindStringSubmatch(strings.Trim(tag, `"`)); parts != nil {
 		if clusterHash := parts[2]; clusterHash != "" && clusterHash != a.formatClusterHash() {
+			if !hasJoined {
+				return 0, &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: StartingReason}
+			}
 			message := fmt.Sprintf("If-Match=%.40q is the ETag of another cluster, and nothing was written", tag)
 			return 0, &failure{status: http.StatusPreconditionFailed, Code: codeConflict, Message: message}
 		}
