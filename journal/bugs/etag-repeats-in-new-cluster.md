@@ -7,4 +7,4 @@
   `If-Match: "version"` works as before: like `IFVERSION`, it names no cluster.
 - **Rejected:** a first commit index from the wall clock lengthens every index. With the identity in `Last-Modified`, a cache would confirm every value to a client that sends only that validator.
 - **Cost:** up to 17 bytes and a formatted string in each reply. A program that parsed the version from the `ETag` must read `Freshpath-Version`, and a tag of an earlier release gets 200 in place of 304.
-- **Test:** `TestEntityTagOfAnotherClusterMatchesNothing`.
+- **Test:** `TestEntityTagOfAnotherClusterMatchesNothing` and `TestCacheWithoutClusterIDReportsNoConflictForEntityTag`.
