@@ -16,6 +16,7 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/backup"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
@@ -182,6 +183,53 @@ func TestTokenThatWasRevokedWithoutTheSourceAddsNoCredentialAtItsReturn(t *testi
 	defer cancel()
 	_, err = settings.SubmitChange(ctx, wire.TCP{}, document.Topology, settings.Change{AddCredential: &added})
 	require.ErrorContains(t, err, "invalid credential")
+}
+
+func TestTokenThatWasRevokedWithoutTheSourceAddsNoCredentialAfterAPartition(t *testing.T) {
+	t.Parallel()
+	requireRefusalAfterPartition(t, func(ctx context.Context, placement *topology.Map) error {
+		added := security.Credential{Name: "added", IsAdmin: true}
+		added.GenerateToken()
+		_, err := settings.SubmitChange(ctx, wire.TCP{}, placement, settings.Change{AddCredential: &added})
+		return err
+	})
+}
+
+func TestTokenThatWasRevokedWithoutTheSourceBeginsNoRestoreAfterAPartition(t *testing.T) {
+	t.Parallel()
+	requireRefusalAfterPartition(t, func(ctx context.Context, placement *topology.Map) error {
+		members := placement.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleSource })
+		_, err := backup.StoreRestoreState(ctx, members, backup.RestoreState{ClusterID: "other", AsOf: 1, FirstIndex: 1000, RunID: "run"}, testcluster.WaitTimeout)
+		return err
+	})
+}
+
+// requireRefusalAfterPartition calls submitRequest with admin tokens that the cache has revoked while the source was cut off.
+func requireRefusalAfterPartition(t *testing.T, submitRequest func(context.Context, *topology.Map) error) {
+	t.Helper()
+	c := startSecuredCluster(t, testcluster.SmallestShape)
+	identity, err := security.LoadIdentity(c.GetManifest().IdentityDirectory)
+	require.NoError(t, err)
+	asNode := security.WithAccess(t.Context(), identity.GetAccess())
+	// The cache can reach the source before the token does, so one token would not always test the collection.
+	accessByName := map[string]security.Access{}
+	for _, name := range []string{"first", "second", "third", "fourth", "fifth"} {
+		accessByName[name] = c.loadAccess(t, c.addCredential(t, name+" --admin"))
+	}
+	document, err := node.FetchSettings(asNode, c.cache.HTTPAddress)
+	require.NoError(t, err)
+	require.Len(t, document.Credentials, 1+len(accessByName))
+	cache, _ := document.Topology.FindNode(c.cache.Name)
+	c.requireSuccess("fault kill replica,view")
+	for _, leaked := range document.Credentials[1:] {
+		c.requireSuccess("fault partition source")
+		require.NoError(t, settings.SendRevocations(asNode, wire.TCP{}, cache, []string{leaked.TokenHash}))
+		c.requireSuccess("fault heal")
+		ctx, cancel := context.WithTimeout(security.WithAccess(t.Context(), accessByName[leaked.Name]), testcluster.WaitTimeout)
+		err = submitRequest(ctx, document.Topology)
+		cancel()
+		require.ErrorContains(t, err, "invalid credential")
+	}
 }
 
 func TestMemberWithAnEmptyDiskHidesNoCredential(t *testing.T) {

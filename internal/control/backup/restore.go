@@ -66,13 +66,13 @@ func newRefusal(format string, arguments ...any) error {
 	return refusal{fmt.Errorf(format, arguments...)}
 }
 
-// RegisterRestoreRoute lets the leader of database store a RestoreState.
-func RegisterRestoreRoute(routes *http.ServeMux, env *environment.Environment, database settings.Database) {
+// RegisterRestoreRoute lets the leader of database store a RestoreState. verifyAdmin is settings.Store.VerifyAdmin.
+func RegisterRestoreRoute(routes *http.ServeMux, env *environment.Environment, database settings.Database, verifyAdmin func(context.Context) error) {
 	routes.HandleFunc("PUT "+restoreRoute, func(response http.ResponseWriter, request *http.Request) {
 		var next RestoreState
 		if err := json.NewDecoder(io.LimitReader(request.Body, maxStateBytes)).Decode(&next); err != nil {
 			http.Error(response, "decode the restore state: "+err.Error(), http.StatusBadRequest)
-		} else if isComplete, err := storeState(request.Context(), env, database, next); errors.As(err, new(refusal)) {
+		} else if isComplete, err := storeState(request.Context(), env, database, verifyAdmin, next); errors.As(err, new(refusal)) {
 			http.Error(response, err.Error(), http.StatusConflict)
 		} else if err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
@@ -83,7 +83,7 @@ func RegisterRestoreRoute(routes *http.ServeMux, env *environment.Environment, d
 }
 
 // storeState changes nothing once the restore is complete, because clients may have committed since.
-func storeState(ctx context.Context, env *environment.Environment, database settings.Database, next RestoreState) (isComplete bool, err error) {
+func storeState(ctx context.Context, env *environment.Environment, database settings.Database, verifyAdmin func(context.Context) error, next RestoreState) (isComplete bool, err error) {
 	switch leadership, _ := database.WatchLeadership(); {
 	case env.Config.Load().Postgres != nil:
 		return false, newRefusal("the cluster's source is PostgreSQL; restore that database with its own tools")
@@ -95,6 +95,9 @@ func storeState(ctx context.Context, env *environment.Environment, database sett
 		return false, newRefusal("the backup is of this cluster; start a new cluster on empty data directories, and restore into that")
 	case !leadership.IsLeader || database.GetWaitingFor() != "":
 		return false, errors.New("the member does not lead")
+	}
+	if err := verifyAdmin(ctx); err != nil {
+		return false, refusal{err}
 	}
 	if err := waitForAcknowledgedWrites(ctx, env, database.GetTracker()); err != nil {
 		return false, err

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,7 +54,8 @@ func (r *restoreTarget) commitClientRow() error {
 }
 
 func (r *restoreTarget) storeRun(runID string, isComplete bool) (bool, error) {
-	return storeState(r.t.Context(), r.env, r, RestoreState{ClusterID: "original", AsOf: 10, FirstIndex: 1000, RunID: runID, IsComplete: isComplete})
+	verifyAdmin := func(context.Context) error { return nil }
+	return storeState(r.t.Context(), r.env, r, verifyAdmin, RestoreState{ClusterID: "original", AsOf: 10, FirstIndex: 1000, RunID: runID, IsComplete: isComplete})
 }
 
 func TestRestoreRefusesRowThatPrecedesItsFence(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -176,6 +177,10 @@ func sendNotices(ctx context.Context, document *settings.Document, pendingNodes 
 // submitChange checks change against f.Document, and stores it. If the source refuses it after another change of the
 // topology, it updates f.Document and starts again.
 func (f *Fleet) submitChange(ctx context.Context, change settings.Change) (*settings.Document, error) {
+	timeout := f.Timeout
+	if security.GetAccess(ctx).Token != "" {
+		timeout += settings.CollectionTimeout
+	}
 	for {
 		previous := f.Document.Topology
 		next, err := change.EditTopology(previous)
@@ -185,7 +190,7 @@ func (f *Fleet) submitChange(ctx context.Context, change settings.Change) (*sett
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", settings.ErrRefused, err)
 		}
-		submitCtx, cancel := context.WithTimeout(ctx, f.Timeout)
+		submitCtx, cancel := context.WithTimeout(ctx, timeout)
 		document, err := settings.SubmitChange(submitCtx, wire.TCP{}, previous, change)
 		cancel()
 		if !errors.Is(err, settings.ErrRefused) || len(change.RequiredActive) == 0 {

@@ -16,7 +16,7 @@ func (n *node) registerBackupRoutes(started *startedRole) {
 	switch role := started.role.(type) {
 	case *source.Source:
 		findFeed = role.FindFeed
-		backup.RegisterRestoreRoute(started.routes, n.env, role.GetDatabase())
+		backup.RegisterRestoreRoute(started.routes, n.env, role.GetDatabase(), n.settings.VerifyAdmin)
 	case *replica.Replica:
 		findFeed = role.FindFeed
 	default:

@@ -130,7 +130,6 @@ func (n *node) startSettings() {
 		service.Authority = settings.NewAuthority(n.settings, member.GetDatabase())
 		service.Authority.IsRestoreUnfinished = func() bool { return backup.IsRestoreUnfinished(member.GetDatabase()) }
 		n.startTask(service.Authority.Run)
-		n.startTask(service.CollectRevocations)
 	} else {
 		n.startTask(n.settings.Verify)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config/security"
@@ -49,8 +48,6 @@ type Service struct {
 	Restart func()
 
 	newerPeers chan string
-	// collectedAt is the freshness.Moment of the last round of CollectRevocations.
-	collectedAt atomic.Uint64
 }
 
 // Register offers the Service on the server of the Store's environment.
@@ -160,8 +157,13 @@ func (s *Service) serveChange(ctx context.Context, dialedVersion freshness.Commi
 	if err := json.Unmarshal(payload, &change); err != nil {
 		return nil, fmt.Errorf("decode the change: %w", err)
 	}
-	if s.Store.env.Guard.GetPrincipal(ctx).HasToken() && !s.hasCollectedRevocations() {
-		return nil, nil
+	if s.Store.env.Guard.GetPrincipal(ctx).HasToken() {
+		if leadership, _ := s.Authority.database.WatchLeadership(); !leadership.IsLeader {
+			return nil, nil
+		}
+		if err := s.Store.VerifyAdmin(ctx); err != nil {
+			return nil, err
+		}
 	}
 	switch err := s.Authority.applyChange(ctx, &change, dialedVersion); {
 	case errors.Is(err, errRetryable):
