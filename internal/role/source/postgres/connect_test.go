@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
@@ -44,6 +45,19 @@ func TestReloadLetsNoFunctionOfAnIndexWrite(t *testing.T) {
 	f.server.Execute("ALTER TABLE prices ALTER cents TYPE bigint USING cents + 1; DELETE FROM markers")
 	c.requireRows("price:1", "101")
 	require.Empty(t, pgtest.Query[[]string](f.server, "SELECT ARRAY(TABLE markers)"))
+}
+
+func TestReaderStaysReadOnlyAfterItsFirstStatementFails(t *testing.T) {
+	t.Parallel()
+	conn := newFixture(t, plainTable, plainMapping).connect("SELECT")
+	l := &loader{conn: conn, table: &tableState{record: &record{}}}
+	require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
+		require.Error(t, reader.runStatement(t.Context(), "SELECT 1 / 0", nil, func(result *pgconn.ResultReader) error { return result.Read().Err }))
+		var isReadOnly bool
+		err := conn.QueryRow(t.Context(), "SELECT current_setting('transaction_read_only')::boolean").Scan(&isReadOnly)
+		require.True(t, isReadOnly)
+		return err
+	}))
 }
 
 func TestDistantConnectorCopiesItsPeer(t *testing.T) {

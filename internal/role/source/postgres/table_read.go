@@ -52,7 +52,8 @@ type tableReader struct {
 
 // runStatement repeats sql until it gets its locks, which precedes its first row. read must close the result.
 func (r *tableReader) runStatement(ctx context.Context, sql string, parameters [][]byte, read func(*pgconn.ResultReader) error) error {
-	rollbackSQL := "ROLLBACK AND CHAIN"
+	// AND CHAIN would lose READ ONLY if the first transaction of the chain has failed.
+	rollbackSQL := "ROLLBACK; BEGIN READ ONLY"
 	if r.isInSnapshot {
 		rollbackSQL = "ROLLBACK TO before_read"
 	}
