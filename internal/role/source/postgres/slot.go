@@ -59,9 +59,12 @@ func (s *session) runSlotStatements(ctx context.Context, usesSnapshot bool) (pgl
 }
 
 // dropFormerSlots drops the connectors' slots that a standby has kept from its time as the primary. They end its synchronization
-// of slots, and retain WAL. A primary that is only restarting through recovery keeps them, since no session streams then.
+// of slots, and retain WAL. A primary that is only restarting through recovery keeps them, since no heartbeat has followed its start.
 func (p *probe) dropFormerSlots(ctx context.Context, conn *pgx.Conn, report timelineReport) error {
 	if s := p.streaming.Load(); s == nil || report.IsPrimary || report.SystemID != s.systemID {
+		return nil
+	}
+	if p.GetTracker().Load().Newest.Moment.ComputeAge(p.env.Clock.Now()) >= report.ProbedAt.Sub(report.StartedAt) {
 		return nil
 	}
 	_, err := conn.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots

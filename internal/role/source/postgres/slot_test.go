@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 )
 
@@ -54,6 +57,24 @@ func TestFormerPrimaryLosesItsSlots(t *testing.T) {
 	former.Demote(promoted)
 	c.waitUntilFresh()
 	former.WaitUntil("SELECT array_agg(slot_name) = '{application}' FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT synced")
+}
+
+// Behind a proxy, a session notices the restart of its server only at the timeout of a heartbeat.
+func TestPrimaryThatRestartsInRecoveryKeepsItsSlots(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	c := f.startConnector("a").waitUntilFresh()
+	unaware := &Connector{Store: c.Store, env: c.env, name: c.name, streaming: watch.NewValue(c.streaming.Load())}
+	signalPath := filepath.Join(pgtest.Query[string](f.server, "SHOW data_directory"), "standby.signal")
+	f.server.Stop()
+	require.NoError(t, os.WriteFile(signalPath, nil, 0o644))
+	f.server.Start()
+	conn := f.connect("SELECT")
+	report, err := readTimelineReport(t.Context(), conn)
+	require.NoError(t, err)
+	require.False(t, report.IsPrimary)
+	require.NoError(t, (&probe{Connector: unaware}).dropFormerSlots(t.Context(), conn, report))
+	require.Equal(t, 1, pgtest.Query[int](f.server, "SELECT count(*) FROM pg_replication_slots"))
 }
 
 // The stopped backend keeps the advisory lock of the load.
