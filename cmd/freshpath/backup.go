@@ -98,7 +98,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		}
 		for _, credential := range cluster.Document.Credentials {
 			if slices.Contains(reader.Header.RevokedHashes, credential.TokenHash) {
-				return fmt.Errorf("nothing was restored from %s: the original cluster had revoked the token of credential %s, which this one accepts; "+
+				return fmt.Errorf("nothing was restored from %s: the original cluster had revoked the token of credential %s or never accepted it, and this one accepts it; "+
 					"run `credential add NAME --admin` and `credential revoke %[2]s` first", c.File, credential.Name)
 			}
 		}

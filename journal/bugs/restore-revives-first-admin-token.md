@@ -6,3 +6,4 @@
 - **Fix:** a backup's header has that token's hash if the cluster refuses the token. `restore` refuses a cluster that accepts it.
 - **Test:** `TestRestoreRefusesAClusterThatAcceptsARevokedFirstToken`.
 - **Cost:** an optional field in the header, and two commands before such a restore. A backup from before the revocation, or from an earlier release, cannot show it.
+  After a change of the authority, the original has never accepted the new first token, and the same two commands are needed.
