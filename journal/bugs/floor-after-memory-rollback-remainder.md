@@ -2,6 +2,17 @@
 
 - **Found by:** the fix of [floors after a rollback](floor-after-memory-rollback.md).
 - **Symptom:** a read at the floor of a new commit returns a lost row, within its budget or with a label.
-- **Cause:** in one execution the connectors are down or cut off, and the server runs on. In the other it is restored to a snapshot from that time, after the connectors have published later commits. Its state and its input are the same.
-- **State:** open. To refuse a floor in the second would fail the application's SQL in the first.
+- **Cause:** `get_floor` cannot tell two executions apart. In both, a memory snapshot is taken at position P, no connector reaches the server afterwards, and the application commits and calls it.
+  1. The connectors are cut off at P, and the server runs on. The floor F must be one that they reach when they return.
+  2. The connectors stream on, and publish an index above F. The server is then restored, and they are cut off.
+
+  Its memory, clock and input are the same, so it returns the same F, which the caches of the second execution have passed. A cache gets the same request as for a floor that was taken before the restore.
+- **State:** open. These alternatives were considered, and none was built:
+
+  | alternative | why it fails |
+  | --- | --- |
+  | an error without a confirmation | It fails the application's SQL in the first execution. That was the first fix, and was undone. |
+  | the ceiling as the floor | It relies on the server's clock, which is restored too. In the first execution only a snapshot reaches it. |
+  | a wait beyond 5 s | The server ends the connectors' backends after 10 s in both executions, which are then the same again. |
+  | a floor that carries a random nonce, which a cache must have seen in the stream | It would work. But a floor is one integer in SQL, the protocols and the clients, and a read-only transaction could not write the nonce. |
 - **Test:** the expected failure in `test/knownbugs`.
