@@ -87,7 +87,9 @@ That delay is ours: each layer applies all 22 MB before the next commit, and eig
 
 The old assertion blamed freshpath for a commit that no connector had been sent. For the insert into the unmapped table alone, a refusal is now excused if the lag of the *fastest* connector's sender
 then exceeded that path's budget less the delivery reserve, and no connector had held it back. So is a read at a floor that no sender had reached. Every other refusal, and any in another event, fails the test.
-Only `budget_exceeded` and `floor_not_reached` are excused, and only by a sample from 20 ms before that read until its end. A read of several keys has the code of its last refused one.
+Only `budget_exceeded` and `floor_not_reached` are excused, and only by a sample from 20 ms before that read until its end. Each refused key of a read must be excused, by its own code and budget.
+A sample counts only if every connector has a sender that began before the first event, so no replay after a reconnection does. The time for which a sender has slept since it was last
+caught up, by `/proc/PID/schedstat`, is subtracted from its lag, which covers a wait for the connector between two samples. `TestOnlyOwnLagOfSendersExcusesRefusals` has each case.
 Reviews (model-labelled) rejected three looser versions: 500 ms more, any code within the slowest refusal's latency, and slower probes of orders, which changed the workload.
 
 Two runs of `-long -bulk-only` on four cores of a busy machine both failed, and the insert overloaded the cache in each. No run has had more cores since this change.

@@ -59,6 +59,9 @@ type migrationRun struct {
 	client   *freshpath.Client
 	receiver *receiver
 	rowCount int
+	// connectorCount is the number of WAL senders that a sample must find. Each must have begun before startedAt, the start of the first event.
+	connectorCount int
+	startedAt      time.Time
 	// writesOnlyUnmappedRows says that the current event gives the connectors no work, and only delays PostgreSQL's WAL senders.
 	writesOnlyUnmappedRows bool
 
@@ -96,6 +99,7 @@ func TestMigrations(t *testing.T) {
 		settings = append(settings, "fsync = on", "shared_buffers = 1GB", "max_wal_size = 8GB")
 	}
 	executable := testcluster.BuildExecutable(t)
+	r.connectorCount = shape.Sources
 	r.createDatabase(settings, shape.Sources)
 	cfg := r.prepareConfig("", "")
 	r.cluster = startCluster(t, executable, shape, cfg, pgtest.FormatURL(r.server))
@@ -103,6 +107,7 @@ func TestMigrations(t *testing.T) {
 	r.driver, checkHistory = startWorkload(t, r.cluster, r.database, workload.NewCatalog(r.rowCount, 4), rates,
 		func(options *workload.Options) { options.OnRefusal = r.recordRefusal })
 	r.client, r.receiver = dialCluster(t, r.cluster), startReceiver(t, r.server, r.database.Name)
+	r.startedAt = time.Now()
 	summary := r.driver.RunDuring(t.Context(), func(context.Context) { r.runEvents(executable) })
 	t.Logf("\n%s", summary.FormatTable())
 	checkHistory()

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"sort"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -25,55 +27,95 @@ const (
 	deliveryReserve = 250 * time.Millisecond
 )
 
-// senderTrace is what PostgreSQL reports of one connector's WAL sender.
-type senderTrace struct {
-	// maxLag is the longest time from the flush of a position until the sender had decoded it.
-	maxLag time.Duration
-	// blockedCount counts the samples in which the sender waited for the connector to read.
-	blockedCount, sampleCount int
+// senderSample is the state of one connector's WAL sender.
+type senderSample struct {
+	Slot                string
+	ProcessID           int
+	FlushedLSN, SentLSN int64
+	SampledAt           time.Time
+	// IsBlocked says that the sender waits for the connector to read, and HasReconnected that it began after the first event did.
+	IsBlocked, HasReconnected bool
 }
 
-// senderTraces holds the trace of each slot, and the lag of the fastest sender in each sample.
+const senderSampleSQL = `SELECT slot_name::text, pid, (pg_current_wal_flush_lsn() - '0/0')::bigint, (sent_lsn - '0/0')::bigint, clock_timestamp(),
+	wait_event IS NOT DISTINCT FROM 'WalSenderWriteData', activity.backend_start > $2
+	FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid JOIN pg_stat_activity AS activity USING (pid)
+	WHERE starts_with(slot_name, $1) AND sent_lsn IS NOT NULL`
+
+// senderTrace summarizes the samples of one slot.
+type senderTrace struct {
+	// maxLag is the longest time from the flush of a position until the sender had decoded it, and maxOwnLag that of addSample's results.
+	maxLag, maxOwnLag         time.Duration
+	blockedCount, sampleCount int
+	// caughtUpAt is the time of the last sample without a lag, and busyTimeWhenCaughtUp the result of readBusyTime then.
+	caughtUpAt           time.Time
+	busyTimeWhenCaughtUp time.Duration
+}
+
+// addSample returns the part of lag that is PostgreSQL's own. That excludes the replay after a reconnection, and all time for which
+// the sender has slept since it was last caught up, because it may have waited for the connector between two samples.
+func (t *senderTrace) addSample(sample senderSample, lag, busyTime time.Duration) (ownLag time.Duration) {
+	if t.sampleCount++; sample.IsBlocked {
+		t.blockedCount++
+	}
+	if lag == 0 || t.caughtUpAt.IsZero() {
+		t.caughtUpAt, t.busyTimeWhenCaughtUp = sample.SampledAt, busyTime
+	}
+	if t.blockedCount == 0 && !sample.HasReconnected {
+		sleepTime := max(0, sample.SampledAt.Sub(t.caughtUpAt)-(busyTime-t.busyTimeWhenCaughtUp))
+		ownLag = max(0, lag-sleepTime)
+	}
+	t.maxLag, t.maxOwnLag = max(t.maxLag, lag), max(t.maxOwnLag, ownLag)
+	return ownLag
+}
+
+// readBusyTime returns the time for which a process has run or waited for a core. Without that statistic of Linux it returns zero, which excuses no lag.
+func readBusyTime(processID int) time.Duration {
+	var runTime, queueTime time.Duration
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/schedstat", processID))
+	_, _ = fmt.Sscan(string(content), &runTime, &queueTime)
+	return runTime + queueTime
+}
+
+// senderTraces holds the trace of each slot, and the lowest own lag in each sample that has a sender of every connector.
 type senderTraces struct {
 	slots       map[string]senderTrace
 	fastestLags map[time.Time]time.Duration
+	// flushes holds every sample.
+	flushes []senderSample
+}
+
+func newSenderTraces() *senderTraces {
+	return &senderTraces{slots: map[string]senderTrace{}, fastestLags: map[time.Time]time.Duration{}}
+}
+
+// addSamples takes the rows of one query.
+func (s *senderTraces) addSamples(samples []senderSample, connectorCount int, getBusyTime func(processID int) time.Duration) {
+	var ownLags []time.Duration
+	for _, sample := range samples {
+		s.flushes = append(s.flushes, sample)
+		trace, lag := s.slots[sample.Slot], time.Duration(0)
+		if index := sort.Search(len(s.flushes), func(i int) bool { return s.flushes[i].FlushedLSN > sample.SentLSN }); index < len(s.flushes) {
+			lag = sample.SampledAt.Sub(s.flushes[index].SampledAt)
+		}
+		ownLags = append(ownLags, trace.addSample(sample, lag, getBusyTime(sample.ProcessID)))
+		s.slots[sample.Slot] = trace
+	}
+	if len(samples) == connectorCount {
+		s.fastestLags[samples[len(samples)-1].SampledAt] = slices.Min(ownLags)
+	}
 }
 
 // startSenderTrace samples the connectors' own WAL senders, because the scheduler can treat that of pg_recvlogical differently.
 func (r *migrationRun) startSenderTrace() (stop func() *senderTraces) {
 	ctx, cancel := context.WithCancel(r.t.Context())
-	traces := &senderTraces{slots: map[string]senderTrace{}, fastestLags: map[time.Time]time.Duration{}}
+	traces := newSenderTraces()
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
-		var flushedLSNs []int64
-		var flushedTimes []time.Time
 		for watch.Sleep(ctx, senderSampleInterval) {
-			var slot string
-			var flushedLSN, sentLSN int64
-			var sampledAt time.Time
-			var isBlocked bool
-			var lags []time.Duration
-			rows, _ := r.pool.Query(r.t.Context(), `SELECT slot_name::text, (pg_current_wal_flush_lsn() - '0/0')::bigint, clock_timestamp(), (sent_lsn - '0/0')::bigint,
-				wait_event IS NOT DISTINCT FROM 'WalSenderWriteData' FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid JOIN pg_stat_activity USING (pid)
-				WHERE starts_with(slot_name, $1) AND sent_lsn IS NOT NULL`, postgres.FormatSlotPrefix(r.database.Name))
-			_, err := pgx.ForEachRow(rows, []any{&slot, &flushedLSN, &sampledAt, &sentLSN, &isBlocked}, func() error {
-				flushedLSNs, flushedTimes = append(flushedLSNs, flushedLSN), append(flushedTimes, sampledAt)
-				trace, lag := traces.slots[slot], time.Duration(0)
-				if index := sort.Search(len(flushedLSNs), func(i int) bool { return flushedLSNs[i] > sentLSN }); index < len(flushedLSNs) {
-					lag = sampledAt.Sub(flushedTimes[index])
-				}
-				if trace.sampleCount++; isBlocked {
-					trace.blockedCount++
-				}
-				// The lag of a sender that its connector has held back is not PostgreSQL's.
-				if trace.maxLag = max(trace.maxLag, lag); trace.blockedCount > 0 {
-					lag = 0
-				}
-				traces.slots[slot], lags = trace, append(lags, lag)
-				return nil
-			})
-			if assert.NoError(r.t, err) && lags != nil {
-				traces.fastestLags[sampledAt] = slices.Min(lags)
+			rows, _ := r.pool.Query(r.t.Context(), senderSampleSQL, postgres.FormatSlotPrefix(r.database.Name), r.startedAt)
+			if samples, err := pgx.CollectRows(rows, pgx.RowToStructByPos[senderSample]); assert.NoError(r.t, err) {
+				traces.addSamples(samples, r.connectorCount, readBusyTime)
 			}
 		}
 	})
@@ -87,7 +129,7 @@ func (r *migrationRun) startSenderTrace() (stop func() *senderTraces) {
 func (s *senderTraces) describeSlots() (description string) {
 	for _, slot := range slices.Sorted(maps.Keys(s.slots)) {
 		trace := s.slots[slot]
-		description += fmt.Sprintf(" %s (blocked in %d of %d samples)", workload.FormatDuration(trace.maxLag), trace.blockedCount, trace.sampleCount)
+		description += fmt.Sprintf(" %s (own_lag=%s, blocked in %d of %d samples)", workload.FormatDuration(trace.maxLag), workload.FormatDuration(trace.maxOwnLag), trace.blockedCount, trace.sampleCount)
 	}
 	return description
 }
@@ -104,18 +146,20 @@ func isLagRefusal(err error) bool {
 	return isRefusal && (refusal.Code == freshpath.RefusalBudgetExceeded || refusal.Code == freshpath.RefusalFloorNotReached)
 }
 
-// isForced reports whether every sender was too far behind for the budget of refusal, during it or in the sample before.
+// isForced reports whether, for each refused key, every sender was too far behind for that key's budget, during the read or in the sample before.
 func (s *senderTraces) isForced(refusal timedRefusal) bool {
-	earliest := refusal.endedAt.Add(-refusal.Duration - senderSampleInterval)
+	earliest, maxLag := refusal.endedAt.Add(-refusal.Duration-senderSampleInterval), time.Duration(0)
 	for sampledAt, lag := range s.fastestLags {
-		if lag > refusal.Budget-deliveryReserve && !sampledAt.Before(earliest) && !sampledAt.After(refusal.endedAt) {
-			return isLagRefusal(refusal.Err)
+		if !sampledAt.Before(earliest) && !sampledAt.After(refusal.endedAt) {
+			maxLag = max(maxLag, lag)
 		}
 	}
-	return false
+	return len(refusal.Keys) > 0 && !slices.ContainsFunc(refusal.Keys, func(key workload.RefusedKey) bool {
+		return !isLagRefusal(key.Err) || maxLag <= key.Budget-deliveryReserve
+	})
 }
 
-// isUnsent reports whether, at checkedAt or later, no sender had reached the WAL that was flushed at committedAt.
+// isUnsent reports whether, at checkedAt or later, PostgreSQL's own lag kept every sender from the WAL that was flushed at committedAt.
 func (s *senderTraces) isUnsent(committedAt, checkedAt time.Time) bool {
 	for sampledAt, lag := range s.fastestLags {
 		if lag > 0 && !sampledAt.Before(checkedAt) && !sampledAt.Add(-lag).After(committedAt) {
@@ -123,4 +167,38 @@ func (s *senderTraces) isUnsent(committedAt, checkedAt time.Time) bool {
 		}
 	}
 	return false
+}
+
+// The senders send nothing for 3 s.
+func TestOnlyOwnLagOfSendersExcusesRefusals(t *testing.T) {
+	lagged := workload.RefusedKey{Budget: 2 * time.Second, Err: &freshpath.RefusalError{Code: freshpath.RefusalBudgetExceeded}}
+	overloaded := workload.RefusedKey{Budget: lagged.Budget, Err: &freshpath.RefusalError{Code: freshpath.RefusalOverloaded}}
+	for name, test := range map[string]struct {
+		otherKey           workload.RefusedKey
+		second             senderSample
+		sleepTime          time.Duration
+		missingCount       int
+		isForced, isUnsent bool
+	}{
+		"busy senders":               {otherKey: lagged, isForced: true, isUnsent: true},
+		"a key with another code":    {otherKey: overloaded, isUnsent: true},
+		"a key with a longer budget": {otherKey: workload.RefusedKey{Budget: 5 * time.Second, Err: lagged.Err}, isUnsent: true},
+		"a reconnection":             {otherKey: lagged, second: senderSample{HasReconnected: true}},
+		"a missing sender":           {otherKey: lagged, missingCount: 1},
+		"a blocked sender":           {otherKey: lagged, second: senderSample{IsBlocked: true}},
+		"sleep between the samples":  {otherKey: lagged, sleepTime: 2 * time.Second},
+	} {
+		traces, start := newSenderTraces(), time.Now()
+		end := start.Add(3 * time.Second)
+		for _, sampledAt := range []time.Time{start, end} {
+			second := test.second
+			second.Slot, second.FlushedLSN, second.SampledAt = "second", 1, sampledAt
+			traces.addSamples([]senderSample{{Slot: "first", FlushedLSN: 1, SampledAt: sampledAt}, second}, 2+test.missingCount,
+				func(int) time.Duration { return max(0, sampledAt.Sub(start)-test.sleepTime) })
+		}
+		for _, keys := range [][]workload.RefusedKey{{lagged, test.otherKey}, {test.otherKey, lagged}} {
+			assert.Equal(t, test.isForced, traces.isForced(timedRefusal{RefusedRead: workload.RefusedRead{Keys: keys}, endedAt: end}), name)
+		}
+		assert.Equal(t, test.isUnsent, traces.isUnsent(start, end), name)
+	}
 }

@@ -65,9 +65,16 @@ type Options struct {
 
 // RefusedRead describes one refused request.
 type RefusedRead struct {
-	// Budget is that of the path of its first key. Duration excludes the generator's lateness.
-	Budget, Duration time.Duration
-	// Err is that of the whole request, or of its last refused key.
+	// Duration excludes the generator's lateness.
+	Duration time.Duration
+	Keys     []RefusedKey
+}
+
+// RefusedKey describes one key of a RefusedRead that has no answer.
+type RefusedKey struct {
+	// Budget is that of the key's path.
+	Budget time.Duration
+	// Err is that of the key or, if the Session has reported none, of the whole request.
 	Err error
 }
 

@@ -104,6 +104,15 @@ func (s *clientSession) ReadSnapshot(ctx context.Context, answers []history.Answ
 	return history.ScopeBatch, measuredAt, err
 }
 
+// keyErrors reads as the error of the last refused key. all is indexed like the keys of the request.
+type keyErrors struct {
+	last error
+	all  []error
+}
+
+func (e *keyErrors) Error() string { return e.last.Error() }
+func (e *keyErrors) Unwrap() error { return e.last }
+
 // readInto is Read with values that are valid until the next use of buffer.
 func (s *clientSession) readInto(ctx context.Context, buffer *freshpath.Buffer, answers []history.Answer, options ...freshpath.ReadOption) (measuredAt time.Time, err error) {
 	keys := make([]string, 0, maxRequestKeyCount)
@@ -117,11 +126,16 @@ func (s *clientSession) readInto(ctx context.Context, buffer *freshpath.Buffer, 
 		}
 		return measuredAt, err
 	}
+	var refusals *keyErrors
 	for i := range min(len(results), len(answers)) {
 		result, answer := &results[i], &answers[i]
 		switch {
 		case result.Err != nil:
-			answer.Status, err = history.StatusRefused, result.Err
+			if refusals == nil {
+				refusals = &keyErrors{all: make([]error, len(answers))}
+			}
+			refusals.last, refusals.all[i] = result.Err, result.Err
+			answer.Status, err = history.StatusRefused, refusals
 		case result.Degraded:
 			answer.Status = history.StatusDegraded
 		default:

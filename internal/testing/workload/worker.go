@@ -145,11 +145,27 @@ func (w *worker) measureRead(ctx context.Context, u user, seriesIndex int) bool 
 		return true
 	}
 	if w.options.OnRefusal != nil {
-		budget := w.options.Config.Paths[w.pathIndexes[w.rows[0].table]].Limits.Budget
-		w.options.OnRefusal(RefusedRead{Budget: budget, Duration: w.read.End - w.read.Start, Err: outcome.err})
+		w.options.OnRefusal(w.describeRefusal(outcome.err))
 	}
 	w.recordResult(w.collector.findSeries(classifyRefusal(w.read.Answers, outcome.err)), &result{status: outcome.status, latency: outcome.latency})
 	return false
+}
+
+// describeRefusal takes the error of w.read.
+func (w *worker) describeRefusal(err error) RefusedRead {
+	read := RefusedRead{Duration: w.read.End - w.read.Start}
+	byKey, hasKeyErrors := errors.AsType[*keyErrors](err)
+	for i := range w.read.Answers {
+		if w.read.Answers[i].IsAnswered() {
+			continue
+		}
+		key := RefusedKey{Budget: w.options.Config.Paths[w.pathIndexes[w.rows[i].table]].Limits.Budget, Err: err}
+		if hasKeyErrors {
+			key.Err = byKey.all[i]
+		}
+		read.Keys = append(read.Keys, key)
+	}
+	return read
 }
 
 // classifyRefusal returns the series of a refused read. A key that was answered may have used a token.
