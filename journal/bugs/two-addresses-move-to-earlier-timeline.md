@@ -4,6 +4,6 @@
 - **Symptom:** two proxies moved to a primary of an earlier timeline and its standby. The old value stayed fresh for the 17 s that were observed.
 - **Cause:** a session continued while the name had its address, even if that address had moved. It also ignored the other hosts of the URL, and a move of its own address to a standby.
 - **Fix:** a session ends once its own address reaches another primary. If any other address does, the connector dials them all, and ends the session unless one still reaches its server. A failure of the resolver for its own host ends none.
-  The move shows only at the next dial. With a budget of 2 s, the old value was fresh for 2.0 to 2.4 s behind one name, 5.9 s beside a silent address, and 6.2 s with listed hosts.
+  The move shows only [at the next dial](moved-address-noticed-at-next-dial.md).
 - **Test:** `TestTwoAddressesMoveToEarlierTimeline`, `TestOtherPrimaryEndsNoSessionWhoseServerMayBeReachable`.
 - **Cost:** while a second primary runs in the URL, each dial of it causes one more of each address, and a primary that accepts no new connection within about 3 s loses its sessions.

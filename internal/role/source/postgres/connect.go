@@ -180,7 +180,7 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 	}
 	for _, host := range c.hosts {
 		attempts.Go(func() {
-			runForEachAddress(raceCtx, host, soleAddressRedialInterval, func() {}, func(ctx context.Context, address string, onAttempt func()) {
+			runForEachAddress(raceCtx, host, redialInterval, func() {}, func(ctx context.Context, address string, onAttempt func()) {
 				connectRepeatedly(ctx, host, address, onAttempt)
 			})
 		})

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -236,7 +235,7 @@ func (c *runningConnector) countProbesBeforeRedial() int64 {
 		}
 		return c.hosts[0].DialFunc(dialCtx, network, address)
 	}
-	second := &Connector{env: c.env, hosts: []*pgx.ConnConfig{host}, fence: newFence(1), streaming: c.streaming}
+	second := &Connector{Store: c.Store, env: c.env, hosts: c.hosts, fence: newFence(1), streaming: c.streaming}
 	(&probe{Connector: second, host: host, owners: &sync.Map{}, onAttempt: func() { probeCount.Add(1) }}).run(ctx)
 	return probeCount.Load()
 }

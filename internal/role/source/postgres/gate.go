@@ -126,6 +126,9 @@ func (g *gate) publishWatermark(ctx context.Context, lsn pglogrepl.LSN, moment f
 	g.observeHeartbeat("decoded", moment)
 	g.requiredLSN = lsn
 	limitedMoment := g.fence.limitMoment(moment)
+	if searchMoment := g.searchMoment.Load(); searchMoment != nil {
+		limitedMoment = min(limitedMoment, *searchMoment)
+	}
 	if err := g.publishPending(ctx); err != nil {
 		return err
 	}

@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 // These bound the reports with IsReplaced and with IsOneOfSeveral, since each restart of a server leaves one.
@@ -85,18 +87,20 @@ func (p *probe) replacesAddressOf(ctx context.Context, current *connection) bool
 
 // detectAbandonment receives the addresses at which a probe has found another primary, until ctx ends. That may be a predecessor that
 // has restarted. But the application's new connections reach only that one if the session's address now leads to a standby or
-// to nothing, and no other leads to the session's server.
+// to nothing, and no other leads to the session's server. Until the search has found one, watermarks do not pass its start.
 func (s *session) detectAbandonment(ctx context.Context, otherPrimaries <-chan string) error {
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case address := <-otherPrimaries:
+			s.searchMoment.Store(new(freshness.NewMoment(s.env.Clock.Now())))
 			searchCtx, cancel := context.WithTimeout(ctx, queryTimeout+s.dialDuration)
 			_, err := s.findWorkingHost(searchCtx)
 			if cancel(); errors.Is(err, errNoAddress) {
 				return fmt.Errorf("%w, and %s reaches another primary", err, address)
 			}
+			s.searchMoment.Store(nil)
 		}
 	}
 }

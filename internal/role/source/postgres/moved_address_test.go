@@ -142,6 +142,27 @@ func TestTwoAddressesMoveToEarlierTimeline(t *testing.T) {
 	}
 }
 
+func TestListedHostIsDialedEverySecond(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	f.useProxies(true, f.server, nil)
+	require.LessOrEqual(t, f.startConnector("a").waitUntilFresh().countProbesBeforeRedial(), int64(2*time.Second/probeInterval))
+}
+
+// Every dial waits until its timeout, while the session's own connections continue.
+func TestWatermarksWaitForTheSearchAfterAnotherPrimary(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	p := f.useProxies(true, f.server, nil)
+	c := f.startConnector("a").waitUntilFresh()
+	p.isSilent.Store(true)
+	p.setTargets(nil, nil)
+	otherPrimaries := make(chan string, 1)
+	otherPrimaries <- secondProxy
+	require.ErrorIs(t, c.streaming.Load().detectAbandonment(t.Context(), otherPrimaries), errNoAddress)
+	require.Greater(t, c.GetTracker().Load().Newest.Moment.ComputeAge(c.env.Clock.Now()), queryTimeout/2)
+}
+
 // The second send of each pair returns only after the search for the first has ended.
 func TestOtherPrimaryEndsNoSessionWhoseServerMayBeReachable(t *testing.T) {
 	t.Parallel()

@@ -18,10 +18,9 @@ const (
 	// standbyProbeInterval is about what the probes add to the age of a watermark. probeInterval is for primaries and peers.
 	standbyProbeInterval = 20 * time.Millisecond
 	probeInterval        = 250 * time.Millisecond
-	// Only a new connection notices that an address has moved to another server. A sole address is expected to.
-	hostRedialInterval        = 5 * time.Second
-	soleAddressRedialInterval = time.Second
-	failedRedialInterval      = 500 * time.Millisecond
+	// Only a new connection notices that an address has moved to another server.
+	redialInterval       = time.Second
+	failedRedialInterval = 500 * time.Millisecond
 	// firstProbeTimeout bounds the delay that an unreachable host adds to a connector's start.
 	firstProbeTimeout = time.Second
 
@@ -67,13 +66,6 @@ func (c *Connector) startProbes(ctx context.Context, probes *sync.WaitGroup) {
 	}
 }
 
-func (c *Connector) getRedialInterval() time.Duration {
-	if len(c.hosts) == 1 {
-		return soleAddressRedialInterval
-	}
-	return hostRedialInterval
-}
-
 // formatReportAddress returns timelineReport.Address. A sole address follows the primary, so it identifies no machine.
 func (c *Connector) formatReportAddress(host *pgx.ConnConfig, address string) string {
 	if len(c.hosts) == 1 && address == anyAddress {
@@ -85,7 +77,7 @@ func (c *Connector) formatReportAddress(host *pgx.ConnConfig, address string) st
 // probeHost keeps a probe for each address of host until ctx ends. It calls onAttempts once each has had an answer or a failure.
 func (c *Connector) probeHost(ctx context.Context, host *pgx.ConnConfig, onAttempts func()) {
 	var owners sync.Map
-	runForEachAddress(ctx, host, c.getRedialInterval(), onAttempts, func(ctx context.Context, address string, onAttempt func()) {
+	runForEachAddress(ctx, host, redialInterval, onAttempts, func(ctx context.Context, address string, onAttempt func()) {
 		(&probe{Connector: c, host: copyWithAddress(host, address), unresolvedHost: host, address: address, owners: &owners, onAttempt: onAttempt}).run(ctx)
 	})
 }
@@ -167,7 +159,7 @@ func (p *probe) dialRepeatedly(ctx context.Context, dialed chan<- *pgx.Conn, los
 			_ = conn.Close(ctx)
 		}
 		select {
-		case <-time.After(p.getRedialInterval()):
+		case <-time.After(redialInterval):
 		case <-lost:
 			watch.Sleep(ctx, failedRedialInterval)
 		case <-ctx.Done():

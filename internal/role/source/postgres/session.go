@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
 
@@ -30,6 +31,8 @@ type session struct {
 	// host dials the address of control, and workingHost the last one that is known to accept connections to the same server.
 	host        *pgx.ConnConfig
 	workingHost atomic.Pointer[pgx.ConnConfig]
+	// searchMoment is the start of a search of detectAbandonment that has not found the session's server, or nil.
+	searchMoment atomic.Pointer[freshness.Moment]
 	// reportAddress is the timelineReport.Address of host.
 	reportAddress string
 	// nonce marks the session's own heartbeats.
