@@ -35,6 +35,7 @@ func (o *outputBuffer) updateLabel(l *label, answer *lookup.Answer, now clock.Ti
 	l.moment, l.limits, l.stamp = answer.Moment, answer.Limits, l.stamp[:0]
 	l.status, l.age = answer.Classify(now, reserve)
 	o.expiresAt = min(o.expiresAt, delivery.ComputeExpiry(now, l.status, l.age, l.limits, reserve))
+	o.deliveryReserve = min(o.deliveryReserve, l.limits.ComputeReserve(reserve))
 }
 
 // encodeGets makes the replies of the next GET commands, as far as they are fresh and at their floor.
@@ -89,6 +90,7 @@ func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState
 		}
 	} else {
 		freshCount = w.appendResults(j, c, now)
+		output.labelEndOffset = len(output.data)
 	}
 	if freshCount == keyCount {
 		return stateEncoded

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 
 // flushBytes is the output after which a write is made. Later replies get a later clock reading.
 const flushBytes = 64 << 10
+
+// labelDelayDivisor limits the part of the delivery reserve for which the end of an output can hold back a label.
+const labelDelayDivisor = 2
 
 // encodeState says why the encoding of replies stopped.
 type encodeState uint8
@@ -34,6 +38,9 @@ type outputBuffer struct {
 	memory       memory.Reservation
 	// awaitsWrite says that the next reply is that of a write without a result.
 	awaitsWrite, hasWriteReply bool
+	// labelEndOffset follows the last result of FGET or FMGET in data, and deliveryReserve is the least of any answer.
+	labelEndOffset  int
+	deliveryReserve time.Duration
 	// paths is indexed by pathID.
 	paths []pathOutput
 	// floors holds those from before the current command.
@@ -108,6 +115,9 @@ func (w *replyWriter) flush(dueAt time.Time) error {
 		if w.output.expiresAt != delivery.NoExpiry {
 			delay = min(delay, w.output.expiresAt.Sub(w.server.env.Clock.Now())/reserveLifetimeDivisor)
 		}
+		if w.output.labelEndOffset > max(0, len(w.output.data)-maxReservedBytes) {
+			delay = min(delay, w.output.deliveryReserve/labelDelayDivisor)
+		}
 		reservedCount, w.probes.reserveDeadline = maxReservedBytes, time.Now().Add(delay)
 	}
 	return w.probes.writeOutput(w.socket, w.output, reservedCount)
@@ -138,6 +148,7 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 		w.output = outputPool.Get().(*outputBuffer)
 		w.output.data, w.output.writtenCount, w.output.expiresAt = w.output.data[:0], 0, delivery.NoExpiry
 		w.output.memory.Budget, w.output.awaitsWrite, w.output.hasWriteReply = &w.server.env.ReplyMemory, false, false
+		w.output.labelEndOffset, w.output.deliveryReserve = 0, math.MaxInt64
 	}
 	if j.catalog.revision > w.catalogRevision {
 		w.adoptCatalog(j.catalog)
