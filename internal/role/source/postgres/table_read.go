@@ -97,13 +97,23 @@ func (r *tableReader) readRows(ctx context.Context, condition string, parameters
 			}
 			if key, err = r.shape.AppendKey(key[:0], row); err != nil {
 				err = fmt.Errorf("%w: %w", errUnreadable, err)
-			} else {
+			} else if err = r.checkLabels(row); err == nil {
 				err = visit(key, r.shape.EncodeValue(key, row, nil))
 			}
 		}
 		_, closeErr := result.Close()
 		return cmp.Or(closeErr, err)
 	})
+}
+
+// checkLabels refuses an enum label that the shape lacks, because no comparison of shapes would show its renaming. The next attempt has a later shape.
+func (r *tableReader) checkLabels(row []catalog.Field) error {
+	areKnown := true
+	r.shape.VisitLabels(row, func(fact catalog.Fact) { areKnown = areKnown && r.shape.HasFact(fact) })
+	if !areKnown {
+		return fmt.Errorf("%w: an enum label was added or renamed meanwhile", errUnreadable)
+	}
+	return nil
 }
 
 // checkColumns is needed because the server resolves names in its current catalog, even in an older snapshot.
