@@ -402,6 +402,11 @@ class StandaloneTest(unittest.TestCase):
         self.assertEqual((stock.is_degraded, stock.ttl_ms), (True, 0))
         self.assertGreater(stock.age_ms, 61_000)
 
+    def test_late_reply_is_not_fresh_despite_outdated_max_stale(self) -> None:
+        with self.edit_description(rb'(?<="max_stale_ms":)0', b"3600000"):
+            self.session = freshpath.Client(self.redis).create_session()
+            self.test_late_reply_is_not_fresh()
+
     def test_invalid_requests(self) -> None:
         with self.assertRaisesRegex(freshpath.InvalidError, "no known table"):
             self.session.get("prize:a")

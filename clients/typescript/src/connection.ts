@@ -21,7 +21,6 @@ export type Argument = string | Buffer | number;
 export interface Table {
   path: string;
   affected_paths: string[];
-  max_stale_ms: number;
 }
 
 /** The reply to FDESCRIBE. */

@@ -1,5 +1,5 @@
 import { Commit } from "./commit.js";
-import { checkText, getTable, getTableName, startStopwatch, waitWithTimeout, type Connection, type Description, type Table } from "./connection.js";
+import { checkText, getTable, getTableName, startStopwatch, waitWithTimeout, type Connection, type Description } from "./connection.js";
 import type { CookieCodec } from "./cookies.js";
 import { ConflictError, ForeignSessionError, InvalidError, StaleError, type RefusalCode } from "./errors.js";
 import { allPaths, followDescription, pathWritePrefix, raiseFloor, writeFloorPrefix } from "./floors.js";
@@ -48,14 +48,14 @@ export function checkClusterId({ clusterId }: SessionState, description: Descrip
   }
 }
 
-function checkAge(key: string, table: Table, [status, value, ...integers]: Reply, elapsedMs: number): Result | StaleError {
+function checkAge(key: string, [status, value, ...integers]: Reply, elapsedMs: number): Result | StaleError {
   if (String(status) === "refused") {
     return new StaleError(`key=${JSON.stringify(key)}: ${String(value)}`, String(value).split(" ", 1)[0] as RefusalCode);
   }
-  const [version, asOf, reportedAgeMs, ttlMs] = integers.map(Number);
+  const [version, asOf, reportedAgeMs, ttlMs, maxStaleMs] = integers.map(Number);
   const ageMs = reportedAgeMs + elapsedMs;
   const isFresh = String(status) === "fresh" && elapsedMs <= ttlMs;
-  if (!isFresh && ageMs > table.max_stale_ms) {
+  if (!isFresh && ageMs > maxStaleMs) {
     const message = `key=${JSON.stringify(key)}: the answer expired in transit: ageMs=${ageMs} roundTripMs=${elapsedMs}`;
     return new StaleError(message, "budget_exceeded");
   }
@@ -119,7 +119,8 @@ export class Session {
     const paths = [...new Set(tables.map(({ path }) => path))];
     const floors = ["PATHS", description.floor_names.paths_version, ...paths.flatMap((path) => ["FLOOR", path, this.getFloor(path)])];
     floors.push(...this.#listWriteFloorOptions());
-    const options = budgetMs === undefined ? [] : ["BUDGET", budgetMs];
+    // The description can be from a cache that lacks a change of max_stale_ms.
+    const options = ["WITHMAXSTALE", ...(budgetMs === undefined ? [] : ["BUDGET", budgetMs])];
     if (snapshot) options.push("SNAPSHOT");
     const measureMs = startStopwatch();
     const call = this.connection.callRead(keys, [...floors, ...options]) as Promise<Reply[]>;
@@ -127,7 +128,7 @@ export class Session {
     if (!replies) return keys.map((key) => new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${readTimeoutMs}`, "deadline_exceeded"));
     replies.forEach((reply, i) => this.#raisePathFloor(tables[i].path, Number(reply[3]), description));
     const elapsedMs = Math.ceil(measureMs() / (1 - description.max_drift));
-    return replies.map((reply, i) => checkAge(keys[i], tables[i], reply, elapsedMs));
+    return replies.map((reply, i) => checkAge(keys[i], reply, elapsedMs));
   }
 
   /**

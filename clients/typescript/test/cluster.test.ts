@@ -342,8 +342,10 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     await new Client(redis).createSession();
   });
 
-  await test(`${mode}: a late reply is not fresh`, async (context) => {
-    const { redis, session, price, stock } = await setUp(context);
+  await test(`${mode}: a late reply is not fresh, whichever max_stale_ms is described`, async (context) => {
+    const { redis, price, stock } = await setUp(context);
+    replaceCalls(context, redis, "FDESCRIBE", async (send) => String(await send()).replace(/(?<="max_stale_ms":)0/g, "3600000"));
+    const session = await new Client(redis).createSession();
     await retryWhileStale(() => Promise.all([session.get(price), session.get(stock)]));
     const readMonotonic = performance.now.bind(performance);
     const sendCommand = redis.sendCommand.bind(redis) as (command: unknown) => Promise<unknown>;

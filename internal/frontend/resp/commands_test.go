@@ -158,6 +158,18 @@ func TestLabelsFollowAgeAndReserve(t *testing.T) {
 	})
 }
 
+func TestResultsIncludeMaxStaleOnRequest(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
+		f.cache.SetRows("price:a", "1", "stock:a", "2")
+		f.cache.SetBehavior(fakecache.Behavior{Age: 4700 * time.Millisecond})
+		requireScript(t, c, `
+			FMGET 2 price:a stock:a WITHMAXSTALE => [[fresh 1 2 2 4720 280 0] [fresh 2 2 2 4720 25280 3600000]]
+			FGET price:a => [fresh 1 2 2 4720 280]
+			FGET stock:a WITHMAXSTALE BUDGET 1000 => [degraded 2 2 2 4720 0 3600000]
+			FGET price:a WITHMAXSTALE BUDGET 1000 => [refused budget_exceeded freshness budget exceeded: age=4.719s budget=1s 0 0 0 0]`)
+	})
+}
+
 func TestRefusalsOfTheFrontEndAreCounted(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture, c *client) {
 		f.cache.SetBehavior(fakecache.Behavior{Age: time.Minute})

@@ -20,7 +20,8 @@ type readOptions struct {
 	after  freshness.CommitIndex
 	floors pathFloors
 	// hasOtherPaths says that the caller's tables may have other paths than the cache's.
-	hasOtherPaths bool
+	hasOtherPaths    bool
+	includesMaxStale bool
 	batchOptions
 }
 
@@ -78,7 +79,7 @@ func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) 
 		c.optionFloors = options.floors
 	}
 	j := c.openReadJob(len(keys), options.batchOptions)
-	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, options.after, options.floors)
+	return j.addRead(command{kind: kind, isRESP3: c.isRESP3, includesMaxStale: options.includesMaxStale}, keys, options.after, options.floors)
 }
 
 // shedRead refuses a read without looking at its keys.
@@ -205,8 +206,10 @@ func (o *readOptions) parseArguments(current *catalog, arguments [][]byte) error
 			arguments = arguments[2:]
 		case isKeyword(name, "SNAPSHOT"):
 			o.scope, arguments = lookup.ScopeBatch, arguments[1:]
+		case isKeyword(name, "WITHMAXSTALE"):
+			o.includesMaxStale, arguments = true, arguments[1:]
 		default:
-			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, PATHS version, FLOOR path as_of, WROTE table index, BUDGET ms or SNAPSHOT", name)
+			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, PATHS version, FLOOR path as_of, WROTE table index, BUDGET ms, SNAPSHOT or WITHMAXSTALE", name)
 		}
 	}
 	return nil

@@ -161,6 +161,10 @@ func appendSummary(data []byte, kind commandKind, items []lookup.Item) []byte {
 func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCount int) {
 	output, items := w.output, j.getItems(c)
 	data, routes := output.data, j.routes[c.start:c.end]
+	elementCount := byte('6')
+	if c.includesMaxStale {
+		elementCount++
+	}
 	for i := range items {
 		answer, path := &items[i].Answer, &output.paths[routes[i].path]
 		if answer.State == lookup.StateAnswered && (answer.Moment != path.moment || answer.Limits != path.limits) {
@@ -174,9 +178,9 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 			data = append(data, ":0\r\n:0\r\n:0\r\n:0\r\n"...)
 			continue
 		case path.status == freshness.StatusDegraded:
-			data = append(data, "*6\r\n$8\r\ndegraded\r\n"...)
+			data = append(append(data, '*', elementCount), "\r\n$8\r\ndegraded\r\n"...)
 		default:
-			data = append(data, "*6\r\n$5\r\nfresh\r\n"...)
+			data = append(append(data, '*', elementCount), "\r\n$5\r\nfresh\r\n"...)
 			if freshCount == i {
 				path.keyCounts[freshness.StatusFresh]++
 				freshCount++
@@ -194,6 +198,9 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 			path.encodeStamp(answer.AsOf)
 		}
 		data = append(appendNumber(data, ':', uint64(answer.Version)), path.stamp...)
+		if c.includesMaxStale {
+			data = appendNumber(data, ':', uint64(answer.Limits.MaxStale.Milliseconds()))
+		}
 	}
 	output.data = data
 	return freshCount

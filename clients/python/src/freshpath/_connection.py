@@ -35,7 +35,6 @@ class Table:
     name: str
     path: str
     affected_paths: list[str]
-    max_stale_ms: int
 
 
 @dataclass(frozen=True)
@@ -226,10 +225,7 @@ class Connection:
         reply = json.loads(self._fetch_description(timeout_seconds))
         if not reply["cluster_id"]:
             raise redis.BusyLoadingError("the cache has not joined its cluster yet")
-        tables = {
-            name: Table(name, table["path"], table["affected_paths"], table["max_stale_ms"])
-            for name, table in reply["tables"].items()
-        }
+        tables = {name: Table(name, table["path"], table["affected_paths"]) for name, table in reply["tables"].items()}
         self._description = Description(
             reply["cluster_id"],
             reply["max_drift"],

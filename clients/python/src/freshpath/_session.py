@@ -37,14 +37,14 @@ class Result:
     """Past the budget. Only a degrade path gives such an answer."""
 
 
-def _check_age(key: str, table: Table, reply: list[Any], elapsed_ms: int) -> Result | StaleError:
-    status, value, version, as_of, age_ms, ttl_ms = reply
-    if status == b"refused":
-        reason = value.decode(errors="replace")
+def _check_age(key: str, reply: list[Any], elapsed_ms: int) -> Result | StaleError:
+    if reply[0] == b"refused":
+        reason = reply[1].decode(errors="replace")
         return StaleError(f"key={key!r}: {reason}", RefusalCode(reason.partition(" ")[0]))
+    status, value, version, as_of, age_ms, ttl_ms, max_stale_ms = reply
     age_ms += elapsed_ms
     is_fresh = status == b"fresh" and elapsed_ms <= ttl_ms
-    if not is_fresh and age_ms > table.max_stale_ms:
+    if not is_fresh and age_ms > max_stale_ms:
         message = f"key={key!r}: the answer expired in transit: age_ms={age_ms} round_trip_ms={elapsed_ms}"
         return StaleError(message, RefusalCode.BUDGET_EXCEEDED)
     return Result(value, version, as_of, age_ms, max(0, ttl_ms - elapsed_ms), is_degraded=not is_fresh)
@@ -120,7 +120,8 @@ class Session:
         options: list[str | int] = [] if budget_ms is None else ["BUDGET", budget_ms]
         if snapshot:
             options.append("SNAPSHOT")
-        options += ["PATHS", description.paths_version]
+        # The description can be from a cache that lacks a change of max_stale_ms.
+        options += ["WITHMAXSTALE", "PATHS", description.paths_version]
         for path in {table.path for table in tables}:
             options += ["FLOOR", path, self.get_floor(path)]
         options += self._list_write_floor_options()
@@ -130,7 +131,7 @@ class Session:
             self._raise_floor(table.path, reply[3])
         self._cover_moved_tables(description, max(reply[3] for reply in replies))
         elapsed_ms = math.ceil(1000 * stopwatch.measure_seconds() / (1 - description.max_drift))
-        return [_check_age(*answer, elapsed_ms) for answer in zip(keys, tables, replies, strict=True)]
+        return [_check_age(*answer, elapsed_ms) for answer in zip(keys, replies, strict=True)]
 
     def commit(
         self,
