@@ -174,6 +174,7 @@ func writeState(ctx context.Context, database settings.Database, state storedSta
 		Writes: append(firstWrites,
 			commit.Write{Key: []byte(stateKey), Value: encodedState},
 			commit.Write{Key: []byte(embedded.RestoreRunKey), Value: []byte(state.RunID), IsDelete: state.IsComplete},
+			commit.Write{Key: keyspace.AppendTableStatusKey(nil, keyspace.AllTables), IsDelete: !state.HasBegunEmpty || state.IsComplete},
 		),
 	})
 }

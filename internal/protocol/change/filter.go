@@ -46,7 +46,7 @@ func (f *Filter) Matches(change *Change) bool {
 		return f.IncludesPrivate
 	}
 	if table, isStatus := keyspace.CutTableStatusKey(change.Key); isStatus {
-		return len(f.Tables) == 0 || slices.Contains(f.Tables, string(table))
+		return len(f.Tables) == 0 || string(table) == keyspace.AllTables || slices.Contains(f.Tables, string(table))
 	}
 	return f.Slots.Contains(change.Slot) && (len(f.Tables) == 0 || containsTableOf(f.Tables, change.Key)) && !f.Partition.excludesChange(change)
 }

@@ -5,6 +5,9 @@ import "strings"
 // tableStatusPrefix starts no key of a client, because no table name starts with "_".
 const tableStatusPrefix = "_table:"
 
+// AllTables names the status row that exists while a restore is unfinished, and then forbids reads of every table.
+const AllTables = "*"
+
 // AppendTableStatusKey appends the key of the row in which a PostgreSQL source states whether a base table
 // may be read. The table, and every view over it, is valid at an index only if that row then exists
 // and has no cause (see FormatTableStatus). The row belongs to every slot.

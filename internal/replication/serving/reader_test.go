@@ -17,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -159,4 +160,36 @@ func TestPeerThatDoesNotReadLosesItsRepliesUnderPressure(t *testing.T) {
 		others.Resize(0)
 		require.Zero(t, env.ReplyMemory.GetUsedBytes())
 	})
+}
+
+// mapDataset has each of its keys at version 1.
+type mapDataset struct {
+	largeDataset
+	rows map[string]bool
+}
+
+func (d *mapDataset) ReadRows(keys [][]byte, visit func(int, []byte, freshness.CommitIndex)) (freshness.CommitIndex, error) {
+	for i, key := range keys {
+		if d.rows[string(key)] {
+			visit(i, nil, 1)
+		}
+	}
+	return 1, nil
+}
+
+func TestRowsOfAnUnfinishedRestoreAreRefused(t *testing.T) {
+	dataset := &mapDataset{largeDataset{tracker: freshness.NewTracker(1)}, map[string]bool{"price:0": true}}
+	reader := &Reader{
+		Clock: clock.NewRuntime(), Config: watch.NewValue(&config.Config{Restore: config.Restore{Floor: 1}}),
+		FindDataset: func([]byte) (Dataset, error) { return dataset, nil },
+	}
+	for _, expectedReason := range []string{"", config.RestoringReason} {
+		dataset.rows[string(restoreStatusKey)] = expectedReason != ""
+		batch := buildBatch(2)
+		lookup.Read(t.Context(), reader, batch)
+		for _, item := range batch.Items {
+			require.Equal(t, expectedReason, item.Reason)
+			require.Equal(t, expectedReason == "", item.State == lookup.StateAnswered)
+		}
+	}
 }

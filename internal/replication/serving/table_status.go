@@ -19,9 +19,15 @@ type tableStatus struct {
 	version         freshness.CommitIndex
 }
 
+var restoreStatusKey = keyspace.AppendTableStatusKey(nil, keyspace.AllTables)
+
 // addStatusKeys appends the status key of each base table on which g's keys depend, if the source has such rows.
 func (g *keyGroup) addStatusKeys(cfg *config.Config) {
 	if cfg.Postgres == nil {
+		// After a rollback into a restore, the partial rows can reach a cache before the settings that hide them.
+		if cfg.Restore != (config.Restore{}) {
+			g.statuses, g.keys = append(g.statuses, tableStatus{table: keyspace.AllTables}), append(g.keys, restoreStatusKey)
+		}
 		return
 	}
 	g.config = cfg
@@ -60,6 +66,13 @@ func (g *keyGroup) hasReadStatuses() bool {
 // valid only since the last change of those rows.
 func (g *keyGroup) applyStatuses(item *lookup.Item) {
 	for _, status := range g.statuses {
+		// Without config, the only status is that of a restore.
+		if g.config == nil {
+			if status.isFound {
+				item.Refuse(config.RestoringReason)
+			}
+			return
+		}
 		if !slices.Contains(g.listBaseTables(item.Key), status.table) {
 			continue
 		}

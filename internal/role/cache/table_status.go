@@ -35,6 +35,10 @@ type tableStatus struct {
 
 // applyTableStatus must precede the later changes of the segment, because hits take no lock.
 func (d *dataset) applyTableStatus(table []byte, committed *change.Change) {
+	if string(table) == keyspace.AllTables {
+		// A restore writes no row before every cache has the settings that hide it.
+		return
+	}
 	cause, fingerprints := keyspace.ParseTableStatus(string(committed.Value))
 	status := tableStatus{index: committed.Index}
 	if cause != "" {
