@@ -11,8 +11,8 @@ For the others it named a fix, or a narrowing, that had not been tried.
 | --- | --- |
 | `known-7-stop-before-send` | A watchdog process or a restartable sequence would narrow it. Prototypes of both were measured and not adopted. |
 | `restored-memory-forgets-write` | The hypervisor's generation ID, on a machine where a test can change it. |
-| `reopened-restore-serves-partial-rows` | Caches that await their settings at a new epoch. |
-| `etag-repeats-in-new-cluster` | The cluster ID in the `ETag`, which changes the interface. |
+| `reopened-restore-serves-partial-rows` | Caches that await their settings at a new epoch. It was [fixed in another way](reopened-restore-serves-partial-rows.md). |
+| `etag-repeats-in-new-cluster` | The cluster ID in the `ETag`, which changes the interface. That [fixed it](etag-repeats-in-new-cluster.md). |
 | Indexes above 2^53 | `BigInt` in the TypeScript client. |
 
 `reads-before-restore-are-absent` and `sequential-clients-get-overloaded` were limits that the project had recorded. Each now has a script.
