@@ -40,3 +40,15 @@ This machine did not wait for its host. The mix was 100.00% fresh in every run.
 | Pipelined `SET`/s | 205,044, 208,681, 211,461 | 166,861, 169,866, 167,898 | 0.80 |
 
 The mix was lower in each pair of runs, by 10 to 14%. That was not profiled. The likely causes are the poll of the heartbeats' socket for each group of reads, and the lineage in each fill.
+
+## From 81ca486 to d033e10
+
+These fixes added the probe of a long pipeline, the comparison of histories between members, and limits of memory. The mix was 100.00% fresh in every run.
+
+| load | 81ca486 | d033e10 | ratio of medians |
+| --- | --- | --- | --- |
+| The mix, fresh requests/s per server core | 15,864, 15,987, 17,471 | 16,437, 17,159, 16,900 | 1.06 |
+| Pipelined `GET`/s | 914,181, 869,093, 965,368 | 949,442, 926,355, 997,382 | 1.04 |
+| Pipelined `SET`/s | 173,100, 149,566, 170,823 | 170,648, 170,184, 178,540 | 1.00 |
+
+Each median is inside the earlier commit's range. None of these loads has a pipeline long enough for a probe.
