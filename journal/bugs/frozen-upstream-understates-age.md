@@ -10,6 +10,9 @@
 - **What remains:** a freeze is missed by as much as the wall clocks are off. In execution A, a cache is down for 6 s, and its two replicas are cut off for the last 2.5 s of that. In B, the source's wall clock steps forward by 2.5 s
   when the cache stops, the replicas are cut off for the last 5 s, and their clocks stand still for 2.5 s. The cache has never read their clocks, and gets the same ages and wall times in both, but for random IDs and uptimes that it cannot check.
   In A it must use them, or each restart before an outage would add its downtime to the ages. The same holds for one such upstream of a stream without an age, and for a new node whose own wall clock is behind.
+- **Tried and not adopted:** no watermark from before the first reading lowers the age below that of the node's own last one. The script of the remainder then passes, but execution A is refused: a cache that was down for 20 s,
+  and restarted in a source outage of 4 s, reported 24.2 s in place of 4.1 s. It also brings back [the reconnected cache's old age](reconnected-cache-keeps-old-age.md), and fails `TestUnknownUpstreamLowersAgeWithASecondReport`.
+  A new node has no own watermark, so it keeps the bug. To give that node no age fails `TestRestartDuringSourceOutage` of replicas and gateways, and `TestAgeGrowsWhileSourceIsDown`.
 - **Test:** `TestNewUpstreamCannotLowerAgeWithoutNewWatermark`, `TestRestartedCacheDetectsAFreezeOfItsUpstream`, `TestWallTimeRevealsFrozenUpstreams` and `TestSkewOfSourceMembersKeepsTheSavedAge`.
 - **Cost:** a node that moves to an upstream whose clock it has never read, or a cache that restarts, keeps its own age until that has a new watermark or a second node agrees. During a source outage it can be older than its siblings.
   Until such a watermark, a new node whose wall clock is ahead adds that offset to its ages: 300 ms for 300 ms. So does a restarted node whose upstream lacks its last position and follows a member whose wall clock is behind.
