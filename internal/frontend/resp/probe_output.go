@@ -70,6 +70,7 @@ func (p *probeOutput) writeProbe(socket *delivery.Conn, next *write) error {
 			p.sentPrefix = prefix[:sentCount+1]
 			return writeExpiring(socket, p.sentPrefix[sentCount:], delivery.NoExpiry)
 		}
+		socket.DeclineOutput()
 	}
 	return writeExpiring(socket, data, p.reserveExpiresAt)
 }

@@ -81,3 +81,12 @@ func TestFailureAfterPrefixEndsConnection(t *testing.T) {
 	writes[0].onResult(commit.Result{Outcome: commit.OutcomeUnavailable})
 	c.requireClosed()
 }
+
+// The leader holds the cache's other writes for as long as this probe takes.
+func TestProbeWithoutPossibleOutputEndsBeforeItsTimeout(t *testing.T) {
+	t.Parallel()
+	c, writes := sendBeforeBacklog(t, "SET price:held 1 NX\r\n")
+	require.False(t, writes[0].ProbePeer(math.MaxInt64, time.Minute, true))
+	writes[0].onResult(commit.Result{Outcome: commit.OutcomeCommitted, Index: 7})
+	require.Equal(t, []string{"OK"}, c.readReplies(1), "the write has reached commandTimeout")
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
@@ -164,4 +165,45 @@ func TestLateWriteOfStalledPipelineIsWithdrawn(t *testing.T) {
 		<-result
 		require.NotContains(t, database.listValues(), "old")
 	})
+}
+
+// The first write has no reply that a probe could use, and the next one is overtaken.
+func TestWriteBehindConditionalHeadIsProbedAfterItsReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, database := startRecordedFleet(t, 0)
+		connection := &replyProbedConnection{fakeConnection: fakeConnection{hasBacklog: true}, hasReplied: make(chan struct{})}
+		head, next := c.newSet(0, "price:marker", "head", connection), c.newSet(0, "price:a", "next", connection)
+		head.Conditions, head.PrecedesBacklog, next.PrecedesBacklog = []commit.Condition{{Key: []byte("price:marker")}}, true, true
+		time.Sleep(10 * time.Millisecond)
+		c.requireSet(t, 1, "other")
+		sequence, startedAt := c.forwarders[0].NewSequence(), time.Now()
+		// Without credit, the first submission is still unsent at the second.
+		c.forwarders[0].mutex.Lock()
+		c.forwarders[0].lanes[laneInteractive].sentCost = maxLaneCost
+		c.forwarders[0].mutex.Unlock()
+		headResult, nextResult := submitRequest(sequence, head), submitRequest(sequence, next)
+		c.forwarders[0].mutex.Lock()
+		c.forwarders[0].lanes[laneInteractive].sentCost = 0
+		c.forwarders[0].mutex.Unlock()
+		require.Equal(t, commit.OutcomeCommitted, (<-headResult).Outcome)
+		close(connection.hasReplied)
+		require.Equal(t, commit.OutcomeCommitted, (<-nextResult).Outcome)
+		require.Less(t, time.Since(startedAt), 100*time.Millisecond)
+		require.Equal(t, []string{"other", "head", "next"}, database.listValues())
+	})
+}
+
+// replyProbedConnection has no output for a probe before its first reply.
+type replyProbedConnection struct {
+	fakeConnection
+	hasReplied chan struct{}
+}
+
+func (c *replyProbedConnection) ProbePeer(_ clock.Time, timeout time.Duration, _ bool) bool {
+	select {
+	case <-c.hasReplied:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
 }

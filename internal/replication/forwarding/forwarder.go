@@ -109,6 +109,8 @@ type sequence struct {
 	resolvedCount uint64
 	// The connection was open after its first verifiedCount submissions. Probes run while that is below unverifiedCount.
 	verifiedCount, unverifiedCount uint64
+	// followsConditionalHead says that the last submission had no unresolved predecessor, and has a condition, so that its reply can lack a known prefix.
+	followsConditionalHead bool
 }
 
 // Submit implements commit.Sequence.
@@ -202,7 +204,9 @@ func (f *Forwarder) enqueueRequest(request *commit.Request, encodedRequest []byt
 		f.scheduleSend(now)
 	}
 	pendingCount := uint64(counts[laneInteractive] + counts[laneBulk])
-	entry.isQueued, entry.precedesBacklog = true, request.PrecedesBacklog && pendingCount == 0
+	entry.startsBatch = request.PrecedesBacklog && pendingCount > 0 && entry.sequence.followsConditionalHead
+	entry.isQueued, entry.precedesBacklog = true, request.PrecedesBacklog && pendingCount == 0 || entry.startsBatch
+	entry.sequence.followsConditionalHead = pendingCount == 0 && len(request.Conditions) > 0
 	entry.index = entry.sequence.resolvedCount + pendingCount
 	if entry.needsProbe {
 		entry.sequence.startProbes(&entry)

@@ -41,6 +41,8 @@ type submission struct {
 	needsProbe bool
 	// precedesBacklog is passed on to its attempt.
 	precedesBacklog bool
+	// startsBatch says that its probe can need the reply of its predecessor, which a common batch would hold back.
+	startsBatch bool
 	// index is its position in sequence.
 	index uint64
 	// mayBeWithdrawn says that a confirmation has reported its connection as closed.
@@ -88,7 +90,7 @@ func (l *lane) addRequest(encodedRequest []byte, keyCount int, entry submission,
 		batch = l.batches[len(l.batches)-1]
 	}
 	cost := keyCount*costPerKey + len(encodedRequest)
-	if batch == nil || batch.isResolved || batch.cost+cost > targetBatchCost || max(deadline, batch.latestDeadline).Sub(min(deadline, batch.deadline)) > maxDeadlineSpread {
+	if batch == nil || batch.isResolved || entry.startsBatch || batch.cost+cost > targetBatchCost || max(deadline, batch.latestDeadline).Sub(min(deadline, batch.deadline)) > maxDeadlineSpread {
 		l.lastNumber++
 		batch = &pendingBatch{attempt: attempt{Batch: Batch{Session: l.session, Number: l.lastNumber}, deadline: deadline, sentAfter: entry.sentAfter}, createdAt: now, latestDeadline: deadline}
 		l.batches = append(l.batches, batch)

@@ -30,6 +30,10 @@ type probeState struct {
 	burstReadAt, outputStartedAt atomic.Int64
 	// These are the starts of the last ProbePeer that has requested output, and of the last one with isForOldest.
 	probeStartedAt, oldestProbeStartedAt atomic.Int64
+	// outputDeclinedAt is the clock.Time of the last DeclineOutput.
+	outputDeclinedAt atomic.Int64
+	// isReceiverFull says that Receive waits for replies before it reads more.
+	isReceiverFull atomic.Bool
 	// OnOutputRequest, if set before the first ProbePeer, tells the writer to check NeedsOutput. It must not block.
 	OnOutputRequest func()
 }
@@ -49,6 +53,9 @@ func (p *probeState) NeedsOutput() (isNeeded, isForOldest bool) {
 	outputStartedAt := p.outputStartedAt.Load()
 	return outputStartedAt < p.probeStartedAt.Load(), outputStartedAt < p.oldestProbeStartedAt.Load()
 }
+
+// DeclineOutput tells a ProbePeer with isForOldest that the writer has no byte for it.
+func (c *Conn) DeclineOutput() { c.outputDeclinedAt.Store(int64(c.clock.Now())) }
 
 // IsReadingBurst reports, without a system call, whether a backlog can follow the request that was read last.
 func (c *Conn) IsReadingBurst() bool { return c.burstBytes >= minBacklogBytes }
@@ -87,6 +94,9 @@ func (c *Conn) ProbePeer(sentAfter clock.Time, timeout time.Duration, isForOldes
 		case !needsDrain && (clock.Time(c.outputStartedAt.Load()) >= startedAt || c.socket.hasUnsentOutput()):
 			return c.waitForAcknowledgement(max(timeout-waited, c.measureResponseTime()+acknowledgementMargin))
 		case waited >= timeout || c.HasPeerClosed():
+			return false
+		case isForOldest && clock.Time(c.outputDeclinedAt.Load()) >= startedAt && c.isReceiverFull.Load() && c.HasBacklog():
+			// Output and the end of the backlog both wait for the write that this probe holds back.
 			return false
 		case !needsDrain && (waited >= probeDelay && c.HasBacklog() || waited > c.measureResponseTime()):
 			c.requestOutput(startedAt, isForOldest)

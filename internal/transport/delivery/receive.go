@@ -51,7 +51,9 @@ func (c *Conn) Receive(receiver Receiver) error {
 	for {
 		// A full receiver still holds input from before an error.
 		if last.isReceiverFull {
-			if err := receiver.WaitForSpace(); err != nil {
+			c.isReceiverFull.Store(true)
+			err := receiver.WaitForSpace()
+			if c.isReceiverFull.Store(false); err != nil {
 				return err
 			}
 		}
