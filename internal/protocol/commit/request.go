@@ -70,6 +70,8 @@ type Connection interface {
 	// process has had a long pause since sentAfter, which is the Request.SentAfter of the write in question.
 	// isForOldest says that the caller holds back the connection's oldest unanswered write, so that no reply can come.
 	ProbePeer(sentAfter clock.Time, timeout time.Duration, isForOldest bool) (isOpen bool)
+	// WaitForDrain is a ProbePeer that also reveals a half-close. It reports false unless the backlog ends soon, and within timeout.
+	WaitForDrain(timeout time.Duration) (isOpen bool)
 }
 
 // Outcome says whether a Request took effect.

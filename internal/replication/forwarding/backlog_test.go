@@ -50,6 +50,48 @@ func TestOvertakenWriteBeforeBacklogCommitsOnlyIfOpen(t *testing.T) {
 	}
 }
 
+// A probe reports this connection as open, but its client can have half-closed it in a stall.
+func TestStalledWriteBeforeBacklogCountsAsAbandoned(t *testing.T) {
+	const delay = 600 * time.Millisecond
+	for name, test := range map[string]struct {
+		injectFault func(*fleet)
+		expected    []string
+	}{
+		"link stalled":        {func(c *fleet) { c.delayLink("cache-0", "source", delay) }, []string{"new"}},
+		"link always as slow": {func(c *fleet) { c.delayMeasuredLink("source", delay) }, []string{"new", "old"}},
+		"link stalled earlier": {func(c *fleet) {
+			c.delayMeasuredLink("source", delay)
+			c.delayMeasuredLink("source", 0)
+			c.delayMeasuredLink("source", 100*time.Millisecond)
+		}, []string{"new", "old"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, database := startRecordedFleet(t, 0)
+				test.injectFault(c)
+				c.submitSet(0, "old", &fakeConnection{hasBacklog: true, keepsBacklog: true})
+				time.Sleep(50 * time.Millisecond)
+				c.requireSet(t, 1, "new")
+				time.Sleep(3 * time.Second)
+				require.Equal(t, test.expected, database.listValues())
+			})
+		})
+	}
+}
+
+// The leader is silent until another one replaces it, which counts every earlier write as overtaken.
+func TestLongPipelineSurvivesStallThatEndsInFailover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, database := startRecordedFleet(t, 0)
+		c.hosts["source"].SetPaused(true)
+		result := c.submitSet(0, "old", &fakeConnection{hasBacklog: true, keepsBacklog: true})
+		time.Sleep(700 * time.Millisecond)
+		database.leadership.Store(Leadership{IsLeader: true, Term: 2, InheritedAt: database.clock.Now()})
+		c.hosts["source"].SetPaused(false)
+		require.Equal(t, commit.OutcomeCommitted, (<-result).Outcome)
+	})
+}
+
 // The probes outlast the usual reservation, and the key is hot. The later batches of the connection can wait for a reply.
 func TestOldestWriteBeforeBacklogNeedsOneProbe(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -149,22 +191,24 @@ func TestHotKeySurvivesPausedGateway(t *testing.T) {
 
 // The client's timeout runs from its first write. The last one waits for only a part of the stall.
 func TestLateWriteOfStalledPipelineIsWithdrawn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, database := startRecordedFleet(t, 0)
-		sequence, connection := c.forwarders[0].NewSequence(), newBackloggedConnection(true)
-		c.hosts["source"].SetPaused(true)
-		submitRequest(sequence, c.newSet(0, "price:b", "first", connection))
-		time.Sleep(700 * time.Millisecond)
-		abandoned := c.newSet(0, "price:a", "old", connection)
-		time.Sleep(100 * time.Millisecond)
-		later := c.submitSet(0, "new", &fakeConnection{})
-		time.Sleep(time.Millisecond)
-		result := submitRequest(sequence, abandoned)
-		c.hosts["source"].SetPaused(false)
-		require.Equal(t, commit.OutcomeCommitted, (<-later).Outcome)
-		<-result
-		require.NotContains(t, database.listValues(), "old")
-	})
+	for _, connection := range []*fakeConnection{newBackloggedConnection(true), {hasBacklog: true, keepsBacklog: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, database := startRecordedFleet(t, 0)
+			sequence := c.forwarders[0].NewSequence()
+			c.hosts["source"].SetPaused(true)
+			submitRequest(sequence, c.newSet(0, "price:b", "first", connection))
+			time.Sleep(700 * time.Millisecond)
+			abandoned := c.newSet(0, "price:a", "old", connection)
+			time.Sleep(100 * time.Millisecond)
+			later := c.submitSet(0, "new", &fakeConnection{})
+			time.Sleep(time.Millisecond)
+			result := submitRequest(sequence, abandoned)
+			c.hosts["source"].SetPaused(false)
+			require.Equal(t, commit.OutcomeCommitted, (<-later).Outcome)
+			<-result
+			require.NotContains(t, database.listValues(), "old", "isClosed=%v", connection.isClosed.Load())
+		})
+	}
 }
 
 // The first write has no reply that a probe could use, and the next one is overtaken.

@@ -53,7 +53,9 @@ func (f *Forwarder) answerChallenge(challenge attemptReply, batch *pendingBatch)
 			continue
 		}
 		if entry.connection.MayHideClose() {
-			probes = append(probes, peerProbe{connection: entry.connection, sentAfter: entry.sentAfter, isForOldest: timeLeft > 2*probeMargin && entry.index <= entry.sequence.resolvedCount})
+			probe := f.newProbe(entry)
+			probe.isForOldest = timeLeft > 2*probeMargin && entry.index <= entry.sequence.resolvedCount
+			probes = append(probes, probe)
 		}
 		areOpen[entry.connection] = !entry.connection.HasPeerClosed()
 	}

@@ -56,12 +56,15 @@ type Forwarder struct {
 	history     writeHistory
 	// challengedAt is when the leader last asked for a confirmation.
 	challengedAt clock.Time
+	// stalledAt is the last step at which the route's link was stalled, and stalledTerm the term of that route.
+	stalledAt   clock.Time
+	stalledTerm uint64
 }
 
 // New returns a Forwarder that connects in Run.
 func New(env *environment.Environment) *Forwarder {
 	now, session := env.Clock.Now(), rand.Uint64()
-	f := &Forwarder{startedAt: now, challengedAt: math.MinInt64}
+	f := &Forwarder{startedAt: now, challengedAt: math.MinInt64, stalledAt: math.MinInt64}
 	f.clockID.Store(session | 1)
 	f.uplink = newUplink(env, f.handleReply)
 	f.history.reset(0, now, now)

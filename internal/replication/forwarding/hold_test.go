@@ -21,6 +21,8 @@ import (
 type fakeConnection struct {
 	isClosed   atomic.Bool
 	hasBacklog bool
+	// keepsBacklog fails WaitForDrain, as both a half-closed and an open client do whose pipeline exceeds the socket.
+	keepsBacklog bool
 	// probeDelay is the duration of each probe, and oldestProbeCount the number of those with isForOldest.
 	probeDelay       time.Duration
 	oldestProbeCount atomic.Int32
@@ -36,6 +38,10 @@ func (c *fakeConnection) ProbePeer(_ clock.Time, _ time.Duration, isForOldest bo
 	}
 	defer time.Sleep(c.probeDelay)
 	return !c.isClosed.Load()
+}
+
+func (c *fakeConnection) WaitForDrain(time.Duration) bool {
+	return !c.keepsBacklog && !c.isClosed.Load()
 }
 
 func (d *fakeDatabase) listValues() []string {
@@ -448,5 +454,30 @@ func TestWriteFromBeforeHistoryCountsAsOvertaken(t *testing.T) {
 			<-submitRequest(c.forwarders[0].NewSequence(), abandoned)
 			require.NotContains(t, database.listValues(), "old", name)
 		})
+	}
+}
+
+// The delay begins with the write, and equally affects its confirmation, so the reservation keeps the later write behind it.
+func TestUnmeasuredDelayOrdersConfirmedWriteFirst(t *testing.T) {
+	for gatewayCount, receiver := range []string{"source", "gateway-0"} {
+		for _, test := range []struct {
+			delay, closeDelay time.Duration
+			overtakenKey      string
+		}{{300 * time.Millisecond, 350 * time.Millisecond, "price:a"}, {200 * time.Millisecond, 250 * time.Millisecond, "price:hot"}} {
+			synctest.Test(t, func(t *testing.T) {
+				c, database := startRecordedFleet(t, gatewayCount)
+				c.delayLink("cache-0", receiver, test.delay)
+				connection := &fakeConnection{}
+				submitRequest(c.forwarders[0].NewSequence(), c.newSet(0, "price:hot", "hot", &fakeConnection{}))
+				c.submitSet(0, "old", connection)
+				time.Sleep(50 * time.Millisecond)
+				<-submitRequest(c.forwarders[1].NewSequence(), c.newSet(1, test.overtakenKey, "other", &fakeConnection{}))
+				time.Sleep(test.closeDelay)
+				connection.isClosed.Store(true)
+				c.requireSet(t, 1, "new")
+				time.Sleep(3 * time.Second)
+				require.Equal(t, []string{"other", "hot", "old", "new"}, database.listValues(), "receiver=%s %+v", receiver, test)
+			})
+		}
 	}
 }

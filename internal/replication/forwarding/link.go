@@ -17,6 +17,8 @@ const (
 	// pingTimeout closes a connection on which no frame at all arrives, because its retransmission timer may
 	// have backed off for minutes. A node answers pings however slow its Database is.
 	pingTimeout = 3 * time.Second
+	// stallMargin beyond a round trip, without any frame after a ping, is a stall in which a client can time out.
+	stallMargin = 250 * time.Millisecond
 	// maxBacklogBytes of unsent output cancel further attempts.
 	maxBacklogBytes = 32 << 20
 )
@@ -84,6 +86,10 @@ func (l *link) checkLiveness(now clock.Time) {
 	case now.Sub(l.receivedAt) >= idlePingDelay, l.unansweredCount > 0 && now.Sub(max(l.busySince, l.receivedAt)) >= busyPingDelay:
 		l.sendPing(now)
 	}
+}
+
+func (l *link) isStalled(now clock.Time) bool {
+	return l.isPinging && now.Sub(max(l.pingSentAt, l.receivedAt)) >= l.roundTrip+stallMargin
 }
 
 func (l *link) recordFrame(header *replyHeader, replyCount int, now clock.Time) {

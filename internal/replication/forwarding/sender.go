@@ -34,6 +34,9 @@ func (f *Forwarder) runStep() {
 	}
 	expired := f.expireBatches(now)
 	if f.route.link != nil {
+		if f.route.isStalled(now) {
+			f.stalledAt, f.stalledTerm = now, f.route.term
+		}
 		f.sendBatches(now)
 	}
 	f.mutex.Unlock()

@@ -15,7 +15,7 @@ const (
 	// probeDelay lets a backlog drain, or a reply leave, before ProbePeer requests output.
 	probeDelay        = 5 * time.Millisecond
 	probePollInterval = time.Millisecond
-	// drainTimeout limits a ProbePeer that only the end of the backlog can satisfy. Other writes wait behind it.
+	// drainTimeout limits WaitForDrain. Other writes wait behind it.
 	drainTimeout = 100 * time.Millisecond
 	// acknowledgementMargin is the least time that a probe's output gets for a delayed acknowledgement. Linux takes 40 ms.
 	acknowledgementMargin = 100 * time.Millisecond
@@ -85,21 +85,30 @@ func (c *Conn) measureResponseTime() time.Duration {
 func (c *Conn) ProbePeer(sentAfter clock.Time, timeout time.Duration, isForOldest bool) (isOpen bool) {
 	startedAt := c.clock.Now()
 	// A client that has timed out in a pause can have half-closed, and its socket then accepts output like an open one.
-	needsDrain := c.listener.hadLongPauseSince(sentAfter, startedAt)
-	if needsDrain && c.socket != nil {
-		timeout = min(timeout, drainTimeout+c.measureResponseTime())
+	if c.listener.hadLongPauseSince(sentAfter, startedAt) {
+		return c.WaitForDrain(timeout)
 	}
 	for ; c.MayHideClose(); time.Sleep(probePollInterval) {
 		switch waited := c.clock.Now().Sub(startedAt); {
-		case !needsDrain && (clock.Time(c.outputStartedAt.Load()) >= startedAt || c.socket.hasUnsentOutput()):
+		case clock.Time(c.outputStartedAt.Load()) >= startedAt || c.socket.hasUnsentOutput():
 			return c.waitForAcknowledgement(max(timeout-waited, c.measureResponseTime()+acknowledgementMargin))
 		case waited >= timeout || c.HasPeerClosed():
 			return false
 		case isForOldest && clock.Time(c.outputDeclinedAt.Load()) >= startedAt && c.isReceiverFull.Load() && c.HasBacklog():
 			// Output and the end of the backlog both wait for the write that this probe holds back.
 			return false
-		case !needsDrain && (waited >= probeDelay && c.HasBacklog() || waited > c.measureResponseTime()):
+		case waited >= probeDelay && c.HasBacklog() || waited > c.measureResponseTime():
 			c.requestOutput(startedAt, isForOldest)
+		}
+	}
+	return !c.HasPeerClosed()
+}
+
+// WaitForDrain implements commit.Connection.
+func (c *Conn) WaitForDrain(timeout time.Duration) (isOpen bool) {
+	for startedAt := c.clock.Now(); c.MayHideClose(); time.Sleep(probePollInterval) {
+		if c.clock.Now().Sub(startedAt) >= min(timeout, drainTimeout+c.measureResponseTime()) || c.HasPeerClosed() {
+			return false
 		}
 	}
 	return !c.HasPeerClosed()
