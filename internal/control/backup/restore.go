@@ -110,6 +110,11 @@ func storeState(ctx context.Context, env *environment.Environment, database sett
 	if err := checkTransition(current, next, isRunning); err != nil || current.IsComplete {
 		return current.IsComplete, err
 	}
+	if next.IsComplete {
+		if err := checkSameEpoch(database, current); err != nil {
+			return false, err
+		}
+	}
 	// A restore that the previous release began has no HasBegunEmpty.
 	if !current.HasBegunEmpty && !isRunning {
 		if current, err = fenceEmptyCluster(ctx, database, current, next); err != nil {
@@ -189,6 +194,16 @@ func checkTransition(current storedState, next RestoreState, isRunning bool) err
 		return newRefusal("another run of the restore has taken over")
 	}
 	return nil
+}
+
+// checkSameEpoch refuses the run of current if an epoch has started since it began. The source may have lost rows of that run.
+func checkSameEpoch(database settings.Database, current storedState) error {
+	var epochStart freshness.CommitIndex
+	_, err := database.ReadRows([][]byte{[]byte(embedded.EpochKey)}, func(_ int, _ []byte, version freshness.CommitIndex) { epochStart = version })
+	if err == nil && epochStart > current.version {
+		return newRefusal("the source has started an epoch at commit_index=%d, and may have lost rows of this run", epochStart)
+	}
+	return err
 }
 
 func checkEmpty(database settings.Database) error {
