@@ -44,6 +44,10 @@ func (f *Fleet) RevokeCredential(ctx context.Context, name string) error {
 			}
 		})
 	}
+	for _, member := range listRemovedNodes(ctx, document) {
+		// A removed node has usually been stopped.
+		calls.Go(func() { _ = settings.SendRevocations(ctx, wire.TCP{}, member, hashes) })
+	}
 	calls.Wait()
 	pendingNodes = slices.DeleteFunc(pendingNodes, func(pending PendingNode) bool { return pending.Reason == "" })
 	f.printLine("%d of %d nodes have saved the revocation without the source, and refuse the token", len(nodes)-len(pendingNodes), len(nodes))
