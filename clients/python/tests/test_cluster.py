@@ -264,6 +264,11 @@ class StandaloneTest(unittest.TestCase):
             with redis.Redis(**OPTIONS | {"port": port}) as cache, self.assertRaisesRegex(redis.RedisError, "expired"):
                 cache.execute_command(*arguments)
 
+    def test_failed_description_is_an_unknown_outcome(self) -> None:
+        self.session._connection._description = None
+        with mock.patch.object(self.redis, "execute_command", side_effect=redis.TimeoutError("no reply")):
+            self.assertEqual(self.require_unknown_outcome("own").request_id, "own")
+
     def test_unanswered_commit_ends_after_its_attempts(self) -> None:
         self.session.commit(deletes=[self.price])
         with withhold_commits() as attempts:

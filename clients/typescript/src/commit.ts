@@ -116,7 +116,10 @@ export class Commit {
 
   /** Waits for pending until the commit's timeout. */
   async waitForDescription(pending: Promise<Description>): Promise<Description> {
-    const description = await waitWithTimeout(pending, this.#measureRemainingMs());
+    const description = await waitWithTimeout(pending, this.#measureRemainingMs()).catch((error: unknown) => {
+      // An earlier call can have sent the caller's ID.
+      throw error instanceof FreshpathError ? error : this.#describeUnknownOutcome(error);
+    });
     if (!description) throw this.#describeUnknownOutcome("no cache has answered FDESCRIBE");
     return description;
   }

@@ -335,6 +335,14 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     assert.equal(commitCount, 2);
   });
 
+  await test(`${mode}: a failed FDESCRIBE of a commit is an unknown outcome`, async (context) => {
+    const { redis, session } = await setUp(context);
+    replaceCalls(context, redis, "FDESCRIBE", () => Promise.reject(new Error("Command timed out")));
+    // An unknown table renews a description that is 100 ms old.
+    await sleep(150);
+    await assert.rejects(session.commit({ deletes: ["added:1"], requestId: "own" }), { name: "UnknownOutcomeError", requestId: "own" });
+  });
+
   await test(`${mode}: an unanswered FDESCRIBE blocks no call`, { timeout: 60_000 }, async (context) => {
     const { redis } = await setUp(context);
     let callCount = 0;

@@ -135,6 +135,9 @@ class Commit:
             ):
                 raise self._describe_unknown_outcome(str(error)) from error
             raise
+        except redis.RedisError as error:
+            # FDESCRIBE has failed, and an earlier call can have sent the caller's ID.
+            raise self._describe_unknown_outcome(str(error)) from error
         finally:
             self._has_ended.set()
             self._connection.commit_sizes.pop(id(self), None)
