@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,8 +15,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
 // takeReadCounts returns the keys that each cache was asked for since the previous call.
@@ -226,6 +229,41 @@ func TestQueueInTheNetworkIsRefusedAtOnceAndEnds(t *testing.T) {
 		require.EqualValues(t, time.Second/interval, freshCount.Load()+refusalCount.Load())
 		_, err := client.NewSession().Get(t.Context(), "stock:1")
 		require.NoError(t, err)
+	})
+}
+
+func TestDistantCacheRefusesNoSequentialReader(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster, _ *freshpath.Client) {
+		cluster.stops[1]()
+		cluster.stops[2]()
+		var dialCount atomic.Int64
+		// The delay begins after the TCP handshake, which leaves Dial its time.
+		dialDistantCache := func(ctx context.Context, address string) (net.Conn, error) {
+			hostName := fmt.Sprint("client-", dialCount.Add(1))
+			defer cluster.network.SetLinks([]string{hostName, "dialer"}, func(_, _ string) simnet.Link { return simnet.Link{Delay: 550 * time.Millisecond} })
+			return cluster.network.NewHost(hostName).Dial(ctx, address)
+		}
+		client, err := freshpath.Dial(clock.WithClock(t.Context(), clock.NewRuntime()), freshpath.Options{Addresses: []string{"a:3"}, DialContext: dialDistantCache})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, client.Close()) }()
+		var readers sync.WaitGroup
+		var freshCount, overloadedCount atomic.Int64
+		const readerCount, readCount = 900, 10
+		for range readerCount {
+			readers.Go(func() {
+				for range readCount {
+					if _, err := client.NewSession().Get(t.Context(), "rec:1"); err == nil {
+						freshCount.Add(1)
+					} else if getRefusalCode(err) == freshpath.RefusalOverloaded {
+						overloadedCount.Add(1)
+					}
+				}
+			})
+		}
+		readers.Wait()
+		require.Zero(t, overloadedCount.Load())
+		// The first read of each reader also waits for the dial.
+		require.GreaterOrEqual(t, freshCount.Load(), int64(readerCount*(readCount-1)))
 	})
 }
 

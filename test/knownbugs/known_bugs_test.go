@@ -126,10 +126,23 @@ func TestKnownBugsShow(t *testing.T) {
 }
 
 func TestOldFirstMemberStartsNoEpochAlone(t *testing.T) {
+	requireScriptPasses(t, "durability/stopped-old-first-member-starts-epoch")
+}
+
+func TestRestartedCacheDistrustsFrozenUpstreams(t *testing.T) {
+	requireScriptPasses(t, "history/frozen-upstream-understates-age")
+}
+
+func TestRestartedCacheDistrustsFrozenBuilder(t *testing.T) {
+	requireScriptPasses(t, "history/restarted-cache-trusts-frozen-builder")
+}
+
+// requireScriptPasses runs the script of the fixed bug AREA/NAME.
+func requireScriptPasses(t *testing.T, name string) {
 	if !*runsScripts {
 		t.Skip("pass -known-bugs")
 	}
-	script, err := filepath.Abs("testdata/durability/stopped-old-first-member-starts-epoch/regression")
+	script, err := filepath.Abs(filepath.Join("testdata", name, "regression"))
 	require.NoError(t, err)
 	showsBug, err := (<-newWorkers(t)).runScript(t, testcluster.BuildExecutable(t), script)
 	require.NoError(t, err)
