@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
@@ -21,4 +23,13 @@ func TestCollectionAsksEachOtherMemberAndEachRegion(t *testing.T) {
 	selected := selectCollectedNodes(placement, "self")
 	require.Len(t, selected, 1+collectedNodeCount)
 	require.Subset(t, selected, placement.Nodes[1:3])
+}
+
+func TestSilentNodeIsSkippedBrieflyAndOnlyForOneCaller(t *testing.T) {
+	var silent silentNodes
+	caller, now := new(security.Principal), clock.Time(1)
+	silent.recordNames(caller, []string{"cache"}, now)
+	require.Equal(t, []string{"cache"}, silent.listNames(caller, now.Add(CollectionTimeout/2)))
+	require.Empty(t, silent.listNames(new(security.Principal), now.Add(CollectionTimeout/2)))
+	require.Empty(t, silent.listNames(caller, now.Add(CollectionTimeout)))
 }

@@ -47,7 +47,8 @@ type Service struct {
 	// Restart makes the process start again. It is nil if the process cannot.
 	Restart func()
 
-	newerPeers chan string
+	newerPeers  chan string
+	silentNodes silentNodes
 }
 
 // Register offers the Service on the server of the Store's environment.
@@ -157,15 +158,22 @@ func (s *Service) serveChange(ctx context.Context, dialedVersion freshness.Commi
 	if err := json.Unmarshal(payload, &change); err != nil {
 		return nil, fmt.Errorf("decode the change: %w", err)
 	}
-	if s.Store.env.Guard.GetPrincipal(ctx).HasToken() {
+	env := s.Store.env
+	caller := env.Guard.GetPrincipal(ctx)
+	var silentNames []string
+	if caller.HasToken() {
 		if leadership, _ := s.Authority.database.WatchLeadership(); !leadership.IsLeader {
 			return nil, nil
 		}
-		if err := s.Store.VerifyAdmin(ctx); err != nil {
+		var err error
+		if silentNames, err = s.Store.verifyAdmin(ctx, s.silentNodes.listNames(caller, env.Clock.Now())); err != nil {
 			return nil, err
 		}
 	}
 	switch err := s.Authority.applyChange(ctx, &change, dialedVersion); {
+	case errors.Is(err, errOvertaken):
+		s.silentNodes.recordNames(caller, silentNames, env.Clock.Now())
+		return nil, nil
 	case errors.Is(err, errRetryable):
 		return nil, nil
 	case err != nil:
