@@ -79,7 +79,7 @@ func (n *Node) stopOnBranch(notice branchNotice) {
 	n.restartOnBranch(branchMarkerName, notice.Cause)
 }
 
-// restartOnBranch also makes the next recovery start an epoch if the operator restores a newer data directory,
+// restartOnBranch also makes the next recovery wait for DeclareLost and start an epoch if the operator restores a newer data directory,
 // because some subscribers hold the branch.
 func (n *Node) restartOnBranch(markerName, cause string) {
 	if err := n.evidence.SaveBranch(); err != nil {

@@ -47,6 +47,18 @@ func (c *testCluster) stopOnBranch() (newerDisks []*vfs.MemFS, newerHistory *his
 	return newerDisks, newerHistory
 }
 
+// acceptLossOfBranch requires that nothing commits before the declaration.
+func (c *testCluster) acceptLossOfBranch() {
+	c.T.Helper()
+	c.requireNoCommit()
+	for _, m := range c.members {
+		c.requireWaitingFor(m, "a newer data directory")
+	}
+	for _, m := range c.members {
+		require.NoError(c.T, m.process.Load().DeclareLost(m.name))
+	}
+}
+
 func TestLaterNodeStopsMembersOnOldDisks(t *testing.T) {
 	runForEachSize(t, []int{1, 3}, func(c *testCluster) {
 		c.stopOnBranch()
@@ -61,6 +73,7 @@ func TestNewerDirectoryAfterBranchStartsEpoch(t *testing.T) {
 		c.kill(c.members...)
 		c.members[0].disk, c.history = disks[0], newerHistory
 		c.start(c.members...)
+		c.acceptLossOfBranch()
 		c.waitForConvergence(c.members...)
 		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term))
 	})

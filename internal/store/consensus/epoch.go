@@ -13,8 +13,8 @@ import (
 const (
 	epochShift     = 20
 	firstEpochTerm = 1 << 40
-	// undeclaredEpochBit is set in the terms of an epoch that a sole voter has started with no declaration of the
-	// operator. Its directory can be from before a growth. Elections change only the lower bits.
+	// undeclaredEpochBit is set in the terms of an epoch that a sole voter has started only because of a branch, with no
+	// other loss declared. Its directory can be from before a growth. Elections change only the lower bits.
 	undeclaredEpochBit = 1 << (epochShift - 1)
 )
 

@@ -90,6 +90,7 @@ func TestCopyOfAnotherHistoryStopsWorkingQuorum(t *testing.T) {
 		}
 		c.wipe(restored)
 		c.start(restored)
+		c.acceptLossOfBranch()
 		c.waitForConvergence(c.members...)
 		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the copy must reset")
 	})

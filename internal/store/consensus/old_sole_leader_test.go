@@ -171,7 +171,7 @@ func runGrownBranch(c *testCluster, hasEpoch bool) {
 	require.Empty(c.T, shared.listViolations())
 }
 
-// startUndeclaredEpoch lets a head stop the sole leader m, and restores a copy that has no marker.
+// startUndeclaredEpoch lets a head stop the sole leader m, restores a copy that has no marker, and accepts the loss of the branch.
 func (c *testCluster) startUndeclaredEpoch(m *testMember) {
 	newerDisk, branch := m.copyDisk(), m.process.Load().machine.history
 	m.showPosition(1000)
@@ -180,6 +180,8 @@ func (c *testCluster) startUndeclaredEpoch(m *testMember) {
 	c.kill(m)
 	m.disk = newerDisk
 	c.startWithHistory(m, branch)
+	c.waitUntil("the wait for the acceptance", func() bool { return m.getStatus().AwaitsAcceptance })
+	require.NoError(c.T, m.process.Load().DeclareLost(m.name))
 	c.waitUntil("a leader of a new epoch", func() bool { return m.getStatus().IsLeader && computeEpoch(m.getStatus().Term) > 0 })
 	time.Sleep(time.Second)
 }

@@ -97,7 +97,7 @@ type recoveryDecision struct {
 	floor                 raftlog.Position
 	term                  uint64
 	observedPosition      freshness.CommitIndex
-	// isDeclared says that the decision depends on DeclareLost.
+	// isDeclared says that the decision depends on DeclareLost for more than hasBranched.
 	isDeclared bool
 	// hasWorkingQuorum says that the others can commit the restart nonce.
 	hasWorkingQuorum bool
@@ -185,6 +185,10 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 	countedVoters := slices.DeleteFunc(slices.Clone(summary.newest.Voters), func(name string) bool { return !reports[name].IsCounted })
 	decision.hasWorkingQuorum = summary.hasLeader && len(countedVoters) > len(summary.newest.Voters)/2
 	isAppliedBeyondLogs, loss := summary.applied.isAfter(newEpochIndex(summary.floor)), describeLoss(&input, &summary)
+	// After an epoch has started, no node can show that the restored logs lack its commits.
+	if decision.isDeclared = len(absentNames) > 0 || loss != ""; !decision.isDeclared && summary.hasBranched {
+		loss = "a member has stopped for another history, and the logs can lack its commits or those of a node that has not connected yet"
+	}
 
 	switch {
 	case input.isSecondCluster && !slices.Contains(input.lostNames, ownName):
@@ -207,8 +211,7 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 	case loss != "" && !slices.Contains(input.lostNames, ownName):
 		decision.waitingFor, decision.awaitsAcceptance = fmt.Sprintf("a newer data directory: %s; declare member=%s lost to accept the loss", loss, ownName), true
 	default:
-		decision.isDeclared = len(absentNames) > 0 || loss != ""
-		decision.hasFloor, decision.acceptsLoss = true, decision.isDeclared || summary.hasBranched
+		decision.hasFloor, decision.acceptsLoss = true, len(absentNames) > 0 || loss != ""
 		decision.waitingFor = "the leader to send the log through this member's restart nonce"
 	}
 	return decision
