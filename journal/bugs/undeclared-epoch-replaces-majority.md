@@ -7,5 +7,6 @@
 - **Cause:** the recovery after a branch starts an epoch only to reset the subscribers, but `decideConflict` took every later epoch for an accepted loss.
 - **Fix:** the terms of an epoch that a sole voter starts without a declaration have `undeclaredEpochBit`. If that voter predates the other member's growth, or both histories have several voters, the ranks alone are a conflict, and both stop for `one history`.
   Neither can give way: the growth can also have happened on the branch that the operator has replaced.
+  That epoch [now also needs a declaration](second-old-copy-resets-later-head.md). The bit stays, because that declaration names only the branch.
 - **Test:** `TestUndeclaredEpochOfFirstMemberDoesNotReplaceMajority` and `TestGrownBranchAndMajorityBothStop` in `internal/store/consensus`.
 - **Cost:** the source is down until the operator empties one side and accepts the loss of its writes. A source that has shrunk to one voter, started such an epoch and grown again also stops for a disk from before it shrank.
