@@ -80,6 +80,19 @@ type Origin struct {
 	// IsElement says that the value lies within that of Column.
 	IsElement bool
 	Spelling  Spelling
+	// IsSubstring says that the value is only some of the column's text, as <month> in <year>-<month>-<day>.
+	IsSubstring bool
+}
+
+// String implements fmt.Stringer. It omits IsSubstring, which changes no row and so belongs in no view's fingerprint.
+func (o Origin) String() string {
+	return fmt.Sprintf("{%s %s %t %d}", o.Table, o.Column, o.IsElement, o.Spelling)
+}
+
+// GetWholeValue returns o without IsSubstring.
+func (o Origin) GetWholeValue() Origin {
+	o.IsSubstring = false
+	return o
 }
 
 // Spelling says in which form the value of a column is held.
@@ -167,6 +180,14 @@ func (p Part) HasEscapes() bool { return p.Format > Plain || p.EscapedBytes != "
 // ListOrigins returns Origin and Alternatives.
 func (p Part) ListOrigins() []Origin { return append([]Origin{p.Origin}, p.Alternatives...) }
 
+// markSubstring sets IsSubstring in each origin of p, and in none of the Part that p was copied from.
+func (p *Part) markSubstring() {
+	p.Origin.IsSubstring, p.Alternatives = p.Origin.Table != "", slices.Clone(p.Alternatives)
+	for i := range p.Alternatives {
+		p.Alternatives[i].IsSubstring = p.Alternatives[i].Table != ""
+	}
+}
+
 // Layout describes the keys and the rows of a table. Parts[i] lies between Literals i and i+1.
 type Layout struct {
 	Literals []string
@@ -197,6 +218,12 @@ func (l Layout) AlignPattern(literals []string) (parts []Part, hasSameEnd bool) 
 		isRepeated := slices.ContainsFunc(l.Literals[index+2:], func(later string) bool { return later != "" && Format(later[0]) == l.Parts[index].Format })
 		if separatorCount == len(l.Parts) || !isRepeated {
 			parts[i] = l.Parts[index]
+			before, after := l.Literals[index], l.Literals[index+1]
+			isFirst := (i == 0 || indexes[i-1] != index) && strings.HasSuffix(literals[i], before)
+			isLast := (i+1 == len(indexes) || indexes[i+1] != index) && strings.HasPrefix(literals[i+1], after) && (after != "" || literals[i+1] == "")
+			if !isFirst || !isLast {
+				parts[i].markSubstring()
+			}
 		}
 	}
 	last := len(parts) - 1

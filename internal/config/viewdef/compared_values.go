@@ -125,6 +125,7 @@ func (d *Definition) describeComparedValue(value comparedValue) ComparedValue {
 	for _, target := range value.references {
 		for _, origin := range d.describeReference(target).ListOrigins() {
 			if origin.Column != "" {
+				origin.IsSubstring = origin.IsSubstring || target.kind == referenceKeyPart && len(target.path) > 0
 				described.Columns = append(described.Columns, origin)
 			} else {
 				types |= referenceTypes[target.kind]

@@ -42,14 +42,16 @@ func (d *Definition) ListComparisons(joinIndex int) (comparisons []Comparison) {
 			// Only the `from` row tells whether a string stands for a number or a boolean, and only for its own key.
 			comparison.IsTextual = !convertsSpelling || !isKeyPart && source.Spelling != keyformat.SpellingField
 			for _, target := range part.ListOrigins() {
-				comparison.Source, comparison.Joined = source, target
+				comparison.Source, comparison.Joined = source.GetWholeValue(), target.GetWholeValue()
 				comparisons = append(comparisons, comparison)
 			}
 		}
 	}
 	for _, part := range joined.Parts {
-		if !slices.ContainsFunc(parts, func(aligned keyformat.Part) bool { return aligned.Origin == part.Origin }) {
-			comparisons = append(comparisons, Comparison{Joined: part.Origin})
+		if !slices.ContainsFunc(parts, func(aligned keyformat.Part) bool {
+			return aligned.Origin.GetWholeValue() == part.Origin.GetWholeValue()
+		}) {
+			comparisons = append(comparisons, Comparison{Joined: part.Origin.GetWholeValue()})
 		}
 	}
 	return comparisons

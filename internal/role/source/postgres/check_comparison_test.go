@@ -69,3 +69,45 @@ func TestComparisonOfDifferentSpellingsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+const splittingViewConfig = `
+paths: {all: {tables: [sale, split, v], budget: 5s}}
+postgres:
+  tables:
+    - {from: sales, key: "sale:day:token:start"}
+views:
+  split: {from: "sale:<year>-<month>-<day>:<token>:<start>", key: "split:<month>:<token>", select: {day: day, start: start}}
+  v: {from: "%s", key: "v:<token>", where: "%s"}`
+
+func TestSubstringOfKeyColumnComparesAsText(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute(`CREATE TABLE sales (day date, token uuid, start timestamp, PRIMARY KEY (day, token, start))`)
+	for _, test := range []struct {
+		from, condition string
+		isRefused       bool
+	}{
+		{"sale:<year>-<month>-<day>:<token>:<start>", "year == '2027' && month == '12' && day != '01'", false},
+		{"sale:2027-<rest>:<token>:<start>", "rest == '01-09'", false},
+		{"sale:<month>-01:<token>:<start>", "month == '2027'", false},
+		{"sale:<day>:<token>-<rest>:<start>", "token == 'abcdabcd'", false},
+		{"sale:<day>:<token>:<date> <time>", "date == '2027-01-09' && time == '18:00:00' && date == day", false},
+		{"sale:<day>:<token>:<date> <hour>:<rest>", "hour == '18' && rest == '00:00'", false},
+		{"sale:<day>:<token>:<start>", "token[0] == 'a' && start[0:10] == '2027-01-09'", false},
+		{"split:<month>:<token>", "month == '12' && row.day == '24'", false},
+		{"sale:<year>-<month>-<day>:<token>:<start>", "token == 'abcdabcd'", true},
+		{"sale:<year>-<month>-<day>:<token>:<start>", "start == '2027-01-09'", true},
+		{"sale:<day>:<token>:<date> <time>", "day == '2027-1-9'", true},
+		{"split:<month>:<token>", "row.start == '2027-01-09'", true},
+	} {
+		cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, splittingViewConfig, test.from, test.condition))
+		require.NoError(t, err, test)
+		findings, err := Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+		require.NoError(t, err)
+		if script := catalog.FormatScript(findings); test.isRefused {
+			assert.Contains(t, script, "error: view v compares", test)
+		} else {
+			assert.NotContains(t, script, "view v", test)
+		}
+	}
+}

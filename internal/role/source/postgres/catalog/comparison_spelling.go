@@ -32,10 +32,14 @@ var (
 // findSpellingProblem describes a column of side whose string compares with a value of other unlike in SQL, or returns "".
 func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	for _, origin := range side.Columns {
+		// A substring of a column is no SQL value, so it compares as plain text.
+		if origin.IsSubstring {
+			continue
+		}
 		column := findColumn(origin)
 		for _, otherOrigin := range other.Columns {
 			otherColumn := findColumn(otherOrigin)
-			if hint := column.checkComparedColumn(side.Operator, &otherColumn); hint != "" {
+			if hint := column.checkComparedColumn(side.Operator, &otherColumn); hint != "" && !otherOrigin.IsSubstring {
 				return fmt.Sprintf("%s with %s as strings, but %s", &column, &otherColumn, hint), origin.Table
 			}
 		}
