@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -29,69 +30,72 @@ func (s *Store) VerifyAdmin(ctx context.Context) error {
 	return err
 }
 
-// verifyAdmin is VerifyAdmin that does not ask the nodes with skippedNames, and names those that were silent.
-func (s *Store) verifyAdmin(ctx context.Context, skippedNames []string) (silentNames []string, err error) {
-	caller := s.env.Guard.GetPrincipal(ctx)
-	if caller.HasToken() && s.mayDial() {
-		silentNames = s.collectRevocations(ctx, skippedNames)
-	}
-	return silentNames, caller.CheckAdmin()
+// partialCollection is a collection of revocations in which some node was silent.
+type partialCollection struct {
+	// responsiveNodes are the other nodes that it has asked.
+	responsiveNodes []topology.Node
+	expiresAt       clock.Time
 }
 
-// collectRevocations asks other nodes for the revocations that they have taken without the source.
-func (s *Store) collectRevocations(ctx context.Context, skippedNames []string) (silentNames []string) {
+// verifyAdmin is VerifyAdmin that asks only the responsive nodes of previous, unless that is nil.
+func (s *Store) verifyAdmin(ctx context.Context, previous *partialCollection) (partial *partialCollection, err error) {
+	caller := s.env.Guard.GetPrincipal(ctx)
+	if caller.HasToken() && s.mayDial() {
+		partial = s.collectRevocations(ctx, previous)
+	}
+	return partial, caller.CheckAdmin()
+}
+
+// collectRevocations asks other nodes for the revocations that they have taken without the source. It returns nil if none is silent.
+func (s *Store) collectRevocations(ctx context.Context, previous *partialCollection) *partialCollection {
+	nodes := selectCollectedNodes(s.GetDocument().Topology, s.env.Self.Name)
+	if previous != nil {
+		nodes = previous.responsiveNodes
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, CollectionTimeout, errCollectionTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	var mutex sync.Mutex
-	for _, node := range selectCollectedNodes(s.GetDocument().Topology, s.env.Self.Name) {
-		if slices.Contains(skippedNames, node.Name) {
-			continue
-		}
+	var responsiveNodes []topology.Node
+	for _, node := range nodes {
 		calls.Go(func() {
-			if !s.fetchOnce(ctx, node) && errors.Is(context.Cause(ctx), errCollectionTimeout) {
+			if s.fetchOnce(ctx, node) || !errors.Is(context.Cause(ctx), errCollectionTimeout) {
 				mutex.Lock()
 				defer mutex.Unlock()
-				silentNames = append(silentNames, node.Name)
+				responsiveNodes = append(responsiveNodes, node)
 			}
 		})
 	}
-	calls.Wait()
-	return silentNames
-}
-
-// silentNodes holds, for CollectionTimeout, the nodes that were silent for a caller whose change has only lost to
-// another. To wait for them at each retry would make it lose again. The leader had accepted its token without them.
-type silentNodes struct {
-	mutex   sync.Mutex
-	records []silenceRecord
-}
-
-type silenceRecord struct {
-	caller    *security.Principal
-	names     []string
-	expiresAt clock.Time
-}
-
-func (s *silentNodes) recordNames(caller *security.Principal, names []string, now clock.Time) {
-	if len(names) == 0 {
-		return
+	if calls.Wait(); len(responsiveNodes) == len(nodes) {
+		return nil
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.records = append(s.records, silenceRecord{caller: caller, names: names, expiresAt: now.Add(CollectionTimeout)})
+	return &partialCollection{responsiveNodes: responsiveNodes, expiresAt: s.env.Clock.Now().Add(CollectionTimeout)}
 }
 
-func (s *silentNodes) listNames(caller *security.Principal, now clock.Time) (names []string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.records = slices.DeleteFunc(s.records, func(record silenceRecord) bool { return record.expiresAt <= now })
-	for _, record := range s.records {
-		if record.caller == caller {
-			names = append(names, record.names...)
-		}
+// overtakenCallers holds the partialCollection of each caller whose change has failed only with errOvertaken. A wait
+// for silent nodes at each retry would make it fail again, and the leader had accepted its token without them.
+type overtakenCallers struct {
+	mutex       sync.Mutex
+	collections map[*security.Principal]*partialCollection
+}
+
+func (o *overtakenCallers) recordCollection(caller *security.Principal, partial *partialCollection) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.collections == nil {
+		o.collections = map[*security.Principal]*partialCollection{}
 	}
-	return names
+	if partial != nil {
+		o.collections[caller] = partial
+	}
+}
+
+// findCollection returns nil if caller has none that is unexpired.
+func (o *overtakenCallers) findCollection(caller *security.Principal, now clock.Time) *partialCollection {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	maps.DeleteFunc(o.collections, func(_ *security.Principal, partial *partialCollection) bool { return partial.expiresAt <= now })
+	return o.collections[caller]
 }
 
 // selectCollectedNodes returns the members other than selfName, and random nodes of the other roles. It takes those

@@ -47,8 +47,8 @@ type Service struct {
 	// Restart makes the process start again. It is nil if the process cannot.
 	Restart func()
 
-	newerPeers  chan string
-	silentNodes silentNodes
+	newerPeers       chan string
+	overtakenCallers overtakenCallers
 }
 
 // Register offers the Service on the server of the Store's environment.
@@ -160,19 +160,19 @@ func (s *Service) serveChange(ctx context.Context, dialedVersion freshness.Commi
 	}
 	env := s.Store.env
 	caller := env.Guard.GetPrincipal(ctx)
-	var silentNames []string
+	var partial *partialCollection
 	if caller.HasToken() {
 		if leadership, _ := s.Authority.database.WatchLeadership(); !leadership.IsLeader {
 			return nil, nil
 		}
 		var err error
-		if silentNames, err = s.Store.verifyAdmin(ctx, s.silentNodes.listNames(caller, env.Clock.Now())); err != nil {
+		if partial, err = s.Store.verifyAdmin(ctx, s.overtakenCallers.findCollection(caller, env.Clock.Now())); err != nil {
 			return nil, err
 		}
 	}
 	switch err := s.Authority.applyChange(ctx, &change, dialedVersion); {
 	case errors.Is(err, errOvertaken):
-		s.silentNodes.recordNames(caller, silentNames, env.Clock.Now())
+		s.overtakenCallers.recordCollection(caller, partial)
 		return nil, nil
 	case errors.Is(err, errRetryable):
 		return nil, nil
