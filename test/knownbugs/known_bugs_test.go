@@ -36,9 +36,6 @@ const (
 // tracebackPattern matches an uncaught exception, for which Python also exits with 1.
 var tracebackPattern = regexp.MustCompile(`(?m)^  File ".*(\n.*){0,3}\s*\z`)
 
-// releasePattern matches the earlier commit that a script builds.
-var releasePattern = regexp.MustCompile(`(?m)^RELEASED_COMMIT = "(\w+)"`)
-
 // listScripts returns AREA/NAME of each script.
 func listScripts(t *testing.T) (names []string) {
 	paths, err := filepath.Glob("testdata/*/*/run")
@@ -106,9 +103,6 @@ func TestKnownBugsShow(t *testing.T) {
 			require.NoError(t, err)
 			content, err := os.ReadFile(script)
 			require.NoError(t, err)
-			if match := releasePattern.FindSubmatch(content); match != nil && exec.CommandContext(t.Context(), "git", "cat-file", "-e", string(match[1])).Run() != nil {
-				t.Skipf("the script builds commit=%s, which this checkout lacks", match[1])
-			}
 			assigned := <-workers
 			defer func() { workers <- assigned }()
 			for range maxAttemptCount {
@@ -126,7 +120,10 @@ func TestKnownBugsShow(t *testing.T) {
 }
 
 func TestOldFirstMemberStartsNoEpochAlone(t *testing.T) {
-	requireScriptPasses(t, "durability/stopped-old-first-member-starts-epoch")
+	// One run can miss the race.
+	for range maxAttemptCount {
+		requireScriptPasses(t, "durability/stopped-old-first-member-starts-epoch")
+	}
 }
 
 func TestRestartedCacheDistrustsFrozenUpstreams(t *testing.T) {
@@ -135,6 +132,10 @@ func TestRestartedCacheDistrustsFrozenUpstreams(t *testing.T) {
 
 func TestRestartedCacheDistrustsFrozenBuilder(t *testing.T) {
 	requireScriptPasses(t, "history/restarted-cache-trusts-frozen-builder")
+}
+
+func TestDistantHolderRefusesNoSequentialClient(t *testing.T) {
+	requireScriptPasses(t, "history/sequential-clients-get-overloaded")
 }
 
 // requireScriptPasses runs the script of the fixed bug AREA/NAME.
