@@ -128,7 +128,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 		restored.rowCount = restored.totalCount
 	} else if err = cluster.Apply(ctx, start); err == nil {
 		// No row is written before every node has confirmed that it refuses reads.
-		err = c.writeRows(ctx, cluster, input, state.RunID, &restored)
+		err = c.writeRows(ctx, cluster, input, &state, &restored)
 	}
 	state.IsComplete = true
 	if err == nil {
@@ -167,19 +167,21 @@ func (c *restoreCommand) verifyRows(ctx context.Context, reader *backup.Reader, 
 	})
 }
 
-// writeRows overwrites no key, so another run can repeat it.
-func (c *restoreCommand) writeRows(ctx context.Context, cluster *fleet.Fleet, input inputFile, runID string, restored *progress) error {
+// writeRows overwrites no key, so another run can repeat it. It records its last commit in state.
+func (c *restoreCommand) writeRows(ctx context.Context, cluster *fleet.Fleet, input inputFile, state *backup.RestoreState, restored *progress) error {
 	client, err := dialCaches(ctx, cluster.Document.Topology)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = client.Close() }()
-	writer := bulk.NewWriter(client.NewSession(), bulk.Options{RowsPerSecond: int(c.Rate), RestoreRunID: runID, OnCommit: func(rowCount int) error {
+	writer := bulk.NewWriter(client.NewSession(), bulk.Options{RowsPerSecond: int(c.Rate), RestoreRunID: state.RunID, OnCommit: func(rowCount int) error {
 		restored.addRows(rowCount)
 		return nil
 	}})
 	if _, err := visitBackup(input.newReader(), func(row change.Change) error { return writer.AddRow(ctx, row.Key, row.Value) }); err != nil {
 		return err
 	}
-	return writer.Flush(ctx)
+	err = writer.Flush(ctx)
+	state.LastKey, state.LastIndex = []byte(writer.LastKey), freshness.CommitIndex(writer.LastIndex)
+	return err
 }

@@ -26,7 +26,7 @@ const (
 	restoreRoute = "/v1/restore"
 	// stateKey holds a storedState in JSON.
 	stateKey      = "_system:restore"
-	maxStateBytes = 4 << 10
+	maxStateBytes = 4 * keyspace.MaxKeyBytes
 	// MaxFirstIndex leaves 10^14 commits before an index is no longer exact in JavaScript.
 	MaxFirstIndex = 1<<53 - 100_000_000_000_000
 )
@@ -42,6 +42,9 @@ type RestoreState struct {
 	RunID string `json:"run_id"`
 	// IsComplete says that every row is written, and that no run writes another.
 	IsComplete bool `json:"is_complete"`
+	// LastKey, if set, is a key of the run's last transaction, and must still have the version LastIndex.
+	LastKey   []byte                `json:"last_key,omitempty"`
+	LastIndex freshness.CommitIndex `json:"last_index,omitempty"`
 }
 
 // storedState is the row stateKey.
@@ -110,10 +113,8 @@ func storeState(ctx context.Context, env *environment.Environment, database sett
 	if err := checkTransition(current, next, isRunning); err != nil || current.IsComplete {
 		return current.IsComplete, err
 	}
-	if next.IsComplete {
-		if err := checkSameEpoch(database, current); err != nil {
-			return false, err
-		}
+	if err := checkLastCommit(database, next); err != nil {
+		return false, err
 	}
 	// A restore that the previous release began has no HasBegunEmpty.
 	if !current.HasBegunEmpty && !isRunning {
@@ -196,12 +197,15 @@ func checkTransition(current storedState, next RestoreState, isRunning bool) err
 	return nil
 }
 
-// checkSameEpoch refuses the run of current if an epoch has started since it began. The source may have lost rows of that run.
-func checkSameEpoch(database settings.Database, current storedState) error {
-	var epochStart freshness.CommitIndex
-	_, err := database.ReadRows([][]byte{[]byte(embedded.EpochKey)}, func(_ int, _ []byte, version freshness.CommitIndex) { epochStart = version })
-	if err == nil && epochStart > current.version {
-		return newRefusal("the source has started an epoch at commit_index=%d, and may have lost rows of this run", epochStart)
+// checkLastCommit finds a rollback of the source. Each transaction of a run has the same condition on the previous one.
+func checkLastCommit(database settings.Database, next RestoreState) error {
+	if len(next.LastKey) == 0 {
+		return nil
+	}
+	var storedVersion freshness.CommitIndex
+	_, err := database.ReadRows([][]byte{next.LastKey}, func(_ int, _ []byte, version freshness.CommitIndex) { storedVersion = version })
+	if err == nil && storedVersion != next.LastIndex {
+		return newRefusal("the source has lost commit_index=%d of this run", next.LastIndex)
 	}
 	return err
 }

@@ -94,24 +94,3 @@ func TestClientsCannotCommitFromFirstStateUntilCompletion(t *testing.T) {
 		require.NoError(t, target.commitClientRow())
 	})
 }
-
-// A recovery that starts an epoch can have lost transactions that the run has seen committed.
-func TestRunCannotCompleteInLaterEpoch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		target := startRestoreTarget(t)
-		_, err := target.storeRun("first", false)
-		require.NoError(t, err)
-		require.NoError(t, target.ApplySegment(change.Segment{
-			From: target.GetPosition(), Through: 5000, Changes: change.Batch{}.AppendSet(5000, []byte(embedded.EpochKey), []byte{1}),
-		}))
-		_, err = target.storeRun("first", true)
-		require.ErrorContains(t, err, "started an epoch")
-		require.True(t, IsRestoreUnfinished(target))
-
-		for _, isComplete := range []bool{false, true} {
-			_, err = target.storeRun("second", isComplete)
-			require.NoError(t, err)
-		}
-		require.NoError(t, target.commitClientRow())
-	})
-}

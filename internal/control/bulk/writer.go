@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -45,6 +46,9 @@ type Writer struct {
 	byteCount int
 	// LastIndex is the commit index of the latest transaction.
 	LastIndex uint64
+	// LastKey is a key that the latest transaction of a restore has written. No one else can write meanwhile,
+	// so its version is LastIndex unless the source has been rolled back.
+	LastKey string
 }
 
 type row struct {
@@ -90,6 +94,7 @@ func (w *Writer) commitRows(ctx context.Context) error {
 	existingKeys := map[string]bool{}
 	for deadline := time.Now().Add(unavailableTimeout); ; {
 		var operations []freshpath.Operation
+		var writtenKey string
 		for _, row := range w.rows {
 			if existingKeys[row.key] {
 				continue
@@ -97,10 +102,14 @@ func (w *Writer) commitRows(ctx context.Context) error {
 			operations = append(operations, freshpath.Set(row.key, row.value))
 			if w.options.RestoreRunID != "" {
 				operations = append(operations, freshpath.IfVersion(row.key, 0))
+				writtenKey = row.key
 			}
 		}
 		if len(operations) == 0 {
 			return nil
+		}
+		if w.LastKey != "" {
+			operations = append(operations, freshpath.IfVersion(w.LastKey, w.LastIndex))
 		}
 		if w.options.RestoreRunID != "" {
 			operations = append(operations, setUnusedID(commit.NewRestoreID(w.options.RestoreRunID)))
@@ -110,10 +119,15 @@ func (w *Writer) commitRows(ctx context.Context) error {
 		index, err := w.session.Commit(ctx, operations...)
 		if conflictError, isConflict := errors.AsType[*freshpath.ConflictError](err); isConflict {
 			for _, conflict := range conflictError.Conflicts {
+				if conflict.Key == w.LastKey {
+					return fmt.Errorf("the source has lost commit_index=%d of this run", w.LastIndex)
+				}
 				existingKeys[conflict.Key] = true
 			}
 		} else if !errors.Is(err, freshpath.ErrUnavailable) || time.Now().After(deadline) || !watch.Sleep(ctx, retryDelay) {
-			w.LastIndex = max(w.LastIndex, index)
+			if err == nil {
+				w.LastIndex, w.LastKey = index, writtenKey
+			}
 			return err
 		}
 	}

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// EpochKey holds the epoch, unless that is zero. Its version is the commit index at which the epoch starts.
-	EpochKey = "\x00epoch"
+	// epochKey holds the epoch, unless that is zero. Its version is the commit index at which the epoch starts.
+	epochKey = "\x00epoch"
 	// fallbackEpochGap is the jump of a commit index that is ahead of the clock, as after a restore with --first-index.
 	fallbackEpochGap = 1 << 36
 )
@@ -31,7 +31,7 @@ type epochMachine struct {
 
 // ReadEpoch implements consensus.StateMachine.
 func (m *epochMachine) ReadEpoch() (uint64, error) {
-	value, version, err := m.store.Get([]byte(EpochKey))
+	value, version, err := m.store.Get([]byte(epochKey))
 	if err != nil || version == 0 {
 		return 0, err
 	}
@@ -49,7 +49,7 @@ func (m *epochMachine) StartEpoch(epoch uint64) error {
 	m.epochStart.Store(uint64(start))
 	m.lineage.epochStart = start
 	m.lineage.publishLineage(m.store)
-	return m.store.ApplySegment(change.Segment{From: position, Through: start, Changes: change.Batch{}.AppendSet(start, []byte(EpochKey), codec.AppendUint(nil, epoch))})
+	return m.store.ApplySegment(change.Segment{From: position, Through: start, Changes: change.Batch{}.AppendSet(start, []byte(epochKey), codec.AppendUint(nil, epoch))})
 }
 
 // BoundCommitIndex implements consensus.StateMachine.

@@ -37,7 +37,7 @@ type lineageTable struct {
 }
 
 func (t *lineageTable) load(store *storage.Store) error {
-	_, epochStart, epochErr := store.Get([]byte(EpochKey))
+	_, epochStart, epochErr := store.Get([]byte(epochKey))
 	value, version, err := store.Get([]byte(lineageKey))
 	if err = errors.Join(epochErr, err); err != nil {
 		return err
