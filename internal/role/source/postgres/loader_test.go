@@ -51,6 +51,21 @@ func TestReaderReadsOnlyTheRelationsOfItsShape(t *testing.T) {
 	require.Equal(t, []string{"price:1"}, keys)
 }
 
+func TestReaderReadsOnlyTheTypesOfItsShape(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, `CREATE DOMAIN code AS varchar(9); CREATE DOMAIN codes AS code[]; CREATE DOMAIN period AS tsrange;
+		CREATE TABLE prices (id integer PRIMARY KEY, starts_at timestamp, own code, others codes, valid period); INSERT INTO prices VALUES (1, now())`,
+		`tables: [{from: prices, key: "price:id"}]`)
+	l := f.startConnector("a").waitUntilFresh().connectLoader()
+	f.server.Execute("SET TimeZone = 'UTC'; ALTER TABLE prices ALTER starts_at TYPE timestamptz")
+	_, err := l.listKeys(t)
+	require.ErrorIs(t, err, errUnreadable)
+	f.server.Execute("SET TimeZone = 'UTC'; ALTER TABLE prices ALTER starts_at TYPE timestamp")
+	keys, err := l.listKeys(t)
+	require.NoError(t, err)
+	require.Equal(t, []string{"price:1"}, keys)
+}
+
 // The reader holds the table while it waits for the partition, and would not be the one to detect the deadlock.
 func TestReaderDoesNotDeadlockMigration(t *testing.T) {
 	t.Parallel()

@@ -116,12 +116,12 @@ func (r *tableReader) checkLabels(row []catalog.Field) error {
 	return nil
 }
 
-// checkColumns is needed because the server resolves names in its current catalog, even in an older snapshot.
+// checkColumns is needed because the server resolves names and types in its current catalog, even in an older snapshot.
 // fields is empty if the statement has failed.
 func (r *tableReader) checkColumns(fields []pgconn.FieldDescription) error {
 	for i, number := range r.shape.ColumnNumbers[:min(len(fields), len(r.shape.Columns))] {
-		if fields[i].TableOID != r.shape.OID || int(fields[i].TableAttributeNumber) != number {
-			return fmt.Errorf("%w: the table or its column %q was replaced meanwhile", errUnreadable, r.shape.Columns[i].Name)
+		if fields[i].TableOID != r.shape.OID || int(fields[i].TableAttributeNumber) != number || !r.shape.Columns[i].HasResultType(fields[i].DataTypeOID) {
+			return fmt.Errorf("%w: the table or its column %q was replaced or given another type meanwhile", errUnreadable, r.shape.Columns[i].Name)
 		}
 	}
 	return nil

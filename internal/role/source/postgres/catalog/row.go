@@ -39,6 +39,12 @@ type Column struct {
 	IsArray, IsEnum  bool
 }
 
+// HasResultType takes the type of c in the result of a query, which names no domain. BaseOID is not that of an array or of
+// hstore, whose text changes only with a rewrite.
+func (c *Column) HasResultType(typeOID uint32) bool {
+	return c.IsArray || c.BaseOID == hstoreOID || c.BaseOID == NormalizeType(typeOID)
+}
+
 // NormalizeType returns one OID for the types between which a column changes without a rewrite or another text.
 func NormalizeType(typeOID uint32) uint32 {
 	if typeOID == pgtype.VarcharOID {
