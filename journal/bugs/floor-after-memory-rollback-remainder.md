@@ -15,4 +15,6 @@
   | the ceiling as the floor | It relies on the server's clock, which is restored too. In the first execution only a snapshot reaches it. |
   | a wait beyond 5 s | The server ends the connectors' backends after 10 s in both executions, which are then the same again. |
   | a floor that carries a random nonce, which a cache must have seen in the stream | It would work. But a floor is one integer in SQL, the protocols and the clients, and a read-only transaction could not write the nonce. |
+
+  Left to try: that nonce in a second function, beside `get_floor`.
 - **Test:** the expected failure in `test/knownbugs`.

@@ -5,4 +5,5 @@
 - **Cause:** the partition has no row in `pg_publication_rel` before or after, no other catalog row that is inspected changes, and the stream omits the update. A connector therefore sees the same as if none of the three statements had run.
 - **State:** open. With its own row in the publication, a partition would show the filter by a new OID. But only the publication's owner can add that row, so each new partition would block its table until then.
   An event trigger could record the statement, but needs a superuser, and would run in the application's DDL. Neither was built.
+  Left to try: stream from two publications, since `pgoutput` joins their filters with `OR`. A review (model-labelled) showed that this works.
 - **Test:** the expected failure in `test/knownbugs`.
