@@ -15,9 +15,14 @@ const maxRemovalCount = 256
 func recordRemovals(current, next *Document, guard *security.Guard) *Document {
 	recorded := *next
 	if next.Topology.Version != current.Topology.Version {
-		recorded.RemovedNodes = keepAbsent(slices.Concat(current.RemovedNodes, current.Topology.ListAllNodes()), func(node topology.Node) bool {
+		dropped := keepAbsent(slices.Clone(current.Topology.ListAllNodes()), func(node topology.Node) bool {
 			_, isListed := next.Topology.FindNode(node.Name)
 			return isListed
+		})
+		// A removed node can still run after one at another address has taken its name.
+		recorded.RemovedNodes = keepAbsent(slices.Concat(current.RemovedNodes, dropped), func(node topology.Node) bool {
+			listed, isListed := next.Topology.FindNode(node.Name)
+			return isListed && listed.NodeAddress == node.NodeAddress
 		})
 	}
 	if next.CredentialsVersion != current.CredentialsVersion {
@@ -68,8 +73,10 @@ func keepAbsent[T any](items []T, isPresent func(T) bool) []T {
 // FindListedOrRemovedNode is FindNode that also knows the recently removed nodes.
 func (d *Document) FindListedOrRemovedNode(name string) (topology.Node, error) {
 	node, err := FindNode(d.Topology, name)
-	if removed, isRemoved := (&topology.Map{Nodes: d.RemovedNodes}).FindNode(name); err != nil && isRemoved {
-		return removed, nil
+	for _, removed := range slices.Backward(d.RemovedNodes) {
+		if err != nil && removed.Name == name {
+			return removed, nil
+		}
 	}
 	return node, err
 }
