@@ -34,6 +34,7 @@ func (c *Cache) ReadResident(batch *lookup.Batch) (isComplete bool) {
 	c.env.Freezes.WaitForHeartbeats()
 	current := c.layout.Load()
 	hidePartialRestore(current.config.Restore, batch)
+	current.hideEarlierEpochs(batch)
 	if batch.IsPinned {
 		// Earlier versions are in the window, which needs the lock.
 		return false

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
 
@@ -9,9 +10,21 @@ import (
 func hidePartialRestore(restore config.Restore, batch *lookup.Batch) {
 	if restore.IsRunning {
 		batch.RefusePending(config.RestoringReason)
-	} else if restore.Floor != 0 {
-		for i := range batch.Items {
-			batch.Items[i].Floor = max(batch.Items[i].Floor, restore.Floor)
-		}
+	} else {
+		raiseFloors(batch, restore.Floor)
+	}
+}
+
+// hideEarlierEpochs keeps batch from being answered at an index before the source's epoch, which starts the lineage of
+// the base tables. The stream of a view does not reset while its builders are down, so it can still have lost rows.
+func (l *layout) hideEarlierEpochs(batch *lookup.Batch) {
+	if l.config.Postgres == nil {
+		raiseFloors(batch, l.getBaseDataset().tracker.GetLineage().GetStart())
+	}
+}
+
+func raiseFloors(batch *lookup.Batch, floor freshness.CommitIndex) {
+	for i := 0; floor != 0 && i < len(batch.Items); i++ {
+		batch.Items[i].Floor = max(batch.Items[i].Floor, floor)
 	}
 }
