@@ -110,6 +110,9 @@ type ComparedValue struct {
 	CanBeString, CanBeNumber, CanBeBoolean bool
 }
 
+// IsOrdering reports whether operator is one of <, <=, > and >=.
+func IsOrdering(operator string) bool { return strings.ContainsAny(operator, "<>") }
+
 // ListComparedValues returns the sides of each comparison in an expression. It must follow ApplyKeyLayouts.
 func (d *Definition) ListComparedValues() (pairs [][2]ComparedValue) {
 	for _, e := range d.expressions {

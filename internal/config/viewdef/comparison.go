@@ -84,15 +84,7 @@ func (d *Definition) ListWholeValues() (columns []keyformat.Origin) {
 	for _, join := range d.Joins {
 		placeholders = append(placeholders, join.key.expressions...)
 	}
-	if d.rank != nil {
-		placeholders = append(placeholders, d.rank)
-	}
-	for _, aggregate := range d.Aggregates {
-		if aggregate.Function == FunctionMin || aggregate.Function == FunctionMax {
-			placeholders = append(placeholders, aggregate.argument)
-		}
-	}
-	for _, placeholder := range placeholders {
+	for _, placeholder := range append(placeholders, d.listRanks()...) {
 		columns = append(columns, d.describeExpression(placeholder).ListOrigins()...)
 	}
 	for _, e := range d.expressions {
@@ -101,6 +93,32 @@ func (d *Definition) ListWholeValues() (columns []keyformat.Origin) {
 		}
 	}
 	return slices.DeleteFunc(columns, func(column keyformat.Origin) bool { return column.Spelling != keyformat.SpellingValue })
+}
+
+// listRanks returns the expressions by which top, min and max order the rows.
+func (d *Definition) listRanks() (ranks []*expression) {
+	if d.rank != nil {
+		ranks = append(ranks, d.rank)
+	}
+	for _, aggregate := range d.Aggregates {
+		if aggregate.Function == FunctionMin || aggregate.Function == FunctionMax {
+			ranks = append(ranks, aggregate.argument)
+		}
+	}
+	return ranks
+}
+
+// ListOrderedColumns returns the columns whose whole value a rank or an ordering comparison can take. It must follow ApplyKeyLayouts.
+func (d *Definition) ListOrderedColumns() (columns []keyformat.Origin) {
+	for _, rank := range d.listRanks() {
+		columns = append(columns, d.describeExpression(rank).ListOrigins()...)
+	}
+	for _, sides := range d.ListComparedValues() {
+		if IsOrdering(sides[0].Operator) {
+			columns = slices.Concat(columns, sides[0].Columns, sides[1].Columns)
+		}
+	}
+	return slices.DeleteFunc(columns, func(column keyformat.Origin) bool { return column.IsSubstring })
 }
 
 // MemberRead is the access of a member by its name within the value of a SQL column.

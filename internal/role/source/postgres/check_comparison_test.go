@@ -111,3 +111,30 @@ func TestSubstringOfKeyColumnComparesAsText(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderOfEnumIsRefused(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute(`CREATE TYPE state AS ENUM ('unpaid', 'sent', 'delivered'); CREATE DOMAIN next_state AS state;
+		CREATE TABLE orders (id int, kind state, state state, next next_state, PRIMARY KEY (id, kind))`)
+	for clause, isRefused := range map[string]bool{
+		`where: "row.state >= 'sent'"`: true, `where: "'sent' > kind"`: true, `where: "row.next > row.state"`: true,
+		`aggregate: {last: "max(row.state)"}`: true, `aggregate: {first: "min(row.next ?? kind)"}`: true, `top: {limit: 1, by: row.state}`: true,
+		`where: "row.state in ['sent', 'delivered'] && kind != 'sent' && row.state == (row.next ?? '1st')"`: false,
+		`where: "string(row.state) >= 'sent'"`: false, `top: {limit: 1, by: "string(row.state)"}`: false,
+		`top: {limit: 1, by: "row.state == 'sent' ? 1 : 0"}, select: row.state`: false, `aggregate: {last: "max(row.id)"}`: false,
+	} {
+		cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, `
+paths: {all: {tables: [order, v], budget: 5s}}
+postgres: {tables: [{from: orders, key: "order:id:kind"}]}
+views: {v: {from: "order:<id>:<kind>", key: "v:<row.state>", %s}}`, clause))
+		require.NoError(t, err, clause)
+		findings, err := Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+		require.NoError(t, err)
+		if script := catalog.FormatScript(findings); isRefused {
+			assert.Contains(t, script, "error: view v orders", clause)
+		} else {
+			assert.NotContains(t, script, "view v", clause)
+		}
+	}
+}

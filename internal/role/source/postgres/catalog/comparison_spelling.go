@@ -62,8 +62,6 @@ func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyf
 // ignoresSuffix reports whether operator has one result for an equal and a greater left side. A suffix of that side then does not change it.
 func ignoresSuffix(operator string) bool { return operator == ">=" || operator == "<" }
 
-func isOrdering(operator string) bool { return strings.ContainsAny(operator, "<>") }
-
 // checkComparedColumn returns the cause and the remedy if `c operator other` can differ from SQL. The caller also checks the reverse order.
 func (c *joinColumn) checkComparedColumn(operator string, other *joinColumn) string {
 	switch oid, family := c.baseType.OID, typeFamilies[c.baseType.OID]; {
@@ -103,13 +101,13 @@ func (c *joinColumn) checkComparedConstant(operator, constant string) string {
 		return caseHint
 	case oid == pgtype.IntervalOID:
 		return intervalHint
-	case oid == pgtype.UUIDOID && !isOrdering(operator) && !uuidPattern.MatchString(constant):
+	case oid == pgtype.UUIDOID && !viewdef.IsOrdering(operator) && !uuidPattern.MatchString(constant):
 		return "the column is spelled in lower case with four hyphens; write the constant so"
 	case oid == pgtype.BoolOID && c.spelling == keyformat.SpellingFieldText && constant != "true" && constant != "false":
 		return "a view has rendered the column as true or false; write the constant so"
 	case oid == pgtype.TimeOID || typeFamilies[oid] == pgtype.DateOID:
 		return c.checkTimeConstant(operator, constant)
-	case typeFamilies[oid] == pgtype.NumericOID && c.isKeyPart() && !isOrdering(operator) && decimalPattern.MatchString(constant):
+	case typeFamilies[oid] == pgtype.NumericOID && c.isKeyPart() && !viewdef.IsOrdering(operator) && decimalPattern.MatchString(constant):
 		_, fraction, _ := strings.Cut(constant, ".")
 		form, isShortest := c.getTextForm(), c.spelling.HasShortestNumbers()
 		if isShortest && strings.HasSuffix(fraction, "0") || !isShortest && form.typeOID == pgtype.NumericOID && form.size >= 0 && form.size != len(fraction) {
@@ -133,8 +131,8 @@ func (c *joinColumn) checkTimeConstant(operator, constant string) string {
 	isPartialDate := c.baseType.OID != pgtype.TimeOID && len(constant) < len(time.DateOnly)
 	switch {
 	case actual == expected && hasZone, strings.TrimPrefix(constant, "-") == "infinity":
-	case isPrefix && (ignoresSuffix(operator) || isOrdering(operator) && isPartialDate):
-	case layout == time.DateOnly && strings.HasPrefix(actual, expected) && isOrdering(operator) && !ignoresSuffix(operator):
+	case isPrefix && (ignoresSuffix(operator) || viewdef.IsOrdering(operator) && isPartialDate):
+	case layout == time.DateOnly && strings.HasPrefix(actual, expected) && viewdef.IsOrdering(operator) && !ignoresSuffix(operator):
 	default:
 		return fmt.Sprintf("the column is spelled as %q; write the constant so, or compare the column with a prefix of that by >= or <", layout+zone)
 	}

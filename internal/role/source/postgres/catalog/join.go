@@ -70,6 +70,11 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 		if problem, input := findComparisonProblem(table.View.Definition, findColumn); problem != "" {
 			addProblem(input, fmt.Sprintf("view %s compares %s", table.Name, problem))
 		}
+		for _, origin := range table.View.ListOrderedColumns() {
+			if column := findColumn(origin); column.baseType.Kind == "e" && column.baseType.JSONCast == nil {
+				addProblem(origin.Table, fmt.Sprintf("view %s orders %s by the text of its labels, but SQL by their positions; list the labels with `in`, map them to numbers with ?:, or apply string()", table.Name, &column))
+			}
+		}
 		for _, read := range table.View.ListMemberReads() {
 			if column := findColumn(read.Column); !column.canHaveMembers() {
 				addProblem(read.Column.Table, fmt.Sprintf("view %s reads the member %q of %s, which has none", table.Name, read.Name, &column))
