@@ -36,8 +36,8 @@ type Evidence struct {
 
 // EvidenceFile stores Evidence. A nil *EvidenceFile stores nothing.
 type EvidenceFile struct {
-	file       vfs.File
-	savedEpoch uint64
+	file                         vfs.File
+	savedClusterHash, savedEpoch uint64
 }
 
 // OpenEvidence returns the file in directory and its content. An empty directory gives a nil file.
@@ -62,7 +62,7 @@ func OpenEvidence(fileSystem vfs.FS, directory string) (*EvidenceFile, Evidence,
 	epoch, branchMark := decodeEvidenceSlot(content[epochSlotOffset:])
 	evidence.Epoch, evidence.HasBranched = epoch, branchMark != 0
 	evidence.RunningAtMilliseconds, _ = decodeEvidenceSlot(content[runSlotOffset:])
-	return &EvidenceFile{file: file, savedEpoch: evidence.Epoch}, evidence, nil
+	return &EvidenceFile{file: file, savedClusterHash: evidence.ClusterHash, savedEpoch: evidence.Epoch}, evidence, nil
 }
 
 // decodeEvidenceSlot returns zeros for a slot that is absent, damaged or of another version.
@@ -81,14 +81,18 @@ func (f *EvidenceFile) SaveLogChecksum(checksum uint64) error {
 
 // SaveCommitIndex records that commitIndex is committed.
 func (f *EvidenceFile) SaveCommitIndex(clusterHash, epoch, commitIndex uint64) error {
-	if err := f.writeSlot(commitSlotOffset, clusterHash, commitIndex); err != nil || f == nil || epoch == f.savedEpoch {
+	if err := f.writeSlot(commitSlotOffset, clusterHash, commitIndex); err != nil || f == nil {
 		return err
+	}
+	isOtherCluster := f.savedClusterHash != 0 && f.savedClusterHash != clusterHash
+	if f.savedClusterHash = clusterHash; epoch == f.savedEpoch && !isOtherCluster {
+		return nil
 	}
 	f.savedEpoch = epoch
 	return f.writeSlot(epochSlotOffset, epoch, 0)
 }
 
-// SaveBranch sets Evidence.HasBranched until another epoch is saved.
+// SaveBranch sets Evidence.HasBranched until another epoch or cluster is saved.
 func (f *EvidenceFile) SaveBranch() error {
 	if f == nil {
 		return nil
