@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
 const (
 	// minBurstBytes is the least input that counts as a full receive window once it is read: a quarter of the initial one.
 	minBurstBytes = 16 << 10
+	// minFullBufferBytes is the least input that counts as a full buffer after LimitUnreadInput.
+	minFullBufferBytes = limitedInputBytes / 2
 	// responseMargin is the time that a peer's kernel gets for a response, beyond the network's round trip.
 	responseMargin = 5 * time.Millisecond
 	// probeDelay lets a backlog drain, or a reply leave, before ProbePeer requests output.
@@ -28,6 +31,12 @@ type probeState struct {
 	burstBytes int
 	// burstReadAt and outputStartedAt are the clock.Time after the last read of a burst, and before the last write.
 	burstReadAt, outputStartedAt atomic.Int64
+	// fullBufferReadAt is burstReadAt for a burst of minFullBufferBytes after LimitUnreadInput.
+	fullBufferReadAt atomic.Int64
+	// dropCount is the socket's last count of dropped segments, and dropObservedAt the clock.Time at which it had risen.
+	// The mutex of arrivals guards both.
+	dropCount      uint32
+	dropObservedAt clock.Time
 	// These are the starts of the last ProbePeer that has requested output, and of the last one with isForOldest.
 	probeStartedAt, oldestProbeStartedAt atomic.Int64
 	// outputDeclinedAt is the clock.Time of the last DeclineOutput.
@@ -42,6 +51,9 @@ type probeState struct {
 func (c *Conn) recordBurst(byteCount int) {
 	if c.burstBytes += byteCount; c.burstBytes >= minBurstBytes {
 		c.burstReadAt.Store(int64(c.clock.Now()))
+	}
+	if c.isInputLimited && c.burstBytes >= minFullBufferBytes {
+		c.fullBufferReadAt.Store(c.burstReadAt.Load())
 	}
 	if c.isDrained {
 		c.burstBytes = 0
@@ -63,11 +75,31 @@ func (c *Conn) IsReadingBurst() bool { return c.burstBytes >= minBacklogBytes }
 // HasBacklog reports whether the socket holds enough unread input to have closed the receive window.
 func (c *Conn) HasBacklog() bool { return c.socket != nil && c.observeUnreadBytes() >= minBacklogBytes }
 
-// MayHideClose implements commit.Connection. The input behind a backlog arrives a round trip after that was read.
+// MayHideClose implements commit.Connection.
 func (c *Conn) MayHideClose() bool {
-	if c.socket == nil {
+	return c.socket != nil && (c.expectsInput() || c.mayAwaitRetransmission())
+}
+
+// mayAwaitRetransmission reports whether the kernel has recently dropped input for lack of space, which it does if
+// LimitUnreadInput has shrunk the buffer below the advertised window. The socket is then empty until the client's
+// retransmission timeout. The kernel also counts keepalive probes as dropped, so a full buffer is required too.
+func (c *Conn) mayAwaitRetransmission() bool {
+	now := c.clock.Now()
+	since := now.Add(-commit.MaxOrderingDelay)
+	if clock.Time(c.fullBufferReadAt.Load()) <= since {
 		return false
 	}
+	dropCount := c.socket.readDropCount()
+	c.arrivals.mutex.Lock()
+	defer c.arrivals.mutex.Unlock()
+	if dropCount > c.dropCount {
+		c.dropCount, c.dropObservedAt = dropCount, now
+	}
+	return c.dropCount > 0 && c.dropObservedAt > since
+}
+
+// expectsInput reports whether there is a backlog, or the input behind one is due. That arrives a round trip after it was read.
+func (c *Conn) expectsInput() bool {
 	now := c.clock.Now()
 	if c.HasBacklog() {
 		return true
@@ -94,8 +126,8 @@ func (c *Conn) ProbePeer(sentAfter clock.Time, timeout time.Duration, isForOldes
 			return c.waitForAcknowledgement(max(timeout-waited, c.measureResponseTime()+acknowledgementMargin))
 		case waited >= timeout || c.HasPeerClosed():
 			return false
-		case isForOldest && clock.Time(c.outputDeclinedAt.Load()) >= startedAt && c.isReceiverFull.Load() && c.HasBacklog():
-			// Output and the end of the backlog both wait for the write that this probe holds back.
+		case isForOldest && clock.Time(c.outputDeclinedAt.Load()) >= startedAt && (c.isReceiverFull.Load() && c.HasBacklog() || !c.expectsInput() && c.mayAwaitRetransmission()):
+			// Output waits for the write that this probe holds back, and the end of the backlog for that write or a retransmission.
 			return false
 		case waited >= probeDelay && c.HasBacklog() || waited > c.measureResponseTime():
 			c.requestOutput(startedAt, isForOldest)

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
 // echoReceiver returns its input. It is full while the socket has no space for that.
@@ -188,13 +189,39 @@ func TestProbeRevealsCloseBehindBacklog(t *testing.T) {
 	}
 }
 
-// The filter discards every segment of the client, and so its reset.
+// dropSegments makes the server's kernel discard every further segment of the client, including a reset.
+func (p *connPair) dropSegments(t *testing.T) {
+	filter := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(t, unix.SetsockoptSockFprog(int(p.server.descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter))
+}
+
+func TestDroppedSegmentsAreNoDrainedBacklog(t *testing.T) {
+	t.Parallel()
+	p, buffer := newConnPair(t), make([]byte, minBurstBytes)
+	p.server.LimitUnreadInput()
+	// A read that fills its buffer continues the burst.
+	for range minFullBufferBytes / len(buffer) {
+		p.sendInput(t, string(buffer), len(buffer))
+		_, err := io.ReadFull(p.server, buffer)
+		require.NoError(t, err)
+	}
+	p.dropSegments(t)
+	_, err := p.client.Write(buffer)
+	require.NoError(t, err)
+	require.NoError(t, p.client.Close())
+	require.Eventually(t, func() bool { return p.server.socket.readDropCount() > 0 }, 10*time.Second, time.Millisecond)
+	require.False(t, p.server.WaitForDrain(time.Minute))
+	p.server.OnOutputRequest = p.server.DeclineOutput
+	require.False(t, p.server.ProbePeer(math.MaxInt64, time.Minute, true))
+	p.clock.addPause(commit.MaxOrderingDelay)
+	require.False(t, p.server.MayHideClose())
+}
+
 func TestProbeWithoutAcknowledgementFails(t *testing.T) {
 	t.Parallel()
 	p := newConnPair(t)
 	p.sendBacklog(t)
-	filter := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	require.NoError(t, unix.SetsockoptSockFprog(int(p.server.descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter))
+	p.dropSegments(t)
 	require.NoError(t, p.client.Close())
 	p.server.OnOutputRequest = func() { _, _ = p.server.TryWrite([]byte("a")) }
 	require.False(t, p.server.ProbePeer(math.MaxInt64, time.Second, true))

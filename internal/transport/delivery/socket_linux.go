@@ -137,6 +137,16 @@ func (s *socket) readInfo() (info unix.TCPInfo, isValid bool) {
 	return info, err == nil && errno == 0
 }
 
+// readDropCount returns the number of segments that the kernel has dropped for this socket.
+func (s *socket) readDropCount() uint32 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	_ = s.raw.Control(func(fd uintptr) {
+		infoBytes := uint32(unsafe.Sizeof(info))
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&infoBytes)), 0)
+	})
+	return info[unix.SK_MEMINFO_DROPS]
+}
+
 // measureInputSilence returns the least time since the last segment with data arrived.
 func (s *socket) measureInputSilence() time.Duration {
 	// The kernel counts in ticks, of which it has at least 100 a second.

@@ -40,6 +40,7 @@ func (*socket) recordWrite(int, bool)                {}
 func (*socket) wakeReader()                          {}
 func (*socket) measureInputSilence() time.Duration   { return 0 }
 func (*socket) readRoundTrip() time.Duration         { return 0 }
+func (*socket) readDropCount() uint32                { return 0 }
 func (*socket) hasUnsentOutput() bool                { return false }
 func (*socket) isPeerWindowFull() bool               { return false }
 func (*socket) shutDown()                            {}
