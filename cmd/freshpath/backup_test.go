@@ -184,6 +184,27 @@ func TestStaleExportTakesTheRowsOfAHeadsEarlierStore(t *testing.T) {
 	c.requireFailure("export - --format csv --timeout 0s", "--allow-stale")
 }
 
+func TestStaleExportWaitsForAHeadWhoseStoreIsClosed(t *testing.T) {
+	t.Parallel()
+	c, _ := startDataCluster(t, 3, writeFile(t, dataConfig))
+	c.requireSuccess("set price:a 1")
+	require.Len(t, c.exportRows(rowfile.FormatCSV, ""), 1)
+	c.requireSuccess("fault full-disk replica-r1-0")
+	poller.WaitUntil(t, "the head had closed its store", func() bool {
+		c.requireSuccess("set price:a 1")
+		return c.fetchStatus("replica-r1-0").AppliedIndex == 0
+	})
+	require.Len(t, c.exportRows(rowfile.FormatCSV, "--allow-stale"), 1, "a current member has every row")
+	c.requireSuccess("fault kill source-r1-1,source-r1-2")
+	poller.WaitUntil(t, "the member was no longer current", func() bool {
+		age := c.fetchStatus("source-r1-0").AgeMilliseconds
+		return age == nil || *age > 1000
+	})
+	c.requireFailure("export - --format csv --allow-stale --timeout 0s", "replica-r1-0 may have the most recent data")
+	c.requireSuccess("fault heal")
+	require.Equal(t, map[string]string{"price:a": "1"}, c.exportRows(rowfile.FormatCSV, "--allow-stale --timeout 1m"))
+}
+
 func TestStaleBackupPassesAMemberThatCannotVerifyTheToken(t *testing.T) {
 	t.Parallel()
 	shape := smallShape

@@ -19,7 +19,12 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 )
+
+const storePollInterval = 200 * time.Millisecond
+
+var errStoreClosed = errors.New("its store is not open")
 
 // snapshotFlags are those of export and backup.
 type snapshotFlags struct {
@@ -52,6 +57,8 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 		switch withheld := node.FindUnverifiedTokenError(failures[i]); {
 		case f.AllowStale && isOutage && withheld != nil && withheld.ClusterID != "":
 			return nil, fmt.Errorf("%s may have the most recent data: %w", nodes[i].Name, failures[i])
+		case f.AllowStale && isOutage && status.IsStoreClosed && status.ClusterID != "":
+			return nil, fmt.Errorf("%s may have the most recent data: %w; to take older data from another node, stop it", nodes[i].Name, errStoreClosed)
 		case f.AllowStale && status.UnservedIndex > highestIndex:
 			// A head's store of an earlier release can lack a transaction, so any other store of that index is preferred.
 			ranks[nodes[i].Name] = status.UnservedIndex
@@ -69,7 +76,11 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 }
 
 func (f snapshotFlags) fetchSnapshot(ctx context.Context, placement *topology.Map, tables []string) (io.ReadCloser, error) {
+	deadline := time.Now().Add(f.Timeout)
 	nodes, err := f.listSnapshotNodes(ctx, placement)
+	for errors.Is(err, errStoreClosed) && time.Now().Before(deadline) && watch.Sleep(ctx, storePollInterval) {
+		nodes, err = f.listSnapshotNodes(ctx, placement)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,8 @@
-# `backup --allow-stale` skips a head that is still opening its store (open)
+# `backup --allow-stale` skipped a head that was still opening its store
 
 - **Found by:** an independent test (model-labelled), area operator's tools.
-- **How it shows:** the source waits on an old copy, and the command runs just after the head's start. It exits with 0, prints the older `as_of`, and has 1 of the head's 301 rows.
-- **Cause:** a replica reports index 0 until its store is open, and `listSnapshotNodes` ranks it as an empty one.
-- **Fix:** none was attempted. Left to try: report that state in the status, and let the command wait for it in an outage.
-- **Test:** the expected failure in `test/knownbugs`.
+- **How it showed:** the source waited on an old copy, and the command ran just after the head's start. It exited with 0, printed the older `as_of`, and had 1 of the head's 301 rows.
+- **Cause:** a head or a member reports index 0 until its store is open, as does a head on a full disk, and `listSnapshotNodes` ranked it as an empty one.
+- **Fix:** the status has `is_store_closed`. While no node is current, the command waits for such a node until `--timeout`, and then fails with its name.
+- **Test:** `TestStaleExportWaitsForAHeadWhoseStoreIsClosed` in `cmd/freshpath`.
+- **Cost:** during an outage, a head on a full disk must get space, or be stopped, before a stale backup.

@@ -115,6 +115,8 @@ type Status struct {
 	AppliedIndex freshness.CommitIndex
 	// UnservedIndex is the position of a store that awaits its replacement, or zero. The source must have reached it.
 	UnservedIndex freshness.CommitIndex
+	// IsStoreClosed says that the data directory can hold rows that AppliedIndex does not show.
+	IsStoreClosed bool
 	// Moment is that of the role's oldest dataset.
 	Moment freshness.Moment
 	// IsReady says that the role has caught up and serves.

@@ -34,6 +34,8 @@ type Status struct {
 	AppliedIndex uint64        `json:"applied_index"`
 	// UnservedIndex is the position of a replica's store of an earlier release, which only a stale snapshot reads.
 	UnservedIndex uint64 `json:"unserved_index,omitempty"`
+	// IsStoreClosed is environment.Status.IsStoreClosed.
+	IsStoreClosed bool `json:"is_store_closed,omitempty"`
 	// AgeMilliseconds is nil while the age is unknown.
 	AgeMilliseconds *int64 `json:"age_ms"`
 	IsReady         bool   `json:"is_ready"`
@@ -108,7 +110,7 @@ func (n *node) getRoleStatus() environment.Status {
 	if n.env.Self.Role == topology.RoleSource {
 		details["is_leader"] = false
 	}
-	return environment.Status{Details: details}
+	return environment.Status{IsStoreClosed: true, Details: details}
 }
 
 func (n *node) getStatus() Status {
@@ -121,7 +123,7 @@ func (n *node) getStatus() Status {
 	status := Status{
 		State: state, Versions: versions, SettingsError: n.settings.GetFailure(), StartID: n.startID, Rates: n.rates.Load(), PeakAgeMilliseconds: n.peakAgeMilliseconds.Load(),
 		Name: self.Name, Role: self.Role, Region: self.Region, Slots: self.Slots.String(),
-		AppliedIndex: uint64(role.AppliedIndex), IsReady: role.IsReady, Details: role.Details,
+		AppliedIndex: uint64(role.AppliedIndex), IsReady: role.IsReady, IsStoreClosed: role.IsStoreClosed, Details: role.Details,
 		ClusterID: n.env.Endpoint.GetClusterID(), Version: GetVersion(),
 		WallTime: n.env.Clock.ReadWallTime().UTC(), UptimeSeconds: int64(time.Since(n.startedAt).Seconds()),
 	}

@@ -17,12 +17,14 @@ const upstreamDetail = "upstream"
 func (r *Replica) GetStatus() environment.Status {
 	shards := r.shards.Load()
 	if len(shards) == 0 {
-		return environment.Status{}
+		return environment.Status{IsStoreClosed: true}
 	}
 	s := shards[len(shards)-1]
+	// A store that opens between these two loads must not appear open and empty.
+	isStoreClosed := s.store.Load() == nil
 	progress := s.loadProgress()
 	status := environment.Status{
-		AppliedIndex: progress.Position, Moment: progress.Newest.Moment, IsReady: s.isCaughtUp(),
+		AppliedIndex: progress.Position, Moment: progress.Newest.Moment, IsReady: s.isCaughtUp(), IsStoreClosed: isStoreClosed,
 		Details: map[string]any{"slots": s.slots.String()},
 	}
 	for _, other := range shards {
