@@ -56,4 +56,12 @@ func TestRunningRestoreFailsAfterTheSourceIsRolledBack(t *testing.T) {
 	state.IsComplete, state.LastKey, state.LastIndex = true, []byte(writer.LastKey), freshness.CommitIndex(writer.LastIndex)
 	_, err = backup.StoreRestoreState(t.Context(), listSourceMembers(placement), state, time.Minute)
 	require.ErrorContains(t, err, "has lost commit_index")
+	_, exitCode := c.runCommand("set price:client 1")
+	require.NotZero(t, exitCode, "a client committed before the restore was complete")
+
+	state.RunID, state.LastKey, state.LastIndex = "second", nil, 0
+	for _, state.IsComplete = range []bool{false, true} {
+		_, err = backup.StoreRestoreState(t.Context(), listSourceMembers(placement), state, time.Minute)
+		require.NoError(t, err)
+	}
 }
