@@ -98,6 +98,22 @@ func (c *compiler) recordComparison(n *ast.BinaryNode) {
 	}
 }
 
+// recordExtremumOperands adds the elements of nodes to expression.extremumOperands, and nodes themselves unless isSoleArgument.
+func (c *compiler) recordExtremumOperands(nodes []ast.Node, isSoleArgument bool) {
+	for _, node := range nodes {
+		if !isSoleArgument {
+			c.addComparedValue(&c.extremumOperands, node, nil)
+		}
+		c.addComparedValue(&c.extremumOperands, node, []string{keyformat.AnyElement})
+		if n, isBuiltin := node.(*ast.BuiltinNode); isBuiltin && n.Name == "map" && len(n.Arguments) == 2 {
+			outerArray := c.loopArray
+			c.loopArray = n.Arguments[0]
+			c.recordExtremumOperands([]ast.Node{n.Arguments[1].(*ast.PredicateNode).Node}, false)
+			c.loopArray = outerArray
+		}
+	}
+}
+
 // ComparedValue is what one side of a comparison in an expression can be, apart from null.
 type ComparedValue struct {
 	// Operator is that of the comparison with this side on its left.

@@ -108,10 +108,14 @@ func (d *Definition) listRanks() (ranks []*expression) {
 	return ranks
 }
 
-// ListOrderedColumns returns the columns whose whole value a rank or an ordering comparison can take. It must follow ApplyKeyLayouts.
+// ListOrderedColumns returns the columns whose whole value a rank, min, max or an ordering comparison can take.
+// It must follow ApplyKeyLayouts.
 func (d *Definition) ListOrderedColumns() (columns []keyformat.Origin) {
 	for _, rank := range d.listRanks() {
 		columns = append(columns, d.describeExpression(rank).ListOrigins()...)
+	}
+	for _, e := range d.expressions {
+		columns = append(columns, d.describeComparedValue(e.extremumOperands).Columns...)
 	}
 	for _, sides := range d.ListComparedValues() {
 		if IsOrdering(sides[0].Operator) {

@@ -76,6 +76,8 @@ type expression struct {
 	// textOperands are the references that it uses where they can be meant as strings.
 	textOperands []reference
 	comparisons  [][2]comparedValue
+	// extremumOperands are the values that the functions min and max order.
+	extremumOperands comparedValue
 	// typeError describes an operation that no row can make valid.
 	typeError error
 }
@@ -188,6 +190,9 @@ func (c *compiler) compileNode(node ast.Node) *program {
 		c.nodes = append(c.nodes, node)
 		if n, isBinary := node.(*ast.BinaryNode); isBinary && c.err == nil {
 			c.recordComparison(n)
+		}
+		if n, isBuiltin := node.(*ast.BuiltinNode); isBuiltin && c.err == nil && (n.Name == "min" || n.Name == "max") {
+			c.recordExtremumOperands(n.Arguments, len(n.Arguments) == 1)
 		}
 	}
 	return c.programs[node]

@@ -116,13 +116,19 @@ func TestOrderOfEnumIsRefused(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
 	server.Execute(`CREATE TYPE state AS ENUM ('unpaid', 'sent', 'delivered'); CREATE DOMAIN next_state AS state;
-		CREATE TABLE orders (id int, kind state, state state, next next_state, PRIMARY KEY (id, kind))`)
+		CREATE TABLE orders (id int, kind state, state state, next next_state, history state[], scores int[], PRIMARY KEY (id, kind))`)
 	for clause, isRefused := range map[string]bool{
 		`where: "row.state >= 'sent'"`: true, `where: "'sent' > kind"`: true, `where: "row.next > row.state"`: true,
 		`aggregate: {last: "max(row.state)"}`: true, `aggregate: {first: "min(row.next ?? kind)"}`: true, `top: {limit: 1, by: row.state}`: true,
 		`where: "row.state in ['sent', 'delivered'] && kind != 'sent' && row.state == (row.next ?? '1st')"`: false,
 		`where: "string(row.state) >= 'sent'"`: false, `top: {limit: 1, by: "string(row.state)"}`: false,
 		`top: {limit: 1, by: "row.state == 'sent' ? 1 : 0"}, select: row.state`: false, `aggregate: {last: "max(row.id)"}`: false,
+		`select: "max(row.state, row.next)"`: true, `where: "min('sent', kind) == 'sent'"`: true, `select: "max(row.history)"`: true,
+		`select: "min([row.next ?? kind, 'sent'])"`: true, `select: "max(filter(row.history, # != 'sent'))"`: true,
+		`select: "map(row.history, max(#, 'sent'))"`: true, `select: "max(map(row.history, # ?? 'sent'), map(row.scores, string(#)))"`: true,
+		`select: "max(string(row.state), string(row.next))"`: false, `select: "min(row.state == 'sent' ? 1 : 0, len(row.history), row.scores)"`: false,
+		`select: "max(map(row.history, # == 'sent' ? 1 : 0))"`: false, `select: "max(map(row.scores, #), map(row.history, len(#)))"`: false,
+		`select: "max(kind[0], row.state[0:1])"`: false, `select: "max(row.state)"`: false,
 	} {
 		cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, `
 paths: {all: {tables: [order, v], budget: 5s}}
