@@ -238,6 +238,14 @@ func (c *Cluster) GetManifest() Manifest {
 	return c.buildManifest()
 }
 
+// IsRunning reports whether the named node has a process that has not exited. The PID in the manifest cannot tell,
+// because the kernel reuses it.
+func (c *Cluster) IsRunning(name string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.processes[name] != nil && !c.processes[name].hasExited()
+}
+
 func (c *Cluster) buildManifest() Manifest {
 	manifest := Manifest{
 		FormatVersion: manifestFormatVersion, SupervisorPID: os.Getpid(),

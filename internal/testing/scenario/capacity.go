@@ -50,7 +50,7 @@ func (r *run) pinProcesses() (restore func(), err error) {
 func (r *run) pinNodes() {
 	if len(r.nodeCPUs) > 0 {
 		for _, n := range r.cluster.GetManifest().Nodes {
-			if r.isRunning(n.Name) {
+			if r.cluster.IsRunning(n.Name) {
 				pinProcess(n.PID, r.nodeCPUs)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/control/localcluster"
@@ -47,12 +46,10 @@ func (l *exitLog) getError() error {
 	return l.err
 }
 
-func (r *run) isRunning(name string) bool { return syscall.Kill(r.selectNodes(name)[0].PID, 0) == nil }
-
 // restartExited starts every node that does not run.
 func (r *run) restartExited() {
 	for _, n := range r.cluster.GetManifest().Nodes {
-		if !r.isRunning(n.Name) {
+		if !r.cluster.IsRunning(n.Name) {
 			r.apply(localcluster.ActionRestart, n.Name)
 		}
 	}

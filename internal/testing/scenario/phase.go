@@ -56,7 +56,7 @@ func (r *run) takePhaseSnapshot() snapshot {
 			taken.segmentCounts[role] = map[string]uint32{}
 		}
 		for _, n := range nodes {
-			if r.isRunning(n.Name) {
+			if r.cluster.IsRunning(n.Name) {
 				maps.Copy(taken.segmentCounts[n.Role], countSegments(n.PID))
 			}
 		}

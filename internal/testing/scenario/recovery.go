@@ -54,9 +54,9 @@ func runDiskFaults(r *run, role topology.Role) {
 // recoverFromCorruption wipes a node that exits. One that keeps running has the damage under load first.
 func (r *run) recoverFromCorruption(n localcluster.ManifestNode) {
 	r.restartWithCorruption(n)
-	r.waitUntil(n.Name+" exits or catches up", func() bool { return !r.isRunning(n.Name) || r.isCurrent(n) })
+	r.waitUntil(n.Name+" exits or catches up", func() bool { return !r.cluster.IsRunning(n.Name) || r.isCurrent(n) })
 	r.sleep(calmDuration)
-	if !r.isRunning(n.Name) {
+	if !r.cluster.IsRunning(n.Name) {
 		r.restartWiped(n)
 	}
 }
