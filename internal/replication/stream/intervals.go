@@ -17,6 +17,10 @@ const (
 	// closes the connection even without one.
 	stallTimeout   = 230 * time.Millisecond
 	silenceTimeout = 3 * time.Second
+	// After handshakeGrace without a connection, a Follower looks for a young upstream. Once it has left a handshake,
+	// it leaves no other for handshakeBackoff, because distance or load can make all of them that slow.
+	handshakeGrace   = time.Second
+	handshakeBackoff = time.Minute
 	// A frame can wait longer for bandwidth, so its timeout doubles with each attempt, up to maxThrottleTimeout.
 	maxThrottleTimeout = 32 * silenceTimeout
 )

@@ -36,6 +36,8 @@ type streamState struct {
 	watermark freshness.Watermark
 	// A throttled upstream counts as silent.
 	isSilent, isThrottled bool
+	// hasSlowHandshake says that the upstream has not accepted the subscription within handshakeGrace.
+	hasSlowHandshake bool
 }
 
 // selector chooses the upstream of a Follower. It is a pure state machine.
@@ -114,8 +116,12 @@ func (s *selector) selectUpstream(state streamState) bool {
 	}
 	s.updateSearch()
 	continuing := s.selectContinuing()
-	selected := cmp.Or(s.selectAcrossGap(continuing), continuing)
-	if selected == nil || selected == s.current {
+	selected := continuing
+	// A slow handshake shows no gap in the upstream's log.
+	if !s.hasSlowHandshake {
+		selected = cmp.Or(s.selectAcrossGap(continuing), continuing)
+	}
+	if selected == nil || selected == s.current || s.hasSlowHandshake && !s.isYoung(selected) {
 		return false
 	}
 	// A peer that is not ahead may have just lost the same upstream, and would follow this node in turn.

@@ -57,6 +57,7 @@ type subscription struct {
 
 	reception   atomic.Pointer[reception]
 	isThrottled atomic.Bool
+	isConnected atomic.Bool
 	// secondReport is the youngest status of another candidate, or nil.
 	secondReport atomic.Pointer[Status]
 }
@@ -108,6 +109,7 @@ func (s *subscription) run(ctx context.Context, address string, request *Request
 	}
 	defer s.conn.Close()
 	defer context.AfterFunc(ctx, s.conn.Close)()
+	s.isConnected.Store(true)
 	s.markBusy(busyGrace + time.Since(startedAt))
 	if request.Dataset == BaseDataset {
 		s.env.Freezes.Upstream.Store(s.GetUpstream())

@@ -31,6 +31,8 @@ type supervisor struct {
 	replies              chan func()
 	placement            *topology.Map
 	listedAt, reportedAt time.Time
+	// leftHandshakeAt is when a subscription that had not connected was last replaced.
+	leftHandshakeAt time.Time
 	// throttleTimeout is the timeout of a frame that waits for bandwidth at throttledPosition, or zero.
 	throttleTimeout   time.Duration
 	throttledPosition freshness.CommitIndex
@@ -115,7 +117,8 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 			}
 			s.failSubscription(fmt.Errorf("no frame for %v", silence.Round(time.Millisecond)))
 		} else {
-			isBusy = state.reading < received.busyUntil && !state.isThrottled
+			state.hasSlowHandshake = !s.subscription.isConnected.Load() && silence > handshakeGrace && state.now.Sub(s.leftHandshakeAt) > handshakeBackoff
+			isBusy = state.reading < received.busyUntil && !state.isThrottled && !state.hasSlowHandshake
 		}
 	}
 	state.position = s.getReceivedPosition()
@@ -126,6 +129,9 @@ func (s *supervisor) updateSubscription(ctx context.Context, state streamState) 
 	// The budget of a request sets the interval of its watermarks, and the priority of a bypass stream.
 	if !s.selector.selectUpstream(state) && (s.subscription == nil || s.subscription.budget == s.GetBudget()) {
 		return nil
+	}
+	if state.hasSlowHandshake {
+		s.leftHandshakeAt = state.now
 	}
 	s.stopSubscription()
 	selected, request := *s.selector.current, s.buildRequest()
