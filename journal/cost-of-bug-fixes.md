@@ -52,3 +52,15 @@ These fixes added the probe of a long pipeline, the comparison of histories betw
 | Pipelined `SET`/s | 173,100, 149,566, 170,823 | 170,648, 170,184, 178,540 | 1.00 |
 
 Each median is inside the earlier commit's range. None of these loads has a pipeline long enough for a probe.
+
+## All fixes through a75f990
+
+The mix was 100.00% fresh in every run.
+
+| load | a95a575 | a75f990 | ratio of medians |
+| --- | --- | --- | --- |
+| The mix, fresh requests/s per server core | 18,420, 20,307, 20,125 | 16,112, 17,181, 16,350 | 0.81 |
+| Pipelined `GET`/s | 919,435, 923,788, 892,857 | 932,618, 947,531, 841,662 | 1.01 |
+| Pipelined `SET`/s | 195,427, 205,381, 209,424 | 165,948, 177,085, 152,952 | 0.81 |
+
+The mix was lower in each pair of runs, by 13 to 19%. The fixed commits' figures overlap those of the two sections above; those of a95a575 were higher on this machine.
