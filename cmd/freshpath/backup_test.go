@@ -1,11 +1,16 @@
 package main
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +19,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/rowfile"
 	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
@@ -203,6 +209,37 @@ func TestStaleExportWaitsForAHeadWhoseStoreIsClosed(t *testing.T) {
 	c.requireFailure("export - --format csv --allow-stale --timeout 0s", "replica-r1-0 may have the most recent data")
 	c.requireSuccess("fault heal")
 	require.Equal(t, map[string]string{"price:a": "1"}, c.exportRows(rowfile.FormatCSV, "--allow-stale --timeout 1m"))
+}
+
+func TestStaleSnapshotFailsWhileMembersHoldTwoHistories(t *testing.T) {
+	t.Parallel()
+	const conflictingStatusCount = 4
+	var statusCount, snapshotCount atomic.Int64
+	placement := &topology.Map{}
+	for name, appliedIndex := range map[string]uint64{"source-0": 1 << 50, "source-1": 74} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/v1/status" {
+				snapshotCount.Add(1)
+				return
+			}
+			waitingFor := "recovery: one history: member=source-0 conflicts with members=source-1"
+			if statusCount.Add(1) > conflictingStatusCount {
+				waitingFor = "recovery: reports from members=source-2"
+			}
+			_, _ = fmt.Fprintf(writer, `{"name": %q, "applied_index": %d, "waiting_for": %q}`, name, appliedIndex, waitingFor)
+		}))
+		t.Cleanup(server.Close)
+		placement.Nodes = append(placement.Nodes, topology.Node{Name: name, Role: topology.RoleSource, Slots: keyspace.AllSlots, HTTPAddress: server.Listener.Addr().String()})
+	}
+	_, err := snapshotFlags{AllowStale: true}.fetchSnapshot(t.Context(), placement, nil)
+	require.ErrorContains(t, err, "different histories")
+	require.ErrorContains(t, err, "source-1 has applied_index=74")
+	require.Zero(t, snapshotCount.Load())
+
+	snapshot, err := snapshotFlags{AllowStale: true, Timeout: time.Minute}.fetchSnapshot(t.Context(), placement, nil)
+	require.NoError(t, err)
+	require.NoError(t, snapshot.Close())
+	require.Greater(t, statusCount.Load(), int64(conflictingStatusCount))
 }
 
 func TestStaleBackupPassesAMemberThatCannotVerifyTheToken(t *testing.T) {

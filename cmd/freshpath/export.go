@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -20,11 +21,15 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/consensus"
 )
 
 const storePollInterval = 200 * time.Millisecond
 
-var errStoreClosed = errors.New("its store is not open")
+var (
+	errStoreClosed     = errors.New("its store is not open")
+	errHistoryConflict = errors.New("the source members hold different histories, so the highest index can be that of outdated rows")
+)
 
 // snapshotFlags are those of export and backup.
 type snapshotFlags struct {
@@ -48,6 +53,9 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 		return status.AgeMilliseconds != nil && *status.AgeMilliseconds < time.Second.Milliseconds()
 	}
 	isOutage := !slices.ContainsFunc(statuses, isCurrent)
+	if f.AllowStale && isOutage && slices.ContainsFunc(statuses, isWaitingForOneHistory) {
+		return nil, fmt.Errorf("%w: %s; stop each member and head replica whose history is not to be saved", errHistoryConflict, describeAppliedIndexes(statuses))
+	}
 	var highestIndex uint64
 	for _, status := range statuses {
 		highestIndex = max(highestIndex, status.AppliedIndex)
@@ -75,10 +83,26 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 	return nodes, nil
 }
 
+func isWaitingForOneHistory(status node.Status) bool {
+	return strings.Contains(status.DescribeWait(), consensus.WaitingForOneHistory)
+}
+
+// describeAppliedIndexes omits the nodes that have not answered.
+func describeAppliedIndexes(statuses []node.Status) string {
+	var descriptions []string
+	for _, status := range statuses {
+		if status.Name != "" {
+			descriptions = append(descriptions, fmt.Sprintf("%s has applied_index=%d", status.Name, status.AppliedIndex))
+		}
+	}
+	return strings.Join(descriptions, ", ")
+}
+
 func (f snapshotFlags) fetchSnapshot(ctx context.Context, placement *topology.Map, tables []string) (io.ReadCloser, error) {
 	deadline := time.Now().Add(f.Timeout)
 	nodes, err := f.listSnapshotNodes(ctx, placement)
-	for errors.Is(err, errStoreClosed) && time.Now().Before(deadline) && watch.Sleep(ctx, storePollInterval) {
+	// The other members report a conflict for a few seconds after its cause has been stopped.
+	for (errors.Is(err, errStoreClosed) || errors.Is(err, errHistoryConflict)) && time.Now().Before(deadline) && watch.Sleep(ctx, storePollInterval) {
 		nodes, err = f.listSnapshotNodes(ctx, placement)
 	}
 	if err != nil {

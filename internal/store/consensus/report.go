@@ -169,6 +169,9 @@ func describeLoss(input *recoveryInput, summary *reportSummary) string {
 	return ""
 }
 
+// WaitingForOneHistory starts Status.WaitingFor while running members hold conflicting histories.
+const WaitingForOneHistory = "one history: "
+
 // decideRecovery is a pure function of its input.
 func decideRecovery(input recoveryInput) recoveryDecision {
 	ownName, reports := input.ownName, input.reports
@@ -198,7 +201,7 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 	case decision.hasWorkingQuorum && (len(absentNames) > 0 || isAppliedBeyondLogs || loss != ""):
 		decision.waitingFor = "the leader to send the log through this member's restart nonce"
 	case summary.historyConflict != "":
-		decision.waitingFor = "one history: " + summary.historyConflict + "; empty the data directory of each member whose history is to be given up"
+		decision.waitingFor = WaitingForOneHistory + summary.historyConflict + "; empty the data directory of each member whose history is to be given up"
 	case missing != "" && isEmpty:
 		decision.waitingFor = fmt.Sprintf("reports from members=%s: a new cluster starts only when every member is empty", missing)
 	case missing != "":
