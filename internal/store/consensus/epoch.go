@@ -16,6 +16,8 @@ const (
 	// undeclaredEpochBit is set in the terms of an epoch that a sole voter has started only because of a branch, with no
 	// other loss declared. Its directory can be from before a growth. Elections change only the lower bits.
 	undeclaredEpochBit = 1 << (epochShift - 1)
+	// undeclaredQuorumEpochBit is undeclaredEpochBit for an epoch that several voters have started.
+	undeclaredQuorumEpochBit = 1 << (epochShift - 2)
 )
 
 func computeEpoch(term uint64) uint64 {

@@ -14,6 +14,8 @@ type historyRank struct {
 	TermEpoch uint64 `json:"term_epoch"`
 	// IsEpochUndeclared says that the member's term has undeclaredEpochBit.
 	IsEpochUndeclared bool `json:"is_epoch_undeclared,omitempty"`
+	// IsQuorumEpochUndeclared says that the member's term has undeclaredQuorumEpochBit.
+	IsQuorumEpochUndeclared bool `json:"is_quorum_epoch_undeclared,omitempty"`
 	// IsRecovering says that the member takes part in no quorum.
 	IsRecovering bool `json:"is_recovering"`
 	// IsRefuted says that the member has stopped on a branch, or has waited for a newer data directory.
@@ -28,12 +30,18 @@ func (n *Node) buildHistoryRank(leaderTerm uint64) historyRank {
 		Epoch: max(n.getCommittedEpoch(), computeEpoch(leaderTerm)), TermEpoch: computeEpoch(n.writes.hardState.Term),
 		IsRecovering: n.recovery.phase == phaseUntrusted, IsRefuted: n.recovery.isOnBranch, IsEpochUndeclared: n.writes.hardState.Term&undeclaredEpochBit != 0,
 		IsSoleVoter: n.isSoleVoter(), MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false),
+		IsQuorumEpochUndeclared: n.writes.hardState.Term&undeclaredQuorumEpochBit != 0,
 	}
 }
 
 // predatesGrowth reports whether r is the sole voter of a source that has since got other voters in the history of other.
 func (r historyRank) predatesGrowth(other historyRank) bool {
 	return r.IsSoleVoter && r.MembershipSequence < other.MembershipSequence && !slices.Equal(r.Voters, other.Voters)
+}
+
+// lacksLaterVoter reports whether other has a later membership, with a voter that r does not have.
+func (r historyRank) lacksLaterVoter(other historyRank) bool {
+	return r.MembershipSequence < other.MembershipSequence && slices.ContainsFunc(other.Voters, func(name string) bool { return !slices.Contains(r.Voters, name) })
 }
 
 func (r historyRank) compareEpochs(other historyRank) int {
@@ -45,6 +53,10 @@ func (r historyRank) compareEpochs(other historyRank) int {
 func hasEpochConflict(a, b historyRank) bool {
 	if a.compareEpochs(b) < 0 {
 		a, b = b, a
+	}
+	// This tests a.Epoch, because a member that has only adopted the term can lag behind the membership of its own history.
+	if a.IsQuorumEpochUndeclared && a.Epoch > b.TermEpoch && a.lacksLaterVoter(b) {
+		return true
 	}
 	// Once both have grown, their membership sequences no longer show which growth came first.
 	haveBothGrown := len(a.Voters) > 1 && len(b.Voters) > 1 && a.TermEpoch > b.TermEpoch

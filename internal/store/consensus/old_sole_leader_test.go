@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -226,4 +227,84 @@ func TestUndeclaredEpochOfFirstMemberDoesNotReplaceMajority(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two members of five stop on copies from before the growth, and then start an epoch on other such copies.
+func TestUndeclaredEpochOfTwoMembersDoesNotReplaceMajority(t *testing.T) {
+	runCluster(t, 2, 5, func(c *testCluster) {
+		firstMembers, laterMembers := c.members[:2], c.members[2:]
+		oldTopology := c.membership.Load()
+		// The second copies are longer than the branch, so the evidence of its commits shows no loss.
+		copyDisks := func() (restoreDisks func()) {
+			for range 20 {
+				c.commit("copied")
+			}
+			c.waitForConvergence(firstMembers...)
+			time.Sleep(2 * time.Second)
+			branch, disks := &history{entries: c.history.listEntries()}, []*vfs.MemFS{firstMembers[0].copyDisk(), firstMembers[1].copyDisk()}
+			return func() {
+				for i, m := range firstMembers {
+					m.disk, m.ownTopology = disks[i], watch.NewValue(oldTopology)
+					c.startWithHistory(m, branch)
+				}
+			}
+		}
+		restoreFirstCopies, restoreSecondCopies := copyDisks(), copyDisks()
+		c.setSources(c.members...)
+		c.start(laterMembers...)
+		c.waitUntil("the growth", func() bool { return len(firstMembers[0].getStatus().Voters) == len(c.members) })
+		c.commit("saved")
+		c.waitForConvergence(c.members...)
+		c.cutPower(firstMembers...)
+		c.partition(firstMembers...)
+		hasLeader := func() bool { return firstMembers[0].getStatus().IsLeader || firstMembers[1].getStatus().IsLeader }
+		awaitsAcceptance := func() bool {
+			return firstMembers[0].getStatus().AwaitsAcceptance && firstMembers[1].getStatus().AwaitsAcceptance
+		}
+
+		restoreFirstCopies()
+		c.waitUntil("a second leader", hasLeader)
+		time.Sleep(time.Second)
+		for _, m := range firstMembers {
+			m.showPosition(1000)
+		}
+		for _, m := range firstMembers {
+			c.restartOnOwnHistory(m)
+		}
+		c.waitUntil("the wait for a newer data directory", awaitsAcceptance)
+		c.kill(firstMembers...)
+		restoreSecondCopies()
+		c.waitUntil("the wait for the acceptance", awaitsAcceptance)
+		c.requireWaitingFor(firstMembers[0], "a member has stopped for another history")
+		for _, m := range firstMembers {
+			require.NoError(c.T, m.process.Load().DeclareLost(m.name))
+		}
+		c.waitUntil("a leader of a new epoch", hasLeader)
+		time.Sleep(time.Second)
+
+		c.heal()
+		c.waitUntil("the wait for one history", func() bool {
+			for _, m := range c.members {
+				require.False(c.T, m.hasFile(conflictMarkerName) || m.hasFile(lostHistoryDirectoryName), "member=%s", m.name)
+				if m.process.Load().lifetime.Err() != nil {
+					c.restartOnOwnHistory(m)
+				}
+			}
+			return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !strings.Contains(m.getStatus().WaitingFor, "one history") })
+		})
+		c.requireNoCommit()
+
+		for _, m := range firstMembers {
+			c.wipe(m)
+			m.ownTopology = nil
+		}
+		c.start(firstMembers...)
+		c.waitUntil("the wait for the acceptance", func() bool {
+			return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().AwaitsAcceptance })
+		})
+		for _, m := range c.members {
+			require.NoError(c.T, m.process.Load().DeclareLost(m.name))
+		}
+		c.waitForConvergence(c.members...)
+	})
 }

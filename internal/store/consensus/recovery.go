@@ -274,6 +274,8 @@ func (n *Node) adoptFloor(decision recoveryDecision) {
 		term := n.computeNextEpochTerm(decision.term, decision.observedPosition)
 		if !decision.isDeclared && decision.voterCount == 1 {
 			term |= undeclaredEpochBit
+		} else if !decision.isDeclared {
+			term |= undeclaredQuorumEpochBit
 		}
 		n.env.Logger.Warn("accepting a possible loss; commit indexes will jump, and the other roles will reset", "epoch", computeEpoch(term))
 		n.abstainThrough(term)
