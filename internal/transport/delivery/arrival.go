@@ -78,10 +78,12 @@ type requestArrival struct {
 	// backlogReadAt and backlogWait describe the recent read of at least minBacklogBytes whose last segment had waited longest.
 	backlogReadAt clock.Time
 	backlogWait   time.Duration
+	// retransmissionReadAt is the last read that can have returned a dropped part of that backlog.
+	retransmissionReadAt clock.Time
 	// runSentAt is the earliest segment of such reads since the output has had the length runOutputBytes.
 	runSentAt      clock.Time
 	runOutputBytes uint64
-	// lastReadOutputBytes is the length of the output at the last read. isDrained says that the socket was empty after it.
+	// lastReadOutputBytes is offeredBytes at the last read. isDrained says that the socket was empty after it.
 	lastReadOutputBytes uint64
 	isDrained           bool
 }
@@ -95,7 +97,7 @@ func (c *Conn) recordWait(readAt clock.Time, wait, segmentWait time.Duration, by
 	r.lastSegmentAt, r.isDataTime = readAt.Add(-segmentWait), false
 	r.followsSilence = r.followsSilence || readAt.Sub(r.readAt) >= commit.MaxOrderingDelay
 	r.readAt, r.lastWait, r.longestWait = readAt, wait, max(r.longestWait, wait)
-	if r.lastSegmentAt.Sub(r.backlogReadAt) >= backlogLifetime {
+	if r.lastSegmentAt.Sub(max(r.backlogReadAt, r.retransmissionReadAt)) >= backlogLifetime {
 		r.backlogWait = 0
 	}
 	if byteCount >= minBacklogBytes {
@@ -109,16 +111,25 @@ func (c *Conn) recordWait(readAt clock.Time, wait, segmentWait time.Duration, by
 }
 
 // endAcknowledgedBacklog precedes recordWait. A client that has acknowledged output from after the read that drained
-// the socket was still open then, so no close waited behind the backlog.
+// the socket was still open then, so no close waited behind the backlog. Its new input also shows that it no longer
+// waits to retransmit what the kernel had dropped before that read.
 func (c *Conn) endAcknowledgedBacklog() {
 	writtenBytes := c.writtenBytes.Load()
-	if c.socket != nil && c.backlogWait > 0 && c.isDrained && writtenBytes > c.lastReadOutputBytes {
+	if c.socket != nil && (c.backlogWait > 0 || c.lastReadDropCount > c.recoveredDropCount) && c.isDrained && writtenBytes > c.lastReadOutputBytes {
 		// After a reset, readProgress reports all output as acknowledged.
 		if _, acknowledgedBytes := c.socket.readProgress(writtenBytes); acknowledgedBytes > c.lastReadOutputBytes && !c.HasPeerClosed() {
-			c.backlogWait = 0
+			c.backlogWait, c.recoveredDropCount = 0, c.lastReadDropCount
 		}
 	}
-	c.lastReadOutputBytes = writtenBytes
+	c.lastReadOutputBytes = c.offeredBytes.Load()
+}
+
+// recordRetransmission precedes recordWait, under the mutex of arrivals. The client's retransmission timeout can exceed
+// backlogLifetime, so the lifetime restarts when input follows a silence after dropped segments.
+func (c *Conn) recordRetransmission(now clock.Time) {
+	if c.backlogWait > 0 && c.isDrained && now.Sub(c.readAt) >= minBusyDuration && c.hasRecentFullBuffer(now) && c.observeRecentDrop(now) {
+		c.retransmissionReadAt = now
+	}
 }
 
 // recordBacklog adds up consecutive waits, unless the client has stayed open after output between them.

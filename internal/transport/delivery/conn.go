@@ -49,6 +49,8 @@ type Conn struct {
 	encryption   *encryption
 	expiresAt    clock.Time
 	writtenBytes atomic.Uint64
+	// offeredBytes is an upper bound of the output that the kernel has accepted. It exceeds writtenBytes during a write.
+	offeredBytes atomic.Uint64
 	isAborted    atomic.Bool
 	// hasInputEnded says that a read has reached the end of the stream.
 	hasInputEnded atomic.Bool
@@ -121,6 +123,7 @@ func (c *Conn) TryWriteParts(parts [][]byte) (int, error) {
 // endWrite records that the socket took byteCount of the offeredCount bytes of beginWrite.
 func (c *Conn) endWrite(startedAt clock.Time, byteCount, offeredCount int, err error) {
 	writtenBytes := c.writtenBytes.Add(uint64(byteCount))
+	c.offeredBytes.Store(writtenBytes)
 	if byteCount > 0 {
 		c.outputStartedAt.Store(int64(startedAt))
 	}
@@ -196,6 +199,7 @@ func (c *Conn) writeUntilDeadline(data []byte) (int, error) {
 // beginWrite returns the time left until the expiry. It reads the clock itself, because the process
 // may have been stopped since the reply was labeled.
 func (c *Conn) beginWrite(byteCount int) (time.Duration, error) {
+	c.offeredBytes.Store(c.writtenBytes.Load() + uint64(byteCount))
 	if c.expiresAt == NoExpiry {
 		return stallTimeout, nil
 	}

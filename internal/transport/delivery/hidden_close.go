@@ -37,6 +37,9 @@ type probeState struct {
 	// The mutex of arrivals guards both.
 	dropCount      uint32
 	dropObservedAt clock.Time
+	// lastReadDropCount is that count before the last read, and recoveredDropCount the part of it for which the client
+	// no longer waits to retransmit. That mutex guards them too.
+	lastReadDropCount, recoveredDropCount uint32
 	// These are the starts of the last ProbePeer that has requested output, and of the last one with isForOldest.
 	probeStartedAt, oldestProbeStartedAt atomic.Int64
 	// outputDeclinedAt is the clock.Time of the last DeclineOutput.
@@ -85,17 +88,25 @@ func (c *Conn) MayHideClose() bool {
 // retransmission timeout. The kernel also counts keepalive probes as dropped, so a full buffer is required too.
 func (c *Conn) mayAwaitRetransmission() bool {
 	now := c.clock.Now()
-	since := now.Add(-commit.MaxOrderingDelay)
-	if clock.Time(c.fullBufferReadAt.Load()) <= since {
+	if !c.hasRecentFullBuffer(now) {
 		return false
 	}
-	dropCount := c.socket.readDropCount()
 	c.arrivals.mutex.Lock()
 	defer c.arrivals.mutex.Unlock()
-	if dropCount > c.dropCount {
+	return c.observeRecentDrop(now)
+}
+
+func (p *probeState) hasRecentFullBuffer(now clock.Time) bool {
+	return clock.Time(p.fullBufferReadAt.Load()) > now.Add(-commit.MaxOrderingDelay)
+}
+
+// observeRecentDrop reports whether dropCount exceeds recoveredDropCount, and has risen within
+// commit.MaxOrderingDelay. The caller holds the mutex of arrivals.
+func (c *Conn) observeRecentDrop(now clock.Time) bool {
+	if dropCount := c.socket.readDropCount(); dropCount > c.dropCount {
 		c.dropCount, c.dropObservedAt = dropCount, now
 	}
-	return c.dropCount > 0 && c.dropObservedAt > since
+	return c.dropCount > c.recoveredDropCount && c.dropObservedAt > now.Add(-commit.MaxOrderingDelay)
 }
 
 // expectsInput reports whether there is a backlog, or the input behind one is due. That arrives a round trip after it was read.

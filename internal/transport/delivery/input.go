@@ -76,6 +76,10 @@ func (c *Conn) resumeReading() { c.wasReaderBusy = c.clock.Now().Sub(c.readAt) >
 func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 	c.arrivals.mutex.Lock()
 	defer c.arrivals.mutex.Unlock()
+	var dropCount uint32
+	if c.isInputLimited && c.socket != nil {
+		dropCount = c.socket.readDropCount()
+	}
 	now, startedAt := c.clock.Now(), time.Now()
 	byteCount, arrivedAt, errno := receiveBytes(fd, buffer)
 	switch {
@@ -92,6 +96,7 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 			segmentWait = now.Sub(notBefore)
 		}
 		c.endAcknowledgedBacklog()
+		c.recordRetransmission(now)
 		c.recordWait(now, max(0, now.Sub(notBefore)), segmentWait, byteCount)
 	}
 	if c.isDrained = byteCount < len(buffer); c.isDrained {
@@ -99,7 +104,7 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 		c.wasEmptied.Store(true)
 	}
 	c.recordBurst(byteCount)
-	c.wasReaderBusy = false
+	c.wasReaderBusy, c.lastReadDropCount = false, dropCount
 	return byteCount, nil
 }
 

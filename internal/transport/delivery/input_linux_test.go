@@ -195,9 +195,9 @@ func (p *connPair) dropSegments(t *testing.T) {
 	require.NoError(t, unix.SetsockoptSockFprog(int(p.server.descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &filter))
 }
 
-func TestDroppedSegmentsAreNoDrainedBacklog(t *testing.T) {
-	t.Parallel()
-	p, buffer := newConnPair(t), make([]byte, minBurstBytes)
+// readFullBuffer limits the server's input, and reads a burst of minFullBufferBytes.
+func (p *connPair) readFullBuffer(t *testing.T) {
+	buffer := make([]byte, minBurstBytes)
 	p.server.LimitUnreadInput()
 	// A read that fills its buffer continues the burst.
 	for range minFullBufferBytes / len(buffer) {
@@ -205,8 +205,91 @@ func TestDroppedSegmentsAreNoDrainedBacklog(t *testing.T) {
 		_, err := io.ReadFull(p.server, buffer)
 		require.NoError(t, err)
 	}
+}
+
+// readShortInput sends one byte, and reads it into a larger buffer, which drains the socket.
+func (p *connPair) readShortInput(t *testing.T) {
+	_, err := io.WriteString(p.client, "a")
+	require.NoError(t, err)
+	_, err = p.server.Read(make([]byte, minBurstBytes))
+	require.NoError(t, err)
+}
+
+// raiseDropCount makes the server's kernel drop one segment of the client, and reads its retransmission.
+func (p *connPair) raiseDropCount(t *testing.T) {
+	dropCount := p.server.socket.readDropCount()
 	p.dropSegments(t)
-	_, err := p.client.Write(buffer)
+	_, err := io.WriteString(p.client, "a")
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return p.server.socket.readDropCount() > dropCount }, 10*time.Second, time.Millisecond)
+	require.NoError(t, unix.SetsockoptInt(int(p.server.descriptor), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	_, err = p.server.Read(make([]byte, minBurstBytes))
+	require.NoError(t, err)
+}
+
+func TestRequestAfterAcknowledgedReplyEndsRetransmissionWait(t *testing.T) {
+	t.Parallel()
+	p := newConnPair(t)
+	p.raiseDropCount(t)
+	p.readFullBuffer(t)
+	p.readShortInput(t)
+	p.readShortInput(t)
+	require.True(t, p.server.mayAwaitRetransmission(), "without output")
+	_, err := p.server.Write([]byte("a"))
+	require.NoError(t, err)
+	require.True(t, p.server.waitForAcknowledgement(time.Minute))
+	p.readShortInput(t)
+	p.server.OnOutputRequest = p.server.DeclineOutput
+	require.True(t, p.server.ProbePeer(math.MaxInt64, time.Minute, true))
+	p.readFullBuffer(t)
+	require.False(t, p.server.mayAwaitRetransmission(), "after another full buffer")
+	p.raiseDropCount(t)
+	require.True(t, p.server.mayAwaitRetransmission(), "after another drop")
+}
+
+func TestOutputFromBeforeReadEndsNoBacklog(t *testing.T) {
+	t.Parallel()
+	p := newConnPair(t)
+	// The writer pauses between its system call and endWrite.
+	_, err := p.server.beginWrite(1)
+	require.NoError(t, err)
+	_, err = p.server.socket.tryWrite([]byte("a"))
+	require.NoError(t, err)
+	p.readShortInput(t)
+	resumedAt := p.clock.Now()
+	p.server.backlogReadAt, p.server.backlogWait = resumedAt.Add(time.Hour), 2*time.Hour
+	p.server.endWrite(resumedAt, 1, 1, nil)
+	require.True(t, p.server.waitForAcknowledgement(time.Minute))
+	p.readShortInput(t)
+	require.Equal(t, resumedAt.Add(-time.Hour), p.server.EstimateSendTime())
+}
+
+func TestLateRetransmissionHasSendTimeOfBacklog(t *testing.T) {
+	t.Parallel()
+	for _, hasDroppedSegment := range []bool{false, true} {
+		p := newConnPair(t)
+		if hasDroppedSegment {
+			p.raiseDropCount(t)
+		}
+		p.readFullBuffer(t)
+		p.readShortInput(t)
+		resumedAt := p.clock.Now()
+		p.server.backlogReadAt, p.server.backlogWait = resumedAt, time.Second
+		p.clock.addPause(backlogLifetime)
+		p.listener.sweepSockets()
+		p.listener.sweepSockets()
+		p.readShortInput(t)
+		p.readShortInput(t)
+		require.Equal(t, hasDroppedSegment, p.server.EstimateSendTime() < resumedAt)
+	}
+}
+
+func TestDroppedSegmentsAreNoDrainedBacklog(t *testing.T) {
+	t.Parallel()
+	p := newConnPair(t)
+	p.readFullBuffer(t)
+	p.dropSegments(t)
+	_, err := p.client.Write(make([]byte, minBurstBytes))
 	require.NoError(t, err)
 	require.NoError(t, p.client.Close())
 	require.Eventually(t, func() bool { return p.server.socket.readDropCount() > 0 }, 10*time.Second, time.Millisecond)
