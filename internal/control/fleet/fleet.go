@@ -32,7 +32,8 @@ const (
 	localCacheDelay = discovery.LocalCacheLease * 11 / 10
 	// redisClientTimeout exceeds the interval at which go-redis fetches the slots without a hint.
 	redisClientTimeout = 65 * time.Second
-	maxSeedAttempts    = 16
+	// maxSequentialSeeds is how many addresses FetchDocument tries in order, before it asks the others concurrently.
+	maxSequentialSeeds = 16
 )
 
 // ErrUnconfirmed reports settings that are stored, but that some nodes do not serve with yet.
@@ -51,13 +52,20 @@ type Fleet struct {
 // FetchDocument returns the settings of the first node at httpAddresses that answers, or later ones
 // from a source member, or from any node if those have only their files. It works while the source is down.
 func FetchDocument(ctx context.Context, httpAddresses []string) (document *settings.Document, err error) {
-	for _, address := range httpAddresses[:min(len(httpAddresses), maxSeedAttempts)] {
+	sequentialCount := min(len(httpAddresses), maxSequentialSeeds)
+	for _, address := range httpAddresses[:sequentialCount] {
 		if document, err = node.FetchSettings(ctx, address); err == nil {
 			break
 		}
 	}
 	if err != nil {
-		return nil, err
+		var remainingSeeds []topology.Node
+		for _, address := range httpAddresses[sequentialCount:] {
+			remainingSeeds = append(remainingSeeds, topology.Node{HTTPAddress: address})
+		}
+		if document = fetchLatestDocument(ctx, nil, remainingSeeds); document == nil {
+			return nil, err
+		}
 	}
 	if document = fetchLatestDocument(ctx, document, listSources(document.Topology)); document.IsProvisional() {
 		document = fetchLatestDocument(ctx, document, document.Topology.ListAllNodes())
@@ -70,7 +78,7 @@ func (f *Fleet) RefreshDocument(ctx context.Context) {
 	f.Document = fetchLatestDocument(ctx, f.Document, f.Document.Topology.ListAllNodes())
 }
 
-// fetchLatestDocument returns document, or a later one that one of members has.
+// fetchLatestDocument returns document, which can be nil, or a later one that one of members has.
 func fetchLatestDocument(ctx context.Context, document *settings.Document, members []topology.Node) *settings.Document {
 	documents := make([]*settings.Document, len(members))
 	var calls sync.WaitGroup
@@ -80,7 +88,7 @@ func fetchLatestDocument(ctx context.Context, document *settings.Document, membe
 	calls.Wait()
 	for _, other := range documents {
 		// A node whose disk may be old shows no credentials.
-		if other != nil && (!document.GetVersions().Covers(other.GetVersions()) || len(document.Credentials) == 0 && other.GetVersions() == document.GetVersions()) {
+		if other != nil && (document == nil || !document.GetVersions().Covers(other.GetVersions()) || len(document.Credentials) == 0 && other.GetVersions() == document.GetVersions()) {
 			document = other
 		}
 	}

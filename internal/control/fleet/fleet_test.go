@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -187,4 +188,22 @@ func TestFetchDocumentPrefersOneWithCredentials(t *testing.T) {
 	fetched, err := FetchDocument(t.Context(), []string{serveDocument()})
 	require.NoError(t, err)
 	require.Len(t, fetched.Credentials, 1)
+}
+
+func TestFetchDocumentTriesEveryAddress(t *testing.T) {
+	failingServer := httptest.NewServer(http.NotFoundHandler())
+	defer failingServer.Close()
+	document := settings.Document{FormatVersion: 1, ConfigVersion: 7, Topology: &topology.Map{Version: 1}}
+	document.Topology.AddNode(topology.Node{Name: "source", Role: topology.RoleSource, Slots: keyspace.AllSlots, HTTPAddress: failingServer.Listener.Addr().String()})
+	runningServer := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(response).Encode(&document)
+	}))
+	defer runningServer.Close()
+	addresses := slices.Repeat([]string{failingServer.Listener.Addr().String()}, 40)
+	_, err := FetchDocument(t.Context(), addresses)
+	require.ErrorContains(t, err, "404")
+
+	fetched, err := FetchDocument(t.Context(), append(addresses, runningServer.Listener.Addr().String()))
+	require.NoError(t, err)
+	require.Equal(t, document.ConfigVersion, fetched.ConfigVersion)
 }

@@ -3,6 +3,7 @@ package localcluster
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,12 +15,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/fleet"
+	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/volatile"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -94,7 +99,7 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 	case err != nil:
 		return err
 	case options.Host == nil:
-		if next, err = d.succeedTopology(previous, placement); err != nil {
+		if next, err = d.succeedTopology(options, previous, placement); err != nil {
 			return fmt.Errorf("%s holds a cluster of another shape: %w; use the earlier flags or a new directory", d.path, err)
 		}
 	}
@@ -119,22 +124,30 @@ func (d *clusterDirectory) saveConfig(configuration *config.Config) error {
 	return d.updateFile(configFileName, []byte(configuration.Text))
 }
 
-// succeedTopology returns the topology that the stopped cluster has stored, with the difference between
-// previousPlan and plan, at a higher version. It reduces plan to the nodes that this topology lists.
-func (d *clusterDirectory) succeedTopology(previousPlan, plan *topology.Map) (*topology.Map, error) {
+// succeedTopology returns the topology that the cluster has stored, with the difference between
+// previousPlan and plan. It reduces plan to the nodes that this topology lists.
+func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *topology.Map) (*topology.Map, error) {
 	stored, err := config.LoadTopology(d.getPrivatePath(topologyFileName))
 	if err != nil {
 		stored = previousPlan
 	}
+	var clusterID string
 	for _, member := range previousPlan.ListHolders(topology.RoleSource, keyspace.AllSlots) {
+		clusterID = cmp.Or(clusterID, node.ReadClusterID(d.getDataDirectory(member.Name)))
 		// A node reports its own unreadable file when it starts.
 		if document, _ := settings.ReadFile(vfs.Default, d.getDataDirectory(member.Name)); document != nil && document.Topology.Version > stored.Version {
 			stored = document.Topology
 		}
 	}
+	running := fetchRunningTopology(options, clusterID, stored, previousPlan)
+	stored = cmp.Or(running, stored)
 	next := mergeTopologies(stored, previousPlan, plan)
-	// One change can be committed and on no member's disk yet, so its version is skipped.
-	next.Version = stored.Version + 2
+	// A joined leader does not store a forced version, so the topology of a running member keeps its own if the flags change nothing.
+	next.Version = stored.Version
+	if running == nil || !bytes.Equal(config.FormatTopology(next), config.FormatTopology(running)) {
+		// One change can be committed and on no member's disk yet, so its version is skipped.
+		next.Version += 2
+	}
 	if err := cmp.Or(checkCompatibility(previousPlan, plan), next.CheckCoverage()); err != nil {
 		return nil, err
 	}
@@ -145,7 +158,37 @@ func (d *clusterDirectory) succeedTopology(previousPlan, plan *topology.Map) (*t
 			plan.Nodes = append(plan.Nodes, listed)
 		}
 	}
+	if len(plan.Nodes) == 0 {
+		return nil, fmt.Errorf("its topology_version=%d lists none of the nodes that the flags give", stored.Version)
+	}
 	return next, nil
+}
+
+// fetchRunningTopology asks the source members that are not in previousPlan, which can commit changes while the planned
+// nodes are stopped. It returns nil if none answers with the version of stored or a later one.
+func fetchRunningTopology(options Options, clusterID string, stored, previousPlan *topology.Map) *topology.Map {
+	var addresses []string
+	for _, member := range stored.ListHolders(topology.RoleSource, keyspace.AllSlots) {
+		if planned, _ := previousPlan.FindNode(member.Name); planned.NodeAddress != member.NodeAddress {
+			addresses = append(addresses, member.HTTPAddress)
+		}
+	}
+	// Without clusterID, another cluster could answer at one of addresses.
+	if len(addresses) == 0 || clusterID == "" {
+		return nil
+	}
+	// A start that can still be refused must create no authority. Start reports an unusable identity.
+	options.IsSecure = false
+	access, err := options.prepareSecurity()
+	if err != nil {
+		return nil
+	}
+	ctx := wire.WithClusterID(context.Background(), clusterID)
+	document, err := fleet.FetchDocument(security.WithAccess(ctx, access), addresses)
+	if err != nil || document.GetVersions().Topology < stored.Version {
+		return nil
+	}
+	return document.Topology
 }
 
 // mergeTopologies keeps the splits, drains, removals and joins of stored, and applies what the flags have changed.

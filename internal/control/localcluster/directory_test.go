@@ -1,6 +1,9 @@
 package localcluster
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,9 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 func TestRefusedStartLeavesTheDirectoryUnchanged(t *testing.T) {
@@ -69,12 +74,55 @@ func TestJoinedNodeKeepsAPlannedName(t *testing.T) {
 	require.NoError(t, os.Mkdir(directory.getPrivatePath(""), 0o700))
 	require.NoError(t, os.WriteFile(directory.getPrivatePath(topologyFileName), config.FormatTopology(stored), 0o600))
 
-	next, err := directory.succeedTopology(previousPlan, plan)
+	next, err := directory.succeedTopology(Options{}, previousPlan, plan)
 	require.NoError(t, err)
 	require.Contains(t, next.Nodes, *joined)
 	_, isStarted := plan.FindNode(joined.Name)
 	require.False(t, isStarted)
 	require.Len(t, plan.Nodes, len(stored.Nodes)-1)
+}
+
+func TestStartKeepsAChangeThatJoinedMembersHaveCommitted(t *testing.T) {
+	const clusterID = "0123456789abcdef"
+	shape := Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 2}
+	previousPlan, err := PlanTopology(shape, 20000)
+	require.NoError(t, err)
+	plan, err := PlanTopology(shape, 21000)
+	require.NoError(t, err)
+	document := settings.Document{FormatVersion: 1, ConfigVersion: 1}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.Header.Get(wire.ClusterIDHeader) == clusterID {
+			_ = json.NewEncoder(response).Encode(&document)
+		}
+	}))
+	defer server.Close()
+	stored := previousPlan.Clone()
+	stored.Version = 3
+	joinedIndex := slices.IndexFunc(stored.Nodes, func(node topology.Node) bool { return node.Role == topology.RoleSource })
+	stored.Nodes[joinedIndex].AssignAddresses("127.0.0.1", 22000)
+	stored.Nodes[joinedIndex].HTTPAddress = server.Listener.Addr().String()
+	directory := &clusterDirectory{path: t.TempDir()}
+	require.NoError(t, os.Mkdir(directory.getPrivatePath(""), 0o700))
+	require.NoError(t, os.WriteFile(directory.getPrivatePath(topologyFileName), config.FormatTopology(stored), 0o600))
+	dataDirectory := directory.getDataDirectory(stored.Nodes[joinedIndex].Name)
+	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, "node.json"), []byte(`{"format_version": 1, "cluster_id": "`+clusterID+`"}`), 0o600))
+
+	document.Topology = stored.Clone()
+	document.Topology.Version++
+	removed := stored.SelectNodes(func(node *topology.Node) bool { return node.Role == topology.RoleCache })[0]
+	document.Topology.RemoveNode(removed.Name)
+	server.Start()
+
+	next, err := directory.succeedTopology(Options{Directory: directory.path}, previousPlan, plan)
+	require.NoError(t, err)
+	_, isListed := next.FindNode(removed.Name)
+	require.False(t, isListed)
+	require.Greater(t, next.Version, document.Topology.Version+1)
+
+	next, err = directory.succeedTopology(Options{Directory: directory.path}, previousPlan, previousPlan.Clone())
+	require.NoError(t, err)
+	require.Equal(t, document.Topology.Version, next.Version, "unchanged flags must force no version")
 }
 
 func TestHostStartsOnADiskThatTakesNoFile(t *testing.T) {
