@@ -80,7 +80,8 @@ type Origin struct {
 	// IsElement says that the value lies within that of Column.
 	IsElement bool
 	Spelling  Spelling
-	// IsSubstring says that the value is only some of the column's text, as <month> in <year>-<month>-<day>.
+	// IsSubstring says that the value is only some of the column's text, as <month> in <year>-<month>-<day>,
+	// or has literal text of the key around it, such as the braces of a hash tag.
 	IsSubstring bool
 }
 

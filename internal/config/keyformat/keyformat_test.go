@@ -36,3 +36,26 @@ func TestAlignPattern(t *testing.T) {
 		require.Equal(t, test.hasSameEnd, hasSameEnd, test)
 	}
 }
+
+func TestAlignPlaceholdersKeepsEachPartOfAlignPattern(t *testing.T) {
+	patterns := []string{"t:"}
+	for i := 0; len(patterns[i]) < len("t:")+5; i++ {
+		for _, character := range "?:{}" {
+			patterns = append(patterns, patterns[i]+string(character))
+		}
+	}
+	for _, mapping := range []string{"t:", "t:?", "t:{?}", "t:??", "t:{?}:?", "t:?:{?}", "t:{?}:?:?", "t:{?:?}:?"} {
+		layout := Layout{Literals: strings.Split(mapping, "?")}
+		for i := range len(layout.Literals) - 1 {
+			layout.Parts = append(layout.Parts, Part{Format: Format('a' + i)})
+		}
+		for _, pattern := range patterns {
+			expected, _ := layout.AlignPattern(strings.Split(pattern, "?"))
+			for i, actual := range layout.AlignPlaceholders(strings.Split(pattern, "?"), true).Parts {
+				if expected[i].Format != Opaque {
+					require.Equal(t, expected[i], actual, "mapping=%s pattern=%s", mapping, pattern)
+				}
+			}
+		}
+	}
+}

@@ -15,7 +15,7 @@ var plainValue = keyformat.Value{Part: keyformat.Part{Format: keyformat.Plain}}
 // own keys. It must follow the setting of CanBaseRowsFail, and precede any evaluation.
 func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyformat.Layout {
 	source := layouts[d.FromTable]
-	d.from.alignWith(source)
+	d.alignTemplate(d.from, source)
 	d.inputLayouts = []keyformat.Layout{source}
 	for _, join := range d.Joins {
 		d.inputLayouts = append(d.inputLayouts, layouts[join.Table])
@@ -25,7 +25,7 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 	}
 	for i := range d.Joins {
 		join := &d.Joins[i]
-		join.key.alignWith(layouts[join.Table])
+		d.alignTemplate(join.key, layouts[join.Table])
 		join.key.parts, join.key.sources = slices.Clone(join.key.parts), nil
 		for j, placeholder := range join.key.expressions {
 			// The escapes of a computed part follow no rule, so only a placeholder that is computed alike has them too.
@@ -49,7 +49,7 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 	d.isConcatenation = d.canConcatenate()
 	combinesRows := source.CombinesRows || len(d.Joins) > 0 || d.Kind != KindProjection
 	if d.OutputMapping != nil {
-		d.key.hasGreedyEnd = d.from.hasGreedyEnd
+		d.key.hasGreedyEnd, d.key.suffixes = d.from.hasGreedyEnd, d.from.suffixes
 		// The keys have the parts of the input's, even if the pattern does not name them.
 		if len(source.Literals) > 0 && strings.HasPrefix(source.Literals[0], d.from.literals[0]) {
 			prefix := d.key.literals[0] + source.Literals[0][len(d.from.literals[0]):]
@@ -170,6 +170,18 @@ func (d *Definition) copyParts(parts []keyformat.Part) []keyformat.Part {
 	return parts
 }
 
-func (t *template) alignWith(layout keyformat.Layout) {
-	t.parts, t.hasGreedyEnd = layout.AlignPattern(t.literals)
+func (d *Definition) alignTemplate(t *template, layout keyformat.Layout) {
+	// The keys of the embedded source have no columns or escapes.
+	if !d.CanBaseRowsFail {
+		t.parts, t.hasGreedyEnd = layout.AlignPattern(t.literals)
+		return
+	}
+	aligned := layout.AlignPlaceholders(t.literals, t == d.from)
+	t.parts, t.hasGreedyEnd, t.suffixes = aligned.Parts, aligned.HasSameEnd, aligned.Suffixes
+}
+
+// OmitsKeyLiterals reports whether a pattern is aligned although it omits literal text of its table's keys.
+// It must follow ApplyKeyLayouts.
+func (d *Definition) OmitsKeyLiterals() bool {
+	return d.from.suffixes != nil || slices.ContainsFunc(d.Joins, func(join Join) bool { return join.key.suffixes != nil })
 }

@@ -33,6 +33,8 @@ type template struct {
 	sources []keyformat.Part
 	// hasGreedyEnd says that the last placeholder runs up to the last literal, since all keys of the table end so.
 	hasGreedyEnd bool
+	// suffixes is nil, or holds the text with which each placeholder ends in all keys of the table.
+	suffixes []string
 }
 
 func parseTemplate(text string) (*template, error) {
@@ -69,7 +71,7 @@ func (t *template) getTable() string {
 	return table
 }
 
-// match appends the parts of key. Each part ends at the first occurrence of the literal after it, unless hasGreedyEnd.
+// match appends the parts of key. Each part ends at the first occurrence of its suffix and the literal after it, unless hasGreedyEnd.
 func (t *template) match(parts []string, key string) ([]string, bool) {
 	remaining, ok := strings.CutPrefix(key, t.literals[0])
 	for i := 1; i < len(t.literals) && ok; i++ {
@@ -77,9 +79,13 @@ func (t *template) match(parts []string, key string) ([]string, bool) {
 			remaining, ok = strings.CutSuffix(remaining, t.literals[i])
 			return append(parts, remaining), ok
 		}
-		var part string
-		part, remaining, ok = strings.Cut(remaining, t.literals[i])
-		parts = append(parts, part)
+		suffixEnd := 0
+		if t.suffixes != nil {
+			before, _, _ := strings.Cut(remaining, t.suffixes[i-1])
+			suffixEnd = min(len(before)+len(t.suffixes[i-1]), len(remaining))
+		}
+		before, after, isFound := strings.Cut(remaining[suffixEnd:], t.literals[i])
+		parts, remaining, ok = append(parts, remaining[:suffixEnd+len(before)]), after, isFound
 	}
 	return parts, ok && remaining == ""
 }

@@ -112,6 +112,52 @@ func TestSubstringOfKeyColumnComparesAsText(t *testing.T) {
 	}
 }
 
+const omittingViewConfig = `
+paths: {all: {tables: [sale, flagged, rate, below, v], budget: 5s}}
+postgres:
+  tables:
+    - {from: sales, key: "sale:{store}:day:rate:id"}
+    - {from: sales, key: "flagged:id:{flag}:state"}
+    - {from: rates, key: "rate:{store}:rate"}
+views:
+  below: {from: "sale:<store>:<day>:<rate>:<id>", key: "below:<day>:<id>", select: {day: day}}
+  v: {from: "%s", key: "v:<id>", %s}`
+
+func TestPatternThatOmitsLiteralsIsChecked(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute(`CREATE TYPE state AS ENUM ('unpaid', 'sent'); CREATE TABLE rates (store int, rate int, PRIMARY KEY (store, rate));
+		CREATE TABLE sales (store int NOT NULL, day date NOT NULL, rate numeric(4,2) NOT NULL, flag boolean NOT NULL, state state NOT NULL, id int PRIMARY KEY)`)
+	const sale = "sale:<store>:<day>:<rate>:<id>"
+	for _, test := range []struct{ from, clause, expectedProblem string }{
+		{sale, `where: "day != '2027-3-1'"`, "compares"},
+		{"sale:<store>:<day>:<id>", `where: "day != '2027-3-1'"`, "compares"},
+		{"sale:{<store>}:<day>:<id>", `where: "day != '2027-3-1'"`, "compares"},
+		{"sale:<id>:<day>:19.00:1", `where: "day != '2027-3-1'"`, "compares"},
+		{"sale:<store>:<year>-<rest>:<rate>:<id>", `where: "rate == '19'"`, "compares"},
+		{"below:<day>:<id>", `where: "day != '2027-3-1'"`, "compares"},
+		{"below:<id>", `where: "row.day != '2027-3-1'"`, "compares"},
+		{"flagged:<id>:<flag>:<state>", `where: "state >= 'sent'"`, "orders"},
+		{sale, `join: {other: "rate:<store>:<rate>"}, select: other`, "can miss rows"},
+		{sale, `join: {other: "rate:<store>:<row.rate>"}, select: other`, ""},
+		{sale, `join: {other: "sale:<store>:<day>:<rate>:<row.id>"}, select: other`, ""},
+		{sale, `where: "day != '2027-03-01' && store == '{7}' && rate == '19.00'"`, ""},
+		{"sale:<store>:<id>", `where: "id == '2027-03-01:19.00:1'"`, ""},
+		{"sale:<store>:<year>-<rest>:<rate>:<id>", `where: "year == '2027' && rest == '03-01'"`, ""},
+		{"flagged:<id>:<flag>:<state>", `where: "flag == '{t}'"`, ""},
+	} {
+		cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, omittingViewConfig, test.from, test.clause))
+		require.NoError(t, err, test)
+		findings, err := Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+		require.NoError(t, err)
+		if script := catalog.FormatScript(findings); test.expectedProblem != "" {
+			assert.Contains(t, script, "error: view v "+test.expectedProblem, test)
+		} else {
+			assert.NotContains(t, script, "view v", test)
+		}
+	}
+}
+
 func TestOrderOfEnumIsRefused(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)

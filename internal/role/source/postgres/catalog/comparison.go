@@ -79,6 +79,10 @@ func describeComparedValue(value viewdef.ComparedValue, findColumn func(keyforma
 	for _, origin := range value.Columns {
 		column := findColumn(origin)
 		forms, name = forms|column.listForms(), "the text of "+column.String()
+		if origin.IsSubstring && column.baseType.OID == pgtype.BoolOID {
+			// The placeholder can hold literal text too, as in {t}.
+			forms |= formOtherString
+		}
 		if column.spelling == keyformat.SpellingField {
 			name = "the field of " + column.String()
 		}

@@ -61,6 +61,40 @@ func TestJoinsAlongForeignKeysFindTheirRow(t *testing.T) {
 	}
 }
 
+// The patterns omit the braces of each hash tag.
+const omittedBracesConfig = `
+paths: {all: {tables: [t, u, single, by_field, by_part, from_part, compared, spanning], budget: 5s}}
+postgres: {tables: [{from: t, key: "t:{c}:c2:n"}, {from: u, key: "u:{c}:n:c2"}, {from: t, key: "single:c"}]}
+views:
+  by_field:  {from: "u:<tag>:<n>:<c>", join: {j: "t:<tag>:<row.c>:<n>"}, key: "by_field:1", select: j.n}
+  by_part:   {from: "u:<tag>:<n>:<c>", join: {j: "t:<tag>:<c>:<n>"}, key: "by_part:1", select: j.n}
+  from_part: {from: "t:<tag>:<c>:<n>", join: {j: "single:<c>"}, key: "from_part:1", select: j.n}
+  spanning:  {from: "t:<tag>:<rest>", key: "spanning:1", select: "int(split(rest, ':')[1])"}
+  compared:  {from: "t:<tag>:<c>:<n>", where: "c == row.c", key: "compared:1", select: row.n}
+`
+
+func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
+	cfg, err := config.Parse("test.yaml", []byte(omittedBracesConfig))
+	require.NoError(t, err)
+	for _, text := range []string{"plain", "a:b", "SAVE10%", "a}:b%25"} {
+		var rows change.Batch
+		for i := range cfg.Postgres.Tables {
+			// encodeRow gives c2 the text of c.
+			key, value := encodeRow(t, &cfg.Postgres.Tables[i], pgtype.TextOID, text)
+			rows = rows.AppendSet(1, key, value)
+		}
+		for _, name := range []string{"by_field", "by_part", "from_part", "spanning", "compared"} {
+			pipeline := dataflow.New(dataflow.Options{
+				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {},
+			})
+			pipeline.LoadRows(rows)
+			pipeline.FinishLoad()
+			actual, _ := pipeline.ReadRow(new([]byte), []byte(name+":1"))
+			require.Equal(t, "7", string(actual), "view=%s text=%s", name, text)
+		}
+	}
+}
+
 // Programs spell these keys, so they must not change between releases.
 func TestKeysHoldTheTextOfColumns(t *testing.T) {
 	for text, typeOID := range keyColumnTypes {

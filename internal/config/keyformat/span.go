@@ -1,0 +1,138 @@
+package keyformat
+
+import (
+	"slices"
+	"strings"
+)
+
+// partMarker stands for a Part in the text of a Layout. No valid UTF-8 contains it.
+const partMarker = "\xff"
+
+// Alignment relates the placeholders of a pattern to the keys of a table.
+type Alignment struct {
+	// Parts and HasSameEnd are as for AlignPattern.
+	Parts      []Part
+	HasSameEnd bool
+	// Suffixes holds the text with which each placeholder ends in every key, such as the brace of a hash tag.
+	// It is nil if AlignPattern alone gives the Alignment.
+	Suffixes []string
+}
+
+// span is the text of a Layout that one placeholder covers.
+type span struct {
+	text string
+	// partIndex is that of the first partMarker in text.
+	partIndex int
+	// isSubstring says that the placeholder starts or ends within a Part.
+	isSubstring bool
+	// hasFixedEnd says that the literal after the placeholder lies within a literal of the Layout.
+	hasFixedEnd bool
+}
+
+// AlignPlaceholders extends AlignPattern to a pattern that omits text of l.Literals, as sale:<store>:<day> does for
+// sale:{store}:day. isMatched says that keys are matched with the pattern, and not rendered from it. The placeholders
+// before one that spans several Parts are then known too.
+func (l Layout) AlignPlaceholders(literals []string, isMatched bool) (aligned Alignment) {
+	aligned.Parts, aligned.HasSameEnd = l.AlignPattern(literals)
+	spans := l.listSpans(literals)
+	isComplete := !slices.ContainsFunc(spans, func(s span) bool { return strings.Count(s.text, partMarker) > 1 })
+	if slices.Equal(literals, l.Literals) || !isComplete && !isMatched {
+		return aligned
+	}
+	for i, next := range spans {
+		prefix, suffix, hasPart := strings.Cut(next.text, partMarker)
+		if !hasPart {
+			continue
+		}
+		part := l.Parts[next.partIndex]
+		// Unless the placeholder encloses the Part, the literal after it can be meant to split the value.
+		isAmbiguous := suffix != "" && prefix == "" && i+1 < len(spans)
+		canHoldSeparator := part.Format == Plain || part.Format == Opaque && part.Origin.Table == ""
+		if isAmbiguous || !isComplete && (!next.hasFixedEnd || canHoldSeparator && suffix == "" || strings.Contains(suffix, partMarker)) {
+			break
+		}
+		if known := aligned.Parts[i]; known.Format != Opaque || known.HasEscapes() || known.Origin.Table != "" {
+			continue
+		}
+		if next.isSubstring || next.text != partMarker {
+			part.markSubstring()
+		}
+		if next.text != partMarker {
+			part.Format, part.Column, part.EscapedBytes = Opaque, "", ""
+		}
+		if aligned.Suffixes == nil {
+			aligned.Suffixes = make([]string, len(spans))
+		}
+		aligned.Parts[i], aligned.Suffixes[i] = part, suffix
+		aligned.HasSameEnd = aligned.HasSameEnd || i+1 == len(spans) && next.hasFixedEnd && next.partIndex+1 == len(l.Parts)
+	}
+	return aligned
+}
+
+// listSpans matches the pattern with the text of l. It returns nil if that fails.
+func (l Layout) listSpans(literals []string) (spans []span) {
+	text := strings.Join(l.Literals, partMarker)
+	if strings.Count(text, partMarker) != len(l.Parts) {
+		return nil
+	}
+	_, separators, _ := strings.Cut(text, partMarker)
+	remaining, isInPart, isMatch := skipLiteral(text, literals[0])
+	for i, literal := range literals[1:] {
+		if !isMatch || literal == "" && i+2 < len(literals) {
+			return nil
+		}
+		end := findLiteral(remaining, literal)
+		// The literal can split the next Part, unless the placeholders before it can have split theirs instead.
+		splitsPart := end < 0 && !strings.Contains(separators, literal[:1])
+		if splitsPart {
+			end = strings.Index(remaining, partMarker)
+		}
+		if end < 0 {
+			return nil
+		}
+		next := span{
+			text: remaining[:end], partIndex: len(l.Parts) - strings.Count(remaining, partMarker),
+			isSubstring: isInPart || splitsPart, hasFixedEnd: strings.HasPrefix(remaining[end:], literal),
+		}
+		if splitsPart {
+			next.text += partMarker
+		}
+		spans = append(spans, next)
+		remaining, isInPart, isMatch = skipLiteral(remaining[end:], literal)
+	}
+	if !isMatch || remaining != "" && remaining != partMarker {
+		return nil
+	}
+	return spans
+}
+
+// findLiteral returns the first offset outside a Part at which text can have literal, or -1. An empty literal is at the end.
+func findLiteral(text, literal string) int {
+	if literal == "" {
+		return len(text)
+	}
+	for offset := range len(text) {
+		if _, _, isMatch := skipLiteral(text[offset:], literal); isMatch && text[offset] == literal[0] {
+			return offset
+		}
+	}
+	return -1
+}
+
+// skipLiteral removes literal, which can hold values of Parts, from the start of text. isInPart says that literal ends
+// within the Part with which remaining starts.
+func skipLiteral(text, literal string) (remaining string, isInPart, isMatch bool) {
+	for ; literal != ""; text = text[1:] {
+		switch after, isPart := strings.CutPrefix(text, partMarker); {
+		case isPart && (after == "" || !strings.Contains(literal, after[:1])):
+			return text, true, true
+		case isPart:
+			literal = literal[strings.IndexByte(literal, after[0]):]
+		case strings.HasPrefix(text, literal[:1]):
+			literal = literal[1:]
+		default:
+			return "", false, false
+		}
+	}
+	return text, false, true
+}
