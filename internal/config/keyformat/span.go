@@ -51,10 +51,15 @@ func (l Layout) AlignPlaceholders(literals []string, isMatched bool) (aligned Al
 		if isAmbiguous || !isComplete && (!next.hasFixedEnd || canHoldSeparator && suffix == "" || strings.Contains(suffix, partMarker)) {
 			break
 		}
+		isWhole := !next.isSubstring && next.text == partMarker
 		if known := aligned.Parts[i]; known.Format != Opaque || known.HasEscapes() || known.Origin.Table != "" {
+			// The first byte of a separator ends the value, because that has it escaped.
+			if isWhole && part.Format > Plain && known.Origin.GetWholeValue() == part.Origin {
+				aligned.Parts[i].Origin = part.Origin
+			}
 			continue
 		}
-		if next.isSubstring || next.text != partMarker {
+		if !isWhole {
 			part.markSubstring()
 		}
 		if next.text != partMarker {

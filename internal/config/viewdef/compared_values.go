@@ -14,8 +14,10 @@ type comparedValue struct {
 	// types are those of the values that are neither references nor strings.
 	types      typeSet
 	references []reference
-	strings    []string
-	operator   string
+	// variableIndexes holds the variable of each of references.
+	variableIndexes []int
+	strings         []string
+	operator        string
 }
 
 // operandSwapper turns a comparison operator into the one for swapped operands.
@@ -41,7 +43,7 @@ func (v *comparedValue) isKeyPart() bool {
 func (c *compiler) addComparedValue(value *comparedValue, node ast.Node, path []string) {
 	if target, isReference := c.findReference(node); isReference {
 		target.path = slices.Concat(target.path, path)
-		value.references = append(value.references, target)
+		value.references, value.variableIndexes = append(value.references, target), append(value.variableIndexes, c.variableIndexes[node])
 		return
 	}
 	children, childPath := listSelectedChildren(node, path)
@@ -58,6 +60,20 @@ func (c *compiler) addComparedValue(value *comparedValue, node ast.Node, path []
 	case *ast.BinaryNode:
 		if n.Operator == ".." && len(path) == 1 {
 			value.types |= typeNumber
+			return
+		}
+	case *ast.BuiltinNode:
+		switch isExtremum := n.Name == "min" || n.Name == "max"; {
+		case isExtremum && len(n.Arguments) == 1:
+			children, childPath = n.Arguments, slices.Concat([]string{keyformat.AnyElement}, path)
+		case isExtremum:
+			children, childPath = n.Arguments, path
+		case n.Name == "map" && len(n.Arguments) == 2 && len(path) > 0 && !c.followsMap:
+			// A chain of calls is not followed, because each could double the values.
+			outerArray := c.loopArray
+			c.loopArray, c.followsMap = n.Arguments[0], true
+			c.addComparedValue(value, n.Arguments[1].(*ast.PredicateNode).Node, path[1:])
+			c.loopArray, c.followsMap = outerArray, false
 			return
 		}
 	case *ast.ConditionalNode:
@@ -120,6 +136,8 @@ type ComparedValue struct {
 	Operator string
 	// Columns has a zero Origin for a value of an unknown type.
 	Columns []keyformat.Origin
+	// Formats holds, for each of Columns, the escapes with which the comparison gets it.
+	Formats []keyformat.Format
 	// Strings are constants.
 	Strings []string
 	// These are of computed values.
@@ -133,26 +151,30 @@ func IsOrdering(operator string) bool { return strings.ContainsAny(operator, "<>
 func (d *Definition) ListComparedValues() (pairs [][2]ComparedValue) {
 	for _, e := range d.expressions {
 		for _, sides := range e.comparisons {
-			pairs = append(pairs, [2]ComparedValue{d.describeComparedValue(sides[0]), d.describeComparedValue(sides[1])})
+			pairs = append(pairs, [2]ComparedValue{d.describeComparedValue(e, sides[0]), d.describeComparedValue(e, sides[1])})
 		}
 	}
 	return pairs
 }
 
-func (d *Definition) describeComparedValue(value comparedValue) ComparedValue {
+func (d *Definition) describeComparedValue(e *expression, value comparedValue) ComparedValue {
 	described, types := ComparedValue{Operator: value.operator, Strings: value.strings}, value.types
-	for _, target := range value.references {
-		for _, origin := range d.describeReference(target).ListOrigins() {
+	for i, target := range value.references {
+		part, isCharacter := d.describeReference(target).Part, target.kind == referenceKeyPart && len(target.path) > 0
+		if isCharacter || e.variables[value.variableIndexes[i]].encoding.HasEscapes() {
+			part.Format = keyformat.Plain
+		}
+		for _, origin := range part.ListOrigins() {
 			if origin.Column != "" {
-				origin.IsSubstring = origin.IsSubstring || target.kind == referenceKeyPart && len(target.path) > 0
-				described.Columns = append(described.Columns, origin)
+				origin.IsSubstring = origin.IsSubstring || isCharacter
+				described.Columns, described.Formats = append(described.Columns, origin), append(described.Formats, part.Format)
 			} else {
 				types |= referenceTypes[target.kind]
 			}
 		}
 	}
 	if types&(typeArray|typeObject) != 0 {
-		described.Columns = append(described.Columns, keyformat.Origin{})
+		described.Columns, described.Formats = append(described.Columns, keyformat.Origin{}), append(described.Formats, keyformat.Plain)
 	}
 	described.CanBeString, described.CanBeNumber, described.CanBeBoolean = types&typeString != 0, types&typeNumber != 0, types&typeBoolean != 0
 	return described

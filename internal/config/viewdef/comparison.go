@@ -115,7 +115,7 @@ func (d *Definition) ListOrderedColumns() (columns []keyformat.Origin) {
 		columns = append(columns, d.describeExpression(rank).ListOrigins()...)
 	}
 	for _, e := range d.expressions {
-		columns = append(columns, d.describeComparedValue(e.extremumOperands).Columns...)
+		columns = append(columns, d.describeComparedValue(e, e.extremumOperands).Columns...)
 	}
 	for _, sides := range d.ListComparedValues() {
 		if IsOrdering(sides[0].Operator) {

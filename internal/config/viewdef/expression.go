@@ -110,7 +110,7 @@ func compileExpression(source string, scope map[string]reference) (*expression, 
 	if err != nil {
 		return nil, fmt.Errorf("expression %.80q: %w", source, shortenError(err))
 	}
-	c := &compiler{source: []rune(source), scope: scope, programs: map[ast.Node]*program{}, isNonText: map[ast.Node]bool{}}
+	c := &compiler{source: []rune(source), scope: scope, programs: map[ast.Node]*program{}, isNonText: map[ast.Node]bool{}, variableIndexes: map[ast.Node]int{}}
 	c.program = c.compileNode(tree.Node)
 	if _, isReference := c.findReference(tree.Node); isReference {
 		c.program = nil
@@ -153,6 +153,10 @@ type compiler struct {
 	nodes         []ast.Node
 	isNonText     map[ast.Node]bool
 	isInPredicate bool
+	// variableIndexes holds the variable of each compiled node that is a reference.
+	variableIndexes map[ast.Node]int
+	// followsMap says that addComparedValue is within a call of map.
+	followsMap bool
 	// loopArray is that of the predicate that is being compiled.
 	loopArray ast.Node
 	// usage is that of the node that is being compiled. isInChoice says that this is in a branch of `??` or `?:`.
@@ -200,7 +204,7 @@ func (c *compiler) compileNode(node ast.Node) *program {
 
 func (c *compiler) buildProgram(node ast.Node) *program {
 	if target, isReference := c.findReference(node); isReference {
-		return c.compileReference(target)
+		return c.compileReference(node, target)
 	}
 	switch n := node.(type) {
 	case *ast.NilNode:
@@ -274,11 +278,12 @@ func (c *compiler) findReference(node ast.Node) (target reference, isReference b
 	return target, isReference
 }
 
-func (c *compiler) compileReference(target reference) *program {
+func (c *compiler) compileReference(node ast.Node, target reference) *program {
 	index := slices.IndexFunc(c.variables, func(v variable) bool { return v.equals(target) && v.usage == c.usage })
 	if index < 0 {
 		index, c.variables = len(c.variables), append(c.variables, variable{reference: target, usage: c.usage})
 	}
+	c.variableIndexes[node] = index
 	return &program{types: referenceTypes[target.kind], run: func(m *machine) (any, error) { return m.loadVariable(index) }}
 }
 

@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -154,6 +155,54 @@ func TestPatternThatOmitsLiteralsIsChecked(t *testing.T) {
 			assert.Contains(t, script, "error: view v "+test.expectedProblem, test)
 		} else {
 			assert.NotContains(t, script, "view v", test)
+		}
+	}
+}
+
+const otherTypesConfig = `
+paths: {all: {tables: [slot, below, v], budget: 5s}}
+postgres: {tables: [{from: slots, key: "slot:{tier}:start:day:code:id"}]}
+views:
+  below: {from: "slot:{<tier>}:<start>:<day>:<code>:<id>", key: "below:<id>", select: {start: start}}
+  v: {from: "%s", key: "v:<id>", %s}`
+
+func TestComparisonOfEscapedPartsAndOtherTypesIsChecked(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute(`CREATE TYPE tier AS ENUM ('silver', 'gold');
+		CREATE TABLE slots (tier tier, start time, day date, code text, id int, tiers tier[], delay interval, deposit money, due timetz,
+			host inet, network cidr, mac macaddr, days date[], finish timestamp, PRIMARY KEY (tier, start, day, code, id))`)
+	const slot = "slot:{<tier>}:<start>:<day>:<code>:<id>"
+	for _, test := range []struct {
+		from, clause string
+		isRefused    bool
+		expressions  []string
+	}{
+		{slot, `where: "%s"`, true, []string{
+			"start >= '18:00:00'", "start >= '18:00'", "start == '18%3A00'", "code == '20%OFF'", "code in ['a', 'a:b']", "start == row.start && start >= '18:00'",
+			"row.deposit != 0", "row.deposit == '0'", "row.deposit > '$9.00'", "row.delay != 0", "row.due != '18:00+00'", "row.due == '18:00:00+01:00'",
+			"row.host == '10.0.0.1/32'", "row.network == '10.0.0.1'", "row.host == '2001:DB8::1'", "row.mac == '08:00:2B:01:02:03'", "row.days == '{2027-01-09}'",
+			"any(map(row.tiers, # ?? 'silver'), # > 'silver')", "max(row.finish, row.finish) < '2027-03-01 11:00:00'", "min(row.days) == '2027-1-9'",
+		}},
+		{slot, `where: "%s"`, false, []string{
+			"start >= '18%3A00' && start != '18%3A30%3A00' && start < '19' && row.start >= '18:00:00' && start >= (row.start ?? '18:00')",
+			"code in ['a', '20%25OFF'] && row.code == '20%OFF' && code[0] != '%' && day <= '2027-01-09 18:00' && (row.code ?? code) == 'a:b'",
+			"row.deposit != '$0.00' && row.deposit != nil && row.due in ['18:00:00+00', '18:00:00.5-03:30'] && row.due >= '18:00'",
+			"row.host in ['10.0.0.1', '10.0.0.1/8', '2001:db8::1', '::1'] && row.network == '10.0.0.1/32' && row.mac == '08:00:2b:01:02:03'",
+			"row.days == ['2027-01-09'] && any(map(row.tiers, # == 'gold' ? 1 : 0), # > 0) && 'gold' in map(row.tiers, # ?? 'silver')",
+			"max(row.finish, '2027') < '2027-03-01T11:00:00' && min(row.days) == '2027-01-09' && max(row.id, 0) > 1 && max(row.days, row.day) > '2027'",
+		}},
+		{slot, `top: {limit: 1, by: "%s"}`, true, []string{"row.delay", "row.deposit"}},
+		{slot, `top: {limit: 1, by: "%s"}`, false, []string{"string(row.delay)", "start"}},
+		{"below:<id>", `where: "%s"`, true, []string{"row.start >= '18:00:00'"}},
+		{"slot:{<tier>}<id>", `where: "%s"`, true, []string{"tier >= 'silver'"}},
+	} {
+		for _, expression := range test.expressions {
+			cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, otherTypesConfig, test.from, fmt.Sprintf(test.clause, expression)))
+			require.NoError(t, err, expression)
+			findings, err := Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+			require.NoError(t, err)
+			assert.Equal(t, test.isRefused, strings.Contains(catalog.FormatScript(findings), "error: view v "), expression)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (c *joinColumn) listForms() valueForms {
 		return formNumber | formSpecialNumber
 	case c.spelling == keyformat.SpellingValue && !c.isExactAsWholeValue():
 		return formAny
-	case typeFamilies[oid] != 0 || oid == pgtype.UUIDOID || c.baseType.Kind == "e" && c.baseType.JSONCast == nil:
+	case typeFamilies[oid] != 0 || oid == pgtype.UUIDOID || oid == moneyOID || oid == pgtype.IntervalOID || c.baseType.Kind == "e" && c.baseType.JSONCast == nil:
 		return formString
 	default:
 		return formAny

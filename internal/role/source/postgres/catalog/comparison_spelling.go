@@ -1,9 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
+	"net/netip"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -17,6 +20,9 @@ import (
 const (
 	caseHint     = "SQL ignores their case; apply lower() to both"
 	intervalHint = "the text of an interval does not show its length; compare numbers of seconds"
+	moneyHint    = "money is text with a currency symbol; map a column of type numeric"
+	// numberCharacters are those of numbers and dates.
+	numberCharacters = "0123456789+-. "
 )
 
 var (
@@ -25,21 +31,26 @@ var (
 	fractionPattern = regexp.MustCompile(`(:\d\d:\d\d)\.\d{0,5}[1-9]$`)
 	decimalPattern  = regexp.MustCompile(`^-?\d+(\.\d+)?$`)
 	uuidPattern     = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
+	macPattern      = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2})+$`)
+	// zonePattern matches the offset of a timetz as PostgreSQL prints it.
+	zonePattern = regexp.MustCompile(`[+-]\d\d((:\d\d)?:(0[1-9]|[1-5]\d))?$`)
+	// typeCharacters holds the digits and the punctuation that the text of a type can have.
+	typeCharacters = map[uint32]string{
+		pgtype.BoolOID: "", pgtype.Int2OID: numberCharacters, pgtype.Int4OID: numberCharacters, pgtype.Int8OID: numberCharacters, pgtype.NumericOID: numberCharacters,
+		pgtype.Float4OID: numberCharacters, pgtype.Float8OID: numberCharacters, pgtype.DateOID: numberCharacters, pgtype.UUIDOID: numberCharacters,
+	}
 	// Of two equal values, the text of the earlier type in dateOIDs is a prefix of the other.
 	dateOIDs = []uint32{pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID}
 )
 
 // findSpellingProblem describes a column of side whose string compares with a value of other unlike in SQL, or returns "".
 func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
-	for _, origin := range side.Columns {
-		// A substring of a column is no SQL value, so it compares as plain text.
-		if origin.IsSubstring {
-			continue
-		}
-		column := findColumn(origin)
+	for i, origin := range side.Columns {
+		column, format := findColumn(origin), side.Formats[i]
 		for _, otherOrigin := range other.Columns {
 			otherColumn := findColumn(otherOrigin)
-			if hint := column.checkComparedColumn(side.Operator, &otherColumn); hint != "" && !otherOrigin.IsSubstring {
+			// A substring of a column is no SQL value, so it compares as plain text.
+			if hint := column.checkComparedColumn(side.Operator, &otherColumn); hint != "" && !origin.IsSubstring && !otherOrigin.IsSubstring {
 				return fmt.Sprintf("%s with %s as strings, but %s", &column, &otherColumn, hint), origin.Table
 			}
 		}
@@ -51,12 +62,26 @@ func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyf
 			} else if isDefault {
 				operator = ">="
 			}
-			if hint := column.checkComparedConstant(operator, constant); hint != "" {
+			hint := column.checkEscapes(format, constant)
+			if hint == "" && !origin.IsSubstring {
+				hint = column.checkComparedConstant(operator, format.DecodePart(constant))
+			}
+			if hint != "" {
 				return fmt.Sprintf("%s with %q as strings, but %s", &column, constant, hint), origin.Table
 			}
 		}
 	}
 	return "", ""
+}
+
+// checkEscapes returns the cause and the remedy if constant lacks an escape that c has in a key part with format.
+func (c *joinColumn) checkEscapes(format keyformat.Format, constant string) string {
+	characters, isKnown := typeCharacters[c.baseType.OID]
+	encoded := string(format.EncodeSuffix([]byte(format.DecodePart(constant)), 0))
+	if encoded == constant || c.table == "" || isKnown && !strings.Contains(characters, string(rune(format))) {
+		return ""
+	}
+	return fmt.Sprintf("the key part is percent-encoded; compare the column's field, or write %q", encoded)
 }
 
 // ignoresSuffix reports whether operator has one result for an equal and a greater left side. A suffix of that side then does not change it.
@@ -69,6 +94,8 @@ func (c *joinColumn) checkComparedColumn(operator string, other *joinColumn) str
 		return caseHint
 	case oid == pgtype.IntervalOID && other.baseType.OID == oid:
 		return intervalHint
+	case oid == moneyOID && other.baseType.OID == oid && viewdef.IsOrdering(operator):
+		return moneyHint
 	case family == 0 || family != typeFamilies[other.baseType.OID]:
 	case c.Collation != "":
 		return c.formatCollationHint()
@@ -101,11 +128,19 @@ func (c *joinColumn) checkComparedConstant(operator, constant string) string {
 		return caseHint
 	case oid == pgtype.IntervalOID:
 		return intervalHint
+	case oid == moneyOID && (viewdef.IsOrdering(operator) || decimalPattern.MatchString(constant)):
+		return moneyHint
+	case c.baseType.Output == "array_out" && c.spelling == keyformat.SpellingField && constant[0] == '{':
+		return "the field is an array; compare it with an array, such as ['a', 'b']"
+	case (oid == pgtype.MacaddrOID || oid == pgtype.Macaddr8OID) && !viewdef.IsOrdering(operator) && !macPattern.MatchString(constant):
+		return "the column is spelled in lower case with colons; write the constant so"
+	case (oid == pgtype.InetOID || oid == pgtype.CIDROID) && !viewdef.IsOrdering(operator):
+		return c.checkAddressConstant(constant)
 	case oid == pgtype.UUIDOID && !viewdef.IsOrdering(operator) && !uuidPattern.MatchString(constant):
 		return "the column is spelled in lower case with four hyphens; write the constant so"
 	case oid == pgtype.BoolOID && c.spelling == keyformat.SpellingFieldText && constant != "true" && constant != "false":
 		return "a view has rendered the column as true or false; write the constant so"
-	case oid == pgtype.TimeOID || typeFamilies[oid] == pgtype.DateOID:
+	case typeFamilies[oid] == pgtype.TimeOID || typeFamilies[oid] == pgtype.DateOID:
 		return c.checkTimeConstant(operator, constant)
 	case typeFamilies[oid] == pgtype.NumericOID && c.isKeyPart() && !viewdef.IsOrdering(operator) && decimalPattern.MatchString(constant):
 		_, fraction, _ := strings.Cut(constant, ".")
@@ -117,6 +152,24 @@ func (c *joinColumn) checkComparedConstant(operator, constant string) string {
 	return ""
 }
 
+// checkAddressConstant is checkComparedConstant for the equality of an inet or a cidr.
+func (c *joinColumn) checkAddressConstant(constant string) string {
+	host, length, hasLength := strings.Cut(constant, "/")
+	address, err := netip.ParseAddr(host)
+	// PostgreSQL prints some addresses in ::/96 with dots, and netip does not.
+	if err != nil || netip.MustParsePrefix("::/96").Contains(address) {
+		return ""
+	}
+	expected, fullLength := address.String(), strconv.Itoa(address.BitLen())
+	if c.baseType.OID == pgtype.CIDROID || hasLength && length != fullLength {
+		expected += "/" + cmp.Or(length, fullLength)
+	}
+	if constant == expected {
+		return ""
+	}
+	return fmt.Sprintf("the column spells that value as %q; write the constant so", expected)
+}
+
 func (c *joinColumn) formatCollationHint() string {
 	return fmt.Sprintf("SQL uses the nondeterministic collation %q; compare normalized values, as with lower()", c.Collation)
 }
@@ -124,11 +177,14 @@ func (c *joinColumn) formatCollationHint() string {
 // checkTimeConstant is checkComparedConstant for a date, a time or a timestamp.
 func (c *joinColumn) checkTimeConstant(operator, constant string) string {
 	layout, zone := c.getTimeLayout()
+	if c.baseType.OID == pgtype.TimetzOID {
+		zone = cmp.Or(zonePattern.FindString(constant), "+00")
+	}
 	localTime, hasZone := strings.CutSuffix(constant, zone)
 	expected, actual := digitPattern.ReplaceAllString(layout, "0"), digitPattern.ReplaceAllString(fractionPattern.ReplaceAllString(localTime, "$1"), "0")
 	isPrefix := localTime == constant && strings.HasPrefix(expected, actual)
 	// SQL has no value for a year or a month alone, so such a bound means the order of strings.
-	isPartialDate := c.baseType.OID != pgtype.TimeOID && len(constant) < len(time.DateOnly)
+	isPartialDate := layout != time.TimeOnly && len(constant) < len(time.DateOnly)
 	switch {
 	case actual == expected && hasZone, strings.TrimPrefix(constant, "-") == "infinity":
 	case isPrefix && (ignoresSuffix(operator) || viewdef.IsOrdering(operator) && isPartialDate):
@@ -148,7 +204,7 @@ func (c *joinColumn) getTimeLayout() (layout, zone string) {
 	switch c.baseType.OID {
 	case pgtype.DateOID:
 		return time.DateOnly, ""
-	case pgtype.TimeOID:
+	case pgtype.TimeOID, pgtype.TimetzOID:
 		return time.TimeOnly, ""
 	case pgtype.TimestampOID:
 		return layout, ""

@@ -71,8 +71,8 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 			addProblem(input, fmt.Sprintf("view %s compares %s", table.Name, problem))
 		}
 		for _, origin := range table.View.ListOrderedColumns() {
-			if column := findColumn(origin); column.baseType.Kind == "e" && column.baseType.JSONCast == nil {
-				addProblem(origin.Table, fmt.Sprintf("view %s orders %s by the text of its labels, but SQL by their positions; list the labels with `in`, map them to numbers with ?:, or apply string()", table.Name, &column))
+			if column := findColumn(origin); column.checkOrder() != "" {
+				addProblem(origin.Table, fmt.Sprintf("view %s orders %s by %s", table.Name, &column, column.checkOrder()))
 			}
 		}
 		for _, read := range table.View.ListMemberReads() {
@@ -178,6 +178,17 @@ func (c *joinColumn) String() string {
 		return "a computed value"
 	}
 	return fmt.Sprintf("column %q of table %s (%s)", c.Name, c.table, c.TypeName)
+}
+
+// checkOrder returns the cause and the remedy if a view orders the values of c unlike SQL.
+func (c *joinColumn) checkOrder() string {
+	switch {
+	case c.baseType.Kind == "e" && c.baseType.JSONCast == nil:
+		return "the text of its labels, but SQL by their positions; list the labels with `in`, map them to numbers with ?:, or apply string()"
+	case c.baseType.OID == pgtype.IntervalOID || c.baseType.OID == moneyOID:
+		return "its text, but SQL by its value; map a column that holds a number, or apply string()"
+	}
+	return ""
 }
 
 func (c *joinColumn) isCitext() bool { return c.baseType.Name == "citext" }

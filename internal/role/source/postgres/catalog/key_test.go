@@ -61,15 +61,16 @@ func TestJoinsAlongForeignKeysFindTheirRow(t *testing.T) {
 	}
 }
 
-// The patterns omit the braces of each hash tag.
+// The patterns omit the braces of each hash tag, or a separator.
 const omittedBracesConfig = `
-paths: {all: {tables: [t, u, single, by_field, by_part, from_part, compared, spanning], budget: 5s}}
-postgres: {tables: [{from: t, key: "t:{c}:c2:n"}, {from: u, key: "u:{c}:n:c2"}, {from: t, key: "single:c"}]}
+paths: {all: {tables: [t, u, single, by_field, by_part, from_part, compared, spanning, bare, before_rest], budget: 5s}}
+postgres: {tables: [{from: t, key: "t:{c}:c2:n"}, {from: u, key: "u:{c}:n:c2"}, {from: t, key: "single:c"}, {from: t, key: "bare:c:c2:n"}]}
 views:
   by_field:  {from: "u:<tag>:<n>:<c>", join: {j: "t:<tag>:<row.c>:<n>"}, key: "by_field:1", select: j.n}
   by_part:   {from: "u:<tag>:<n>:<c>", join: {j: "t:<tag>:<c>:<n>"}, key: "by_part:1", select: j.n}
   from_part: {from: "t:<tag>:<c>:<n>", join: {j: "single:<c>"}, key: "from_part:1", select: j.n}
   spanning:  {from: "t:<tag>:<rest>", key: "spanning:1", select: "int(split(rest, ':')[1])"}
+  before_rest: {from: "bare:<c>:<rest>", join: {j: "single:<c>"}, key: "before_rest:1", select: j.n}
   compared:  {from: "t:<tag>:<c>:<n>", where: "c == row.c", key: "compared:1", select: row.n}
 `
 
@@ -83,7 +84,7 @@ func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
 			key, value := encodeRow(t, &cfg.Postgres.Tables[i], pgtype.TextOID, text)
 			rows = rows.AppendSet(1, key, value)
 		}
-		for _, name := range []string{"by_field", "by_part", "from_part", "spanning", "compared"} {
+		for _, name := range []string{"by_field", "by_part", "from_part", "spanning", "before_rest", "compared"} {
 			pipeline := dataflow.New(dataflow.Options{
 				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {},
 			})

@@ -1,0 +1,8 @@
+# `postgres check` passed the order of an interval, and constants of several types
+
+- **Found by:** an independent test (model-labelled) of views on PostgreSQL.
+- **How it showed:** `top.by` on an `interval` ranked `23 hours` above `2 days`. `row.deposit != 0` on `money`, `row.due != '18:00+00'` on `timetz`, and the order of an enum from `map` differed from SQL too.
+- **Cause:** the check had no rule for these types, and followed no value through `map`, `min` or `max`.
+- **Fix:** it refuses the order of `interval` and `money` and their comparison with a number, and checks constants of `timetz`, `inet`, `cidr`, `macaddr` and arrays. It follows `min`, `max` and one call of `map`.
+- **Test:** `TestComparisonOfEscapedPartsAndOtherTypesIsChecked`.
+- **Cost:** such views are refused. The result of `map` over another `map` is a new value, because each call could double the work of the check. A `timetz` is ordered by its text, whatever its offset.
