@@ -91,7 +91,7 @@ func (d *decoder) applyLogs(index freshness.CommitIndex, logs []*changeLog) erro
 			return &invalidation{offset: d.offset, reason: log.problem}
 		} else if log.table != d.systemTable && (log.problem != "" || log.newFacts != nil || log.hasWideIdentity) {
 			d.reloadHints = append(d.reloadHints, reloadHint{
-				table: log.table, xid: d.state.last.xid, problem: log.problem, newFacts: log.newFacts, hasWideIdentity: log.hasWideIdentity,
+				table: log.table, problem: log.problem, newFacts: log.newFacts, hasWideIdentity: log.hasWideIdentity,
 			})
 		}
 	}

@@ -55,7 +55,6 @@ type pendingCommit struct {
 // reloadHint is evidence from the stream that a table's load may no longer hold.
 type reloadHint struct {
 	table           *tableState
-	xid             uint32
 	problem         string
 	newFacts        map[catalog.Fact]bool
 	hasWideIdentity bool
@@ -154,8 +153,7 @@ func (g *gate) findReloadCauses(records map[string]*record) map[string]string {
 			continue
 		}
 		for fact := range hint.newFacts {
-			if !current.Shape.HasFact(fact) && !hint.table.Shape.KeepsColumnName(current.Shape, fact) ||
-				hint.table.Shape.MayHaveReusedLabel(current.Shape, fact, hint.xid) {
+			if !current.Shape.HasFact(fact) && !hint.table.Shape.KeepsColumnName(current.Shape, fact) {
 				causes[current.Token] = fact.DescribeChange()
 			}
 		}

@@ -22,6 +22,9 @@ import (
 const emptyLeavesSQL = `SELECT coalesce(bool_and(pg_relation_size(id) IS NOT DISTINCT FROM 0), false)
 	FROM set_config('lock_timeout', '100ms', true), unnest($1::oid[]) AS id`
 
+// maxLabelPageCount bounds the time of catalog.RenamedLabelsSQL, during which no heartbeat is sent.
+const maxLabelPageCount = 512
+
 var errRecordConflict = errors.New("another connector has changed the record of a table")
 
 // agreement is one snapshot of the database, with committed records that describe its catalog and its mapping.
@@ -184,11 +187,15 @@ func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCause
 			a.records[mapping.GetName()] = nil
 		}
 	}
+	labelCauses, err := r.findRenamedLabels(ctx, a)
+	if err != nil {
+		return err
+	}
 	blockedViews := a.listBlockedViews()
 	// The order prevents a deadlock between connectors.
 	for _, table := range slices.Sorted(maps.Keys(a.records)) {
 		previous := a.records[table]
-		next, err := r.planRecord(ctx, a, table, reloadCauses[previous.getToken()])
+		next, err := r.planRecord(ctx, a, table, cmp.Or(reloadCauses[previous.getToken()], labelCauses[table]))
 		if err != nil {
 			return err
 		}
@@ -201,6 +208,36 @@ func (r *reconciler) writeRecords(ctx context.Context, a *agreement, reloadCause
 		return nil
 	}
 	return r.commitWithQuorum(ctx, &batch)
+}
+
+// findRenamedLabels returns the cause of a reload for each table with an enum label that its record lacks, and that may have had
+// another name. The stream has only the names, and no comparison of shapes would show that rename.
+func (r *reconciler) findRenamedLabels(ctx context.Context, a *agreement) (map[string]string, error) {
+	tablesByLabel := map[string][]string{}
+	for table, previous := range a.records {
+		if shape := a.catalog.Shapes[table]; shape != nil && previous != nil && previous.Shape != nil {
+			for _, labelOID := range previous.Shape.ListNewLabels(shape) {
+				tablesByLabel[labelOID] = append(tablesByLabel[labelOID], table)
+			}
+		}
+	}
+	if len(tablesByLabel) == 0 {
+		return nil, nil
+	}
+	var renamedOIDs []string
+	newOIDs, causes := slices.Collect(maps.Keys(tablesByLabel)), map[string]string{}
+	if err := r.query(ctx, catalog.RenamedLabelsSQL, []any{newOIDs, maxLabelPageCount}, &renamedOIDs); isStatementError(err) {
+		r.env.Logger.Warn("the search for earlier names of new enum labels failed, so their tables are reloaded", "error", err)
+		renamedOIDs = newOIDs
+	} else if err != nil {
+		return nil, err
+	}
+	for _, labelOID := range renamedOIDs {
+		for _, table := range tablesByLabel[labelOID] {
+			causes[table] = "a new enum label of table " + a.catalog.Shapes[table].From + " may have been renamed"
+		}
+	}
+	return causes, nil
 }
 
 // listBlockedViews keeps those that the configuration no longer has, because a cache can still have their definitions.

@@ -96,17 +96,6 @@ func (s *Shape) HasFact(fact Fact) bool {
 	return index >= 0 && s.Layouts[s.Leaves[fact.oid].Layout][index].Position == fact.position
 }
 
-// MayHaveReusedLabel reports whether the name in a label fact of the transaction xid may have passed to another label between s
-// and next: the type has gained several, and the one with that name got it in xid or a later transaction.
-func (s *Shape) MayHaveReusedLabel(next *Shape, fact Fact, xid uint32) bool {
-	if fact.position != labelPosition || !next.HasFact(fact) || len(next.Labels[fact.oid]) < len(s.Labels[fact.oid])+2 {
-		return false
-	}
-	var labelOID, xmin uint32
-	_, err := fmt.Sscan(next.Labels[fact.oid][fact.name], &labelOID, &xmin)
-	return err != nil || int32(xmin-xid) >= 0
-}
-
 // KeepsColumnName reports whether the column of a position fact has had its name at all times from s to next. A
 // column of the stream with that name is then the same one, at any position.
 func (s *Shape) KeepsColumnName(next *Shape, fact Fact) bool {
