@@ -12,6 +12,7 @@ const (
 	logDirectoryName        = "raft"
 	quarantineDirectoryName = "raft.corrupted"
 	generationsFileName     = "raft.generations"
+	declarationsFileName    = "raft.declarations"
 	spoolFileName           = "raft.spool"
 	// The file lossMarkerName exists from the start at which the log was found empty, damaged or rolled
 	// back until the member has recovered.

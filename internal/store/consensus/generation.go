@@ -27,16 +27,20 @@ type generationTable map[string]generation
 
 // loadGenerations takes an absent or damaged file as empty. The member then has generation zero, so the
 // others make it recover, which fills the table again.
-func (n *Node) loadGenerations() error {
-	file, err := n.env.FileSystem.Open(n.getDataPath(generationsFileName))
+func (n *Node) loadGenerations() error { return loadDataFile(n, generationsFileName, &n.generations) }
+
+// loadDataFile decodes the JSON file called name. It leaves value unchanged if that is absent or damaged.
+func loadDataFile[T any](n *Node, name string, value *T) error {
+	file, err := n.env.FileSystem.Open(n.getDataPath(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	content, err := io.ReadAll(file)
-	if json.Unmarshal(content, &n.generations) != nil {
-		n.generations = nil
+	var decoded T
+	if json.Unmarshal(content, &decoded) == nil {
+		*value = decoded
 	}
 	return errors.Join(err, file.Close())
 }

@@ -23,6 +23,41 @@ type historyRank struct {
 	IsSoleVoter        bool     `json:"is_sole_voter"`
 	MembershipSequence uint64   `json:"membership_sequence"`
 	Voters             []string `json:"voters"`
+	// Committed is zero for a member of an earlier release.
+	Committed committedMembership `json:"committed,omitzero"`
+
+	// The receiver of a historyTip sets these. isOmitted is the result of declarationRecord.omitsMember.
+	name      string
+	isOmitted bool
+}
+
+// committedMembership describes a membership that was committed no later than in historyRank.Epoch.
+type committedMembership struct {
+	Sequence uint64 `json:"sequence"`
+	// Hashes is the result of membership.listHashes.
+	Hashes []uint32 `json:"hashes"`
+	// It includes every change that its history has from before AppliedEpoch.
+	AppliedEpoch uint64 `json:"applied_epoch"`
+}
+
+// lacksMembership reports whether other is known to be neither m nor one of its ancestors.
+func (m committedMembership) lacksMembership(other committedMembership) bool {
+	if len(m.Hashes) == 0 || len(other.Hashes) == 0 {
+		return false
+	}
+	if m.Sequence < other.Sequence {
+		return true
+	}
+	offset := m.Sequence - other.Sequence
+	return offset < uint64(len(m.Hashes)) && m.Hashes[offset] != other.Hashes[0]
+}
+
+func (n *Node) buildCommittedMembership() committedMembership {
+	members := n.applied.membership
+	if n.learner.membership.Sequence > members.Sequence {
+		members = n.learner.membership
+	}
+	return committedMembership{Sequence: members.Sequence, Hashes: members.listHashes(), AppliedEpoch: computeEpoch(n.applied.Term)}
 }
 
 func (n *Node) buildHistoryRank(leaderTerm uint64) historyRank {
@@ -30,7 +65,7 @@ func (n *Node) buildHistoryRank(leaderTerm uint64) historyRank {
 		Epoch: max(n.getCommittedEpoch(), computeEpoch(leaderTerm)), TermEpoch: computeEpoch(n.writes.hardState.Term),
 		IsRecovering: n.recovery.phase == phaseUntrusted, IsRefuted: n.recovery.isOnBranch, IsEpochUndeclared: n.writes.hardState.Term&undeclaredEpochBit != 0,
 		IsSoleVoter: n.isSoleVoter(), MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false),
-		IsQuorumEpochUndeclared: n.writes.hardState.Term&undeclaredQuorumEpochBit != 0,
+		IsQuorumEpochUndeclared: n.writes.hardState.Term&undeclaredQuorumEpochBit != 0, Committed: n.buildCommittedMembership(),
 	}
 }
 
@@ -44,15 +79,23 @@ func (r historyRank) lacksLaterVoter(other historyRank) bool {
 	return r.MembershipSequence < other.MembershipSequence && slices.ContainsFunc(other.Voters, func(name string) bool { return !slices.Contains(r.Voters, name) })
 }
 
+// omitsMember reports whether other has joined in a history that r lacks, and no declaration since has known of it.
+func (r historyRank) omitsMember(other historyRank) bool {
+	return other.isOmitted && !slices.Contains(r.Voters, other.name) && r.Committed.lacksMembership(other.Committed)
+}
+
 func (r historyRank) compareEpochs(other historyRank) int {
 	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.TermEpoch, other.TermEpoch))
 }
 
-// hasEpochConflict reports whether the later epoch is an undeclared one, and the other history has grown without it.
+// hasEpochConflict reports whether the later epoch omits the other member, or is an undeclared one without which the other history has grown.
 // No operator has accepted the loss of the grown history, which a lineage that starts at that epoch cannot contradict.
 func hasEpochConflict(a, b historyRank) bool {
 	if a.compareEpochs(b) < 0 {
 		a, b = b, a
+	}
+	if a.Committed.AppliedEpoch > b.Epoch && a.omitsMember(b) {
+		return true
 	}
 	// This tests a.Epoch, because a member that has only adopted the term can lag behind the membership of its own history.
 	if a.IsQuorumEpochUndeclared && a.Epoch > b.TermEpoch && a.lacksLaterVoter(b) {
@@ -78,7 +121,7 @@ const (
 
 // decideConflict is the only rule by which a member gives up committed entries. Both histories hold acknowledged
 // writes, so neither their length, nor their terms, nor a leader shows which to keep. One gives way only:
-//   - to a later epoch, unless hasEpochConflict;
+//   - to a later epoch, unless hasEpochConflict or that epoch omits the member;
 //   - if it predates a growth, and so is the history of one old disk;
 //   - if it waits for a newer data directory, and isRestored: the other member has waited with the same
 //     history, so the operator has since given it the directory that it has now.
@@ -86,7 +129,7 @@ const (
 // In any other conflict both members stop, and the operator chooses.
 func decideConflict(own, other historyRank, isRestored bool) conflictAction {
 	switch order := own.compareEpochs(other); {
-	case hasEpochConflict(own, other):
+	case hasEpochConflict(own, other), order < 0 && other.omitsMember(own), order > 0 && own.omitsMember(other):
 		if !own.IsRecovering {
 			return actionStop
 		}

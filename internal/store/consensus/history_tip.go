@@ -31,8 +31,9 @@ type historyTip struct {
 	// Term is the member's current one. No leader of a later term has told it of a commit.
 	Term uint64 `json:"term,omitempty"`
 	// LeaderTerm is zero unless the member leads.
-	LeaderTerm uint64      `json:"leader_term"`
-	Rank       historyRank `json:"rank"`
+	LeaderTerm   uint64            `json:"leader_term"`
+	Rank         historyRank       `json:"rank"`
+	Declarations declarationRecord `json:"declarations,omitzero"`
 	// IsQuery asks for an answer with a Verdict.
 	IsQuery bool            `json:"is_query"`
 	Verdict *historyVerdict `json:"verdict"`
@@ -131,7 +132,7 @@ func (n *Node) buildHistoryTip() historyTip {
 	lineage, position := n.applier.machine.GetLineage()
 	tip := historyTip{
 		Incarnation: n.incarnation, Point: freshness.LineagePoint{Index: max(position, lineage.GetLast().Index), ID: lineage.GetLast().ID},
-		Committed: n.getCommittedPosition(), Applied: n.applier.getPosition(),
+		Committed: n.getCommittedPosition(), Applied: n.applier.getPosition(), Declarations: n.declarations,
 	}
 	state := n.raft.BasicStatus()
 	if tip.Term = state.GetTerm(); state.RaftState == raft.StateLeader {
@@ -191,7 +192,10 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 		return
 	}
 	n.processReady()
+	n.mergeDeclarations(tip.Declarations)
 	id, own := computeMemberID(name), n.buildHistoryTip()
+	own.Rank.name, own.Rank.isOmitted = n.env.Self.Name, n.declarations.omitsMember(n.env.Self.Name, own.Rank.Epoch)
+	tip.Rank.name, tip.Rank.isOmitted = name, n.declarations.omitsMember(name, tip.Rank.Epoch)
 	lineage, position := n.applier.machine.GetLineage()
 	entry, isAnswer := tip.getLastEntry(own.LeaderTerm), tip.Verdict != nil && tip.Verdict.Incarnation == n.incarnation
 	hasConflict := lineage.Contradicts(position, tip.Point) || isAnswer && tip.Verdict.HasConflict || hasEpochConflict(own.Rank, tip.Rank) ||

@@ -45,6 +45,17 @@ type membership struct {
 	TopologyVersion uint64 `json:"topology_version"`
 	// Members are sorted by name.
 	Members []member `json:"members"`
+	// AncestorHashes identify the preceding memberships, the latest first. It lacks those that an earlier release has replaced.
+	AncestorHashes []uint32 `json:"ancestor_hashes,omitempty"`
+}
+
+// maxAncestorHashCount covers the replacement of 16 members.
+const maxAncestorHashCount = 64
+
+// listHashes returns the hash of m, followed by m.AncestorHashes.
+func (m *membership) listHashes() []uint32 {
+	content := membership{TopologyVersion: m.TopologyVersion, Members: m.Members}
+	return append([]uint32{uint32(xxh3.Hash(content.encode()))}, m.AncestorHashes...)
 }
 
 // decodeMembership returns a membership without members for empty input.
@@ -125,7 +136,11 @@ func (m *membership) buildSuccessor(topologyVersion uint64, removedName string, 
 	members := slices.DeleteFunc(slices.Clone(m.Members), func(other member) bool { return other.Name == removedName })
 	members = append(members, added...)
 	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
-	return &membership{ClusterID: m.ClusterID, Sequence: m.Sequence + 1, TopologyVersion: topologyVersion, Members: members}
+	next := &membership{ClusterID: m.ClusterID, Sequence: m.Sequence + 1, TopologyVersion: topologyVersion, Members: members}
+	if hashes := m.listHashes(); m.Sequence > 0 {
+		next.AncestorHashes = hashes[:min(len(hashes), maxAncestorHashCount)]
+	}
+	return next
 }
 
 func listSources(placement *topology.Map) []topology.Node {

@@ -97,6 +97,7 @@ type Node struct {
 	leadership    leadershipState
 	recovery      recoveryState
 	generations   generationTable
+	declarations  declarationRecord
 	evidenceCheck *evidenceCheck
 	// startCommitIndex is the one that the log had at the start.
 	startCommitIndex uint64

@@ -278,6 +278,8 @@ func (n *Node) adoptFloor(decision recoveryDecision) {
 			term |= undeclaredQuorumEpochBit
 		}
 		n.env.Logger.Warn("accepting a possible loss; commit indexes will jump, and the other roles will reset", "epoch", computeEpoch(term))
+		n.mergeDeclarations(newDeclarationRecord(computeEpoch(term), decision.excludedNames))
+		n.broadcastHistoryQuery()
 		n.abstainThrough(term)
 	} else if n.recovery.phase == phaseUntrusted {
 		n.abstainThrough(decision.term)

@@ -99,6 +99,8 @@ type recoveryDecision struct {
 	observedPosition      freshness.CommitIndex
 	// isDeclared says that the decision depends on DeclareLost for more than hasBranched.
 	isDeclared bool
+	// excludedNames are the known members that are absent or no voters. An epoch gives up what only their logs hold.
+	excludedNames []string
 	// hasWorkingQuorum says that the others can commit the restart nonce.
 	hasWorkingQuorum bool
 	isReplaying      bool
@@ -215,9 +217,22 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 		decision.waitingFor, decision.awaitsAcceptance = fmt.Sprintf("a newer data directory: %s; declare member=%s lost to accept the loss", loss, ownName), true
 	default:
 		decision.hasFloor, decision.acceptsLoss = true, len(absentNames) > 0 || loss != ""
+		if decision.acceptsLoss {
+			decision.excludedNames = append(absentNames, listNonVoters(reports, summary.newest.Voters)...)
+		}
 		decision.waitingFor = "the leader to send the log through this member's restart nonce"
 	}
 	return decision
+}
+
+// listNonVoters returns the reporters that voters lacks, or whose own disks do not make them voters.
+func listNonVoters(reports map[string]report, voters []string) (names []string) {
+	for name, answer := range reports {
+		if answer.IsLearner || !slices.Contains(answer.Voters, name) || !slices.Contains(voters, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // decideBootstrap lets only the first member in name order start a cluster of empty members.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
+	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
 )
 
@@ -38,8 +39,9 @@ type writeBatch struct {
 	isTrusted bool
 	// hasLostData keeps the file that says so.
 	hasLostData bool
-	// generations, if set, replaces the stored table.
-	generations generationTable
+	// generations and declarations, if set, replace the stored ones.
+	generations  generationTable
+	declarations *declarationRecord
 	// messages and callbacks wait until the record, and every earlier one, is durable.
 	messages  []*raftpb.Message
 	callbacks []func()
@@ -72,7 +74,7 @@ func (n *Node) openStorage(machine StateMachine) error {
 		return err
 	}
 	n.membership = n.applied.membership
-	if err := errors.Join(n.updateLearnerState(), n.adoptClusterID(n.membership), n.loadGenerations()); err != nil {
+	if err := errors.Join(n.updateLearnerState(), n.adoptClusterID(n.membership), n.loadGenerations(), loadDataFile(n, declarationsFileName, &n.declarations)); err != nil {
 		return err
 	}
 	n.writes.hasLossMarker = hasDataFile(n.env, lossMarkerName)
@@ -199,6 +201,12 @@ func (n *Node) runWriter() {
 		select {
 		case batch := <-n.writes.batches:
 			start := time.Now()
+			if batch.declarations != nil {
+				if err := atomicfile.WriteJSON(n.env.FileSystem, n.getDataPath(declarationsFileName), batch.declarations); err != nil {
+					n.stop(err)
+					return
+				}
+			}
 			location, err := n.writes.writer.Write(&batch.record)
 			if err == nil && batch.generations != nil {
 				err = n.saveGenerations(batch.generations)
