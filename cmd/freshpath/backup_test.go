@@ -16,6 +16,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/rowfile"
 	"github.com/betterfield/freshpath/internal/protocol/change"
@@ -166,6 +167,20 @@ func TestStaleExportTakesTheRowsOfAWaitingMember(t *testing.T) {
 	expected := map[string]string{"price:a": "1", "price:b": "2"}
 	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, "--allow-stale"))
 	c.requireFailure("export - --format csv --timeout 0s", "--allow-stale")
+}
+
+func TestStaleExportTakesTheRowsOfADrainedHead(t *testing.T) {
+	t.Parallel()
+	shape := smallShape
+	shape.Regions = 2
+	c := startCluster(t, localcluster.Options{Shape: shape, ConfigFile: writeConfig(t, "30s")})
+	c.requireSuccess("topology drain replica-r2-0 --force --timeout 1m")
+	c.requireSuccess("fault lag replica-r1-0 1h")
+	c.requireSuccess("set price:a 1")
+	lastIndex := c.fetchStatus("source-r1-0").AppliedIndex
+	poller.WaitUntil(t, "the drained head had the row", func() bool { return c.fetchStatus("replica-r2-0").AppliedIndex >= lastIndex })
+	c.requireSuccess("fault kill source")
+	require.Contains(t, c.requireSuccess("export - --format csv --allow-stale"), "price:a,1")
 }
 
 func TestStaleExportTakesTheRowsOfAHeadsEarlierStore(t *testing.T) {

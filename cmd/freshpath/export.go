@@ -43,6 +43,12 @@ type snapshotFlags struct {
 // listSnapshotNodes puts head replicas first, to spare the source. For AllowStale, it returns only those with the highest index.
 func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topology.Map) ([]topology.Node, error) {
 	nodes := append(placement.SelectNodes(func(member *topology.Node) bool { return member.IsHead }), listSourceMembers(placement)...)
+	for _, member := range placement.Standby {
+		// A drained or joining head follows the source too.
+		if member.IsHead && f.AllowStale {
+			nodes = append(nodes, member)
+		}
+	}
 	var addresses []string
 	for _, member := range nodes {
 		addresses = append(addresses, member.HTTPAddress)
