@@ -52,13 +52,13 @@ func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	}
 	defer cluster.Stop()
 	manifest := cluster.GetManifest()
-	cache := manifest.SelectNodes(topology.RoleCache, "")[0]
+	cache := cluster.GetEntryNode()
 	if cluster.IsRestoring() {
 		fmt.Printf("%d nodes run, but refuse clients until `freshpath restore FILE --dir %s` has finished the interrupted restore.\n", len(manifest.Nodes), c.Dir)
 	} else {
 		fmt.Printf("%d nodes are ready after %.1fs. Ctrl-C stops them.\n", len(manifest.Nodes), time.Since(startedAt).Seconds())
 	}
-	fmt.Printf("  Redis protocol  %s\n", cache.RESPAddress)
+	fmt.Printf("  Redis protocol  %s\n", cmp.Or(cache.RESPAddress, "(the topology has no active cache)"))
 	if manifest.IdentityDirectory == "" {
 		fmt.Printf("  status page     http://%s/ (also the HTTP API)\n", cache.HTTPAddress)
 	} else {
@@ -66,7 +66,7 @@ func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 		fmt.Printf("  TLS and token   %s and %s in %s\n", security.AuthorityFileName, security.AdminTokenFileName, filepath.Dir(manifest.IdentityDirectory))
 	}
 	fmt.Printf("  all addresses   %s\n", filepath.Join(c.Dir, localcluster.ManifestFileName))
-	fmt.Printf("  logs            %s\n", filepath.Dir(cache.LogFile))
+	fmt.Printf("  logs            %s\n", filepath.Dir(manifest.Nodes[0].LogFile))
 	<-ctx.Done()
 	return nil
 }

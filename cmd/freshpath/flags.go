@@ -41,7 +41,11 @@ func (f clusterFlags) listCacheAddresses() ([]string, error) {
 	switch {
 	case f.Dir != "":
 		manifest, err := localcluster.ReadManifest(f.Dir)
-		return manifest.ListRESPAddresses(""), err
+		addresses := manifest.ListRESPAddresses("")
+		if err == nil && len(addresses) == 0 {
+			err = fmt.Errorf("the supervisor of %s runs no cache; pass --address with the resp_address of a joined one", f.Dir)
+		}
+		return addresses, err
 	case len(f.Address) > 0:
 		return f.Address, nil
 	default:

@@ -119,6 +119,10 @@ func (c *loadCommand) createHistoryFile() (*os.File, error) {
 
 // findTarget gives each --address a client of its own, which prefers that cache's region.
 func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, cfg *config.Config, err error) {
+	addresses, err := c.listCacheAddresses()
+	if err != nil {
+		return target, nil, err
+	}
 	if c.Dir != "" {
 		manifest, err := localcluster.ReadManifest(c.Dir)
 		if err != nil {
@@ -126,10 +130,6 @@ func (c *loadCommand) findTarget(ctx context.Context) (target workload.Target, c
 		}
 		target = workload.NewLocalTarget(manifest)
 	} else {
-		addresses, err := c.listCacheAddresses()
-		if err != nil {
-			return target, nil, err
-		}
 		for _, address := range addresses {
 			target.Regions = append(target.Regions, freshpath.Options{Addresses: []string{address}, Region: c.Region})
 		}

@@ -11,6 +11,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -26,6 +27,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
@@ -34,7 +36,8 @@ const (
 	// DefaultReadyTimeout covers the start of hundreds of nodes on one machine.
 	DefaultReadyTimeout = 3 * time.Minute
 	// stopTimeout is how long nodes may take to stop before they are killed.
-	stopTimeout = 3 * time.Second
+	stopTimeout              = 3 * time.Second
+	joinedMemberPollInterval = 250 * time.Millisecond
 )
 
 // Options configure Start. Directory is required, and so is either Shape or Host.
@@ -77,6 +80,8 @@ type Cluster struct {
 	access security.Access
 	// faultAddress is that of control.
 	faultAddress string
+	// readyTopology is the source's when the cluster became ready. It also lists the joined nodes.
+	readyTopology *topology.Map
 
 	// mutex orders faults, restarts and Stop.
 	mutex     sync.Mutex
@@ -101,7 +106,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory, err := openDirectory(options, placement)
+	directory, err := waitForDirectory(ctx, options, placement)
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +123,22 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// waitForDirectory repeats openDirectory for up to ReadyTimeout while it needs the answer of a joined member.
+func waitForDirectory(ctx context.Context, options Options, placement *topology.Map) (*clusterDirectory, error) {
+	for deadline, isFirst := time.Now().Add(options.ReadyTimeout), true; ; isFirst = false {
+		directory, err := openDirectory(options, placement)
+		if !errors.Is(err, errJoinedMembersSilent) || time.Now().After(deadline) {
+			return directory, err
+		}
+		if isFirst {
+			options.Logger.Warn("waiting for a joined source member", "error", err)
+		}
+		if !watch.Sleep(ctx, joinedMemberPollInterval) {
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
 func (o *Options) applyDefaults() (err error) {
@@ -236,6 +257,13 @@ func (c *Cluster) GetManifest() Manifest {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.buildManifest()
+}
+
+// GetEntryNode returns the first cache that was active when the cluster became ready, which need not be in the
+// manifest, or another node if none was. It must not be called with Options.Host.
+func (c *Cluster) GetEntryNode() topology.Node {
+	caches := c.readyTopology.SelectNodes(func(member *topology.Node) bool { return member.Role == topology.RoleCache })
+	return append(caches, c.placement.Nodes[0])[0]
 }
 
 // IsRunning reports whether the named node has a process that has not exited. The PID in the manifest cannot tell,

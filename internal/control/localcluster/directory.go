@@ -21,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/volatile"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
@@ -33,11 +34,20 @@ const (
 	privateDirectoryName = "supervisor"
 	topologyFileName     = "topology.yaml"
 	// planFileName holds the topology that the flags gave, without the changes of `freshpath topology`.
-	planFileName   = "plan.yaml"
-	configFileName = "config.yaml"
-	tokenFileName  = "fault-token"
-	lockFileName   = "lock"
+	planFileName = "plan.yaml"
+	// These hold the plan and the topology from which the last forced topology was derived.
+	basePlanFileName     = "base-plan.yaml"
+	baseTopologyFileName = "base-topology.yaml"
+	configFileName       = "config.yaml"
+	tokenFileName        = "fault-token"
+	lockFileName         = "lock"
 )
+
+// forcedVersionStep skips the version of one change, which can be committed and on no member's disk yet.
+const forcedVersionStep = 2
+
+// errJoinedMembersSilent refuses a forced topology, which could revert a change that only those members have.
+var errJoinedMembersSilent = errors.New("the flags change the topology, and none of the joined source members, a majority, answers")
 
 // clusterDirectory is the locked directory of a cluster.
 type clusterDirectory struct {
@@ -98,13 +108,14 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 		d.removeVolatileState(placement)
 	case err != nil:
 		return err
-	case options.Host == nil:
-		if next, err = d.succeedTopology(options, previous, placement); err != nil {
-			return fmt.Errorf("%s holds a cluster of another shape: %w; use the earlier flags or a new directory", d.path, err)
-		}
 	}
 	if d.isReused = previous != nil; d.isReused && options.ConfigFile == "" {
 		if d.config, err = config.LoadStored(d.getPrivatePath(configFileName)); err != nil {
+			return err
+		}
+	}
+	if d.isReused && options.Host == nil {
+		if next, err = d.succeedTopology(options, previous, placement); err != nil {
 			return err
 		}
 	}
@@ -131,64 +142,120 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 	if err != nil {
 		stored = previousPlan
 	}
-	var clusterID string
-	for _, member := range previousPlan.ListHolders(topology.RoleSource, keyspace.AllSlots) {
-		clusterID = cmp.Or(clusterID, node.ReadClusterID(d.getDataDirectory(member.Name)))
-		// A node reports its own unreadable file when it starts.
-		if document, _ := settings.ReadFile(vfs.Default, d.getDataDirectory(member.Name)); document != nil && document.Topology.Version > stored.Version {
-			stored = document.Topology
-		}
+	clusterID, saved := d.readSavedTopology(previousPlan)
+	lastPlan := previousPlan
+	// The start that forced stored can have failed before any node adopted it.
+	if base, basePlan := d.loadBase(stored); base != nil && saved != nil && saved.Version < stored.Version {
+		stored, previousPlan = base, basePlan
 	}
-	running := fetchRunningTopology(options, clusterID, stored, previousPlan)
-	stored = cmp.Or(running, stored)
-	next := mergeTopologies(stored, previousPlan, plan)
-	// A joined leader does not store a forced version, so the topology of a running member keeps its own if the flags change nothing.
-	next.Version = stored.Version
-	if running == nil || !bytes.Equal(config.FormatTopology(next), config.FormatTopology(running)) {
-		// One change can be committed and on no member's disk yet, so its version is skipped.
-		next.Version += 2
+	if saved != nil && saved.Version >= stored.Version {
+		stored = saved
 	}
-	if err := cmp.Or(checkCompatibility(previousPlan, plan), next.CheckCoverage()); err != nil {
+	joinedAddresses := listJoinedAddresses(stored, previousPlan)
+	running, err := fetchRunningTopology(options, clusterID, joinedAddresses)
+	if err != nil {
 		return nil, err
 	}
-	plannedNodes := plan.Nodes
-	*plan = topology.Map{Version: next.Version}
-	for _, planned := range plannedNodes {
-		if listed, isListed := next.FindNode(planned.Name); isListed && listed.NodeAddress == planned.NodeAddress {
-			plan.Nodes = append(plan.Nodes, listed)
+	if running != nil && running.Version >= stored.Version {
+		if stored = running; mergeTopologies(running, previousPlan, lastPlan).HasSameNodes(running) {
+			previousPlan = lastPlan
 		}
 	}
-	if len(plan.Nodes) == 0 {
-		return nil, fmt.Errorf("its topology_version=%d lists none of the nodes that the flags give", stored.Version)
+	next := mergeTopologies(stored, previousPlan, plan)
+	next.Version = stored.Version
+	isChanged := !bytes.Equal(config.FormatTopology(next), config.FormatTopology(stored))
+	if isChanged {
+		next.Version += forcedVersionStep
 	}
+	reduced, err := reducePlan(plan, next)
+	if err := cmp.Or(checkCompatibility(previousPlan, plan), next.CheckCoverage(), err); err != nil {
+		return nil, fmt.Errorf("%s holds a cluster of another shape: %w; use the earlier flags or a new directory", d.path, err)
+	}
+	if isChanged {
+		// Only a majority can commit without the planned members, which then cannot commit without it. On PostgreSQL,
+		// a change has a commit index as its version, and so outranks next.
+		if running == nil && clusterID != "" && 2*len(joinedAddresses) > len(members.List(stored)) && d.config.Postgres == nil {
+			return nil, fmt.Errorf("%w at addresses=%v; start one, or use the earlier flags, which give node_address=%s to %s",
+				errJoinedMembersSilent, joinedAddresses, previousPlan.Nodes[0].NodeAddress, previousPlan.Nodes[0].Name)
+		}
+		if err := cmp.Or(d.updateFile(basePlanFileName, config.FormatTopology(previousPlan)), d.updateFile(baseTopologyFileName, config.FormatTopology(stored))); err != nil {
+			return nil, err
+		}
+	}
+	*plan = *reduced
 	return next, nil
 }
 
-// fetchRunningTopology asks the source members that are not in previousPlan, which can commit changes while the planned
-// nodes are stopped. It returns nil if none answers with the version of stored or a later one.
-func fetchRunningTopology(options Options, clusterID string, stored, previousPlan *topology.Map) *topology.Map {
-	var addresses []string
-	for _, member := range stored.ListHolders(topology.RoleSource, keyspace.AllSlots) {
-		if planned, _ := previousPlan.FindNode(member.Name); planned.NodeAddress != member.NodeAddress {
+// loadBase returns the topology and the plan from which placement was derived, or nil unless it was forced.
+func (d *clusterDirectory) loadBase(placement *topology.Map) (base, basePlan *topology.Map) {
+	base, topologyErr := config.LoadTopology(d.getPrivatePath(baseTopologyFileName))
+	basePlan, planErr := config.LoadTopology(d.getPrivatePath(basePlanFileName))
+	if topologyErr != nil || planErr != nil || base.Version+forcedVersionStep != placement.Version {
+		return nil, nil
+	}
+	return base, basePlan
+}
+
+// reducePlan returns the nodes that placement lists with their address in plan, whatever their state.
+func reducePlan(plan, placement *topology.Map) (*topology.Map, error) {
+	reduced := &topology.Map{Version: placement.Version}
+	for _, planned := range plan.Nodes {
+		if listed, isListed := placement.FindNode(planned.Name); isListed && listed.NodeAddress == planned.NodeAddress {
+			reduced.Nodes = append(reduced.Nodes, listed)
+		}
+	}
+	if len(reduced.Nodes) == 0 {
+		return nil, fmt.Errorf("its topology_version=%d lists none of the nodes that the flags give", placement.Version)
+	}
+	return reduced, nil
+}
+
+// readSavedTopology returns the cluster ID in the data directories of plan, preferring that of a source member, and
+// the latest topology of that cluster in any of them, or nil.
+func (d *clusterDirectory) readSavedTopology(plan *topology.Map) (clusterID string, saved *topology.Map) {
+	for _, member := range slices.Concat(members.List(plan), plan.Nodes) {
+		path := d.getDataDirectory(member.Name)
+		savedID := node.ReadClusterID(path)
+		if clusterID = cmp.Or(clusterID, savedID); savedID != clusterID {
+			continue
+		}
+		// A node reports its own unreadable file when it starts.
+		if document, _ := settings.ReadFile(vfs.Default, path); document != nil && (saved == nil || document.Topology.Version > saved.Version) {
+			saved = document.Topology
+		}
+	}
+	return clusterID, saved
+}
+
+// listJoinedAddresses returns the HTTP addresses of the source members of placement that are not in plan.
+func listJoinedAddresses(placement, plan *topology.Map) (addresses []string) {
+	for _, member := range members.List(placement) {
+		if planned, _ := plan.FindNode(member.Name); planned.NodeAddress != member.NodeAddress {
 			addresses = append(addresses, member.HTTPAddress)
 		}
 	}
+	return addresses
+}
+
+// fetchRunningTopology asks the joined source members at addresses, which can commit changes while the planned
+// nodes are stopped. It returns nil if none answers.
+func fetchRunningTopology(options Options, clusterID string, addresses []string) (*topology.Map, error) {
 	// Without clusterID, another cluster could answer at one of addresses.
 	if len(addresses) == 0 || clusterID == "" {
-		return nil
+		return nil, nil
 	}
-	// A start that can still be refused must create no authority. Start reports an unusable identity.
+	// A start that can still be refused must create no authority.
 	options.IsSecure = false
 	access, err := options.prepareSecurity()
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	ctx := wire.WithClusterID(context.Background(), clusterID)
 	document, err := fleet.FetchDocument(security.WithAccess(ctx, access), addresses)
-	if err != nil || document.GetVersions().Topology < stored.Version {
-		return nil
+	if err != nil || document.IsProvisional() {
+		return nil, nil
 	}
-	return document.Topology
+	return document.Topology, nil
 }
 
 // mergeTopologies keeps the splits, drains, removals and joins of stored, and applies what the flags have changed.

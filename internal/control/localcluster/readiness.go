@@ -138,7 +138,20 @@ func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
 		}
 		joined = status
 	}
+	if i := slices.IndexFunc(statuses, func(status node.Status) bool { return status.Topology > c.placement.Version }); i >= 0 && failure != nil {
+		if document, err := node.FetchSettings(ctx, addresses[i]); err == nil {
+			c.adoptTopology(document.Topology)
+		}
+	}
 	return cmp.Or(sourceFailure, failure)
+}
+
+// adoptTopology ends the wait for the nodes that a later placement has removed, as when the joined members had that change
+// and did not answer before the start.
+func (c *Cluster) adoptTopology(placement *topology.Map) {
+	if reduced, err := reducePlan(c.placement, placement); err == nil && placement.Version > c.placement.Version {
+		c.placement = reduced
+	}
 }
 
 // checkSettings applies Options.ConfigFile if the cluster has stored another configuration, and
@@ -174,6 +187,10 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 			return fmt.Errorf("%w: %w", errFatal, err)
 		}
 	}
+	if document.Topology.Version < c.placement.Version {
+		return fmt.Errorf("the leader %s has topology_version=%d, expected %d", leader.Name, document.Topology.Version, c.placement.Version)
+	}
+	c.adoptTopology(document.Topology)
 	supervised := *document
 	supervised.Topology = &topology.Map{Version: document.Topology.Version, Nodes: c.placement.Nodes}
 	if pendingNodes := fleet.WaitForConfirmation(ctx, &supervised, electionTimeout); len(pendingNodes) > 0 {
@@ -183,6 +200,7 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", errFatal, err)
 	}
+	c.readyTopology = document.Topology
 	return c.directory.saveConfig(configuration)
 }
 

@@ -28,7 +28,7 @@ func (n *node) claimEvidence() error {
 // getObservation is wire.Endpoint.GetObservation.
 func (n *node) getObservation() *wire.Observation {
 	document := n.settings.GetDocument()
-	observation := &wire.Observation{TopologyVersion: document.GetVersions().Topology, SourceNames: listSourceNames(document.Topology)}
+	observation := &wire.Observation{TopologyVersion: document.GetVersions().Topology, SourceNames: listSourceNames(document.Topology), NodeAddress: n.env.Self.NodeAddress}
 	if n.env.Self.Role != topology.RoleSource {
 		status := n.getRoleStatus()
 		observation.Position = uint64(max(status.AppliedIndex, status.UnservedIndex))

@@ -121,8 +121,8 @@ func (s *Service) Recover(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case name := <-s.newerPeers:
-			if peer, isFound := s.Store.GetDocument().Topology.FindNode(name); isFound && s.Store.mayDial() {
+		case peer := <-s.newerPeers:
+			if s.Store.mayDial() {
 				s.Store.fetchOnce(ctx, peer)
 			}
 		}

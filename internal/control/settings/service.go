@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -47,13 +49,13 @@ type Service struct {
 	// Restart makes the process start again. It is nil if the process cannot.
 	Restart func()
 
-	newerPeers       chan string
+	newerPeers       chan topology.Node
 	overtakenCallers overtakenCallers
 }
 
 // Register offers the Service on the server of the Store's environment.
 func (s *Service) Register() {
-	s.newerPeers = make(chan string, 1)
+	s.newerPeers = make(chan topology.Node, 1)
 	s.Store.env.Server.Handle(wire.ServiceSettings, func(ctx context.Context, conn *wire.Conn) {
 		if claim, hasGrant := security.GetGrantClaim(ctx); hasGrant {
 			s.Store.serveGrantHolder(conn, claim)
@@ -70,7 +72,7 @@ func (s *Service) Register() {
 			call.Payload = append([]byte(nil), call.Payload...)
 			worker.Wait()
 			worker.Go(func() {
-				if reply, err := s.serveCall(ctx, conn.Peer.Name, dialedVersion, call); err != nil {
+				if reply, err := s.serveCall(ctx, conn.Peer, dialedVersion, call); err != nil {
 					call.Fail(err)
 				} else {
 					call.Reply(wire.EncodeBytes(reply))
@@ -80,7 +82,7 @@ func (s *Service) Register() {
 	})
 }
 
-func (s *Service) serveCall(ctx context.Context, callerName string, dialedVersion freshness.CommitIndex, call wire.Call) ([]byte, error) {
+func (s *Service) serveCall(ctx context.Context, caller wire.Hello, dialedVersion freshness.CommitIndex, call wire.Call) ([]byte, error) {
 	// An Authority checks the caller against the row, and a notice grants nothing.
 	if guard := s.Store.env.Guard; call.Method != methodChange && call.Method != methodNotice {
 		if err := guard.CheckTokenIsCurrent(guard.GetPrincipal(ctx)); err != nil {
@@ -95,7 +97,7 @@ func (s *Service) serveCall(ctx context.Context, callerName string, dialedVersio
 	case call.Method == methodRevoke:
 		return nil, s.Store.serveRevocations(ctx, call.Payload)
 	case call.Method == methodWatch:
-		return s.serveWatch(ctx, callerName, call.Payload)
+		return s.serveWatch(ctx, caller, call.Payload)
 	case call.Method == methodChange && s.Authority != nil:
 		return s.serveChange(ctx, dialedVersion, call.Payload)
 	case call.Method == methodRestart && s.Restart != nil:
@@ -105,7 +107,7 @@ func (s *Service) serveCall(ctx context.Context, callerName string, dialedVersio
 	return nil, fmt.Errorf("method=%d is not offered by service=%s of node=%s", call.Method, wire.ServiceSettings, s.Store.env.Self.Name)
 }
 
-func (s *Service) serveWatch(ctx context.Context, callerName string, payload []byte) ([]byte, error) {
+func (s *Service) serveWatch(ctx context.Context, caller wire.Hello, payload []byte) ([]byte, error) {
 	request, err := decodeWatchRequest(payload)
 	if err != nil {
 		return nil, err
@@ -127,7 +129,7 @@ func (s *Service) serveWatch(ctx context.Context, callerName string, payload []b
 		reply.isCurrent = reply.age <= maxCurrentAge && s.IsCurrent()
 		isDue, versions := !request.waits || ctx.Err() != nil, current.GetVersions()
 		if isDue && !versions.Covers(request.known) {
-			s.noteNewerPeer(callerName)
+			s.noteNewerPeer(caller, request.known.Topology > versions.Topology && (env.Guard == nil || env.Guard.GetPrincipal(ctx).IsNode()))
 		}
 		if !request.known.Covers(versions) || ctx.Err() != nil && request.known == versions && request.digest != current.getDigest() {
 			reply.compressed, isDue = current.getCompressed(), true
@@ -142,10 +144,18 @@ func (s *Service) serveWatch(ctx context.Context, callerName string, payload []b
 	}
 }
 
-// noteNewerPeer has Recover ask the node called name. A name that is dropped comes again with the next watch.
-func (s *Service) noteNewerPeer(name string) {
+// noteNewerPeer has Recover ask caller, if the topology lists its name. With mayHaveMoved, the address in its
+// handshake replaces the listed one. A caller that is dropped comes again with the next watch.
+func (s *Service) noteNewerPeer(caller wire.Hello, mayHaveMoved bool) {
+	peer, isFound := s.Store.GetDocument().Topology.FindNode(caller.Name)
+	if !isFound {
+		return
+	}
+	if mayHaveMoved && caller.Observation != nil {
+		peer.NodeAddress = cmp.Or(caller.Observation.NodeAddress, peer.NodeAddress)
+	}
 	select {
-	case s.newerPeers <- name:
+	case s.newerPeers <- peer:
 	default:
 	}
 }

@@ -101,6 +101,8 @@ type Observation struct {
 	TopologyVersion uint64 `json:"topology_version"`
 	// SourceNames are the source members of that topology.
 	SourceNames []string `json:"source_names"`
+	// NodeAddress is where the node listens, which a peer with an earlier topology may not know.
+	NodeAddress string `json:"node_address,omitempty"`
 	// Conflict is the last point of the node's history that an upstream has contradicted.
 	Conflict *freshness.LineagePoint `json:"conflict,omitempty"`
 }
