@@ -1,7 +1,5 @@
 # After a `declare-lost`, two members from before a growth replaced the majority of five
 
-Partly open.
-
 - **Found by:** an independent test (model-labelled) of [the previous fix](second-old-copy-resets-later-head.md), area operator's tools.
 - **How it showed:** with three members paused, the first two stopped on copies from before the growth, got newer such copies, and the operator accepted the loss of their branch.
   The other three then set their history aside, and 20 of 20 acknowledged prices read fresh with their previous values.
@@ -10,5 +8,4 @@ Partly open.
   `undeclaredEpochBit` could not be used: its rule for two grown histories would match every member that has not yet adopted the term.
 - **Test:** `TestUndeclaredEpochOfTwoMembersDoesNotReplaceMajority` in `internal/store/consensus`.
 - **Cost:** the source is down until the operator empties one side. That also applies if the growth happened on the branch that was given up, and one of its members returns.
-- **Still open:** if the declaration covers any other loss, the epoch has neither bit, and the added members give way. In [the script](../../test/knownbugs/testdata/operator/declared-epoch-of-two-replaces-majority-remainder/run) the second copies are shorter than the branch, so the status names lost commits, but not the three members.
-  Setting the bit whenever every known member has reported should close that case. It was not tried, because one returning member of a history whose loss was accepted could then stop a working source.
+- **Remainder:** a declaration that covers any other loss sets neither bit, and has [its own fix](declared-epoch-of-two-replaces-majority-remainder.md).
