@@ -15,12 +15,8 @@ const maxRemovalCount = 256
 func recordRemovals(current, next *Document, guard *security.Guard) *Document {
 	recorded := *next
 	if next.Topology.Version != current.Topology.Version {
-		dropped := keepAbsent(slices.Clone(current.Topology.ListAllNodes()), func(node topology.Node) bool {
-			_, isListed := next.Topology.FindNode(node.Name)
-			return isListed
-		})
-		// A removed node can still run after one at another address has taken its name.
-		recorded.RemovedNodes = keepAbsent(slices.Concat(current.RemovedNodes, dropped), func(node topology.Node) bool {
+		// A node can still run after one at another address has taken its name.
+		recorded.RemovedNodes = keepAbsent(slices.Concat(current.RemovedNodes, current.Topology.ListAllNodes()), func(node topology.Node) bool {
 			listed, isListed := next.Topology.FindNode(node.Name)
 			return isListed && listed.NodeAddress == node.NodeAddress
 		})

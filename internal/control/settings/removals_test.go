@@ -25,3 +25,10 @@ func TestRemovedNodeIsKeptWhenItsNameIsReused(t *testing.T) {
 	require.Equal(t, second, found)
 	require.Equal(t, []topology.Node{second}, replaceNodes(first))
 }
+
+func TestMovedNodeKeepsARecordOfItsEarlierAddress(t *testing.T) {
+	first, second := topology.Node{Name: "cache", NodeAddress: "first:1"}, topology.Node{Name: "cache", NodeAddress: "second:1"}
+	current := &Document{Topology: &topology.Map{Version: 1, Standby: []topology.Node{first}}}
+	next := &Document{Topology: &topology.Map{Version: 2, Standby: []topology.Node{second}}}
+	require.Equal(t, []topology.Node{first}, recordRemovals(current, next, nil).RemovedNodes)
+}
