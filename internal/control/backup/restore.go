@@ -101,6 +101,8 @@ func storeState(ctx context.Context, env *environment.Environment, database sett
 	}
 	if err := verifyAdmin(ctx); err != nil {
 		return false, refusal{err}
+	} else if ctx.Err() != nil {
+		return false, context.Cause(ctx)
 	}
 	if err := waitForAcknowledgedWrites(ctx, env, database.GetTracker()); err != nil {
 		return false, err

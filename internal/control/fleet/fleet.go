@@ -214,7 +214,8 @@ func sendNotices(ctx context.Context, document *settings.Document, pendingNodes 
 func (f *Fleet) submitChange(ctx context.Context, change settings.Change) (*settings.Document, error) {
 	timeout := f.Timeout
 	if security.GetAccess(ctx).Token != "" {
-		timeout += settings.CollectionTimeout
+		// The leader can first wait for its call for a concurrent change.
+		timeout += 2 * settings.CollectionTimeout
 	}
 	for {
 		previous := f.Document.Topology

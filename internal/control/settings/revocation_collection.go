@@ -3,36 +3,49 @@ package settings
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/descriptors"
 )
 
 const (
-	// CollectionTimeout is how long a silent node delays a change whose sender has a token.
+	// CollectionTimeout is how long a silent node delays a change whose sender has a token. A change that arrives
+	// during the call of another one waits for that call first.
 	CollectionTimeout = callTimeout
-	// collectedNodeCount bounds the nodes that a collection asks besides the source members.
-	collectedNodeCount = 16
+	// maxCollectionDuration keeps a change within changeTimeout while the silent nodes far outnumber the call slots.
+	maxCollectionDuration = 4 * CollectionTimeout
+	// maxCollectionCalls bounds the connections of all collections together.
+	maxCollectionCalls = 512
+	// The TLS handshakes of a large fleet would otherwise fill the run queue that Raft shares.
+	collectionCallsPerSecond = 1000
+	collectionCallBurst      = 32
+	// retriedNodeCount bounds the nodes that the retry of an overtaken change asks besides the source members.
+	retriedNodeCount = 16
 )
 
-var errCollectionTimeout = errors.New("the collection of revocations has timed out")
-
 // VerifyAdmin is security.Principal.CheckAdmin of the caller of ctx, for the leader. It asks other nodes about a token
-// at each call, because an outage or a partition can have ended since any earlier one.
+// at each call, because an outage or a partition can have ended since any earlier one. A nil result is void if ctx has ended.
 func (s *Store) VerifyAdmin(ctx context.Context) error {
 	_, err := s.verifyAdmin(ctx, nil)
 	return err
 }
 
-// partialCollection is a collection of revocations in which some node was silent.
+// partialCollection is the part of a collection of revocations that a retry repeats.
 type partialCollection struct {
-	// responsiveNodes are the other nodes that it has asked.
+	// responsiveNodes are the members and up to retriedNodeCount other nodes that were not silent.
 	responsiveNodes []topology.Node
 	expiresAt       clock.Time
 }
@@ -40,36 +53,93 @@ type partialCollection struct {
 // verifyAdmin is VerifyAdmin that asks only the responsive nodes of previous, unless that is nil.
 func (s *Store) verifyAdmin(ctx context.Context, previous *partialCollection) (partial *partialCollection, err error) {
 	caller := s.env.Guard.GetPrincipal(ctx)
-	if caller.HasToken() && s.mayDial() {
+	if caller.HasToken() && caller.CheckAdmin() == nil && s.mayDial() {
 		partial = s.collectRevocations(ctx, previous)
 	}
 	return partial, caller.CheckAdmin()
 }
 
-// collectRevocations asks other nodes for the revocations that they have taken without the source. It returns nil if none is silent.
+// collectRevocations asks every other node for the revocations that it has taken without the source.
+// It returns nil if a retry would ask the same nodes.
 func (s *Store) collectRevocations(ctx context.Context, previous *partialCollection) *partialCollection {
 	nodes := selectCollectedNodes(s.GetDocument().Topology, s.env.Self.Name)
 	if previous != nil {
 		nodes = previous.responsiveNodes
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, CollectionTimeout, errCollectionTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxCollectionDuration)
 	defer cancel()
+	collectionID := s.collectionCalls.lastCollectionID.Add(1)
 	var calls sync.WaitGroup
-	var mutex sync.Mutex
-	var responsiveNodes []topology.Node
-	for _, node := range nodes {
-		calls.Go(func() {
-			if s.fetchOnce(ctx, node) || !errors.Is(context.Cause(ctx), errCollectionTimeout) {
-				mutex.Lock()
-				defer mutex.Unlock()
-				responsiveNodes = append(responsiveNodes, node)
-			}
-		})
+	isResponsive := make([]bool, len(nodes))
+	for i, node := range nodes {
+		calls.Go(func() { isResponsive[i] = s.collectFromNode(ctx, node, collectionID) })
 	}
-	if calls.Wait(); len(responsiveNodes) == len(nodes) {
+	calls.Wait()
+	var members, others []topology.Node
+	for i, node := range nodes {
+		if isResponsive[i] && node.Role == topology.RoleSource {
+			members = append(members, node)
+		} else if isResponsive[i] && len(others) < retriedNodeCount {
+			others = append(others, node)
+		}
+	}
+	responsiveNodes := slices.Concat(members, others)
+	if len(responsiveNodes) == len(nodes) {
 		return nil
 	}
 	return &partialCollection{responsiveNodes: responsiveNodes, expiresAt: s.env.Clock.Now().Add(CollectionTimeout)}
+}
+
+// collectionCalls lets concurrent collections share one call to each node.
+type collectionCalls struct {
+	byAddress        singleflight.Group
+	slots            *semaphore.Weighted
+	startRate        *rate.Limiter
+	lastCollectionID atomic.Uint64
+}
+
+func newCollectionCalls() *collectionCalls {
+	// TableFiles also counts the descriptors of logs, snapshots and outgoing connections, of which Raft keeps half.
+	slotCount := min(maxCollectionCalls, descriptors.ReadBudget(false).TableFiles/2)
+	return &collectionCalls{slots: semaphore.NewWeighted(int64(slotCount)), startRate: rate.NewLimiter(collectionCallsPerSecond, collectionCallBurst)}
+}
+
+// collectionResult is the outcome of a call that began after the start of each collection up to lastCollectionID.
+type collectionResult struct {
+	lastCollectionID uint64
+	isResponsive     bool
+}
+
+// collectFromNode waits for a call to node that begins after the start of the collection collectionID.
+func (s *Store) collectFromNode(ctx context.Context, node topology.Node, collectionID uint64) (isResponsive bool) {
+	for ctx.Err() == nil {
+		shared, _, _ := s.collectionCalls.byAddress.Do(node.NodeAddress, func() (any, error) { return s.fetchRevocations(ctx, node), nil })
+		if result := shared.(collectionResult); result.lastCollectionID >= collectionID {
+			return result.isResponsive
+		}
+	}
+	return false
+}
+
+// fetchRevocations returns the zero value if ctx ends first, so that the other collections repeat the call.
+func (s *Store) fetchRevocations(ctx context.Context, node topology.Node) collectionResult {
+	if s.collectionCalls.slots.Acquire(ctx, 1) != nil {
+		return collectionResult{}
+	}
+	defer s.collectionCalls.slots.Release(1)
+	if !watch.Sleep(ctx, s.collectionCalls.startRate.Reserve().Delay()) {
+		return collectionResult{}
+	}
+	lastCollectionID := s.collectionCalls.lastCollectionID.Load()
+	deadline := time.Now().Add(CollectionTimeout)
+	callCtx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	// A dial can fail at the deadline before callCtx has ended.
+	isResponsive := s.fetchOnce(callCtx, node) || time.Now().Before(deadline)
+	if ctx.Err() != nil {
+		return collectionResult{}
+	}
+	return collectionResult{lastCollectionID: lastCollectionID, isResponsive: isResponsive}
 }
 
 // overtakenCallers holds the partialCollection of each caller whose change has failed only with errOvertaken. A wait
@@ -98,8 +168,8 @@ func (o *overtakenCallers) findCollection(caller *security.Principal, now clock.
 	return o.collections[caller]
 }
 
-// selectCollectedNodes returns the members other than selfName, and random nodes of the other roles. It takes those
-// from each region in turn, because a partition can have kept a revocation in one.
+// selectCollectedNodes returns the members other than selfName, and then the nodes of the other roles. It takes those
+// from each region in turn, so that a silent region does not take the call slots before any other is asked.
 func selectCollectedNodes(placement *topology.Map, selfName string) []topology.Node {
 	others := placement.SelectNodes(func(node *topology.Node) bool { return node.Role != topology.RoleSource })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -110,5 +180,5 @@ func selectCollectedNodes(placement *topology.Map, selfName string) []topology.N
 	}
 	slices.SortStableFunc(others, func(a, b topology.Node) int { return cmp.Compare(rankByName[a.Name], rankByName[b.Name]) })
 	members := placement.SelectNodes(func(node *topology.Node) bool { return node.Role == topology.RoleSource && node.Name != selfName })
-	return append(members, others[:min(len(others), collectedNodeCount)]...)
+	return append(members, others...)
 }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/security"
@@ -30,8 +33,8 @@ func TestCollectionAsksEachOtherMemberAndEachRegion(t *testing.T) {
 		placement.Nodes = append(placement.Nodes, topology.Node{Name: fmt.Sprint("cache-", i), Role: topology.RoleCache, Region: "large"})
 	}
 	selected := selectCollectedNodes(placement, "self")
-	require.Len(t, selected, 1+collectedNodeCount)
-	require.Subset(t, selected, placement.Nodes[1:3])
+	require.Len(t, selected, len(placement.Nodes)-1)
+	require.Subset(t, selected[:3], placement.Nodes[1:3])
 }
 
 func TestSilentNodeIsSkippedBrieflyAndOnlyForOneCaller(t *testing.T) {
@@ -63,7 +66,7 @@ func (n *silentNetwork) Dial(ctx context.Context, address string) (net.Conn, err
 func TestRetryAsksOnlyTheNodesThatWereNotSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("follower", topology.RoleSource), testenv.NewNode("leader", topology.RoleSource)}}
-		for i := range 10 * collectedNodeCount {
+		for i := range 160 {
 			placement.Nodes = append(placement.Nodes, testenv.NewNode(fmt.Sprint("cache-", i), topology.RoleCache))
 		}
 		network := &silentNetwork{Network: simnet.New(), refusingAddress: placement.Nodes[0].NodeAddress}
@@ -73,5 +76,100 @@ func TestRetryAsksOnlyTheNodesThatWereNotSilent(t *testing.T) {
 		require.Nil(t, store.collectRevocations(t.Context(), partial))
 		require.Zero(t, time.Since(retriedAt))
 		require.EqualValues(t, 2, network.refusalCount.Load())
+	})
+}
+
+// recordingNetwork answers no dial of an address that contains "silent", and refuses the others at once.
+type recordingNetwork struct {
+	wire.Network
+	mutex                   sync.Mutex
+	lastDialedAt            map[string]time.Time
+	openCount, maxOpenCount int
+}
+
+func (n *recordingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	n.mutex.Lock()
+	n.openCount++
+	n.lastDialedAt[address], n.maxOpenCount = time.Now(), max(n.maxOpenCount, n.openCount)
+	n.mutex.Unlock()
+	if strings.Contains(address, "silent") {
+		<-ctx.Done()
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.openCount--
+	return nil, net.ErrClosed
+}
+
+// newFleetLeader returns the Store of a leader with maxCollectionCalls slots.
+func newFleetLeader(t *testing.T, silentCount, refusingCount int) (*Store, *recordingNetwork) {
+	placement := &topology.Map{Nodes: []topology.Node{testenv.NewNode("leader", topology.RoleSource)}}
+	for prefix, count := range map[string]int{"silent-": silentCount, "refusing-": refusingCount} {
+		for i := range count {
+			placement.Nodes = append(placement.Nodes, testenv.NewNode(fmt.Sprint(prefix, i), topology.RoleCache))
+		}
+	}
+	network := &recordingNetwork{Network: simnet.New(), lastDialedAt: map[string]time.Time{}}
+	store := NewStore(testenv.New(t, network, placement, "leader", config.Default()), nil)
+	store.collectionCalls.slots = semaphore.NewWeighted(maxCollectionCalls)
+	return store, network
+}
+
+func TestConcurrentCollectionsAskEveryNodeOverBoundedConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, network := newFleetLeader(t, 600, 235)
+		startedAt := time.Now()
+		var collections sync.WaitGroup
+		for range 5 {
+			collections.Go(func() { store.collectRevocations(t.Context(), nil) })
+		}
+		collections.Wait()
+		require.Equal(t, 835, len(network.lastDialedAt))
+		require.LessOrEqual(t, network.maxOpenCount, maxCollectionCalls)
+		require.Less(t, time.Since(startedAt), maxCollectionDuration)
+	})
+}
+
+func TestCollectionRepeatsACallThatBeganBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, network := newFleetLeader(t, 1, 0)
+		go store.collectRevocations(t.Context(), nil)
+		time.Sleep(CollectionTimeout / 2)
+		store.collectRevocations(t.Context(), nil)
+		require.Equal(t, CollectionTimeout, time.Since(network.lastDialedAt[testenv.NewNode("silent-0", topology.RoleCache).NodeAddress]))
+	})
+}
+
+func TestCollectionRepeatsACallThatAnotherCallerHasCanceled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := newFleetLeader(t, 1, 0)
+		node, collectionID := testenv.NewNode("silent-0", topology.RoleCache), store.collectionCalls.lastCollectionID.Add(1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		go store.collectFromNode(ctx, node, collectionID)
+		synctest.Wait()
+		startedAt := time.Now()
+		require.False(t, store.collectFromNode(t.Context(), node, collectionID))
+		require.Equal(t, time.Millisecond+CollectionTimeout, time.Since(startedAt))
+	})
+}
+
+func TestCollectionOfASilentFleetEndsWithinTheChangeTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := newFleetLeader(t, 6*maxCollectionCalls, 0)
+		startedAt := time.Now()
+		require.Empty(t, store.collectRevocations(t.Context(), nil).responsiveNodes)
+		require.Less(t, time.Since(startedAt), changeTimeout)
+	})
+}
+
+func TestRetryAsksOnlyASampleOfAResponsiveFleet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, network := newFleetLeader(t, 0, 835)
+		partial := store.collectRevocations(t.Context(), nil)
+		require.Equal(t, 835, len(network.lastDialedAt))
+		clear(network.lastDialedAt)
+		require.Nil(t, store.collectRevocations(t.Context(), partial), "a retry must not extend the expiry of the sample")
+		require.Equal(t, retriedNodeCount, len(network.lastDialedAt))
 	})
 }

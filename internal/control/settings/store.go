@@ -62,7 +62,8 @@ type Store struct {
 	// failure is why the latest Document was not adopted or not saved, or "".
 	failure *watch.Value[string]
 	// pendingHashes are those of pendingFileName, whether or not the file has them.
-	pendingHashes atomic.Pointer[[]string]
+	pendingHashes   atomic.Pointer[[]string]
+	collectionCalls *collectionCalls
 
 	// mutex orders the changes of the Store, and guards the fields below.
 	mutex              sync.Mutex
@@ -88,6 +89,7 @@ func NewStore(env *environment.Environment, forcedTopology *topology.Map) *Store
 	env.Settings.Store(&environment.Settings{Config: env.Config.Load(), Topology: env.Topology.Load()})
 	first := newRevision(NewProvisional(env.Config.Load().Text, env.Topology.Load()))
 	s := &Store{env: env, forcedTopology: forcedTopology, current: watch.NewValue(first), failure: watch.NewValue(""), evidence: readEvidence(env), startedAt: env.Clock.Now()}
+	s.collectionCalls = newCollectionCalls()
 	s.saved.Store(first)
 	s.pendingHashes.Store(new([]string))
 	s.loadPendingRevocations()
