@@ -26,6 +26,15 @@ func (l Lineage) GetStart() CommitIndex {
 	return l[0].Index
 }
 
+// ComputeMinValidFrom returns the lowest index at which an answer that was read at asOf may claim to be valid. Below the start
+// of l, another node can have a lost history. It is zero during a reset, in which l precedes its rows.
+func (l Lineage) ComputeMinValidFrom(asOf CommitIndex) CommitIndex {
+	if start := l.GetStart(); start <= asOf {
+		return start
+	}
+	return 0
+}
+
 // GetLast returns the last point, which identifies l, or the zero value.
 func (l Lineage) GetLast() LineagePoint {
 	if len(l) == 0 {

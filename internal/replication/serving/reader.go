@@ -60,13 +60,13 @@ type deletingDataset interface {
 // stampItem completes an item that was read from dataset at asOf.
 func stampItem(dataset Dataset, item *lookup.Item, asOf freshness.CommitIndex) {
 	item.ValidFrom, item.AsOf, item.ValidThrough = item.Version, asOf, asOf
-	if item.Found {
-		return
+	if !item.Found {
+		item.ValidFrom = asOf
+		if deletes, isKnown := dataset.(deletingDataset); isKnown {
+			item.ValidFrom = min(asOf, max(1, deletes.GetLastDelete(item.Key)))
+		}
 	}
-	item.ValidFrom = asOf
-	if deletes, isKnown := dataset.(deletingDataset); isKnown {
-		item.ValidFrom = min(asOf, max(1, deletes.GetLastDelete(item.Key)))
-	}
+	item.ValidFrom = max(item.ValidFrom, dataset.GetTracker().GetLineage().ComputeMinValidFrom(asOf))
 }
 
 // Reader is a lookup.Reader of stored datasets. It applies no policy: it reports each answer's age,

@@ -49,6 +49,7 @@ func (s *tableState) load(route *tableRoute, batch *lookup.Batch, now clock.Time
 	s.generation, s.group = route.dataset.generation.Load(), batch.Scope.SelectGroup(route.Index, route.View != nil)
 	// A table may have been unavailable at any index before the generation.
 	s.status.index = freshness.CommitIndex(route.dataset.minValidFrom.Load())
+	s.status.index = max(s.status.index, route.dataset.tracker.GetLineage().ComputeMinValidFrom(s.progress.Position))
 	if batch.IsPinned {
 		// The first round has established the age.
 		s.targetAge = freshness.UnknownAge
