@@ -130,6 +130,10 @@ func TestRestartedCacheDistrustsFrozenUpstreams(t *testing.T) {
 	requireScriptPasses(t, "history/frozen-upstream-understates-age")
 }
 
+func TestTypeScriptKeepsLargeIndexesExact(t *testing.T) {
+	requireScriptPasses(t, "postgres/typescript-throws-on-large-index")
+}
+
 func TestRestartedCacheDistrustsFrozenBuilder(t *testing.T) {
 	requireScriptPasses(t, "history/restarted-cache-trusts-frozen-builder")
 }

@@ -3,6 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { startStopwatch, waitWithTimeout, type Argument, type ClockSample, type Connection, type Description } from "./connection.js";
 import { ConflictError, FreshpathError, InvalidError, RepeatExpiredError, UnauthorizedError, UnknownOutcomeError } from "./errors.js";
+import { parseIndex, type IndexReply } from "./indexes.js";
 
 const commitTimeoutMs = 5000;
 // A working cache answers sooner. After this delay another cache gets an attempt too, and the first stays open.
@@ -49,7 +50,7 @@ interface Attempt {
   expiresAt: number;
 }
 
-type AttemptResult = { attempt: Attempt } & ({ index: number } | { error: unknown });
+type AttemptResult = { attempt: Attempt } & ({ index: IndexReply } | { error: unknown });
 
 /** The attempts of one call of Session.commit. */
 export class Commit {
@@ -125,7 +126,7 @@ export class Commit {
   }
 
   /** Returns the commit index. It must run inside guardOutcome. */
-  async sendOperations(description: Description, operations: Argument[]): Promise<number> {
+  async sendOperations(description: Description, operations: Argument[]): Promise<bigint> {
     this.#byteCount = operations.reduce<number>((sum, argument) => sum + (typeof argument === "number" ? 0 : Buffer.byteLength(argument)), 0);
     this.connection.commitBytesInFlight += this.#byteCount;
     this.#transferMs = Math.min(this.connection.commitBytesInFlight / transferBytesPerMs, maxTransferMs);
@@ -148,7 +149,7 @@ export class Commit {
       if ("index" in result) {
         // The hedge has discarded this sample, without which a slow link is crossed twice.
         if (result.attempt !== latest) this.connection.commitSample = result.attempt.sample;
-        return result.index;
+        return parseIndex(result.index);
       }
       if (result.error instanceof FreshpathError) throw result.error;
       openAttempts.delete(result.attempt);
@@ -184,7 +185,7 @@ export class Commit {
     const { node } = sample;
     const socket = "stream" in node ? node.stream : undefined;
     try {
-      return { attempt, index: Number(await this.connection.callCommand("FCOMMIT", [...expiry, ...commandArguments], node)) };
+      return { attempt, index: (await this.connection.callCommand("FCOMMIT", [...expiry, ...commandArguments], node)) as IndexReply };
     } catch (error) {
       // After a reconnection, ioredis has sent the command again, and the refusal is only of that repeat.
       const isSameSocket = "stream" in node && node.stream === socket && node.status === "ready";

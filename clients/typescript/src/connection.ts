@@ -28,6 +28,7 @@ export interface Description {
   cluster_id: string;
   max_drift: number;
   accepts_expires?: boolean;
+  accepts_text_indexes?: boolean;
   tables: Record<string, Table>;
   floor_names: { paths_version: number; codes: Record<string, number> };
 }

@@ -5,6 +5,7 @@ import { createHash, createHmac, timingSafeEqual } from "node:crypto";
 import type { Description } from "./connection.js";
 import { InvalidError } from "./errors.js";
 import { allPaths, assignmentPrefix, pathWritePrefix, raiseFloor, writeFloorPrefix, type Floors } from "./floors.js";
+import { findHighestIndex } from "./indexes.js";
 import { encodeVarint, Reader } from "./token.js";
 
 const valuePrefix = "3.";
@@ -31,16 +32,16 @@ function signPayload(key: Buffer, payload: Buffer): Buffer {
 
 /** Returns the paths version, the highest floor, and each floor's code and distance to the highest. */
 function encodeFloors({ floor_names: { paths_version: pathsVersion, codes } }: Description, floors: Floors): Buffer {
-  const coded = new Map<number, number>();
+  const coded = new Map<number, bigint>();
   for (const [name, index] of floors) {
-    if (index === 0 || name.startsWith(assignmentPrefix)) continue;
+    if (index === 0n || name.startsWith(assignmentPrefix)) continue;
     const isKnown = Object.hasOwn(codes, name);
     const isMerged = name.startsWith(writeFloorPrefix) && (!isKnown || floors.size > maxFloorCount);
     const code = codes[isMerged ? writeFloorPrefix + pathWritePrefix : isKnown ? name : allPaths];
-    coded.set(code, Math.max(coded.get(code) ?? 0, index));
+    coded.set(code, findHighestIndex([coded.get(code), index]));
   }
   if (coded.size === 0) return Buffer.alloc(0);
-  const highest = Math.max(...coded.values());
+  const highest = findHighestIndex([...coded.values()]);
   const pairs = [...coded].sort(([a], [b]) => a - b).flatMap(([code, index]) => [code, highest - index]);
   return Buffer.from([pathsVersion, highest, ...pairs].flatMap(encodeVarint));
 }
@@ -66,16 +67,16 @@ export class CookieCodec {
 
   /** Returns the highest floors of the cookies that one of the secrets has signed. */
   decodeFloors(): Floors {
-    const [floors, { paths_version: pathsVersion, codes }] = [new Map<string, number>(), this.description.floor_names];
+    const [floors, { paths_version: pathsVersion, codes }] = [new Map<string, bigint>(), this.description.floor_names];
     for (const [, value] of this.#received) {
       const content = Buffer.from(value.slice(valuePrefix.length), "base64url");
       const [signature, payload] = [content.subarray(0, signatureBytes), content.subarray(signatureBytes)];
       if (payload.length === 0 || !this.#keys.some((key) => timingSafeEqual(signature, signPayload(key, payload)))) continue;
       const reader = new Reader(payload);
-      const [isOwnAssignment, highest] = [reader.readVarint() === pathsVersion, reader.readVarint()];
+      const [isOwnAssignment, highest] = [Number(reader.readVarint()) === pathsVersion, reader.readVarint()];
       if (!isOwnAssignment) raiseFloor(floors, allPaths, highest);
       while (isOwnAssignment && !reader.isAtEnd()) {
-        const [code, index] = [reader.readVarint(), highest - reader.readVarint()];
+        const [code, index] = [Number(reader.readVarint()), highest - reader.readVarint()];
         const names = Object.keys(codes).filter((name) => codes[name] === code);
         for (const name of names.length > 0 ? names : [allPaths]) raiseFloor(floors, name, index);
       }

@@ -1,6 +1,7 @@
 // The names in a session's floors, which are those of the Go client. No path has such a name.
 
 import type { Description } from "./connection.js";
+import { findHighestIndex } from "./indexes.js";
 
 export const allPaths = "*";
 /** With a table's name, it names the floor of the last commit to that table. */
@@ -10,11 +11,10 @@ export const pathWritePrefix = "@";
 /** With a paths version, it names the assignment of tables to paths under which the other floors arose. */
 export const assignmentPrefix = "#";
 
-export type Floors = Map<string, number>;
+export type Floors = Map<string, bigint>;
 
-export function raiseFloor(floors: Floors, name: string, index: number): void {
-  if (!Number.isSafeInteger(index)) throw new RangeError(`index=${index} is not an integer below 2^53`);
-  floors.set(name, Math.max(floors.get(name) ?? 0, index));
+export function raiseFloor(floors: Floors, name: string, index: bigint): void {
+  floors.set(name, findHighestIndex([floors.get(name), index]));
 }
 
 /** Replaces floors by one for all paths if they are from another assignment, because a table may have moved. */
@@ -24,9 +24,9 @@ export function followDescription(floors: Floors, { floor_names: { paths_version
   // A token of an earlier release has no assignment, and shows only a renamed path.
   const isRenamed = assignments.length === 0 && names.some((name) => !Object.hasOwn(codes, name) && !name.startsWith(writeFloorPrefix));
   if (isRenamed || assignments.some((name) => name !== assignment)) {
-    const highest = Math.max(0, ...[...floors].filter(([name]) => !assignments.includes(name)).map(([, index]) => index));
+    const highest = findHighestIndex([...floors].filter(([name]) => !assignments.includes(name)).map(([, index]) => index));
     floors.clear();
     floors.set(allPaths, highest);
   }
-  floors.set(assignment, 1);
+  floors.set(assignment, 1n);
 }

@@ -1,4 +1,5 @@
 export { Client } from "./client.js";
 export * from "./errors.js";
 export type { CookieOptions } from "./cookies.js";
+export type { CommitIndex } from "./indexes.js";
 export type { CookieSession, ReadOptions, Result, Session, Transaction } from "./session.js";

@@ -3,6 +3,7 @@ import { checkText, getTable, getTableName, startStopwatch, waitWithTimeout, typ
 import type { CookieCodec } from "./cookies.js";
 import { ConflictError, ForeignSessionError, InvalidError, StaleError, type RefusalCode } from "./errors.js";
 import { allPaths, followDescription, pathWritePrefix, raiseFloor, writeFloorPrefix } from "./floors.js";
+import { exportIndex, findHighestIndex, parseIndex, type CommitIndex, type IndexReply } from "./indexes.js";
 import { encodeToken, type SessionState } from "./token.js";
 
 // Ends a read that ioredis has lost. It is long enough to leave reconnections to ioredis.
@@ -14,8 +15,8 @@ const conflictPattern = / (?:"(?:[^"\\]|\\.)*"|\S+) (\d+)/g;
 export interface Result {
   /** Null if the key is absent. */
   value: Buffer | null;
-  version: number;
-  asOf: number;
+  version: CommitIndex;
+  asOf: CommitIndex;
   ageMs: number;
   ttlMs: number;
   /** Past the budget. Only a degrade path gives such an answer. */
@@ -34,13 +35,12 @@ export interface Transaction {
   /** Applied after sets. */
   deletes?: readonly string[];
   /** Each key must have this version, or be absent for 0. */
-  ifVersions?: Record<string, number>;
+  ifVersions?: Record<string, CommitIndex>;
   /** Shared by all retries. The default is random. */
   requestId?: string;
 }
 
-// The integers are strings under the ioredis option stringNumbers.
-type Reply = [status: Buffer, value: Buffer | null, ...integers: (number | string)[]];
+type Reply = [status: Buffer, value: Buffer | null, ...integers: IndexReply[]];
 
 export function checkClusterId({ clusterId }: SessionState, description: Description): void {
   if (clusterId !== description.cluster_id) {
@@ -52,7 +52,8 @@ function checkAge(key: string, [status, value, ...integers]: Reply, elapsedMs: n
   if (String(status) === "refused") {
     return new StaleError(`key=${JSON.stringify(key)}: ${String(value)}`, String(value).split(" ", 1)[0] as RefusalCode);
   }
-  const [version, asOf, reportedAgeMs, ttlMs, maxStaleMs] = integers.map(Number);
+  const [version, asOf] = integers.slice(0, 2).map((index) => exportIndex(parseIndex(index)));
+  const [reportedAgeMs, ttlMs, maxStaleMs] = integers.slice(2).map(Number);
   const ageMs = reportedAgeMs + elapsedMs;
   const isFresh = String(status) === "fresh" && elapsedMs <= ttlMs;
   if (!isFresh && ageMs > maxStaleMs) {
@@ -82,8 +83,8 @@ export class Session {
   }
 
   /** Returns the lowest as-of that the session accepts on path. */
-  getFloor(path: string): number {
-    return Math.max(this.state.floors.get(path) ?? 0, this.state.floors.get(allPaths) ?? 0);
+  getFloor(path: string): CommitIndex {
+    return exportIndex(findHighestIndex([this.state.floors.get(path), this.state.floors.get(allPaths)]));
   }
 
   /**
@@ -91,15 +92,15 @@ export class Session {
    * index is another writer's commit index, or the floor of a SQL commit as the driver returns it.
    */
   raiseFloor(path: string, index: number | bigint | string): void {
-    if (!/^\d+$/.test(String(index))) throw new RangeError(`index=${String(index).slice(0, 80)} is not an integer below 2^53`);
+    const floor = parseIndex(index);
     const tables = Object.values(this.connection.getKnownTables()).filter((table) => table.path === path);
     if (tables.length === 0) throw new InvalidError(`path=${JSON.stringify(path.slice(0, 80))} is unknown`);
     // A cache expands the write floor, because the description may lack a table of the path.
-    for (const name of [...tables.flatMap((table) => table.affected_paths), writeFloorPrefix + pathWritePrefix + path]) this.#raisePathFloor(name, Number(index));
+    for (const name of [...tables.flatMap((table) => table.affected_paths), writeFloorPrefix + pathWritePrefix + path]) this.#raisePathFloor(name, floor);
   }
 
   /** path comes from resolvedWith. A table may have left it if another call has followed a later description. */
-  #raisePathFloor(path: string, index: number, resolvedWith = this.description): void {
+  #raisePathFloor(path: string, index: bigint, resolvedWith = this.description): void {
     const hasMoved = resolvedWith.floor_names.paths_version !== this.description.floor_names.paths_version;
     raiseFloor(this.state.floors, hasMoved ? allPaths : path, index);
   }
@@ -117,16 +118,17 @@ export class Session {
     const description = await this.#loadDescription(keys);
     const tables = keys.map((key) => getTable(description, key));
     const paths = [...new Set(tables.map(({ path }) => path))];
-    const floors = ["PATHS", description.floor_names.paths_version, ...paths.flatMap((path) => ["FLOOR", path, this.getFloor(path)])];
+    const floors = ["PATHS", description.floor_names.paths_version, ...paths.flatMap((path) => ["FLOOR", path, String(this.getFloor(path))])];
     floors.push(...this.#listWriteFloorOptions());
     // The description can be from a cache that lacks a change of max_stale_ms.
     const options = ["WITHMAXSTALE", ...(budgetMs === undefined ? [] : ["BUDGET", budgetMs])];
     if (snapshot) options.push("SNAPSHOT");
+    if (description.accepts_text_indexes) options.push("TEXTINDEXES");
     const measureMs = startStopwatch();
     const call = this.connection.callRead(keys, [...floors, ...options]) as Promise<Reply[]>;
     const replies = await waitWithTimeout(call, readTimeoutMs);
     if (!replies) return keys.map((key) => new StaleError(`key=${JSON.stringify(key)}: no reply within timeoutMs=${readTimeoutMs}`, "deadline_exceeded"));
-    replies.forEach((reply, i) => this.#raisePathFloor(tables[i].path, Number(reply[3]), description));
+    replies.forEach((reply, i) => this.#raisePathFloor(tables[i].path, parseIndex(reply[3]), description));
     const elapsedMs = Math.ceil(measureMs() / (1 - description.max_drift));
     return replies.map((reply, i) => checkAge(keys[i], reply, elapsedMs));
   }
@@ -135,13 +137,18 @@ export class Session {
    * Applies a transaction atomically, and returns the commit index once it is saved. However it settles, the
    * transaction cannot be ordered after a commit that starts afterwards.
    */
-  async commit({ sets = {}, deletes = [], ifVersions = {}, requestId }: Transaction): Promise<number> {
+  async commit({ sets = {}, deletes = [], ifVersions = {}, requestId }: Transaction): Promise<CommitIndex> {
     for (const [key, value] of Object.entries(sets)) {
       // ioredis would store any other value as its String().
       if (typeof value !== "string" && !Buffer.isBuffer(value)) {
         throw new InvalidError(`the value of key=${JSON.stringify(key)} has type=${typeof value}, expected a string or a Buffer`);
       }
       if (typeof value === "string") checkText("value", value);
+    }
+    for (const [key, version] of Object.entries(ifVersions)) {
+      if (typeof version === "number" && version > Number.MAX_SAFE_INTEGER) {
+        throw new InvalidError(`the version of key=${JSON.stringify(key)} is a number from 2^53, which may have been rounded; expected a bigint`);
+      }
     }
     checkText("requestId", requestId ?? "");
     const [writtenKeys, guardedKeys] = [[...Object.keys(sets), ...deletes], Object.keys(ifVersions)];
@@ -153,15 +160,16 @@ export class Session {
       const [writtenPaths, guardedPaths] = [listPaths(writtenKeys), listPaths(guardedKeys)];
       try {
         const index = await commit.sendOperations(description, [
-          ...Object.entries(ifVersions).flatMap((condition) => ["IFVERSION", ...condition]),
+          ...Object.entries(ifVersions).flatMap(([key, version]) => ["IFVERSION", key, String(version)]),
           ...Object.entries(sets).flatMap((write) => ["SET", ...write]),
           ...deletes.flatMap((key) => ["DEL", key]),
+          ...(description.accepts_text_indexes ? ["TEXTINDEXES"] : []),
         ]);
         writtenPaths.forEach((path) => this.#raisePathFloor(path, index, description));
-        return index;
+        return exportIndex(index);
       } catch (error) {
         if (error instanceof ConflictError) {
-          const index = Math.max(0, ...[...error.message.matchAll(conflictPattern)].map((match) => Number(match[1])));
+          const index = findHighestIndex([...error.message.matchAll(conflictPattern)].map((match) => BigInt(match[1])));
           guardedPaths.forEach((path) => this.#raisePathFloor(path, index, description));
         }
         throw error;
@@ -170,10 +178,10 @@ export class Session {
   }
 
   /** Lets the cache derive floors, because any table can have moved or become a view since the description. */
-  #listWriteFloorOptions(): (string | number)[] {
+  #listWriteFloorOptions(): string[] {
     return [...this.state.floors]
       .filter(([name]) => name.startsWith(writeFloorPrefix))
-      .flatMap(([name, index]) => ["WROTE", name.slice(writeFloorPrefix.length), index]);
+      .flatMap(([name, index]) => ["WROTE", name.slice(writeFloorPrefix.length), String(index)]);
   }
 
   async #loadDescription(keys: readonly string[]): Promise<Description> {

@@ -1,18 +1,18 @@
 // The session token of the Go client: varints and length-prefixed strings in unpadded base64url.
 
 import { InvalidError } from "./errors.js";
+import { indexLimit } from "./indexes.js";
 
 const tokenVersion = 1;
 const maxTokenLength = 32 << 10;
 
 export interface SessionState {
   clusterId: string;
-  floors: Map<string, number>;
+  floors: Map<string, bigint>;
 }
 
-// The arithmetic avoids bit operators, which truncate to 32 bits.
-export function encodeVarint(value: number): number[] {
-  return value < 0x80 ? [value] : [(value % 0x80) + 0x80, ...encodeVarint(Math.floor(value / 0x80))];
+export function encodeVarint(value: number | bigint): number[] {
+  return value < 0x80 ? [Number(value)] : [Number(BigInt(value) & 0x7fn) + 0x80, ...encodeVarint(BigInt(value) >> 7n)];
 }
 
 function encodeString(text: string): number[] {
@@ -42,17 +42,17 @@ export class Reader {
     return this.encoded.subarray(this.#offset, (this.#offset += count));
   }
 
-  readVarint(): number {
-    for (let value = 0, scale = 1; ; scale *= 0x80) {
+  readVarint(): bigint {
+    for (let value = 0n, shift = 0n; ; shift += 7n) {
       const [byte] = this.#readBytes(1);
-      value += (byte % 0x80) * scale;
-      requireValid(Number.isSafeInteger(value), "a number exceeds 53 bits");
+      value += BigInt(byte % 0x80) << shift;
+      requireValid(value < indexLimit, "a number exceeds 63 bits");
       if (byte < 0x80) return value;
     }
   }
 
   readString(): string {
-    return this.#readBytes(this.readVarint()).toString();
+    return this.#readBytes(Number(this.readVarint())).toString();
   }
 }
 
@@ -60,7 +60,7 @@ export function decodeToken(token: string): SessionState {
   requireValid(token.length <= maxTokenLength, `length=${token.length} exceeds the limit of ${maxTokenLength}`);
   requireValid(/^[\w-]*$/.test(token), "it is not base64url");
   const reader = new Reader(Buffer.from(token, "base64url"));
-  const version = reader.readVarint();
+  const version = Number(reader.readVarint());
   requireValid(version === tokenVersion, `version=${version}, expected ${tokenVersion}`);
   const state: SessionState = { clusterId: reader.readString(), floors: new Map() };
   for (let count = reader.readVarint(); count > 0; count--) {

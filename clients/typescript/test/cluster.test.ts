@@ -9,7 +9,7 @@ import { createClient } from "@redis/client";
 import { Cluster, Redis } from "ioredis";
 import { createClient as createEarlierClient } from "redis-client-6.3";
 
-import { Client, ForeignSessionError, FreshpathError, InvalidError, StaleError } from "../src/index.js";
+import { Client, ConflictError, ForeignSessionError, FreshpathError, InvalidError, StaleError } from "../src/index.js";
 import { decodeToken, encodeToken } from "../src/token.js";
 
 const { FRESHPATH_TEST_ADDRESS: address = "", FRESHPATH_TEST_SESSION: goToken = "", FRESHPATH_CA_FILE: caFile } = process.env;
@@ -95,8 +95,8 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
   await test(`${mode}: a floor follows its table to another path`, async (context) => {
     const { client, session } = await setUp(context);
     const { clusterId } = decodeToken(session.encodeToken());
-    for (const floors of [{ renamed: 7 }, { order_status: 7, "#1": 1 }]) {
-      const resumed = await client.resumeSession(encodeToken({ clusterId, floors: new Map(Object.entries(floors) as [string, number][]) }));
+    for (const floors of [{ renamed: 7n }, { order_status: 7n, "#1": 1n }]) {
+      const resumed = await client.resumeSession(encodeToken({ clusterId, floors: new Map(Object.entries(floors) as [string, bigint][]) }));
       assert.equal(resumed.getFloor("prices"), 7);
     }
   });
@@ -144,7 +144,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
   await test(`${mode}: the floor of a path is left to the cache`, async (context) => {
     const { session } = await setUp(context);
     session.raiseFloor("stock_levels", 7);
-    assert.equal(decodeToken(session.encodeToken()).floors.get("_@stock_levels"), 7);
+    assert.equal(decodeToken(session.encodeToken()).floors.get("_@stock_levels"), 7n);
   });
 
   await test(`${mode}: floor of a SQL commit`, async (context) => {
@@ -154,7 +154,23 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
       assert.deepEqual([session.getFloor("stock_levels"), session.getFloor("prices")], [Number(index), Number(index)]);
     }
     assert.throws(() => session.raiseFloor("stock", 1), InvalidError);
-    for (const index of ["", "0/16B3748", 2n ** 53n + 1n]) assert.throws(() => session.raiseFloor("prices", index), RangeError);
+    for (const index of ["", "0/16B3748", 2 ** 53, 2n ** 63n]) assert.throws(() => session.raiseFloor("prices", index), RangeError);
+  });
+
+  await test(`${mode}: an index from 2^53 stays exact`, async (context) => {
+    const { redis, client, price } = await setUp(context);
+    const [expected, options] = [2n ** 53n + 1n, { secrets: ["a"] }];
+    const writer = await client.resumeCookies({}, options);
+    replaceCalls(context, redis, "FCOMMIT", (send) => send().then(() => Buffer.from(String(expected))));
+    const index = await writer.commit({ sets: { [price]: "1" } });
+    assert.equal(index, expected);
+    writer.raiseFloor("order_status", String(expected + 2n));
+    const [name, value] = writer.listCookieHeaders()[0].split(/[=;]/);
+    for (const session of [await client.resumeSession(writer.encodeToken()), await client.resumeCookies({ [name]: value }, options)]) {
+      assert.deepEqual([session.getFloor("prices"), session.getFloor("order_status")], [expected, expected + 2n]);
+    }
+    await assert.rejects(writer.commit({ ifVersions: { [price]: index }, deletes: [price] }), ConflictError);
+    await assert.rejects(writer.commit({ ifVersions: { [price]: 2 ** 53 }, deletes: [price] }), InvalidError);
   });
 
   await test(`${mode}: unmodified library`, async (context) => {
@@ -190,7 +206,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     assert.equal(session.getFloor("prices"), 0);
     assert.ok((await retryWhileStale(() => session.get(card))).asOf >= index);
     // The cache may have had that write anyway, but it never has this one.
-    const ahead = await client.resumeSession(encodeToken({ ...decodeToken(session.encodeToken()), floors: new Map([["_stock", 2 ** 50]]) }));
+    const ahead = await client.resumeSession(encodeToken({ ...decodeToken(session.encodeToken()), floors: new Map([["_stock", 2n ** 50n]]) }));
     await retryWhileStale(() => ahead.get(`order:${context.name}`));
     await assert.rejects(ahead.get(card), StaleError);
   });
@@ -202,7 +218,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
       const description = reply as Buffer;
       description.write(String(description).replace(/(?<="is_view":)true/g, "null"));
     });
-    const token = encodeToken({ ...decodeToken(session.encodeToken()), floors: new Map([["_stock", 2 ** 50]]) });
+    const token = encodeToken({ ...decodeToken(session.encodeToken()), floors: new Map([["_stock", 2n ** 50n]]) });
     const ahead = await new Client(redis).resumeSession(token);
     await assert.rejects(ahead.get(card), StaleError);
   });

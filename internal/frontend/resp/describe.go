@@ -26,7 +26,7 @@ func executeFDescribe(c *connection, _ [][]byte) error {
 	}
 	reply, err := json.Marshal(map[string]any{
 		"cluster_id": c.server.env.Endpoint.GetClusterID(), "max_drift": freshness.MaxDrift, "accepts_expires": true, "tables": tables,
-		"floor_names": cfg.ListFloorNames(),
+		"floor_names": cfg.ListFloorNames(), "accepts_text_indexes": true,
 	})
 	if err == nil {
 		c.addValue(string(reply))

@@ -56,6 +56,14 @@ func writeLongNumber(space []byte, marker byte, value uint64) (length int) {
 	return length + copy(space[length:length+2], "\r\n")
 }
 
+// selectIndexMarker makes index a simple string if the command has TEXTINDEXES, and a double could round it.
+func selectIndexMarker(index uint64, hasTextIndexes bool) byte {
+	if hasTextIndexes && index >= 1<<53 {
+		return '+'
+	}
+	return ':'
+}
+
 // appendNumber appends a line of marker and value.
 func appendNumber(buffer []byte, marker byte, value uint64) []byte {
 	buffer = slices.Grow(buffer, maxNumberBytes)

@@ -48,6 +48,7 @@ type command struct {
 	isRESP3 bool
 	// includesMaxStale adds max_stale_ms to each result that is not refused.
 	includesMaxStale bool
+	hasTextIndexes   bool
 	// repeatCount is the number of times that some of its keys were read again.
 	repeatCount uint8
 	// start and end delimit its part of the job's literals, writes or batch items.

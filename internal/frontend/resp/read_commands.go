@@ -22,6 +22,7 @@ type readOptions struct {
 	// hasOtherPaths says that the caller's tables may have other paths than the cache's.
 	hasOtherPaths    bool
 	includesMaxStale bool
+	hasTextIndexes   bool
 	batchOptions
 }
 
@@ -79,7 +80,7 @@ func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) 
 		c.optionFloors = options.floors
 	}
 	j := c.openReadJob(len(keys), options.batchOptions)
-	return j.addRead(command{kind: kind, isRESP3: c.isRESP3, includesMaxStale: options.includesMaxStale}, keys, options.after, options.floors)
+	return j.addRead(command{kind: kind, isRESP3: c.isRESP3, includesMaxStale: options.includesMaxStale, hasTextIndexes: options.hasTextIndexes}, keys, options.after, options.floors)
 }
 
 // shedRead refuses a read without looking at its keys.
@@ -206,10 +207,12 @@ func (o *readOptions) parseArguments(current *catalog, arguments [][]byte) error
 			arguments = arguments[2:]
 		case isKeyword(name, "SNAPSHOT"):
 			o.scope, arguments = lookup.ScopeBatch, arguments[1:]
+		case isKeyword(name, "TEXTINDEXES"):
+			o.hasTextIndexes, arguments = true, arguments[1:]
 		case isKeyword(name, "WITHMAXSTALE"):
 			o.includesMaxStale, arguments = true, arguments[1:]
 		default:
-			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, PATHS version, FLOOR path as_of, WROTE table index, BUDGET ms, SNAPSHOT or WITHMAXSTALE", name)
+			return fmt.Errorf("syntax error at %.40q: expected AFTER as_of, PATHS version, FLOOR path as_of, WROTE table index, BUDGET ms, SNAPSHOT, TEXTINDEXES or WITHMAXSTALE", name)
 		}
 	}
 	return nil

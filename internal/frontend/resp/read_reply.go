@@ -197,7 +197,8 @@ func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCo
 		if len(path.stamp) == 0 || path.asOf != answer.AsOf {
 			path.encodeStamp(answer.AsOf)
 		}
-		data = append(appendNumber(data, ':', uint64(answer.Version)), path.stamp...)
+		data = append(appendNumber(data, selectIndexMarker(uint64(answer.Version), c.hasTextIndexes), uint64(answer.Version)), path.stamp...)
+		data[len(data)-len(path.stamp)] = selectIndexMarker(uint64(answer.AsOf), c.hasTextIndexes)
 		if c.includesMaxStale {
 			data = appendNumber(data, ':', uint64(answer.Limits.MaxStale.Milliseconds()))
 		}

@@ -18,6 +18,8 @@ type writeReply uint8
 const (
 	writeReplyOK writeReply = iota
 	writeReplyIndex
+	// writeReplyTextIndex is writeReplyIndex under the option TEXTINDEXES.
+	writeReplyTextIndex
 	writeReplyDeletedCount
 	// writeReplyOKOrNull and writeReplyOneOrZero report a conflict as their second value.
 	writeReplyOKOrNull
@@ -118,8 +120,8 @@ func (w *write) appendReply(buffer []byte, isRESP3 bool) []byte {
 
 func (w *write) appendSuccess(buffer []byte, reply writeReply, result *commit.Result) []byte {
 	switch reply {
-	case writeReplyIndex:
-		return appendNumber(buffer, ':', uint64(result.Index))
+	case writeReplyIndex, writeReplyTextIndex:
+		return appendNumber(buffer, selectIndexMarker(uint64(result.Index), reply == writeReplyTextIndex), uint64(result.Index))
 	case writeReplyDeletedCount:
 		return appendNumber(buffer, ':', uint64(result.DeletedCount))
 	case writeReplyOneOrZero:
