@@ -194,7 +194,7 @@ func (c *Connector) connectToPrimary(ctx context.Context) (*session, error) {
 
 // connect gives each step its own timeout, because a distant server takes several round trips for each.
 func (s *session) connect(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{s.connectControl, s.checkDatabase, s.terminateEarlierSession, s.connectStream, s.identifyServer, s.confirmPrimary} {
+	for _, step := range []func(context.Context) error{s.connectControl, s.checkDatabase, s.checkNameOwnership, s.terminateEarlierSession, s.connectStream, s.identifyServer, s.confirmPrimary} {
 		stepCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 		s.contactedAt = s.env.Clock.Now()
 		err := step(stepCtx)
@@ -238,6 +238,22 @@ func (s *session) checkDatabase(ctx context.Context) (err error) {
 		return err
 	}
 	return s.checkSettingsOwnership(ctx)
+}
+
+// checkNameOwnership fails while the topology lists the node's name at another address, and a connector with that name
+// sends statements. A sole connector that has moved passes, because the topology cannot change without it.
+func (s *session) checkNameOwnership(ctx context.Context) error {
+	listed, isListed := s.env.Topology.Load().FindNode(s.env.Self.Name)
+	if !isListed || listed.NodeAddress == s.env.Self.NodeAddress {
+		return nil
+	}
+	var isInUse bool
+	err := s.control.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND starts_with(application_name, $1)
+		AND application_name <> current_setting('application_name') AND query_start BETWEEN now() - interval '5s' AND now() + interval '5s')`, s.slot+":").Scan(&isInUse)
+	if err == nil && isInUse {
+		return fmt.Errorf("another connector has the name %s, which the topology lists at address=%s", listed.Name, listed.NodeAddress)
+	}
+	return err
 }
 
 // terminateEarlierSession ends backends that can still hold the slot, or wait for a standby without end.
