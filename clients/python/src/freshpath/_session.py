@@ -77,7 +77,8 @@ class Session:
 
     def get_floor(self, path: str) -> int:
         """Return the lowest as-of that the session accepts on path."""
-        return max(self._floors.get(path, 0), self._floors.get(ALL_PATHS, 0))
+        with self._lock:
+            return max(self._floors.get(path, 0), self._floors.get(ALL_PATHS, 0))
 
     def raise_floor(self, path: str, index: int | str | Decimal) -> None:
         """Make later reads reflect a write to the tables of path at index, also in views on other paths.
