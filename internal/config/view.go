@@ -116,6 +116,9 @@ func (b *builder) linkView(view *View) {
 	if view.OmitsKeyLiterals() {
 		text = append(text, ";omits key literals"...)
 	}
+	if view.RanksNegativeInfinity() {
+		text = append(text, ";ranks -Infinity"...)
+	}
 	digest := sha256.Sum256(text)
 	view.Fingerprint = hex.EncodeToString(digest[:12])
 }

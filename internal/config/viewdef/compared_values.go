@@ -96,15 +96,24 @@ func (c *compiler) recordComparison(n *ast.BinaryNode) {
 	others, path := []ast.Node{n.Right}, []string(nil)
 	if array, isLiteral := n.Right.(*ast.ArrayNode); n.Operator == "in" && isLiteral {
 		others = array.Nodes
+	} else if object, isLiteral := n.Right.(*ast.MapNode); n.Operator == "in" && isLiteral {
+		others = nil
+		for _, pair := range object.Pairs {
+			others = append(others, pair.(*ast.PairNode).Key)
+		}
 	} else if n.Operator == "in" && c.programs[n.Right].types != typeObject {
 		path = []string{keyformat.AnyElement}
-	} else if !slices.Contains([]string{"==", "!=", "<", "<=", ">", ">="}, n.Operator) {
+	} else if !slices.Contains([]string{"==", "!=", "<", "<=", ">", ">="}, n.Operator) && !IsTextSearch(n.Operator) {
 		return
 	}
 	for _, other := range others {
 		sides := [2]comparedValue{{operator: n.Operator}, {operator: operandSwapper.Replace(n.Operator)}}
 		c.addComparedValue(&sides[0], n.Left, nil)
 		c.addComparedValue(&sides[1], other, path)
+		if _, isObject := n.Right.(*ast.MapNode); isObject && n.Operator == "in" {
+			// A number finds the key with its text.
+			sides[1].types |= typeNumber
+		}
 		for i := range sides {
 			if types := sides[1-i].listStaticTypes(); sides[i].isKeyPart() && types != 0 && types&^(typeNumber|typeBoolean) == 0 {
 				c.reportTypeError(n, "a key part is a string, which never equals %s", types)
@@ -146,6 +155,11 @@ type ComparedValue struct {
 
 // IsOrdering reports whether operator is one of <, <=, > and >=.
 func IsOrdering(operator string) bool { return strings.ContainsAny(operator, "<>") }
+
+// IsTextSearch reports whether operator looks for one string within another.
+func IsTextSearch(operator string) bool {
+	return operator == "contains" || operator == "startsWith" || operator == "endsWith"
+}
 
 // ListComparedValues returns the sides of each comparison in an expression. It must follow ApplyKeyLayouts.
 func (d *Definition) ListComparedValues() (pairs [][2]ComparedValue) {

@@ -77,7 +77,10 @@ type expression struct {
 	textOperands []reference
 	comparisons  [][2]comparedValue
 	// extremumOperands are the values that the functions min and max order.
-	extremumOperands comparedValue
+	extremumOperands  comparedValue
+	hasStringConstant bool
+	// canBeNegativeInfinity says that the expression is a rank that can return a SQL column, and no string constant.
+	canBeNegativeInfinity bool
 	// typeError describes an operation that no row can make valid.
 	typeError error
 }
@@ -214,6 +217,7 @@ func (c *compiler) buildProgram(node ast.Node) *program {
 	case *ast.IntegerNode:
 		return newConstant(n.Value)
 	case *ast.StringNode:
+		c.hasStringConstant = c.hasStringConstant || !c.usage.isInCondition
 		return newConstant(n.Value)
 	case *ast.FloatNode:
 		// The parser has rounded the value.

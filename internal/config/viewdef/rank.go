@@ -3,6 +3,7 @@ package viewdef
 import (
 	"fmt"
 	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -38,6 +39,25 @@ func (r *ranker) appendRank(buffer []byte, value jsonValue, isDescending bool) (
 		invertBytes(buffer[start:])
 	}
 	return buffer, nil
+}
+
+// appendRankOf is appendRank for a value of rank. The field of a SQL number can be the string "-Infinity", which must sort
+// before all numbers. The lower strings move with it, so that a column of text keeps its order.
+func (r *ranker) appendRankOf(rank *expression, buffer []byte, value jsonValue, isDescending bool) ([]byte, error) {
+	start := len(buffer)
+	buffer, err := r.appendRank(buffer, value, isDescending)
+	if err == nil && rank.canBeNegativeInfinity && value.kind == gjson.String {
+		// appendRank has decoded the string without an error.
+		if text, _ := value.decodeString(); text <= "-Infinity" {
+			invertBytes(buffer[start : start+1])
+		}
+	}
+	return buffer, err
+}
+
+// RanksNegativeInfinity reports whether a rank of the view sorts "-Infinity" before numbers. It must follow ApplyKeyLayouts.
+func (d *Definition) RanksNegativeInfinity() bool {
+	return slices.ContainsFunc(d.listRanks(), func(rank *expression) bool { return rank.canBeNegativeInfinity })
 }
 
 // appendContinuedFraction appends the terms of a0 + 1/(a1 + 1/(a2 + ...)), of which the last is infinity. That is

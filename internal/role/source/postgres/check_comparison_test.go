@@ -42,6 +42,7 @@ func TestComparisonOfDifferentSpellingsIsRefused(t *testing.T) {
 			"row.start == row.published", "row.published <= row.start", "row.start <= row.day", "row.day < row.published", "row.opens == row.closes",
 			"row.country == row.origin", "row.country == 'DE'", "row.country != ''", "row.host == row.network", "row.email == row.copy",
 			"row.email == 'a@example.com'", "row.duration < row.delay", "row.duration == '1 day'", "id == rate", "rate == '19'",
+			"row.email endsWith '@example.com'", "row.email contains row.copy", "row.country in {DE: 19}",
 			"row.token == 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'",
 		}},
 		{"offer", false, []string{
@@ -52,6 +53,7 @@ func TestComparisonOfDifferentSpellingsIsRefused(t *testing.T) {
 			"row.start >= row.day && row.day > row.published && row.published >= row.start && row.start <= row.finish && start < row.day",
 			"row.country == 'DEU' && row.country == 'DE ' && row.country == row.region && trim(row.country) == row.origin",
 			"lower(row.email) == lower(row.copy) && row.email != '' && row.email == row.origin && string(row.duration) == '1 day'",
+			"lower(row.email) endsWith '.com' && row.email contains '@' && row.start startsWith '2027' && row.country in {DEU: 19} && id in {'7': 1} && row.id in {7: 1} && row.rate in {'7.5': 1}",
 			"rate == '19.00' && id == '7' && id != 'all' && flag == 't' && row.token == 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'",
 		}},
 		{"rendered", true, []string{"flag == 't'", "rate == '19.00'", "start == '2027-01-09 15:00:00'"}},

@@ -93,6 +93,12 @@ func describeComparedValue(value viewdef.ComparedValue, findColumn func(keyforma
 // findComparisonProblem describes a comparison of view whose result depends on the types or spellings of its columns, or returns "".
 func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	for _, sides := range view.ListComparedValues() {
+		if viewdef.IsTextSearch(sides[0].Operator) {
+			if problem, input = findSearchProblem(sides[0], sides[1], findColumn); problem != "" {
+				return problem, input
+			}
+			continue
+		}
 		left, leftName := describeComparedValue(sides[0], findColumn)
 		right, rightName := describeComparedValue(sides[1], findColumn)
 		common := left & right

@@ -74,6 +74,18 @@ func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyf
 	return "", ""
 }
 
+// findSearchProblem describes a citext column of text in which LIKE would find a value of pattern in any case, or returns "".
+func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
+	for _, origin := range text.Columns {
+		if column := findColumn(origin); column.isCitext() && !origin.IsSubstring && (len(pattern.Columns) > 0 || slices.ContainsFunc(pattern.Strings, hasCase)) {
+			return fmt.Sprintf("%s by %s, but %s", &column, text.Operator, caseHint), origin.Table
+		}
+	}
+	return "", ""
+}
+
+func hasCase(text string) bool { return strings.ToLower(text) != strings.ToUpper(text) }
+
 // checkEscapes returns the cause and the remedy if constant lacks an escape that c has in a key part with format.
 func (c *joinColumn) checkEscapes(format keyformat.Format, constant string) string {
 	characters, isKnown := typeCharacters[c.baseType.OID]
@@ -124,7 +136,7 @@ func (c *joinColumn) checkComparedConstant(operator, constant string) string {
 	case constant == "":
 	case c.Collation != "":
 		return c.formatCollationHint()
-	case c.isCitext() && strings.ToLower(constant) != strings.ToUpper(constant):
+	case c.isCitext() && hasCase(constant):
 		return caseHint
 	case oid == pgtype.IntervalOID:
 		return intervalHint

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -92,6 +93,31 @@ func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
 			pipeline.FinishLoad()
 			actual, _ := pipeline.ReadRow(new([]byte), []byte(name+":1"))
 			require.Equal(t, "7", string(actual), "view=%s text=%s", name, text)
+		}
+	}
+}
+
+func TestNegativeInfinityRanksFirst(t *testing.T) {
+	cfg, err := config.Parse("test.yaml", []byte(`
+paths: {all: {tables: [t, sorted, extremes], budget: 5s}}
+postgres: {tables: [{from: t, key: "t:n"}]}
+views:
+  sorted:   {from: "t:<n>", key: "sorted:1", top: {limit: 9, by: "row.c ?? 0", order: ascending}, select: row.c}
+  extremes: {from: "t:<n>", key: "extremes:1", aggregate: {a: min(row.c), b: max(row.c)}}`))
+	require.NoError(t, err)
+	for _, values := range [][]string{{`"-Infinity"`, "-1" + strings.Repeat("0", 900), "-1", "3", `"Infinity"`, `"NaN"`}, {`"-Infinity"`, "3"}, {`""`, `"+1"`, `"-Infinity"`, `"-J"`, `"a"`}} {
+		var rows change.Batch
+		for i, value := range values {
+			rows = rows.AppendSet(1, fmt.Append(nil, "t:", len(values)-i), []byte(`{"c":`+value+"}"))
+		}
+		for name, expected := range map[string]string{"sorted": "[" + strings.Join(values, ",") + "]", "extremes": `{"a":` + values[0] + `,"b":` + values[len(values)-1] + "}"} {
+			pipeline := dataflow.New(dataflow.Options{
+				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {},
+			})
+			pipeline.LoadRows(rows)
+			pipeline.FinishLoad()
+			actual, _ := pipeline.ReadRow(new([]byte), []byte(name+":1"))
+			require.Equal(t, expected, string(actual))
 		}
 	}
 }
