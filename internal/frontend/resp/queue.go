@@ -203,6 +203,10 @@ func (c *connection) drainQueue() {
 	var outputDeadline time.Time
 	for c.ctx.Err() == nil {
 		jobs, isDrained := c.advanceQueue()
+		// This precedes the last reply, because the client's next request can follow that at once.
+		if len(jobs) == 0 {
+			c.socket.EndPipeline()
+		}
 		if isDrained {
 			return
 		}

@@ -42,6 +42,7 @@ type Conn struct {
 	isUnobserved, wasEmptied atomic.Bool
 	arrivals                 arrivalLog
 	inputState
+	bufferLock
 	probeState
 
 	guard guard

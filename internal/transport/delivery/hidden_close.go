@@ -103,7 +103,7 @@ func (p *probeState) hasRecentFullBuffer(now clock.Time) bool {
 // observeRecentDrop reports whether dropCount exceeds recoveredDropCount, and has risen within
 // commit.MaxOrderingDelay. The caller holds the mutex of arrivals.
 func (c *Conn) observeRecentDrop(now clock.Time) bool {
-	if dropCount := c.socket.readDropCount(); dropCount > c.dropCount {
+	if dropCount := c.countLockedDrops(); dropCount > c.dropCount {
 		c.dropCount, c.dropObservedAt = dropCount, now
 	}
 	return c.dropCount > c.recoveredDropCount && c.dropObservedAt > now.Add(-commit.MaxOrderingDelay)

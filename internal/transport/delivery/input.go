@@ -78,7 +78,12 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 	defer c.arrivals.mutex.Unlock()
 	var dropCount uint32
 	if c.isInputLimited && c.socket != nil {
-		dropCount = c.socket.readDropCount()
+		dropCount = c.countLockedDrops()
+	}
+	if c.isBufferUnlocked {
+		// A read would tune an unlocked buffer, and the next LimitUnreadInput would shrink it below the advertised window.
+		c.lockBuffer()
+		defer c.unlockBuffer()
 	}
 	now, startedAt := c.clock.Now(), time.Now()
 	byteCount, arrivedAt, errno := receiveBytes(fd, buffer)
@@ -168,8 +173,14 @@ func (c detachedConn) GetArrivalTime() time.Time {
 
 // LimitUnreadInput makes a long pipeline of writes wait in its client, where their deadlines do not run.
 func (c *Conn) LimitUnreadInput() {
-	if tcp, isTCP := c.Conn.(interface{ SetReadBuffer(int) error }); isTCP && !c.isInputLimited {
+	if tcp, isTCP := c.Conn.(interface{ SetReadBuffer(int) error }); isTCP && !c.isInPipeline.Load() {
+		c.arrivals.mutex.Lock()
+		defer c.arrivals.mutex.Unlock()
+		if c.isBufferUnlocked {
+			c.lockBuffer()
+		}
 		c.isInputLimited = true
+		c.isInPipeline.Store(true)
 		_ = tcp.SetReadBuffer(limitedInputBytes)
 	}
 }

@@ -197,8 +197,12 @@ func (p *connPair) dropSegments(t *testing.T) {
 
 // readFullBuffer limits the server's input, and reads a burst of minFullBufferBytes.
 func (p *connPair) readFullBuffer(t *testing.T) {
-	buffer := make([]byte, minBurstBytes)
 	p.server.LimitUnreadInput()
+	p.readBurst(t)
+}
+
+func (p *connPair) readBurst(t *testing.T) {
+	buffer := make([]byte, minBurstBytes)
 	// A read that fills its buffer continues the burst.
 	for range minFullBufferBytes / len(buffer) {
 		p.sendInput(t, string(buffer), len(buffer))

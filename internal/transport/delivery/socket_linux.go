@@ -121,11 +121,33 @@ func (s *socket) wakeReader() {
 func (s *socket) growReceiveBuffer(byteCount int) {
 	if byteCount > s.receiveBufferBytes+s.receiveBufferBytes/2 {
 		s.receiveBufferBytes = byteCount
-		_ = s.raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
-		})
+		s.reserveReceiveSpace(byteCount)
 	}
+}
+
+func (s *socket) reserveReceiveSpace(byteCount int) {
+	_ = s.raw.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
+	})
+}
+
+// setReceiveBufferLock reports false if the kernel lacks SO_BUF_LOCK, which Linux 5.15 added.
+func (s *socket) setReceiveBufferLock(isLocked bool) (isSet bool) {
+	lockFlags := 0
+	if isLocked {
+		lockFlags = unix.SOCK_RCVBUF_LOCK
+	}
+	_ = s.raw.Control(func(fd uintptr) {
+		isSet = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_BUF_LOCK, lockFlags) == nil
+	})
+	return isSet
+}
+
+// readReceiveWindow returns the last advertised window, or zero before Linux 6.2.
+func (s *socket) readReceiveWindow() int {
+	info, _ := s.readInfo()
+	return int(info.Rcv_wnd)
 }
 
 func (s *socket) readInfo() (info unix.TCPInfo, isValid bool) {

@@ -36,6 +36,9 @@ func (*socket) tryWriteParts([][]byte) (int, error)  { return 0, errors.ErrUnsup
 func (*socket) readProgress(uint64) (uint64, uint64) { return 0, 0 }
 func (*socket) setUserTimeout(time.Duration)         {}
 func (*socket) growReceiveBuffer(int)                {}
+func (*socket) reserveReceiveSpace(int)              {}
+func (*socket) setReceiveBufferLock(bool) bool       { return false }
+func (*socket) readReceiveWindow() int               { return 0 }
 func (*socket) recordWrite(int, bool)                {}
 func (*socket) wakeReader()                          {}
 func (*socket) measureInputSilence() time.Duration   { return 0 }
