@@ -111,8 +111,8 @@ func (c *Conn) recordWait(readAt clock.Time, wait, segmentWait time.Duration, by
 }
 
 // endAcknowledgedBacklog precedes recordWait. A client that has acknowledged output from after the read that drained
-// the socket was still open then, so no close waited behind the backlog. Its new input also shows that it no longer
-// waits to retransmit what the kernel had dropped before that read.
+// the socket was still open then, so no close waited behind the backlog. Its next input is, or follows, the
+// retransmission of what the kernel had dropped before that read.
 func (c *Conn) endAcknowledgedBacklog() {
 	writtenBytes := c.writtenBytes.Load()
 	if c.socket != nil && (c.backlogWait > 0 || c.lastReadDropCount > c.recoveredDropCount) && c.isDrained && writtenBytes > c.lastReadOutputBytes {
@@ -124,10 +124,15 @@ func (c *Conn) endAcknowledgedBacklog() {
 	c.lastReadOutputBytes = c.offeredBytes.Load()
 }
 
-// recordRetransmission precedes recordWait, under the mutex of arrivals. The client's retransmission timeout can exceed
-// backlogLifetime, so the lifetime restarts when input follows a silence after dropped segments.
+// recordRetransmission precedes recordWait for input that follows dropped segments and an empty socket. A client that
+// has acknowledged output can have closed since, so without an earlier backlog the input counts as sent at the last read.
+// The client's retransmission timeout can exceed backlogLifetime, so the lifetime restarts after a silence.
 func (c *Conn) recordRetransmission(now clock.Time) {
-	if c.backlogWait > 0 && c.isDrained && now.Sub(c.readAt) >= minBusyDuration && c.hasRecentFullBuffer(now) && c.observeRecentDrop(now) {
+	silence := now.Sub(c.readAt)
+	if c.backlogWait == 0 {
+		c.backlogReadAt, c.backlogWait = now, silence
+	}
+	if silence >= minBusyDuration {
 		c.retransmissionReadAt = now
 	}
 }

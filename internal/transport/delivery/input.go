@@ -100,8 +100,10 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 		if c.listener.wasPausedSince(notBefore, now) || c.wasReaderBusy && byteCount >= minBacklogBytes {
 			segmentWait = now.Sub(notBefore)
 		}
-		c.endAcknowledgedBacklog()
-		c.recordRetransmission(now)
+		mayBeRetransmission := c.isDrained && c.hasRecentFullBuffer(now) && c.observeRecentDrop(now)
+		if c.endAcknowledgedBacklog(); mayBeRetransmission {
+			c.recordRetransmission(now)
+		}
 		c.recordWait(now, max(0, now.Sub(notBefore)), segmentWait, byteCount)
 	}
 	if c.isDrained = byteCount < len(buffer); c.isDrained {

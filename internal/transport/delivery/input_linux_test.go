@@ -288,6 +288,31 @@ func TestLateRetransmissionHasSendTimeOfBacklog(t *testing.T) {
 	}
 }
 
+// A client can acknowledge replies, close, and write elsewhere before its kernel retransmits.
+func TestRetransmissionAfterAcknowledgedReplyHasEarlierSendTime(t *testing.T) {
+	t.Parallel()
+	for _, hasDroppedSegment := range []bool{false, true} {
+		p := newConnPair(t)
+		if hasDroppedSegment {
+			p.raiseDropCount(t)
+		}
+		p.readFullBuffer(t)
+		p.readShortInput(t)
+		for _, expected := range []bool{hasDroppedSegment, false} {
+			_, err := p.server.Write([]byte("a"))
+			require.NoError(t, err)
+			require.True(t, p.server.waitForAcknowledgement(time.Minute))
+			acknowledgedAt := p.clock.Now()
+			p.clock.addPause(backlogLifetime / 2)
+			p.listener.sweepSockets()
+			p.listener.sweepSockets()
+			p.readShortInput(t)
+			p.readShortInput(t)
+			require.Equal(t, expected, p.server.EstimateSendTime() <= acknowledgedAt, "hasDroppedSegment=%v", hasDroppedSegment)
+		}
+	}
+}
+
 func TestDroppedSegmentsAreNoDrainedBacklog(t *testing.T) {
 	t.Parallel()
 	p := newConnPair(t)
