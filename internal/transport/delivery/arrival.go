@@ -80,7 +80,8 @@ type requestArrival struct {
 	backlogWait   time.Duration
 	// retransmissionReadAt is the last read that can have returned a dropped part of that backlog.
 	retransmissionReadAt clock.Time
-	// runSentAt is the earliest segment of such reads since the output has had the length runOutputBytes.
+	// runSentAt is the earliest segment of such reads since the output has had the length runOutputBytes, or the
+	// time of that output if it was written within a backlog.
 	runSentAt      clock.Time
 	runOutputBytes uint64
 	// lastReadOutputBytes is offeredBytes at the last read. isDrained says that the socket was empty after it.
@@ -131,6 +132,7 @@ func (c *Conn) recordRetransmission(now clock.Time) {
 	silence := now.Sub(c.readAt)
 	if c.backlogWait == 0 {
 		c.backlogReadAt, c.backlogWait = now, silence
+		c.runSentAt, c.runOutputBytes = c.readAt, c.writtenBytes.Load()
 	}
 	if silence >= minBusyDuration {
 		c.retransmissionReadAt = now
@@ -139,9 +141,14 @@ func (c *Conn) recordRetransmission(now clock.Time) {
 
 // recordBacklog adds up consecutive waits, unless the client has stayed open after output between them.
 func (c *Conn) recordBacklog(wait time.Duration) {
-	outputBytes := c.writtenBytes.Load()
-	if c.backlogWait == 0 || outputBytes != c.runOutputBytes && !c.HasPeerClosed() {
-		c.runSentAt, c.runOutputBytes = c.lastSegmentAt, outputBytes
+	outputBytes, outputStartedAt := c.writtenBytes.Load(), clock.Time(c.outputStartedAt.Load())
+	switch {
+	case c.backlogWait == 0:
+		// A positive wait keeps the next read in this run.
+		c.runSentAt, c.runOutputBytes, wait = c.lastSegmentAt, outputBytes, max(wait, time.Nanosecond)
+	case outputBytes != c.runOutputBytes && !c.HasPeerClosed():
+		// The client can have closed since that output, and its kernel then sends the rest with later timestamps.
+		c.runSentAt, c.runOutputBytes = min(c.lastSegmentAt, max(c.runSentAt, outputStartedAt)), outputBytes
 	}
 	if wait >= minBacklogWait {
 		wait = max(wait, c.readAt.Sub(c.runSentAt))
@@ -160,7 +167,9 @@ func (c *Conn) EstimateSendTime() clock.Time {
 		c.lastSegmentAt, c.isDataTime = min(c.lastSegmentAt, now.Add(-c.socket.measureInputSilence())), true
 	}
 	if c.backlogWait > 0 {
-		return min(c.lastSegmentAt, c.backlogReadAt.Add(-c.backlogWait))
+		// The read with the longest wait can follow the close, so the start of its run counts too.
+		runSentAt := max(c.runSentAt, c.lastSegmentAt.Add(-backlogLifetime))
+		return min(c.lastSegmentAt, runSentAt, c.backlogReadAt.Add(-c.backlogWait))
 	}
 	return c.lastSegmentAt
 }

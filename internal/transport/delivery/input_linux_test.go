@@ -165,6 +165,23 @@ func TestShortWaitsOfBacklogAddUp(t *testing.T) {
 	require.Equal(t, clock.Time(15*time.Millisecond), c.EstimateSendTime())
 }
 
+func TestLongerWaitKeepsSendTimeOfBacklog(t *testing.T) {
+	for _, firstWait := range []time.Duration{0, time.Microsecond} {
+		var c Conn
+		readBacklog := func(segmentAt, wait time.Duration) time.Duration {
+			c.recordWait(clock.Time(segmentAt+wait), wait, wait, minBacklogBytes)
+			return c.EstimateSendTime().Sub(0)
+		}
+		readBacklog(10*time.Millisecond, firstWait)
+		require.Equal(t, 10*time.Millisecond, readBacklog(20*time.Millisecond, time.Millisecond))
+		c.writtenBytes.Store(1)
+		c.outputStartedAt.Store(int64(30 * time.Millisecond))
+		require.Equal(t, 30*time.Millisecond, readBacklog(40*time.Millisecond, 2*time.Millisecond), "after output to an open client")
+		readBacklog(time.Second, 3*time.Millisecond)
+		require.Equal(t, 2*time.Second-backlogLifetime, readBacklog(2*time.Second, 4*time.Millisecond), "from a slow sender")
+	}
+}
+
 // sendBacklog leaves output in the client that the server's socket has no space for.
 func (p *connPair) sendBacklog(t *testing.T) {
 	require.NoError(t, p.client.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
