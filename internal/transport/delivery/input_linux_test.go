@@ -184,8 +184,18 @@ func TestLongerWaitKeepsSendTimeOfBacklog(t *testing.T) {
 
 // sendBacklog leaves output in the client that the server's socket has no space for.
 func (p *connPair) sendBacklog(t *testing.T) {
-	require.NoError(t, p.client.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
-	_, _ = p.client.Write(make([]byte, 64<<20))
+	raw, err := p.client.SyscallConn()
+	require.NoError(t, err)
+	// A write with a deadline would send nothing if that passed before its first system call.
+	require.NoError(t, raw.Control(func(fd uintptr) {
+		for data := make([]byte, 64<<10); err == nil; {
+			_, err = unix.Write(int(fd), data)
+		}
+	}))
+	require.ErrorIs(t, err, unix.EAGAIN)
+	require.Eventually(t, func() bool {
+		return p.server.HasBacklog() && (&socket{raw: raw}).isPeerWindowFull()
+	}, 10*time.Second, time.Millisecond)
 	require.True(t, p.server.MayHideClose())
 }
 
