@@ -113,12 +113,6 @@ func (b *builder) linkView(view *View) {
 	// This precedes the layouts. They can only give a tag with an escape another spelling, which a cache reads from another shard.
 	view.isComputedOnRead = view.CanEscalate && !slices.ContainsFunc(view.BaseTables, func(name string) bool { return !view.IsPartitionedBy(name) })
 	text = fmt.Append(text, b.applyKeyLayouts(view))
-	if view.OmitsKeyLiterals() {
-		text = append(text, ";omits key literals"...)
-	}
-	if view.RanksNegativeInfinity() {
-		text = append(text, ";ranks -Infinity"...)
-	}
 	digest := sha256.Sum256(text)
 	view.Fingerprint = hex.EncodeToString(digest[:12])
 }

@@ -72,6 +72,10 @@ type Part struct {
 	Origin Origin
 	// Alternatives are the SQL columns of which an expression has selected one for the part.
 	Alternatives []Origin
+	// IsInferred says that AlignPlaceholders has aligned the part, and AlignPattern has not.
+	IsInferred bool
+	// TagFormat is that of the value between the braces, if the part is a hash tag with them. Format is then Opaque.
+	TagFormat Format
 }
 
 // Origin names a SQL column of the mapping of a base table. Without a Column it is a row with a field for each column.
@@ -172,7 +176,24 @@ func (v Value) FindMember(name string) Value {
 
 // IsSpelledAs reports whether p can be copied to other.
 func (p Part) IsSpelledAs(other Part) bool {
+	if p.hasOtherTagFormat(other) {
+		return false
+	}
 	return p.Format == other.Format || p.Format == Opaque && p.EscapedBytes == "" || other.Format == Opaque
+}
+
+func (p Part) hasOtherTagFormat(other Part) bool {
+	return p.TagFormat != Opaque && other.TagFormat != Opaque && p.TagFormat != other.TagFormat
+}
+
+// EncodeTag gives the hash tag in buffer[start:], which source describes, the escapes of p.
+func (p Part) EncodeTag(buffer []byte, start int, source Part) []byte {
+	tag := buffer[start:]
+	if !p.hasOtherTagFormat(source) || !bytes.HasPrefix(tag, []byte("{")) || !bytes.HasSuffix(tag, []byte("}")) {
+		return buffer
+	}
+	value := source.TagFormat.DecodePart(string(tag[1 : len(tag)-1]))
+	return append(p.TagFormat.EncodeSuffix(append(buffer[:start+1], value...), start+1), '}')
 }
 
 // HasEscapes reports whether p can hold percent-encoded text.
@@ -222,13 +243,20 @@ func (l Layout) AlignPattern(literals []string) (parts []Part, hasSameEnd bool) 
 			before, after := l.Literals[index], l.Literals[index+1]
 			isFirst := (i == 0 || indexes[i-1] != index) && strings.HasSuffix(literals[i], before)
 			isLast := (i+1 == len(indexes) || indexes[i+1] != index) && strings.HasPrefix(literals[i+1], after) && (after != "" || literals[i+1] == "")
-			if !isFirst || !isLast {
+			// A view can put another separator after a part, such as a hyphen after a date, at which the pattern then splits it.
+			canSplit := separatorCount < len(l.Parts) && parts[i].Format > Plain && !l.escapesSeparator(index) && !strings.HasPrefix(after, ":")
+			if !isFirst || !isLast || canSplit {
 				parts[i].markSubstring()
 			}
 		}
 	}
 	last := len(parts) - 1
 	return parts, last >= 0 && len(indexes) > last && indexes[last] == len(l.Parts)-1 && literals[last+1] == l.Literals[len(l.Parts)]
+}
+
+// escapesSeparator reports whether the Part at index cannot hold the first byte of the literal after it.
+func (l Layout) escapesSeparator(index int) bool {
+	return l.Literals[index+1] != "" && l.Parts[index].Format == Format(l.Literals[index+1][0])
 }
 
 // listPartIndexes returns the index of the Part in which each of the first placeholders lies, and how many literals after

@@ -14,7 +14,7 @@ type Alignment struct {
 	Parts      []Part
 	HasSameEnd bool
 	// Suffixes holds the text with which each placeholder ends in every key, such as the brace of a hash tag.
-	// It is nil if AlignPattern alone gives the Alignment.
+	// It can be nil if none has one.
 	Suffixes []string
 }
 
@@ -36,42 +36,60 @@ func (l Layout) AlignPlaceholders(literals []string, isMatched bool) (aligned Al
 	aligned.Parts, aligned.HasSameEnd = l.AlignPattern(literals)
 	spans := l.listSpans(literals)
 	isComplete := !slices.ContainsFunc(spans, func(s span) bool { return strings.Count(s.text, partMarker) > 1 })
-	if slices.Equal(literals, l.Literals) || !isComplete && !isMatched {
+	if !isComplete && !isMatched {
 		return aligned
 	}
+	aligned.Parts = slices.Clone(aligned.Parts)
 	for i, next := range spans {
 		prefix, suffix, hasPart := strings.Cut(next.text, partMarker)
 		if !hasPart {
 			continue
 		}
-		part := l.Parts[next.partIndex]
 		// Unless the placeholder encloses the Part, the literal after it can be meant to split the value.
 		isAmbiguous := suffix != "" && prefix == "" && i+1 < len(spans)
-		canHoldSeparator := part.Format == Plain || part.Format == Opaque && part.Origin.Table == ""
+		canHoldSeparator := !l.escapesSeparator(next.partIndex) && l.Parts[next.partIndex].TagFormat <= Plain
 		if isAmbiguous || !isComplete && (!next.hasFixedEnd || canHoldSeparator && suffix == "" || strings.Contains(suffix, partMarker)) {
 			break
 		}
-		isWhole := !next.isSubstring && next.text == partMarker
-		if known := aligned.Parts[i]; known.Format != Opaque || known.HasEscapes() || known.Origin.Table != "" {
-			// The first byte of a separator ends the value, because that has it escaped.
-			if isWhole && part.Format > Plain && known.Origin.GetWholeValue() == part.Origin {
-				aligned.Parts[i].Origin = part.Origin
-			}
-			continue
+		if l.alignSpan(&aligned, i, next) && i+1 == len(spans) && next.hasFixedEnd && next.partIndex+1 == len(l.Parts) {
+			aligned.HasSameEnd = true
 		}
-		if !isWhole {
-			part.markSubstring()
-		}
-		if next.text != partMarker {
-			part.Format, part.Column, part.EscapedBytes = Opaque, "", ""
-		}
-		if aligned.Suffixes == nil {
-			aligned.Suffixes = make([]string, len(spans))
-		}
-		aligned.Parts[i], aligned.Suffixes[i] = part, suffix
-		aligned.HasSameEnd = aligned.HasSameEnd || i+1 == len(spans) && next.hasFixedEnd && next.partIndex+1 == len(l.Parts)
 	}
 	return aligned
+}
+
+// alignSpan completes the placeholder at index, which covers one Part. It reports whether AlignPattern had left it unknown.
+func (l Layout) alignSpan(aligned *Alignment, index int, covered span) bool {
+	part, known, isWhole := l.Parts[covered.partIndex], &aligned.Parts[index], !covered.isSubstring && covered.text == partMarker
+	if isWhole && part.TagFormat > Plain {
+		aligned.setSuffix(index, "}")
+	}
+	if known.Format != Opaque || known.HasEscapes() || known.Origin.Table != "" {
+		// The first byte of a separator ends the value.
+		if isWhole && l.escapesSeparator(covered.partIndex) && known.Origin.GetWholeValue() == part.Origin {
+			known.Origin = part.Origin
+		}
+		return false
+	}
+	if part.IsInferred = true; !isWhole {
+		part.markSubstring()
+	}
+	if covered.text == "{"+partMarker+"}" {
+		part.TagFormat = part.Format
+	}
+	if _, suffix, _ := strings.Cut(covered.text, partMarker); covered.text != partMarker {
+		part.Format, part.Column, part.EscapedBytes = Opaque, "", ""
+		aligned.setSuffix(index, suffix)
+	}
+	*known = part
+	return true
+}
+
+func (a *Alignment) setSuffix(index int, suffix string) {
+	if a.Suffixes == nil {
+		a.Suffixes = make([]string, len(a.Parts))
+	}
+	a.Suffixes[index] = suffix
 }
 
 // listSpans matches the pattern with the text of l. It returns nil if that fails.

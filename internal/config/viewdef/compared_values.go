@@ -123,6 +123,16 @@ func (c *compiler) recordComparison(n *ast.BinaryNode) {
 	}
 }
 
+// recordFunction is recordComparison for a call.
+func (c *compiler) recordFunction(n *ast.BuiltinNode) {
+	switch operator := map[string]string{"hasPrefix": "startsWith", "hasSuffix": "endsWith"}[n.Name]; {
+	case n.Name == "min" || n.Name == "max":
+		c.recordExtremumOperands(n.Arguments, len(n.Arguments) == 1)
+	case operator != "" && len(n.Arguments) == 2:
+		c.recordComparison(&ast.BinaryNode{Operator: operator, Left: n.Arguments[0], Right: n.Arguments[1]})
+	}
+}
+
 // recordExtremumOperands adds the elements of nodes to expression.extremumOperands, and nodes themselves unless isSoleArgument.
 func (c *compiler) recordExtremumOperands(nodes []ast.Node, isSoleArgument bool) {
 	for _, node := range nodes {

@@ -16,6 +16,8 @@ type Comparison struct {
 	RespellsTimestamps bool
 	// CanBeOtherRow says that equal columns do not make the joined row the SQL row of Source.
 	CanBeOtherRow bool
+	// HasOneSubstring says that exactly one side is a substring of its column, such as the date of a timestamp.
+	HasOneSubstring bool
 }
 
 // ListComparisons returns the equalities of the join at joinIndex. It must follow ApplyKeyLayouts.
@@ -43,6 +45,7 @@ func (d *Definition) ListComparisons(joinIndex int) (comparisons []Comparison) {
 			comparison.IsTextual = !convertsSpelling || !isKeyPart && source.Spelling != keyformat.SpellingField
 			for _, target := range part.ListOrigins() {
 				comparison.Source, comparison.Joined = source.GetWholeValue(), target.GetWholeValue()
+				comparison.HasOneSubstring = source.IsSubstring != target.IsSubstring
 				comparisons = append(comparisons, comparison)
 			}
 		}

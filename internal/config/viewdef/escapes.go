@@ -34,6 +34,33 @@ func (d *Definition) decodeVariables(e *expression, isSelected func(variable) bo
 	}
 }
 
+// decodePlaceholder prepares e, a placeholder of a join, for the encoding of target. A pattern without the literals of its
+// table's keys can work on the encoded text instead, so for an inferred part that text is neither decoded nor encoded again.
+func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
+	var hasInferred, hasOpaque, hasEncoded, hasDecoded bool
+	for _, v := range e.variables {
+		if part := d.describeReference(v.reference); !v.isInCondition {
+			hasInferred, hasOpaque = hasInferred || part.IsInferred && part.Format != keyformat.Opaque, hasOpaque || part.Format == keyformat.Opaque
+			hasEncoded, hasDecoded = hasEncoded || part.HasEscapes(), hasDecoded || v.encoding.HasEscapes()
+		}
+	}
+	if target.IsInferred && !hasDecoded && (hasOpaque || e.hasPercentConstant || e.hasSlice && hasEncoded) {
+		target.Format = keyformat.Opaque
+	}
+	if target.Format != keyformat.Opaque {
+		d.decodeVariables(e, func(v variable) bool {
+			keepsEscapes := (e.hasPercentConstant || e.hasSlice) && d.describeReference(v.reference).IsInferred
+			return (!v.isInCondition || v.kind == referenceKeyPart) && !keepsEscapes
+		})
+		return
+	}
+	for i, v := range e.variables {
+		if hasInferred && !v.isInCondition {
+			e.variables[i].encoding = keyformat.Part{}
+		}
+	}
+}
+
 // describeEscapes returns the fields of keyformat.Part for the text that the program of e computes.
 func (d *Definition) describeEscapes(e *expression) (format keyformat.Format, escapedBytes string) {
 	var hasPlainText, hasOpaqueText bool

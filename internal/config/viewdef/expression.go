@@ -79,6 +79,8 @@ type expression struct {
 	// extremumOperands are the values that the functions min and max order.
 	extremumOperands  comparedValue
 	hasStringConstant bool
+	// With either of these, the result can depend on the escapes of a key part.
+	hasPercentConstant, hasSlice bool
 	// canBeNegativeInfinity says that the expression is a rank that can return a SQL column, and no string constant.
 	canBeNegativeInfinity bool
 	// typeError describes an operation that no row can make valid.
@@ -198,8 +200,8 @@ func (c *compiler) compileNode(node ast.Node) *program {
 		if n, isBinary := node.(*ast.BinaryNode); isBinary && c.err == nil {
 			c.recordComparison(n)
 		}
-		if n, isBuiltin := node.(*ast.BuiltinNode); isBuiltin && c.err == nil && (n.Name == "min" || n.Name == "max") {
-			c.recordExtremumOperands(n.Arguments, len(n.Arguments) == 1)
+		if n, isBuiltin := node.(*ast.BuiltinNode); isBuiltin && c.err == nil {
+			c.recordFunction(n)
 		}
 	}
 	return c.programs[node]
@@ -217,6 +219,7 @@ func (c *compiler) buildProgram(node ast.Node) *program {
 	case *ast.IntegerNode:
 		return newConstant(n.Value)
 	case *ast.StringNode:
+		c.hasPercentConstant = c.hasPercentConstant || strings.Contains(n.Value, "%")
 		c.hasStringConstant = c.hasStringConstant || !c.usage.isInCondition
 		return newConstant(n.Value)
 	case *ast.FloatNode:
@@ -236,6 +239,7 @@ func (c *compiler) buildProgram(node ast.Node) *program {
 	case *ast.MemberNode:
 		return c.compileCall(n, memberAccess, n.Node, n.Property)
 	case *ast.SliceNode:
+		c.hasSlice = true
 		return c.compileSlice(n)
 	case *ast.ArrayNode:
 		return c.compileCall(n, arrayLiteral, n.Nodes...)

@@ -36,8 +36,8 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 			part := &join.key.parts[j]
 			if part.EscapedBytes != "" {
 				part.Format = keyformat.Opaque
-			} else if part.Format != keyformat.Opaque {
-				d.decodeVariables(placeholder, func(v variable) bool { return !v.isInCondition || v.kind == referenceKeyPart })
+			} else {
+				d.decodePlaceholder(placeholder, part)
 			}
 			source := d.describeExpression(placeholder).Part
 			join.key.sources = append(join.key.sources, source)
@@ -182,10 +182,4 @@ func (d *Definition) alignTemplate(t *template, layout keyformat.Layout) {
 	}
 	aligned := layout.AlignPlaceholders(t.literals, t == d.from)
 	t.parts, t.hasGreedyEnd, t.suffixes = aligned.Parts, aligned.HasSameEnd, aligned.Suffixes
-}
-
-// OmitsKeyLiterals reports whether a pattern is aligned although it omits literal text of its table's keys.
-// It must follow ApplyKeyLayouts.
-func (d *Definition) OmitsKeyLiterals() bool {
-	return d.from.suffixes != nil || slices.ContainsFunc(d.Joins, func(join Join) bool { return join.key.suffixes != nil })
 }

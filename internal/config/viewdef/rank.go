@@ -3,7 +3,6 @@ package viewdef
 import (
 	"fmt"
 	"math/big"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -53,11 +52,6 @@ func (r *ranker) appendRankOf(rank *expression, buffer []byte, value jsonValue, 
 		}
 	}
 	return buffer, err
-}
-
-// RanksNegativeInfinity reports whether a rank of the view sorts "-Infinity" before numbers. It must follow ApplyKeyLayouts.
-func (d *Definition) RanksNegativeInfinity() bool {
-	return slices.ContainsFunc(d.listRanks(), func(rank *expression) bool { return rank.canBeNegativeInfinity })
 }
 
 // appendContinuedFraction appends the terms of a0 + 1/(a1 + 1/(a2 + ...)), of which the last is infinity. That is

@@ -137,6 +137,9 @@ func (t *template) appendPlaceholder(buffer []byte, index int, evaluator *Evalua
 	case gjson.JSON:
 		err = fmt.Errorf("placeholder <%s> is an object or an array", t.placeholders[index])
 	}
+	if t.parts[index].TagFormat != keyformat.Opaque {
+		buffer = t.parts[index].EncodeTag(buffer, start, t.sources[index])
+	}
 	return t.parts[index].Format.EncodeSuffix(buffer, start), value.kind, err
 }
 

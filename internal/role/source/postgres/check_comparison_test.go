@@ -116,12 +116,13 @@ func TestSubstringOfKeyColumnComparesAsText(t *testing.T) {
 }
 
 const omittingViewConfig = `
-paths: {all: {tables: [sale, flagged, rate, below, v], budget: 5s}}
+paths: {all: {tables: [sale, flagged, rate, delivery, below, v], budget: 5s}}
 postgres:
   tables:
     - {from: sales, key: "sale:{store}:day:rate:id"}
     - {from: sales, key: "flagged:id:{flag}:state"}
     - {from: rates, key: "rate:{store}:rate"}
+    - {from: deliveries, key: "delivery:{store}:due"}
 views:
   below: {from: "sale:<store>:<day>:<rate>:<id>", key: "below:<day>:<id>", select: {day: day}}
   v: {from: "%s", key: "v:<id>", %s}`
@@ -130,6 +131,7 @@ func TestPatternThatOmitsLiteralsIsChecked(t *testing.T) {
 	t.Parallel()
 	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
 	server.Execute(`CREATE TYPE state AS ENUM ('unpaid', 'sent'); CREATE TABLE rates (store int, rate int, PRIMARY KEY (store, rate));
+		CREATE TABLE deliveries (store int, due timestamp, PRIMARY KEY (store, due));
 		CREATE TABLE sales (store int NOT NULL, day date NOT NULL, rate numeric(4,2) NOT NULL, flag boolean NOT NULL, state state NOT NULL, id int PRIMARY KEY)`)
 	const sale = "sale:<store>:<day>:<rate>:<id>"
 	for _, test := range []struct{ from, clause, expectedProblem string }{
@@ -145,6 +147,7 @@ func TestPatternThatOmitsLiteralsIsChecked(t *testing.T) {
 		{sale, `join: {other: "rate:<store>:<row.rate>"}, select: other`, ""},
 		{sale, `join: {other: "sale:<store>:<day>:<rate>:<row.id>"}, select: other`, ""},
 		{sale, `where: "day != '2027-03-01' && store == '{7}' && rate == '19.00'"`, ""},
+		{"delivery:<id>:<day> <time>", `join: {other: "sale:<id>:<day>:19.00:1"}, select: other`, ""},
 		{"sale:<store>:<id>", `where: "id == '2027-03-01:19.00:1'"`, ""},
 		{"sale:<store>:<year>-<rest>:<rate>:<id>", `where: "year == '2027' && rest == '03-01'"`, ""},
 		{"flagged:<id>:<flag>:<state>", `where: "flag == '{t}'"`, ""},
@@ -162,10 +165,11 @@ func TestPatternThatOmitsLiteralsIsChecked(t *testing.T) {
 }
 
 const otherTypesConfig = `
-paths: {all: {tables: [slot, below, v], budget: 5s}}
+paths: {all: {tables: [slot, below, hyphenated, v], budget: 5s}}
 postgres: {tables: [{from: slots, key: "slot:{tier}:start:day:code:id"}]}
 views:
   below: {from: "slot:{<tier>}:<start>:<day>:<code>:<id>", key: "below:<id>", select: {start: start}}
+  hyphenated: {from: "slot:{<tier>}:<start>:<day>:<code>:<id>", key: "hyphenated:<day>-<code>-<id>"}
   v: {from: "%s", key: "v:<id>", %s}`
 
 func TestComparisonOfEscapedPartsAndOtherTypesIsChecked(t *testing.T) {
@@ -182,6 +186,7 @@ func TestComparisonOfEscapedPartsAndOtherTypesIsChecked(t *testing.T) {
 	}{
 		{slot, `where: "%s"`, true, []string{
 			"start >= '18:00:00'", "start >= '18:00'", "start == '18%3A00'", "code == '20%OFF'", "code in ['a', 'a:b']", "start == row.start && start >= '18:00'",
+			"start startsWith '18:30'", "hasPrefix(start, '18:')", "code endsWith '%'",
 			"row.deposit != 0", "row.deposit == '0'", "row.deposit > '$9.00'", "row.delay != 0", "row.due != '18:00+00'", "row.due == '18:00:00+01:00'",
 			"row.host == '10.0.0.1/32'", "row.network == '10.0.0.1'", "row.host == '2001:DB8::1'", "row.mac == '08:00:2B:01:02:03'", "row.days == '{2027-01-09}'",
 			"any(map(row.tiers, # ?? 'silver'), # > 'silver')", "max(row.finish, row.finish) < '2027-03-01 11:00:00'", "min(row.days) == '2027-1-9'",
@@ -189,6 +194,7 @@ func TestComparisonOfEscapedPartsAndOtherTypesIsChecked(t *testing.T) {
 		{slot, `where: "%s"`, false, []string{
 			"start >= '18%3A00' && start != '18%3A30%3A00' && start < '19' && row.start >= '18:00:00' && start >= (row.start ?? '18:00')",
 			"code in ['a', '20%25OFF'] && row.code == '20%OFF' && code[0] != '%' && day <= '2027-01-09 18:00' && (row.code ?? code) == 'a:b'",
+			"start startsWith '18%3A30' && code startsWith '20%' && hasPrefix(row.start, '18:') && row.code endsWith '%'",
 			"row.deposit != '$0.00' && row.deposit != nil && row.due in ['18:00:00+00', '18:00:00.5-03:30'] && row.due >= '18:00'",
 			"row.host in ['10.0.0.1', '10.0.0.1/8', '2001:db8::1', '::1'] && row.network == '10.0.0.1/32' && row.mac == '08:00:2b:01:02:03'",
 			"row.days == ['2027-01-09'] && any(map(row.tiers, # == 'gold' ? 1 : 0), # > 0) && 'gold' in map(row.tiers, # ?? 'silver')",
@@ -197,6 +203,7 @@ func TestComparisonOfEscapedPartsAndOtherTypesIsChecked(t *testing.T) {
 		{slot, `top: {limit: 1, by: "%s"}`, true, []string{"row.delay", "row.deposit"}},
 		{slot, `top: {limit: 1, by: "%s"}`, false, []string{"string(row.delay)", "start"}},
 		{"below:<id>", `where: "%s"`, true, []string{"row.start >= '18:00:00'"}},
+		{"hyphenated:<year>-<id>", `where: "%s"`, false, []string{"year == '2027'"}},
 		{"slot:{<tier>}<id>", `where: "%s"`, true, []string{"tier >= 'silver'"}},
 	} {
 		for _, expression := range test.expressions {

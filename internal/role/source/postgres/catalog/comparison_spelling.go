@@ -74,10 +74,20 @@ func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyf
 	return "", ""
 }
 
-// findSearchProblem describes a citext column of text in which LIKE would find a value of pattern in any case, or returns "".
+// findSearchProblem describes a column of text in which a view can miss a value of pattern that LIKE finds, or returns "".
 func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
-	for _, origin := range text.Columns {
-		if column := findColumn(origin); column.isCitext() && !origin.IsSubstring && (len(pattern.Columns) > 0 || slices.ContainsFunc(pattern.Strings, hasCase)) {
+	for i, origin := range text.Columns {
+		column := findColumn(origin)
+		for _, constant := range pattern.Strings {
+			// Unless the text must end there, a last % finds the start of an escape.
+			if text.Operator != "endsWith" && column.checkEscapes(text.Formats[i], strings.TrimSuffix(constant, "%")) == "" {
+				continue
+			}
+			if hint := column.checkEscapes(text.Formats[i], constant); hint != "" {
+				return fmt.Sprintf("%s with %q by %s, but %s", &column, constant, text.Operator, hint), origin.Table
+			}
+		}
+		if column.isCitext() && !origin.IsSubstring && (len(pattern.Columns) > 0 || slices.ContainsFunc(pattern.Strings, hasCase)) {
 			return fmt.Sprintf("%s by %s, but %s", &column, text.Operator, caseHint), origin.Table
 		}
 	}

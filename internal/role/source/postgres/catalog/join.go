@@ -101,6 +101,10 @@ func findJoinProblem(comparisons []viewdef.Comparison, findColumn func(keyformat
 	isSameRow := true
 	for _, comparison := range comparisons {
 		source, joined := findColumn(comparison.Source), findColumn(comparison.Joined)
+		if comparison.HasOneSubstring && (source.table != joined.table || source.Name != joined.Name) {
+			// A substring is plain text.
+			source = joinColumn{}
+		}
 		if spellingProblem := describeSpellingMismatch(&source, &joined, comparison); spellingProblem != "" {
 			return spellingProblem
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
@@ -64,14 +65,23 @@ func TestJoinsAlongForeignKeysFindTheirRow(t *testing.T) {
 
 // The patterns omit the braces of each hash tag, or a separator.
 const omittedBracesConfig = `
-paths: {all: {tables: [t, u, single, by_field, by_part, from_part, compared, spanning, bare, before_rest], budget: 5s}}
-postgres: {tables: [{from: t, key: "t:{c}:c2:n"}, {from: u, key: "u:{c}:n:c2"}, {from: t, key: "single:c"}, {from: t, key: "bare:c:c2:n"}]}
+paths: {all: {tables: [t, u, single, by_field, by_part, from_part, compared, spanning, bare, before_rest,
+  tagged, below, by_default, by_split, by_constant, by_tag, to_tag, above], budget: 5s}}
+postgres: {tables: [{from: t, key: "t:{c}:c2:n"}, {from: u, key: "u:{c}:n:c2"}, {from: t, key: "single:c"}, {from: t, key: "bare:c:c2:n"},
+  {from: t, key: "tagged:{c}"}]}
 views:
   by_field:  {from: "u:<tag>:<n>:<c>", join: {j: "t:<tag>:<row.c>:<n>"}, key: "by_field:1", select: j.n}
   by_part:   {from: "u:<tag>:<n>:<c>", join: {j: "t:<tag>:<c>:<n>"}, key: "by_part:1", select: j.n}
   from_part: {from: "t:<tag>:<c>:<n>", join: {j: "single:<c>"}, key: "from_part:1", select: j.n}
   spanning:  {from: "t:<tag>:<rest>", key: "spanning:1", select: "int(split(rest, ':')[1])"}
   before_rest: {from: "bare:<c>:<rest>", join: {j: "single:<c>"}, key: "before_rest:1", select: j.n}
+  by_default:  {from: "bare:<c>:<rest>", join: {j: "bare:<(row.n == 0 ? row.c : nil) ?? c>:<rest>"}, key: "by_default:1", select: j.n}
+  by_split:    {from: "t:<tag>:<rest>", join: {j: "t:<tag>:<split(rest, ':')[0]>:<row.n>"}, key: "by_split:1", select: j.n}
+  by_constant: {from: "t:<tag>:<c>:<n>", join: {j: "t:<tag>:<row.c == 'a:b' ? split(c, '%3A')[0] + '%3Ab' : c>:<row.n>"}, key: "by_constant:1", select: j.n}
+  by_tag:    {from: "t:<tag>:<c>:<n>", join: {j: "tagged:<tag>"}, key: "by_tag:1", select: j.n}
+  to_tag:    {from: "tagged:<tag>", join: {j: "u:<tag>:<row.n>:<row.c>"}, key: "to_tag:1", select: j.n}
+  below:     {from: "t:<tag>:<c>:<n>", key: "below:<tag>:<n>"}
+  above:     {from: "below:<tag>:<n>", key: "above:1", select: int(n)}
   compared:  {from: "t:<tag>:<c>:<n>", where: "c == row.c", key: "compared:1", select: row.n}
 `
 
@@ -85,14 +95,14 @@ func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
 			key, value := encodeRow(t, &cfg.Postgres.Tables[i], pgtype.TextOID, text)
 			rows = rows.AppendSet(1, key, value)
 		}
-		for _, name := range []string{"by_field", "by_part", "from_part", "spanning", "before_rest", "compared"} {
+		for _, name := range []string{"by_field", "by_part", "from_part", "spanning", "before_rest", "compared", "by_default", "by_split", "by_constant", "by_tag", "to_tag", "above"} {
 			pipeline := dataflow.New(dataflow.Options{
 				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {},
 			})
 			pipeline.LoadRows(rows)
 			pipeline.FinishLoad()
 			actual, _ := pipeline.ReadRow(new([]byte), []byte(name+":1"))
-			require.Equal(t, "7", string(actual), "view=%s text=%s", name, text)
+			assert.Equal(t, "7", string(actual), "view=%s text=%s", name, text)
 		}
 	}
 }
