@@ -63,12 +63,17 @@ type worker struct {
 	basePort int
 }
 
+// newWorker reserves its ports until the process exits.
+func newWorker(t *testing.T, index int) worker {
+	basePort, err := loopback.FindFreePorts(portsPerScript)
+	require.NoError(t, err)
+	return worker{fmt.Sprintf("%d-%d", index*coresPerScript, min((index+1)*coresPerScript, runtime.NumCPU())-1), basePort}
+}
+
 func newWorkers(t *testing.T) chan worker {
 	workers := make(chan worker, max(1, runtime.NumCPU()/coresPerScript))
 	for i := range cap(workers) {
-		basePort, err := loopback.FindFreePorts(portsPerScript)
-		require.NoError(t, err)
-		workers <- worker{fmt.Sprintf("%d-%d", i*coresPerScript, min((i+1)*coresPerScript, runtime.NumCPU())-1), basePort}
+		workers <- newWorker(t, i)
 	}
 	return workers
 }
@@ -149,7 +154,7 @@ func requireScriptPasses(t *testing.T, name string) {
 	}
 	script, err := filepath.Abs(filepath.Join("testdata", name, "regression"))
 	require.NoError(t, err)
-	showsBug, err := (<-newWorkers(t)).runScript(t, testcluster.BuildExecutable(t), script)
+	showsBug, err := newWorker(t, 0).runScript(t, testcluster.BuildExecutable(t), script)
 	require.NoError(t, err)
 	require.False(t, showsBug)
 }
