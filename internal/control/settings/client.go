@@ -23,6 +23,8 @@ const (
 	changeTimeout = 10 * time.Second
 	// changeRetryDelay is a mean, because only one of the changes that start together is taken.
 	changeRetryDelay = 200 * time.Millisecond
+	// minCollectionDelay exceeds any round trip over which a dial with TLS succeeds.
+	minCollectionDelay = CollectionTimeout * 3 / 4
 	// noticeTimeout bounds the dial and the call of a notice, a grant or a revocation.
 	noticeTimeout = wire.DialTimeout + callTimeout
 )
@@ -45,7 +47,7 @@ func SubmitChange(ctx context.Context, network wire.Network, placement *topology
 	for {
 		var roundFailures []error
 		for _, member := range placement.ListHolders(topology.RoleSource, keyspace.AllSlots) {
-			reply, err := callNode(ctx, endpoint, member, methodChange, request)
+			reply, err := sendChange(ctx, endpoint, member, request)
 			if refusal, isRefused := errors.AsType[wire.RemoteError](err); isRefused {
 				return nil, fmt.Errorf("%w: %w", ErrRefused, refusal)
 			}
@@ -65,10 +67,34 @@ func SubmitChange(ctx context.Context, network wire.Network, placement *topology
 		if ctx.Err() == nil || failures == nil {
 			failures = roundFailures
 		}
-		if !watch.Sleep(ctx, changeRetryDelay/2+rand.N(changeRetryDelay)) {
+		if !waitForChangeRetry(ctx) {
 			return nil, fmt.Errorf("%w:\n%w", ErrNotStored, errors.Join(failures...))
 		}
 	}
+}
+
+// sendChange returns the reply of member to methodChange. An empty one after minCollectionDelay suggests a leader that
+// has waited for a silent node, and skips it for the next CollectionTimeout. The retries of that time go only to
+// member, because the dial of a silent one would outlast it.
+func sendChange(ctx context.Context, endpoint *wire.Endpoint, member topology.Node, request []byte) ([]byte, error) {
+	caller, err := dialNode(ctx, endpoint, member)
+	if err != nil {
+		return nil, err
+	}
+	sentAt := time.Now()
+	reply, err := callAndClose(ctx, caller, methodChange, request)
+	if endpoint.Token == "" || time.Since(sentAt) < minCollectionDelay {
+		return reply, err
+	}
+	for deadline := time.Now().Add(CollectionTimeout); len(reply) == 0 && err == nil && waitForChangeRetry(ctx) && time.Now().Before(deadline); {
+		reply, err = callNode(ctx, endpoint, member, methodChange, request)
+	}
+	return reply, err
+}
+
+// waitForChangeRetry reports false if ctx ends first.
+func waitForChangeRetry(ctx context.Context) bool {
+	return watch.Sleep(ctx, changeRetryDelay/2+rand.N(changeRetryDelay))
 }
 
 // RequestRestart asks node to stop and to start its executable again. A node can stop before it
@@ -143,6 +169,10 @@ func callNode(ctx context.Context, endpoint *wire.Endpoint, node topology.Node, 
 	if err != nil {
 		return nil, err
 	}
+	return callAndClose(ctx, caller, method, request)
+}
+
+func callAndClose(ctx context.Context, caller *wire.Caller, method wire.Kind, request []byte) ([]byte, error) {
 	defer caller.Close()
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
