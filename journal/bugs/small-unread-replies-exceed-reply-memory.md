@@ -7,5 +7,8 @@
   The same load grows the cache by 619 to 651 MiB. A closed connection also kept its values for as long as a stopped timer kept its socket, which was 0.5 GiB here.
 - **What remains:** the script's burst of 4,000 pipelines still peaks at about 480 MiB, of which 190 MiB are live after 5 s. The peak is the full 256 MiB, the slack of their buffers, garbage, and about 40 KiB of input
   and keys for each connection that is being served at once. Only the limit of connections bounds the last. With 300 connections the peak is 284 MiB. Charging 256 KiB did not lower it.
+- **Heap profile:** 0.6 s into the burst, 270 MiB were the charged copies of values, 62 MiB input buffers of 32 KiB, and 19 MiB the items of batches.
+- **Second attempt, not kept:** a pipeline whose socket is full dropped its waiting values while half of the memory was used, to read them again in their turn. The growth was 368 and 383 MiB instead of 399 and 411 MiB.
+  `GOGC=10` alone gave 373 and 380 MiB. The script allows 320 MiB, which the limit and its further quarter can fill by themselves.
 - **Test:** `TestSmallBlockedWritesShareTheMemoryOfReplies` and `TestClosedSocketDoesNotKeepItsConnection`.
 - **Cost:** 1,024 full sockets shorten the time for which a client may accept no output to 1 s, and 2,048 get large reads refused.
