@@ -12,6 +12,7 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
@@ -25,7 +26,8 @@ views:
 // lineageCluster has every role. Only the gateway subscribes to the source.
 type lineageCluster struct {
 	*testCluster
-	names []string
+	names        []string
+	allowsFaults bool
 }
 
 func startLineageCluster(t *testing.T) *lineageCluster {
@@ -44,6 +46,9 @@ func (c *lineageCluster) startNodes(names ...string) {
 		var err error
 		options.Config, err = config.Parse("test.yaml", []byte(viewConfigText))
 		require.NoError(c.T, err)
+		if c.allowsFaults {
+			options.Faults = c.Faults
+		}
 		c.startNodeWithRestarts(name, options, isRestartRequired)
 	}
 }
@@ -166,5 +171,42 @@ func TestStopOnBranchRevokesWatermarks(t *testing.T) {
 		}
 		c.declareLost("source")
 		c.requireValues(map[string]string{"price:a": "1", "copy:a": `[{"value":1}]`})
+	})
+}
+
+func TestPartitionedHeadRestoresNoRevokedWatermark(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		secondHead := testenv.NewNode("second-head", topology.RoleReplica)
+		secondHead.IsHead = true
+		c := &lineageCluster{testCluster: newTestCluster(t), names: []string{"source", "head", secondHead.Name, "replica", "cache"}, allowsFaults: true}
+		c.Placement.Nodes = append(c.Placement.Nodes, secondHead, testenv.NewNode("replica", topology.RoleReplica))
+		c.startNodes(c.names...)
+		c.waitForVersions(firstVersions, c.names...)
+		c.startBranch()
+		for _, name := range []string{"head", secondHead.Name} {
+			delete(c.disks, name)
+		}
+		c.startNodes("head", secondHead.Name, "cache")
+		c.commitValues("price:b", 1)
+		c.waitForVersions(c.applyChange(settings.Change{ConfigText: new(strings.Replace(viewConfigText, "5s", "5m", 1))}), secondHead.Name, "cache")
+		c.requireValues(map[string]string{"price:a": "1"})
+		c.PartitionNodes(secondHead.Name)
+		// The next process has no subscription of secondHead in which a revocation could wait.
+		c.stopNodes("source")
+		c.startNodes("source")
+		time.Sleep(10 * time.Second)
+		c.startNodes("replica")
+		recoveryPoller.WaitUntil(t, "the source stops", func() bool { return c.fetchStatus("source").Details["awaits_acceptance"] == true })
+		c.stopNodes("replica", "head")
+		c.HealFaults()
+		session := c.dialSession("cache")
+		for range 30 {
+			result, err := session.Get(t.Context(), "price:a")
+			require.ErrorIs(t, err, freshpath.ErrStale, "value=%s", result.Value)
+			time.Sleep(time.Second)
+		}
+		c.declareLost("source")
+		c.requireValues(map[string]string{"price:a": "1"})
 	})
 }

@@ -84,7 +84,11 @@ func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshnes
 	if probedAt <= s.discardedAt {
 		return freshness.UnknownMoment
 	}
-	return s.clock.convertEcho(echo, now)
+	// An upstream that was cut off during a revocation still reports the revoked watermarks.
+	if moment := s.clock.convertEcho(echo, now); !s.env.Freezes.IsRevoked(moment) {
+		return moment
+	}
+	return freshness.UnknownMoment
 }
 
 // discardWatermarks lets the Tracker accept a known watermark again, with its true age, and makes the next probe due.

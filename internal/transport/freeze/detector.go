@@ -20,7 +20,7 @@ type Detector struct {
 	Heartbeats atomic.Pointer[Socket]
 	Watermarks Watermarks
 
-	detectedAt atomic.Uint64
+	detectedAt, revokedAt atomic.Uint64
 	// revoked is closed and replaced by each RevokeWatermarks. It is nil until it is watched.
 	revoked atomic.Pointer[chan struct{}]
 }
@@ -43,6 +43,7 @@ func (d *Detector) CheckEcho(echo freshness.Echo, now clock.Time) {
 // RevokeWatermarks has the effect of a freeze at now, on this node and on its subscribers. The source has issued
 // their watermarks on a history that lacks acknowledged writes.
 func (d *Detector) RevokeWatermarks(now clock.Time) {
+	raiseMoment(&d.revokedAt, now)
 	d.invalidateThrough(now)
 	if revoked := d.revoked.Swap(nil); revoked != nil {
 		close(*revoked)
@@ -59,9 +60,17 @@ func (d *Detector) WatchRevocation() <-chan struct{} {
 	}
 }
 
-func (d *Detector) invalidateThrough(now clock.Time) {
+// IsRevoked reports whether a watermark of moment can predate the last RevokeWatermarks. Unlike one from before a
+// freeze, it is not valid with a newly measured age either.
+func (d *Detector) IsRevoked(moment freshness.Moment) bool {
+	return moment <= freshness.Moment(d.revokedAt.Load())
+}
+
+func (d *Detector) invalidateThrough(now clock.Time) { raiseMoment(&d.detectedAt, now) }
+
+func raiseMoment(moment *atomic.Uint64, now clock.Time) {
 	for next := uint64(freshness.NewMoment(now)); ; {
-		if previous := d.detectedAt.Load(); previous >= next || d.detectedAt.CompareAndSwap(previous, next) {
+		if previous := moment.Load(); previous >= next || moment.CompareAndSwap(previous, next) {
 			return
 		}
 	}
