@@ -171,7 +171,7 @@ func (o *overtakenCallers) findCollection(caller *security.Principal, now clock.
 // selectCollectedNodes returns the members other than selfName, and then the nodes of the other roles. It takes those
 // from each region in turn, so that a silent region does not take the call slots before any other is asked.
 func selectCollectedNodes(placement *topology.Map, selfName string) []topology.Node {
-	others := placement.SelectNodes(func(node *topology.Node) bool { return node.Role != topology.RoleSource })
+	others := slices.DeleteFunc(placement.ListAllNodes(), func(node topology.Node) bool { return node.Role == topology.RoleSource })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	countByRegion, rankByName := map[string]int{}, map[string]int{}
 	for _, node := range others {
@@ -179,6 +179,6 @@ func selectCollectedNodes(placement *topology.Map, selfName string) []topology.N
 		countByRegion[node.Region]++
 	}
 	slices.SortStableFunc(others, func(a, b topology.Node) int { return cmp.Compare(rankByName[a.Name], rankByName[b.Name]) })
-	members := placement.SelectNodes(func(node *topology.Node) bool { return node.Role == topology.RoleSource && node.Name != selfName })
+	members := slices.DeleteFunc(placement.ListAllNodes(), func(node topology.Node) bool { return node.Role != topology.RoleSource || node.Name == selfName })
 	return append(members, others...)
 }

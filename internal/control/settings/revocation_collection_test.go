@@ -173,3 +173,11 @@ func TestRetryAsksOnlyASampleOfAResponsiveFleet(t *testing.T) {
 		require.Equal(t, retriedNodeCount, len(network.lastDialedAt))
 	})
 }
+
+func TestCollectionAsksStandbyNodes(t *testing.T) {
+	placement := &topology.Map{
+		Nodes:   []topology.Node{testenv.NewNode("leader", topology.RoleSource)},
+		Standby: []topology.Node{testenv.NewNode("joining", topology.RoleSource), testenv.NewNode("drained", topology.RoleCache)},
+	}
+	require.Equal(t, placement.Standby, selectCollectedNodes(placement, "leader"))
+}
