@@ -159,7 +159,7 @@ func TestChangedFlagsWaitForASilentJoinedMajority(t *testing.T) {
 	options := g.options
 	options.ReadyTimeout = time.Nanosecond
 	_, err := localcluster.Start(t.Context(), options)
-	require.ErrorContains(t, err, "none of the joined source members")
+	require.ErrorContains(t, err, "has joined and does not answer")
 
 	logFile, err := os.Create(filepath.Join(t.TempDir(), "supervisor.log"))
 	require.NoError(t, err)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -47,7 +48,7 @@ const (
 const forcedVersionStep = 2
 
 // errJoinedMembersSilent refuses a forced topology, which could revert a change that only those members have.
-var errJoinedMembersSilent = errors.New("the flags change the topology, and none of the joined source members, a majority, answers")
+var errJoinedMembersSilent = errors.New("the flags change the topology, and a majority of the source members has joined and does not answer")
 
 // clusterDirectory is the locked directory of a cluster.
 type clusterDirectory struct {
@@ -142,17 +143,19 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 	if err != nil {
 		stored = previousPlan
 	}
-	clusterID, saved := d.readSavedTopology(previousPlan)
+	clusterID, saved := d.readSavedTopology(previousPlan, stored)
 	lastPlan := previousPlan
 	// The start that forced stored can have failed before any node adopted it.
-	if base, basePlan := d.loadBase(stored); base != nil && saved != nil && saved.Version < stored.Version {
+	forced := stored
+	base, basePlan := d.loadBase(forced)
+	if base != nil && saved != nil && saved.Version < stored.Version {
 		stored, previousPlan = base, basePlan
 	}
 	if saved != nil && saved.Version >= stored.Version {
 		stored = saved
 	}
 	joinedAddresses := listJoinedAddresses(stored, previousPlan)
-	running, err := fetchRunningTopology(options, clusterID, joinedAddresses)
+	running, silentCount, err := fetchRunningTopology(options, clusterID, joinedAddresses)
 	if err != nil {
 		return nil, err
 	}
@@ -161,9 +164,18 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 			previousPlan = lastPlan
 		}
 	}
+	// The source has then stored another change instead of forced, which some planned nodes can have.
+	isSuperseded := base != nil && running != nil && running.Version > base.Version && running.Version <= forced.Version &&
+		stored.Version <= forced.Version && !running.HasSameNodes(forced)
+	if isSuperseded {
+		stored = running
+	}
+	if isSuperseded || base != nil && hasEarlierAddress(stored, basePlan, lastPlan) {
+		previousPlan = basePlan
+	}
 	next := mergeTopologies(stored, previousPlan, plan)
 	next.Version = stored.Version
-	isChanged := !bytes.Equal(config.FormatTopology(next), config.FormatTopology(stored))
+	isChanged := isSuperseded || !bytes.Equal(config.FormatTopology(next), config.FormatTopology(stored))
 	if isChanged {
 		next.Version += forcedVersionStep
 	}
@@ -174,8 +186,8 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 	if isChanged {
 		// Only a majority can commit without the planned members, which then cannot commit without it. On PostgreSQL,
 		// a change has a commit index as its version, and so outranks next.
-		if running == nil && clusterID != "" && 2*len(joinedAddresses) > len(members.List(stored)) && d.config.Postgres == nil {
-			return nil, fmt.Errorf("%w at addresses=%v; start one, or use the earlier flags, which give node_address=%s to %s",
+		if 2*silentCount > len(members.List(stored)) && d.config.Postgres == nil {
+			return nil, fmt.Errorf("%w at addresses=%v; start them, or use the earlier flags, which give node_address=%s to %s",
 				errJoinedMembersSilent, joinedAddresses, previousPlan.Nodes[0].NodeAddress, previousPlan.Nodes[0].Name)
 		}
 		if err := cmp.Or(d.updateFile(basePlanFileName, config.FormatTopology(previousPlan)), d.updateFile(baseTopologyFileName, config.FormatTopology(stored))); err != nil {
@@ -184,6 +196,15 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 	}
 	*plan = *reduced
 	return next, nil
+}
+
+// hasEarlierAddress reports whether placement lists a node at its address in basePlan, although plan has moved it.
+func hasEarlierAddress(placement, basePlan, plan *topology.Map) bool {
+	return slices.ContainsFunc(basePlan.Nodes, func(before topology.Node) bool {
+		listed, _ := placement.FindNode(before.Name)
+		planned, isPlanned := plan.FindNode(before.Name)
+		return isPlanned && planned.NodeAddress != before.NodeAddress && listed.NodeAddress == before.NodeAddress
+	})
 }
 
 // loadBase returns the topology and the plan from which placement was derived, or nil unless it was forced.
@@ -210,10 +231,12 @@ func reducePlan(plan, placement *topology.Map) (*topology.Map, error) {
 	return reduced, nil
 }
 
-// readSavedTopology returns the cluster ID in the data directories of plan, preferring that of a source member, and
-// the latest topology of that cluster in any of them, or nil.
-func (d *clusterDirectory) readSavedTopology(plan *topology.Map) (clusterID string, saved *topology.Map) {
-	for _, member := range slices.Concat(members.List(plan), plan.Nodes) {
+// readSavedTopology returns the cluster ID in the data directories of plan, and the latest topology of that cluster in any of
+// them, or nil. The nodes that placement lists decide the ID, because a removed one can keep that of an earlier cluster.
+func (d *clusterDirectory) readSavedTopology(plan, placement *topology.Map) (clusterID string, saved *topology.Map) {
+	listed, _ := reducePlan(plan, placement)
+	listed = cmp.Or(listed, plan)
+	for _, member := range slices.Concat(members.List(listed), listed.Nodes, plan.Nodes) {
 		path := d.getDataDirectory(member.Name)
 		savedID := node.ReadClusterID(path)
 		if clusterID = cmp.Or(clusterID, savedID); savedID != clusterID {
@@ -239,23 +262,32 @@ func listJoinedAddresses(placement, plan *topology.Map) (addresses []string) {
 
 // fetchRunningTopology asks the joined source members at addresses, which can commit changes while the planned
 // nodes are stopped. It returns nil if none answers.
-func fetchRunningTopology(options Options, clusterID string, addresses []string) (*topology.Map, error) {
+func fetchRunningTopology(options Options, clusterID string, addresses []string) (latest *topology.Map, silentCount int, err error) {
 	// Without clusterID, another cluster could answer at one of addresses.
 	if len(addresses) == 0 || clusterID == "" {
-		return nil, nil
+		return nil, 0, nil
 	}
 	// A start that can still be refused must create no authority.
 	options.IsSecure = false
 	access, err := options.prepareSecurity()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	ctx := wire.WithClusterID(context.Background(), clusterID)
-	document, err := fleet.FetchDocument(security.WithAccess(ctx, access), addresses)
-	if err != nil || document.IsProvisional() {
-		return nil, nil
+	ctx := security.WithAccess(wire.WithClusterID(context.Background(), clusterID), access)
+	documents := make([]*settings.Document, len(addresses))
+	var calls sync.WaitGroup
+	for i, address := range addresses {
+		calls.Go(func() { documents[i], _ = fleet.FetchDocument(ctx, []string{address}) })
 	}
-	return document.Topology, nil
+	calls.Wait()
+	for _, document := range documents {
+		if document == nil || document.IsProvisional() {
+			silentCount++
+		} else if latest == nil || document.Topology.Version > latest.Version {
+			latest = document.Topology
+		}
+	}
+	return latest, silentCount, nil
 }
 
 // mergeTopologies keeps the splits, drains, removals and joins of stored, and applies what the flags have changed.
