@@ -6,4 +6,4 @@
 - **Fix:** unchanged flags force no version, and the nodes start at once. The supervisor stops waiting for a node that a later topology has removed.
   Changed flags first need an answer if the joined members are a majority of the embedded source, because only then can they commit alone.
 - **Tests:** `TestStartKeepsAChangeOfSilentJoinedMembers` and `TestChangedFlagsWaitForASilentJoinedMajority` in `cmd/freshpath`.
-- **Cost:** with changed flags and a silent joined majority, no node starts until one answers, and the start fails after `--ready-timeout`. Such a source cannot commit either, unless those members were never promoted. The earlier flags start it.
+- **Cost:** with changed flags and a silent joined majority, no node starts until enough of them answer, and the start fails after `--ready-timeout`. Such a source cannot commit either, unless those members were never promoted. The earlier flags start it.
