@@ -193,6 +193,11 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 		if err := cmp.Or(d.updateFile(basePlanFileName, config.FormatTopology(previousPlan)), d.updateFile(baseTopologyFileName, config.FormatTopology(stored))); err != nil {
 			return nil, err
 		}
+	} else if next.Version != forced.Version {
+		// A later version that the source issues must not pass for the forced one.
+		if err := os.RemoveAll(d.getPrivatePath(baseTopologyFileName)); err != nil {
+			return nil, err
+		}
 	}
 	*plan = *reduced
 	return next, nil

@@ -136,3 +136,17 @@ func TestRemovedMemberDoesNotDecideTheClusterID(t *testing.T) {
 	require.NoError(t, d.prepareStart(movedPortOffset))
 	d.requireDrainAtPlannedAddress()
 }
+
+func TestAbandonedStartLetsNoLaggingMemberRevertAChange(t *testing.T) {
+	d := newTestDirectory(t, 1)
+	require.NoError(t, d.prepareStart(movedPortOffset))
+	require.NoError(t, d.prepareStart(0))
+	lagging := d.stored.Clone()
+	lagging.Version++
+	d.answers[0].Store(lagging)
+	d.saveTopology("replica-r1-0", "current", d.buildDrain(forcedVersionStep))
+	for range 2 {
+		require.NoError(t, d.prepareStart(0))
+		d.requireDrainAtPlannedAddress()
+	}
+}
