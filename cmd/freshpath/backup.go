@@ -44,7 +44,7 @@ func (c *backupCommand) Run(ctx context.Context) error {
 	} else if cfg.Postgres != nil {
 		return errors.New("the cluster's source is PostgreSQL; back up that database with its own tools")
 	}
-	snapshot, err := c.fetchSnapshot(ctx, document.Topology, nil)
+	snapshot, err := c.fetchSnapshot(ctx, c.addOmittedNodes(ctx, document.Topology), nil)
 	if err != nil {
 		return err
 	}

@@ -40,9 +40,10 @@ type snapshotFlags struct {
 	Timeout    time.Duration `default:"10s" help:"How long to look for a node that is current."`
 }
 
-// listSnapshotNodes puts head replicas first, to spare the source. For AllowStale, it returns only those with the highest index.
-func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topology.Map) ([]topology.Node, error) {
-	nodes := append(placement.SelectNodes(func(member *topology.Node) bool { return member.IsHead }), listSourceMembers(placement)...)
+// listSnapshotNodes puts head replicas first, to spare the source. For AllowStale, it returns only those with the highest index,
+// and a warning for each node that has not told its index.
+func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topology.Map) (nodes []topology.Node, warnings []string, _ error) {
+	nodes = append(placement.SelectNodes(func(member *topology.Node) bool { return member.IsHead }), listSourceMembers(placement)...)
 	for _, member := range placement.Standby {
 		// A drained or joining head follows the source too.
 		if member.IsHead && f.AllowStale {
@@ -55,12 +56,9 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 	}
 	statuses, failures := node.FetchStatuses(ctx, addresses)
 	ranks := map[string]uint64{}
-	isCurrent := func(status node.Status) bool {
-		return status.AgeMilliseconds != nil && *status.AgeMilliseconds < time.Second.Milliseconds()
-	}
-	isOutage := !slices.ContainsFunc(statuses, isCurrent)
+	isOutage := !slices.ContainsFunc(statuses, hasCurrentRows)
 	if f.AllowStale && isOutage && slices.ContainsFunc(statuses, isWaitingForOneHistory) {
-		return nil, fmt.Errorf("%w: %s; stop each member and head replica whose history is not to be saved", errHistoryConflict, describeAppliedIndexes(statuses))
+		return nil, nil, fmt.Errorf("%w: %s; stop each member and head replica whose history is not to be saved", errHistoryConflict, describeAppliedIndexes(statuses))
 	}
 	var highestIndex uint64
 	for _, status := range statuses {
@@ -70,23 +68,35 @@ func (f snapshotFlags) listSnapshotNodes(ctx context.Context, placement *topolog
 		// A node without a cluster ID has no rows.
 		switch withheld := node.FindUnverifiedTokenError(failures[i]); {
 		case f.AllowStale && isOutage && withheld != nil && withheld.ClusterID != "":
-			return nil, fmt.Errorf("%s may have the most recent data: %w", nodes[i].Name, failures[i])
+			return nil, nil, fmt.Errorf("%s may have the most recent data: %w", nodes[i].Name, failures[i])
 		case f.AllowStale && isOutage && status.IsStoreClosed && status.ClusterID != "":
-			return nil, fmt.Errorf("%s may have the most recent data: %w; to take older data from another node, stop it", nodes[i].Name, errStoreClosed)
+			return nil, nil, fmt.Errorf("%s may have the most recent data: %w; to take older data from another node, stop it", nodes[i].Name, errStoreClosed)
+		case f.AllowStale && failures[i] != nil:
+			warnings = append(warnings, fmt.Sprintf("%s has not answered, and may have more recent data: %v", nodes[i].Name, failures[i]))
 		case f.AllowStale && status.UnservedIndex > highestIndex:
 			// A head's store of an earlier release can lack a transaction, so any other store of that index is preferred.
-			ranks[nodes[i].Name] = status.UnservedIndex
+			ranks[nodes[i].HTTPAddress] = status.UnservedIndex
 		case f.AllowStale:
-			ranks[nodes[i].Name] = status.AppliedIndex
-		case isCurrent(status):
-			ranks[nodes[i].Name] = 1
+			ranks[nodes[i].HTTPAddress] = status.AppliedIndex
+		case hasCurrentRows(status):
+			ranks[nodes[i].HTTPAddress] = 1
 		}
 	}
-	slices.SortStableFunc(nodes, func(a, b topology.Node) int { return cmp.Compare(ranks[b.Name], ranks[a.Name]) })
-	if i := slices.IndexFunc(nodes, func(member topology.Node) bool { return ranks[member.Name] < ranks[nodes[0].Name] }); f.AllowStale && i >= 0 {
+	slices.SortStableFunc(nodes, func(a, b topology.Node) int { return cmp.Compare(ranks[b.HTTPAddress], ranks[a.HTTPAddress]) })
+	if i := slices.IndexFunc(nodes, func(member topology.Node) bool { return ranks[member.HTTPAddress] < ranks[nodes[0].HTTPAddress] }); f.AllowStale && i >= 0 {
 		nodes = nodes[:i]
 	}
-	return nodes, nil
+	return nodes, warnings, nil
+}
+
+// addOmittedNodes returns placement, or for AllowStale a copy that also has the result of findOmittedNodes.
+func (f snapshotFlags) addOmittedNodes(ctx context.Context, placement *topology.Map) *topology.Map {
+	if !f.AllowStale {
+		return placement
+	}
+	extended := placement.Clone()
+	extended.Nodes = append(extended.Nodes, f.findOmittedNodes(ctx, placement.ListAllNodes())...)
+	return extended
 }
 
 func isWaitingForOneHistory(status node.Status) bool {
@@ -106,13 +116,16 @@ func describeAppliedIndexes(statuses []node.Status) string {
 
 func (f snapshotFlags) fetchSnapshot(ctx context.Context, placement *topology.Map, tables []string) (io.ReadCloser, error) {
 	deadline := time.Now().Add(f.Timeout)
-	nodes, err := f.listSnapshotNodes(ctx, placement)
+	nodes, warnings, err := f.listSnapshotNodes(ctx, placement)
 	// The other members report a conflict for a few seconds after its cause has been stopped.
 	for (errors.Is(err, errStoreClosed) || errors.Is(err, errHistoryConflict)) && time.Now().Before(deadline) && watch.Sleep(ctx, storePollInterval) {
-		nodes, err = f.listSnapshotNodes(ctx, placement)
+		nodes, warnings, err = f.listSnapshotNodes(ctx, placement)
 	}
 	if err != nil {
 		return nil, err
+	}
+	for _, warning := range warnings {
+		fmt.Fprintln(os.Stderr, "warning:", warning)
 	}
 	snapshot, err := backup.FetchSnapshot(ctx, nodes, tables, f.AllowStale, f.Timeout)
 	if errors.Is(err, backup.ErrUnavailable) && !f.AllowStale {
@@ -159,7 +172,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := c.fetchSnapshot(ctx, document.Topology, c.Table)
+	snapshot, err := c.fetchSnapshot(ctx, c.addOmittedNodes(ctx, document.Topology), c.Table)
 	if err != nil {
 		return err
 	}

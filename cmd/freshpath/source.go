@@ -32,7 +32,7 @@ func (c *declareLostCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	members := members.List(&topology.Map{Nodes: nodes})
+	members := members.List(&topology.Map{Nodes: append(nodes, c.findOmittedNodes(ctx, nodes)...)})
 	var addresses []string
 	for _, member := range members {
 		addresses = append(addresses, member.HTTPAddress)
@@ -50,6 +50,11 @@ func (c *declareLostCommand) Run(ctx context.Context) error {
 	isRunning := lostIndex >= 0 && failures[lostIndex] == nil
 	if isRunning && !awaitsAcceptance(statuses[lostIndex]) {
 		return fmt.Errorf("%s is running, so it is not lost", c.Member)
+	}
+	// A member that awaits an acceptance has every report that it needs.
+	mayNeedReport := func(status node.Status) bool { return status.Name != "" && !awaitsAcceptance(status) }
+	if lostIndex < 0 && slices.ContainsFunc(statuses, awaitsAcceptance) && !slices.ContainsFunc(statuses, mayNeedReport) {
+		return fmt.Errorf("the topology does not list %s, and no member waits for its report; to accept the loss, name a listed member that waits, or pass --address with the http_address of %s", c.Member, c.Member)
 	}
 	failure := errors.New("no member accepted the declaration")
 	var refusal error

@@ -56,6 +56,8 @@ type Environment struct {
 	Topology *watch.Value[*topology.Map]
 	// FileSourceNames are the source members of the topology with which the node was started.
 	FileSourceNames []string
+	// OmittedNodes is the state of settings.Store.ListOmittedNodes. It is usually nil.
+	OmittedNodes atomic.Pointer[[]topology.Node]
 	// AwaitsSettings says that Config and Topology come from the node's own files, which can be old
 	// copies, or lack a change of which it has been told. It is cleared after they have been brought up to date from the cluster.
 	AwaitsSettings atomic.Bool

@@ -190,6 +190,7 @@ func newNode(ctx context.Context, options Options, directory *dataDirectory) (*n
 		forcedTopology = options.Topology
 	}
 	n.settings = settings.NewStore(n.env, forcedTopology)
+	n.settings.LoadOmittedNodes()
 	if stored != nil {
 		err = n.settings.Adopt(stored)
 	}

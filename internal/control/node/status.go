@@ -47,6 +47,8 @@ type Status struct {
 	// cluster or is switching to new ones. SettingsError is why it has not adopted later ones.
 	settings.Versions
 	SettingsError string `json:"settings_error,omitempty"`
+	// OmittedNodes is the result of settings.Store.ListOmittedNodes.
+	OmittedNodes []topology.Node `json:"omitted_nodes,omitempty"`
 	// StartID changes when the node restarts.
 	StartID string `json:"start_id"`
 	// WallTime is the node's calendar clock.
@@ -124,7 +126,7 @@ func (n *node) getStatus() Status {
 		State: state, Versions: versions, SettingsError: n.settings.GetFailure(), StartID: n.startID, Rates: n.rates.Load(), PeakAgeMilliseconds: n.peakAgeMilliseconds.Load(),
 		Name: self.Name, Role: self.Role, Region: self.Region, Slots: self.Slots.String(),
 		AppliedIndex: uint64(role.AppliedIndex), IsReady: role.IsReady, IsStoreClosed: role.IsStoreClosed, Details: role.Details,
-		ClusterID: n.env.Endpoint.GetClusterID(), Version: GetVersion(),
+		ClusterID: n.env.Endpoint.GetClusterID(), Version: GetVersion(), OmittedNodes: n.settings.ListOmittedNodes(),
 		WallTime: n.env.Clock.ReadWallTime().UTC(), UptimeSeconds: int64(time.Since(n.startedAt).Seconds()),
 	}
 	if self.Role == topology.RoleCache && status.IsReady && n.env.Config.Load().Restore.IsRunning {

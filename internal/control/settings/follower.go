@@ -206,6 +206,7 @@ func (s *Store) adoptCompressed(compressed []byte, isAuthoritative bool) error {
 		s.failure.Store(err.Error())
 		return err
 	}
+	s.recordOmittedNodes(document)
 	return s.adopt(document, isAuthoritative)
 }
 
