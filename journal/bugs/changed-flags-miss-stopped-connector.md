@@ -5,5 +5,5 @@
 - **Cause:** the stored topology outranked the forced one, but `plan.yaml` had the new ports. Nodes at the earlier ports then passed for joined ones.
 - **Fix:** a topology that lists a moved node at its address in the base plan is merged from that plan.
 - **Test:** `TestChangeOfTheSourceSupersedesAnInterruptedStart` in `internal/control/localcluster`.
-- **What remains:** the first such start still fails after `--ready-timeout`, because only a connector can read the stored topology. The same command then works.
+- **What remains:** the first such start still fails after `--ready-timeout`, because only a connector can read the stored topology. The same command then works. `postgres/changed-flags-miss-stopped-connector-remainder` in `test/knownbugs` shows it.
 - **Cost:** none.

@@ -6,4 +6,4 @@
 - **Fix:** a node keeps the moment of its last revocation, and its streams take no watermark from before that.
 - **Test:** `TestPartitionedHeadRestoresNoRevokedWatermark` in `internal/control/node`.
 - **Cost:** after a revocation, a cache refuses until its upstream has a later watermark, also if that upstream only lags on the right history.
-- **What remains:** by the code, a cache that starts after the stop knows of no revocation, and takes that head's watermark. It is listed with [old-copy-before-later-node](old-copy-before-later-node.md), and has no script of its own.
+- **What remains:** a cache that starts after the stop knows of no revocation, and takes that head's watermark. It is listed with [old-copy-before-later-node](old-copy-before-later-node.md). `history/revoked-watermark-returns-remainder` in `test/knownbugs` shows it: 60 of 60 reads were stale, and none without the restart.
