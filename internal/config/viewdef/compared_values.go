@@ -9,15 +9,19 @@ import (
 	"github.com/betterfield/freshpath/internal/config/keyformat"
 )
 
+// maxFollowedMapCount bounds the work for a chain of calls of map, each of which can double the values.
+const maxFollowedMapCount = 100
+
 // comparedValue lists what one side of a comparison can be.
 type comparedValue struct {
 	// types are those of the values that are neither references nor strings.
 	types      typeSet
 	references []reference
 	// variableIndexes holds the variable of each of references.
-	variableIndexes []int
-	strings         []string
-	operator        string
+	variableIndexes  []int
+	strings          []string
+	operator         string
+	followedMapCount int
 }
 
 // operandSwapper turns a comparison operator into the one for swapped operands.
@@ -68,12 +72,12 @@ func (c *compiler) addComparedValue(value *comparedValue, node ast.Node, path []
 			children, childPath = n.Arguments, slices.Concat([]string{keyformat.AnyElement}, path)
 		case isExtremum:
 			children, childPath = n.Arguments, path
-		case n.Name == "map" && len(n.Arguments) == 2 && len(path) > 0 && !c.followsMap:
-			// A chain of calls is not followed, because each could double the values.
+		case n.Name == "map" && len(n.Arguments) == 2 && len(path) > 0 && value.followedMapCount < maxFollowedMapCount:
+			value.followedMapCount++
 			outerArray := c.loopArray
-			c.loopArray, c.followsMap = n.Arguments[0], true
+			c.loopArray = n.Arguments[0]
 			c.addComparedValue(value, n.Arguments[1].(*ast.PredicateNode).Node, path[1:])
-			c.loopArray, c.followsMap = outerArray, false
+			c.loopArray = outerArray
 			return
 		}
 	case *ast.ConditionalNode:
@@ -166,9 +170,9 @@ type ComparedValue struct {
 // IsOrdering reports whether operator is one of <, <=, > and >=.
 func IsOrdering(operator string) bool { return strings.ContainsAny(operator, "<>") }
 
-// IsTextSearch reports whether operator looks for one string within another.
+// IsTextSearch reports whether operator looks for a string or a regular expression within a string.
 func IsTextSearch(operator string) bool {
-	return operator == "contains" || operator == "startsWith" || operator == "endsWith"
+	return operator == "contains" || operator == "startsWith" || operator == "endsWith" || operator == "matches"
 }
 
 // ListComparedValues returns the sides of each comparison in an expression. It must follow ApplyKeyLayouts.

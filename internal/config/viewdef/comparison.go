@@ -115,7 +115,7 @@ func (d *Definition) listRanks() (ranks []*expression) {
 // It must follow ApplyKeyLayouts.
 func (d *Definition) ListOrderedColumns() (columns []keyformat.Origin) {
 	for _, rank := range d.listRanks() {
-		columns = append(columns, d.describeExpression(rank).ListOrigins()...)
+		columns = append(columns, d.describeComparedValue(rank, rank.result).Columns...)
 	}
 	for _, e := range d.expressions {
 		columns = append(columns, d.describeComparedValue(e, e.extremumOperands).Columns...)

@@ -76,6 +76,8 @@ type expression struct {
 	// textOperands are the references that it uses where they can be meant as strings.
 	textOperands []reference
 	comparisons  [][2]comparedValue
+	// result is what the expression can return. Unlike alternatives, it follows map, and only the check reads it.
+	result comparedValue
 	// extremumOperands are the values that the functions min and max order.
 	extremumOperands  comparedValue
 	hasStringConstant bool
@@ -123,6 +125,7 @@ func compileExpression(source string, scope map[string]reference) (*expression, 
 		c.alternatives = c.listAlternatives(tree.Node, nil)
 	}
 	if c.err == nil {
+		c.addComparedValue(&c.result, tree.Node, nil)
 		c.textOperands = c.listTextOperands(tree.Node)
 	}
 	if c.typeError != nil {
@@ -160,8 +163,6 @@ type compiler struct {
 	isInPredicate bool
 	// variableIndexes holds the variable of each compiled node that is a reference.
 	variableIndexes map[ast.Node]int
-	// followsMap says that addComparedValue is within a call of map.
-	followsMap bool
 	// loopArray is that of the predicate that is being compiled.
 	loopArray ast.Node
 	// usage is that of the node that is being compiled. isInChoice says that this is in a branch of `??` or `?:`.

@@ -90,6 +90,8 @@ type Catalog struct {
 	isInstalled        bool
 	// unusedLocale is the database's lc_monetary, if that formats money otherwise than the connector does by default.
 	unusedLocale string
+	// hasDefaultMoneyFormat says that the connection formats money as the locale C does.
+	hasDefaultMoneyFormat bool
 	// publication is nil if it does not exist.
 	publication *publication
 }

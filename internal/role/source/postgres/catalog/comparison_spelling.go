@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/netip"
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -32,6 +34,9 @@ var (
 	decimalPattern  = regexp.MustCompile(`^-?\d+(\.\d+)?$`)
 	uuidPattern     = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 	macPattern      = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2})+$`)
+	// Of the amounts that dollarPattern matches, moneyPattern matches those that PostgreSQL prints in the locale C.
+	dollarPattern = regexp.MustCompile(`^-?\$-?[\d,.]+$`)
+	moneyPattern  = regexp.MustCompile(`^-?\$(0|[1-9]\d{0,2}(,\d{3})*)\.\d\d$`)
 	// zonePattern matches the offset of a timetz as PostgreSQL prints it.
 	zonePattern = regexp.MustCompile(`[+-]\d\d((:\d\d)?:(0[1-9]|[1-5]\d))?$`)
 	// typeCharacters holds the digits and the punctuation that the text of a type can have.
@@ -76,9 +81,13 @@ func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyf
 
 // findSearchProblem describes a column of text in which a view can miss a value of pattern that LIKE finds, or returns "".
 func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
+	constants, dependsOnCase := pattern.Strings, hasCase
+	if text.Operator == "matches" {
+		constants, dependsOnCase = nil, isCaseSensitivePattern
+	}
 	for i, origin := range text.Columns {
 		column := findColumn(origin)
-		for _, constant := range pattern.Strings {
+		for _, constant := range constants {
 			// Unless the text must end there, a last % finds the start of an escape.
 			if text.Operator != "endsWith" && column.checkEscapes(text.Formats[i], strings.TrimSuffix(constant, "%")) == "" {
 				continue
@@ -87,7 +96,7 @@ func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyf
 				return fmt.Sprintf("%s with %q by %s, but %s", &column, constant, text.Operator, hint), origin.Table
 			}
 		}
-		if column.isCitext() && !origin.IsSubstring && (len(pattern.Columns) > 0 || slices.ContainsFunc(pattern.Strings, hasCase)) {
+		if column.isCitext() && !origin.IsSubstring && (len(pattern.Columns) > 0 || slices.ContainsFunc(pattern.Strings, dependsOnCase)) {
 			return fmt.Sprintf("%s by %s, but %s", &column, text.Operator, caseHint), origin.Table
 		}
 	}
@@ -95,6 +104,22 @@ func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyf
 }
 
 func hasCase(text string) bool { return strings.ToLower(text) != strings.ToUpper(text) }
+
+// isCaseSensitivePattern reports whether the regular expression pattern takes only one case of a literal, or of an ASCII letter in a class.
+func isCaseSensitivePattern(pattern string) bool {
+	// The view's compiler has made the same calls without an error.
+	parsed, _ := syntax.Parse(pattern, syntax.Perl)
+	automaton, _ := syntax.Compile(parsed.Simplify())
+	return slices.ContainsFunc(automaton.Inst, func(instruction syntax.Inst) bool {
+		letters := "abcdefghijklmnopqrstuvwxyz"
+		if len(instruction.Rune) == 1 {
+			letters = string(instruction.Rune)
+		}
+		return strings.ContainsFunc(letters, func(letter rune) bool {
+			return instruction.MatchRune(unicode.ToLower(letter)) != instruction.MatchRune(unicode.ToUpper(letter))
+		})
+	})
+}
 
 // checkEscapes returns the cause and the remedy if constant lacks an escape that c has in a key part with format.
 func (c *joinColumn) checkEscapes(format keyformat.Format, constant string) string {
@@ -152,6 +177,8 @@ func (c *joinColumn) checkComparedConstant(operator, constant string) string {
 		return intervalHint
 	case oid == moneyOID && (viewdef.IsOrdering(operator) || decimalPattern.MatchString(constant)):
 		return moneyHint
+	case oid == moneyOID && c.hasDefaultMoneyFormat && dollarPattern.MatchString(constant) && !moneyPattern.MatchString(constant):
+		return `the column is spelled as "$1,000.00" or "-$0.50"; write the constant so`
 	case c.baseType.Output == "array_out" && c.spelling == keyformat.SpellingField && constant[0] == '{':
 		return "the field is an array; compare it with an array, such as ['a', 'b']"
 	case (oid == pgtype.MacaddrOID || oid == pgtype.Macaddr8OID) && !viewdef.IsOrdering(operator) && !macPattern.MatchString(constant):

@@ -29,6 +29,8 @@ type joinColumn struct {
 	// baseType is the type without domains. Its Modifier is that of the column.
 	baseType dataType
 	spelling keyformat.Spelling
+	// hasDefaultMoneyFormat is that of the Catalog.
+	hasDefaultMoneyFormat bool
 }
 
 // textForm is equal for two types that give equal values the same text.
@@ -46,7 +48,9 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 		if index < 0 || relations[index] == nil {
 			return joinColumn{}
 		}
-		return newJoinColumn(&relations[index].Members[0], origin)
+		column := newJoinColumn(&relations[index].Members[0], origin)
+		column.hasDefaultMoneyFormat = c.hasDefaultMoneyFormat
+		return column
 	}
 	hasProblem := map[*config.View]bool{}
 	for _, table := range cfg.Tables {
