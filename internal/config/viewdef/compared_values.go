@@ -68,6 +68,9 @@ func (c *compiler) addComparedValue(value *comparedValue, node ast.Node, path []
 		}
 	case *ast.BuiltinNode:
 		switch isExtremum := n.Name == "min" || n.Name == "max"; {
+		case len(n.Arguments) > 0 && c.programs[n.Arguments[0]] == nil:
+			// compileMistake has left the arguments without variables, and their predicates can be nested.
+			children = nil
 		case isExtremum && len(n.Arguments) == 1:
 			children, childPath = n.Arguments, slices.Concat([]string{keyformat.AnyElement}, path)
 		case isExtremum:

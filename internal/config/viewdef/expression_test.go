@@ -107,3 +107,12 @@ func TestNumberInKeyKeepsEveryDigit(t *testing.T) {
 	cause, _ := lookup.DecodeRowFailure([]byte(output))
 	require.Contains(t, cause, "exponent")
 }
+
+func TestCheckSkipsArgumentsOfCallWithWrongCount(t *testing.T) {
+	for _, source := range []string{"first(row.a, 1)", "first(map(row.a, first(map(#, #))), 1)"} {
+		compiled, err := compileExpression(source, map[string]reference{"row": {kind: referenceRow}})
+		require.NoError(t, err)
+		require.ErrorContains(t, compiled.typeError, "does not take 2 arguments")
+		require.Empty(t, compiled.result.references, source)
+	}
+}
