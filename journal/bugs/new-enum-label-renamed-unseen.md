@@ -14,3 +14,4 @@
 - **Cost:** a table is read again if it gets a row with a new label during its load. An inspection that finds a new label takes one more statement, during which no heartbeat is sent. In three runs each on loopback, it took
   2-6 ms with one page, 66-90 ms with 100,000 labels in full pages, and 0.54 s with about 490 pages that were not full. Above 512 such pages the table is reloaded instead.
   `currtid2` is not in PostgreSQL's manual. If the call fails, the table is reloaded too.
+- **Upgrade:** a row that the unreleased ef616db stored with the earlier name keeps it. That concerns no release: the upgrade from a95a575, the last one, takes a snapshot, which repairs the row.

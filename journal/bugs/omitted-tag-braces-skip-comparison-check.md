@@ -8,5 +8,5 @@
   It runs to the closing brace, because a tag's value can contain the pattern's separator, which would shift the later parts. [Its regressions](omitted-tag-braces-regressions.md) have their own entry.
 - **Rejected:** refusing such patterns would refuse right views, such as those from `price:<id>`. An alignment for the check alone would have left the missed joins.
 - **Tests:** `TestPatternThatOmitsLiteralsIsChecked`, `TestPatternWithoutBracesDecodesItsParts`.
-- **Cost:** a pattern that splits a tag's value must have the braces, as the changelog says. A placeholder that omits only text after its column, as `<weight>` in `t:<weight>:<day>` does for `t:<weight>kg:<day>`,
-  could be meant to split the value. It and the parts after it remain plain text.
+- **Cost:** a pattern that splits a tag's value must have the braces, as the changelog says. A placeholder that omits only text after its column, as `<weight>` in `t:<weight>:<day>` does for `t:<weight>-kg:<day>`,
+  could be meant to split the value. It and the parts after it [remain plain text](view-comparison-passes-check-remainder.md).

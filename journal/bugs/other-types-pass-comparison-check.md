@@ -5,4 +5,4 @@
 - **Cause:** the check had no rule for these types, and followed no value through `map`, `min` or `max`.
 - **Fix:** it refuses the order of `interval` and `money` and their comparison with a number, and checks constants of `timetz`, `inet`, `cidr`, `macaddr` and arrays. It follows `min`, `max` and one call of `map`.
 - **Test:** `TestComparisonOfEscapedPartsAndOtherTypesIsChecked`.
-- **Cost:** such views are refused. The result of `map` over another `map` is a new value, because each call could double the work of the check. A `timetz` is ordered by its text, whatever its offset.
+- **Cost:** such views are refused. Chains of `map` and the order of `timetz` have [their own entry](view-comparison-passes-check-remainder.md).
