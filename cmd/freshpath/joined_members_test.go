@@ -239,3 +239,28 @@ func TestClusterUpStartsWithoutAPlannedCache(t *testing.T) {
 		return exitCode == 0
 	})
 }
+
+func TestRestartKeepsANodeThatJoinedAtEarlierPorts(t *testing.T) {
+	t.Parallel()
+	const name = "cache-r1-0"
+	shape := smallShape
+	shape.Caches = 2
+	earlierPort := findBasePort(t, shape.CountPorts())
+	c := startCluster(t, localcluster.Options{Shape: shape, BasePort: earlierPort, ConfigFile: writeConfig(t, "30s"), ReadyTimeout: poller.Timeout})
+	expected, _ := c.fetchTopology().FindNode(name)
+	options := c.options
+	options.BasePort = findBasePort(t, shape.CountPorts())
+	c.Stop()
+	c = startCluster(t, options)
+	c.requireSuccess("topology remove " + name + " --force --timeout 1m")
+	seed, _ := c.fetchTopology().FindNode("source-r1-0")
+	startProcess(t, "node", "--seed", seed.HTTPAddress, "--name", name, "--role", "cache", "--region", "r1",
+		"--base-port", strconv.Itoa(earlierPort), "--data-dir", t.TempDir())
+	poller.WaitUntil(t, "the cache had joined", func() bool {
+		listed, _ := c.fetchTopology().FindNode(name)
+		return listed == expected
+	})
+	c.Stop()
+	actual, _ := startCluster(t, options).fetchTopology().FindNode(name)
+	require.Equal(t, expected.NodeAddress, actual.NodeAddress)
+}

@@ -212,6 +212,17 @@ func hasEarlierAddress(placement, basePlan, plan *topology.Map) bool {
 	})
 }
 
+// removeAppliedBase forgets the base of a forced topology once committed has its addresses. A node that joins at
+// an address of the base plan afterwards would otherwise pass for one that has not moved.
+func (d *clusterDirectory) removeAppliedBase(committed *topology.Map) error {
+	basePlan, baseErr := config.LoadTopology(d.getPrivatePath(basePlanFileName))
+	plan, planErr := config.LoadTopology(d.getPrivatePath(planFileName))
+	if baseErr == nil && planErr == nil && !hasEarlierAddress(committed, basePlan, plan) {
+		return os.RemoveAll(d.getPrivatePath(baseTopologyFileName))
+	}
+	return nil
+}
+
 // loadBase returns the topology and the plan from which placement was derived, or nil unless it was forced.
 func (d *clusterDirectory) loadBase(placement *topology.Map) (base, basePlan *topology.Map) {
 	base, topologyErr := config.LoadTopology(d.getPrivatePath(baseTopologyFileName))

@@ -201,7 +201,7 @@ func (c *Cluster) checkSettings(ctx context.Context) error {
 		return fmt.Errorf("%w: %w", errFatal, err)
 	}
 	c.readyTopology = document.Topology
-	return c.directory.saveConfig(configuration)
+	return errors.Join(c.directory.saveConfig(configuration), c.directory.removeAppliedBase(document.Topology))
 }
 
 // probeCache commits through cache, and reads a key of each table and view from it.
