@@ -87,16 +87,19 @@ type Origin struct {
 	// IsSubstring says that the value is only some of the column's text, as <month> in <year>-<month>-<day>,
 	// or has literal text of the key around it, such as the braces of a hash tag.
 	IsSubstring bool
+	// UnescapedSeparator is zero, or the byte at which a pattern ends the value although the key does not escape it.
+	// The column's type then decides whether the value is a substring.
+	UnescapedSeparator byte
 }
 
-// String implements fmt.Stringer. It omits IsSubstring, which changes no row and so belongs in no view's fingerprint.
+// String implements fmt.Stringer. It omits IsSubstring and UnescapedSeparator, which change no row and so belong in no view's fingerprint.
 func (o Origin) String() string {
 	return fmt.Sprintf("{%s %s %t %d}", o.Table, o.Column, o.IsElement, o.Spelling)
 }
 
-// GetWholeValue returns o without IsSubstring.
+// GetWholeValue returns o without IsSubstring and UnescapedSeparator.
 func (o Origin) GetWholeValue() Origin {
-	o.IsSubstring = false
+	o.IsSubstring, o.UnescapedSeparator = false, 0
 	return o
 }
 
@@ -245,8 +248,10 @@ func (l Layout) AlignPattern(literals []string) (parts []Part, hasSameEnd bool) 
 			isLast := (i+1 == len(indexes) || indexes[i+1] != index) && strings.HasPrefix(literals[i+1], after) && (after != "" || literals[i+1] == "")
 			// A view can put another separator after a part, such as a hyphen after a date, at which the pattern then splits it.
 			canSplit := separatorCount < len(l.Parts) && parts[i].Format > Plain && !l.escapesSeparator(index) && !strings.HasPrefix(after, ":")
-			if !isFirst || !isLast || canSplit {
+			if !isFirst || !isLast {
 				parts[i].markSubstring()
+			} else if canSplit && after != "" && parts[i].Origin.Table != "" {
+				parts[i].Origin.UnescapedSeparator = after[0]
 			}
 		}
 	}

@@ -18,6 +18,8 @@ type Comparison struct {
 	CanBeOtherRow bool
 	// HasOneSubstring says that exactly one side is a substring of its column, such as the date of a timestamp.
 	HasOneSubstring bool
+	// SourceSeparator is the UnescapedSeparator that Source omits.
+	SourceSeparator byte
 }
 
 // ListComparisons returns the equalities of the join at joinIndex. It must follow ApplyKeyLayouts.
@@ -45,7 +47,7 @@ func (d *Definition) ListComparisons(joinIndex int) (comparisons []Comparison) {
 			comparison.IsTextual = !convertsSpelling || !isKeyPart && source.Spelling != keyformat.SpellingField
 			for _, target := range part.ListOrigins() {
 				comparison.Source, comparison.Joined = source.GetWholeValue(), target.GetWholeValue()
-				comparison.HasOneSubstring = source.IsSubstring != target.IsSubstring
+				comparison.HasOneSubstring, comparison.SourceSeparator = source.IsSubstring != target.IsSubstring, source.UnescapedSeparator
 				comparisons = append(comparisons, comparison)
 			}
 		}

@@ -44,13 +44,19 @@ func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 			hasEncoded, hasDecoded = hasEncoded || part.HasEscapes(), hasDecoded || v.encoding.HasEscapes()
 		}
 	}
-	if target.IsInferred && !hasDecoded && (hasOpaque || e.hasPercentConstant || e.hasSlice && hasEncoded) {
+	acceptsEncoded := target.IsInferred && !hasDecoded
+	if acceptsEncoded && (hasOpaque || e.hasResultPercentConstant || e.hasResultSlice && hasEncoded) {
 		target.Format = keyformat.Opaque
 	}
 	if target.Format != keyformat.Opaque {
 		d.decodeVariables(e, func(v variable) bool {
-			keepsEscapes := (e.hasPercentConstant || e.hasSlice) && d.describeReference(v.reference).IsInferred
-			return (!v.isInCondition || v.kind == referenceKeyPart) && !keepsEscapes
+			isInferred := d.describeReference(v.reference).IsInferred
+			keepsEscapes := (e.hasResultPercentConstant || e.hasResultSlice) && isInferred
+			if v.isInCondition {
+				keepsEscapes = v.kind != referenceKeyPart || (e.hasPercentConstant || e.hasSlice) && isInferred ||
+					acceptsEncoded && (e.hasPercentConstant || e.hasSlice && hasEncoded)
+			}
+			return !keepsEscapes
 		})
 		return
 	}

@@ -79,12 +79,11 @@ type expression struct {
 	// result is what the expression can return. Unlike alternatives, it follows map, and only the check reads it.
 	result comparedValue
 	// extremumOperands are the values that the functions min and max order.
-	extremumOperands  comparedValue
-	hasStringConstant bool
+	extremumOperands comparedValue
 	// With either of these, the result can depend on the escapes of a key part.
 	hasPercentConstant, hasSlice bool
-	// canBeNegativeInfinity says that the expression is a rank that can return a SQL column, and no string constant.
-	canBeNegativeInfinity bool
+	// These omit the conditions, whose text cannot reach the result.
+	hasResultPercentConstant, hasResultSlice bool
 	// typeError describes an operation that no row can make valid.
 	typeError error
 }
@@ -221,7 +220,7 @@ func (c *compiler) buildProgram(node ast.Node) *program {
 		return newConstant(n.Value)
 	case *ast.StringNode:
 		c.hasPercentConstant = c.hasPercentConstant || strings.Contains(n.Value, "%")
-		c.hasStringConstant = c.hasStringConstant || !c.usage.isInCondition
+		c.hasResultPercentConstant = c.hasResultPercentConstant || strings.Contains(n.Value, "%") && !c.usage.isInCondition
 		return newConstant(n.Value)
 	case *ast.FloatNode:
 		// The parser has rounded the value.
@@ -240,7 +239,7 @@ func (c *compiler) buildProgram(node ast.Node) *program {
 	case *ast.MemberNode:
 		return c.compileCall(n, memberAccess, n.Node, n.Property)
 	case *ast.SliceNode:
-		c.hasSlice = true
+		c.hasSlice, c.hasResultSlice = true, c.hasResultSlice || !c.usage.isInCondition
 		return c.compileSlice(n)
 	case *ast.ArrayNode:
 		return c.compileCall(n, arrayLiteral, n.Nodes...)

@@ -23,10 +23,6 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 	for _, e := range d.expressions {
 		d.decodeMixedGroups(e)
 	}
-	for _, rank := range d.listRanks() {
-		rank.canBeNegativeInfinity = !rank.hasStringConstant &&
-			slices.ContainsFunc(d.describeExpression(rank).ListOrigins(), func(origin keyformat.Origin) bool { return origin.Column != "" && !origin.IsElement })
-	}
 	for i := range d.Joins {
 		join := &d.Joins[i]
 		d.alignTemplate(join.key, layouts[join.Table])

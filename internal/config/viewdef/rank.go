@@ -40,20 +40,6 @@ func (r *ranker) appendRank(buffer []byte, value jsonValue, isDescending bool) (
 	return buffer, nil
 }
 
-// appendRankOf is appendRank for a value of rank. The field of a SQL number can be the string "-Infinity", which must sort
-// before all numbers. The lower strings move with it, so that a column of text keeps its order.
-func (r *ranker) appendRankOf(rank *expression, buffer []byte, value jsonValue, isDescending bool) ([]byte, error) {
-	start := len(buffer)
-	buffer, err := r.appendRank(buffer, value, isDescending)
-	if err == nil && rank.canBeNegativeInfinity && value.kind == gjson.String {
-		// appendRank has decoded the string without an error.
-		if text, _ := value.decodeString(); text <= "-Infinity" {
-			invertBytes(buffer[start : start+1])
-		}
-	}
-	return buffer, err
-}
-
 // appendContinuedFraction appends the terms of a0 + 1/(a1 + 1/(a2 + ...)), of which the last is infinity. That is
 // exact for every rational number. The number grows with each even term, and shrinks with each odd one.
 func (r *ranker) appendContinuedFraction(buffer []byte) []byte {

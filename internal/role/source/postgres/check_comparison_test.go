@@ -43,7 +43,7 @@ func TestComparisonOfDifferentSpellingsIsRefused(t *testing.T) {
 			"row.country == row.origin", "row.country == 'DE'", "row.country != ''", "row.host == row.network", "row.email == row.copy",
 			"row.email == 'a@example.com'", "row.duration < row.delay", "row.duration == '1 day'", "id == rate", "rate == '19'",
 			"row.email endsWith '@example.com'", "row.email contains row.copy", "row.country in {DE: 19}",
-			"row.email matches 'example'", "row.email matches '^[a-z]+@'", "row.email matches '(?i:a)é'",
+			"row.email startsWith flag", "row.email matches 'example'", "row.email matches '^[a-z]+@'", "row.email matches '(?i:a)é'",
 			"row.token == 'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'",
 		}},
 		{"offer", false, []string{
@@ -56,7 +56,7 @@ func TestComparisonOfDifferentSpellingsIsRefused(t *testing.T) {
 			"lower(row.email) == lower(row.copy) && row.email != '' && row.email == row.origin && string(row.duration) == '1 day'",
 			"lower(row.email) endsWith '.com' && row.email contains '@' && row.start startsWith '2027' && row.country in {DEU: 19} && id in {'7': 1} && row.id in {7: 1} && row.rate in {'7.5': 1}",
 			`row.email matches '(?i)example' && row.email matches '^[^@]+@[a-zA-Z].*$' && row.email matches '\\\\w\\\\d'`,
-			"lower(row.email) matches 'a' && string(row.email) matches 'A' && row.origin matches 'a' && id matches '(?:1|2)'",
+			"row.email startsWith id", "lower(row.email) matches 'a' && string(row.email) matches 'A' && row.origin matches 'a' && id matches '(?:1|2)'",
 			"rate == '19.00' && id == '7' && id != 'all' && flag == 't' && row.token == 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'",
 		}},
 		{"rendered", true, []string{"flag == 't'", "rate == '19.00'", "start == '2027-01-09 15:00:00'"}},
@@ -119,7 +119,7 @@ func TestSubstringOfKeyColumnComparesAsText(t *testing.T) {
 }
 
 const omittingViewConfig = `
-paths: {all: {tables: [sale, flagged, rate, delivery, below, v], budget: 5s}}
+paths: {all: {tables: [sale, flagged, rate, delivery, below, hyphenated, v], budget: 5s}}
 postgres:
   tables:
     - {from: sales, key: "sale:{store}:day:rate:id"}
@@ -128,6 +128,7 @@ postgres:
     - {from: deliveries, key: "delivery:{store}:due"}
 views:
   below: {from: "sale:<store>:<day>:<rate>:<id>", key: "below:<day>:<id>", select: {day: day}}
+  hyphenated: {from: "sale:{<store>}:<day>:<rate>:<id>", key: "hyphenated:<rate>-<store>-<id>"}
   v: {from: "%s", key: "v:<id>", %s}`
 
 func TestPatternThatOmitsLiteralsIsChecked(t *testing.T) {
@@ -147,6 +148,8 @@ func TestPatternThatOmitsLiteralsIsChecked(t *testing.T) {
 		{"below:<id>", `where: "row.day != '2027-3-1'"`, "compares"},
 		{"flagged:<id>:<flag>:<state>", `where: "state >= 'sent'"`, "orders"},
 		{sale, `join: {other: "rate:<store>:<rate>"}, select: other`, "can miss rows"},
+		{"hyphenated:<rate>-<id>", `join: {other: "rate:{7}:<rate>"}, select: other`, "can miss rows"},
+		{"hyphenated:<rate>-<id>", `where: "rate == '19'"`, "compares"},
 		{sale, `join: {other: "rate:<store>:<row.rate>"}, select: other`, ""},
 		{sale, `join: {other: "sale:<store>:<day>:<rate>:<row.id>"}, select: other`, ""},
 		{sale, `where: "day != '2027-03-01' && store == '{7}' && rate == '19.00'"`, ""},

@@ -93,6 +93,12 @@ func describeComparedValue(value viewdef.ComparedValue, findColumn func(keyforma
 // findComparisonProblem describes a comparison of view whose result depends on the types or spellings of its columns, or returns "".
 func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	for _, sides := range view.ListComparedValues() {
+		for _, side := range sides {
+			for i, origin := range side.Columns {
+				column := findColumn(origin)
+				side.Columns[i].IsSubstring = origin.IsSubstring || column.isSplitBy(origin.UnescapedSeparator)
+			}
+		}
 		if viewdef.IsTextSearch(sides[0].Operator) {
 			if problem, input = findSearchProblem(sides[0], sides[1], findColumn); problem != "" {
 				return problem, input

@@ -85,6 +85,9 @@ func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyf
 	if text.Operator == "matches" {
 		constants, dependsOnCase = nil, isCaseSensitivePattern
 	}
+	canHaveLetters := func(origin keyformat.Origin) bool {
+		return !slices.Contains([]uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID}, findColumn(origin).baseType.OID)
+	}
 	for i, origin := range text.Columns {
 		column := findColumn(origin)
 		for _, constant := range constants {
@@ -96,7 +99,7 @@ func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyf
 				return fmt.Sprintf("%s with %q by %s, but %s", &column, constant, text.Operator, hint), origin.Table
 			}
 		}
-		if column.isCitext() && !origin.IsSubstring && (len(pattern.Columns) > 0 || slices.ContainsFunc(pattern.Strings, dependsOnCase)) {
+		if column.isCitext() && !origin.IsSubstring && (slices.ContainsFunc(pattern.Columns, canHaveLetters) || slices.ContainsFunc(pattern.Strings, dependsOnCase)) {
 			return fmt.Sprintf("%s by %s, but %s", &column, text.Operator, caseHint), origin.Table
 		}
 	}

@@ -105,7 +105,7 @@ func findJoinProblem(comparisons []viewdef.Comparison, findColumn func(keyformat
 	isSameRow := true
 	for _, comparison := range comparisons {
 		source, joined := findColumn(comparison.Source), findColumn(comparison.Joined)
-		if comparison.HasOneSubstring && (source.table != joined.table || source.Name != joined.Name) {
+		if (comparison.HasOneSubstring || source.isSplitBy(comparison.SourceSeparator)) && (source.table != joined.table || source.Name != joined.Name) {
 			// A substring is plain text.
 			source = joinColumn{}
 		}
@@ -197,6 +197,18 @@ func (c *joinColumn) checkOrder() string {
 		return "its text, but SQL by its value; map a column that holds a number, or apply string()"
 	}
 	return ""
+}
+
+// isSplitBy reports whether separator lies within the text of each finite value of c.
+func (c *joinColumn) isSplitBy(separator byte) bool {
+	switch c.baseType.OID {
+	case pgtype.DateOID, pgtype.UUIDOID:
+		return separator == '-'
+	case pgtype.TimestampOID, pgtype.TimestamptzOID:
+		return separator == '-' || separator == ' '
+	default:
+		return separator == '.' && c.baseType.OID == pgtype.NumericOID && c.getTextForm().size > 0
+	}
 }
 
 func (c *joinColumn) isCitext() bool { return c.baseType.Name == "citext" }

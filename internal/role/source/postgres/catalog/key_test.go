@@ -66,7 +66,8 @@ func TestJoinsAlongForeignKeysFindTheirRow(t *testing.T) {
 // The patterns omit the braces of each hash tag, or a separator.
 const omittedBracesConfig = `
 paths: {all: {tables: [t, u, single, by_field, by_part, from_part, compared, spanning, bare, before_rest,
-  tagged, below, by_default, by_split, by_constant, by_tag, to_tag, above], budget: 5s}}
+  tagged, below, by_default, by_split, by_constant, by_tag, to_tag, above,
+  by_condition, by_slice, by_escape], budget: 5s}}
 postgres: {tables: [{from: t, key: "t:{c}:c2:n"}, {from: u, key: "u:{c}:n:c2"}, {from: t, key: "single:c"}, {from: t, key: "bare:c:c2:n"},
   {from: t, key: "tagged:{c}"}]}
 views:
@@ -78,6 +79,9 @@ views:
   by_default:  {from: "bare:<c>:<rest>", join: {j: "bare:<(row.n == 0 ? row.c : nil) ?? c>:<rest>"}, key: "by_default:1", select: j.n}
   by_split:    {from: "t:<tag>:<rest>", join: {j: "t:<tag>:<split(rest, ':')[0]>:<row.n>"}, key: "by_split:1", select: j.n}
   by_constant: {from: "t:<tag>:<c>:<n>", join: {j: "t:<tag>:<row.c == 'a:b' ? split(c, '%3A')[0] + '%3Ab' : c>:<row.n>"}, key: "by_constant:1", select: j.n}
+  by_condition: {from: "t:<tag>:<c>:<n>", join: {j: "t:<tag>:<row.c != '100%' ? row.c : nil>:<n>"}, key: "by_condition:1", select: j.n}
+  by_slice:     {from: "t:<tag>:<c>:<n>", join: {j: "single:<row.c[0:1] != 'M' ? c : nil>"}, key: "by_slice:1", select: j.n}
+  by_escape:    {from: "t:<tag>:<c>:<n>", join: {j: "t:<tag>:<row.c != 'a:b' || c == 'a%3Ab' ? c : nil>:<n>"}, key: "by_escape:1", select: j.n}
   by_tag:    {from: "t:<tag>:<c>:<n>", join: {j: "tagged:<tag>"}, key: "by_tag:1", select: j.n}
   to_tag:    {from: "tagged:<tag>", join: {j: "u:<tag>:<row.n>:<row.c>"}, key: "to_tag:1", select: j.n}
   below:     {from: "t:<tag>:<c>:<n>", key: "below:<tag>:<n>"}
@@ -95,7 +99,8 @@ func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
 			key, value := encodeRow(t, &cfg.Postgres.Tables[i], pgtype.TextOID, text)
 			rows = rows.AppendSet(1, key, value)
 		}
-		for _, name := range []string{"by_field", "by_part", "from_part", "spanning", "before_rest", "compared", "by_default", "by_split", "by_constant", "by_tag", "to_tag", "above"} {
+		for _, name := range []string{"by_field", "by_part", "from_part", "spanning", "before_rest", "compared", "by_default", "by_split", "by_constant", "by_tag", "to_tag", "above",
+			"by_condition", "by_slice", "by_escape"} {
 			pipeline := dataflow.New(dataflow.Options{
 				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {},
 			})
@@ -107,7 +112,7 @@ func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
 	}
 }
 
-func TestNegativeInfinityRanksFirst(t *testing.T) {
+func TestNumbersRankBeforeStrings(t *testing.T) {
 	cfg, err := config.Parse("test.yaml", []byte(`
 paths: {all: {tables: [t, sorted, extremes], budget: 5s}}
 postgres: {tables: [{from: t, key: "t:n"}]}
@@ -115,7 +120,7 @@ views:
   sorted:   {from: "t:<n>", key: "sorted:1", top: {limit: 9, by: "row.c ?? 0", order: ascending}, select: row.c}
   extremes: {from: "t:<n>", key: "extremes:1", aggregate: {a: min(row.c), b: max(row.c)}}`))
 	require.NoError(t, err)
-	for _, values := range [][]string{{`"-Infinity"`, "-1" + strings.Repeat("0", 900), "-1", "3", `"Infinity"`, `"NaN"`}, {`"-Infinity"`, "3"}, {`""`, `"+1"`, `"-Infinity"`, `"-J"`, `"a"`}} {
+	for _, values := range [][]string{{"-1" + strings.Repeat("0", 900), "-1", "3", `"Infinity"`, `"NaN"`}, {"3", `""`, `"#1"`, `"n/a"`}, {`""`, `"+1"`, `"-Infinity"`, `"-J"`, `"a"`}} {
 		var rows change.Batch
 		for i, value := range values {
 			rows = rows.AppendSet(1, fmt.Append(nil, "t:", len(values)-i), []byte(`{"c":`+value+"}"))
