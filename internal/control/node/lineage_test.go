@@ -210,3 +210,82 @@ func TestPartitionedHeadRestoresNoRevokedWatermark(t *testing.T) {
 		c.requireValues(map[string]string{"price:a": "1"})
 	})
 }
+
+// startLongBudgetBranch serves an old copy to a cache whose budget outlasts the test. The stopped replica has later commits.
+func startLongBudgetBranch(t *testing.T) *lineageCluster {
+	c := &lineageCluster{testCluster: newTestCluster(t), names: []string{"source", "head", "replica", "cache"}, allowsFaults: true}
+	c.Placement.Nodes = append(c.Placement.Nodes, testenv.NewNode("replica", topology.RoleReplica))
+	c.startNodes(c.names...)
+	c.waitForVersions(firstVersions, c.names...)
+	c.startBranch()
+	delete(c.disks, "head")
+	c.startNodes("head", "cache")
+	c.commitValues("price:b", 1)
+	c.extendBudget()
+	c.requireValues(map[string]string{"price:a": "1"})
+	return c
+}
+
+func (c *lineageCluster) extendBudget() {
+	c.waitForVersions(c.applyChange(settings.Change{ConfigText: new(strings.Replace(viewConfigText, "5s", "5m", 1))}), "head", "cache")
+}
+
+func (c *lineageCluster) waitForSourceStop() {
+	recoveryPoller.WaitUntil(c.T, "the source stops", func() bool { return c.fetchStatus("source").Details["awaits_acceptance"] == true })
+}
+
+func (c *lineageCluster) requireRefusalUntilDeclaration() {
+	c.T.Helper()
+	time.Sleep(5 * time.Second)
+	result, err := c.dialSession("cache").Get(c.T.Context(), "price:a")
+	require.ErrorIs(c.T, err, freshpath.ErrStale, "value=%s", result.Value)
+	c.declareLost("source")
+	c.requireValues(map[string]string{"price:a": "1"})
+}
+
+func TestLaterCommitDuringRecoveryRevokesWatermarks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startLongBudgetBranch(t)
+		c.stopNodes("source")
+		c.disks["source"] = c.copyDataDirectory("source")
+		c.startNodes("replica", "source")
+		c.waitForSourceStop()
+		c.requireRefusalUntilDeclaration()
+	})
+}
+
+func TestRestartedCacheTakesNoRevokedWatermark(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startLongBudgetBranch(t)
+		c.PartitionNodes("head")
+		c.stopNodes("source", "cache")
+		c.startNodes("source")
+		time.Sleep(10 * time.Second)
+		c.startNodes("replica")
+		c.waitForSourceStop()
+		c.stopNodes("replica")
+		c.HealFaults()
+		c.startNodes("cache")
+		c.requireRefusalUntilDeclaration()
+	})
+}
+
+func TestUnservedOldCopyRevokesNoLaterWatermark(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := startLineageCluster(t)
+		c.extendBudget()
+		c.commitValues("price:a", 1)
+		c.stopNodes("source")
+		oldDisk := c.copyDataDirectory("source")
+		c.startNodes("source")
+		c.commitValues("price:a", 5)
+		c.stopNodes("source")
+		c.disks["source"] = oldDisk
+		c.startNodes("source")
+		c.waitForSourceStop()
+		c.requireValues(map[string]string{"price:a": "5"})
+	})
+}

@@ -48,7 +48,7 @@ func (p *Publisher) ServeStatus(call wire.Call) {
 		feed, err = p.findReadyFeed(&request)
 	}
 	if err != nil {
-		call.Fail(err)
+		call.Fail(p.attachRevocation(err, request.From))
 		return
 	}
 	p.env.Freezes.WaitForHeartbeats()

@@ -172,6 +172,7 @@ func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, add
 	var failure *string
 	if err != nil {
 		failure = new(err.Error())
+		s.applyAttachedRevocation(*failure)
 	}
 	s.statusFailure.Store(failure)
 	recordStatus := func() {

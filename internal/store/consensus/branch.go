@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 // noticeTicks lets a branchNotice, and the revocation of the watermarks, leave before the member stops.
@@ -94,6 +96,28 @@ func (n *Node) scheduleRestart(markerName, cause string) {
 		n.pendingRestart = &pendingRestart{markerName: markerName, cause: cause, tick: n.tickCount + noticeTicks}
 		n.env.Freezes.RevokeWatermarks(n.env.Clock.Now())
 	}
+}
+
+// computeRevokedPosition returns freeze.Detector.RevokedPosition, for the subscribers that scheduleRestart has not reached.
+func (n *Node) computeRevokedPosition(decision *recoveryDecision, reports map[string]report) freshness.CommitIndex {
+	if n.recovery.phase != phaseUntrusted || n.recovery.isSecondCluster || !decision.awaitsAcceptance || decision.isReplaying {
+		return 0
+	}
+	summary, observed := summarizeReports(reports), n.getObservations()
+	if summary.hasBranched || n.describeConflict(observed) != "" {
+		return freshness.MaxCommitIndex
+	}
+	// A report shows the loss only of a commit that was observed before its poll.
+	for name, answer := range reports {
+		if name != n.env.Self.Name {
+			observed.position = min(observed.position, answer.Poll.ObservedPosition)
+		}
+	}
+	if observed.position <= summary.maxPosition {
+		return 0
+	}
+	// These logs may never have been served. A subscriber beyond them has the later history, and keeps its watermark.
+	return summary.maxPosition
 }
 
 func (n *Node) tickPendingRestart() {

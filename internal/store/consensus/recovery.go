@@ -66,6 +66,7 @@ func (n *Node) startRecovery(evidence raftlog.Evidence, hasQuarantine, hasLostDa
 
 func (n *Node) finishRecovery() {
 	n.recovery = recoveryState{waitingFor: "its disk to record the recovery"}
+	n.env.Freezes.RevokedPosition.Store(0)
 	n.writes.pending.needsSync = true // The next record writes the evidence.
 	n.env.Logger.Info("raft member has recovered", "last_index", n.writes.last.Index)
 }
@@ -242,6 +243,7 @@ func (n *Node) evaluateReports() {
 	})
 	recovery.waitingFor, recovery.awaitsAcceptance = decision.waitingFor, decision.awaitsAcceptance
 	recovery.isOnBranch = recovery.isOnBranch || decision.awaitsAcceptance && !decision.isReplaying
+	n.env.Freezes.RevokedPosition.Store(uint64(n.computeRevokedPosition(&decision, validReports)))
 	switch {
 	case recovery.phase == phaseBelowFloor:
 		// The floor follows a member that has lost its uncommitted entries since its last report.

@@ -19,6 +19,9 @@ type Detector struct {
 	// Heartbeats is nil without a connection that receives them.
 	Heartbeats atomic.Pointer[Socket]
 	Watermarks Watermarks
+	// RevokedPosition is nonzero only on a source member that waits on a history which lacks a commit. Subscribers through
+	// that commit index can hold watermarks of this history. freshness.MaxCommitIndex includes those without a position.
+	RevokedPosition atomic.Uint64
 
 	detectedAt, revokedAt atomic.Uint64
 	// revoked is closed and replaced by each RevokeWatermarks. It is nil until it is watched.
