@@ -72,6 +72,8 @@ type requestArrival struct {
 	overdueBytes int
 	// followsSilence says that nothing was read for commit.MaxOrderingDelay before a part of the input that is not handled yet.
 	followsSilence bool
+	// hasPartialRequest is true from a read of the socket until an EndRequest without more input.
+	hasPartialRequest bool
 	// lastSegmentAt is when the last segment of the last read arrived. isDataTime says that it is not the time of a later FIN.
 	lastSegmentAt clock.Time
 	isDataTime    bool
@@ -114,15 +116,21 @@ func (c *Conn) recordWait(readAt clock.Time, wait, segmentWait time.Duration, by
 // endAcknowledgedBacklog precedes recordWait. A client that has acknowledged output from after the read that drained
 // the socket was still open then, so no close waited behind the backlog. Its next input is, or follows, the
 // retransmission of what the kernel had dropped before that read.
-func (c *Conn) endAcknowledgedBacklog() {
+func (c *Conn) endAcknowledgedBacklog(arrivedAt clock.Time, mayBeRetransmission bool) {
 	writtenBytes := c.writtenBytes.Load()
 	if c.socket != nil && (c.backlogWait > 0 || c.lastReadDropCount > c.recoveredDropCount) && c.isDrained && writtenBytes > c.lastReadOutputBytes {
-		// After a reset, readProgress reports all output as acknowledged.
-		if _, acknowledgedBytes := c.socket.readProgress(writtenBytes); acknowledgedBytes > c.lastReadOutputBytes && !c.HasPeerClosed() {
+		// A half-closed socket also acknowledges output, so its input must not be the rest of the backlog.
+		if acknowledgedBytes, _ := c.socket.readAcknowledgement(); acknowledgedBytes > c.lastReadOutputBytes &&
+			(!c.HasPeerClosed() || !mayBeRetransmission && c.wasIdleUntil(arrivedAt)) {
 			c.backlogWait, c.recoveredDropCount = 0, c.lastReadDropCount
 		}
 	}
 	c.lastReadOutputBytes = c.offeredBytes.Load()
+}
+
+// wasIdleUntil reports whether the last read ended a request, and input that a window held back was due before arrivedAt.
+func (c *Conn) wasIdleUntil(arrivedAt clock.Time) bool {
+	return !c.hasPartialRequest && arrivedAt.Sub(c.readAt) > c.measureResponseTime()
 }
 
 // recordRetransmission precedes recordWait for input that follows dropped segments and an empty socket. A client that
@@ -159,19 +167,24 @@ func (c *Conn) recordBacklog(wait time.Duration) {
 }
 
 // EstimateSendTime returns the commit.Request.SentAfter of the request that was read last. A client closes its connection
-// after its last segment, so the kernel's timestamp serves here. GetArrivalTime could precede writes that were
-// acknowledged before this one was sent.
+// after the first segment of its unanswered input, so the kernel's timestamps serve here. GetArrivalTime could precede
+// writes that were acknowledged before this one was sent.
 func (c *Conn) EstimateSendTime() clock.Time {
 	if c.socket != nil && !c.isDataTime {
 		now := c.clock.Now()
 		c.lastSegmentAt, c.isDataTime = min(c.lastSegmentAt, now.Add(-c.socket.measureInputSilence())), true
+		c.updateInputMarks()
+	}
+	sentAt := c.lastSegmentAt
+	if len(c.inputMarks) > 0 {
+		sentAt = min(sentAt, c.inputMarks[0].arrivedAt)
 	}
 	if c.backlogWait > 0 {
 		// The read with the longest wait can follow the close, so the start of its run counts too.
 		runSentAt := max(c.runSentAt, c.lastSegmentAt.Add(-backlogLifetime))
-		return min(c.lastSegmentAt, runSentAt, c.backlogReadAt.Add(-c.backlogWait))
+		return min(sentAt, runSentAt, c.backlogReadAt.Add(-c.backlogWait))
 	}
-	return c.lastSegmentAt
+	return sentAt
 }
 
 // HasOverdueBacklog reports whether a backlog of input has ever waited for commit.MaxOrderingDelay. Any later
@@ -197,6 +210,7 @@ func (r *requestArrival) GetArrivalTime() clock.Time {
 // EndRequest follows each request. hasMoreInput says that the last read also holds a part of the next.
 func (r *requestArrival) EndRequest(hasMoreInput bool) {
 	r.longestWait, r.followsSilence = 0, r.followsSilence && hasMoreInput
+	r.hasPartialRequest = hasMoreInput
 	if hasMoreInput {
 		r.longestWait = r.lastWait
 	}

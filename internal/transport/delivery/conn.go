@@ -76,7 +76,11 @@ func newConn(accepted net.Conn, listener *Listener) *Conn {
 }
 
 // EnableEncryption makes the writes and Receive use session, whose handshake has run over c.
-func (c *Conn) EnableEncryption(session *tlsconn.Conn) { c.encryption = &encryption{session: session} }
+func (c *Conn) EnableEncryption(session *tlsconn.Conn) {
+	c.encryption = &encryption{session: session}
+	// The last message of the handshake gets no reply, and is no part of a request.
+	c.inputMarks, c.hasPartialRequest = c.inputMarks[:0], false
+}
 
 // SetExpiry sets the expiry of the following writes.
 func (c *Conn) SetExpiry(expiresAt clock.Time) { c.expiresAt = expiresAt }

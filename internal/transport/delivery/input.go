@@ -31,6 +31,7 @@ type inputTimer interface{ GetInputWait() time.Duration }
 // inputState belongs to the reader of a Conn.
 type inputState struct {
 	requestArrival
+	unansweredInput
 	// turnWaits are the last two waits of EndTurn.
 	turnWaits      [2]time.Duration
 	isInputLimited bool
@@ -101,10 +102,12 @@ func (c *Conn) readSocket(fd uintptr, buffer []byte) (int, error) {
 			segmentWait = now.Sub(notBefore)
 		}
 		mayBeRetransmission := c.isDrained && c.hasRecentFullBuffer(now) && c.observeRecentDrop(now)
-		if c.endAcknowledgedBacklog(); mayBeRetransmission {
+		previousReadAt := c.readAt
+		if c.endAcknowledgedBacklog(now.Add(-min(segmentWait, now.Sub(notBefore))), mayBeRetransmission); mayBeRetransmission {
 			c.recordRetransmission(now)
 		}
 		c.recordWait(now, max(0, now.Sub(notBefore)), segmentWait, byteCount)
+		c.recordUnansweredInput(previousReadAt)
 	}
 	if c.isDrained = byteCount < len(buffer); c.isDrained {
 		c.arrivals.addMark(0, now)

@@ -238,12 +238,13 @@ func (p *connPair) readBurst(t *testing.T) {
 	}
 }
 
-// readShortInput sends one byte, and reads it into a larger buffer, which drains the socket.
+// readShortInput sends a request of one byte, and reads it into a larger buffer, which drains the socket.
 func (p *connPair) readShortInput(t *testing.T) {
 	_, err := io.WriteString(p.client, "a")
 	require.NoError(t, err)
 	_, err = p.server.Read(make([]byte, minBurstBytes))
 	require.NoError(t, err)
+	p.server.EndRequest(false)
 }
 
 // raiseDropCount makes the server's kernel drop one segment of the client, and reads its retransmission.

@@ -193,6 +193,12 @@ func (s *socket) isPeerWindowFull() bool {
 	return info.Notsent_bytes > 0 && info.Unacked == 0
 }
 
+// readAcknowledgement returns the output that the peer has acknowledged, also after a reset, and isPeerWindowFull.
+func (s *socket) readAcknowledgement() (acknowledgedBytes uint64, isWindowFull bool) {
+	info, _ := s.readInfo()
+	return info.Bytes_acked, info.Notsent_bytes > 0 && info.Unacked == 0 && info.State != unix.BPF_TCP_CLOSE
+}
+
 // readProgress returns how much of the stream was transmitted and acknowledged. writtenBytes is a
 // lower bound of what the kernel has accepted.
 func (s *socket) readProgress(writtenBytes uint64) (sentBytes, acknowledgedBytes uint64) {

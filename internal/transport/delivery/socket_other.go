@@ -34,6 +34,7 @@ func newSocket(*Conn) *socket { return nil }
 func (*socket) tryWrite([]byte) (int, error)         { return 0, errors.ErrUnsupported }
 func (*socket) tryWriteParts([][]byte) (int, error)  { return 0, errors.ErrUnsupported }
 func (*socket) readProgress(uint64) (uint64, uint64) { return 0, 0 }
+func (*socket) readAcknowledgement() (uint64, bool)  { return 0, false }
 func (*socket) setUserTimeout(time.Duration)         {}
 func (*socket) growReceiveBuffer(int)                {}
 func (*socket) reserveReceiveSpace(int)              {}
