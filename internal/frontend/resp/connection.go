@@ -178,6 +178,7 @@ func (c *connection) parseInput() {
 			c.socket.EndRequest(len(unparsed) > 0)
 		}
 	}
+	c.socket.RecordPartialInput(len(unparsed) > 0 && !c.isQueueFull)
 	// The job aliases the input until it is dispatched.
 	c.dispatchJob()
 	if len(unparsed) < len(input.data) && c.transaction == nil {

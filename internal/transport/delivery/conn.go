@@ -60,7 +60,7 @@ type Conn struct {
 func newConn(accepted net.Conn, listener *Listener) *Conn {
 	c := &Conn{Conn: wire.AccelerateSocket(accepted), clock: listener.clock, listener: listener, expiresAt: NoExpiry}
 	c.readAt = c.clock.Now()
-	for _, unset := range []*atomic.Int64{&c.burstReadAt, &c.fullBufferReadAt, &c.outputStartedAt, &c.probeStartedAt, &c.oldestProbeStartedAt, &c.outputDeclinedAt} {
+	for _, unset := range []*atomic.Int64{&c.burstReadAt, &c.fullBufferReadAt, &c.partialReadAt, &c.outputStartedAt, &c.probeStartedAt, &c.oldestProbeStartedAt, &c.outputDeclinedAt} {
 		unset.Store(math.MinInt64)
 	}
 	if tcp, isTCP := accepted.(*net.TCPConn); isTCP {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,8 @@ type probeState struct {
 	burstReadAt, outputStartedAt atomic.Int64
 	// fullBufferReadAt is burstReadAt for a burst of minFullBufferBytes after LimitUnreadInput.
 	fullBufferReadAt atomic.Int64
+	// partialReadAt is the clock.Time of the last read if RecordPartialInput was true for it.
+	partialReadAt atomic.Int64
 	// dropCount is the socket's last count of dropped segments, and dropObservedAt the clock.Time at which it had risen.
 	// The mutex of arrivals guards both.
 	dropCount      uint32
@@ -75,12 +78,29 @@ func (c *Conn) DeclineOutput() { c.outputDeclinedAt.Store(int64(c.clock.Now())) 
 // IsReadingBurst reports, without a system call, whether a backlog can follow the request that was read last.
 func (c *Conn) IsReadingBurst() bool { return c.burstBytes >= minBacklogBytes }
 
+// RecordPartialInput follows the handling of a read. isPartial says that it ended within a request, so that the
+// client's kernel can hold the rest, and a close behind it.
+func (c *Conn) RecordPartialInput(isPartial bool) {
+	if isPartial {
+		c.partialReadAt.Store(int64(c.readAt))
+	} else if c.partialReadAt.Load() != math.MinInt64 {
+		c.partialReadAt.Store(math.MinInt64)
+	}
+}
+
 // HasBacklog reports whether the socket holds enough unread input to have closed the receive window.
 func (c *Conn) HasBacklog() bool { return c.socket != nil && c.observeUnreadBytes() >= minBacklogBytes }
 
 // MayHideClose implements commit.Connection.
 func (c *Conn) MayHideClose() bool {
-	return c.socket != nil && (c.expectsInput() || c.mayAwaitRetransmission())
+	return c.socket != nil && (c.expectsInput() || c.mayAwaitRetransmission() || c.expectsRestOfRequest())
+}
+
+// expectsRestOfRequest reports whether a recent read ended within a request. The rest can wait in the client's kernel
+// for a slow link, or for a delayed acknowledgement that opens the congestion window.
+func (c *Conn) expectsRestOfRequest() bool {
+	now, partialReadAt := c.clock.Now(), clock.Time(c.partialReadAt.Load())
+	return partialReadAt > now.Add(-backlogLifetime) && partialReadAt > now.Add(-c.measureResponseTime()-acknowledgementMargin)
 }
 
 // mayAwaitRetransmission reports whether the kernel has recently dropped input for lack of space, which it does if
@@ -140,6 +160,9 @@ func (c *Conn) ProbePeer(sentAfter clock.Time, timeout time.Duration, isForOldes
 		case isForOldest && clock.Time(c.outputDeclinedAt.Load()) >= startedAt && (c.isReceiverFull.Load() && c.HasBacklog() || !c.expectsInput() && c.mayAwaitRetransmission()):
 			// Output waits for the write that this probe holds back, and the end of the backlog for that write or a retransmission.
 			return false
+		case isForOldest && clock.Time(c.outputDeclinedAt.Load()) >= startedAt && !c.expectsInput() && !c.mayAwaitRetransmission():
+			// A slow sender nearly always has a partial request, so that alone must not fail its conditional writes.
+			return !c.HasPeerClosed()
 		case waited >= probeDelay && c.HasBacklog() || waited > c.measureResponseTime():
 			c.requestOutput(startedAt, isForOldest)
 		}
