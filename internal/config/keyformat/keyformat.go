@@ -250,7 +250,7 @@ func (l Layout) AlignPattern(literals []string) (parts []Part, hasSameEnd bool) 
 			canSplit := separatorCount < len(l.Parts) && parts[i].Format > Plain && !l.escapesSeparator(index) && !strings.HasPrefix(after, ":")
 			if !isFirst || !isLast {
 				parts[i].markSubstring()
-			} else if canSplit && after != "" && parts[i].Origin.Table != "" {
+			} else if canSplit && len(after) == 1 && parts[i].Origin.Table != "" {
 				parts[i].Origin.UnescapedSeparator = after[0]
 			}
 		}

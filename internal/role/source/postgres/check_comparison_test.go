@@ -119,7 +119,7 @@ func TestSubstringOfKeyColumnComparesAsText(t *testing.T) {
 }
 
 const omittingViewConfig = `
-paths: {all: {tables: [sale, flagged, rate, delivery, below, hyphenated, v], budget: 5s}}
+paths: {all: {tables: [sale, flagged, rate, delivery, below, hyphenated, versioned, v], budget: 5s}}
 postgres:
   tables:
     - {from: sales, key: "sale:{store}:day:rate:id"}
@@ -128,6 +128,7 @@ postgres:
     - {from: deliveries, key: "delivery:{store}:due"}
 views:
   below: {from: "sale:<store>:<day>:<rate>:<id>", key: "below:<day>:<id>", select: {day: day}}
+  versioned: {from: "sale:{<store>}:<day>:<rate>:<id>", key: "versioned:<day>-v<store>/<id>"}
   hyphenated: {from: "sale:{<store>}:<day>:<rate>:<id>", key: "hyphenated:<rate>-<store>-<id>"}
   v: {from: "%s", key: "v:<id>", %s}`
 
@@ -149,6 +150,7 @@ func TestPatternThatOmitsLiteralsIsChecked(t *testing.T) {
 		{"flagged:<id>:<flag>:<state>", `where: "state >= 'sent'"`, "orders"},
 		{sale, `join: {other: "rate:<store>:<rate>"}, select: other`, "can miss rows"},
 		{"hyphenated:<rate>-<id>", `join: {other: "rate:{7}:<rate>"}, select: other`, "can miss rows"},
+		{"versioned:<day>-v<id>", `where: "day == '2027-3-1'"`, "compares"},
 		{"hyphenated:<rate>-<id>", `where: "rate == '19'"`, "compares"},
 		{sale, `join: {other: "rate:<store>:<row.rate>"}, select: other`, ""},
 		{sale, `join: {other: "sale:<store>:<day>:<rate>:<row.id>"}, select: other`, ""},
@@ -196,7 +198,7 @@ func TestComparisonOfEscapedPartsAndOtherTypesIsChecked(t *testing.T) {
 			"row.deposit != 0", "row.deposit == '0'", "row.deposit > '$9.00'", "row.delay != 0", "row.due != '18:00+00'", "row.due == '18:00:00+01:00'",
 			"row.host == '10.0.0.1/32'", "row.network == '10.0.0.1'", "row.host == '2001:DB8::1'", "row.mac == '08:00:2B:01:02:03'", "row.days == '{2027-01-09}'",
 			"any(map(row.tiers, # ?? 'silver'), # > 'silver')", "max(row.finish, row.finish) < '2027-03-01 11:00:00'", "min(row.days) == '2027-1-9'",
-			"row.deposit == '$0'", "row.deposit in ['$1000.00']", "row.deposit != '$-1.00'", "any(map(map(row.tiers, #), #), # > 'silver')",
+			"row.deposit == '$0'", "row.deposit == '1,000.00'", "row.deposit in ['$1000.00']", "row.deposit != '$-1.00'", "any(map(map(row.tiers, #), #), # > 'silver')",
 			"any(" + strings.Repeat("map(", 60) + "row.tiers" + strings.Repeat(", # ?? #)", 60) + ", # > 'silver')",
 		}},
 		{slot, `where: "%s"`, false, []string{

@@ -35,7 +35,7 @@ var (
 	uuidPattern     = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 	macPattern      = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2})+$`)
 	// Of the amounts that dollarPattern matches, moneyPattern matches those that PostgreSQL prints in the locale C.
-	dollarPattern = regexp.MustCompile(`^-?\$-?[\d,.]+$`)
+	dollarPattern = regexp.MustCompile(`^-?\$?-?[\d,.]+$`)
 	moneyPattern  = regexp.MustCompile(`^-?\$(0|[1-9]\d{0,2}(,\d{3})*)\.\d\d$`)
 	// zonePattern matches the offset of a timetz as PostgreSQL prints it.
 	zonePattern = regexp.MustCompile(`[+-]\d\d((:\d\d)?:(0[1-9]|[1-5]\d))?$`)
