@@ -31,6 +31,8 @@ const (
 	maxAttemptCount = 3
 	// raceMarker is a line in the script of a bug that does not show in every run.
 	raceMarker = "\n# This is a race: "
+	// unsupportedExitCode is that of a script which needs a privilege or a device that this machine lacks.
+	unsupportedExitCode = 77
 )
 
 // tracebackPattern matches an uncaught exception, for which Python also exits with 1.
@@ -116,6 +118,8 @@ func TestKnownBugsShow(t *testing.T) {
 					t.Skip("expected failure: the bug shows")
 				} else if err == nil && strings.Contains(string(content), raceMarker) {
 					t.Skip("expected failure: this run has missed the race")
+				} else if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited && exit.ExitCode() == unsupportedExitCode {
+					t.Skip("not run: this machine does not support the script")
 				}
 			}
 			require.NoError(t, err, "the script has failed")
