@@ -64,3 +64,13 @@ The mix was 100.00% fresh in every run.
 | Pipelined `SET`/s | 195,427, 205,381, 209,424 | 165,948, 177,085, 152,952 | 0.81 |
 
 The mix was lower in each pair of runs, by 13 to 19%. The fixed commits' figures overlap those of the two sections above; those of a95a575 were higher on this machine.
+
+## All fixes through 3160d8d
+
+The mix and the two pipelined loads ran on separate machines. The fresh share of the mix was not recorded.
+
+| load | a95a575 | 3160d8d | ratio of medians |
+| --- | --- | --- | --- |
+| The mix, fresh requests/s per server core | 19,428, 19,974, 19,311 | 14,947, 16,613, 16,226 | 0.84 |
+| Pipelined `GET`/s | 863,092, 946,298, 939,629 | 879,798, 946,410, 973,828 | 1.01 |
+| Pipelined `SET`/s | 197,161, 195,733, 220,702 | 167,673, 179,179, 187,336 | 0.91 |

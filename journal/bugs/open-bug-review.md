@@ -1,18 +1,20 @@
 # What is left to try for the open bugs
 
-A model-labelled review read each argument that a [known issue](../../README.md#known-issues) has no fix, at 65f5899.
+Model-labelled reviews read each argument that a [known issue](../../README.md#known-issues) has no fix, at 65f5899 and again at 6644095.
 
-It found these sound: a write that the network delays on an open connection, old copies before a later node connects, a misspelled JSON member, a promoted standby that no connector reaches,
-a frozen cache that is also cut off, a node that neither the cluster nor the command reaches, a PostgreSQL failover that loses commits, and a stock client that uses an answer late.
+They found these sound: a write that the network delays on an open connection, an isolated first member, old copies before a later node connects, a misspelled JSON member, a promoted standby that no connector reaches,
+a frozen cache or upstream that is also cut off, a node that neither the cluster nor the command reaches, reads before a restore, a PostgreSQL failover that loses commits, and a stock client that uses an answer late.
 
-For the others it named a fix, or a narrowing, that had not been tried.
+For the others they named a fix or a narrowing. Each bug's file has the measurements.
 
-| bug | left to try |
-| --- | --- |
-| `known-7-stop-before-send` | A watchdog process or a restartable sequence would narrow it. Prototypes of both were measured and not adopted. |
-| `restored-memory-forgets-write` | The hypervisor's generation ID, on a machine where a test can change it. |
-| `reopened-restore-serves-partial-rows` | Caches that await their settings at a new epoch. It was [fixed in another way](reopened-restore-serves-partial-rows.md). |
-| `etag-repeats-in-new-cluster` | The cluster ID in the `ETag`, which changes the interface. That [fixed it](etag-repeats-in-new-cluster.md). |
-| Indexes above 2^53 | `BigInt` in the TypeScript client. |
+| bug | candidate | result |
+| --- | --- | --- |
+| `half-close-behind-backlog-overwrites-remainder` | Reading ahead to the FIN | A prototype refused healthy pipelines. |
+| `moved-address-noticed-at-next-dial` | No watermark later than the last answered dial | A prototype raised healthy ages to a second. |
+| `floor-after-memory-rollback-remainder` | A nonce | A prototype forced a snapshot after an outage of the connectors. A nonce in the floor itself was not tried. |
+| `reverted-partition-filter-hides-rows` | Two publications | A prototype stopped the stream, and failed the application's updates. |
+| `index-function-reads-other-tables` | A `SECURITY DEFINER` reader | A prototype failed after a table was replaced. |
+| `known-7-stop-before-send` | A watchdog process, or a restartable sequence | Prototypes of both narrowed it, and were not adopted. |
+| `restored-memory-forgets-write` | The hypervisor's generation ID | Not tried. It needs a machine where a test can change that ID. |
 
-`reads-before-restore-are-absent` and `sequential-clients-get-overloaded` were limits that the project had recorded. Each now has a script.
+Their other candidates led to fixes. The bugs that were listed after 6644095 have had no such review.
