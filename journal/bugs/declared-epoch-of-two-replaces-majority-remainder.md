@@ -11,4 +11,4 @@
 - **Tests:** `TestDeclarationKeepsHistoryOfUnknownMembers` and `TestOperatorChoosesHistoryAfterDeclaration` in `internal/store/consensus` fail without the rule.
   `TestDeclaredLaterMembersDoNotStopTheSource` fails if the rule ignores the names. The models do not cover this: they have no partition that hides a growth, and do not call `decideConflict`.
 - **Cost:** the return of an unknown member, also of a single learner, stops the source until the operator empties one side. One new file, and optional fields in the history tip and the membership; no version changes.
-- **Limits:** by the code, an unknown member still gives way if the later history is over 64 membership changes ahead of its own, or if an earlier release has started the epoch. It also gives way [if its name has been used again](reused-names-replace-unknown-members.md).
+- **Limits:** by the code, an unknown member still gives way if an earlier release has started the epoch. It also gives way [if its name has been used again](reused-names-replace-unknown-members.md).

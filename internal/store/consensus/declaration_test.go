@@ -78,8 +78,11 @@ func (c *testCluster) declareOwnLoss(members []*testMember) {
 }
 
 // changeMembership takes the membership sequence of the first members beyond that of the later ones.
-func (g *revertedGrowth) changeMembership() {
-	for range len(g.members) {
+func (g *revertedGrowth) changeMembership() { g.addAndRemoveLearner(len(g.members)) }
+
+// addAndRemoveLearner makes two membership changes in each round.
+func (g *revertedGrowth) addAndRemoveLearner(roundCount int) {
+	for range roundCount {
 		g.setSources(g.listOthers(g.laterMembers...)...)
 		g.waitUntil("a learner", func() bool { return len(g.firstMembers[0].getStatus().Learners) == 1 })
 		g.setSources(g.firstMembers...)
@@ -133,6 +136,16 @@ func TestDeclarationKeepsHistoryOfUnknownMembers(t *testing.T) {
 		"with other changes after the declaration": func(g *revertedGrowth) {
 			g.acceptLoss()
 			g.changeMembership()
+		},
+		"with 100 changes after the declaration": func(g *revertedGrowth) {
+			g.acceptLoss()
+			g.addAndRemoveLearner(50)
+		},
+		"with 100 changes before the declaration": func(g *revertedGrowth) {
+			g.start(g.firstMembers...)
+			g.waitForConvergence(g.firstMembers...)
+			g.addAndRemoveLearner(50)
+			g.acceptLoss()
 		},
 		"with other changes before the declaration": func(g *revertedGrowth) {
 			g.start(g.firstMembers...)

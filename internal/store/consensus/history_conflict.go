@@ -61,12 +61,17 @@ func (n *Node) buildCommittedMembership() committedMembership {
 }
 
 func (n *Node) buildHistoryRank(leaderTerm uint64) historyRank {
-	return historyRank{
+	rank := historyRank{
 		Epoch: max(n.getCommittedEpoch(), computeEpoch(leaderTerm)), TermEpoch: computeEpoch(n.writes.hardState.Term),
 		IsRecovering: n.recovery.phase == phaseUntrusted, IsRefuted: n.recovery.isOnBranch, IsEpochUndeclared: n.writes.hardState.Term&undeclaredEpochBit != 0,
 		IsSoleVoter: n.isSoleVoter(), MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false),
 		IsQuorumEpochUndeclared: n.writes.hardState.Term&undeclaredQuorumEpochBit != 0, Committed: n.buildCommittedMembership(),
 	}
+	// Only the ancestors of the later epoch's membership are compared.
+	if rank.Epoch == 0 && rank.TermEpoch == 0 {
+		rank.Committed.Hashes = rank.Committed.Hashes[:1]
+	}
+	return rank
 }
 
 // predatesGrowth reports whether r is the sole voter of a source that has since got other voters in the history of other.

@@ -46,11 +46,9 @@ type membership struct {
 	// Members are sorted by name.
 	Members []member `json:"members"`
 	// AncestorHashes identify the preceding memberships, the latest first. It lacks those that an earlier release has replaced.
+	// It has no limit, because a member can return with any of them. Each change adds up to 11 bytes to the encoding.
 	AncestorHashes []uint32 `json:"ancestor_hashes,omitempty"`
 }
-
-// maxAncestorHashCount covers the replacement of 16 members.
-const maxAncestorHashCount = 64
 
 // listHashes returns the hash of m, followed by m.AncestorHashes.
 func (m *membership) listHashes() []uint32 {
@@ -137,8 +135,8 @@ func (m *membership) buildSuccessor(topologyVersion uint64, removedName string, 
 	members = append(members, added...)
 	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
 	next := &membership{ClusterID: m.ClusterID, Sequence: m.Sequence + 1, TopologyVersion: topologyVersion, Members: members}
-	if hashes := m.listHashes(); m.Sequence > 0 {
-		next.AncestorHashes = hashes[:min(len(hashes), maxAncestorHashCount)]
+	if m.Sequence > 0 {
+		next.AncestorHashes = m.listHashes()
 	}
 	return next
 }
