@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -13,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,6 +25,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/rowfile"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 
@@ -47,11 +50,14 @@ type importCommand struct {
 
 // importPlan is the result of checking a file.
 type importPlan struct {
-	options     rowfile.Options
-	rowCount    int
-	tables      map[string]bool
-	contentHash []byte
+	options       rowfile.Options
+	rowCount      int
+	tables        map[string]bool
+	contentHash   []byte
+	sourceMembers []topology.Node
 }
+
+func (p *importPlan) getFirstTable() string { return slices.Min(slices.Collect(maps.Keys(p.tables))) }
 
 func (c *importCommand) Run(ctx context.Context) (err error) {
 	plan := &importPlan{options: rowfile.Options{Encoding: c.Encoding, KeyTemplate: c.Key, ValueColumn: c.Value, Spaces: c.Spaces}, tables: map[string]bool{}}
@@ -88,6 +94,7 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 	if err := plan.checkAccess(ctx, client); err != nil {
 		return fmt.Errorf("nothing was imported from %s: %w", c.File, trimmedError{err})
 	}
+	plan.sourceMembers = listSourceMembers(document.Topology)
 	return c.writeRows(ctx, client, input, plan)
 }
 
@@ -131,7 +138,8 @@ type importCheckpoint struct {
 	FormatVersion int `json:"format_version"`
 	RowCount      int `json:"row_count"`
 	// NextRequestID is that of the transaction after RowCount, which may be in flight.
-	NextRequestID string `json:"next_request_id"`
+	NextRequestID string        `json:"next_request_id"`
+	History       importHistory `json:"history,omitzero"`
 }
 
 // getCheckpointName returns a name that differs for another cluster, content or mapping.
@@ -155,7 +163,7 @@ func (c *importCommand) readCheckpoint(fileName string) (checkpoint importCheckp
 	isValid := json.Unmarshal(content, &checkpoint) == nil && checkpoint.FormatVersion == checkpointVersion && checkpoint.RowCount >= 0
 	switch {
 	case !c.Resume:
-		checkpoint.RowCount = 0
+		checkpoint.RowCount, checkpoint.History = 0, importHistory{}
 	case errors.Is(err, fs.ErrNotExist):
 		fmt.Fprintln(os.Stderr, "no checkpoint matches this content, cluster and mapping; starting at the first row")
 	case err != nil:
@@ -172,7 +180,7 @@ func (c *importCommand) writeRows(ctx context.Context, client *freshpath.Client,
 	var checkpoint importCheckpoint
 	saveCheckpoint := func(addedCount int) error {
 		imported.addRows(addedCount)
-		checkpoint = importCheckpoint{FormatVersion: checkpointVersion, RowCount: imported.rowCount, NextRequestID: rand.Text()}
+		checkpoint = importCheckpoint{FormatVersion: checkpointVersion, RowCount: imported.rowCount, NextRequestID: rand.Text(), History: checkpoint.History}
 		return atomicfile.WriteJSON(vfs.Default, checkpointName, checkpoint)
 	}
 	if err == nil {
@@ -180,8 +188,13 @@ func (c *importCommand) writeRows(ctx context.Context, client *freshpath.Client,
 	}
 	// The last transaction of a run that was killed could otherwise overwrite the rows that follow it.
 	if err == nil && checkpoint.NextRequestID != "" && plan.rowCount > 0 {
-		if err := bulk.FenceRequestID(ctx, client.NewSession(), checkpoint.NextRequestID, slices.Min(slices.Collect(maps.Keys(plan.tables)))); err != nil {
+		if err := bulk.FenceRequestID(ctx, client.NewSession(), checkpoint.NextRequestID, plan.getFirstTable()); err != nil {
 			return fmt.Errorf("nothing was imported from %s: end the last transaction of the earlier import: %w", c.File, trimmedError{err})
+		}
+	}
+	if err == nil && checkpoint.History.LastIndex != 0 && plan.rowCount > 0 {
+		if err := plan.verifyCheckpoint(ctx, client.NewSession(), input, checkpoint); err != nil {
+			return fmt.Errorf("nothing was imported from %s: verify the checkpoint of the earlier import: %w", c.File, trimmedError{err})
 		}
 	}
 	if err == nil {
@@ -192,7 +205,21 @@ func (c *importCommand) writeRows(ctx context.Context, client *freshpath.Client,
 		return fmt.Errorf("checkpoint (--checkpoint-dir moves it): %w", err)
 	}
 	skippedCount, visitedCount := imported.rowCount, 0
-	writer := bulk.NewWriter(client.NewSession(), bulk.Options{RowsPerSecond: int(c.Rate), GetRequestID: func() string { return checkpoint.NextRequestID }, OnCommit: saveCheckpoint})
+	var writer *bulk.Writer
+	var nextLineageTime time.Time
+	recordCommit := func(rowCount int) error {
+		history := &checkpoint.History
+		if err := history.checkNextIndex(writer.LastIndex); err != nil {
+			return err
+		}
+		if startedAt := time.Now(); startedAt.After(nextLineageTime) {
+			history.LineageID = cmp.Or(fetchSourceHistory(ctx, plan.sourceMembers, writer.LastIndex).findLineageID(writer.LastIndex), history.LineageID)
+			nextLineageTime = startedAt.Add(max(minLineageInterval, lineageIntervalFactor*time.Since(startedAt)))
+		}
+		history.FirstIndex, history.LastIndex, history.LastRowCount = cmp.Or(history.FirstIndex, writer.LastIndex), writer.LastIndex, rowCount
+		return saveCheckpoint(rowCount)
+	}
+	writer = bulk.NewWriter(client.NewSession(), bulk.Options{RowsPerSecond: int(c.Rate), GetRequestID: func() string { return checkpoint.NextRequestID }, OnCommit: recordCommit})
 	err = rowfile.ReadRows(input.newReader(), plan.options, func(row rowfile.Row) error {
 		visitedCount++
 		if row.Err != nil {
@@ -208,7 +235,12 @@ func (c *importCommand) writeRows(ctx context.Context, client *freshpath.Client,
 	if err == nil {
 		err = writer.Flush(ctx)
 	}
-	if err != nil {
+	if err == nil {
+		err = checkpoint.History.checkEpoch(fetchSourceHistory(ctx, plan.sourceMembers, checkpoint.History.LastIndex))
+	}
+	if errors.Is(err, errImportedRowsLost) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("the import has stopped after %d of %d rows; continue it with --resume: %w", imported.rowCount, plan.rowCount, trimmedError{err})
 	}
 	fmt.Printf("imported %d rows, skipped %d; last commit index %d\n", imported.rowCount-skippedCount, skippedCount, writer.LastIndex)
