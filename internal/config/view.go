@@ -14,7 +14,7 @@ import (
 const (
 	// viewSemanticsVersion is part of every fingerprint. Raise it when a release computes different
 	// rows from the same definition, so that builders and caches discard the old ones.
-	viewSemanticsVersion = 4
+	viewSemanticsVersion = 5
 	// maxViewStageCount bounds the views that one view evaluates: itself and those it reads, directly or not.
 	maxViewStageCount = 16
 )

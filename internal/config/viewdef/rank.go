@@ -12,6 +12,35 @@ import (
 // infinityTag is above the first byte of any integer. It ends a number, and starts a string.
 const infinityTag = 0xFF
 
+// The ranks of the string -Infinity.
+var (
+	ascendingNegativeInfinity, _  = new(ranker).appendRank(nil, newStringValue("-Infinity"), false)
+	descendingNegativeInfinity, _ = new(ranker).appendRank(nil, newStringValue("-Infinity"), true)
+)
+
+// RankOrder describes the ranks of one term. Its slices must not be modified.
+type RankOrder struct {
+	IsDescending bool
+	// NegativeInfinity is the rank of the string -Infinity.
+	NegativeInfinity []byte
+}
+
+// GetRankOrder returns that of the term at termNumber, which is a min, a max or the term of a KindTop.
+func (d *Definition) GetRankOrder(termNumber int) RankOrder {
+	if d.isDescending || d.Kind == KindAggregate && d.Aggregates[termNumber].Function == FunctionMax {
+		return RankOrder{IsDescending: true, NegativeInfinity: descendingNegativeInfinity}
+	}
+	return RankOrder{NegativeInfinity: ascendingNegativeInfinity}
+}
+
+// GetNumberRange returns the bounds, both inclusive, of the first byte of the rank of a number.
+func (o RankOrder) GetNumberRange() (low, high byte) {
+	if o.IsDescending {
+		return 1, infinityTag
+	}
+	return 0, infinityTag - 1
+}
+
 // ranker holds the scratch memory of appendRank.
 type ranker struct{ numerator, denominator, quotient, remainder big.Int }
 

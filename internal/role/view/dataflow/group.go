@@ -64,6 +64,8 @@ type groupSet struct {
 	entries sortedmap.Map
 	deltas  []delta
 	lastID  uint64
+	// hasNegativeInfinity says that a term on PostgreSQL has had that rank. See visitEntries.
+	hasNegativeInfinity bool
 	// initialOutputs holds, for each group that a transaction of several chunks has changed, its output before that.
 	initialOutputs     map[string][]byte
 	initialOutputBytes int
@@ -271,6 +273,7 @@ func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 				g.term.DecodeBinary(rank)
 				sum.Add(&g.term, deltas[i].isRetraction)
 			default:
+				g.recordNegativeInfinity(number, rank)
 				g.updateEntry(current.id, &deltas[i], number, rank, value)
 			}
 		}
@@ -297,7 +300,7 @@ func (g *groupSet) updateList(current *group, deltas []delta, hasFailedMember bo
 	for i := range deltas {
 		rank, value := deltas[i].terms.ReadNext()
 		g.updateEntry(current.id, &deltas[i], 0, rank, value)
-		isAffected = isAffected || bytes.Compare(g.entryKey, current.summary) <= 0
+		isAffected = g.recordNegativeInfinity(0, rank) || isAffected || bytes.Compare(g.entryKey, current.summary) <= 0
 	}
 	if hasFailedMember {
 		current.summary = nil
@@ -307,6 +310,9 @@ func (g *groupSet) updateList(current *group, deltas []delta, hasFailedMember bo
 	}
 	g.output = append(resetSlice(g.output), '[')
 	g.summary = append(g.summary[:0], g.appendEntries(current.id, 0, view.Limit)...)
+	if !g.isStableBoundary(g.summary) {
+		g.summary = g.summary[:0]
+	}
 	g.output = append(g.output, ']')
 	g.stage.pipeline.appliedChangeCount += min(current.memberCount, view.Limit) / listEntriesPerChange
 	current.output, current.summary = g.output, g.summary
@@ -356,13 +362,15 @@ func appendEntryPrefix(buffer []byte, groupID uint64, termNumber int) []byte {
 func (g *groupSet) appendEntries(groupID uint64, termNumber, limit int) (lastKey []byte) {
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], groupID, termNumber)
 	count := 0
-	for key, value := range g.entries.ListPrefix(g.entryKey) {
+	appendEntry := func(key, value []byte) bool {
 		if count++; count > 1 {
 			g.output = append(g.output, ',')
 		}
 		if g.output = append(g.output, value...); count == limit || len(g.output) > viewdef.MaxRowBytes {
-			return key
+			lastKey = key
 		}
+		return lastKey == nil
 	}
-	return nil
+	g.visitEntries(termNumber, appendEntry)
+	return lastKey
 }
