@@ -56,6 +56,23 @@ func (f Format) DecodePart(part string) string {
 	return part
 }
 
+// DecodeEscapes replaces the two escapes of f in text. Unlike DecodePart, it takes any other "%" as that character.
+func (f Format) DecodeEscapes(text string) string {
+	if f <= Plain || !strings.Contains(text, "%") {
+		return text
+	}
+	pieces, escape := strings.Split(text, "%25"), fmt.Sprintf("%%%02X", byte(f))
+	for i, piece := range pieces {
+		pieces[i] = strings.ReplaceAll(piece, escape, string([]byte{byte(f)}))
+	}
+	return strings.Join(pieces, "%")
+}
+
+// IsEncoded reports whether text is a result of EncodeSuffix.
+func (f Format) IsEncoded(text string) bool {
+	return string(f.EncodeSuffix([]byte(f.DecodeEscapes(text)), 0)) == text
+}
+
 // Part describes one part of a key.
 type Part struct {
 	Format Format

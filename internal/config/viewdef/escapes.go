@@ -36,28 +36,31 @@ func (d *Definition) decodeVariables(e *expression, isSelected func(variable) bo
 
 // decodePlaceholder prepares e, a placeholder of a join, for the encoding of target. A pattern without the literals of its
 // table's keys can work on the encoded text instead, so for an inferred part that text is neither decoded nor encoded again.
+// Either way an escape in a constant stands for its character, as it does in the literals of the pattern.
 func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 	var hasInferred, hasOpaque, hasEncoded, hasDecoded bool
-	for _, v := range e.variables {
+	for i, v := range e.variables {
 		if part := d.describeReference(v.reference); !v.isInCondition {
-			hasInferred, hasOpaque = hasInferred || part.IsInferred && part.Format != keyformat.Opaque, hasOpaque || part.Format == keyformat.Opaque
+			hasInferred = hasInferred || part.IsInferred && part.Format != keyformat.Opaque
+			hasOpaque = hasOpaque || part.Format == keyformat.Opaque && slices.Contains(e.resultSources.variableIndexes, i)
 			hasEncoded, hasDecoded = hasEncoded || part.HasEscapes(), hasDecoded || v.encoding.HasEscapes()
 		}
 	}
-	acceptsEncoded := target.IsInferred && !hasDecoded
-	if acceptsEncoded && (hasOpaque || e.hasResultPercentConstant || e.hasResultSlice && hasEncoded) {
+	acceptsEncoded, readsEscapes := target.IsInferred && !hasDecoded, d.readsEscapes(e)
+	if acceptsEncoded && (hasOpaque || readsEscapes) || d.isEncodedText(e, target.Format) {
 		target.Format = keyformat.Opaque
 	}
 	if target.Format != keyformat.Opaque {
 		d.decodeVariables(e, func(v variable) bool {
 			isInferred := d.describeReference(v.reference).IsInferred
-			keepsEscapes := (e.hasResultPercentConstant || e.hasResultSlice) && isInferred
+			keepsEscapes := readsEscapes && isInferred
 			if v.isInCondition {
 				keepsEscapes = v.kind != referenceKeyPart || (e.hasPercentConstant || e.hasSlice) && isInferred ||
 					acceptsEncoded && (e.hasPercentConstant || e.hasSlice && hasEncoded)
 			}
 			return !keepsEscapes
 		})
+		e.decodeConstants(target.Format)
 		return
 	}
 	for i, v := range e.variables {
@@ -65,6 +68,58 @@ func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 			e.variables[i].encoding = keyformat.Part{}
 		}
 	}
+}
+
+// readsEscapes reports whether e, outside its conditions, slices an encoded key part or searches it for a constant with "%".
+func (d *Definition) readsEscapes(e *expression) bool {
+	isEncoded := func(index int) bool { return d.describeReference(e.variables[index].reference).HasEscapes() }
+	hasPercent := func(index int) bool { return strings.Contains(e.constants[index].text, "%") }
+	return slices.ContainsFunc(e.textOperations, func(operation textOperation) bool {
+		return !operation.isInCondition && slices.ContainsFunc(operation.variableIndexes, isEncoded) &&
+			(operation.isSlice || slices.ContainsFunc(operation.constantIndexes, hasPercent))
+	})
+}
+
+// isEncodedText reports whether the result of e has a constant with an escape, and only text that is encoded with format.
+func (d *Definition) isEncodedText(e *expression, format keyformat.Format) bool {
+	hasEscape := false
+	for _, index := range e.resultSources.constantIndexes {
+		text := e.constants[index].text
+		if !format.IsEncoded(text) {
+			return false
+		}
+		hasEscape = hasEscape || format.DecodeEscapes(text) != text
+	}
+	return hasEscape && !slices.ContainsFunc(e.variables, func(v variable) bool {
+		return !v.isInCondition && (v.encoding.HasEscapes() || d.describeReference(v.reference).Format != format)
+	})
+}
+
+// decodeConstants decodes the constants of the result, which the join encodes with target, and those that are
+// operands beside nothing but decoded key parts.
+func (e *expression) decodeConstants(target keyformat.Format) {
+	decodeSources := func(sources textSources, format keyformat.Format) {
+		for _, index := range sources.constantIndexes {
+			if constant := e.constants[index]; format > keyformat.Plain {
+				constant.value = format.DecodeEscapes(constant.text)
+			}
+		}
+	}
+	for _, operation := range e.textOperations {
+		format := e.variables[operation.variableIndexes[0]].encoding.Format
+		if !slices.ContainsFunc(operation.variableIndexes, func(index int) bool { return e.variables[index].encoding.Format != format }) {
+			decodeSources(operation.textSources, format)
+		}
+	}
+	decodeSources(e.resultSources, target)
+}
+
+// findTagFormat returns the TagFormat of the only source of the result of e, or Opaque.
+func (d *Definition) findTagFormat(e *expression) keyformat.Format {
+	if sources := e.resultSources; len(sources.variableIndexes) == 1 && len(sources.constantIndexes) == 0 {
+		return d.describeReference(e.variables[sources.variableIndexes[0]].reference).TagFormat
+	}
+	return keyformat.Opaque
 }
 
 // describeEscapes returns the fields of keyformat.Part for the text that the program of e computes.

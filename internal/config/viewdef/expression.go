@@ -82,8 +82,9 @@ type expression struct {
 	extremumOperands comparedValue
 	// With either of these, the result can depend on the escapes of a key part.
 	hasPercentConstant, hasSlice bool
-	// These omit the conditions, whose text cannot reach the result.
-	hasResultPercentConstant, hasResultSlice bool
+	constants                    []*stringConstant
+	resultSources                textSources
+	textOperations               []textOperation
 	// typeError describes an operation that no row can make valid.
 	typeError error
 }
@@ -116,8 +117,9 @@ func compileExpression(source string, scope map[string]reference) (*expression, 
 	if err != nil {
 		return nil, fmt.Errorf("expression %.80q: %w", source, shortenError(err))
 	}
-	c := &compiler{source: []rune(source), scope: scope, programs: map[ast.Node]*program{}, isNonText: map[ast.Node]bool{}, variableIndexes: map[ast.Node]int{}}
+	c := &compiler{source: []rune(source), scope: scope, programs: map[ast.Node]*program{}, isNonText: map[ast.Node]bool{}, variableIndexes: map[ast.Node]int{}, sources: map[ast.Node]textSources{}}
 	c.program = c.compileNode(tree.Node)
+	c.resultSources = c.sources[tree.Node]
 	if _, isReference := c.findReference(tree.Node); isReference {
 		c.program = nil
 	} else if c.err == nil {
@@ -162,6 +164,8 @@ type compiler struct {
 	isInPredicate bool
 	// variableIndexes holds the variable of each compiled node that is a reference.
 	variableIndexes map[ast.Node]int
+	// sources holds those of each compiled node.
+	sources map[ast.Node]textSources
 	// loopArray is that of the predicate that is being compiled.
 	loopArray ast.Node
 	// usage is that of the node that is being compiled. isInChoice says that this is in a branch of `??` or `?:`.
@@ -197,6 +201,8 @@ func (c *compiler) compileNode(node ast.Node) *program {
 	if c.programs[node] == nil {
 		c.programs[node] = c.buildProgram(node)
 		c.nodes = append(c.nodes, node)
+		c.sources[node] = c.findSources(node)
+		c.recordTextOperation(node)
 		if n, isBinary := node.(*ast.BinaryNode); isBinary && c.err == nil {
 			c.recordComparison(n)
 		}
@@ -220,8 +226,7 @@ func (c *compiler) buildProgram(node ast.Node) *program {
 		return newConstant(n.Value)
 	case *ast.StringNode:
 		c.hasPercentConstant = c.hasPercentConstant || strings.Contains(n.Value, "%")
-		c.hasResultPercentConstant = c.hasResultPercentConstant || strings.Contains(n.Value, "%") && !c.usage.isInCondition
-		return newConstant(n.Value)
+		return c.compileString(n)
 	case *ast.FloatNode:
 		// The parser has rounded the value.
 		number, err := parseOperand(strings.ReplaceAll(string(c.source[n.Location().From:n.Location().To]), "_", ""))
@@ -239,7 +244,7 @@ func (c *compiler) buildProgram(node ast.Node) *program {
 	case *ast.MemberNode:
 		return c.compileCall(n, memberAccess, n.Node, n.Property)
 	case *ast.SliceNode:
-		c.hasSlice, c.hasResultSlice = true, c.hasResultSlice || !c.usage.isInCondition
+		c.hasSlice = true
 		return c.compileSlice(n)
 	case *ast.ArrayNode:
 		return c.compileCall(n, arrayLiteral, n.Nodes...)

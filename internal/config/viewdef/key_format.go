@@ -36,6 +36,7 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 				d.decodePlaceholder(placeholder, part)
 			}
 			source := d.describeExpression(placeholder).Part
+			source.TagFormat = d.findTagFormat(placeholder)
 			join.key.sources = append(join.key.sources, source)
 			join.comparesEscapes = join.comparesEscapes || part.EscapedBytes != "" && source.Format == keyformat.Plain
 		}
