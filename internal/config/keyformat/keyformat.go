@@ -107,9 +107,20 @@ type Origin struct {
 	// UnescapedSeparator is zero, or the byte at which a pattern ends the value although the key does not escape it.
 	// The column's type then decides whether the value is a substring.
 	UnescapedSeparator byte
+	// Assumption is nil, or says for which types of columns the value is that of Column. Such a value is evaluated
+	// as Opaque, although it has the escapes of AssumedFormat.
+	Assumption    *Assumption
+	AssumedFormat Format
 }
 
-// String implements fmt.Stringer. It omits IsSubstring and UnescapedSeparator, which change no row and so belong in no view's fingerprint.
+// Assumption says that the text of Column has no Separator, at which a pattern would split it, and that Previous holds unless it is nil.
+type Assumption struct {
+	Column    Origin
+	Separator byte
+	Previous  *Assumption
+}
+
+// String implements fmt.Stringer. It omits the fields from IsSubstring on, which change no row and so belong in no view's fingerprint.
 func (o Origin) String() string {
 	return fmt.Sprintf("{%s %s %t %d}", o.Table, o.Column, o.IsElement, o.Spelling)
 }

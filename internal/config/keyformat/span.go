@@ -16,7 +16,12 @@ type Alignment struct {
 	// Suffixes holds the text with which each placeholder ends in every key, such as the brace of a hash tag.
 	// It can be nil if none has one.
 	Suffixes []string
+	// Affixes holds those that are known, by the index of the placeholder, provided that the Assumption of its Origin holds.
+	Affixes map[int]Affixes
 }
+
+// Affixes are the literal text of a key that a placeholder holds around the value of its column.
+type Affixes struct{ Prefix, Suffix string }
 
 // span is the text of a Layout that one placeholder covers.
 type span struct {
@@ -39,7 +44,9 @@ func (l Layout) AlignPlaceholders(literals []string, isMatched bool) (aligned Al
 	if !isComplete && !isMatched {
 		return aligned
 	}
-	aligned.Parts = slices.Clone(aligned.Parts)
+	aligned.Parts, aligned.Affixes = slices.Clone(aligned.Parts), map[int]Affixes{}
+	var assumption *Assumption
+	hasKnownStart := true
 	for i, next := range spans {
 		prefix, suffix, hasPart := strings.Cut(next.text, partMarker)
 		if !hasPart {
@@ -48,10 +55,24 @@ func (l Layout) AlignPlaceholders(literals []string, isMatched bool) (aligned Al
 		// Unless the placeholder encloses the Part, the literal after it can be meant to split the value.
 		isAmbiguous := suffix != "" && prefix == "" && i+1 < len(spans)
 		canHoldSeparator := !l.escapesSeparator(next.partIndex) && l.Parts[next.partIndex].TagFormat <= Plain
-		if isAmbiguous || !isComplete && (!next.hasFixedEnd || canHoldSeparator && suffix == "" || strings.Contains(suffix, partMarker)) {
+		origin := l.Parts[next.partIndex].Origin
+		if isAmbiguous && (!isMatched || origin.Column == "") || !isComplete && (!next.hasFixedEnd || canHoldSeparator && suffix == "" || strings.Contains(suffix, partMarker)) {
 			break
 		}
-		if l.alignSpan(&aligned, i, next) && i+1 == len(spans) && next.hasFixedEnd && next.partIndex+1 == len(l.Parts) {
+		if isAmbiguous {
+			assumption = &Assumption{Column: origin, Separator: literals[i+1][0], Previous: assumption}
+		}
+		if hasKnownStart = hasKnownStart && next.hasFixedEnd && !next.isSubstring; hasKnownStart {
+			aligned.Affixes[i] = Affixes{Prefix: prefix, Suffix: suffix}
+		}
+		hasKnownStart = hasKnownStart && (!canHoldSeparator || suffix != "" || i+1 == len(spans))
+		if assumption != nil {
+			if known := &aligned.Parts[i]; hasKnownStart && known.Format == Opaque && known.Origin.Table == "" && origin.Column != "" {
+				origin.IsSubstring = origin.IsSubstring || next.text != partMarker
+				origin.Assumption, origin.AssumedFormat = assumption, l.Parts[next.partIndex].Format
+				known.Origin = origin
+			}
+		} else if l.alignSpan(&aligned, i, next) && i+1 == len(spans) && next.hasFixedEnd && next.partIndex+1 == len(l.Parts) {
 			aligned.HasSameEnd = true
 		}
 	}

@@ -157,10 +157,10 @@ func roundOperand(operands ...any) (any, error) {
 }
 
 // newExtremum returns max for direction 1, and min for -1.
-func newExtremum(direction int) exactFunction {
+func newExtremum(direction int, comparison *valueComparison) exactFunction {
 	return func(operands ...any) (any, error) {
 		return foldNumbers(nil, operands, func(pair ...any) (any, error) {
-			order, err := compareOperands(pair[1], cmp.Or(pair[0], pair[1]))
+			order, err := comparison.compareValues(pair[1], cmp.Or(pair[0], pair[1]))
 			if order == -direction {
 				return pair[0], err
 			}

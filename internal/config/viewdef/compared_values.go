@@ -19,7 +19,7 @@ type comparedValue struct {
 	references []reference
 	// variableIndexes holds the variable of each of references.
 	variableIndexes  []int
-	strings          []string
+	strings          []*stringConstant
 	operator         string
 	followedMapCount int
 }
@@ -54,7 +54,12 @@ func (c *compiler) addComparedValue(value *comparedValue, node ast.Node, path []
 	switch n := node.(type) {
 	case *ast.StringNode:
 		if len(path) == 0 {
-			value.strings = append(value.strings, n.Value)
+			// The pattern of `matches` is not compiled as a constant.
+			constant := &stringConstant{value: n.Value}
+			if indexes := c.sources[n].constantIndexes; len(indexes) > 0 {
+				constant = c.constants[indexes[0]]
+			}
+			value.strings = append(value.strings, constant)
 			return
 		}
 	case *ast.PointerNode:
@@ -133,6 +138,8 @@ func (c *compiler) recordComparison(n *ast.BinaryNode) {
 // recordFunction is recordComparison for a call.
 func (c *compiler) recordFunction(n *ast.BuiltinNode) {
 	switch operator := map[string]string{"hasPrefix": "startsWith", "hasSuffix": "endsWith"}[n.Name]; {
+	case IsSearchFunction(n.Name) && len(n.Arguments) >= 2 && c.programs[n.Arguments[0]] != nil:
+		c.recordComparison(&ast.BinaryNode{Operator: n.Name, Left: n.Arguments[0], Right: n.Arguments[1]})
 	case n.Name == "min" || n.Name == "max":
 		c.recordExtremumOperands(n.Arguments, len(n.Arguments) == 1)
 	case operator != "" && len(n.Arguments) == 2:
@@ -164,6 +171,8 @@ type ComparedValue struct {
 	Columns []keyformat.Origin
 	// Formats holds, for each of Columns, the escapes with which the comparison gets it.
 	Formats []keyformat.Format
+	// Affixes is zero unless the side is one key part, whose column is the only one of Columns.
+	Affixes keyformat.Affixes
 	// Strings are constants.
 	Strings []string
 	// These are of computed values.
@@ -175,7 +184,12 @@ func IsOrdering(operator string) bool { return strings.ContainsAny(operator, "<>
 
 // IsTextSearch reports whether operator looks for a string or a regular expression within a string.
 func IsTextSearch(operator string) bool {
-	return operator == "contains" || operator == "startsWith" || operator == "endsWith" || operator == "matches"
+	return operator == "contains" || operator == "startsWith" || operator == "endsWith" || operator == "matches" || IsSearchFunction(operator)
+}
+
+// IsSearchFunction reports whether the function called name looks for the offsets of its second argument within its first.
+func IsSearchFunction(name string) bool {
+	return name == "indexOf" || name == "lastIndexOf" || name == "split"
 }
 
 // ListComparedValues returns the sides of each comparison in an expression. It must follow ApplyKeyLayouts.
@@ -189,7 +203,10 @@ func (d *Definition) ListComparedValues() (pairs [][2]ComparedValue) {
 }
 
 func (d *Definition) describeComparedValue(e *expression, value comparedValue) ComparedValue {
-	described, types := ComparedValue{Operator: value.operator, Strings: value.strings}, value.types
+	described, types := ComparedValue{Operator: value.operator}, value.types
+	for _, constant := range value.strings {
+		described.Strings = append(described.Strings, constant.value.(string))
+	}
 	for i, target := range value.references {
 		part, isCharacter := d.describeReference(target).Part, target.kind == referenceKeyPart && len(target.path) > 0
 		if isCharacter || e.variables[value.variableIndexes[i]].encoding.HasEscapes() {
@@ -198,7 +215,11 @@ func (d *Definition) describeComparedValue(e *expression, value comparedValue) C
 		for _, origin := range part.ListOrigins() {
 			if origin.Column != "" {
 				origin.IsSubstring = origin.IsSubstring || isCharacter
-				described.Columns, described.Formats = append(described.Columns, origin), append(described.Formats, part.Format)
+				format := part.Format
+				if format == keyformat.Opaque && !origin.IsSubstring {
+					format = origin.AssumedFormat
+				}
+				described.Columns, described.Formats = append(described.Columns, origin), append(described.Formats, format)
 			} else {
 				types |= referenceTypes[target.kind]
 			}
@@ -206,6 +227,11 @@ func (d *Definition) describeComparedValue(e *expression, value comparedValue) C
 	}
 	if types&(typeArray|typeObject) != 0 {
 		described.Columns, described.Formats = append(described.Columns, keyformat.Origin{}), append(described.Formats, keyformat.Plain)
+	}
+	if types == 0 && len(value.strings) == 0 && len(value.references) == 1 && len(described.Columns) == 1 {
+		if target := value.references[0]; target.kind == referenceKeyPart && len(target.path) == 0 {
+			described.Affixes = d.from.affixes[target.index]
+		}
 	}
 	described.CanBeString, described.CanBeNumber, described.CanBeBoolean = types&typeString != 0, types&typeNumber != 0, types&typeBoolean != 0
 	return described

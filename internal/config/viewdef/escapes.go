@@ -47,8 +47,10 @@ func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 		}
 	}
 	acceptsEncoded, readsEscapes := target.IsInferred && !hasDecoded, d.readsEscapes(e)
-	if acceptsEncoded && (hasOpaque || readsEscapes) || d.isEncodedText(e, target.Format) {
+	if acceptsEncoded && hasOpaque {
 		target.Format = keyformat.Opaque
+	} else if acceptsEncoded && readsEscapes || d.hasOnlyFormat(e, target.Format) && (hasInferred && readsEscapes || e.hasEncodedConstants(target.Format)) {
+		e.joinedFormat, target.Format = target.Format, keyformat.Opaque
 	}
 	if target.Format != keyformat.Opaque {
 		d.decodeVariables(e, func(v variable) bool {
@@ -80,8 +82,8 @@ func (d *Definition) readsEscapes(e *expression) bool {
 	})
 }
 
-// isEncodedText reports whether the result of e has a constant with an escape, and only text that is encoded with format.
-func (d *Definition) isEncodedText(e *expression, format keyformat.Format) bool {
+// hasEncodedConstants reports whether each constant of the result is encoded with format, and one has an escape.
+func (e *expression) hasEncodedConstants(format keyformat.Format) bool {
 	hasEscape := false
 	for _, index := range e.resultSources.constantIndexes {
 		text := e.constants[index].text
@@ -90,7 +92,12 @@ func (d *Definition) isEncodedText(e *expression, format keyformat.Format) bool 
 		}
 		hasEscape = hasEscape || format.DecodeEscapes(text) != text
 	}
-	return hasEscape && !slices.ContainsFunc(e.variables, func(v variable) bool {
+	return hasEscape
+}
+
+// hasOnlyFormat reports whether e, outside its conditions, gets each variable with the escapes of format.
+func (d *Definition) hasOnlyFormat(e *expression, format keyformat.Format) bool {
+	return format > keyformat.Plain && !slices.ContainsFunc(e.variables, func(v variable) bool {
 		return !v.isInCondition && (v.encoding.HasEscapes() || d.describeReference(v.reference).Format != format)
 	})
 }
@@ -106,12 +113,20 @@ func (e *expression) decodeConstants(target keyformat.Format) {
 		}
 	}
 	for _, operation := range e.textOperations {
-		format := e.variables[operation.variableIndexes[0]].encoding.Format
-		if !slices.ContainsFunc(operation.variableIndexes, func(index int) bool { return e.variables[index].encoding.Format != format }) {
-			decodeSources(operation.textSources, format)
-		}
+		decodeSources(operation.textSources, e.findDecodedFormat(operation.textSources))
 	}
 	decodeSources(e.resultSources, target)
+}
+
+// findDecodedFormat returns the format from which all variables of sources are decoded, or Opaque.
+func (e *expression) findDecodedFormat(sources textSources) (format keyformat.Format) {
+	for i, index := range sources.variableIndexes {
+		if i > 0 && e.variables[index].encoding.Format != format {
+			return keyformat.Opaque
+		}
+		format = e.variables[index].encoding.Format
+	}
+	return format
 }
 
 // findTagFormat returns the TagFormat of the only source of the result of e, or Opaque.

@@ -186,7 +186,7 @@ func (e *Evaluator) evaluateProjection() error {
 		if err != nil {
 			return err
 		}
-		if e.rank, err = e.ranker.appendRank(e.rank, value, d.isDescending); err != nil {
+		if err = e.appendResultRank(d.rank, value, d.isDescending); err != nil {
 			return err
 		}
 	}
@@ -240,7 +240,7 @@ func (e *Evaluator) evaluateAggregate(aggregate *Aggregate) error {
 		e.rank = e.number.AppendBinary(e.rank)
 		return err
 	}
-	if e.rank, err = e.ranker.appendRank(e.rank, value, aggregate.Function == FunctionMax); err != nil {
+	if err = e.appendResultRank(aggregate.argument, value, aggregate.Function == FunctionMax); err != nil {
 		return err
 	}
 	if value.kind == gjson.Number {

@@ -85,6 +85,11 @@ type expression struct {
 	constants                    []*stringConstant
 	resultSources                textSources
 	textOperations               []textOperation
+	valueComparisons             []*valueComparison
+	// resultFormat is that of all of resultSources, or Opaque.
+	resultFormat keyformat.Format
+	// joinedFormat is set for a joined placeholder whose result has the escapes of that format. The join adds only the missing ones.
+	joinedFormat keyformat.Format
 	// typeError describes an operation that no row can make valid.
 	typeError error
 }
@@ -370,7 +375,13 @@ func (c *compiler) compileBinary(n *ast.BinaryNode) *program {
 		if err != nil {
 			return c.fail("%w", locateError(err, n))
 		}
-		return c.compileCall(n, matcher, n.Left)
+		return c.compileValueComparison(n, *matcher, func(v *valueComparison, match exactFunction) exactFunction {
+			return v.wrapMatcher(match, pattern.Value)
+		}, n.Left)
+	case "contains", "startsWith", "endsWith":
+		return c.compileValueComparison(n, *binaryOperators[n.Operator], (*valueComparison).wrapSearch, n.Left, n.Right)
+	case "<", "<=", ">", ">=":
+		return c.compileValueComparison(n, *binaryOperators[n.Operator], (*valueComparison).wrapOrdering, n.Left, n.Right)
 	case "==", "!=":
 		if left, right := c.compileNode(n.Left).types, c.compileNode(n.Right).types; left&right == 0 && left != typeNull && right != typeNull {
 			c.reportTypeError(n, "%s never equals %s", left, right)
@@ -399,6 +410,12 @@ func (c *compiler) compileFunction(n *ast.BuiltinNode) *program {
 	}
 	if count := len(n.Arguments); count < len(callee.parameters)-callee.optionalCount || count > len(callee.parameters) && !callee.isVariadic {
 		return c.compileMistake(n, "function %s does not take %d arguments", n.Name, count)
+	}
+	if direction, isExtremum := extremumDirections[n.Name]; isExtremum {
+		return c.compileValueComparison(n, *callee, func(v *valueComparison, _ exactFunction) exactFunction { return newExtremum(direction, v) }, n.Arguments...)
+	}
+	if n.Name == "hasPrefix" || n.Name == "hasSuffix" {
+		return c.compileValueComparison(n, *callee, (*valueComparison).wrapSearch, n.Arguments...)
 	}
 	return c.compileCall(n, callee, n.Arguments...)
 }

@@ -90,6 +90,9 @@ var binaryOperators = map[string]*function{
 	"endsWith":   newTextTest(strings.HasSuffix),
 }
 
+// extremumDirections holds the argument of newExtremum for the functions whose call compileFunction creates.
+var extremumDirections = map[string]int{"min": -1, "max": 1}
+
 // functions and loops are deterministic, and their output is not much larger than their input. That
 // excludes now, date, keys, values, repeat, replace and reduce, among others.
 var functions = map[string]*function{
@@ -98,8 +101,8 @@ var functions = map[string]*function{
 	"floor": newFunction(typeNumber, newUnary(computeFloor), typeNumber),
 	"float": newFunction(typeNumber, newConversion(func(x *big.Rat) *big.Rat { return x }), typeOrdered),
 	"int":   newFunction(typeNumber, newConversion(truncateRatio), typeOrdered),
-	"max":   newFunction(typeOrdered|typeNull, newExtremum(1), typeOrdered|typeArray).makeVariadic(),
-	"min":   newFunction(typeOrdered|typeNull, newExtremum(-1), typeOrdered|typeArray).makeVariadic(),
+	"max":   newFunction(typeOrdered|typeNull, nil, typeOrdered|typeArray).makeVariadic(),
+	"min":   newFunction(typeOrdered|typeNull, nil, typeOrdered|typeArray).makeVariadic(),
 	"round": newFunction(typeNumber, roundOperand, typeNumber, typeNumber).makeLastOptional(),
 
 	"type":   newFunction(typeString, getTypeName, typeAny).makeShallow(0),

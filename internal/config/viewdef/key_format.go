@@ -47,6 +47,9 @@ func (d *Definition) ApplyKeyLayouts(layouts map[string]keyformat.Layout) keyfor
 			join.Mapping = nil
 		}
 	}
+	for _, e := range d.expressions {
+		d.prepareValueComparisons(e)
+	}
 	d.isConcatenation = d.canConcatenate()
 	combinesRows := source.CombinesRows || len(d.Joins) > 0 || d.Kind != KindProjection
 	if d.OutputMapping != nil {
@@ -163,6 +166,14 @@ func isComputed(part keyformat.Part) bool { return part.IsComputed }
 // copyParts returns the parts of an input as parts of the view, whose rows have other fields unless they are the input's.
 func (d *Definition) copyParts(parts []keyformat.Part) []keyformat.Part {
 	parts = slices.Clone(parts)
+	// A pattern above can split such a part at a separator, which its alignment cannot tell without a Format.
+	isAssumed := func(origin keyformat.Origin) bool { return origin.Assumption != nil }
+	for i := range parts {
+		if isAssumed(parts[i].Origin) {
+			parts[i].Origin = keyformat.Origin{}
+		}
+		parts[i].Alternatives = slices.DeleteFunc(slices.Clone(parts[i].Alternatives), isAssumed)
+	}
 	if d.Kind != KindProjection || d.columns[0].prefix != "" || !d.columns[0].value.isFromRow() {
 		for i := range parts {
 			parts[i].Column = ""
@@ -179,4 +190,5 @@ func (d *Definition) alignTemplate(t *template, layout keyformat.Layout) {
 	}
 	aligned := layout.AlignPlaceholders(t.literals, t == d.from)
 	t.parts, t.hasGreedyEnd, t.suffixes = aligned.Parts, aligned.HasSameEnd, aligned.Suffixes
+	t.affixes = aligned.Affixes
 }

@@ -35,6 +35,8 @@ type template struct {
 	hasGreedyEnd bool
 	// suffixes is nil, or holds the text with which each placeholder ends in all keys of the table.
 	suffixes []string
+	// affixes holds those of the placeholders of a `from` template, by index. Only the check reads it.
+	affixes map[int]keyformat.Affixes
 }
 
 func parseTemplate(text string) (*template, error) {
@@ -127,7 +129,8 @@ func (t *template) appendPlaceholder(buffer []byte, index int, evaluator *Evalua
 	case gjson.String:
 		var text string
 		text, err = value.decodeString()
-		buffer = append(buffer, text...)
+		format := t.expressions[index].joinedFormat
+		buffer = format.EncodeSuffix(append(buffer, format.DecodeEscapes(text)...), start)
 	case gjson.Number:
 		buffer, err = appendNumber(buffer, value.text)
 	case gjson.True, gjson.False:

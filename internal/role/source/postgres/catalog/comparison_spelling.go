@@ -52,6 +52,10 @@ var (
 func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	for i, origin := range side.Columns {
 		column, format := findColumn(origin), side.Formats[i]
+		if column.table != "" && lacksAffixes(other, side.Affixes, findColumn) {
+			return fmt.Sprintf("a key part that holds %q for %s with a value that lacks that text; write all the text of the table's keys in `from`",
+				side.Affixes.Prefix+"<"+column.Name+">"+side.Affixes.Suffix, &column), origin.Table
+		}
 		for _, otherOrigin := range other.Columns {
 			otherColumn := findColumn(otherOrigin)
 			// A substring of a column is no SQL value, so it compares as plain text.
@@ -79,6 +83,24 @@ func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyf
 	return "", ""
 }
 
+// lacksAffixes reports whether value, which is compared with a key part that has affixes, is meant for a part without them.
+func lacksAffixes(value viewdef.ComparedValue, affixes keyformat.Affixes, findColumn func(keyformat.Origin) joinColumn) bool {
+	isOrdering := viewdef.IsOrdering(value.Operator)
+	// A bound needs no suffix. A closing brace alone shows that the pattern has split a hash tag.
+	if isOrdering && (affixes.Prefix != "" || affixes.Suffix != "}") {
+		affixes.Suffix = ""
+	}
+	if len(value.Columns) > 0 {
+		return strings.ContainsAny(affixes.Prefix+affixes.Suffix, "{}") && !value.CanBeString && !slices.ContainsFunc(value.Columns, func(origin keyformat.Origin) bool {
+			column := findColumn(origin)
+			return origin.IsSubstring || !column.lacksSeparator('}')
+		})
+	}
+	return !value.CanBeString && slices.ContainsFunc(value.Strings, func(constant string) bool {
+		return constant != "" && (!strings.HasPrefix(constant, affixes.Prefix) || !strings.HasSuffix(constant, affixes.Suffix))
+	})
+}
+
 // findSearchProblem describes a column of text in which a view can miss a value of pattern that LIKE finds, or returns "".
 func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	constants, dependsOnCase := pattern.Strings, hasCase
@@ -86,6 +108,10 @@ func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyf
 		constants, dependsOnCase = nil, isCaseSensitivePattern
 	}
 	canHaveLetters := func(origin keyformat.Origin) bool {
+		if column := findColumn(origin); viewdef.IsSearchFunction(text.Operator) {
+			// SQL's strpos and split_part take citext beside text as text.
+			return column.isCitext()
+		}
 		return !slices.Contains([]uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID}, findColumn(origin).baseType.OID)
 	}
 	for i, origin := range text.Columns {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"unicode"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -43,7 +45,13 @@ type textForm struct {
 // checkJoins adds a finding for each view with a join that can miss a row which SQL finds, or that reads a member which
 // the type of its column cannot have. relations are those of the mappings of cfg.
 func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
-	findColumn := func(origin keyformat.Origin) joinColumn {
+	var findColumn func(keyformat.Origin) joinColumn
+	findColumn = func(origin keyformat.Origin) joinColumn {
+		for assumption := origin.Assumption; assumption != nil; assumption = assumption.Previous {
+			if column := findColumn(assumption.Column); !column.lacksSeparator(assumption.Separator) {
+				return joinColumn{}
+			}
+		}
 		index := slices.IndexFunc(cfg.Postgres.Tables, func(mapping config.PostgresTable) bool { return mapping.GetName() == origin.Table })
 		if index < 0 || relations[index] == nil {
 			return joinColumn{}
@@ -209,6 +217,12 @@ func (c *joinColumn) isSplitBy(separator byte) bool {
 	default:
 		return separator == '.' && c.baseType.OID == pgtype.NumericOID && c.getTextForm().size > 0
 	}
+}
+
+// lacksSeparator reports whether the type of c has no value with separator in its text.
+func (c *joinColumn) lacksSeparator(separator byte) bool {
+	characters, isKnown := typeCharacters[c.baseType.OID]
+	return isKnown && strings.IndexByte(characters, separator) < 0 && !unicode.IsLetter(rune(separator))
 }
 
 func (c *joinColumn) isCitext() bool { return c.baseType.Name == "citext" }

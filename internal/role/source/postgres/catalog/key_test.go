@@ -67,7 +67,7 @@ func TestJoinsAlongForeignKeysFindTheirRow(t *testing.T) {
 const omittedBracesConfig = `
 paths: {all: {tables: [t, u, single, by_field, by_part, from_part, compared, spanning, bare, before_rest,
   tagged, below, by_default, by_split, by_constant, by_tag, to_tag, above,
-  by_condition, by_slice, by_escape], budget: 5s}}
+  by_condition, by_slice, by_escape, by_tag_choice], budget: 5s}}
 postgres: {tables: [{from: t, key: "t:{c}:c2:n"}, {from: u, key: "u:{c}:n:c2"}, {from: t, key: "single:c"}, {from: t, key: "bare:c:c2:n"},
   {from: t, key: "tagged:{c}"}]}
 views:
@@ -83,6 +83,7 @@ views:
   by_slice:     {from: "t:<tag>:<c>:<n>", join: {j: "single:<row.c[0:1] != 'M' ? c : nil>"}, key: "by_slice:1", select: j.n}
   by_escape:    {from: "t:<tag>:<c>:<n>", join: {j: "t:<tag>:<row.c != 'a:b' || c == 'a%3Ab' ? c : nil>:<n>"}, key: "by_escape:1", select: j.n}
   by_tag:    {from: "t:<tag>:<c>:<n>", join: {j: "tagged:<tag>"}, key: "by_tag:1", select: j.n}
+  by_tag_choice: {from: "t:<tag>:<c>:<n>", join: {j: "tagged:<row.n == 0 ? nil : tag>"}, key: "by_tag_choice:1", select: j.n}
   to_tag:    {from: "tagged:<tag>", join: {j: "u:<tag>:<row.n>:<row.c>"}, key: "to_tag:1", select: j.n}
   below:     {from: "t:<tag>:<c>:<n>", key: "below:<tag>:<n>"}
   above:     {from: "below:<tag>:<n>", key: "above:1", select: int(n)}
@@ -100,7 +101,7 @@ func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
 			rows = rows.AppendSet(1, key, value)
 		}
 		for _, name := range []string{"by_field", "by_part", "from_part", "spanning", "before_rest", "compared", "by_default", "by_split", "by_constant", "by_tag", "to_tag", "above",
-			"by_condition", "by_slice", "by_escape"} {
+			"by_condition", "by_slice", "by_escape", "by_tag_choice"} {
 			pipeline := dataflow.New(dataflow.Options{
 				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {},
 			})
