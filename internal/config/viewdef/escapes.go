@@ -35,7 +35,7 @@ func (d *Definition) decodeVariables(e *expression, isSelected func(variable) bo
 }
 
 // decodePlaceholder prepares e, a placeholder of a join, for the encoding of target. A pattern without the literals of its
-// table's keys can work on the encoded text instead, so for an inferred part that text is neither decoded nor encoded again.
+// table's keys can work on the encoded text instead, so for an inferred part only the result is decoded.
 // Either way an escape in a constant stands for its character, as it does in the literals of the pattern.
 func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 	var hasInferred, hasOpaque, hasEncoded, hasDecoded bool
@@ -47,12 +47,15 @@ func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 		}
 	}
 	acceptsEncoded, readsEscapes := target.IsInferred && !hasDecoded, d.readsEscapes(e)
-	if acceptsEncoded && hasOpaque {
+	switch format := d.findOnlyFormat(e); {
+	case target.Format == keyformat.Opaque || acceptsEncoded && hasOpaque:
 		target.Format = keyformat.Opaque
-	} else if acceptsEncoded && readsEscapes || d.hasOnlyFormat(e, target.Format) && (hasInferred && readsEscapes || e.hasEncodedConstants(target.Format)) {
-		e.joinedFormat, target.Format = target.Format, keyformat.Opaque
+	case format != keyformat.Opaque && (readsEscapes && (hasInferred || acceptsEncoded) || format == target.Format && e.hasEncodedConstants(format)):
+		e.placeholderFormat = format
+	case acceptsEncoded && readsEscapes:
+		e.placeholderFormat = target.Format
 	}
-	if target.Format != keyformat.Opaque {
+	if target.Format != keyformat.Opaque && e.placeholderFormat == keyformat.Opaque {
 		d.decodeVariables(e, func(v variable) bool {
 			isInferred := d.describeReference(v.reference).IsInferred
 			keepsEscapes := readsEscapes && isInferred
@@ -95,11 +98,15 @@ func (e *expression) hasEncodedConstants(format keyformat.Format) bool {
 	return hasEscape
 }
 
-// hasOnlyFormat reports whether e, outside its conditions, gets each variable with the escapes of format.
-func (d *Definition) hasOnlyFormat(e *expression, format keyformat.Format) bool {
-	return format > keyformat.Plain && !slices.ContainsFunc(e.variables, func(v variable) bool {
-		return !v.isInCondition && (v.encoding.HasEscapes() || d.describeReference(v.reference).Format != format)
-	})
+// findOnlyFormat returns the format with whose escapes e gets each variable outside its conditions, or Opaque.
+func (d *Definition) findOnlyFormat(e *expression) keyformat.Format {
+	var sources textSources
+	for i, v := range e.variables {
+		if !v.isInCondition {
+			sources.variableIndexes = append(sources.variableIndexes, i)
+		}
+	}
+	return d.findCommonFormat(e, sources)
 }
 
 // decodeConstants decodes the constants of the result, which the join encodes with target, and those that are

@@ -88,8 +88,8 @@ type expression struct {
 	valueComparisons             []*valueComparison
 	// resultFormat is that of all of resultSources, or Opaque.
 	resultFormat keyformat.Format
-	// joinedFormat is set for a joined placeholder whose result has the escapes of that format. The join adds only the missing ones.
-	joinedFormat keyformat.Format
+	// placeholderFormat is set for a joined placeholder that works on encoded text. The join decodes its result with it.
+	placeholderFormat keyformat.Format
 	// typeError describes an operation that no row can make valid.
 	typeError error
 }

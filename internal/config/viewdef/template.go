@@ -129,8 +129,7 @@ func (t *template) appendPlaceholder(buffer []byte, index int, evaluator *Evalua
 	case gjson.String:
 		var text string
 		text, err = value.decodeString()
-		format := t.expressions[index].joinedFormat
-		buffer = format.EncodeSuffix(append(buffer, format.DecodeEscapes(text)...), start)
+		buffer = append(buffer, t.expressions[index].placeholderFormat.DecodeEscapes(text)...)
 	case gjson.Number:
 		buffer, err = appendNumber(buffer, value.text)
 	case gjson.True, gjson.False:

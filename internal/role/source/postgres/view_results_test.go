@@ -141,6 +141,7 @@ func TestJoinedPlaceholdersFindTheRowsOfSQL(t *testing.T) {
 		{"coupon", "split(row.code, '%3A')[0] + '0'", "split_part(s.code, '%3A', 1) || '0'"},
 		{"coupon", "code + find(row.slots, #.discount != '100%').discount", "s.code || '20%'"},
 		{"label", "code + '%'", "s.code || '%'"},
+		{"label", "code[0:20]", "s.code"},
 		{"label", "'a%3Ab'", "'a%3Ab'"},
 		{"label", "split(code, '%25')[0]", "split_part(s.code, '%', 1)"},
 	} {

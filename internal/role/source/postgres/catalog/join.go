@@ -42,24 +42,26 @@ type textForm struct {
 	size int
 }
 
+// findViewColumn returns the zero value if origin is no column, or if its Assumption does not hold.
+func (c *Catalog) findViewColumn(cfg *config.Config, relations []*relation, origin keyformat.Origin) joinColumn {
+	for assumption := origin.Assumption; assumption != nil; assumption = assumption.Previous {
+		if column := c.findViewColumn(cfg, relations, assumption.Column); !column.lacksSeparator(assumption.Separator) {
+			return joinColumn{}
+		}
+	}
+	index := slices.IndexFunc(cfg.Postgres.Tables, func(mapping config.PostgresTable) bool { return mapping.GetName() == origin.Table })
+	if index < 0 || relations[index] == nil {
+		return joinColumn{}
+	}
+	column := newJoinColumn(&relations[index].Members[0], origin)
+	column.hasDefaultMoneyFormat = c.hasDefaultMoneyFormat
+	return column
+}
+
 // checkJoins adds a finding for each view with a join that can miss a row which SQL finds, or that reads a member which
 // the type of its column cannot have. relations are those of the mappings of cfg.
 func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
-	var findColumn func(keyformat.Origin) joinColumn
-	findColumn = func(origin keyformat.Origin) joinColumn {
-		for assumption := origin.Assumption; assumption != nil; assumption = assumption.Previous {
-			if column := findColumn(assumption.Column); !column.lacksSeparator(assumption.Separator) {
-				return joinColumn{}
-			}
-		}
-		index := slices.IndexFunc(cfg.Postgres.Tables, func(mapping config.PostgresTable) bool { return mapping.GetName() == origin.Table })
-		if index < 0 || relations[index] == nil {
-			return joinColumn{}
-		}
-		column := newJoinColumn(&relations[index].Members[0], origin)
-		column.hasDefaultMoneyFormat = c.hasDefaultMoneyFormat
-		return column
-	}
+	findColumn := func(origin keyformat.Origin) joinColumn { return c.findViewColumn(cfg, relations, origin) }
 	hasProblem := map[*config.View]bool{}
 	for _, table := range cfg.Tables {
 		if table.View == nil {
