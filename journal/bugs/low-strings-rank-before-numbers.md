@@ -5,4 +5,4 @@
 - **Cause:** the unreleased 6419239 moved every string up to `-Infinity` before the numbers, whatever the column's type.
 - **Fix:** that change is undone. It broke the documented order, which the bug that it fixed keeps.
 - **Test:** `TestNumbersRankBeforeStrings`, which replaces `TestNegativeInfinityRanksFirst`.
-- **Cost:** [the rank of `-Infinity`](negative-infinity-ranks-after-numbers.md) is wrong again, as in a95a575.
+- **Cost:** [the rank of `-Infinity`](negative-infinity-ranks-after-numbers.md) needed another fix.

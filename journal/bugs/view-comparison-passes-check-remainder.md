@@ -14,15 +14,26 @@ An independent test (model-labelled) of views read three cases from the code: mo
 - **Tests:** `TestComparisonOfEscapedPartsAndOtherTypesIsChecked`, `TestComparisonOfDifferentSpellingsIsRefused`.
 - **Cost:** such views are refused. Evaluation and fingerprints are unchanged.
 
+## Fixed later
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| `code > 'a0'` was false for the key part `a:b`. Ranks, `min`, `max` and searches such as `contains '3A'` were twins. | `a%3Ab` was compared. | These operations decode operands that all have one encoding. Their results keep their escapes. |
+| `code matches '^a:'` was false. | The same. | The pattern gets the value, unless it has an escape. With another `%`, the row fails if the two results differ. |
+| `18:00:00+05` was not before `15:00:00+00`. | The text of a `timetz` is compared. | The row fails if the two orders differ. |
+| `indexOf` on `citext` missed another case. | It was no recorded comparison. | The check covers `indexOf`, `lastIndexOf` and `split`, for escapes too. |
+| `day == '2027-03-01'` passed with `receipt:<tag>:<day>:<id>` over `receipt:{<region>:<store>}:<day>:<id>`, where `day` is `7}`. | The check did not know the literal text within a placeholder. | It refuses a compared value that lacks this text. |
+| `day == '2027-3-1'` passed with `parcel:<weight>:<day>:<id>` over `parcel:<weight>-kg:<day>:<id>`. | The colon can be meant to split `weight`, so the later parts had no column. | The check gives them their columns if the type of `weight` has no colon. Evaluation is unchanged. |
+
+- **Tests:** `TestOrderAndSearchEqualThoseOfSQL`, `TestOmittedKeyTextAndSearchFunctionsAreChecked`.
+- **Cost:** such views or rows are refused. So is a row whose `text` column has the form of a `timetz` and the other order, unless the view applies `string()`.
+
 ## Open
 
-No fix was attempted. `test/knownbugs/testdata/postgres/view-comparison-passes-check-remainder/run` showed all six in 3 of 3 runs, and its control none.
+`test/knownbugs/testdata/postgres/view-comparison-passes-check-remainder/run` showed all three in 3 of 3 runs, and its control none. No fix of these was attempted.
 
 | case | cause | why it is open |
 | --- | --- | --- |
-| `receipt:<tag>:<day>:<id>` over `receipt:{<region>:<store>}:<day>:<id>` | Only a tag of one column runs to its brace, so `day` is `7}`. | The pattern can be meant to split the tag. A fix changes which rows existing views have. |
-| `parcel:<weight>:<day>:<id>` over `parcel:<weight>-kg:<day>:<id>` | The parts from `weight` on have no column, so `day == '2027-3-1'` passes. | The colon can be meant to split the value. The alignment also decides how parts are decoded. |
-| `code > 'a0'` for the key part `a:b` | `a%3Ab` is compared. | A refusal would also hit text without escapes, and times, whose escapes keep their order. Decoding changes the views that have escapes in their constants. |
-| `code matches '^a:'` | The same. | A colon in a pattern can be right, as in `[^:]`. |
-| The order of a `timetz` | Its text is compared, whatever its offset. | A refusal would also hit columns with one offset, whose order is right. |
-| `indexOf` on `citext` | Only operators, `hasPrefix` and `hasSuffix` are recorded as comparisons. | Each function needs its own rule, because `citext` overloads only some of SQL's. |
+| `max(day)` is `7}` with the pattern of `receipt` above. | Only a tag of one column runs to its brace. | The pattern can be meant to split the tag, and only a comparison shows that it is not. |
+| `code == row.code` is false for `a:b` after an omitted `-kg`. | The part is not decoded. | An evaluator does not know the types that decide the alignment. A refusal would also hit text without escapes. |
+| The aggregate `max` of a `timetz` | Its text is ranked, whatever its offset. | A rank is computed from one row, without its type. A refusal by the check would also hit columns with one offset, whose order is right. |
