@@ -1,9 +1,11 @@
 package freshpath_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,19 +34,30 @@ func TestReadEndsByItsTimeoutOnCongestedConnections(t *testing.T) {
 				cluster.update(func() { impair(cluster) })
 				latencies := make([]time.Duration, 4000)
 				var reads sync.WaitGroup
+				var overloadedCount atomic.Int32
 				for i := range latencies {
 					keys := []string{fmt.Sprintf("order:{a}:%d", i), "stock:{b}:long-name", "order:{b}:longer-name"}[:1+i%3]
 					reads.Go(func() {
 						startedAt := time.Now()
-						_, _ = client.NewSession().GetMany(t.Context(), keys, freshpath.WithSnapshot())
+						results, _ := client.NewSession().GetMany(t.Context(), keys, freshpath.WithSnapshot())
 						latencies[i] = time.Since(startedAt)
+						if slices.ContainsFunc(results, isOverloaded) {
+							overloadedCount.Add(1)
+						}
 					})
 					time.Sleep(2 * time.Millisecond)
 				}
 				reads.Wait()
-				require.Greater(t, slices.Max(latencies), time.Second, "the connections were not congested")
+				// Busy caches shed most reads, which keeps the longest latency near 1 s, on either side of it.
+				require.True(t, slices.Max(latencies) > time.Second || int(overloadedCount.Load()) > len(latencies)/2,
+					"the connections were not congested: max_latency=%s overloaded_count=%d", slices.Max(latencies), overloadedCount.Load())
 				require.Less(t, slices.Max(latencies), 2510*time.Millisecond)
 			})
 		})
 	}
+}
+
+func isOverloaded(result freshpath.Result) bool {
+	refusal, isRefusal := errors.AsType[*freshpath.RefusalError](result.Err)
+	return isRefusal && refusal.Code == freshpath.RefusalOverloaded
 }

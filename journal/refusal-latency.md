@@ -45,6 +45,7 @@ One refusal of the 827-node run took 6.3 s, although the Go client's `ReadTimeou
 
 The client was the first suspect. `TestReadEndsByItsTimeoutOnCongestedConnections` offers 500 reads a second to a narrow link, busy caches, stale caches and batches that need a second round.
 No read takes over 2.51 s, and the same test passes on 35b23f3, the commit of that run. No wait on the read's path blocks on a socket.
+The test first required a read of over 1 s as evidence of congestion. Busy caches shed over 80% of the reads, and in 6 of 600 runs the longest took 992 to 1,000 ms. A majority of `overloaded` refusals now counts as evidence too.
 
 The figure counts from the scheduled time. The generator queues an arrival for up to 3 s (`maxLateness`) while its requests in flight are at their limit, which a congested region causes. That allows 5.5 s
 with a correct client. The other 0.8 s fits a generator without processor time, as the hypervisor withheld up to 31% from some machines, but that is an inference.
