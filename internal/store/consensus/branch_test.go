@@ -109,3 +109,24 @@ func TestEpochStartsAboveObservedPosition(t *testing.T) {
 		require.Greater(c.T, computeEpoch(m.getStatus().Term), uint64(observedTime.Unix()))
 	})
 }
+
+// Evidence does not show that a member's memory has been restored, so a leader that has not recovered can be on a branch too.
+func TestRestartedLeaderTakesNoWriteBehindAnotherNode(t *testing.T) {
+	runCluster(t, 3, 3, func(c *testCluster) {
+		c.waitForConvergence(c.members...)
+		time.Sleep(2 * time.Second)
+		c.kill(c.members...)
+		c.start(c.members...)
+		c.waitForConvergence(c.members...)
+		position := uint64(len(c.history.listEntries()))
+		c.findLeader().showPosition(position)
+		c.commit("at the position of the other node")
+
+		c.findLeader().showPosition(position + 1000)
+		_, err := c.propose("on the branch")
+		require.ErrorIs(c.T, err, ErrOverloaded)
+		for _, m := range c.members {
+			c.restartWhenRequired(m)
+		}
+	})
+}

@@ -109,10 +109,8 @@ type Node struct {
 	observations   map[string]peerObservations
 	branchCheck    branchCheck
 	pendingRestart *pendingRestart
-	// hasAdoptedFloor says that this process has recovered from reports, which can all be of old disks.
-	hasAdoptedFloor bool
-	reads           readState
-	publishedState  publishedState
+	reads          readState
+	publishedState publishedState
 }
 
 // New opens the log in env.DataDirectory/raft and registers wire.ServiceConsensus. The members are
@@ -195,7 +193,7 @@ func (n *Node) Propose(term uint64, data []byte) (index uint64, err error) {
 	}
 	taggedData := slices.Concat([]byte{tagData}, data)
 	err = n.callLoop(func() (err error) {
-		if n.pendingRestart != nil || (n.hasAdoptedFloor || n.isSoleMember()) && n.isBehindObservation() {
+		if n.pendingRestart != nil || n.isBehindObservation() {
 			return ErrOverloaded // The entry could extend a branch (branchCheck).
 		}
 		index, err = n.appendProposal(term, taggedData)

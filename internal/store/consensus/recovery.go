@@ -286,7 +286,7 @@ func (n *Node) adoptFloor(decision recoveryDecision) {
 	} else if n.recovery.phase == phaseUntrusted {
 		n.abstainThrough(decision.term)
 	}
-	n.recovery.phase, n.recovery.floor, n.hasAdoptedFloor = phaseBelowFloor, decision.floor, true
+	n.recovery.phase, n.recovery.floor = phaseBelowFloor, decision.floor
 	if decision.floor.Index == bootstrapIndex {
 		n.recovery.hasLostData, n.writes.pending.needsSync = false, true
 	}
