@@ -79,6 +79,25 @@ func (l Layout) AlignPlaceholders(literals []string, isMatched bool) (aligned Al
 	return aligned
 }
 
+// FindLeadingPart returns the Part with which the placeholder at index starts, if the pattern has the literals of l up to
+// the next placeholder. The placeholder then holds the whole Part, unless the literal after it occurs in the value.
+func (l Layout) FindLeadingPart(literals []string, index int) (part Part, isFound bool) {
+	literalCount := index + 2
+	if literalCount >= min(len(literals), len(l.Literals)) || !slices.Equal(literals[:literalCount], l.Literals[:literalCount]) {
+		return Part{}, false
+	}
+	for i := range index {
+		if !l.escapesSeparator(i) {
+			return Part{}, false
+		}
+	}
+	part = l.Parts[index]
+	if separator := literals[index+1]; len(separator) == 1 && !l.escapesSeparator(index) && part.Origin.UnescapedSeparator == 0 {
+		part.Origin.UnescapedSeparator = separator[0]
+	}
+	return part, part.Origin.Column != ""
+}
+
 // alignSpan completes the placeholder at index, which covers one Part. It reports whether AlignPattern had left it unknown.
 func (l Layout) alignSpan(aligned *Alignment, index int, covered span) bool {
 	part, known, isWhole := l.Parts[covered.partIndex], &aligned.Parts[index], !covered.isSubstring && covered.text == partMarker

@@ -173,6 +173,8 @@ type ComparedValue struct {
 	Formats []keyformat.Format
 	// Affixes is zero unless the side is one key part, whose column is the only one of Columns.
 	Affixes keyformat.Affixes
+	// Separator is empty, or the literal at whose first occurrence such a key part ends, although the key does not escape it.
+	Separator string
 	// Strings are constants.
 	Strings []string
 	// These are of computed values.
@@ -208,7 +210,7 @@ func (d *Definition) describeComparedValue(e *expression, value comparedValue) C
 		described.Strings = append(described.Strings, constant.value.(string))
 	}
 	for i, target := range value.references {
-		part, isCharacter := d.describeReference(target).Part, target.kind == referenceKeyPart && len(target.path) > 0
+		part, isCharacter := d.describeComparedPart(target), target.kind == referenceKeyPart && len(target.path) > 0
 		if isCharacter || e.variables[value.variableIndexes[i]].encoding.HasEscapes() {
 			part.Format = keyformat.Plain
 		}
@@ -231,8 +233,31 @@ func (d *Definition) describeComparedValue(e *expression, value comparedValue) C
 	if types == 0 && len(value.strings) == 0 && len(value.references) == 1 && len(described.Columns) == 1 {
 		if target := value.references[0]; target.kind == referenceKeyPart && len(target.path) == 0 {
 			described.Affixes = d.from.affixes[target.index]
+			described.Separator = d.findUnescapedSeparator(target)
 		}
 	}
 	described.CanBeString, described.CanBeNumber, described.CanBeBoolean = types&typeString != 0, types&typeNumber != 0, types&typeBoolean != 0
 	return described
+}
+
+// describeComparedPart extends describeReference to a key part whose column only the leading literals of `from` identify.
+func (d *Definition) describeComparedPart(target reference) keyformat.Part {
+	part := d.describeReference(target).Part
+	if target.kind == referenceKeyPart && part.Format == keyformat.Opaque && part.Origin.Table == "" {
+		if leadingPart, isFound := d.inputLayouts[0].FindLeadingPart(d.from.literals, target.index); isFound {
+			return leadingPart
+		}
+	}
+	return part
+}
+
+// findUnescapedSeparator returns ComparedValue.Separator for the key part target.
+func (d *Definition) findUnescapedSeparator(target reference) string {
+	separator, format := d.from.literals[target.index+1], d.describeComparedPart(target).Format
+	// The last placeholder can run to the last occurrence of its literal.
+	isLast := target.index+2 == len(d.from.literals)
+	if isLast || format == keyformat.Opaque || strings.Contains(separator, "%") || !format.IsEncoded(separator) {
+		return ""
+	}
+	return separator
 }

@@ -260,3 +260,56 @@ views: {v: {from: "order:<id>:<kind>", key: "v:<row.state>", %s}}`, clause))
 		}
 	}
 }
+
+const separatedViewConfig = `
+paths: {all: {tables: [sale, below, v], budget: 5s}}
+postgres: {tables: [{from: sales, key: "sale:day:token:rate:code:id"}]}
+views:
+  below: {from: "sale:<day>:<token>:<rate>:<code>:<id>", key: "below:%s"}
+  v: {from: "below:%s", key: "v:<id>", where: "%s"}`
+
+func TestDefaultsAndUnescapedSeparatorsAreChecked(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartServer(t, pgtest.ConnectorSettings...)
+	server.Execute(`CREATE TABLE sales (day date, token uuid, rate numeric(4,2), code text, id int, discount money, fee money, delay interval,
+		opens time, shipped timestamp, paid timestamp, flag boolean, host inet, days date[], PRIMARY KEY (day, token, rate, code, id))`)
+	for _, test := range []struct {
+		key, pattern      string
+		refused, accepted []string
+	}{
+		{"<id>", "<id>", []string{
+			"(row.discount ?? 0) != 0", "0 == (row.delay ?? 0)", "(row.discount ?? 0) == row.rate", "(row.discount ?? '0.00') == '0.00'",
+			"(row.opens ?? '09:00') == '09:00'", "(row.shipped ?? '2027-03-01') <= '2027-03-01'", "(row.day ?? '2027-3-1') in ['2027-3-1']",
+			"(row.delay ?? '0') != '0'", "(row.rate ?? '0') == '0'", "(row.flag ?? 'false') == 'false'", "(row.days ?? '{}') == '{}'",
+			"(row.host ?? '10.0.0.1/32') == '10.0.0.1/32'", "(row.token ?? '00000000000000000000000000000000') == '00000000000000000000000000000000'",
+			"row.discount == '($5.00)'", "row.discount == '$ 1,000.00'", "row.discount == '+1000'", "row.discount == '-$0.00'", "row.discount == '5.00-'",
+		}, []string{
+			"(row.discount ?? '$0.00') != '$0.00' && (row.opens ?? '09:00:00') == '09:00:00' && (row.shipped ?? '2027-03-01') >= '2027-03-01'",
+			"(row.discount ?? '-') != '-' && (row.delay ?? 'none') != 'none' && (row.token ?? '0') != '0' && (row.opens ?? '99:99') != '99:99'",
+			"(row.shipped ?? '0000-00-00') != '0000-00-00' && (row.shipped ?? '9999') != '9999' && (row.shipped ?? 0) != 0 && (row.delay ?? '') != ''",
+			"(row.shipped ?? '9999-12-31') > (row.paid ?? '9999-12-31') && (row.discount ?? 0) == (row.fee ?? 0) && (row.discount ?? '0') == (row.fee ?? '0')",
+			"(row.rate ?? 0) != 0 && (row.rate ?? 'none') != 'none' && (row.flag ?? false) == false && (row.code ?? '0') == '0' && (row.host ?? 'none') != 'none'",
+			"row.discount in ['$0.00', '-$0.01', '-$5.00'] && string(row.delay ?? '00:00:00') != '00:00:00'",
+		}},
+		{"<day>-v<rate>:<id>", "<day>-v<id>", []string{"day == '2027-3-1'", "day == '2027'"}, []string{"day == '2027-03-01' && day == row.day && day >= '2027'"}},
+		{"<code>:<day>/<rate>:<id>", "<code>:<day>/<id>", []string{"day == '2027-3-1'"}, []string{"day == '2027-03-01' && id == '19.00:1'"}},
+		{"<day>-<rate>:<id>", "<year>-<id>", []string{"year == '2027-03-01'"}, []string{"year == '2027' && year != 'all'"}},
+		{"<day>-<id>", "<day>-<id>", []string{"day == '2027-03-01'", "day >= '2027-03-01'"}, []string{"day == '2027' && row.day == '2027-03-01'"}},
+		{"<token>-c<id>", "<token>-c<id>", []string{"token == 'abcdabcd-c111-4111-8111-111111111111'", "token == 'ABCDABCD'"},
+			[]string{"token in ['abcdabcd', 'abcdabcd-1111-4111-8111-111111111111']"}},
+		{"<day>-0<rate>/<id>", "<year>-0<id>", []string{"year == '2027-3-1'"}, []string{"year in ['2027', '2027-12', '2027-12-24']"}},
+		{"<rate>.0<day>/<id>", "<rate>.0<id>", []string{"rate == '19.00'", "rate == '19.5'"}, []string{"rate in ['19', '19.50']"}},
+		{"<code>-<id>", "<code>-<id>", []string{"code == 'a-b'"}, []string{"code == 'a' && row.code == 'a-b'"}},
+		{"<id>/<day>-", "<id>/<day>-", []string{"day == '2027'"}, []string{"day == '2027-03-01' && id != 'n/a'"}},
+	} {
+		for isRefused, conditions := range map[bool][]string{true: test.refused, false: test.accepted} {
+			for _, condition := range conditions {
+				cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, separatedViewConfig, test.key, test.pattern, condition))
+				require.NoError(t, err, condition)
+				findings, err := Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+				require.NoError(t, err)
+				assert.Equal(t, isRefused, strings.Contains(catalog.FormatScript(findings), "error: view v "), "key=%s condition=%s", test.key, condition)
+			}
+		}
+	}
+}

@@ -116,9 +116,27 @@ func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.O
 			return fmt.Sprintf("%s with %s, which have different types or spellings; list each column under `columns` and use its field, or convert it, as with float() or string()", leftName, rightName), columns[0].Table
 		}
 		for i, side := range sides {
+			if problem, input = findNumberDefaultProblem(side, [2]valueForms{right, left}[i], findColumn); problem != "" {
+				return problem, input
+			}
 			if problem, input = findSpellingProblem(side, sides[1-i], findColumn); problem != "" {
 				return problem, input
 			}
+		}
+	}
+	return "", ""
+}
+
+// findNumberDefaultProblem describes a money or interval column of side if otherForms are those of numbers, or returns "".
+// A number as the default of side gives both sides a common form, which no value of the column has.
+func findNumberDefaultProblem(side viewdef.ComparedValue, otherForms valueForms, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
+	if otherForms&^formSpecialNumber != formNumber {
+		return "", ""
+	}
+	for _, origin := range side.Columns {
+		column := findColumn(origin)
+		if hint := map[uint32]string{moneyOID: moneyHint, pgtype.IntervalOID: intervalHint}[column.baseType.OID]; hint != "" && column.listForms() == formString {
+			return fmt.Sprintf("%s with a number, but %s", &column, hint), origin.Table
 		}
 	}
 	return "", ""

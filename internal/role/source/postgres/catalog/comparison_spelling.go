@@ -35,7 +35,7 @@ var (
 	uuidPattern     = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 	macPattern      = regexp.MustCompile(`^[0-9a-f]{2}(:[0-9a-f]{2})+$`)
 	// Of the amounts that dollarPattern matches, moneyPattern matches those that PostgreSQL prints in the locale C.
-	dollarPattern = regexp.MustCompile(`^-?\$?-?[\d,.]+$`)
+	dollarPattern = regexp.MustCompile(`^[\s$(+-]*[\d,.]+[\s$)+-]*$`)
 	moneyPattern  = regexp.MustCompile(`^-?\$(0|[1-9]\d{0,2}(,\d{3})*)\.\d\d$`)
 	// zonePattern matches the offset of a timetz as PostgreSQL prints it.
 	zonePattern = regexp.MustCompile(`[+-]\d\d((:\d\d)?:(0[1-9]|[1-5]\d))?$`)
@@ -65,14 +65,24 @@ func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyf
 		}
 		for _, constant := range other.Strings {
 			operator, isDefault := side.Operator, len(other.Columns) > 0
+			// A comparison with the side's own default is a test for null, unless SQL takes the default as a value of the column.
+			isOwnDefault := slices.Contains(side.Strings, constant)
+			if isOwnDefault && (isDefault || !column.canParseConstant(format.DecodePart(constant))) {
+				continue
+			} else if isOwnDefault && column.listForms()&^formSpecialNumber&formString == 0 {
+				return fmt.Sprintf("%s with the string %q, which only its default equals; write both as numbers or booleans", &column, constant), origin.Table
+			}
 			// A default for null is no value of the column, unless it starts with a digit. Even then it can be abbreviated.
-			if slices.Contains(side.Strings, constant) || isDefault && strings.IndexAny(constant, "0123456789") != 0 {
+			if isDefault && strings.IndexAny(constant, "0123456789") != 0 {
 				continue
 			} else if isDefault {
 				operator = ">="
 			}
 			hint := column.checkEscapes(format, constant)
-			if hint == "" && !origin.IsSubstring {
+			if hint == "" && !isDefault && (!origin.IsSubstring || origin.UnescapedSeparator != 0) {
+				hint = column.checkSeparator(side.Separator, constant)
+			}
+			if hint == "" && !origin.IsSubstring && !column.canPrecedeSeparator(format.DecodePart(constant), side.Separator) {
 				hint = column.checkComparedConstant(operator, format.DecodePart(constant))
 			}
 			if hint != "" {
@@ -206,7 +216,7 @@ func (c *joinColumn) checkComparedConstant(operator, constant string) string {
 		return intervalHint
 	case oid == moneyOID && (viewdef.IsOrdering(operator) || decimalPattern.MatchString(constant)):
 		return moneyHint
-	case oid == moneyOID && c.hasDefaultMoneyFormat && dollarPattern.MatchString(constant) && !moneyPattern.MatchString(constant):
+	case oid == moneyOID && c.hasDefaultMoneyFormat && dollarPattern.MatchString(constant) && (!moneyPattern.MatchString(constant) || constant == "-$0.00"):
 		return `the column is spelled as "$1,000.00" or "-$0.50"; write the constant so`
 	case c.baseType.Output == "array_out" && c.spelling == keyformat.SpellingField && constant[0] == '{':
 		return "the field is an array; compare it with an array, such as ['a', 'b']"
