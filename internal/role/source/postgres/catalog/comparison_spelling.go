@@ -51,7 +51,7 @@ var (
 // findSpellingProblem describes a column of side whose string compares with a value of other unlike in SQL, or returns "".
 func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	for i, origin := range side.Columns {
-		column, format := findColumn(origin), side.Formats[i]
+		column := findColumn(origin)
 		if column.table != "" && lacksAffixes(other, side.Affixes, findColumn) {
 			return fmt.Sprintf("a key part that holds %q for %s with a value that lacks that text; write all the text of the table's keys in `from`",
 				side.Affixes.Prefix+"<"+column.Name+">"+side.Affixes.Suffix, &column), origin.Table
@@ -64,33 +64,39 @@ func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyf
 			}
 		}
 		for _, constant := range other.Strings {
-			operator, isDefault := side.Operator, len(other.Columns) > 0
-			// A comparison with the side's own default is a test for null, unless SQL takes the default as a value of the column.
-			isOwnDefault := slices.Contains(side.Strings, constant)
-			if isOwnDefault && (isDefault || !column.canParseConstant(format.DecodePart(constant))) {
-				continue
-			} else if isOwnDefault && column.listForms()&^formSpecialNumber&formString == 0 {
-				return fmt.Sprintf("%s with the string %q, which only its default equals; write both as numbers or booleans", &column, constant), origin.Table
-			}
-			// A default for null is no value of the column, unless it starts with a digit. Even then it can be abbreviated.
-			if isDefault && strings.IndexAny(constant, "0123456789") != 0 {
-				continue
-			} else if isDefault {
-				operator = ">="
-			}
-			hint := column.checkEscapes(format, constant)
-			if hint == "" && !isDefault && (!origin.IsSubstring || origin.UnescapedSeparator != 0) {
-				hint = column.checkSeparator(side.Separator, constant)
-			}
-			if hint == "" && !origin.IsSubstring && !column.canPrecedeSeparator(format.DecodePart(constant), side.Separator) {
-				hint = column.checkComparedConstant(operator, format.DecodePart(constant))
-			}
-			if hint != "" {
+			if hint := column.checkConstantOfSide(side, i, constant, len(other.Columns) > 0); hint != "" {
 				return fmt.Sprintf("%s with %q as strings, but %s", &column, constant, hint), origin.Table
 			}
 		}
 	}
 	return "", ""
+}
+
+// checkConstantOfSide returns the cause and the remedy if c, which is side.Columns[index], compares with constant unlike
+// in SQL. isDefault says that constant is the default of a column of the other side.
+func (c *joinColumn) checkConstantOfSide(side viewdef.ComparedValue, index int, constant string, isDefault bool) string {
+	origin, format, operator := side.Columns[index], side.Formats[index], side.Operator
+	value, isOwnDefault := format.DecodePart(constant), slices.Contains(side.Strings, constant)
+	switch {
+	case isOwnDefault && (isDefault || !c.canParseConstant(value)):
+		// A comparison with the side's own default is a test for null, unless SQL takes the default as a value of the column.
+		return ""
+	case isOwnDefault && c.listForms()&^formSpecialNumber&formString == 0:
+		return "the field is no string; write the default and the constant as numbers or booleans"
+	case isDefault && strings.IndexAny(constant, "0123456789") != 0:
+		// A default for null is no value of the column, unless it starts with a digit. Even then it can be abbreviated.
+		return ""
+	case isDefault:
+		operator = ">="
+	}
+	hint := c.checkEscapes(format, constant)
+	if hint == "" && !isDefault && (!origin.IsSubstring || origin.UnescapedSeparator != 0) {
+		hint = c.checkSeparator(side.Separator, constant)
+	}
+	if hint == "" && !origin.IsSubstring && !c.canPrecedeSeparator(value, side.Separator) {
+		hint = c.checkComparedConstant(operator, value)
+	}
+	return hint
 }
 
 // lacksAffixes reports whether value, which is compared with a key part that has affixes, is meant for a part without them.
