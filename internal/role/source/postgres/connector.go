@@ -68,6 +68,8 @@ type Connector struct {
 	loadDelayCauses sync.Map
 	// invalidation is a reason for a new snapshot that the next session must record in the database.
 	invalidation *invalidation
+	// missingWALAt is where the last stream ended for which the server lacked a WAL segment.
+	missingWALAt streamPosition
 	// commitMutex is held by the one commit of a system row in progress.
 	commitMutex sync.Mutex
 }

@@ -98,7 +98,9 @@ func (s *session) close() {
 func (s *session) run(ctx context.Context) error {
 	err := s.prepareStore(ctx)
 	if err == nil {
-		err = s.followStream(ctx)
+		if err = s.followStream(ctx); isMissingWAL(err) {
+			s.missingWALAt = streamPosition{s.serverStart, s.checkpoint.Load().last.lsn}
+		}
 	}
 	if cause, isInvalid := errors.AsType[*invalidation](err); isInvalid {
 		s.invalidation = cause
@@ -220,6 +222,9 @@ func (s *session) findReasonToLoad(ctx context.Context) (string, error) {
 		return "slot " + s.slot + " does not exist", nil
 	case invalidationReason != "":
 		return "slot " + s.slot + " is lost: " + invalidationReason, nil
+	case s.missingWALAt == streamPosition{s.serverStart, own.last.lsn}:
+		// PostgreSQL invalidates a slot only for the WAL that it removes itself.
+		return "slot " + s.slot + " needs a WAL segment that the server lacks", err
 	case confirmed > own.last.lsn:
 		return fmt.Sprintf("slot %s is at %s, past the stored position %s", s.slot, confirmed, own.last.lsn), nil
 	}

@@ -101,3 +101,33 @@ func TestStalledReloadIsRetried(t *testing.T) {
 	markStopped()
 	c.requireRows("price:1", "101")
 }
+
+func TestResetWALCausesASnapshot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.Stop()
+	f.server.ResetWAL()
+	f.server.Start()
+	f.server.Execute("UPDATE prices SET cents = 101")
+	c.requireRows("price:1", "101")
+}
+
+func TestSlotWithoutItsWALIsReplacedFromAPeer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	f.startConnector("a").waitUntilFresh()
+	f.startConnector("b").waitUntilFresh().stop()
+	f.server.WaitUntil("SELECT count(*) = 1 FROM pg_replication_slots WHERE active")
+	segmentName := pgtest.Query[string](f.server, "SELECT pg_walfile_name(pg_current_wal_insert_lsn())")
+	f.server.Execute("UPDATE prices SET cents = 101", "SELECT pg_switch_wal()")
+	// restart_lsn advances only at a record of the running transactions.
+	f.server.WaitUntil(`SELECT pg_log_standby_snapshot() IS NOT NULL AND
+		EXISTS (SELECT FROM pg_replication_slots WHERE pg_walfile_name(restart_lsn) > '` + segmentName + "')")
+	require.NoError(t, os.Remove(filepath.Join(pgtest.Query[string](f.server, "SHOW data_directory"), "pg_wal", segmentName)))
+	b := f.startConnector("b")
+	b.requireRows("price:1", "101")
+	require.Positive(t, b.countLoads("peer"))
+	require.Zero(t, b.countLoads("database"))
+}

@@ -30,6 +30,19 @@ var unsendableErrorClasses = []string{"22", "54", "XX"}
 
 var errPublicationChanged = errors.New("the options of the publication, or its table system_rows, have changed")
 
+// streamPosition is a checkpoint's position in one run of a server. Another server can have the WAL that this one lacks.
+type streamPosition struct {
+	serverStart int64
+	lsn         pglogrepl.LSN
+}
+
+// isMissingWAL reports whether err is "requested WAL segment has already been removed". That is transient only for a WAL
+// sender that runs during a promotion, and a session starts after it. A missing library has the same code and another routine.
+func isMissingWAL(err error) bool {
+	refusal, isRefused := errors.AsType[*pgconn.PgError](err)
+	return isRefused && refusal.Code == "58P01" && refusal.Routine == "WalSndSegmentOpen"
+}
+
 // followStream applies the slot's transactions until an error.
 func (s *session) followStream(ctx context.Context) error {
 	// The Store may have been replaced, and the last session may have noted failed rows that it never published.

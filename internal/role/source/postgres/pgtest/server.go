@@ -153,6 +153,9 @@ func (s *Server) Crash() { s.stopWithSignal(syscall.SIGQUIT) }
 // Stop shuts the server down cleanly.
 func (s *Server) Stop() { s.stopWithSignal(syscall.SIGINT) }
 
+// ResetWAL removes the WAL of a cleanly stopped server, which keeps its slots.
+func (s *Server) ResetWAL() { s.runProgram("pg_resetwal", "-D", s.getDataDirectory()) }
+
 func (s *Server) stopWithSignal(signal syscall.Signal) {
 	if s.command != nil && s.command.Process != nil {
 		_ = s.command.Process.Signal(signal)
