@@ -42,6 +42,8 @@ const (
 	configFileName       = "config.yaml"
 	tokenFileName        = "fault-token"
 	lockFileName         = "lock"
+	// pathFileName holds the directory's path at its last start, which in a copy is that of the original.
+	pathFileName = "path"
 )
 
 // forcedVersionStep skips the version of one change, which can be committed and on no member's disk yet.
@@ -120,7 +122,46 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 			return err
 		}
 	}
+	if options.Host == nil {
+		if err := d.savePath(); err != nil {
+			return err
+		}
+	}
 	return errors.Join(d.saveConfig(d.config), d.updateFile(topologyFileName, config.FormatTopology(next)), d.updateFile(planFileName, planText))
+}
+
+func (d *clusterDirectory) savePath() error {
+	path, err := filepath.Abs(d.path)
+	if err != nil {
+		return err
+	}
+	return d.updateFile(pathFileName, []byte(path))
+}
+
+// checkNotCopied refuses to force next in a copy whose original still exists, if next has nodes that are not in planned.
+// Those would take the copy for a move, and pass its topology to the nodes of the original.
+func (d *clusterDirectory) checkNotCopied(clusterID string, planned, next *topology.Map) error {
+	var joinedNames []string
+	for _, listed := range next.ListAllNodes() {
+		if _, isPlanned := planned.FindNode(listed.Name); !isPlanned {
+			joinedNames = append(joinedNames, listed.Name)
+		}
+	}
+	content, err := os.ReadFile(d.getPrivatePath(pathFileName))
+	if len(joinedNames) == 0 || clusterID == "" || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	original := &clusterDirectory{path: string(content)}
+	hasClusterID := func(listed topology.Node) bool {
+		return node.ReadClusterID(original.getDataDirectory(listed.Name)) == clusterID
+	}
+	if isSameFile(original.path, d.path) || !slices.ContainsFunc(planned.Nodes, hasClusterID) {
+		return nil
+	}
+	return fmt.Errorf("%s is a copy of %s, and with these flags joined_nodes=%v would pass its topology to the original; "+
+		"to move the cluster, rename or delete the original; for a second cluster, restore a backup into a new directory", d.path, original.path, joinedNames)
 }
 
 // updateFile needs no disk space if the private file has content already.
@@ -184,6 +225,9 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 		return nil, fmt.Errorf("%s holds a cluster of another shape: %w; use the earlier flags or a new directory", d.path, err)
 	}
 	if isChanged {
+		if err := d.checkNotCopied(clusterID, reduced, next); err != nil {
+			return nil, err
+		}
 		// Only a majority can commit without the planned members, which then cannot commit without it. On PostgreSQL,
 		// a change has a commit index as its version, and so outranks next.
 		if 2*silentCount > len(members.List(stored)) && d.config.Postgres == nil {

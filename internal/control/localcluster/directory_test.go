@@ -151,3 +151,63 @@ func TestHostStartsOnADiskThatTakesNoFile(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestCopyForcesNoTopologyOnTheJoinedNodesOfItsOriginal(t *testing.T) {
+	const nodeName = "replica-r1-0"
+	for name, scenario := range map[string]struct {
+		hasNoJoinedNode, keepsPorts, isLink, isRefused bool
+		// originalClusterID is in the original directory when the copy starts. "" removes that directory.
+		originalClusterID string
+	}{
+		"copy":                    {originalClusterID: "current", isRefused: true},
+		"no joined node":          {originalClusterID: "current", hasNoJoinedNode: true},
+		"same ports":              {originalClusterID: "current", keepsPorts: true},
+		"symbolic link":           {originalClusterID: "current", isLink: true},
+		"path of another cluster": {originalClusterID: "other"},
+		"move":                    {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newTestDirectory(t, 0)
+			prepareDirectory := func(path string, portOffset int) error {
+				options := Options{Directory: path, BasePort: d.basePort + portOffset, Shape: Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 2}}
+				directory, err := openDirectory(options, d.planPorts(portOffset))
+				if err == nil {
+					directory.close()
+				}
+				return err
+			}
+			require.NoError(t, prepareDirectory(d.path, 0))
+			if !scenario.hasNoJoinedNode {
+				joined, _ := d.stored.FindNode("cache-r1-0")
+				joined.Name = "cache-joined"
+				joined.AssignAddresses("127.0.0.1", d.basePort+2*movedPortOffset)
+				d.stored.AddNode(joined)
+				d.stored.Version++
+			}
+			d.saveTopology(nodeName, "current", d.stored)
+			copyPath := filepath.Join(t.TempDir(), "copy")
+			if scenario.isLink {
+				require.NoError(t, os.Symlink(d.path, copyPath))
+			} else {
+				require.NoError(t, os.CopyFS(copyPath, os.DirFS(d.path)))
+			}
+			if scenario.originalClusterID == "" {
+				require.NoError(t, os.RemoveAll(d.path))
+			} else {
+				d.saveTopology(nodeName, scenario.originalClusterID, d.stored)
+			}
+
+			switch {
+			case scenario.isRefused:
+				for range 2 {
+					require.ErrorContains(t, prepareDirectory(copyPath, movedPortOffset), "joined_nodes=[cache-joined]")
+				}
+				require.NoError(t, prepareDirectory(d.path, movedPortOffset))
+			case scenario.keepsPorts:
+				require.NoError(t, prepareDirectory(copyPath, 0))
+			default:
+				require.NoError(t, prepareDirectory(copyPath, movedPortOffset))
+			}
+		})
+	}
+}
