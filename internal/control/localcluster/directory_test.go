@@ -167,9 +167,11 @@ func TestCopyForcesNoTopologyOnTheJoinedNodesOfItsOriginal(t *testing.T) {
 		"move":                    {},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := newTestDirectory(t, 0)
+			d := &testDirectory{clusterDirectory: &clusterDirectory{path: t.TempDir()}, t: t, basePort: 20000}
+			d.stored = d.planPorts(0)
 			prepareDirectory := func(path string, portOffset int) error {
-				options := Options{Directory: path, BasePort: d.basePort + portOffset, Shape: Shape{Sources: 1, Regions: 1, Shards: 1, Replicas: 1, Caches: 2}}
+				// The zero Shape has no ports, so none needs to be free.
+				options := Options{Directory: path, BasePort: d.basePort}
 				directory, err := openDirectory(options, d.planPorts(portOffset))
 				if err == nil {
 					directory.close()
