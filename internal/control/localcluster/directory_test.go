@@ -170,8 +170,8 @@ func TestCopyForcesNoTopologyOnTheJoinedNodesOfItsOriginal(t *testing.T) {
 			d := &testDirectory{clusterDirectory: &clusterDirectory{path: t.TempDir()}, t: t, basePort: 20000}
 			d.stored = d.planPorts(0)
 			prepareDirectory := func(path string, portOffset int) error {
-				// The zero Shape has no ports, so none needs to be free.
-				options := Options{Directory: path, BasePort: d.basePort}
+				// With the zero Shape and BasePort, only port 0 is checked, which is always free.
+				options := Options{Directory: path}
 				directory, err := openDirectory(options, d.planPorts(portOffset))
 				if err == nil {
 					directory.close()
