@@ -35,6 +35,8 @@ type branchNotice struct {
 	// MembershipSequence keeps a member that has led alone from stopping those that have joined since.
 	MembershipSequence uint64 `json:"membership_sequence"`
 	Cause              string `json:"cause"`
+	// IsSecondCluster marks a notice of detectSecondCluster. Its MembershipSequence is zero, so earlier releases ignore it.
+	IsSecondCluster bool `json:"is_second_cluster,omitempty"`
 }
 
 func (n *Node) tickBranchCheck() {
@@ -74,6 +76,12 @@ func (n *Node) confirmBranchCheck() {
 }
 
 func (n *Node) stopOnBranch(notice branchNotice) {
+	if notice.IsSecondCluster {
+		if n.mayBeSecondCluster() {
+			n.scheduleRestart(secondClusterMarkerName, notice.Cause)
+		}
+		return
+	}
 	if n.recovery.phase != phaseTrusted || notice.Epoch != computeEpoch(n.writes.hardState.Term) || notice.MembershipSequence < n.membership.Sequence {
 		n.branchCheck.notice = nil
 		return

@@ -21,6 +21,8 @@ const (
 
 // historyTip shows a member's history to another. Only the one that is ahead can compare them, so each answers with a verdict.
 type historyTip struct {
+	// ClusterID is empty before the member has one, and from an earlier release.
+	ClusterID   string                 `json:"cluster_id,omitempty"`
 	Incarnation uint64                 `json:"incarnation"`
 	Point       freshness.LineagePoint `json:"point"`
 	// Committed is the last entry that the member knows as committed. Applied is applier.getPosition.
@@ -132,7 +134,7 @@ func (n *Node) buildHistoryTip() historyTip {
 	lineage, position := n.applier.machine.GetLineage()
 	tip := historyTip{
 		Incarnation: n.incarnation, Point: freshness.LineagePoint{Index: max(position, lineage.GetLast().Index), ID: lineage.GetLast().ID},
-		Committed: n.getCommittedPosition(), Applied: n.applier.getPosition(), Declarations: n.declarations,
+		Committed: n.getCommittedPosition(), Applied: n.applier.getPosition(), Declarations: n.declarations, ClusterID: n.env.Endpoint.GetClusterID(),
 	}
 	state := n.raft.BasicStatus()
 	if tip.Term = state.GetTerm(); state.RaftState == raft.StateLeader {

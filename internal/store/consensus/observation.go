@@ -57,14 +57,41 @@ func (n *Node) recordObservation(peer wire.Hello) {
 	})
 }
 
-// detectSecondCluster stops a cluster that this member has started alone, once a node of another cluster dials it as
-// one of several members. That dial would have prevented the start. Here the member has lost its disk, and was cut off meanwhile.
+// foreignDial is the last dial by a source member of another cluster. It counts before endTick.
+type foreignDial struct {
+	clusterID string
+	endTick   int
+}
+
+// detectSecondCluster stops a cluster that still has its first members, once another cluster dials this member as one
+// of several. That dial would have prevented the start. Here the member has lost its disk, and was cut off meanwhile.
+// Any node stops a sole member, but only a majority of the other cluster's members stops a larger source.
 func (n *Node) detectSecondCluster(peer wire.Hello) {
 	names := peer.Observation.SourceNames
-	if len(names) > 1 && slices.Contains(names, n.env.Self.Name) && peer.ClusterID != n.membership.ClusterID &&
-		n.isSoleMember() && n.membership.Sequence == 1 && !n.recovery.isSecondCluster {
-		n.scheduleRestart(secondClusterMarkerName, fmt.Sprintf("node=%s of cluster_id=%s lists this member, which has started cluster_id=%s", peer.Name, peer.ClusterID, n.membership.ClusterID))
+	if len(names) <= 1 || !slices.Contains(names, n.env.Self.Name) || peer.ClusterID == n.membership.ClusterID || !n.mayBeSecondCluster() {
+		return
 	}
+	cause := fmt.Sprintf("node=%s of cluster_id=%s lists member=%s, which has started cluster_id=%s", peer.Name, peer.ClusterID, n.env.Self.Name, n.membership.ClusterID)
+	if n.isSoleMember() {
+		n.scheduleRestart(secondClusterMarkerName, cause)
+		return
+	}
+	if peer.Role != topology.RoleSource || n.membership.hasVoter(peer.Name) {
+		return
+	}
+	n.transport.foreignDials[peer.Name] = foreignDial{clusterID: peer.ClusterID, endTick: n.tickCount + remoteDialWaitTicks}
+	dialerNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		dial := n.transport.foreignDials[name]
+		return dial.clusterID != peer.ClusterID || n.tickCount >= dial.endTick
+	})
+	if len(dialerNames) > len(names)/2 && n.recovery.phase == phaseTrusted {
+		n.branchCheck.notice = &branchNotice{IsSecondCluster: true, Cause: cause}
+		n.stopOnBranch(*n.branchCheck.notice)
+	}
+}
+
+func (n *Node) mayBeSecondCluster() bool {
+	return n.membership.Sequence == 1 && !n.recovery.isSecondCluster
 }
 
 func (n *Node) getObservations() peerObservations {

@@ -76,6 +76,8 @@ type transport struct {
 	peers map[uint64]*peer
 	// dialers holds the opening of each accepted lane.
 	dialers map[*wire.Conn]laneOpening
+	// foreignDials is indexed by the dialer's name.
+	foreignDials map[string]foreignDial
 	// listedAddresses holds the address of each name in the latest topology that this member or a dialer has.
 	listedAddresses map[string]string
 	// peers was built from these. members is nil after a change of dialers.
@@ -92,7 +94,7 @@ type peer struct {
 }
 
 func newTransport(node *Node) *transport {
-	return &transport{node: node, peers: map[uint64]*peer{}, dialers: map[*wire.Conn]laneOpening{}}
+	return &transport{node: node, peers: map[uint64]*peer{}, dialers: map[*wire.Conn]laneOpening{}, foreignDials: map[string]foreignDial{}}
 }
 
 // updatePeers keeps lanes to the topology's source nodes, to the members, and to the members that
@@ -201,7 +203,29 @@ func (t *transport) sendFrame(id uint64, lane int, kind wire.Kind, encode wire.E
 		return false
 	}
 	conn := p.lanes[lane].Load()
-	return conn != nil && conn.GetBacklogBytes() < maxLaneBacklogBytes && conn.Send(kind, encode) == nil
+	return conn != nil && t.admitCluster(conn, conn.Peer.ClusterID) && conn.GetBacklogBytes() < maxLaneBacklogBytes && conn.Send(kind, encode) == nil
+}
+
+// admitCluster returns false if peerClusterID is that of another cluster, and then closes each lane to and from the peer
+// of conn. The handshake admits a member without a cluster ID, which can adopt a different one while the lanes are open.
+func (t *transport) admitCluster(conn *wire.Conn, peerClusterID string) bool {
+	if t.node.env.Endpoint.CheckClusterID(peerClusterID) == nil {
+		return true
+	}
+	conn.Close()
+	for accepted := range t.dialers {
+		if accepted.Peer.Name == conn.Peer.Name {
+			accepted.Close()
+		}
+	}
+	if p := t.peers[computeMemberID(conn.Peer.Name)]; p != nil {
+		for lane := range laneCount {
+			if dialed := p.lanes[lane].Load(); dialed != nil {
+				dialed.Close()
+			}
+		}
+	}
+	return false
 }
 
 func encodeRaftMessage(message *raftpb.Message) wire.Encoder {
@@ -292,7 +316,7 @@ func (t *transport) serveLane(ctx context.Context, conn *wire.Conn, payload []by
 		}
 		isOpening := kind == kindOpenLane
 		n.postEvent(func() {
-			if isOpening || !t.isSuperseded(conn) {
+			if t.admitCluster(conn, conn.Peer.ClusterID) && (isOpening || !t.isSuperseded(conn)) {
 				event()
 			}
 		})
@@ -349,7 +373,11 @@ func (n *Node) decodeLaneFrame(conn *wire.Conn, kind wire.Kind, payload []byte) 
 	case kindHistoryTip:
 		var tip historyTip
 		err := json.Unmarshal(payload, &tip)
-		return func() { n.receiveHistoryTip(name, tip) }, err
+		return func() {
+			if n.transport.admitCluster(conn, tip.ClusterID) {
+				n.receiveHistoryTip(name, tip)
+			}
+		}, err
 	}
 	return nil, fmt.Errorf("unexpected frame kind=%d length=%d", kind, len(payload))
 }
