@@ -46,24 +46,27 @@ func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 			hasEncoded, hasDecoded = hasEncoded || part.HasEscapes(), hasDecoded || v.encoding.HasEscapes()
 		}
 	}
-	acceptsEncoded, readsEscapes := target.IsInferred && !hasDecoded, d.readsEscapes(e)
+	acceptsEncoded, readsEscapes := target.IsInferred && !hasDecoded, d.readsEscapes(e, false)
+	isDecodedInCondition := func(v variable) bool {
+		keepsEscapes := v.kind != referenceKeyPart || (e.hasPercentConstant || e.hasSlice) && d.describeReference(v.reference).IsInferred ||
+			acceptsEncoded && (e.hasPercentConstant || e.hasSlice && hasEncoded)
+		return v.isInCondition && !keepsEscapes
+	}
 	switch format := d.findOnlyFormat(e); {
 	case target.Format == keyformat.Opaque || acceptsEncoded && hasOpaque:
 		target.Format = keyformat.Opaque
-	case format != keyformat.Opaque && (readsEscapes && (hasInferred || acceptsEncoded) || format == target.Format && e.hasEncodedConstants(format)):
+	case format != keyformat.Opaque && readsEscapes && (hasInferred || acceptsEncoded):
 		e.placeholderFormat = format
+	case format == target.Format && e.hasEncodedConstants(format):
+		e.placeholderFormat = format
+		d.decodeConditions(e, isDecodedInCondition)
 	case acceptsEncoded && readsEscapes:
 		e.placeholderFormat = target.Format
 	}
 	if target.Format != keyformat.Opaque && e.placeholderFormat == keyformat.Opaque {
 		d.decodeVariables(e, func(v variable) bool {
-			isInferred := d.describeReference(v.reference).IsInferred
-			keepsEscapes := readsEscapes && isInferred
-			if v.isInCondition {
-				keepsEscapes = v.kind != referenceKeyPart || (e.hasPercentConstant || e.hasSlice) && isInferred ||
-					acceptsEncoded && (e.hasPercentConstant || e.hasSlice && hasEncoded)
-			}
-			return !keepsEscapes
+			keepsEscapes := readsEscapes && d.describeReference(v.reference).IsInferred
+			return isDecodedInCondition(v) || !v.isInCondition && !keepsEscapes
 		})
 		e.decodeConstants(target.Format)
 		return
@@ -75,12 +78,33 @@ func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 	}
 }
 
-// readsEscapes reports whether e, outside its conditions, slices an encoded key part or searches it for a constant with "%".
-func (d *Definition) readsEscapes(e *expression) bool {
+// decodeConditions decodes the selected variables of the conditions of e, whose result stays encoded. It changes nothing
+// if a condition is written for the encoded text.
+func (d *Definition) decodeConditions(e *expression, isSelected func(variable) bool) {
+	if !d.readsEscapes(e, true) && !e.comparesResultInCondition() {
+		d.decodeVariables(e, isSelected)
+		e.decodeConstants(keyformat.Plain)
+	}
+}
+
+// comparesResultInCondition reports whether an operation of e combines a variable of a condition with text of the result.
+func (e *expression) comparesResultInCondition() bool {
+	isInCondition := func(index int) bool { return e.variables[index].isInCondition }
+	isResultVariable := func(index int) bool { return !isInCondition(index) }
+	isResultConstant := func(index int) bool { return slices.Contains(e.resultSources.constantIndexes, index) }
+	return slices.ContainsFunc(e.resultSources.variableIndexes, isInCondition) || slices.ContainsFunc(e.textOperations, func(operation textOperation) bool {
+		return slices.ContainsFunc(operation.variableIndexes, isInCondition) &&
+			(slices.ContainsFunc(operation.variableIndexes, isResultVariable) || slices.ContainsFunc(operation.constantIndexes, isResultConstant))
+	})
+}
+
+// readsEscapes reports whether e slices an encoded key part or searches it for a constant with "%". isInCondition
+// selects the operations within its conditions or those outside them.
+func (d *Definition) readsEscapes(e *expression, isInCondition bool) bool {
 	isEncoded := func(index int) bool { return d.describeReference(e.variables[index].reference).HasEscapes() }
 	hasPercent := func(index int) bool { return strings.Contains(e.constants[index].text, "%") }
 	return slices.ContainsFunc(e.textOperations, func(operation textOperation) bool {
-		return !operation.isInCondition && slices.ContainsFunc(operation.variableIndexes, isEncoded) &&
+		return operation.isInCondition == isInCondition && slices.ContainsFunc(operation.variableIndexes, isEncoded) &&
 			(operation.isSlice || slices.ContainsFunc(operation.constantIndexes, hasPercent))
 	})
 }

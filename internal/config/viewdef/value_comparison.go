@@ -15,7 +15,7 @@ import (
 )
 
 // zonedTimeText matches a timetz as PostgreSQL prints it.
-var zonedTimeText = regexp.MustCompile(`^(\d\d):(\d\d):(\d\d(?:\.\d{1,6})?)([+-]\d\d)(?::(\d\d))?(?::(\d\d))?$`)
+var zonedTimeText = regexp.MustCompile(`^(\d\d):(\d\d):(\d\d(?:\.\d{1,6})?)([+-](?:0\d|1[0-5]))(?::(\d\d))?(?::(\d\d))?$`)
 
 // valueComparison is an operator or a function that orders or searches strings. Escapes preserve equality, but neither
 // order nor substrings, so it takes the values of encoded key parts. ApplyKeyLayouts sets all fields but the first two.
@@ -157,7 +157,8 @@ func parseZonedTime(text string) (localTime, offset time.Duration, isValid bool)
 		return 0, 0, false
 	}
 	match := zonedTimeText.FindStringSubmatch(text)
-	if match == nil {
+	// PostgreSQL omits the last fields of an offset if they are zero.
+	if match == nil || strings.HasSuffix(text, ":00") {
 		return 0, 0, false
 	}
 	// zonedTimeText admits only valid durations.

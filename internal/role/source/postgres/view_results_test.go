@@ -130,6 +130,11 @@ func TestJoinedPlaceholdersFindTheRowsOfSQL(t *testing.T) {
 		{"fee", "start[0:2] + row.start[2:]", "s.start"},
 		{"fee", "code matches '^a%3A' ? start : nil", "CASE s.code WHEN 'a:b' THEN s.start END"},
 		{"fee", "row.code == 'a%3Ab' ? start : nil", "CASE s.code WHEN 'a%3Ab' THEN s.start END"},
+		{"fee", "code == 'a%3Ab' ? start : '18%3A00%3A00'", "CASE s.code WHEN 'a:b' THEN s.start ELSE '18:00' END"},
+		{"fee", "code matches '^a%3A' ? start : '18%3A00%3A00'", "CASE s.code WHEN 'a:b' THEN s.start ELSE '18:00' END"},
+		{"fee", "start[0:7] == '19%3A30' ? start[0:7] + '%3A00' : nil", "CASE WHEN s.start = '19:30' THEN s.start END"},
+		{"fee", "find([start, '18%3A00%3A00'], # == start)", "s.start"},
+		{"fee", "find(['18%3A30%3A00'], # == start) ?? start", "s.start"},
 		{"coupon", "code", "s.code"},
 		{"coupon", "row.code", "s.code"},
 		{"coupon", "code + '%'", "s.code || '%'"},
@@ -159,6 +164,31 @@ func TestJoinedPlaceholdersFindTheRowsOfSQL(t *testing.T) {
 				assert.Equal(t, expected, f.evaluateView(t, from, clauses), "from=%s %s", from, clauses)
 			}
 		}
+	}
+}
+
+func TestEscapeInJoinedResultDoesNotChangeCondition(t *testing.T) {
+	t.Parallel()
+	f := newSaleFixture(t)
+	for condition, sqlCondition := range map[string]string{
+		"code == 'a:b'": "s.code = 'a:b'", "lower(code) in ['a:b', 'a0']": "s.code IN ('a:b', 'a0')", "len(code) == 3": "length(s.code) = 3",
+	} {
+		expected := queryJSON(f.server, "SELECT json_agg(cents ORDER BY id) FROM sales s JOIN fees j ON j.start = CASE WHEN "+sqlCondition+" THEN s.start ELSE '18:00' END")
+		for _, constant := range []string{"18:00:00", "18%3A00%3A00"} {
+			clauses := fmt.Sprintf(`join: {j: "fee:{7}:<%s ? start : '%s'>:1"}, top: {limit: 9, by: -row.id}, select: j.cents`, condition, constant)
+			assert.Equal(t, expected, f.evaluateView(t, salePattern, clauses), clauses)
+		}
+	}
+}
+
+func TestTimeRangeIsOrderedAsText(t *testing.T) {
+	t.Parallel()
+	for _, bounds := range [][2]string{{"08:00:00-20:00:00", "09:00:00-10:00:00"}, {"08:00:00-15:00", "09:00:00-10:00"}, {"08:00:00-20:30", "09:00:00-10:30"}} {
+		cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, saleConfig, salePattern, `top: {limit: 1, by: row.id}, select: "row.code < '`+bounds[1]+`'"`))
+		require.NoError(t, err)
+		rows := change.Batch(nil).AppendSet(1, []byte("sale:{7}:18:a:1"), fmt.Appendf(nil, `{"id":1,"code":%q}`, bounds[0]))
+		actual, _ := loadPipeline(cfg.FindTable([]byte("v")).View, rows).ReadRow(new([]byte), []byte("v:all"))
+		assert.Equal(t, "[true]", string(actual), bounds)
 	}
 }
 
