@@ -74,3 +74,15 @@ The mix and the two pipelined loads ran on separate machines. The fresh share of
 | The mix, fresh requests/s per server core | 19,428, 19,974, 19,311 | 14,947, 16,613, 16,226 | 0.84 |
 | Pipelined `GET`/s | 863,092, 946,298, 939,629 | 879,798, 946,410, 973,828 | 1.01 |
 | Pipelined `SET`/s | 197,161, 195,733, 220,702 | 167,673, 179,179, 187,336 | 0.91 |
+
+## From af8caa3 to 02b9c15
+
+These fixes changed the leader's check before each proposal, the consensus transport and the evaluation of views. The mix was 100.00% fresh in every run.
+
+| load | af8caa3 | 02b9c15 | ratio of medians |
+| --- | --- | --- | --- |
+| The mix, fresh requests/s per server core | 14,357, 15,988, 16,406 | 15,741, 16,658, 15,745 | 0.98 |
+| Pipelined `GET`/s | 853,789, 887,607, 928,613 | 858,738, 843,526, 926,569 | 0.97 |
+| Pipelined `SET`/s | 146,671, 148,765, 171,999 | 154,416, 160,205, 166,472 | 1.08 |
+
+Each median is inside the earlier commit's range.
