@@ -20,6 +20,7 @@ type comparedValue struct {
 	// variableIndexes holds the variable of each of references.
 	variableIndexes  []int
 	strings          []*stringConstant
+	numbers          []float64
 	operator         string
 	followedMapCount int
 }
@@ -49,6 +50,9 @@ func (c *compiler) addComparedValue(value *comparedValue, node ast.Node, path []
 		target.path = slices.Concat(target.path, path)
 		value.references, value.variableIndexes = append(value.references, target), append(value.variableIndexes, c.variableIndexes[node])
 		return
+	}
+	if number, isConstant := parseNumberConstant(node); isConstant && len(path) == 0 {
+		value.numbers = append(value.numbers, number)
 	}
 	children, childPath := listSelectedChildren(node, path)
 	switch n := node.(type) {
@@ -101,6 +105,20 @@ func (c *compiler) addComparedValue(value *comparedValue, node ast.Node, path []
 	} else if len(children) == 0 {
 		value.types = typeAny
 	}
+}
+
+// parseNumberConstant returns the value of node if it is a number literal with an optional minus sign.
+func parseNumberConstant(node ast.Node) (number float64, isConstant bool) {
+	switch n := node.(type) {
+	case *ast.IntegerNode:
+		return float64(n.Value), true
+	case *ast.FloatNode:
+		return n.Value, true
+	case *ast.UnaryNode:
+		number, isConstant = parseNumberConstant(n.Node)
+		return -number, isConstant && n.Operator == "-"
+	}
+	return 0, false
 }
 
 // recordComparison adds n, whose operands are compiled, to expression.comparisons if it is a comparison.
@@ -175,8 +193,9 @@ type ComparedValue struct {
 	Affixes keyformat.Affixes
 	// Separator is empty, or the literal at whose first occurrence such a key part ends, although the key does not escape it.
 	Separator string
-	// Strings are constants.
+	// Strings and Numbers are constants.
 	Strings []string
+	Numbers []float64
 	// These are of computed values.
 	CanBeString, CanBeNumber, CanBeBoolean bool
 }
@@ -205,7 +224,7 @@ func (d *Definition) ListComparedValues() (pairs [][2]ComparedValue) {
 }
 
 func (d *Definition) describeComparedValue(e *expression, value comparedValue) ComparedValue {
-	described, types := ComparedValue{Operator: value.operator}, value.types
+	described, types := ComparedValue{Operator: value.operator, Numbers: value.numbers}, value.types
 	for _, constant := range value.strings {
 		described.Strings = append(described.Strings, constant.value.(string))
 	}

@@ -68,6 +68,7 @@ func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 			keepsEscapes := readsEscapes && d.describeReference(v.reference).IsInferred
 			return isDecodedInCondition(v) || !v.isInCondition && !keepsEscapes
 		})
+		d.decodeEqualityOperands(e)
 		e.decodeConstants(target.Format)
 		return
 	}
@@ -83,8 +84,40 @@ func (d *Definition) decodePlaceholder(e *expression, target *keyformat.Part) {
 func (d *Definition) decodeConditions(e *expression, isSelected func(variable) bool) {
 	if !d.readsEscapes(e, true) && !e.comparesResultInCondition() {
 		d.decodeVariables(e, isSelected)
+		d.decodeEqualityOperands(e)
 		e.decodeConstants(keyformat.Plain)
 	}
+}
+
+// decodeEqualityOperands decodes each variable of a condition that e tests for equality with a decoded one of its format.
+// It skips a variable with further operations, as in a predicate, because those can require the encoded text.
+func (d *Definition) decodeEqualityOperands(e *expression) {
+	isVariable := func(side comparedValue) bool {
+		return side.types == 0 && len(side.strings) == 0 && len(side.references) == 1 &&
+			slices.Equal(side.references[0].path, e.variables[side.variableIndexes[0]].path)
+	}
+	for _, sides := range e.comparisons {
+		if operator := sides[0].operator; operator != "==" && operator != "!=" || !isVariable(sides[0]) || !isVariable(sides[1]) {
+			continue
+		}
+		for i, side := range sides {
+			v, other := &e.variables[side.variableIndexes[0]], e.variables[sides[1-i].variableIndexes[0]]
+			part := d.describeReference(v.reference).Part
+			if v.isInCondition && part.Format > keyformat.Plain && part.Format == other.encoding.Format && e.countTextOperations(side.variableIndexes[0]) == 1 {
+				v.encoding = part
+			}
+		}
+	}
+}
+
+// countTextOperations returns the number of e.textOperations with an operand from the variable at variableIndex.
+func (e *expression) countTextOperations(variableIndex int) (operationCount int) {
+	for _, operation := range e.textOperations {
+		if slices.Contains(operation.variableIndexes, variableIndex) {
+			operationCount++
+		}
+	}
+	return operationCount
 }
 
 // comparesResultInCondition reports whether an operation of e combines a variable of a condition with text of the result.

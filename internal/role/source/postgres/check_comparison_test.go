@@ -278,12 +278,15 @@ func TestDefaultsAndUnescapedSeparatorsAreChecked(t *testing.T) {
 		refused, accepted []string
 	}{
 		{"<id>", "<id>", []string{
-			"(row.discount ?? 0) != 0", "0 == (row.delay ?? 0)", "(row.discount ?? 0) == row.rate", "(row.discount ?? '0.00') == '0.00'",
+			"(row.discount ?? 0) == row.rate", "(row.discount ?? 0) == (row.rate ?? 0)", "(row.discount ?? -1) == 1", "5 == (row.delay ?? 0)",
+			"(row.opens ?? '09:00') == '10:00'", "(row.discount ?? 0) in [0, 5]",
+			"row.discount == '($5.00)'", "row.discount == '$ 1,000.00'", "row.discount == '+1000'", "row.discount == '-$0.00'", "row.discount == '5.00-'",
+		}, []string{
+			"(row.discount ?? 0) != 0", "0 == (row.delay ?? 0)", "(row.discount ?? '0.00') == '0.00'",
 			"(row.opens ?? '09:00') == '09:00'", "(row.shipped ?? '2027-03-01') <= '2027-03-01'", "(row.day ?? '2027-3-1') in ['2027-3-1']",
 			"(row.delay ?? '0') != '0'", "(row.rate ?? '0') == '0'", "(row.flag ?? 'false') == 'false'", "(row.days ?? '{}') == '{}'",
 			"(row.host ?? '10.0.0.1/32') == '10.0.0.1/32'", "(row.token ?? '00000000000000000000000000000000') == '00000000000000000000000000000000'",
-			"row.discount == '($5.00)'", "row.discount == '$ 1,000.00'", "row.discount == '+1000'", "row.discount == '-$0.00'", "row.discount == '5.00-'",
-		}, []string{
+			"(row.shipped ?? '9999-12-31') == '9999-12-31'", "(row.shipped ?? '1970-01-01') > '1970-01-01'", "(row.discount ?? -1) == -1.0",
 			"(row.discount ?? '$0.00') != '$0.00' && (row.opens ?? '09:00:00') == '09:00:00' && (row.shipped ?? '2027-03-01') >= '2027-03-01'",
 			"(row.discount ?? '-') != '-' && (row.delay ?? 'none') != 'none' && (row.token ?? '0') != '0' && (row.opens ?? '99:99') != '99:99'",
 			"(row.shipped ?? '0000-00-00') != '0000-00-00' && (row.shipped ?? '9999') != '9999' && (row.shipped ?? 0) != 0 && (row.delay ?? '') != ''",

@@ -181,6 +181,31 @@ func TestEscapeInJoinedResultDoesNotChangeCondition(t *testing.T) {
 	}
 }
 
+func TestJoinConditionDecodesSelectedKeyPart(t *testing.T) {
+	t.Parallel()
+	const earliestView = "\n  earliest: {from: %q, key: 'earliest:{<store>}', aggregate: {start: min(start)}}"
+	configFormat := strings.Replace(saleConfig, "shift, v]", "shift, earliest, v]", 1) + earliestView
+	var rows change.Batch
+	for key, value := range map[string]string{
+		"sale:{7}:18%3A30%3A00:a:1": `{"id":1}`, "sale:{7}:19%3A30%3A00:a:2": `{"id":2}`, "earliest:{7}": `{"start":"18%3A30%3A00"}`,
+		"fee:{7}:18%3A00%3A00:1": `{"cents":1}`, "fee:{7}:18%3A30%3A00:1": `{"cents":10}`, "fee:{7}:19%3A30%3A00:1": `{"cents":100}`,
+	} {
+		rows = rows.AppendSet(1, []byte(key), []byte(value))
+	}
+	for _, condition := range []string{
+		"start == e.start", "!(e.start != start)", "e.start == start", "e.start == '18%3A30%3A00' && start == e.start",
+		"start == e.start && e.start[0:7] == '18%3A30'",
+	} {
+		for _, constant := range []string{"18:00:00", "18%3A00%3A00"} {
+			clauses := fmt.Sprintf(`join: {e: "earliest:{<store>}", j: "fee:{7}:<%s ? start : '%s'>:1"}, top: {limit: 9, by: -row.id}, select: j.cents`, condition, constant)
+			cfg, err := config.Parse("test.yaml", fmt.Appendf(nil, configFormat, salePattern, clauses, salePattern))
+			require.NoError(t, err)
+			actual, _ := loadPipeline(cfg.FindTable([]byte("v")).View, rows).ReadRow(new([]byte), []byte("v:all"))
+			assert.Equal(t, "[10,1]", string(actual), clauses)
+		}
+	}
+}
+
 func TestTimeRangeIsOrderedAsText(t *testing.T) {
 	t.Parallel()
 	for _, bounds := range [][2]string{{"08:00:00-20:00:00", "09:00:00-10:00:00"}, {"08:00:00-15:00", "09:00:00-10:00"}, {"08:00:00-20:30", "09:00:00-10:30"}} {

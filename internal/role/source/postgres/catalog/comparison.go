@@ -116,7 +116,7 @@ func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.O
 			return fmt.Sprintf("%s with %s, which have different types or spellings; list each column under `columns` and use its field, or convert it, as with float() or string()", leftName, rightName), columns[0].Table
 		}
 		for i, side := range sides {
-			if problem, input = findNumberDefaultProblem(side, [2]valueForms{right, left}[i], findColumn); problem != "" {
+			if problem, input = findNumberDefaultProblem(side, sides[1-i], [2]valueForms{right, left}[i], findColumn); problem != "" {
 				return problem, input
 			}
 			if problem, input = findSpellingProblem(side, sides[1-i], findColumn); problem != "" {
@@ -129,8 +129,10 @@ func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.O
 
 // findNumberDefaultProblem describes a money or interval column of side if otherForms are those of numbers, or returns "".
 // A number as the default of side gives both sides a common form, which no value of the column has.
-func findNumberDefaultProblem(side viewdef.ComparedValue, otherForms valueForms, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
-	if otherForms&^formSpecialNumber != formNumber {
+// A comparison with that default passes, because it can be a test for null.
+func findNumberDefaultProblem(side, other viewdef.ComparedValue, otherForms valueForms, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
+	isOwnDefault := slices.ContainsFunc(other.Numbers, func(number float64) bool { return slices.Contains(side.Numbers, number) })
+	if isOwnDefault && len(other.Columns) == 0 || otherForms&^formSpecialNumber != formNumber {
 		return "", ""
 	}
 	for _, origin := range side.Columns {

@@ -3,56 +3,12 @@ package catalog
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 )
 
-var (
-	leadingDatePattern   = regexp.MustCompile(`^\d{4}([-/]\d\d?[-/]\d\d?|\d{4})`)
-	leadingTimePattern   = regexp.MustCompile(`^([01]?\d|2[0-4]):[0-5]?\d\b`)
-	leadingNumberPattern = regexp.MustCompile(`^(-|PT?)?\d`)
-	hexDigitPattern      = regexp.MustCompile(`[0-9a-f]`)
-	// punctuationRemover leaves the digits of a uuid or a MAC address.
-	punctuationRemover = strings.NewReplacer("-", "", ":", "", ".", "", "{", "", "}", "")
-)
-
-// canParseConstant reports whether constant is a common SQL input for the type of c. It is false for the string types,
-// in which a sentinel for null, such as 'none', cannot be distinguished from a value.
-func (c *joinColumn) canParseConstant(constant string) bool {
-	switch oid := c.baseType.OID; {
-	case oid == moneyOID:
-		return dollarPattern.MatchString(constant) && digitPattern.MatchString(constant)
-	case oid == pgtype.IntervalOID:
-		return leadingNumberPattern.MatchString(constant)
-	case oid == pgtype.BoolOID:
-		return slices.Contains([]string{"t", "f", "true", "false"}, constant)
-	case oid == pgtype.UUIDOID:
-		return hasHexDigits(constant, 32)
-	case oid == pgtype.MacaddrOID || oid == pgtype.Macaddr8OID:
-		return hasHexDigits(constant, 12) || hasHexDigits(constant, 16)
-	case typeFamilies[oid] == pgtype.NumericOID:
-		return decimalPattern.MatchString(constant)
-	case typeFamilies[oid] == pgtype.TimeOID:
-		return leadingTimePattern.MatchString(constant)
-	case typeFamilies[oid] == pgtype.DateOID:
-		return slices.ContainsFunc([]string{"2006-1-2", "2006/1/2", "20060102"}, func(layout string) bool {
-			date, err := time.Parse(layout, leadingDatePattern.FindString(constant))
-			return err == nil && date.Year() > 0
-		})
-	default:
-		// checkAddressConstant parses an address itself.
-		return typeFamilies[oid] == pgtype.InetOID || c.baseType.Output == "array_out" && strings.HasPrefix(constant, "{")
-	}
-}
-
-// hasHexDigits reports whether text consists of digitCount hexadecimal digits and punctuation.
-func hasHexDigits(text string, digitCount int) bool {
-	digits := punctuationRemover.Replace(strings.ToLower(text))
-	return len(digits) == digitCount && hexDigitPattern.ReplaceAllString(digits, "") == ""
-}
+var hexDigitPattern = regexp.MustCompile(`[0-9a-f]`)
 
 // checkSeparator returns the cause and the remedy if constant contains separator, at which the key part of c ends.
 func (c *joinColumn) checkSeparator(separator, constant string) string {

@@ -78,11 +78,9 @@ func (c *joinColumn) checkConstantOfSide(side viewdef.ComparedValue, index int, 
 	origin, format, operator := side.Columns[index], side.Formats[index], side.Operator
 	value, isOwnDefault := format.DecodePart(constant), slices.Contains(side.Strings, constant)
 	switch {
-	case isOwnDefault && (isDefault || !c.canParseConstant(value)):
-		// A comparison with the side's own default is a test for null, unless SQL takes the default as a value of the column.
+	case isOwnDefault:
+		// A comparison with the side's own default can be a test for null.
 		return ""
-	case isOwnDefault && c.listForms()&^formSpecialNumber&formString == 0:
-		return "the field is no string; write the default and the constant as numbers or booleans"
 	case isDefault && strings.IndexAny(constant, "0123456789") != 0:
 		// A default for null is no value of the column, unless it starts with a digit. Even then it can be abbreviated.
 		return ""
