@@ -159,6 +159,21 @@ func (n *Node) listObservedNames() (names []string) {
 	return names
 }
 
+// listClusterDialerNames returns the dialers that have a cluster ID, if this member has a term but no entry, as during
+// its first snapshot. A bootstrap needs their reports too. In a new cluster the topology lists them, so it needs those anyway.
+func (n *Node) listClusterDialerNames() (names []string) {
+	if n.writes.hardState.Term == 0 || n.writes.last.Index > 0 {
+		return nil
+	}
+	for conn := range n.transport.dialers {
+		if conn.Peer.ClusterID != "" {
+			names = append(names, conn.Peer.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // isWaitingForDialers reports whether a running node may not have reached this process yet.
 func (n *Node) isWaitingForDialers(voterCount int) bool {
 	return n.tickCount < n.computeDialWaitTicks(voterCount)

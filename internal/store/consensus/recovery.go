@@ -207,6 +207,7 @@ func (n *Node) buildReport(observedPosition freshness.CommitIndex) report {
 		IsLeader:           isLeader,
 		MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
 		SourceNames: listSourceNames(n.env.Topology.Load()), IsLearner: n.learner.isLearner && !isLeader,
+		ClusterDialerNames: n.listClusterDialerNames(),
 	}
 }
 

@@ -70,6 +70,8 @@ type report struct {
 	Learners           []string `json:"learners"`
 	// SourceNames are the source nodes of the member's topology.
 	SourceNames []string `json:"source_names"`
+	// ClusterDialerNames is the result of listClusterDialerNames. Earlier releases omit and ignore it.
+	ClusterDialerNames []string `json:"cluster_dialer_names,omitempty"`
 }
 
 // recoveryInput is what a recovering member knows.
@@ -181,7 +183,13 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 	decision := recoveryDecision{clusterID: summary.clusterID, floor: summary.floor, term: summary.term, voterCount: cmp.Or(len(summary.newest.Voters), len(sourceNames))}
 	decision.observedPosition, decision.isReplaying = summary.observedPosition, summary.isReplaying
 	isEmpty := summary.floor.Index == 0 && summary.applied.Index == 0 && summary.committed.Index == 0 && !summary.hasQuarantine
-	absentNames := slices.DeleteFunc(slices.Concat(sourceNames, summary.newest.Voters, summary.newest.Learners, input.observedNames), func(name string) bool {
+	requiredNames := slices.Concat(sourceNames, summary.newest.Voters, summary.newest.Learners, input.observedNames)
+	if isEmpty {
+		for _, answer := range reports {
+			requiredNames = append(requiredNames, answer.ClusterDialerNames...)
+		}
+	}
+	absentNames := slices.DeleteFunc(requiredNames, func(name string) bool {
 		_, hasReported := reports[name]
 		return hasReported
 	})
