@@ -213,7 +213,13 @@ func (c *importCommand) writeRows(ctx context.Context, client *freshpath.Client,
 			return err
 		}
 		if startedAt := time.Now(); startedAt.After(nextLineageTime) {
-			history.LineageID = cmp.Or(fetchSourceHistory(ctx, plan.sourceMembers, writer.LastIndex).findLineageID(writer.LastIndex), history.LineageID)
+			source := fetchSourceHistory(ctx, plan.sourceMembers, writer.LastIndex)
+			if err := history.checkSource(source); err != nil {
+				return err
+			}
+			if id := source.findLineageID(writer.LastIndex); id != 0 {
+				history.LineageID, history.LineageIndex = id, writer.LastIndex
+			}
 			nextLineageTime = startedAt.Add(max(minLineageInterval, lineageIntervalFactor*time.Since(startedAt)))
 		}
 		history.FirstIndex, history.LastIndex, history.LastRowCount = cmp.Or(history.FirstIndex, writer.LastIndex), writer.LastIndex, rowCount
@@ -236,7 +242,7 @@ func (c *importCommand) writeRows(ctx context.Context, client *freshpath.Client,
 		err = writer.Flush(ctx)
 	}
 	if err == nil {
-		err = checkpoint.History.checkEpoch(fetchSourceHistory(ctx, plan.sourceMembers, checkpoint.History.LastIndex))
+		err = checkpoint.History.checkSource(fetchSourceHistory(ctx, plan.sourceMembers, checkpoint.History.LastIndex))
 	}
 	if errors.Is(err, errImportedRowsLost) {
 		return err

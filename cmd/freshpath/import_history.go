@@ -30,8 +30,9 @@ type importHistory struct {
 	LastIndex  uint64 `json:"last_index"`
 	// LastRowCount is the number of rows in the transaction at LastIndex.
 	LastRowCount int `json:"last_row_count"`
-	// LineageID is the source's at LastIndex or at a recent commit before it, or zero if it is unknown.
-	LineageID uint64 `json:"lineage_id"`
+	// LineageID is the source's at LineageIndex, which is LastIndex or a recent commit before it. Both are zero if it is unknown.
+	LineageID    uint64 `json:"lineage_id"`
+	LineageIndex uint64 `json:"lineage_index"`
 }
 
 // sourceHistory is a part of a source member's status.
@@ -83,9 +84,13 @@ func (h importHistory) checkNextIndex(index uint64) error {
 	return nil
 }
 
-func (h importHistory) checkEpoch(source sourceHistory) error {
+// checkSource takes the history of a member that has applied LastIndex, or the zero value.
+func (h importHistory) checkSource(source sourceHistory) error {
 	if h.FirstIndex != 0 && h.FirstIndex < source.epochStartIndex {
 		return fmt.Errorf("the source has accepted a loss since commit_index=%d, so %w", h.FirstIndex, errImportedRowsLost)
+	}
+	if h.LineageIndex != 0 && source.lineage.Contradicts(freshness.CommitIndex(h.LastIndex), freshness.LineagePoint{Index: freshness.CommitIndex(h.LineageIndex), ID: h.LineageID}) {
+		return fmt.Errorf("the source has another history at commit_index=%d, so %w", h.LineageIndex, errImportedRowsLost)
 	}
 	return nil
 }
@@ -101,7 +106,7 @@ func (p *importPlan) verifyCheckpoint(ctx context.Context, session *freshpath.Se
 		return err
 	}
 	source := fetchSourceHistory(ctx, p.sourceMembers, index)
-	if err := history.checkEpoch(source); err != nil || history.LineageID != 0 && history.LineageID == source.findLineageID(history.LastIndex) {
+	if err := history.checkSource(source); err != nil || history.LineageID != 0 && history.LineageID == source.findLineageID(history.LastIndex) {
 		return err
 	}
 	// An election just before LastIndex changes the lineage ID, and so does a start of every node on an old copy, which starts no epoch.

@@ -1,18 +1,22 @@
 package main
 
 import (
+	"encoding/base64"
 	"encoding/json"
 	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath"
+	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/rowfile"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
 func (c *testCluster) waitForCommit() {
@@ -88,4 +92,29 @@ func TestResumedImportComparesLineageOrRowVersions(t *testing.T) {
 	require.NoError(t, verifyCheckpoint(index, lineageID), "the lineage is equal")
 	require.ErrorIs(t, verifyCheckpoint(index, lineageID+1), errImportedRowsLost)
 	require.ErrorContains(t, verifyCheckpoint(index+1<<30, lineageID), "has returned from commit_index")
+}
+
+func TestRunningImportFailsOnContradictingLineage(t *testing.T) {
+	t.Parallel()
+	c, client := startDataCluster(t, 1, writeFile(t, dataConfig))
+	input, err := openInput(t.Context(), writeFile(t, "key,value\nshelf:0,0\n"))
+	require.NoError(t, err)
+	defer func() { _ = input.Close() }()
+
+	// Each status has another history from commit index 1 on, as after a start of every node on an old copy.
+	members := listSourceMembers(c.fetchTopology())
+	var lineageID atomic.Uint64
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		lineage := freshness.Lineage{{Index: 1, ID: lineageID.Add(1)}}
+		details := map[string]any{"recent_lineage": base64.StdEncoding.EncodeToString(lineage.AppendTo(nil))}
+		_ = json.NewEncoder(response).Encode(node.Status{Name: members[0].Name, AppliedIndex: math.MaxUint64, Details: details})
+	}))
+	defer server.Close()
+	members[0].HTTPAddress = server.Listener.Addr().String()
+	plan := importPlan{
+		options:  rowfile.Options{Format: rowfile.FormatCSV, KeyTemplate: "$key", ValueColumn: "value"},
+		rowCount: 1, tables: map[string]bool{"shelf": true}, sourceMembers: members,
+	}
+	command := importCommand{CheckpointDir: t.TempDir()}
+	require.ErrorIs(t, command.writeRows(t.Context(), client, input, &plan), errImportedRowsLost)
 }
