@@ -11,4 +11,4 @@
 - **Tests:** `TestResumedImportFailsAfterAcceptedLoss`, which fails without the fix, and `TestResumedImportComparesLineageOrRowVersions` in `cmd/freshpath`.
 - **Cost:** optional fields in the checkpoint and in a member's `/v1/status`; no version changes. `--resume` commits up to two deletions of a random key. If the members' HTTP addresses drop packets, each status call takes 2 s: the first, the last, and one every 40 s.
   Any epoch fails the import, even if it lost nothing. So does a change of every row of the last transaction, if the lineage cannot be compared: no member answers, 16 terms have passed, or an election came just before that transaction.
-- **Limits:** by the code, a checkpoint of an earlier release is not verified. If no member's status is reachable, only the last transaction is, and only with read access.
+- **Limits:** [import-history-limits](import-history-limits.md).
