@@ -282,6 +282,7 @@ func TestDefaultsAndUnescapedSeparatorsAreChecked(t *testing.T) {
 			"(row.opens ?? '09:00') == '10:00'", "(row.discount ?? 0) in [0, 5]",
 			"row.discount == '($5.00)'", "row.discount == '$ 1,000.00'", "row.discount == '+1000'", "row.discount == '-$0.00'", "row.discount == '5.00-'",
 		}, []string{
+			// The check takes the next four lines for tests for null. Most can differ from SQL: journal/bugs/default-of-other-type-passes-check.md.
 			"(row.discount ?? 0) != 0", "0 == (row.delay ?? 0)", "(row.discount ?? '0.00') == '0.00'",
 			"(row.opens ?? '09:00') == '09:00'", "(row.shipped ?? '2027-03-01') <= '2027-03-01'", "(row.day ?? '2027-3-1') in ['2027-3-1']",
 			"(row.delay ?? '0') != '0'", "(row.rate ?? '0') == '0'", "(row.flag ?? 'false') == 'false'", "(row.days ?? '{}') == '{}'",
