@@ -8,16 +8,19 @@
 
 ## Two executions that the members cannot tell apart
 
-L leads, and R and S follow. In both executions S stops, and then R's virtual machine is paused and saved.
+L leads, and R and S follow. In both executions R's virtual machine is saved, and the network then delays all messages to S and the other roles.
 
 | | A | B |
 | --- | --- | --- |
-| 1 | R stays paused. | R resumes, and L and R acknowledge a write. |
-| 2 | L and the other roles stop. | L and the other roles stop. |
-| 3 | R resumes from the saved state, and S starts. | At the same time, R resumes from the saved state, and S starts. |
+| 1 | No write is sent. | L and R acknowledge a write. |
+| 2 | L crashes. | L crashes, and R returns to the saved state, with its clocks. |
+| 3 | R and S reach each other. | The same. |
 
-From step 3 on, R and S have the same memory, disks, clock readings and messages in both, so they act alike. In A nothing is lost and a majority runs, so they must commit.
-In B the only copy of the write is on L, so they must not. A rule can avoid B only if it refuses step 1 of B, so that every write needs all members, or refuses A. Either gives up the tolerance of one absent member.
+From step 3 on, R and S have the same memory, disks and messages in both, so they act alike. In A only one member has failed, so they must commit.
+In B the only copy of the write is on L, so they must not. A rule can avoid B only if every write needs all members, or if it refuses A. Either gives up the tolerance of one absent member.
+
+A review (model-labelled) supplied this pair, because a first one had stopped all members in A. It needs unbounded delays. It does not exclude a fix for the script's own schedule,
+such as a rule that a member which was down votes only after it has heard from a leader or from all members.
 
 The argument assumes that the hypervisor tells the guest nothing. A generation ID that changes at a restore would tell B from a plain pause, and R could then recover as after a reboot.
 No test here can take a snapshot or change that ID, so no code for it was written.
