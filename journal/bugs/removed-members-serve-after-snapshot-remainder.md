@@ -7,3 +7,4 @@
   It then adopts the first cluster's ID, so nobody dials the removed members, and `admitCluster` discards its `historyTip`.
 - **State:** open. A bootstrap could wait until every reporter has waited for dialers. That was not tried, because it delays every new cluster by up to 0.3 s after the start of its last member.
 - **Test:** the expected failure in `test/knownbugs`.
+- **Another trigger:** a restart of the voter during its snapshot empties `ClusterDialerNames` too. An independent test (model-labelled) lost a write that way in 2 of 36 attempts. Its search takes up to 4 minutes, so it is not in the script.
