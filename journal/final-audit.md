@@ -11,6 +11,7 @@ All runs shared one virtual machine with 32 cores, most of them with other tests
 | The same, with no other test running | 09a48f1 | **The cluster was not ready after 3 minutes.** Its processes saturated the cores, and the host took 7 to 31% of their time. |
 | 15 runs of independent checkers (model-labelled): histories, clients, buffers, freshness, durability on 1, 3 and 5 members, operations, views, PostgreSQL and its failovers | 09a48f1 | No violation. |
 | An upgrade of a loaded a95a575 cluster of each source, followed by faults and checked exports | 09a48f1 | No violation. |
+| The 146 scripts, the 10,000 seeds, the 15 checker runs and both upgrades again | ce986ee | The same results. The random faults and the fleet were not repeated after the fixes from af8caa3 to this commit. |
 | `TestMigrations -long` on 16 cores | f07247f | It passed, without a refused read. |
 
 Neither fleet run was compared with a95a575 or profiled, so they do not show whether the fixes have lowered a large fleet's availability.

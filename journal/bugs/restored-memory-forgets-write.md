@@ -38,7 +38,9 @@ Each cell counts the runs of variants of the script in which the conditional wri
 The dropped rule passes the script, but in A both members wait for L or for `declare-lost`. A process that survives the restore would also have to count each pause as a reboot.
 
 The kept rule already applied to a sole member, and to a process that had started its cluster or recovered from reports. It now applies to every leader (`TestRestartedLeaderTakesNoWriteBehindAnotherNode`, which fails without it).
-Its cost is that a new leader rejects batches, which the caches send again, until it has applied the commits that other nodes have shown. That delay was not measured.
+Its cost is that a new leader rejects batches, which the caches send again, until it has applied the commits that other nodes have shown. After a kill of the leader under load, the longest gap in writes was 72 to 117 ms, against 83 to 121 ms without the rule, in 16 runs each.
+
+The rule also hid the negative control `trust-old-disk`: 3 of its 200 seeds had lost a write, and then none did. That control now disables the rule too, and 5 seeds lose one.
 
 ## What remains
 

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -193,7 +194,7 @@ func (n *Node) Propose(term uint64, data []byte) (index uint64, err error) {
 	}
 	taggedData := slices.Concat([]byte{tagData}, data)
 	err = n.callLoop(func() (err error) {
-		if n.pendingRestart != nil || n.isBehindObservation() {
+		if n.pendingRestart != nil || n.isBehindObservation() && !negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) {
 			return ErrOverloaded // The entry could extend a branch (branchCheck).
 		}
 		index, err = n.appendProposal(term, taggedData)
