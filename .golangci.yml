@@ -27,12 +27,19 @@ linters:
           deny: [{pkg: github.com/betterfield}]
           allow:
             - github.com/betterfield/freshpath/internal/control
+            - github.com/betterfield/freshpath$
             - github.com/betterfield/freshpath/internal/frontend
             - github.com/betterfield/freshpath/internal/role
+            - github.com/betterfield/freshpath/internal/write
             - github.com/betterfield/freshpath/internal/replication
             - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
-            - github.com/betterfield/freshpath$
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         frontend:
@@ -42,9 +49,16 @@ linters:
           allow:
             - github.com/betterfield/freshpath/internal/frontend
             - github.com/betterfield/freshpath/internal/role
+            - github.com/betterfield/freshpath/internal/write
             - github.com/betterfield/freshpath/internal/replication
             - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         source:
@@ -53,9 +67,16 @@ linters:
           deny: [{pkg: github.com/betterfield}]
           allow:
             - github.com/betterfield/freshpath/internal/role/source
+            - github.com/betterfield/freshpath/internal/write
             - github.com/betterfield/freshpath/internal/replication
             - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         gateway:
@@ -64,9 +85,16 @@ linters:
           deny: [{pkg: github.com/betterfield}]
           allow:
             - github.com/betterfield/freshpath/internal/role/gateway
+            - github.com/betterfield/freshpath/internal/write
             - github.com/betterfield/freshpath/internal/replication
             - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         replica:
@@ -75,9 +103,16 @@ linters:
           deny: [{pkg: github.com/betterfield}]
           allow:
             - github.com/betterfield/freshpath/internal/role/replica
+            - github.com/betterfield/freshpath/internal/write
             - github.com/betterfield/freshpath/internal/replication
             - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         view:
@@ -86,9 +121,16 @@ linters:
           deny: [{pkg: github.com/betterfield}]
           allow:
             - github.com/betterfield/freshpath/internal/role/view
+            - github.com/betterfield/freshpath/internal/write
             - github.com/betterfield/freshpath/internal/replication
             - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         cache:
@@ -97,19 +139,49 @@ linters:
           deny: [{pkg: github.com/betterfield}]
           allow:
             - github.com/betterfield/freshpath/internal/role/cache
+            - github.com/betterfield/freshpath/internal/write
             - github.com/betterfield/freshpath/internal/replication
             - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
+            - github.com/betterfield/freshpath/internal/transport
+            - github.com/betterfield/freshpath/internal/protocol
+        write:
+          list-mode: lax
+          files: ["**/internal/write/**", "!$test", "!**/*test/*.go"]
+          deny: [{pkg: github.com/betterfield}]
+          allow:
+            - github.com/betterfield/freshpath/internal/write
+            - github.com/betterfield/freshpath/internal/replication
+            - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
+            - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         replication:
           list-mode: lax
-          files: ["**/internal/replication/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/replication/**", "**/internal/stream/**", "!$test", "!**/*test/*.go"]
           deny: [{pkg: github.com/betterfield}]
           allow:
             - github.com/betterfield/freshpath/internal/replication
             - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         store:
@@ -118,22 +190,56 @@ linters:
           deny: [{pkg: github.com/betterfield}]
           allow:
             - github.com/betterfield/freshpath/internal/store
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         config:
           list-mode: lax
-          files: ["**/internal/config/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/environment/**", "**/internal/config/**", "**/internal/viewlang/**", "**/internal/security/**", "!$test", "!**/*test/*.go"]
           deny: [{pkg: github.com/betterfield}]
           allow:
+            - github.com/betterfield/freshpath/internal/environment
             - github.com/betterfield/freshpath/internal/config
+            - github.com/betterfield/freshpath/internal/viewlang
+            - github.com/betterfield/freshpath/internal/security
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
-        client:
+        api:
           list-mode: lax
           files: ["${config-path}/*.go", "!$test", "!**/*test/*.go"]
           deny: [{pkg: github.com/betterfield}]
           allow:
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
+            - github.com/betterfield/freshpath/internal/transport
+            - github.com/betterfield/freshpath/internal/protocol
+        client:
+          list-mode: lax
+          files: ["**/internal/client/**", "!$test", "!**/*test/*.go"]
+          deny: [{pkg: github.com/betterfield}]
+          allow:
+            - github.com/betterfield/freshpath/internal/client
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
+            - github.com/betterfield/freshpath/internal/transport
+            - github.com/betterfield/freshpath/internal/protocol
+        rowcache:
+          list-mode: lax
+          files: ["**/internal/rowcache/**", "!$test", "!**/*test/*.go"]
+          deny: [{pkg: github.com/betterfield}]
+          allow:
+            - github.com/betterfield/freshpath/internal/rowcache
+            - github.com/betterfield/freshpath/internal/stream
             - github.com/betterfield/freshpath/internal/transport
             - github.com/betterfield/freshpath/internal/protocol
         transport:

@@ -4,13 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
-	"github.com/betterfield/freshpath/internal/transport/routing"
 )
 
 // directRead is a read of one table from one cache. It goes from the keys to the request, and from the

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
-	"github.com/betterfield/freshpath/internal/transport/routing"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/transport/routing"
 )
 
 // routeGroup is the part of a batch that one route serves.

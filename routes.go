@@ -8,12 +8,12 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
-	"github.com/betterfield/freshpath/internal/transport/routing"
 )
 
 // routeTable maps keys to caches and paths. It is immutable.

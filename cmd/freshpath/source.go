@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/members"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 type sourceCommand struct {

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config/keyformat"
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 const (

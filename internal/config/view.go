@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/config/keyformat"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
+	"github.com/betterfield/freshpath/internal/viewlang"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 const (
@@ -21,7 +21,7 @@ const (
 
 // View is a materialized view linked to its inputs.
 type View struct {
-	*viewdef.Definition
+	*viewlang.Definition
 	// Inputs are the tables and views that the view reads directly.
 	Inputs []string
 	// InputViews are the views among Inputs.
@@ -51,7 +51,7 @@ func (v *View) IsPartitionedBy(baseTable string) bool {
 
 // parseView reads the definition of the view called field.Name.
 func parseView(field yamlfile.Field) *View {
-	definition := viewdef.Parse(field)
+	definition := viewlang.Parse(field)
 	view := &View{Definition: definition, Inputs: []string{definition.FromTable}}
 	for _, join := range definition.Joins {
 		if !slices.Contains(view.Inputs, join.Table) {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 const viewFileStart = "paths: {all: {tables: [t, v], budget: 5s}}\nviews:\n  v:\n    from: t:<id>\n    key: v:<id>\n    "
@@ -31,7 +31,7 @@ func TestLeadingNegationIsRefusedInFileAndAppliedInStoredConfiguration(t *testin
 			stored, err := Parse("stored", []byte(content))
 			require.NoError(t, err)
 			for _, isSet := range []bool{false, true} {
-				_, isFound := stored.FindTable([]byte("v")).View.AppendRow(nil, []byte("v:1"), []viewdef.Input{{Value: fmt.Appendf(nil, `{"a":%t}`, isSet), Version: 1}})
+				_, isFound := stored.FindTable([]byte("v")).View.AppendRow(nil, []byte("v:1"), []viewlang.Input{{Value: fmt.Appendf(nil, `{"a":%t}`, isSet), Version: 1}})
 				require.Equal(t, !isSet, isFound, fields)
 			}
 		}

@@ -6,5 +6,5 @@
 - **Fix:** the write ends its batch, so its reply serves the probes of the next ones. That alone left 321 refusals and the same delay, because a batch is also challenged for waiting behind another.
   So a probe now fails at once if the writer has no byte and the reader's queue is full. The write then counts as closed, which drops it only if it is itself overtaken.
   In three runs the script had no refusal, and unrelated writes took at most 94 ms, as in its control.
-- **Test:** `TestWriteBehindConditionalHeadIsProbedAfterItsReply` in `internal/replication/forwarding`, and `TestProbeWithoutPossibleOutputEndsBeforeItsTimeout` in `internal/frontend/resp`.
+- **Test:** `TestWriteBehindConditionalHeadIsProbedAfterItsReply` in `internal/write`, and `TestProbeWithoutPossibleOutputEndsBeforeItsTimeout` in `internal/frontend/resp`.
 - **Cost:** one more batch for such a pipeline.

@@ -5,6 +5,6 @@
 - **Cause:** a client converts its expiry with an earlier sample of the cache's clock. After a freeze, that sample extended every later attempt by the lost time.
 - **Fix:** the cache compares its clock with the probes of its gateways or members. If they have advanced further than drift and delay allow, it changes its clock ID, which voids every sample, and shortens the deadlines of its pending batches.
   On a new connection the peer can have restarted, so the first frame's wall time is compared with that of the previous connection to the same node. A gateway does the same, and shortens the attempts that count from a probe before the freeze.
-- **Test:** `TestFrozenClockExtendsNoExpiry` and `TestFrozenGatewayExtendsNoDeadline` in `internal/replication/forwarding`.
+- **Test:** `TestFrozenClockExtendsNoExpiry` and `TestFrozenGatewayExtendsNoDeadline` in `internal/write`.
 - **Cost:** one round trip for each client after a freeze, and 9 bytes in each frame of replies. A peer whose wall clock steps forward between two connections passes for a freeze, which refuses the pending writes once.
 - **What remains:** the ordering deadline assumes that the leader's clock runs. A cache also learns nothing if it first reaches a node that it never knew, or one whose wall clock was set back: it then receives what it would without a freeze.

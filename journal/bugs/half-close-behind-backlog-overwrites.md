@@ -7,7 +7,7 @@
 - **Fix:** for a write from before a long pause of the cache, or a stall of its link, only the end of the backlog shows an open client. Both scripts then lost 0 of 5 rounds.
   A stall is a ping without any frame for a round trip plus 250 ms, so an idle link or a queue is none. One that ends in a failover does not count, or failover-drops-live-pipeline-writes.md would return.
 - **Test:** `TestProbeAfterLongPauseNeedsEndOfBacklog` in `internal/transport/delivery`. `TestStalledWriteBeforeBacklogCountsAsAbandoned`, `TestLateWriteOfStalledPipelineIsWithdrawn` and
-  `TestLongPipelineSurvivesStallThatEndsInFailover` in `internal/replication/forwarding`.
+  `TestLongPipelineSurvivesStallThatEndsInFailover` in `internal/write`.
 - **Cost:** after such a pause or stall, an open pipeline that exceeds the socket gets `UNAVAILABLE` for its overtaken writes from before it. Six pipelines of 40,000 `SET`s on three caches, with one cache's link delayed by
   600 ms for 0.5 s: over 5,000 shared keys, 0, 19,078 and 26,875 writes were refused, against none before. With distinct keys, or without the fault, none was.
 - **What remains:** half-close-behind-backlog-overwrites-remainder.md.

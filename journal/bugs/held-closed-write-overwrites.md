@@ -4,5 +4,5 @@
 - **How it showed:** a batch was held for another key. A `SET` in it, whose connection had closed, was overtaken during the hold and then committed.
 - **Cause:** the leader decided what was overtaken when it sent the challenge.
 - **Fix:** the confirmation reports every closed connection, and the leader decides when it releases the batch.
-- **Test:** `TestAbandonedWriteIsWithdrawnIfOvertakenWhileHeld` in `internal/replication/forwarding`.
+- **Test:** `TestAbandonedWriteIsWithdrawnIfOvertakenWhileHeld` in `internal/write`.
 - **Cost:** one `poll` for each connection of a held batch.

@@ -8,5 +8,5 @@
   A subscriber with a conflict takes no frame, and dials the members, which it may never do otherwise. They stop for `a newer data directory` if their own lineage contradicts it.
   A node without a lineage adopts one only from an upstream that has reached its position, and drops its own after changes from an upstream that has none. Either would otherwise stop a healthy source.
   For fills, see [cache-fills-from-lost-history](cache-fills-from-lost-history.md).
-- **Test:** `TestNodeOfLostHistoryStopsSourceThatHasPassedIt` in `internal/control/node`, for a head, a replica and a builder below a gateway. `TestLineageTellsHistoriesApart` in `internal/role/source/embedded`, and `lineage_test.go` in `internal/replication/stream`.
+- **Test:** `TestNodeOfLostHistoryStopsSourceThatHasPassedIt` in `internal/control/node`, for a head, a replica and a builder below a gateway. `TestLineageTellsHistoriesApart` in `internal/role/source/embedded`, and `lineage_test.go` in `internal/stream`.
 - **Cost:** log entries have version 3, and up to 10 more bytes. Each subscription gets up to 9 KiB at its start, and again twice for each election. A subscriber that is over 256 terms behind resets.

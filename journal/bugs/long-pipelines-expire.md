@@ -4,7 +4,7 @@
 - **How it showed:** with regions 250 ms apart, 30 pipelines of 400 `SET`s lost 1.4% to 3.4% of their writes in 8 s, and 0.5% on a95a575. 150 pipelines of 10,000 on one cache all get refusals.
 - **Cause:** the bulk lane's window started at 64 KiB and grew by 1.4 times in each round trip, so a first burst expired. Apart from that, a write's 2 s run from its arrival on the host.
 - **Fix:** the window is at least 2 MiB/s times its target latency. The 30 pipelines then lost none of 326,000 writes in two runs.
-- **Test:** `TestFirstPipelinesCommitOnDistantQuorum` in `internal/replication/forwarding`, and the expected failure in `test/knownbugs`.
+- **Test:** `TestFirstPipelinesCommitOnDistantQuorum` in `internal/write`, and the expected failure in `test/knownbugs`.
 - **Cost:** none measured.
 
 ## What remains

@@ -5,7 +5,7 @@
 - **Cause:** the first fix inferred a close from a stall of over 250 ms. It missed every shorter one, and refused open connections after longer ones.
 - **Fix:** a probe replaces the stall detector. Before a cache confirms an overtaken write of a connection with a backlog, it sends the client one byte, which a closed socket answers with a reset.
   The byte is part of a reply. A write that another connection of the same cache has overtaken is probed before it is sent, and otherwise challenged. The script now loses 0 of 3.
-- **Test:** `TestOvertakenWriteBeforeBacklogCommitsOnlyIfOpen` and `TestOldestWriteBeforeBacklogNeedsOneProbe` in `internal/replication/forwarding`, `TestProbeRevealsCloseBehindBacklog` in
+- **Test:** `TestOvertakenWriteBeforeBacklogCommitsOnlyIfOpen` and `TestOldestWriteBeforeBacklogNeedsOneProbe` in `internal/write`, `TestProbeRevealsCloseBehindBacklog` in
   `internal/transport/delivery`, and the `TestProbe` tests of both front ends.
 - **Cost:** see below. The frames of `ServiceCommit` lose one field and gain three.
 

@@ -4,7 +4,7 @@
 - **How it showed:** a `SET` to a contended key went through a cache 300 ms from the source. The cache confirmed it, the client closed, and wrote another value through a near cache. The old value won in 3 of 3 rounds.
 - **Cause:** a confirmation shows only that the connection was open after the challenge. The leader also trusted it against writes that arrived later. It also did not record the Go client's bulk transactions, so those overtook nothing.
 - **Fix:** a held write starts only if no write that reached the leader after its last challenge has changed one of its keys. Otherwise it is challenged again. To let that end on a hot key, a challenge reserves the batch's keys, and later writes to them wait. The reservation lapses after 1.5 round trips plus 50 ms, so a dead cache stalls nobody for long, and safety does not depend on it. Bulk transactions are recorded with their time only.
-- **Test:** `TestConfirmedWriteNeverOverwritesLaterOne`, `TestRandomAbandonedWritesPrecedeTheirSuccessors` and `TestSilentOrDistantCacheBarelyDelaysHotKey` in `internal/replication/forwarding`.
+- **Test:** `TestConfirmedWriteNeverOverwritesLaterOne`, `TestRandomAbandonedWritesPrecedeTheirSuccessors` and `TestSilentOrDistantCacheBarelyDelaysHotKey` in `internal/write`.
 - **Cost:** see below. Each attempt carries its cache's round trip. The leader keeps up to 6 s of keys in place of 4 s, and 16 bytes for each key of a bulk transaction, plus the maps' overhead.
 
 ## Cost

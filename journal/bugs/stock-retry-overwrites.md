@@ -4,7 +4,7 @@
 - **How it showed:** a cache was killed while its `SET` waited in a stalled gateway. go-redis repeated the `SET` elsewhere, the application set a newer value, and the first attempt then committed. It did so in 7 of 10 rounds.
 - **Cause:** the first attempt stayed valid for 2 s, and a client that sees its connection close does not wait for that.
 - **Fix:** the leader remembers 2 s of written keys. If another session has changed a key of a stock client's write since that arrived, the leader holds the batch and challenges its cache. A dead cache never confirms. A live one withdraws the overtaken writes whose connection has closed. An identical request from another session waits behind a held one, so a retry cannot pass a confirmation that is in flight. A new leader challenges every write from before its term. The Go client's transactions expire by themselves and are not checked.
-- **Test:** `TestAbandonedWriteNeverOverwritesLaterOne`, `TestRetryWaitsForHeldAttempt`, `TestNewLeaderChallengesWritesFromBeforeItsTerm` and `TestHotKeysCommitThroughEveryCache` in `internal/replication/forwarding`.
+- **Test:** `TestAbandonedWriteNeverOverwritesLaterOne`, `TestRetryWaitsForHeldAttempt`, `TestNewLeaderChallengesWritesFromBeforeItsTerm` and `TestHotKeysCommitThroughEveryCache` in `internal/write`.
 - **Cost:** see below. The frames of `ServiceCommit` have a new verdict and a new flag. The Raft log is unchanged.
 
 ## Cost

@@ -5,5 +5,5 @@
 - **Cause:** a throttled stream took any other member as better, since that one was young. Each move restarted the wait for the same frame, and while a move was possible the stream did not reset from a replica.
 - **Fix:** a stream tries each member once for one frame. It then stays, or resets from a replica.
 - **Second fix:** a frame that waited for over 3 s met the timeout of a silent upstream in every attempt, so without a replica the test failed in 27 of 30 runs. That timeout now doubles for each attempt at one position, up to 96 s.
-- **Test:** `TestStreamThatEveryMemberThrottlesRecovers` in `internal/replication/stream`.
+- **Test:** `TestStreamThatEveryMemberThrottlesRecovers` in `internal/stream`.
 - **Cost:** without a younger replica, a stream can wait as long for a member that has fallen silent while it throttled.

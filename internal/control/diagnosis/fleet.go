@@ -14,7 +14,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/stream"
 )
 
 // Roles lists upstream roles first.

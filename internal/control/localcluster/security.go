@@ -4,7 +4,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // SecurityDirectoryName is what security.Initialize fills in the directory of a secured local cluster.

@@ -5,9 +5,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/replication/serving"
-	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/role/replica"
 	"github.com/betterfield/freshpath/internal/role/source"
+	"github.com/betterfield/freshpath/internal/stream"
 )
 
 // registerBackupRoutes adds routes that only admins can call on a secured node.

@@ -25,20 +25,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/environment"
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/httpapi"
 	"github.com/betterfield/freshpath/internal/frontend/resp"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/replication/heartbeat"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/store/consensus"
 	"github.com/betterfield/freshpath/internal/transport/wire"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 // Registry holds the metrics of a node, as a *prometheus.Registry does.
@@ -114,7 +114,7 @@ type node struct {
 	env        *environment.Environment
 	settings   *settings.Store
 	rates      atomic.Pointer[diagnosis.Rates]
-	forwarder  atomic.Pointer[forwarding.Forwarder]
+	forwarder  atomic.Pointer[write.Forwarder]
 	respServer atomic.Pointer[resp.Server]
 	startedAt  time.Time
 	// startID differs between two runs.

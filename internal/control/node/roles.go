@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
 	"github.com/betterfield/freshpath/internal/frontend/resp"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/replication/liveness"
 	"github.com/betterfield/freshpath/internal/role/cache"
 	"github.com/betterfield/freshpath/internal/role/gateway"
 	"github.com/betterfield/freshpath/internal/role/replica"
 	"github.com/betterfield/freshpath/internal/role/source"
 	"github.com/betterfield/freshpath/internal/role/view"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const lostMembersRoute = "/v1/source/lost-members/"
@@ -74,7 +74,7 @@ func (n *node) handOver() {
 
 // startFrontEnds serves the Redis protocol, the Go client and the HTTP key routes of a cache.
 func (n *node) startFrontEnds(reader *cache.Cache) error {
-	forwarder := forwarding.New(n.env)
+	forwarder := write.New(n.env)
 	n.forwarder.Store(forwarder)
 	forwarder.GetStreamAge = reader.GetBaseAge
 	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })

@@ -16,8 +16,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const (
@@ -36,7 +36,7 @@ var errOvertaken = fmt.Errorf("%w: another change was stored since the sender co
 // Database is the part of source.Database that stores the row.
 type Database interface {
 	serving.Dataset
-	forwarding.Database
+	write.Database
 	GetWaitingFor() string
 	// GetDetails lists the voting members under "voters", if the Database has any.
 	GetDetails() map[string]any
@@ -209,14 +209,14 @@ func (a *Authority) writeRow(ctx context.Context, previous, document *Document) 
 // CommitSystemRows commits request on the leader, without the checks of a client's keys. It returns nil
 // once database has applied it.
 func CommitSystemRows(ctx context.Context, database Database, request *commit.Request) error {
-	batch := forwarding.Batch{
+	batch := write.Batch{
 		Session: rand.Uint64(), Number: 1, FirstPending: 1, KnownIndex: database.GetPosition(),
 		Requests: codec.AppendBytes(nil, request.AppendTo(nil)),
 	}
 	results := make(chan commit.Result, 1)
-	database.CommitBatch(batch.AppendTo(nil), func(reply forwarding.Reply) {
+	database.CommitBatch(batch.AppendTo(nil), func(reply write.Reply) {
 		var result commit.Result
-		for encoded := range forwarding.SplitList(reply.Results) {
+		for encoded := range write.SplitList(reply.Results) {
 			if result.Decode(encoded) != nil {
 				result = commit.Result{}
 			}

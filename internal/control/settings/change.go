@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // Change is one atomic edit of the settings. The leader applies it to the stored Document, so

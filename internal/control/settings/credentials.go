@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // GetCredentials returns the stored credentials or, while there have never been any, the node's initial ones.

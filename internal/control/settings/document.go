@@ -11,8 +11,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 const formatVersion = 1

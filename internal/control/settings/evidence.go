@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 

@@ -3,8 +3,8 @@ package settings
 import (
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // maxRemovalCount bounds the removed nodes, and the revoked names and tokens, that a Document keeps.

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // serveNotice suspends a node whose settings allow what the compressed Document does not. It adopts nothing,

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // minJumpedIndex is below every commit index of PostgreSQL, and of an embedded source that has been restored or

@@ -2,9 +2,9 @@ package clientapi
 
 import (
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // authorizingReader marks the keys that principal may not read as invalid, so a cache skips them. It

@@ -14,8 +14,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"

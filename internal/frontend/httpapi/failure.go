@@ -4,9 +4,9 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 	"github.com/betterfield/freshpath/internal/transport/wire"

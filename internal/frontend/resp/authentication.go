@@ -7,7 +7,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 	"github.com/betterfield/freshpath/internal/transport/wire"

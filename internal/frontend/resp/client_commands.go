@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // redisVersion is the Redis release whose replies these commands follow. Clients select features by it.

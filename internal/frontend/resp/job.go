@@ -8,11 +8,11 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // maxPooledBytes bounds the size of a byte buffer that a pool keeps for reuse.

@@ -10,7 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 

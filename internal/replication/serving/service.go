@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/readserver"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )

@@ -11,7 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
 const benchmarkKeyBytes = 24

@@ -16,8 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/environment"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -26,8 +25,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
-	"github.com/betterfield/freshpath/internal/replication/stream"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 const (
@@ -98,11 +98,11 @@ func (m *model) commitWrite(keysAndValues ...string) freshness.CommitIndex {
 
 func (m *model) computeRow(name, id string, index freshness.CommitIndex) string {
 	view, key := m.config.FindTable([]byte(name)).View, []byte(name+":"+id)
-	var inputs []viewdef.Input
+	var inputs []viewlang.Input
 	for i := range 1 + len(view.Joins) {
 		inputKey, _ := view.AppendInputKey(nil, key, i)
 		row := findRow(m.rows[string(inputKey)], index)
-		inputs = append(inputs, viewdef.Input{Value: []byte(row.value), Version: row.index})
+		inputs = append(inputs, viewlang.Input{Value: []byte(row.value), Version: row.index})
 	}
 	value, _ := view.AppendRow(nil, key, inputs)
 	return string(value)

@@ -4,7 +4,7 @@ import (
 	"iter"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
-	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
 // decodedChanges holds the changes of one segment with their hashes. A sink fills it before it takes

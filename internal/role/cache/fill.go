@@ -5,12 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/prefetch"
-	"github.com/betterfield/freshpath/internal/store/entrytable"
-	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
 const (

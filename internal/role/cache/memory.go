@@ -3,9 +3,9 @@ package cache
 import (
 	"cmp"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
-	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 	"github.com/betterfield/freshpath/internal/store/hostmemory"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
 const awaitedSettingsReason = "settings not confirmed: this cache has not reached the cluster since it started, or since a change of them"

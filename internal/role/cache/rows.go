@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
-	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 const (
@@ -37,7 +37,7 @@ type rowComputation struct {
 	// memoryRefusal is that of a row for which no memory was left. Later rows get it without being computed.
 	memoryRefusal failure
 	buffer        []byte
-	values        []viewdef.Input
+	values        []viewlang.Input
 }
 
 type inputReference struct {
@@ -149,9 +149,9 @@ func (r *rowComputation) combineInputs(row *lookup.Item, references []inputRefer
 	for _, reference := range references {
 		switch input := &r.inputs.Items[reference.itemIndex]; {
 		case input.State == lookup.StateAnswered:
-			value := viewdef.Input{Value: input.Value, Version: input.Version}
+			value := viewlang.Input{Value: input.Value, Version: input.Version}
 			if reference.isSubstitute {
-				value = viewdef.Input{}
+				value = viewlang.Input{}
 			}
 			common.AddInterval(input)
 			validFrom, moment, inputBytes, r.values = max(validFrom, input.ValidFrom), max(moment, input.Moment), inputBytes+len(value.Value), append(r.values, value)

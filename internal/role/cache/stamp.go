@@ -8,7 +8,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
 // maxAgeMargin is how long before its budget ends an answer starts to be renewed, so that it is still

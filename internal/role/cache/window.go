@@ -9,7 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
-	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
 const (

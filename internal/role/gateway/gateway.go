@@ -16,18 +16,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/client/routing"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/replication/serving"
-	"github.com/betterfield/freshpath/internal/replication/stream"
-	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 // A starting gateway waits startTimeout for the position of one of its region's heads, and then
@@ -60,7 +60,7 @@ func New(env *environment.Environment) *Gateway {
 		Pool:           g.pool, Sink: g.log, Tracker: g.log.tracker,
 	})
 	serving.RegisterReadService(env, stream.NewPublisher(env, g.findFeed), nil)
-	g.tasks = append(g.tasks, g.followSource, escalation.NewProxy(env).Run, forwarding.NewRelay(env).Run)
+	g.tasks = append(g.tasks, g.followSource, escalation.NewProxy(env).Run, write.NewRelay(env).Run)
 	return g
 }
 

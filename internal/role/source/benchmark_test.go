@@ -18,14 +18,14 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/role/source"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 // startDiskCluster runs three members on real sockets and disks, and returns two caches' forwarders.
-func startDiskCluster(b *testing.B) []*forwarding.Forwarder {
+func startDiskCluster(b *testing.B) []*write.Forwarder {
 	placement := &topology.Map{}
 	for _, name := range append(slices.Clone(memberNames), "cache-0", "cache-1") {
 		node := testenv.NewNode(name, topology.RoleCache)
@@ -38,13 +38,13 @@ func startDiskCluster(b *testing.B) []*forwarding.Forwarder {
 		require.NoError(b, listener.Close())
 		placement.Nodes = append(placement.Nodes, node)
 	}
-	var forwarders []*forwarding.Forwarder
+	var forwarders []*write.Forwarder
 	for _, node := range placement.Nodes {
 		env := testenv.New(b, wire.TCP{}, placement, node.Name, config.Default())
 		env.Endpoint = &wire.Endpoint{Network: wire.TCP{}, Self: node}
 		env.Server, env.Logger = wire.NewServer(env.Endpoint), slog.New(slog.DiscardHandler)
 		if node.Role == topology.RoleCache {
-			forwarders = append(forwarders, forwarding.New(env))
+			forwarders = append(forwarders, write.New(env))
 			testenv.Serve(b, env, forwarders[len(forwarders)-1].Run)
 			continue
 		}
@@ -74,7 +74,7 @@ func fillRequest(request *commit.Request, rowCount int) {
 }
 
 // submitRequests keeps depth transactions pending, each on its own Sequence, while hasMore holds.
-func submitRequests(b *testing.B, forwarder *forwarding.Forwarder, depth, rowCount int, hasMore func() bool) {
+func submitRequests(b *testing.B, forwarder *write.Forwarder, depth, rowCount int, hasMore func() bool) {
 	slots := make(chan struct{}, depth)
 	onResult := func(result commit.Result) {
 		if result.Outcome != commit.OutcomeCommitted {
@@ -151,7 +151,7 @@ func BenchmarkCheckoutBesideFeed(b *testing.B) {
 }
 
 // offerTransactions submits rate transactions a second, open loop. It returns the sorted latencies of those that commit.
-func offerTransactions(forwarder *forwarding.Forwarder, rate float64, rowCount int, duration time.Duration) []time.Duration {
+func offerTransactions(forwarder *write.Forwarder, rate float64, rowCount int, duration time.Duration) []time.Duration {
 	var pending sync.WaitGroup
 	start, request, latencies := time.Now(), new(commit.Request), make([]time.Duration, int(rate*duration.Seconds()))
 	for i := range latencies {

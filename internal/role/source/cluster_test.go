@@ -10,14 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/role/source"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 var memberNames = []string{"source-0", "source-1", "source-2"}
@@ -39,7 +39,7 @@ type member struct {
 }
 
 type cache struct {
-	*forwarding.Forwarder
+	*write.Forwarder
 	env         *environment.Environment
 	escalations *escalation.Client
 }
@@ -72,7 +72,7 @@ func startClusterWithRelays(t *testing.T, relayNames []string, roundTrips ...tim
 	}
 	for _, name := range []string{"cache-0", "cache-1"} {
 		env, runInjector := c.newEnvironment(name)
-		added := &cache{Forwarder: forwarding.New(env), env: env, escalations: escalation.NewClient(env)}
+		added := &cache{Forwarder: write.New(env), env: env, escalations: escalation.NewClient(env)}
 		testenv.Serve(t, env, runInjector, added.Run, added.escalations.Run)
 		c.caches = append(c.caches, added)
 	}
@@ -99,7 +99,7 @@ func (c *cluster) startMember(name string, disk, volatile vfs.FS) {
 
 func (c *cluster) startRelay(name string) {
 	env, runInjector := c.newEnvironment(name)
-	c.relayStops[name] = testenv.Serve(c.T, env, runInjector, forwarding.NewRelay(env).Run)
+	c.relayStops[name] = testenv.Serve(c.T, env, runInjector, write.NewRelay(env).Run)
 }
 
 func (c *cluster) restartMember(name string, isWiped bool) {

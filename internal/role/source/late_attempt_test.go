@@ -18,9 +18,9 @@ import (
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const congestionDuration = 3 * time.Minute
@@ -215,7 +215,7 @@ func TestRetryDelayedBeforeSourceDoesNotCommitAgain(t *testing.T) {
 		network := &congestedNetwork{Network: c.Network}
 		env, _ := c.newEnvironment("cache-0")
 		env.Endpoint.Network, env.Self.NodeAddress = network, "congested:1"
-		forwarder := forwarding.New(env)
+		forwarder := write.New(env)
 		stop := testenv.Serve(t, env, forwarder.Run)
 		request := newSet("price:1", "first")
 		request.ID = []byte("id")

@@ -12,18 +12,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/replication/serving"
-	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/role/source/embedded"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 // Database is what a Source serves. It advances its own Tracker, with positions and watermarks.
 type Database interface {
 	serving.Dataset
-	forwarding.Database
+	write.Database
 	// Run works until ctx ends or the Database fails, and closes it.
 	Run(ctx context.Context) error
 	// GetWaitingFor describes what must happen before the Database may be served, or returns "".
@@ -54,7 +54,7 @@ func NewWithDatabase(env *environment.Environment, database Database) *Source {
 	publisher := stream.NewPublisher(env, s.FindFeed)
 	publisher.BypassLimiter = newBypassLimiter(env)
 	serving.RegisterReadService(env, publisher, nil)
-	forwarding.RegisterService(env, database)
+	write.RegisterService(env, database)
 	return s
 }
 

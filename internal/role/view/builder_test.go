@@ -19,8 +19,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+	"github.com/betterfield/freshpath/internal/stream"
 )
 
 const healthyAge = 200 * time.Millisecond

@@ -13,12 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 const fanOutYAML = `
@@ -68,7 +68,7 @@ func TestPreviousAsOfIsServedDuringLargeChange(t *testing.T) {
 		{"doubled:0", "2", 2, listPrices(4, priceCount, "null")},
 	} {
 		d, readCount := newFanOutDataset(t, string(keyspace.GetTable([]byte(test.key))), priceCount), 0
-		d.pipeline.ReportError = func([]byte, *viewdef.RowError) {
+		d.pipeline.ReportError = func([]byte, *viewlang.RowError) {
 			actual, asOf := readWithoutBlocking(d, test.key)
 			require.Equal(t, test.expected, actual)
 			require.Equal(t, test.expectedAsOf, asOf)

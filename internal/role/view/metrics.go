@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 const rowErrorLogInterval = time.Minute
@@ -30,7 +30,7 @@ type viewMetrics struct {
 	rowErrorLog   rate.Sometimes
 	rowErrorCount atomic.Uint64
 	// lastRowError is only a reason, because any credential may read the status.
-	lastRowError   atomic.Pointer[viewdef.Reason]
+	lastRowError   atomic.Pointer[viewlang.Reason]
 	failedRowCount atomic.Int64
 	// loadingBytes is the memory of a backfill or a recovery in progress.
 	servingBytes, loadingBytes atomic.Int64
@@ -63,7 +63,7 @@ func newViewMetrics(registerer prometheus.Registerer, logger *slog.Logger, viewN
 	m.rowErrors = registerCollector(m, prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "freshpath_view_row_errors_total", Help: "Evaluations that gave no value.",
 	}, []string{"reason"}))
-	for _, reason := range []viewdef.Reason{viewdef.ReasonExpression, viewdef.ReasonKey, viewdef.ReasonRowSize, viewdef.ReasonInput, viewdef.ReasonDuplicateKey} {
+	for _, reason := range []viewlang.Reason{viewlang.ReasonExpression, viewlang.ReasonKey, viewlang.ReasonRowSize, viewlang.ReasonInput, viewlang.ReasonDuplicateKey} {
 		m.rowErrors.WithLabelValues(string(reason))
 	}
 	return m
@@ -97,7 +97,7 @@ func (m *viewMetrics) unregisterAll() {
 	}
 }
 
-func (m *viewMetrics) reportRowError(key []byte, rowError *viewdef.RowError) {
+func (m *viewMetrics) reportRowError(key []byte, rowError *viewlang.RowError) {
 	m.rowErrors.WithLabelValues(string(rowError.Reason)).Inc()
 	m.rowErrorCount.Add(1)
 	m.lastRowError.Store(&rowError.Reason)

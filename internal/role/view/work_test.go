@@ -11,11 +11,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // Each row of deal fails, so that the errors count the evaluations.
@@ -42,7 +42,7 @@ views:
 func TestBurstOfSmallFanOutsIsLargeChange(t *testing.T) {
 	const priceCount, transactionCount = 1000, 50
 	d, blockedCount := newFanOutDataset(t, "listing", priceCount), 0
-	d.pipeline.ReportError = func([]byte, *viewdef.RowError) {
+	d.pipeline.ReportError = func([]byte, *viewlang.RowError) {
 		if _, asOf := readWithoutBlocking(d, "listing:0"); asOf == 0 {
 			blockedCount++
 		}

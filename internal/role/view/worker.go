@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-	"github.com/betterfield/freshpath/internal/replication/stream"
 	"github.com/betterfield/freshpath/internal/role/view/checkpoint"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // worker builds one view with its own stream, state and goroutines.
@@ -98,7 +98,7 @@ type viewStatus struct {
 	Upstream        string                `json:"upstream,omitempty"`
 	FailedRowCount  int64                 `json:"failed_row_count"`
 	RowErrorCount   uint64                `json:"row_error_count"`
-	LastRowError    *viewdef.Reason       `json:"last_row_error,omitempty"`
+	LastRowError    *viewlang.Reason      `json:"last_row_error,omitempty"`
 }
 
 func (w *worker) getStatus(progress *freshness.Progress) viewStatus {

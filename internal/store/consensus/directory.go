@@ -3,7 +3,7 @@ package consensus
 import (
 	"fmt"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 )
 

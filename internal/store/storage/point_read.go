@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/store/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
 // maxPooledValueBytes keeps one large value from pinning its size in memory.

@@ -13,10 +13,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config/security"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 const (

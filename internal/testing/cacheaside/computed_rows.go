@@ -4,9 +4,9 @@ import (
 	"fmt"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/testing/history"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // addInputKeys adds the base keys of the row at rowKey to batch. No builder has a view that is computed on
@@ -24,7 +24,7 @@ func addInputKeys(batch *lookup.Batch, view *config.View, rowKey string) error {
 
 // computeRows returns the row of each of misses from inputs, which are in the order of addInputKeys.
 func computeRows(view *config.View, misses []*history.Answer, inputs []lookup.Item) []lookup.Item {
-	rows, values := make([]lookup.Item, len(misses)), make([]viewdef.Input, 1+len(view.Joins))
+	rows, values := make([]lookup.Item, len(misses)), make([]viewlang.Input, 1+len(view.Joins))
 	for i, miss := range misses {
 		rows[i].Answer = computeRow(view, miss.Key, inputs[i*len(values):][:len(values)], values)
 	}
@@ -32,12 +32,12 @@ func computeRows(view *config.View, misses []*history.Answer, inputs []lookup.It
 }
 
 // computeRow uses values, which has the length of inputs, as scratch memory.
-func computeRow(view *config.View, rowKey string, inputs []lookup.Item, values []viewdef.Input) (row lookup.Answer) {
+func computeRow(view *config.View, rowKey string, inputs []lookup.Item, values []viewlang.Input) (row lookup.Answer) {
 	for i := range inputs {
 		if inputs[i].State != lookup.StateAnswered {
 			return inputs[i].Answer
 		}
-		values[i] = viewdef.Input{Value: inputs[i].Value, Version: inputs[i].Version}
+		values[i] = viewlang.Input{Value: inputs[i].Value, Version: inputs[i].Version}
 	}
 	common := lookup.ComputeIntersection(inputs, 0)
 	if common.IsEmpty() {

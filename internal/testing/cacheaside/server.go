@@ -15,19 +15,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/redis/rueidis"
 
+	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/environment"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
-	"github.com/betterfield/freshpath/internal/transport/routing"
 	"github.com/betterfield/freshpath/internal/transport/wire"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const (
@@ -95,7 +95,7 @@ func Start(ctx context.Context, options Options) (*Store, error) {
 func (r *region) startForwarder(ctx context.Context, env *environment.Environment) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
-	r.forwarder = forwarding.New(env)
+	r.forwarder = write.New(env)
 	running.Go(func() { _ = r.forwarder.Run(ctx) }) // It ends only with ctx.
 	r.stopForwarder = func() {
 		cancel()

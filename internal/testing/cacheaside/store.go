@@ -16,15 +16,15 @@ import (
 
 	"github.com/redis/rueidis"
 
+	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/testing/history"
 	"github.com/betterfield/freshpath/internal/testing/workload"
-	"github.com/betterfield/freshpath/internal/transport/routing"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 // stampBytes precede a cached value: its as-of and its version, which only the checker uses.
@@ -45,7 +45,7 @@ type Store struct {
 type region struct {
 	servers []*server
 	// forwarder is their database driver.
-	forwarder     *forwarding.Forwarder
+	forwarder     *write.Forwarder
 	stopForwarder func()
 }
 

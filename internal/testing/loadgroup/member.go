@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/testing/workload"
 )
 

@@ -3,7 +3,7 @@ package testenv
 import (
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 

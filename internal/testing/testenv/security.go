@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config/security"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // NewGuard returns the Guard of a new authority, and the access of its admin.

@@ -13,11 +13,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/store/consensus"
 	"github.com/betterfield/freshpath/internal/store/storage"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const (
@@ -93,18 +93,18 @@ func (d *Database) Run(ctx context.Context) error {
 // HandOver passes the leadership to another member, if this one has it.
 func (d *Database) HandOver(ctx context.Context) { d.node.HandOver(ctx) }
 
-// WatchLeadership implements forwarding.Database.
-func (d *Database) WatchLeadership() (forwarding.Leadership, <-chan struct{}) {
+// WatchLeadership implements write.Database.
+func (d *Database) WatchLeadership() (write.Leadership, <-chan struct{}) {
 	status, changed := d.node.WatchStatus()
-	leadership := forwarding.Leadership{IsLeader: status.IsLeader, Term: status.Term}
+	leadership := write.Leadership{IsLeader: status.IsLeader, Term: status.Term}
 	if status.IsLeader {
 		leadership.InheritedAt = d.node.GetAppendTimeBefore(status.Term)
 	}
 	return leadership, changed
 }
 
-// GetLatencies implements forwarding.Database.
-func (d *Database) GetLatencies() forwarding.Latencies { return d.latencies.getLatencies() }
+// GetLatencies implements write.Database.
+func (d *Database) GetLatencies() write.Latencies { return d.latencies.getLatencies() }
 
 // GetWaitingFor describes what must happen before the member serves, or returns "".
 func (d *Database) GetWaitingFor() string {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 // entryVersion is the format of a log entry, including its batches and requests. The batches of
@@ -20,7 +20,7 @@ type entry struct {
 	expireThrough freshness.CommitIndex
 	// proposerID is random for each process (lineageTable).
 	proposerID uint64
-	// batches is a list of encoded forwarding.Batch values; see forwarding.SplitList.
+	// batches is a list of encoded write.Batch values; see write.SplitList.
 	batches []byte
 }
 
@@ -45,7 +45,7 @@ func decodeEntry(data []byte) (entry, error) {
 	}
 	if decoded.batches = decoder.ReadRemaining(); version == 1 {
 		var batches []byte
-		for batch := range forwarding.SplitList(decoded.batches) {
+		for batch := range write.SplitList(decoded.batches) {
 			batches = codec.AppendBytes(batches, append([]byte{0, 0}, batch...))
 		}
 		decoded.batches = batches

@@ -9,8 +9,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/store/consensus"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const (
@@ -58,12 +58,12 @@ func (m *epochMachine) BoundCommitIndex(entries []consensus.Entry) freshness.Com
 	for _, logEntry := range entries {
 		start := bound
 		decoded, err := decodeEntry(logEntry.Data)
-		for encodedBatch := range forwarding.SplitList(decoded.batches) {
-			var batch forwarding.Batch
+		for encodedBatch := range write.SplitList(decoded.batches) {
+			var batch write.Batch
 			if batch.Decode(encodedBatch) != nil {
 				return freshness.MaxCommitIndex
 			}
-			for encodedRequest := range forwarding.SplitList(batch.Requests) {
+			for encodedRequest := range write.SplitList(batch.Requests) {
 				if request := (&commit.Request{}); request.Decode(encodedRequest) == nil {
 					bound = max(bound+1, getFirstIndex(request))
 				}

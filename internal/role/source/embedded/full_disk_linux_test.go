@@ -13,7 +13,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const namespaceVariable = "FRESHPATH_TEST_HAS_MOUNT_NAMESPACE"
@@ -43,9 +43,9 @@ func mountSmallDisk(t *testing.T) string {
 }
 
 func commitValue(t *testing.T, database *Database, session uint64, key, value string) {
-	request, replies := newSet(key, value), make(chan forwarding.Reply, 1)
-	batch := forwarding.Batch{Session: session, Number: 1, FirstPending: 1, Requests: codec.AppendBytes(nil, request.AppendTo(nil))}
-	database.CommitBatch(batch.AppendTo(nil), func(reply forwarding.Reply) { replies <- reply })
+	request, replies := newSet(key, value), make(chan write.Reply, 1)
+	batch := write.Batch{Session: session, Number: 1, FirstPending: 1, Requests: codec.AppendBytes(nil, request.AppendTo(nil))}
+	database.CommitBatch(batch.AppendTo(nil), func(reply write.Reply) { replies <- reply })
 	require.Equal(t, commit.OutcomeCommitted, decodeResults(t, <-replies)[0].Outcome)
 }
 

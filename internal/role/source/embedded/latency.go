@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const (
@@ -49,8 +49,8 @@ func (e *latencyEstimator) recordProposal(createdAt time.Time) {
 	e.peakLatency.Store(peak)
 }
 
-func (e *latencyEstimator) getLatencies() forwarding.Latencies {
+func (e *latencyEstimator) getLatencies() write.Latencies {
 	quorumLatency := time.Duration(e.quorumLatency.Load())
-	base := min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+forwarding.ComputeGroupingDelay(quorumLatency)/2+maxDiskLatency)
-	return forwarding.Latencies{Base: base, LogDelay: max(0, time.Duration(e.peakLatency.Load())-base)}
+	base := min(max(quorumLatency, time.Duration(e.idleLatency.Load())), quorumLatency+write.ComputeGroupingDelay(quorumLatency)/2+maxDiskLatency)
+	return write.Latencies{Base: base, LogDelay: max(0, time.Duration(e.peakLatency.Load())-base)}
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/store/consensus"
 	"github.com/betterfield/freshpath/internal/store/storage"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 // appliedProposal holds one reply for each batch of an entry.
 type appliedProposal struct {
 	id      uint64
-	replies []forwarding.Reply
+	replies []write.Reply
 }
 
 // stateMachine is the consensus.StateMachine.
@@ -137,7 +137,7 @@ func (m *stateMachine) applyEntry(logEntry consensus.Entry) (appliedProposal, er
 		m.sessions.expireSessions(m.expiredThrough)
 	}
 	proposal := appliedProposal{id: decoded.proposalID}
-	for encodedBatch := range forwarding.SplitList(decoded.batches) {
+	for encodedBatch := range write.SplitList(decoded.batches) {
 		reply, err := m.applyBatch(encodedBatch, logEntry.Term)
 		if err != nil {
 			return proposal, err
@@ -148,16 +148,16 @@ func (m *stateMachine) applyEntry(logEntry consensus.Entry) (appliedProposal, er
 	return proposal, nil
 }
 
-func (m *stateMachine) applyBatch(encodedBatch []byte, term uint64) (forwarding.Reply, error) {
-	var batch forwarding.Batch
+func (m *stateMachine) applyBatch(encodedBatch []byte, term uint64) (write.Reply, error) {
+	var batch write.Batch
 	if err := batch.Decode(encodedBatch); err != nil {
-		return forwarding.Reply{}, err
+		return write.Reply{}, err
 	}
 	decision := m.sessions.classifyBatch(&batch, m.expiredThrough)
 	if decision == admissionRejected || batch.Term != 0 && batch.Term != term {
-		return forwarding.Reply{Verdict: forwarding.VerdictRejected}, nil
+		return write.Reply{Verdict: write.VerdictRejected}, nil
 	}
-	reply := forwarding.Reply{Verdict: forwarding.VerdictApplied}
+	reply := write.Reply{Verdict: write.VerdictApplied}
 	if decision == admissionDuplicate {
 		if reply.Results = m.sessions.findResults(&batch); reply.Results != nil {
 			return reply, nil
@@ -165,7 +165,7 @@ func (m *stateMachine) applyBatch(encodedBatch []byte, term uint64) (forwarding.
 	}
 	m.requests.prefetchIDs(batch.Requests)
 	m.encodedResults = m.encodedResults[:0]
-	for encodedRequest := range forwarding.SplitList(batch.Requests) {
+	for encodedRequest := range write.SplitList(batch.Requests) {
 		encodedResult, err := m.applyRequest(encodedRequest, decision == admissionDuplicate)
 		if err != nil {
 			return reply, err

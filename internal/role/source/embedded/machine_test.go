@@ -21,9 +21,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/store/consensus"
 	"github.com/betterfield/freshpath/internal/store/storage"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 // testMachine is a stateMachine on an in-memory store that records its replies.
@@ -31,7 +31,7 @@ type testMachine struct {
 	*stateMachine
 	t          require.TestingT
 	fileSystem vfs.FS
-	replies    []forwarding.Reply
+	replies    []write.Reply
 }
 
 func openMachine(t require.TestingT, fileSystem vfs.FS) *testMachine {
@@ -72,7 +72,7 @@ func (m *testMachine) moveBySnapshot() *testMachine {
 }
 
 // applyData applies the entries in one call and returns the replies to their batches.
-func (m *testMachine) applyData(data ...[]byte) []forwarding.Reply {
+func (m *testMachine) applyData(data ...[]byte) []write.Reply {
 	entries := make([]consensus.Entry, len(data))
 	for i := range data {
 		entries[i] = consensus.Entry{Index: m.GetAppliedIndex() + uint64(i) + 1, Term: 2, Data: data[i]}
@@ -82,7 +82,7 @@ func (m *testMachine) applyData(data ...[]byte) []forwarding.Reply {
 	return m.replies
 }
 
-func encodeEntry(expireThrough freshness.CommitIndex, batch forwarding.Batch, requests ...commit.Request) []byte {
+func encodeEntry(expireThrough freshness.CommitIndex, batch write.Batch, requests ...commit.Request) []byte {
 	for _, request := range requests {
 		batch.Requests = codec.AppendBytes(batch.Requests, request.AppendTo(nil))
 	}
@@ -90,10 +90,10 @@ func encodeEntry(expireThrough freshness.CommitIndex, batch forwarding.Batch, re
 	return encoded.appendTo(nil)
 }
 
-func decodeResults(t require.TestingT, replies ...forwarding.Reply) (results []commit.Result) {
+func decodeResults(t require.TestingT, replies ...write.Reply) (results []commit.Result) {
 	for _, reply := range replies {
-		require.Equal(t, forwarding.VerdictApplied, reply.Verdict)
-		for encoded := range forwarding.SplitList(reply.Results) {
+		require.Equal(t, write.VerdictApplied, reply.Verdict)
+		for encoded := range write.SplitList(reply.Results) {
 			var result commit.Result
 			require.NoError(t, result.Decode(encoded))
 			results = append(results, result)
@@ -205,7 +205,7 @@ func TestStateMachineMatchesModel(t *testing.T) {
 					expectedResults = append(expectedResults, expected.executeRequest(requests[i]))
 				}
 				number++
-				entries = append(entries, encodeEntry(expireThrough, forwarding.Batch{Session: 1, Number: number, FirstPending: number, KnownIndex: start}, requests...))
+				entries = append(entries, encodeEntry(expireThrough, write.Batch{Session: 1, Number: number, FirstPending: number, KnownIndex: start}, requests...))
 				expected.position = max(expected.position, start+1)
 			}
 			require.Equal(t, expectedResults, decodeResults(t, machine.applyData(entries...)...))
@@ -244,15 +244,15 @@ func TestSessionOrder(t *testing.T) {
 	defer func() { machine.closeStore() }()
 	withID := newSet("price:b", "")
 	withID.ID = []byte("id")
-	sendBatch := func(number, firstPending uint64) forwarding.Reply {
-		batch := forwarding.Batch{Session: 7, Number: number, FirstPending: firstPending}
+	sendBatch := func(number, firstPending uint64) write.Reply {
+		batch := write.Batch{Session: 7, Number: number, FirstPending: firstPending}
 		return machine.applyData(encodeEntry(0, batch, newSet("price:a", fmt.Sprint(number)), withID))[0]
 	}
-	require.Equal(t, forwarding.VerdictRejected, sendBatch(2, 1).Verdict, "batch 1 is missing")
+	require.Equal(t, write.VerdictRejected, sendBatch(2, 1).Verdict, "batch 1 is missing")
 	first := sendBatch(1, 1)
-	require.Equal(t, forwarding.VerdictApplied, sendBatch(2, 1).Verdict)
+	require.Equal(t, write.VerdictApplied, sendBatch(2, 1).Verdict)
 	require.Equal(t, first, sendBatch(1, 1), "a duplicate gets the first results")
-	require.Equal(t, forwarding.VerdictRejected, sendBatch(5, 4).Verdict, "batch 4 is missing")
+	require.Equal(t, write.VerdictRejected, sendBatch(5, 4).Verdict, "batch 4 is missing")
 	fourth := decodeResults(t, sendBatch(4, 4))
 
 	sendBatch(3, 3)
@@ -268,17 +268,17 @@ func TestSessionOrder(t *testing.T) {
 func TestBatchAppliesOnlyInItsTermAndAfterItsPredecessor(t *testing.T) {
 	machine := openMachine(t, vfs.NewMem())
 	defer machine.closeStore()
-	requireVerdict := func(expected forwarding.Verdict, batch forwarding.Batch, requests ...commit.Request) {
+	requireVerdict := func(expected write.Verdict, batch write.Batch, requests ...commit.Request) {
 		t.Helper()
 		batch.FirstPending = 1
 		require.Equal(t, expected, machine.applyData(encodeEntry(0, batch, requests...))[0].Verdict)
 	}
-	bulk := forwarding.Batch{Term: 2, Session: 7, Number: 1, Predecessor: 1}
-	requireVerdict(forwarding.VerdictRejected, forwarding.Batch{Term: 1, Session: 6, Number: 1}, newSet("price:a", "late"))
-	requireVerdict(forwarding.VerdictRejected, bulk, newSet("price:b", ""))
-	requireVerdict(forwarding.VerdictApplied, forwarding.Batch{Term: 2, Session: 6, Number: 1})
-	requireVerdict(forwarding.VerdictApplied, bulk, newSet("price:b", ""))
-	requireVerdict(forwarding.VerdictApplied, forwarding.Batch{Term: 2, Session: 6, Number: 1}, newSet("price:a", "canceled"))
+	bulk := write.Batch{Term: 2, Session: 7, Number: 1, Predecessor: 1}
+	requireVerdict(write.VerdictRejected, write.Batch{Term: 1, Session: 6, Number: 1}, newSet("price:a", "late"))
+	requireVerdict(write.VerdictRejected, bulk, newSet("price:b", ""))
+	requireVerdict(write.VerdictApplied, write.Batch{Term: 2, Session: 6, Number: 1})
+	requireVerdict(write.VerdictApplied, bulk, newSet("price:b", ""))
+	requireVerdict(write.VerdictApplied, write.Batch{Term: 2, Session: 6, Number: 1}, newSet("price:a", "canceled"))
 	version, err := machine.store.GetVersion([]byte("price:a"))
 	require.NoError(t, err)
 	require.Zero(t, version)
@@ -288,12 +288,12 @@ func TestExpiredSessionRejectsOldBatch(t *testing.T) {
 	machine := openMachine(t, vfs.NewMem())
 	defer func() { machine.closeStore() }()
 	machine.applyData(nil)
-	old := encodeEntry(0, forwarding.Batch{Session: 7, Number: 1, FirstPending: 1, KnownIndex: 1}, newSet("price:a", "old"))
+	old := encodeEntry(0, write.Batch{Session: 7, Number: 1, FirstPending: 1, KnownIndex: 1}, newSet("price:a", "old"))
 	machine.applyData(old, nil, (&entry{expireThrough: 3}).appendTo(nil))
 	machine = machine.restart()
 	require.Empty(t, machine.sessions.sessions)
-	require.Equal(t, forwarding.VerdictRejected, machine.applyData(old)[0].Verdict)
-	current := encodeEntry(0, forwarding.Batch{Session: 7, Number: 2, FirstPending: 2, KnownIndex: 3}, newSet("price:a", "new"))
+	require.Equal(t, write.VerdictRejected, machine.applyData(old)[0].Verdict)
+	current := encodeEntry(0, write.Batch{Session: 7, Number: 2, FirstPending: 2, KnownIndex: 3}, newSet("price:a", "new"))
 	require.Equal(t, commit.OutcomeCommitted, decodeResults(t, machine.applyData(current)...)[0].Outcome)
 	require.Equal(t, commit.OutcomeUnknown, decodeResults(t, machine.applyData(old)...)[0].Outcome)
 }
@@ -326,7 +326,7 @@ func TestRequestIDsSurviveHashCollisionsAndAreDiscarded(t *testing.T) {
 	var number uint64
 	sendBatch := func(expireThrough freshness.CommitIndex, requests []commit.Request) []commit.Result {
 		number++
-		batch := forwarding.Batch{Session: 1, Number: number, FirstPending: number, KnownIndex: machine.store.GetPosition()}
+		batch := write.Batch{Session: 1, Number: number, FirstPending: number, KnownIndex: machine.store.GetPosition()}
 		return decodeResults(t, machine.applyData(encodeEntry(expireThrough, batch, requests...))...)
 	}
 	first := sendBatch(0, requests)
@@ -369,12 +369,12 @@ func TestWatermarkWaitsForItsLogIndex(t *testing.T) {
 // FuzzApplyBatch checks that no batch that the service admits stops a member or reaches its private rows.
 func FuzzApplyBatch(f *testing.F) {
 	for _, request := range []commit.Request{newSet("price:a", "1"), newSet(stateKey, "x"), newSet("", ""), newSingleWrites(0, 1, true)[0]} {
-		batch := forwarding.Batch{Session: 1, Number: 1, FirstPending: 1, Requests: codec.AppendBytes(nil, request.AppendTo(nil))}
+		batch := write.Batch{Session: 1, Number: 1, FirstPending: 1, Requests: codec.AppendBytes(nil, request.AppendTo(nil))}
 		f.Add(batch.AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_, _ = decodeEntry(payload)
-		if new(forwarding.Batch).Decode(payload) != nil {
+		if new(write.Batch).Decode(payload) != nil {
 			return
 		}
 		machine := openMachine(t, vfs.NewMem())
@@ -403,7 +403,7 @@ func BenchmarkApply(b *testing.B) {
 					}
 				}
 				number := uint64(len(entries) + 1)
-				entries = append(entries, encodeEntry(0, forwarding.Batch{Session: 1, Number: number, FirstPending: number}, requests...))
+				entries = append(entries, encodeEntry(0, write.Batch{Session: 1, Number: number, FirstPending: number}, requests...))
 			}
 			b.ReportAllocs()
 			b.ResetTimer()

@@ -9,7 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const (
@@ -25,13 +25,13 @@ const (
 // proposal is the batches of one entry with the calls that wait for them.
 type proposal struct {
 	batches   []byte
-	waiters   []func(forwarding.Reply)
+	waiters   []func(write.Reply)
 	createdAt time.Time
 }
 
-func (p *proposal) answerAll(verdict forwarding.Verdict) {
+func (p *proposal) answerAll(verdict write.Verdict) {
 	for _, onReply := range p.waiters {
-		onReply(forwarding.Reply{Verdict: verdict})
+		onReply(write.Reply{Verdict: verdict})
 	}
 }
 
@@ -47,8 +47,8 @@ type proposalQueue struct {
 	proposed    map[uint64]*proposal
 }
 
-// CommitBatch implements forwarding.Database.
-func (d *Database) CommitBatch(encodedBatch []byte, onReply func(forwarding.Reply)) {
+// CommitBatch implements write.Database.
+func (d *Database) CommitBatch(encodedBatch []byte, onReply func(write.Reply)) {
 	// Only an entry expires request IDs, so a full table causes empty entries.
 	isFull := d.machine.requests.idCount.Load() >= maxRequestIDCount
 	if isFull {
@@ -56,12 +56,12 @@ func (d *Database) CommitBatch(encodedBatch []byte, onReply func(forwarding.Repl
 	}
 	if isFull || !d.proposals.addBatch(encodedBatch, onReply) {
 		d.rejectionCount.Inc()
-		go onReply(forwarding.Reply{Verdict: forwarding.VerdictRejected})
+		go onReply(write.Reply{Verdict: write.VerdictRejected})
 	}
 }
 
 // addBatch reports whether it queued the batch. With a nil onReply it only makes sure that an entry follows.
-func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(forwarding.Reply)) bool {
+func (q *proposalQueue) addBatch(encodedBatch []byte, onReply func(write.Reply)) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.isStopped || q.queuedBytes >= maxQueuedBytes {
@@ -137,7 +137,7 @@ func (q *proposalQueue) abandonProposals(isStopped bool) {
 	q.proposed, q.isStopped = map[uint64]*proposal{}, isStopped
 	q.mutex.Unlock()
 	for _, waiting := range abandoned {
-		waiting.answerAll(forwarding.VerdictIndeterminate)
+		waiting.answerAll(write.VerdictIndeterminate)
 	}
 }
 
@@ -161,7 +161,7 @@ func (d *Database) proposeEntries(ctx context.Context) error {
 		for d.proposeEntry(proposalID, leadership.Term) {
 			proposalID++
 		}
-		d.proposals.waitForFullEntry(forwarding.ComputeGroupingDelay(time.Duration(d.latencies.quorumLatency.Load())))
+		d.proposals.waitForFullEntry(write.ComputeGroupingDelay(time.Duration(d.latencies.quorumLatency.Load())))
 	}
 	return nil
 }
@@ -176,7 +176,7 @@ func (d *Database) proposeEntry(proposalID, term uint64) bool {
 	if _, err := d.node.Propose(term, next.appendTo(make([]byte, 0, entryHeaderBytes+len(batches)))); err != nil {
 		rejected := d.proposals.takeProposal(proposalID)
 		d.rejectionCount.Add(float64(len(rejected.waiters)))
-		rejected.answerAll(forwarding.VerdictRejected)
+		rejected.answerAll(write.VerdictRejected)
 	}
 	return true
 }

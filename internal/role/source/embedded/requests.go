@@ -12,8 +12,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/store/storage"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const (
@@ -85,7 +85,7 @@ func (t *requestTable) computeHash(id []byte) uint32 {
 // prefetchIDs loads the index slots of the IDs in a list of encoded requests.
 func (t *requestTable) prefetchIDs(encodedRequests []byte) {
 	t.hashes = t.hashes[:0]
-	for encodedRequest := range forwarding.SplitList(encodedRequests) {
+	for encodedRequest := range write.SplitList(encodedRequests) {
 		if id := commit.DecodeID(encodedRequest); len(id) > 0 {
 			t.hashes = append(t.hashes, t.computeHash(id))
 		}

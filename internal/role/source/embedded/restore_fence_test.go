@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/commit"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 func TestOnlyTheCurrentRunCommitsDuringRestore(t *testing.T) {
@@ -15,7 +15,7 @@ func TestOnlyTheCurrentRunCommitsDuringRestore(t *testing.T) {
 	defer func() { m.closeStore() }()
 	applyRequests := func(requests ...commit.Request) (outcomes []commit.Outcome) {
 		batchNumber++
-		for _, result := range decodeResults(t, m.applyData(encodeEntry(0, forwarding.Batch{Session: 2, Number: batchNumber, FirstPending: batchNumber}, requests...))...) {
+		for _, result := range decodeResults(t, m.applyData(encodeEntry(0, write.Batch{Session: 2, Number: batchNumber, FirstPending: batchNumber}, requests...))...) {
 			outcomes = append(outcomes, result.Outcome)
 		}
 		return outcomes

@@ -9,8 +9,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/store/storage"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const sessionPrefix = "\x00session:"
@@ -63,7 +63,7 @@ func (t *sessionTable) load(store *storage.Store) error {
 }
 
 // classifyBatch rejects a batch that follows a gap or lacks its Predecessor, and one whose session may have applied it and expired.
-func (t *sessionTable) classifyBatch(batch *forwarding.Batch, expiredThrough freshness.CommitIndex) admission {
+func (t *sessionTable) classifyBatch(batch *write.Batch, expiredThrough freshness.CommitIndex) admission {
 	var lastNumber uint64
 	if known := t.sessions[batch.Session]; known != nil {
 		lastNumber = known.lastNumber
@@ -90,7 +90,7 @@ func (t *sessionTable) getLastNumber(id uint64) uint64 {
 }
 
 // recordBatch notes that batch was applied, which left the state at position.
-func (t *sessionTable) recordBatch(batch *forwarding.Batch, results []byte, position freshness.CommitIndex) {
+func (t *sessionTable) recordBatch(batch *write.Batch, results []byte, position freshness.CommitIndex) {
 	known := t.sessions[batch.Session]
 	if known == nil {
 		known = &session{}
@@ -106,7 +106,7 @@ func (t *sessionTable) recordBatch(batch *forwarding.Batch, results []byte, posi
 }
 
 // findResults returns the results of a duplicate batch, or nil if this member does not have them.
-func (t *sessionTable) findResults(batch *forwarding.Batch) []byte {
+func (t *sessionTable) findResults(batch *write.Batch) []byte {
 	replies := t.sessions[batch.Session].replies
 	if i, ok := slices.BinarySearchFunc(replies, batch.Number, func(r savedReply, number uint64) int { return int(r.number - number) }); ok {
 		return replies[i].results

@@ -18,10 +18,10 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 // Each archive is the data directory of a single member, written by the commit in its name. Its log has conflicts,
@@ -49,12 +49,12 @@ func TestDataOfEarlierReleasesOpensAndReplays(t *testing.T) {
 				require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &expected)))
 
 				database := startSingleMember(t, directory)
-				batch := forwarding.Batch{Session: 100, Number: 1, FirstPending: 1}
+				batch := write.Batch{Session: 100, Number: 1, FirstPending: 1}
 				for _, request := range expected.Requests {
 					batch.Requests = codec.AppendBytes(batch.Requests, request.AppendTo(nil))
 				}
-				replies := make(chan forwarding.Reply, 1)
-				database.CommitBatch(batch.AppendTo(nil), func(reply forwarding.Reply) { replies <- reply })
+				replies := make(chan write.Reply, 1)
+				database.CommitBatch(batch.AppendTo(nil), func(reply write.Reply) { replies <- reply })
 				require.Equal(t, expected.Results, decodeResults(t, <-replies), "a retry gets its first result")
 				rows := map[string]string{}
 				require.NoError(t, database.ScanPrefix([]byte("price:"), func(key, value []byte, version freshness.CommitIndex) bool {

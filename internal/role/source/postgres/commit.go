@@ -11,21 +11,21 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const systemKeyPrefix = catalog.SystemTable + ":"
 
-// CommitBatch implements forwarding.Database. It commits a conditional write of one system row, such
+// CommitBatch implements write.Database. It commits a conditional write of one system row, such
 // as the cluster's settings, and refuses every other transaction by name.
-func (c *Connector) CommitBatch(encodedBatch []byte, onReply func(forwarding.Reply)) {
-	var batch forwarding.Batch
+func (c *Connector) CommitBatch(encodedBatch []byte, onReply func(write.Reply)) {
+	var batch write.Batch
 	_ = batch.Decode(slices.Clone(encodedBatch)) // The caller has checked it.
-	encodedRequests := slices.Collect(forwarding.SplitList(batch.Requests))
+	encodedRequests := slices.Collect(write.SplitList(batch.Requests))
 	reply := func(result commit.Result) {
 		results := bytes.Repeat(codec.AppendBytes(nil, result.AppendTo(nil)), len(encodedRequests))
-		onReply(forwarding.Reply{Verdict: forwarding.VerdictApplied, Results: results})
+		onReply(write.Reply{Verdict: write.VerdictApplied, Results: results})
 	}
 	var request commit.Request
 	if len(encodedRequests) != 1 || request.Decode(encodedRequests[0]) != nil || !isSystemWrite(&request) {
@@ -34,7 +34,7 @@ func (c *Connector) CommitBatch(encodedBatch []byte, onReply func(forwarding.Rep
 	}
 	s := c.streaming.Load()
 	if s == nil || !c.commitMutex.TryLock() {
-		go onReply(forwarding.Reply{Verdict: forwarding.VerdictRejected})
+		go onReply(write.Reply{Verdict: write.VerdictRejected})
 		return
 	}
 	go func() {
@@ -42,7 +42,7 @@ func (c *Connector) CommitBatch(encodedBatch []byte, onReply func(forwarding.Rep
 		c.commitMutex.Unlock()
 		if err != nil {
 			c.env.Logger.Warn("the write of a system row failed", "error", err)
-			onReply(forwarding.Reply{Verdict: forwarding.VerdictIndeterminate})
+			onReply(write.Reply{Verdict: write.VerdictIndeterminate})
 			return
 		}
 		reply(result)

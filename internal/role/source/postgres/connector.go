@@ -12,10 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/betterfield/freshpath/internal/config/environment"
+	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/store/storage"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 const (
@@ -170,12 +170,12 @@ func (c *Connector) runSession(ctx context.Context) error {
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// WatchLeadership implements forwarding.Database. Every connector that streams leads, because
+// WatchLeadership implements write.Database. Every connector that streams leads, because
 // PostgreSQL orders the writes.
-func (c *Connector) WatchLeadership() (forwarding.Leadership, <-chan struct{}) {
+func (c *Connector) WatchLeadership() (write.Leadership, <-chan struct{}) {
 	s, changed := c.streaming.Watch()
-	return forwarding.Leadership{IsLeader: s != nil, Term: 1}, changed
+	return write.Leadership{IsLeader: s != nil, Term: 1}, changed
 }
 
-// GetLatencies implements forwarding.Database. No bulk transaction depends on it here.
-func (c *Connector) GetLatencies() forwarding.Latencies { return forwarding.Latencies{} }
+// GetLatencies implements write.Database. No bulk transaction depends on it here.
+func (c *Connector) GetLatencies() write.Latencies { return write.Latencies{} }

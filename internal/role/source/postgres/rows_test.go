@@ -16,9 +16,9 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/replication/forwarding"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+	"github.com/betterfield/freshpath/internal/write"
 )
 
 func TestValuesMatchToJSONB(t *testing.T) {
@@ -232,9 +232,9 @@ func TestOnlySystemRowsCanBeCommitted(t *testing.T) {
 	c := newFixture(t, priceTable, priceMapping).startConnector("a").waitUntilFresh()
 	commitValue := func(key, value string, version freshness.CommitIndex) (result commit.Result) {
 		request := commit.Request{Conditions: []commit.Condition{{Key: []byte(key), Version: version}}, Writes: []commit.Write{{Key: []byte(key), Value: []byte(value)}}}
-		batch := forwarding.Batch{Session: 1, Number: 1, FirstPending: 1, Requests: codec.AppendBytes(nil, request.AppendTo(nil))}
-		replies := make(chan forwarding.Reply, 1)
-		c.CommitBatch(batch.AppendTo(nil), func(reply forwarding.Reply) { replies <- reply })
+		batch := write.Batch{Session: 1, Number: 1, FirstPending: 1, Requests: codec.AppendBytes(nil, request.AppendTo(nil))}
+		replies := make(chan write.Reply, 1)
+		c.CommitBatch(batch.AppendTo(nil), func(reply write.Reply) { replies <- reply })
 		decoder := codec.NewDecoder((<-replies).Results)
 		require.NoError(t, result.Decode(decoder.ReadBytes()))
 		return result

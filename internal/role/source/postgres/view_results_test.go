@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 const (
@@ -86,7 +86,7 @@ func (f *saleFixture) evaluateView(t *testing.T, from, clauses string) string {
 }
 
 func loadPipeline(view *config.View, rows change.Batch) *dataflow.Pipeline {
-	pipeline := dataflow.New(dataflow.Options{View: view, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {}})
+	pipeline := dataflow.New(dataflow.Options{View: view, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewlang.RowError) {}})
 	pipeline.LoadRows(rows)
 	pipeline.FinishLoad()
 	return pipeline
@@ -244,7 +244,7 @@ func TestOrderAndSearchEqualThoseOfSQL(t *testing.T) {
 		"max(row.due, '15:00:00+00')": "timetz", "code matches '^20%OFF'": "its decoded value",
 	} {
 		row := f.evaluateView(t, salePattern, fmt.Sprintf("top: {limit: 9, by: -row.id}, select: %q", expression))
-		assert.True(t, viewdef.IsFailure([]byte(row)), expression)
+		assert.True(t, viewlang.IsFailure([]byte(row)), expression)
 		assert.Contains(t, row, expectedCause, expression)
 	}
 }

@@ -3,9 +3,9 @@ package dataflow
 import (
 	"bytes"
 
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // listAliasChanges returns the changes that keep the aliases of joined rows up to date, before inputs are written.
@@ -21,7 +21,7 @@ func (s *stage) listAliasChanges(inputs []change.Change, index freshness.CommitI
 			if aliases == nil {
 				aliases = map[string][]byte{}
 			}
-			aliases[string(aliasKey)] = viewdef.UpdateAlias(alias, inputs[i].Key, inputs[i].Kind == change.KindSet)
+			aliases[string(aliasKey)] = viewlang.UpdateAlias(alias, inputs[i].Key, inputs[i].Kind == change.KindSet)
 		}
 	}
 	for key, alias := range aliases {

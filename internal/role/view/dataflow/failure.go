@@ -3,10 +3,10 @@ package dataflow
 import (
 	"fmt"
 
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // keyScope is the keys that have hashTag or, if that is empty, prefix.
@@ -51,13 +51,13 @@ func (t *stageTables) encodeScopeFailure() []byte {
 }
 
 // countFailure adds sign to the counts that contribution is in. It returns contribution, or nil if that has no output key.
-func (s *stage) countFailure(contribution viewdef.Contribution, sign int) viewdef.Contribution {
+func (s *stage) countFailure(contribution viewlang.Contribution, sign int) viewlang.Contribution {
 	extent := contribution.GetExtent()
-	if extent == viewdef.ExtentNotFailed {
+	if extent == viewlang.ExtentNotFailed {
 		return contribution
 	}
 	s.pipeline.failureCount += sign
-	if extent == viewdef.ExtentKey {
+	if extent == viewlang.ExtentKey {
 		return contribution
 	}
 	prefix, _ := contribution.Split()

@@ -10,12 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 var baseFailure = string(lookup.EncodeRowFailure("the row is too large"))
@@ -49,7 +49,7 @@ func TestFailedRowFailsOnlyItsGroupUntilItIsRepaired(t *testing.T) {
 	h.writeRows(t, 3, "stock:{s}:a", `{"aisle":1,"quantity":"two"}`, "stock:{s}:d", `{"quantity":1}`)
 	h.requireFailure(t, "aisle_stock:{s}:a1", `key="stock:{s}:a": operand "two" is not a number`)
 	require.Equal(t, `{"in_stock_count":1,"units":1}`, h.readRow("aisle_stock:{s}:a2"))
-	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonExpression: 1, viewdef.ReasonKey: 1}, h.errorCounts)
+	require.Equal(t, map[viewlang.Reason]int{viewlang.ReasonExpression: 1, viewlang.ReasonKey: 1}, h.errorCounts)
 	require.Equal(t, 1, h.GetFailureCount())
 	h.writeRows(t, 4, "stock:{s}:b", `{"aisle":1,"quantity":4}`)
 	h.writeRows(t, 5, "stock:{s}:a", `{"aisle":1,"quantity":2}`)
@@ -92,7 +92,7 @@ func TestBaseValueIsFailureOnlyOnPostgres(t *testing.T) {
 		h := newHarness(viewtest.ParseConfig(t, content).FindTable([]byte("card")).View, keyspace.AllSlots)
 		h.writeRows(t, 2, "price:a", "1", "stock:a", baseFailure)
 		require.Equal(t, expected, h.readRow("card:a"))
-		actual, found := h.View.AppendRow(nil, []byte("card:a"), []viewdef.Input{{Value: []byte("1"), Version: 2}, {Value: []byte(baseFailure), Version: 2}})
+		actual, found := h.View.AppendRow(nil, []byte("card:a"), []viewlang.Input{{Value: []byte("1"), Version: 2}, {Value: []byte(baseFailure), Version: 2}})
 		require.True(t, found)
 		require.Equal(t, expected, string(actual))
 	}
@@ -116,7 +116,7 @@ views:
 		h, key := newHarness(configuration.FindTable([]byte(name)).View, keyspace.AllSlots), name+":1"
 		h.writeRows(t, 2, "price:1", `{"cents":1,"details":{},"note":null}`, "product:1", `{"price":1}`)
 		expected := h.readRow(key)
-		require.True(t, viewdef.IsValidJSON([]byte(expected)), "key=%s value=%q", key, expected)
+		require.True(t, viewlang.IsValidJSON([]byte(expected)), "key=%s value=%q", key, expected)
 		h.writeRows(t, 3, "price:1", `{"amount":1,"details":{},"note":null}`)
 		if isAffected {
 			h.requireFailure(t, key, "price")
@@ -128,7 +128,7 @@ views:
 	}
 
 	overDocuments := viewtest.ParseConfig(t, fmt.Sprintf(content, ", value: document")).FindTable([]byte("selected")).View
-	overColumns, inputs := configuration.FindTable([]byte("selected")).View, []viewdef.Input{{Value: []byte("{}"), Version: 2}}
+	overColumns, inputs := configuration.FindTable([]byte("selected")).View, []viewlang.Input{{Value: []byte("{}"), Version: 2}}
 	require.NotEqual(t, overColumns.Fingerprint, overDocuments.Fingerprint)
 	actual, _ := overDocuments.AppendRow(nil, []byte("selected:1"), inputs)
 	require.Equal(t, `{"cents":null}`, string(actual))
@@ -186,7 +186,7 @@ func TestAnswersDoNotDependOnFailedBaseRows(t *testing.T) {
 					require.Equal(t, cached, actual, "key=%q changed at index=%d without a change or a reset", key, index)
 				}
 				h.subscriberRows[key] = actual
-				if viewdef.IsFailure([]byte(actual)) {
+				if viewlang.IsFailure([]byte(actual)) {
 					failureCount++
 					continue
 				}

@@ -9,14 +9,14 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
 	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
-// These numbers are above that of any aggregate. Their entries are a group's members with viewdef.Terms.Boundaries,
+// These numbers are above that of any aggregate. Their entries are a group's members with viewlang.Terms.Boundaries,
 // and its failed members.
 const (
 	boundaryTermNumber = 126
@@ -28,7 +28,7 @@ var errAmbiguousKey = errors.New("different values of the placeholders give this
 // delta adds a contribution to its group, or retracts one.
 type delta struct {
 	outputKey, fromKey      []byte
-	terms                   viewdef.Terms
+	terms                   viewlang.Terms
 	isRetraction, isFailure bool
 }
 
@@ -70,23 +70,23 @@ type groupSet struct {
 	initialOutputs     map[string][]byte
 	initialOutputBytes int
 
-	sums                               []viewdef.Decimal
-	term                               viewdef.Decimal
+	sums                               []viewlang.Decimal
+	term                               viewlang.Decimal
 	entryKey, output, summary, encoded []byte
 }
 
 func newGroupSet(s *stage) *groupSet {
-	return &groupSet{stage: s, sums: make([]viewdef.Decimal, len(s.view.Aggregates))}
+	return &groupSet{stage: s, sums: make([]viewlang.Decimal, len(s.view.Aggregates))}
 }
 
-func appendDelta(deltas []delta, fromKey []byte, contribution viewdef.Contribution, isRetraction bool) []delta {
+func appendDelta(deltas []delta, fromKey []byte, contribution viewlang.Contribution, isRetraction bool) []delta {
 	if len(contribution) == 0 {
 		return deltas
 	}
 	outputKey, terms := contribution.Split()
 	return append(deltas, delta{
 		outputKey: outputKey, fromKey: fromKey, terms: terms,
-		isRetraction: isRetraction, isFailure: contribution.GetExtent() != viewdef.ExtentNotFailed,
+		isRetraction: isRetraction, isFailure: contribution.GetExtent() != viewlang.ExtentNotFailed,
 	})
 }
 
@@ -175,7 +175,7 @@ func (g *groupSet) updateGroup(deltas []delta) {
 // updateOutput keeps the sums and entries of a failed group up to date, so that its repair needs no scan.
 func (g *groupSet) updateOutput(current *group, deltas []delta) {
 	s, outputKey := g.stage, deltas[0].outputKey
-	canHaveFailure := viewdef.IsFailure(current.output)
+	canHaveFailure := viewlang.IsFailure(current.output)
 	if canHaveFailure && g.findFailure(current.id) == nil {
 		s.pipeline.failureCount--
 	}
@@ -190,28 +190,28 @@ func (g *groupSet) updateOutput(current *group, deltas []delta) {
 	if canHaveFailure {
 		failure, deltas = g.findFailure(current.id), slices.DeleteFunc(deltas, func(d delta) bool { return d.isFailure })
 	}
-	isAmbiguous := s.view.Kind != viewdef.KindProjection && g.updateBoundaries(current, deltas)
+	isAmbiguous := s.view.Kind != viewlang.KindProjection && g.updateBoundaries(current, deltas)
 	switch s.view.Kind {
-	case viewdef.KindAggregate:
+	case viewlang.KindAggregate:
 		g.updateAggregates(current, deltas)
-	case viewdef.KindTop:
+	case viewlang.KindTop:
 		g.updateList(current, deltas, failure != nil || isAmbiguous)
-	case viewdef.KindProjection:
+	case viewlang.KindProjection:
 		g.updateProjection(current, outputKey, deltas)
 	}
 	switch {
 	case failure != nil && current.memberCount > 1:
-		current.output = viewdef.StripKnownFields(failure)
+		current.output = viewlang.StripKnownFields(failure)
 	case failure != nil:
 		current.output = failure
 	case isAmbiguous:
-		s.reportError(outputKey, &viewdef.RowError{Reason: viewdef.ReasonDuplicateKey, Cause: errAmbiguousKey})
+		s.reportError(outputKey, &viewlang.RowError{Reason: viewlang.ReasonDuplicateKey, Cause: errAmbiguousKey})
 		current.output = s.view.EncodeFailure(outputKey, errAmbiguousKey)
-	case len(current.output) > viewdef.MaxRowBytes:
-		s.reportError(outputKey, &viewdef.RowError{Reason: viewdef.ReasonRowSize, Cause: viewdef.ErrRowSize})
-		current.output, g.output = s.view.EncodeFailure(outputKey, viewdef.ErrRowSize), nil
+	case len(current.output) > viewlang.MaxRowBytes:
+		s.reportError(outputKey, &viewlang.RowError{Reason: viewlang.ReasonRowSize, Cause: viewlang.ErrRowSize})
+		current.output, g.output = s.view.EncodeFailure(outputKey, viewlang.ErrRowSize), nil
 	}
-	if failure == nil && viewdef.IsFailure(current.output) {
+	if failure == nil && viewlang.IsFailure(current.output) {
 		s.pipeline.failureCount++
 	}
 }
@@ -263,13 +263,13 @@ func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 	for number, aggregate := range aggregates {
 		g.output = append(g.output, aggregate.Prefix...)
 		sum := &g.sums[number]
-		if aggregate.Function == viewdef.FunctionSum {
+		if aggregate.Function == viewlang.FunctionSum {
 			sum.DecodeBinary(sums.ReadBytes())
 		}
 		for i := range deltas {
 			switch rank, value := deltas[i].terms.ReadNext(); {
 			case len(rank) == 0:
-			case aggregate.Function == viewdef.FunctionSum:
+			case aggregate.Function == viewlang.FunctionSum:
 				g.term.DecodeBinary(rank)
 				sum.Add(&g.term, deltas[i].isRetraction)
 			default:
@@ -278,13 +278,13 @@ func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 			}
 		}
 		switch aggregate.Function {
-		case viewdef.FunctionCount:
+		case viewlang.FunctionCount:
 			g.output = strconv.AppendInt(g.output, int64(current.memberCount), 10)
-		case viewdef.FunctionSum:
+		case viewlang.FunctionSum:
 			g.output = sum.AppendJSON(g.output)
 			g.encoded = sum.AppendBinary(g.encoded[:0])
 			g.summary = codec.AppendBytes(g.summary, g.encoded)
-		case viewdef.FunctionMin, viewdef.FunctionMax:
+		case viewlang.FunctionMin, viewlang.FunctionMax:
 			if g.appendEntries(current.id, number, 1) == nil {
 				g.output = append(g.output, "null"...)
 			}
@@ -330,10 +330,10 @@ func (g *groupSet) updateProjection(current *group, outputKey []byte, deltas []d
 	if current.output = g.output; current.memberCount < 2 || firstKey == nil {
 		return
 	}
-	rankEnd := len(g.entryKey) + viewdef.ValueHashBytes
+	rankEnd := len(g.entryKey) + viewlang.ValueHashBytes
 	if otherKey := g.findNextRank(firstKey[:rankEnd]); otherKey != nil {
 		cause := fmt.Errorf("the input rows %.200q and %.200q give different values for it", firstKey[rankEnd:], otherKey[rankEnd:])
-		g.stage.reportError(outputKey, &viewdef.RowError{Reason: viewdef.ReasonDuplicateKey, Cause: cause})
+		g.stage.reportError(outputKey, &viewlang.RowError{Reason: viewlang.ReasonDuplicateKey, Cause: cause})
 		current.output = g.stage.view.EncodeFailure(outputKey, cause)
 	}
 }
@@ -366,7 +366,7 @@ func (g *groupSet) appendEntries(groupID uint64, termNumber, limit int) (lastKey
 		if count++; count > 1 {
 			g.output = append(g.output, ',')
 		}
-		if g.output = append(g.output, value...); count == limit || len(g.output) > viewdef.MaxRowBytes {
+		if g.output = append(g.output, value...); count == limit || len(g.output) > viewlang.MaxRowBytes {
 			lastKey = key
 		}
 		return lastKey == nil

@@ -7,11 +7,11 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/view/sortedmap"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // affectedRow is a `from` row whose contribution the current transaction can change.
@@ -21,10 +21,10 @@ type affectedRow struct {
 }
 
 type joinedEvaluation struct {
-	contribution viewdef.Contribution
+	contribution viewlang.Contribution
 	// joinedKeys lists the keys that joins without a mapping looked up, each with a length prefix.
 	joinedKeys []byte
-	rowError   *viewdef.RowError
+	rowError   *viewlang.RowError
 }
 
 // applyJoinedChanges evaluates each affected row without and with the pending changes. Stored contributions
@@ -182,7 +182,7 @@ func (s *stage) evaluateChunk(keys [][]byte) evaluatedChunk {
 // joinWorker evaluates rows on one goroutine, and appends the results to its buffers.
 type joinWorker struct {
 	stage                     *stage
-	evaluator                 *viewdef.Evaluator
+	evaluator                 *viewlang.Evaluator
 	contributions, joinedKeys []byte
 }
 
@@ -193,13 +193,13 @@ func (w *joinWorker) evaluateRow(key []byte) affectedRow {
 	return affectedRow{key: key, previous: w.evaluateInputs(key, w.stage.getInput), current: w.evaluateInputs(key, w.stage.getPendingInput)}
 }
 
-func (w *joinWorker) evaluateInputs(key []byte, getInput func(key []byte) viewdef.Input) (evaluation joinedEvaluation) {
+func (w *joinWorker) evaluateInputs(key []byte, getInput func(key []byte) viewlang.Input) (evaluation joinedEvaluation) {
 	row := getInput(key)
 	if row.Version == 0 {
 		return evaluation
 	}
 	contributionStart, keysStart := len(w.contributions), len(w.joinedKeys)
-	w.contributions, evaluation.rowError = w.evaluator.Evaluate(w.contributions, key, row, func(joinIndex int, joinedKey []byte) viewdef.Input {
+	w.contributions, evaluation.rowError = w.evaluator.Evaluate(w.contributions, key, row, func(joinIndex int, joinedKey []byte) viewlang.Input {
 		if w.stage.view.Joins[joinIndex].Mapping == nil {
 			w.joinedKeys = codec.AppendBytes(w.joinedKeys, joinedKey)
 		}
@@ -210,14 +210,14 @@ func (w *joinWorker) evaluateInputs(key []byte, getInput func(key []byte) viewde
 }
 
 // getPendingInput returns the row at key after the pending changes, which must be sorted by key.
-func (s *stage) getPendingInput(key []byte) viewdef.Input {
+func (s *stage) getPendingInput(key []byte) viewlang.Input {
 	switch i, isChanged := sort.Find(len(s.pending), func(i int) int { return bytes.Compare(key, s.pending[i].Key) }); {
 	case !isChanged:
 		return s.getInput(key)
 	case s.pending[i].Kind == change.KindSet:
-		return viewdef.Input{Value: s.pending[i].Value, Version: s.pending[i].Index}
+		return viewlang.Input{Value: s.pending[i].Value, Version: s.pending[i].Index}
 	default:
-		return viewdef.Input{}
+		return viewlang.Input{}
 	}
 }
 

@@ -17,11 +17,11 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 const (
@@ -57,7 +57,7 @@ type Options struct {
 	// ChunkLength is how many rows of a transaction a stage applies at a time. Zero selects the default.
 	ChunkLength int
 	// ReportError is called for each evaluation that fails. key is valid during the call.
-	ReportError func(key []byte, rowError *viewdef.RowError)
+	ReportError func(key []byte, rowError *viewlang.RowError)
 	// BeginLargeChange, if set, is called at most once during ApplyChanges, with the view's rows after
 	// the transaction at appliedIndex, or before the first one if that is zero.
 	BeginLargeChange func(rows *Snapshot, appliedIndex freshness.CommitIndex)

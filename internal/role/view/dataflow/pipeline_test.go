@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // harness is a Pipeline with a subscriber's copy of its rows, and with what it would have on disk.
@@ -25,7 +25,7 @@ type harness struct {
 	*dataflow.Pipeline
 	// lastOutputs is subscriberRows with the cause of each failure.
 	subscriberRows, lastOutputs map[string]string
-	errorCounts                 map[viewdef.Reason]int
+	errorCounts                 map[viewlang.Reason]int
 
 	checkpoint      *dataflow.Snapshot
 	checkpointIndex freshness.CommitIndex
@@ -33,8 +33,8 @@ type harness struct {
 }
 
 func newHarness(view *config.View, slots keyspace.SlotRange) *harness {
-	h := &harness{subscriberRows: map[string]string{}, lastOutputs: map[string]string{}, errorCounts: map[viewdef.Reason]int{}}
-	h.Pipeline = dataflow.New(dataflow.Options{View: view, Slots: slots, Index: 1, ReportError: func(_ []byte, rowError *viewdef.RowError) {
+	h := &harness{subscriberRows: map[string]string{}, lastOutputs: map[string]string{}, errorCounts: map[viewlang.Reason]int{}}
+	h.Pipeline = dataflow.New(dataflow.Options{View: view, Slots: slots, Index: 1, ReportError: func(_ []byte, rowError *viewlang.RowError) {
 		h.errorCounts[rowError.Reason]++
 	}})
 	h.takeCheckpoint(1)
@@ -195,10 +195,10 @@ func TestComputeRowMatchesEvaluationFromScratch(t *testing.T) {
 		for key := range state {
 			_, id, _ := strings.Cut(key, ":")
 			outputKey := []byte(table.Name + ":" + id)
-			var inputs []viewdef.Input
+			var inputs []viewlang.Input
 			for i := range 1 + len(table.View.Joins) {
 				inputKey, _ := table.View.AppendInputKey(nil, outputKey, i)
-				inputs = append(inputs, viewdef.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
+				inputs = append(inputs, viewlang.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
 			}
 			value, found := table.View.AppendRow(nil, outputKey, inputs)
 			require.Equal(t, expected[string(outputKey)], string(value), "key=%q", outputKey)
@@ -234,22 +234,22 @@ func TestDuplicateOutputKeyFailsWhileItsValuesDiffer(t *testing.T) {
 	require.Equal(t, 1, h.GetFailureCount())
 	h.writeRows(t, 4, "price:{s1}:a", "")
 	require.Equal(t, map[string]string{"product_price:p": "2", "product_price:q": "5"}, h.subscriberRows)
-	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonDuplicateKey: 1}, h.errorCounts)
+	require.Equal(t, map[viewlang.Reason]int{viewlang.ReasonDuplicateKey: 1}, h.errorCounts)
 	require.Zero(t, h.GetFailureCount())
 }
 
 func TestOversizedGroupFailsUntilItShrinks(t *testing.T) {
 	h := newTestHarness(t, "open_orders")
-	order := fmt.Sprintf(`{"status":"placed","sku":%q}`, strings.Repeat("x", viewdef.MaxRowBytes/5))
+	order := fmt.Sprintf(`{"status":"placed","sku":%q}`, strings.Repeat("x", viewlang.MaxRowBytes/5))
 	for index := range freshness.CommitIndex(5) {
 		require.Len(t, h.subscriberRows, min(int(index), 1))
 		h.writeRows(t, index+2, fmt.Sprintf("order:{s}:u:%d", index), order)
 	}
 	require.Equal(t, map[string]string{"open_orders:{s}:u": viewtest.FailedRow}, h.subscriberRows)
 	require.Equal(t, 1, h.GetFailureCount())
-	require.Equal(t, map[viewdef.Reason]int{viewdef.ReasonRowSize: 1}, h.errorCounts)
+	require.Equal(t, map[viewlang.Reason]int{viewlang.ReasonRowSize: 1}, h.errorCounts)
 	h.writeRows(t, 10, "order:{s}:u:4", "")
-	require.Greater(t, len(h.subscriberRows["open_orders:{s}:u"]), viewdef.MaxRowBytes/2)
+	require.Greater(t, len(h.subscriberRows["open_orders:{s}:u"]), viewlang.MaxRowBytes/2)
 	require.Zero(t, h.GetFailureCount())
 }
 

@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // stageTables is the part of a stage that reads and snapshots need.
@@ -43,9 +43,9 @@ func (t *stageTables) listTables() []*rowtable.Table {
 	return []*rowtable.Table{t.rows, t.outputs}
 }
 
-func (t *stageTables) getInput(key []byte) viewdef.Input {
+func (t *stageTables) getInput(key []byte) viewlang.Input {
 	row := t.rows.Get(key)
-	return viewdef.Input{Value: row.Value, Version: row.Version}
+	return viewlang.Input{Value: row.Value, Version: row.Version}
 }
 
 func (t *stageTables) readRow(buffer *[]byte, outputKey []byte) (value []byte, version freshness.CommitIndex) {
@@ -77,7 +77,7 @@ func (t *stageTables) convertRow(buffer *[]byte, row rowtable.Row) (outputKey, v
 	default:
 		evaluator := t.view.AcquireEvaluator()
 		defer t.view.ReleaseEvaluator(evaluator)
-		*buffer, _ = evaluator.Evaluate((*buffer)[:0], row.Key, viewdef.Input{Value: row.Value, Version: row.Version}, func(_ int, key []byte) viewdef.Input {
+		*buffer, _ = evaluator.Evaluate((*buffer)[:0], row.Key, viewlang.Input{Value: row.Value, Version: row.Version}, func(_ int, key []byte) viewlang.Input {
 			joined := t.getInput(key)
 			version = max(version, joined.Version)
 			if joined.Version == 0 {

@@ -9,7 +9,7 @@ import (
 )
 
 // This file generates expressions together with their meaning in docs/build/views.md. It shares no code with
-// package viewdef. A value is nil, a bool, a *big.Rat, a string, an []any or a map[string]any. An operand of
+// package viewlang. A value is nil, a bool, a *big.Rat, a string, an []any or a map[string]any. An operand of
 // the wrong type fails a type assertion, so each panic is a failed row.
 
 // bindings holds the value of each name, and of `#`.

@@ -16,11 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 var referenceSeedCount = flag.Uint64("reference-seeds", 200, "number of generated configurations in TestViewsMatchReferenceEvaluator")
@@ -243,10 +243,10 @@ func generateViews(t *testing.T, random *rand.Rand) (*referenceViews, *config.Co
 
 // computeOnCache makes the calls by which a cache computes a row.
 func computeOnCache(view *config.View, state viewtest.State, key string) string {
-	var inputs []viewdef.Input
+	var inputs []viewlang.Input
 	for i := range 1 + len(view.Joins) {
 		inputKey, _ := view.AppendInputKey(nil, []byte(key), i)
-		inputs = append(inputs, viewdef.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
+		inputs = append(inputs, viewlang.Input{Value: []byte(state[string(inputKey)].Value), Version: state[string(inputKey)].Version})
 	}
 	value, _ := view.AppendRow(nil, []byte(key), inputs)
 	return string(value)

@@ -8,12 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // newViewHarness builds the view called v. views holds its definition, and that of the view or table called below.
@@ -92,7 +92,7 @@ postgres: {tables: [{from: t, key: "t:id", value: category}, {from: u, key: "u:i
 	h.ApplyChanges(slices.Collect(change.Batch(nil).AppendSet(3, statusKey, []byte("reload")).AppendSet(3, []byte("u:2"), []byte(`{"category":"c","n":20}`)).All()))
 	require.Equal(t, "30", h.readRow("v:1"))
 	value, version := previousRows.ReadRow(new([]byte), []byte("v:1"))
-	require.True(t, viewdef.IsFailure(value), "value=%s", value)
+	require.True(t, viewlang.IsFailure(value), "value=%s", value)
 	require.EqualValues(t, 2, version)
 	_, version = previousRows.ReadRow(new([]byte), statusKey)
 	require.Zero(t, version)

@@ -6,19 +6,19 @@ import (
 	"slices"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/role/view/rowtable"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // stage evaluates one view definition.
 type stage struct {
 	stageTables
 	pipeline  *Pipeline
-	evaluator *viewdef.Evaluator
+	evaluator *viewlang.Evaluator
 	// consumer reads this stage's output. It is nil in the last stage.
 	consumer *stage
 	// isNeeded selects the output keys. It is nil if all are needed.
@@ -54,7 +54,7 @@ func newStage(pipeline *Pipeline, view *config.View, isNeeded func([]byte) bool,
 			s.baseTables = append(s.baseTables, table)
 		}
 	}
-	if slices.ContainsFunc(view.Joins, func(join viewdef.Join) bool { return join.Mapping == nil }) {
+	if slices.ContainsFunc(view.Joins, func(join viewlang.Join) bool { return join.Mapping == nil }) {
 		s.dependents = &dependentIndex{}
 	}
 	if view.OutputMapping == nil {
@@ -100,7 +100,7 @@ func (s *stage) receiveChange(input change.Change) {
 		input.Value = s.view.ConvertBaseValue(input.Value)
 	}
 	if input.Kind == change.KindSet && len(s.view.Joins) == 0 {
-		extended, rowError := s.evaluator.Evaluate(s.scratch, input.Key, viewdef.Input{Value: input.Value, Version: input.Index}, nil)
+		extended, rowError := s.evaluator.Evaluate(s.scratch, input.Key, viewlang.Input{Value: input.Value, Version: input.Index}, nil)
 		s.reportError(input.Key, rowError)
 		input.Value, s.scratch = s.selectNeeded(extended[len(s.scratch):]), extended
 		if len(input.Value) == 0 {
@@ -144,8 +144,8 @@ func (s *stage) finishChunk() {
 }
 
 // selectNeeded returns contribution, or nil if it has an output key that is not needed.
-func (s *stage) selectNeeded(contribution viewdef.Contribution) viewdef.Contribution {
-	if len(contribution) > 0 && s.isNeeded != nil && contribution.GetExtent() <= viewdef.ExtentKey {
+func (s *stage) selectNeeded(contribution viewlang.Contribution) viewlang.Contribution {
+	if len(contribution) > 0 && s.isNeeded != nil && contribution.GetExtent() <= viewlang.ExtentKey {
 		if outputKey, _ := contribution.Split(); !s.isNeeded(outputKey) {
 			return nil
 		}
@@ -153,7 +153,7 @@ func (s *stage) selectNeeded(contribution viewdef.Contribution) viewdef.Contribu
 	return contribution
 }
 
-func (s *stage) reportError(key []byte, rowError *viewdef.RowError) {
+func (s *stage) reportError(key []byte, rowError *viewlang.RowError) {
 	if rowError != nil && !s.pipeline.isRestoring {
 		s.pipeline.ReportError(key, rowError)
 	}
@@ -212,7 +212,7 @@ func (s *stage) writeRow(input *change.Change) {
 }
 
 // replaceContribution records that the contribution of the row at fromKey has changed.
-func (s *stage) replaceContribution(fromKey []byte, previous, current viewdef.Contribution) {
+func (s *stage) replaceContribution(fromKey []byte, previous, current viewlang.Contribution) {
 	// The addition comes first, so that a scope of both does not end in between.
 	current = s.countFailure(current, 1)
 	previous = s.countFailure(previous, -1)
@@ -229,7 +229,7 @@ func (s *stage) replaceContribution(fromKey []byte, previous, current viewdef.Co
 	}
 }
 
-func splitProjection(contribution viewdef.Contribution) (outputKey, value []byte) {
+func splitProjection(contribution viewlang.Contribution) (outputKey, value []byte) {
 	outputKey, terms := contribution.Split()
 	_, value = terms.ReadNext()
 	return outputKey, value

@@ -6,8 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/betterfield/freshpath/internal/config/keyformat"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/viewlang"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 // valueForms is a set of the forms in which an expression gets a value. Two values without a common one are never equal.
@@ -61,7 +61,7 @@ func (c *joinColumn) listForms() valueForms {
 }
 
 // describeComparedValue returns the forms of value, and its name for a finding.
-func describeComparedValue(value viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (forms valueForms, name string) {
+func describeComparedValue(value viewlang.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (forms valueForms, name string) {
 	name = "a value"
 	for form, isPossible := range map[valueForms]bool{formString: value.CanBeString, formNumber: value.CanBeNumber, formBoolean: value.CanBeBoolean} {
 		if isPossible {
@@ -91,7 +91,7 @@ func describeComparedValue(value viewdef.ComparedValue, findColumn func(keyforma
 }
 
 // findComparisonProblem describes a comparison of view whose result depends on the types or spellings of its columns, or returns "".
-func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
+func findComparisonProblem(view *viewlang.Definition, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	for _, sides := range view.ListComparedValues() {
 		for _, side := range sides {
 			for i, origin := range side.Columns {
@@ -99,7 +99,7 @@ func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.O
 				side.Columns[i].IsSubstring = origin.IsSubstring || column.isSplitBy(origin.UnescapedSeparator)
 			}
 		}
-		if viewdef.IsTextSearch(sides[0].Operator) {
+		if viewlang.IsTextSearch(sides[0].Operator) {
 			if problem, input = findSearchProblem(sides[0], sides[1], findColumn); problem != "" {
 				return problem, input
 			}
@@ -130,7 +130,7 @@ func findComparisonProblem(view *viewdef.Definition, findColumn func(keyformat.O
 // findNumberDefaultProblem describes a money or interval column of side if otherForms are those of numbers, or returns "".
 // A number as the default of side gives both sides a common form, which no value of the column has.
 // A comparison with that default passes, because it can be a test for null.
-func findNumberDefaultProblem(side, other viewdef.ComparedValue, otherForms valueForms, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
+func findNumberDefaultProblem(side, other viewlang.ComparedValue, otherForms valueForms, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	isOwnDefault := slices.ContainsFunc(other.Numbers, func(number float64) bool { return slices.Contains(side.Numbers, number) })
 	if isOwnDefault && len(other.Columns) == 0 || otherForms&^formSpecialNumber != formNumber {
 		return "", ""

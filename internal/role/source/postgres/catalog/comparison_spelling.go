@@ -15,8 +15,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"github.com/betterfield/freshpath/internal/config/keyformat"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/viewlang"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 const (
@@ -49,7 +49,7 @@ var (
 )
 
 // findSpellingProblem describes a column of side whose string compares with a value of other unlike in SQL, or returns "".
-func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
+func findSpellingProblem(side, other viewlang.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	for i, origin := range side.Columns {
 		column := findColumn(origin)
 		if column.table != "" && lacksAffixes(other, side.Affixes, findColumn) {
@@ -74,7 +74,7 @@ func findSpellingProblem(side, other viewdef.ComparedValue, findColumn func(keyf
 
 // checkConstantOfSide returns the cause and the remedy if c, which is side.Columns[index], compares with constant unlike
 // in SQL. isDefault says that constant is the default of a column of the other side.
-func (c *joinColumn) checkConstantOfSide(side viewdef.ComparedValue, index int, constant string, isDefault bool) string {
+func (c *joinColumn) checkConstantOfSide(side viewlang.ComparedValue, index int, constant string, isDefault bool) string {
 	origin, format, operator := side.Columns[index], side.Formats[index], side.Operator
 	value, isOwnDefault := format.DecodePart(constant), slices.Contains(side.Strings, constant)
 	switch {
@@ -98,8 +98,8 @@ func (c *joinColumn) checkConstantOfSide(side viewdef.ComparedValue, index int, 
 }
 
 // lacksAffixes reports whether value, which is compared with a key part that has affixes, is meant for a part without them.
-func lacksAffixes(value viewdef.ComparedValue, affixes keyformat.Affixes, findColumn func(keyformat.Origin) joinColumn) bool {
-	isOrdering := viewdef.IsOrdering(value.Operator)
+func lacksAffixes(value viewlang.ComparedValue, affixes keyformat.Affixes, findColumn func(keyformat.Origin) joinColumn) bool {
+	isOrdering := viewlang.IsOrdering(value.Operator)
 	// A bound needs no suffix. A closing brace alone shows that the pattern has split a hash tag.
 	if isOrdering && (affixes.Prefix != "" || affixes.Suffix != "}") {
 		affixes.Suffix = ""
@@ -116,13 +116,13 @@ func lacksAffixes(value viewdef.ComparedValue, affixes keyformat.Affixes, findCo
 }
 
 // findSearchProblem describes a column of text in which a view can miss a value of pattern that LIKE finds, or returns "".
-func findSearchProblem(text, pattern viewdef.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
+func findSearchProblem(text, pattern viewlang.ComparedValue, findColumn func(keyformat.Origin) joinColumn) (problem, input string) {
 	constants, dependsOnCase := pattern.Strings, hasCase
 	if text.Operator == "matches" {
 		constants, dependsOnCase = nil, isCaseSensitivePattern
 	}
 	canHaveLetters := func(origin keyformat.Origin) bool {
-		if column := findColumn(origin); viewdef.IsSearchFunction(text.Operator) {
+		if column := findColumn(origin); viewlang.IsSearchFunction(text.Operator) {
 			// SQL's strpos and split_part take citext beside text as text.
 			return column.isCitext()
 		}
@@ -184,7 +184,7 @@ func (c *joinColumn) checkComparedColumn(operator string, other *joinColumn) str
 		return caseHint
 	case oid == pgtype.IntervalOID && other.baseType.OID == oid:
 		return intervalHint
-	case oid == moneyOID && other.baseType.OID == oid && viewdef.IsOrdering(operator):
+	case oid == moneyOID && other.baseType.OID == oid && viewlang.IsOrdering(operator):
 		return moneyHint
 	case family == 0 || family != typeFamilies[other.baseType.OID]:
 	case c.Collation != "":
@@ -218,23 +218,23 @@ func (c *joinColumn) checkComparedConstant(operator, constant string) string {
 		return caseHint
 	case oid == pgtype.IntervalOID:
 		return intervalHint
-	case oid == moneyOID && (viewdef.IsOrdering(operator) || decimalPattern.MatchString(constant)):
+	case oid == moneyOID && (viewlang.IsOrdering(operator) || decimalPattern.MatchString(constant)):
 		return moneyHint
 	case oid == moneyOID && c.hasDefaultMoneyFormat && dollarPattern.MatchString(constant) && (!moneyPattern.MatchString(constant) || constant == "-$0.00"):
 		return `the column is spelled as "$1,000.00" or "-$0.50"; write the constant so`
 	case c.baseType.Output == "array_out" && c.spelling == keyformat.SpellingField && constant[0] == '{':
 		return "the field is an array; compare it with an array, such as ['a', 'b']"
-	case (oid == pgtype.MacaddrOID || oid == pgtype.Macaddr8OID) && !viewdef.IsOrdering(operator) && !macPattern.MatchString(constant):
+	case (oid == pgtype.MacaddrOID || oid == pgtype.Macaddr8OID) && !viewlang.IsOrdering(operator) && !macPattern.MatchString(constant):
 		return "the column is spelled in lower case with colons; write the constant so"
-	case (oid == pgtype.InetOID || oid == pgtype.CIDROID) && !viewdef.IsOrdering(operator):
+	case (oid == pgtype.InetOID || oid == pgtype.CIDROID) && !viewlang.IsOrdering(operator):
 		return c.checkAddressConstant(constant)
-	case oid == pgtype.UUIDOID && !viewdef.IsOrdering(operator) && !uuidPattern.MatchString(constant):
+	case oid == pgtype.UUIDOID && !viewlang.IsOrdering(operator) && !uuidPattern.MatchString(constant):
 		return "the column is spelled in lower case with four hyphens; write the constant so"
 	case oid == pgtype.BoolOID && c.spelling == keyformat.SpellingFieldText && constant != "true" && constant != "false":
 		return "a view has rendered the column as true or false; write the constant so"
 	case typeFamilies[oid] == pgtype.TimeOID || typeFamilies[oid] == pgtype.DateOID:
 		return c.checkTimeConstant(operator, constant)
-	case typeFamilies[oid] == pgtype.NumericOID && c.isKeyPart() && !viewdef.IsOrdering(operator) && decimalPattern.MatchString(constant):
+	case typeFamilies[oid] == pgtype.NumericOID && c.isKeyPart() && !viewlang.IsOrdering(operator) && decimalPattern.MatchString(constant):
 		_, fraction, _ := strings.Cut(constant, ".")
 		form, isShortest := c.getTextForm(), c.spelling.HasShortestNumbers()
 		if isShortest && strings.HasSuffix(fraction, "0") || !isShortest && form.typeOID == pgtype.NumericOID && form.size >= 0 && form.size != len(fraction) {
@@ -279,8 +279,8 @@ func (c *joinColumn) checkTimeConstant(operator, constant string) string {
 	isPartialDate := layout != time.TimeOnly && len(constant) < len(time.DateOnly)
 	switch {
 	case actual == expected && hasZone, strings.TrimPrefix(constant, "-") == "infinity":
-	case isPrefix && (ignoresSuffix(operator) || viewdef.IsOrdering(operator) && isPartialDate):
-	case layout == time.DateOnly && strings.HasPrefix(actual, expected) && viewdef.IsOrdering(operator) && !ignoresSuffix(operator):
+	case isPrefix && (ignoresSuffix(operator) || viewlang.IsOrdering(operator) && isPartialDate):
+	case layout == time.DateOnly && strings.HasPrefix(actual, expected) && viewlang.IsOrdering(operator) && !ignoresSuffix(operator):
 	default:
 		return fmt.Sprintf("the column is spelled as %q; write the constant so, or compare the column with a prefix of that by >= or <", layout+zone)
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/keyformat"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
+	"github.com/betterfield/freshpath/internal/viewlang"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 // typeFamilies holds, for each type that SQL compares with types of another text, one member of that family.
@@ -24,7 +24,7 @@ var typeFamilies = map[uint32]uint32{
 	pgtype.TextOID: pgtype.TextOID, pgtype.BPCharOID: pgtype.TextOID,
 }
 
-// joinColumn is one side of a viewdef.Comparison. All its fields are zero for a computed value.
+// joinColumn is one side of a viewlang.Comparison. All its fields are zero for a computed value.
 type joinColumn struct {
 	attribute
 	table string
@@ -110,7 +110,7 @@ func (c *Catalog) checkJoins(cfg *config.Config, relations []*relation) {
 	}
 }
 
-func findJoinProblem(comparisons []viewdef.Comparison, findColumn func(keyformat.Origin) joinColumn) (problem string) {
+func findJoinProblem(comparisons []viewlang.Comparison, findColumn func(keyformat.Origin) joinColumn) (problem string) {
 	// Two mappings of one SQL row have the same text for each column.
 	isSameRow := true
 	for _, comparison := range comparisons {
@@ -133,7 +133,7 @@ func findJoinProblem(comparisons []viewdef.Comparison, findColumn func(keyformat
 }
 
 // describeSpellingMismatch concerns the types whose JSON differs from their text.
-func describeSpellingMismatch(source, joined *joinColumn, comparison viewdef.Comparison) string {
+func describeSpellingMismatch(source, joined *joinColumn, comparison viewlang.Comparison) string {
 	switch oid := joined.baseType.OID; {
 	case oid != source.baseType.OID || source.spelling.HasColumnText() == joined.spelling.HasColumnText():
 	case oid == pgtype.BoolOID && comparison.IsTextual:
@@ -261,7 +261,7 @@ func (c *joinColumn) spellsNumbersAs(other *joinColumn) bool {
 // isExactAsWholeValue reports whether each text of c is either no JSON, or the JSON of its value.
 func (c *joinColumn) isExactAsWholeValue() bool {
 	if c.baseType.Kind == "e" {
-		return !slices.ContainsFunc(slices.Collect(maps.Keys(c.baseType.Labels)), func(label string) bool { return viewdef.IsValidJSON([]byte(label)) })
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(c.baseType.Labels)), func(label string) bool { return viewlang.IsValidJSON([]byte(label)) })
 	}
 	oid, exactOIDs := c.baseType.OID, []uint32{pgtype.BoolOID, pgtype.UUIDOID, pgtype.JSONOID, pgtype.JSONBOID, pgtype.IntervalOID, pgtype.MacaddrOID}
 	return c.table == "" || slices.Contains(exactOIDs, oid) || typeFamilies[oid] != 0 && typeFamilies[oid] != pgtype.TextOID

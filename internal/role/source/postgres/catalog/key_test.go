@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/config/viewdef"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/view/dataflow"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // The tables t and single refer to u by the column c. Each view by_* joins a row of u, or of a view of it.
@@ -51,7 +51,7 @@ func TestJoinsAlongForeignKeysFindTheirRow(t *testing.T) {
 				}
 				for _, name := range []string{"by_field", "by_part", "by_value", "by_field_to_view", "by_part_to_view"} {
 					pipeline := dataflow.New(dataflow.Options{
-						View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {},
+						View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewlang.RowError) {},
 					})
 					pipeline.LoadRows(rows)
 					pipeline.FinishLoad()
@@ -103,7 +103,7 @@ func TestPatternWithoutBracesDecodesItsParts(t *testing.T) {
 		for _, name := range []string{"by_field", "by_part", "from_part", "spanning", "before_rest", "compared", "by_default", "by_split", "by_constant", "by_tag", "to_tag", "above",
 			"by_condition", "by_slice", "by_escape", "by_tag_choice"} {
 			pipeline := dataflow.New(dataflow.Options{
-				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {},
+				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewlang.RowError) {},
 			})
 			pipeline.LoadRows(rows)
 			pipeline.FinishLoad()
@@ -128,7 +128,7 @@ views:
 		}
 		for name, expected := range map[string]string{"sorted": "[" + strings.Join(values, ",") + "]", "extremes": `{"a":` + values[0] + `,"b":` + values[len(values)-1] + "}"} {
 			pipeline := dataflow.New(dataflow.Options{
-				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewdef.RowError) {},
+				View: cfg.FindTable([]byte(name)).View, Slots: keyspace.AllSlots, Index: 1, ReportError: func([]byte, *viewlang.RowError) {},
 			})
 			pipeline.LoadRows(rows)
 			pipeline.FinishLoad()
@@ -148,8 +148,8 @@ paths: {all: {tables: [t, v], budget: 5s}}
 postgres: {tables: [{from: t, key: "t:{c}"}]}
 views: {v: {from: "t:{<c>}", key: "v:{<c>}:<'10%:'>:x"}}`))
 		require.NoError(t, err)
-		contribution, _ := cfg.FindTable([]byte("v")).View.AcquireEvaluator().Evaluate(nil, key, viewdef.Input{Value: value, Version: 1}, nil)
-		outputKey, _ := viewdef.Contribution(contribution).Split()
+		contribution, _ := cfg.FindTable([]byte("v")).View.AcquireEvaluator().Evaluate(nil, key, viewlang.Input{Value: value, Version: 1}, nil)
+		outputKey, _ := viewlang.Contribution(contribution).Split()
 		require.Equal(t, "v:{"+text+"}:10%::x", string(outputKey))
 	}
 }

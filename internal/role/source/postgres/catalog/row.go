@@ -15,9 +15,9 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/tidwall/gjson"
 
-	"github.com/betterfield/freshpath/internal/config/keyformat"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 // hstoreOID stands for the type of the hstore extension, whose own OID differs between databases.

@@ -1,0 +1,262 @@
+package routing_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/client/routing"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const hedgeDelay = 10 * time.Millisecond
+
+// fakeNode answers every key with its own name at asOf, after delay.
+type fakeNode struct {
+	name                   string
+	stop                   func()
+	delay, asOf, readCount atomic.Int64
+	// refusalCode, unless it is zero, is the lookup.Code with which it refuses at once.
+	refusalCode atomic.Int64
+	isPaused    atomic.Bool
+}
+
+func (n *fakeNode) ReadResident(*lookup.Batch) bool {
+	for n.isPaused.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return false
+}
+
+func (n *fakeNode) ReadPending(ctx context.Context, batch *lookup.Batch) {
+	n.readCount.Add(1)
+	if n.refusalCode.Load() != 0 {
+		batch.Items[0].Answer = lookup.Answer{State: lookup.StateRefused, Code: lookup.Code(n.refusalCode.Load())}
+		return
+	}
+	watch.Sleep(ctx, time.Duration(n.delay.Load()))
+	for i := range batch.Items {
+		batch.Items[i].Answer = lookup.Answer{State: lookup.StateAnswered, Found: true, Value: []byte(n.name), Version: 1, AsOf: freshness.CommitIndex(n.asOf.Load())}
+	}
+}
+
+// startNodes returns two nodes and a function that reads one key from them, the first preferred.
+func startNodes(t *testing.T) (first, second *fakeNode, readKey func(floor freshness.CommitIndex) (lookup.Answer, time.Duration)) {
+	network := simnet.New()
+	pool := routing.NewPool(&wire.Endpoint{Network: network}, wire.ServiceRead, clock.NewRuntime())
+	t.Cleanup(pool.Close)
+	options := &routing.ReadOptions{HedgeDelay: hedgeDelay, Timeout: time.Second, MaxReplies: 2}
+	first, second = &fakeNode{name: "first"}, &fakeNode{name: "second"}
+	for _, node := range []*fakeNode{first, second} {
+		node.asOf.Store(10)
+		env := testenv.New(t, network, &topology.Map{Nodes: []topology.Node{testenv.NewNode(node.name, topology.RoleReplica)}}, node.name, nil)
+		serving.RegisterReadService(env, nil, node)
+		env.Server.Guard = node
+		node.stop = testenv.Serve(t, env)
+		options.Peers = append(options.Peers, pool.GetPeer(env.Self.NodeAddress))
+	}
+	return first, second, func(floor freshness.CommitIndex) (lookup.Answer, time.Duration) {
+		batch, start := &lookup.Batch{}, time.Now()
+		batch.AddKey([]byte("a:b"), floor)
+		pool.Read(t.Context(), batch, []int{0}, options)
+		return batch.Items[0].Answer, time.Since(start)
+	}
+}
+
+func TestReadHedgesEjectsAndReadmitsSlowPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		answer, _ := readKey(0)
+		require.Equal(t, "first", string(answer.Value))
+		require.Zero(t, second.readCount.Load())
+
+		first.delay.Store(int64(time.Minute))
+		for _, expectedLatency := range []time.Duration{hedgeDelay, hedgeDelay, hedgeDelay, 0} {
+			answer, latency := readKey(0)
+			require.Equal(t, "second", string(answer.Value))
+			require.Equal(t, expectedLatency, latency.Round(time.Millisecond))
+		}
+		first.delay.Store(0)
+		time.Sleep(time.Second)
+		answer, _ = readKey(0)
+		require.Equal(t, "first", string(answer.Value))
+	})
+}
+
+func TestReadNeverAcceptsAnswerBelowFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, second, readKey := startNodes(t)
+		answer, _ := readKey(11)
+		require.Equal(t, lookup.StateRefused, answer.State)
+		require.Contains(t, answer.Reason, "floor=11")
+		second.asOf.Store(11)
+		answer, _ = readKey(11)
+		require.Equal(t, "second", string(answer.Value))
+	})
+}
+
+func TestReadFailsOverAtOnceAndRefusesWithoutPeers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		readKey(0)
+		first.stop()
+		answer, latency := readKey(0)
+		require.Equal(t, "second", string(answer.Value))
+		require.Zero(t, latency)
+
+		second.delay.Store(int64(time.Minute))
+		answer, latency = readKey(0)
+		require.Contains(t, answer.Reason, "no reply")
+		require.Equal(t, time.Second, latency)
+
+		second.stop()
+		answer, latency = readKey(0)
+		require.Equal(t, lookup.StateRefused, answer.State)
+		require.Zero(t, latency)
+	})
+}
+
+func TestHedgesAreBoundedWhenEveryPeerRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, second, readKey := startNodes(t)
+		for range 6000 {
+			readKey(11)
+		}
+		before := second.readCount.Load()
+		for range 1000 {
+			readKey(11)
+		}
+		require.InDelta(t, 50, second.readCount.Load()-before, 2)
+	})
+}
+
+func TestFinalRefusalIsNeverRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		for code := lookup.CodeBudgetExceeded; code <= lookup.CodeUnauthorized; code++ {
+			first.refusalCode.Store(int64(code))
+			answer, _ := readKey(0)
+			if code.IsFinal() {
+				require.Equal(t, code, answer.Code)
+				require.Zero(t, second.readCount.Load(), "code=%v", code)
+			} else {
+				require.EqualValues(t, 1, second.readCount.Swap(0), "code=%v", code)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestRefusedHedgeWaitsForFirstPeer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		first.delay.Store(int64(80 * time.Millisecond))
+		second.refusalCode.Store(int64(lookup.CodeNoToken))
+		answer, _ := readKey(0)
+		require.Equal(t, "first", string(answer.Value))
+		require.EqualValues(t, 1, second.readCount.Load())
+	})
+}
+
+// offerReads starts a read every 200 µs for duration, and returns their sorted latencies. All must be answered.
+func offerReads(t *testing.T, duration time.Duration, readKey func(freshness.CommitIndex) (lookup.Answer, time.Duration)) []time.Duration {
+	const interval = 200 * time.Microsecond
+	latencies := make([]time.Duration, duration/interval)
+	var reads sync.WaitGroup
+	for i := range latencies {
+		reads.Go(func() {
+			var answer lookup.Answer
+			answer, latencies[i] = readKey(0)
+			assert.Equal(t, lookup.StateAnswered, answer.State)
+		})
+		time.Sleep(interval)
+	}
+	reads.Wait()
+	slices.Sort(latencies)
+	return latencies
+}
+
+func TestEquallyBackloggedPeersKeepTheirReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		first.delay.Store(int64(5 * hedgeDelay / 2))
+		second.delay.Store(int64(5 * hedgeDelay / 2))
+		offerReads(t, 4*time.Second, readKey)
+		require.Less(t, first.readCount.Load()+second.readCount.Load(), int64(20_200), "hedges")
+		require.Less(t, second.readCount.Load(), int64(1000), "hedges and diverted reads")
+	})
+}
+
+func TestSlowPeerLosesItsReadsWithoutHedgesAndRegainsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, second, readKey := startNodes(t)
+		first.delay.Store(int64(6 * time.Millisecond))
+		second.delay.Store(int64(2 * time.Millisecond))
+		offerReads(t, time.Second, readKey)
+		latencies := offerReads(t, time.Second, readKey)
+		require.Equal(t, 2*time.Millisecond, latencies[len(latencies)*98/100])
+		require.EqualValues(t, 10_000, first.readCount.Load()+second.readCount.Load())
+
+		first.delay.Store(int64(2 * time.Millisecond))
+		offerReads(t, 3*time.Second, readKey)
+		second.readCount.Store(0)
+		offerReads(t, 200*time.Millisecond, readKey)
+		require.Zero(t, second.readCount.Load())
+	})
+}
+
+func TestLeavingPausedPeerNeedsNoBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, _, readKey := startNodes(t)
+		for range 100 {
+			readKey(11)
+		}
+		first.isPaused.Store(true)
+		defer first.isPaused.Store(false)
+		require.LessOrEqual(t, slices.Max(offerReads(t, time.Second, readKey)), 3*hedgeDelay)
+	})
+}
+
+func TestResumedPeerGetsTimeToCatchUp(t *testing.T) {
+	for _, pause := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			first, _, readKey := startNodes(t)
+			readKey(0)
+			first.isPaused.Store(true)
+			readKey(0)
+			time.Sleep(pause)
+			first.isPaused.Store(false)
+			for _, expected := range []string{"second", "first"} {
+				time.Sleep(pause / 5)
+				answer, _ := readKey(0)
+				require.Equal(t, expected, string(answer.Value), "pause=%v", pause)
+			}
+		})
+	}
+}
+
+// AdmitConnection holds handshakes while the node is paused.
+func (n *fakeNode) AdmitConnection(ctx context.Context, _ *wire.Conn, _ string) (context.Context, error) {
+	n.ReadResident(nil)
+	return ctx, nil
+}
+
+func (*fakeNode) RequireTLS(serve func(context.Context, net.Conn)) func(context.Context, net.Conn) {
+	return serve
+}

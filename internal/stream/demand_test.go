@@ -1,0 +1,106 @@
+package stream_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/testing/simnet"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+// startWithLongIntervals starts a relay with the longest intervals that selects the changes of table.
+func (c *tree) startWithLongIntervals(name, table string, upstreams ...*relay) *relay {
+	r := c.newRelay(name, 0)
+	r.follower = c.newFollower(r, stream.ResetToPosition, upstreams...)
+	r.follower.Request.Filter.Tables = []string{table}
+	r.follower.Request.NeedsEveryTick = true
+	r.follower.GetBudget = func() time.Duration { return time.Hour }
+	r.stop = testenv.Serve(c.t, r.env, r.follower.Run)
+	time.Sleep(time.Second)
+	return r
+}
+
+// countAdvances returns how often r's position rises in one second, in which the source's rises 50 times.
+func (r *relay) countAdvances() (count int) {
+	for range 1000 {
+		position := r.tracker.Load().Position
+		time.Sleep(time.Millisecond)
+		if r.tracker.Load().Position > position {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOnlyChangesAreSentAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		require.InDelta(t, 50, c.startWithLongIntervals("busy", "a", c.source).countAdvances(), 1)
+		leaf := c.startWithLongIntervals("lower", "other", c.startWithLongIntervals("upper", "other", c.first))
+		const idleInterval = 120 * time.Millisecond
+		require.InDelta(t, int(time.Second/idleInterval), leaf.countAdvances(), 1)
+		for range 1000 {
+			time.Sleep(3 * time.Millisecond)
+			require.Less(t, leaf.computeAge(), idleInterval+50*time.Millisecond, "the second hop must not hold a watermark again")
+		}
+	})
+}
+
+func TestDemandPassesThroughEveryHop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		leaf := c.startWithLongIntervals("lower", "other", c.startWithLongIntervals("upper", "other", c.first))
+		for range 50 {
+			time.Sleep(33 * time.Millisecond)
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Millisecond)
+			require.True(t, leaf.tracker.WaitForPosition(ctx, c.source.tracker.Load().Position))
+			cancel()
+		}
+
+		leaf.tracker.RequestPosition(freshness.MaxCommitIndex)
+		require.InDelta(t, 50, leaf.countAdvances(), 2)
+		time.Sleep(time.Second)
+		require.Less(t, leaf.countAdvances(), 10, "a position that the source never reaches must not be demanded for good")
+	})
+}
+
+func TestIdleStreamEjectsWithinHalfTheTightestBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		leaf := c.startWithLongIntervals("lower", "other", c.first, c.second)
+		require.Equal(t, "first", leaf.follower.GetUpstream().Name)
+		c.first.env.InjectedLag.Store(time.Minute)
+		for range 300 {
+			time.Sleep(10 * time.Millisecond)
+			require.Less(t, leaf.computeAge(), time.Second)
+		}
+	})
+}
+
+func TestLargeFramesNeedNoLongerLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The log holds 10 ms of changes, and a watermark is due every 40 ms.
+		c := &tree{t: t, network: simnet.New(), logBytes: 12_000}
+		source, r := c.newRelay("source", 1), c.newRelay("replica", 0)
+		testenv.Serve(t, source.env, func(ctx context.Context) error {
+			for index := freshness.CommitIndex(2); watch.Sleep(ctx, time.Millisecond); index++ {
+				source.Append(change.Segment{From: index - 1, Through: index, Changes: change.Batch(nil).AppendSet(index, []byte("a:b"), make([]byte, 1000))})
+				source.tracker.Advance(index, freshness.Watermark{Index: index, Moment: freshness.NewMoment(source.env.Clock.Now()), ID: uint64(index)})
+			}
+			return nil
+		})
+		follower := c.newFollower(r, stream.ResetToPosition, source)
+		testenv.Serve(t, r.env, follower.Run)
+		time.Sleep(time.Second)
+		require.InDelta(t, 25, r.countAdvances(), 1)
+		require.EqualValues(t, 1, r.resetCount.Load())
+	})
+}

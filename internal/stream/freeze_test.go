@@ -1,0 +1,282 @@
+package stream_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/testing/testenv"
+)
+
+// A node that was frozen and cut off reports its last watermark as recent, at any position.
+func TestNewUpstreamCannotLowerAgeWithoutNewWatermark(t *testing.T) {
+	for _, positionLead := range []freshness.CommitIndex{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+			first, frozen := c.startRelay("first", c.source), c.newRelay("frozen", 0)
+			leaf := c.startRelay("leaf", first, frozen)
+			c.source.stop()
+			time.Sleep(10 * time.Second)
+			position := leaf.tracker.Load().Position
+			frozen.Reset(position)
+			frozen.Append(change.Segment{From: position, Through: position + positionLead})
+			issueWatermark := func() {
+				frozen.tracker.Advance(position+positionLead, freshness.Watermark{Index: position + positionLead, Moment: freshness.NewMoment(frozen.env.Clock.Now()), ID: rand.Uint64()})
+			}
+			issueWatermark()
+			testenv.Serve(t, frozen.env)
+			time.Sleep(3 * time.Second)
+			require.Equal(t, "frozen", leaf.follower.GetUpstream().Name)
+			require.Greater(t, leaf.computeAge(), 13*time.Second)
+
+			issueWatermark()
+			time.Sleep(200 * time.Millisecond)
+			require.Less(t, leaf.computeAge(), 300*time.Millisecond)
+		})
+	}
+}
+
+func TestChangeOfUpstreamDoesNotAddToACommonLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTree(t)
+		const lag = 7 * time.Second
+		c.first.env.InjectedLag.Store(lag)
+		c.second.env.InjectedLag.Store(lag)
+		time.Sleep(3 * lag)
+		c.first.stop()
+		for range 150 {
+			time.Sleep(100 * time.Millisecond)
+			require.Less(t, c.leaf.computeAge(), lag+time.Second)
+		}
+	})
+}
+
+// freezingClock omits lostDuration.
+type freezingClock struct {
+	clock.Clock
+	lostDuration atomic.Int64
+}
+
+func (c *freezingClock) Now() clock.Time {
+	return c.Clock.Now().Add(-time.Duration(c.lostDuration.Load()))
+}
+
+// skewedClock has a wall clock that is ahead by offset.
+type skewedClock struct {
+	clock.Clock
+	offset time.Duration
+}
+
+func (c skewedClock) ReadWallTime() time.Time { return c.Clock.ReadWallTime().Add(c.offset) }
+
+// Two relays are cut off for 10 s, and agree on an age that omits lostDuration. The leaf has never read their clocks.
+func TestWallTimeRevealsFrozenUpstreams(t *testing.T) {
+	const outage, view = 10 * time.Second, "total"
+	for name, test := range map[string]struct {
+		dataset string
+		// savedAges has the age of each dataset's watermark from before the leaf's restart.
+		savedAges                     map[string]time.Duration
+		lostDuration, wallClockOffset time.Duration
+		expectedAge                   time.Duration
+	}{
+		"new node":                        {lostDuration: 5 * time.Second, expectedAge: outage},
+		"new node that is 300 ms ahead":   {wallClockOffset: 300 * time.Millisecond, expectedAge: outage + 300*time.Millisecond},
+		"new node that is an hour behind": {wallClockOffset: -time.Hour, expectedAge: outage},
+		"restart an hour behind": {
+			savedAges: map[string]time.Duration{stream.BaseDataset: outage + time.Second}, lostDuration: 5 * time.Second, wallClockOffset: -time.Hour, expectedAge: outage,
+		},
+		"restart an hour ahead": {savedAges: map[string]time.Duration{stream.BaseDataset: outage + time.Minute}, wallClockOffset: time.Hour, expectedAge: outage},
+		"view with a healthy base stream": {
+			dataset: view, savedAges: map[string]time.Duration{stream.BaseDataset: 0}, lostDuration: 5 * time.Second, wallClockOffset: -time.Hour, expectedAge: outage,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+				first, second := c.newRelay("first", 0), c.newRelay("second", 0)
+				frozen := &freezingClock{Clock: first.env.Clock}
+				for _, upstream := range []*relay{first, second} {
+					upstream.env.Clock = frozen
+					testenv.Serve(t, upstream.env, c.newFollower(upstream, stream.ResetToPosition, c.source).Run)
+				}
+				time.Sleep(time.Second)
+				c.source.stop()
+				time.Sleep(outage - 2*time.Second)
+				frozen.lostDuration.Store(int64(test.lostDuration))
+
+				leaf := c.newRelay("leaf", 0)
+				leaf.env.Self.Role, leaf.env.Clock = topology.RoleCache, skewedClock{Clock: leaf.env.Clock, offset: test.wallClockOffset}
+				now := leaf.env.Clock.Now()
+				for dataset, age := range test.savedAges {
+					moment := freshness.NewMoment(now.Add(-max(0, age-2*time.Second)))
+					leaf.env.Freezes.Watermarks.Store(dataset, freshness.NewWatermark(freshness.MaxCommitIndex, moment, now, time.Now()))
+				}
+				follower := c.newFollower(leaf, stream.ResetToPosition, first, second)
+				follower.Request.Dataset = test.dataset
+				testenv.Serve(t, leaf.env, follower.Run)
+				time.Sleep(2 * time.Second)
+				require.InDelta(t, test.expectedAge+100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
+			})
+		})
+	}
+}
+
+// The relay's source member is an hour behind the one that the leaf followed before its restart. The relay has the
+// last change, but no watermark that covers it.
+func TestSkewOfSourceMembersKeepsTheSavedAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		first, leaf := c.startRelay("first", c.source), c.newRelay("leaf", 0)
+		c.source.stop()
+		time.Sleep(10 * time.Millisecond)
+		now, position := leaf.env.Clock.Now(), first.tracker.Load().Position
+		first.Append(change.Segment{From: position, Through: position + 1})
+		first.tracker.Advance(position+1, freshness.Watermark{})
+		leaf.env.Freezes.Watermarks.Store(stream.BaseDataset, freshness.NewWatermark(position+1, freshness.NewMoment(now), now, time.Now().Add(time.Hour)))
+		time.Sleep(5 * time.Second)
+		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
+		time.Sleep(time.Second)
+		require.InDelta(t, 6100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
+	})
+}
+
+func TestNodeNoticesThatItsOwnClockStoodStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		first, leaf := c.startRelay("first", c.source), c.newRelay("leaf", 0)
+		frozen := &freezingClock{Clock: leaf.env.Clock}
+		leaf.env.Clock = frozen
+		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
+		time.Sleep(time.Second)
+		c.source.stop()
+		for range 5000 {
+			time.Sleep(time.Millisecond)
+			frozen.lostDuration.Add(int64(time.Millisecond))
+		}
+		time.Sleep(time.Second)
+		require.InDelta(t, 6100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
+	})
+}
+
+// A node whose memory is restored has lost its connections, so no frame echoes a probe from before.
+func TestNodeNoticesItsFreezeOnANewConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		first, leaf := c.startRelay("first", c.source), c.newRelay("leaf", 0)
+		var isDisconnected atomic.Bool
+		first.publisher.FindFeed = func(*stream.Request) (stream.Feed, error) {
+			if isDisconnected.Load() {
+				return nil, errors.ErrUnsupported
+			}
+			return first, nil
+		}
+		frozen := &freezingClock{Clock: leaf.env.Clock}
+		leaf.env.Clock = frozen
+		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
+		time.Sleep(time.Second)
+		isDisconnected.Store(true)
+		time.Sleep(time.Second)
+		c.source.stop()
+		for range 5000 {
+			time.Sleep(time.Millisecond)
+			frozen.lostDuration.Add(int64(time.Millisecond))
+		}
+		isDisconnected.Store(false)
+		time.Sleep(time.Second)
+		require.InDelta(t, 6100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
+	})
+}
+
+func TestTightenedBudgetShortensTheWatermarkInterval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		leaf := c.newRelay("leaf", 0)
+		var currentBudget atomic.Int64
+		currentBudget.Store(int64(time.Minute))
+		follower := c.newFollower(leaf, stream.ResetToPosition, c.source)
+		follower.GetBudget = func() time.Duration { return time.Duration(currentBudget.Load()) }
+		testenv.Serve(t, leaf.env, follower.Run)
+		time.Sleep(time.Second)
+		currentBudget.Store(int64(100 * time.Millisecond))
+		time.Sleep(time.Second)
+		for range 500 {
+			time.Sleep(time.Millisecond)
+			require.Less(t, leaf.computeAge(), 50*time.Millisecond)
+		}
+		require.EqualValues(t, 1, leaf.resetCount.Load())
+	})
+}
+
+func TestKnownUpstreamLowersAgeAfterLongSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		first := c.startRelay("first", c.source)
+		var isServed atomic.Bool
+		isServed.Store(true)
+		first.publisher.FindFeed = func(*stream.Request) (stream.Feed, error) {
+			if !isServed.Load() {
+				return nil, errors.ErrUnsupported
+			}
+			return first, nil
+		}
+		leaf := c.startRelay("leaf", first)
+		isServed.Store(false)
+		time.Sleep(70 * time.Second)
+		c.source.stop()
+		time.Sleep(5 * time.Second)
+		isServed.Store(true)
+		time.Sleep(5 * time.Second)
+		require.InDelta(t, 10500*time.Millisecond, leaf.computeAge(), float64(500*time.Millisecond))
+	})
+}
+
+func TestUnknownUpstreamLowersAgeWithASecondReport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		first, second, third := c.startRelay("first", c.source), c.startRelay("second", c.source), c.startRelay("third", c.source)
+		leaf := c.newRelay("leaf", 0)
+		follower := c.newFollower(leaf, stream.ResetToPosition)
+		candidates := watch.NewValue([]topology.Node{first.env.Self})
+		follower.ListCandidates = func() []stream.Candidate { return stream.NewCandidates(candidates.Load()) }
+		testenv.Serve(t, leaf.env, follower.Run)
+		time.Sleep(time.Second)
+		first.stop()
+		time.Sleep(20 * time.Second)
+		c.source.stop()
+		time.Sleep(5 * time.Second)
+		candidates.Store([]topology.Node{second.env.Self, third.env.Self})
+		time.Sleep(5 * time.Second)
+		require.InDelta(t, 10250*time.Millisecond, leaf.computeAge(), float64(250*time.Millisecond))
+	})
+}
+
+// The lag keeps the relay from applying the frames that follow its freeze.
+func TestFrozenNodeGivesNewSubscriberNoEarlierWatermark(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		frozen := c.startRelay("frozen", c.source)
+		frozen.env.InjectedLag.Store(time.Minute)
+		testenv.ReportFreeze(frozen.env)
+		leaf := c.startRelay("leaf", frozen)
+		time.Sleep(time.Second)
+		require.Equal(t, freshness.UnknownAge, leaf.computeAge())
+		status, err := stream.FetchStatus(t.Context(), leaf.env.Clock, leaf.follower.Pool.GetPeer(frozen.env.Self.NodeAddress), &leaf.follower.Request)
+		require.NoError(t, err)
+		require.Equal(t, freshness.UnknownMoment, status.Moment)
+
+		frozen.env.InjectedLag.Store(0)
+		time.Sleep(time.Second)
+		require.Less(t, leaf.computeAge(), 300*time.Millisecond)
+	})
+}

@@ -1,0 +1,269 @@
+package stream
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+const (
+	// A frame ends at the first segment boundary after targetFrameBytes of output or maxScanBytes of input.
+	targetFrameBytes = 256 << 10
+	maxScanBytes     = 4 << 20
+	frameHeaderBytes = 48
+	// A segment above largeSegmentBytes is sent in parts, and its memory is not reused.
+	largeSegmentBytes = 4 * targetFrameBytes
+	// bulkBytesPerSecond bounds the snapshots and the catch-up that one node serves, all together.
+	bulkBytesPerSecond = 256 << 20
+	// throttleNoticeDelay is how long a frame waits for bandwidth before its subscriber is told.
+	throttleNoticeDelay = 50 * time.Millisecond
+	// subscriberTimeout ends a subscription whose probes have stopped, as they do when it no longer reads.
+	subscriberTimeout = 30 * time.Second
+)
+
+// Feed is a dataset that can be subscribed to.
+type Feed interface {
+	GetTracker() *freshness.Tracker
+	// ReadChanges is as change.Tail.ReadChanges. The log reaches at least the Tracker's position.
+	ReadChanges(after freshness.CommitIndex, visit func(change.Segment) bool) error
+	// OpenSnapshot returns the rows at an index no lower than the Tracker's position.
+	OpenSnapshot(filter change.Filter) (change.Snapshot, error)
+}
+
+// Throttle blocks until byteCount more bytes may be sent.
+type Throttle func(ctx context.Context, byteCount int) error
+
+// BandwidthLimiter restricts the subscriptions that have Request.IsBypass.
+type BandwidthLimiter interface {
+	// CheckCapacity fails unless there is bandwidth for another subscription with this Request.Budget and Request.IsStale.
+	CheckCapacity(budget time.Duration, isStale bool) error
+	// OpenThrottle registers a subscription until release.
+	OpenThrottle(budget time.Duration) (_ Throttle, release func())
+}
+
+// Publisher serves subscriptions to the feeds of one node.
+type Publisher struct {
+	// FindFeed returns the feed of request. It must fail unless the feed holds every change that
+	// request.Filter selects, because a subscriber takes the absence of a change as proof.
+	FindFeed func(request *Request) (Feed, error)
+	// BypassLimiter is nil except on a source member.
+	BypassLimiter BandwidthLimiter
+
+	env           *environment.Environment
+	startedAt     clock.Time
+	bulkLimiter   *rate.Limiter
+	sentBytes     prometheus.Counter
+	snapshotCount prometheus.Counter
+	delayUpdates  rate.Sometimes
+
+	mutex       sync.Mutex
+	subscribers []*publication
+}
+
+// NewPublisher returns a Publisher and registers it for wire.ServiceStream.
+func NewPublisher(env *environment.Environment, findFeed func(*Request) (Feed, error)) *Publisher {
+	metrics := promauto.With(env.Metrics)
+	p := &Publisher{
+		FindFeed:      findFeed,
+		env:           env,
+		startedAt:     env.Clock.Now(),
+		delayUpdates:  rate.Sometimes{Interval: probeInterval / 2},
+		bulkLimiter:   rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
+		sentBytes:     metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_sent_bytes_total", Help: "Bytes of changes, watermarks and snapshots sent to subscribers."}),
+		snapshotCount: metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_snapshots_sent_total", Help: "Snapshots that subscribers started to fetch."}),
+	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_stream_subscribers", Help: "Open subscriptions to this node."}, func() float64 {
+		return float64(p.countSubscribers())
+	})
+	env.Server.Handle(wire.ServiceStream, p.serveConnection)
+	return p
+}
+
+func (p *Publisher) findReadyFeed(request *Request) (Feed, error) {
+	feed, err := p.FindFeed(request)
+	if err == nil && feed.GetTracker().Load().Position == 0 {
+		return nil, fmt.Errorf("dataset=%q has no data yet", request.Dataset)
+	}
+	if err == nil && p.isLimited(request) {
+		err = p.BypassLimiter.CheckCapacity(request.Budget, request.IsStale)
+	}
+	return feed, err
+}
+
+func (p *Publisher) isLimited(request *Request) bool {
+	return request.IsBypass && p.BypassLimiter != nil
+}
+
+func hasLogAfter(feed Feed, position freshness.CommitIndex) bool {
+	return position > 0 && position >= feed.GetTracker().GetLineage().GetStart() &&
+		!errors.Is(feed.ReadChanges(position, func(change.Segment) bool { return false }), change.ErrTruncated)
+}
+
+func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
+	s := publication{Publisher: p, conn: conn, demand: watch.NewValue(freshness.Demand{})}
+	err := s.run(ctx)
+	kind := kindFailure
+	if errors.Is(err, change.ErrTruncated) {
+		kind = kindTruncated
+	}
+	// Closing with probes unread would reset the connection and discard the frame, so the subscriber closes.
+	if conn.Write(kind, wire.EncodeBytes([]byte(err.Error()))) == nil {
+		watch.Sleep(ctx, time.Second)
+	}
+}
+
+// publication is one subscription, seen from upstream.
+type publication struct {
+	*Publisher
+	conn      *wire.Conn
+	request   Request
+	tracker   *freshness.Tracker
+	partition *partition
+	throttle  Throttle
+	probe     atomic.Pointer[receivedProbe]
+	demand    *watch.Value[freshness.Demand]
+	// pending holds what has been selected and not sent.
+	pending change.Segment
+	// watermark is that of the latest frame, and zero until the end of a reset.
+	watermark freshness.Watermark
+	// sentLineage is the last point of the latest kindLineage frame.
+	sentLineage freshness.LineagePoint
+	// hasCaughtUp exempts the frames from the bulk limiter, so they never wait behind a snapshot.
+	hasCaughtUp bool
+}
+
+type receivedProbe struct {
+	sentAt, receivedAt clock.Time
+	writeDelay         time.Duration
+}
+
+// run returns why the subscription ended, which is never nil.
+func (s *publication) run(ctx context.Context) error {
+	watchdog := time.AfterFunc(subscriberTimeout, s.conn.Close)
+	_, payload, err := s.conn.ReadFrame()
+	request, sentAt, decodeErr := decodeRequest(payload)
+	s.request, err = request, cmp.Or(err, decodeErr)
+	s.probe.Store(&receivedProbe{sentAt: sentAt, receivedAt: s.env.Clock.Now()})
+	go s.receiveProbes(watchdog)
+	if err != nil {
+		return err
+	}
+	// A new subscriber has no earlier reading of this node's clock, from which it could detect a freeze.
+	s.env.Freezes.WaitForHeartbeats()
+	go s.sendRevocations(s.env.Freezes.WatchRevocation())
+	feed, err := s.findReadyFeed(&s.request)
+	if err != nil {
+		return err
+	}
+	if s.isLimited(&s.request) {
+		var release func()
+		s.throttle, release = s.BypassLimiter.OpenThrottle(s.request.Budget)
+		defer release()
+	}
+	s.tracker, s.pending = feed.GetTracker(), change.Segment{From: s.request.From, Through: s.request.From}
+	s.addSubscriber(s, feed)
+	defer s.removeSubscriber(s)
+	if !hasLogAfter(feed, s.request.From) {
+		if err := s.sendReset(ctx, feed); err != nil {
+			return err
+		}
+	}
+	return s.sendUpdates(ctx)
+}
+
+func (s *publication) receiveProbes(watchdog *time.Timer) {
+	defer watchdog.Stop()
+	for {
+		_, payload, err := s.conn.ReadFrame()
+		if err != nil {
+			return
+		}
+		decoder := codec.NewDecoder(payload)
+		probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: s.env.Clock.Now(), writeDelay: decoder.ReadDuration()}
+		if index := freshness.ReadIndex(&decoder); index > 0 {
+			s.demand.Store(freshness.NewDemand(index))
+		}
+		if err := decoder.Finish(); err != nil {
+			s.conn.CloseWithCause(err)
+			return
+		}
+		s.probe.Store(probe)
+		s.delayUpdates.Do(s.updateSubscriberDelay)
+		watchdog.Reset(subscriberTimeout)
+	}
+}
+
+func (s *publication) sendReset(ctx context.Context, feed Feed) error {
+	position := feed.GetTracker().Load().Position
+	readRows := func(int) (change.Batch, error) { return nil, io.EOF }
+	switch s.request.Reset {
+	case ResetNever:
+		return fmt.Errorf("%w: index=%d", change.ErrTruncated, s.request.From)
+	case ResetToSnapshot:
+		snapshot, err := feed.OpenSnapshot(s.request.Filter)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = snapshot.Close() }()
+		s.snapshotCount.Inc()
+		position, readRows = snapshot.GetIndex(), snapshot.ReadRows
+	case ResetToPosition:
+		if earlier := feed.GetTracker().GetOldestIndex(); s.request.StartsEarly && s.request.From == 0 && hasLogAfter(feed, earlier) {
+			position = earlier
+		}
+	}
+	s.pending = change.Segment{From: position, Through: position}
+	if err := s.waitForBandwidth(ctx, frameHeaderBytes); err != nil {
+		return err
+	}
+	err := s.sendFrame(kindResetBegin, change.Segment{From: s.request.From, Through: position})
+	for err == nil {
+		rows := s.pending
+		if rows.Changes, err = readRows(targetFrameBytes); errors.Is(err, io.EOF) {
+			return s.sendFrame(kindResetEnd, s.pending)
+		}
+		if err = cmp.Or(err, s.waitForBandwidth(ctx, len(rows.Changes))); err == nil {
+			err = s.sendFrame(kindResetRows, rows)
+		}
+		// The changes that follow the snapshot go between its rows, so the log need not be kept for it.
+		for target := feed.GetTracker().Load().Position; err == nil && s.pending.Through < target; {
+			if err = s.partition.extendSegment(&s.pending, target); err == nil {
+				err = s.sendPending(ctx, true)
+			}
+		}
+	}
+	return err
+}
+
+func (s *publication) waitForBandwidth(ctx context.Context, byteCount int) (err error) {
+	byteCount += (1 + byteCount/targetFrameBytes) * frameHeaderBytes
+	if !s.hasCaughtUp {
+		err = s.bulkLimiter.WaitN(ctx, min(byteCount, s.bulkLimiter.Burst()))
+	}
+	if err == nil && s.throttle != nil {
+		notice := time.AfterFunc(throttleNoticeDelay, func() { _ = s.conn.Send(kindThrottled, nil) })
+		err = s.throttle(ctx, byteCount)
+		notice.Stop()
+	}
+	if err == nil {
+		s.sentBytes.Add(float64(byteCount))
+	}
+	return err
+}

@@ -1,0 +1,112 @@
+package viewlang
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+// AppendInputKey appends the key of one input of the row at outputKey: the `from` key for inputIndex 0,
+// and the joined keys for 1 through len(Joins). It requires HasKnownInputKeys, and does not allocate.
+// If ok is false, buffer is returned unchanged and that input is absent: no such key can exist.
+func (d *Definition) AppendInputKey(buffer, outputKey []byte, inputIndex int) (result []byte, ok bool) {
+	suffix, ok := bytes.CutPrefix(outputKey, d.OutputMapping.prefix)
+	switch {
+	case !ok:
+	case inputIndex == 0:
+		result, ok = append(append(buffer, d.OutputMapping.fromPrefix...), suffix...), d.key.matchesSuffix(outputKey)
+	case d.Joins[inputIndex-1].Mapping != nil:
+		result = append(append(buffer, d.Joins[inputIndex-1].Mapping.prefix...), suffix...)
+	default:
+		result, ok = d.renderJoinedKey(buffer, outputKey, d.Joins[inputIndex-1].key)
+	}
+	if !ok || len(result)-len(buffer) > keyspace.MaxKeyBytes {
+		return buffer, false
+	}
+	return result, true
+}
+
+func (d *Definition) renderJoinedKey(buffer, outputKey []byte, key *template) (result []byte, ok bool) {
+	e := d.AcquireEvaluator()
+	defer d.ReleaseEvaluator(e)
+	e.fromKey, _ = d.OutputMapping.AppendFromKey(e.fromKey[:0], outputKey)
+	if !e.MatchKey(e.fromKey) {
+		return buffer, false
+	}
+	result, err := key.render(buffer, e)
+	return result, err == nil
+}
+
+// AppendRow appends the row at outputKey, given the stored values of its 1+len(Joins) input keys at one
+// index. A row that fails is found, and is a lookup.EncodeRowFailure. It requires HasKnownInputKeys, and
+// allocates only for operators, functions and failures.
+func (d *Definition) AppendRow(buffer, outputKey []byte, inputs []Input) (result []byte, found bool) {
+	if len(inputs) != 1+len(d.Joins) || inputs[0].Version == 0 {
+		return buffer, false
+	}
+	if d.isConcatenation {
+		if result, ok := d.concatenateInputs(buffer, inputs); ok {
+			return result, true
+		}
+	}
+	e := d.AcquireEvaluator()
+	defer d.ReleaseEvaluator(e)
+	convert := func(input Input) Input { return Input{Value: d.ConvertBaseValue(input.Value), Version: input.Version} }
+	e.fromKey, _ = d.OutputMapping.AppendFromKey(e.fromKey[:0], outputKey)
+	result, _ = e.Evaluate(buffer, e.fromKey, convert(inputs[0]), func(joinIndex int, _ []byte) Input {
+		if inputs[1+joinIndex].Version == 0 {
+			return Input{}
+		}
+		return convert(inputs[1+joinIndex])
+	})
+	_, terms := Contribution(result[len(buffer):]).Split()
+	_, value := terms.ReadNext()
+	return append(result[:len(buffer)], value...), len(value) > 0
+}
+
+// ConvertBaseValue returns a stored value of a base table as Evaluator.Evaluate takes it.
+func (d *Definition) ConvertBaseValue(value []byte) []byte {
+	if d.CanBaseRowsFail && IsFailure(value) {
+		return StripKnownFields(value)
+	}
+	return ConvertToJSON(value)
+}
+
+func (d *Definition) canConcatenate() bool {
+	return d.where == nil && !slices.ContainsFunc(d.Joins, func(join Join) bool { return join.Mapping == nil }) &&
+		!slices.ContainsFunc(d.columns, func(c column) bool {
+			variables := c.value.variables
+			return c.value.program != nil || len(variables) != 1 || variables[0].kind == referenceKeyPart || len(variables[0].path) > 0
+		})
+}
+
+// concatenateInputs needs no Evaluator. It fails if the row does, and leaves the cause to one.
+func (d *Definition) concatenateInputs(buffer []byte, inputs []Input) (result []byte, ok bool) {
+	if d.CanBaseRowsFail && slices.ContainsFunc(inputs, func(input Input) bool { return IsFailure(input.Value) }) {
+		return nil, false
+	}
+	result = buffer
+	for i := range d.columns {
+		target := &d.columns[i].value.variables[0]
+		result = append(result, d.columns[i].prefix...)
+		switch input := &inputs[target.index]; {
+		case target.kind == referenceVersion:
+			result = strconv.AppendUint(result, uint64(input.Version), 10)
+		case input.Version == 0:
+			result = append(result, "null"...)
+		case input.IsJSON || IsValidJSON(input.Value):
+			result = append(result, input.Value...)
+		default:
+			result = appendJSONString(result, aliasString(input.Value))
+		}
+		if len(result)-len(buffer) >= MaxRowBytes {
+			return nil, false
+		}
+	}
+	if d.columns[0].prefix != "" {
+		result = append(result, '}')
+	}
+	return result, true
+}

@@ -1,0 +1,166 @@
+package viewlang
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
+)
+
+// MaxRowBytes bounds an output value. It admits the card of any two 1 MiB inputs, even fully escaped.
+const MaxRowBytes = keyspace.MaxTransactionBytes
+
+// Kind says how the contributions to one output key become its row.
+type Kind uint8
+
+// The kinds.
+const (
+	// KindProjection outputs the value of its contributions, and fails if they differ.
+	KindProjection Kind = iota
+	// KindAggregate outputs an object of Definition.Aggregates.
+	KindAggregate
+	// KindTop outputs an array of the first Definition.Limit contributions by rank, then by input key.
+	KindTop
+)
+
+// Function is an aggregate function.
+type Function string
+
+// The aggregate functions. All but FunctionCount skip null arguments.
+const (
+	FunctionCount Function = "count"
+	FunctionSum   Function = "sum"
+	FunctionMin   Function = "min"
+	FunctionMax   Function = "max"
+)
+
+// Aggregate is one field of a KindAggregate row.
+type Aggregate struct {
+	// Prefix is the JSON text that precedes the field's value, such as `{"units":`.
+	Prefix   string
+	Function Function
+	argument *expression
+}
+
+// Join looks up one row for each row of the `from` table.
+type Join struct {
+	Table string
+	// Mapping is set if the joined key and the `from` key determine each other.
+	Mapping *KeyMapping
+	key     *template
+	// convertsSpelling says that the key can spell a value otherwise than its placeholder does. See findRespelledRow.
+	convertsSpelling bool
+	// comparesEscapes says that a plain value is compared with text that a view has computed from encoded key parts.
+	comparesEscapes bool
+}
+
+// KeyMapping is a bijection between `from` keys and other keys that differ only in their prefix.
+type KeyMapping struct{ fromPrefix, prefix []byte }
+
+// AppendFromKey appends the `from` key that corresponds to key. ok is false if there is none.
+func (m *KeyMapping) AppendFromKey(buffer, key []byte) (result []byte, ok bool) {
+	suffix, ok := bytes.CutPrefix(key, m.prefix)
+	return append(append(buffer, m.fromPrefix...), suffix...), ok
+}
+
+// AppendMappedKey appends the key that corresponds to fromKey, which must have the `from` prefix.
+func (m *KeyMapping) AppendMappedKey(buffer, fromKey []byte) []byte {
+	return append(append(buffer, m.prefix...), fromKey[len(m.fromPrefix):]...)
+}
+
+// Definition is a compiled view. It is immutable and safe for concurrent use.
+type Definition struct {
+	Name      string
+	Kind      Kind
+	FromTable string
+	Joins     []Join
+	// OutputMapping is set for a KindProjection whose output key and `from` key determine each other.
+	// Such a row can be computed on demand.
+	OutputMapping *KeyMapping
+	Aggregates    []Aggregate
+	Limit         int
+	// VersionedTables lists the inputs whose version an expression reads.
+	VersionedTables []string
+	// CanonicalText is equal for two definitions that differ only in YAML layout.
+	CanonicalText string
+	// CanBaseRowsFail says that a value of a base table can be from lookup.EncodeRowFailure, as on a
+	// PostgreSQL source. On the embedded source the same bytes are ordinary data.
+	CanBaseRowsFail bool
+	// ColumnTables lists the inputs whose rows have a field for each mapped SQL column, even a null one. A row fails if
+	// it reads any other field of these, because null would be a wrong answer after DROP COLUMN or RENAME COLUMN.
+	ColumnTables []string
+	// ReadsViews says that an input is a view.
+	ReadsViews bool
+
+	// fields holds the result of ListFields by table, with duplicates.
+	fields map[string][]string
+	// inputLayouts holds the layout of the `from` table, and then that of each join.
+	inputLayouts []keyformat.Layout
+	// references are those of expressions, without duplicates.
+	references  []reference
+	expressions []*expression
+	// isConcatenation says that a row consists of whole inputs and their versions, and has no filter.
+	isConcatenation bool
+	from, key       *template
+	where, rank     *expression
+	isDescending    bool
+	// columns holds one element without a prefix if the projection is a single expression.
+	columns    []column
+	evaluators sync.Pool
+}
+
+type column struct {
+	prefix string
+	value  *expression
+}
+
+// Input is one input row. Version is zero if the row is absent.
+type Input struct {
+	Value   []byte
+	Version freshness.CommitIndex
+	// IsJSON may be set if IsValidJSON(Value) is known to hold. AppendRow then skips that check.
+	IsJSON bool
+}
+
+// HasKnownInputKeys reports whether an output key determines the keys of all the row's inputs.
+func (d *Definition) HasKnownInputKeys() bool {
+	for _, join := range d.Joins {
+		if !join.key.usesOnlyKeyParts() {
+			return false
+		}
+	}
+	return d.OutputMapping != nil
+}
+
+// PreservesHashTag reports whether a row of the input table that has a hash tag can affect only output
+// rows with that tag.
+func (d *Definition) PreservesHashTag(table string) bool {
+	source := d.key.describeTagSource(d.from)
+	for _, join := range d.Joins {
+		if join.Table == table && (join.key.describeTagSource(d.from) != source || join.canRespellTag()) {
+			return false
+		}
+	}
+	return source != "" && source == d.from.describeTagSource(d.from)
+}
+
+// ListFields returns the top-level fields that expressions read by name from rows of table, in ascending order.
+func (d *Definition) ListFields(table string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(d.fields[table])))
+}
+
+// AcquireEvaluator returns an Evaluator for the caller's exclusive use.
+func (d *Definition) AcquireEvaluator() *Evaluator {
+	if evaluator, ok := d.evaluators.Get().(*Evaluator); ok {
+		// The rows of its previous user may have been overwritten since.
+		evaluator.generation++
+		return evaluator
+	}
+	return newEvaluator(d)
+}
+
+// ReleaseEvaluator lets a later AcquireEvaluator reuse evaluator.
+func (d *Definition) ReleaseEvaluator(evaluator *Evaluator) { d.evaluators.Put(evaluator) }

@@ -1,0 +1,327 @@
+package viewlang
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strconv"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+)
+
+// ValueHashBytes is the length of the hash by which the values of a projection are compared.
+const ValueHashBytes = 16
+
+// Evaluator evaluates one Definition on one goroutine, and reuses its memory between rows.
+type Evaluator struct {
+	// KeepsKnownFields is for output that another view reads. See StripKnownFields.
+	KeepsKnownFields bool
+	// AreRowsImmutable says that the memory of an input never changes, so evaluations can share its extracted fields.
+	AreRowsImmutable bool
+
+	definition *Definition
+	parts      []string
+	// boundaries holds the index and the end of each placeholder of the last key that contains the separator after it.
+	boundaries []byte
+	rows       []Input
+	// fields holds, by variable.fieldIndex, the field in the last two rows. An entry counts only in its generation.
+	fields     [][2]extractedField
+	generation uint64
+
+	machine machine
+	number  Decimal
+	ranker  ranker
+	// text backs the result of the last evaluateExpression.
+	text, key, fromKey, rank, value []byte
+}
+
+type extractedField struct {
+	row        *byte
+	generation uint64
+	value      jsonValue
+}
+
+func newEvaluator(definition *Definition) *Evaluator {
+	e := &Evaluator{definition: definition, rows: make([]Input, 1+len(definition.Joins)), fields: make([][2]extractedField, len(definition.references))}
+	e.machine.evaluator = e
+	return e
+}
+
+// MatchKey reports whether key matches the `from` template.
+func (e *Evaluator) MatchKey(key []byte) (isMatch bool) {
+	e.parts, isMatch = e.definition.from.match(e.parts[:0], aliasString(key))
+	e.machine.stepCount = 0
+	return isMatch
+}
+
+// PredictOutputKey returns the output key of the last key that MatchKey accepted, if that does not
+// depend on any row. The result is valid until the next call of any method.
+func (e *Evaluator) PredictOutputKey() (outputKey []byte, isKnown bool) {
+	if !e.definition.key.usesOnlyKeyParts() {
+		return nil, false
+	}
+	var err error
+	e.key, err = e.definition.key.render(e.key[:0], e)
+	return e.key, err == nil
+}
+
+// Evaluate appends to buffer the Contribution of the row at key. Every value must be JSON or a failure.
+// findJoinedRow's key is valid only during the call.
+func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(joinIndex int, key []byte) Input) ([]byte, *RowError) {
+	if !e.MatchKey(key) {
+		return buffer, nil
+	}
+	defer clear(e.rows)
+	if !e.AreRowsImmutable {
+		e.generation++
+	}
+	rowError := e.bindRows(key, row, findJoinedRow)
+	isSelected, err := e.evaluateFilter()
+	if err == nil && !isSelected {
+		return buffer, nil
+	}
+	rowError = cmp.Or(rowError, newRowError(ReasonExpression, err))
+	// The output key gets the same steps as in PredictOutputKey.
+	extent := ExtentKey
+	e.machine.stepCount = 0
+	e.key, err = e.definition.key.render(e.key[:0], e)
+	switch {
+	case err == nil:
+	case errors.Is(err, errNullKeyPart):
+		return buffer, newRowError(ReasonKey, err)
+	default:
+		extent, rowError = ExtentPrefix, cmp.Or(rowError, newRowError(ReasonKey, err))
+		e.key = e.key[:min(len(e.key), keyspace.MaxKeyBytes+1)]
+	}
+	if rowError == nil {
+		output, err := e.appendTerms(codec.AppendBytes(codec.AppendBytes(buffer, e.key), e.boundaries))
+		if err == nil {
+			return output, nil
+		}
+		rowError = newRowError(ReasonExpression, err)
+	}
+	failure := e.definition.EncodeFailure(key, rowError.Cause)
+	if e.KeepsKnownFields && e.definition.Kind == KindProjection {
+		failure = e.appendKnownFields(failure, isSelected)
+	}
+	return appendFailedContribution(buffer, extent, e.key, failure), rowError
+}
+
+// bindRows sets e.rows, and returns the first failure among them.
+func (e *Evaluator) bindRows(key []byte, row Input, findJoinedRow func(joinIndex int, key []byte) Input) (rowError *RowError) {
+	e.rows[0] = row
+	for i, join := range e.definition.Joins {
+		var err error
+		e.key, err = join.key.render(e.key[:0], e)
+		if err == nil {
+			if e.rows[1+i] = findJoinedRow(i, e.key); e.rows[1+i].Version == 0 && join.convertsSpelling {
+				e.rows[1+i], err = e.findRespelledRow(i, findJoinedRow)
+			}
+			if err == nil && join.comparesEscapes {
+				err = join.key.checkEscapes(e, e.rows[1+i].Version != 0)
+			}
+		}
+		switch {
+		case err == nil:
+			// A field of an absent row is null, so no field of a row that may be absent is known.
+			if mayBeAbsent(e.rows[1+i].Value) {
+				e.rows[1+i].Value = StripKnownFields(e.rows[1+i].Value)
+			}
+		case errors.Is(err, errNullKeyPart):
+		case errors.Is(err, errKeyLength) && !e.definition.CanBaseRowsFail:
+			// Only a PostgreSQL table can have such a row.
+		default:
+			e.rows[1+i] = Input{Value: e.definition.EncodeFailure(key, err), Version: row.Version}
+			rowError = cmp.Or(rowError, newRowError(ReasonKey, err))
+		}
+	}
+	for i := range e.rows {
+		if rowError == nil && IsFailure(e.rows[i].Value) {
+			rowError = newRowError(ReasonInput, decodeFailedRow(e.rows[i].Value))
+		}
+	}
+	return rowError
+}
+
+func (e *Evaluator) evaluateFilter() (bool, error) {
+	if e.definition.where == nil {
+		return true, nil
+	}
+	value, err := e.evaluateExpression(e.definition.where)
+	if err == nil && value.kind != gjson.True && value.kind != gjson.False && value.kind != gjson.Null {
+		err = fmt.Errorf("where is %.40s, expected a boolean", appendValue(nil, value))
+	}
+	return value.kind == gjson.True, err
+}
+
+func (e *Evaluator) appendTerms(buffer []byte) ([]byte, error) {
+	if e.definition.Kind != KindAggregate {
+		err := e.evaluateProjection()
+		return appendTerm(buffer, e.rank, e.value), err
+	}
+	start := len(buffer)
+	for i := range e.definition.Aggregates {
+		if err := e.evaluateAggregate(&e.definition.Aggregates[i]); err != nil {
+			return buffer, err
+		}
+		// A string is in both the rank and the value.
+		if buffer = appendTerm(buffer, e.rank, e.value); len(buffer)-start > 2*MaxRowBytes {
+			return buffer, ErrRowSize
+		}
+	}
+	return buffer, nil
+}
+
+// evaluateProjection sets e.rank and e.value.
+func (e *Evaluator) evaluateProjection() error {
+	d := e.definition
+	e.rank, e.value = e.rank[:0], e.value[:0]
+	if d.rank != nil {
+		value, err := e.evaluateExpression(d.rank)
+		if err != nil {
+			return err
+		}
+		if err = e.appendResultRank(d.rank, value, d.isDescending); err != nil {
+			return err
+		}
+	}
+	for _, column := range d.columns {
+		var err error
+		if e.value, err = e.appendColumn(append(e.value, column.prefix...), column.value); err != nil {
+			return err
+		}
+		if len(e.value) >= MaxRowBytes {
+			e.value = nil
+			return ErrRowSize
+		}
+	}
+	if d.columns[0].prefix != "" {
+		e.value = append(e.value, '}')
+	}
+	if d.Kind == KindProjection && d.OutputMapping == nil {
+		e.text = appendCanonicalJSON(e.text[:0], parseValue(aliasString(e.value)), maxCanonicalDepth)
+		hash := sha256.Sum256(e.text)
+		e.rank = append(e.rank, hash[:ValueHashBytes]...)
+	}
+	return nil
+}
+
+// appendColumn appends the JSON text of column. A whole row is copied byte for byte.
+func (e *Evaluator) appendColumn(buffer []byte, column *expression) ([]byte, error) {
+	if column.program == nil {
+		if v := &column.variables[0]; v.kind == referenceRow && len(v.path) == 0 && e.rows[v.index].Version != 0 && !IsFailure(e.rows[v.index].Value) {
+			return append(buffer, e.rows[v.index].Value...), nil
+		}
+	}
+	value, err := e.evaluateExpression(column)
+	return appendValue(buffer, value), err
+}
+
+// evaluateAggregate sets e.rank and e.value.
+func (e *Evaluator) evaluateAggregate(aggregate *Aggregate) error {
+	e.rank, e.value = e.rank[:0], e.value[:0]
+	if aggregate.Function == FunctionCount {
+		return nil
+	}
+	value, err := e.evaluateExpression(aggregate.argument)
+	if err != nil || value.kind == gjson.Null {
+		return err
+	}
+	if aggregate.Function == FunctionSum {
+		if value.kind != gjson.Number {
+			return fmt.Errorf("cannot sum %.40s, expected a number", appendValue(nil, value))
+		}
+		err = e.number.setNumber(value)
+		e.rank = e.number.AppendBinary(e.rank)
+		return err
+	}
+	if err = e.appendResultRank(aggregate.argument, value, aggregate.Function == FunctionMax); err != nil {
+		return err
+	}
+	if value.kind == gjson.Number {
+		e.value, err = appendNumber(e.value, value.text)
+		return err
+	}
+	text, err := value.decodeString()
+	e.value = appendJSONString(e.value, text)
+	return err
+}
+
+// evaluateExpression returns a value that is valid until its next call.
+func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) {
+	if compiled.program == nil {
+		return e.resolveReference(&compiled.variables[0])
+	}
+	result, err := e.machine.runExpression(compiled)
+	if err != nil {
+		return jsonValue{}, err
+	}
+	switch typed := result.(type) {
+	case bool:
+		if typed {
+			return jsonValue{text: "true", kind: gjson.True}, nil
+		}
+		return jsonValue{text: "false", kind: gjson.False}, nil
+	case int:
+		return e.formatInteger(int64(typed)), nil
+	case exactNumber:
+		return jsonValue{kind: gjson.Number, text: typed.String(), ratio: typed.ratio}, nil
+	case string:
+		return newStringValue(typed), nil
+	default:
+		e.text = appendOperand(e.text[:0], result)
+		return parseValue(aliasString(e.text)), nil
+	}
+}
+
+func (e *Evaluator) resolveReference(target *variable) (jsonValue, error) {
+	value, err := e.readReference(target)
+	if err != nil || !target.encoding.HasEscapes() {
+		return value, err
+	}
+	return removeEscapes(value, target.encoding)
+}
+
+func (e *Evaluator) readReference(target *variable) (jsonValue, error) {
+	if target.kind == referenceKeyPart {
+		return newStringValue(e.parts[target.index]), nil
+	}
+	switch row := &e.rows[target.index]; {
+	case IsFailure(row.Value):
+		return decodeFailedRow(row.Value).resolveReference(&target.reference)
+	case target.kind == referenceVersion:
+		return e.formatInteger(int64(row.Version)), nil
+	case row.Version == 0:
+		return jsonValue{}, nil
+	default:
+		return e.readField(target, row.Value)
+	}
+}
+
+func (e *Evaluator) readField(target *variable, row []byte) (jsonValue, error) {
+	recent := &e.fields[target.fieldIndex]
+	for i := range recent {
+		if recent[i].row == unsafe.SliceData(row) && recent[i].generation == e.generation {
+			return recent[i].value, nil
+		}
+	}
+	value, err := extractField(aliasString(row), target.path...)
+	if err != nil {
+		return value, err
+	}
+	if value.text == "" && target.field != "" {
+		return value, e.definition.checkColumn(&target.reference, row)
+	}
+	recent[0], recent[1] = extractedField{row: unsafe.SliceData(row), generation: e.generation, value: value}, recent[0]
+	return value, nil
+}
+
+func (e *Evaluator) formatInteger(integer int64) jsonValue {
+	e.text = strconv.AppendInt(e.text[:0], integer, 10)
+	return jsonValue{kind: gjson.Number, text: aliasString(e.text)}
+}

@@ -1,0 +1,132 @@
+package viewlang
+
+import (
+	"fmt"
+	"math/big"
+	"strings"
+)
+
+// function is an operator or a function that evaluates all its operands.
+type function struct {
+	// parameters holds the types that each operand can have. The last repeats.
+	parameters    []typeSet
+	optionalCount int
+	isVariadic    bool
+	result        typeSet
+	// call must not retain its slice of operands.
+	call exactFunction
+	// countSteps replaces the default cost, which is a visit of all operands and of the result.
+	countSteps func(operands []any) int
+}
+
+func newFunction(result typeSet, call exactFunction, parameters ...typeSet) *function {
+	return &function{parameters: parameters, result: result, call: call}
+}
+
+func (f *function) makeLastOptional() *function {
+	f.optionalCount = 1
+	return f
+}
+
+func (f *function) makeVariadic() *function {
+	f.isVariadic = true
+	return f
+}
+
+// makeShallow is for a function that visits no element of its operands, and allocates fixedStepCount.
+func (f *function) makeShallow(fixedStepCount int) *function {
+	f.countSteps = func(operands []any) int {
+		stepCount := (1 + fixedStepCount + len(operands)) * allocationStepCount
+		for _, operand := range operands {
+			switch typed := operand.(type) {
+			case string:
+				stepCount += len(typed) / bytesPerStep
+			case exactNumber:
+				stepCount += typed.countSteps()
+			}
+		}
+		return stepCount
+	}
+	return f
+}
+
+const typeOrdered = typeNumber | typeString
+
+var (
+	memberAccess  = newFunction(typeAny, accessMember, typeAny, typeOrdered|typeNull).makeShallow(0)
+	sliceAccess   = newFunction(typeString|typeArray|typeNull, sliceOperand, typeString|typeArray|typeNull, typeNumber).makeShallow(0)
+	arrayLiteral  = newFunction(typeArray, func(operands ...any) (any, error) { return append([]any{}, operands...), nil }, typeAny).makeShallow(0)
+	objectLiteral = newFunction(typeObject, buildObject, typeAny).makeShallow(objectStepCount)
+	addition      = newFunction(typeNumber, addNumbers, typeNumber)
+	negation      = newFunction(typeBoolean, func(operands ...any) (any, error) { return operands[0] == false, nil }, typeBoolean)
+)
+
+var unaryOperators = map[string]*function{
+	"!":   negation,
+	"not": negation,
+	"+":   newFunction(typeNumber, func(operands ...any) (any, error) { return operands[0], nil }, typeNumber),
+	"-":   newFunction(typeNumber, func(operands ...any) (any, error) { return subtractNumbers(0, operands[0]) }, typeNumber),
+}
+
+var binaryOperators = map[string]*function{
+	"+":  newFunction(typeOrdered, addOperands, typeOrdered),
+	"-":  newFunction(typeNumber, subtractNumbers, typeNumber),
+	"*":  newFunction(typeNumber, multiplyNumbers, typeNumber),
+	"/":  newFunction(typeNumber, newDivision(func(a, b *big.Rat) *big.Rat { return new(big.Rat).Quo(a, b) }), typeNumber),
+	"%":  newFunction(typeNumber, newDivision(computeRemainder), typeNumber),
+	"**": newFunction(typeNumber, computePower, typeNumber),
+	"^":  newFunction(typeNumber, computePower, typeNumber),
+	"<":  newFunction(typeBoolean, newComparison(func(order int) bool { return order < 0 }), typeOrdered),
+	"<=": newFunction(typeBoolean, newComparison(func(order int) bool { return order <= 0 }), typeOrdered),
+	">":  newFunction(typeBoolean, newComparison(func(order int) bool { return order > 0 }), typeOrdered),
+	">=": newFunction(typeBoolean, newComparison(func(order int) bool { return order >= 0 }), typeOrdered),
+	"==": newFunction(typeBoolean, func(operands ...any) (any, error) { return areEqual(operands[0], operands[1]), nil }, typeAny),
+	"!=": newFunction(typeBoolean, func(operands ...any) (any, error) { return !areEqual(operands[0], operands[1]), nil }, typeAny),
+	"in": newFunction(typeBoolean, checkMembership, typeAny, typeArray|typeObject|typeNull),
+	"..": newFunction(typeArray, buildRange, typeNumber),
+
+	"contains":   newTextTest(strings.Contains),
+	"startsWith": newTextTest(strings.HasPrefix),
+	"endsWith":   newTextTest(strings.HasSuffix),
+}
+
+// extremumDirections holds the argument of newExtremum for the functions whose call compileFunction creates.
+var extremumDirections = map[string]int{"min": -1, "max": 1}
+
+// functions and loops are deterministic, and their output is not much larger than their input. That
+// excludes now, date, keys, values, repeat, replace and reduce, among others.
+var functions = map[string]*function{
+	"abs":   newFunction(typeNumber, newUnary(func(x *big.Rat) *big.Rat { return new(big.Rat).Abs(x) }), typeNumber),
+	"ceil":  newFunction(typeNumber, newUnary(func(x *big.Rat) *big.Rat { return new(big.Rat).Neg(computeFloor(new(big.Rat).Neg(x))) }), typeNumber),
+	"floor": newFunction(typeNumber, newUnary(computeFloor), typeNumber),
+	"float": newFunction(typeNumber, newConversion(func(x *big.Rat) *big.Rat { return x }), typeOrdered),
+	"int":   newFunction(typeNumber, newConversion(truncateRatio), typeOrdered),
+	"max":   newFunction(typeOrdered|typeNull, nil, typeOrdered|typeArray).makeVariadic(),
+	"min":   newFunction(typeOrdered|typeNull, nil, typeOrdered|typeArray).makeVariadic(),
+	"round": newFunction(typeNumber, roundOperand, typeNumber, typeNumber).makeLastOptional(),
+
+	"type":   newFunction(typeString, getTypeName, typeAny).makeShallow(0),
+	"string": newFunction(typeString, func(operands ...any) (any, error) { return fmt.Sprint(operands[0]), nil }, typeAny),
+	"first":  newFunction(typeAny, func(operands ...any) (any, error) { return findEnd(operands[0], "0"), nil }, typeAny).makeShallow(0),
+	"last":   newFunction(typeAny, func(operands ...any) (any, error) { return findEnd(operands[0], "-1"), nil }, typeAny).makeShallow(0),
+	"len":    newFunction(typeNumber, func(operands ...any) (any, error) { return computeLength(operands[0]), nil }, typeString|typeArray|typeObject).makeShallow(0),
+
+	"hasPrefix":   newTextFunction(typeBoolean, strings.HasPrefix),
+	"hasSuffix":   newTextFunction(typeBoolean, strings.HasSuffix),
+	"indexOf":     newIndexFunction(strings.Index),
+	"lastIndexOf": newIndexFunction(strings.LastIndex),
+	"lower":       newCaseFunction(strings.ToLower),
+	"upper":       newCaseFunction(strings.ToUpper),
+	"split":       newFunction(typeArray, splitText, typeString, typeString, typeNumber).makeLastOptional(),
+	"trim":        newTrimFunction(),
+	"trimPrefix":  newTextFunction(typeString, strings.TrimPrefix).makeLastOptional(),
+	"trimSuffix":  newTextFunction(typeString, strings.TrimSuffix).makeLastOptional(),
+}
+
+// findEnd implements first and last, which give null for an object.
+func findEnd(operand any, index string) any {
+	if getType(operand) == typeObject {
+		return nil
+	}
+	return findMember(operand, index)
+}

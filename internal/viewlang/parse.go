@@ -1,0 +1,268 @@
+package viewlang
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/expr-lang/expr/ast"
+	"github.com/expr-lang/expr/parser"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/betterfield/freshpath/internal/config/yamlfile"
+)
+
+const (
+	maxJoinCount   = 8
+	maxColumnCount = 100
+	maxTopLimit    = 10_000
+	fromRowName    = "row"
+	versionSuffix  = "_version"
+	tagAdvice      = "YAML reads a leading ! as a tag; quote the expression or write `not`"
+)
+
+var aggregateCall = regexp.MustCompile(`(?is)^(count|sum|min|max)\s*\((.*)\)$`)
+
+// definitionParser builds one Definition, and reports each mistake at its field.
+type definitionParser struct {
+	definition *Definition
+	scope      map[string]reference
+	// tables holds the table of each row: `from`, then the joins.
+	tables    []string
+	canonical strings.Builder
+}
+
+// Parse compiles the view called field.Name. It reports mistakes with Field.Fail, and the result
+// must not be used if there is one.
+func Parse(field yamlfile.Field) *Definition {
+	p := &definitionParser{definition: &Definition{Name: field.Name, fields: map[string][]string{}}, scope: map[string]reference{}}
+	fields := field.Require().GetMapping("from", "join", "where", "key", "select", "aggregate", "top")
+	if !field.IsSet() || !p.parseFrom(fields["from"]) {
+		return p.definition
+	}
+	for _, join := range listEntries(fields["join"], maxJoinCount) {
+		p.parseJoin(join)
+	}
+	if fields["where"].IsSet() {
+		p.definition.where = p.parseExpression(fields["where"])
+	}
+	switch {
+	case !fields["aggregate"].IsSet():
+		p.parseSelect(fields["select"])
+		p.parseTop(fields["top"])
+	case fields["select"].IsSet() || fields["top"].IsSet():
+		fields["aggregate"].Fail("cannot be combined with select or top; declare a second view over this one")
+	default:
+		p.parseAggregates(fields["aggregate"])
+	}
+	p.parseKey(fields["key"])
+	p.definition.isConcatenation = p.definition.canConcatenate()
+	p.definition.CanonicalText = p.canonical.String()
+	return p.definition
+}
+
+func listEntries(field yamlfile.Field, maxCount int) []yamlfile.Field {
+	entries := field.ListEntries()
+	if len(entries) > maxCount {
+		field.Fail("%d entries exceed the limit of %d", len(entries), maxCount)
+		return nil
+	}
+	return entries
+}
+
+// readText returns the required text of field and adds it to the canonical text.
+func (p *definitionParser) readText(field yamlfile.Field) string {
+	if field.IsSet() && field.Node.Kind == yaml.ScalarNode && strings.HasPrefix(field.Node.Tag, "!") && !strings.HasPrefix(field.Node.Tag, "!!") {
+		field.Fail(tagAdvice)
+	}
+	text := field.Require().ParseString()
+	fmt.Fprintf(&p.canonical, "%q=%q;", field.Name, text)
+	return text
+}
+
+func (p *definitionParser) declareName(field yamlfile.Field, name string, target reference) {
+	tree, err := parser.Parse(name)
+	if _, isDeclared := p.scope[name]; isDeclared {
+		field.Fail("name %q is declared twice; %s and NAME%s are reserved", name, fromRowName, versionSuffix)
+	} else if err != nil || !isIdentifier(tree.Node, name) {
+		field.Fail("%.80q is not a valid name: expected letters, digits and underscores, and no keyword", name)
+	}
+	p.scope[name] = target
+}
+
+func isIdentifier(node ast.Node, name string) bool {
+	identifier, ok := node.(*ast.IdentifierNode)
+	return ok && identifier.Value == name && !strings.HasPrefix(name, "$")
+}
+
+func (p *definitionParser) declareRow(field yamlfile.Field, name, table string) {
+	p.declareName(field, name, reference{kind: referenceRow, index: len(p.tables)})
+	p.declareName(field, name+versionSuffix, reference{kind: referenceVersion, index: len(p.tables)})
+	p.tables = append(p.tables, table)
+}
+
+func (p *definitionParser) parseFrom(field yamlfile.Field) (isValid bool) {
+	from, err := parseTemplate(p.readText(field))
+	if err != nil {
+		if field.IsSet() {
+			field.Fail("%w", err)
+		}
+		return false
+	}
+	p.definition.from, p.definition.FromTable = from, from.getTable()
+	p.declareRow(field, fromRowName, from.getTable())
+	for i, name := range from.placeholders {
+		if i > 0 && from.literals[i] == "" {
+			field.Fail("<%s> and <%s> need a separator between them", from.placeholders[i-1], name)
+		}
+		p.declareName(field, name, reference{kind: referenceKeyPart, index: i})
+	}
+	return true
+}
+
+// parseKeyTemplate returns a template whose placeholders are expressions, or nil.
+func (p *definitionParser) parseKeyTemplate(field yamlfile.Field) *template {
+	key, err := parseTemplate(p.readText(field))
+	if err != nil {
+		if field.IsSet() {
+			field.Fail("%w", err)
+		}
+		return nil
+	}
+	for _, placeholder := range key.placeholders {
+		key.expressions = append(key.expressions, p.compileSource(field, placeholder))
+	}
+	return key
+}
+
+func (p *definitionParser) parseJoin(field yamlfile.Field) {
+	p.canonical.WriteString("join;")
+	if key := p.parseKeyTemplate(field); key != nil {
+		p.definition.Joins = append(p.definition.Joins, Join{Table: key.getTable(), Mapping: key.findMapping(p.definition.from), key: key})
+		p.declareRow(field, field.Name, key.getTable())
+	}
+}
+
+func (p *definitionParser) parseKey(field yamlfile.Field) {
+	d := p.definition
+	if d.key = p.parseKeyTemplate(field); d.key == nil {
+		return
+	}
+	if d.key.getTable() != d.Name {
+		field.Fail("the key must start with the view's name and a colon: expected %s:, found %.80s:", d.Name, d.key.getTable())
+	}
+	if d.Kind == KindProjection {
+		d.OutputMapping = d.key.findMapping(d.from)
+	}
+}
+
+func (p *definitionParser) parseExpression(field yamlfile.Field) *expression {
+	source := p.readText(field)
+	if !field.IsSet() || field.Node.Kind != yaml.ScalarNode {
+		return &expression{}
+	}
+	if field.HasNonSpecificTag() {
+		field.FailUnlessStored(tagAdvice)
+		// Before a quoted or a block scalar, the ! can be meant as the tag.
+		if field.Node.Style == 0 {
+			source = "! " + source
+			p.canonical.WriteString("negated;")
+		}
+	}
+	return p.compileSource(field, source)
+}
+
+func (p *definitionParser) compileSource(field yamlfile.Field, source string) *expression {
+	compiled, err := compileExpression(source, p.scope)
+	if err != nil {
+		field.Fail("%w", err)
+		return &expression{}
+	}
+	if compiled.typeError != nil {
+		field.FailUnlessStored("%w", compiled.typeError)
+	}
+	p.definition.expressions = append(p.definition.expressions, compiled)
+	for i, v := range compiled.variables {
+		if !slices.ContainsFunc(p.definition.references, v.equals) {
+			p.definition.references = append(p.definition.references, v.reference)
+		}
+		compiled.variables[i].fieldIndex = slices.IndexFunc(p.definition.references, v.equals)
+		if v.field != "" {
+			p.definition.fields[p.tables[v.index]] = append(p.definition.fields[p.tables[v.index]], v.field)
+		}
+		if v.kind == referenceVersion && !slices.Contains(p.definition.VersionedTables, p.tables[v.index]) {
+			p.definition.VersionedTables = append(p.definition.VersionedTables, p.tables[v.index])
+		}
+	}
+	return compiled
+}
+
+// listColumns returns the entries of a mapping that must not be empty.
+func listColumns(field yamlfile.Field) []yamlfile.Field {
+	if field.Node.Kind == yaml.MappingNode && len(field.Node.Content) == 0 {
+		field.Fail("expected at least one field")
+	}
+	return listEntries(field, maxColumnCount)
+}
+
+func formatPrefix(columnIndex int, name string) string {
+	separator := byte(',')
+	if columnIndex == 0 {
+		separator = '{'
+	}
+	return string(append(appendJSONString([]byte{separator}, name), ':'))
+}
+
+func (p *definitionParser) parseSelect(field yamlfile.Field) {
+	d := p.definition
+	switch {
+	case !field.IsSet():
+		d.columns = []column{{value: p.compileSource(field, fromRowName)}}
+	case field.Node.Kind == yaml.ScalarNode:
+		d.columns = []column{{value: p.parseExpression(field)}}
+	default:
+		p.canonical.WriteString("columns;")
+		for i, entry := range listColumns(field) {
+			d.columns = append(d.columns, column{prefix: formatPrefix(i, entry.Name), value: p.parseExpression(entry)})
+		}
+	}
+}
+
+func (p *definitionParser) parseTop(field yamlfile.Field) {
+	d := p.definition
+	if !field.IsSet() {
+		d.Limit = 1
+		return
+	}
+	fields := field.GetMapping("limit", "by", "order")
+	d.Kind, d.Limit = KindTop, fields["limit"].Require().ParseInt(1, 1, maxTopLimit)
+	d.isDescending = strings.HasPrefix(yamlfile.ParseChoice(fields["order"], "descending", "descending", "ascending", "desc", "asc"), "desc")
+	fmt.Fprintf(&p.canonical, "top %d %t;", d.Limit, d.isDescending)
+	if fields["by"].IsSet() {
+		d.rank = p.parseExpression(fields["by"])
+	} else if fields["order"].IsSet() {
+		fields["order"].Fail("needs `by`; without it, rows are in ascending order of their input keys")
+	}
+}
+
+func (p *definitionParser) parseAggregates(field yamlfile.Field) {
+	p.definition.Kind = KindAggregate
+	p.canonical.WriteString("aggregate;")
+	for i, entry := range listColumns(field) {
+		text := p.readText(entry)
+		call := aggregateCall.FindStringSubmatch(text)
+		if call == nil {
+			entry.Fail("expected count(), sum(EXPRESSION), min(EXPRESSION) or max(EXPRESSION), found %.80q", text)
+			continue
+		}
+		aggregate := Aggregate{Prefix: formatPrefix(i, entry.Name), Function: Function(strings.ToLower(call[1]))}
+		argument := strings.TrimSpace(call[2])
+		if aggregate.Function != FunctionCount {
+			aggregate.argument = p.compileSource(entry, argument)
+		} else if argument != "" && argument != "*" {
+			entry.Fail("count() takes no argument; use where, or sum(CONDITION ? 1 : 0)")
+		}
+		p.definition.Aggregates = append(p.definition.Aggregates, aggregate)
+	}
+}

@@ -1,0 +1,184 @@
+package write
+
+import (
+	"bytes"
+	"hash/maphash"
+	"math"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
+)
+
+// historyDuration exceeds commit.MaxOrderingDelay, because a write can have waited behind a backlog before it arrived.
+const historyDuration = commit.MaxOrderingDelay * 3 / 2
+
+// writeHistory remembers which keys a leader's sessions have written in at least the last historyDuration.
+// A cache keeps one too, whose sessions are its clients' connections. It is a pure state machine.
+type writeHistory struct {
+	seed maphash.Seed
+	term uint64
+	// current has the writes from rotatedAt, and previous those from startedAt until then.
+	current, previous    generation
+	startedAt, rotatedAt clock.Time
+	// maxKeyCount, unless it is zero, bounds current, and so shortens the history under load.
+	maxKeyCount int
+	// sessions has the writers of any key.
+	sessions recentValues
+	// request is scratch memory.
+	request commit.Request
+}
+
+// generation has the writes of one period, by a key's hash.
+type generation struct {
+	writes map[uint64]keyWrites
+	// bulkTimes has only the time of the Go client's bulk transactions, which are most of the rows and never a stock client's.
+	bulkTimes map[uint64]clock.Time
+}
+
+// newGeneration has space for the keys of last.
+func newGeneration(last generation) generation {
+	return generation{make(map[uint64]keyWrites, len(last.writes)), make(map[uint64]clock.Time, len(last.bulkTimes))}
+}
+
+// keyWrites has the sessions that have written a key, their caches, and the hashes of their values.
+type keyWrites struct {
+	sessions, caches, values recentValues
+	deletedAt                clock.Time
+}
+
+// recentValues has the last value of a series, and the time of the last one that differed from it.
+type recentValues struct {
+	last            uint64
+	lastAt, otherAt clock.Time
+}
+
+var noValues = recentValues{lastAt: math.MinInt64, otherAt: math.MinInt64}
+
+// addValue never lowers a time: a held attempt is recorded after later ones.
+func (r *recentValues) addValue(value uint64, addedAt clock.Time) {
+	r.last, r.lastAt, r.otherAt = value, max(addedAt, r.lastAt), r.findOtherTime(value)
+}
+
+// findOtherTime returns the time of the last value that differs from value.
+func (r *recentValues) findOtherTime(value uint64) clock.Time {
+	if value == r.last {
+		return r.otherAt
+	}
+	return r.lastAt
+}
+
+// reset begins the history of term. It lacks the writes of earlier leaders, which precede startedAt. The first term has none.
+func (h *writeHistory) reset(term uint64, startedAt, now clock.Time) {
+	*h = writeHistory{seed: maphash.MakeSeed(), term: term, current: newGeneration(generation{}), startedAt: startedAt, rotatedAt: now, sessions: noValues}
+	if term == 1 {
+		h.startedAt = math.MinInt64
+	}
+}
+
+func (h *writeHistory) findWrites(keyHash uint64) keyWrites {
+	if writes, isKnown := h.current.writes[keyHash]; isKnown {
+		return writes
+	} else if writes, isKnown = h.previous.writes[keyHash]; isKnown {
+		return writes
+	}
+	return keyWrites{noValues, noValues, noValues, math.MinInt64}
+}
+
+func (h *writeHistory) hashValue(write *commit.Write) uint64 {
+	if write.IsDelete {
+		return 0
+	}
+	return maphash.Bytes(h.seed, write.Value) | 1
+}
+
+// isFenced reports whether the sender of the request lets it expire before its caller continues, as the Go client does.
+func isFenced(encodedRequest []byte) bool {
+	id, isFirstAttempt := commit.DecodeHeader(encodedRequest)
+	return len(id) > 0 && isFirstAttempt
+}
+
+// recordAttempt adds the writes of an attempt that takes its position now. They were sent before it arrived.
+func (h *writeHistory) recordAttempt(started *attempt) {
+	for encodedRequest := range SplitList(started.Requests) {
+		switch {
+		case h.request.Decode(encodedRequest) != nil:
+		case started.getLane() == laneBulk && isFenced(encodedRequest):
+			h.rotateGenerations(started.arrivedAt)
+			for i := range h.request.Writes {
+				keyHash := maphash.Bytes(h.seed, h.request.Writes[i].Key)
+				if writtenAt, isKnown := h.current.bulkTimes[keyHash]; !isKnown || writtenAt < started.arrivedAt {
+					h.current.bulkTimes[keyHash] = started.arrivedAt
+				}
+			}
+		default:
+			h.recordWrites(h.request.Writes, started.Session, started.arrivedAt)
+		}
+	}
+}
+
+func (h *writeHistory) rotateGenerations(writtenAt clock.Time) {
+	if writtenAt.Sub(h.rotatedAt) >= historyDuration || h.maxKeyCount > 0 && len(h.current.writes) >= h.maxKeyCount {
+		h.current, h.previous = newGeneration(h.current), h.current
+		h.startedAt, h.rotatedAt = h.rotatedAt, writtenAt
+	}
+}
+
+func (h *writeHistory) recordWrites(writes []commit.Write, session uint64, writtenAt clock.Time) {
+	h.rotateGenerations(writtenAt)
+	h.sessions.addValue(session, writtenAt)
+	for i := range writes {
+		keyHash := maphash.Bytes(h.seed, writes[i].Key)
+		recent := h.findWrites(keyHash)
+		recent.sessions.addValue(session, writtenAt)
+		recent.caches.addValue(session&^laneBulk, writtenAt)
+		recent.values.addValue(h.hashValue(&writes[i]), writtenAt)
+		if writes[i].IsDelete {
+			recent.deletedAt = max(recent.deletedAt, writtenAt)
+		}
+		h.current.writes[keyHash] = recent
+	}
+}
+
+func (g *generation) hasBulkWrite(keyHash uint64, since clock.Time) bool {
+	writtenAt, isKnown := g.bulkTimes[keyHash]
+	return isKnown && writtenAt >= since
+}
+
+// findChanges reports whether another session, and one of another cache, can have given a key of request another value from since on.
+// A change that fails a condition of request does not count. Only a delete can restore a version.
+func (h *writeHistory) findChanges(request *commit.Request, session uint64, since clock.Time) (isByOtherSession, isByOtherCache bool) {
+	writes := request.Writes
+	for i := 0; i < len(writes) && !isByOtherCache; i++ {
+		keyHash := maphash.Bytes(h.seed, writes[i].Key)
+		if h.current.hasBulkWrite(keyHash, since) || h.previous.hasBulkWrite(keyHash, since) {
+			return true, true
+		}
+		recent := h.findWrites(keyHash)
+		if recent.sessions.findOtherTime(session) >= since && recent.values.findOtherTime(h.hashValue(&writes[i])) >= since &&
+			(recent.deletedAt >= since || !hasCondition(request, writes[i].Key)) {
+			isByOtherSession, isByOtherCache = true, recent.caches.findOtherTime(session&^laneBulk) >= since
+		}
+	}
+	return isByOtherSession, isByOtherCache
+}
+
+// hasCondition can miss a condition of a large request.
+func hasCondition(request *commit.Request, key []byte) bool {
+	const maxSearchedCount = 32
+	conditions := request.Conditions[:min(len(request.Conditions), maxSearchedCount)]
+	return slices.ContainsFunc(conditions, func(condition commit.Condition) bool { return bytes.Equal(condition.Key, key) })
+}
+
+// mayLackChanges reports whether it can have forgotten a write of another session from since on.
+func (h *writeHistory) mayLackChanges(session uint64, since clock.Time) bool {
+	return since < h.startedAt && h.sessions.findOtherTime(session) >= since
+}
+
+// checkRequest is findChanges for an encoded request. It assumes a change if the history began after since.
+func (h *writeHistory) checkRequest(encodedRequest []byte, session uint64, since clock.Time) (isByOtherSession, isByOtherCache bool) {
+	if since < h.startedAt || h.request.Decode(encodedRequest) != nil {
+		return true, true
+	}
+	return h.findChanges(&h.request, session, since)
+}
