@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +20,10 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
-var runsScripts = flag.Bool("known-bugs", false, "run the scripts, which need the programs that .ci/known-bugs names")
+var (
+	runsScripts      = flag.Bool("known-bugs", false, "run the scripts, which need the programs that .ci/known-bugs names")
+	testedExecutable = flag.String("executable", "", "the absolute path of the freshpath that the scripts test; the default is a build of this tree")
+)
 
 const (
 	coresPerScript = 4
@@ -38,9 +40,9 @@ const (
 // tracebackPattern matches an uncaught exception, for which Python also exits with 1.
 var tracebackPattern = regexp.MustCompile(`(?m)^  File ".*(\n.*){0,3}\s*\z`)
 
-// listScripts returns AREA/NAME of each script.
-func listScripts(t *testing.T) (names []string) {
-	paths, err := filepath.Glob("testdata/*/*/run")
+// listScripts returns AREA/NAME of each script named fileName.
+func listScripts(t *testing.T, fileName string) (names []string) {
+	paths, err := filepath.Glob("testdata/*/*/" + fileName)
 	require.NoError(t, err)
 	for _, path := range paths {
 		names = append(names, strings.TrimPrefix(filepath.Dir(path), "testdata/"))
@@ -56,7 +58,7 @@ func TestReadmeListsEachScript(t *testing.T) {
 		listed = append(listed, match[1])
 	}
 	slices.Sort(listed)
-	require.ElementsMatch(t, listScripts(t), slices.Compact(listed))
+	require.ElementsMatch(t, listScripts(t, "run"), slices.Compact(listed))
 }
 
 // worker is the cores and ports of one script at a time.
@@ -65,17 +67,16 @@ type worker struct {
 	basePort int
 }
 
-// newWorker reserves its ports until the process exits.
-func newWorker(t *testing.T, index int) worker {
-	basePort, err := loopback.FindFreePorts(portsPerScript)
-	require.NoError(t, err)
-	return worker{fmt.Sprintf("%d-%d", index*coresPerScript, min((index+1)*coresPerScript, runtime.NumCPU())-1), basePort}
-}
-
+// newWorkers divides the cores that this process may use. It reserves the ports until the process exits.
 func newWorkers(t *testing.T) chan worker {
-	workers := make(chan worker, max(1, runtime.NumCPU()/coresPerScript))
+	coreList, err := exec.Command("python3", "-c", "import os; print(*sorted(os.sched_getaffinity(0)))").Output()
+	require.NoError(t, err)
+	cores := strings.Fields(string(coreList))
+	workers := make(chan worker, max(1, len(cores)/coresPerScript))
 	for i := range cap(workers) {
-		workers <- newWorker(t, i)
+		basePort, err := loopback.FindFreePorts(portsPerScript)
+		require.NoError(t, err)
+		workers <- worker{strings.Join(cores[i*coresPerScript:min((i+1)*coresPerScript, len(cores))], ","), basePort}
 	}
 	return workers
 }
@@ -97,68 +98,62 @@ func (w worker) runScript(t *testing.T, executable, script string) (showsBug boo
 	return false, err
 }
 
-// TestKnownBugsShow fails for a bug that no longer shows, whose script and line in the README must then go.
-func TestKnownBugsShow(t *testing.T) {
+// runEachScript calls check in a parallel subtest for each script named fileName.
+func runEachScript(t *testing.T, fileName string, check func(t *testing.T, isRace bool, runScript func() (showsBug bool, _ error))) {
 	if !*runsScripts {
 		t.Skip("pass -known-bugs")
 	}
-	executable, workers := testcluster.BuildExecutable(t), newWorkers(t)
-	for _, name := range listScripts(t) {
+	executable, workers := *testedExecutable, newWorkers(t)
+	if executable == "" {
+		executable = testcluster.BuildExecutable(t)
+	}
+	for _, name := range listScripts(t, fileName) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			script, err := filepath.Abs(filepath.Join("testdata", name, "run"))
+			script, err := filepath.Abs(filepath.Join("testdata", name, fileName))
 			require.NoError(t, err)
 			content, err := os.ReadFile(script)
 			require.NoError(t, err)
 			assigned := <-workers
 			defer func() { workers <- assigned }()
-			for range maxAttemptCount {
-				var showsBug bool
-				if showsBug, err = assigned.runScript(t, executable, script); showsBug {
-					t.Skip("expected failure: the bug shows")
-				} else if err == nil && strings.Contains(string(content), raceMarker) {
-					t.Skip("expected failure: this run has missed the race")
-				} else if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited && exit.ExitCode() == unsupportedExitCode {
+			check(t, strings.Contains(string(content), raceMarker), func() (bool, error) {
+				showsBug, err := assigned.runScript(t, executable, script)
+				if exit, hasExited := errors.AsType[*exec.ExitError](err); hasExited && exit.ExitCode() == unsupportedExitCode {
 					t.Skip("not run: this machine does not support the script")
 				}
-			}
-			require.NoError(t, err, "the script has failed")
-			t.Errorf("the bug did not show in %d runs", maxAttemptCount)
+				return showsBug, err
+			})
 		})
 	}
 }
 
-func TestOldFirstMemberStartsNoEpochAlone(t *testing.T) {
-	// One run can miss the race.
-	for range maxAttemptCount {
-		requireScriptPasses(t, "durability/stopped-old-first-member-starts-epoch")
-	}
+// TestKnownBugsShow fails for a bug that no longer shows, whose script and line in the README must then go.
+func TestKnownBugsShow(t *testing.T) {
+	runEachScript(t, "run", func(t *testing.T, isRace bool, runScript func() (bool, error)) {
+		var err error
+		for range maxAttemptCount {
+			var showsBug bool
+			if showsBug, err = runScript(); showsBug {
+				t.Skip("expected failure: the bug shows")
+			} else if err == nil && isRace {
+				t.Skip("expected failure: this run has missed the race")
+			}
+		}
+		require.NoError(t, err, "the script has failed")
+		t.Errorf("the bug did not show in %d runs", maxAttemptCount)
+	})
 }
 
-func TestRestartedCacheDistrustsFrozenUpstreams(t *testing.T) {
-	requireScriptPasses(t, "history/frozen-upstream-understates-age")
-}
-
-func TestTypeScriptKeepsLargeIndexesExact(t *testing.T) {
-	requireScriptPasses(t, "postgres/typescript-throws-on-large-index")
-}
-
-func TestRestartedCacheDistrustsFrozenBuilder(t *testing.T) {
-	requireScriptPasses(t, "history/restarted-cache-trusts-frozen-builder")
-}
-
-func TestDistantHolderRefusesNoSequentialClient(t *testing.T) {
-	requireScriptPasses(t, "history/sequential-clients-get-overloaded")
-}
-
-// requireScriptPasses runs the script of the fixed bug AREA/NAME.
-func requireScriptPasses(t *testing.T, name string) {
-	if !*runsScripts {
-		t.Skip("pass -known-bugs")
-	}
-	script, err := filepath.Abs(filepath.Join("testdata", name, "regression"))
-	require.NoError(t, err)
-	showsBug, err := newWorker(t, 0).runScript(t, testcluster.BuildExecutable(t), script)
-	require.NoError(t, err)
-	require.False(t, showsBug)
+// TestFixedBugsDoNotShow runs each script named regression, and repeats one that can miss its race.
+func TestFixedBugsDoNotShow(t *testing.T) {
+	runEachScript(t, "regression", func(t *testing.T, isRace bool, runScript func() (bool, error)) {
+		for range maxAttemptCount {
+			showsBug, err := runScript()
+			require.NoError(t, err, "the script has failed")
+			require.False(t, showsBug, "the bug shows")
+			if !isRace {
+				return
+			}
+		}
+	})
 }
