@@ -35,6 +35,8 @@ type Postgres struct {
 	// MaxTransactionSize bounds the keys and values of one table in one transaction, in bytes. After a
 	// larger one the table is loaded again.
 	MaxTransactionSize int64
+	// HasExternalFencing declares that a primary is always stopped before a standby is promoted, so no quorum is needed.
+	HasExternalFencing bool
 	Tables             []PostgresTable
 }
 
@@ -89,11 +91,12 @@ func parsePostgres(field yamlfile.Field, tables []*Table) *Postgres {
 	if field.Node == nil {
 		return nil
 	}
-	fields := field.GetMapping("name", "heartbeat_interval", "max_transaction_size", "tables")
+	fields := field.GetMapping("name", "heartbeat_interval", "max_transaction_size", "external_fencing", "tables")
 	p := &Postgres{
 		Name:               defaultPostgresName,
 		HeartbeatInterval:  fields["heartbeat_interval"].ParseDuration(defaultHeartbeatInterval, time.Millisecond, time.Second),
 		MaxTransactionSize: fields["max_transaction_size"].ParseSize(defaultMaxTransactionSize),
+		HasExternalFencing: fields["external_fencing"].ParseBool(false),
 	}
 	if p.MaxTransactionSize < 1<<10 || p.MaxTransactionSize > MaxMaxTransactionSize {
 		fields["max_transaction_size"].Fail("%d bytes is not from 1KiB to 192MiB", p.MaxTransactionSize)
