@@ -1,5 +1,5 @@
-// Package codec has the primitives of the binary wire and disk formats: unsigned varints and
-// length-prefixed byte strings.
+// Package codec has the primitives of the binary wire and disk formats: unsigned varints,
+// length-prefixed byte strings and lists of optional fields.
 package codec
 
 import (
@@ -11,8 +11,13 @@ import (
 // ErrMalformed reports input that ends early, has trailing bytes or holds an impossible value.
 var ErrMalformed = errors.New("malformed binary encoding")
 
+// Integer is a type whose non-negative values are encoded as unsigned integers.
+type Integer interface {
+	~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64
+}
+
 // AppendUint appends an unsigned varint.
-func AppendUint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](buffer []byte, value T) []byte {
+func AppendUint[T Integer](buffer []byte, value T) []byte {
 	return binary.AppendUvarint(buffer, uint64(value))
 }
 
