@@ -40,7 +40,9 @@ func TestUpstreamsRefuseTheRowsOfAnUnfinishedRestore(t *testing.T) {
 		upstream, isFound := placement.FindNode(nodeName)
 		require.True(t, isFound, nodeName)
 		poller.WaitUntil(t, nodeName+" answered value="+expectedValue+" reason="+expectedReason, func() bool {
-			batch := &lookup.Batch{Definition: configuration.FindTable([]byte("shelf_count")).View.Fingerprint}
+			batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{
+				Definition: configuration.FindTable([]byte("shelf_count")).View.Fingerprint,
+			}}
 			batch.AddKey([]byte(key), 0)
 			pool.Read(t.Context(), batch, []int{0}, &routing.ReadOptions{Peers: []*routing.Peer{pool.GetPeer(upstream.NodeAddress)}, Timeout: time.Second, MaxReplies: 1})
 			return string(batch.Items[0].Value) == expectedValue && batch.Items[0].Reason == expectedReason

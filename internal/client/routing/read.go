@@ -105,8 +105,7 @@ func (p *Pool) StartBatchRead(ctx context.Context, batch *lookup.Batch, itemInde
 }
 
 func appendRequest(buffer []byte, batch *lookup.Batch, itemIndexes []int, timeout time.Duration) []byte {
-	request := lookup.Batch{Items: batch.Items}
-	request.SetHeader(batch.GetHeader())
+	request := lookup.Batch{RequestHeader: batch.RequestHeader, Items: batch.Items}
 	request.Timeout = timeout
 	return lookup.AppendWriteFloors(request.AppendRequest(buffer, itemIndexes), batch.WriteFloors)
 }

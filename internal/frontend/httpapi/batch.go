@@ -53,13 +53,13 @@ var batchReadPool = sync.Pool{New: func() any { return new(batchRead) }}
 
 func (a *api) newBatchRead(cfg *config.Config) *batchRead {
 	read := batchReadPool.Get().(*batchRead)
-	read.batch.Reserve, read.batch.Memory.Budget = cfg.Cache.DeliveryReserve, &a.env.ReplyMemory
+	read.batch.Reserve, read.batch.Arena.Memory.Budget = cfg.Cache.DeliveryReserve, &a.env.ReplyMemory
 	return read
 }
 
 func (b *batchRead) release() {
 	b.batch.Reset()
-	if max(cap(b.body), cap(b.batch.Storage)) <= maxPooledBytes {
+	if max(cap(b.body), cap(b.batch.Arena.Storage)) <= maxPooledBytes {
 		b.paths, b.body = b.paths[:0], b.body[:0]
 		batchReadPool.Put(b)
 	}
@@ -221,7 +221,7 @@ func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time
 	for i := range read.batch.Items {
 		valueBytes += len(read.batch.Items[i].Value)
 	}
-	if !read.batch.Memory.TryResize(2 * valueBytes) {
+	if !read.batch.Arena.Memory.TryResize(2 * valueBytes) {
 		return 0, a.refuseForMemory(read)
 	}
 	body = slices.Grow(body, valueBytes+len(read.paths)*estimatedLabelBytes)
@@ -249,7 +249,7 @@ func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time
 		body = append(appendValue(body, answer, valueEncoding), `,"version":`...)
 		body = append(strconv.AppendUint(body, uint64(answer.Version), 10), label.suffix...)
 		// Escapes can make the text six times as long as its values.
-		if len(body) > valueBytes && !read.batch.Memory.TryResize(valueBytes+len(body)) {
+		if len(body) > valueBytes && !read.batch.Arena.Memory.TryResize(valueBytes+len(body)) {
 			return 0, a.refuseForMemory(read)
 		}
 	}

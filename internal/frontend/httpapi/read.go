@@ -148,9 +148,11 @@ func (a *api) readBatch(c *connection, batch *lookup.Batch) {
 
 // repeatGroup replaces the answers of group, if all of its keys are resident.
 func (a *api) repeatGroup(batch *lookup.Batch, group uint16) {
-	repeated := lookup.Batch{Budget: batch.Budget, Reserve: batch.Reserve, Scope: batch.Scope}
-	repeated.Memory.Budget = batch.Memory.Budget
-	defer repeated.ReleaseValues()
+	repeated := lookup.Batch{RequestHeader: lookup.RequestHeader{
+		Budget: batch.Budget, Reserve: batch.Reserve, Scope: batch.Scope,
+	}}
+	repeated.Arena.Memory.Budget = batch.Arena.Memory.Budget
+	defer repeated.Arena.ReleaseValues()
 	var targets []*lookup.Item
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.Group == group && item.State == lookup.StateAnswered {

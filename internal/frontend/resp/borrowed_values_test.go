@@ -23,9 +23,9 @@ type lendingReader struct {
 func (r *lendingReader) ReadResident(batch *lookup.Batch) bool {
 	isComplete := r.Reader.ReadResident(batch)
 	for i := range batch.Items {
-		if item := &batch.Items[i]; batch.MayBorrowValues && len(item.Value) > 0 {
+		if item := &batch.Items[i]; batch.Arena.MayBorrowValues && len(item.Value) > 0 {
 			item.Value = slices.Clone(item.Value)
-			batch.BorrowValue(r, item, item.Value)
+			batch.Arena.BorrowValue(r, item, item.Value)
 			r.lentCount.Add(1)
 		}
 	}

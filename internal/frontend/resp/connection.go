@@ -298,7 +298,7 @@ func (c *connection) dispatchJob() {
 	c.nextSequence += uint64(len(j.commands))
 	j.acquireStorage(&c.server.env.ReplyMemory)
 	isFirst := !c.queue.isDraining.Load()
-	j.batch.MayBorrowValues = isFirst && c.socket.CanWriteParts()
+	j.batch.Arena.MayBorrowValues = isFirst && c.socket.CanWriteParts()
 	isComplete := len(j.batch.Items) == 0 || c.server.reader.ReadResident(&j.batch)
 	j.startedAt = c.server.env.Clock.Now()
 	if c.refreshError != "" && len(j.batch.Items)+len(j.writes) > 0 {
@@ -306,7 +306,7 @@ func (c *connection) dispatchJob() {
 	}
 	if isFirst {
 		isFinished, err := c.writer.writeWithoutWaiting(j)
-		j.batch.ReturnValues(j.encodedCount < len(j.commands))
+		j.batch.Arena.ReturnValues(j.encodedCount < len(j.commands))
 		c.inputErr = cmp.Or(err, c.inputErr)
 		if err != nil || isFinished {
 			j.release()

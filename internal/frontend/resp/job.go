@@ -64,7 +64,7 @@ type job struct {
 	literals  []byte
 	writes    []*write
 	batch     lookup.Batch
-	// pooledStorage takes batch.Storage back to storagePool.
+	// pooledStorage takes batch.Arena.Storage back to storagePool.
 	pooledStorage *[]byte
 	// routes has an element for each batch item.
 	routes []keyRoute
@@ -104,18 +104,18 @@ var storagePool = sync.Pool{New: func() any { return new([]byte) }}
 
 // acquireStorage precedes the first read of the batch.
 func (j *job) acquireStorage(budget *memory.Budget) {
-	j.batch.Memory.Budget = budget
+	j.batch.Arena.Memory.Budget = budget
 	j.pooledStorage = storagePool.Get().(*[]byte)
-	j.batch.Storage = (*j.pooledStorage)[:0]
+	j.batch.Arena.Storage = (*j.pooledStorage)[:0]
 	*j.pooledStorage = nil
 }
 
 func (j *job) release() {
-	if j.pooledStorage != nil && cap(j.batch.Storage) <= maxPooledBytes {
-		*j.pooledStorage = j.batch.Storage
+	if j.pooledStorage != nil && cap(j.batch.Arena.Storage) <= maxPooledBytes {
+		*j.pooledStorage = j.batch.Arena.Storage
 		storagePool.Put(j.pooledStorage)
 	}
-	j.pooledStorage, j.batch.Storage = nil, nil
+	j.pooledStorage, j.batch.Arena.Storage = nil, nil
 	j.batch.Reset()
 	if max(cap(j.commands), cap(j.batch.Items)) > maxPooledElements || max(cap(j.keyStorage), cap(j.literals)) > maxPooledBytes {
 		return
@@ -156,7 +156,7 @@ func (o batchOptions) mergeWith(other batchOptions) batchOptions {
 
 func (j *job) getItems(c *command) []lookup.Item { return j.batch.Items[c.start:c.end] }
 
-// retainKeys copies the keys out of the input buffer. They are kept apart from batch.Storage, so
+// retainKeys copies the keys out of the input buffer. They are kept apart from batch.Arena.Storage, so
 // that discardAnswers can free that.
 func (j *job) retainKeys() {
 	keyBytes := 0
@@ -187,7 +187,7 @@ func (j *job) discardAnswers() {
 	for i := range j.batch.Items {
 		j.batch.Items[i].Answer = lookup.Answer{}
 	}
-	j.batch.Storage = nil
+	j.batch.Arena.Storage = nil
 }
 
 // sharesSizeLimit reports whether a refusal may be due to the values of other commands of j.

@@ -183,7 +183,7 @@ func (q *queue) accountValues(j *job) {
 		q.valueBytes += valueBytes
 		q.chargeMemory()
 	}
-	j.batch.ReleaseValues()
+	j.batch.Arena.ReleaseValues()
 }
 
 // discardReplies returns the memory of a connection whose goroutines have ended.

@@ -78,7 +78,7 @@ func (r *repeater) repeatReads(c *connection, jobs []*job) {
 	head := jobs[0]
 	r.batch.Reset()
 	getBatchOptions(&head.batch).applyTo(&r.batch)
-	r.batch.Reserve, r.batch.Memory.Budget = head.batch.Reserve, &c.server.env.ReplyMemory
+	r.batch.Reserve, r.batch.Arena.Memory.Budget = head.batch.Reserve, &c.server.env.ReplyMemory
 	r.targets = r.targets[:0]
 	r.collectKeys(jobs, slices.Clone(c.writer.floors), c.server.env.Clock.Now().Add(ageRepeatSlack))
 	if len(r.targets) == 0 {

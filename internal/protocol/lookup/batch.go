@@ -65,11 +65,8 @@ type Item struct {
 	Answer
 }
 
-// Batch is one read. It is reusable after Reset and belongs to one goroutine at a time.
-type Batch struct {
-	Items []Item
-	// RequestEnds divides Items among several requests, whose keys need no common as-of.
-	RequestEnds []int
+// RequestHeader holds the options of a read, which a request carries before its keys.
+type RequestHeader struct {
 	// Budget tightens the budget of every key's path. Zero leaves them unchanged.
 	Budget time.Duration
 	// Reserve is the delivery reserve that the caller will pass to Classify.
@@ -80,7 +77,8 @@ type Batch struct {
 	IsForwarded bool
 	// Definition, in a read from a view builder, is the fingerprint that the keys' view must have there.
 	Definition string
-	// Lineage, in a fill, is the freshness.Lineage.EncodeRange of the cache's window. A dataset of another history refuses.
+	// Lineage, in a fill, is the freshness.Lineage.EncodeRange of the cache's window.
+	// A dataset of another history refuses.
 	Lineage string
 	// Timeout is how long the caller still waits. Zero, or a longer one, stands for MaxDuration.
 	Timeout time.Duration
@@ -94,25 +92,34 @@ type Batch struct {
 	HasLowPriority bool
 	// IsSharedFill makes a stored dataset refuse the keys past MaxSharedFillBytes with CodeTooLarge.
 	IsSharedFill bool
+}
+
+// GetTimeout returns how long a node may work on the read.
+func (h *RequestHeader) GetTimeout() time.Duration {
+	return min(cmp.Or(h.Timeout, MaxDuration), MaxDuration)
+}
+
+// Batch is one read. It is reusable after Reset and belongs to one goroutine at a time.
+type Batch struct {
+	RequestHeader
+	Items []Item
+	// RequestEnds divides Items among several requests, whose keys need no common as-of.
+	RequestEnds []int
 	// WriteFloors go from the Go client to a cache with the keys of views.
 	WriteFloors []WriteFloor
-	// Storage is scratch memory for the bytes of Items. Reset reuses it.
-	Storage []byte
-	valueMemory
-	borrowedValues
+	Arena       Arena
 }
 
 // Reset empties b and keeps its memory. It invalidates the values of all earlier answers.
 func (b *Batch) Reset() {
-	if b.hasLargeValues {
-		b.dropLargeValues()
+	if b.Arena.hasLargeValues {
+		// A pooled Batch must not refer to memory for which no Budget is charged.
+		clear(b.Items)
 	}
-	b.ReleaseValues()
-	*b = Batch{Items: b.Items[:0], RequestEnds: b.RequestEnds[:0], WriteFloors: b.WriteFloors[:0], Storage: b.Storage[:0], borrowedValues: b.borrowedValues}
+	b.Arena.Reset()
+	b.RequestHeader = RequestHeader{}
+	b.Items, b.RequestEnds, b.WriteFloors = b.Items[:0], b.RequestEnds[:0], b.WriteFloors[:0]
 }
-
-// GetTimeout returns how long a node may work on b.
-func (b *Batch) GetTimeout() time.Duration { return min(cmp.Or(b.Timeout, MaxDuration), MaxDuration) }
 
 // AddKey adds a pending item that aliases key.
 func (b *Batch) AddKey(key []byte, floor freshness.CommitIndex) {
@@ -140,22 +147,6 @@ func HasPendingItem(items []Item) bool {
 	}
 	return false
 }
-
-// CopyBytes returns a copy of data that is valid until Reset.
-func (b *Batch) CopyBytes(data []byte) []byte {
-	if len(data) > cap(b.Storage)-len(b.Storage) {
-		// Earlier copies keep the previous array alive, so it need not be moved.
-		b.Storage = make([]byte, 0, max(len(data), min(2*cap(b.Storage), maxStorageGrowth), minStorageBytes))
-	}
-	start := len(b.Storage)
-	b.Storage = append(b.Storage, data...)
-	return slices.Clip(b.Storage[start:])
-}
-
-const (
-	minStorageBytes  = 1 << 10
-	maxStorageGrowth = 1 << 20
-)
 
 // State says how far the read of an Item has got.
 type State uint8

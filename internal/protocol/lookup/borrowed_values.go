@@ -3,7 +3,7 @@ package lookup
 // ValueOwner holds the memory of borrowed values.
 type ValueOwner interface{ UnpinValue(value []byte) }
 
-// borrowedValues are the values of a Batch that alias the memory of its Reader.
+// borrowedValues are the values of an Arena that alias the memory of a Reader.
 type borrowedValues struct {
 	// MayBorrowValues lets ReadResident omit the copy of a large value. Whoever sets it must call
 	// ReturnValues without blocking in between.
@@ -23,16 +23,16 @@ func (b *borrowedValues) BorrowValue(owner ValueOwner, item *Item, value []byte)
 }
 
 // ReturnValues unpins the borrowed values. Their items get copies if needsValues, and otherwise no value.
-func (b *Batch) ReturnValues(needsValues bool) {
-	for _, next := range b.borrowed {
+func (a *Arena) ReturnValues(needsValues bool) {
+	for _, next := range a.borrowed {
 		if item := next.item; len(item.Value) > 0 && &item.Value[0] == &next.value[0] {
 			if needsValues {
-				item.Value = b.CopyBytes(item.Value)
+				item.Value = a.CopyBytes(item.Value)
 			} else {
 				item.Value = nil
 			}
 		}
-		b.owner.UnpinValue(next.value)
+		a.owner.UnpinValue(next.value)
 	}
-	b.borrowedValues = borrowedValues{borrowed: b.borrowed[:0]}
+	a.borrowedValues = borrowedValues{borrowed: a.borrowed[:0]}
 }

@@ -42,7 +42,7 @@ const (
 
 // AppendRequest encodes the options of b and the items at itemIndexes.
 func (b *Batch) AppendRequest(buffer []byte, itemIndexes []int) []byte {
-	buffer = b.GetHeader().appendTo(buffer, len(itemIndexes))
+	buffer = b.appendHeader(buffer, len(itemIndexes))
 	var floor freshness.CommitIndex
 	var id DefinitionID
 	for _, i := range itemIndexes {
@@ -56,23 +56,14 @@ func (b *Batch) AppendRequest(buffer []byte, itemIndexes []int) []byte {
 
 // AppendUniformRequest is Batch.AppendRequest for keys that have one floor and one id.
 func AppendUniformRequest(buffer []byte, header RequestHeader, keys []string, floor freshness.CommitIndex, id DefinitionID) []byte {
-	buffer = header.appendTo(buffer, len(keys))
+	buffer = header.appendHeader(buffer, len(keys))
 	for _, key := range keys {
 		buffer, floor, id = codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, floor), id), key), 0, 0
 	}
 	return buffer
 }
 
-// RequestHeader is what a request says before its keys. Its fields are those of a Batch.
-type RequestHeader struct {
-	Budget, Reserve, Timeout             time.Duration
-	Scope                                Scope
-	RequiresFresh, IsForwarded, IsPinned bool
-	HasLowPriority, IsSharedFill         bool
-	Definition, InputsOf, Lineage        string
-}
-
-func (h RequestHeader) appendTo(buffer []byte, keyCount int) []byte {
+func (h *RequestHeader) appendHeader(buffer []byte, keyCount int) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Budget), h.Reserve)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Timeout), h.Scope)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, h.RequiresFresh), h.IsForwarded)
@@ -107,22 +98,6 @@ func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount i
 	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))
 }
 
-// GetHeader returns the options of b.
-func (b *Batch) GetHeader() RequestHeader {
-	return RequestHeader{
-		Budget: b.Budget, Reserve: b.Reserve, Timeout: b.Timeout, Scope: b.Scope, RequiresFresh: b.RequiresFresh, IsForwarded: b.IsForwarded,
-		IsPinned: b.IsPinned, HasLowPriority: b.HasLowPriority, IsSharedFill: b.IsSharedFill, Definition: b.Definition, InputsOf: b.InputsOf,
-		Lineage: b.Lineage,
-	}
-}
-
-// SetHeader replaces the options of b.
-func (b *Batch) SetHeader(h RequestHeader) {
-	b.Budget, b.Reserve, b.Timeout, b.Scope, b.RequiresFresh, b.IsForwarded = h.Budget, h.Reserve, h.Timeout, h.Scope, h.RequiresFresh, h.IsForwarded
-	b.IsPinned, b.HasLowPriority, b.IsSharedFill, b.Definition, b.InputsOf = h.IsPinned, h.HasLowPriority, h.IsSharedFill, h.Definition, h.InputsOf
-	b.Lineage = h.Lineage
-}
-
 // ReadKeys adds the keys that follow a RequestHeader. They alias the decoder's input.
 func (b *Batch) ReadKeys(decoder *codec.Decoder, keyCount int) {
 	var floor freshness.CommitIndex
@@ -140,15 +115,15 @@ func (b *Batch) DecodeRequest(payload []byte) error {
 	b.Reset()
 	decoder := codec.NewDecoder(payload)
 	header, keyCount := ReadRequestHeader(&decoder)
-	b.SetHeader(header)
+	b.RequestHeader = header
 	b.ReadKeys(&decoder, keyCount)
 	return decoder.Finish()
 }
 
-// RetainKeys copies the keys into Storage, so that b outlives the memory that they aliased.
+// RetainKeys copies the keys into the Arena, so that b outlives the memory that they aliased.
 func (b *Batch) RetainKeys() {
 	for i := range b.Items {
-		b.Items[i].Key = b.CopyBytes(b.Items[i].Key)
+		b.Items[i].Key = b.Arena.CopyBytes(b.Items[i].Key)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 
 func buildAnsweredBatch() *Batch {
 	limits := freshness.Limits{Budget: 2 * time.Second, MaxStale: time.Hour}
-	return &Batch{Budget: time.Second, RequiresFresh: true, Items: []Item{
+	return &Batch{RequestHeader: RequestHeader{Budget: time.Second, RequiresFresh: true}, Items: []Item{
 		{Key: []byte("a:1"), Floor: 3, Answer: Answer{State: StateAnswered, Found: true, Value: []byte{}, Version: 2, ValidFrom: 3, ValidThrough: 6, AsOf: 5, Moment: freshness.NewMoment(0), Limits: limits}},
 		{Key: []byte("a:2"), Answer: Answer{State: StateAnswered, ValidFrom: 4, AsOf: 5, ValidThrough: 7}},
 		{Key: []byte("a:3"), Answer: Answer{State: StateRefused, Code: CodeNoToken, Reason: "too old"}},
@@ -22,7 +22,7 @@ func buildAnsweredBatch() *Batch {
 func TestRequestCarriesSelectedItems(t *testing.T) {
 	var actual Batch
 	require.NoError(t, actual.DecodeRequest(buildAnsweredBatch().AppendRequest(nil, []int{2, 0})))
-	require.Equal(t, Batch{Budget: time.Second, RequiresFresh: true, Items: []Item{{Key: []byte("a:3")}, {Key: []byte("a:1"), Floor: 3}}}, actual)
+	require.Equal(t, Batch{RequestHeader: RequestHeader{Budget: time.Second, RequiresFresh: true}, Items: []Item{{Key: []byte("a:3")}, {Key: []byte("a:1"), Floor: 3}}}, actual)
 }
 
 func TestResponseCountsTransitAsAgeButNotHeldTime(t *testing.T) {
@@ -41,9 +41,9 @@ func TestResponseCountsTransitAsAgeButNotHeldTime(t *testing.T) {
 }
 
 func TestCopyBytesKeepsEarlierCopies(t *testing.T) {
-	var batch Batch
-	first := batch.CopyBytes([]byte("first"))
-	batch.CopyBytes(make([]byte, 1<<21))
+	var arena Arena
+	first := arena.CopyBytes([]byte("first"))
+	arena.CopyBytes(make([]byte, 1<<21))
 	require.Equal(t, "first", string(first))
 }
 

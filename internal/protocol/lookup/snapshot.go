@@ -191,8 +191,7 @@ func CompleteSnapshots(batch *Batch, nodeClock clock.Clock, read func(pinned *Ba
 
 // buildPinnedBatch returns the keys that must be read again before their group has one as-of with the best label.
 func buildPinnedBatch(batch *Batch, now clock.Time) (pinned *Batch, itemIndexes []int) {
-	pinned = &Batch{}
-	pinned.SetHeader(batch.GetHeader())
+	pinned = &Batch{RequestHeader: batch.RequestHeader}
 	pinned.IsPinned = true
 	visitIntersections(batch.Items, func(common Intersection) {
 		age, lowestAge := common.Moment.ComputeAge(now), common.youngest.ComputeAge(now)

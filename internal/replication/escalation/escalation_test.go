@@ -189,7 +189,7 @@ func TestTightBudgetWaitsForWatermark(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 50_000, 1)
 		time.Sleep(15 * time.Millisecond)
-		batch := lookup.Batch{Budget: 5 * time.Millisecond}
+		batch := lookup.Batch{RequestHeader: lookup.RequestHeader{Budget: 5 * time.Millisecond}}
 		batch.AddKey([]byte("price:a"), 0)
 		c.clients[0].Read(t.Context(), &batch, []int{0})
 		require.Less(t, batch.Items[0].Moment.ComputeAge(c.clients[0].env.Clock.Now()), batch.Budget)

@@ -50,7 +50,7 @@ func (p *Proxy) serveConnection(ctx context.Context, conn *wire.Conn) {
 			}
 			p.client.Read(ctx, batch, itemIndexes)
 			for i := range batch.Items {
-				batch.ReserveValue(&batch.Items[i].Answer, len(batch.Items[i].Value))
+				batch.Arena.ReserveValue(&batch.Items[i].Answer, len(batch.Items[i].Value))
 			}
 			if ctx.Err() != nil {
 				// The gateway is stopping. Without a reply, the caller asks another.

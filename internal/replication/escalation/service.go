@@ -55,13 +55,14 @@ func (h frameHandlers) startRead(conn *wire.Conn, nodeClock clock.Clock, payload
 	}
 	receivedAt := nodeClock.Now()
 	batch.RetainKeys()
-	batch.Memory.Budget = conn.GetReplyMemory()
+	batch.Arena.Memory.Budget = conn.GetReplyMemory()
 	reads.Go(func() {
-		defer batch.ReleaseValues()
+		defer batch.Arena.ReleaseValues()
 		h.readBatch(batch)
 		sendFrame(conn, kindReply, func(buffer []byte) []byte {
 			now := nodeClock.Now()
-			return batch.AppendResponse(batch.FitValues(codec.AppendUint(buffer, id), batch.Items), now, now.Sub(receivedAt))
+			buffer = batch.Arena.FitValues(codec.AppendUint(buffer, id), batch.Items)
+			return batch.AppendResponse(buffer, now, now.Sub(receivedAt))
 		})
 	})
 	return nil

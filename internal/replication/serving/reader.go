@@ -117,7 +117,7 @@ func hasOtherHistory(dataset Dataset, batch *lookup.Batch) bool {
 // pending, because all keys of a dataset must be read at one index.
 func (r *Reader) visitGroups(batch *lookup.Batch, visit func(*keyGroup)) {
 	if batch.IsSharedFill {
-		batch.MaxValueBytes = lookup.MaxSharedFillBytes
+		batch.Arena.MaxValueBytes = lookup.MaxSharedFillBytes
 	}
 	pooled := keyGroupsPool.Get().(*[]keyGroup)
 	groups := (*pooled)[:0]
@@ -182,7 +182,7 @@ func readCachedRows(dataset CachedDataset, batch *lookup.Batch, group *keyGroup)
 		item := &batch.Items[group.itemIndexes[position]]
 		if item.Floor > progress.Position {
 			return
-		} else if !batch.ReserveValue(&item.Answer, len(value)) {
+		} else if !batch.Arena.ReserveValue(&item.Answer, len(value)) {
 			// The batch can hold several calls. ReadPending applies the limits to each.
 			item.Answer = lookup.Answer{}
 			group.skipKeys(position)
@@ -191,7 +191,7 @@ func readCachedRows(dataset CachedDataset, batch *lookup.Batch, group *keyGroup)
 		item.State, item.Moment = lookup.StateAnswered, progress.Newest.Moment
 		answerCount++
 		if version != 0 {
-			item.Found, item.Value, item.Version = true, batch.CopyBytes(value), version
+			item.Found, item.Value, item.Version = true, batch.Arena.CopyBytes(value), version
 		}
 	})
 	for _, i := range group.itemIndexes {
@@ -208,7 +208,7 @@ func readCachedRows(dataset CachedDataset, batch *lookup.Batch, group *keyGroup)
 
 // ReadPending implements lookup.Reader. It reads the keys that ReadResident answered again.
 func (r *Reader) ReadPending(ctx context.Context, batch *lookup.Batch) {
-	batch.ReleaseValues()
+	batch.Arena.ReleaseValues()
 	deadline := time.Now().Add(batch.GetTimeout())
 	r.visitGroups(batch, func(group *keyGroup) { r.readDataset(ctx, batch, group, deadline) })
 }
@@ -251,10 +251,10 @@ func (r *Reader) readDataset(ctx context.Context, batch *lookup.Batch, group *ke
 			return
 		}
 		item := &batch.Items[itemIndexes[position]]
-		if valueBytes += len(value); valueBytes > cmp.Or(batch.MaxValueBytes, keyspace.MaxReadBytes) {
+		if valueBytes += len(value); valueBytes > cmp.Or(batch.Arena.MaxValueBytes, keyspace.MaxReadBytes) {
 			refuseKeys(position, lookup.CodeTooLarge, lookup.TooLargeReason)
-		} else if batch.ReserveValue(&item.Answer, len(value)) {
-			item.Found, item.Value, item.Version = true, batch.CopyBytes(value), version
+		} else if batch.Arena.ReserveValue(&item.Answer, len(value)) {
+			item.Found, item.Value, item.Version = true, batch.Arena.CopyBytes(value), version
 		} else if r.StopsAtOverload {
 			refuseKeys(position, item.Code, item.Reason)
 		}

@@ -233,7 +233,7 @@ func (u *fakeUpstream) ReadPending(ctx context.Context, batch *lookup.Batch) {
 	u.reader.ReadPending(ctx, batch)
 	watch.Sleep(ctx, time.Duration(u.replyDelay.Load()))
 	if rate := u.bytesPerSecond.Load(); rate > 0 {
-		watch.Sleep(ctx, time.Duration(batch.GetValueBytes())*time.Second/time.Duration(rate))
+		watch.Sleep(ctx, time.Duration(batch.Arena.GetValueBytes())*time.Second/time.Duration(rate))
 	}
 }
 

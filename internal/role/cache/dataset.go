@@ -60,7 +60,7 @@ type dataset struct {
 	isStarted bool
 	decoded   decodedChanges
 	// replacedValues is never reset, so each of its arrays is freed with the last change that refers to it.
-	replacedValues lookup.Batch
+	replacedValues lookup.Arena
 
 	// These are guarded by store.mutex. tracker follows window.through.
 	_      [cacheLineBytes]byte

@@ -10,7 +10,9 @@ import (
 // escalateKeys reads all keys of t at one index: from the source or, if they are a view's, from their inputs.
 func (t *tableRead) escalateKeys() {
 	p, d := t.parent, t.route.dataset
-	batch := &lookup.Batch{Budget: t.limits.Budget, Timeout: p.computeTimeout(), InputsOf: p.batch.InputsOf}
+	batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{
+		Budget: t.limits.Budget, Timeout: p.computeTimeout(), InputsOf: p.batch.InputsOf,
+	}}
 	batch.HasLowPriority = t.limits.Budget < t.route.Path.Limits.Budget && t.progress.ComputeAge(t.now) <= t.route.Path.Limits.Budget/2
 	var tasks []*keyTask
 	for i := range t.tasks {
@@ -31,14 +33,14 @@ func (t *tableRead) escalateKeys() {
 		for i := range batch.Items {
 			t.rows.postponed = append(t.rows.postponed, &batch.Items[i])
 		}
-		batch.Memory.Budget = p.batch.Memory.Budget
+		batch.Arena.Memory.Budget = p.batch.Arena.Memory.Budget
 		t.rows.addPostponedRows(d.view, p.batch, len(batch.Items))
 		p.readNested(&t.rows.inputs)
-		t.rows.admitRows(batch)
-		t.rows.computeRows(d.view, batch, maxInlineWorkBytes, false)
-		p.finishRows(&t.rows, d.view, batch)
-		t.memory.AdmittedBytes = t.memory.GetValueBytes() + batch.GetValueBytes()
-		batch.ReleaseValues()
+		t.rows.admitRows(&batch.Arena)
+		t.rows.computeRows(d.view, &batch.Arena, maxInlineWorkBytes, false)
+		p.finishRows(&t.rows, d.view, &batch.Arena)
+		t.arena.AdmittedBytes = t.arena.GetValueBytes() + batch.Arena.GetValueBytes()
+		batch.Arena.ReleaseValues()
 	}
 	d.store.mutex.Lock()
 	for i, task := range tasks {

@@ -53,7 +53,7 @@ func (f *fillCall) isFull() bool { return len(f.batch.Items) == maxCallKeys }
 
 func (f *fillCall) addKey(task *keyTask, floor freshness.CommitIndex) *fillLease {
 	i := len(f.batch.Items)
-	f.batch.AddKey(f.batch.CopyBytes(task.item.Key), floor)
+	f.batch.AddKey(f.batch.Arena.CopyBytes(task.item.Key), floor)
 	f.itemIndexes, f.leases[i] = append(f.itemIndexes, i), fillLease{call: f, itemIndex: i, hash: task.hash}
 	return &f.leases[i]
 }

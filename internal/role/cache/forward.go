@@ -87,13 +87,13 @@ func (p *pendingRead) forwardItems(items []*lookup.Item) {
 	for route, group := range groups {
 		p.openPartCount.Add(1)
 		batch := &lookup.Batch{}
-		batch.Memory.Budget, p.forwarded = p.batch.Memory.Budget, append(p.forwarded, batch)
+		batch.Arena.Memory.Budget, p.forwarded = p.batch.Arena.Memory.Budget, append(p.forwarded, batch)
 		p.cache.startWork(func() { p.forwardGroup(route, group, batch) })
 	}
 }
 
 func (p *pendingRead) forwardGroup(route *cacheRoute, items []*lookup.Item, batch *lookup.Batch) {
-	batch.SetHeader(p.batch.GetHeader())
+	batch.RequestHeader = p.batch.RequestHeader
 	batch.IsForwarded, batch.Timeout = true, p.computeTimeout()
 	for _, item := range items {
 		batch.AddRepeatedKey(item, item.Floor)
@@ -125,7 +125,7 @@ func reserveReply(batch *lookup.Batch) {
 	}
 	// The replies of two caches can together exceed the limit, which the completed read applies.
 	var refusal lookup.Answer
-	if batch.ReserveValue(&refusal, min(valueBytes, keyspace.MaxReadBytes)) {
+	if batch.Arena.ReserveValue(&refusal, min(valueBytes, keyspace.MaxReadBytes)) {
 		return
 	}
 	for i := range batch.Items {

@@ -177,7 +177,7 @@ func (t *tableRead) reserveLargeFill() (byteCount int, _ error) {
 // fetchLargeValues returns largeCall.answers.
 func (t *tableRead) fetchLargeValues(expectedBytes int) map[string]lookup.Answer {
 	p, c, d := t.parent, t.parent.cache, t.route.dataset
-	batch := &lookup.Batch{Definition: d.request.Definition}
+	batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{Definition: d.request.Definition}}
 	var tasks []*keyTask
 	d.store.mutex.Lock()
 	t.load(t.route, p.batch, c.env.Clock.Now())

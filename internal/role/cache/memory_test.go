@@ -39,7 +39,7 @@ func (c *testCluster) commitValues(byteCount int, keys ...string) {
 // countOutcomes reads keys with the reply memory of the first cache, and returns their number by refusal code.
 func (c *testCluster) countOutcomes(keys ...string) map[string]int {
 	batch, counts := buildBatch(0, keys...), map[string]int{}
-	batch.Memory.Budget = &c.caches[0].env.ReplyMemory
+	batch.Arena.Memory.Budget = &c.caches[0].env.ReplyMemory
 	for _, actual := range c.readBatch(0, batch) {
 		if actual.State == lookup.StateAnswered {
 			counts["answered"]++
@@ -65,7 +65,7 @@ func TestWaitingReadIsChargedForItsValues(t *testing.T) {
 				}
 				budget, done := &c.caches[0].env.ReplyMemory, make(chan struct{})
 				batch := buildBatch(0, table+":a", table+":uncached")
-				batch.Memory.Budget = budget
+				batch.Arena.Memory.Budget = budget
 				c.caches[0].StartRead(batch, nil, func() { close(done) })
 				c.caches[0].SendFills()
 				require.Greater(t, budget.GetUsedBytes(), valueBytes/2)
@@ -73,7 +73,7 @@ func TestWaitingReadIsChargedForItsValues(t *testing.T) {
 				others := memory.Reservation{Budget: budget}
 				others.Resize(2 * memory.MaxReplyBytes)
 				refused := buildBatch(0, table+":a", table+":other")
-				refused.Memory.Budget = budget
+				refused.Arena.Memory.Budget = budget
 				require.Equal(t, lookup.CodeOverloaded, c.readBatch(0, refused)[0].Code)
 				<-done
 				require.True(t, batch.Items[0].Found, "the admitted read was refused: %s", batch.Items[0].Reason)
@@ -94,7 +94,7 @@ func TestResidentReadLeavesLargeComputationsPending(t *testing.T) {
 			require.Equal(t, map[string]int{"answered": len(keys)}, c.countOutcomes(keys...))
 			batch := buildBatch(0, keys...)
 			require.False(t, c.caches[0].ReadResident(batch))
-			require.LessOrEqual(t, batch.GetValueBytes(), maxInlineWorkBytes)
+			require.LessOrEqual(t, batch.Arena.GetValueBytes(), maxInlineWorkBytes)
 		}
 		require.True(t, c.caches[0].ReadResident(buildBatch(0, listNumberedKeys("card:%d", 100)...)))
 	})

@@ -110,7 +110,9 @@ func (r *faultRun) writeKeys(random *rand.Rand) {
 func (r *faultRun) readKeys(random *rand.Rand) {
 	var sessionFloor freshness.CommitIndex
 	for ; time.Now().Before(r.deadline); time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond) {
-		batch := &lookup.Batch{Reserve: time.Duration(random.IntN(2)) * 250 * time.Millisecond, Scope: lookup.Scope(random.IntN(3))}
+		batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{
+			Reserve: time.Duration(random.IntN(2)) * 250 * time.Millisecond, Scope: lookup.Scope(random.IntN(3)),
+		}}
 		floor := []freshness.CommitIndex{0, 0, 0, 0, 0, sessionFloor, sessionFloor, freshness.CommitIndex(r.lastIndex.Load())}[random.IntN(8)]
 		for range 1 + random.IntN(8) {
 			batch.AddKey([]byte(drawKey(random, "order", "price", "stock", "strict", "card", "label", "copy")), floor)
@@ -144,7 +146,9 @@ func (r *faultRun) readSnapshots(random *rand.Rand) {
 	getPath := func(key []byte) *config.Path { return r.model.config.FindTable(keyspace.GetTable(key)).Path }
 	drawDuration := func() time.Duration { return time.Duration([]int{0, 0, 0, 20, 300}[random.IntN(5)]) * time.Millisecond }
 	for ; time.Now().Before(r.deadline); time.Sleep(time.Duration(random.IntN(20)) * time.Millisecond) {
-		batch := &lookup.Batch{Scope: lookup.Scope(random.IntN(3)), Budget: drawDuration(), Timeout: drawDuration(), RequiresFresh: random.IntN(4) == 0}
+		batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{
+			Scope: lookup.Scope(random.IntN(3)), Budget: drawDuration(), Timeout: drawDuration(), RequiresFresh: random.IntN(4) == 0,
+		}}
 		for range 1 + random.IntN(16) {
 			key := []byte(drawKey(random, "order", "price", "stock", "strict", "card", "label", "copy"))
 			if random.IntN(100) == 0 {

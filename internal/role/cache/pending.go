@@ -133,7 +133,7 @@ func (p *pendingRead) findTableRead(firstTable int, item *lookup.Item) *tableRea
 	if p.tables = slices.Grow(p.tables, 1)[:last+1]; p.tables[last] == nil {
 		p.tables[last] = &tableRead{parent: p}
 	}
-	p.tables[last].route, p.tables[last].memory.Memory.Budget = route, p.batch.Memory.Budget
+	p.tables[last].route, p.tables[last].arena.Memory.Budget = route, p.batch.Arena.Memory.Budget
 	return p.tables[last]
 }
 
@@ -161,12 +161,11 @@ func (p *pendingRead) startSecondRounds(requests [][]lookup.Item) {
 	p.openPartCount.Store(int32(len(requests)))
 	for _, items := range requests {
 		p.cache.startWork(func() {
-			request := &lookup.Batch{Items: items}
-			request.SetHeader(p.batch.GetHeader())
+			request := &lookup.Batch{RequestHeader: p.batch.RequestHeader, Items: items}
 			lookup.CompleteSnapshots(request, p.cache.env.Clock, func(pinned *lookup.Batch) {
 				// Its values replace ones that are charged until the read completes.
-				pinned.Memory.Budget = p.batch.Memory.Budget
-				defer pinned.ReleaseValues()
+				pinned.Arena.Memory.Budget = p.batch.Arena.Memory.Budget
+				defer pinned.Arena.ReleaseValues()
 				p.readNested(pinned)
 			})
 			for i := range items {
@@ -200,19 +199,19 @@ func (p *pendingRead) computeTimeout() time.Duration {
 
 func (p *pendingRead) complete() {
 	batch := p.batch
-	admittedBytes := batch.GetValueBytes()
+	admittedBytes := batch.Arena.GetValueBytes()
 	for _, t := range p.tables {
-		admittedBytes += t.memory.GetValueBytes()
+		admittedBytes += t.arena.GetValueBytes()
 	}
 	for _, part := range p.forwarded {
-		admittedBytes += part.GetValueBytes()
+		admittedBytes += part.Arena.GetValueBytes()
 	}
-	batch.ReleaseValues()
-	batch.AdmittedBytes = admittedBytes
+	batch.Arena.ReleaseValues()
+	batch.Arena.AdmittedBytes = admittedBytes
 	for i := range batch.Items {
 		if item := &batch.Items[i]; item.Found {
 			prefetch.LoadSlice(item.Value)
-			batch.ReserveValue(&item.Answer, len(item.Value))
+			batch.Arena.ReserveValue(&item.Answer, len(item.Value))
 		}
 	}
 	if p.output == nil {
@@ -225,7 +224,7 @@ func (p *pendingRead) complete() {
 		t.release()
 	}
 	for _, part := range p.forwarded {
-		part.ReleaseValues()
+		part.Arena.ReleaseValues()
 	}
 	p.layout, p.batch, p.items, p.output, p.onDone, p.tables, p.forwarded = nil, nil, nil, nil, nil, p.tables[:0], nil
 	p.cache.pendingReads.Put(p)

@@ -34,37 +34,37 @@ func (t *tableRead) startComputation() {
 	}
 	r.addPostponedRows(view, p.batch, keyspace.MaxBatchKeys)
 	p.cache.startRead(p.layout, &r.inputs, p.startedAt, p.deadline, p.output, func() {
-		r.admitRows(&t.memory)
-		if r.computeRows(view, &t.memory, maxInlineWorkBytes, false); r.computedCount == len(r.rows) && len(r.postponed) == 0 {
+		r.admitRows(&t.arena)
+		if r.computeRows(view, &t.arena, maxInlineWorkBytes, false); r.computedCount == len(r.rows) && len(r.postponed) == 0 {
 			r.release()
 			t.finish()
 			return
 		}
 		// With an output, the values are valid only until this function returns.
 		for i := 0; i < len(r.inputs.Items) && p.output != nil; i++ {
-			r.inputs.Items[i].Value = r.inputs.CopyBytes(r.inputs.Items[i].Value)
+			r.inputs.Items[i].Value = r.inputs.Arena.CopyBytes(r.inputs.Items[i].Value)
 		}
 		p.cache.startWork(func() {
-			p.finishRows(r, view, &t.memory)
+			p.finishRows(r, view, &t.arena)
 			t.finish()
 		})
 	})
 }
 
-// admitRows lets batch take rows of about the size of the inputs, so that an overload does not discard the reads
+// admitRows lets arena take rows of about the size of the inputs, so that an overload does not discard the reads
 // that already hold memory.
-func (r *rowComputation) admitRows(batch *lookup.Batch) {
-	inputBytes := r.inputs.GetValueBytes()
-	batch.AdmittedBytes = batch.GetValueBytes() + inputBytes + min(inputBytes, memory.UnchargedBytes+inputBytes/8)
+func (r *rowComputation) admitRows(arena *lookup.Arena) {
+	inputBytes := r.inputs.Arena.GetValueBytes()
+	arena.AdmittedBytes = arena.GetValueBytes() + inputBytes + min(inputBytes, memory.UnchargedBytes+inputBytes/8)
 }
 
 // finishRows blocks until it has visited the added rows of r, whose inputs are read, and then the postponed ones.
 // It releases r. Rows from different batches of inputs can have different as-ofs, which the caller aligns.
-func (p *pendingRead) finishRows(r *rowComputation, view *config.View, batch *lookup.Batch) {
+func (p *pendingRead) finishRows(r *rowComputation, view *config.View, arena *lookup.Arena) {
 	defer r.release()
 	for {
 		for r.computedCount < len(r.rows) {
-			if !p.computeForTurn(r, view, batch) {
+			if !p.computeForTurn(r, view, arena) {
 				p.refuseRows(r.rows[r.computedCount:], computationTimeout)
 				p.refuseRows(r.postponed, computationTimeout)
 				return
@@ -89,12 +89,12 @@ func (p *pendingRead) finishRows(r *rowComputation, view *config.View, batch *lo
 		// Inputs beyond the limit of a batch would be fetched in vain.
 		r.addPostponedRows(view, p.batch, cmp.Or(2*finishedCount, len(r.rows)/2))
 		p.readNested(&r.inputs)
-		r.admitRows(batch)
+		r.admitRows(arena)
 	}
 }
 
 // computeForTurn waits for a processor, and reports false if the read's deadline has passed.
-func (p *pendingRead) computeForTurn(r *rowComputation, view *config.View, batch *lookup.Batch) bool {
+func (p *pendingRead) computeForTurn(r *rowComputation, view *config.View, arena *lookup.Arena) bool {
 	c := p.cache
 	ctx, cancel := context.WithTimeout(c.ctx, p.deadline.Sub(c.env.Clock.Now()))
 	defer cancel()
@@ -103,7 +103,7 @@ func (p *pendingRead) computeForTurn(r *rowComputation, view *config.View, batch
 	}
 	defer c.computations.Release(1)
 	for endsAt := min(p.deadline, c.env.Clock.Now().Add(computationTurn)); r.computedCount < len(r.rows) && c.env.Clock.Now() < endsAt; {
-		r.computeRows(view, batch, stepWorkBytes, true)
+		r.computeRows(view, arena, stepWorkBytes, true)
 	}
 	return true
 }

@@ -88,7 +88,9 @@ func TestSourceOutageAppliesPolicyAndRecoversWithoutRefill(t *testing.T) {
 			require.Zero(t, refused.latency)
 		}
 		require.Equal(t, freshness.StatusDegraded, c.readKey(0, "stock:a", 0).status)
-		strict := &lookup.Batch{RequiresFresh: true, Items: []lookup.Item{{Key: []byte("stock:a")}}}
+		strict := &lookup.Batch{
+			RequestHeader: lookup.RequestHeader{RequiresFresh: true}, Items: []lookup.Item{{Key: []byte("stock:a")}},
+		}
 		require.Equal(t, lookup.StateRefused, c.readBatch(0, strict)[0].State)
 		require.Equal(t, readCount, c.countReplicaReads())
 		require.Equal(t, freshness.StatusDegraded, c.readKey(0, "stock:missing", 0).status)
@@ -135,7 +137,7 @@ func TestTightenedBudgetAndReserveEscalate(t *testing.T) {
 	runWithCluster(t, withoutBypass, 1, func(t *testing.T, c *testCluster) {
 		setLag(c.replicas, 1700*time.Millisecond)
 		time.Sleep(3 * time.Second)
-		for i, batch := range []*lookup.Batch{{}, {Reserve: 400 * time.Millisecond}, {Budget: time.Second}} {
+		for i, batch := range []*lookup.Batch{{}, {RequestHeader: lookup.RequestHeader{Reserve: 400 * time.Millisecond}}, {RequestHeader: lookup.RequestHeader{Budget: time.Second}}} {
 			batch.AddKey(fmt.Append(nil, "order:", i), 0)
 			require.Equal(t, freshness.StatusFresh, c.readBatch(0, batch)[0].status)
 			require.EqualValues(t, i, c.source.keyCount.Load())
@@ -154,7 +156,9 @@ func TestKeysOfOtherShardsAreForwarded(t *testing.T) {
 			require.Equal(t, freshness.StatusFresh, actual.status, actual.Reason)
 		}
 		require.InDelta(t, 1500, c.caches[1].GetStatus().Details["entry_count"], 150)
-		foreign := &lookup.Batch{IsForwarded: true, Items: []lookup.Item{{Key: []byte("order:{a}")}}}
+		foreign := &lookup.Batch{
+			RequestHeader: lookup.RequestHeader{IsForwarded: true}, Items: []lookup.Item{{Key: []byte("order:{a}")}},
+		}
 		require.Contains(t, c.readBatch(0, foreign)[0].Reason, "slot=15495")
 	})
 }

@@ -101,16 +101,17 @@ func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
 	// reservedBytes is what earlier attempts at the same item have reserved.
 	var reservedBytes int
 	copyValue := func(value []byte) []byte {
-		if entry.Generation != state.generation || !r.batch.ReserveValue(&item.Answer, max(0, len(value)-reservedBytes)) {
+		if entry.Generation != state.generation ||
+			!r.batch.Arena.ReserveValue(&item.Answer, max(0, len(value)-reservedBytes)) {
 			return nil
 		}
 		reservedBytes = max(reservedBytes, len(value))
-		if len(value) >= entrytable.MinPinnedBytes && r.batch.MayBorrowValues {
+		if len(value) >= entrytable.MinPinnedBytes && r.batch.Arena.MayBorrowValues {
 			table.PinValue(value)
-			r.batch.BorrowValue(table, item, value)
+			r.batch.Arena.BorrowValue(table, item, value)
 			return value
 		}
-		return r.batch.CopyBytes(value)
+		return r.batch.Arena.CopyBytes(value)
 	}
 	for i := range items {
 		item = &items[i]

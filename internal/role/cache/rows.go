@@ -71,7 +71,7 @@ func (r *rowComputation) clearRows() {
 // reset starts a batch of inputs for rows of batch.
 func (r *rowComputation) reset(view *config.View, batch *lookup.Batch) {
 	r.clearRows()
-	r.inputs.SetHeader(batch.GetHeader())
+	r.inputs.RequestHeader = batch.RequestHeader
 	// An input without a hash tag can be on another shard than its row.
 	r.inputs.Scope, r.inputs.InputsOf, r.inputs.IsForwarded = lookup.ScopeBatch, view.Name, false
 }
@@ -95,14 +95,14 @@ func (r *rowComputation) addInput(key []byte, floor freshness.CommitIndex) (item
 		}
 		r.inputIndexes[identity] = len(r.inputs.Items)
 	}
-	r.inputs.AddKey(r.inputs.CopyBytes(key), floor)
+	r.inputs.AddKey(r.inputs.Arena.CopyBytes(key), floor)
 	return len(r.inputs.Items) - 1
 }
 
 // addPostponedRows starts a batch of inputs that another node accepts, for up to maxRowCount postponed rows.
 func (r *rowComputation) addPostponedRows(view *config.View, batch *lookup.Batch, maxRowCount int) {
 	r.reset(view, batch)
-	r.inputs.Memory.Budget = batch.Memory.Budget
+	r.inputs.Arena.Memory.Budget = batch.Arena.Memory.Budget
 	if len(r.postponed) > 2*residentRowCount && !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
 		r.inputIndexes = map[inputIdentity]int{}
 	}
@@ -112,9 +112,11 @@ func (r *rowComputation) addPostponedRows(view *config.View, batch *lookup.Batch
 	r.postponed = slices.Delete(r.postponed, 0, len(r.rows))
 }
 
-// computeRows continues to answer each row whose inputs have a common index, in the memory of batch. It stops
+// computeRows continues to answer each row whose inputs have a common index, in arena. It stops
 // before the row that would exceed maxWorkBytes, unless that is its first and needsProgress.
-func (r *rowComputation) computeRows(view *config.View, batch *lookup.Batch, maxWorkBytes int, needsProgress bool) (workBytes int) {
+func (r *rowComputation) computeRows(
+	view *config.View, arena *lookup.Arena, maxWorkBytes int, needsProgress bool,
+) (workBytes int) {
 	for inputCount := 1 + len(view.Joins); r.computedCount < len(r.rows); r.computedCount++ {
 		row, references := r.rows[r.computedCount], r.references[r.computedCount*inputCount:][:inputCount]
 		if r.memoryRefusal.reason != "" {
@@ -133,8 +135,8 @@ func (r *rowComputation) computeRows(view *config.View, batch *lookup.Batch, max
 		workBytes += rowWorkBytes + max(inputBytes, len(r.buffer))
 		switch {
 		case !row.Found:
-		case batch.ReserveValue(&row.Answer, len(r.buffer)):
-			row.Value, row.Version = batch.CopyBytes(r.buffer), row.ValidFrom
+		case arena.ReserveValue(&row.Answer, len(r.buffer)):
+			row.Value, row.Version = arena.CopyBytes(r.buffer), row.ValidFrom
 		default:
 			r.memoryRefusal = failure{row.Code, row.Reason}
 		}
@@ -180,14 +182,14 @@ func (c *Cache) computeResidentRows(r *readState, route *tableRoute) (isComplete
 	remainingBytes := maxInlineWorkBytes
 	for items := range slices.Chunk(r.batch.Items, residentRowCount) {
 		r.rows.reset(route.View, r.batch)
-		r.rows.inputs.MaxValueBytes = maxInlineWorkBytes
+		r.rows.inputs.Arena.MaxValueBytes = maxInlineWorkBytes
 		for i := range items {
 			if item := &items[i]; item.State == lookup.StatePending && route.hasKey(item.Key) {
 				r.rows.addRow(route.View, item)
 			}
 		}
 		c.readEntries(r.layout, &r.rows.inputs, r.now)
-		remainingBytes -= r.rows.computeRows(route.View, r.batch, remainingBytes, false)
+		remainingBytes -= r.rows.computeRows(route.View, &r.batch.Arena, remainingBytes, false)
 		// The batch can hold several requests, and the rows of the next may fit.
 		r.rows.memoryRefusal = failure{}
 		for _, row := range r.rows.rows {

@@ -45,7 +45,7 @@ func TestBusyKeysOfLaggingShardsAreReadAtOneAsOf(t *testing.T) {
 		})
 		for round := range 40 {
 			time.Sleep(20 * time.Millisecond)
-			batch := &lookup.Batch{Scope: lookup.ScopeBatch}
+			batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{Scope: lookup.ScopeBatch}}
 			for i := range 10 {
 				batch.AddKey(fmt.Append(nil, []string{"price:", "card:", "label:"}[i*round%3], i), 0)
 			}

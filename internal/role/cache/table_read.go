@@ -16,7 +16,7 @@ const (
 	// the difference between the moments at which two nodes learn an index.
 	minFloorWait = 150 * time.Millisecond
 	// maxFillKeys is how many keys of one table and read are fetched at once. It bounds the values that are in
-	// memory before the read is found to exceed keyspace.MaxReadBytes.
+	// arena before the read is found to exceed keyspace.MaxReadBytes.
 	maxFillKeys = 1024
 	// maxPooledBytes bounds the memory that an unused tableRead keeps.
 	maxPooledBytes = 256 << 10
@@ -28,10 +28,10 @@ type tableRead struct {
 	tableState
 	parent *pendingRead
 	tasks  []keyTask
-	// memory holds copies of values, because the parts of a read run concurrently.
-	memory lookup.Batch
-	rows   rowComputation
-	reply  *fillReply
+	// arena holds copies of values, because the parts of a read run concurrently.
+	arena lookup.Arena
+	rows  rowComputation
+	reply *fillReply
 
 	// requiredIndex is the lowest position at which the keys can have a common as-of.
 	requiredIndex freshness.CommitIndex
@@ -142,17 +142,17 @@ func (t *tableRead) renewAnswer(task *keyTask) {
 		if !t.reserveValue(item, len(entry.Value)) {
 			return
 		}
-		entry.Value, knownIndex = t.memory.CopyBytes(entry.Value), entry.AsOf
+		entry.Value, knownIndex = t.arena.CopyBytes(entry.Value), entry.AsOf
 	default:
 		return
 	}
 	t.answerItem(item, &entry, max(knownIndex, d.window.through))
 }
 
-// reserveValue is lookup.Batch.ReserveValue. An overload refuses all keys of t and frees their values, so that
+// reserveValue is lookup.Arena.ReserveValue. An overload refuses all keys of t and frees their values, so that
 // another read can complete.
 func (t *tableRead) reserveValue(item *lookup.Item, byteCount int) bool {
-	if t.memory.ReserveValue(&item.Answer, byteCount) {
+	if t.arena.ReserveValue(&item.Answer, byteCount) {
 		return true
 	}
 	if item.Code == lookup.CodeOverloaded {
@@ -160,7 +160,7 @@ func (t *tableRead) reserveValue(item *lookup.Item, byteCount int) bool {
 			t.tasks[i].item.Answer = item.Answer
 		}
 		t.route.counters.add(0, counterRefusals+int(lookup.CodeOverloaded), uint64(len(t.tasks)))
-		t.memory.Reset()
+		t.arena.Reset()
 	}
 	return false
 }
@@ -237,9 +237,9 @@ func (t *tableRead) finishSnapshot(tasks []keyTask) {
 
 // moveValues lets the values outlive release.
 func (t *tableRead) moveValues() {
-	for i := 0; i < len(t.tasks) && len(t.memory.Storage) > 0; i++ {
+	for i := 0; i < len(t.tasks) && len(t.arena.Storage) > 0; i++ {
 		if item := t.tasks[i].item; item.Found {
-			item.Value = t.parent.batch.CopyBytes(item.Value)
+			item.Value = t.parent.batch.Arena.CopyBytes(item.Value)
 		}
 	}
 }
@@ -248,9 +248,9 @@ func (t *tableRead) moveValues() {
 func (t *tableRead) release() {
 	t.releaseReply()
 	clear(t.tasks)
-	t.memory.Reset()
-	if cap(t.memory.Storage)+cap(t.rows.inputs.Storage) > maxPooledBytes {
-		t.memory, t.rows = lookup.Batch{}, rowComputation{}
+	t.arena.Reset()
+	if cap(t.arena.Storage)+cap(t.rows.inputs.Arena.Storage) > maxPooledBytes {
+		t.arena, t.rows = lookup.Arena{}, rowComputation{}
 	}
 	t.tableState, t.tasks, t.hasEscalated, t.hasLargeValue, t.cause = tableState{}, t.tasks[:0], false, false, failure{}
 }

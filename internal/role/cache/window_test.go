@@ -109,7 +109,7 @@ func TestHotKeyDoesNotFillTheWindow(t *testing.T) {
 
 		// readBatch compares each answer with the model. Only a recent version is still known.
 		for _, index := range []freshness.CommitIndex{indexes[1], indexes[len(indexes)-3]} {
-			batch := &lookup.Batch{IsPinned: true}
+			batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{IsPinned: true}}
 			batch.AddKey([]byte("strict:resident"), index)
 			actual := c.readBatch(0, batch)[0]
 			require.Equal(t, lookup.StateAnswered, actual.State, actual.Reason)

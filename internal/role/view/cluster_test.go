@@ -208,7 +208,7 @@ func (c *testCluster) readKeys(b *testBuilder, keys ...string) (items []lookup.I
 }
 
 func (c *testCluster) readDefinition(b *testBuilder, fingerprint string, keys ...string) []lookup.Item {
-	batch, itemIndexes := &lookup.Batch{Definition: fingerprint}, []int(nil)
+	batch, itemIndexes := &lookup.Batch{RequestHeader: lookup.RequestHeader{Definition: fingerprint}}, []int(nil)
 	for i, key := range keys {
 		batch.AddKey([]byte(key), 0)
 		itemIndexes = append(itemIndexes, i)

@@ -153,7 +153,7 @@ func (c *Cache) answerItems(batch *lookup.Batch, position freshness.CommitIndex,
 func (c *Cache) answerItem(batch *lookup.Batch, item *lookup.Item, table *config.Table, asOf freshness.CommitIndex) {
 	if item.Floor > c.index {
 		item.RefuseWithCode(lookup.CodeFloorNotReached, fmt.Sprintf("as_of=%d is below the session's floor=%d", c.index, item.Floor))
-	} else if value, version := c.findRow(item.Key, asOf); batch.ReserveValue(&item.Answer, len(value)) {
+	} else if value, version := c.findRow(item.Key, asOf); batch.Arena.ReserveValue(&item.Answer, len(value)) {
 		item.Answer = lookup.Answer{
 			State: lookup.StateAnswered, Found: version != 0, Value: value, Version: version, AsOf: asOf, ValidFrom: cmp.Or(version, asOf), ValidThrough: asOf,
 			Moment: freshness.NewMoment(c.env.Clock.Now().Add(-c.behavior.Age)), Limits: table.Path.Limits.TightenBudget(batch.Budget),

@@ -54,11 +54,11 @@ func (r *responder) startPendingCall(g *callGroup, call groupedCall, receivedAt 
 	p.Payload = nil
 	g.userCount.Add(1)
 	batch := &p.batch
-	batch.SetHeader(g.batch.GetHeader())
+	batch.RequestHeader = g.batch.RequestHeader
 	batch.Items, batch.Timeout = slices.Clip(items), call.timeout
-	batch.Memory.Budget = r.replyMemory
+	batch.Arena.Memory.Budget = r.replyMemory
 	for i := range items {
-		items[i].Key = g.batch.CopyBytes(items[i].Key)
+		items[i].Key = g.batch.Arena.CopyBytes(items[i].Key)
 	}
 	r.pendingCount.Add(1)
 	if r.asyncReader != nil {
@@ -84,7 +84,7 @@ func refusePendingItems(items []lookup.Item, reason string) {
 func (p *pendingCall) sendReply() {
 	now := p.responder.Clock.Now()
 	p.Reply(func(buffer []byte) []byte {
-		return p.batch.AppendResponse(p.batch.FitValues(buffer, p.batch.Items), now, now.Sub(p.receivedAt))
+		return p.batch.AppendResponse(p.batch.Arena.FitValues(buffer, p.batch.Items), now, now.Sub(p.receivedAt))
 	})
 	p.responder.pendingCount.Add(-1)
 	p.inputMemory.Resize(0)
@@ -92,7 +92,7 @@ func (p *pendingCall) sendReply() {
 	p.batch.Reset()
 	p.group.release()
 	p.group, p.batch.Items = nil, nil
-	if cap(p.batch.Storage) <= maxPooledBytes {
+	if cap(p.batch.Arena.Storage) <= maxPooledBytes {
 		p.Call, p.responder = wire.Call{}, nil
 		pendingCallPool.Put(p)
 	}

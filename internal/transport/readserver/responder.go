@@ -117,7 +117,7 @@ var callGroupPool = sync.Pool{New: func() any { return new(callGroup) }}
 
 func newCallGroup(header lookup.RequestHeader) *callGroup {
 	g := callGroupPool.Get().(*callGroup)
-	g.batch.SetHeader(header)
+	g.batch.RequestHeader = header
 	g.userCount.Store(1)
 	return g
 }
@@ -156,14 +156,14 @@ func (r *responder) addCall(call wire.Call, decision admission.Decision) {
 		return
 	}
 	header.Timeout = 0
-	if r.group != nil && (header != r.group.batch.GetHeader() || len(r.group.batch.Items)+keyCount > r.groupKeyLimit) {
+	if r.group != nil && (header != r.group.batch.RequestHeader || len(r.group.batch.Items)+keyCount > r.groupKeyLimit) {
 		r.answerGroup()
 		r.startNextGroup()
 		r.flushHeldReplies(r.groupStartedAt)
 	}
 	if r.group == nil {
 		r.group = newCallGroup(header)
-		r.group.batch.Memory.Budget = r.replyMemory
+		r.group.batch.Arena.Memory.Budget = r.replyMemory
 	}
 	batch := &r.group.batch
 	start := len(batch.Items)
@@ -216,7 +216,7 @@ func (r *responder) answerGroup() {
 		items := g.batch.Items[call.start:call.end]
 		if !lookup.HasPendingItem(items) || !r.startPendingCall(g, call, now) {
 			call.ReplyInline(func(buffer []byte) []byte {
-				return lookup.AppendAnswers(g.batch.FitValues(buffer, items), items, now, 0)
+				return lookup.AppendAnswers(g.batch.Arena.FitValues(buffer, items), items, now, 0)
 			})
 		}
 	}

@@ -25,7 +25,7 @@ import (
 type echoReader struct{ residentCallCount atomic.Int64 }
 
 func answerWithKey(batch *lookup.Batch, item *lookup.Item) {
-	item.Answer = lookup.Answer{State: lookup.StateAnswered, Found: true, Value: batch.CopyBytes(item.Key), Version: 1, ValidFrom: 1, AsOf: 1, ValidThrough: 1}
+	item.Answer = lookup.Answer{State: lookup.StateAnswered, Found: true, Value: batch.Arena.CopyBytes(item.Key), Version: 1, ValidFrom: 1, AsOf: 1, ValidThrough: 1}
 	item.Limits.Budget = batch.Budget
 }
 
@@ -90,7 +90,7 @@ func TestGroupedReadsKeepTheirOwnKeysOptionsAndLatency(t *testing.T) {
 			{[]string{"a", "b"}, 0, 0}, {[]string{"c", "slow-d"}, 0, time.Second}, {nil, 0, 0},
 			{[]string{"g", "miss-h"}, 0, 0}, {[]string{"miss-i", "slow-j"}, 0, time.Second}, {[]string{"e"}, 0, 0}, {[]string{"f"}, time.Minute, 0},
 		} {
-			batch := lookup.Batch{Budget: request.budget}
+			batch := lookup.Batch{RequestHeader: lookup.RequestHeader{Budget: request.budget}}
 			for _, key := range request.keys {
 				batch.AddKey([]byte(key), 0)
 			}
