@@ -32,8 +32,11 @@ func FormatTableStatus(cause string, blockedViews []string) string {
 	return strings.Join(append([]string{cause}, blockedViews...), blockedViewsSeparator)
 }
 
-// ParseTableStatus splits a result of FormatTableStatus. blockedViews has each fingerprint as a substring.
-func ParseTableStatus(value string) (cause, blockedViews string) {
-	cause, blockedViews, _ = strings.Cut(value, blockedViewsSeparator)
-	return cause, blockedViews
+// ParseTableStatus splits a result of FormatTableStatus.
+func ParseTableStatus(value string) (cause string, blockedViews *ViewSet) {
+	cause, fingerprints, hasBlockedViews := strings.Cut(value, blockedViewsSeparator)
+	if !hasBlockedViews {
+		return cause, nil
+	}
+	return cause, NewViewSet(strings.Split(fingerprints, blockedViewsSeparator)...)
 }

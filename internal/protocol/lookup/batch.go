@@ -10,6 +10,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 // MaxDuration is the longest that a node works on one read before it refuses the remaining keys.
@@ -179,8 +180,10 @@ type Answer struct {
 	Moment                  freshness.Moment
 	// Limits are those of the key's path, tightened by Batch.Budget. Only caches set them.
 	Limits freshness.Limits
-	// Reason explains a refusal. In the answer of a stored dataset it holds the blockedViews of keyspace.ParseTableStatus at AsOf.
+	// Reason explains a refusal.
 	Reason string
+	// BlockedViews, in the answer of a stored dataset, are the views that must not be computed from it at AsOf.
+	BlockedViews *keyspace.ViewSet
 }
 
 // Refuse replaces a with a refusal of CodeUnavailable.

@@ -135,10 +135,7 @@ func (b *Batch) AppendResponse(buffer []byte, now clock.Time, held time.Duration
 
 // AppendAnswers is Batch.AppendResponse for some items.
 func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Duration) []byte {
-	blockedViews := findBlockedViews(items)
-	if buffer = appendFlagged(buffer, uint64(max(0, held)), blockedViews != ""); blockedViews != "" {
-		buffer = codec.AppendBytes(buffer, blockedViews)
-	}
+	buffer = newResponseHeader(items, held).appendTo(buffer)
 	previous := &noAnswer
 	for i := range items {
 		answer, flagsIndex := &items[i].Answer, len(buffer)
@@ -197,16 +194,6 @@ func readFlagged(decoder *codec.Decoder) (value uint64, hasField bool) {
 	return flagged >> 1, flagged&1 != 0
 }
 
-// findBlockedViews returns the Reason that the answered items share, since one read has one index of its dataset.
-func findBlockedViews(items []Item) string {
-	for i := range items {
-		if items[i].State == StateAnswered {
-			return items[i].Reason
-		}
-	}
-	return ""
-}
-
 // AppendRefusal encodes the response that refuses all keyCount keys, in a size that does not depend on their number.
 func AppendRefusal(buffer []byte, keyCount int, code Code, reason string) []byte {
 	buffer = AppendAnswers(buffer, nil, 0, 0)
@@ -223,11 +210,8 @@ var noAnswer Answer
 // Their values alias payload. visit sees no answer at or after a malformed one.
 func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit func(position int, answer Answer)) error {
 	decoder := codec.NewDecoder(payload)
-	held, hasBlockedViews := readFlagged(&decoder)
-	answer, reason := Answer{State: StateAnswered}, ""
-	if hasBlockedViews {
-		answer.Reason = decoder.ReadString()
-	}
+	header := readResponseHeader(&decoder)
+	answer, reason := Answer{State: StateAnswered, BlockedViews: header.blockedViews}, ""
 	for position := range answerCount {
 		flags := decoder.ReadBoundedUint(allFlags)
 		if state := State(flags & stateMask); state != StateAnswered {
@@ -248,7 +232,7 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 			}
 			break
 		}
-		answer.readFields(&decoder, flags, sentAt, time.Duration(held))
+		answer.readFields(&decoder, flags, sentAt, header.held)
 		if decoder.IsMalformed() || answer.ValidFrom > answer.AsOf || answer.Found && answer.Version == 0 {
 			return codec.ErrMalformed
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 func TestRareFieldsTakeBytesOnlyWhenSet(t *testing.T) {
@@ -19,7 +20,7 @@ func TestRareFieldsTakeBytesOnlyWhenSet(t *testing.T) {
 	require.Len(t, encode(usual), 7)
 
 	rare := usual
-	rare.Version, rare.Reason = freshness.MaxCommitIndex-1, "view"
+	rare.Version, rare.BlockedViews = freshness.MaxCommitIndex-1, keyspace.NewViewSet("ab12", "cd34")
 	rare.ValidFrom, rare.AsOf, rare.ValidThrough = freshness.MaxCommitIndex, freshness.MaxCommitIndex, freshness.MaxCommitIndex
 	encode(rare)
 }

@@ -15,8 +15,10 @@ type tableStatus struct {
 	table string
 	// isRead is false if a CachedDataset has skipped the row.
 	isRead, isFound bool
-	value           string
-	version         freshness.CommitIndex
+	// cause is empty unless the row forbids reads.
+	cause        string
+	blockedViews *keyspace.ViewSet
+	version      freshness.CommitIndex
 }
 
 var restoreStatusKey = keyspace.AppendTableStatusKey(nil, keyspace.AllTables)
@@ -54,7 +56,8 @@ func (g *keyGroup) recordStatus(position int, value []byte, version freshness.Co
 		return false
 	}
 	status := &g.statuses[position-len(g.itemIndexes)]
-	status.isRead, status.isFound, status.value, status.version = true, version != 0, string(value), version
+	status.isRead, status.isFound, status.version = true, version != 0, version
+	status.cause, status.blockedViews = keyspace.ParseTableStatus(string(value))
 	return true
 }
 
@@ -76,12 +79,12 @@ func (g *keyGroup) applyStatuses(item *lookup.Item) {
 		if !slices.Contains(g.listBaseTables(item.Key), status.table) {
 			continue
 		}
-		if reason := DescribeTableRefusal(status.table, status.isFound, status.value); reason != "" {
+		if reason := DescribeTableRefusal(status.table, status.isFound, status.cause); reason != "" {
 			item.RefuseWithCode(lookup.CodeRowFailed, reason)
 			return
 		}
 		item.ValidFrom = max(item.ValidFrom, min(status.version, item.AsOf))
-		_, item.Reason = keyspace.ParseTableStatus(status.value)
+		item.BlockedViews = status.blockedViews
 	}
 }
 

@@ -266,11 +266,11 @@ func (k *keyTask) acceptAnswer(answer *lookup.Answer, entry *entrytable.Entry, i
 		t.cause = failure{k.item.Code, k.item.Reason}
 	case isCovered:
 		t.answerItem(k.item, entry, max(answer.ValidThrough, t.route.dataset.window.through))
-	case t.route.describeBlockedView(answer.Reason) != "":
-		t.cause = failure{lookup.CodeRowFailed, t.route.describeBlockedView(answer.Reason)}
+	case t.route.describeBlockedView(answer.BlockedViews) != "":
+		t.cause = failure{lookup.CodeRowFailed, t.route.describeBlockedView(answer.BlockedViews)}
 	case answer.Moment >= k.item.Moment:
 		k.item.Answer = *answer
-		k.item.Limits, k.item.Reason = t.limits, ""
+		k.item.Limits, k.item.BlockedViews = t.limits, nil
 	}
 }
 

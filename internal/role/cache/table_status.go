@@ -3,7 +3,6 @@ package cache
 import (
 	"cmp"
 	"maps"
-	"strings"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -21,10 +20,10 @@ type tableStatuses struct {
 	streamed, reported blockedViews
 }
 
-// blockedViews holds fingerprints, as keyspace.ParseTableStatus returns them, from the status rows at index.
+// blockedViews holds the views of the status rows at index.
 type blockedViews struct {
-	fingerprints string
-	index        freshness.CommitIndex
+	views *keyspace.ViewSet
+	index freshness.CommitIndex
 }
 
 type tableStatus struct {
@@ -39,13 +38,13 @@ func (d *dataset) applyTableStatus(table []byte, committed *change.Change) {
 		// A restore writes no row before every cache has the settings that hide it.
 		return
 	}
-	cause, fingerprints := keyspace.ParseTableStatus(string(committed.Value))
+	cause, views := keyspace.ParseTableStatus(string(committed.Value))
 	status := tableStatus{index: committed.Index}
 	if cause != "" {
 		status.reason = lookup.DescribeTableRefusal(string(table), cause)
 	}
 	previous := d.getStatuses()
-	next := tableStatuses{tables: map[string]tableStatus{}, streamed: blockedViews{fingerprints, committed.Index}}
+	next := tableStatuses{tables: map[string]tableStatus{}, streamed: blockedViews{views, committed.Index}}
 	maps.Copy(next.tables, previous.tables)
 	next.tables[string(table)] = status
 	if previous.reported.index > committed.Index {
@@ -63,23 +62,23 @@ func (d *dataset) getStatuses() tableStatuses {
 
 // recordBlockedViews must precede the entry of answer. The caller holds store.mutex.
 func (d *dataset) recordBlockedViews(answer *lookup.Answer) {
-	if answer.Reason == "" || answer.AsOf < d.window.minKnownIndex {
+	if answer.BlockedViews == nil || answer.AsOf < d.window.minKnownIndex {
 		return
 	}
 	next := d.getStatuses()
-	isReported := strings.Contains(next.reported.fingerprints, answer.Reason)
+	isReported := next.reported.views.ContainsAll(answer.BlockedViews)
 	if answer.AsOf <= next.streamed.index || isReported && answer.AsOf <= next.reported.index {
 		return
 	}
 	if next.reported.index = max(next.reported.index, answer.AsOf); !isReported {
-		next.reported.fingerprints += " " + answer.Reason
+		next.reported.views = next.reported.views.ComputeUnion(answer.BlockedViews)
 	}
 	d.statuses.Store(&next)
 }
 
-// describeBlockedView returns "" unless the route is that of a view among fingerprints, or of its inputs.
-func (r *tableRoute) describeBlockedView(fingerprints string) string {
-	if r.View == nil || !strings.Contains(fingerprints, r.View.Fingerprint) {
+// describeBlockedView returns "" unless the route is that of a view among views, or of its inputs.
+func (r *tableRoute) describeBlockedView(views *keyspace.ViewSet) string {
+	if r.View == nil || !views.Contains(r.View.Fingerprint) {
 		return ""
 	}
 	return lookup.DescribeTableRefusal(r.Name, "this view, or one below it, does not fit the types of its columns; `freshpath status` names them")
@@ -98,7 +97,8 @@ func (s *tableState) applyStatuses(statuses *tableStatuses, item *lookup.Item) b
 		for _, name := range s.route.BaseTables {
 			s.status = tableStatus{reason: cmp.Or(s.status.reason, statuses.tables[name].reason), index: max(s.status.index, statuses.tables[name].index)}
 		}
-		s.status.reason = cmp.Or(s.status.reason, s.route.describeBlockedView(statuses.streamed.fingerprints), s.route.describeBlockedView(statuses.reported.fingerprints))
+		s.status.reason = cmp.Or(s.status.reason,
+			s.route.describeBlockedView(statuses.streamed.views), s.route.describeBlockedView(statuses.reported.views))
 	}
 	if s.status.reason == "" {
 		return false
