@@ -1,0 +1,26 @@
+package viewlang
+
+// Column describes one SQL column.
+type Column struct {
+	Name string
+	// Type is the result of format_type for the column's type without domains and with its modifier, such as
+	// "numeric(4,2)", "character(3)" or "timestamp with time zone[]". It is "enum" or "enum[]" for every enum, and
+	// an extension's type has no schema, as in "citext".
+	Type string
+	// Collation is the name of the column's collation, or empty if that orders by bytes.
+	Collation string
+	// IsNondeterministic says that the collation can call different bytes equal.
+	IsNondeterministic bool
+}
+
+// Table describes the mapping of a SQL table.
+type Table struct {
+	// From is equal for two mappings of one SQL table.
+	From string
+	// Key column i lies between KeyLiterals i and i+1.
+	KeyLiterals []string
+	KeyColumns  []Column
+	// ValueColumns are the fields of a row or, if IsSingleValue, the one column that is the whole row.
+	ValueColumns  []Column
+	IsSingleValue bool
+}
