@@ -26,11 +26,12 @@ type clusterCommand struct {
 }
 
 type clusterUpCommand struct {
-	Dir      string `required:"" help:"Directory for the data, the logs and cluster.json." placeholder:"D"`
-	Config   string `help:"Configuration file; it replaces the one that D has stored." placeholder:"FILE"`
-	BasePort int    `default:"7001" help:"First port; 0 finds free ones."`
-	Faults   bool   `help:"Allow 'freshpath fault'."`
-	Secure   bool   `help:"Require TLS and credentials, with the files in D/security. D then stays secured."`
+	Dir        string `required:"" help:"Directory for the data, the logs and cluster.json." placeholder:"D"`
+	Config     string `help:"Configuration file; it replaces the one that D has stored." placeholder:"FILE"`
+	BasePort   int    `default:"7001" help:"First port; 0 finds free ones."`
+	Faults     bool   `help:"Allow 'freshpath fault'."`
+	Secure     bool   `help:"Require TLS and credentials, with the files in D/security. D then stays secured."`
+	ManualInit bool   `help:"Leave 'source init' and 'source resume' to the operator, so that a source of one or two members can grow."`
 	shapeFlags
 	postgresFlag
 	RoundTrips   []time.Duration `help:"Round-trip times to add between the regions r1-r2, r1-r3, r2-r3, ..., such as 30ms,60ms,80ms." placeholder:"DURATION"`
@@ -41,7 +42,7 @@ type clusterUpCommand struct {
 func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	startedAt := time.Now()
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
-		Directory: c.Dir, Shape: c.getShape(), BasePort: c.BasePort, ConfigFile: c.Config,
+		Directory: c.Dir, Shape: c.getShape(), BasePort: c.BasePort, ConfigFile: c.Config, IsManualInit: c.ManualInit,
 		IsSecure: c.Secure, IdentityDirectory: access.IdentityDir, AllowsFaults: c.Faults, RoundTrips: c.RoundTrips, ReadyTimeout: c.ReadyTimeout,
 		NodeArguments: c.formatArguments(), NodeEnvironment: c.formatEnvironment(), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})

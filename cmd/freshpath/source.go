@@ -5,17 +5,86 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"io/fs"
 	"slices"
+	"syscall"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/security"
 )
 
 type sourceCommand struct {
-	DeclareLost declareLostCommand `cmd:"" help:"Let recovering members stop waiting for a member whose disk is gone for good, or accept a loss that they have found."`
+	Init        sourceInitCommand   `cmd:"" help:"Start a new cluster on running source members that are all empty."`
+	Resume      sourceResumeCommand `cmd:"" help:"Confirm that the data directories of a waiting source of one or two members are its latest."`
+	DeclareLost declareLostCommand  `cmd:"" help:"Let recovering members stop waiting for a member whose disk is gone for good, or accept a loss that they have found."`
+}
+
+// startingFleetFlags find a cluster whose nodes can still be starting.
+type startingFleetFlags struct {
+	fleetFlags
+	Timeout time.Duration `default:"20s" help:"How long to wait for the nodes to start, and then for the source to serve."`
+}
+
+func (f startingFleetFlags) findClusterID(ctx context.Context) (string, error) {
+	for deadline := time.Now().Add(f.Timeout); ; {
+		clusterID, err := f.fleetFlags.findClusterID(ctx)
+		isStarting := errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, fs.ErrNotExist)
+		if !isStarting || time.Now().After(deadline) || !watch.Sleep(ctx, 50*time.Millisecond) {
+			return clusterID, err
+		}
+	}
+}
+
+// callSource passes the cluster's nodes to call, with a context that ends after Timeout.
+func (f startingFleetFlags) callSource(ctx context.Context, call func(context.Context, []topology.Node) error) error {
+	nodes, err := f.listNodes(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, f.Timeout, fmt.Errorf("the source does not serve after %v", f.Timeout))
+	defer cancel()
+	if err = call(ctx, nodes); errors.Is(err, node.ErrNotEmbedded) {
+		fmt.Println("the source is PostgreSQL, which does not need this command")
+		return nil
+	}
+	return err
+}
+
+type sourceInitCommand struct {
+	startingFleetFlags
+	Standalone bool `help:"Let a source of one or two members restart without 'source resume'. It can never add or replace a member."`
+}
+
+func (c *sourceInitCommand) Run(ctx context.Context) error {
+	return c.callSource(ctx, func(ctx context.Context, nodes []topology.Node) error {
+		err := node.InitializeSource(ctx, nodes, node.InitRequest{IsStandalone: c.Standalone})
+		if existing, isInitialized := errors.AsType[*node.InitializedError](err); isInitialized && existing.IsStandalone == c.Standalone {
+			fmt.Println(err)
+			return nil
+		} else if err == nil {
+			fmt.Println("the source is initialized, and serves")
+		}
+		return err
+	})
+}
+
+type sourceResumeCommand struct{ startingFleetFlags }
+
+func (c *sourceResumeCommand) Run(ctx context.Context) error {
+	return c.callSource(ctx, func(ctx context.Context, nodes []topology.Node) error {
+		resumedNames, err := node.ResumeSource(ctx, nodes)
+		for _, name := range resumedNames {
+			fmt.Printf("%s: resumes on its data directory\n", name)
+		}
+		if err == nil {
+			fmt.Println("the source serves")
+		}
+		return err
+	})
 }
 
 type declareLostCommand struct {
@@ -33,17 +102,9 @@ func (c *declareLostCommand) Run(ctx context.Context) error {
 		return err
 	}
 	members := members.List(&topology.Map{Nodes: append(nodes, c.findOmittedNodes(ctx, nodes)...)})
-	var addresses []string
-	for _, member := range members {
-		addresses = append(addresses, member.HTTPAddress)
-	}
-	statuses, failures := node.FetchStatuses(ctx, addresses)
-	for i, failure := range failures {
-		if reply, hasReplied := errors.AsType[*node.HTTPError](failure); hasReplied && reply.StatusCode == http.StatusUnauthorized {
-			return fmt.Errorf("%s does not know the token, as after losing its disk; pass --identity-dir in its place", members[i].Name)
-		} else if node.FindUnverifiedTokenError(failure) != nil {
-			return fmt.Errorf("%s: %w", members[i].Name, failure)
-		}
+	statuses, failures, err := node.FetchMemberStatuses(ctx, members)
+	if err != nil {
+		return err
 	}
 	// The members check the name, because they can wait for one that the topology no longer lists.
 	lostIndex := slices.IndexFunc(members, func(member topology.Node) bool { return member.Name == c.Member })

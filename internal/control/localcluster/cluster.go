@@ -51,6 +51,8 @@ type Options struct {
 	// for a new cluster. If it is empty, a new cluster has the defaults.
 	ConfigFile   string
 	AllowsFaults bool
+	// IsManualInit leaves `source init` and `source resume` to the operator, as Host does.
+	IsManualInit bool
 	// IdentityDirectory secures the nodes. IsSecure makes one in Directory, which later starts use too.
 	IdentityDirectory string
 	IsSecure          bool
@@ -82,6 +84,8 @@ type Cluster struct {
 	faultAddress string
 	// readyTopology is the source's when the cluster became ready. It also lists the joined nodes.
 	readyTopology *topology.Map
+	// operatorNotice logs the command for which the source waits.
+	operatorNotice sync.Once
 
 	// mutex orders faults, restarts and Stop.
 	mutex     sync.Mutex

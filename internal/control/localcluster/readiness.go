@@ -128,7 +128,7 @@ func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
 		}
 		failure = cmp.Or(nodeFailure, failure)
 		if member.Role == topology.RoleSource {
-			sourceFailure = errors.Join(sourceFailure, nodeFailure)
+			sourceFailure = errors.Join(sourceFailure, nodeFailure, c.confirmSource(ctx, member, status.GetRecoveryState()))
 		}
 		if status.ClusterID == "" {
 			continue

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
@@ -53,11 +52,6 @@ func FetchSettings(ctx context.Context, httpAddress string) (*settings.Document,
 		return nil, err
 	}
 	return settings.ReadDocument(bytes.NewReader(content))
-}
-
-// DeclareLost tells the source member at httpAddress to stop waiting for the member called name.
-func DeclareLost(ctx context.Context, httpAddress, name string) error {
-	return CallNode(ctx, http.MethodPut, httpAddress, lostMembersRoute+url.PathEscape(name), nil, &Status{})
 }
 
 // HTTPError is a reply with a status other than 200.

@@ -18,8 +18,6 @@ import (
 	"github.com/betterfield/freshpath/internal/write"
 )
 
-const lostMembersRoute = "/v1/source/lost-members/"
-
 // startedRole is a running role with its HTTP routes.
 type startedRole struct {
 	role   environment.Role
@@ -50,13 +48,7 @@ func (n *node) startRole() (err error) {
 	case *cache.Cache:
 		err = n.startFrontEnds(role)
 	case *source.Source:
-		started.routes.HandleFunc("PUT "+lostMembersRoute+"{name}", func(response http.ResponseWriter, request *http.Request) {
-			if err := role.DeclareLost(request.PathValue("name")); err != nil {
-				writeText(response, http.StatusConflict, err.Error())
-			} else {
-				writeJSON(response, n.getStatus())
-			}
-		})
+		n.registerSourceRoutes(started.routes, role.GetEmbeddedDatabase())
 	}
 	n.registerBackupRoutes(started)
 	n.started.Store(started)

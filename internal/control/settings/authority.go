@@ -133,6 +133,9 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 	if next = next.revokeTokens(pendingHashes, guard); change.isEmpty() && a.stored.Covers(next.GetVersions()) {
 		return nil
 	}
+	if err := checkStandalone(a.database, current.Topology, next.Topology); err != nil {
+		return err
+	}
 	if err := checkVoterRemoval(a.database, current.Topology, next.Topology, voters); err != nil {
 		return err
 	}

@@ -101,12 +101,8 @@ func (s *Source) HandOver(ctx context.Context) {
 	}
 }
 
-// DeclareLost is the operator's statement that the named member is gone for good, so that this
-// member's recovery stops waiting for it.
-func (s *Source) DeclareLost(name string) error {
-	group, ok := s.database.(interface{ DeclareLost(string) error })
-	if !ok {
-		return errors.New("this source's database has no members")
-	}
-	return group.DeclareLost(name)
+// GetEmbeddedDatabase returns nil for any other Database.
+func (s *Source) GetEmbeddedDatabase() *embedded.Database {
+	database, _ := s.database.(*embedded.Database)
+	return database
 }

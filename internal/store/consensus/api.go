@@ -5,6 +5,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // MaxEntryBytes bounds the data of one proposal.
@@ -21,6 +22,8 @@ var (
 	// ErrRestartRequired ends Run when the member has found that it must not go on with its state. It has
 	// recorded that on its disk, and recovers at its next start.
 	ErrRestartRequired = errors.New("the member must restart to recover")
+	// ErrNotAwaited reports a call of Initialize or Resume in another state. It had no effect.
+	ErrNotAwaited = errors.New("the member does not wait for this command")
 	// ErrStopped reports that Run has ended.
 	ErrStopped = errors.New("the member has stopped")
 )
@@ -32,7 +35,7 @@ type Entry struct {
 	// Term never decreases. Once an entry with a higher term is applied, every proposal of a lower
 	// term that has not been applied yet never will be.
 	Term uint64
-	// Data is what Propose received. It is empty for the log's own entries, which only advance the
+	// Data is what Propose or Initialize received. It is empty for the log's own entries, which only advance the
 	// applied index; each leader starts its term with one. It is immutable and may be retained.
 	Data []byte
 }
@@ -87,6 +90,9 @@ type Status struct {
 	WaitingFor string
 	// AwaitsAcceptance says that the recovery has found a loss, and ends only if it is accepted (DeclareLost).
 	AwaitsAcceptance bool
+	RecoveryState    recovery.State
+	// IsStandalone says that the group takes no further member.
+	IsStandalone bool
 	// Voters and Learners are node names in ascending order.
 	Voters, Learners []string
 }

@@ -75,6 +75,8 @@ func (b *applyBatch) addEntry(entry *raftpb.Entry, members *membership) {
 	committed := Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
 	if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == tagData {
 		committed.Data = data[1:]
+	} else if entry.GetIndex() == bootstrapIndex {
+		committed.Data = decodeInitialData(entry)
 	}
 	b.entries, b.end = append(b.entries, committed), appliedState{Position: getPosition(entry), membership: members}
 }

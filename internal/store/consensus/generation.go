@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // generation numbers the recoveries of one member. Evidence on a host that the member has left still matches
@@ -140,6 +141,11 @@ func (n *Node) checkEvidence(name string, answer report) {
 		n.requireRestart(lossMarkerName, "node=%s has commit_index=%d, which is beyond its log", observed.positionName, observed.position)
 		return
 	}
+	if isGated && len(others) == 0 && n.evidenceCheck.mayHaveMoved && !n.learner.membership.IsStandalone && !n.recovery.isConfirmed {
+		n.recovery.state, n.recovery.waitingFor = recovery.AwaitsResume, waitingForResume
+		return
+	}
+	n.recovery.state, n.recovery.waitingFor = "", ""
 	// An untrusted member can have lost its table.
 	if len(slices.DeleteFunc(others, func(name string) bool { return !reports[name].KnowsGenerations })) >= requiredCount {
 		n.evidenceCheck = nil

@@ -86,7 +86,7 @@ func (r historyRank) lacksLaterVoter(other historyRank) bool {
 
 // omitsMember reports whether other has joined in a history that r lacks, and no declaration since has known of it.
 func (r historyRank) omitsMember(other historyRank) bool {
-	return other.isOmitted && !slices.Contains(r.Voters, other.name) && r.Committed.lacksMembership(other.Committed)
+	return other.isOmitted && r.Committed.lacksMembership(other.Committed)
 }
 
 func (r historyRank) compareEpochs(other historyRank) int {

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // runLoop owns raft. It never waits for the network, an fsync or the state machine.
@@ -168,6 +170,7 @@ type publishedState struct {
 	isLeader         bool
 	waitingFor       string
 	awaitsAcceptance bool
+	recoveryState    recovery.State
 	membership       *membership
 }
 
@@ -176,8 +179,8 @@ func (n *Node) publishStatus() {
 	previous := n.publishedState
 	state := publishedState{
 		term: raftState.GetTerm(), leader: raftState.Lead, waitingFor: n.recovery.waitingFor, membership: n.membership,
-		awaitsAcceptance: n.recovery.awaitsAcceptance,
-		isLeader:         raftState.RaftState == raft.StateLeader && raftState.LeadTransferee == raft.None,
+		awaitsAcceptance: n.recovery.awaitsAcceptance, recoveryState: n.recovery.state,
+		isLeader: raftState.RaftState == raft.StateLeader && raftState.LeadTransferee == raft.None,
 	}
 	if state == previous {
 		return
@@ -186,6 +189,7 @@ func (n *Node) publishStatus() {
 	status := Status{
 		Term: state.term, Leader: n.findMemberName(state.leader), IsLeader: state.isLeader,
 		IsRecovering: state.waitingFor != "", WaitingFor: state.waitingFor, AwaitsAcceptance: state.awaitsAcceptance,
+		RecoveryState: state.recoveryState, IsStandalone: n.membership.IsStandalone,
 		Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
 	}
 	if state.term != previous.term || state.leader != previous.leader {

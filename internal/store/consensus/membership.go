@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -26,7 +27,10 @@ type member struct {
 	IsLearner bool   `json:"is_learner,omitempty"`
 	// IsLeaving marks a learner that was a voter. The next change removes it.
 	IsLeaving bool `json:"is_leaving,omitempty"`
-	id        uint64
+	// JoinID is random for each addition of a member, so that two histories which add the same names and addresses
+	// have different hashes. It is zero for the first members, and for those that cd0fa5f or an earlier release added.
+	JoinID uint64 `json:"join_id,omitempty"`
+	id     uint64
 }
 
 func (m member) getChangeType() raftpb.ConfChangeType {
@@ -43,6 +47,8 @@ type membership struct {
 	Sequence uint64 `json:"sequence"`
 	// TopologyVersion keeps a leader with an older topology from undoing a change.
 	TopologyVersion uint64 `json:"topology_version"`
+	// IsStandalone says that no later membership has a further member.
+	IsStandalone bool `json:"is_standalone,omitempty"`
 	// Members are sorted by name.
 	Members []member `json:"members"`
 	// AncestorHashes identify the preceding memberships, the latest first. It lacks those that an earlier release has replaced.
@@ -82,6 +88,27 @@ func decodeMembershipEntry(entry *raftpb.Entry) (*membership, error) {
 func (m *membership) encode() []byte {
 	encoded, _ := json.Marshal(m) // Strings and numbers cannot fail.
 	return encoded
+}
+
+// bootstrapContext is that of the first entry. It decodes as a membership too.
+type bootstrapContext struct {
+	membership
+	// InitialData is Entry.Data.
+	InitialData []byte `json:"initial_data,omitempty"`
+}
+
+func encodeBootstrapContext(first *membership, initialData []byte) []byte {
+	encoded, _ := json.Marshal(bootstrapContext{membership: *first, InitialData: initialData})
+	return encoded
+}
+
+// decodeInitialData leaves a malformed entry for decodeMembershipEntry to report.
+func decodeInitialData(entry *raftpb.Entry) []byte {
+	var change raftpb.ConfChange
+	var decoded bootstrapContext
+	_ = proto.Unmarshal(entry.GetData(), &change)
+	_ = json.Unmarshal(change.GetContext(), &decoded)
+	return decoded.InitialData
 }
 
 func (m *membership) findMember(name string) (member, bool) {
@@ -135,6 +162,7 @@ func (m *membership) buildSuccessor(topologyVersion uint64, removedName string, 
 	members = append(members, added...)
 	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
 	next := &membership{ClusterID: m.ClusterID, Sequence: m.Sequence + 1, TopologyVersion: topologyVersion, Members: members}
+	next.IsStandalone = m.IsStandalone
 	if m.Sequence > 0 {
 		next.AncestorHashes = m.listHashes()
 	}
@@ -216,8 +244,9 @@ func (n *Node) reconcileMembership() {
 func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *membership {
 	sourceNames := listSourceNames(placement)
 	for _, node := range listSources(placement) {
-		if _, isMember := n.membership.findMember(node.Name); !isMember {
-			return n.membership.buildSuccessor(placement.Version, "", member{Name: node.Name, Address: node.NodeAddress, IsLearner: true})
+		if _, isMember := n.membership.findMember(node.Name); !isMember && !n.membership.IsStandalone {
+			added := member{Name: node.Name, Address: node.NodeAddress, IsLearner: true, JoinID: rand.Uint64()}
+			return n.membership.buildSuccessor(placement.Version, "", added)
 		}
 	}
 	hasLearners := n.membership.countVoters() < len(n.membership.Members)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 const pollIntervalTicks = 4
@@ -30,8 +31,10 @@ const (
 )
 
 type recoveryState struct {
-	phase      recoveryPhase
-	waitingFor string
+	phase       recoveryPhase
+	state       recovery.State
+	isConfirmed bool
+	waitingFor  string
 	// floor is the most recent log that any member reported.
 	floor raftlog.Position
 	// reports holds each other member's last answer to a poll of this process.
@@ -207,7 +210,7 @@ func (n *Node) buildReport(observedPosition freshness.CommitIndex) report {
 		IsLeader:           isLeader,
 		MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
 		SourceNames: listSourceNames(n.env.Topology.Load()), IsLearner: n.learner.isLearner && !isLeader,
-		ClusterDialerNames: n.listClusterDialerNames(),
+		ClusterDialerNames: n.listClusterDialerNames(), IsStandalone: n.membership.IsStandalone, IsConfirmed: n.recovery.isConfirmed,
 	}
 }
 
@@ -227,43 +230,50 @@ func (n *Node) receiveReport(name string, answer report) {
 	}
 }
 
-func (n *Node) evaluateReports() {
+func (n *Node) evaluateReports() recoveryDecision {
 	n.processReady()
-	recovery := &n.recovery
 	validReports := map[string]report{n.env.Self.Name: n.buildReport(n.getObservations().position)}
-	for name, answer := range recovery.reports {
+	for name, answer := range n.recovery.reports {
 		// The report of a member that has stopped could promise a leader, or a log, that never comes.
-		if answer.Poll.Sequence >= recovery.firstValidSequence && n.confirmsGeneration(answer) && n.transport.isCurrent(answer.lane) {
+		if answer.Poll.Sequence >= n.recovery.firstValidSequence && n.confirmsGeneration(answer) && n.transport.isCurrent(answer.lane) {
 			answer.IsReplaying = answer.IsReplaying || !n.sharesHistory(computeMemberID(name), answer.Incarnation)
 			validReports[name] = answer
 		}
 	}
 	decision := decideRecovery(recoveryInput{
-		ownName: n.env.Self.Name, reports: validReports, lostNames: recovery.lostNames, observedNames: n.listObservedNames(), observations: n.getObservations(),
-		conflict: n.describeConflict(n.getObservations()), isSecondCluster: recovery.isSecondCluster,
+		ownName: n.env.Self.Name, reports: validReports, lostNames: n.recovery.lostNames, observedNames: n.listObservedNames(), observations: n.getObservations(),
+		conflict: n.describeConflict(n.getObservations()), isSecondCluster: n.recovery.isSecondCluster,
 	})
-	recovery.waitingFor, recovery.awaitsAcceptance = decision.waitingFor, decision.awaitsAcceptance
-	recovery.isOnBranch = recovery.isOnBranch || decision.awaitsAcceptance && !decision.isReplaying
+	n.recovery.waitingFor, n.recovery.awaitsAcceptance = decision.waitingFor, decision.awaitsAcceptance
+	n.recovery.isOnBranch = n.recovery.isOnBranch || decision.awaitsAcceptance && !decision.isReplaying
 	n.env.Freezes.RevokedPosition.Store(uint64(n.computeRevokedPosition(&decision, validReports)))
+	n.recovery.state = ""
 	switch {
-	case recovery.phase == phaseBelowFloor:
+	case n.recovery.phase == phaseBelowFloor:
 		// The floor follows a member that has lost its uncommitted entries since its last report.
-		if decision.hasFloor && decision.floor.IsBefore(recovery.floor) {
+		if decision.hasFloor && decision.floor.IsBefore(n.recovery.floor) {
 			n.adoptFloor(decision)
 		}
 	case !decision.shouldBootstrap && (!decision.hasFloor || decision.hasWorkingQuorum):
 	case decision.isReplaying:
-		recovery.waitingFor = "the members to apply their logs"
+		n.recovery.waitingFor = "the members to apply their logs"
 	case n.isWaitingForDialers(decision.voterCount):
-		recovery.waitingFor = "any other members to connect"
+		n.recovery.waitingFor = "any other members to connect"
+	case decision.shouldBootstrap && !isGated:
+		n.bootstrapCluster(decision.clusterID, false, nil)
+	case !isGated:
+		n.adoptFloor(decision)
 	case decision.shouldBootstrap:
-		n.bootstrapCluster(decision.clusterID)
+		n.recovery.state, n.recovery.waitingFor = recovery.AwaitsInit, waitingForInit
+	case decision.needsConfirmation && !n.recovery.isConfirmed:
+		n.recovery.state, n.recovery.waitingFor = recovery.AwaitsResume, waitingForResume
 	default:
 		n.adoptFloor(decision)
 	}
-	if recovery.phase == phaseBelowFloor && (decision.hasFloor || decision.hasWorkingQuorum) {
-		recovery.waitingFor = fmt.Sprintf("a leader to send the log through term=%d index=%d", recovery.floor.Term, recovery.floor.Index)
+	if n.recovery.phase == phaseBelowFloor && (decision.hasFloor || decision.hasWorkingQuorum) {
+		n.recovery.waitingFor = fmt.Sprintf("a leader to send the log through term=%d index=%d", n.recovery.floor.Term, n.recovery.floor.Index)
 	}
+	return decision
 }
 
 // adoptFloor enters phaseBelowFloor, or lowers the floor.
@@ -320,6 +330,47 @@ func (n *Node) DeclareLost(name string) error {
 		if n.recovery.phase != phaseTrusted && !slices.Contains(n.recovery.lostNames, name) {
 			n.env.Logger.Warn("the operator declared a member's data lost", "member", name)
 			n.recovery.lostNames = append(n.recovery.lostNames, name)
+			n.evaluateReports()
+		}
+		return nil
+	})
+}
+
+// isGated is false until every caller initializes its source.
+const isGated = false
+
+const (
+	waitingForInit   = "`freshpath source init`: every member is empty; run it only to start a new cluster"
+	waitingForResume = "`freshpath source resume`: run it if this data directory is the member's latest, and no older copy"
+)
+
+// Initialize starts a new cluster, if the member is in recovery.AwaitsInit. data is that of its first Entry.
+func (n *Node) Initialize(isStandalone bool, data []byte) error {
+	return n.callLoop(func() error {
+		var decision recoveryDecision
+		if n.recovery.phase == phaseUntrusted {
+			decision = n.evaluateReports()
+		}
+		if n.recovery.state != recovery.AwaitsInit {
+			return ErrNotAwaited
+		}
+		if isStandalone && decision.voterCount > maxMinorityVoterCount {
+			return fmt.Errorf("a standalone source has 1 or 2 members, but the topology has member_count=%d", decision.voterCount)
+		}
+		n.recovery.isConfirmed = true
+		n.bootstrapCluster(decision.clusterID, isStandalone, data)
+		n.evaluateReports()
+		return nil
+	})
+}
+
+// Resume is the operator's statement that the data directory is current, if the member is in recovery.AwaitsResume.
+func (n *Node) Resume() error {
+	return n.callLoop(func() error {
+		if n.recovery.state != recovery.AwaitsResume {
+			return ErrNotAwaited
+		}
+		if n.recovery.isConfirmed = true; n.evidenceCheck == nil {
 			n.evaluateReports()
 		}
 		return nil

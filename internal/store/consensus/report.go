@@ -65,6 +65,8 @@ type report struct {
 	// ObservedPosition is as in a poll.
 	ObservedPosition freshness.CommitIndex `json:"observed_position"`
 
+	IsStandalone       bool     `json:"is_standalone"`
+	IsConfirmed        bool     `json:"is_confirmed"`
 	MembershipSequence uint64   `json:"membership_sequence"`
 	Voters             []string `json:"voters"`
 	Learners           []string `json:"learners"`
@@ -90,9 +92,10 @@ type recoveryInput struct {
 
 // recoveryDecision is what a set of reports allows.
 type recoveryDecision struct {
-	clusterID       string
-	voterCount      int
-	shouldBootstrap bool
+	clusterID         string
+	voterCount        int
+	shouldBootstrap   bool
+	needsConfirmation bool
 	// hasFloor says that no committed entry is beyond floor, and no forgotten vote beyond term. With
 	// acceptsLoss, that holds only for a new epoch.
 	hasFloor, acceptsLoss bool
@@ -182,7 +185,7 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 	summary, sourceNames := summarizeReports(reports), reports[ownName].SourceNames
 	decision := recoveryDecision{clusterID: summary.clusterID, floor: summary.floor, term: summary.term, voterCount: cmp.Or(len(summary.newest.Voters), len(sourceNames))}
 	decision.observedPosition, decision.isReplaying = summary.observedPosition, summary.isReplaying
-	isEmpty := summary.floor.Index == 0 && summary.applied.Index == 0 && summary.committed.Index == 0 && !summary.hasQuarantine
+	isEmpty := summary.floor.Index == 0 && summary.applied.Index == 0 && summary.committed.Index <= bootstrapIndex && !summary.hasQuarantine
 	requiredNames := slices.Concat(sourceNames, summary.newest.Voters, summary.newest.Learners, input.observedNames)
 	if isEmpty {
 		for _, answer := range reports {
@@ -225,6 +228,10 @@ func decideRecovery(input recoveryInput) recoveryDecision {
 		decision.waitingFor, decision.awaitsAcceptance = fmt.Sprintf("a newer data directory: %s; declare member=%s lost to accept the loss", loss, ownName), true
 	default:
 		decision.hasFloor, decision.acceptsLoss = true, len(absentNames) > 0 || loss != ""
+		decision.needsConfirmation = decision.voterCount <= maxMinorityVoterCount && !summary.newest.IsStandalone &&
+			!decision.acceptsLoss && !slices.ContainsFunc(summary.newest.Voters, func(name string) bool {
+			return reports[name].IsConfirmed || reports[name].KnowsGenerations && !reports[name].IsLearner
+		})
 		if decision.acceptsLoss {
 			decision.excludedNames = append(absentNames, listNonVoters(reports, summary.newest.Voters)...)
 		}
@@ -254,7 +261,7 @@ func decideBootstrap(ownName string, reports map[string]report) (shouldBootstrap
 			return false, fmt.Sprintf("equal topologies: member=%s lists sources=%v, expected %v", name, otherNames, sourceNames)
 		}
 	}
-	return sourceNames[0] == ownName, fmt.Sprintf("member=%s to start the cluster", sourceNames[0])
+	return sourceNames[0] == ownName, fmt.Sprintf("`freshpath source init`, after which member=%s starts the cluster", sourceNames[0])
 }
 
 // updateJoining hides the cluster ID until a quorum has it. If the first member lost its disk before that, the members
@@ -265,14 +272,14 @@ func (n *Node) updateJoining() {
 
 // bootstrapCluster writes the first entry, which holds the cluster ID and the voters. That one atomic
 // record is the whole bootstrap: from there on, every member follows the restart rule.
-func (n *Node) bootstrapCluster(knownClusterID string) {
+func (n *Node) bootstrapCluster(knownClusterID string, isStandalone bool, initialData []byte) {
 	placement := n.env.Topology.Load()
 	var voters []member
 	for _, node := range listSources(placement) {
 		voters = append(voters, member{Name: node.Name, Address: node.NodeAddress})
 	}
-	first := (&membership{ClusterID: cmp.Or(knownClusterID, rand.Text())}).buildSuccessor(placement.Version, "", voters...)
-	data, err := proto.Marshal(&raftpb.ConfChange{Context: first.encode()})
+	first := (&membership{ClusterID: cmp.Or(knownClusterID, rand.Text()), IsStandalone: isStandalone}).buildSuccessor(placement.Version, "", voters...)
+	data, err := proto.Marshal(&raftpb.ConfChange{Context: encodeBootstrapContext(first, initialData)})
 	if err != nil {
 		n.stop(err)
 		return

@@ -13,7 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/store/consensus"
 	"github.com/betterfield/freshpath/internal/store/storage"
@@ -134,8 +137,32 @@ func (d *Database) GetDetails() map[string]any {
 	if status.AwaitsAcceptance {
 		details["awaits_acceptance"] = true
 	}
+	if status.RecoveryState != "" {
+		details["recovery_state"] = string(status.RecoveryState)
+	}
+	details["is_standalone"] = status.IsStandalone
 	return details
 }
+
+// Initialize starts a new cluster, whose first entry writes systemRows. See consensus.Node.Initialize.
+func (d *Database) Initialize(isStandalone bool, systemRows []commit.Write) error {
+	if len(systemRows) == 0 {
+		return d.node.Initialize(isStandalone, nil)
+	}
+	for _, row := range systemRows {
+		if !config.IsSystemKey(row.Key) {
+			return fmt.Errorf("key=%.80q is no system key", row.Key)
+		}
+	}
+	request := commit.Request{Writes: systemRows}
+	batch := write.Batch{Session: rand.Uint64(), Number: 1, FirstPending: 1}
+	batch.Requests = codec.AppendBytes(nil, request.AppendTo(nil))
+	first := entry{proposerID: d.proposerID, batches: codec.AppendBytes(nil, batch.AppendTo(nil))}
+	return d.node.Initialize(isStandalone, first.appendTo(nil))
+}
+
+// Resume is consensus.Node.Resume.
+func (d *Database) Resume() error { return d.node.Resume() }
 
 // DeclareLost is the operator's statement that the named member is gone for good.
 func (d *Database) DeclareLost(name string) error { return d.node.DeclareLost(name) }
