@@ -3,27 +3,20 @@ package freshpath
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/betterfield/freshpath/internal/client/routing"
+	"github.com/betterfield/freshpath/internal/client"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
 	defaultReadTimeout   = 2500 * time.Millisecond
 	defaultCommitTimeout = 5 * time.Second
 	defaultHedgeDelay    = 20 * time.Millisecond
-	requestIDPrefixBytes = 12
 )
 
 // Options configure a Client. Only Addresses is required.
@@ -39,10 +32,6 @@ type Options struct {
 	// HedgeDelay, plus a cache's recent latency, is how long it may hold a read before that goes to
 	// another one too. The default is 20 ms.
 	HedgeDelay time.Duration
-	// BatchDelay has no effect.
-	//
-	// Deprecated: the client adapts its batching to its load and to the cost of a packet.
-	BatchDelay time.Duration
 	// LocalCacheBytes, if positive, keeps that much of fresh answers in this process, each for the rest of
 	// its budget. That saves the round trip of a repeated read. It is off by default because answers are
 	// then up to a whole budget old, not about 100 ms. Turn it on for hot keys on paths with long
@@ -58,47 +47,15 @@ type Options struct {
 
 // Client is a connection to a cluster. It is safe for concurrent use, and a process needs only one.
 type Client struct {
-	options  Options
-	clock    clock.Clock
-	endpoint *wire.Endpoint
-	pool     *routing.Pool
-	routes   atomic.Pointer[routeTable]
-	// settingsMoment is the freshness.Moment at which routes last counted as current.
-	settingsMoment atomic.Uint64
+	options   Options
+	clock     clock.Clock
+	router    *client.Router
+	committer *client.Committer
 	// localCache is nil without Options.LocalCacheBytes.
-	localCache *localCache
-	hotSlots   hotSlots
-
-	openReads openReads
+	localCache *client.LocalCache
+	openReads  client.OpenReads
 
 	secondRoundCount, noSnapshotCount atomic.Int64
-
-	// refreshLock is a mutex that a waiter can abandon. It guards the other refresh fields and seedAddresses.
-	refreshLock chan struct{}
-	// refreshStartedAt is the start of the latest refresh. refreshedAt and refreshErr are the start and the
-	// result of the latest one that its caller did not abandon.
-	refreshStartedAt, refreshedAt time.Time
-	refreshErr                    error
-	// seedAddresses maps a cache's name to the address in Options that reached it, which then
-	// replaces its advertised address.
-	seedAddresses map[string]string
-
-	// clockSamples maps a *routing.Peer to its clockSample.
-	clockSamples sync.Map
-	// leaderlessAt maps a *routing.Peer to the time.Time of its last commit.CodeNoLeader.
-	leaderlessAt sync.Map
-	// idleAttempts holds *firstAttempt values.
-	idleAttempts  sync.Pool
-	bulkSemaphore *semaphore.Weighted
-
-	requestIDPrefix [requestIDPrefixBytes]byte
-	requestCount    atomic.Uint64
-	unresolvedIDs   unresolvedIDs
-	// commitSlot selects the cache of the current run of commits.
-	commitCount, commitSlot atomic.Uint32
-
-	stopRefresh context.CancelFunc
-	refresher   sync.WaitGroup
 }
 
 // Dial connects to a cluster. ctx bounds only the connection attempt.
@@ -106,9 +63,9 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	if len(options.Addresses) == 0 {
 		return nil, fmt.Errorf("%w: Options.Addresses is empty", ErrInvalid)
 	}
-	if min(options.ReadTimeout, options.CommitTimeout, options.HedgeDelay) < 0 || options.CommitTimeout > maxCommitTimeout {
+	if min(options.ReadTimeout, options.CommitTimeout, options.HedgeDelay) < 0 || options.CommitTimeout > client.MaxCommitTimeout {
 		return nil, fmt.Errorf("%w: ReadTimeout=%v CommitTimeout=%v HedgeDelay=%v: expected no negative duration and CommitTimeout <= %v",
-			ErrInvalid, options.ReadTimeout, options.CommitTimeout, options.HedgeDelay, maxCommitTimeout)
+			ErrInvalid, options.ReadTimeout, options.CommitTimeout, options.HedgeDelay, client.MaxCommitTimeout)
 	}
 	if options.LocalCacheBytes < 0 {
 		return nil, fmt.Errorf("%w: LocalCacheBytes=%d must not be negative", ErrInvalid, options.LocalCacheBytes)
@@ -119,65 +76,46 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, defaultReadTimeout)
 	options.CommitTimeout = cmp.Or(options.CommitTimeout, defaultCommitTimeout)
 	options.HedgeDelay = cmp.Or(options.HedgeDelay, defaultHedgeDelay)
+	router, err := client.DialRouter(ctx, client.RouterOptions{
+		Addresses: options.Addresses, Region: options.Region, ReadTimeout: options.ReadTimeout,
+		HedgeDelay: options.HedgeDelay, TLSConfig: options.TLSConfig, Token: options.Token,
+		DialContext: options.DialContext, HasLocalCache: options.LocalCacheBytes > 0,
+	})
+	if err != nil {
+		return nil, err
+	}
 	c := &Client{
 		options: options, clock: clock.FromContext(ctx),
-		endpoint:    &wire.Endpoint{Network: newNetwork(&options), TLSConfig: options.TLSConfig, Token: options.Token},
-		refreshLock: make(chan struct{}, 1), seedAddresses: map[string]string{},
+		router: router, committer: client.NewCommitter(router, options.CommitTimeout),
 	}
-	if err := c.endpoint.AdoptExpectedClusterID(ctx); err != nil {
-		return nil, err
-	}
-	c.bulkSemaphore = semaphore.NewWeighted(maxBulkBytesInFlight)
-	c.idleAttempts.New = func() any { return newFirstAttempt() }
 	if options.LocalCacheBytes > 0 {
-		c.localCache = newLocalCache(options.LocalCacheBytes)
+		c.localCache = client.NewLocalCache(options.LocalCacheBytes)
 	}
-	_, _ = rand.Read(c.requestIDPrefix[:])
-	c.pool = routing.NewPool(c.endpoint, wire.ServiceClient, c.clock)
-	if err := c.refreshRoutes(ctx); err != nil {
-		c.pool.Close()
-		return nil, err
-	}
-	refreshCtx, cancel := context.WithCancel(context.Background())
-	c.stopRefresh = cancel
-	c.refresher.Go(func() { c.refreshPeriodically(refreshCtx) })
 	return c, nil
 }
 
 // Close ends every connection. Later reads are refused and later commits are unavailable.
 func (c *Client) Close() error {
-	c.stopRefresh()
-	c.pool.Close()
-	c.refresher.Wait()
+	c.router.Close()
 	return nil
 }
 
-// dialerNetwork is a wire.Network that can only dial.
-func newNetwork(options *Options) wire.Network {
-	if options.DialContext != nil {
-		return resettingNetwork{dialerNetwork(options.DialContext)}
+// Statistics are counts since Dial.
+type Statistics struct {
+	// RequestCount counts the first attempts of commits, and of reads on each cache.
+	RequestCount int64
+	// RetryCount counts the hedges and retries that the retry budget has admitted.
+	RetryCount int64
+	// SecondRoundCount counts the batches that read some keys again to reach one as-of.
+	SecondRoundCount int64
+	// NoSnapshotCount counts those of them that still had keys refused with RefusalNoSnapshot.
+	NoSnapshotCount int64
+}
+
+// GetStatistics returns the client's counters.
+func (c *Client) GetStatistics() Statistics {
+	return Statistics{
+		RequestCount: c.router.Pool.RetryBudget.GetRequestCount(), RetryCount: c.router.Pool.RetryBudget.GetRetryCount(),
+		SecondRoundCount: c.secondRoundCount.Load(), NoSnapshotCount: c.noSnapshotCount.Load(),
 	}
-	return resettingNetwork{wire.TCP{}}
-}
-
-// resettingNetwork makes the kernel discard the unsent output of a socket that is closed. It would otherwise go on
-// sending the commits of a killed process, which has not waited for their expiry.
-type resettingNetwork struct{ wire.Network }
-
-func (n resettingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := n.Network.Dial(ctx, address)
-	if tcp, isTCP := socket.(interface{ SetLinger(int) error }); isTCP && err == nil {
-		_ = tcp.SetLinger(0) // It fails only if the socket is closed, which the handshake reports.
-	}
-	return socket, err
-}
-
-type dialerNetwork func(ctx context.Context, address string) (net.Conn, error)
-
-func (dial dialerNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return dial(ctx, address)
-}
-
-func (dialerNetwork) Listen(context.Context, string) (net.Listener, error) {
-	return nil, errors.ErrUnsupported
 }

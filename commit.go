@@ -2,10 +2,9 @@ package freshpath
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"slices"
 
+	"github.com/betterfield/freshpath/internal/client"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
@@ -15,20 +14,22 @@ type Operation func(*commit.Request)
 
 // Set writes value to key. Of several writes to one key, the last one counts.
 func Set(key string, value []byte) Operation {
-	return func(r *commit.Request) { r.Writes = append(r.Writes, commit.Write{Key: viewBytes(key), Value: value}) }
+	return func(r *commit.Request) {
+		r.Writes = append(r.Writes, commit.Write{Key: client.ViewBytes(key), Value: value})
+	}
 }
 
 // Delete removes key, whether or not it exists.
 func Delete(key string) Operation {
 	return func(r *commit.Request) {
-		r.Writes = append(r.Writes, commit.Write{Key: viewBytes(key), IsDelete: true})
+		r.Writes = append(r.Writes, commit.Write{Key: client.ViewBytes(key), IsDelete: true})
 	}
 }
 
 // IfVersion makes the transaction fail with ErrConflict unless key has version. Zero requires its absence.
 func IfVersion(key string, version uint64) Operation {
 	return func(r *commit.Request) {
-		r.Conditions = append(r.Conditions, commit.Condition{Key: viewBytes(key), Version: freshness.CommitIndex(version)})
+		r.Conditions = append(r.Conditions, commit.Condition{Key: client.ViewBytes(key), Version: freshness.CommitIndex(version)})
 	}
 }
 
@@ -51,7 +52,7 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (uint64, 
 	var memory struct {
 		request commit.Request
 		writes  [1]commit.Write
-		id      [requestIDPrefixBytes + binary.MaxVarintLen64]byte
+		id      [client.MaxGeneratedIDBytes]byte
 	}
 	request := &memory.request
 	request.Writes = memory.writes[:0]
@@ -63,33 +64,33 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (uint64, 
 	}
 	mayBeRepeat := len(request.ID) > 0 && !request.IsFirstAttempt
 	if len(request.ID) == 0 {
-		request.ID = binary.AppendUvarint(append(memory.id[:0], s.client.requestIDPrefix[:]...), s.client.requestCount.Add(1))
+		request.ID = s.client.committer.AppendRequestID(memory.id[:0])
 	}
 	// The client accounts for the other attempts, so a cache reports only on its own.
 	request.IsFirstAttempt = true
 	if mayBeRepeat {
-		return s.commitRepeatableRequest(ctx, request)
+		return s.client.committer.CommitRepeatable(ctx, request, s.commitRequest)
 	}
 	index, _, err := s.commitRequest(ctx, request)
 	return index, err
 }
 
-// commitRequest accounts only for the attempts that it sends. isSettled says that the result is the source's, for the ID.
+// commitRequest is a client.CommitFunc.
 func (s *Session) commitRequest(ctx context.Context, request *commit.Request) (index uint64, isSettled bool, _ error) {
-	routes, affectedPaths := s.client.routes.Load(), make([]string, 0, 8)
+	routes, affectedPaths := s.client.router.GetRoutes(), make([]string, 0, 8)
 	// A restore also writes tables that no path lists, and its end raises the floor of every read.
 	for i := 0; i < len(request.Writes) && !request.IsRestore(); i++ {
-		table, err := s.client.resolveTable(ctx, request.Writes[i].Key)
+		table, err := s.client.router.ResolveTable(ctx, request.Writes[i].Key)
 		if err != nil {
 			return 0, false, err
 		}
-		affectedPaths = appendMissing(affectedPaths, table.AffectedPaths)
+		affectedPaths = client.AppendMissing(affectedPaths, table.AffectedPaths)
 	}
-	result, cause := s.client.admitAndSendCommit(ctx, request)
+	result, cause := s.client.committer.AdmitAndSendCommit(ctx, request)
 	switch result.Outcome {
 	case commit.OutcomeCommitted:
-		s.raiseFloors(affectedPaths, result.Index)
-		s.coverMovedTables(routes, result.Index)
+		s.floors.RaiseFloors(affectedPaths, result.Index)
+		s.floors.CoverMovedTables(routes, result.Index)
 		return uint64(result.Index), true, nil
 	case commit.OutcomeConflict:
 		return 0, true, s.recordConflict(ctx, request, &result)
@@ -112,26 +113,11 @@ func (s *Session) recordConflict(ctx context.Context, request *commit.Request, r
 		if request.IsRestore() {
 			continue
 		}
-		routes := s.client.routes.Load()
-		if table, err := s.client.resolveTable(ctx, condition.Key); err == nil {
-			s.raiseFloors(table.AffectedPaths, result.Index)
-			s.coverMovedTables(routes, result.Index)
+		routes := s.client.router.GetRoutes()
+		if table, err := s.client.router.ResolveTable(ctx, condition.Key); err == nil {
+			s.floors.RaiseFloors(table.AffectedPaths, result.Index)
+			s.floors.CoverMovedTables(routes, result.Index)
 		}
 	}
 	return conflictError
-}
-
-func (s *Session) raiseFloors(paths []string, index freshness.CommitIndex) {
-	for _, path := range paths {
-		s.raiseFloor(path, index)
-	}
-}
-
-func appendMissing(paths, additions []string) []string {
-	for _, path := range additions {
-		if !slices.Contains(paths, path) {
-			paths = append(paths, path)
-		}
-	}
-	return paths
 }

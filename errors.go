@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/betterfield/freshpath/internal/client"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -16,20 +17,20 @@ var (
 	// ErrConflict reports a failed IfVersion. Nothing was written. The error is a *ConflictError.
 	ErrConflict = errors.New("freshpath: version conflict")
 	// ErrUnavailable reports that the cluster could not be reached. Nothing was written.
-	ErrUnavailable = errors.New("freshpath: unavailable")
+	ErrUnavailable = client.ErrUnavailable
 	// ErrUnknownOutcome reports a transaction that may or may not commit, though never after a later Commit.
 	// Retry it with the same RequestID within a minute, unless the error matches ErrRepeatExpired too.
-	ErrUnknownOutcome = errors.New("freshpath: commit outcome unknown")
+	ErrUnknownOutcome = client.ErrUnknownOutcome
 	// ErrRepeatExpired refuses to repeat a transaction whose RequestID the source may have forgotten. Read its keys
 	// to learn whether it has committed. The error matches ErrUnknownOutcome too.
-	ErrRepeatExpired = errors.New("the request ID is too old for a repeat")
+	ErrRepeatExpired = client.ErrRepeatExpired
 	// ErrInvalid reports a malformed request, such as a key of an unknown table. Nothing was written.
-	ErrInvalid = errors.New("freshpath: invalid request")
+	ErrInvalid = client.ErrInvalid
 	// ErrUnauthorized reports a missing, revoked or insufficient credential. Nothing was read or written,
 	// unless the error matches ErrUnknownOutcome too.
 	ErrUnauthorized = wire.ErrUnauthorized
 	// ErrForeignSession reports a session token that another cluster issued.
-	ErrForeignSession = errors.New("freshpath: session belongs to another cluster")
+	ErrForeignSession = client.ErrForeignSession
 )
 
 // Conflict is a key whose version differs from that of its IfVersion.

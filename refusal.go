@@ -1,6 +1,10 @@
 package freshpath
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/betterfield/freshpath/internal/client"
+)
 
 // RefusalCode is the kind of a refusal. Programs act on it, and never on the text of the error.
 type RefusalCode string
@@ -50,4 +54,9 @@ func (e *RefusalError) Error() string {
 // Is matches ErrStale and, for RefusalUnauthorized, ErrUnauthorized.
 func (e *RefusalError) Is(target error) bool {
 	return target == ErrStale || target == ErrUnauthorized && e.Code == RefusalUnauthorized
+}
+
+var errOpenReads = &RefusalError{
+	Code:   RefusalOverloaded,
+	Reason: fmt.Sprintf("this client has reached its limit of %d open reads", client.MaxOpenReads),
 }

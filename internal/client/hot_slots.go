@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"math/rand/v2"
@@ -34,7 +34,7 @@ func (h *hotSlots) sampleRead(keys []string, cacheCount int) {
 		return
 	}
 	defer h.mutex.Unlock()
-	if h.samples = append(h.samples, keyspace.ComputeSlot(viewBytes(keys[rand.IntN(len(keys))]))); len(h.samples) < windowSampleCount {
+	if h.samples = append(h.samples, keyspace.ComputeSlot(ViewBytes(keys[rand.IntN(len(keys))]))); len(h.samples) < windowSampleCount {
 		return
 	}
 	counts := map[keyspace.Slot]int{}
@@ -62,3 +62,6 @@ func (h *hotSlots) getWidth(slot keyspace.Slot) int {
 	}
 	return 0
 }
+
+// SampleRead counts a read of keys toward the detection of hot slots.
+func (r *Router) SampleRead(keys []string) { r.hotSlots.sampleRead(keys, len(r.routes.Load().routes)) }

@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"context"
@@ -9,14 +9,17 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // unresolvedIDRetention exceeds the time within which ErrUnknownOutcome invites a repeat.
 const unresolvedIDRetention = 2 * commit.IDLifetime
 
-// commitRepeatableRequest is commitRequest for a caller's ID, with which an earlier call may have committed.
-func (s *Session) commitRepeatableRequest(ctx context.Context, request *commit.Request) (uint64, error) {
-	c := s.client
+// CommitFunc accounts only for the attempts that it sends. isSettled says that the result is the source's, for the ID.
+type CommitFunc func(context.Context, *commit.Request) (index uint64, isSettled bool, _ error)
+
+// CommitRepeatable calls send for a request with a caller's ID, with which an earlier call may have committed.
+func (c *Committer) CommitRepeatable(ctx context.Context, request *commit.Request, send CommitFunc) (uint64, error) {
 	now := c.clock.Now()
 	repeatDeadline, isUnresolved := c.unresolvedIDs.findRepeatDeadline(request.ID, now)
 	switch {
@@ -29,7 +32,7 @@ func (s *Session) commitRepeatableRequest(ctx context.Context, request *commit.R
 		ctx, cancel = context.WithTimeout(ctx, repeatDeadline.Sub(now))
 		defer cancel()
 	}
-	index, isSettled, err := s.commitRequest(ctx, request)
+	index, isSettled, err := send(ctx, request)
 	switch {
 	case isSettled:
 		// A different transaction with the ID leaves the earlier one unresolved.
@@ -38,7 +41,7 @@ func (s *Session) commitRepeatableRequest(ctx context.Context, request *commit.R
 		}
 	case errors.Is(err, ErrUnknownOutcome):
 		c.unresolvedIDs.addID(request.ID, repeatDeadline, c.clock.Now())
-	case isUnresolved || errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrInvalid) && !errors.Is(err, ErrUnauthorized):
+	case isUnresolved || errors.Is(err, ErrUnavailable) || !errors.Is(err, ErrInvalid) && !errors.Is(err, wire.ErrUnauthorized):
 		return 0, fmt.Errorf("%w: %w%s", ErrUnknownOutcome, supersededRefusal{err}, commit.EarlierAttemptNotice)
 	}
 	return index, err

@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"context"
@@ -16,16 +16,16 @@ const (
 	bulkHedgeDelay = 2500 * time.Millisecond
 )
 
-// admitAndSendCommit is sendCommit, after a bulk transaction has waited for its share of maxBulkBytesInFlight.
+// AdmitAndSendCommit is sendCommit, after a bulk transaction has waited for its share of maxBulkBytesInFlight.
 // That takes at most half of CommitTimeout.
-func (c *Client) admitAndSendCommit(ctx context.Context, request *commit.Request) (commit.Result, error) {
+func (c *Committer) AdmitAndSendCommit(ctx context.Context, request *commit.Request) (commit.Result, error) {
 	weight := int64(min(request.ComputeBulkBytes(), maxBulkBytesInFlight/2))
 	if weight == 0 {
 		return c.sendCommit(ctx, request, commitHedgeDelay)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.CommitTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	waitCtx, cancelWait := context.WithTimeout(ctx, c.options.CommitTimeout/2)
+	waitCtx, cancelWait := context.WithTimeout(ctx, c.timeout/2)
 	defer cancelWait()
 	if err := c.bulkSemaphore.Acquire(waitCtx, weight); err != nil {
 		return commit.Result{Outcome: commit.OutcomeUnavailable}, fmt.Errorf("overloaded: the bulk transaction was not sent, because this client has the limit of %d bytes in flight: %w", maxBulkBytesInFlight, err)

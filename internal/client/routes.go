@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
@@ -16,8 +17,11 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/discovery"
 )
 
-// routeTable maps keys to caches and paths. It is immutable.
-type routeTable struct {
+// maxReplies lets another cache of the group, and then another region, try a key that was refused or degraded.
+const maxReplies = 4
+
+// RouteTable maps keys to caches and paths. It is immutable.
+type RouteTable struct {
 	tag                            string
 	configVersion, topologyVersion uint64
 	// adoptedAt follows every change of the settings that the table has.
@@ -28,14 +32,14 @@ type routeTable struct {
 	namesByCode map[uint32][]string
 	// assignment is the name of floorNames.PathsVersion in a session's floors.
 	assignment string
-	routes     []route
+	routes     []Route
 	// routeIndexes holds each slot's index in routes.
 	routeIndexes [keyspace.SlotCount]uint16
 }
 
-// route lists the caches of a slot range: its owner, the rest of the owner's group, and then the
+// Route lists the caches of a slot range: its owner, the rest of the owner's group, and then the
 // owner in each other region.
-type route struct {
+type Route struct {
 	readOptions routing.ReadOptions
 	// rotations are readOptions with each other cache of the group in second position, so that the whole group
 	// shares the slots of an owner that is down or slow.
@@ -44,22 +48,22 @@ type route struct {
 	groupIndexes []int
 }
 
-func (c *Client) buildRouteTable(description *discovery.Description) (*routeTable, error) {
+func (r *Router) buildRouteTable(description *discovery.Description) (*RouteTable, error) {
 	placement := topology.Map{Nodes: description.Caches}
-	local := placement.ListAssignments(c.options.Region)
+	local := placement.ListAssignments(r.options.Region)
 	if len(local) == 0 {
-		return nil, fmt.Errorf("%w: Options.Region=%q has no cache", ErrInvalid, c.options.Region)
+		return nil, fmt.Errorf("%w: Options.Region=%q has no cache", ErrInvalid, r.options.Region)
 	}
 	var remote []topology.Assignment
-	visitedRegions := []string{c.options.Region}
+	visitedRegions := []string{r.options.Region}
 	for _, node := range description.Caches {
 		if !slices.Contains(visitedRegions, node.Region) {
 			visitedRegions = append(visitedRegions, node.Region)
 			remote = append(remote, placement.ListAssignments(node.Region)...)
 		}
 	}
-	table := &routeTable{
-		tag: description.Tag, configVersion: description.ConfigVersion, topologyVersion: description.TopologyVersion, adoptedAt: c.clock.Now(), tables: description.Tables,
+	table := &RouteTable{
+		tag: description.Tag, configVersion: description.ConfigVersion, topologyVersion: description.TopologyVersion, adoptedAt: r.clock.Now(), tables: description.Tables,
 	}
 	table.setFloorNames(description.FloorNames)
 	for i := range table.tables {
@@ -78,12 +82,12 @@ func (c *Client) buildRouteTable(description *discovery.Description) (*routeTabl
 				caches = append(caches, other.Caches[0])
 			}
 		}
-		next := route{readOptions: routing.ReadOptions{
-			HedgeDelay: c.options.HedgeDelay, Timeout: c.options.ReadTimeout, MaxReplies: maxReplies, RequiresFresh: true,
+		next := Route{readOptions: routing.ReadOptions{
+			HedgeDelay: r.options.HedgeDelay, Timeout: r.options.ReadTimeout, MaxReplies: maxReplies, RequiresFresh: true,
 			RemotePeerCount: len(caches) - len(assignment.Caches),
 		}}
 		for _, node := range caches {
-			next.readOptions.Peers = append(next.readOptions.Peers, c.pool.GetPeer(cmp.Or(c.seedAddresses[node.Name], node.RESPAddress)))
+			next.readOptions.Peers = append(next.readOptions.Peers, r.Pool.GetPeer(cmp.Or(r.seedAddresses[node.Name], node.RESPAddress)))
 		}
 		for _, member := range assignment.Caches {
 			next.groupIndexes = append(next.groupIndexes, ownedIndexes[member.Name])
@@ -97,7 +101,7 @@ func (c *Client) buildRouteTable(description *discovery.Description) (*routeTabl
 	return table, nil
 }
 
-func (t *routeTable) setFloorNames(names lookup.FloorNames) {
+func (t *RouteTable) setFloorNames(names lookup.FloorNames) {
 	t.floorNames, t.assignment, t.namesByCode = names, fmt.Sprint(assignmentPrefix, names.PathsVersion), map[uint32][]string{}
 	for name, code := range names.Codes {
 		t.namesByCode[code] = append(t.namesByCode[code], name)
@@ -113,52 +117,54 @@ func rotateFallbacks(options routing.ReadOptions) []routing.ReadOptions {
 	return rotations
 }
 
-func (r *route) selectReadOptions(slot keyspace.Slot) *routing.ReadOptions {
+// SelectReadOptions returns the order in which a read of slot tries the caches.
+func (r *Route) SelectReadOptions(slot keyspace.Slot) *routing.ReadOptions {
 	return &r.rotations[uint32(slot)%uint32(len(r.rotations))]
 }
 
-// routeFinder routes the keys of one read.
-type routeFinder struct {
-	table    *routeTable
+// RouteFinder routes the keys of one read.
+type RouteFinder struct {
+	Table    *RouteTable
 	hotSlots *hotSlots
 	// spillChoice selects among the caches of a hot slot.
 	spillChoice uint32
-	// route and slot are those of the previous key. taggedPrefix is its start through its hash tag, if it has one.
-	route        *route
-	slot         keyspace.Slot
+	// route and Slot are those of the previous key. taggedPrefix is its start through its hash tag, if it has one.
+	route        *Route
+	Slot         keyspace.Slot
 	taggedPrefix string
 }
 
-func (c *Client) newRouteFinder() routeFinder {
-	return routeFinder{table: c.routes.Load(), hotSlots: &c.hotSlots, spillChoice: rand.Uint32()}
+// NewRouteFinder returns a finder on the current routes.
+func (r *Router) NewRouteFinder() RouteFinder {
+	return RouteFinder{Table: r.routes.Load(), hotSlots: &r.hotSlots, spillChoice: rand.Uint32()}
 }
 
-// findRoute returns the route of the key's owner or, for a hot slot, of one of the caches of its group.
-func (f *routeFinder) findRoute(key string) *route {
-	routes := f.table.routes
+// FindRoute returns the route of the key's owner or, for a hot slot, of one of the caches of its group.
+func (f *RouteFinder) FindRoute(key string) *Route {
+	routes := f.Table.routes
 	if len(routes) == 1 {
 		return &routes[0]
 	}
 	if f.taggedPrefix != "" && strings.HasPrefix(key, f.taggedPrefix) {
 		return f.route
 	}
-	f.slot, f.taggedPrefix = keyspace.ComputeSlot(viewBytes(key)), ""
+	f.Slot, f.taggedPrefix = keyspace.ComputeSlot(ViewBytes(key)), ""
 	if start := strings.IndexByte(key, '{') + 1; start > 0 {
 		if length := strings.IndexByte(key[start:], '}'); length > 0 {
 			f.taggedPrefix = key[:start+length+1]
 		}
 	}
-	f.route = &routes[f.table.routeIndexes[f.slot]]
-	if width := min(f.hotSlots.getWidth(f.slot), len(f.route.groupIndexes)); width > 1 {
+	f.route = &routes[f.Table.routeIndexes[f.Slot]]
+	if width := min(f.hotSlots.getWidth(f.Slot), len(f.route.groupIndexes)); width > 1 {
 		f.route = &routes[f.route.groupIndexes[f.spillChoice%uint32(width)]]
 	}
 	return f.route
 }
 
-func (t *routeTable) selectAnyRoute() *route { return &t.routes[rand.IntN(len(t.routes))] }
+func (t *RouteTable) selectAnyRoute() *Route { return &t.routes[rand.IntN(len(t.routes))] }
 
 // listDescribingPeers returns some caches of the client's region, of any shards, and then the others of a random route.
-func (t *routeTable) listDescribingPeers() (peers []*routing.Peer) {
+func (t *RouteTable) listDescribingPeers() (peers []*routing.Peer) {
 	for _, i := range rand.Perm(len(t.routes))[:min(len(t.routes), maxDescriptionCount-1)] {
 		peers = append(peers, t.routes[i].readOptions.Peers[0])
 	}
@@ -170,7 +176,8 @@ func (t *routeTable) listDescribingPeers() (peers []*routing.Peer) {
 	return peers
 }
 
-func (t *routeTable) findTable(name []byte) *discovery.Table {
+// FindTable returns nil for an unknown name.
+func (t *RouteTable) FindTable(name []byte) *discovery.Table {
 	for i := range t.tables {
 		if t.tables[i].Name == string(name) {
 			return &t.tables[i]
@@ -179,7 +186,7 @@ func (t *routeTable) findTable(name []byte) *discovery.Table {
 	return nil
 }
 
-func (t *routeTable) hasPath(name string) bool {
+func (t *RouteTable) hasPath(name string) bool {
 	for i := range t.tables {
 		if t.tables[i].Path == name {
 			return true
@@ -188,8 +195,8 @@ func (t *routeTable) hasPath(name string) bool {
 	return false
 }
 
-// resolveTable returns the table of key. An unknown one may be new, so it refreshes the routes once.
-func (c *Client) resolveTable(ctx context.Context, key []byte) (*discovery.Table, error) {
+// ResolveTable returns the table of key. An unknown one may be new, so it refreshes the routes once.
+func (r *Router) ResolveTable(ctx context.Context, key []byte) (*discovery.Table, error) {
 	name := keyspace.GetTable(key)
 	switch {
 	case len(key) > keyspace.MaxKeyBytes:
@@ -197,12 +204,15 @@ func (c *Client) resolveTable(ctx context.Context, key []byte) (*discovery.Table
 	case name == nil:
 		return nil, fmt.Errorf("%w: key=%.80q has no table, expected table:rest", ErrInvalid, key)
 	}
-	if table := c.routes.Load().findTable(name); table != nil {
+	if table := r.routes.Load().FindTable(name); table != nil {
 		return table, nil
 	}
-	err := c.refreshRoutes(ctx)
-	if table := c.routes.Load().findTable(name); table != nil {
+	err := r.RefreshRoutes(ctx)
+	if table := r.routes.Load().FindTable(name); table != nil {
 		return table, nil
 	}
 	return nil, cmp.Or(err, fmt.Errorf("%w: unknown table %.80q: no path lists it", ErrInvalid, name))
 }
+
+// ViewBytes returns the bytes of text, which must not be modified.
+func ViewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }

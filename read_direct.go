@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/client"
 	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -17,7 +18,7 @@ import (
 // reply to the results, with no readState unless an answer is late or not fresh (journal/client-read-path.md).
 type directRead struct {
 	read    *routing.Read
-	routes  *routeTable
+	routes  *client.RouteTable
 	table   *discovery.Table
 	options *routing.ReadOptions
 	floor   freshness.CommitIndex
@@ -28,15 +29,15 @@ type directRead struct {
 
 // findCommonRoute reports whether all keys are valid, of one known table, and of one route.
 func (d *directRead) findCommonRoute(c *Client, keys []string) bool {
-	finder := c.newRouteFinder()
-	d.routes = finder.table
-	if d.table = finder.table.findTable(keyspace.GetTable(viewBytes(keys[0]))); d.table == nil {
+	finder := c.router.NewRouteFinder()
+	d.routes = finder.Table
+	if d.table = finder.Table.FindTable(keyspace.GetTable(client.ViewBytes(keys[0]))); d.table == nil {
 		return false
 	}
-	common := finder.findRoute(keys[0])
-	d.options = common.selectReadOptions(finder.slot)
+	common := finder.FindRoute(keys[0])
+	d.options = common.SelectReadOptions(finder.Slot)
 	for i, key := range keys {
-		if !isValidKeyOf(d.table, key) || i > 0 && finder.findRoute(key) != common {
+		if !isValidKeyOf(d.table, key) || i > 0 && finder.FindRoute(key) != common {
 			return false
 		}
 	}
@@ -51,11 +52,11 @@ func (s *Session) readDirectly(ctx context.Context, keys []string, results []Res
 		return false, nil
 	}
 	d.floor = freshness.CommitIndex(s.GetFloor(d.table.Path))
-	d.read = s.client.pool.StartRead(ctx, d.options, d.options.Timeout, replyBuffer, func(buffer []byte, timeout time.Duration) []byte {
-		header := lookup.RequestHeader{Budget: option.budget, Reserve: requestedReserve, Timeout: timeout}
+	d.read = s.client.router.Pool.StartRead(ctx, d.options, d.options.Timeout, replyBuffer, func(buffer []byte, timeout time.Duration) []byte {
+		header := lookup.RequestHeader{Budget: option.budget, Reserve: client.RequestedReserve, Timeout: timeout}
 		buffer = lookup.AppendUniformRequest(buffer, header, keys, d.floor, d.table.DefinitionID)
 		if d.table.Definition != "" {
-			buffer = lookup.AppendWriteFloors(buffer, s.appendWriteFloors(nil, d.floor))
+			buffer = lookup.AppendWriteFloors(buffer, s.floors.AppendWriteFloors(nil, d.floor))
 		}
 		return buffer
 	})
@@ -106,8 +107,8 @@ func (s *Session) decodeFreshReply(d *directRead, results []Result) bool {
 		return false
 	}
 	if first.AsOf > d.floor {
-		s.raiseFloor(d.table.Path, first.AsOf)
-		s.coverMovedTables(d.routes, first.AsOf)
+		s.floors.RaiseFloor(d.table.Path, first.AsOf)
+		s.floors.CoverMovedTables(d.routes, first.AsOf)
 	}
 	measuredAt, now := s.client.readClocks()
 	status, age := first.Classify(now, 0)
@@ -128,15 +129,15 @@ func (s *Session) resumeRead(ctx context.Context, d *directRead, keys []string, 
 	state.reset(option, sentAt)
 	state.ownsValues, state.routes = false, d.routes
 	if d.table.Definition != "" {
-		state.batch.WriteFloors = s.appendWriteFloors(state.batch.WriteFloors, d.floor)
+		state.batch.WriteFloors = s.floors.AppendWriteFloors(state.batch.WriteFloors, d.floor)
 	}
 	for i, key := range keys {
 		state.tables = append(state.tables, d.table)
-		state.batch.AddKey(viewBytes(key), d.floor)
+		state.batch.AddKey(client.ViewBytes(key), d.floor)
 		state.batch.Items[i].DefinitionID = d.table.DefinitionID
-		state.groups.addItem(nil, d.options, i)
+		state.groups.AddItem(nil, d.options, i)
 	}
-	d.read.Finish(&state.batch, state.groups[0].itemIndexes)
+	d.read.Finish(&state.batch, state.groups[0].ItemIndexes)
 	s.client.completeSnapshots(ctx, state)
 	if err := s.finishRead(ctx, state, keys, results); err != nil {
 		return err

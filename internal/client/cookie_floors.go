@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"maps"
@@ -15,18 +15,18 @@ const maxCookieFloorCount = 100
 // encodeCookieFloors returns floors that cover the session's, or nil if it has none: the paths version, the highest
 // floor, and for each floor the code of its name and its distance to the highest. They are short, because a
 // request carries a cookie from each response that overlapped.
-func (s *Session) encodeCookieFloors() []byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	names := s.followRoutesLocked().floorNames
+func (f *Floors) encodeCookieFloors() []byte {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	names := f.followRoutesLocked().floorNames
 	var highest freshness.CommitIndex
 	floors := map[uint32]freshness.CommitIndex{}
-	for _, floor := range s.floors {
+	for _, floor := range f.floors {
 		if floor.index == 0 || isAssignment(floor.path) {
 			continue
 		}
 		code, isKnown := names.Codes[floor.path]
-		if isWriteFloor(floor.path) && (!isKnown || len(s.floors) > maxCookieFloorCount) {
+		if isWriteFloor(floor.path) && (!isKnown || len(f.floors) > maxCookieFloorCount) {
 			code = names.Codes[writeFloorPrefix+lookup.PathWritePrefix]
 		} else if !isKnown {
 			code = names.Codes[lookup.AllPaths]
@@ -44,11 +44,11 @@ func (s *Session) encodeCookieFloors() []byte {
 }
 
 // readCookieFloors raises the floors of s to those from encodeCookieFloors. One that it cannot name applies to all paths.
-func (s *Session) readCookieFloors(decoder *codec.Decoder) {
-	routes := s.client.routes.Load()
+func (f *Floors) readCookieFloors(decoder *codec.Decoder) {
+	routes := f.Router.routes.Load()
 	pathsVersion, highest := decoder.ReadUint(), freshness.ReadIndex(decoder)
 	if pathsVersion != routes.floorNames.PathsVersion {
-		s.raiseFloor(lookup.AllPaths, highest)
+		f.RaiseFloor(lookup.AllPaths, highest)
 		return
 	}
 	for len(decoder.GetRemaining()) > 0 {
@@ -56,6 +56,6 @@ func (s *Session) readCookieFloors(decoder *codec.Decoder) {
 		if len(names) == 0 {
 			names = []string{lookup.AllPaths}
 		}
-		s.raiseFloors(names, highest-freshness.CommitIndex(decoder.ReadBoundedUint(uint64(highest))))
+		f.RaiseFloors(names, highest-freshness.CommitIndex(decoder.ReadBoundedUint(uint64(highest))))
 	}
 }

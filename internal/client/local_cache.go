@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"slices"
@@ -15,9 +15,9 @@ import (
 // localEntryOverheadBytes is the memory of a localEntry and of its node in the cache.
 const localEntryOverheadBytes = 256
 
-// localCache keeps fresh answers in the process. An entry keeps the stamp of its read and is never
+// LocalCache keeps fresh answers in the process. An entry keeps the stamp of its read and is never
 // renewed, so it serves only while that age is within the budget and that as-of meets the session's floor.
-type localCache struct {
+type LocalCache struct {
 	entries *otter.Cache[string, *localEntry]
 }
 
@@ -27,8 +27,9 @@ type localEntry struct {
 	definition string
 }
 
-func newLocalCache(maxBytes int64) *localCache {
-	return &localCache{entries: otter.Must(&otter.Options[string, *localEntry]{
+// NewLocalCache returns an empty cache that holds at most maxBytes.
+func NewLocalCache(maxBytes int64) *LocalCache {
+	return &LocalCache{entries: otter.Must(&otter.Options[string, *localEntry]{
 		MaximumWeight: uint64(maxBytes),
 		Weigher: func(key string, entry *localEntry) uint32 {
 			return uint32(localEntryOverheadBytes + len(key) + len(entry.answer.Value))
@@ -36,8 +37,8 @@ func newLocalCache(maxBytes int64) *localCache {
 	})}
 }
 
-// answerItem answers item, with a value of its own, if the key has an entry that the read may use.
-func (c *localCache) answerItem(item *lookup.Item, key string, table *discovery.Table, batch *lookup.Batch, now clock.Time) bool {
+// AnswerItem answers item, with a value of its own, if the key has an entry that the read may use.
+func (c *LocalCache) AnswerItem(item *lookup.Item, key string, table *discovery.Table, batch *lookup.Batch, now clock.Time) bool {
 	entry, isFound := c.entries.GetIfPresent(key)
 	if !isFound || entry.answer.AsOf < item.Floor || entry.definition != table.Definition {
 		return false
@@ -56,19 +57,13 @@ func (c *localCache) answerItem(item *lookup.Item, key string, table *discovery.
 	return true
 }
 
-func (c *localCache) storeAnswer(key string, table *discovery.Table, answer lookup.Answer, now clock.Time) {
-	if status, _ := answer.Classify(now, requestedReserve); status == freshness.StatusFresh {
+// StoreAnswer keeps a copy of answer if it is fresh.
+func (c *LocalCache) StoreAnswer(key string, table *discovery.Table, answer lookup.Answer, now clock.Time) {
+	if status, _ := answer.Classify(now, RequestedReserve); status == freshness.StatusFresh {
 		answer.Value = slices.Clone(answer.Value)
 		c.entries.Set(strings.Clone(key), &localEntry{answer: answer, definition: table.Definition})
 	}
 }
 
-// updateLocalCache stores the answers that came from caches.
-func (c *Client) updateLocalCache(state *readState, keys []string) {
-	items, now := state.batch.Items, c.clock.Now()
-	for _, group := range state.groups {
-		for _, i := range group.itemIndexes {
-			c.localCache.storeAnswer(keys[i], state.tables[i], items[i].Answer, now)
-		}
-	}
-}
+// RemoveEntry removes the entry of key, if there is one.
+func (c *LocalCache) RemoveEntry(key string) { c.entries.Invalidate(key) }

@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"context"
@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxCommitTimeout keeps every retry well inside the time for which the source remembers a request ID.
-	maxCommitTimeout = 30 * time.Second
+	// MaxCommitTimeout keeps every retry well inside the time for which the source remembers a request ID.
+	MaxCommitTimeout = 30 * time.Second
 	// commitHedgeDelay is how long a cache that is not silent may hold a commit before another gets it too.
 	commitHedgeDelay = time.Second
 	// maxLiveAttempts bounds the open attempts on caches that are not silent. When two hold a commit, the source is likely down.
@@ -70,8 +70,8 @@ func newFirstAttempt() *firstAttempt {
 
 // selectCommitRoute sends a run of commits to the owner of the run's first key, which forwards them in few batches.
 // A bulk transaction is a batch by itself, and a run of those would saturate one cache.
-func (c *Client) selectCommitRoute(request *commit.Request) *route {
-	routes := c.routes.Load()
+func (c *Committer) selectCommitRoute(request *commit.Request) *Route {
+	routes := c.router.GetRoutes()
 	if request.ComputeBulkBytes() > 0 {
 		return &routes.routes[routes.routeIndexes[rand.N(keyspace.SlotCount)]]
 	}
@@ -84,14 +84,14 @@ func (c *Client) selectCommitRoute(request *commit.Request) *route {
 // sendCommit returns a final outcome, or else an unavailable or unknown one with its cause. No attempt can take
 // a position in the commit order afterwards. An unavailable outcome speaks only of this call's attempts.
 // A commit that its first cache answers in time uses no timer and no goroutine.
-func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeDelay time.Duration) (commit.Result, error) {
-	now, timeout := c.clock.Now(), c.options.CommitTimeout
+func (c *Committer) sendCommit(ctx context.Context, request *commit.Request, hedgeDelay time.Duration) (commit.Result, error) {
+	now, timeout := c.clock.Now(), c.timeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	c.pool.RetryBudget.RecordRequest()
+	c.router.Pool.RetryBudget.RecordRequest()
 	retrier := commitRetrier{
-		client: c, deadline: now.Add(timeout), lastExpiresAt: now,
+		committer: c, deadline: now.Add(timeout), lastExpiresAt: now,
 		request: request, peers: c.selectCommitRoute(request).readOptions.Peers, startedAt: time.Now(), hedgeDelay: hedgeDelay,
 	}
 	peer := retrier.selectPeer()
@@ -105,7 +105,7 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeD
 	expiry := c.convertExpiry(peer, call.expiresAt)
 	encode := func(buffer []byte) []byte { return request.AppendTo(expiry.AppendTo(buffer)) }
 	var err error
-	if call.id, err = caller.StartCallWithAlarm(wire.MethodCommit, encode, first.callback, retrier.startedAt.Add(min(hedgeDelay, c.options.CommitTimeout))); err != nil {
+	if call.id, err = caller.StartCallWithAlarm(wire.MethodCommit, encode, first.callback, retrier.startedAt.Add(min(hedgeDelay, c.timeout))); err != nil {
 		first.callback(nil, err)
 	}
 	select {
@@ -131,7 +131,7 @@ func (c *Client) sendCommit(ctx context.Context, request *commit.Request, hedgeD
 // commitRetrier sends one transaction to caches until one gives a final outcome or the retry budget is spent. The
 // request ID makes the attempts idempotent.
 type commitRetrier struct {
-	client *Client
+	committer *Committer
 	// deadline is the expiry of every attempt. The client cannot know how long its link will take.
 	deadline   clock.Time
 	request    *commit.Request
@@ -161,8 +161,8 @@ type peerReply struct {
 
 // run continues the attempt firstCall on firstPeer, or else starts the first.
 func (r *commitRetrier) run(ctx context.Context, firstPeer *routing.Peer, firstCall commitCall) (commit.Result, error) {
-	options := &r.client.options
-	ctx, cancel := context.WithDeadline(ctx, r.startedAt.Add(options.CommitTimeout))
+	options := &r.committer.router.options
+	ctx, cancel := context.WithDeadline(ctx, r.startedAt.Add(r.committer.timeout))
 	defer cancel()
 	r.replies = make(chan peerReply, len(r.peers))
 	timer := time.NewTimer(options.HedgeDelay)
@@ -170,10 +170,10 @@ func (r *commitRetrier) run(ctx context.Context, firstPeer *routing.Peer, firstC
 	if firstPeer == nil {
 		r.startAttempt(ctx)
 	} else {
-		client := r.client
+		committer := r.committer
 		r.watchAttempt(ctx, firstPeer, r.startedAt, func(ctx context.Context) commitReply {
-			reply := client.waitForReply(ctx, firstCall)
-			client.adoptCacheTime(firstPeer, &reply.result)
+			reply := committer.waitForReply(ctx, firstCall)
+			committer.adoptCacheTime(firstPeer, &reply.result)
 			return reply
 		})
 		if firstPeer.IsSilent() {
@@ -216,13 +216,13 @@ func (r *commitRetrier) countLiveAttempts() (count int) {
 }
 
 // peerFilters are tried in order. A cache that was just readmitted may still be cut off from the source.
-var peerFilters = []func(*Client, *routing.Peer) bool{
-	func(c *Client, peer *routing.Peer) bool { return peer.IsSuspect() || c.isLeaderless(peer) },
-	func(_ *Client, peer *routing.Peer) bool { return peer.IsSilent() },
-	func(*Client, *routing.Peer) bool { return false },
+var peerFilters = []func(*Committer, *routing.Peer) bool{
+	func(c *Committer, peer *routing.Peer) bool { return peer.IsSuspect() || c.isLeaderless(peer) },
+	func(_ *Committer, peer *routing.Peer) bool { return peer.IsSilent() },
+	func(*Committer, *routing.Peer) bool { return false },
 }
 
-func (c *Client) isLeaderless(peer *routing.Peer) bool {
+func (c *Committer) isLeaderless(peer *routing.Peer) bool {
 	reportedAt, isReported := c.leaderlessAt.Load(peer)
 	return isReported && time.Since(reportedAt.(time.Time)) < leaderlessDuration
 }
@@ -231,7 +231,7 @@ func (r *commitRetrier) selectPeer() *routing.Peer {
 	for _, isExcluded := range peerFilters {
 		for offset := range r.peers {
 			index := (r.nextPeerIndex + offset) % len(r.peers)
-			if peer := r.peers[index]; !slices.Contains(r.openPeers, peer) && !isExcluded(r.client, peer) {
+			if peer := r.peers[index]; !slices.Contains(r.openPeers, peer) && !isExcluded(r.committer, peer) {
 				r.nextPeerIndex = index + 1
 				return peer
 			}
@@ -250,22 +250,22 @@ func (r *commitRetrier) startAttempt(ctx context.Context) {
 	if peer == nil || ctx.Err() != nil || r.isClosed {
 		return
 	}
-	if isHedge := r.countLiveAttempts() > 0; (isHedge || r.needsBudget) && !r.client.pool.RetryBudget.AdmitRetry() {
+	if isHedge := r.countLiveAttempts() > 0; (isHedge || r.needsBudget) && !r.committer.router.Pool.RetryBudget.AdmitRetry() {
 		// The cache that holds the attempt may yet go silent, and leaving it needs no budget.
 		r.isClosed = !isHedge
 		return
 	}
 	r.needsBudget = false
 	// The attempt can outlive Commit, and the request aliases the caller's values, so it is encoded now.
-	payload, client, deadline := r.request.AppendTo(nil), r.client, r.deadline
-	needsClockQuery := client.needsClockQuery(peer, r.request, client.clock.Now())
+	payload, committer, deadline := r.request.AppendTo(nil), r.committer, r.deadline
+	needsClockQuery := committer.needsClockQuery(peer, r.request, committer.clock.Now())
 	r.watchAttempt(ctx, peer, time.Now(), func(ctx context.Context) commitReply {
 		if needsClockQuery {
-			client.queryClock(ctx, peer)
+			committer.queryClock(ctx, peer)
 		}
-		reply := client.callCommit(ctx, peer, payload, deadline)
-		if client.adoptCacheTime(peer, &reply.result) {
-			return client.callCommit(ctx, peer, payload, deadline)
+		reply := committer.callCommit(ctx, peer, payload, deadline)
+		if committer.adoptCacheTime(peer, &reply.result) {
+			return committer.callCommit(ctx, peer, payload, deadline)
 		}
 		return reply
 	})
@@ -288,7 +288,7 @@ func (r *commitRetrier) recordReply(reply *peerReply) bool {
 	}
 	r.needsBudget, r.isClosed = reply.isFromCache, r.isClosed || reply.result.Code.IsFinal()
 	if reply.result.Code == commit.CodeNoLeader {
-		r.client.leaderlessAt.Store(reply.peer, time.Now())
+		r.committer.leaderlessAt.Store(reply.peer, time.Now())
 	}
 	// While the configuration changes, one cache can reject a transaction that another has forwarded.
 	if reply.result.Outcome == commit.OutcomeInvalid && !reply.result.Code.IsFinal() && (r.hasUnknownAttempt || len(r.openPeers) > 0) {
@@ -308,7 +308,7 @@ func (r *commitRetrier) drainReplies() commit.Result {
 		}
 	}
 	if r.hasUnknownAttempt {
-		r.client.waitForExpiry(r.lastExpiresAt)
+		r.committer.waitForExpiry(r.lastExpiresAt)
 		return commit.Result{Outcome: commit.OutcomeUnknown}
 	}
 	return commit.Result{Outcome: commit.OutcomeUnavailable}

@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"context"
@@ -20,7 +20,7 @@ type commitCall struct {
 }
 
 // callCommit sends one attempt, which expires at deadline.
-func (c *Client) callCommit(ctx context.Context, peer *routing.Peer, encodedRequest []byte, deadline clock.Time) commitReply {
+func (c *Committer) callCommit(ctx context.Context, peer *routing.Peer, encodedRequest []byte, deadline clock.Time) commitReply {
 	if err := ctx.Err(); err != nil {
 		return commitReply{result: commit.Result{Outcome: commit.OutcomeUnavailable}, cause: err}
 	}
@@ -40,7 +40,7 @@ func (c *Client) callCommit(ctx context.Context, peer *routing.Peer, encodedRequ
 
 // waitForReply abandons call only when ctx has ended and the attempt has expired. Until then a reply is the
 // only way to learn that the attempt cannot overwrite the caller's next commit.
-func (c *Client) waitForReply(ctx context.Context, call commitCall) commitReply {
+func (c *Committer) waitForReply(ctx context.Context, call commitCall) commitReply {
 	var expired <-chan time.Time
 	for canceled := ctx.Done(); ; {
 		select {

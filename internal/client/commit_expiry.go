@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"context"
@@ -23,19 +23,19 @@ const (
 var encodedClockQuery = (&commit.Request{IsFirstAttempt: true}).AppendTo(nil)
 
 // needsClockQuery reports whether request would risk crossing a slow link only to be refused for its expiry.
-func (c *Client) needsClockQuery(peer *routing.Peer, request *commit.Request, now clock.Time) bool {
+func (c *Committer) needsClockQuery(peer *routing.Peer, request *commit.Request, now clock.Time) bool {
 	stored, isKnown := c.clockSamples.Load(peer)
 	return (!isKnown || now.Sub(stored.(clockSample).receivedAt) > maxClockSampleAge) && len(request.AppendTo(nil)) > maxUnqueriedBytes
 }
 
 // queryClock stores a sample of the cache's clock. It can write nothing, so it ends with ctx.
-func (c *Client) queryClock(ctx context.Context, peer *routing.Peer) {
+func (c *Committer) queryClock(ctx context.Context, peer *routing.Peer) {
 	reply := c.callCommit(ctx, peer, encodedClockQuery, c.clock.Now())
 	c.adoptCacheTime(peer, &reply.result)
 }
 
 // waitForExpiry returns once the client's clock, which a time daemon does not slew, has reached expiresAt.
-func (c *Client) waitForExpiry(expiresAt clock.Time) {
+func (c *Committer) waitForExpiry(expiresAt clock.Time) {
 	for now := c.clock.Now(); now < expiresAt; now = c.clock.Now() {
 		time.Sleep(expiresAt.Sub(now))
 	}
@@ -48,7 +48,7 @@ type clockSample struct {
 }
 
 // convertExpiry converts expiresAt to a time on the cache's clock that is not later.
-func (c *Client) convertExpiry(peer *routing.Peer, expiresAt clock.Time) commit.CacheTime {
+func (c *Committer) convertExpiry(peer *routing.Peer, expiresAt clock.Time) commit.CacheTime {
 	stored, isKnown := c.clockSamples.Load(peer)
 	if !isKnown {
 		return commit.CacheTime{}
@@ -60,7 +60,7 @@ func (c *Client) convertExpiry(peer *routing.Peer, expiresAt clock.Time) commit.
 }
 
 // adoptCacheTime reports whether result refuses an expiry, so that the attempt is worth sending again.
-func (c *Client) adoptCacheTime(peer *routing.Peer, result *commit.Result) bool {
+func (c *Committer) adoptCacheTime(peer *routing.Peer, result *commit.Result) bool {
 	if result.CacheTime.ClockID == 0 {
 		return false
 	}

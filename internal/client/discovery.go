@@ -1,4 +1,4 @@
-package freshpath
+package client
 
 import (
 	"context"
@@ -37,16 +37,16 @@ const (
 	maxDescriptionCount = 6
 )
 
-func (c *Client) refreshPeriodically(ctx context.Context) {
+func (r *Router) refreshPeriodically(ctx context.Context) {
 	interval := refreshInterval
-	if c.localCache != nil {
+	if r.options.HasLocalCache {
 		interval = localCacheRefreshInterval
 	}
 	for refreshedAt, refreshedCount := time.Now(), int64(0); watch.Sleep(ctx, interval); {
-		requestCount := c.pool.RetryBudget.GetRequestCount()
-		isDue := c.localCache != nil || requestCount-refreshedCount >= minRequestsPerRefresh || time.Since(refreshedAt) >= idleRefreshInterval
+		requestCount := r.Pool.RetryBudget.GetRequestCount()
+		isDue := r.options.HasLocalCache || requestCount-refreshedCount >= minRequestsPerRefresh || time.Since(refreshedAt) >= idleRefreshInterval
 		// The previous routes stay in use if no cache answers.
-		if isDue && c.refreshRoutes(ctx) == nil {
+		if isDue && r.RefreshRoutes(ctx) == nil {
 			refreshedAt, refreshedCount = time.Now(), requestCount
 		}
 	}
@@ -62,68 +62,68 @@ type describeReply struct {
 	err    error
 }
 
-// refreshRoutes returns the result of a refresh that began after the call. Concurrent calls share one.
-func (c *Client) refreshRoutes(ctx context.Context) error {
+// RefreshRoutes returns the result of a refresh that began after the call. Concurrent calls share one.
+func (r *Router) RefreshRoutes(ctx context.Context) error {
 	calledAt := time.Now()
 	select {
-	case c.refreshLock <- struct{}{}:
-		defer func() { <-c.refreshLock }()
+	case r.refreshLock <- struct{}{}:
+		defer func() { <-r.refreshLock }()
 	case <-ctx.Done():
 		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
-	if c.refreshedAt.After(calledAt) {
-		return c.refreshErr
+	if r.refreshedAt.After(calledAt) {
+		return r.refreshErr
 	}
-	if !watch.Sleep(ctx, minRefreshInterval-time.Since(c.refreshStartedAt)) {
+	if !watch.Sleep(ctx, minRefreshInterval-time.Since(r.refreshStartedAt)) {
 		return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
-	c.refreshStartedAt = time.Now()
-	err := c.fetchDescription(ctx)
+	r.refreshStartedAt = time.Now()
+	err := r.fetchDescription(ctx)
 	if err == nil || ctx.Err() == nil {
-		c.refreshedAt, c.refreshErr = c.refreshStartedAt, err
+		r.refreshedAt, r.refreshErr = r.refreshStartedAt, err
 	}
 	return err
 }
 
-// holdsLocalCacheLease reports whether the routes that are loaded afterwards have recent budgets.
-func (c *Client) holdsLocalCacheLease(now clock.Time) bool {
-	return freshness.Moment(c.settingsMoment.Load()).ComputeAge(now) <= discovery.LocalCacheLease
+// HoldsLocalCacheLease reports whether the routes that are loaded afterwards have recent budgets.
+func (r *Router) HoldsLocalCacheLease(now clock.Time) bool {
+	return freshness.Moment(r.settingsMoment.Load()).ComputeAge(now) <= discovery.LocalCacheLease
 }
 
 // adoptDescription replaces the routes, unless reply is from a cache that is behind them.
-func (c *Client) adoptDescription(reply *describeReply) error {
+func (r *Router) adoptDescription(reply *describeReply) error {
 	var description discovery.Description
 	if err := json.Unmarshal(reply.payload, &description); err != nil {
 		return fmt.Errorf("%w: description from address=%s: %w", ErrUnavailable, reply.address, err)
 	}
 	// A cache that has heard from the source since is right even with lower versions: the cluster has lost the others.
-	if known := c.routes.Load(); known != nil && !reply.moment.IsAfter(known.adoptedAt) &&
+	if known := r.routes.Load(); known != nil && !reply.moment.IsAfter(known.adoptedAt) &&
 		(description.ConfigVersion < known.configVersion || description.TopologyVersion < known.topologyVersion) {
 		reply.moment = freshness.UnknownMoment
 		return nil
 	}
-	if slices.Contains(c.options.Addresses, reply.address) {
-		c.seedAddresses[reply.hello.Name] = reply.address
+	if slices.Contains(r.options.Addresses, reply.address) {
+		r.seedAddresses[reply.hello.Name] = reply.address
 	}
-	if c.options.Region == "" {
-		c.options.Region = reply.hello.Region
+	if r.options.Region == "" {
+		r.options.Region = reply.hello.Region
 	}
-	routes, err := c.buildRouteTable(&description)
+	routes, err := r.buildRouteTable(&description)
 	if err == nil {
-		c.routes.Store(routes)
+		r.routes.Store(routes)
 	}
 	return err
 }
 
 // fetchDescription asks the known caches in order, and adopts their replies until one has recent settings.
-func (c *Client) fetchDescription(ctx context.Context) error {
+func (r *Router) fetchDescription(ctx context.Context) error {
 	var knownTag string
 	var peers []*routing.Peer
-	if routes := c.routes.Load(); routes != nil {
+	if routes := r.routes.Load(); routes != nil {
 		knownTag, peers = routes.tag, routes.listDescribingPeers()
 	}
-	for _, address := range c.options.Addresses {
-		if peer := c.pool.GetPeer(address); !slices.Contains(peers, peer) {
+	for _, address := range r.options.Addresses {
+		if peer := r.Pool.GetPeer(address); !slices.Contains(peers, peer) {
 			peers = append(peers, peer)
 		}
 	}
@@ -132,16 +132,16 @@ func (c *Client) fetchDescription(ctx context.Context) error {
 	replies := make(chan describeReply, len(peers))
 	var failures []error
 	var searchEnded <-chan time.Time
-	requestedAt, hasClusterSettings := c.clock.Now(), false
+	requestedAt, hasClusterSettings := r.clock.Now(), false
 	defer func() {
 		if searchEnded != nil && hasClusterSettings && ctx.Err() == nil {
-			c.settingsMoment.Store(max(c.settingsMoment.Load(), uint64(freshness.NewMoment(requestedAt))))
+			r.settingsMoment.Store(max(r.settingsMoment.Load(), uint64(freshness.NewMoment(requestedAt))))
 		}
 	}()
 	for startedCount, replyCount := 0, 0; len(failures)+replyCount < len(peers); {
 		var staggerEnded <-chan time.Time
 		if startedCount < len(peers) {
-			go func(peer *routing.Peer) { replies <- c.describeCluster(ctx, peer, knownTag) }(peers[startedCount])
+			go func(peer *routing.Peer) { replies <- r.describeCluster(ctx, peer, knownTag) }(peers[startedCount])
 			startedCount++
 			staggerEnded = time.After(describeStagger)
 		}
@@ -155,13 +155,13 @@ func (c *Client) fetchDescription(ctx context.Context) error {
 				continue
 			}
 			if len(reply.payload) > 0 || knownTag == "" {
-				if err := c.adoptDescription(&reply); err != nil {
+				if err := r.adoptDescription(&reply); err != nil {
 					searchEnded = nil
 					return err
 				}
 			}
-			c.settingsMoment.Store(max(c.settingsMoment.Load(), uint64(reply.moment)))
-			if knownTag == "" || reply.moment.ComputeAge(c.clock.Now()) <= maxSettingsAge {
+			r.settingsMoment.Store(max(r.settingsMoment.Load(), uint64(reply.moment)))
+			if knownTag == "" || reply.moment.ComputeAge(r.clock.Now()) <= maxSettingsAge {
 				searchEnded = nil
 				return nil
 			}
@@ -179,12 +179,12 @@ func (c *Client) fetchDescription(ctx context.Context) error {
 	return fmt.Errorf("%w: no cache answered: %w", ErrUnavailable, errors.Join(failures...))
 }
 
-func (c *Client) describeCluster(ctx context.Context, peer *routing.Peer, knownTag string) describeReply {
+func (r *Router) describeCluster(ctx context.Context, peer *routing.Peer, knownTag string) describeReply {
 	caller, err := peer.GetCaller(ctx)
 	if err != nil {
 		return describeReply{err: err}
 	}
-	sentAt := c.clock.Now()
+	sentAt := r.clock.Now()
 	payload, err := caller.Call(ctx, discovery.MethodDescribe, wire.EncodeBytes([]byte(knownTag)))
 	if err != nil {
 		return describeReply{err: err}

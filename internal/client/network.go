@@ -1,0 +1,39 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	"github.com/betterfield/freshpath/internal/transport/wire"
+)
+
+func newNetwork(dial dialerNetwork) wire.Network {
+	if dial != nil {
+		return resettingNetwork{dial}
+	}
+	return resettingNetwork{wire.TCP{}}
+}
+
+// resettingNetwork makes the kernel discard the unsent output of a socket that is closed. It would otherwise go on
+// sending the commits of a killed process, which has not waited for their expiry.
+type resettingNetwork struct{ wire.Network }
+
+func (n resettingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := n.Network.Dial(ctx, address)
+	if tcp, isTCP := socket.(interface{ SetLinger(int) error }); isTCP && err == nil {
+		_ = tcp.SetLinger(0) // It fails only if the socket is closed, which the handshake reports.
+	}
+	return socket, err
+}
+
+// dialerNetwork is a wire.Network that can only dial.
+type dialerNetwork func(ctx context.Context, address string) (net.Conn, error)
+
+func (dial dialerNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return dial(ctx, address)
+}
+
+func (dialerNetwork) Listen(context.Context, string) (net.Listener, error) {
+	return nil, errors.ErrUnsupported
+}
