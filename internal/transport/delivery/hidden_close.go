@@ -144,61 +144,6 @@ func (c *Conn) measureResponseTime() time.Duration {
 	return c.socket.readRoundTrip()*3/2 + responseMargin
 }
 
-// ProbePeer implements commit.Connection.
-func (c *Conn) ProbePeer(sentAfter clock.Time, timeout time.Duration, isForOldest bool) (isOpen bool) {
-	startedAt := c.clock.Now()
-	// A client that has timed out in a pause can have half-closed, and its socket then accepts output like an open one.
-	if c.listener.hadLongPauseSince(sentAfter, startedAt) {
-		return c.WaitForDrain(timeout)
-	}
-	for ; c.MayHideClose(); time.Sleep(probePollInterval) {
-		switch waited := c.clock.Now().Sub(startedAt); {
-		case clock.Time(c.outputStartedAt.Load()) >= startedAt || c.socket.hasUnsentOutput():
-			return c.waitForAcknowledgement(max(timeout-waited, c.measureResponseTime()+acknowledgementMargin))
-		case waited >= timeout || c.HasPeerClosed():
-			return false
-		case isForOldest && clock.Time(c.outputDeclinedAt.Load()) >= startedAt && (c.isReceiverFull.Load() && c.HasBacklog() || !c.expectsInput() && c.mayAwaitRetransmission()):
-			// Output waits for the write that this probe holds back, and the end of the backlog for that write or a retransmission.
-			return false
-		case isForOldest && clock.Time(c.outputDeclinedAt.Load()) >= startedAt && !c.expectsInput() && !c.mayAwaitRetransmission():
-			// A slow sender nearly always has a partial request, so that alone must not fail its conditional writes.
-			return !c.HasPeerClosed()
-		case waited >= probeDelay && c.HasBacklog() || waited > c.measureResponseTime():
-			c.requestOutput(startedAt, isForOldest)
-		}
-	}
-	return !c.HasPeerClosed()
-}
-
-// WaitForDrain implements commit.Connection.
-func (c *Conn) WaitForDrain(timeout time.Duration) (isOpen bool) {
-	for startedAt := c.clock.Now(); c.MayHideClose(); time.Sleep(probePollInterval) {
-		if c.clock.Now().Sub(startedAt) >= min(timeout, drainTimeout+c.measureResponseTime()) || c.HasPeerClosed() {
-			return false
-		}
-	}
-	return !c.HasPeerClosed()
-}
-
-// waitForAcknowledgement reports whether an open peer acknowledges the output so far. The absence of a reset shows
-// nothing, because the kernel discards one whose sequence number is not the next that it expects. Output that the
-// peer has no space for needs no acknowledgement: a client that closes with unread input sends a reset at once.
-func (c *Conn) waitForAcknowledgement(timeout time.Duration) (isOpen bool) {
-	writtenBytes := c.writtenBytes.Load()
-	for deadline := c.clock.Now().Add(timeout); ; time.Sleep(probePollInterval) {
-		isOverdue := c.clock.Now() >= deadline
-		switch _, acknowledgedBytes := c.socket.readProgress(writtenBytes); {
-		case acknowledgedBytes >= writtenBytes || c.HasPeerClosed():
-			return !c.HasPeerClosed()
-		case c.socket.isPeerWindowFull():
-			time.Sleep(c.measureResponseTime())
-			return !c.HasPeerClosed()
-		case isOverdue:
-			return false
-		}
-	}
-}
-
 // requestOutput can lower probeStartedAt, which the other ProbePeer raises again in its next iteration.
 func (p *probeState) requestOutput(probeStartedAt clock.Time, isForOldest bool) {
 	if isForOldest {
