@@ -34,9 +34,6 @@ func FormatTableStatus(cause string, blockedViews []string) string {
 
 // ParseTableStatus splits a result of FormatTableStatus.
 func ParseTableStatus(value string) (cause string, blockedViews *ViewSet) {
-	cause, fingerprints, hasBlockedViews := strings.Cut(value, blockedViewsSeparator)
-	if !hasBlockedViews {
-		return cause, nil
-	}
-	return cause, NewViewSet(strings.Split(fingerprints, blockedViewsSeparator)...)
+	cause, encodedViews, _ := strings.Cut(value, blockedViewsSeparator)
+	return cause, DecodeViewSet(encodedViews)
 }

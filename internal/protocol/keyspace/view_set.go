@@ -1,6 +1,9 @@
 package keyspace
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // ViewSet is an immutable set of view fingerprints. The nil pointer is the empty set.
 type ViewSet struct{ sortedFingerprints []string }
@@ -34,4 +37,15 @@ func (s *ViewSet) ContainsAll(other *ViewSet) bool {
 // ComputeUnion returns the set of the elements of s and other.
 func (s *ViewSet) ComputeUnion(other *ViewSet) *ViewSet {
 	return NewViewSet(slices.Concat(s.ListFingerprints(), other.ListFingerprints())...)
+}
+
+// Encode returns the form of s that follows the cause in a status row.
+func (s *ViewSet) Encode() string { return strings.Join(s.ListFingerprints(), blockedViewsSeparator) }
+
+// DecodeViewSet reverses ViewSet.Encode.
+func DecodeViewSet(encoded string) *ViewSet {
+	if encoded == "" {
+		return nil
+	}
+	return NewViewSet(strings.Split(encoded, blockedViewsSeparator)...)
 }

@@ -2,7 +2,6 @@
 package lookup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -64,40 +63,6 @@ type Item struct {
 	// DefinitionID is set by the first to resolve the key's table; see BindDefinition.
 	DefinitionID DefinitionID
 	Answer
-}
-
-// RequestHeader holds the options of a read, which a request carries before its keys.
-type RequestHeader struct {
-	// Budget tightens the budget of every key's path. Zero leaves them unchanged.
-	Budget time.Duration
-	// Reserve is the delivery reserve that the caller will pass to Classify.
-	Reserve time.Duration
-	// RequiresFresh says that the caller cannot carry a degraded label.
-	RequiresFresh bool
-	// IsForwarded says that another cache sent the batch, so it must not be forwarded again.
-	IsForwarded bool
-	// Definition, in a read from a view builder, is the fingerprint that the keys' view must have there.
-	Definition string
-	// Lineage, in a fill, is the freshness.Lineage.EncodeRange of the cache's window.
-	// A dataset of another history refuses.
-	Lineage string
-	// Timeout is how long the caller still waits. Zero, or a longer one, stands for MaxDuration.
-	Timeout time.Duration
-	Scope   Scope
-	// IsPinned asks for the version that each key had at its Floor, where the cache still has it. Such an
-	// answer can have an unknown age, and any answer is final.
-	IsPinned bool
-	// InputsOf names the view whose budget and policy apply to the keys, which are inputs of its rows.
-	InputsOf string
-	// HasLowPriority marks an escalation that only a tightened Budget made necessary.
-	HasLowPriority bool
-	// IsSharedFill makes a stored dataset refuse the keys past MaxSharedFillBytes with CodeTooLarge.
-	IsSharedFill bool
-}
-
-// GetTimeout returns how long a node may work on the read.
-func (h *RequestHeader) GetTimeout() time.Duration {
-	return min(cmp.Or(h.Timeout, MaxDuration), MaxDuration)
 }
 
 // Batch is one read. It is reusable after Reset and belongs to one goroutine at a time.

@@ -6,7 +6,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 // Durations in an answer are rounded so that they only ever understate freshness.
@@ -33,13 +32,6 @@ const (
 	flagRefusesRest = 64
 )
 
-// These options of a request share one byte.
-const (
-	flagLowPriority = 1
-	flagSharedFill  = 2
-	flagLineage     = 4
-)
-
 // AppendRequest encodes the options of b and the items at itemIndexes.
 func (b *Batch) AppendRequest(buffer []byte, itemIndexes []int) []byte {
 	buffer = b.appendHeader(buffer, len(itemIndexes))
@@ -61,41 +53,6 @@ func AppendUniformRequest(buffer []byte, header RequestHeader, keys []string, fl
 		buffer, floor, id = codec.AppendBytes(codec.AppendUint(codec.AppendUint(buffer, floor), id), key), 0, 0
 	}
 	return buffer
-}
-
-func (h *RequestHeader) appendHeader(buffer []byte, keyCount int) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Budget), h.Reserve)
-	buffer = codec.AppendUint(codec.AppendUint(buffer, h.Timeout), h.Scope)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, h.RequiresFresh), h.IsForwarded)
-	var flags uint8
-	if h.HasLowPriority {
-		flags |= flagLowPriority
-	}
-	if h.IsSharedFill {
-		flags |= flagSharedFill
-	}
-	if h.Lineage != "" {
-		flags |= flagLineage
-	}
-	if buffer = append(codec.AppendBool(buffer, h.IsPinned), flags); h.Lineage != "" {
-		buffer = codec.AppendBytes(buffer, h.Lineage)
-	}
-	return codec.AppendUint(codec.AppendBytes(codec.AppendBytes(buffer, h.Definition), h.InputsOf), keyCount)
-}
-
-// ReadRequestHeader decodes the start of a request.
-func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount int) {
-	header = RequestHeader{
-		Budget: decoder.ReadDuration(), Reserve: decoder.ReadDuration(), Timeout: decoder.ReadDuration(), Scope: Scope(decoder.ReadBoundedUint(uint64(ScopeBatch))),
-		RequiresFresh: decoder.ReadBool(), IsForwarded: decoder.ReadBool(), IsPinned: decoder.ReadBool(),
-	}
-	flags := decoder.ReadBoundedUint(flagLowPriority | flagSharedFill | flagLineage)
-	if flags&flagLineage != 0 {
-		header.Lineage = decoder.ReadString()
-	}
-	header.HasLowPriority, header.IsSharedFill = flags&flagLowPriority != 0, flags&flagSharedFill != 0
-	header.Definition, header.InputsOf = decoder.ReadString(), decoder.ReadString()
-	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))
 }
 
 // ReadKeys adds the keys that follow a RequestHeader. They alias the decoder's input.
@@ -220,8 +177,11 @@ func DecodeResponse(payload []byte, answerCount int, sentAt clock.Time, visit fu
 				reason = string(text)
 			}
 			refusal := Answer{State: state, Code: Code(flags &^ flagRefusesRest >> codeShift), Reason: reason}
-			if decoder.IsMalformed() || state == StatePending || refusal.Code >= CodeCount {
+			if decoder.IsMalformed() || state == StatePending {
 				return codec.ErrMalformed
+			}
+			if refusal.Code >= CodeCount {
+				refusal.Code = CodeUnavailable
 			}
 			visit(position, refusal)
 			if flags&flagRefusesRest == 0 {

@@ -3,7 +3,7 @@ package lookup
 // Code is the kind of a refusal. Programs act on it; Answer.Reason is only for people.
 type Code uint8
 
-// The codes. Their values are part of the node protocol.
+// The codes. Their values are part of the protocols, in four bits. An unknown one decodes as CodeUnavailable.
 const (
 	// CodeUnavailable says that a node that has the key could not be asked, or did not answer.
 	CodeUnavailable Code = iota

@@ -26,26 +26,23 @@ func newResponseHeader(items []Item, held time.Duration) responseHeader {
 	return header
 }
 
+// The optional fields of a response.
+const (
+	tagBlockedViews codec.Tag = iota + 1
+)
+
 func (h responseHeader) appendTo(buffer []byte) []byte {
-	buffer = appendFlagged(buffer, uint64(h.held), h.blockedViews != nil)
-	if fingerprints := h.blockedViews.ListFingerprints(); fingerprints != nil {
-		buffer = codec.AppendUint(buffer, len(fingerprints))
-		for _, fingerprint := range fingerprints {
-			buffer = codec.AppendBytes(buffer, fingerprint)
-		}
+	buffer = codec.AppendUint(buffer, h.held)
+	if h.blockedViews != nil {
+		buffer = codec.AppendBytesField(buffer, tagBlockedViews, h.blockedViews.Encode())
 	}
-	return buffer
+	return codec.EndFields(buffer)
 }
 
 func readResponseHeader(decoder *codec.Decoder) responseHeader {
-	held, hasBlockedViews := readFlagged(decoder)
-	header := responseHeader{held: time.Duration(held)}
-	if hasBlockedViews {
-		var fingerprints []string
-		for range decoder.ReadCount() {
-			fingerprints = append(fingerprints, decoder.ReadString())
-		}
-		header.blockedViews = keyspace.NewViewSet(fingerprints...)
+	header := responseHeader{held: decoder.ReadDuration()}
+	if fields := decoder.ReadFields(); fields != nil {
+		header.blockedViews = keyspace.DecodeViewSet(fields.GetString(tagBlockedViews))
 	}
 	return header
 }
