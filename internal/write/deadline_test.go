@@ -14,7 +14,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
@@ -185,7 +184,7 @@ func TestConvertedDeadlineIsNeverLater(t *testing.T) {
 		}
 		deadline := now + drawDuration("timeout")
 		sent := attempt{Batch: Batch{Number: 1, FirstPending: 1}, deadline: readSender(deadline)}
-		_, received, err := decodeAttempts(sent.appendTo(codec.AppendUint([]byte{0}, l.probe), l.probeReceivedAt))
+		_, received, err := decodeAttempts(sent.appendTo(appendAttemptsHeader(nil, 0, l.probe), l.probeReceivedAt))
 		require.NoError(t, err)
 		require.Less(t, received[0].deadline, readReceiver(deadline))
 	})

@@ -11,12 +11,14 @@ import (
 )
 
 // The frames of wire.ServiceCommit. A clock reading in a frame is a probe: its receiver only echoes it.
+// Each header, attempt and reply has a codec.Fields list. A Relay does not forward the fields that it does not know.
 const (
 	// kindAttempts goes toward the leader: the sender's probe, an echoed probe, and attempts whose timeouts count
 	// from the echoed probe. Without attempts it is a ping, which is answered at once.
 	kindAttempts wire.Kind = iota + 1
 	// kindReplies comes back: a replyHeader and replies.
 	kindReplies
+	lastKind = kindReplies
 )
 
 // attempt is one transmission of a Batch.
@@ -65,7 +67,7 @@ func (a *attempt) appendTo(buffer []byte, probeReceivedAt clock.Time) []byte {
 	sentOffset := a.sentAfter.Sub(probeReceivedAt)
 	buffer = codec.AppendUint(buffer, sentOffset-sentOffset.Abs()+subtractDrift(sentOffset.Abs()))
 	buffer = codec.AppendBool(codec.AppendUint(buffer, subtractDrift(a.deadline.Sub(probeReceivedAt))), a.isConfirmation)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, a.needsChallenge), a.precedesBacklog)
+	buffer = codec.EndFields(codec.AppendBool(codec.AppendBool(buffer, a.needsChallenge), a.precedesBacklog))
 	header := a.appendHeader(make([]byte, 0, 64))
 	return append(append(codec.AppendUint(buffer, len(header)+len(a.Requests)), header...), a.Requests...)
 }
@@ -75,10 +77,15 @@ func subtractDrift(duration time.Duration) time.Duration {
 	return max(0, time.Duration((1-2*freshness.MaxDrift)*float64(duration)))
 }
 
+func appendAttemptsHeader(buffer []byte, probe, echo clock.Time) []byte {
+	return codec.EndFields(codec.AppendUint(codec.AppendUint(buffer, probe), echo))
+}
+
 // decodeAttempts returns attempts that alias payload.
 func decodeAttempts(payload []byte) (probe clock.Time, attempts []attempt, _ error) {
 	decoder := codec.NewDecoder(payload)
 	probe, echo := clock.Time(decoder.ReadUint()), clock.Time(decoder.ReadUint())
+	decoder.SkipFields()
 	for len(decoder.GetRemaining()) > 0 {
 		next := attempt{
 			ordinal: decoder.ReadUint(), cost: int(decoder.ReadBoundedUint(wire.MaxPayloadBytes)), writeDelay: decoder.ReadDuration(), roundTrip: decoder.ReadDuration(),
@@ -86,6 +93,7 @@ func decodeAttempts(payload []byte) (probe clock.Time, attempts []attempt, _ err
 			echo:   echo, sentAfter: echo.Add(time.Duration(decoder.ReadUint())), deadline: echo.Add(decoder.ReadDuration() - 4*clock.MaxReadingError), isConfirmation: decoder.ReadBool(),
 			needsChallenge: decoder.ReadBool(), precedesBacklog: decoder.ReadBool(),
 		}
+		decoder.SkipFields()
 		if next.Decode(decoder.ReadBytes()) != nil || next.cost < len(next.Requests) {
 			decoder.MarkMalformed()
 		}
@@ -122,7 +130,8 @@ func (h *replyHeader) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, h.wallTime)
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.term), h.epoch), h.roundTrip)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, h.position), h.groupingDelay)
-	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, h.credits[laneInteractive]), h.credits[laneBulk]), h.sessionCount)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, h.credits[laneInteractive]), h.credits[laneBulk])
+	return codec.EndFields(codec.AppendUint(buffer, h.sessionCount))
 }
 
 // attemptReply is a Reply with the attempt that it answers.
@@ -133,7 +142,7 @@ type attemptReply struct {
 
 func (r *attemptReply) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.session), r.number), r.ordinal)
-	return codec.AppendBytes(codec.AppendUint(buffer, r.Verdict), r.Results)
+	return codec.EndFields(codec.AppendBytes(codec.AppendUint(buffer, r.Verdict), r.Results))
 }
 
 // decodeReplies returns replies that alias payload.
@@ -145,9 +154,11 @@ func decodeReplies(payload []byte) (header replyHeader, replies []attemptReply, 
 	for _, count := range []*int{&header.credits[laneInteractive], &header.credits[laneBulk], &header.sessionCount} {
 		*count = int(decoder.ReadBoundedUint(math.MaxInt32))
 	}
+	decoder.SkipFields()
 	for len(decoder.GetRemaining()) > 0 {
 		next := attemptReply{session: decoder.ReadUint(), number: decoder.ReadUint(), ordinal: decoder.ReadUint()}
 		next.Verdict, next.Results = Verdict(decoder.ReadBoundedUint(uint64(verdictChallenged))), decoder.ReadBytes()
+		decoder.SkipFields()
 		replies = append(replies, next)
 	}
 	return header, replies, decoder.Finish()

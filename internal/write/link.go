@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -57,7 +56,7 @@ func (l *link) sendAttempts(attempts []attempt, now clock.Time) {
 	l.sentAt = max(l.sentAt+1, now)
 	backlogBytes := l.conn.GetBacklogBytes()
 	if err := l.conn.Send(kindAttempts, func(buffer []byte) []byte {
-		buffer = codec.AppendUint(codec.AppendUint(buffer, l.sentAt), l.probe)
+		buffer = appendAttemptsHeader(buffer, l.sentAt, l.probe)
 		for _, next := range attempts {
 			if now >= next.deadline || backlogBytes >= maxBacklogBytes {
 				next.cancel()

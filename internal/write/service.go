@@ -35,7 +35,7 @@ func serveDownlink(env *environment.Environment, conn *wire.Conn, target backend
 	defer d.conn.Close()
 	writer.Go(func() { d.writeReplies(env.Clock, target) })
 	for {
-		kind, payload, readErr := conn.ReadFrame()
+		kind, payload, readErr := conn.ReadKnownFrame(lastKind)
 		probe, attempts, err := decodeAttempts(slices.Clone(payload))
 		if readErr != nil || err != nil || kind != kindAttempts {
 			return d

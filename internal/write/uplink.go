@@ -89,7 +89,7 @@ func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
 	l.sendPing(now)
 	u.mutex.Unlock()
 	for {
-		kind, payload, readErr := conn.ReadFrame()
+		kind, payload, readErr := conn.ReadKnownFrame(lastKind)
 		header, replies, err := decodeReplies(payload)
 		if readErr != nil || err != nil || kind != kindReplies {
 			break

@@ -135,6 +135,7 @@ func FetchSignedNotice(ctx context.Context, network wire.Network, signer topolog
 
 func decodeNotice(reply []byte) (Notice, error) {
 	decoder := codec.NewDecoder(reply)
+	decoder.SkipFields()
 	return Notice{grant: decoder.ReadString(), compressed: decoder.ReadRemaining()}, decoder.Finish()
 }
 
@@ -148,6 +149,7 @@ func SendNotice(ctx context.Context, network wire.Network, node topology.Node, n
 		return false, err
 	}
 	decoder := codec.NewDecoder(reply)
+	decoder.SkipFields()
 	return decoder.ReadBool(), decoder.Finish()
 }
 

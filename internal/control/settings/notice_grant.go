@@ -25,7 +25,7 @@ func (s *Store) serveGrantRequest() ([]byte, error) {
 	}
 	current := s.current.Load()
 	claim, err := json.Marshal(noticeClaim{ClusterID: s.env.Endpoint.GetClusterID(), Versions: current.GetVersions(), Digest: sha256.Sum256(current.getCompressed())})
-	return append(codec.AppendBytes(nil, s.env.Guard.SignGrant(claim)), current.getCompressed()...), err
+	return append(codec.AppendBytes(codec.EndFields(nil), s.env.Guard.SignGrant(claim)), current.getCompressed()...), err
 }
 
 // serveGrantHolder serves a connection that has presented no credential, but a grant with encodedClaim.

@@ -72,7 +72,9 @@ func (s *Service) Register() {
 			call.Payload = append([]byte(nil), call.Payload...)
 			worker.Wait()
 			worker.Go(func() {
-				if reply, err := s.serveCall(ctx, conn.Peer, dialedVersion, call); err != nil {
+				if reply, err := s.serveCall(ctx, conn.Peer, dialedVersion, call); errors.Is(err, wire.ErrUnknownMethod) {
+					call.FailUnknownMethod()
+				} else if err != nil {
 					call.Fail(err)
 				} else {
 					call.Reply(wire.EncodeBytes(reply))
@@ -104,7 +106,7 @@ func (s *Service) serveCall(ctx context.Context, caller wire.Hello, dialedVersio
 		s.Restart()
 		return nil, nil
 	}
-	return nil, fmt.Errorf("method=%d is not offered by service=%s of node=%s", call.Method, wire.ServiceSettings, s.Store.env.Self.Name)
+	return nil, wire.ErrUnknownMethod
 }
 
 func (s *Service) serveWatch(ctx context.Context, caller wire.Hello, payload []byte) ([]byte, error) {

@@ -29,7 +29,7 @@ func (s *Store) serveNotice(compressed []byte) (reply []byte, err error) {
 	if isRestricted {
 		s.suspendLocked(next)
 	}
-	return codec.AppendBool(nil, isRestricted), nil
+	return codec.AppendBool(codec.EndFields(nil), isRestricted), nil
 }
 
 // listKeptCredentials returns those of the node's credentials that next has too.

@@ -55,8 +55,13 @@ func decodeWatchReply(payload []byte) (reply watchReply, isValid bool) {
 	return reply, !decoder.IsMalformed()
 }
 
+// appendHashes also appends the codec.Fields of the message.
 func appendHashes(buffer []byte, hashes []string) []byte {
-	return codec.AppendBytes(buffer, strings.Join(hashes, " "))
+	return codec.EndFields(codec.AppendBytes(buffer, strings.Join(hashes, " ")))
 }
 
-func readHashes(decoder *codec.Decoder) []string { return strings.Fields(decoder.ReadString()) }
+func readHashes(decoder *codec.Decoder) []string {
+	hashes := strings.Fields(decoder.ReadString())
+	decoder.SkipFields()
+	return hashes
+}

@@ -119,7 +119,7 @@ func (c *Client) runLink(node topology.Node, conn *wire.Conn) {
 	c.mutex.Unlock()
 	c.requestUpdate()
 	for conn.GetCloseCause() == nil {
-		kind, payload, err := conn.ReadFrame()
+		kind, payload, err := conn.ReadKnownFrame(lastKind)
 		if err == nil {
 			err = c.receiveFrame(l, kind, payload)
 		}

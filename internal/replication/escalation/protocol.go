@@ -18,12 +18,13 @@ const (
 	kindRead
 	// kindStatus carries a statusFrame. It is also sent when the health changes, and with a shortage.
 	kindStatus
-	// kindGrant carries a list of tokenCount values.
+	// kindGrant carries a list of tokenCount values, and codec.Fields.
 	kindGrant
-	// kindRecall asks for a kindDemand that returns the idle tokens.
+	// kindRecall asks for a kindDemand that returns the idle tokens. Its payload is ignored.
 	kindRecall
 	// kindReply carries a call ID and a lookup response.
 	kindReply
+	lastKind = kindReply
 )
 
 // healthyAge is the age up to which a member counts as current. Above it, clients are told its age.
@@ -44,12 +45,13 @@ type tokenCount struct {
 	count uint64
 }
 
+// appendCounts ends a frame.
 func appendCounts(buffer []byte, counts []tokenCount) []byte {
 	buffer = codec.AppendUint(buffer, len(counts))
 	for _, entry := range counts {
 		buffer = codec.AppendUint(codec.AppendBytes(buffer, entry.class), entry.count)
 	}
-	return buffer
+	return codec.EndFields(buffer)
 }
 
 func readCounts(decoder *codec.Decoder) []tokenCount {
@@ -57,6 +59,7 @@ func readCounts(decoder *codec.Decoder) []tokenCount {
 	for count := decoder.ReadBoundedUint(maxClassCount); count > 0 && !decoder.IsMalformed(); count-- {
 		counts = append(counts, tokenCount{class: decoder.ReadString(), count: decoder.ReadBoundedUint(math.MaxInt64)})
 	}
+	decoder.SkipFields()
 	return counts
 }
 
@@ -96,7 +99,7 @@ func (s statusFrame) appendTo(buffer []byte) []byte {
 	for _, class := range s.shortClasses {
 		buffer = codec.AppendBytes(buffer, class)
 	}
-	return buffer
+	return codec.EndFields(buffer)
 }
 
 func decodeStatus(payload []byte) (statusFrame, error) {
@@ -105,6 +108,7 @@ func decodeStatus(payload []byte) (statusFrame, error) {
 	for range decoder.ReadBoundedUint(maxClassCount) {
 		status.shortClasses = append(status.shortClasses, decoder.ReadString())
 	}
+	decoder.SkipFields()
 	return status, decoder.Finish()
 }
 

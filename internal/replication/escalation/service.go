@@ -25,7 +25,7 @@ func serveFrames(conn *wire.Conn, nodeClock clock.Clock, replyMemory *memory.Bud
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	for conn.GetCloseCause() == nil {
-		kind, payload, err := conn.ReadFrame()
+		kind, payload, err := conn.ReadKnownFrame(lastKind)
 		switch {
 		case err != nil:
 		case kind == kindDemand:

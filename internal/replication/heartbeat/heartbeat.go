@@ -22,12 +22,13 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// The frames of wire.ServiceHeartbeat.
+// The frames of wire.ServiceHeartbeat. Each ends with codec.Fields.
 const (
 	// kindProbe carries the dialer's clock reading.
 	kindProbe wire.Kind = iota + 1
 	// kindHeartbeat carries the reading of the newest probe, and how long ago that probe arrived.
 	kindHeartbeat
+	lastKind = kindHeartbeat
 )
 
 const (
@@ -52,10 +53,10 @@ func sendHeartbeats(ctx context.Context, env *environment.Environment, conn *wir
 	go func() {
 		defer conn.Close()
 		for {
-			_, payload, err := conn.ReadFrame()
+			_, payload, err := conn.ReadKnownFrame(lastKind)
 			decoder := codec.NewDecoder(payload)
 			probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: env.Clock.Now()}
-			if err != nil || decoder.Finish() != nil {
+			if decoder.SkipFields(); err != nil || decoder.Finish() != nil {
 				return
 			}
 			newestProbe.Store(probe)
@@ -65,7 +66,8 @@ func sendHeartbeats(ctx context.Context, env *environment.Environment, conn *wir
 		if probe := newestProbe.Load(); probe != nil {
 			// A failure closes the connection, which ends ctx.
 			_ = conn.Write(kindHeartbeat, func(buffer []byte) []byte {
-				return codec.AppendUint(codec.AppendUint(buffer, probe.sentAt), max(0, env.Clock.Now().Sub(probe.receivedAt)))
+				held := max(0, env.Clock.Now().Sub(probe.receivedAt))
+				return codec.EndFields(codec.AppendUint(codec.AppendUint(buffer, probe.sentAt), held))
 			})
 		}
 	}
@@ -140,12 +142,14 @@ func receiveFromPeer(ctx context.Context, env *environment.Environment, address 
 	for isProbeDue := true; ; silentCount.Store(0) {
 		// A probe that fails closes the socket, which would discard its unread heartbeats.
 		if isProbeDue && !socket.HasUnreadInput() {
-			_ = conn.Send(kindProbe, func(buffer []byte) []byte { return codec.AppendUint(buffer, env.Clock.Now()) })
+			_ = conn.Send(kindProbe, func(buffer []byte) []byte {
+				return codec.EndFields(codec.AppendUint(buffer, env.Clock.Now()))
+			})
 		}
-		_, payload, err := conn.ReadFrame()
+		_, payload, err := conn.ReadKnownFrame(lastKind)
 		decoder := codec.NewDecoder(payload)
 		echo, now := freshness.Echo{ProbeSentAt: clock.Time(decoder.ReadUint()), Held: decoder.ReadDuration()}, env.Clock.Now()
-		if err != nil || decoder.Finish() != nil {
+		if decoder.SkipFields(); err != nil || decoder.Finish() != nil {
 			return
 		}
 		env.Freezes.CheckEcho(echo, now)

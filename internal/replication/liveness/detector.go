@@ -31,6 +31,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/members"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -79,7 +80,7 @@ type Detector struct {
 // New registers the service of a cache, the age of whose base stream getAge returns.
 func New(env *environment.Environment, getAge func() time.Duration) *Detector {
 	d := &Detector{env: env, getAge: getAge, lastExited: watch.NewValue(""), Assignments: watch.NewValue(env.Topology.Load().ListAssignments(env.Self.Region))}
-	env.Server.Handle(service, d.serveReports)
+	env.Server.Handle(wire.ServiceLiveness, d.serveReports)
 	return d
 }
 

@@ -18,10 +18,12 @@ import (
 )
 
 const (
-	service wire.Service = "liveness"
-	// kindReports is empty in a request. A reply holds how long the request was held and, for each cache that is
-	// not silent, the hash of its name, the age of its report in milliseconds, report.isFresh and report.hasExited.
+	// kindReports has an ignored payload in a request. A reply holds how long the request was held, and codec.Fields.
+	// For each cache that is not silent follow the hash of its name, the age of its report in milliseconds,
+	// report.isFresh, and codec.Fields.
 	kindReports wire.Kind = 1
+	// tagHasExited is the field of report.hasExited.
+	tagHasExited codec.Tag = 1
 	// minRedialDelay lets an exiting process close its listener after its connections.
 	minRedialDelay = 10 * time.Millisecond
 )
@@ -31,7 +33,7 @@ func (d *Detector) serveReports(ctx context.Context, conn *wire.Conn) {
 	// Replies at different times pass a report on sooner than simultaneous ones.
 	holdTime, nextHoldTime := time.Duration(0), rand.N(pollInterval)
 	for _, exited := d.lastExited.Watch(); ; holdTime, nextHoldTime = nextHoldTime, pollInterval {
-		if _, _, err := conn.ReadFrame(); err != nil {
+		if _, _, err := conn.ReadKnownFrame(kindReports); err != nil {
 			return
 		}
 		receivedAt := d.env.Clock.Now()
@@ -53,11 +55,11 @@ func (d *Detector) appendReports(buffer []byte, receivedAt clock.Time) []byte {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := d.env.Clock.Now()
-	buffer = codec.AppendUint(buffer, max(0, now.Sub(receivedAt)))
+	buffer = codec.EndFields(codec.AppendUint(buffer, max(0, now.Sub(receivedAt))))
 	for hash, state := range d.states {
 		if age := state.issuedAt.ComputeAge(now); age <= silenceTimeout {
 			buffer = codec.AppendUint(codec.AppendUint(buffer, hash), freshness.RoundUpToMilliseconds(age))
-			buffer = codec.AppendBool(codec.AppendBool(buffer, state.isFresh), state.hasExited)
+			buffer = codec.EndFields(codec.AppendBoolField(codec.AppendBool(buffer, state.isFresh), tagHasExited, state.hasExited))
 		}
 	}
 	return buffer
@@ -69,9 +71,11 @@ func (d *Detector) mergeReports(payload []byte, requestedAt clock.Time) error {
 	defer d.mutex.Unlock()
 	decoder := codec.NewDecoder(payload)
 	held := min(decoder.ReadDuration(), d.env.Clock.Now().Sub(requestedAt))
+	decoder.SkipFields()
 	for len(decoder.GetRemaining()) > 0 {
 		state, age := d.states[decoder.ReadUint()], time.Duration(decoder.ReadBoundedUint(uint64(silenceTimeout.Milliseconds())))*time.Millisecond
-		if received := (report{freshness.ConvertAge(requestedAt, held, age), decoder.ReadBool(), decoder.ReadBool()}); state != nil {
+		received := report{issuedAt: freshness.ConvertAge(requestedAt, held, age), isFresh: decoder.ReadBool()}
+		if received.hasExited = decoder.ReadFields().GetBool(tagHasExited); state != nil {
 			d.mergeReport(state, received)
 		}
 	}
@@ -104,7 +108,7 @@ func (d *Detector) recordDial(name string, isRefused, wasConnected bool) {
 func (d *Detector) pollNeighbor(ctx context.Context, neighbor topology.Node) {
 	for delay, wasConnected := rand.N(pollInterval), false; watch.Sleep(ctx, delay); delay = min(max(2*delay, minRedialDelay), pollInterval) {
 		dialCtx, cancel := context.WithTimeout(ctx, silenceTimeout)
-		conn, err := d.env.Endpoint.Dial(dialCtx, neighbor.NodeAddress, service)
+		conn, err := d.env.Endpoint.Dial(dialCtx, neighbor.NodeAddress, wire.ServiceLiveness)
 		cancel()
 		isRefused := errors.Is(err, syscall.ECONNREFUSED)
 		d.recordDial(neighbor.Name, isRefused, wasConnected)
@@ -125,7 +129,7 @@ func (d *Detector) pollConnection(ctx context.Context, conn *wire.Conn) {
 		if conn.Write(kindReports, nil) != nil {
 			return
 		}
-		if _, payload, err := conn.ReadFrame(); err != nil || d.mergeReports(payload, requestedAt) != nil {
+		if _, payload, err := conn.ReadKnownFrame(kindReports); err != nil || d.mergeReports(payload, requestedAt) != nil {
 			return
 		}
 	}

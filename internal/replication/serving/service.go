@@ -2,7 +2,6 @@ package serving
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
@@ -21,7 +20,7 @@ func RegisterReadService(env *environment.Environment, publisher *stream.Publish
 			if call.Method == wire.MethodStatus && publisher != nil {
 				publisher.ServeStatus(call)
 			} else {
-				call.Fail(fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceRead))
+				call.FailUnknownMethod()
 			}
 		})
 	})

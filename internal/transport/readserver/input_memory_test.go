@@ -74,7 +74,7 @@ func TestLargeRequestsAreChargedAsInput(t *testing.T) {
 		socket, err := endpoint.Network.Dial(t.Context(), "server")
 		require.NoError(t, err)
 		defer func() { _ = socket.Close() }()
-		hello := fmt.Sprintf(`{"version":%d,"service":"client"}`, wire.ProtocolVersion)
+		hello := fmt.Sprintf(`{"version":%d,"service":"client","service_versions":{"min":1,"max":1}}`, wire.ProtocolVersion)
 		input := append(binary.LittleEndian.AppendUint32([]byte{wire.MagicByte}, uint32(len(hello))), "\x00"+hello...)
 		_, err = socket.Write(append(binary.LittleEndian.AppendUint32(input, 48<<20), make([]byte, 1<<20)...))
 		require.NoError(t, err)

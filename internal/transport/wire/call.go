@@ -25,6 +25,8 @@ const (
 	MethodHedge
 	// kindDeferredReply is a kindReply from a node that serves reads out of order.
 	kindDeferredReply
+	// kindUnknownMethod is a kindError for a method that the peer does not offer.
+	kindUnknownMethod
 	// FirstServiceMethod starts the methods that only one service uses.
 	FirstServiceMethod Kind = 32
 )

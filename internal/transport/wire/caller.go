@@ -215,6 +215,8 @@ func (c *Caller) dispatchReplies() {
 			case reply.callback == nil:
 			case reply.kind == kindReply || reply.kind == kindDeferredReply:
 				reply.callback(reply.payload, nil)
+			case reply.kind == kindUnknownMethod:
+				reply.callback(nil, fmt.Errorf("%w: %w", ErrUnknownMethod, RemoteError(reply.payload)))
 			default:
 				reply.callback(nil, RemoteError(reply.payload))
 			}

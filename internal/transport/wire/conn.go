@@ -1,5 +1,5 @@
 // Package wire is the binary protocol between nodes, and between the Go client and a cache: framed
-// connections, a versioned handshake, and multiplexed calls.
+// connections, a handshake that negotiates versions, and multiplexed calls.
 //
 // A frame is a little-endian uint32 payload length, one Kind byte and the payload. No lock is held
 // while a socket blocks.
@@ -50,6 +50,12 @@ func EncodeBytes(payload []byte) Encoder {
 type Conn struct {
 	// Peer is the other side's handshake.
 	Peer Hello
+	// Version is the highest version of the service that both ends support.
+	Version ServiceVersion
+
+	// nodeEndpoint is this end's Endpoint if the peer is an authenticated node, on any service but ServiceClient.
+	nodeEndpoint    *Endpoint
+	hasSkippedFrame bool
 
 	socket       net.Conn
 	reader       *bufio.Reader
@@ -126,6 +132,11 @@ func (r recordReader) Read(plaintext []byte) (int, error) {
 // ReadFrame returns the next frame. The payload is valid until the next call.
 func (c *Conn) ReadFrame() (Kind, []byte, error) {
 	kind, payload, err := c.readFrame()
+	for kind == kindControl && err == nil {
+		if err = c.receiveControl(payload); err == nil {
+			kind, payload, err = c.readFrame()
+		}
+	}
 	if err != nil {
 		c.CloseWithCause(err)
 		return 0, nil, c.GetCloseCause()
@@ -165,7 +176,8 @@ func (c *Conn) hasBufferedFrame() bool {
 		return false
 	}
 	header, err := c.reader.Peek(headerBytes)
-	return err == nil && c.reader.Buffered() >= headerBytes+int(binary.LittleEndian.Uint32(header))
+	return err == nil && Kind(header[4]) != kindControl &&
+		c.reader.Buffered() >= headerBytes+int(binary.LittleEndian.Uint32(header))
 }
 
 // Send queues a frame and returns at once. Concurrent frames share one write call.

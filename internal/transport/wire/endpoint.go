@@ -7,24 +7,28 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/transport/tlsconn"
 )
 
 const (
-	// ProtocolVersion is the version of the handshake and of every service's frames.
-	ProtocolVersion = 4
+	// ProtocolVersion is the version of the handshake and the framing. Both ends must have the same, so raising it
+	// would stop every node and client. Services change through serviceVersions instead.
+	ProtocolVersion = 5
 	// MagicByte is the first byte that a dialer sends. No Redis command starts with it.
 	MagicByte = 0xF7
 	// DialTimeout covers TCP, TLS and the Hello between any two nodes, which take three round trips.
 	DialTimeout = 3 * time.Second
 
-	kindHello        Kind = 0
+	// kindControl carries a Hello as the first frame in each direction, and a control afterwards.
+	kindControl      Kind = 0
 	maxHelloBytes         = 8 << 10
 	handshakeTimeout      = 10 * time.Second
 	refusalPrefix         = "-ERR "
@@ -72,6 +76,10 @@ const (
 	ServiceConsensus Service = "consensus"
 	// ServiceSettings carries the settings to nodes, and changes from admins.
 	ServiceSettings Service = "settings"
+	// ServiceLiveness carries the reports of which caches are alive.
+	ServiceLiveness Service = "liveness"
+	// ServiceConnector connects two PostgreSQL connectors.
+	ServiceConnector Service = "postgres-connector"
 	// ServiceClient connects the Go client to a cache.
 	ServiceClient Service = "client"
 )
@@ -84,6 +92,12 @@ type Hello struct {
 	Name      string        `json:"name,omitempty"`
 	Role      topology.Role `json:"role,omitempty"`
 	Region    string        `json:"region,omitempty"`
+	// ServiceVersions are the versions of Service that the sender supports.
+	ServiceVersions version.Range[ServiceVersion] `json:"service_versions,omitzero"`
+	// ClusterVersion is the sender's active version, and ClusterVersions are those that it supports. ServiceClient
+	// has neither.
+	ClusterVersion  version.Cluster                `json:"cluster_version,omitempty"`
+	ClusterVersions version.Range[version.Cluster] `json:"cluster_versions,omitzero"`
 	// Token is the dialer's secret. It is never left in Conn.Peer.
 	Token string `json:"token,omitempty"`
 	// Observation is sent by a node that has a cluster ID.
@@ -121,6 +135,10 @@ type Endpoint struct {
 	GetObservation func() *Observation
 	// Conflict is Observation.Conflict.
 	Conflict atomic.Pointer[freshness.LineagePoint]
+	// ClusterVersion gates what the process sends and stores.
+	ClusterVersion ClusterVersion
+	// Logger, if set, receives the errors that other nodes report.
+	Logger *slog.Logger
 
 	pacer pacer
 
@@ -161,6 +179,24 @@ func checkClusterID(local, remote string) error {
 // Dial connects to service at address. Except for ServiceConsensus, an Endpoint without a cluster ID
 // adopts the acceptor's. ctx bounds only the dial and the handshake.
 func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
+	announced := e.ClusterVersion.GetActive()
+	return e.dial(ctx, address, service, func(conn *Conn) error { return e.completeDial(conn, service, announced) })
+}
+
+// FetchHello returns the handshake of the node at address, even if that has not joined a cluster. It adopts nothing.
+func (e *Endpoint) FetchHello(ctx context.Context, address string) (Hello, error) {
+	conn, err := e.dial(ctx, address, ServiceSettings, func(*Conn) error { return nil })
+	if err != nil {
+		return Hello{}, err
+	}
+	conn.Close()
+	return conn.Peer, nil
+}
+
+// dial exchanges the handshakes, and then calls complete.
+func (e *Endpoint) dial(
+	ctx context.Context, address string, service Service, complete func(*Conn) error,
+) (*Conn, error) {
 	if err := e.AdoptExpectedClusterID(ctx); err != nil {
 		return nil, err
 	}
@@ -186,8 +222,8 @@ func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*
 	if err == nil {
 		err = e.receiveHello(conn)
 	}
-	if err == nil && service != ServiceConsensus {
-		err = e.AdoptClusterID(conn.Peer.ClusterID)
+	if err == nil {
+		err = complete(conn)
 	}
 	if !stop() && err == nil {
 		err = ctx.Err()
@@ -197,6 +233,27 @@ func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*
 		return nil, fmt.Errorf("handshake with address=%s service=%s: %w", address, service, err)
 	}
 	return conn, nil
+}
+
+// completeDial acts on the acceptor's Hello. The dialer's has stated at least the cluster version announced.
+func (e *Endpoint) completeDial(conn *Conn, service Service, announced version.Cluster) error {
+	// An unsupported version is also the cause of any rejection, and these errors are typed.
+	if err := e.ClusterVersion.checkSupport(conn.describePeerCluster(), conn.Peer.ClusterVersion); err != nil {
+		return err
+	}
+	err := conn.negotiateVersion()
+	if isOffered := conn.Peer.ServiceVersions.Max != 0; conn.Peer.Error != "" && (err == nil || !isOffered) {
+		return fmt.Errorf("rejected: %s", conn.Peer.Error)
+	}
+	if err == nil && service != ServiceConsensus {
+		err = e.AdoptClusterID(conn.Peer.ClusterID)
+	}
+	if err != nil || service == ServiceClient {
+		return err
+	}
+	conn.nodeEndpoint = e
+	e.ClusterVersion.addNodeConn(conn, max(announced, conn.Peer.ClusterVersion))
+	return conn.activateClusterVersion(conn.Peer.ClusterVersion)
 }
 
 // readRefusalLine returns the Redis error with which an acceptor at its connection limit answers, if any.
@@ -224,32 +281,35 @@ func (e *Endpoint) sendHello(conn *Conn, hello Hello, rejection error) error {
 	}
 	if !hello.IsUnauthorized {
 		hello.ClusterID, hello.Name, hello.Role, hello.Region = e.GetClusterID(), e.Self.Name, e.Self.Role, e.Self.Region
+		if hello.ServiceVersions = serviceVersions[hello.Service]; hello.Service != ServiceClient {
+			hello.ClusterVersion, hello.ClusterVersions = e.ClusterVersion.GetActive(), e.ClusterVersion.GetSupported()
+		}
 	}
 	payload, err := json.Marshal(hello)
 	if err != nil {
 		return err
 	}
-	return conn.Write(kindHello, EncodeBytes(payload))
+	return conn.Write(kindControl, EncodeBytes(payload))
 }
 
 func (e *Endpoint) receiveHello(conn *Conn) error {
-	_, payload, err := conn.ReadFrame()
+	_, payload, err := conn.readFrame()
 	if err != nil {
-		return err
+		conn.CloseWithCause(err)
+		return conn.GetCloseCause()
 	}
 	if err := json.Unmarshal(payload, &conn.Peer); err != nil {
 		return fmt.Errorf("decode handshake: %w", err)
 	}
 	if conn.Peer.Version != ProtocolVersion {
-		return fmt.Errorf("protocol version=%d, expected %d", conn.Peer.Version, ProtocolVersion)
+		return fmt.Errorf("%w: protocol version=%d, expected %d; upgrade the older node or Go client",
+			version.ErrUnsupported, conn.Peer.Version, ProtocolVersion)
 	}
 	if err := e.CheckClusterID(conn.Peer.ClusterID); err != nil {
 		return err
 	}
 	if conn.Peer.IsUnauthorized {
 		return UnauthorizedError(conn.Peer.Error)
-	} else if conn.Peer.Error != "" {
-		return fmt.Errorf("rejected: %s", conn.Peer.Error)
 	}
 	conn.payloadLimit = MaxPayloadBytes
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 )
 
@@ -153,24 +154,43 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, isMagicByteRe
 	}
 	if conn.Peer.Service == ServiceClient {
 		conn.payloadLimit = maxClientPayloadBytes
+	} else if rejection == nil {
+		rejection = s.acceptClusterVersion(ctx, conn)
 	}
+	announced := s.endpoint.ClusterVersion.GetActive()
 	if err := s.endpoint.sendHello(conn, Hello{Service: conn.Peer.Service}, rejection); err == nil && rejection == nil && timeout.Stop() {
 		descriptors.GetSlot(ctx).MarkAuthenticated()
+		if conn.nodeEndpoint != nil {
+			s.endpoint.ClusterVersion.addNodeConn(conn, announced)
+		}
 		handler(handlerCtx, conn)
 	}
 }
 
 func (s *Server) reportObservation(ctx context.Context, conn *Conn) {
-	if s.OnObservation == nil || conn.Peer.Observation == nil || conn.Peer.ClusterID == "" {
-		return
+	if s.OnObservation != nil && conn.Peer.Observation != nil && conn.Peer.ClusterID != "" && s.hasNodeAccess(ctx, conn) {
+		s.OnObservation(conn.Peer)
 	}
-	// Without a token, only a node's certificate is admitted.
-	if s.Guard != nil {
-		if _, err := s.Guard.AdmitConnection(ctx, conn, ""); err != nil {
-			return
+}
+
+// hasNodeAccess reports whether the dialer is admitted without a token, which takes a node's certificate.
+func (s *Server) hasNodeAccess(ctx context.Context, conn *Conn) bool {
+	if s.Guard == nil {
+		return true
+	}
+	_, err := s.Guard.AdmitConnection(ctx, conn, "")
+	return err == nil
+}
+
+// acceptClusterVersion activates the cluster version of a node, and refuses any dialer that lacks the active one.
+func (s *Server) acceptClusterVersion(ctx context.Context, conn *Conn) error {
+	if conn.Peer.Name != "" && s.hasNodeAccess(ctx, conn) {
+		conn.nodeEndpoint = s.endpoint
+		if err := conn.activateClusterVersion(conn.Peer.ClusterVersion); err != nil {
+			return err
 		}
 	}
-	s.OnObservation(conn.Peer)
+	return version.CheckCluster(conn.Peer.ClusterVersions, "the cluster", s.endpoint.ClusterVersion.GetActive())
 }
 
 func (s *Server) acceptHello(conn *Conn) (Handler, error) {
@@ -185,5 +205,5 @@ func (s *Server) acceptHello(conn *Conn) (Handler, error) {
 	case (clusterID == "" || s.IsJoining.Load()) && conn.Peer.Service != ServiceConsensus:
 		return nil, errNotJoined
 	}
-	return handler, nil
+	return handler, conn.negotiateVersion()
 }

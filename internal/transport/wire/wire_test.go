@@ -21,6 +21,7 @@ const (
 	methodEcho = FirstServiceMethod + iota
 	methodFail
 	methodHold
+	methodUnknown
 )
 
 func serveTestCalls(_ context.Context, conn *Conn) {
@@ -30,6 +31,8 @@ func serveTestCalls(_ context.Context, conn *Conn) {
 			call.ReplyInline(EncodeBytes(call.Payload))
 		case methodFail:
 			call.Fail(errors.New("rejected call"))
+		case methodUnknown:
+			call.FailUnknownMethod()
 		}
 	})
 }
@@ -119,7 +122,7 @@ func (replayedSocket) Write(data []byte) (int, error)  { return len(data), nil }
 func (replayedSocket) Close() error                    { return nil }
 
 func FuzzServeSocket(f *testing.F) {
-	hello := `{"version":2,"service":"read"}`
+	hello := `{"version":5,"service":"read","service_versions":{"min":1,"max":1}}`
 	f.Add(slices.Concat([]byte{MagicByte, byte(len(hello)), 0, 0, 0, 0}, []byte(hello), []byte{2, 0, 0, 0, byte(methodEcho), 1, 'x'}))
 	f.Add([]byte{MagicByte, 0xFF, 0xFF, 0xFF, 0xFF, 0})
 	server := NewServer(&Endpoint{clusterID: "cluster"})

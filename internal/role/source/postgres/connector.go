@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/store/storage"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 	"github.com/betterfield/freshpath/internal/write"
 )
 
@@ -118,7 +119,7 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 	}
 	env.Metrics.MustRegister(prometheus.CollectorFunc(c.collectMetrics))
 	c.setActivity("a connection to PostgreSQL")
-	env.Server.Handle(serviceConnector, c.servePeer)
+	env.Server.Handle(wire.ServiceConnector, c.servePeer)
 	env.Server.OnObservation = c.observer.recordObservation
 	return c, nil
 }

@@ -18,7 +18,7 @@ func (c *runningConnector) showObservation(position freshness.CommitIndex, confl
 	endpoint.GetObservation = func() *wire.Observation { return &wire.Observation{Position: uint64(position)} }
 	endpoint.Conflict.Store(conflict)
 	require.NoError(c.f.t, endpoint.AdoptClusterID(c.env.Endpoint.GetClusterID()))
-	conn, err := endpoint.Dial(c.f.t.Context(), c.env.Self.NodeAddress, serviceConnector)
+	conn, err := endpoint.Dial(c.f.t.Context(), c.env.Self.NodeAddress, wire.ServiceConnector)
 	require.NoError(c.f.t, err)
 	conn.Close()
 }

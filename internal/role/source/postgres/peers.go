@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,9 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// serviceConnector connects two connectors. The acceptor sends its reports of servers and, if it holds rows, its state.
-// It then answers a request for a copy, if one comes, with an index, rows and an end.
-const serviceConnector wire.Service = "postgres-connector"
-
+// The frames of wire.ServiceConnector. The acceptor sends its reports of servers, in JSON, and, if it holds rows, its
+// state. It then answers a request for a copy, if one comes, with an index, rows and an end. Each payload starts
+// with codec.Fields.
 const (
 	kindState wire.Kind = iota + 1
 	// kindCopy carries the lowest index that the copy may have.
@@ -30,6 +30,7 @@ const (
 	kindRows
 	kindEnd
 	kindServers
+	lastKind = kindServers
 )
 
 const (
@@ -58,6 +59,17 @@ type peer struct {
 	serverStart int64
 }
 
+func writePeerFrame(conn *wire.Conn, kind wire.Kind, body []byte) error {
+	return conn.Write(kind, func(buffer []byte) []byte { return append(codec.EndFields(buffer), body...) })
+}
+
+func readPeerFrame(conn *wire.Conn) (kind wire.Kind, body []byte, _ error) {
+	kind, payload, err := conn.ReadKnownFrame(lastKind)
+	decoder := codec.NewDecoder(payload)
+	decoder.SkipFields()
+	return kind, decoder.ReadRemaining(), cmp.Or(err, decoder.Finish())
+}
+
 func (c *Connector) servePeer(ctx context.Context, conn *wire.Conn) {
 	// The checkpoint is read last, so that it covers everything that an ended session has published.
 	var serverStart int64
@@ -69,13 +81,13 @@ func (c *Connector) servePeer(ctx context.Context, conn *wire.Conn) {
 	defer watchdog.Stop()
 	send := func(kind wire.Kind, payload []byte) bool {
 		watchdog.Reset(copyTimeout)
-		return conn.Write(kind, wire.EncodeBytes(payload)) == nil
+		return writePeerFrame(conn, kind, payload) == nil
 	}
 	if servers, err := c.fence.encodeServers(); err != nil || !send(kindServers, servers) || own == nil {
 		return
 	}
 	send(kindState, own.appendTo(codec.AppendUint(codec.AppendBool(nil, isComplete), serverStart)))
-	kind, payload, err := conn.ReadFrame()
+	kind, payload, err := readPeerFrame(conn)
 	decoder := codec.NewDecoder(payload)
 	minIndex := freshness.CommitIndex(decoder.ReadUint())
 	if err != nil || kind != kindCopy || !c.GetTracker().WaitForPosition(ctx, minIndex) || !c.isServing.Load() {
@@ -98,17 +110,17 @@ func (c *Connector) servePeer(ctx context.Context, conn *wire.Conn) {
 // dialPeer returns a connection that closes when ctx ends.
 func (c *Connector) dialPeer(ctx context.Context, node topology.Node) (*wire.Conn, peer, error) {
 	requestedAt := time.Now()
-	conn, err := c.env.Endpoint.Dial(ctx, node.NodeAddress, serviceConnector)
+	conn, err := c.env.Endpoint.Dial(ctx, node.NodeAddress, wire.ServiceConnector)
 	if err != nil {
 		return nil, peer{}, err
 	}
 	context.AfterFunc(ctx, conn.Close)
-	_, payload, err := conn.ReadFrame()
+	_, payload, err := readPeerFrame(conn)
 	if err == nil {
 		err = c.fence.mergeServers(payload, requestedAt)
 	}
 	if err == nil {
-		_, payload, err = conn.ReadFrame()
+		_, payload, err = readPeerFrame(conn)
 	}
 	if err != nil {
 		return nil, peer{}, err
@@ -190,7 +202,7 @@ func (s *session) copyFromPeer(ctx context.Context, node topology.Node) error {
 	conn, _, err := s.dialPeer(ctx, node)
 	if err == nil {
 		// start is the end of a record, so a commit that ends after it also starts at or after it.
-		err = conn.Write(kindCopy, wire.EncodeBytes(codec.AppendUint(nil, s.offset+uint64(start)+1)))
+		err = writePeerFrame(conn, kindCopy, codec.AppendUint(nil, s.offset+uint64(start)+1))
 	}
 	if err == nil {
 		err = s.receiveCopy(ctx, conn, watchdog)
@@ -206,14 +218,14 @@ func (s *session) copyFromPeer(ctx context.Context, node topology.Node) error {
 }
 
 func (s *session) receiveCopy(ctx context.Context, conn *wire.Conn, watchdog *time.Timer) error {
-	_, payload, err := conn.ReadFrame()
+	_, payload, err := readPeerFrame(conn)
 	if err != nil {
 		return err
 	}
 	decoder := codec.NewDecoder(payload)
 	return s.restoreRows(ctx, freshness.CommitIndex(decoder.ReadUint()), func() (change.Batch, error) {
 		watchdog.Reset(copyTimeout)
-		switch kind, rows, err := conn.ReadFrame(); {
+		switch kind, rows, err := readPeerFrame(conn); {
 		case err != nil:
 			// The error must not pass for the io.EOF that completes the copy.
 			return nil, errors.New("the connection failed: " + err.Error())
