@@ -1,13 +1,11 @@
 package main
 
 import (
-	"log/slog"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -105,15 +103,11 @@ func (g *grownCluster) startBeforeJoinedMembers(isDue func() bool) {
 		started, err = localcluster.Start(g.t.Context(), g.options)
 		failures <- err
 	}()
-	poller.WaitUntil(g.t, "the supervisor had asked the joined members", isDue)
+	poller.WaitUntil(g.t, "the joined members were due", isDue)
 	g.startJoinedMembers()
 	require.NoError(g.t, <-failures)
 	g.Cluster = started
 	g.t.Cleanup(started.Stop)
-}
-
-func (g *grownCluster) changePorts() {
-	g.options.BasePort = findBasePort(g.t, g.options.Shape.CountPorts())
 }
 
 func (g *grownCluster) requireDrainedCache() {
@@ -121,14 +115,6 @@ func (g *grownCluster) requireDrainedCache() {
 	cache, _ := placement.FindNode("cache-r1-1")
 	require.Equal(g.t, topology.StateDrained, cache.State)
 	g.waitForJoinedTopology(placement)
-}
-
-func TestNewPortsReachAJoinedLeader(t *testing.T) {
-	t.Parallel()
-	g := startGrownCluster(t)
-	g.changePorts()
-	g.testCluster = startCluster(t, g.options)
-	g.waitForJoinedTopology(g.fetchTopology())
 }
 
 func TestStartKeepsAChangeOfSilentJoinedMembers(t *testing.T) {
@@ -150,39 +136,51 @@ func TestStartKeepsAChangeOfSilentJoinedMembers(t *testing.T) {
 	}
 }
 
-func TestChangedFlagsWaitForASilentJoinedMajority(t *testing.T) {
+// requireRefusedStart expects options to change a topology that has joinedNames.
+func requireRefusedStart(t *testing.T, options localcluster.Options, joinedNames ...string) {
+	t.Helper()
+	started, err := localcluster.Start(t.Context(), options)
+	if err == nil {
+		started.Stop()
+	}
+	require.ErrorContains(t, err, fmt.Sprintf("joined_nodes=%v", joinedNames))
+}
+
+func TestChangedFlagsRevertNoChangeOfJoinedMembers(t *testing.T) {
 	t.Parallel()
 	g := startGrownCluster(t)
+	changed := g.options
+	changed.Shape.Caches++
+	changed.BasePort = findBasePort(t, changed.Shape.CountPorts())
+	requireRefusedStart(t, changed, "joined-1", "joined-2")
 	g.submitChange(settings.Change{Drain: []string{"cache-r1-1"}})
 	g.stopJoinedMembers()
-	g.changePorts()
-	options := g.options
-	options.ReadyTimeout = time.Nanosecond
-	_, err := localcluster.Start(t.Context(), options)
-	require.ErrorContains(t, err, "has joined and does not answer")
-
-	logFile, err := os.Create(filepath.Join(t.TempDir(), "supervisor.log"))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, logFile.Close()) }()
-	g.options.Logger = slog.New(slog.NewTextHandler(logFile, nil))
-	g.startBeforeJoinedMembers(func() bool {
-		content, _ := os.ReadFile(logFile.Name())
-		return strings.Contains(string(content), "waiting for a joined source member")
-	})
+	requireRefusedStart(t, changed, "joined-1", "joined-2")
+	g.startJoinedMembers()
+	g.testCluster = startCluster(t, g.options)
 	g.requireDrainedCache()
 }
 
-func TestFailedStartRevertsNoLaterChange(t *testing.T) {
+func TestCopyForcesNoTopologyOnJoinedNodes(t *testing.T) {
 	t.Parallel()
-	g := startGrownCluster(t)
-	g.changePorts()
-	options := g.options
-	options.Executable = filepath.Join(t.TempDir(), "absent")
-	_, err := localcluster.Start(t.Context(), options)
-	require.ErrorIs(t, err, os.ErrNotExist)
-	g.submitChange(settings.Change{Drain: []string{"cache-r1-1"}})
-	g.testCluster = startCluster(t, g.options)
-	g.requireDrainedCache()
+	portCount := smallShape.CountPorts()
+	c := startCluster(t, localcluster.Options{
+		Shape: smallShape, BasePort: findBasePort(t, portCount), ConfigFile: writeConfig(t, "30s"),
+	})
+	joined, _ := c.joinNode(topology.RoleCache, "r1", "")
+	c.Stop()
+	// No file tells a copy from a renamed directory.
+	moved := c.options
+	moved.Directory, moved.BasePort = filepath.Join(t.TempDir(), "copy"), findBasePort(t, portCount)
+	require.NoError(t, os.Rename(c.directory, moved.Directory))
+	requireRefusedStart(t, moved, joined.Name)
+	require.NoError(t, os.Rename(moved.Directory, c.directory))
+
+	c = startCluster(t, c.options)
+	c.requireSuccess("topology remove " + joined.Name + " --timeout 1m")
+	c.Stop()
+	moved.Directory = c.directory
+	startCluster(t, moved).requireSuccess("set price:a 1")
 }
 
 func TestEmptiedMemberKeepsTheJoinedMembers(t *testing.T) {

@@ -7,3 +7,4 @@
 - **Test:** `TestChangeOfTheSourceSupersedesAnInterruptedStart` in `internal/control/localcluster`.
 - **What remains:** the first such start still fails after `--ready-timeout`, because only a connector can read the stored topology. The same command then works. `postgres/changed-flags-miss-stopped-connector-remainder` in `test/knownbugs` shows it.
 - **Cost:** none.
+- **Since then:** ended by [a design change](../cluster-up-and-joined-nodes.md), whose tests replace the script.

@@ -1,4 +1,4 @@
-# A copy that cannot see its original replaces the original's topology (open)
+# A copy that cannot see its original replaces the original's topology
 
 - **Found by:** a review (model-labelled) of [the first fix](copied-cluster-replaces-original-topology.md).
 - **How it shows:** as before, if the original is renamed while the copy starts: 10 of 10 runs. By the code, the check also misses a copy on another file system that lacks the original's path,
@@ -8,3 +8,4 @@
   It would also keep all later settings from a removed cache whose name has been reused. It was not kept.
 - **Left to try:** an identifier of each move in the stored topology, by which the original's nodes could tell a copy from a reused name and stop.
 - **Test:** the expected failure in `test/knownbugs`.
+- **Since then:** ended by [a design change](../cluster-up-and-joined-nodes.md), whose tests replace the script.

@@ -11,7 +11,6 @@ package localcluster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -26,7 +25,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
@@ -36,8 +34,7 @@ const (
 	// DefaultReadyTimeout covers the start of hundreds of nodes on one machine.
 	DefaultReadyTimeout = 3 * time.Minute
 	// stopTimeout is how long nodes may take to stop before they are killed.
-	stopTimeout              = 3 * time.Second
-	joinedMemberPollInterval = 250 * time.Millisecond
+	stopTimeout = 3 * time.Second
 )
 
 // Options configure Start. Directory is required, and so is either Shape or Host.
@@ -110,7 +107,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	directory, err := waitForDirectory(ctx, options, placement)
+	directory, err := openDirectory(options, placement)
 	if err != nil {
 		return nil, err
 	}
@@ -127,22 +124,6 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	return c, nil
-}
-
-// waitForDirectory repeats openDirectory for up to ReadyTimeout while it needs the answer of a joined member.
-func waitForDirectory(ctx context.Context, options Options, placement *topology.Map) (*clusterDirectory, error) {
-	for deadline, isFirst := time.Now().Add(options.ReadyTimeout), true; ; isFirst = false {
-		directory, err := openDirectory(options, placement)
-		if !errors.Is(err, errJoinedMembersSilent) || time.Now().After(deadline) {
-			return directory, err
-		}
-		if isFirst {
-			options.Logger.Warn("waiting for a joined source member", "error", err)
-		}
-		if !watch.Sleep(ctx, joinedMemberPollInterval) {
-			return nil, context.Cause(ctx)
-		}
-	}
 }
 
 func (o *Options) applyDefaults() (err error) {

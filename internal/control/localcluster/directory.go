@@ -3,7 +3,6 @@ package localcluster
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,22 +10,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/betterfield/freshpath/internal/config"
-	"github.com/betterfield/freshpath/internal/control/fleet"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/members"
-	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/volatile"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
@@ -42,15 +37,10 @@ const (
 	configFileName       = "config.yaml"
 	tokenFileName        = "fault-token"
 	lockFileName         = "lock"
-	// pathFileName holds the directory's path at its last start, which in a copy is that of the original.
-	pathFileName = "path"
 )
 
 // forcedVersionStep skips the version of one change, which can be committed and on no member's disk yet.
 const forcedVersionStep = 2
-
-// errJoinedMembersSilent refuses a forced topology, which could revert a change that only those members have.
-var errJoinedMembersSilent = errors.New("the flags change the topology, and a majority of the source members has joined and does not answer")
 
 // clusterDirectory is the locked directory of a cluster.
 type clusterDirectory struct {
@@ -118,50 +108,11 @@ func (d *clusterDirectory) prepare(options Options, placement *topology.Map) err
 		}
 	}
 	if d.isReused && options.Host == nil {
-		if next, err = d.succeedTopology(options, previous, placement); err != nil {
-			return err
-		}
-	}
-	if options.Host == nil {
-		if err := d.savePath(); err != nil {
+		if next, err = d.succeedTopology(previous, placement); err != nil {
 			return err
 		}
 	}
 	return errors.Join(d.saveConfig(d.config), d.updateFile(topologyFileName, config.FormatTopology(next)), d.updateFile(planFileName, planText))
-}
-
-func (d *clusterDirectory) savePath() error {
-	path, err := filepath.Abs(d.path)
-	if err != nil {
-		return err
-	}
-	return d.updateFile(pathFileName, []byte(path))
-}
-
-// checkNotCopied refuses to force next in a copy whose original still exists, if next has nodes that are not in planned.
-// Those would take the copy for a move, and pass its topology to the nodes of the original.
-func (d *clusterDirectory) checkNotCopied(clusterID string, planned, next *topology.Map) error {
-	var joinedNames []string
-	for _, listed := range next.ListAllNodes() {
-		if _, isPlanned := planned.FindNode(listed.Name); !isPlanned {
-			joinedNames = append(joinedNames, listed.Name)
-		}
-	}
-	content, err := os.ReadFile(d.getPrivatePath(pathFileName))
-	if len(joinedNames) == 0 || clusterID == "" || errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	original := &clusterDirectory{path: string(content)}
-	hasClusterID := func(listed topology.Node) bool {
-		return node.ReadClusterID(original.getDataDirectory(listed.Name)) == clusterID
-	}
-	if isSameFile(original.path, d.path) || !slices.ContainsFunc(planned.Nodes, hasClusterID) {
-		return nil
-	}
-	return fmt.Errorf("%s is a copy of %s, and with these flags joined_nodes=%v would pass its topology to the original; "+
-		"to move the cluster, rename or delete the original; for a second cluster, restore a backup into a new directory", d.path, original.path, joinedNames)
 }
 
 // updateFile needs no disk space if the private file has content already.
@@ -179,12 +130,12 @@ func (d *clusterDirectory) saveConfig(configuration *config.Config) error {
 
 // succeedTopology returns the topology that the cluster has stored, with the difference between
 // previousPlan and plan. It reduces plan to the nodes that this topology lists.
-func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *topology.Map) (*topology.Map, error) {
+func (d *clusterDirectory) succeedTopology(previousPlan, plan *topology.Map) (*topology.Map, error) {
 	stored, err := config.LoadTopology(d.getPrivatePath(topologyFileName))
 	if err != nil {
 		stored = previousPlan
 	}
-	clusterID, saved := d.readSavedTopology(previousPlan, stored)
+	saved := d.readSavedTopology(previousPlan, stored)
 	lastPlan := previousPlan
 	// The start that forced stored can have failed before any node adopted it.
 	forced := stored
@@ -195,28 +146,12 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 	if saved != nil && saved.Version >= stored.Version {
 		stored = saved
 	}
-	joinedAddresses := listJoinedAddresses(stored, previousPlan)
-	running, silentCount, err := fetchRunningTopology(options, clusterID, joinedAddresses)
-	if err != nil {
-		return nil, err
-	}
-	if running != nil && running.Version >= stored.Version {
-		if stored = running; mergeTopologies(running, previousPlan, lastPlan).HasSameNodes(running) {
-			previousPlan = lastPlan
-		}
-	}
-	// The source has then stored another change instead of forced, which some planned nodes can have.
-	isSuperseded := base != nil && running != nil && running.Version > base.Version && running.Version <= forced.Version &&
-		stored.Version <= forced.Version && !running.HasSameNodes(forced)
-	if isSuperseded {
-		stored = running
-	}
-	if isSuperseded || base != nil && hasEarlierAddress(stored, basePlan, lastPlan) {
+	if base != nil && hasEarlierAddress(stored, basePlan, lastPlan) {
 		previousPlan = basePlan
 	}
 	next := mergeTopologies(stored, previousPlan, plan)
 	next.Version = stored.Version
-	isChanged := isSuperseded || !bytes.Equal(config.FormatTopology(next), config.FormatTopology(stored))
+	isChanged := !bytes.Equal(config.FormatTopology(next), config.FormatTopology(stored))
 	if isChanged {
 		next.Version += forcedVersionStep
 	}
@@ -225,14 +160,8 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 		return nil, fmt.Errorf("%s holds a cluster of another shape: %w; use the earlier flags or a new directory", d.path, err)
 	}
 	if isChanged {
-		if err := d.checkNotCopied(clusterID, reduced, next); err != nil {
+		if err := checkNoJoinedNodes(previousPlan, reduced, next); err != nil {
 			return nil, err
-		}
-		// Only a majority can commit without the planned members, which then cannot commit without it. On PostgreSQL,
-		// a change has a commit index as its version, and so outranks next.
-		if 2*silentCount > len(members.List(stored)) && d.config.Postgres == nil {
-			return nil, fmt.Errorf("%w at addresses=%v; start them, or use the earlier flags, which give node_address=%s to %s",
-				errJoinedMembersSilent, joinedAddresses, previousPlan.Nodes[0].NodeAddress, previousPlan.Nodes[0].Name)
 		}
 		if err := cmp.Or(d.updateFile(basePlanFileName, config.FormatTopology(previousPlan)), d.updateFile(baseTopologyFileName, config.FormatTopology(stored))); err != nil {
 			return nil, err
@@ -245,6 +174,25 @@ func (d *clusterDirectory) succeedTopology(options Options, previousPlan, plan *
 	}
 	*plan = *reduced
 	return next, nil
+}
+
+// checkNoJoinedNodes refuses to force next unless planned has all of its nodes. A forced topology bypasses the source:
+// it would revert what joined members have committed, and a joined node would pass a copy's topology to its original.
+func checkNoJoinedNodes(previousPlan, planned, next *topology.Map) error {
+	var joinedNames []string
+	for _, listed := range next.ListAllNodes() {
+		if _, isPlanned := planned.FindNode(listed.Name); !isPlanned {
+			joinedNames = append(joinedNames, listed.Name)
+		}
+	}
+	if len(joinedNames) == 0 {
+		return nil
+	}
+	slices.Sort(joinedNames)
+	first := previousPlan.Nodes[0]
+	return fmt.Errorf("the flags change a topology that has joined_nodes=%v; start with the earlier flags, which give "+
+		"node_count=%d and node_address=%s to %s, and then change it or remove those nodes with `freshpath topology`",
+		joinedNames, len(previousPlan.Nodes), first.NodeAddress, first.Name)
 }
 
 // hasEarlierAddress reports whether placement lists a node at its address in basePlan, although plan has moved it.
@@ -291,9 +239,10 @@ func reducePlan(plan, placement *topology.Map) (*topology.Map, error) {
 	return reduced, nil
 }
 
-// readSavedTopology returns the cluster ID in the data directories of plan, and the latest topology of that cluster in any of
-// them, or nil. The nodes that placement lists decide the ID, because a removed one can keep that of an earlier cluster.
-func (d *clusterDirectory) readSavedTopology(plan, placement *topology.Map) (clusterID string, saved *topology.Map) {
+// readSavedTopology returns the cluster's latest topology in the data directories of plan, or nil. The nodes that
+// placement lists decide the cluster ID, because a removed one can keep that of an earlier cluster.
+func (d *clusterDirectory) readSavedTopology(plan, placement *topology.Map) (saved *topology.Map) {
+	var clusterID string
 	listed, _ := reducePlan(plan, placement)
 	listed = cmp.Or(listed, plan)
 	for _, member := range slices.Concat(members.List(listed), listed.Nodes, plan.Nodes) {
@@ -307,47 +256,7 @@ func (d *clusterDirectory) readSavedTopology(plan, placement *topology.Map) (clu
 			saved = document.Topology
 		}
 	}
-	return clusterID, saved
-}
-
-// listJoinedAddresses returns the HTTP addresses of the source members of placement that are not in plan.
-func listJoinedAddresses(placement, plan *topology.Map) (addresses []string) {
-	for _, member := range members.List(placement) {
-		if planned, _ := plan.FindNode(member.Name); planned.NodeAddress != member.NodeAddress {
-			addresses = append(addresses, member.HTTPAddress)
-		}
-	}
-	return addresses
-}
-
-// fetchRunningTopology asks the joined source members at addresses, which can commit changes while the planned
-// nodes are stopped. It returns nil if none answers.
-func fetchRunningTopology(options Options, clusterID string, addresses []string) (latest *topology.Map, silentCount int, err error) {
-	// Without clusterID, another cluster could answer at one of addresses.
-	if len(addresses) == 0 || clusterID == "" {
-		return nil, 0, nil
-	}
-	// A start that can still be refused must create no authority.
-	options.IsSecure = false
-	access, err := options.prepareSecurity()
-	if err != nil {
-		return nil, 0, err
-	}
-	ctx := security.WithAccess(wire.WithClusterID(context.Background(), clusterID), access)
-	documents := make([]*settings.Document, len(addresses))
-	var calls sync.WaitGroup
-	for i, address := range addresses {
-		calls.Go(func() { documents[i], _ = fleet.FetchDocument(ctx, []string{address}) })
-	}
-	calls.Wait()
-	for _, document := range documents {
-		if document == nil || document.IsProvisional() {
-			silentCount++
-		} else if latest == nil || document.Topology.Version > latest.Version {
-			latest = document.Topology
-		}
-	}
-	return latest, silentCount, nil
+	return saved
 }
 
 // mergeTopologies keeps the splits, drains, removals and joins of stored, and applies what the flags have changed.

@@ -5,18 +5,14 @@ import (
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/settings"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
@@ -24,36 +20,22 @@ import (
 // movedPortOffset exceeds the port count of a plan.
 const movedPortOffset = 20
 
-// testDirectory is that of a cluster with one planned source member. Each joined one answers with its entry of answers, unless that is nil.
+// testDirectory is that of a cluster with one planned source member.
 type testDirectory struct {
 	*clusterDirectory
 	t            *testing.T
 	basePort     int
 	plan, stored *topology.Map
-	answers      []atomic.Pointer[topology.Map]
 }
 
-func newTestDirectory(t *testing.T, joinedCount int) *testDirectory {
-	d := &testDirectory{clusterDirectory: &clusterDirectory{path: t.TempDir(), config: &config.Config{}}, t: t, answers: make([]atomic.Pointer[topology.Map], joinedCount)}
+func newTestDirectory(t *testing.T) *testDirectory {
+	d := &testDirectory{clusterDirectory: &clusterDirectory{path: t.TempDir(), config: &config.Config{}}, t: t}
 	require.NoError(t, os.Mkdir(d.getPrivatePath(""), 0o700))
 	var err error
 	d.basePort, err = loopback.FindFreePorts(3 * movedPortOffset)
 	require.NoError(t, err)
 	d.plan = d.planPorts(0)
 	d.stored = d.plan.Clone()
-	for i := range d.answers {
-		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-			if placement := d.answers[i].Load(); placement != nil {
-				_ = json.NewEncoder(response).Encode(newDocument(placement))
-			}
-		}))
-		t.Cleanup(server.Close)
-		d.stored.AddNode(topology.Node{
-			Name: fmt.Sprint("joined-", i), Role: topology.RoleSource, Region: "r1", Slots: keyspace.AllSlots,
-			NodeAddress: fmt.Sprint("127.0.0.1:", d.basePort+2*movedPortOffset+i), HTTPAddress: server.Listener.Addr().String(),
-		})
-		d.answers[i].Store(d.stored)
-	}
 	d.saveTopology("replica-r1-0", "current", d.stored)
 	return d
 }
@@ -81,7 +63,7 @@ func (d *testDirectory) saveTopology(name, clusterID string, placement *topology
 // prepareStart replaces d.stored and d.plan as a start at portOffset does.
 func (d *testDirectory) prepareStart(portOffset int) error {
 	require.NoError(d.t, d.updateFile(topologyFileName, config.FormatTopology(d.stored)))
-	next, err := d.succeedTopology(Options{Directory: d.path}, d.plan, d.planPorts(portOffset))
+	next, err := d.succeedTopology(d.plan, d.planPorts(portOffset))
 	if err == nil {
 		d.stored, d.plan = next, d.planPorts(portOffset)
 	}
@@ -101,49 +83,50 @@ func (d *testDirectory) requireDrainAtPlannedAddress() {
 	require.Equal(d.t, []topology.Node{expected}, d.stored.Standby)
 }
 
+// On PostgreSQL a change has a commit index as its version, and so outranks a forced topology.
 func TestChangeOfTheSourceSupersedesAnInterruptedStart(t *testing.T) {
-	for _, versionCount := range []uint64{1, 2, 1 << 40} {
-		t.Run(fmt.Sprint("version_count=", versionCount), func(t *testing.T) {
-			d := newTestDirectory(t, 2)
-			drained := d.buildDrain(versionCount)
-			require.NoError(t, d.prepareStart(movedPortOffset))
-			d.saveTopology("replica-r1-0", "current", d.stored)
-			d.answers[0].Store(drained)
-			forcedVersion := d.stored.Version
-			require.NoError(t, d.prepareStart(movedPortOffset))
-			d.requireDrainAtPlannedAddress()
-			require.Greater(t, d.stored.Version, max(forcedVersion, drained.Version))
-		})
-	}
-}
-
-func TestChangedFlagsNeedAnAnswerFromEveryJoinedMajority(t *testing.T) {
-	d := newTestDirectory(t, 4)
-	for i := range 3 {
-		d.answers[i].Store(nil)
-	}
-	require.ErrorIs(t, d.prepareStart(movedPortOffset), errJoinedMembersSilent)
-	d.answers[0].Store(d.buildDrain(1))
+	d := newTestDirectory(t)
+	drained := d.buildDrain(1 << 40)
+	require.NoError(t, d.prepareStart(movedPortOffset))
+	d.saveTopology("replica-r1-0", "current", drained)
 	require.NoError(t, d.prepareStart(movedPortOffset))
 	d.requireDrainAtPlannedAddress()
+	require.Greater(t, d.stored.Version, drained.Version)
+}
+
+func TestChangedFlagsAreRefusedWithAJoinedNode(t *testing.T) {
+	for _, state := range []topology.State{topology.StateActive, topology.StateJoining, topology.StateDrained} {
+		d := newTestDirectory(t)
+		grown := d.stored.Clone()
+		joined, _ := grown.FindNode("cache-r1-0")
+		joined.Name, joined.State = "cache-joined", state
+		joined.AssignAddresses("127.0.0.1", d.basePort+2*movedPortOffset)
+		grown.AddNode(joined)
+		grown.Version++
+		d.saveTopology("replica-r1-0", "current", grown)
+		require.ErrorContains(t, d.prepareStart(movedPortOffset), "joined_nodes=[cache-joined]")
+		require.NoError(t, d.prepareStart(0))
+		require.Equal(t, grown.Version, d.stored.Version, "unchanged flags must force no version")
+	}
 }
 
 func TestRemovedMemberDoesNotDecideTheClusterID(t *testing.T) {
-	d := newTestDirectory(t, 1)
+	d := newTestDirectory(t)
+	joined, _ := d.stored.FindNode("source-r1-0")
+	joined.Name = "source-joined"
+	joined.AssignAddresses("127.0.0.1", d.basePort+2*movedPortOffset)
+	d.stored.AddNode(joined)
 	d.stored.RemoveNode("source-r1-0")
 	d.saveTopology("source-r1-0", "earlier", d.stored)
 	d.saveTopology("replica-r1-0", "current", d.buildDrain(1))
-	require.NoError(t, d.prepareStart(movedPortOffset))
+	require.NoError(t, d.prepareStart(0))
 	d.requireDrainAtPlannedAddress()
 }
 
-func TestAbandonedStartLetsNoLaggingMemberRevertAChange(t *testing.T) {
-	d := newTestDirectory(t, 1)
+func TestAbandonedStartRevertsNoLaterChange(t *testing.T) {
+	d := newTestDirectory(t)
 	require.NoError(t, d.prepareStart(movedPortOffset))
 	require.NoError(t, d.prepareStart(0))
-	lagging := d.stored.Clone()
-	lagging.Version++
-	d.answers[0].Store(lagging)
 	d.saveTopology("replica-r1-0", "current", d.buildDrain(forcedVersionStep))
 	for range 2 {
 		require.NoError(t, d.prepareStart(0))
