@@ -35,6 +35,7 @@ type loadCommand struct {
 	HotStoreShare float64             `help:"Share of the requests, from 0 to 1, that goes to the first store."`
 	WideReadShare float64             `help:"Share of the reads, from 0 to 1, whose keys are of several stores and tables."`
 	Sessions      int                 `default:"10000" help:"Shopper sessions."`
+	ClientCount   int                 `default:"1" help:"Independent clients in each region, which share its sessions."`
 	Seed          uint64              `default:"1" help:"Seed of the arrivals and keys."`
 	SamplePeriod  time.Duration       `default:"50ms" help:"Time between samples of a source's escalation counter."`
 
@@ -71,6 +72,9 @@ func (c *loadCommand) Validate() error {
 	}
 	if c.Duration < 0 {
 		return fmt.Errorf("--duration=%v must not be negative", c.Duration)
+	}
+	if c.ClientCount < 1 {
+		return fmt.Errorf("--client-count=%d must be at least 1", c.ClientCount)
 	}
 	if c.Dir != "" && (c.Config != "" || len(c.SourceAddress) > 0 || c.Region != "") {
 		return errors.New("--dir supplies the configuration, the source addresses and the regions; omit --config, --source-address and --region")

@@ -41,7 +41,7 @@ func (r *generatorRun) generateLoad(ctx context.Context, historyOutput io.Writer
 		Rates: workload.Rates{Reads: r.ReadRate, Writes: r.WriteRate, FeedRows: r.FeedRate}, Steps: r.Step, Share: r.getShare(),
 		CatalogRowRate: r.CatalogRate, History: historyOutput, SamplePeriod: r.SamplePeriod, KeepsHistograms: true, OnInterval: r.reportInterval,
 	}
-	options.Catalog.FirstStore = r.FirstStore
+	options.Catalog.FirstStore, target.ClientCount = r.FirstStore, r.ClientCount
 	disconnect, err := target.Connect(ctx, &options, 0)
 	if err != nil {
 		return err

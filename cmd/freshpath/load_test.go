@@ -24,7 +24,7 @@ func TestLoadFromSeveralGenerators(t *testing.T) {
 	var generators sync.WaitGroup
 	for index := range outputs {
 		generators.Go(func() {
-			outputs[index], exitCodes[index] = cluster.runCommand(fmt.Sprintf("load --duration 2s --read-rate 400 --write-rate 100 --keys 6400 --stores 8 --catalog-rate 50000 "+
+			outputs[index], exitCodes[index] = cluster.runCommand(fmt.Sprintf("load --duration 2s --read-rate 400 --write-rate 100 --keys 6400 --stores 8 --catalog-rate 50000 --client-count 2 "+
 				"--generators 127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d --generator-index %d --store-groups 2 --group-by-slot --timeline %s/%[5]d.jsonl",
 				port, port+1, port+2, port+3, index, directory))
 		})
