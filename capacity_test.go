@@ -20,6 +20,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -95,7 +96,7 @@ func (c *modelCache) startServer(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	listener, err := c.env.Endpoint.Network.Listen(ctx, c.env.Self.RESPAddress)
 	require.NoError(t, err)
-	server := clientapi.NewServer(c.env, c, nil)
+	server := clientapi.NewServer(service.New(c.env, c, nil))
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		wire.AcceptConnections(ctx, listener, descriptors.NewConnectionLimit(10_000), func(ctx context.Context, accepted net.Conn) {

@@ -17,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -168,7 +169,8 @@ func runWithOptions(t *testing.T, options freshpath.Options, test func(*testing.
 		placement.Nodes[2].Region = "other"
 		for _, node := range placement.Nodes {
 			cache := fakeCache{cluster, testenv.New(t, cluster.network, placement, node.Name, config.Default()), make(chan struct{}, 1)}
-			cache.env.Server, cache.env.Self.NodeAddress = clientapi.NewServer(cache.env, cache, cache), node.RESPAddress
+			cache.env.Server = clientapi.NewServer(service.New(cache.env, cache, cache))
+			cache.env.Self.NodeAddress = node.RESPAddress
 			cluster.environments = append(cluster.environments, cache.env)
 			cluster.stops = append(cluster.stops, testenv.Serve(t, cache.env))
 		}

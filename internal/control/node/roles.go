@@ -8,6 +8,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
 	"github.com/betterfield/freshpath/internal/frontend/resp"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/replication/liveness"
 	"github.com/betterfield/freshpath/internal/role/cache"
@@ -72,13 +73,14 @@ func (n *node) startFrontEnds(reader *cache.Cache) error {
 	n.tasks.Go(func() error { return forwarder.Run(n.ctx) })
 	detector := liveness.New(n.env, reader.GetBaseAge)
 	n.startTask(detector.Run)
-	server := resp.NewServer(n.env, reader, forwarder, detector.Assignments, clientapi.NewServer(n.env, reader, forwarder).ServeAfterMagicByte)
+	requests := service.New(n.env, reader, forwarder)
+	server := resp.NewServer(requests, detector.Assignments, clientapi.NewServer(requests).ServeAfterMagicByte)
 	n.respServer.Store(server)
 	listener, err := n.listen("resp_address", n.env.Self.RESPAddress)
 	if err != nil {
 		return err
 	}
 	n.startTask(func(ctx context.Context) { server.Serve(ctx, listener) })
-	n.cacheHTTP.EnableKeyRoutes(reader, forwarder)
+	n.cacheHTTP.EnableKeyRoutes(requests)
 	return nil
 }

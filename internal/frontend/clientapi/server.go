@@ -5,14 +5,12 @@ package clientapi
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/discovery"
@@ -22,53 +20,43 @@ import (
 
 var errConnectionClosed = errors.New("the connection closed before the cache read the commit")
 
-type service struct {
+type handler struct {
 	env       *environment.Environment
-	reader    lookup.Reader
-	committer commit.Committer
+	service   *service.Service
 	describer describer
 }
 
 // NewServer returns a server that offers only wire.ServiceClient.
-func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer) *wire.Server {
+func NewServer(requests *service.Service) *wire.Server {
+	env := requests.Env
 	server := wire.NewServer(env.Endpoint)
 	server.Guard, server.ReplyMemory = env.Server.Guard, &env.ReplyMemory
-	server.Handle(wire.ServiceClient, (&service{env: env, reader: reader, committer: committer}).serveConnection)
+	server.Handle(wire.ServiceClient, (&handler{env: env, service: requests}).serveConnection)
 	return server
 }
 
-func (s *service) serveConnection(ctx context.Context, conn *wire.Conn) {
+func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 	var request commit.Request
-	principal := s.env.Guard.GetPrincipal(ctx)
-	conn.LimitInput(&s.env.InputMemory, principal.CheckAnyPath)
-	reads := readserver.Server{Clock: s.env.Clock, Admission: &s.env.Admission, RaiseFloors: s.raiseFloors}
-	reads.ServeReads(ctx, conn, restrictReader(s.reader, principal, s.env.Config), func(call wire.Call) {
+	principal := h.env.Guard.GetPrincipal(ctx)
+	conn.LimitInput(&h.env.InputMemory, principal.CheckAnyPath)
+	reads := readserver.Server{Clock: h.env.Clock, Admission: &h.env.Admission}
+	reads.BindItems = func(items []lookup.Item, writeFloors lookup.EncodedWriteFloors) {
+		h.service.BindItems(principal, items, writeFloors)
+	}
+	reads.ServeReads(ctx, conn, h.service.Reader, func(call wire.Call) {
 		switch call.Method {
 		case wire.MethodCommit:
-			s.serveCommit(call, principal, &request)
+			h.serveCommit(call, principal, &request)
 		case discovery.MethodDescribe:
-			s.serveDescribe(call)
+			h.serveDescribe(call)
 		default:
-			call.Fail(fmt.Errorf("method=%d is not offered by service=%s", call.Method, wire.ServiceClient))
+			call.FailUnknownMethod()
 		}
 	})
 }
 
-// raiseFloors is a lookup.FloorRaiser. It binds each item to the definition from which its floor follows.
-func (s *service) raiseFloors(items []lookup.Item, tableName []byte, index freshness.CommitIndex) {
-	cfg := s.env.Config.Load()
-	affected := cfg.ListAffectedPaths(tableName)
-	for i := range items {
-		// A table that is unknown now may be known at the lookup.
-		item, table := &items[i], cfg.FindTable(keyspace.GetTable(items[i].Key))
-		if table == nil || item.BindDefinition(table.ComputeDefinitionID()) && slices.Contains(affected, table.Path) {
-			item.Floor = max(item.Floor, index)
-		}
-	}
-}
-
 // serveCommit gives each commit its own Sequence, because a connection carries unrelated sessions.
-func (s *service) serveCommit(call wire.Call, principal *security.Principal, request *commit.Request) {
+func (h *handler) serveCommit(call wire.Call, principal *security.Principal, request *commit.Request) {
 	request.HasExpiry = true
 	request.Expiry, call.Payload = commit.CutCacheTime(call.Payload)
 	if err := request.Decode(call.Payload); err != nil {
@@ -80,10 +68,10 @@ func (s *service) serveCommit(call wire.Call, principal *security.Principal, req
 		call.Fail(errConnectionClosed)
 		return
 	}
-	request.Deadline = s.env.Clock.Now().Add(commit.MaxOrderingDelay - call.MeasureWait())
-	switch err := principal.AuthorizeCommit(s.env.Config.Load(), request); {
+	request.Deadline = h.env.Clock.Now().Add(commit.MaxOrderingDelay - call.MeasureWait())
+	switch err := h.service.LoadCatalog().AuthorizeCommit(principal, request); {
 	case err == nil:
-		s.committer.NewSequence().Submit(request, func(result commit.Result) { call.Reply(result.AppendTo) })
+		h.service.Committer.NewSequence().Submit(request, func(result commit.Result) { call.Reply(result.AppendTo) })
 	case errors.Is(err, security.ErrInvalidToken):
 		// No outcome is promised, because an attempt from before the revocation may commit.
 		call.Fail(err)
@@ -92,19 +80,19 @@ func (s *service) serveCommit(call wire.Call, principal *security.Principal, req
 	}
 }
 
-func (s *service) serveDescribe(call wire.Call) {
+func (h *handler) serveDescribe(call wire.Call) {
 	// Settings that the cache does not serve with must not renew the lease of a local cache.
-	awaitsSettings, settings := s.env.AwaitsSettings.Load(), s.env.GetSettings()
+	awaitsSettings, settings := h.env.AwaitsSettings.Load(), h.env.GetSettings()
 	moment := settings.Moment
 	if awaitsSettings {
 		moment = freshness.UnknownMoment
 	}
-	encoded, err := s.describer.encodeDescription(settings, string(call.Payload))
+	encoded, err := h.describer.encodeDescription(settings, string(call.Payload))
 	if err != nil {
 		call.Fail(err)
 		return
 	}
 	call.ReplyInline(func(buffer []byte) []byte {
-		return append(codec.AppendUint(buffer, moment.ComputeAge(s.env.Clock.Now())), encoded...)
+		return append(codec.AppendUint(buffer, moment.ComputeAge(h.env.Clock.Now())), encoded...)
 	})
 }

@@ -1,4 +1,4 @@
-// Package httpapi serves keys over HTTP from a lookup.Reader and a commit.Committer.
+// Package httpapi serves keys over HTTP from a service.Service.
 //
 // Invariants, each with the test that checks it:
 //
@@ -11,17 +11,13 @@
 package httpapi
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/betterfield/freshpath/internal/environment"
-	"github.com/betterfield/freshpath/internal/protocol/commit"
-	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 )
 
 // api holds what the key routes need.
 type api struct {
-	env       *environment.Environment
-	reader    lookup.Reader
-	committer commit.Committer
-	keyCounts *prometheus.CounterVec
+	env         *environment.Environment
+	service     *service.Service
+	keyCounters *service.KeyCounters
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -46,7 +47,7 @@ func startFixture(t testing.TB, network wire.Network, configure func(*Server)) *
 	f := &fixture{t: t, env: testenv.New(t, network, placement, "cache", config.Default())}
 	f.cache = fakecache.New(f.env)
 	f.server = NewServer(f.env, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }))
-	f.server.EnableKeyRoutes(f.cache, f.cache)
+	f.server.EnableKeyRoutes(service.New(f.env, f.cache, f.cache))
 	if configure != nil {
 		configure(f.server)
 	}
@@ -113,9 +114,7 @@ func TestEntityTagOfAnotherClusterMatchesNothing(t *testing.T) {
 
 func TestCacheWithoutClusterIDReportsNoConflictForEntityTag(t *testing.T) {
 	_, err := (&api{env: &environment.Environment{Endpoint: &wire.Endpoint{}}}).parseIfMatch(newFixture(t).formatEntityTag(2))
-	var reply *failure
-	require.ErrorAs(t, err, &reply)
-	require.Equal(t, http.StatusServiceUnavailable, reply.status)
+	require.Equal(t, service.CodeUnavailable, service.ClassifyError(err).Code)
 }
 
 // A changed definition can give a view row another value at the same version.

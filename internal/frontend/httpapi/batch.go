@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"bytes"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -9,18 +8,15 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 
-	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/security"
-	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
 type readRequest struct {
@@ -42,25 +38,24 @@ const (
 
 // batchRead is the reusable memory of one batch read.
 type batchRead struct {
-	batch lookup.Batch
-	// paths has an element for each item of batch.
-	paths []*config.Path
-	body  []byte
-	label resultLabel
+	service.Read
+	floors service.Floors
+	body   []byte
+	label  resultLabel
 }
 
 var batchReadPool = sync.Pool{New: func() any { return new(batchRead) }}
 
-func (a *api) newBatchRead(cfg *config.Config) *batchRead {
+func (a *api) newBatchRead() *batchRead {
 	read := batchReadPool.Get().(*batchRead)
-	read.batch.Reserve, read.batch.Arena.Memory.Budget = cfg.Cache.DeliveryReserve, &a.env.ReplyMemory
+	a.service.BeginRead(&read.Read)
 	return read
 }
 
 func (b *batchRead) release() {
-	b.batch.Reset()
-	if max(cap(b.body), cap(b.batch.Arena.Storage)) <= maxPooledBytes {
-		b.paths, b.body = b.paths[:0], b.body[:0]
+	b.Reset()
+	if max(cap(b.body), cap(b.Batch.Arena.Storage)) <= maxPooledBytes {
+		b.floors, b.body = service.Floors{Paths: b.floors.Paths[:0]}, b.body[:0]
 		batchReadPool.Put(b)
 	}
 }
@@ -75,14 +70,12 @@ func (a *api) serveBatchRead(c *connection) error {
 	if err != nil {
 		return err
 	}
-	cfg := a.env.Config.Load()
-	read := a.newBatchRead(cfg)
+	read := a.newBatchRead()
 	defer read.release()
-	if err := read.addKeys(cfg, c.principal, &request, keys); err != nil {
+	if err := read.addRequest(c.principal, &request, keys); err != nil {
 		return err
 	}
-	a.readBatch(c, &read.batch)
-	expiresAt, err := a.encodeResults(read, request.Encoding)
+	expiresAt, err := a.encodeResults(read, a.answerKeys(c, &read.Read), request.Encoding)
 	if err == nil {
 		c.writeJSON(http.StatusOK, read.body, expiresAt)
 	}
@@ -112,149 +105,122 @@ func (r *readRequest) decodeKeys(body []byte) (keys [][]byte, err error) {
 	return keys, err
 }
 
-// applyWriteFloors raises r.Floors on the paths that each written table affects.
-func (r *readRequest) applyWriteFloors(cfg *config.Config) {
-	for name, index := range r.WriteFloors {
-		if r.Floors == nil {
-			r.Floors = map[string]freshness.CommitIndex{}
-		}
-		for _, path := range cfg.ListAffectedPaths([]byte(name)) {
-			r.Floors[path.Name] = max(r.Floors[path.Name], index)
-		}
-	}
-}
-
-func (b *batchRead) addKeys(cfg *config.Config, principal *security.Principal, request *readRequest, keys [][]byte) (err error) {
+func (b *batchRead) addRequest(principal *security.Principal, request *readRequest, keys [][]byte) (err error) {
 	if len(keys) == 0 {
 		return errors.New("keys is empty: expected at least one key")
 	}
-	for name := range request.Floors {
-		if cfg.FindPath(name) == nil {
-			return fmt.Errorf("floors names the unknown path %.80q", name)
-		}
+	if err := b.addFloors(request); err != nil {
+		return err
 	}
-	request.applyWriteFloors(cfg)
 	if request.IsSnapshot {
-		b.batch.Scope = lookup.ScopeBatch
+		b.Batch.Scope = lookup.ScopeBatch
 	}
 	if request.BudgetMilliseconds != nil {
-		if b.batch.Budget, err = convertBudget(*request.BudgetMilliseconds); err != nil {
+		if b.Batch.Budget, err = convertBudget(*request.BudgetMilliseconds); err != nil {
 			return err
 		}
 	}
-	var table *config.Table
-	var tablePrefix []byte
-	var floor freshness.CommitIndex
-	var definitionID lookup.DefinitionID
-	for _, key := range keys {
-		if table == nil || !bytes.HasPrefix(key, tablePrefix) || len(key) > keyspace.MaxKeyBytes {
-			if table, err = cfg.ResolveKey(key); err == nil {
-				err = principal.CheckRead(table)
-			}
-			if err != nil {
-				return err
-			}
-			definitionID = table.ComputeDefinitionID()
-			if tablePrefix, floor = key[:len(table.Name)+len(":")], max(request.After, request.Floors[table.Path.Name]); floor > freshness.MaxCommitIndex {
-				return fmt.Errorf("floor=%d: expected at most %d", floor, freshness.MaxCommitIndex)
-			}
+	return b.AddKeys(principal, keys, &b.floors)
+}
+
+func (b *batchRead) addFloors(request *readRequest) error {
+	b.floors.After = request.After
+	highest := request.After
+	for name, index := range request.Floors {
+		if err := b.floors.AddPathFloor(b.Catalog, []byte(name), index); err != nil {
+			return fmt.Errorf("floors names the %w", err)
 		}
-		b.batch.AddKey(key, floor)
-		item := &b.batch.Items[len(b.paths)]
-		item.Group, item.DefinitionID = b.batch.Scope.SelectGroup(table.Index, table.View != nil), definitionID
-		b.paths = append(b.paths, table.Path)
+		highest = max(highest, index)
+	}
+	for name, index := range request.WriteFloors {
+		b.floors.AddWriteFloor(b.Catalog, []byte(name), index)
+		highest = max(highest, index)
+	}
+	if highest > freshness.MaxCommitIndex {
+		return fmt.Errorf("floor=%d: expected at most %d", highest, freshness.MaxCommitIndex)
 	}
 	return nil
 }
 
 // resultLabel is the text that surrounds the value and version of a result. Most results of a batch share theirs.
 type resultLabel struct {
-	path   *config.Path
-	moment freshness.Moment
-	limits freshness.Limits
-	asOf   freshness.CommitIndex
-	status freshness.Status
-	age    time.Duration
-	// keyCount is the number of results with this path and status that are not yet in the metrics.
-	keyCount       int
+	service.Label
+	path service.PathID
+	asOf freshness.CommitIndex
+	// keyCounts are the results of path that are not yet in the metrics.
+	keyCounts      service.KeyCounts
 	prefix, suffix []byte
 }
 
-func (l *resultLabel) matchesAnswer(path *config.Path, answer *lookup.Answer) bool {
-	return l.keyCount > 0 && answer.State == lookup.StateAnswered && l.status != freshness.StatusRefused &&
-		path == l.path && answer.Moment == l.moment && answer.AsOf == l.asOf && answer.Limits == l.limits
+func (l *resultLabel) matchesResult(path service.PathID, answer *lookup.Answer) bool {
+	return answer.State == lookup.StateAnswered && l.Status != freshness.StatusRefused &&
+		path == l.path && answer.AsOf == l.asOf && l.MatchesAnswer(answer)
 }
 
-func (l *resultLabel) classifyAnswer(path *config.Path, answer *lookup.Answer, now clock.Time, reserve time.Duration) {
-	l.path, l.moment, l.limits, l.asOf = path, answer.Moment, answer.Limits, answer.AsOf
-	l.status, l.age = answer.Classify(now, reserve)
-	l.prefix = append(append(append(l.prefix[:0], `{"status":"`...), l.status.String()...), `","path":`...)
-	l.prefix = gjson.AppendJSONString(l.prefix, path.Name)
-	if l.status == freshness.StatusRefused {
+func (l *resultLabel) encodeText(pathName string) {
+	l.prefix = append(append(append(l.prefix[:0], `{"status":"`...), l.Status.String()...), `","path":`...)
+	l.prefix = gjson.AppendJSONString(l.prefix, pathName)
+	if l.Status == freshness.StatusRefused {
 		return
 	}
 	l.suffix = strconv.AppendUint(append(l.suffix[:0], `,"as_of":`...), uint64(l.asOf), 10)
-	l.suffix = strconv.AppendInt(append(l.suffix, `,"age_ms":`...), freshness.RoundUpToMilliseconds(l.age), 10)
-	l.suffix = append(strconv.AppendInt(append(l.suffix, `,"ttl_ms":`...), l.limits.ComputeTTL(l.age).Milliseconds(), 10), "},"...)
-}
-
-func (a *api) publishKeyCount(l *resultLabel) {
-	if l.keyCount > 0 {
-		a.countKeys(l.path, l.status, l.keyCount)
-		l.keyCount = 0
-	}
+	l.suffix = strconv.AppendInt(append(l.suffix, `,"age_ms":`...), l.GetAgeMilliseconds(), 10)
+	l.suffix = append(strconv.AppendInt(append(l.suffix, `,"ttl_ms":`...), l.GetTTLMilliseconds(), 10), "},"...)
 }
 
 func (a *api) refuseForMemory(read *batchRead) error {
-	for _, path := range read.paths {
-		lookup.CountRefusal(a.reader, path.Name, lookup.CodeOverloaded)
+	for i := range read.Routes {
+		a.service.CountRefusal(&read.Read, i, lookup.CodeOverloaded)
 	}
-	return newRefusal(lookup.CodeOverloaded, a.env.ReplyMemory.GetRefusalReason())
+	return service.NewRefusal(lookup.CodeOverloaded, a.env.ReplyMemory.GetRefusalReason())
 }
 
-// encodeResults sets read.body, labeled at this moment, and returns its expiry.
-func (a *api) encodeResults(read *batchRead, valueEncoding encoding) (clock.Time, error) {
-	body, reserve, label := append(read.body, `{"results":[`...), read.batch.Reserve, &read.label
-	now, expiresAt := a.env.Clock.Now(), delivery.NoExpiry
-	defer a.publishKeyCount(label)
+// encodeResults sets read.body, labeled at now, and returns its expiry.
+func (a *api) encodeResults(read *batchRead, now clock.Time, valueEncoding encoding) (clock.Time, error) {
+	body, label, labeler := append(read.body, `{"results":[`...), &read.label, service.NewLabeler()
+	label.Invalidate()
+	label.path = read.Routes[0].Path
+	publishKeyCounts := func() { a.keyCounters.PublishCounts(read.Catalog, label.path, &label.keyCounts) }
+	defer publishKeyCounts()
 	valueBytes := 0
-	for i := range read.batch.Items {
-		valueBytes += len(read.batch.Items[i].Value)
+	for i := range read.Batch.Items {
+		valueBytes += len(read.Batch.Items[i].Value)
 	}
-	if !read.batch.Arena.Memory.TryResize(2 * valueBytes) {
+	if !read.Batch.Arena.Memory.TryResize(2 * valueBytes) {
 		return 0, a.refuseForMemory(read)
 	}
-	body = slices.Grow(body, valueBytes+len(read.paths)*estimatedLabelBytes)
-	for i, path := range read.paths {
-		answer := &read.batch.Items[i].Answer
+	body = slices.Grow(body, valueBytes+len(read.Routes)*estimatedLabelBytes)
+	for i, route := range read.Routes {
+		answer := &read.Batch.Items[i].Answer
 		if answer.State == lookup.StateInvalid {
-			return 0, errors.New(answer.Reason)
+			return 0, read.DescribeFailure(i, freshness.UnknownAge)
 		}
-		if !label.matchesAnswer(path, answer) {
-			if status, _ := answer.Classify(now, reserve); path != label.path || status != label.status {
-				a.publishKeyCount(label)
+		if !label.matchesResult(route.Path, answer) {
+			if route.Path != label.path {
+				publishKeyCounts()
 			}
-			label.classifyAnswer(path, answer, now, reserve)
-			expiresAt = min(expiresAt, delivery.ComputeExpiry(now, label.status, label.age, label.limits, reserve))
+			labeler.UpdateLabel(&label.Label, &read.Read, answer, now)
+			label.path, label.asOf = route.Path, answer.AsOf
+			label.encodeText(read.GetPathName(i))
 		}
-		label.keyCount++
+		label.keyCounts[label.Status]++
 		body = append(body, label.prefix...)
-		if label.status == freshness.StatusRefused {
-			a.countAgedAnswer(path, answer)
+		if label.Status == freshness.StatusRefused {
+			a.service.CountRefusal(&read.Read, i, lookup.CodeBudgetExceeded)
 			body = append(append(body, `,"found":false,"value":null,"refusal_code":"`...), answer.GetRefusalCode().String()...)
-			body = gjson.AppendJSONString(append(body, `","reason":`...), answer.DescribeRefusal(label.age))
+			body = gjson.AppendJSONString(append(body, `","reason":`...), answer.DescribeRefusal(label.Age))
 			body = append(body, `,"version":0,"as_of":0,"age_ms":0,"ttl_ms":0},`...)
 			continue
 		}
 		body = append(appendValue(body, answer, valueEncoding), `,"version":`...)
 		body = append(strconv.AppendUint(body, uint64(answer.Version), 10), label.suffix...)
 		// Escapes can make the text six times as long as its values.
-		if len(body) > valueBytes && !read.batch.Arena.Memory.TryResize(valueBytes+len(body)) {
+		if len(body) > valueBytes && !read.Batch.Arena.Memory.TryResize(valueBytes+len(body)) {
 			return 0, a.refuseForMemory(read)
 		}
 	}
 	read.body = append(body[:len(body)-len(",")], "]}\n"...)
-	return expiresAt, nil
+	return labeler.ExpiresAt, nil
 }
 
 // appendValue makes value null for an absent key, and for one that needs value_base64.

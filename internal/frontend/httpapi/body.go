@@ -30,7 +30,7 @@ const (
 var transferEncodingPattern = regexp.MustCompile(`(?im)^transfer-encoding:`)
 
 func newSizeFailure(maxBytes int) error {
-	return &failure{status: http.StatusRequestEntityTooLarge, Code: codeInvalid, Message: fmt.Sprintf("the body exceeds the limit of %d bytes", maxBytes)}
+	return newInvalidError(http.StatusRequestEntityTooLarge, "the body exceeds the limit of %d bytes", maxBytes)
 }
 
 // readBody returns memory that is valid until the next request.
@@ -40,11 +40,12 @@ func (c *connection) readBody(maxBytes int) ([]byte, error) {
 	case length > maxBytes:
 		return nil, newSizeFailure(maxBytes)
 	case encoding != "" && encoding != "identity":
-		return nil, &failure{status: http.StatusUnsupportedMediaType, Code: codeInvalid, Message: fmt.Sprintf("Content-Encoding=%.40q is not supported", encoding)}
+		return nil, newInvalidError(http.StatusUnsupportedMediaType, "Content-Encoding=%.40q is not supported", encoding)
 	case length == unknownLength && transferEncodingPattern.Match(c.request.Header.RawHeaders()):
 		// fasthttp accepts and drops the coding identity, whose body has no end.
 		c.isClosing = true
-		return nil, &failure{status: http.StatusLengthRequired, Code: codeInvalid, Message: "a body needs Content-Length or Transfer-Encoding: chunked"}
+		return nil, newInvalidError(http.StatusLengthRequired,
+			"a body needs Content-Length or Transfer-Encoding: chunked")
 	case !c.hasUnreadBody:
 		return []byte{}, nil
 	}
@@ -107,7 +108,7 @@ func (c *connection) reserveInput(byteCount int) error {
 		return err
 	}
 	if !c.inputMemory.TryResize(byteCount - maxSmallBodyBytes) {
-		return &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: memory.ErrInputMemory.Error()}
+		return newUnavailableError(memory.ErrInputMemory.Error())
 	}
 	return nil
 }

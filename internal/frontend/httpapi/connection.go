@@ -150,7 +150,8 @@ func (c *connection) readHeader() bool {
 	switch {
 	case err == nil || c.readErr != nil:
 	case c.reader.Buffered() == maxHeaderBytes:
-		c.writeError(&failure{status: http.StatusRequestHeaderFieldsTooLarge, Code: codeInvalid, Message: fmt.Sprintf("the headers exceed the limit of %d bytes", maxHeaderBytes)})
+		c.writeError(newInvalidError(http.StatusRequestHeaderFieldsTooLarge,
+			"the headers exceed the limit of %d bytes", maxHeaderBytes))
 	default:
 		c.writeError(fmt.Errorf("malformed request: %w", err))
 	}

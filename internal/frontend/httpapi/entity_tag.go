@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
@@ -31,10 +32,10 @@ func (a *api) parseIfMatch(tag string) (freshness.CommitIndex, error) {
 	if parts := ifMatchPattern.FindStringSubmatch(strings.Trim(tag, `"`)); parts != nil {
 		if clusterHash := parts[2]; clusterHash != "" && clusterHash != a.formatClusterHash() {
 			if !hasJoined {
-				return 0, &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: StartingReason}
+				return 0, newUnavailableError(StartingReason)
 			}
 			message := fmt.Sprintf("If-Match=%.40q is the ETag of another cluster, and nothing was written", tag)
-			return 0, &failure{status: http.StatusPreconditionFailed, Code: codeConflict, Message: message}
+			return 0, newStatusError(http.StatusPreconditionFailed, service.CodeConflict, message)
 		}
 		if version, err := strconv.ParseUint(parts[1], 10, 63); err == nil {
 			return freshness.CommitIndex(version), nil

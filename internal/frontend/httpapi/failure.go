@@ -2,60 +2,85 @@ package httpapi
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 
-	"github.com/betterfield/freshpath/internal/protocol/commit"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/admission"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// The error codes, as in the Redis protocol.
-const (
-	codeInvalid     = "ERR"
-	codeStale       = "STALE"
-	codeConflict    = "CONFLICT"
-	codeUnavailable = "UNAVAILABLE"
-	codeUnknown     = "UNKNOWN"
-)
-
-// failure is an error reply. Any other error that a handler returns is an invalid request.
-type failure struct {
-	status      int
-	Code        string          `json:"code"`
-	RefusalCode string          `json:"refusal_code,omitempty"`
-	Message     string          `json:"error"`
-	Conflicts   []conditionJSON `json:"conflicts,omitempty"`
-	// isCommitResult says that Code already accounts for the request's ID.
-	isCommitResult bool
+var defaultStatuses = map[service.ErrorCode]int{
+	service.CodeInvalid:         http.StatusBadRequest,
+	service.CodeStale:           http.StatusServiceUnavailable,
+	service.CodeConflict:        http.StatusConflict,
+	service.CodeUnavailable:     http.StatusServiceUnavailable,
+	service.CodeUnknown:         http.StatusGatewayTimeout,
+	service.CodeUnauthenticated: http.StatusUnauthorized,
+	service.CodeForbidden:       http.StatusForbidden,
 }
 
-func (f *failure) Error() string { return f.Message }
-
-func newRefusal(code lookup.Code, message string) *failure {
-	return &failure{status: http.StatusServiceUnavailable, Code: codeStale, RefusalCode: code.String(), Message: message}
+// statusError is a service.Failure with an explicit HTTP status.
+type statusError struct {
+	*service.Failure
+	status int
+	// keyEncoding applies to the keys of a conflict.
+	keyEncoding encoding
 }
 
-var shedBody = encodeJSON(newRefusal(lookup.CodeOverloaded, admission.RefusalReason))
+func newStatusError(status int, code service.ErrorCode, message string) error {
+	return &statusError{Failure: &service.Failure{Code: code, Message: message}, status: status}
+}
+
+func newInvalidError(status int, format string, arguments ...any) error {
+	return newStatusError(status, service.CodeInvalid, fmt.Sprintf(format, arguments...))
+}
+
+func newUnavailableError(message string) *service.Failure {
+	return &service.Failure{Code: service.CodeUnavailable, Message: message}
+}
+
+// failureJSON is the body of an error reply.
+type failureJSON struct {
+	Code        service.ErrorCode `json:"code"`
+	RefusalCode string            `json:"refusal_code,omitempty"`
+	Message     string            `json:"error"`
+	Conflicts   []conditionJSON   `json:"conflicts,omitempty"`
+}
+
+func encodeFailure(failure *service.Failure, keyEncoding encoding) []byte {
+	document := failureJSON{Code: failure.Code, Message: failure.Message}
+	if failure.Code == service.CodeStale {
+		document.RefusalCode = failure.Refusal.String()
+	}
+	if failure.Result != nil {
+		for _, conflict := range failure.Result.Conflicts {
+			key := keyEncoding.encodeBytes(conflict.Key)
+			document.Conflicts = append(document.Conflicts, conditionJSON{Key: key, Version: &conflict.Version})
+		}
+	}
+	return encodeJSON(document)
+}
+
+var shedBody = encodeFailure(service.NewRefusal(lookup.CodeOverloaded, admission.RefusalReason), encodingText)
 
 func (c *connection) writeError(err error) {
-	reply, isFailure := errors.AsType[*failure](err)
-	switch denial, isDenied := errors.AsType[*security.DeniedError](err); {
-	case isDenied && denial.Code == wire.ForbiddenCode:
-		reply = &failure{status: http.StatusForbidden, Code: denial.Code, Message: denial.Reason}
-	case isDenied:
-		reply = &failure{status: http.StatusUnauthorized, Code: denial.Code, Message: denial.Reason}
+	if reply, hasStatus := errors.AsType[*statusError](err); hasStatus {
+		c.writeFailure(reply.status, encodeFailure(reply.Failure, reply.keyEncoding))
+		return
+	}
+	failure := service.ClassifyError(err)
+	if c.mayHaveRequestID() {
+		failure = failure.AccountForEarlierAttempt()
+	}
+	if failure.Code == service.CodeUnauthenticated {
 		for _, challenge := range security.HTTPChallenges {
 			c.addHeader("Www-Authenticate", challenge)
 		}
-	case !isFailure:
-		reply = &failure{status: http.StatusBadRequest, Code: codeInvalid, Message: err.Error()}
-	case reply.Code == codeUnavailable && !reply.isCommitResult && c.mayHaveRequestID():
-		reply = &failure{status: http.StatusGatewayTimeout, Code: codeUnknown, Message: reply.Message + commit.EarlierAttemptNotice}
 	}
-	c.writeFailure(reply.status, encodeJSON(reply))
+	c.writeFailure(defaultStatuses[failure.Code], encodeFailure(failure, encodingText))
 }
 
 func (c *connection) writeFailure(status int, body []byte) {

@@ -1,20 +1,18 @@
 package httpapi
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/frontend/service"
+	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
 // The headers of a key's metadata, in canonical form.
@@ -27,50 +25,40 @@ const (
 )
 
 func (a *api) serveGet(c *connection, key, query []byte) error {
-	cfg := a.env.Config.Load()
-	read := a.newBatchRead(cfg)
+	read := a.newBatchRead()
 	defer read.release()
-	batch := &read.batch
-	table, err := cfg.ResolveKey(key)
-	if err != nil {
+	batch := &read.Batch
+	if err := read.AddKeys(c.principal, [][]byte{key}, &read.floors); err != nil {
 		return err
 	}
-	if err := c.principal.CheckRead(table); err != nil {
-		return err
-	}
-	batch.AddKey(key, 0)
-	batch.Items[0].DefinitionID = table.ComputeDefinitionID()
 	if err := parseReadParameters(string(query), batch); err != nil {
 		return err
 	}
-	a.readBatch(c, batch)
+	now := a.answerKeys(c, &read.Read)
 
-	answer, now := &batch.Items[0].Answer, a.env.Clock.Now()
-	if answer.State == lookup.StateInvalid {
-		return errors.New(answer.Reason)
+	answer, label, labeler := &batch.Items[0].Answer, &read.label.Label, service.NewLabeler()
+	labeler.UpdateLabel(label, &read.Read, answer, now)
+	if answer.State != lookup.StateInvalid {
+		var counts service.KeyCounts
+		counts[label.Status]++
+		a.keyCounters.PublishCounts(read.Catalog, read.Routes[0].Path, &counts)
+		c.addHeader(headerStatus, label.Status.String())
 	}
-	status, age := answer.Classify(now, batch.Reserve)
-	a.countKeys(table.Path, status, 1)
-	c.addHeader(headerStatus, status.String())
-	if status == freshness.StatusRefused {
-		a.countAgedAnswer(table.Path, answer)
-		message := answer.DescribeRefusal(age)
-		if !strings.Contains(message, " path=") {
-			message += " path=" + table.Path.Name
-		}
-		return newRefusal(answer.GetRefusalCode(), message)
+	if label.Status == freshness.StatusRefused {
+		a.service.CountRefusal(&read.Read, 0, lookup.CodeBudgetExceeded)
+		return read.DescribeFailure(0, label.Age)
 	}
 	// A changed definition can give a view row another value at the same version, so it has no validator.
-	isTagged := answer.Found && table.View == nil
-	c.addMetadata(answer, age)
+	isTagged := answer.Found && !read.Routes[0].IsView
+	c.addMetadata(answer, label)
 	var entityTag string
 	if isTagged {
 		entityTag = a.formatEntityTag(answer.Version)
 		c.addHeader("Etag", entityTag)
 	}
-	seconds := computeCacheSeconds(answer.Limits, age, batch.Reserve)
+	seconds := computeCacheSeconds(answer.Limits, label.Age, batch.Reserve)
 	// After a 304 without a lifetime, nginx serves its stored reply for that reply's whole lifetime again.
-	hasLifetime := status == freshness.StatusFresh && seconds > 0
+	hasLifetime := label.Status == freshness.StatusFresh && seconds > 0
 	// s-maxage would let a shared cache serve a reply that needed a credential to anyone (RFC 9111, section 3.5).
 	if hasLifetime && c.principal == nil {
 		// A private cache behind a shared one that ignores Age would start the lifetime again, so it gets none.
@@ -79,15 +67,14 @@ func (a *api) serveGet(c *connection, key, query []byte) error {
 	} else {
 		c.addHeader("Cache-Control", "no-store")
 	}
-	expiresAt := delivery.ComputeExpiry(now, status, age, answer.Limits, batch.Reserve)
 	switch {
 	case !answer.Found:
-		c.writeExpiringReply(http.StatusNotFound, nil, expiresAt)
+		c.writeExpiringReply(http.StatusNotFound, nil, labeler.ExpiresAt)
 	case isTagged && hasLifetime && hasEntityTag(c.getHeader("If-None-Match"), entityTag):
-		c.writeExpiringReply(http.StatusNotModified, nil, expiresAt)
+		c.writeExpiringReply(http.StatusNotModified, nil, labeler.ExpiresAt)
 	default:
 		c.addContentType("application/octet-stream")
-		c.writeExpiringReply(http.StatusOK, answer.Value, expiresAt)
+		c.writeExpiringReply(http.StatusOK, answer.Value, labeler.ExpiresAt)
 	}
 	return nil
 }
@@ -122,69 +109,24 @@ func convertBudget(milliseconds uint64) (time.Duration, error) {
 	if milliseconds == 0 {
 		return 0, fmt.Errorf("budget_ms=%d: expected a positive integer", milliseconds)
 	}
-	return time.Duration(min(milliseconds, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond, nil
+	return service.ConvertBudget(milliseconds), nil
 }
 
-// readBatch answers batch. A snapshot with an answer that aged while other keys were fetched is looked up
-// again as a whole.
-func (a *api) readBatch(c *connection, batch *lookup.Batch) {
-	if a.reader.ReadResident(batch) {
-		return
+// answerKeys returns the clock reading for the labels of read.
+func (a *api) answerKeys(c *connection, read *service.Read) clock.Time {
+	if a.service.ReadResident(read) {
+		return read.StartedAt
 	}
-	startedAt := a.env.Clock.Now()
 	c.flushOutput()
-	a.reader.ReadPending(c.ctx, batch)
-	now := a.env.Clock.Now()
-	var agedGroups []uint16
-	for i := range batch.Items {
-		item := &batch.Items[i]
-		firstStatus, _ := item.Classify(startedAt, batch.Reserve)
-		if status, _ := item.Classify(now, batch.Reserve); status != firstStatus && !slices.Contains(agedGroups, item.Group) {
-			agedGroups = append(agedGroups, item.Group)
-			a.repeatGroup(batch, item.Group)
-		}
-	}
+	return a.service.CompleteRead(c.ctx, read)
 }
 
-// repeatGroup replaces the answers of group, if all of its keys are resident.
-func (a *api) repeatGroup(batch *lookup.Batch, group uint16) {
-	repeated := lookup.Batch{RequestHeader: lookup.RequestHeader{
-		Budget: batch.Budget, Reserve: batch.Reserve, Scope: batch.Scope,
-	}}
-	repeated.Arena.Memory.Budget = batch.Arena.Memory.Budget
-	defer repeated.Arena.ReleaseValues()
-	var targets []*lookup.Item
-	for i := range batch.Items {
-		if item := &batch.Items[i]; item.Group == group && item.State == lookup.StateAnswered {
-			repeated.AddRepeatedKey(item, item.Floor)
-			targets = append(targets, item)
-		}
-	}
-	a.reader.ReadResident(&repeated)
-	if !slices.ContainsFunc(repeated.Items, func(item lookup.Item) bool { return item.State != lookup.StateAnswered }) {
-		for i, target := range targets {
-			target.Answer = repeated.Items[i].Answer
-		}
-	}
-}
-
-func (a *api) countKeys(path *config.Path, status freshness.Status, keyCount int) {
-	a.keyCounts.WithLabelValues(path.Name, status.String()).Add(float64(keyCount))
-}
-
-// countAgedAnswer counts a refused key if the reader has answered it, and so has not counted it.
-func (a *api) countAgedAnswer(path *config.Path, answer *lookup.Answer) {
-	if answer.State == lookup.StateAnswered {
-		lookup.CountRefusal(a.reader, path.Name, answer.GetRefusalCode())
-	}
-}
-
-func (c *connection) addMetadata(answer *lookup.Answer, age time.Duration) {
-	ageMilliseconds := freshness.RoundUpToMilliseconds(age)
+func (c *connection) addMetadata(answer *lookup.Answer, label *service.Label) {
+	ageMilliseconds := label.GetAgeMilliseconds()
 	c.addNumberHeader(headerVersion, "", int64(answer.Version), "")
 	c.addNumberHeader(headerAsOf, "", int64(answer.AsOf), "")
 	c.addNumberHeader(headerAge, "", ageMilliseconds, "")
-	c.addNumberHeader(headerTTL, "", answer.Limits.ComputeTTL(age).Milliseconds(), "")
+	c.addNumberHeader(headerTTL, "", label.GetTTLMilliseconds(), "")
 	c.addNumberHeader("Age", "", (ageMilliseconds+999)/1000, "")
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"runtime/debug"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 )
@@ -53,9 +54,9 @@ func (c *connection) serveRequest() error {
 	}
 	switch a := c.server.keyRoutes.Load(); {
 	case a == nil && isRead:
-		return newRefusal(lookup.CodeUnavailable, StartingReason)
+		return service.NewRefusal(lookup.CodeUnavailable, StartingReason)
 	case a == nil:
-		return &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: StartingReason}
+		return newUnavailableError(StartingReason)
 	case hasQuery && !isGet:
 		// A misplaced floor or condition must not be ignored.
 		return fmt.Errorf("query=%.80q: this request takes no parameters; write a ? in a key as %%3F", query)
@@ -92,7 +93,8 @@ func (a *api) serveKey(c *connection, key, query []byte) error {
 
 func (c *connection) rejectMethod(allowedMethods string) error {
 	c.addHeader("Allow", allowedMethods)
-	return &failure{status: http.StatusMethodNotAllowed, Code: codeInvalid, Message: fmt.Sprintf("method=%.20q: expected %s", c.request.Header.Method(), allowedMethods)}
+	return newInvalidError(http.StatusMethodNotAllowed,
+		"method=%.20q: expected %s", c.request.Header.Method(), allowedMethods)
 }
 
 func (c *connection) getHeader(name string) string { return string(c.request.Header.Peek(name)) }
@@ -109,7 +111,7 @@ func (c *connection) authenticateRequest(isRead bool) (err error) {
 	if host := c.request.Header.Host(); !isRead || string(host) != c.acceptedHost {
 		_, hasOrigin := c.joinHeaders("Origin")
 		if err := guard.CheckBrowser(isRead, hasOrigin, c.getHeader("Sec-Fetch-Site"), string(host)); err != nil {
-			return &failure{status: http.StatusForbidden, Code: codeInvalid, Message: err.Error()}
+			return newStatusError(http.StatusForbidden, service.CodeInvalid, err.Error())
 		}
 		c.acceptedHost = string(host)
 	}
@@ -140,7 +142,8 @@ func (c *connection) serveOtherRoute(target string) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.server.env.Logger.Error("an HTTP handler panicked", "target", target, "cause", cause, "stack", string(debug.Stack()))
-			err = &failure{status: http.StatusInternalServerError, Code: codeUnknown, Message: "the handler failed: the node's log has the cause"}
+			err = newStatusError(http.StatusInternalServerError, service.CodeUnknown,
+				"the handler failed: the node's log has the cause")
 		}
 	}()
 	request := (&http.Request{

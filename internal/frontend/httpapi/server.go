@@ -12,9 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/commit"
-	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -57,10 +56,10 @@ func NewServer(env *environment.Environment, otherRoutes http.Handler) *Server {
 }
 
 // EnableKeyRoutes starts to serve the key, batch read and commit routes.
-func (s *Server) EnableKeyRoutes(reader lookup.Reader, committer commit.Committer) {
-	s.keyRoutes.Store(&api{env: s.env, reader: reader, committer: committer, keyCounts: promauto.With(s.env.Metrics).NewCounterVec(prometheus.CounterOpts{
+func (s *Server) EnableKeyRoutes(requests *service.Service) {
+	s.keyRoutes.Store(&api{env: s.env, service: requests, keyCounters: requests.NewKeyCounters(prometheus.CounterOpts{
 		Name: "freshpath_http_keys_total", Help: "Keys read over HTTP, by the status of their reply.",
-	}, []string{"path", "status"})})
+	})})
 }
 
 // Serve accepts connections until ctx ends, and returns after they are closed. listener must have been
@@ -72,6 +71,6 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	})
 }
 
-func newConnectionLimitFailure(maxConnections int) *failure {
-	return &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: fmt.Sprintf("max number of HTTP connections reached: limit=%d", maxConnections)}
+func newConnectionLimitFailure(maxConnections int) *service.Failure {
+	return newUnavailableError(fmt.Sprintf("max number of HTTP connections reached: limit=%d", maxConnections))
 }

@@ -3,7 +3,6 @@ package httpapi
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -53,7 +52,7 @@ func ServeStreamingRoutes(ctx context.Context, env *environment.Environment, lis
 			}
 			maps.Copy(w.Header(), http.Header{"Connection": {"close"}, "Content-Type": {"application/json"}, "Retry-After": {"1"}})
 			w.WriteHeader(http.StatusServiceUnavailable)
-			_ = json.NewEncoder(w).Encode(newConnectionLimitFailure(maxConnections))
+			_, _ = w.Write(encodeFailure(newConnectionLimitFailure(maxConnections), encodingText))
 		}),
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

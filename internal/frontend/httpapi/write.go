@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -171,26 +171,25 @@ func (a *api) submitRequest(c *connection, request *commit.Request, conflictStat
 		}
 		request.Expiry, request.HasExpiry = expiry, true
 	}
-	if err := c.principal.AuthorizeCommit(a.env.Config.Load(), request); err != nil {
+	catalog := a.service.LoadCatalog()
+	if err := catalog.AuthorizeCommit(c.principal, request); err != nil {
 		return nil, err
 	}
-	request.Deadline, c.isClosing = c.socket.GetOrderingDeadline(), c.isClosing || c.socket.HasOverdueBacklog()
-	request.Connection, request.SentAfter, request.PrecedesBacklog = c.socket, c.socket.EstimateSendTime(), c.socket.IsReadingBurst()
-	switch result := c.commitRequest(a.committer.NewSequence(), request); result.Outcome {
-	case commit.OutcomeCommitted:
-		return &commitReply{CommitIndex: result.Index, DeletedCount: result.DeletedCount, Paths: a.listAffectedPaths(request)}, nil
-	case commit.OutcomeConflict:
-		conflict := &failure{status: conflictStatus, Code: codeConflict, Message: "a condition failed and nothing was written"}
-		for _, condition := range result.Conflicts {
-			conflict.Conflicts = append(conflict.Conflicts, conditionJSON{Key: keyEncoding.encodeBytes(condition.Key), Version: &condition.Version})
+	c.isClosing = service.AttachSocket(request, c.socket) || c.isClosing
+	result := c.commitRequest(a.service.Committer.NewSequence(), request)
+	switch failure := service.ClassifyResult(&result); {
+	case failure == nil:
+		reply := &commitReply{CommitIndex: result.Index, DeletedCount: result.DeletedCount}
+		// The configuration can have changed while the commit waited.
+		catalog = a.service.LoadCatalog()
+		for _, path := range catalog.FindAffectedPaths(request).Written {
+			reply.Paths = append(reply.Paths, catalog.PathNames[path])
 		}
-		return nil, conflict
-	case commit.OutcomeInvalid:
-		return nil, errors.New(result.Reason)
-	case commit.OutcomeUnavailable:
-		return nil, &failure{status: http.StatusServiceUnavailable, Code: codeUnavailable, Message: result.Reason, isCommitResult: true}
+		return reply, nil
+	case failure.Code == service.CodeConflict:
+		return nil, &statusError{Failure: failure, status: conflictStatus, keyEncoding: keyEncoding}
 	default:
-		return nil, &failure{status: http.StatusGatewayTimeout, Code: codeUnknown, Message: result.Reason}
+		return nil, failure
 	}
 }
 
@@ -216,20 +215,4 @@ func (c *connection) commitRequest(sequence commit.Sequence, request *commit.Req
 			}
 		}
 	}
-}
-
-func (a *api) listAffectedPaths(request *commit.Request) (names []string) {
-	cfg := a.env.Config.Load()
-	for i := range request.Writes {
-		table, err := cfg.ResolveKey(request.Writes[i].Key)
-		if err != nil {
-			continue
-		}
-		for _, path := range table.AffectedPaths {
-			if !slices.Contains(names, path.Name) {
-				names = append(names, path.Name)
-			}
-		}
-	}
-	return names
 }

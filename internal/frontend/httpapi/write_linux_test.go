@@ -33,7 +33,7 @@ func TestProbeRevealsCloseAndKeepsReplyIntact(t *testing.T) {
 			connections <- connection
 			<-isFinished
 		})
-		f := startFixture(t, wire.TCP{}, func(s *Server) { s.keyRoutes.Load().committer = committer })
+		f := startFixture(t, wire.TCP{}, func(s *Server) { s.keyRoutes.Load().service.Committer = committer })
 		t.Cleanup(func() { close(isFinished) })
 		c := f.dialServer()
 		go c.sendText(plainPut + strings.Repeat(plainGet, 1<<16))

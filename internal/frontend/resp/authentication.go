@@ -124,11 +124,3 @@ func executeAuth(c *connection, arguments [][]byte) error {
 	}
 	return err
 }
-
-// formatError returns the reply of a refused command.
-func formatError(err error) string {
-	if denial, isDenied := errors.AsType[*security.DeniedError](err); isDenied {
-		return string(appendError(nil, denial.Code, denial.Reason))
-	}
-	return string(appendError(nil, "ERR", err.Error()))
-}

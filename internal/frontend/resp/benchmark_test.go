@@ -66,7 +66,9 @@ func listHitInputs() map[string]string {
 
 // newHitRunner returns a function that passes input to a connection as one socket read.
 func newHitRunner(t testing.TB, input string) (run func(), socket *countingConn) {
-	f := newFixture(t, simnet.New(), 1, func(s *Server) { s.reader = &constantReader{clock: s.env.Clock, value: make([]byte, 100)} })
+	f := newFixture(t, simnet.New(), 1, func(s *Server) {
+		s.service.Reader = &constantReader{clock: s.env.Clock, value: make([]byte, 100)}
+	})
 	socket = &countingConn{}
 	c := f.newConnection(socket)
 	return func() {

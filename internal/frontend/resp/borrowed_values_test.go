@@ -39,7 +39,7 @@ func (r *lendingReader) UnpinValue(value []byte) {
 
 func TestBorrowedValuesAreReturnedBeforeAnyWait(t *testing.T) {
 	reader, value := &lendingReader{}, strings.Repeat("12345678901", 90_000)
-	f := newFixture(t, wire.TCP{}, 1, func(s *Server) { reader.Reader, s.reader = s.reader, reader })
+	f := newFixture(t, wire.TCP{}, 1, func(s *Server) { reader.Reader, s.service.Reader = s.service.Reader, reader })
 	f.cache.SetRows("rec:a", value, "rec:miss", "1")
 	f.cache.SetBehavior(fakecache.Behavior{GetReadDelay: delayKeys(20*time.Millisecond, "miss")})
 	expectedReplies := map[string]string{"GET rec:a": value, "MGET rec:a rec:miss": "[" + value + " 1]", "SET rec:b 1": "OK"}

@@ -18,7 +18,7 @@ func TestLastReplyOfPipelineUnlocksReceiveBuffer(t *testing.T) {
 	t.Parallel()
 	const writeCount = 20
 	committer := make(manualCommitter, writeCount)
-	c := newFixture(t, wire.TCP{}, 1, func(s *Server) { s.committer = committer }).dialClient()
+	c := newFixture(t, wire.TCP{}, 1, func(s *Server) { s.service.Committer = committer }).dialClient()
 	c.sendCommands("SET price:held 1")
 	first := <-committer
 	raw, err := first.Connection.(*delivery.Conn).Conn.(syscall.Conn).SyscallConn()

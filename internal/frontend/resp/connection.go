@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
@@ -61,9 +62,9 @@ type connection struct {
 	// job collects the commands of the current socket read.
 	job *job
 	// floorHints are the session's floors as of the start of job. writer has the binding ones.
-	floorHints pathFloors
+	floorHints service.Floors
 	// optionFloors is reused for the FLOOR arguments of each command.
-	optionFloors pathFloors
+	optionFloors service.PathFloors
 	// turnSequence is nextSequence as of the previous socket read.
 	nextSequence, turnSequence uint64
 	isNodeRedis                bool
@@ -256,11 +257,11 @@ func (c *connection) openJob() *job {
 }
 
 func (c *connection) startJob() {
-	c.job = newJob(c.server.loadCatalog(), c.nextSequence)
+	c.job = newJob(c.server.service, c.nextSequence)
 	if c.queue.isDraining.Load() {
-		c.floorHints = c.queue.appendFloors(c.floorHints[:0])
+		c.floorHints.Paths = c.queue.appendFloors(c.floorHints.Paths[:0])
 	} else {
-		c.floorHints = append(c.floorHints[:0], c.writer.floors...)
+		c.floorHints.Paths = append(c.floorHints.Paths[:0], c.writer.floors...)
 	}
 }
 
@@ -296,17 +297,16 @@ func (c *connection) dispatchJob() {
 		c.socket.LimitUnreadInput()
 	}
 	c.nextSequence += uint64(len(j.commands))
-	j.acquireStorage(&c.server.env.ReplyMemory)
+	j.acquireStorage()
 	isFirst := !c.queue.isDraining.Load()
-	j.batch.Arena.MayBorrowValues = isFirst && c.socket.CanWriteParts()
-	isComplete := len(j.batch.Items) == 0 || c.server.reader.ReadResident(&j.batch)
-	j.startedAt = c.server.env.Clock.Now()
-	if c.refreshError != "" && len(j.batch.Items)+len(j.writes) > 0 {
-		c.server.recordHintedCommand(j.startedAt)
+	j.Batch.Arena.MayBorrowValues = isFirst && c.socket.CanWriteParts()
+	isComplete := c.server.service.ReadResident(&j.Read)
+	if c.refreshError != "" && len(j.Batch.Items)+len(j.writes) > 0 {
+		c.server.recordHintedCommand(j.StartedAt)
 	}
 	if isFirst {
 		isFinished, err := c.writer.writeWithoutWaiting(j)
-		j.batch.Arena.ReturnValues(j.encodedCount < len(j.commands))
+		j.Batch.Arena.ReturnValues(j.encodedCount < len(j.commands))
 		c.inputErr = cmp.Or(err, c.inputErr)
 		if err != nil || isFinished {
 			j.release()

@@ -1,6 +1,6 @@
-// Package resp serves the Redis protocol, RESP2 and RESP3, over a lookup.Reader and a commit.Committer.
+// Package resp serves the Redis protocol, RESP2 and RESP3, over a service.Service.
 //
-// The commands of one socket read form a job with one lookup.Batch. The connection's goroutine reads
+// The commands of one socket read form a job with one service.Read. The connection's goroutine reads
 // the batch and writes the replies itself while nothing has to wait. Otherwise the job joins a queue,
 // and a goroutine, which exists only while the queue does, writes the replies in order.
 //

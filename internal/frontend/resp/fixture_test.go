@@ -16,6 +16,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -58,7 +59,8 @@ func newFixture(t testing.TB, network wire.Network, nodeCount int, configure fun
 		if i == 0 {
 			f.env, f.cache = env, fakecache.New(env)
 		}
-		server := NewServer(env, f.cache, f.cache, watch.NewValue(placement.ListAssignments(env.Self.Region)), echoWire)
+		assignments := watch.NewValue(placement.ListAssignments(env.Self.Region))
+		server := NewServer(service.New(env, f.cache, f.cache), assignments, echoWire)
 		if i == 0 {
 			f.server = server
 		}

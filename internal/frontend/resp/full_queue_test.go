@@ -27,7 +27,9 @@ func (r preemptedReader) ReadResident(batch *lookup.Batch) bool {
 
 func TestParsingResumesIfFullQueueShrinksBeforeLastJob(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, simnet.New(), 1, func(server *Server) { server.reader = preemptedReader{server.reader} })
+		f := newFixture(t, simnet.New(), 1, func(server *Server) {
+			server.service.Reader = preemptedReader{server.service.Reader}
+		})
 		f.cache.SetBehavior(fakecache.Behavior{GetReadDelay: delayKeys(100*time.Millisecond, "slow")})
 		// GET and FGET cannot share a job.
 		commands := slices.Repeat([]string{"GET order:a", "FGET order:a"}, maxQueuedJobs/2)

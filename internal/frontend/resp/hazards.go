@@ -4,6 +4,8 @@ import (
 	"maps"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/betterfield/freshpath/internal/frontend/service"
 )
 
 // minHazardSweepCount is the size from which hazards removes finished reads.
@@ -15,7 +17,7 @@ type hazards struct {
 	// keyReads maps the hash of a base key, and viewReads a path, to the sequence that follows the
 	// last read. Any row of a view may depend on any key of its inputs.
 	keyReads   map[uint64]uint64
-	viewReads  map[pathID]uint64
+	viewReads  map[service.PathID]uint64
 	sweepCount int
 }
 
@@ -40,13 +42,13 @@ func (h *hazards) recordJob(j *job) {
 
 func (h *hazards) recordRead(j *job, c *command, nextSequence uint64) {
 	if h.keyReads == nil {
-		h.keyReads, h.viewReads = map[uint64]uint64{}, map[pathID]uint64{}
+		h.keyReads, h.viewReads = map[uint64]uint64{}, map[service.PathID]uint64{}
 	}
 	for i := int(c.start); i < int(c.end); i++ {
-		if route := j.routes[i]; route.isView {
-			h.viewReads[route.path] = nextSequence
+		if route := j.Routes[i]; route.IsView {
+			h.viewReads[route.Path] = nextSequence
 		} else {
-			h.keyReads[xxh3.Hash(j.batch.Items[i].Key)] = nextSequence
+			h.keyReads[xxh3.Hash(j.Batch.Items[i].Key)] = nextSequence
 		}
 	}
 }
@@ -58,7 +60,7 @@ func (h *hazards) setBarrier(w *write) {
 	for i := range w.request.Writes {
 		w.barrierSequence = max(w.barrierSequence, h.keyReads[xxh3.Hash(w.request.Writes[i].Key)])
 	}
-	for _, path := range w.writtenPaths {
+	for _, path := range w.paths.Written {
 		w.barrierSequence = max(w.barrierSequence, h.viewReads[path])
 	}
 }

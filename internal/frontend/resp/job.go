@@ -8,11 +8,9 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
-	"github.com/betterfield/freshpath/internal/protocol/memory"
-	"github.com/betterfield/freshpath/internal/security"
 )
 
 // maxPooledBytes bounds the size of a byte buffer that a pool keeps for reuse.
@@ -57,21 +55,14 @@ type command struct {
 
 // job is a run of consecutive commands whose reads share one batch.
 type job struct {
-	catalog *catalog
-	// principal is the caller of the latest read.
-	principal *security.Principal
-	commands  []command
-	literals  []byte
-	writes    []*write
-	batch     lookup.Batch
-	// pooledStorage takes batch.Arena.Storage back to storagePool.
+	service.Read
+	commands []command
+	literals []byte
+	writes   []*write
+	// pooledStorage takes Batch.Arena.Storage back to storagePool.
 	pooledStorage *[]byte
-	// routes has an element for each batch item.
-	routes []keyRoute
 	// firstSequence numbers commands[0] among all commands of the connection.
 	firstSequence uint64
-	// startedAt is a reading taken after the resident keys were looked up.
-	startedAt clock.Time
 	// encodedCount is the number of commands whose replies are made.
 	encodedCount int
 	// isTransaction says that the commands are the reads of one EXEC, after their kindSnapshot.
@@ -84,17 +75,17 @@ type job struct {
 	// The other fields are set only for a job in the queue.
 	deadline   time.Time
 	keyStorage []byte
-	// isReading says that batch belongs to the goroutine that runs ReadPending.
+	// isReading says that Batch belongs to the goroutine that runs ReadPending.
 	isReading                          atomic.Bool
 	queuedBytes, writeCost, valueBytes int
 }
 
 var jobPool = sync.Pool{New: func() any { return new(job) }}
 
-func newJob(current *catalog, firstSequence uint64) *job {
+func newJob(requests *service.Service, firstSequence uint64) *job {
 	j := jobPool.Get().(*job)
-	j.catalog, j.firstSequence = current, firstSequence
-	j.batch.Reserve = current.config.Cache.DeliveryReserve
+	requests.BeginRead(&j.Read)
+	j.firstSequence = firstSequence
 	return j
 }
 
@@ -103,26 +94,26 @@ func newJob(current *catalog, firstSequence uint64) *job {
 var storagePool = sync.Pool{New: func() any { return new([]byte) }}
 
 // acquireStorage precedes the first read of the batch.
-func (j *job) acquireStorage(budget *memory.Budget) {
-	j.batch.Arena.Memory.Budget = budget
+func (j *job) acquireStorage() {
 	j.pooledStorage = storagePool.Get().(*[]byte)
-	j.batch.Arena.Storage = (*j.pooledStorage)[:0]
+	j.Batch.Arena.Storage = (*j.pooledStorage)[:0]
 	*j.pooledStorage = nil
 }
 
 func (j *job) release() {
-	if j.pooledStorage != nil && cap(j.batch.Arena.Storage) <= maxPooledBytes {
-		*j.pooledStorage = j.batch.Arena.Storage
+	if j.pooledStorage != nil && cap(j.Batch.Arena.Storage) <= maxPooledBytes {
+		*j.pooledStorage = j.Batch.Arena.Storage
 		storagePool.Put(j.pooledStorage)
 	}
-	j.pooledStorage, j.batch.Arena.Storage = nil, nil
-	j.batch.Reset()
-	if max(cap(j.commands), cap(j.batch.Items)) > maxPooledElements || max(cap(j.keyStorage), cap(j.literals)) > maxPooledBytes {
+	j.pooledStorage, j.Batch.Arena.Storage = nil, nil
+	j.Reset()
+	if max(cap(j.commands), cap(j.Batch.Items)) > maxPooledElements ||
+		max(cap(j.keyStorage), cap(j.literals)) > maxPooledBytes {
 		return
 	}
 	clear(j.writes)
 	j.commands, j.literals, j.writes = j.commands[:0], j.literals[:0], j.writes[:0]
-	j.routes, j.keyStorage = j.routes[:0], j.keyStorage[:0]
+	j.keyStorage = j.keyStorage[:0]
 	j.encodedCount, j.shedKeyCount, j.valueBytes, j.sizeCheck.isValid, j.isTransaction = 0, 0, 0, false, false
 	jobPool.Put(j)
 }
@@ -154,18 +145,18 @@ func (o batchOptions) mergeWith(other batchOptions) batchOptions {
 	}
 }
 
-func (j *job) getItems(c *command) []lookup.Item { return j.batch.Items[c.start:c.end] }
+func (j *job) getItems(c *command) []lookup.Item { return j.Batch.Items[c.start:c.end] }
 
-// retainKeys copies the keys out of the input buffer. They are kept apart from batch.Arena.Storage, so
+// retainKeys copies the keys out of the input buffer. They are kept apart from Batch.Arena.Storage, so
 // that discardAnswers can free that.
 func (j *job) retainKeys() {
 	keyBytes := 0
-	for i := range j.batch.Items {
-		keyBytes += len(j.batch.Items[i].Key)
+	for i := range j.Batch.Items {
+		keyBytes += len(j.Batch.Items[i].Key)
 	}
 	j.keyStorage = slices.Grow(j.keyStorage, keyBytes)
-	for i := range j.batch.Items {
-		item := &j.batch.Items[i]
+	for i := range j.Batch.Items {
+		item := &j.Batch.Items[i]
 		start := len(j.keyStorage)
 		j.keyStorage = append(j.keyStorage, item.Key...)
 		item.Key = slices.Clip(j.keyStorage[start:])
@@ -179,21 +170,21 @@ func (j *job) measureSize() {
 		j.writeCost += computeRequestCost(&w.request)
 	}
 	j.queuedBytes = j.writeCost + len(j.keyStorage) + len(j.literals) +
-		len(j.commands)*int(unsafe.Sizeof(command{})) + len(j.batch.Items)*int(unsafe.Sizeof(lookup.Item{}))
+		len(j.commands)*int(unsafe.Sizeof(command{})) + len(j.Batch.Items)*int(unsafe.Sizeof(lookup.Item{}))
 }
 
 // discardAnswers frees the values of j. Its keys are read again when their turn comes.
 func (j *job) discardAnswers() {
-	for i := range j.batch.Items {
-		j.batch.Items[i].Answer = lookup.Answer{}
+	for i := range j.Batch.Items {
+		j.Batch.Items[i].Answer = lookup.Answer{}
 	}
-	j.batch.Arena.Storage = nil
+	j.Batch.Arena.Storage = nil
 }
 
 // sharesSizeLimit reports whether a refusal may be due to the values of other commands of j.
 func (j *job) sharesSizeLimit() bool {
 	if !j.sizeCheck.isValid {
-		j.sizeCheck.isValid, j.sizeCheck.isOversized = true, len(j.commands) > 1 && isOversized(&j.batch)
+		j.sizeCheck.isValid, j.sizeCheck.isOversized = true, len(j.commands) > 1 && isOversized(&j.Batch)
 	}
 	return j.sizeCheck.isOversized
 }

@@ -40,12 +40,12 @@ func (p *probeOutput) writeOutput(socket *delivery.Conn, output *outputBuffer, r
 	if !hasPrefix {
 		return errWrongPrefix
 	}
-	end, previous, expiresAt := max(0, len(data)-reservedCount), p.reserved, output.expiresAt
+	end, previous, expiresAt := max(0, len(data)-reservedCount), p.reserved, output.ExpiresAt
 	p.reserved, p.sentPrefix, data = append([]byte(nil), data[end:]...), nil, data[:end]
 	if len(previous) > 0 {
 		data, expiresAt = append(previous, data...), min(expiresAt, p.reserveExpiresAt)
 	}
-	p.reserveExpiresAt = output.expiresAt
+	p.reserveExpiresAt = output.ExpiresAt
 	return writeExpiring(socket, data, expiresAt)
 }
 
@@ -81,7 +81,7 @@ func (w *write) predictPrefix() []byte {
 	switch {
 	case w.reply == writeReplyOneOrZero:
 		return []byte(":")
-	case len(w.guardedPaths) > 0:
+	case len(w.paths.Guarded) > 0:
 		return nil
 	case w.reply == writeReplyOK:
 		return []byte("+O")

@@ -33,7 +33,7 @@ func (m manualCommitter) Submit(request *commit.Request, onResult func(commit.Re
 // sendBeforeBacklog sends head, and other writes behind it until the test ends.
 func sendBeforeBacklog(t *testing.T, head string) (*client, []pendingWrite) {
 	committer := make(manualCommitter, 2)
-	c := newFixture(t, wire.TCP{}, 1, func(s *Server) { s.committer = committer }).dialClient()
+	c := newFixture(t, wire.TCP{}, 1, func(s *Server) { s.service.Committer = committer }).dialClient()
 	go func() {
 		tail := strings.Repeat("SET rec:tail 1\r\n", 1<<16)
 		_, err := io.WriteString(c.socket, head+tail)
@@ -88,5 +88,5 @@ func TestProbeWithoutPossibleOutputEndsBeforeItsTimeout(t *testing.T) {
 	c, writes := sendBeforeBacklog(t, "SET price:held 1 NX\r\n")
 	require.False(t, writes[0].ProbePeer(math.MaxInt64, time.Minute, true))
 	writes[0].onResult(commit.Result{Outcome: commit.OutcomeCommitted, Index: 7})
-	require.Equal(t, []string{"OK"}, c.readReplies(1), "the write has reached commandTimeout")
+	require.Equal(t, []string{"OK"}, c.readReplies(1), "the write has reached service.RequestTimeout")
 }

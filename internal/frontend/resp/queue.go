@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
 )
@@ -24,9 +25,6 @@ const (
 	// maxQueuedValueBytes bounds the values that wait for their turn. Further ones are read again then.
 	maxQueuedValueBytes = 16 << 20
 )
-
-// commandTimeout keeps every reply within the 3 s that clients are promised.
-const commandTimeout = 2800 * time.Millisecond
 
 // queue holds the jobs of one connection whose replies are not all made.
 type queue struct {
@@ -47,7 +45,7 @@ type queue struct {
 	// encodedSequence is the number of the first command whose reply is not made.
 	encodedSequence uint64
 	// floors is a recent copy of the writer's.
-	floors pathFloors
+	floors service.PathFloors
 }
 
 func signal(channel chan struct{}) {
@@ -63,7 +61,7 @@ func (q *queue) chargeMemory() {
 	q.inputMemory.Resize(q.byteCount - memory.UnchargedBytes)
 }
 
-func (q *queue) appendFloors(floors pathFloors) pathFloors {
+func (q *queue) appendFloors(floors service.PathFloors) service.PathFloors {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return append(floors, q.floors...)
@@ -99,9 +97,9 @@ func (c *connection) enqueueJob(j *job, isComplete bool) {
 		// A timer can keep the socket after its close, so that must not refer to the jobs.
 		progressed := q.progressed
 		c.socket.OnOutputRequest = func() { signal(progressed) }
-		c.sequence = c.server.committer.NewSequence()
+		c.sequence = c.server.service.Committer.NewSequence()
 	}
-	j.deadline = time.Now().Add(commandTimeout)
+	j.deadline = time.Now().Add(service.RequestTimeout)
 	j.retainKeys()
 	j.measureSize()
 	c.hazards.recordJob(j)
@@ -163,7 +161,7 @@ func (c *connection) submitWrite(w *write) {
 }
 
 func (c *connection) readPending(j *job) {
-	c.server.reader.ReadPending(c.ctx, &j.batch)
+	c.server.service.Reader.ReadPending(c.ctx, &j.Batch)
 	j.sizeCheck.isValid = false
 	c.queue.accountValues(j)
 	j.isReading.Store(false)
@@ -173,7 +171,7 @@ func (c *connection) readPending(j *job) {
 // accountValues takes over the reservation of the values of j, or discards them if the queue or the
 // process holds too many already. A job whose replies have begun finds the queue empty.
 func (q *queue) accountValues(j *job) {
-	valueBytes := countValueBytes(&j.batch)
+	valueBytes := countValueBytes(&j.Batch)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.valueBytes >= maxQueuedValueBytes || q.valueBytes > memory.UnchargedBytes && q.memory.Budget.IsUnderPressure() {
@@ -183,7 +181,7 @@ func (q *queue) accountValues(j *job) {
 		q.valueBytes += valueBytes
 		q.chargeMemory()
 	}
-	j.batch.Arena.ReleaseValues()
+	j.Batch.Arena.ReleaseValues()
 }
 
 // discardReplies returns the memory of a connection whose goroutines have ended.
@@ -198,7 +196,7 @@ func (c *connection) discardReplies() {
 // drainQueue writes replies in order until the queue is empty or the connection fails.
 func (c *connection) drainQueue() {
 	var repeater repeater
-	defer repeater.batch.Reset()
+	defer repeater.Batch.Reset()
 	// outputDeadline is zero for the first output, of which a part can be written already.
 	var outputDeadline time.Time
 	for c.ctx.Err() == nil {
@@ -296,7 +294,8 @@ func (c *connection) waitForProgress(head *job) {
 	case <-c.ctx.Done():
 	case <-timeout:
 		if !time.Now().Before(head.deadline) {
-			head.writes[next.start].result.CompareAndSwap(nil, &commit.Result{Reason: "no result within " + commandTimeout.String()})
+			reason := "no result within " + service.RequestTimeout.String()
+			head.writes[next.start].result.CompareAndSwap(nil, &commit.Result{Reason: reason})
 		}
 	}
 }

@@ -4,12 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
-	"time"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/security"
 )
 
 // maxBatchedKeys ends a job, so that its items stay in the processor's cache and in the pools.
@@ -17,10 +16,7 @@ const maxBatchedKeys = 1024
 
 // readOptions are the trailing arguments of FGET and FMGET.
 type readOptions struct {
-	after  freshness.CommitIndex
-	floors pathFloors
-	// hasOtherPaths says that the caller's tables may have other paths than the cache's.
-	hasOtherPaths    bool
+	floors           service.Floors
 	includesMaxStale bool
 	hasTextIndexes   bool
 	batchOptions
@@ -63,7 +59,7 @@ func (c *connection) addSessionRead(kind commandKind, keys [][]byte) error {
 		return nil
 	}
 	j := c.openReadJob(len(keys), sessionOptions)
-	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, keys, 0, c.floorHints)
+	return j.addRead(command{kind: kind, isRESP3: c.isRESP3}, c.principal, keys, &c.floorHints)
 }
 
 func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) error {
@@ -73,14 +69,16 @@ func (c *connection) addLabeledRead(kind commandKind, keys, arguments [][]byte) 
 	}
 	var options readOptions
 	if len(arguments) > 0 {
-		options.floors = c.optionFloors[:0]
-		if err := options.parseArguments(c.openJob().catalog, arguments); err != nil {
+		options.floors.Paths = c.optionFloors[:0]
+		if err := options.parseArguments(c.openJob().Catalog, arguments); err != nil {
 			return err
 		}
-		c.optionFloors = options.floors
+		c.optionFloors = options.floors.Paths
 	}
 	j := c.openReadJob(len(keys), options.batchOptions)
-	return j.addRead(command{kind: kind, isRESP3: c.isRESP3, includesMaxStale: options.includesMaxStale, hasTextIndexes: options.hasTextIndexes}, keys, options.after, options.floors)
+	added := command{kind: kind, isRESP3: c.isRESP3}
+	added.includesMaxStale, added.hasTextIndexes = options.includesMaxStale, options.hasTextIndexes
+	return j.addRead(added, c.principal, keys, &options.floors)
 }
 
 // shedRead refuses a read without looking at its keys.
@@ -102,31 +100,27 @@ func (c *connection) shedRead(kind commandKind, keyCount int) {
 // openReadJob returns a job whose batch has options and space for keyCount keys.
 func (c *connection) openReadJob(keyCount int, options batchOptions) *job {
 	j := c.openJob()
-	batch := &j.batch
+	batch := &j.Batch
 	if j.isTransaction {
 		options = options.mergeWith(getBatchOptions(batch))
 	} else if len(batch.Items) > 0 && (getBatchOptions(batch) != options || len(batch.Items)+keyCount > maxBatchedKeys) {
 		c.dispatchJob()
 		j = c.openJob()
 	}
-	options.applyTo(&j.batch)
-	j.principal = c.principal
+	options.applyTo(&j.Batch)
 	return j
 }
 
 // addRead adds one command with all of keys, or nothing if a key is invalid.
-func (j *job) addRead(added command, keys [][]byte, after freshness.CommitIndex, floors pathFloors) error {
-	if keyCount := len(j.batch.Items) + len(keys); keyCount > keyspace.MaxBatchKeys {
-		return fmt.Errorf("key_count=%d exceeds the limit of %d", keyCount, keyspace.MaxBatchKeys)
-	}
-	added.start = int32(len(j.batch.Items))
-	if err := j.addKeys(keys, after, floors); err != nil {
+func (j *job) addRead(added command, principal *security.Principal, keys [][]byte, floors *service.Floors) error {
+	added.start = int32(len(j.Batch.Items))
+	if err := j.AddKeys(principal, keys, floors); err != nil {
 		return err
 	}
-	added.end = int32(len(j.batch.Items))
+	added.end = int32(len(j.Batch.Items))
 	j.commands = append(j.commands, added)
 	if !j.isTransaction {
-		j.batch.EndRequest()
+		j.Batch.EndRequest()
 	}
 	return nil
 }
@@ -134,11 +128,11 @@ func (j *job) addRead(added command, keys [][]byte, after freshness.CommitIndex,
 // addGets adds a GET command for each of keys.
 func (c *connection) addGets(keys [][]byte) {
 	j := c.openReadJob(len(keys), sessionOptions)
-	start := int32(len(j.batch.Items))
-	if !c.isShedding && j.addKeys(keys, 0, c.floorHints) == nil {
+	start := int32(len(j.Batch.Items))
+	if !c.isShedding && j.AddKeys(c.principal, keys, &c.floorHints) == nil {
 		for i := range int32(len(keys)) {
 			j.commands = append(j.commands, command{kind: kindGet, isRESP3: c.isRESP3, start: start + i, end: start + i + 1})
-			j.batch.RequestEnds = append(j.batch.RequestEnds, int(start+i+1))
+			j.Batch.RequestEnds = append(j.Batch.RequestEnds, int(start+i+1))
 		}
 		return
 	}
@@ -149,33 +143,7 @@ func (c *connection) addGets(keys [][]byte) {
 	}
 }
 
-// addKeys adds an item for each of keys, or none if one is invalid.
-func (j *job) addKeys(keys [][]byte, after freshness.CommitIndex, floors pathFloors) (err error) {
-	start, end := len(j.batch.Items), len(j.batch.Items)+len(keys)
-	j.batch.Items, j.routes = slices.Grow(j.batch.Items, len(keys)), slices.Grow(j.routes, len(keys))
-	items, routes := j.batch.Items[start:end], j.routes[start:end]
-	clear(items)
-	var table *tableEntry
-	var floor freshness.CommitIndex
-	var route keyRoute
-	for i, key := range keys {
-		if table == nil || !table.keyPrefix.HasKey(key) {
-			if table, err = j.catalog.findTable(key); err != nil {
-				return err
-			}
-			if err := j.principal.CheckRead(table.definition); err != nil {
-				return err
-			}
-			floor, route = max(after, floors.getFloor(table.path)), table.keyRoute
-			route.group = j.batch.Scope.SelectGroup(table.definition.Index, table.isView)
-		}
-		items[i].Key, items[i].Floor, items[i].DefinitionID, routes[i] = key, floor, table.definitionID, route
-	}
-	j.batch.Items, j.routes = j.batch.Items[:end], j.routes[:end]
-	return nil
-}
-
-func (o *readOptions) parseArguments(current *catalog, arguments [][]byte) error {
+func (o *readOptions) parseArguments(catalog *service.Catalog, arguments [][]byte) error {
 	for len(arguments) > 0 {
 		switch name := arguments[0]; {
 		case isKeyword(name, "AFTER") && len(arguments) >= 2:
@@ -183,22 +151,25 @@ func (o *readOptions) parseArguments(current *catalog, arguments [][]byte) error
 			if err != nil {
 				return err
 			}
-			o.after, arguments = max(o.after, after), arguments[2:]
+			o.floors.After, arguments = max(o.floors.After, after), arguments[2:]
 		case isKeyword(name, "PATHS") && len(arguments) >= 2:
 			version, err := parseIndex("PATHS", arguments[1])
 			if err != nil {
 				return err
 			}
-			o.hasOtherPaths, arguments = uint64(version) != current.config.PathsVersion, arguments[2:]
+			o.floors.SetPathsVersion(catalog, uint64(version))
+			arguments = arguments[2:]
 		case isKeyword(name, "FLOOR") && len(arguments) >= 3:
-			if err := o.parseFloor(current, arguments[1], arguments[2]); err != nil {
+			if err := o.parseFloor(catalog, arguments[1], arguments[2]); err != nil {
 				return err
 			}
 			arguments = arguments[3:]
 		case isKeyword(name, "WROTE") && len(arguments) >= 3:
-			if err := o.parseWriteFloor(current, arguments[1], arguments[2]); err != nil {
+			floor, err := parseIndex("WROTE", arguments[2])
+			if err != nil {
 				return err
 			}
+			o.floors.AddWriteFloor(catalog, arguments[1], floor)
 			arguments = arguments[3:]
 		case isKeyword(name, "BUDGET") && len(arguments) >= 2:
 			if err := o.parseBudget(arguments[1]); err != nil {
@@ -218,23 +189,10 @@ func (o *readOptions) parseArguments(current *catalog, arguments [][]byte) error
 	return nil
 }
 
-func (o *readOptions) parseFloor(current *catalog, pathName, argument []byte) error {
+func (o *readOptions) parseFloor(catalog *service.Catalog, pathName, argument []byte) error {
 	floor, err := parseIndex("FLOOR", argument)
-	switch path := current.config.FindPath(string(pathName)); {
-	case o.hasOtherPaths:
-		o.after = max(o.after, floor)
-	case path == nil:
-		return fmt.Errorf("FLOOR names the unknown path %.80q", pathName)
-	default:
-		o.floors.raiseFloor(current.getPathID(path), floor)
-	}
-	return err
-}
-
-func (o *readOptions) parseWriteFloor(current *catalog, tableName, argument []byte) error {
-	floor, err := parseIndex("WROTE", argument)
-	for _, path := range current.config.ListAffectedPaths(tableName) {
-		o.floors.raiseFloor(current.getPathID(path), floor)
+	if pathErr := o.floors.AddPathFloor(catalog, pathName, floor); pathErr != nil {
+		return fmt.Errorf("FLOOR names the %w", pathErr)
 	}
 	return err
 }
@@ -247,7 +205,7 @@ func (o *readOptions) parseBudget(argument []byte) error {
 	if o.budget != 0 {
 		return errors.New("syntax error: BUDGET is given twice")
 	}
-	o.budget = time.Duration(min(milliseconds, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+	o.budget = service.ConvertBudget(milliseconds)
 	return nil
 }
 

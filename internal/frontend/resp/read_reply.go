@@ -1,41 +1,24 @@
 package resp
 
 import (
-	"fmt"
 	"strings"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/admission"
-	"github.com/betterfield/freshpath/internal/transport/delivery"
 )
 
 // pathOutput is the state of one path while the replies of a job are made.
 type pathOutput struct {
-	label
-	keyCounts [statusCount]int
-}
-
-// label is the classification of a path's previous answer. Most answers of a batch share their
-// watermark and their limits, so it and its encoding are computed once for all of them.
-type label struct {
-	moment freshness.Moment
-	limits freshness.Limits
-	status freshness.Status
-	age    time.Duration
-	// stamp holds the last three integers of a result whose as-of is asOf. It is empty until needed.
-	stamp []byte
-	asOf  freshness.CommitIndex
-}
-
-// updateLabel classifies answer, which is StateAnswered, at now.
-func (o *outputBuffer) updateLabel(l *label, answer *lookup.Answer, now clock.Time, reserve time.Duration) {
-	l.moment, l.limits, l.stamp = answer.Moment, answer.Limits, l.stamp[:0]
-	l.status, l.age = answer.Classify(now, reserve)
-	o.expiresAt = min(o.expiresAt, delivery.ComputeExpiry(now, l.status, l.age, l.limits, reserve))
-	o.deliveryReserve = min(o.deliveryReserve, l.limits.ComputeReserve(reserve))
+	// Label is that of the path's previous answer.
+	service.Label
+	// stamp holds the last three integers of a result with Label whose as-of is asOf. It is empty until needed.
+	stamp     []byte
+	asOf      freshness.CommitIndex
+	keyCounts service.KeyCounts
 }
 
 // encodeGets makes the replies of the next GET commands, as far as they are fresh and at their floor.
@@ -55,8 +38,8 @@ func (w *replyWriter) encodeGets(j *job, now clock.Time) int {
 // checkSnapshot reports whether the keys of a transaction must be read again.
 func (w *replyWriter) checkSnapshot(j *job, c *command, now clock.Time) encodeState {
 	j.joinFloors(c, &w.floors)
-	for i := range j.batch.Items {
-		if j.needsRepeat(c, &j.batch.Items[i], w.floors.getFloor(j.routes[i].path), now) {
+	for i := range j.Batch.Items {
+		if j.needsRepeat(c, &j.Batch.Items[i], w.floors.GetFloor(j.Routes[i].Path), now) {
 			return stateRepeat
 		}
 	}
@@ -78,7 +61,7 @@ func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState
 		output.floors = append(output.floors[:0], w.floors...)
 		checkedFloors := output.floors
 		if j.isTransaction {
-			checkedFloors = make(pathFloors, len(w.floors))
+			checkedFloors = make(service.PathFloors, len(w.floors))
 		}
 		if freshCount = w.appendValues(j, c, checkedFloors, now); freshCount < keyCount {
 			copy(w.floors, output.floors)
@@ -95,8 +78,8 @@ func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState
 	if freshCount == keyCount {
 		return stateEncoded
 	}
-	for _, route := range j.routes[c.start:][:freshCount] {
-		output.paths[route.path].keyCounts[freshness.StatusFresh]--
+	for _, route := range j.Routes[c.start:][:freshCount] {
+		output.paths[route.Path].keyCounts[freshness.StatusFresh]--
 	}
 	return w.finishIrregularRead(j, c, now, start)
 }
@@ -104,19 +87,22 @@ func (w *replyWriter) encodeRead(j *job, c *command, now clock.Time) encodeState
 // appendValues adds the keys of a session read to the floors and the counts, and appends the values
 // of GET and MGET. It returns the number of keys before the first that is not fresh or is below
 // checkedFloors. A run of GET commands also ends when the output is full.
-func (w *replyWriter) appendValues(j *job, c *command, checkedFloors pathFloors, now clock.Time) (keyCount int) {
+func (w *replyWriter) appendValues(
+	j *job, c *command, checkedFloors service.PathFloors, now clock.Time,
+) (keyCount int) {
 	output, items := w.output, j.getItems(c)
-	data, routes := output.data, j.routes[c.start:c.end]
+	data, routes := output.data, j.Routes[c.start:c.end]
 	for ; keyCount < len(items); keyCount++ {
-		answer, id := &items[keyCount].Answer, routes[keyCount].path
-		if answer.State != lookup.StateAnswered || isBelowFloor(answer, checkedFloors[id]) || len(data)+output.referencedBytes >= flushBytes && keyCount > 0 && c.kind == kindGet {
+		answer, id := &items[keyCount].Answer, routes[keyCount].Path
+		if answer.State != lookup.StateAnswered || service.IsBelowFloor(answer, checkedFloors[id]) ||
+			len(data)+output.referencedBytes >= flushBytes && keyCount > 0 && c.kind == kindGet {
 			break
 		}
-		// An answer that is younger than a fresh one is fresh too, and expires later.
 		path := &output.paths[id]
-		if answer.Moment < path.moment || answer.Limits != path.limits || path.status != freshness.StatusFresh {
-			output.updateLabel(&path.label, answer, now, j.batch.Reserve)
-			if path.status != freshness.StatusFresh {
+		if !path.ImpliesFresh(answer) {
+			output.UpdateLabel(&path.Label, &j.Read, answer, now)
+			path.stamp = path.stamp[:0]
+			if path.Status != freshness.StatusFresh {
 				break
 			}
 		}
@@ -160,24 +146,25 @@ func appendSummary(data []byte, kind commandKind, items []lookup.Item) []byte {
 // keys before the first that is not fresh.
 func (w *replyWriter) appendResults(j *job, c *command, now clock.Time) (freshCount int) {
 	output, items := w.output, j.getItems(c)
-	data, routes := output.data, j.routes[c.start:c.end]
+	data, routes := output.data, j.Routes[c.start:c.end]
 	elementCount := byte('6')
 	if c.includesMaxStale {
 		elementCount++
 	}
 	for i := range items {
-		answer, path := &items[i].Answer, &output.paths[routes[i].path]
-		if answer.State == lookup.StateAnswered && (answer.Moment != path.moment || answer.Limits != path.limits) {
-			output.updateLabel(&path.label, answer, now, j.batch.Reserve)
+		answer, path := &items[i].Answer, &output.paths[routes[i].Path]
+		if answer.State == lookup.StateAnswered && !path.MatchesAnswer(answer) {
+			output.UpdateLabel(&path.Label, &j.Read, answer, now)
+			path.stamp = path.stamp[:0]
 		}
 		switch {
 		case answer.State == lookup.StatePending:
 			return freshCount
-		case answer.State != lookup.StateAnswered || path.status == freshness.StatusRefused:
-			data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), []byte(describeRefusal(answer, path.age)))
+		case answer.State != lookup.StateAnswered || path.Status == freshness.StatusRefused:
+			data = appendBulk(append(data, "*6\r\n$7\r\nrefused\r\n"...), []byte(describeRefusal(answer, path.Age)))
 			data = append(data, ":0\r\n:0\r\n:0\r\n:0\r\n"...)
 			continue
-		case path.status == freshness.StatusDegraded:
+		case path.Status == freshness.StatusDegraded:
 			data = append(append(data, '*', elementCount), "\r\n$8\r\ndegraded\r\n"...)
 		default:
 			data = append(append(data, '*', elementCount), "\r\n$5\r\nfresh\r\n"...)
@@ -227,55 +214,48 @@ func appendShedResults(data []byte, resultCount int) []byte {
 	return data
 }
 
-func (l *label) encodeStamp(asOf freshness.CommitIndex) {
-	l.asOf = asOf
-	l.stamp = appendNumber(l.stamp[:0], ':', uint64(asOf))
-	l.stamp = appendNumber(l.stamp, ':', uint64(freshness.RoundUpToMilliseconds(l.age)))
-	l.stamp = appendNumber(l.stamp, ':', uint64(l.limits.ComputeTTL(l.age).Milliseconds()))
+func (p *pathOutput) encodeStamp(asOf freshness.CommitIndex) {
+	p.asOf = asOf
+	p.stamp = appendNumber(p.stamp[:0], ':', uint64(asOf))
+	p.stamp = appendNumber(p.stamp, ':', uint64(p.GetAgeMilliseconds()))
+	p.stamp = appendNumber(p.stamp, ':', uint64(p.GetTTLMilliseconds()))
 }
 
 // finishIrregularRead handles a read with a key that is not fresh or is below the floor. The reply
 // began at start; it is withdrawn, replaced by an error, or for FGET and FMGET kept.
 func (w *replyWriter) finishIrregularRead(j *job, c *command, now clock.Time, start int) encodeState {
 	output := w.output
-	var failure []byte
+	var failure *service.Failure
 	for i := int(c.start); i < int(c.end); i++ {
-		item := &j.batch.Items[i]
+		item := &j.Batch.Items[i]
 		var floor freshness.CommitIndex
 		if c.kind.isSessionRead() {
-			floor = w.floors.getFloor(j.routes[i].path)
+			floor = w.floors.GetFloor(j.Routes[i].Path)
 		}
 		if j.needsRepeat(c, item, floor, now) {
 			output.truncateData(start)
 			return stateRepeat
 		}
-		switch status, age := item.Classify(now, j.batch.Reserve); {
-		case failure != nil:
-		case item.State == lookup.StateInvalid:
-			failure = appendError(nil, "ERR", item.Reason)
-		case status != freshness.StatusFresh && c.kind.isSessionRead():
-			reason := describeRefusal(&item.Answer, age)
-			message := fmt.Sprintf("%s key=%.80q", reason, item.Key)
-			if !strings.Contains(reason, " path=") {
-				message += " path=" + j.catalog.pathNames[j.routes[i].path]
-			}
-			failure = appendError(nil, "STALE", message)
+		status, age := item.Classify(now, j.Batch.Reserve)
+		failsCommand := item.State == lookup.StateInvalid || c.kind.isSessionRead() && status != freshness.StatusFresh
+		if failsCommand && failure == nil {
+			failure = j.DescribeFailure(i, age)
 		}
 	}
 	if failure != nil {
 		output.truncateData(start)
-		output.data = append(output.data, failure...)
+		output.data = appendFailure(output.data, failure)
 	}
 	for i := int(c.start); i < int(c.end); i++ {
-		item := &j.batch.Items[i]
-		status, _ := item.Classify(now, j.batch.Reserve)
-		if item.State == lookup.StateAnswered && (status == freshness.StatusRefused || status == freshness.StatusDegraded && c.kind.isSessionRead()) {
-			lookup.CountRefusal(w.server.reader, j.catalog.pathNames[j.routes[i].path], item.GetRefusalCode())
+		item := &j.Batch.Items[i]
+		status, _ := item.Classify(now, j.Batch.Reserve)
+		if !service.CanSend(status, c.kind.isSessionRead()) {
+			w.server.service.CountRefusal(&j.Read, i, lookup.CodeBudgetExceeded)
 		}
 		if failure != nil {
 			status = freshness.StatusRefused
 		}
-		output.paths[j.routes[i].path].keyCounts[status]++
+		output.paths[j.Routes[i].Path].keyCounts[status]++
 	}
 	return stateEncoded
 }

@@ -26,7 +26,9 @@ func (r sharedFillReader) ReadPending(ctx context.Context, batch *lookup.Batch) 
 
 func TestRepeatThatJoinsSlowFillIsAnsweredInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, simnet.New(), 1, func(server *Server) { server.reader = sharedFillReader{server.reader} })
+		f := newFixture(t, simnet.New(), 1, func(server *Server) {
+			server.service.Reader = sharedFillReader{server.service.Reader}
+		})
 		f.cache.SetBehavior(fakecache.Behavior{GetReadDelay: delayKeys(time.Millisecond, "price"), GetCommitDelay: delayCommits(2300 * time.Millisecond)})
 		c, startedAt := f.dialClient(), time.Now()
 		replies := c.runCommands("SET price:a 1", "GET price:a")

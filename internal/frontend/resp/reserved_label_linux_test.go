@@ -16,7 +16,7 @@ import (
 func TestBacklogDelaysLabelByLessThanDeliveryReserve(t *testing.T) {
 	t.Parallel()
 	committer := make(manualCommitter, 1)
-	f := newFixture(t, wire.TCP{}, 1, func(s *Server) { s.committer = committer })
+	f := newFixture(t, wire.TCP{}, 1, func(s *Server) { s.service.Committer = committer })
 	tail := strings.Repeat("SET rec:tail 1\r\n", 1<<16)
 	poller := testenv.Poller{Timeout: 30 * time.Second, Interval: 10 * time.Millisecond}
 	// A busy machine can delay any one reply. Without the limit, each waits for the next write's timeout.

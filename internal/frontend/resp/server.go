@@ -11,9 +11,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/commit"
-	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/delivery"
@@ -25,15 +24,13 @@ import (
 // Server is the Redis front end of one cache.
 type Server struct {
 	env       *environment.Environment
-	reader    lookup.Reader
-	committer commit.Committer
+	service   *service.Service
 	serveWire func(context.Context, net.Conn)
 	// assignments are what the CLUSTER commands advertise.
 	assignments *watch.Value[[]topology.Assignment]
 	departure   atomic.Pointer[departure]
 	metrics     metrics
 	startedAt   clock.Time
-	catalog     atomic.Pointer[catalog]
 
 	connections      *descriptors.ConnectionLimit
 	lastConnectionID atomic.Int64
@@ -42,24 +39,27 @@ type Server struct {
 }
 
 type metrics struct {
-	keys                   *prometheus.CounterVec
+	keys                   *service.KeyCounters
 	repeatedKeys, shedKeys prometheus.Counter
 	droppedConnections     *prometheus.CounterVec
 }
 
 // NewServer returns a Server. A connection whose first byte is wire.MagicByte goes to serveWire,
 // after that byte.
-func NewServer(env *environment.Environment, reader lookup.Reader, committer commit.Committer, assignments *watch.Value[[]topology.Assignment], serveWire func(context.Context, net.Conn)) *Server {
-	s := &Server{env: env, reader: reader, committer: committer, assignments: assignments, serveWire: serveWire, startedAt: env.Clock.Now()}
+func NewServer(
+	requests *service.Service, assignments *watch.Value[[]topology.Assignment],
+	serveWire func(context.Context, net.Conn),
+) *Server {
+	env := requests.Env
+	s := &Server{env: env, service: requests, assignments: assignments, serveWire: serveWire, startedAt: env.Clock.Now()}
 	s.connections = descriptors.NewConnectionLimit(descriptors.ReadBudget(true).ClientConnections)
-	s.catalog.Store(&catalog{})
 	s.departure.Store(newDeparture())
 	s.hintedClientActiveUntil.Store(int64(s.startedAt))
 	factory := promauto.With(env.Metrics)
 	s.metrics = metrics{
-		keys: factory.NewCounterVec(prometheus.CounterOpts{
+		keys: requests.NewKeyCounters(prometheus.CounterOpts{
 			Name: "freshpath_resp_keys_total", Help: "Keys read over the Redis protocol, by the status of their reply.",
-		}, []string{"path", "status"}),
+		}),
 		repeatedKeys: factory.NewCounter(prometheus.CounterOpts{
 			Name: "freshpath_resp_repeated_keys_total", Help: "Keys read again because their first answer aged or fell below the connection's floor.",
 		}),

@@ -85,7 +85,7 @@ func executeExec(c *connection, _ [][]byte) error {
 func (c *connection) addSnapshot(reads []queuedRead) error {
 	c.dispatchJob()
 	j := c.openJob()
-	sessionOptions.applyTo(&j.batch)
+	sessionOptions.applyTo(&j.Batch)
 	j.isTransaction, j.commands = true, append(j.commands, command{kind: kindSnapshot})
 	c.addLiteral(string(appendNumber(nil, '*', uint64(len(reads)))))
 	for _, read := range reads {
@@ -95,9 +95,9 @@ func (c *connection) addSnapshot(reads []queuedRead) error {
 			return err
 		}
 	}
-	j.commands[0].end = int32(len(j.batch.Items))
-	for i := range j.routes {
-		j.routes[i].group = 0 // A later command can have widened the scope.
+	j.commands[0].end = int32(len(j.Batch.Items))
+	for i := range j.Routes {
+		j.Routes[i].Group = 0 // A later command can have widened the scope.
 	}
 	c.dispatchJob()
 	return nil

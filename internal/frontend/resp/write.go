@@ -1,12 +1,10 @@
 package resp
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
-	"strconv"
 	"sync/atomic"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 )
 
@@ -34,8 +32,7 @@ type write struct {
 	request        commit.Request
 	reply          writeReply
 	elementReplies []writeReply
-	// writtenPaths and guardedPaths are the affected paths of the writes and of the conditions.
-	writtenPaths, guardedPaths []pathID
+	paths          service.AffectedPaths
 	// barrierSequence is the command before which all replies must be made before the submission.
 	barrierSequence uint64
 	result          atomic.Pointer[commit.Result]
@@ -44,59 +41,23 @@ type write struct {
 // addWrite adds a transaction. commit.Sequence reports an invalid one.
 func (c *connection) addWrite(w *write) error {
 	j := c.openJob()
-	if err := c.principal.AuthorizeCommit(j.catalog.config, &w.request); err != nil {
+	if err := j.Catalog.AuthorizeCommit(c.principal, &w.request); err != nil {
 		return err
 	}
-	w.request.Deadline, c.closesWhenIdle = c.socket.GetOrderingDeadline(), c.socket.HasOverdueBacklog()
-	w.request.Connection, w.request.SentAfter, w.request.PrecedesBacklog = c.socket, c.socket.EstimateSendTime(), c.socket.IsReadingBurst()
-	for i := range w.request.Writes {
-		w.writtenPaths = j.catalog.addAffectedPaths(w.writtenPaths, w.request.Writes[i].Key)
-	}
-	for _, condition := range w.request.Conditions {
-		w.guardedPaths = j.catalog.addAffectedPaths(w.guardedPaths, condition.Key)
-	}
+	c.closesWhenIdle, w.paths = service.AttachSocket(&w.request, c.socket), j.Catalog.FindAffectedPaths(&w.request)
 	index := int32(len(j.writes))
 	j.writes = append(j.writes, w)
 	j.commands = append(j.commands, command{kind: kindWrite, isRESP3: c.isRESP3, start: index, end: index + 1})
 	return nil
 }
 
-// addAffectedPaths returns the union of paths and those that a write of key affects.
-func (c *catalog) addAffectedPaths(paths []pathID, key []byte) []pathID {
-	table, err := c.findTable(key)
-	if err != nil {
-		return paths
-	}
-	affectedPaths := table.affectedPaths
-	if paths == nil {
-		return slices.Clip(affectedPaths)
-	}
-	for _, path := range affectedPaths {
-		if !slices.Contains(paths, path) {
-			paths = append(paths, path)
-		}
-	}
-	return paths
-}
-
-// raiseFloors adds the result of w to floors, or reports false if there is none yet. A conflict
-// counts too: the GET after a failed SET NX must find the key.
-func (w *write) raiseFloors(floors *pathFloors) (hasResult bool) {
+// raiseFloors adds the result of w to floors, or reports false if there is none yet.
+func (w *write) raiseFloors(floors *service.PathFloors) (hasResult bool) {
 	result := w.result.Load()
-	if result == nil {
-		return false
+	if result != nil {
+		w.paths.RaiseFloors(floors, result)
 	}
-	var paths []pathID
-	switch result.Outcome {
-	case commit.OutcomeCommitted:
-		paths = w.writtenPaths
-	case commit.OutcomeConflict:
-		paths = w.guardedPaths
-	}
-	for _, path := range paths {
-		floors.raiseFloor(path, result.Index)
-	}
-	return true
+	return result != nil
 }
 
 func (w *write) appendReply(buffer []byte, isRESP3 bool) []byte {
@@ -107,14 +68,8 @@ func (w *write) appendReply(buffer []byte, isRESP3 bool) []byte {
 		return appendNull(buffer, isRESP3)
 	case result.Outcome == commit.OutcomeConflict && w.reply == writeReplyOneOrZero:
 		return appendNumber(buffer, ':', 0)
-	case result.Outcome == commit.OutcomeConflict:
-		return appendError(buffer, "CONFLICT", describeConflicts(result.Conflicts))
-	case result.Outcome == commit.OutcomeUnavailable:
-		return appendError(buffer, "UNAVAILABLE", result.Reason)
-	case result.Outcome == commit.OutcomeInvalid:
-		return appendError(buffer, "ERR", result.Reason)
 	default:
-		return appendError(buffer, "UNKNOWN", result.Reason)
+		return appendFailure(buffer, service.ClassifyResult(result))
 	}
 }
 
@@ -135,23 +90,6 @@ func (w *write) appendSuccess(buffer []byte, reply writeReply, result *commit.Re
 	default:
 		return append(buffer, replyOK...)
 	}
-}
-
-// describeConflicts lists alternating keys and versions. A key that is not one plain word is quoted.
-func describeConflicts(conflicts []commit.Condition) string {
-	var text []byte
-	for i, conflict := range conflicts {
-		if i > 0 {
-			text = append(text, ' ')
-		}
-		if bytes.ContainsFunc(conflict.Key, func(r rune) bool { return r <= ' ' || r > '~' || r == '"' }) {
-			text = strconv.AppendQuote(text, string(conflict.Key))
-		} else {
-			text = append(text, conflict.Key...)
-		}
-		text = fmt.Appendf(text, " %d", conflict.Version)
-	}
-	return string(text)
 }
 
 // computeRequestCost returns the bytes of request, plus keyCost for it and for each of its keys.

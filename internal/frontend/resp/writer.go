@@ -1,10 +1,10 @@
 package resp
 
 import (
-	"math"
 	"sync"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
@@ -34,17 +34,16 @@ const (
 type outputBuffer struct {
 	data         []byte
 	writtenCount int
-	expiresAt    clock.Time
-	memory       memory.Reservation
+	service.Labeler
+	memory memory.Reservation
 	// awaitsWrite says that the next reply is that of a write without a result.
 	awaitsWrite, hasWriteReply bool
-	// labelEndOffset follows the last result of FGET or FMGET in data, and deliveryReserve is the least of any answer.
-	labelEndOffset  int
-	deliveryReserve time.Duration
-	// paths is indexed by pathID.
+	// labelEndOffset follows the last result of FGET or FMGET in data.
+	labelEndOffset int
+	// paths is indexed by service.PathID.
 	paths []pathOutput
 	// floors holds those from before the current command.
-	floors pathFloors
+	floors service.PathFloors
 	valueReferences
 }
 
@@ -54,7 +53,7 @@ var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
 type replyWriter struct {
 	server *Server
 	socket *delivery.Conn
-	floors pathFloors
+	floors service.PathFloors
 	output *outputBuffer
 	probes probeOutput
 	// allowsReferences says that the output is written before its job is released.
@@ -64,33 +63,19 @@ type replyWriter struct {
 	catalogRevision int
 }
 
-// adoptCatalog extends the session's earlier reads and writes to the paths that have got a table, a view or an input since.
-func (w *replyWriter) adoptCatalog(current *catalog) {
-	highest := w.lastWriteIndex
-	for _, floor := range w.floors {
-		highest = max(highest, floor)
-	}
-	for path, revision := range current.inputRevisions {
-		if revision > w.catalogRevision {
-			w.floors.raiseFloor(path, highest)
-		}
-	}
-	w.catalogRevision = current.revision
-}
-
 func (w *replyWriter) hasOutput() bool { return w.output != nil }
 
 // writeWithoutWaiting writes the leading replies of j that are ready, as far as the socket has space.
 // It reports whether that was all of them.
 func (w *replyWriter) writeWithoutWaiting(j *job) (isFinished bool, err error) {
-	for now := j.startedAt; ; now = w.server.env.Clock.Now() {
+	for now := j.StartedAt; ; now = w.server.env.Clock.Now() {
 		w.allowsReferences = w.socket.CanWriteParts()
 		state := w.encodeJob(j, false, now)
 		w.allowsReferences = false
 		if !w.hasOutput() {
 			return state == stateEncoded, nil
 		}
-		w.socket.SetExpiry(w.output.expiresAt)
+		w.socket.SetExpiry(w.output.ExpiresAt)
 		if len(w.output.references) > 0 {
 			err = w.tryWriteReferences()
 		} else {
@@ -112,11 +97,11 @@ func (w *replyWriter) flush(dueAt time.Time) error {
 	reservedCount := 0
 	if w.output.hasWriteReply && time.Now().Before(dueAt) && (w.socket.HasBacklog() || w.output.awaitsWrite && w.socket.MayHideClose()) {
 		delay := time.Until(dueAt)
-		if w.output.expiresAt != delivery.NoExpiry {
-			delay = min(delay, w.output.expiresAt.Sub(w.server.env.Clock.Now())/reserveLifetimeDivisor)
+		if w.output.ExpiresAt != delivery.NoExpiry {
+			delay = min(delay, w.output.ExpiresAt.Sub(w.server.env.Clock.Now())/reserveLifetimeDivisor)
 		}
 		if w.output.labelEndOffset > max(0, len(w.output.data)-maxReservedBytes) {
-			delay = min(delay, w.output.deliveryReserve/labelDelayDivisor)
+			delay = min(delay, w.output.MinReserve/labelDelayDivisor)
 		}
 		reservedCount, w.probes.reserveDeadline = maxReservedBytes, time.Now().Add(delay)
 	}
@@ -146,21 +131,22 @@ func (w *replyWriter) encodeJobs(jobs []*job) encodeState {
 func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state encodeState) {
 	if w.output == nil {
 		w.output = outputPool.Get().(*outputBuffer)
-		w.output.data, w.output.writtenCount, w.output.expiresAt = w.output.data[:0], 0, delivery.NoExpiry
+		w.output.data, w.output.writtenCount, w.output.Labeler = w.output.data[:0], 0, service.NewLabeler()
 		w.output.memory.Budget, w.output.awaitsWrite, w.output.hasWriteReply = &w.server.env.ReplyMemory, false, false
-		w.output.labelEndOffset, w.output.deliveryReserve = 0, math.MaxInt64
+		w.output.labelEndOffset = 0
 	}
-	if j.catalog.revision > w.catalogRevision {
-		w.adoptCatalog(j.catalog)
+	if j.Catalog.Revision > w.catalogRevision {
+		j.Catalog.ExtendFloors(&w.floors, w.catalogRevision, w.lastWriteIndex)
+		w.catalogRevision = j.Catalog.Revision
 	}
 	output := w.output
-	pathCount := len(j.catalog.pathNames)
-	w.floors.raiseFloor(pathID(pathCount-1), 0)
+	pathCount := len(j.Catalog.PathNames)
+	w.floors.RaiseFloor(service.PathID(pathCount-1), 0)
 	for len(output.paths) < pathCount {
 		output.paths = append(output.paths, pathOutput{})
 	}
 	for i := range output.paths[:pathCount] {
-		output.paths[i].limits.Budget = -1 // No answer matches the label.
+		output.paths[i].Invalidate()
 	}
 	for state == stateEncoded && j.encodedCount < len(j.commands) {
 		switch c := &j.commands[j.encodedCount]; {
@@ -189,7 +175,7 @@ func (w *replyWriter) encodeJob(j *job, isReading bool, now clock.Time) (state e
 			j.encodedCount++
 		}
 	}
-	output.publishKeyCounts(j.catalog)
+	w.publishKeyCounts(j.Catalog)
 	output.memory.Resize(len(output.data))
 	if len(output.data) == 0 {
 		w.releaseOutput()
@@ -208,17 +194,10 @@ func (w *replyWriter) encodeWrite(pending *write, isRESP3 bool) encodeState {
 }
 
 // publishKeyCounts touches the shared counters once per job, not once per key.
-func (o *outputBuffer) publishKeyCounts(current *catalog) {
-	for path := range current.keyCounters {
-		counts := &o.paths[path].keyCounts
-		if *counts == [statusCount]int{} {
-			continue
+func (w *replyWriter) publishKeyCounts(catalog *service.Catalog) {
+	for path := range catalog.PathNames {
+		if counts := &w.output.paths[path].keyCounts; *counts != (service.KeyCounts{}) {
+			w.server.metrics.keys.PublishCounts(catalog, service.PathID(path), counts)
 		}
-		for status, count := range counts {
-			if count > 0 {
-				current.keyCounters[path][status].Add(float64(count))
-			}
-		}
-		*counts = [statusCount]int{}
 	}
 }

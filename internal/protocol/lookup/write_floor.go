@@ -17,9 +17,6 @@ type WriteFloor struct {
 // stands for all tables. No table's name starts with it.
 const PathWritePrefix = "@"
 
-// FloorRaiser raises to index the Floor of each item whose path a write to table affects.
-type FloorRaiser func(items []Item, table []byte, index freshness.CommitIndex)
-
 // MaxWriteFloors bounds the write floors of one request.
 const MaxWriteFloors = 1024
 
@@ -31,9 +28,25 @@ func AppendWriteFloors(buffer []byte, floors []WriteFloor) []byte {
 	return buffer
 }
 
-// ReadWriteFloors applies the write floors that follow the keys of a request to its items.
-func ReadWriteFloors(decoder *codec.Decoder, items []Item, raiseFloors FloorRaiser) {
+// EncodedWriteFloors is the well-formed list of write floors that ends a request.
+type EncodedWriteFloors []byte
+
+// ReadWriteFloors reads the write floors that follow the keys of a request. The result aliases the decoder's input,
+// and is valid only if decoder.Finish succeeds.
+func ReadWriteFloors(decoder *codec.Decoder) EncodedWriteFloors {
+	encoded := decoder.GetRemaining()
 	for count := 0; count < MaxWriteFloors && len(decoder.GetRemaining()) > 0; count++ {
-		raiseFloors(items, decoder.ReadBytes(), readIndex(decoder))
+		decoder.ReadBytes()
+		readIndex(decoder)
+	}
+	return encoded
+}
+
+// IterateFloors yields the Table and the Index of each WriteFloor.
+func (e EncodedWriteFloors) IterateFloors(yield func([]byte, freshness.CommitIndex) bool) {
+	for decoder := codec.NewDecoder(e); len(decoder.GetRemaining()) > 0; {
+		if !yield(decoder.ReadBytes(), readIndex(&decoder)) {
+			return
+		}
 	}
 }

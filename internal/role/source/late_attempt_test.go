@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
@@ -81,7 +82,7 @@ func (c *cluster) serveClients() []string {
 	var addresses []string
 	for _, running := range c.caches {
 		env := testenv.New(c.T, c.Network, c.Placement, running.env.Self.Name, config.Default())
-		env.Server, env.Self.NodeAddress = clientapi.NewServer(env, nil, running), env.Self.RESPAddress
+		env.Server, env.Self.NodeAddress = clientapi.NewServer(service.New(env, nil, running)), env.Self.RESPAddress
 		testenv.Serve(c.T, env)
 		addresses = append(addresses, env.Self.RESPAddress)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/frontend/clientapi"
+	"github.com/betterfield/freshpath/internal/frontend/service"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/descriptors"
@@ -64,7 +65,7 @@ func TestPausedCacheDropsUnexpiredGoCommit(t *testing.T) {
 				env := testenv.New(t, c.Network, c.Placement, c.caches[0].env.Self.Name, config.Default())
 				listener, err := env.Endpoint.Network.Listen(t.Context(), env.Self.RESPAddress)
 				require.NoError(t, err)
-				env.Server = clientapi.NewServer(env, nil, c.caches[0])
+				env.Server = clientapi.NewServer(service.New(env, nil, c.caches[0]))
 				var running sync.WaitGroup
 				t.Cleanup(running.Wait)
 				running.Go(func() {

@@ -34,8 +34,8 @@ const (
 type Server struct {
 	Clock     clock.Clock
 	Admission *admission.Controller
-	// RaiseFloors is nil unless requests may carry write floors.
-	RaiseFloors lookup.FloorRaiser
+	// BindItems, unless it is nil, gets each request before the Reader does. Only then may one carry write floors.
+	BindItems func([]lookup.Item, lookup.EncodedWriteFloors)
 }
 
 // ServeReads serves the calls of conn until it closes: wire.MethodRead from reader, unless that is nil,
@@ -168,13 +168,17 @@ func (r *responder) addCall(call wire.Call, decision admission.Decision) {
 	batch := &r.group.batch
 	start := len(batch.Items)
 	batch.ReadKeys(&decoder, keyCount)
-	if r.RaiseFloors != nil {
-		lookup.ReadWriteFloors(&decoder, batch.Items[start:], r.RaiseFloors)
+	var writeFloors lookup.EncodedWriteFloors
+	if r.BindItems != nil {
+		writeFloors = lookup.ReadWriteFloors(&decoder)
 	}
 	if err := decoder.Finish(); err != nil {
 		batch.Items = batch.Items[:start]
 		call.Fail(err)
 		return
+	}
+	if r.BindItems != nil {
+		r.BindItems(batch.Items[start:], writeFloors)
 	}
 	batch.EndRequest()
 	r.group.calls = append(r.group.calls, groupedCall{Call: call, start: start, end: len(batch.Items), timeout: timeout})
