@@ -91,6 +91,14 @@ type Storage struct {
 	CacheMemory int64
 }
 
+// ComputeMaxAnswerAge returns the largest age at which any path answers, with or without a label.
+func (c *Config) ComputeMaxAnswerAge() (maxAge time.Duration) {
+	for _, path := range c.Paths {
+		maxAge = max(maxAge, path.Limits.Budget, path.Limits.MaxStale)
+	}
+	return maxAge
+}
+
 // FindTable returns the table called name, or nil. A linear search beats hashing at this size.
 func (c *Config) FindTable(name []byte) *Table {
 	for _, table := range c.Tables {

@@ -63,6 +63,8 @@ type Environment struct {
 	AwaitsSettings atomic.Bool
 	// Settings is nil where Config and Topology come from no cluster; see GetSettings.
 	Settings atomic.Pointer[Settings]
+	// SettingsVersion is stored after Config and Guard have its settings. The node uses no watermark of a later one.
+	SettingsVersion *watch.Value[freshness.SettingsVersion]
 	// InjectedLag delays every change and watermark that the node receives. It is zero without faults.
 	InjectedLag *watch.Value[time.Duration]
 
@@ -102,6 +104,17 @@ func (e *Environment) GetSettings() *Settings {
 		return settings
 	}
 	return &Settings{Config: e.Config.Load(), Topology: e.Topology.Load(), Moment: freshness.NewMoment(e.Clock.Now())}
+}
+
+// HasExpiredSettings reports whether a change that the node lacks can count as having fenced it. It then has no
+// watermark from which it could answer, and must not take a write under its credentials either.
+func (e *Environment) HasExpiredSettings() bool {
+	settings, now := e.GetSettings(), e.Clock.Now()
+	age := settings.Moment.ComputeAge(now) - freshness.SettingsGrace
+	if age <= 0 {
+		return false
+	}
+	return min(age, e.Freezes.Watermarks.Load("").Moment.ComputeAge(now)) > settings.Config.ComputeMaxAnswerAge()
 }
 
 // Role is a running source member, gateway, replica, view builder or cache.

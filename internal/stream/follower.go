@@ -115,6 +115,7 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 		}
 		if next.followsFreeze {
 			f.Tracker.DiscardWatermarks()
+			f.env.Freezes.Watermarks.Store(f.Request.Dataset, freshness.Watermark{})
 		}
 		var err error
 		switch next.kind {
@@ -135,7 +136,6 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		f.Tracker.Advance(next.segment.Through, next.watermark)
-		f.env.Freezes.Watermarks.Store(f.Request.Dataset, f.Tracker.Load().Newest)
+		f.publishProgress(next.segment.Through, next.watermark)
 	}
 }

@@ -81,6 +81,8 @@ type tree struct {
 	logBytes int
 	// valueBytes is the size of each change of the source.
 	valueBytes atomic.Int64
+	// configVersion is that of each new watermark.
+	configVersion atomic.Uint64
 }
 
 func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
@@ -119,13 +121,15 @@ func (c *tree) startRelay(name string, upstreams ...*relay) *relay {
 func startSource(t *testing.T, wrapFeed func(stream.Feed) stream.Feed) *tree {
 	c := &tree{t: t, network: simnet.New(), logBytes: 1 << 20}
 	c.source = c.newRelay("source", 1)
+	c.source.tracker.FindSettings = func(freshness.Moment) (freshness.SettingsVersion, error) {
+		return freshness.SettingsVersion{Config: c.configVersion.Load()}, nil
+	}
 	c.source.publisher.BypassLimiter = exhaustedLimiter{}
 	c.source.publisher.FindFeed = func(*stream.Request) (stream.Feed, error) { return wrapFeed(c.source), nil }
 	c.source.stop = testenv.Serve(t, c.source.env, func(ctx context.Context) error {
 		for index := freshness.CommitIndex(2); watch.Sleep(ctx, 20*time.Millisecond); index++ {
 			c.source.Append(change.Segment{From: index - 1, Through: index, Changes: change.Batch(nil).AppendSet(index, []byte("a:b"), make([]byte, c.valueBytes.Load()))})
-			now := c.source.env.Clock.Now()
-			c.source.tracker.Advance(index, freshness.NewWatermark(index, freshness.NewMoment(now), now, c.source.env.Clock.ReadWallTime()))
+			c.source.tracker.IssueWatermark(index, freshness.NewMoment(c.source.env.Clock.Now()))
 		}
 		return nil
 	})
@@ -361,6 +365,9 @@ func (closedLimiter) CheckCapacity(_ time.Duration, isStale bool) error {
 func TestBypassStreamPastItsBudgetAsksAsStale(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		c.source.tracker.FindSettings = func(freshness.Moment) (freshness.SettingsVersion, error) {
+			return freshness.SettingsVersion{Config: c.configVersion.Load()}, nil
+		}
 		c.source.publisher.BypassLimiter = closedLimiter{slowLimiter{1 << 30}}
 		replica, r := c.startRelay("replica", c.source), c.newRelay("cache", 0)
 		r.env.Self.Role = topology.RoleCache

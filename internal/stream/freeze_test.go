@@ -1,6 +1,7 @@
 package stream_test
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
@@ -72,34 +73,19 @@ func (c *freezingClock) Now() clock.Time {
 	return c.Clock.Now().Add(-time.Duration(c.lostDuration.Load()))
 }
 
-// skewedClock has a wall clock that is ahead by offset.
-type skewedClock struct {
-	clock.Clock
-	offset time.Duration
-}
-
-func (c skewedClock) ReadWallTime() time.Time { return c.Clock.ReadWallTime().Add(c.offset) }
-
-// Two relays are cut off for 10 s, and agree on an age that omits lostDuration. The leaf has never read their clocks.
-func TestWallTimeRevealsFrozenUpstreams(t *testing.T) {
-	const outage, view = 10 * time.Second, "total"
+// Two relays are cut off for 10 s, and agree on an age that omits 5 s. The leaf has never read their clocks.
+func TestFrozenUpstreamsGiveNoVerifiedAge(t *testing.T) {
+	const outage, lostDuration, view = 10 * time.Second, 5 * time.Second, "total"
 	for name, test := range map[string]struct {
 		dataset string
-		// savedAges has the age of each dataset's watermark from before the leaf's restart.
-		savedAges                     map[string]time.Duration
-		lostDuration, wallClockOffset time.Duration
-		expectedAge                   time.Duration
+		// savedAge, unless it is zero, is that of the base tables' watermark from before the leaf's restart.
+		savedAge time.Duration
+		// expectedAge is zero if no age is verified.
+		expectedAge time.Duration
 	}{
-		"new node":                        {lostDuration: 5 * time.Second, expectedAge: outage},
-		"new node that is 300 ms ahead":   {wallClockOffset: 300 * time.Millisecond, expectedAge: outage + 300*time.Millisecond},
-		"new node that is an hour behind": {wallClockOffset: -time.Hour, expectedAge: outage},
-		"restart an hour behind": {
-			savedAges: map[string]time.Duration{stream.BaseDataset: outage + time.Second}, lostDuration: 5 * time.Second, wallClockOffset: -time.Hour, expectedAge: outage,
-		},
-		"restart an hour ahead": {savedAges: map[string]time.Duration{stream.BaseDataset: outage + time.Minute}, wallClockOffset: time.Hour, expectedAge: outage},
-		"view with a healthy base stream": {
-			dataset: view, savedAges: map[string]time.Duration{stream.BaseDataset: 0}, lostDuration: 5 * time.Second, wallClockOffset: -time.Hour, expectedAge: outage,
-		},
+		"new node":                        {},
+		"restart":                         {savedAge: outage + time.Second, expectedAge: outage + time.Second},
+		"view with a healthy base stream": {dataset: view, savedAge: 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -113,41 +99,61 @@ func TestWallTimeRevealsFrozenUpstreams(t *testing.T) {
 				time.Sleep(time.Second)
 				c.source.stop()
 				time.Sleep(outage - 2*time.Second)
-				frozen.lostDuration.Store(int64(test.lostDuration))
+				frozen.lostDuration.Store(int64(lostDuration))
 
 				leaf := c.newRelay("leaf", 0)
-				leaf.env.Self.Role, leaf.env.Clock = topology.RoleCache, skewedClock{Clock: leaf.env.Clock, offset: test.wallClockOffset}
-				now := leaf.env.Clock.Now()
-				for dataset, age := range test.savedAges {
-					moment := freshness.NewMoment(now.Add(-max(0, age-2*time.Second)))
-					leaf.env.Freezes.Watermarks.Store(dataset, freshness.NewWatermark(freshness.MaxCommitIndex, moment, now, time.Now()))
+				if test.savedAge != 0 {
+					moment := freshness.NewMoment(leaf.env.Clock.Now().Add(2*time.Second - test.savedAge))
+					leaf.env.Freezes.Watermarks.Store(stream.BaseDataset, freshness.Watermark{Index: 1, Moment: moment})
 				}
 				follower := c.newFollower(leaf, stream.ResetToPosition, first, second)
 				follower.Request.Dataset = test.dataset
 				testenv.Serve(t, leaf.env, follower.Run)
 				time.Sleep(2 * time.Second)
-				require.InDelta(t, test.expectedAge+100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
+				progress := leaf.tracker.Load()
+				require.Equal(t, test.expectedAge != 0, progress.Newest.Moment.IsVerified())
+				require.InDelta(t, cmp.Or(test.expectedAge, outage-lostDuration), leaf.computeAge(), ageTolerance)
+				require.InDelta(t, outage-lostDuration, leaf.computeUnverifiedAge(), ageTolerance)
 			})
 		})
 	}
 }
 
-// The relay's source member is an hour behind the one that the leaf followed before its restart. The relay has the
-// last change, but no watermark that covers it.
-func TestSkewOfSourceMembersKeepsTheSavedAge(t *testing.T) {
+const ageTolerance = float64(200 * time.Millisecond)
+
+func (r *relay) computeUnverifiedAge() time.Duration {
+	return r.tracker.Load().Unverified.Moment.ComputeAge(r.env.Clock.Now())
+}
+
+// The leaf has long read the clock of its relay, which moves to a frozen node.
+func TestRelayPassesOnThatAnAgeIsUnverified(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
-		first, leaf := c.startRelay("first", c.source), c.newRelay("leaf", 0)
+		first, frozen := c.startRelay("first", c.source), c.newRelay("frozen", 0)
+		leaf := c.startRelay("leaf", c.startRelay("middle", first, frozen))
 		c.source.stop()
-		time.Sleep(10 * time.Millisecond)
-		now, position := leaf.env.Clock.Now(), first.tracker.Load().Position
-		first.Append(change.Segment{From: position, Through: position + 1})
-		first.tracker.Advance(position+1, freshness.Watermark{})
-		leaf.env.Freezes.Watermarks.Store(stream.BaseDataset, freshness.NewWatermark(position+1, freshness.NewMoment(now), now, time.Now().Add(time.Hour)))
+		time.Sleep(10 * time.Second)
+		position := leaf.tracker.Load().Position
+		frozen.Reset(position)
+		frozen.tracker.IssueWatermark(position, freshness.NewMoment(frozen.env.Clock.Now()))
+		testenv.Serve(t, frozen.env)
+		time.Sleep(3 * time.Second)
+		require.InDelta(t, 13*time.Second, leaf.computeAge(), ageTolerance)
+		require.InDelta(t, 3*time.Second, leaf.computeUnverifiedAge(), ageTolerance)
+	})
+}
+
+func TestFollowerUsesNoWatermarkOfSettingsThatItLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
+		leaf := c.startRelay("leaf", c.source)
+		c.configVersion.Store(2)
 		time.Sleep(5 * time.Second)
-		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
-		time.Sleep(time.Second)
-		require.InDelta(t, 6100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
+		require.InDelta(t, 5*time.Second, leaf.computeAge(), ageTolerance)
+		require.GreaterOrEqual(t, leaf.tracker.Load().Position+2, c.source.tracker.Load().Position)
+		leaf.env.SettingsVersion.Store(freshness.SettingsVersion{Config: 2})
+		time.Sleep(100 * time.Millisecond)
+		require.Less(t, leaf.computeAge(), 100*time.Millisecond)
 	})
 }
 
@@ -241,7 +247,7 @@ func TestKnownUpstreamLowersAgeAfterLongSilence(t *testing.T) {
 	})
 }
 
-func TestUnknownUpstreamLowersAgeWithASecondReport(t *testing.T) {
+func TestUnknownUpstreamLowersOnlyTheUnverifiedAge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
 		first, second, third := c.startRelay("first", c.source), c.startRelay("second", c.source), c.startRelay("third", c.source)
@@ -257,7 +263,8 @@ func TestUnknownUpstreamLowersAgeWithASecondReport(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		candidates.Store([]topology.Node{second.env.Self, third.env.Self})
 		time.Sleep(5 * time.Second)
-		require.InDelta(t, 10250*time.Millisecond, leaf.computeAge(), float64(250*time.Millisecond))
+		require.InDelta(t, 10250*time.Millisecond, leaf.computeUnverifiedAge(), float64(250*time.Millisecond))
+		require.Greater(t, leaf.computeAge(), 30*time.Second)
 	})
 }
 

@@ -92,13 +92,16 @@ type update struct {
 	segment        change.Segment
 	watermarkIndex freshness.CommitIndex
 	watermarkID    uint64
-	wallTime       int64
-	echo           freshness.Echo
+	settings       freshness.SettingsVersion
+	// isVerified is false if the publisher's own age may omit a freeze of a node above it.
+	isVerified bool
+	echo       freshness.Echo
 }
 
 func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.segment.From), u.segment.Through)
-	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, u.watermarkIndex), u.watermarkID), u.wallTime)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, u.watermarkIndex), u.watermarkID)
+	buffer = codec.AppendBool(u.settings.AppendTo(buffer), u.isVerified)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
 	return append(codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed), u.segment.Changes...)
 }
@@ -107,7 +110,8 @@ func (u *update) appendTo(buffer []byte) []byte {
 func decodeUpdate(payload []byte) (u update, err error) {
 	decoder := codec.NewDecoder(payload)
 	u.segment.From, u.segment.Through = freshness.ReadIndex(&decoder), freshness.ReadIndex(&decoder)
-	u.watermarkIndex, u.watermarkID, u.wallTime = freshness.ReadIndex(&decoder), decoder.ReadUint(), int64(decoder.ReadUint())
+	u.watermarkIndex, u.watermarkID = freshness.ReadIndex(&decoder), decoder.ReadUint()
+	u.settings, u.isVerified = freshness.ReadSettingsVersion(&decoder), decoder.ReadBool()
 	u.echo.ProbeSentAt, u.echo.Held = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()
 	u.segment.Changes = decoder.ReadRemaining()

@@ -37,9 +37,11 @@ type event struct {
 	arrivedAt time.Time
 }
 
-// isMergeable is false for a watermark ahead of its segment, which must not replace one that takes effect at once.
+// isMergeable is false for a watermark ahead of its segment, which must not replace one that takes effect at once,
+// and for an unverified one, which counts apart from the others.
 func (e *event) isMergeable() bool {
-	return e.kind == kindUpdate && !e.followsFreeze && e.watermark.Index <= e.segment.Through
+	return e.kind == kindUpdate && !e.followsFreeze && e.watermark.Index <= e.segment.Through &&
+		!e.watermark.Moment.IsUnverified()
 }
 
 // eventQueue connects one receiver to one applier. It outlives subscriptions, so a change of

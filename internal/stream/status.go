@@ -13,7 +13,8 @@ import (
 // Status is what a node reports about one dataset without a subscription.
 type Status struct {
 	Position freshness.CommitIndex
-	Moment   freshness.Moment
+	// Moment is neither verified nor bound to a settings version. It ranks upstreams, and no answer derives from it.
+	Moment freshness.Moment
 	// HasLog says that a subscription from Request.From needs no reset.
 	HasLog bool
 	// echo has a reading of the node's clock, which arrived at receivedAt.
@@ -55,7 +56,7 @@ func (p *Publisher) ServeStatus(call wire.Call) {
 	hasLog, progress := hasLogAfter(feed, request.From), p.env.Freezes.FilterProgress(feed.GetTracker().Load())
 	call.ReplyInline(func(buffer []byte) []byte {
 		now := p.env.Clock.Now()
-		buffer = codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.ComputeAge(now)), hasLog)
+		buffer = codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.GetNominalMoment().ComputeAge(now)), hasLog)
 		return codec.AppendUint(buffer, max(0, now.Sub(p.startedAt)))
 	})
 }

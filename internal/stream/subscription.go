@@ -58,13 +58,11 @@ type subscription struct {
 	reception   atomic.Pointer[reception]
 	isThrottled atomic.Bool
 	isConnected atomic.Bool
-	// secondReport is the youngest status of another candidate, or nil.
-	secondReport atomic.Pointer[Status]
 }
 
 // reception is what the receiver tells the supervisor.
 type reception struct {
-	// watermark is upstream's newest, whether or not it is applied here yet.
+	// watermark is upstream's newest, with its nominal Moment, whether or not it is applied here yet.
 	watermark freshness.Watermark
 	// lastFrameAt also advances while the receiver waits for the applier.
 	lastFrameAt, busyUntil clock.Time
@@ -164,7 +162,7 @@ func (s *subscription) receiveFrame() error {
 		return err
 	}
 	reported := received.watermark
-	received.watermark = s.admitWatermark(reported)
+	reported.Moment = reported.Moment.GetNominal()
 	if received.kind == kindResetBegin {
 		s.spool = &spool{env: s.env, newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
 	}
@@ -260,8 +258,13 @@ func (s *subscription) decodeEvent(kind wire.Kind, payload []byte, now clock.Tim
 		return event{}, fmt.Errorf("%w: unexpected frame kind=%d at position=%d", codec.ErrMalformed, kind, s.nextFrom)
 	}
 	decoded.watermark = freshness.Watermark{
-		Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID, ProbedAt: freshness.NewMoment(frame.echo.ProbeSentAt),
-		WallTime: frame.wallTime,
+		Index: frame.watermarkIndex, Moment: s.convertEcho(frame.echo, now), ID: frame.watermarkID,
+		ProbedAt: freshness.NewMoment(frame.echo.ProbeSentAt), Settings: frame.settings,
 	}
+	// The upstream may have been frozen before its clock was first read, and then understates every age from before.
+	if moment := &decoded.watermark.Moment; !frame.isVerified || !moment.IsAfter(s.clock.observedSince) {
+		*moment = moment.MarkUnverified()
+	}
+	s.hasAge = s.hasAge || decoded.watermark.Moment != freshness.UnknownMoment
 	return decoded, decoded.segment.Validate()
 }

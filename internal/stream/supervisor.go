@@ -143,7 +143,6 @@ func (s *supervisor) updateSubscription(ctx context.Context, state streamState) 
 	}
 	s.env.Logger.Debug("subscription started", "dataset", request.Dataset, "upstream", selected.Node.Name, "from", request.From, "has_log", selected.HasLog)
 	s.subscription = s.startSubscription(ctx, selected.Node, request)
-	s.shareSecondReport()
 	return nil
 }
 
@@ -183,7 +182,6 @@ func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, add
 			observed.convertEcho(status.echo, status.receivedAt)
 		}
 		s.selector.recordStatus(polled, status, time.Now())
-		s.shareSecondReport()
 	}
 	select {
 	case s.replies <- recordStatus:

@@ -67,7 +67,7 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 		s.hasCaughtUp = s.hasCaughtUp || !isBehind
 		tickInterval, idleInterval := s.computeIntervals()
 		// Periods of the watermark's own time, unlike a timer, pass on at once what upstream has already paced.
-		period := progress.Newest.Moment / freshness.Moment(idleInterval)
+		period := progress.GetNominalMoment() / freshness.Moment(idleInterval)
 		areChangesDue := len(pending.Changes) >= targetFrameBytes || len(pending.Changes) > 0 && s.request.NeedsEveryTick
 		switch {
 		case isBehind || areChangesDue || isDemanded && pending.Through > pending.From || period != sentPeriod || !time.Now().Before(keepAliveAt):
@@ -78,6 +78,11 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 			}
 			if err := s.sendPending(ctx, holdsWatermark); err != nil {
 				return err
+			}
+			if progress.Unverified != progress.Newest {
+				if err := s.sendOtherWatermark(progress.Unverified); err != nil {
+					return err
+				}
 			}
 			sentPeriod, keepAliveAt = period, time.Now().Add(keepAliveInterval)
 		case !hasAdvanced:
@@ -122,17 +127,19 @@ func (s *publication) sendPending(ctx context.Context, holdsWatermark bool) erro
 	if err := s.sendFrame(kindUpdate, segment); err != nil || s.watermark.Index <= segment.Through {
 		return err
 	}
-	return s.sendEarlierWatermark(segment.Through)
+	// Without an earlier watermark, a subscriber would keep the age of an outage until it had received all the writes
+	// that followed.
+	return s.sendOtherWatermark(s.tracker.FindWatermark(segment.Through))
 }
 
-// sendEarlierWatermark dates a position that the stream's watermark is ahead of. Without it, a subscriber would
-// keep the age of an outage until it had received all the writes that followed.
-func (s *publication) sendEarlierWatermark(position freshness.CommitIndex) error {
-	defer func(newest freshness.Watermark) { s.watermark = newest }(s.watermark)
-	if s.watermark = s.tracker.FindWatermark(position); s.watermark.Moment == freshness.UnknownMoment {
+// sendOtherWatermark follows the frame of the pending changes. It sends other, unless that is zero.
+func (s *publication) sendOtherWatermark(other freshness.Watermark) error {
+	if other.Moment == freshness.UnknownMoment {
 		return nil
 	}
-	return s.sendFrame(kindUpdate, change.Segment{From: position, Through: position})
+	defer func(newest freshness.Watermark) { s.watermark = newest }(s.watermark)
+	s.watermark = other
+	return s.sendFrame(kindUpdate, s.pending)
 }
 
 func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
@@ -141,12 +148,13 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 	}
 	// The probe and the watermark are loaded before the one clock reading that measures both.
 	probe, now := s.probe.Load(), s.env.Clock.Now()
-	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, wallTime: s.watermark.WallTime, echo: freshness.Echo{
+	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, echo: freshness.Echo{
 		ProbeSentAt: probe.sentAt,
 		Held:        max(0, now.Sub(probe.receivedAt)),
 		Age:         s.watermark.Moment.ComputeAge(now),
 		Elapsed:     max(0, now.Sub(s.startedAt)),
 	}}
+	frame.settings, frame.isVerified = s.watermark.Settings, s.watermark.Moment.IsVerified()
 	if s.env.Freezes.IsInvalid(&s.watermark) {
 		frame.echo.Age = freshness.UnknownAge
 	}

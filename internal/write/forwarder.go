@@ -126,8 +126,8 @@ func (s *sequence) Submit(request *commit.Request, onResult func(commit.Result))
 		f.reportResult(entry, false, refusals[verdictExpired])
 		return
 	}
-	if f.env.AwaitsSettings.Load() {
-		// The cache's own files can list a table that has since been removed, or has become a view.
+	if f.env.AwaitsSettings.Load() || f.env.HasExpiredSettings() {
+		// Old settings can list a revoked credential, or a table that has been removed or has become a view.
 		f.reportResult(entry, false, commit.Result{Code: commit.CodeNoLeader, Reason: reasonAwaitsSettings})
 		return
 	}

@@ -114,7 +114,7 @@ func (s *snapshotServer) ServeHTTP(response http.ResponseWriter, request *http.R
 	defer func() { _ = snapshot.Close() }()
 	header := Header{ClusterID: s.env.Endpoint.GetClusterID(), AsOf: snapshot.GetIndex(), CreatedAt: s.env.Clock.ReadWallTime().UTC(), ConfigText: cfg.Text}
 	header.RevokedHashes = s.env.Guard.ListRevokedInitialHashes()
-	if moment := progress.Newest.Moment; moment != freshness.UnknownMoment {
+	if moment := progress.Newest.Moment; moment.IsVerified() {
 		header.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(moment.ComputeAge(s.env.Clock.Now())))
 	}
 	if err := s.sendSnapshot(ctx, response, header, snapshot); err != nil {
@@ -160,7 +160,8 @@ func waitForAcknowledgedWrites(ctx context.Context, env *environment.Environment
 	for start := time.Now(); ; {
 		progress, changed := tracker.Watch()
 		// The elapsed time is read first, and halved, so that no clock error can overstate it.
-		if elapsed := time.Since(start) / 2; progress.Newest.Moment.ComputeAge(env.Clock.Now()) < elapsed {
+		elapsed := time.Since(start) / 2
+		if progress.Newest.Moment.IsVerified() && progress.ComputeAge(env.Clock.Now()) < elapsed {
 			return nil
 		}
 		select {

@@ -19,7 +19,6 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/security"
-	"github.com/betterfield/freshpath/internal/transport/discovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -28,8 +27,6 @@ const (
 	maxPollInterval = 400 * time.Millisecond
 	// clientRefreshDelay exceeds the interval at which the Go client fetches its routes.
 	clientRefreshDelay = 2500 * time.Millisecond
-	// localCacheDelay outlasts the lease of a Go client's local cache, on a clock that a time daemon slews by 10%.
-	localCacheDelay = discovery.LocalCacheLease * 11 / 10
 	// redisClientTimeout exceeds the interval at which go-redis fetches the slots without a hint.
 	redisClientTimeout = 65 * time.Second
 	// maxSequentialSeeds is how many addresses FetchDocument tries in order, before it asks the others concurrently.
@@ -118,21 +115,8 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 	}
 	f.Document = document
 	f.printLine("stored %s", document.GetVersions().Describe())
-	pendingNodes, nodeCount := WaitForConfirmation(ctx, document, f.Timeout), len(document.Topology.ListAllNodes())
-	f.printLine("%d of %d nodes have confirmed", nodeCount-len(pendingNodes), nodeCount)
-	var removedNodes []topology.Node
-	if change.ConfigText != nil || change.RevokeCredential != "" {
-		removedNodes = listRemovedNodes(ctx, document)
-	}
-	if suspendedNodes := sendNotices(ctx, document, pendingNodes, removedNodes); len(suspendedNodes) > 0 {
-		f.printLine("removed but still running, and serving no client without this change: %s", formatNames(suspendedNodes))
-	}
-	// An interrupted run can have stored the change, so the previous Document does not show what clients hold.
-	if change.ConfigText != nil && !watch.Sleep(ctx, localCacheDelay) {
-		return context.Cause(ctx)
-	}
-	if len(pendingNodes) > 0 {
-		return fmt.Errorf("%w; these adopt the settings once they reach the cluster:\n%s", ErrUnconfirmed, formatPendingNodes(pendingNodes))
+	if err := f.waitUntilInForce(ctx, &change); err != nil {
+		return err
 	}
 	if change.Topology != nil || len(change.Remove) > 0 {
 		if err := f.waitForSourceRemovals(ctx); err != nil {
@@ -147,66 +131,6 @@ func (f *Fleet) Apply(ctx context.Context, change settings.Change) error {
 		}
 	}
 	return f.waitForDepartures(ctx, departures)
-}
-
-// listRemovedNodes returns the nodes that may still run after their removal. It returns none unless ctx has a
-// cluster ID, because another cluster can have their addresses.
-func listRemovedNodes(ctx context.Context, document *settings.Document) []topology.Node {
-	if wire.GetExpectedClusterID(ctx) == "" {
-		return nil
-	}
-	return document.RemovedNodes
-}
-
-// sendNotices reaches the nodes that are cut off from the cluster, but not from its clients. It adds the effect to the
-// Reason of each of pendingNodes, and returns those of removedNodes that are suspended.
-func sendNotices(ctx context.Context, document *settings.Document, pendingNodes []PendingNode, removedNodes []topology.Node) (suspendedNodes []topology.Node) {
-	notice := settings.NewNotice(document)
-	signers := slices.DeleteFunc(listSources(document.Topology), func(member topology.Node) bool {
-		return slices.ContainsFunc(pendingNodes, func(pending PendingNode) bool { return pending.Name == member.Name })
-	})
-	fetchSignedNotice := sync.OnceValues(func() (signed settings.Notice, err error) {
-		err = errors.New("no source member has confirmed")
-		for _, signer := range signers {
-			if signed, err = settings.FetchSignedNotice(ctx, wire.TCP{}, signer); err == nil {
-				break
-			}
-		}
-		return signed, err
-	})
-	// The Reason of a node that the notice does not reach stays as it is.
-	notifyNode := func(pending *PendingNode) (isSuspended bool) {
-		isSuspended, err := settings.SendNotice(ctx, wire.TCP{}, pending.Node, notice)
-		if errors.Is(err, wire.ErrUnauthorized) {
-			pending.Reason = "it has yet to learn of this token"
-			var signed settings.Notice
-			if signed, err = fetchSignedNotice(); err == nil {
-				isSuspended, err = settings.SendNotice(ctx, wire.TCP{}, pending.Node, signed)
-			}
-			if err != nil {
-				pending.Reason += ", and can keep its old budgets and tokens; to stop that, run the command again with --identity-dir"
-			}
-		}
-		if isSuspended {
-			pending.Reason += ", and serves no client until then"
-		}
-		return isSuspended
-	}
-	var calls sync.WaitGroup
-	for i := range pendingNodes {
-		calls.Go(func() { notifyNode(&pendingNodes[i]) })
-	}
-	isSuspended := make([]bool, len(removedNodes))
-	for i, member := range removedNodes {
-		calls.Go(func() { isSuspended[i] = notifyNode(&PendingNode{Node: member}) })
-	}
-	calls.Wait()
-	for i, member := range removedNodes {
-		if isSuspended[i] {
-			suspendedNodes = append(suspendedNodes, member)
-		}
-	}
-	return suspendedNodes
 }
 
 // submitChange checks change against f.Document, and stores it. If the source refuses it after another change of the

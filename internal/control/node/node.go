@@ -32,6 +32,7 @@ import (
 	"github.com/betterfield/freshpath/internal/frontend/httpapi"
 	"github.com/betterfield/freshpath/internal/frontend/resp"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/heartbeat"
@@ -209,6 +210,7 @@ func newEnvironment(options Options, self topology.Node) *environment.Environmen
 		VolatileFileSystem: options.VolatileFileSystem, VolatileDirectory: options.VolatileDirectory,
 		Config: watch.NewValue(options.Config), Topology: watch.NewValue(options.Topology),
 		FileSourceNames: listSourceNames(options.Topology),
+		SettingsVersion: watch.NewValue(freshness.SettingsVersion{}),
 		InjectedLag:     watch.NewValue(time.Duration(0)),
 		Logger:          options.Logger.With("node", self.Name), Metrics: options.Metrics,
 	}

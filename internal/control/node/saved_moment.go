@@ -15,7 +15,7 @@ import (
 const (
 	// momentFileName holds freeze.Detector.Watermarks. It is in the volatile directory, because the host's clock
 	// starts again at a reboot. A lost or wrong file never lowers an age, so no failure is reported.
-	momentFileName = "newest-moment.json"
+	momentFileName = "verified-watermarks.json"
 	// momentSaveInterval is what a restart at the start of a source outage can add to ages.
 	momentSaveInterval = 200 * time.Millisecond
 )

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/control/fault"
+	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 )
 
@@ -37,6 +38,46 @@ func TestRestartedCacheDetectsAFreezeOfItsUpstream(t *testing.T) {
 				require.GreaterOrEqual(t, *age, time.Since(stoppedAt).Milliseconds())
 				require.Less(t, *age, time.Since(stoppedAt).Milliseconds()+700)
 				c.stopNodes("cache")
+			}
+		})
+	}
+}
+
+// Without its saved watermark, the cache cannot tell whether the head's clock has stood still.
+func TestCacheThatRestartsDuringAnOutageIsFreshOnlyWithItsSavedWatermark(t *testing.T) {
+	for _, keepsWatermark := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c, hostClock := newTestCluster(t), clock.NewRuntime()
+			startCache := func() {
+				options := c.newOptions("cache")
+				options.Clock = hostClock
+				c.startNode("cache", options)
+			}
+			c.startNodes("source", "head")
+			startCache()
+			c.waitForVersions(firstVersions, "source", "head", "cache")
+			c.waitForVersions(c.applyChange(settings.Change{ConfigText: new(`paths:
+  prices: {tables: [price], budget: 1m, policy: refuse}
+  stock_levels: {tables: [stock], budget: 1m, policy: degrade, max_stale: 1h}
+cache: {max_memory: 1MiB}`)}), "head", "cache")
+			time.Sleep(time.Second)
+			c.stopNodes("source", "cache")
+			if !keepsWatermark {
+				require.NoError(t, c.disks["cache"].Remove("/volatile/"+momentFileName))
+			}
+			startCache()
+			time.Sleep(5 * time.Second)
+			results, err := c.dialSession("cache").GetMany(t.Context(), []string{"price:a", "stock:a"})
+			require.NoError(t, err)
+			price, stock := results[0], results[1]
+			require.NoError(t, stock.Err)
+			require.InDelta(t, 5250*time.Millisecond, stock.Age, float64(250*time.Millisecond))
+			require.Equal(t, !keepsWatermark, stock.Degraded)
+			require.Equal(t, keepsWatermark, stock.TTL > 0)
+			if keepsWatermark {
+				require.NoError(t, price.Err)
+			} else {
+				require.ErrorContains(t, price.Err, "age=unverified")
 			}
 		})
 	}

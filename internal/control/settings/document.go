@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -27,7 +28,10 @@ type Document struct {
 	// PathsVersion is config.Config.PathsVersion. It and Restore share ConfigVersion.
 	PathsVersion uint64         `json:"paths_version,omitempty"`
 	Restore      config.Restore `json:"restore,omitzero"`
-	Topology     *topology.Map  `json:"topology"`
+	// EarlierLimit shares ConfigVersion too. It is the largest age at which any earlier configuration allows an answer,
+	// less the time for which that one had been replaced when this one was stored.
+	EarlierLimit time.Duration `json:"earlier_limit_ns,omitempty"`
+	Topology     *topology.Map `json:"topology"`
 	// RemovedNodes share the version of Topology.
 	RemovedNodes []topology.Node `json:"removed_nodes,omitempty"`
 	// CredentialsVersion is zero until a credential is added or revoked; see GetCredentials.
@@ -83,7 +87,7 @@ func (d *Document) mergeNewer(other *Document) *Document {
 	merged := *d
 	if offered.Config > own.Config {
 		merged.ConfigVersion, merged.ConfigText, merged.Restore = other.ConfigVersion, other.ConfigText, other.Restore
-		merged.PathsVersion = other.PathsVersion
+		merged.PathsVersion, merged.EarlierLimit = other.PathsVersion, other.EarlierLimit
 	}
 	if offered.Topology > own.Topology {
 		merged.Topology, merged.RemovedNodes = other.Topology, other.RemovedNodes

@@ -64,6 +64,8 @@ type Store struct {
 	// pendingHashes are those of pendingFileName, whether or not the file has them.
 	pendingHashes   atomic.Pointer[[]string]
 	collectionCalls *collectionCalls
+	// configAdoptedAt is the clock.Time from which the node has had its present configuration.
+	configAdoptedAt atomic.Int64
 
 	// mutex orders the changes of the Store, and guards the fields below.
 	mutex              sync.Mutex
@@ -141,10 +143,10 @@ func (s *Store) adopt(offered *Document, isAuthoritative bool) error {
 	adopted := newRevision(next)
 	_ = s.updatePendingRevocationsLocked(nil) // The next comparison repeats a failed save.
 	s.raiseEvidenceLocked(next.GetVersions())
-	// A restart writes nothing, so it works on a full disk.
-	isSaved := previous.IsProvisional() && s.isSaved(adopted) || s.saveRevision(adopted)
+	// A slow disk must not keep the change from this node and those below it for freshness.SettingsGrace.
 	s.publish(previous.Document, adopted, configuration)
-	if isSaved {
+	// A restart writes nothing, so it works on a full disk.
+	if previous.IsProvisional() && s.isSaved(adopted) || s.saveRevision(adopted) {
 		s.saved.Store(adopted)
 		s.failure.Store("")
 	}
@@ -168,6 +170,9 @@ func (s *Store) reportFailure(message string, err error) {
 
 func (s *Store) publish(previous *Document, next *revision, configuration *config.Config) {
 	env := s.env
+	if next.ConfigVersion != previous.ConfigVersion {
+		s.configAdoptedAt.Store(int64(env.Clock.Now()))
+	}
 	if configuration != env.Config.Load() {
 		if previous.IsProvisional() && previous.ConfigText != "" {
 			env.Logger.Warn("the cluster's stored configuration replaces this node's file; `freshpath config apply` changes it")
@@ -184,6 +189,7 @@ func (s *Store) publish(previous *Document, next *revision, configuration *confi
 		Config: configuration, Topology: next.Topology, ConfigVersion: next.ConfigVersion, Moment: env.Settings.Load().Moment,
 		IncludesConfirmed: s.coversEvidenceLocked(next),
 	})
+	env.SettingsVersion.Store(next.getFencedVersion())
 	s.current.Store(next)
 	env.Logger.Info("settings applied", "config_version", next.ConfigVersion, "topology_version", next.Topology.Version, "credentials_version", next.CredentialsVersion)
 }

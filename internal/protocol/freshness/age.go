@@ -29,7 +29,9 @@ type CommitIndex uint64
 const MaxCommitIndex = CommitIndex(math.MaxInt64)
 
 // Moment is a point on the local clock before which all acknowledged writes are reflected.
-// The zero value is unknown, and a larger Moment is younger.
+// The zero value is unknown. An unverified Moment may omit a time in which the clock of an upstream stood still, so
+// it can label a degraded answer, but never makes one fresh. Every verified Moment is larger than every unverified
+// one, and within each kind a larger Moment is younger.
 type Moment uint64
 
 // UnknownMoment has UnknownAge.
@@ -38,15 +40,42 @@ const UnknownMoment Moment = 0
 // momentBias maps signed clock readings to positive moments.
 const momentBias = 1 << 63
 
-// NewMoment returns the Moment of a local clock reading.
+// unverifiedOffset is how far an unverified Moment lies below the verified one of the same reading. The two kinds
+// do not overlap for readings within 73 years of zero.
+const unverifiedOffset = 1 << 62
+
+// NewMoment returns the verified Moment of a local clock reading.
 func NewMoment(reading clock.Time) Moment { return Moment(reading) + momentBias }
 
-// ComputeAge returns an upper bound of the true time from m until now.
+// IsVerified is false for UnknownMoment.
+func (m Moment) IsVerified() bool { return m >= momentBias-unverifiedOffset/2 }
+
+// IsUnverified is false for UnknownMoment.
+func (m Moment) IsUnverified() bool { return m != UnknownMoment && !m.IsVerified() }
+
+// MarkUnverified returns the unverified Moment of the same reading, or UnknownMoment for that.
+func (m Moment) MarkUnverified() Moment {
+	if m.IsVerified() {
+		return m - unverifiedOffset
+	}
+	return m
+}
+
+// GetNominal returns the Moment that m would be if it were verified, for comparisons with clock readings.
+func (m Moment) GetNominal() Moment {
+	if m.IsUnverified() {
+		return m + unverifiedOffset
+	}
+	return m
+}
+
+// ComputeAge returns an upper bound of the true time from m until now. If m is unverified, that assumes that no
+// upstream's clock has stood still.
 func (m Moment) ComputeAge(now clock.Time) time.Duration {
 	if m == UnknownMoment {
 		return UnknownAge
 	}
-	return computeUpperBound(max(0, now.Sub(clock.Time(m-momentBias))))
+	return computeUpperBound(max(0, now.Sub(clock.Time(m.GetNominal()-momentBias))))
 }
 
 // IsAfter reports whether m is certainly later than a reading of the local clock.

@@ -10,5 +10,6 @@
 //     never gets younger (TestHistoryWithholdsUnappliedWatermark, TestHistoryKeepsFirstEstimate).
 //   - A stamp lies inside the value's validity interval, at or above the session's floor
 //     (TestStampStaysInsideValidityInterval).
+//   - An unverified watermark never replaces a verified one (TestHistoryKeepsUnverifiedWatermarkApart).
 //   - Only a degrade path answers past its budget (TestClassifyAge).
 package freshness

@@ -1,7 +1,6 @@
 package freshness
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
@@ -16,6 +15,9 @@ const holdBack = 100 * time.Millisecond
 // maxHistoryLength bounds each watermark list of a History.
 const maxHistoryLength = 256
 
+// sampleInterval separates the watermarks that a History keeps beyond the recent ones, which then cover 17 minutes.
+const sampleInterval = 4 * time.Second
+
 // Watermark states that every write acknowledged before Moment has a commit index <= Index.
 type Watermark struct {
 	Index  CommitIndex
@@ -24,45 +26,36 @@ type Watermark struct {
 	ID uint64
 	// ProbedAt is when the node sent the probe from which it has converted Moment. It is unknown on the issuer.
 	ProbedAt Moment
-	// WallTime is what the issuer's wall clock read at Moment, in Unix nanoseconds, or zero. It can only raise an age.
-	WallTime int64
-}
-
-// NewWatermark returns a watermark with a new ID. now and wallTime are readings of the issuer's clocks.
-func NewWatermark(index CommitIndex, moment Moment, now clock.Time, wallTime time.Time) Watermark {
-	return Watermark{Index: index, Moment: moment, ID: rand.Uint64(), WallTime: wallTime.UnixNano() - int64(NewMoment(now)-moment)}
-}
-
-// LimitMoment returns the Moment that other has by its WallTime, without the clocks of the nodes that have relayed
-// it. The result is off by the difference of the two issuers' wall clocks, so it is only an upper limit.
-func (w *Watermark) LimitMoment(other *Watermark) Moment {
-	elapsed := other.WallTime - w.WallTime
-	switch {
-	case w.WallTime == 0 || other.WallTime == 0:
-		return other.Moment
-	case other.Index >= w.Index:
-		// The statement of w also holds for a higher index.
-		elapsed = max(0, elapsed)
-	}
-	return w.Moment + Moment(elapsed)
-}
-
-// ConvertToWallTime returns what the wall clock of w's issuer read at moment, or zero.
-func (w *Watermark) ConvertToWallTime(moment Moment) int64 {
-	if w.WallTime == 0 {
-		return 0
-	}
-	return w.WallTime + int64(moment-w.Moment)
+	// Settings includes every change that was stored over SettingsGrace before Moment. No answer may derive from the
+	// watermark under older settings, so it is also the lease of a node's budgets and credentials.
+	Settings SettingsVersion
 }
 
 // Progress is what a node knows about one change stream at one instant.
 type Progress struct {
 	// Position is the index through which every change is applied.
 	Position CommitIndex
-	// Newest is the youngest watermark with Index <= Position.
+	// Newest is the youngest verified watermark with Index <= Position or, if there is none, Unverified.
 	Newest Watermark
 	// HeldBack is a slightly older watermark, or Newest if there is none.
 	HeldBack Watermark
+	// Unverified is the youngest unverified watermark with Index <= Position. It is zero if a verified one is younger.
+	Unverified Watermark
+}
+
+// GetNominalMoment returns the youngest Moment of p, verified or not. It measures lag, and justifies no answer.
+func (p *Progress) GetNominalMoment() Moment {
+	return max(p.Newest.Moment, p.Unverified.Moment.GetNominal())
+}
+
+// SelectUnverified returns p as it would be without its verified watermarks.
+func (p *Progress) SelectUnverified() *Progress {
+	return &Progress{Position: p.Position, Newest: p.Unverified, HeldBack: p.Unverified, Unverified: p.Unverified}
+}
+
+// IsUsableUnder reports whether an answer under the settings of version may derive from p.
+func (p *Progress) IsUsableUnder(version SettingsVersion) bool {
+	return version.Covers(p.Newest.Settings) && version.Covers(p.Unverified.Settings)
 }
 
 // ComputeAge returns the age of the state at Position.
@@ -101,8 +94,8 @@ type History struct {
 	progress Progress
 	// unapplied holds watermarks above Position, in arrival order.
 	unapplied []Watermark
-	// recent holds the latest published watermarks, oldest first.
-	recent []Watermark
+	// recent holds the latest verified watermarks, oldest first, and sampled one for each sampleInterval.
+	recent, sampled []Watermark
 }
 
 // GetProgress returns the current Progress.
@@ -134,21 +127,52 @@ func (h *History) AddWatermark(watermark Watermark) {
 }
 
 func (h *History) publishWatermark(watermark Watermark) {
+	if watermark.Moment.IsVerified() {
+		h.publishVerified(watermark)
+	} else {
+		h.publishUnverified(watermark)
+	}
+	if p := &h.progress; p.Unverified.Moment.GetNominal() <= p.Newest.Moment {
+		p.Unverified = Watermark{}
+	}
+}
+
+func (h *History) publishUnverified(watermark Watermark) {
+	p := &h.progress
+	if p.Unverified.Moment != UnknownMoment && (watermark.Moment <= p.Unverified.Moment || watermark.ID == p.Unverified.ID) {
+		return
+	}
+	watermark.Index = max(watermark.Index, p.Newest.Index, p.Unverified.Index)
+	if p.Unverified = watermark; !p.Newest.Moment.IsVerified() {
+		p.Newest, p.HeldBack = watermark, watermark
+	}
+}
+
+func appendBounded(watermarks []Watermark, added Watermark) []Watermark {
+	return append(watermarks[max(0, len(watermarks)+1-maxHistoryLength):], added)
+}
+
+func (h *History) publishVerified(watermark Watermark) {
 	if watermark.Moment <= h.progress.Newest.Moment || slices.ContainsFunc(h.recent, func(known Watermark) bool { return known.ID == watermark.ID }) {
 		return
 	}
 	// Source members confirm watermarks independently, so a younger one can have a lower index.
 	// Raising the index keeps the statement true and the stamps monotonic.
 	watermark.Index = max(watermark.Index, h.progress.Newest.Index)
-	h.recent = append(h.recent[max(0, len(h.recent)+1-maxHistoryLength):], watermark)
+	h.recent = appendBounded(h.recent, watermark)
+	if len(h.sampled) == 0 || watermark.Moment-h.sampled[len(h.sampled)-1].Moment >= Moment(sampleInterval) {
+		h.sampled = appendBounded(h.sampled, watermark)
+	}
 	youngIndex := sort.Search(len(h.recent), func(i int) bool { return watermark.Moment-h.recent[i].Moment < Moment(holdBack) })
 	h.progress.Newest, h.progress.HeldBack = watermark, h.recent[max(0, youngIndex-1)]
 }
 
-// FindWatermark returns the youngest recent watermark whose Index is at most position, or the zero value.
+// FindWatermark returns the youngest verified watermark that h still has whose Index is at most position, or zero.
 func (h *History) FindWatermark(position CommitIndex) Watermark {
-	if count := sort.Search(len(h.recent), func(i int) bool { return h.recent[i].Index > position }); count > 0 {
-		return h.recent[count-1]
+	for _, watermarks := range [...][]Watermark{h.recent, h.sampled} {
+		if count := sort.Search(len(watermarks), func(i int) bool { return watermarks[i].Index > position }); count > 0 {
+			return watermarks[count-1]
+		}
 	}
 	return Watermark{}
 }

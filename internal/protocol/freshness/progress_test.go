@@ -72,3 +72,23 @@ func TestStampStaysInsideValidityInterval(t *testing.T) {
 		require.LessOrEqual(t, moment, provenMoment)
 	})
 }
+
+func TestHistoryKeepsUnverifiedWatermarkApart(t *testing.T) {
+	var history History
+	unverified := Watermark{Index: 5, Moment: NewMoment(200).MarkUnverified(), ID: 1}
+	older, younger := Watermark{Index: 5, Moment: NewMoment(100), ID: 2}, Watermark{Index: 5, Moment: NewMoment(300), ID: 3}
+	history.AdvancePosition(5)
+	for _, step := range []struct {
+		added    Watermark
+		expected Progress
+	}{
+		{unverified, Progress{Position: 5, Newest: unverified, HeldBack: unverified, Unverified: unverified}},
+		{older, Progress{Position: 5, Newest: older, HeldBack: older, Unverified: unverified}},
+		{younger, Progress{Position: 5, Newest: younger, HeldBack: older}},
+		{unverified, Progress{Position: 5, Newest: younger, HeldBack: older}},
+	} {
+		history.AddWatermark(step.added)
+		require.Equal(t, step.expected, history.GetProgress())
+	}
+	require.Equal(t, NewMoment(200).ComputeAge(1000), unverified.Moment.ComputeAge(1000))
+}

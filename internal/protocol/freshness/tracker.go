@@ -2,6 +2,7 @@ package freshness
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -10,6 +11,10 @@ import (
 
 // Tracker publishes the Progress of one dataset to concurrent readers.
 type Tracker struct {
+	// FindSettings returns Watermark.Settings for IssueWatermark, and must be set before that is called. It is nil for
+	// a dataset that stores no settings.
+	FindSettings func(Moment) (SettingsVersion, error)
+
 	mutex    sync.Mutex
 	history  History
 	progress *watch.Value[*Progress]
@@ -45,6 +50,19 @@ func (t *Tracker) Advance(position CommitIndex, watermark Watermark) {
 	if progress.Position != t.position.Load() {
 		t.position.Store(progress.Position)
 	}
+}
+
+// IssueWatermark is Advance for the source, with a new watermark: every write acknowledged before moment has a commit
+// index of at most position. It issues none for UnknownMoment, or if FindSettings fails.
+func (t *Tracker) IssueWatermark(position CommitIndex, moment Moment) {
+	watermark := Watermark{Index: position, Moment: moment, ID: rand.Uint64()}
+	if moment != UnknownMoment && t.FindSettings != nil {
+		var err error
+		if watermark.Settings, err = t.FindSettings(moment); err != nil {
+			watermark = Watermark{}
+		}
+	}
+	t.Advance(position, watermark)
 }
 
 // SetLineage must precede every change that lineage alone covers.

@@ -165,6 +165,9 @@ func (a *Answer) Classify(now clock.Time, reserve time.Duration) (freshness.Stat
 		return freshness.StatusRefused, freshness.UnknownAge
 	}
 	age := a.Moment.ComputeAge(now)
+	if !a.Moment.IsVerified() {
+		return freshness.Limits{MaxStale: a.Limits.MaxStale}.ClassifyAge(age, 0), age
+	}
 	return a.Limits.ClassifyAge(age, reserve), age
 }
 
@@ -173,6 +176,8 @@ func (a *Answer) DescribeRefusal(age time.Duration) string {
 	switch {
 	case a.State != StateAnswered:
 		return a.Reason
+	case a.Moment.IsUnverified():
+		return "freshness budget exceeded: age=unverified: no watermark has been issued since the cache met its upstream"
 	case age == freshness.UnknownAge:
 		return fmt.Sprintf("freshness budget exceeded: age=unknown budget=%v", a.Limits.Budget)
 	default:

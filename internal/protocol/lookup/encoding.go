@@ -116,7 +116,7 @@ func AppendAnswers(buffer []byte, items []Item, now clock.Time, held time.Durati
 				ageCode = answer.Moment.ComputeAge(now)/ageUnit + 1
 			}
 			buffer[flagsIndex] |= flagNewAge
-			buffer = codec.AppendUint(buffer, ageCode)
+			buffer = appendFlagged(buffer, uint64(ageCode), answer.Moment.IsUnverified())
 		}
 		if answer.Limits != previous.Limits {
 			buffer[flagsIndex] |= flagNewLimits
@@ -217,8 +217,14 @@ func (a *Answer) readFields(decoder *codec.Decoder, flags uint64, sentAt clock.T
 	}
 	if flags&flagNewAge != 0 {
 		a.Moment = freshness.UnknownMoment
-		if age := readDuration(decoder, ageUnit); age != unknownAgeCode {
-			a.Moment = freshness.ConvertAge(sentAt, held, age)
+		ageCode, isUnverified := readFlagged(decoder)
+		if ageCode > uint64(freshness.UnknownAge/ageUnit) {
+			decoder.MarkMalformed()
+		} else if ageCode != unknownAgeCode {
+			a.Moment = freshness.ConvertAge(sentAt, held, time.Duration(ageCode)*ageUnit)
+		}
+		if isUnverified {
+			a.Moment = a.Moment.MarkUnverified()
 		}
 	}
 	if flags&flagNewLimits != 0 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
@@ -35,6 +36,9 @@ type RequestHeader struct {
 	HasLowPriority bool
 	// IsSharedFill makes a stored dataset refuse the keys past MaxSharedFillBytes with CodeTooLarge.
 	IsSharedFill bool
+	// Settings, unless it is zero, is the version under which the sending cache has checked the read and will label its
+	// answers. None of them may derive from a watermark of a later one.
+	Settings freshness.SettingsVersion
 }
 
 // GetTimeout returns how long a node may work on the read.
@@ -56,6 +60,8 @@ const (
 	tagDefinition codec.Tag = iota + 1
 	tagLineage
 	tagInputsOf
+	tagConfigVersion
+	tagCredentialsVersion
 )
 
 func selectFlag(isSet bool, flag uint8) uint8 {
@@ -75,6 +81,8 @@ func (h *RequestHeader) appendHeader(buffer []byte, keyCount int) []byte {
 	buffer = codec.AppendBytesField(buffer, tagDefinition, h.Definition)
 	buffer = codec.AppendBytesField(buffer, tagLineage, h.Lineage)
 	buffer = codec.AppendBytesField(buffer, tagInputsOf, h.InputsOf)
+	buffer = codec.AppendUintField(buffer, tagConfigVersion, h.Settings.Config)
+	buffer = codec.AppendUintField(buffer, tagCredentialsVersion, h.Settings.Credentials)
 	return codec.AppendUint(codec.EndFields(buffer), keyCount)
 }
 
@@ -89,6 +97,8 @@ func ReadRequestHeader(decoder *codec.Decoder) (header RequestHeader, keyCount i
 	if fields := decoder.ReadFields(); fields != nil {
 		header.Definition, header.Lineage = fields.GetString(tagDefinition), fields.GetString(tagLineage)
 		header.InputsOf = fields.GetString(tagInputsOf)
+		header.Settings.Config = fields.GetUint(tagConfigVersion)
+		header.Settings.Credentials = fields.GetUint(tagCredentialsVersion)
 	}
 	return header, int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys))
 }

@@ -98,6 +98,7 @@ func newRead(cfg *config.Config, batch *lookup.Batch, itemIndexes []int) *read {
 	r := &read{maxAge: freshness.UnknownAge, keys: make([]readKey, 0, len(itemIndexes))}
 	r.kind.header = lookup.RequestHeader{
 		Budget: batch.Budget, Reserve: batch.Reserve, RequiresFresh: batch.RequiresFresh, HasLowPriority: batch.HasLowPriority, InputsOf: batch.InputsOf,
+		Settings: batch.Settings,
 	}
 	view := cfg.FindTable([]byte(batch.InputsOf))
 	for _, i := range itemIndexes {

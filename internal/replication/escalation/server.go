@@ -277,6 +277,13 @@ func (s *Server) readBatch(ctx context.Context, batch *lookup.Batch) {
 	batch.Timeout = readTimeout
 	reader.ReadPending(ctx, batch)
 	filterMoments(s.env, batch)
+	if required := dataset.GetTracker().Load().Newest.Settings; !batch.Settings.Covers(required) {
+		reason := fmt.Sprintf("settings not confirmed: the cache lacks config_version=%d or credentials_version=%d",
+			required.Config, required.Credentials)
+		for i := range batch.Items {
+			batch.Items[i].Refuse(reason)
+		}
+	}
 }
 
 // waitForWatermark waits for an age of at most maxAge, or else for the next watermark, which is as

@@ -64,7 +64,8 @@ func newCache(env *environment.Environment, source sourceClient) (*Cache, error)
 	c.largeFills = newLargeFills(env)
 	c.readStates.New = func() any { return &readState{stripeIndex: c.metrics.assignStripe()} }
 	c.awaitsSettings.Store(env.AwaitsSettings.Load())
-	first, err := c.buildLayout(&layout{}, env.Config.Load(), env.Topology.Load())
+	settings := env.SettingsVersion.Load()
+	first, err := c.buildLayout(&layout{}, env.Config.Load(), env.Topology.Load(), settings)
 	if err != nil {
 		return nil, err
 	}
@@ -81,9 +82,11 @@ func (c *Cache) Run(ctx context.Context) error {
 	for {
 		// A suspension sets the flag and then stores the configuration.
 		_, configurationChanged := c.env.Config.Watch()
+		// In this order, the configuration is no older than settings.
+		settings, settingsChanged := c.env.SettingsVersion.Watch()
 		awaitsSettings := c.env.AwaitsSettings.Load()
 		placement, placementChanged := c.env.Topology.Watch()
-		if err := c.updateLayout(c.env.Config.Load(), placement); err != nil {
+		if err := c.updateLayout(c.env.Config.Load(), placement, settings); err != nil {
 			return err
 		}
 		c.awaitsSettings.Store(awaitsSettings)
@@ -99,6 +102,7 @@ func (c *Cache) Run(ctx context.Context) error {
 			return err
 		case <-configurationChanged:
 		case <-placementChanged:
+		case <-settingsChanged:
 		}
 	}
 }

@@ -14,6 +14,7 @@ func (t *tableRead) escalateKeys() {
 		Budget: t.limits.Budget, Timeout: p.computeTimeout(), InputsOf: p.batch.InputsOf,
 	}}
 	batch.HasLowPriority = t.limits.Budget < t.route.Path.Limits.Budget && t.progress.ComputeAge(t.now) <= t.route.Path.Limits.Budget/2
+	batch.Settings = t.settings
 	var tasks []*keyTask
 	for i := range t.tasks {
 		if negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) && t.isSnapshotComplete(t.getSnapshotTasks(i)) {

@@ -73,7 +73,7 @@ func (d *dataset) prepareFill(batch *lookup.Batch, now clock.Time, timeout time.
 	return routing.ReadOptions{
 		Peers: d.upstreams.Load().peers, HedgeDelay: hedgeDelay, Timeout: timeout, MaxReplies: maxUpstreamReplies,
 		IsFinal: func(item *lookup.Item) bool {
-			return item.AsOf >= windowStart || item.Moment.ComputeAge(now) <= d.getBudget()
+			return item.AsOf >= windowStart || d.findVerifiedMoment(item.AsOf).ComputeAge(now) <= d.getBudget()
 		},
 	}
 }
@@ -119,7 +119,7 @@ func (f *fillCall) complete() {
 func (f *fillCall) completeLeases() {
 	d, leases := f.dataset, f.leases[:len(f.batch.Items)]
 	f.prefetchReads()
-	admitsEntries, streamMoment := d.admitsEntries(d.cache.env.Clock.Now()), d.loadProgress().Newest.Moment
+	admitsEntries, streamMoment := d.admitsEntries(d.cache.env.Clock.Now()), d.loadProgress().GetNominalMoment()
 	var hashes [maxCallKeys]uint64
 	valueBytes, isTruncated := 0, false
 	for i := range leases {
@@ -161,14 +161,22 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 		// That deadline was the fill's, and the read may have time left.
 		item.Code = lookup.CodeUnavailable
 	}
-	// Only a subscription can tell that an upstream's clock stood still.
-	item.Moment = min(d.cache.env.Freezes.FilterMoment(item.Moment), streamMoment)
+	// Only a subscription can tell that an upstream's clock stood still, or that a watermark is of later settings.
+	item.Moment = min(d.cache.env.Freezes.FilterMoment(item.Moment).GetNominal(), streamMoment).MarkUnverified()
 	entry, isCovered := d.coverAnswer(hash, item)
+	if !isCovered {
+		item.Moment = max(item.Moment, d.findVerifiedMoment(item.AsOf))
+	}
 	// The stream brings a later version into the window soon, and until then other reads would have to wait for it.
 	if isCovered && entry.ValidFrom <= d.window.through && admitsEntries {
 		d.storeEntry(hash, item.Key, entrytable.Entry{Value: entry.Value, ValidFrom: entry.ValidFrom, Found: entry.Found})
 	}
 	return entry, isCovered
+}
+
+// findVerifiedMoment returns that of the state at index by the stream's own watermarks, or freshness.UnknownMoment.
+func (d *dataset) findVerifiedMoment(index freshness.CommitIndex) freshness.Moment {
+	return d.cache.env.Freezes.FilterMoment(d.tracker.FindWatermark(index).Moment)
 }
 
 func (k *keyTask) acceptFill(answer *lookup.Answer, entry *entrytable.Entry, isCovered bool) {

@@ -65,7 +65,7 @@ func (s *fillScript) beginFill() {
 
 func (s *fillScript) newTask(key []byte) *keyTask {
 	task := &keyTask{read: &tableRead{parent: &pendingRead{}}, item: &lookup.Item{Key: key}, hash: entrytable.ComputeHash(key)}
-	task.read.load(s.cache.layout.Load().findTableRoute(&lookup.Batch{}, task.item), &lookup.Batch{}, s.cache.env.Clock.Now())
+	task.read.load(s.cache.layout.Load(), s.cache.layout.Load().findTableRoute(&lookup.Batch{}, task.item), &lookup.Batch{}, s.cache.env.Clock.Now())
 	return task
 }
 

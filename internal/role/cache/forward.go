@@ -95,6 +95,7 @@ func (p *pendingRead) forwardItems(items []*lookup.Item) {
 func (p *pendingRead) forwardGroup(route *cacheRoute, items []*lookup.Item, batch *lookup.Batch) {
 	batch.RequestHeader = p.batch.RequestHeader
 	batch.IsForwarded, batch.Timeout = true, p.computeTimeout()
+	batch.Settings = p.layout.selectSettings(p.batch)
 	for _, item := range items {
 		batch.AddRepeatedKey(item, item.Floor)
 	}

@@ -101,7 +101,7 @@ func (t *tableRead) fillLargeValues() {
 		return
 	}
 	d.store.mutex.Lock()
-	t.load(t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
+	t.load(t.parent.layout, t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
 	t.observeKeys()
 	d.store.mutex.Unlock()
 	t.cause = largeFillOverload
@@ -143,7 +143,7 @@ func (t *tableRead) waitForLargeCall(call *largeCall) bool {
 	d, batch := t.route.dataset, &lookup.Batch{}
 	var tasks []*keyTask
 	d.store.mutex.Lock()
-	t.load(t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
+	t.load(t.parent.layout, t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
 	t.observeKeys()
 	for i := range t.tasks {
 		if answer, isFound := call.answers[string(t.tasks[i].item.Key)]; isFound && t.tasks[i].needsFill() {
@@ -180,7 +180,7 @@ func (t *tableRead) fetchLargeValues(expectedBytes int) map[string]lookup.Answer
 	batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{Definition: d.request.Definition}}
 	var tasks []*keyTask
 	d.store.mutex.Lock()
-	t.load(t.route, p.batch, c.env.Clock.Now())
+	t.load(p.layout, t.route, p.batch, c.env.Clock.Now())
 	// Another read may have stored the values meanwhile.
 	isTerminated := t.observeKeys().isTerminated
 	for i := range t.tasks {

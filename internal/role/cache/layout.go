@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -17,8 +18,10 @@ import (
 type layout struct {
 	config    *config.Config
 	placement *topology.Map
-	self      topology.Node
-	store     *store
+	// settings is a version that config and the node's credentials include.
+	settings freshness.SettingsVersion
+	self     topology.Node
+	store    *store
 	// datasets starts with that of the base tables.
 	datasets []*dataset
 	// tables is indexed as config.Tables.
@@ -79,15 +82,25 @@ func (l *layout) findTableRoute(batch *lookup.Batch, item *lookup.Item) *tableRo
 	return nil
 }
 
+// selectSettings returns the oldest settings under which a cache checks or labels the answers of batch.
+func (l *layout) selectSettings(batch *lookup.Batch) freshness.SettingsVersion {
+	if batch.Settings == (freshness.SettingsVersion{}) {
+		return l.settings
+	}
+	return l.settings.Intersect(batch.Settings)
+}
+
 func (l *layout) getBaseDataset() *dataset { return l.datasets[0] }
 
 // updateLayout publishes the layout of new settings, and starts and stops streams to match.
-func (c *Cache) updateLayout(configuration *config.Config, placement *topology.Map) error {
+func (c *Cache) updateLayout(
+	configuration *config.Config, placement *topology.Map, settings freshness.SettingsVersion,
+) error {
 	previous := c.layout.Load()
 	next := previous
-	if configuration != previous.config || placement != previous.placement {
+	if configuration != previous.config || placement != previous.placement || settings != previous.settings {
 		var err error
-		if next, err = c.buildLayout(previous, configuration, placement); err != nil {
+		if next, err = c.buildLayout(previous, configuration, placement, settings); err != nil {
 			return err
 		}
 		c.layout.Store(next)
@@ -109,8 +122,13 @@ func (c *Cache) updateLayout(configuration *config.Config, placement *topology.M
 }
 
 // buildLayout keeps each dataset of previous whose slots, definition and memory are unchanged.
-func (c *Cache) buildLayout(previous *layout, configuration *config.Config, placement *topology.Map) (*layout, error) {
-	next := &layout{config: configuration, placement: placement, self: c.env.FindSelf(placement), store: previous.store}
+func (c *Cache) buildLayout(
+	previous *layout, configuration *config.Config, placement *topology.Map, settings freshness.SettingsVersion,
+) (*layout, error) {
+	next := &layout{
+		config: configuration, placement: placement, settings: settings, self: c.env.FindSelf(placement),
+		store: previous.store,
+	}
 	if next.store == nil || configuration.Cache.MaxMemory != previous.config.Cache.MaxMemory {
 		var err error
 		if next.store, err = newStore(c.env, configuration.Cache.MaxMemory); err != nil {

@@ -24,7 +24,7 @@ var computationTimeout = failure{lookup.CodeDeadlineExceeded, "the read's deadli
 // on a worker.
 func (t *tableRead) startComputation() {
 	p, view, r := t.parent, t.route.View, &t.rows
-	t.load(t.route, p.batch, p.startedAt)
+	t.load(p.layout, t.route, p.batch, p.startedAt)
 	// Inputs that have to be escalated are all read at one index.
 	isEscalated := !t.isOnTarget(t.progress.Newest.Moment) && !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots)
 	for i := range t.tasks {

@@ -19,7 +19,7 @@ type failure struct {
 // fail is not started, so that a refusal costs no more than a hit; cause is then set.
 func (s *tableState) planAction(current *layout, observed situation, cause *failure) action {
 	age := s.progress.ComputeAge(s.now)
-	observed.isStreamUsable = age <= max(s.targetAge, s.limits.MaxStale) && s.progress.Position > 0
+	observed.isStreamUsable = (s.isOnTarget(s.progress.Newest.Moment) || age <= s.limits.MaxStale) && s.progress.Position > 0
 	observed.isStreamCurrent = age <= current.currentAge
 	// A path whose budget is below the duration of a read must not take the wait from the others.
 	observed.isStreamWithinBudgets = age <= max(current.config.Paths[0].Limits.Budget, min(s.route.Path.Limits.Budget, lookup.MaxDuration))
@@ -63,6 +63,10 @@ func (s *tableState) applyPolicy(batch *lookup.Batch, item *lookup.Item, cause f
 		if status == freshness.StatusDegraded && !batch.IsPinned {
 			s.route.counters.add(stripeIndex, counterDegraded, 1)
 		}
+		if item.Moment.IsUnverified() && !batch.IsPinned {
+			// Its age can be below the budget, of which nothing may count as a TTL.
+			item.Limits.Budget = 0
+		}
 		return
 	}
 	next := refusal{moment: item.Moment, cause: cause, outcome: s.refusal.outcome}
@@ -84,6 +88,9 @@ func (s *tableState) describeRefusal(refused refusal) failure {
 	age := "unknown"
 	if refused.moment != freshness.UnknownMoment {
 		age = refused.moment.ComputeAge(s.now).Round(time.Millisecond).String()
+	}
+	if refused.moment.IsUnverified() {
+		age = "unverified"
 	}
 	code, prefix, details := lookup.CodeBudgetExceeded, "freshness budget exceeded", ""
 	if s.limits.MaxStale > 0 {

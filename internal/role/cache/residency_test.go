@@ -68,7 +68,7 @@ func TestPinnedReadNeedsNoFillForRewoundKeys(t *testing.T) {
 		}
 		current.store.mutex.Lock()
 		defer current.store.mutex.Unlock()
-		read.load(current.findTableRoute(batch, &batch.Items[0]), batch, now)
+		read.load(current, current.findTableRoute(batch, &batch.Items[0]), batch, now)
 		require.False(t, read.observeKeys().needsFill, "a fill that joins no lease is never resumed")
 		require.Equal(t, "1", string(batch.Items[1].Value))
 	})

@@ -82,7 +82,7 @@ func (r *readState) findTableState(item *lookup.Item) *tableState {
 	}
 	r.tables = slices.Grow(r.tables, 1)[:len(r.tables)+1]
 	state := &r.tables[len(r.tables)-1]
-	state.load(route, r.batch, r.now)
+	state.load(r.layout, route, r.batch, r.now)
 	return state
 }
 

@@ -24,6 +24,7 @@ type tableState struct {
 	base       freshness.Watermark
 	now        clock.Time
 	limits     freshness.Limits
+	settings   freshness.SettingsVersion
 	// targetAge is the largest age of an answer that needs no further work.
 	targetAge time.Duration
 	// No moment from onTargetMoment on exceeds targetAge. It saves computing the age of each hit.
@@ -44,12 +45,17 @@ func (d *dataset) loadProgress() *freshness.Progress {
 
 // load reads the progress before the generation. In the other order, an entry from before a gap could get
 // a position from after it.
-func (s *tableState) load(route *tableRoute, batch *lookup.Batch, now clock.Time) {
+func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batch, now clock.Time) {
 	*s = tableState{route: route, now: now, limits: route.Path.Limits.TightenBudget(batch.Budget), progress: route.dataset.loadProgress()}
 	s.generation, s.group = route.dataset.generation.Load(), batch.Scope.SelectGroup(route.Index, route.View != nil)
 	// A table may have been unavailable at any index before the generation.
 	s.status.index = freshness.CommitIndex(route.dataset.minValidFrom.Load())
 	s.status.index = max(s.status.index, route.dataset.tracker.GetLineage().ComputeMinValidFrom(s.progress.Position))
+	if s.settings = current.selectSettings(batch); !s.progress.IsUsableUnder(s.settings) {
+		s.progress = &freshness.Progress{Position: s.progress.Position}
+	} else if s.progress.Unverified.Moment != freshness.UnknownMoment && s.needsUnverifiedAge() {
+		s.progress = s.progress.SelectUnverified()
+	}
 	if batch.IsPinned {
 		// The first round has established the age.
 		s.targetAge = freshness.UnknownAge
@@ -61,8 +67,25 @@ func (s *tableState) load(route *tableRoute, batch *lookup.Batch, now clock.Time
 	}
 }
 
+// needsUnverifiedAge is false while the verified age allows a label, because only that one cannot omit a freeze.
+func (s *tableState) needsUnverifiedAge() bool {
+	maxStale := s.limits.MaxStale
+	return maxStale > 0 && s.progress.ComputeAge(s.now) > maxStale-min(maxStale/16, lookup.MaxDuration)
+}
+
 func (s *tableState) isOnTarget(moment freshness.Moment) bool {
-	return moment >= s.onTargetMoment || moment.ComputeAge(s.now) <= s.targetAge
+	return moment >= s.onTargetMoment || moment.IsVerified() && moment.ComputeAge(s.now) <= s.targetAge
+}
+
+// mayUseStamp reports whether an answer may have the Moment of the fill or the escalation that returned entry.
+func (s *tableState) mayUseStamp(entry *entrytable.Entry) bool {
+	c, maxAge := s.route.dataset.cache, max(s.limits.Budget, s.limits.MaxStale)
+	// A stored entry was escalated by another read, possibly under later settings.
+	if isStored := entry.Generation != 0; isStored && !s.settings.Covers(c.layout.Load().settings) {
+		return false
+	}
+	return c.env.Freezes.FilterMoment(entry.Moment) != freshness.UnknownMoment &&
+		(!s.progress.Newest.Moment.IsUnverified() || entry.Moment.ComputeAge(s.now) <= maxAge)
 }
 
 // answerItem answers item from an entry that is valid through the stream's position and knownIndex. The
@@ -75,7 +98,7 @@ func (s *tableState) answerItem(item *lookup.Item, entry *entrytable.Entry, know
 	}
 	validFrom := max(entry.ValidFrom, s.status.index)
 	asOf, moment, _ := s.progress.ComputeStamp(s.base, validFrom, item.Floor)
-	if entry.Moment > moment && !s.isOnTarget(moment) && s.route.dataset.cache.env.Freezes.FilterMoment(entry.Moment) != freshness.UnknownMoment {
+	if entry.Moment > moment && !s.isOnTarget(moment) && s.mayUseStamp(entry) {
 		asOf, moment = max(asOf, entry.AsOf), entry.Moment
 	}
 	item.State, item.Found, item.Limits = lookup.StateAnswered, entry.Found, s.limits

@@ -13,7 +13,9 @@ type streamStatus struct {
 	Position freshness.CommitIndex `json:"position"`
 	// AgeMilliseconds is null while the age is unknown.
 	AgeMilliseconds *int64 `json:"age_ms"`
-	WindowBytes     int    `json:"window_bytes"`
+	// IsAgeUnverified says that the age may omit a freeze of an upstream, so that no answer is fresh.
+	IsAgeUnverified bool `json:"is_age_unverified,omitempty"`
+	WindowBytes     int  `json:"window_bytes"`
 }
 
 // GetStatus implements environment.Role. The cache is ready once its base stream has a known age: a
@@ -46,6 +48,7 @@ func (d *dataset) describeStream() streamStatus {
 	if age := progress.ComputeAge(d.cache.env.Clock.Now()); age != freshness.UnknownAge {
 		described.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(age))
 	}
+	described.IsAgeUnverified = progress.Newest.Moment.IsUnverified()
 	if follower != nil {
 		if node := follower.GetUpstream(); node != nil {
 			described.Upstream = node.Name

@@ -73,7 +73,7 @@ func (t *tableRead) advance() {
 func (t *tableRead) takeAction() {
 	p, d := t.parent, t.route.dataset
 	d.store.mutex.Lock()
-	t.load(t.route, p.batch, p.cache.env.Clock.Now())
+	t.load(p.layout, t.route, p.batch, p.cache.env.Clock.Now())
 	next := t.planAction(p.layout, t.observeKeys(), &t.cause)
 	if next == actionFill && t.needsLargeFill() {
 		d.store.mutex.Unlock()

@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -52,7 +53,8 @@ func New(t testing.TB, network wire.Network, placement *topology.Map, name strin
 		FileSystem: vfs.NewCrashableMem(), DataDirectory: "/",
 		VolatileFileSystem: vfs.NewMem(), VolatileDirectory: "/",
 		Config: watch.NewValue(configuration), Topology: watch.NewValue(placement), InjectedLag: watch.NewValue(time.Duration(0)),
-		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name), Metrics: prometheus.NewRegistry(),
+		SettingsVersion: watch.NewValue(freshness.SettingsVersion{}),
+		Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name), Metrics: prometheus.NewRegistry(),
 	}
 	return env
 }

@@ -66,7 +66,7 @@ func (d *Detector) WatchRevocation() <-chan struct{} {
 // IsRevoked reports whether a watermark of moment can predate the last RevokeWatermarks. Unlike one from before a
 // freeze, it is not valid with a newly measured age either.
 func (d *Detector) IsRevoked(moment freshness.Moment) bool {
-	return moment <= freshness.Moment(d.revokedAt.Load())
+	return moment.GetNominal() <= freshness.Moment(d.revokedAt.Load())
 }
 
 func (d *Detector) invalidateThrough(now clock.Time) { raiseMoment(&d.detectedAt, now) }
@@ -86,7 +86,7 @@ func (d *Detector) GetDetectionMoment() freshness.Moment {
 
 // FilterMoment returns freshness.UnknownMoment for a moment whose age may omit a freeze.
 func (d *Detector) FilterMoment(moment freshness.Moment) freshness.Moment {
-	if moment <= d.GetDetectionMoment() {
+	if moment.GetNominal() <= d.GetDetectionMoment() {
 		return freshness.UnknownMoment
 	}
 	return moment
@@ -94,15 +94,16 @@ func (d *Detector) FilterMoment(moment freshness.Moment) freshness.Moment {
 
 // IsInvalid reports whether the age of watermark may omit a freeze.
 func (d *Detector) IsInvalid(watermark *freshness.Watermark) bool {
-	return watermark.Moment != freshness.UnknownMoment && max(watermark.Moment, watermark.ProbedAt) <= d.GetDetectionMoment()
+	return watermark.Moment != freshness.UnknownMoment && max(watermark.Moment.GetNominal(), watermark.ProbedAt) <= d.GetDetectionMoment()
 }
 
 // FilterProgress returns progress without its invalid watermarks.
 func (d *Detector) FilterProgress(progress *freshness.Progress) *freshness.Progress {
 	switch {
+	case d.GetDetectionMoment() == freshness.UnknownMoment:
 	case d.IsInvalid(&progress.Newest):
 		return &freshness.Progress{Position: progress.Position}
-	case d.IsInvalid(&progress.HeldBack):
+	case d.IsInvalid(&progress.HeldBack) || d.IsInvalid(&progress.Unverified):
 		return &freshness.Progress{Position: progress.Position, Newest: progress.Newest, HeldBack: progress.Newest}
 	}
 	return progress

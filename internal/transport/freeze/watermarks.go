@@ -7,18 +7,15 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
-// Watermarks holds a node's newest watermark of each dataset, which may be from before its restart. It is what a
+// Watermarks holds a node's newest verified watermark of each dataset, which may be from before its restart. It is what a
 // stream knows of an upstream that may have been frozen. The zero value is ready for concurrent use.
 type Watermarks struct {
 	mutex     sync.Mutex
 	byDataset map[string]freshness.Watermark
 }
 
-// Store ignores a watermark whose Moment is unknown.
+// Store replaces the watermark of dataset.
 func (w *Watermarks) Store(dataset string, watermark freshness.Watermark) {
-	if watermark.Moment == freshness.UnknownMoment {
-		return
-	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.byDataset == nil {

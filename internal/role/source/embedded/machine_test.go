@@ -358,7 +358,7 @@ func TestTimelineWithholdsExpiry(t *testing.T) {
 func TestWatermarkWaitsForItsLogIndex(t *testing.T) {
 	queue := watermarkQueue{tracker: freshness.NewTracker(0)}
 	queue.recordApplied(4, 40)
-	queue.addConfirmation(confirmation{logIndex: 6, watermark: freshness.Watermark{Moment: freshness.NewMoment(100)}})
+	queue.addConfirmation(confirmation{logIndex: 6, moment: freshness.NewMoment(100)})
 	queue.recordApplied(5, 50)
 	require.Equal(t, freshness.Progress{Position: 50}, *queue.tracker.Load())
 	queue.recordApplied(6, 60)

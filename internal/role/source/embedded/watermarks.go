@@ -26,11 +26,10 @@ type watermarkQueue struct {
 	unapplied    []confirmation
 }
 
-// confirmation says that every write acknowledged before the Moment of watermark is in the log through logIndex.
+// confirmation says that every write acknowledged before moment is in the log through logIndex.
 type confirmation struct {
 	logIndex uint64
-	// watermark has no Index until logIndex is applied.
-	watermark freshness.Watermark
+	moment   freshness.Moment
 }
 
 func (q *watermarkQueue) addConfirmation(confirmed confirmation) {
@@ -48,18 +47,15 @@ func (q *watermarkQueue) recordApplied(appliedIndex uint64, position freshness.C
 }
 
 func (q *watermarkQueue) publishProgress() {
-	var newest freshness.Watermark
+	var newest freshness.Moment
 	q.unapplied = slices.DeleteFunc(q.unapplied, func(confirmed confirmation) bool {
 		if confirmed.logIndex > q.appliedIndex {
 			return false
 		}
-		if confirmed.watermark.Moment > newest.Moment {
-			newest = confirmed.watermark
-		}
+		newest = max(newest, confirmed.moment)
 		return true
 	})
-	newest.Index = q.position
-	q.tracker.Advance(q.position, newest)
+	q.tracker.IssueWatermark(q.position, newest)
 }
 
 // confirmWatermarks starts a confirmation every watermarkInterval, without waiting for earlier ones.
@@ -88,11 +84,10 @@ func (d *Database) confirmWatermark(ctx context.Context) {
 	defer cancel()
 	// The clock is read first: a write acknowledged before this reading is committed before the quorum answers.
 	startedAt := d.env.Clock.Now()
-	watermark := freshness.NewWatermark(0, freshness.NewMoment(startedAt), startedAt, d.env.Clock.ReadWallTime())
 	logIndex, err := d.node.ConfirmReadIndex(ctx)
 	if err != nil {
 		return
 	}
 	d.latencies.recordConfirmation(d.env.Clock.Now().Sub(startedAt))
-	d.watermarks.addConfirmation(confirmation{logIndex: logIndex, watermark: watermark})
+	d.watermarks.addConfirmation(confirmation{logIndex: logIndex, moment: freshness.NewMoment(startedAt)})
 }

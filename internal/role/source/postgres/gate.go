@@ -137,8 +137,7 @@ func (g *gate) publishWatermark(ctx context.Context, lsn pglogrepl.LSN, moment f
 			return err
 		}
 	}
-	index := g.GetPosition()
-	g.GetTracker().Advance(index, freshness.NewWatermark(index, limitedMoment, g.env.Clock.Now(), g.env.Clock.ReadWallTime()))
+	g.GetTracker().IssueWatermark(g.GetPosition(), limitedMoment)
 	g.isServing.Store(true)
 	g.observeHeartbeat("published", moment)
 	return nil

@@ -1,0 +1,50 @@
+package stream
+
+import (
+	"time"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+)
+
+// minUnverifiedAge is the age below which an unverified watermark is ignored. In a healthy cluster a verified one
+// follows sooner, so no answer is labeled there. In an outage upstream repeats its last one.
+const minUnverifiedAge = time.Second
+
+// publishProgress advances the Tracker to position, with what the node may use of received.
+func (f *Follower) publishProgress(position freshness.CommitIndex, received freshness.Watermark) {
+	if received.Moment.IsUnverified() {
+		now := f.env.Clock.Now()
+		isVerifiedOneDue := received.Moment.ComputeAge(now) < minUnverifiedAge
+		if saved := f.confirmSavedWatermark(received); !isVerifiedOneDue || saved.Moment.ComputeAge(now) < minUnverifiedAge {
+			f.advanceTracker(position, saved)
+		}
+		if isVerifiedOneDue {
+			received = freshness.Watermark{}
+		}
+	}
+	f.advanceTracker(position, received)
+	if newest := f.Tracker.Load().Newest; newest.Moment.IsVerified() {
+		f.env.Freezes.Watermarks.Store(f.Request.Dataset, newest)
+	}
+}
+
+// advanceTracker ignores a watermark of settings that the node lacks. Upstream repeats its newest one.
+func (f *Follower) advanceTracker(position freshness.CommitIndex, watermark freshness.Watermark) {
+	if !f.env.SettingsVersion.Load().Covers(watermark.Settings) {
+		watermark = freshness.Watermark{}
+	}
+	f.Tracker.Advance(position, watermark)
+}
+
+// confirmSavedWatermark returns a verified watermark for a Tracker that has none, as after a restart, or zero. It
+// states no more than either the saved one or unverified does, so a wrong file alone never lowers an age.
+func (f *Follower) confirmSavedWatermark(unverified freshness.Watermark) freshness.Watermark {
+	saved := f.env.Freezes.Watermarks.Load(f.Request.Dataset)
+	if f.Tracker.Load().Newest.Moment.IsVerified() || !saved.Moment.IsVerified() || f.env.Freezes.IsInvalid(&saved) {
+		return freshness.Watermark{}
+	}
+	return freshness.Watermark{
+		Index: max(saved.Index, unverified.Index), Moment: min(saved.Moment, unverified.Moment.GetNominal()),
+		ID: saved.ID, ProbedAt: unverified.ProbedAt, Settings: saved.Settings.Merge(unverified.Settings),
+	}
+}
