@@ -79,10 +79,8 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 			if err := s.sendPending(ctx, holdsWatermark); err != nil {
 				return err
 			}
-			if progress.Unverified != progress.Newest {
-				if err := s.sendOtherWatermark(progress.Unverified); err != nil {
-					return err
-				}
+			if err := s.sendOtherWatermark(progress.Unverified); err != nil {
+				return err
 			}
 			sentPeriod, keepAliveAt = period, time.Now().Add(keepAliveInterval)
 		case !hasAdvanced:
@@ -132,9 +130,9 @@ func (s *publication) sendPending(ctx context.Context, holdsWatermark bool) erro
 	return s.sendOtherWatermark(s.tracker.FindWatermark(segment.Through))
 }
 
-// sendOtherWatermark follows the frame of the pending changes. It sends other, unless that is zero.
+// sendOtherWatermark follows the frame of the pending changes. It sends other, unless that is zero or was in that frame.
 func (s *publication) sendOtherWatermark(other freshness.Watermark) error {
-	if other.Moment == freshness.UnknownMoment {
+	if other.Moment == freshness.UnknownMoment || other == s.watermark {
 		return nil
 	}
 	defer func(newest freshness.Watermark) { s.watermark = newest }(s.watermark)
