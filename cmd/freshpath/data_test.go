@@ -138,6 +138,23 @@ func TestImportAndExport(t *testing.T) {
 	require.Equal(t, map[string]string{"price:a": "-1"}, c.exportRows(rowfile.FormatJSONLines, "--table price"))
 }
 
+func TestImportDropsAndAddsNoRow(t *testing.T) {
+	t.Parallel()
+	c, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
+	commandLine := "import --format csv --key price:$sku --value cents --checkpoint-dir " + t.TempDir() + " "
+	c.requireSuccess(commandLine + writeFile(t, "sku,cents\na,1\nsku,cents\nb,2\n\ufeffsku,cents\nc,3\n"))
+	expected := map[string]string{"price:a": "1", "price:b": "2", "price:c": "3"}
+	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
+
+	feedFile := writeFile(t, "sku\ttitle\tcents\na\t\"Harvest blend tea, 20 ba\t349\nb\tRye\t210\nc\tPizza 12\"\t899\n")
+	c.requireFailure(commandLine+feedFile, "line 2: a field starts with a quote")
+	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
+	c.requireSuccess(commandLine + feedFile + " --quotes literal")
+	c.requireSuccess(commandLine + writeFile(t, "sku\ttitle\tcents\nd\tPizza 14\"\t999\n"))
+	expected = map[string]string{"price:a": "349", "price:b": "210", "price:c": "899", "price:d": "999"}
+	require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
+}
+
 func TestResumedImportFencesLastTransactionOfKilledRun(t *testing.T) {
 	c, client := startDataCluster(t, 1, writeFile(t, dataConfig))
 	arguments, expected := writeShelves(t, 5000)

@@ -43,6 +43,7 @@ type importCommand struct {
 	Value         string            `default:"value" help:"The column of the value." placeholder:"COLUMN"`
 	Encoding      string            `help:"Such as windows-1252 (default: UTF-8, or what a byte order mark says)."`
 	Spaces        rowfile.SpaceRule `enum:"keep,trim," default:"" help:"keep or trim the white space around a CSV value (default: report the row)."`
+	Quotes        rowfile.QuoteRule `enum:"enclose,literal," default:"" help:"Whether quotes enclose CSV fields or are literal (default: as the file shows)."`
 	DryRun        bool              `help:"Check every row, and write nothing."`
 	Resume        bool              `help:"Skip the rows that an interrupted import of the same content has committed."`
 	CheckpointDir string            `help:"Where an import records its progress (default: freshpath in the user's cache directory)." placeholder:"DIRECTORY"`
@@ -79,7 +80,11 @@ func (c *importCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { _ = input.Close() }()
-	if err := plan.checkRows(ctx, input, cfg); err != nil {
+	plan.options.Quotes = c.Quotes
+	if plan.options.Quotes, err = rowfile.DetectQuotes(input.newReader(), plan.options); err == nil {
+		err = plan.checkRows(ctx, input, cfg)
+	}
+	if err != nil {
 		return fmt.Errorf("nothing was imported from %s:\n%w", c.File, err)
 	}
 	if c.DryRun {

@@ -1,9 +1,7 @@
 package rowfile
 
 import (
-	"bufio"
 	"cmp"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -22,10 +20,12 @@ var quotedText = regexp.MustCompile(`"[^"]*"`)
 
 // csvHeader is the first line that names every required column.
 type csvHeader struct {
-	line      int
-	separator rune
-	// isPadded says that spaces surround the separators, and so are not part of a field.
-	isPadded bool
+	csvDialect
+	line int
+	// titles are the lines above it that are not blank.
+	titles []string
+	// isQuoted says that quotes enclose a name.
+	isQuoted bool
 	// names omits the empty fields at the end of the line, which fieldCount includes.
 	names      []string
 	fieldCount int
@@ -33,83 +33,107 @@ type csvHeader struct {
 	rowFieldCount int
 }
 
-func (m *mapping) parseHeader(text string, separator rune) (header csvHeader, isHeader bool) {
-	reader := csv.NewReader(strings.NewReader(text))
-	reader.Comma, reader.TrimLeadingSpace = separator, separator != '\t'
-	fields, err := reader.Read()
-	if err != nil {
-		return header, false
+func (h *csvHeader) fitsFields(fields []string) bool {
+	return len(fields) >= len(h.names) && len(fields) <= h.fieldCount
+}
+
+func (h *csvHeader) isTitle(record *csvRecord) bool {
+	return len(record.lines) == 1 && slices.Contains(h.titles, trimLineEnding(record.lines[0]))
+}
+
+// parseNames returns nil unless fields name every required column.
+func (m *mapping) parseNames(fields []string) (names []string) {
+	lacksColumn := func(name string) bool {
+		return !slices.ContainsFunc(fields, func(field string) bool {
+			field = strings.TrimSpace(field)
+			return strings.EqualFold(field, name) || strings.EqualFold(field, name+base64Suffix)
+		})
 	}
-	header = csvHeader{separator: separator, fieldCount: len(fields), isPadded: strings.Contains(quotedText.ReplaceAllString(text, "x"), string(separator)+" ")}
+	if lacksColumn(m.ValueColumn) || slices.ContainsFunc(m.keyColumns, lacksColumn) {
+		return nil
+	}
 	for len(fields) > 0 && !hasText(fields[len(fields)-1]) {
 		fields = fields[:len(fields)-1]
 	}
 	for _, field := range fields {
-		header.names = append(header.names, normalizeName(field))
+		names = append(names, normalizeName(field))
 	}
-	return header, !slices.ContainsFunc(append([]string{m.ValueColumn}, m.keyColumns...), func(name string) bool {
-		return !slices.Contains(header.names, name) && !slices.Contains(header.names, name+base64Suffix)
-	})
+	return names
 }
 
-func (m *mapping) findHeader(input *bufio.Reader) (csvHeader, error) {
-	var firstText string
+// parseHeader returns no names unless text is a header with separator.
+func (m *mapping) parseHeader(text, separator string) csvHeader {
+	dialect := csvDialect{separator: separator, isPadded: true, quotes: m.Quotes}
+	record := dialect.splitLine(text)
+	if record.quoteError != nil {
+		return csvHeader{}
+	}
+	dialect.isPadded = strings.Contains(quotedText.ReplaceAllString(text, "x"), separator+" ")
+	return csvHeader{
+		csvDialect: dialect, names: m.parseNames(record.fields), fieldCount: len(record.fields),
+		isQuoted: strings.Contains(text, `"`) && !record.hasBareQuote,
+	}
+}
+
+func (m *mapping) findHeader(lines *lineReader) (csvHeader, error) {
+	var titles []string
 	for line := 1; line <= maxTitleLines+1; line++ {
-		text, err := input.ReadString('\n')
+		text, err := lines.readLine()
 		if err != nil && !errors.Is(err, io.EOF) {
-			return csvHeader{}, fmt.Errorf("line %d: %w", line, err)
+			return csvHeader{}, err
 		}
-		if text = strings.TrimRight(text, "\r\n"); strings.Contains(text, "\r") {
+		if text = strings.TrimRight(strings.TrimPrefix(text, utf8Mark), "\r\n"); strings.Contains(text, "\r") {
 			return csvHeader{}, fmt.Errorf("line %d has a carriage return without a line feed; save the file with LF or CRLF line ends", line)
 		}
 		for _, separator := range separators {
-			if header, isHeader := m.parseHeader(text, separator); isHeader {
-				header.line = line
+			if header := m.parseHeader(text, string(separator)); header.names != nil {
+				header.line, header.titles = line, titles
 				return header, nil
 			}
 		}
-		if firstText == "" {
-			firstText = text
+		if hasText(text) {
+			titles = append(titles, text)
 		}
 	}
 	return csvHeader{}, fmt.Errorf("no header names the columns %q of the key and %q of the value; the file starts with %.80q; --key and --value select other columns",
-		m.keyColumns, m.ValueColumn, firstText)
+		m.keyColumns, m.ValueColumn, cmp.Or(titles...))
 }
 
-func (m *mapping) readCSV(input io.Reader, visit func(Row) error) error {
-	endings := &lineEndings{input: input, firstLine: 1}
-	limiter := &rowLimiter{input: endings}
-	// csv.NewReader continues on a bufio.Reader where findHeader has stopped.
-	buffered := bufio.NewReader(limiter)
-	header, err := m.findHeader(buffered)
+// readCSV skips the header and the titles wherever they are repeated, as in concatenated files.
+func (m *mapping) readCSV(lines *lineReader, visit func(Row) error) error {
+	header, err := m.findHeader(lines)
 	if err != nil {
 		return err
 	}
-	reader := csv.NewReader(buffered)
-	reader.Comma, reader.TrimLeadingSpace, reader.FieldsPerRecord, reader.ReuseRecord = header.separator, header.isPadded && header.separator != '\t', -1, true
-	for line := header.line; ; {
-		limiter.byteCount = 0
-		endings.discardBefore(line)
-		fields, err := reader.Read()
-		var row Row
-		if parseError, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
-			line = header.line + parseError.StartLine
-			row = Row{Line: line, Err: fmt.Errorf("%w; put such a field in quotes, and double the quotes inside it", parseError.Err)}
-		} else if errors.Is(err, io.EOF) {
+	// titleLine is that of the previous row, if the file has titles and that row has no value.
+	titleLine := 0
+	for record := new(csvRecord); ; {
+		if err := header.readRecord(lines, record); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("after line %d: %w", line, err)
-		} else {
-			recordLine, _ := reader.FieldPos(0)
-			line = header.line + recordLine
-			if !slices.ContainsFunc(fields, hasText) {
-				continue
-			}
-			for i, field := range fields {
-				fieldLine, _ := reader.FieldPos(i)
-				fields[i] = endings.restoreCarriageReturns(field, header.line+fieldLine)
-			}
-			row = m.buildCSVRow(line, &header, fields)
+			return err
+		}
+		row := Row{Line: record.line}
+		switch names := m.parseNames(record.fields); {
+		case record.quoteError == nil && !slices.ContainsFunc(record.fields, hasText):
+			continue
+		case header.isTitle(record):
+			titleLine = 0
+			continue
+		case record.quoteError != nil:
+			row.Err = record.quoteError
+		case names == nil:
+			row = m.buildCSVRow(record.line, &header, record.fields)
+		case !slices.Equal(names, header.names):
+			row.Err = fmt.Errorf("this header has other columns than that on line %d; import each part by itself", header.line)
+		case titleLine != 0:
+			row.Err = fmt.Errorf("line %d above this repeated header can be a title or a row; delete the header, "+
+				"and that line if it is a title", titleLine)
+		default:
+			continue
+		}
+		if titleLine = 0; len(header.titles) > 0 && row.Err == nil && len(row.Value) == 0 {
+			titleLine = row.Line
 		}
 		if err := visit(row); err != nil {
 			return err

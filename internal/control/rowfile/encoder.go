@@ -10,6 +10,8 @@ import (
 	"unicode/utf8"
 )
 
+var exportColumns = []string{"key", "value", "version", "key" + base64Suffix, "value" + base64Suffix}
+
 // Encoder writes rows that ReadRows reads with the columns key and value.
 type Encoder struct {
 	csv  *csv.Writer
@@ -20,7 +22,7 @@ type Encoder struct {
 func NewEncoder(output io.Writer, format Format) (*Encoder, error) {
 	if format == FormatCSV {
 		e := &Encoder{csv: csv.NewWriter(output)}
-		return e, e.csv.Write([]string{"key", "value", "version", "key" + base64Suffix, "value" + base64Suffix})
+		return e, e.csv.Write(exportColumns)
 	}
 	e := &Encoder{json: json.NewEncoder(output)}
 	e.json.SetEscapeHTML(false)

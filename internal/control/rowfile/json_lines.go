@@ -1,7 +1,6 @@
 package rowfile
 
 import (
-	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,22 +13,18 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/jsontext"
 )
 
-func (m *mapping) readJSONLines(input io.Reader, visit func(Row) error) error {
-	limiter := &rowLimiter{input: input}
-	lines := bufio.NewReader(limiter)
-	for line := 1; ; line++ {
-		limiter.byteCount = 0
-		text, readErr := lines.ReadString('\n')
-		if readErr != nil && !errors.Is(readErr, io.EOF) {
-			return fmt.Errorf("line %d: %w", line, readErr)
+func (m *mapping) readJSONLines(lines *lineReader, visit func(Row) error) error {
+	for {
+		text, err := lines.readLine()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
 		}
-		if text = strings.TrimSpace(text); text != "" {
-			if err := visit(m.buildJSONRow(line, text)); err != nil {
+		if text = strings.TrimSpace(strings.TrimPrefix(text, utf8Mark)); text != "" {
+			if err := visit(m.buildJSONRow(lines.lineCount, text)); err != nil {
 				return err
 			}
-		}
-		if readErr != nil {
-			return nil
 		}
 	}
 }

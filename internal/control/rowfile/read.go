@@ -47,6 +47,8 @@ type Options struct {
 	ValueColumn string
 	// Spaces applies to a CSV value that starts or ends with white space.
 	Spaces SpaceRule
+	// Quotes applies to CSV. DetectQuotes finds it.
+	Quotes QuoteRule
 }
 
 // SpaceRule says what white space around a value means. With the zero value it is an error, unless the
@@ -67,13 +69,24 @@ type Row struct {
 	Err        error
 }
 
-// ReadRows calls visit, which may keep its argument, for each row that is not blank. It returns the
-// first error of visit, or one that makes the rest of the file unreadable.
+// ReadRows calls visit, which may keep its argument, for each row that is neither blank nor a header.
+// It returns the first error of visit, or one that makes the rest of the file unreadable.
 func ReadRows(input io.Reader, options Options, visit func(Row) error) error {
+	m, lines, err := openFile(input, options)
+	if err != nil {
+		return err
+	}
+	if options.Format == FormatCSV {
+		return m.readCSV(lines, visit)
+	}
+	return m.readJSONLines(lines, visit)
+}
+
+func openFile(input io.Reader, options Options) (*mapping, *lineReader, error) {
 	m := &mapping{Options: options}
 	text, err := m.decodeInput(input)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	os.Expand(options.KeyTemplate, func(name string) string {
 		m.keyColumns = append(m.keyColumns, normalizeName(name))
@@ -81,12 +94,9 @@ func ReadRows(input io.Reader, options Options, visit func(Row) error) error {
 	})
 	m.ValueColumn = normalizeName(m.ValueColumn)
 	if len(m.keyColumns) == 0 {
-		return fmt.Errorf("key template %q names no column, expected $name or ${name} in it", options.KeyTemplate)
+		return nil, nil, fmt.Errorf("key template %q names no column, expected $name or ${name} in it", options.KeyTemplate)
 	}
-	if options.Format == FormatCSV {
-		return m.readCSV(text, visit)
-	}
-	return m.readJSONLines(text, visit)
+	return m, newLineReader(text), nil
 }
 
 // decodeInput returns input in UTF-8. It leaves invalid UTF-8 for decodeColumn to report, where that encoding's decoder would replace it.
@@ -172,7 +182,7 @@ func (m *mapping) decodeColumn(getColumn record, name string, trimsSpace bool) (
 	return text, nil
 }
 
-// rowLimiter fails once a row has taken maxRowBytes, as one with an unclosed quote does.
+// rowLimiter fails once a line has taken maxRowBytes.
 type rowLimiter struct {
 	input     io.Reader
 	byteCount int
@@ -180,7 +190,7 @@ type rowLimiter struct {
 
 func (l *rowLimiter) Read(buffer []byte) (int, error) {
 	if l.byteCount > maxRowBytes {
-		return 0, fmt.Errorf("the row exceeds the limit of %d bytes", maxRowBytes)
+		return 0, errRowTooLong
 	}
 	count, err := l.input.Read(buffer)
 	l.byteCount += count

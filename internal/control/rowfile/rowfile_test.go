@@ -15,6 +15,9 @@ import (
 // describeRows returns "key=value" for each row, and "line N: error" for each bad one.
 func describeRows(content string, options Options) (descriptions []string, err error) {
 	options.Format, options.KeyTemplate, options.ValueColumn = cmp.Or(options.Format, FormatCSV), cmp.Or(options.KeyTemplate, "$key"), cmp.Or(options.ValueColumn, "value")
+	if options.Quotes, err = DetectQuotes(strings.NewReader(content), options); err != nil {
+		return nil, err
+	}
 	err = ReadRows(strings.NewReader(content), options, func(row Row) error {
 		if row.Err != nil {
 			descriptions = append(descriptions, fmt.Sprintf("line %d: %v", row.Line, row.Err))
@@ -54,7 +57,7 @@ func TestSavedFormsGiveTheSameRows(t *testing.T) {
 func TestBadRowsAreNamedByLine(t *testing.T) {
 	for format, rows := range map[Format]map[string]string{
 		FormatCSV: {
-			"price:a,1,99": "has no column", "price:a": `"value" is missing`, ",1": "key is empty", `price:a,{"a":1}`: "double the quotes",
+			"price:a,1,99": "has no column", "price:a": `"value" is missing`, ",1": "key is empty", `price:a,"{"a":1}"`: "double the quotes",
 			"price:a,\xe9": "--encoding", "price:a, 1": "--spaces", `price:a,"1`: "double the quotes",
 		},
 		FormatJSONLines: {
@@ -64,7 +67,7 @@ func TestBadRowsAreNamedByLine(t *testing.T) {
 	} {
 		prefix := map[Format]string{FormatCSV: "Title\nkey,value,\nprice:b,\"two\nlines\"\n", FormatJSONLines: "\n\n{\"key\":\"b\",\"value\":1}\n\n"}[format]
 		for row, expectedText := range rows {
-			descriptions, err := describeRows(prefix+row+"\n", Options{Format: format})
+			descriptions, err := describeRows(prefix+row+"\n", Options{Format: format, Quotes: QuotesEnclose})
 			require.NoError(t, err, row)
 			require.Len(t, descriptions, 2, row)
 			require.Regexp(t, "^line 5: .*"+expectedText, descriptions[1], row)
@@ -132,7 +135,7 @@ func FuzzQuotedFieldsAreExact(f *testing.F) {
 	f.Fuzz(func(t *testing.T, value, note string) {
 		value, note = strings.ToValidUTF8(value, ""), strings.ToValidUTF8(note, "")
 		row := fmt.Sprintf(`"%s",k,"%s"`, strings.ReplaceAll(note, `"`, `""`), strings.ReplaceAll(value, `"`, `""`))
-		rows, err := describeRows("Title\r\nnote,key,value\n"+row+"\r\n\n"+row, Options{Spaces: SpacesKeep})
+		rows, err := describeRows("Title\r\n\"note\",key,value\n"+row+"\r\n\n"+row, Options{Spaces: SpacesKeep})
 		require.NoError(t, err)
 		require.Equal(t, []string{"k=" + value, "k=" + value}, rows)
 	})
@@ -141,8 +144,10 @@ func FuzzQuotedFieldsAreExact(f *testing.F) {
 func TestUnreadableFilesAreRefused(t *testing.T) {
 	_, err := describeRows("id,cents\n1,2\n", Options{})
 	require.ErrorContains(t, err, `starts with "id,cents"`)
-	_, err = describeRows("key,value\na,\""+strings.Repeat(strings.Repeat("x", 1<<10)+"\n", maxRowBytes>>10), Options{})
-	require.ErrorContains(t, err, "after line 1: the row exceeds the limit")
+	rows, err := describeRows("key,value\na,\""+strings.Repeat(strings.Repeat("x", 1<<10)+"\n", maxRowBytes>>10),
+		Options{Quotes: QuotesEnclose})
+	require.NoError(t, err)
+	require.Contains(t, rows[0], "line 2: the row exceeds the limit")
 	_, err = describeRows("\n"+strings.Repeat("x", maxRowBytes+1<<16), Options{Format: FormatJSONLines})
 	require.ErrorContains(t, err, "line 2: the row exceeds the limit")
 }
