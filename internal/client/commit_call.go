@@ -31,7 +31,7 @@ func (c *Committer) callCommit(ctx context.Context, peer *routing.Peer, encodedR
 	receiver := newFirstAttempt()
 	call := commitCall{caller: caller, replies: receiver.replies, expiresAt: deadline}
 	expiry := c.convertExpiry(peer, deadline)
-	encode := func(buffer []byte) []byte { return append(expiry.AppendTo(buffer), encodedRequest...) }
+	encode := func(buffer []byte) []byte { return append(commit.AppendCallHeader(buffer, expiry), encodedRequest...) }
 	if call.id, err = caller.StartCall(wire.MethodCommit, encode, receiver.callback); err != nil {
 		return decodeCommitReply(nil, err)
 	}

@@ -103,7 +103,7 @@ func (c *Committer) sendCommit(ctx context.Context, request *commit.Request, hed
 	first := c.idleAttempts.Get().(*firstAttempt)
 	call := commitCall{caller: caller, replies: first.replies, expiresAt: retrier.deadline}
 	expiry := c.convertExpiry(peer, call.expiresAt)
-	encode := func(buffer []byte) []byte { return request.AppendTo(expiry.AppendTo(buffer)) }
+	encode := func(buffer []byte) []byte { return request.AppendTo(commit.AppendCallHeader(buffer, expiry)) }
 	var err error
 	if call.id, err = caller.StartCallWithAlarm(wire.MethodCommit, encode, first.callback, retrier.startedAt.Add(min(hedgeDelay, c.timeout))); err != nil {
 		first.callback(nil, err)

@@ -185,12 +185,15 @@ func (r *Router) describeCluster(ctx context.Context, peer *routing.Peer, knownT
 		return describeReply{err: err}
 	}
 	sentAt := r.clock.Now()
-	payload, err := caller.Call(ctx, discovery.MethodDescribe, wire.EncodeBytes([]byte(knownTag)))
+	payload, err := caller.Call(ctx, discovery.MethodDescribe, func(buffer []byte) []byte {
+		return codec.EndFields(codec.AppendBytes(buffer, knownTag))
+	})
 	if err != nil {
 		return describeReply{err: err}
 	}
 	decoder := codec.NewDecoder(payload)
-	reply := describeReply{address: peer.Address, hello: caller.Peer, moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration()), payload: decoder.ReadRemaining()}
-	reply.err = decoder.Finish()
+	reply := describeReply{address: peer.Address, hello: caller.Peer, moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration())}
+	decoder.SkipFields()
+	reply.payload, reply.err = decoder.ReadRemaining(), decoder.Finish()
 	return reply
 }

@@ -58,7 +58,7 @@ func (h *handler) serveConnection(ctx context.Context, conn *wire.Conn) {
 // serveCommit gives each commit its own Sequence, because a connection carries unrelated sessions.
 func (h *handler) serveCommit(call wire.Call, principal *security.Principal, request *commit.Request) {
 	request.HasExpiry = true
-	request.Expiry, call.Payload = commit.CutCacheTime(call.Payload)
+	request.Expiry, call.Payload = commit.CutCallHeader(call.Payload)
 	if err := request.Decode(call.Payload); err != nil {
 		call.Fail(err)
 		return
@@ -87,12 +87,14 @@ func (h *handler) serveDescribe(call wire.Call) {
 	if awaitsSettings {
 		moment = freshness.UnknownMoment
 	}
-	encoded, err := h.describer.encodeDescription(settings, string(call.Payload))
-	if err != nil {
+	decoder := codec.NewDecoder(call.Payload)
+	encoded, err := h.describer.encodeDescription(settings, decoder.ReadString())
+	decoder.SkipFields()
+	if err = errors.Join(err, decoder.Finish()); err != nil {
 		call.Fail(err)
 		return
 	}
 	call.ReplyInline(func(buffer []byte) []byte {
-		return append(codec.AppendUint(buffer, moment.ComputeAge(h.env.Clock.Now())), encoded...)
+		return append(codec.EndFields(codec.AppendUint(buffer, moment.ComputeAge(h.env.Clock.Now()))), encoded...)
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/protocol/codec"
 )
 
 var (
@@ -32,6 +34,13 @@ func TestDecodedResultDoesNotAliasPayload(t *testing.T) {
 	require.NoError(t, decoded.Decode(payload))
 	clear(payload)
 	require.Equal(t, sampleResult, decoded)
+}
+
+func TestResultOfLaterReleaseDecodes(t *testing.T) {
+	payload := (&Result{Outcome: 200, Code: 200, Reason: "reason"}).AppendTo(nil)
+	var decoded Result
+	require.NoError(t, decoded.Decode(codec.EndFields(codec.AppendBytesField(payload[:len(payload)-1], 9, "added"))))
+	require.Equal(t, Result{Outcome: OutcomeUnknown, Code: 200, Reason: "reason"}, decoded)
 }
 
 func FuzzDecode(f *testing.F) {

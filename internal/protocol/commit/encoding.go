@@ -1,12 +1,27 @@
 package commit
 
 import (
+	"math"
+
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
-// AppendTo appends the encoding of r. The Raft log stores it, so a change needs a new entry version.
+// AppendCallHeader appends what precedes the Request in a client's call: its Expiry, and codec.Fields.
+func AppendCallHeader(buffer []byte, expiry CacheTime) []byte {
+	return codec.EndFields(expiry.appendTo(buffer))
+}
+
+// CutCallHeader decodes the start of payload. request is empty if that is malformed.
+func CutCallHeader(payload []byte) (expiry CacheTime, request []byte) {
+	decoder := codec.NewDecoder(payload)
+	expiry = readCacheTime(&decoder)
+	decoder.SkipFields()
+	return expiry, decoder.GetRemaining()
+}
+
+// AppendTo appends the encoding of r. The Raft log stores it, so a change needs a cluster version.
 func (r *Request) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBytes(buffer, r.ID), r.IsFirstAttempt)
 	buffer = codec.AppendUint(appendConditions(buffer, r.Conditions), len(r.Writes))
@@ -55,21 +70,26 @@ func (r *Result) AppendTo(buffer []byte) []byte {
 	if r.Code == CodeNone && r.CacheTime == (CacheTime{}) {
 		return buffer
 	}
-	return r.CacheTime.AppendTo(codec.AppendUint(buffer, r.Code))
+	return codec.EndFields(r.CacheTime.appendTo(codec.AppendUint(buffer, r.Code)))
 }
 
-// Decode replaces the content of r, which keeps no reference to payload.
+// Decode replaces the content of r, which keeps no reference to payload. An Outcome of a later release becomes
+// OutcomeUnknown, and its Code is kept.
 func (r *Result) Decode(payload []byte) error {
 	decoder := codec.NewDecoder(payload)
 	*r = Result{
-		Outcome:      Outcome(decoder.ReadBoundedUint(uint64(OutcomeInvalid))),
+		Outcome:      Outcome(decoder.ReadBoundedUint(math.MaxUint8)),
 		Index:        freshness.ReadIndex(&decoder),
 		DeletedCount: int(decoder.ReadBoundedUint(keyspace.MaxBatchKeys)),
 		Conflicts:    readConditions(&decoder, nil),
 		Reason:       decoder.ReadString(),
 	}
 	if len(decoder.GetRemaining()) > 0 {
-		r.Code, r.CacheTime = Code(decoder.ReadBoundedUint(uint64(CodeUnauthorized))), readCacheTime(&decoder)
+		r.Code, r.CacheTime = Code(decoder.ReadBoundedUint(math.MaxUint8)), readCacheTime(&decoder)
+		decoder.SkipFields()
+	}
+	if r.Outcome > OutcomeInvalid {
+		r.Outcome = OutcomeUnknown
 	}
 	for i := range r.Conflicts {
 		r.Conflicts[i].Key = append([]byte{}, r.Conflicts[i].Key...)

@@ -41,16 +41,8 @@ func ParseCacheTime(text string) (CacheTime, error) {
 	return CacheTime{ClockID: clockID, Milliseconds: int64(milliseconds)}, nil
 }
 
-// AppendTo appends the encoding of t.
-func (t CacheTime) AppendTo(buffer []byte) []byte {
+func (t CacheTime) appendTo(buffer []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(buffer, t.ClockID), t.Milliseconds)
-}
-
-// CutCacheTime decodes the start of payload. rest is empty if that is malformed.
-func CutCacheTime(payload []byte) (t CacheTime, rest []byte) {
-	decoder := codec.NewDecoder(payload)
-	t = readCacheTime(&decoder)
-	return t, decoder.GetRemaining()
 }
 
 func readCacheTime(decoder *codec.Decoder) CacheTime {

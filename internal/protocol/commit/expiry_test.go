@@ -13,7 +13,7 @@ func FuzzParseCacheTime(f *testing.F) {
 		if expected, err := ParseCacheTime(text); err == nil {
 			parsed, err := ParseCacheTime(expected.String())
 			require.NoError(t, err)
-			decoded, rest := CutCacheTime(append(expected.AppendTo(nil), text...))
+			decoded, rest := CutCallHeader(append(AppendCallHeader(nil, expected), text...))
 			require.Equal(t, []any{expected, expected, text}, []any{parsed, decoded, string(rest)})
 		}
 	})

@@ -9,8 +9,8 @@ import (
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// MethodDescribe is a call of wire.ServiceClient. It takes the Description.Tag that the client has. The
-// reply has the age of the cache's settings, followed by its Description in JSON if that has another tag.
+// MethodDescribe is a call of wire.ServiceClient. It takes the Description.Tag that the client has, and codec.Fields.
+// The reply has the age of the cache's settings, codec.Fields, and its Description in JSON if that has another tag.
 const MethodDescribe = wire.FirstServiceMethod
 
 // LocalCacheLease is the largest age of a client's settings at which its local cache serves.
