@@ -15,7 +15,8 @@ const insertOrderSQL = `INSERT INTO storefront.orders (store_id, shopper, id, sk
 	SELECT store_id, $2, $3, sku, $5, cents, $7 FROM storefront.products WHERE store_id = $1 AND sku = $4 AND cents = $6::bigint FOR SHARE
 	ON CONFLICT DO NOTHING`
 
-// outcomeSQL runs after the commit, so its floor covers the order, or else the new price.
+// outcomeSQL runs after the commit, so its floor covers the order, or else the new price. It fails while no
+// connector confirms a floor. The order then stands, and the shopper's next submission of the form finds it.
 const outcomeSQL = `SELECT freshpath.get_floor(), EXISTS (SELECT FROM storefront.orders WHERE (store_id, shopper, id) = ($1, $2, $3))`
 
 // sqlCheckout is the checkout on PostgreSQL.

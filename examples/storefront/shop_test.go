@@ -204,6 +204,17 @@ func TestCheckoutOnPostgres(t *testing.T) {
 	})
 	require.Equal(t, 1, pgtest.Query[int](server, "SELECT count(*) FROM storefront.orders"))
 
+	// Without a floor, the order's page could miss the order, so the shop must not redirect to it.
+	form := replaceField(b.loadFirstForm(), "cents", "299")
+	_, err = b.cluster.InjectFault(t.Context(), localcluster.Action{Kind: localcluster.ActionPause, Nodes: "source"})
+	require.NoError(t, err)
+	status, page := b.load("/checkout", form)
+	require.Equal(t, http.StatusServiceUnavailable, status, page)
+	_, err = b.cluster.InjectFault(t.Context(), localcluster.Action{Kind: localcluster.ActionResume, Nodes: "source"})
+	require.NoError(t, err)
+	b.requireCheckout(form, http.StatusOK, "at $2.99 is placed.")
+	require.Equal(t, 2, pgtest.Query[int](server, "SELECT count(*) FROM storefront.orders"))
+
 	_, _, err = openShop(t.Context(), b.options, "")
 	require.ErrorIs(t, err, freshpath.ErrInvalid)
 	require.ErrorContains(t, err, "the source is PostgreSQL; write with SQL")

@@ -105,7 +105,7 @@ func (d *Database) completeSetup(ctx context.Context, url string, pool *pgxpool.
 	}
 	// The SQL of a finding names the schema exactly if it concerns only this run's own objects.
 	serverFindings := slices.DeleteFunc(slices.Clone(findings), func(finding catalog.Finding) bool {
-		return finding.IsWarning || strings.Contains(finding.SQL, d.Name) && finding.Hazard == ""
+		return finding.IsWarning || finding.ConcernsFailover || strings.Contains(finding.SQL, d.Name) && finding.Hazard == ""
 	})
 	if len(serverFindings) > 0 {
 		return errors.New("the server needs changes, which a superuser can make:\n" + catalog.FormatScript(serverFindings))

@@ -41,7 +41,7 @@ func Check(ctx context.Context, url string, cfg *config.Config, connectorCount i
 	if !slices.ContainsFunc(servers, func(server *catalog.Server) bool { return !server.IsStandby }) {
 		return nil, errors.Join(append([]error{errors.New("no primary server could be checked")}, failures...)...)
 	}
-	findings = append(catalog.CheckServers(servers, hostCount, connectorCount), findings...)
+	findings = append(catalog.CheckServers(servers, hostCount, connectorCount, cfg.Postgres.HasExternalFencing), findings...)
 	if slices.ContainsFunc(findings, func(finding catalog.Finding) bool {
 		return finding.Table != "" && finding.SQL == "" && !finding.ConcernsView && !finding.IsWarning
 	}) {
@@ -72,13 +72,18 @@ func checkAddress(ctx context.Context, host *pgx.ConnConfig, name string, cfg *c
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	delete(host.RuntimeParams, "synchronous_commit")
-	conn, err := pgx.ConnectConfig(ctx, host)
+	conn, err := connectSQL(ctx, host)
 	if hasErrorCode(err, codeUndefinedObject) {
 		return nil, nil, fmt.Errorf("the URL has an unknown parameter, or the server is older than PostgreSQL 17: %w", err)
 	} else if err != nil {
 		return nil, nil, err
 	}
 	defer func() { _ = conn.Close(ctx) }()
+	var batch pgx.Batch
+	queueSessionCheck(&batch, conn)
+	if err := conn.SendBatch(ctx, &batch).Close(); err != nil {
+		return nil, nil, err
+	}
 	server, err := catalog.ReadServer(ctx, conn, name, FormatSlotPrefix(cfg.Postgres.Name))
 	if err != nil || server.IsStandby {
 		return nil, server, err

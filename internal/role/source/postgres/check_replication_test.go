@@ -132,3 +132,42 @@ func TestSetupLeavesTheApplicationsObjectsAlone(t *testing.T) {
 	script, _ := f.check(2)
 	require.Contains(t, script, "warning: the roles guest may write")
 }
+
+func TestCheckRequiresQuorumOrFencingBesideStandby(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, priceTable, priceMapping)
+	requireErrorUnlessFenced := func(expected string) {
+		t.Helper()
+		f.cfg = parseConfig(t, priceMapping)
+		script, hasError := f.check(2)
+		require.Equal(t, expected != "", hasError, script)
+		require.Contains(t, script, expected)
+		f.cfg = parseConfig(t, "external_fencing: true, "+priceMapping)
+		script, hasError = f.check(2)
+		require.False(t, hasError, script)
+	}
+	requireErrorUnlessFenced("")
+	f.server.Execute("SELECT pg_create_physical_replication_slot('absent')")
+	requireErrorUnlessFenced("physical slot absent")
+	standby := f.server.StartStandby("standby")
+	f.server.WaitUntil("SELECT EXISTS (SELECT FROM pg_stat_replication WHERE application_name = 'standby')")
+	requireErrorUnlessFenced(`standby "standby" is connected`)
+	f.url = pgtest.FormatURL(f.server, standby)
+	requireErrorUnlessFenced("the URL has 2 servers")
+	f.server.ChangeSetting("synchronous_standby_names", "ANY 1 (standby, b, c)")
+	f.server.ChangeSetting("synchronous_commit", "local")
+	requireErrorUnlessFenced("commits on 2 of 4 servers")
+}
+
+func TestExternalFencingNeedsNoQuorum(t *testing.T) {
+	t.Parallel()
+	f, standby := newFixtureWithStandby(t, priceTable)
+	f.cfg, f.placement.Nodes = parseConfig(t, "external_fencing: true, "+priceMapping), f.placement.Nodes[:1]
+	c := f.startConnector("a").waitUntilFresh()
+	for _, names := range []string{"", standby.Name, "ANY 1 (standby, b, c)"} {
+		f.server.ChangeSetting("synchronous_standby_names", names)
+		c.waitUntil("a session with the setting", func() bool { return c.GetDetails()["synchronous_standby_names"] == names })
+		c.waitUntilFresh()
+	}
+	require.Equal(t, 1, c.countLoads("database"))
+}

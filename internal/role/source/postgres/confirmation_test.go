@@ -32,8 +32,6 @@ func TestFloorAfterMemoryRollbackExceedsLostCommits(t *testing.T) {
 	diverge(false)
 	published := c.GetPosition()
 	f.server.Execute(restoreVerificationSQL, "UPDATE prices SET cents = 101")
-	// This stands for the connector's backend, which the memory snapshot has restored.
-	f.connect("SET application_name = '" + formatSlotName("freshpath", "a") + ":restored'")
 	oldSnapshot, writer := f.connect("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM freshpath.state"), f.connect("SELECT")
 	var call sync.WaitGroup
 	call.Go(func() {
@@ -51,20 +49,41 @@ func TestFloorAfterMemoryRollbackExceedsLostCommits(t *testing.T) {
 	require.ErrorContains(t, err, "no freshpath connector has verified")
 }
 
-func TestFloorIsAvailableWithoutConnectors(t *testing.T) {
+func TestFloorNeedsAConfirmation(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, priceTable, priceMapping)
-	c := f.startConnector("a").waitUntilFresh()
-	c.stop()
+	f.startConnector("a").waitUntilFresh().stop()
 	f.server.WaitUntil("SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE starts_with(application_name, 'freshpath__'))")
-	f.server.Execute("UPDATE prices SET cents = 101")
-	startedAt := time.Now()
-	require.Greater(t, pgtest.Query[freshness.CommitIndex](f.server, floorSQL), c.GetPosition())
-	require.Less(t, time.Since(startedAt), floorTimeout)
+	_, err := f.connect("UPDATE prices SET cents = 101").Exec(t.Context(), floorSQL)
+	require.ErrorContains(t, err, "no freshpath connector has verified")
+}
 
-	// This stands for the backend of a paused connector.
-	f.connect("SET application_name = '" + formatSlotName("freshpath", "a") + ":paused'")
-	require.Greater(t, pgtest.Query[freshness.CommitIndex](f.server, floorSQL), c.GetPosition())
+func TestFloorIsRefusedBeforeTheCommit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable, plainMapping)
+	c, conn := f.startConnector("a").waitUntilFresh(), f.connect("SELECT")
+	for _, sql := range []string{
+		"BEGIN; UPDATE prices SET cents = 101",
+		"BEGIN; SAVEPOINT nested; UPDATE prices SET cents = 101; RELEASE nested",
+	} {
+		f.execute(conn, sql)
+		_, err := conn.Exec(t.Context(), floorSQL)
+		require.ErrorContains(t, err, "call get_floor after COMMIT (SQLSTATE 25001)", sql)
+		f.execute(conn, "COMMIT")
+	}
+	for _, sql := range []string{
+		"UPDATE prices SET cents = 101 RETURNING freshpath.get_floor()",
+		"UPDATE prices SET cents = 101; " + floorSQL,
+		"WITH updated AS (UPDATE prices SET cents = 101) " + floorSQL,
+		"INSERT INTO prices VALUES (2, freshpath.get_floor() % 100)",
+	} {
+		_, err := conn.Exec(t.Context(), sql)
+		require.ErrorContains(t, err, "call get_floor after COMMIT", sql)
+	}
+	c.requireRows("price:1", "100")
+	// A driver without autocommit asks for the floor of one commit in the transaction of the next.
+	f.execute(conn, "BEGIN; UPDATE prices SET cents = 101; COMMIT AND CHAIN; TABLE prices; "+floorSQL+"; UPDATE prices SET cents = 102; COMMIT")
+	c.requireRows("price:1", "102")
 }
 
 func TestFloorWaitsUntilTheStandbyHasItsPosition(t *testing.T) {
@@ -116,7 +135,7 @@ func TestCheckUpgradesGetFloorBesideRunningConnector(t *testing.T) {
 	f.server.Execute("DROP SEQUENCE freshpath.confirmed_index",
 		"CREATE OR REPLACE FUNCTION freshpath.get_floor() RETURNS bigint RETURN 0")
 	script, hasError := f.check(2)
-	require.False(t, hasError)
+	require.True(t, hasError)
 	require.Contains(t, script, "is from an earlier release")
 	c := f.startConnector("a").waitUntilFresh()
 	running := c.streaming.Load()

@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/zeebo/xxh3"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 )
@@ -34,19 +35,6 @@ const (
 	// idleTimeout releases the advisory locks of a connector that is paused or cut off.
 	idleTimeout = "10s"
 )
-
-// sessionSettings fix the text format of values, and override what a role or a database may have set.
-var sessionSettings = map[string]string{
-	"client_encoding": "UTF8", "DateStyle": "ISO", "IntervalStyle": "postgres", "TimeZone": "UTC", "extra_float_digits": "1", "bytea_output": "hex",
-	"synchronous_commit": "on", "client_min_messages": "warning", "default_transaction_isolation": "read committed", "row_security": "off",
-	"statement_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "idle_session_timeout": "0",
-	"wal_sender_timeout": "20s", "plan_cache_mode": "force_generic_plan", "jit": "off",
-	"default_transaction_read_only": "off", "transaction_timeout": "0", "enable_tidscan": "on", "quote_all_identifiers": "off",
-	// These end the backend of a failed host, with its locks, also while it is sending.
-	"tcp_user_timeout": "30s", "tcp_keepalives_idle": "10s", "tcp_keepalives_interval": "5s",
-	// The server sends a running transaction in blocks of this size, so its commit delays later ones only by the last block.
-	"logical_decoding_work_mem": "4MB",
-}
 
 var (
 	errStandby        = errors.New("it is a standby")
@@ -69,8 +57,6 @@ func ParseHosts(url string) ([]*pgx.ConnConfig, error) {
 	}
 	maps.Copy(parsed.RuntimeParams, sessionSettings)
 	parsed.ValidateConnect = nil
-	setupSQL := formatSetupSQL(parsed)
-	parsed.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return conn.Exec(ctx, setupSQL).Close() }
 	var hosts []*pgx.ConnConfig
 	// One host can have two entries, with and without TLS.
 	for _, entry := range append([]*pgconn.FallbackConfig{{Host: parsed.Host, Port: parsed.Port, TLSConfig: parsed.TLSConfig}}, parsed.Fallbacks...) {
@@ -83,16 +69,6 @@ func ParseHosts(url string) ([]*pgx.ConnConfig, error) {
 		hosts = append(hosts, host)
 	}
 	return hosts, nil
-}
-
-// formatSetupSQL returns the first statements of each connection. Unlike startup parameters, they leave the database's own values
-// readable. Any role that may create objects in a schema of the search path could have them called in place of those in pg_catalog.
-func formatSetupSQL(host *pgx.ConnConfig) string {
-	sql := "SET search_path = " + catalog.SearchPath
-	if host.RuntimeParams["lc_monetary"] == "" {
-		sql += "; SET lc_monetary = 'C'"
-	}
-	return sql
 }
 
 func setIdleTimeout(settings *pgx.ConnConfig) {
@@ -125,6 +101,7 @@ func ConnectForReplication(ctx context.Context, host *pgx.ConnConfig) (*pgconn.P
 	settings := host.Config.Copy()
 	settings.RuntimeParams["replication"], settings.OnNotice = "database", nil
 	settings.DialFunc = wrapWithBatching(settings.DialFunc)
+	addSessionSetup(settings)
 	return pgconn.ConnectConfig(ctx, settings)
 }
 
@@ -214,7 +191,7 @@ func (s *session) connectControl(ctx context.Context) (err error) {
 		}
 	}
 	s.dialedAt = time.Now()
-	if s.control, err = pgx.ConnectConfig(ctx, settings); err != nil {
+	if s.control, err = connectSQL(ctx, settings); err != nil {
 		return err
 	}
 	if s.control.PgConn().ParameterStatus("in_hot_standby") == "on" {
@@ -226,7 +203,9 @@ func (s *session) connectControl(ctx context.Context) (err error) {
 
 // checkDatabase changes nothing, since the database may serve another cluster whose nodes have the same names.
 func (s *session) checkDatabase(ctx context.Context) (err error) {
-	if s.catalog, err = inspectDatabase(ctx, s.control, s.name, nil); err != nil {
+	s.hasExternalFencing = s.env.Config.Load().Postgres.HasExternalFencing
+	withoutTables := &config.Config{Postgres: &config.Postgres{HasExternalFencing: s.hasExternalFencing}}
+	if s.catalog, err = inspectDatabase(ctx, s.control, s.name, withoutTables); err != nil {
 		return err
 	}
 	if err := s.catalog.GetError(); err != nil {

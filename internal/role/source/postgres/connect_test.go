@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
@@ -52,7 +51,7 @@ func TestReaderStaysReadOnlyAfterItsFirstStatementFails(t *testing.T) {
 	conn := newFixture(t, plainTable, plainMapping).connect("SELECT")
 	l := &loader{conn: conn, table: &tableState{record: &record{}}}
 	require.NoError(t, l.runReader(t.Context(), func(reader *tableReader) error {
-		require.Error(t, reader.runStatement(t.Context(), "SELECT 1 / 0", nil, func(result *pgconn.ResultReader) error { return result.Read().Err }))
+		require.Error(t, reader.runAndRollBack(t.Context(), func() error { return conn.PgConn().Exec(t.Context(), "SELECT 1 / 0").Close() }))
 		var isReadOnly bool
 		err := conn.QueryRow(t.Context(), "SELECT current_setting('transaction_read_only')::boolean").Scan(&isReadOnly)
 		require.True(t, isReadOnly)

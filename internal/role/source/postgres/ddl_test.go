@@ -55,9 +55,16 @@ func TestFloorAfterDDLIsNotAnsweredInTheOldShape(t *testing.T) {
 	conn := f.connect("SELECT pg_advisory_lock(1)")
 	f.server.WaitUntil("SELECT EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'advisory')")
 	f.server.Execute("ALTER TABLE prices ALTER cents TYPE integer USING cents * 2")
-	// This lets get_floor return without a confirmation, as if another connector had sent one.
-	f.server.Execute("SELECT setval('freshpath.confirmed_index', 1, false)")
-	floor := freshness.CommitIndex(pgtest.Query[int64](f.server, "SELECT freshpath.get_floor()"))
+	// This stands for the confirmations of another connector.
+	confirmer, caller := f.connect("SELECT"), f.connect("SELECT")
+	var floor freshness.CommitIndex
+	floorErr := make(chan error, 1)
+	go func() { floorErr <- caller.QueryRow(t.Context(), floorSQL).Scan(&floor) }()
+	c.waitUntil("the floor", func() bool {
+		f.execute(confirmer, "SELECT setval('freshpath.confirmed_index', (pg_current_wal_insert_lsn() - '0/0')::bigint + index_offset) FROM freshpath.state")
+		return len(floorErr) > 0
+	})
+	require.NoError(t, <-floorErr)
 	require.NoError(t, conn.Close(t.Context()))
 
 	require.True(t, c.GetTracker().WaitForPosition(t.Context(), floor))

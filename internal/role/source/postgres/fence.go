@@ -244,7 +244,7 @@ func (s *session) checkTimelineReports() (err error) {
 
 // isRivaledBy reports whether the session's server has no quorum, and report is of another primary that has run beside it.
 func (s *session) isRivaledBy(report timelineReport) bool {
-	return s.catalog.StandbyNames == "" && report.IsPrimary && report.SystemID == s.systemID &&
+	return !s.catalog.HasQuorum && report.IsPrimary && report.SystemID == s.systemID &&
 		report.StartedAt.UnixMicro() != s.serverStart && report.UsedAt.UnixMicro() > s.serverStart
 }
 
@@ -264,7 +264,7 @@ func (s *session) checkTimelineReport(kind, name string, report timelineReport) 
 		problem = "its address has moved to another primary"
 	case report.Timeline > s.timeline:
 		problem = fmt.Sprintf("it is a deposed primary: its timeline=%d is below timeline=%d of %s %s", s.timeline, report.Timeline, kind, name)
-	case report.Timeline == s.timeline && report.HasQuorum && s.catalog.StandbyNames == "":
+	case report.Timeline == s.timeline && report.HasQuorum && !s.catalog.HasQuorum && !s.hasExternalFencing:
 		problem = "its synchronous_standby_names has been cleared, so a standby may have replaced it"
 	case report.Timeline == s.timeline && s.isRivaledBy(report):
 		problem = fmt.Sprintf("it has no synchronous standby, and server %s has been another primary with timeline=%d", name, s.timeline)

@@ -17,7 +17,7 @@ import (
 // commitHeartbeat commits a heartbeat, and then, in the same round trip, reads what could make the stream
 // incomplete. That read sees every DDL statement that was acknowledged before the heartbeat's moment, or
 // before a floor that the heartbeat's index reaches.
-func (s *session) commitHeartbeat(ctx context.Context, versionArguments []any, isVerified bool) (*acknowledgement, error) {
+func (s *session) commitHeartbeat(ctx context.Context, inspected *catalog.Catalog, isVerified bool) (*acknowledgement, error) {
 	observed := s.getObservations()
 	// The clock is read first: a write acknowledged before this reading precedes the heartbeat in the WAL.
 	moment := freshness.NewMoment(s.env.Clock.Now())
@@ -27,13 +27,15 @@ func (s *session) commitHeartbeat(ctx context.Context, versionArguments []any, i
 	var standbyNames string
 	var batch pgx.Batch
 	batch.Queue("BEGIN")
+	queueSessionCheck(&batch, s.control)
 	batch.Queue("SELECT pg_logical_emit_message(true, $1::text, $2::bytea)", s.name, content).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&result.lsn) })
 	batch.Queue("COMMIT")
-	batch.Queue("SELECT version.*, current_setting('synchronous_standby_names'), index_offset, verified_start <> pg_postmaster_start_time() FROM "+s.schema+".state, ("+catalog.FormatVersionSQL(s.name)+") AS version", versionArguments...).
+	batch.Queue("SELECT version.*, current_setting('synchronous_standby_names'), index_offset, verified_start <> pg_postmaster_start_time() FROM "+s.schema+".state, ("+catalog.FormatVersionSQL(s.name)+") AS version", inspected.VersionArguments...).
 		QueryRow(func(row pgx.Row) error {
 			return row.Scan(append(result.version.ListFields(), &standbyNames, &offset, &result.hasChallenge)...)
 		})
+	inspected.QueueInvisibleMemberships(&batch, &result.version)
 	s.queueConfirmation(&batch, isVerified)
 	switch err := s.commitWithQuorum(ctx, &batch); {
 	case err != nil:
@@ -55,10 +57,10 @@ func (s *session) commitHeartbeat(ctx context.Context, versionArguments []any, i
 // sendHeartbeats commits one heartbeat at a time.
 func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 	var measuredAt, loweredAt time.Time
-	r, versionArguments := &reconciler{session: s}, s.catalog.VersionArguments
+	r, inspected := &reconciler{session: s}, s.catalog
 	for {
 		sentAt, isVerified := time.Now(), s.isVerified || g.hasWatermark.Load()
-		acknowledged, err := s.commitHeartbeat(ctx, versionArguments, isVerified)
+		acknowledged, err := s.commitHeartbeat(ctx, inspected, isVerified)
 		if err != nil {
 			return err
 		}
@@ -67,7 +69,7 @@ func (s *session) sendHeartbeats(ctx context.Context, g *gate) error {
 			if err := r.reconcileRecords(ctx, causes); err != nil {
 				return err
 			}
-			acknowledged.version, versionArguments = r.agreed.catalog.Version, r.agreed.catalog.VersionArguments
+			acknowledged.version, inspected = r.agreed.catalog.Version, r.agreed.catalog
 		}
 		acknowledged.records = r.agreed.records
 		g.acknowledged.Store(acknowledged)

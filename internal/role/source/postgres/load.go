@@ -172,7 +172,14 @@ func (s *session) readTables(ctx context.Context, records map[string]*record, so
 		return err
 	}
 	readTable := func(shape *catalog.Shape) error {
-		return (&tableReader{conn: s.stream, encoding: s.encoding, shape: shape, isInSnapshot: true}).readInChunks(ctx, sorter)
+		findRole := func(ctx context.Context) (catalog.Reader, error) {
+			if shape == s.catalog.System {
+				return catalog.Reader{}, nil
+			}
+			return s.findReaderRole(shape, func(sql string, arguments []any, result any) error { return s.query(ctx, sql, arguments, result) })
+		}
+		reader := &tableReader{conn: s.stream, encoding: s.encoding, shape: shape, isInSnapshot: true, findRole: findRole}
+		return reader.readInChunks(ctx, sorter)
 	}
 	if err := readTable(s.catalog.System); err != nil {
 		return err

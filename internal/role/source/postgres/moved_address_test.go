@@ -201,7 +201,7 @@ func TestOnlyLaterDialOfUnorderedPrimaryReplacesServer(t *testing.T) {
 		"a deposed primary":                 {timelineReport{IsPrimary: true, SystemID: "1", Timeline: 1}, time.Now().Add(time.Hour), false},
 		"a standby":                         {timelineReport{SystemID: "1", Timeline: 2}, time.Now().Add(time.Hour), false},
 	} {
-		s := &session{Connector: &Connector{fence: newFence(1)}, catalog: &catalog.Catalog{StandbyNames: "standby"}, systemID: "1", timeline: 2, serverStart: 1}
+		s := &session{Connector: &Connector{fence: newFence(1)}, catalog: &catalog.Catalog{HasQuorum: true}, systemID: "1", timeline: 2, serverStart: 1}
 		s.fence.recordDial("db", old, time.Now())
 		s.fence.recordDial("db", test.next, test.dialedAt)
 		require.Equal(t, test.isReplaced, s.checkTimelineReports() != nil, name)

@@ -173,7 +173,7 @@ func (p *probe) dialServer(ctx context.Context) (*pgx.Conn, error) {
 	defer cancel()
 	settings, dialedAt := copyWithIdleTimeout(p.host), time.Now()
 	settings.RuntimeParams["application_name"] = formatSlotName(p.name, p.env.Self.Name) + " probe"
-	conn, err := pgx.ConnectConfig(ctx, settings)
+	conn, err := connectSQL(ctx, settings)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,9 @@ import (
 const (
 	// recordPrefix and the name of a base table name the system row of its record.
 	recordPrefix        = "table:"
-	recordFormatVersion = 2
+	recordFormatVersion = 3
+	// minRecordFormatVersion is the earliest whose shape is usable. It only lacks later fields.
+	minRecordFormatVersion = 2
 )
 
 // record is what all connectors agree on about one base table. It is a system row, so each of them applies a
@@ -46,7 +48,7 @@ func decodeRecord(encoded []byte) (*record, error) {
 	switch err := json.Unmarshal(encoded, r); {
 	case r.FormatVersion > recordFormatVersion:
 		return nil, fmt.Errorf("the record of a table in system_rows has format version=%d, expected at most %d", r.FormatVersion, recordFormatVersion)
-	case err != nil || r.FormatVersion < recordFormatVersion:
+	case err != nil || r.FormatVersion < minRecordFormatVersion:
 		return &record{Token: r.Token, Cause: "its record is damaged, or from an earlier release", IsUnmapped: r.IsUnmapped, IsLoaded: r.IsLoaded, encoded: encoded}, nil
 	}
 	return r, nil

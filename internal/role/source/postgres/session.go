@@ -56,10 +56,11 @@ type session struct {
 	// dialDuration is the time that the connection of control took.
 	dialDuration time.Duration
 
-	// catalog is from the start of the session, and covers no mapped table.
-	catalog  *catalog.Catalog
-	systemID string
-	timeline uint64
+	// catalog and hasExternalFencing are from the start of the session. catalog covers no mapped table.
+	catalog            *catalog.Catalog
+	hasExternalFencing bool
+	systemID           string
+	timeline           uint64
 	// serverStart is the time at which the server started, in microseconds.
 	serverStart int64
 	// acceptedAt is the time in the row acceptanceRowName. Reports of other timelines from before it do not count.
@@ -234,6 +235,6 @@ func (s *session) findReasonToLoad(ctx context.Context) (string, error) {
 func (s *session) newCheckpoint(last commitID) *checkpoint {
 	return &checkpoint{
 		offset: s.offset, fingerprint: s.catalog.Fingerprint,
-		systemID: s.systemID, timeline: s.timeline, hasQuorum: s.catalog.StandbyNames != "", last: last,
+		systemID: s.systemID, timeline: s.timeline, hasQuorum: s.catalog.HasQuorum, last: last,
 	}
 }

@@ -27,7 +27,7 @@ func (s *session) openConnection(ctx context.Context, configure func(*pgx.ConnCo
 	connect := func(ctx context.Context) (*pgx.Conn, error) {
 		settings := s.workingHost.Load().Copy()
 		configure(settings)
-		return pgx.ConnectConfig(ctx, settings)
+		return connectSQL(ctx, settings)
 	}
 	raceCtx, endRace := context.WithCancel(ctx)
 	defer endRace()
@@ -64,8 +64,8 @@ func (s *session) findWorkingHost(ctx context.Context) (*pgx.ConnConfig, error) 
 			for _, address := range addresses {
 				attempts.Go(func() {
 					candidate := s.copyWithServerCheck(copyWithAddress(host, address))
-					if conn, err := pgconn.ConnectConfig(ctx, &candidate.Config); err == nil {
-						winner.CompareAndSwap(nil, copyWithRemoteAddress(candidate, conn))
+					if conn, err := connectSQL(ctx, candidate); err == nil {
+						winner.CompareAndSwap(nil, copyWithRemoteAddress(candidate, conn.PgConn()))
 						_ = conn.Close(ctx)
 						endRace()
 					}
@@ -84,13 +84,11 @@ func (s *session) findWorkingHost(ctx context.Context) (*pgx.ConnConfig, error) 
 func (s *session) copyWithServerCheck(host *pgx.ConnConfig) *pgx.ConnConfig {
 	settings := host.Copy()
 	settings.RuntimeParams["application_name"] = s.host.RuntimeParams["application_name"]
-	sql := formatSetupSQL(host) + "; SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint"
-	settings.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
-		results, err := conn.Exec(ctx, sql).ReadAll()
-		if err == nil && string(results[len(results)-1].Rows[0][0]) != strconv.FormatInt(s.serverStart, 10) {
+	settings.AfterConnect = func(_ context.Context, conn *pgconn.PgConn) error {
+		if getSessionState(conn).serverStart != strconv.FormatInt(s.serverStart, 10) {
 			return errOtherServer
 		}
-		return err
+		return nil
 	}
 	return settings
 }

@@ -63,7 +63,7 @@ func (s *session) followStream(ctx context.Context) error {
 	s.setActivity("the stream of slot %s to catch up", s.slot)
 	s.env.Logger.Info("the connector streams", "primary", FormatAddress(s.host), "timeline", s.timeline, "lsn", d.resumedAt.lsn.String(),
 		"synchronous_standby_names", s.catalog.StandbyNames)
-	if !s.catalog.HasConfirmationSequence {
+	if !s.catalog.HasCurrentFloor {
 		s.env.Logger.Warn("get_floor is from an earlier release; run the SQL that `freshpath postgres check` prints")
 	}
 	s.streamingSince = time.Now()

@@ -8,9 +8,9 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -38,6 +38,10 @@ const filesSQL = `SELECT pg_relation_size(oid) / current_setting('block_size')::
 
 const codeLockNotAvailable = "55P03"
 
+var pageRange = []catalog.Comparison{
+	{Column: "ctid", Operator: "OPERATOR(pg_catalog.>=)"}, {Column: "ctid", Operator: "OPERATOR(pg_catalog.<)"},
+}
+
 // errUnreadable marks a failure that concerns one table, and leaves the connection usable.
 var errUnreadable = errors.New("the table cannot be read")
 
@@ -48,17 +52,19 @@ type tableReader struct {
 	shape    *catalog.Shape
 	// conn is in a read-only transaction. isInSnapshot says that it must last, and has the savepoint before_read.
 	isInSnapshot bool
+	// findRole returns the role as which shape may be read now. It is called while conn has locked the table.
+	findRole func(context.Context) (catalog.Reader, error)
 }
 
-// runStatement repeats sql until it gets its locks, which precedes its first row. read must close the result.
-func (r *tableReader) runStatement(ctx context.Context, sql string, parameters [][]byte, read func(*pgconn.ResultReader) error) error {
+// runAndRollBack repeats read until it gets its locks, which precedes its first row.
+func (r *tableReader) runAndRollBack(ctx context.Context, read func() error) error {
 	// AND CHAIN would lose READ ONLY if the first transaction of the chain has failed.
 	rollbackSQL := "ROLLBACK; BEGIN READ ONLY"
 	if r.isInSnapshot {
 		rollbackSQL = "ROLLBACK TO before_read"
 	}
 	for waitedSince := time.Now(); ; watch.Sleep(ctx, loadPollInterval) {
-		err := r.sendStatement(ctx, r.encoding.encodeText(sql), parameters, read)
+		err := read()
 		if !r.conn.IsClosed() {
 			if err := r.conn.Exec(ctx, rollbackSQL).Close(); err != nil {
 				return err
@@ -70,40 +76,79 @@ func (r *tableReader) runStatement(ctx context.Context, sql string, parameters [
 	}
 }
 
-// sendStatement uses the simple protocol if it can, because a replication connection has no other.
-func (r *tableReader) sendStatement(ctx context.Context, sql string, parameters [][]byte, read func(*pgconn.ResultReader) error) (err error) {
-	if parameters != nil {
-		return read(r.conn.ExecParams(ctx, sql, parameters, nil, nil, nil))
+// queryRows returns the rows of the last statement of sql. A replication connection has only the simple protocol.
+func (r *tableReader) queryRows(ctx context.Context, sql string) ([][][]byte, error) {
+	results, err := r.conn.Exec(ctx, r.encoding.encodeText(sql)).ReadAll()
+	if err != nil {
+		return nil, err
 	}
-	results := r.conn.Exec(ctx, sql)
-	if results.NextResult() {
-		err = read(results.ResultReader())
+	return results[len(results)-1].Rows, nil
+}
+
+// lockTable keeps the table's name and owners from changing until the rollback.
+func (r *tableReader) lockTable(ctx context.Context) error {
+	rows, err := r.queryRows(ctx, fmt.Sprintf("LOCK TABLE %s IN ACCESS SHARE MODE; SELECT to_regclass(%s) = %d::oid, %s",
+		r.shape.From, catalog.QuoteText(r.shape.From), r.shape.OID, sessionFingerprintSQL))
+	if err != nil {
+		return err
+	} else if string(rows[0][0]) != "t" {
+		return fmt.Errorf("%w: it was replaced meanwhile", errUnreadable)
 	}
-	return cmp.Or(results.Close(), err)
+	return verifySession(r.conn, string(rows[0][1]))
 }
 
 // readRows passes the key and the value of each row that meets condition to visit. A nil value is an absent key.
-// It omits the rows of a partition that the shape lacks, which a later record covers.
-func (r *tableReader) readRows(ctx context.Context, condition string, parameters [][]byte, visit func(key, value []byte) error) error {
-	return r.runStatement(ctx, r.shape.FormatQuery()+" WHERE "+condition, parameters, func(result *pgconn.ResultReader) (err error) {
-		var key []byte
-		row := make([]catalog.Field, len(r.shape.Columns))
-		for err = r.checkColumns(result.FieldDescriptions()); err == nil && result.NextRow(); {
-			if leafOID, _ := strconv.ParseUint(string(result.Values()[len(row)]), 10, 32); !r.shape.HasLeaf(uint32(leafOID)) {
-				continue
-			}
-			for i := range row {
-				row[i].Text = r.encoding.decodeText(result.Values()[i])
-			}
-			if key, err = r.shape.AppendKey(key[:0], row); err != nil {
-				err = fmt.Errorf("%w: %w", errUnreadable, err)
-			} else if err = r.checkLabels(row); err == nil {
-				err = visit(key, r.shape.EncodeValue(key, row, nil))
+func (r *tableReader) readRows(ctx context.Context, condition catalog.Condition, visit func(key, value []byte) error) error {
+	return r.runAndRollBack(ctx, func() error {
+		if err := r.lockTable(ctx); err != nil {
+			return err
+		}
+		role, err := r.findRole(ctx)
+		if err != nil {
+			return err
+		}
+		results := r.conn.Exec(ctx, r.encoding.encodeText(role.FormatQuery(r.shape, condition)))
+		for err == nil && results.NextResult() {
+			if result := results.ResultReader(); len(result.FieldDescriptions()) > len(r.shape.Columns) {
+				err = r.visitRows(result, visit)
+			} else {
+				_, err = result.Close()
 			}
 		}
-		_, closeErr := result.Close()
-		return cmp.Or(closeErr, err)
+		return cmp.Or(results.Close(), err)
 	})
+}
+
+// visitRows omits the rows of a partition that the shape lacks, which a later record covers.
+func (r *tableReader) visitRows(result *pgconn.ResultReader, visit func(key, value []byte) error) (err error) {
+	var key []byte
+	row := make([]catalog.Field, len(r.shape.Columns))
+	for err = r.checkColumns(result.FieldDescriptions()); err == nil && result.NextRow(); {
+		if leafOID, _ := strconv.ParseUint(string(result.Values()[len(row)]), 10, 32); !r.shape.HasLeaf(uint32(leafOID)) {
+			continue
+		}
+		for i := range row {
+			row[i].Text = r.encoding.decodeText(result.Values()[i])
+		}
+		if key, err = r.shape.AppendKey(key[:0], row); err != nil {
+			err = fmt.Errorf("%w: %w", errUnreadable, err)
+		} else if err = r.checkLabels(row); err == nil {
+			err = visit(key, r.shape.EncodeValue(key, row, nil))
+		}
+	}
+	_, closeErr := result.Close()
+	return cmp.Or(closeErr, err)
+}
+
+// findReaderRole takes a function that runs a query outside of any earlier snapshot, which could show a former owner.
+func (s *session) findReaderRole(shape *catalog.Shape, query func(sql string, arguments []any, result any) error) (role catalog.Reader, _ error) {
+	if err := query(catalog.ReaderSQL, []any{shape.OID, s.name}, &role); err != nil {
+		return role, err
+	}
+	if problem := role.DescribeProblem(s.name, shape.From); problem != "" {
+		return role, fmt.Errorf("%w: %w", errUnreadable, catalog.JoinProblems([]catalog.Finding{{Problem: problem}}))
+	}
+	return role, nil
 }
 
 // checkLabels refuses an enum label that the shape lacks, because no comparison of shapes would show its renaming. The next attempt has a later shape.
@@ -117,9 +162,8 @@ func (r *tableReader) checkLabels(row []catalog.Field) error {
 }
 
 // checkColumns is needed because the server resolves names and types in its current catalog, even in an older snapshot.
-// fields is empty if the statement has failed.
 func (r *tableReader) checkColumns(fields []pgconn.FieldDescription) error {
-	for i, number := range r.shape.ColumnNumbers[:min(len(fields), len(r.shape.Columns))] {
+	for i, number := range r.shape.ColumnNumbers {
 		if fields[i].TableOID != r.shape.OID || int(fields[i].TableAttributeNumber) != number || !r.shape.Columns[i].HasResultType(fields[i].DataTypeOID) {
 			return fmt.Errorf("%w: the table or its column %q was replaced or given another type meanwhile", errUnreadable, r.shape.Columns[i].Name)
 		}
@@ -134,14 +178,13 @@ func (r *tableReader) readFiles(ctx context.Context) (pageCounts []int, files []
 	for oid := range r.shape.Leaves {
 		leaves = fmt.Append(leaves, ",", oid)
 	}
-	err = r.runStatement(ctx, fmt.Sprintf(filesSQL, leaves), nil, func(result *pgconn.ResultReader) error {
-		read := result.Read()
-		pageCounts, files = nil, nil
-		for _, row := range read.Rows {
+	err = r.runAndRollBack(ctx, func() error {
+		rows, err := r.queryRows(ctx, fmt.Sprintf(filesSQL, leaves))
+		for _, row := range rows {
 			pageCount, _ := strconv.Atoi(string(row[0]))
 			pageCounts, files, hasMoved = append(pageCounts, pageCount), append(files, string(row[1])), hasMoved || string(row[2]) == "t"
 		}
-		return read.Err
+		return err
 	})
 	slices.Sort(pageCounts)
 	return pageCounts, files, hasMoved, err
@@ -158,7 +201,8 @@ func (r *tableReader) readInChunks(ctx context.Context, sorted *sorter) error {
 			break
 		}
 		end := page + max(1, chunkPageCount/(len(pageCounts)-endedCount))
-		err, page = r.readRows(ctx, fmt.Sprintf("ctid >= '(%d,0)' AND ctid < '(%d,0)'", page, end), nil, sorted.addRow), end
+		bounds := [][]string{{fmt.Sprintf("(%d,0)", page), fmt.Sprintf("(%d,0)", end)}}
+		err, page = r.readRows(ctx, catalog.Condition{Comparisons: pageRange, Operands: bounds}, sorted.addRow), end
 	}
 	if err != nil {
 		return err
@@ -187,14 +231,19 @@ func (l *loader) waitForWriters(ctx context.Context) error {
 }
 
 // runReader sets tableLockTimeout only for read. The loader's writes may have to wait for a standby.
-// The planner calls the functions in a table's indexes, which its owner defines. They must not write with the connector's
-// privileges, or leave settings or prepared statements to the loader's writes.
+// The planner calls the functions in a table's indexes, which its owner defines. They must not write,
+// or leave settings or prepared statements to the loader's writes.
 func (l *loader) runReader(ctx context.Context, read func(*tableReader) error) error {
 	if _, err := l.conn.Exec(ctx, "BEGIN; SET lock_timeout = '"+tableLockTimeout+"'; COMMIT; BEGIN READ ONLY"); err != nil {
 		return err
 	}
-	readErr := read(&tableReader{conn: l.conn.PgConn(), encoding: l.encoding, shape: l.table.Shape})
-	if _, err := l.conn.Exec(ctx, "ROLLBACK; RESET lock_timeout"); err != nil {
+	findRole := func(ctx context.Context) (catalog.Reader, error) {
+		return l.findReaderRole(l.table.Shape, func(sql string, arguments []any, result any) error {
+			return l.conn.QueryRow(ctx, sql, append([]any{pgx.QueryExecModeExec}, arguments...)...).Scan(result)
+		})
+	}
+	readErr := read(&tableReader{conn: l.conn.PgConn(), encoding: l.encoding, shape: l.table.Shape, findRole: findRole})
+	if _, err := l.conn.Exec(ctx, "ROLLBACK; SET lock_timeout = 0"); err != nil {
 		return cmp.Or(readErr, err)
 	}
 	return cmp.Or(l.conn.DeallocateAll(ctx), readErr)
@@ -203,25 +252,19 @@ func (l *loader) runReader(ctx context.Context, read func(*tableReader) error) e
 // readKeys is readRows for the rows of keys. It searches the unique index, since other key columns may have no equality
 // operator, so it can visit other keys too.
 func (r *tableReader) readKeys(ctx context.Context, keys []string, visit func(key, value []byte) error) error {
-	shape := r.shape
-	var alternatives []string
-	var parameters [][]byte
-	for _, key := range keys {
-		var conditions []string
-		for i, text := range shape.SplitKey(key) {
-			column := shape.Columns[shape.KeyIndexes[i]]
-			operand, operator := catalog.QuoteName(column.Name), shape.KeyOperators[column.Name]
-			if operator == "" {
-				continue
-			}
-			// A domain over an enum has no equality operator.
-			if column.IsEnum && column.TypeOID != column.BaseOID {
-				operand += "::text"
-			}
-			parameters = append(parameters, []byte(r.encoding.encodeText(text)))
-			conditions = append(conditions, fmt.Sprintf("%s %s $%d", operand, operator, len(parameters)))
+	condition := catalog.Condition{Operands: make([][]string, len(keys))}
+	for partIndex, columnIndex := range r.shape.KeyIndexes {
+		column := r.shape.Columns[columnIndex]
+		operator := r.shape.KeyOperators[column.Name]
+		if operator == "" {
+			continue
 		}
-		alternatives = append(alternatives, strings.Join(conditions, " AND "))
+		// A domain over an enum has no equality operator.
+		comparesText := column.IsEnum && column.TypeOID != column.BaseOID
+		condition.Comparisons = append(condition.Comparisons, catalog.Comparison{Column: column.Name, Operator: operator, ComparesText: comparesText})
+		for i, key := range keys {
+			condition.Operands[i] = append(condition.Operands[i], r.shape.SplitKey(key)[partIndex])
+		}
 	}
-	return r.readRows(ctx, strings.Join(alternatives, " OR "), parameters, visit)
+	return r.readRows(ctx, condition, visit)
 }

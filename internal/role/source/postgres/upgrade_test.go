@@ -3,12 +3,14 @@ package postgres
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/storage"
 )
@@ -73,4 +75,32 @@ func TestUpgradeReplacesTheRowsOfEveryConnector(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRecordOfReleaseNeedsNoReload(t *testing.T) {
+	decoded, err := decodeRecord(readTestData(t, "cd0fa5f.record"))
+	require.NoError(t, err)
+	require.Empty(t, decoded.describeRefusal())
+	require.True(t, decoded.Shape.HasLeaf(16391))
+}
+
+func TestCheckUpgradesTheSchemaOfRelease(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, partitionedTable+"; CREATE ROLE freshpath LOGIN REPLICATION", plainMapping)
+	if !pgtest.Query[bool](f.server, hasGeneratedSQL) {
+		t.Skip("the release has printed its SQL for PostgreSQL 18")
+	}
+	f.server.RunScript("DROP SCHEMA freshpath CASCADE; DROP PUBLICATION freshpath;\n" + string(readTestData(t, "cd0fa5f.sql")))
+	f.url = strings.Replace(f.url, "postgres@", "freshpath@", 1)
+	c := f.startConnector("a").waitUntilFresh()
+	f.server.Execute(fmt.Sprint(addFilterSQL, ";", increaseSQL, ";", dropFilterSQL))
+	c.requireRows("price:1", "101")
+
+	start := c.GetPosition()
+	f.completeSetup()
+	script, hasError := f.check(2)
+	require.False(t, hasError, script)
+	c.requireNoRefusal("price", start)
+	_, err := f.connect(floorSQL+"; BEGIN; SELECT pg_current_xact_id()").Exec(t.Context(), floorSQL)
+	require.ErrorContains(t, err, "call get_floor after COMMIT")
 }

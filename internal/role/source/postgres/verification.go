@@ -115,10 +115,6 @@ func (s *session) findMissingReport(peers []peer) string {
 // answerChallenge requires a verified session. It answers only the challenge that it has read, so an answer
 // that a memory snapshot holds in a socket buffer has no effect on a later one.
 func (s *session) answerChallenge(ctx context.Context) error {
-	// A crash resets the sequence to its first value, at which get_floor may not wait for a confirmation.
-	if err := s.sendConfirmation(ctx); err != nil {
-		return err
-	}
 	var challenge *time.Time
 	if err := s.query(ctx, "SELECT nullif(verified_start, pg_postmaster_start_time()) FROM "+s.schema+".state", nil, &challenge); err != nil || challenge == nil {
 		return err

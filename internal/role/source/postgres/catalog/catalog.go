@@ -27,6 +27,9 @@ const SystemTable = "_system"
 // SearchPath is the search_path of every connection that this package uses.
 const SearchPath = "pg_catalog, pg_temp"
 
+// URLLocaleSetting names the setting in which a connection has the lc_monetary of the URL, or "".
+const URLLocaleSetting = "freshpath.url_locale"
+
 // BeginSQL starts a transaction that suits Inspect.
 const BeginSQL = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
 
@@ -41,6 +44,8 @@ type Finding struct {
 	IsPrerequisite bool
 	// IsWarning says that the connector runs regardless.
 	IsWarning bool
+	// ConcernsFailover says that the problem has no effect until a standby is promoted.
+	ConcernsFailover bool
 	// Table is the base table that the problem concerns, or "" if it concerns all.
 	Table string
 	// ConcernsView says that Table is served, and only a view over it is refused.
@@ -74,12 +79,13 @@ type Catalog struct {
 	IsViewBlocked map[string]bool
 	// System is the shape of SystemTable.
 	System *Shape
-	// StandbyNames is synchronous_standby_names.
+	// StandbyNames is synchronous_standby_names. HasQuorum says that it requires a majority of the servers that it names.
 	StandbyNames string
+	HasQuorum    bool
 	// Fingerprint changes with any DDL after which the stream may have missed changes of every table.
 	Fingerprint string
-	// HasConfirmationSequence is false in the schema of an earlier release.
-	HasConfirmationSequence bool
+	// HasCurrentFloor is false while get_floor is that of an earlier release.
+	HasCurrentFloor bool
 	// Version is what FormatVersionSQL selected with VersionArguments during the inspection.
 	Version          Version
 	VersionArguments []any
@@ -88,10 +94,13 @@ type Catalog struct {
 	name, schema, role string
 	serverVersion      int
 	isInstalled        bool
+	hasExternalFencing bool
 	// unusedLocale is the database's lc_monetary, if that formats money otherwise than the connector does by default.
 	unusedLocale string
 	// hasDefaultMoneyFormat says that the connection formats money as the locale C does.
 	hasDefaultMoneyFormat bool
+	// partitionOIDs are the leaves of all partitioned tables.
+	partitionOIDs []uint32
 	// publication is nil if it does not exist.
 	publication *publication
 }
@@ -113,7 +122,7 @@ func inspectCatalog(ctx context.Context, conn *pgx.Conn, name string, cfg *confi
 		From: c.schema + ".system_rows", KeyLiterals: []string{SystemTable + ":", ""}, KeyColumns: []string{"name"}, ValueColumn: "value",
 	}}
 	if cfg != nil {
-		mappings = append(mappings, cfg.Postgres.Tables...)
+		mappings, c.hasExternalFencing = append(mappings, cfg.Postgres.Tables...), cfg.Postgres.HasExternalFencing
 	}
 	var batch pgx.Batch
 	batch.Queue(settingsSQL, name+"__", requiredFunctions).QueryRow(c.checkSettings)
@@ -156,6 +165,7 @@ func inspectCatalog(ctx context.Context, conn *pgx.Conn, name string, cfg *confi
 // QueueVersion makes batch read the current Version of the rows from which c derives.
 func (c *Catalog) QueueVersion(batch *pgx.Batch, version *Version) {
 	batch.Queue(FormatVersionSQL(c.name), c.VersionArguments...).QueryRow(func(row pgx.Row) error { return row.Scan(version.ListFields()...) })
+	c.QueueInvisibleMemberships(batch, version)
 }
 
 // ReadInSnapshot runs read in a transaction that suits Inspect.
@@ -226,3 +236,8 @@ func FormatScript(findings []Finding) string {
 
 // QuoteName returns name as a SQL identifier.
 func QuoteName(name string) string { return pgx.Identifier{name}.Sanitize() }
+
+var textEscaper = strings.NewReplacer(`'`, `''`, `\`, `\\`)
+
+// QuoteText returns text as a SQL literal, under any standard_conforming_strings.
+func QuoteText(text string) string { return "E'" + textEscaper.Replace(text) + "'" }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -90,9 +91,29 @@ func (t *tableCheck) checkIdentity(m *member) {
 			t.refuseTable("table %s needs REPLICA IDENTITY FULL or has it, with which PostgreSQL rejects its updates once it is published, because column %q is virtual; use the primary key as key and identity", m.Name, name)
 		} else if generated != "" && t.serverVersion >= generatedColumnsVersion {
 			t.requireGeneratedColumns()
+		} else if generated != "" {
+			t.unpublishedIdentityColumn = name
 		}
 	}
 	if clause != "" {
 		t.requireSQL(formatAlterTableSQL(m.Name, "REPLICA IDENTITY "+clause), "the replica identity of table %s omits a key column", m.Name)
+	}
+}
+
+// checkUpgrade concerns a replica identity with a generated column, which PostgreSQL 17 cannot publish. pg_upgrade keeps
+// the publication, under which 18 rejects every update of the table. It leaves the shape valid. A further unique index
+// would avoid REPLICA IDENTITY FULL, but makes concurrent upserts on the primary key fail.
+func (t *tableCheck) checkUpgrade() {
+	if t.unpublishedIdentityColumn == "" {
+		return
+	}
+	hazard := fmt.Sprintf("with the generated column %q in its replica identity, PostgreSQL 18 rejects the updates of table %s "+
+		"unless publication %s is dropped before pg_upgrade; the primary key as key and identity avoids that",
+		t.unpublishedIdentityColumn, t.root.Name, t.schema)
+	for i := range t.findings {
+		t.findings[i].Hazard = cmp.Or(t.findings[i].Hazard, hazard)
+	}
+	if len(t.findings) == 0 {
+		t.findings = append(t.findings, Finding{IsWarning: true, Problem: hazard})
 	}
 }

@@ -29,6 +29,8 @@ var installedSQL = `SELECT count(*) FILTER (WHERE privilege = 'SELECT'), bool_an
 			OR EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND plugin = 'pgoutput' AND NOT starts_with(slot_name, $1 || '__')))
 	 FROM pg_publication p WHERE pubname = $1),
 	(SELECT bool_and(has_function_privilege(p.oid, 'EXECUTE')) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE nspname = $1 AND proname = 'get_floor'),
+	(SELECT coalesce(min(prosrc), '') FROM pg_proc JOIN pg_namespace n ON n.oid = pronamespace
+		WHERE nspname = $1 AND proname = 'get_floor'),
 	coalesce((` + formatImplicitPublicationSQL("$1", "(SELECT oid FROM pg_namespace WHERE nspname = $1)") + `), ''),
 	(SELECT json_build_object('hasObjects', EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = n.oid AND deptype = 'n'),
 		'foreignOwner', (SELECT quote_ident(rolname) FROM pg_roles WHERE oid = nspowner AND NOT rolsuper AND rolname <> current_user)) FROM pg_namespace n WHERE nspname = $1),
@@ -79,9 +81,9 @@ func (c *Catalog) checkPublicationOwner(relations []*relation) {
 func (c *Catalog) checkInstallation(row pgx.Row) error {
 	var tableCount int
 	var mayWrite, mayUse, mayGetFloor, mayConfirm pgtype.Bool
-	var implicitPublication string
+	var floorBody, implicitPublication string
 	var schema *existingSchema
-	if err := row.Scan(&tableCount, &mayWrite, &mayUse, &c.publication, &mayGetFloor, &implicitPublication, &schema, &mayConfirm); err != nil {
+	if err := row.Scan(&tableCount, &mayWrite, &mayUse, &c.publication, &mayGetFloor, &floorBody, &implicitPublication, &schema, &mayConfirm); err != nil {
 		return err
 	}
 	switch {
@@ -99,7 +101,8 @@ func (c *Catalog) checkInstallation(row pgx.Row) error {
 	if mayGetFloor.Valid && !mayGetFloor.Bool {
 		c.addError(fmt.Sprintf("GRANT EXECUTE ON FUNCTION %s.get_floor() TO %s;", c.schema, c.role), "role %s may not call %s.get_floor()", c.role, c.schema)
 	}
-	if c.HasConfirmationSequence = mayConfirm.Valid; mayConfirm.Valid && !mayConfirm.Bool {
+	c.HasCurrentFloor = mayConfirm.Valid && isSameBody(floorBody, c.formatFloorBody())
+	if mayConfirm.Valid && !mayConfirm.Bool {
 		c.addError(c.formatConfirmationGrant(), "role %s may not set sequence %s.%s", c.role, c.schema, ConfirmationSequence)
 	}
 	c.isInstalled = tableCount == 2 && mayWrite.Bool && mayUse.Bool

@@ -41,27 +41,30 @@ func parseQuorum(setting, serverName string) (requiredCount int, names []string)
 	return requiredCount, slices.DeleteFunc(names, func(name string) bool { return isStandbyName(name, serverName) })
 }
 
-// describeMinority returns "" if setting makes a commit wait for a majority of serverCount servers, or of as many as
-// it lists. Two primaries then cannot both acknowledge one.
-func describeMinority(setting, serverName string, serverCount int) string {
+// fencingAdvice is the alternative to a quorum.
+const fencingAdvice = "or set postgres.external_fencing to true if the primary is always stopped before a standby is promoted"
+
+// describeQuorumProblem returns "" if setting makes a commit wait for a majority of serverCount servers, or of as many
+// as it lists. Two primaries then cannot both acknowledge one. With hasExternalFencing, a minority suffices.
+func describeQuorumProblem(setting, serverName string, serverCount int, hasExternalFencing bool) string {
 	requiredCount, names := parseQuorum(setting, serverName)
 	serverCount = max(serverCount, len(names)+1)
 	switch {
 	case slices.ContainsFunc(names, func(name string) bool { return isStandbyName(name, "*") }):
 		return fmt.Sprintf("synchronous_standby_names=%q would count the connector as a standby; list the standbys by name", setting)
-	case 2*(requiredCount+1) <= serverCount:
+	case 2*(requiredCount+1) <= serverCount && !hasExternalFencing:
 		// A higher count would block every commit while too few standbys are connected.
 		return fmt.Sprintf("synchronous_standby_names=%q commits on %d of %d servers, which is not a majority; list each other server once, and no retired one, "+
-			"and require %d of them while that many are connected", setting, requiredCount+1, serverCount, serverCount/2)
+			"and require %d of them while that many are connected, %s", setting, requiredCount+1, serverCount, serverCount/2, fencingAdvice)
 	}
 	return ""
 }
 
 func (c *Catalog) checkStandbyNames(serverName string) {
+	c.HasQuorum = c.StandbyNames != "" && describeQuorumProblem(c.StandbyNames, serverName, 0, false) == ""
 	if c.StandbyNames == "" {
-		c.addFinding(Finding{IsWarning: true, Problem: "synchronous_standby_names is empty: durability (P1) is PostgreSQL's own promise for one disk, " +
-			"and a deposed primary is noticed only if the connectors reach the new one"})
-	} else if problem := describeMinority(c.StandbyNames, serverName, 0); problem != "" {
+		c.addFinding(Finding{IsWarning: true, Problem: "synchronous_standby_names is empty: durability (P1) is PostgreSQL's own promise for one disk"})
+	} else if problem := describeQuorumProblem(c.StandbyNames, serverName, 0, c.hasExternalFencing); problem != "" {
 		c.addError("", "%s", problem)
 	}
 }
@@ -72,7 +75,7 @@ const serverSQL = `SELECT pg_is_in_recovery(), pg_postmaster_start_time(), curre
 	current_setting('cluster_name'), current_setting('synchronous_standby_names'),
 	ARRAY(SELECT r.application_name FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
 		WHERE datid IS NULL AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal')),
-	EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical'),
+	ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE slot_type = 'physical' AND NOT active ORDER BY 1),
 	ARRAY(SELECT format('the server has synchronous_commit=%s', setting) FROM pg_settings
 			WHERE name = 'synchronous_commit' AND setting IN ('off', 'local') AND source NOT IN ('user', 'database', 'database user')
 		UNION ALL SELECT format('%s has %s', CASE setrole WHEN 0 THEN format('database %I', current_database()) ELSE format('role %s', setrole::regrole) END, setting)
@@ -93,7 +96,8 @@ type Server struct {
 	// name is cluster_name, and connectedNames are the application names of the server's own standbys.
 	name, standbyNames string
 	connectedNames     []string
-	hasPhysicalSlot    bool
+	// idleSlots are the physical slots without a connection, each of which may be that of a standby.
+	idleSlots []string
 	// localCommits describes each default under which a commit waits for no standby.
 	localCommits []string
 	// slotLossSettings are those with which a standby does not copy slots.
@@ -105,13 +109,13 @@ type Server struct {
 // ReadServer needs a connection that has not set synchronous_commit. slotPrefix selects the connectors' slots.
 func ReadServer(ctx context.Context, conn *pgx.Conn, address, slotPrefix string) (*Server, error) {
 	s := &Server{Address: address}
-	return s, conn.QueryRow(ctx, serverSQL, slotPrefix).Scan(&s.IsStandby, &s.startedAt, &s.version, &s.name, &s.standbyNames, &s.connectedNames, &s.hasPhysicalSlot,
+	return s, conn.QueryRow(ctx, serverSQL, slotPrefix).Scan(&s.IsStandby, &s.startedAt, &s.version, &s.name, &s.standbyNames, &s.connectedNames, &s.idleSlots,
 		&s.localCommits, &s.slotLossSettings, &s.maxSlotCount, &s.otherSlotCount, &s.maxSenderCount, &s.otherSenderCount)
 }
 
 // CheckServers returns the findings that concern several servers. servers are those of the URL that have answered,
 // of which one at least is a primary, and hostCount is the number of its hosts.
-func CheckServers(servers []*Server, hostCount, connectorCount int) (findings []Finding) {
+func CheckServers(servers []*Server, hostCount, connectorCount int, hasExternalFencing bool) (findings []Finding) {
 	var distinct []*Server
 	for _, server := range servers {
 		if !slices.ContainsFunc(distinct, func(other *Server) bool { return other.startedAt.Equal(server.startedAt) }) {
@@ -129,13 +133,29 @@ func CheckServers(servers []*Server, hostCount, connectorCount int) (findings []
 		}
 	}
 	if primary.standbyNames != "" {
-		findings = append(findings, primary.checkQuorum(distinct, listedCount)...)
+		findings = append(findings, primary.checkQuorum(distinct, listedCount, hasExternalFencing)...)
+	} else if evidence := primary.describeStandbys(listedCount); evidence != "" && !hasExternalFencing {
+		findings = append(findings, Finding{ConcernsFailover: true, Problem: evidence + ", and synchronous_standby_names is empty, " +
+			"so the primary could confirm freshness after a promotion; make it require a majority of the servers, " + fencingAdvice})
 	}
 	return findings
 }
 
+// describeStandbys returns what shows that the primary s has a standby, or "" for a single server.
+func (s *Server) describeStandbys(listedCount int) string {
+	switch {
+	case listedCount > 1:
+		return fmt.Sprintf("the URL has %d servers", listedCount)
+	case len(s.connectedNames) > 0:
+		return fmt.Sprintf("standby %q is connected", s.connectedNames[0])
+	case len(s.idleSlots) > 0:
+		return fmt.Sprintf("physical slot %s may be that of a standby", s.idleSlots[0])
+	}
+	return ""
+}
+
 // checkQuorum requires that each of servers, of which s is the primary, would commit only on a majority.
-func (s *Server) checkQuorum(servers []*Server, listedCount int) (findings []Finding) {
+func (s *Server) checkQuorum(servers []*Server, listedCount int, hasExternalFencing bool) (findings []Finding) {
 	// Each standby that the setting names can be part of a quorum, and each host of the URL can become the primary.
 	// A single address can move to any standby.
 	_, names := parseQuorum(s.standbyNames, s.name)
@@ -152,14 +172,17 @@ func (s *Server) checkQuorum(servers []*Server, listedCount int) (findings []Fin
 		findings = append(findings, Finding{IsWarning: true, Problem: "the URL names no standby, so their settings are not checked, and each connected one counts as a server that may be promoted"})
 	}
 	for _, server := range servers {
-		if problem := describeMinority(server.standbyNames, server.name, serverCount); problem != "" && server != s {
+		if problem := describeQuorumProblem(server.standbyNames, server.name, serverCount, hasExternalFencing); problem != "" && server != s {
 			findings = append(findings, Finding{Problem: fmt.Sprintf("after a promotion of %s, its %s", server.Address, problem)})
-		} else if problem != "" && describeMinority(s.standbyNames, s.name, 0) == "" {
+		} else if problem != "" && describeQuorumProblem(s.standbyNames, s.name, 0, hasExternalFencing) == "" {
 			findings = append(findings, Finding{Problem: problem})
+		}
+		if hasExternalFencing {
+			continue
 		}
 		for _, setting := range server.localCommits {
 			findings = append(findings, Finding{Problem: fmt.Sprintf("on %s, %s, so a promoted standby would acknowledge commits while the old primary still has a majority; "+
-				"set it to on once the standbys are connected", server.Address, setting)})
+				"set it to on once the standbys are connected, %s", server.Address, setting, fencingAdvice)})
 		}
 	}
 	return findings
@@ -196,7 +219,7 @@ func (s *Server) checkCapacity(listedCount, connectorCount int) (findings []Find
 	}
 	if required := s.otherSenderCount + connectorCount; s.maxSenderCount < required {
 		finding := newFinding("max_wal_senders", s.maxSenderCount, required)
-		if listedCount > 1 || len(s.connectedNames) > 0 || s.hasPhysicalSlot || s.standbyNames != "" {
+		if s.describeStandbys(listedCount) != "" || s.standbyNames != "" {
 			finding.Hazard = "a standby with a lower value stops its replay; run it on each standby and restart that, before the primary"
 		}
 		findings = append(findings, finding)

@@ -28,13 +28,14 @@ var requiredFunctions = []string{
 	"pg_advisory_lock", "pg_advisory_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared", "pg_advisory_unlock",
 	"pg_current_wal_lsn", "pg_current_wal_insert_lsn", "pg_postmaster_start_time", "pg_relation_size", "pg_relation_filenode",
 	"pg_xact_status", "pg_control_system", "pg_control_checkpoint", "pg_control_recovery", "pg_walfile_name", "pg_last_xact_replay_timestamp",
+	"pg_stat_get_xact_tuples_returned",
 }
 
 // settingsSQL takes the prefix of the connectors' slots, and requiredFunctions.
 const settingsSQL = `SELECT current_setting('server_version_num')::integer, quote_ident(current_user), current_setting('wal_level'),
 	current_setting('max_slot_wal_keep_size'), current_setting('fsync'), current_setting('synchronous_standby_names'), current_setting('cluster_name'),
 	coalesce(current_setting('synchronized_standby_slots', true), ''),
-	(SELECT CASE WHEN source = 'client' OR reset_val ~ '^(C|POSIX|en_US)([.]|$)' THEN '' ELSE reset_val END FROM pg_settings WHERE name = 'lc_monetary'),
+	(SELECT CASE WHEN current_setting('` + URLLocaleSetting + `', true) <> '' OR reset_val ~ '^(C|POSIX|en_US)([.]|$)' THEN '' ELSE reset_val END FROM pg_settings WHERE name = 'lc_monetary'),
 	(-1234567)::money::text = '-$1,234,567.00',
 	ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE NOT starts_with(slot_name, $1) ORDER BY 1),
 	ARRAY(SELECT oid::regprocedure::text FROM pg_proc WHERE proname = ANY ($2::name[]) AND pronamespace = 'pg_catalog'::regnamespace
@@ -127,7 +128,7 @@ func (c *Catalog) CheckState(ctx context.Context, conn *pgx.Conn, slotPrefix, se
 	if !slices.Equal(versions, []int{FormatVersion}) {
 		findings = append(findings, Finding{Problem: fmt.Sprintf("table %s.state has rows with format_version=%v, expected one with %d; drop the schema and check again", c.schema, versions, FormatVersion)})
 	}
-	if !c.HasConfirmationSequence {
+	if !c.HasCurrentFloor {
 		findings = append(findings, c.newFloorUpgrade())
 	}
 	if hasUnusedSettings {

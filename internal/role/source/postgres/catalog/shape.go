@@ -5,7 +5,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"strings"
 )
 
 // Shape is everything in the catalog on which the keys and values of one base table depend. Connectors exchange it as JSON.
@@ -17,8 +16,10 @@ type Shape struct {
 	// KeyOperators holds the equality operator of each column of a unique index within the key.
 	KeyOperators map[string]string
 	// Membership is the OID of the table's row in pg_publication_rel.
-	Membership    uint32
-	IsPartitioned bool
+	Membership uint32
+	// DeletedMemberships changes whenever a partition has had a row of its own there. It is "" once no slot needs any.
+	DeletedMemberships string `json:",omitempty"`
+	IsPartitioned      bool
 	// Leaves are the relations that hold the rows, by OID: the partitions, or the table itself.
 	Leaves map[uint32]Leaf
 	// Layouts are shared between Leaves. Each corresponds to Columns.
@@ -126,6 +127,8 @@ func (s *Shape) FindReloadCause(next *Shape) string {
 	switch {
 	case s.Membership != next.Membership:
 		return fmt.Sprintf("table %s was replaced, or added to the publication again", next.From)
+	case next.DeletedMemberships != "" && next.DeletedMemberships != s.DeletedMemberships:
+		return fmt.Sprintf("a partition of table %s may have had a row filter in the publication", next.From)
 	case !reflect.DeepEqual(s.RowFormat, next.RowFormat):
 		return fmt.Sprintf("the mapped columns of table %s or their types have changed", next.From)
 	case next.HasRangeOverEnum && !reflect.DeepEqual(s.Labels, next.Labels):
@@ -162,17 +165,4 @@ func (s *Shape) findLeafCause(next *Shape, oid uint32) string {
 		}
 	}
 	return ""
-}
-
-// FormatQuery returns the query that selects Columns and then the OID of the leaf, for every row.
-func (s *Shape) FormatQuery() string {
-	var names []string
-	for _, column := range s.Columns {
-		names = append(names, QuoteName(column.Name))
-	}
-	names = append(names, "tableoid")
-	if s.IsPartitioned {
-		return "SELECT " + strings.Join(names, ", ") + " FROM " + s.From
-	}
-	return "SELECT " + strings.Join(names, ", ") + " FROM ONLY " + s.From
 }

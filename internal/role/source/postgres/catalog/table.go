@@ -29,6 +29,8 @@ type tableCheck struct {
 	findings []Finding
 	// layoutIndexes holds the Leaf.Layout for each member.TemplateOID.
 	layoutIndexes map[uint32]int
+	// unpublishedIdentityColumn is a generated column in the replica identity of a leaf on PostgreSQL 17, or "".
+	unpublishedIdentityColumn string
 }
 
 // checkTable adds the findings of a mapping, whose table r may be nil. It returns a shape if the stream carries
@@ -51,6 +53,7 @@ func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation, tables 
 		problems = append(problems, finding.Problem)
 	}
 	if len(refusals) == 0 {
+		t.checkUpgrade()
 		t.checkPartitionKey()
 		t.checkAccess(t.shape.Columns)
 		t.checkViewFields(tables)
@@ -154,14 +157,22 @@ func (t *tableCheck) checkAccess(columns []Column) {
 	if t.unusedLocale != "" && slices.ContainsFunc(columns, func(column Column) bool { return column.BaseOID == moneyOID }) {
 		t.refuseTable("table %s has a money column, whose text depends on the locale; add lc_monetary=%s to the URL", t.root.Name, t.unusedLocale)
 	}
-	if !t.IsSchemaUsable {
-		t.requireSQL(fmt.Sprintf("GRANT USAGE ON SCHEMA %s TO %s;", t.Schema, t.role), "role %s may not use schema %s", t.role, t.Schema)
-	}
-	if !t.IsReadable {
-		t.requireSQL(fmt.Sprintf("GRANT SELECT ON %s TO %s;", t.root.Name, t.role), "role %s may not read table %s", t.role, t.root.Name)
+	t.requireTableAccess(t.role, t.IsSchemaUsable, t.IsReadable)
+	// The owner of the system table controls the cluster in any case.
+	if t.mapping.GetName() != SystemTable {
+		t.checkReader()
 	}
 	if t.HasRowSecurity {
 		t.requireSQL("ALTER ROLE "+t.role+" BYPASSRLS;", "row security hides rows of table %s from a load, but not from the stream", t.root.Name)
+	}
+}
+
+func (t *tableCheck) requireTableAccess(role string, isSchemaUsable, isReadable bool) {
+	if !isSchemaUsable {
+		t.requireSQL(fmt.Sprintf("GRANT USAGE ON SCHEMA %s TO %s;", t.Schema, role), "role %s may not use schema %s", role, t.Schema)
+	}
+	if !isReadable {
+		t.requireSQL(fmt.Sprintf("GRANT SELECT ON %s TO %s;", t.root.Name, role), "role %s may not read table %s", role, t.root.Name)
 	}
 }
 
@@ -186,6 +197,7 @@ func (t *tableCheck) checkPublication() {
 	} else if t.root.Membership == 0 {
 		t.requireSQL(t.formatAddTableSQL(name), "publication %s lacks table %s", t.schema, name)
 	}
+	t.checkInvisibleMemberships()
 	for _, oid := range t.Version.PendingOIDs {
 		if _, isUsed := t.shape.Labels[oid]; isUsed {
 			t.refuseTable("a transaction in progress renames an enum label of table %s", name)

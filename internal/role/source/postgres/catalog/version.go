@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"reflect"
+	"slices"
+)
 
 // PatchRowPrefix starts the names of the system rows that no Version covers.
 const PatchRowPrefix = "patch:"
@@ -14,6 +17,7 @@ type Version struct {
 	PendingOIDs []uint32
 	xmax        uint32
 	runningXIDs []uint32
+	invisible   invisibleMemberships
 }
 
 // FormatIsAbortedSQL returns an expression for whether a transaction or subtransaction has been rolled back. xidSQL
@@ -55,7 +59,8 @@ func (v *Version) ListFields() []any {
 
 // HasSameCatalog reports whether an inspection at other would give the result of one at v.
 func (v *Version) HasSameCatalog(other *Version) bool {
-	return v.catalogHash == other.catalogHash && slices.Equal(v.PendingOIDs, other.PendingOIDs)
+	return v.catalogHash == other.catalogHash && slices.Equal(v.PendingOIDs, other.PendingOIDs) &&
+		reflect.DeepEqual(v.invisible, other.invisible)
 }
 
 // HasSameRows is HasSameCatalog, and compares the system rows too.
