@@ -54,8 +54,11 @@ func TestFloorNeedsAConfirmation(t *testing.T) {
 	f := newFixture(t, priceTable, priceMapping)
 	f.startConnector("a").waitUntilFresh().stop()
 	f.server.WaitUntil("SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE starts_with(application_name, 'freshpath__'))")
-	_, err := f.connect("UPDATE prices SET cents = 101").Exec(t.Context(), floorSQL)
+	conn := f.connect("UPDATE prices SET cents = 101")
+	_, err := conn.Exec(t.Context(), floorSQL)
 	require.ErrorContains(t, err, "no freshpath connector has verified")
+	_, err = conn.Exec(t.Context(), floorSQL)
+	require.ErrorContains(t, err, "waited for 0 s")
 }
 
 func TestFloorIsRefusedBeforeTheCommit(t *testing.T) {

@@ -22,7 +22,11 @@
 //   - A new session needs the answer of a connector that has stayed connected, or the last commit of every
 //     connector, or a new snapshot (TestLaggingConnectorDetectsDivergence, TestMemoryRollbackIsDetected,
 //     TestPromotionOfTheWrongStandbyIsDetected).
-//   - While a session's backend exists, get_floor waits for its round trip (TestFloorAfterMemoryRollbackExceedsLostCommits).
+//   - get_floor returns only a floor that a connector has confirmed, and none to a transaction that writes
+//     (TestFloorNeedsAConfirmation, TestFloorAfterMemoryRollbackExceedsLostCommits, TestFloorIsRefusedBeforeTheCommit).
+//   - No value depends on a startup parameter (TestValuesAreExactWithoutStartupParameters).
+//   - A row filter that no inspection has seen reloads its table (TestRevertedPartitionFilterHidesNoChange).
+//   - The functions of a table's owner get no further privilege (TestIndexFunctionHasOnlyItsOwnersPrivileges).
 //   - Two snapshots have different lineages, and a node of another history causes a new one or a refusal
 //     (TestEachSnapshotHasItsOwnLineage, TestSnapshotAfterRestoreExceedsTheIndexesOfOtherNodes, TestLateNodeOfAnotherHistoryNeedsAcceptance).
 //   - At a floor taken after DDL, a table is refused or has the new shape (TestFloorAfterDDLIsNotAnsweredInTheOldShape).

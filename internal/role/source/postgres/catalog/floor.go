@@ -10,7 +10,7 @@ import (
 // outside of transactions, and an unlogged one writes no WAL.
 const ConfirmationSequence = "confirmed_index"
 
-// floorBodySQL is the body of get_floor, and takes the schema.
+// floorBodySQL is the body of get_floor, and takes the schema and the name.
 //
 // A floor cannot cover a commit that follows it, so a transaction that has written gets none. A statement can call
 // get_floor before its first write, which only its table lock reveals. Reading pg_locks pauses the lock manager, so a
@@ -20,6 +20,8 @@ const ConfirmationSequence = "confirmed_index"
 // verification. Only a connector's confirmation excludes both. One above the server's position has an offset that the
 // transaction's snapshot does not show. The floor is 1 above the position, so that a connector reaches it only through
 // a heartbeat that commits after the call, and checks for DDL then.
+//
+// Once all connectors have been gone for as long as a call would wait, it fails at once, so that callers do not accumulate.
 const floorBodySQL = `
 DECLARE
   start_lsn bigint := pg_current_wal_insert_lsn() - '0/0';
@@ -41,11 +43,15 @@ BEGIN
       AND last_value - index_offset BETWEEN start_lsn AND pg_current_wal_insert_lsn() - '0/0';
     IF FOUND THEN RETURN confirmed_offset + start_lsn + 1; END IF;
     EXIT WHEN waited_seconds >= 5;
+    IF waited_seconds = 0 AND (SELECT bool_and(inactive_since < clock_timestamp() - interval '5s' IS TRUE)
+      FROM pg_replication_slots WHERE starts_with(slot_name, '%[2]s__')) THEN
+      EXIT WHEN NOT EXISTS (SELECT FROM pg_stat_activity WHERE starts_with(application_name, '%[2]s__'));
+    END IF;
     delay_seconds := CASE WHEN waited_seconds < 0.05 THEN 0.001 ELSE 0.02 END;
     PERFORM pg_sleep(delay_seconds);
     waited_seconds := waited_seconds + delay_seconds;
   END LOOP;
-  RAISE 'no freshpath connector has verified the history of this server; waited for 5 s'
+  RAISE 'no freshpath connector has verified the history of this server; waited for %% s', round(waited_seconds)
     USING HINT = 'Earlier commits stand. Call get_floor again.';
 END `
 
@@ -72,7 +78,7 @@ func (c *Catalog) formatConfirmationGrant() string {
 	return fmt.Sprintf("GRANT UPDATE ON SEQUENCE %s.%s TO %s;", c.schema, ConfirmationSequence, c.role)
 }
 
-func (c *Catalog) formatFloorBody() string { return fmt.Sprintf(floorBodySQL, c.schema) }
+func (c *Catalog) formatFloorBody() string { return fmt.Sprintf(floorBodySQL, c.schema, c.name) }
 
 func (c *Catalog) formatFloorSQL() string {
 	return fmt.Sprintf(floorSQL, c.schema, c.formatConfirmationGrant(), c.formatFloorBody())

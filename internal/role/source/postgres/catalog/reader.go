@@ -100,7 +100,7 @@ func (r *Reader) DescribeProblem(name, table string) string {
 	case r.PartitionOwner != "":
 		return fmt.Sprintf("role %s owns a partition of table %s, and its index functions would run as the table's owner; give both the same owner",
 			r.PartitionOwner, table)
-	case r.Role != "" && !(r.IsSchemaUsable && r.IsReadable && isSameBody(r.Body, formatReaderBody(name))):
+	case r.Role != "" && (!r.IsSchemaUsable || !r.IsReadable || !isSameBody(r.Body, formatReaderBody(name))):
 		return fmt.Sprintf("no function of schema %s can read table %s as role %s", QuoteName(name), table, QuoteName(r.Role))
 	}
 	return ""
