@@ -118,7 +118,9 @@ func TestOwnersFunctionGivesTheConnectorNoPrivilege(t *testing.T) {
 	const equals = "OPERATOR(pg_catalog.=)"
 	require.NoError(t, callFunction("prices", equals))
 	require.ErrorContains(t, callFunction("prices", "IN (TABLE public.secrets) OR id ="), "may not run this query")
-	f.server.Execute("ALTER TABLE prices ENABLE ROW LEVEL SECURITY")
+	f.server.Execute("REVOKE UPDATE ON freshpath.state FROM reader")
+	require.ErrorContains(t, callFunction("prices", equals), "may not run this query")
+	f.server.Execute("GRANT UPDATE ON freshpath.state TO reader; ALTER TABLE prices ENABLE ROW LEVEL SECURITY")
 	for _, table := range []string{"secrets", "orders", "prices"} {
 		require.ErrorContains(t, callFunction(table, equals), "may not run this query", table)
 	}

@@ -11,8 +11,8 @@ import (
 // of the owners. That is the connector's role if each owner can become it. Otherwise it is the table's owner, through
 // a SECURITY DEFINER function, within which PostgreSQL lets no code change the role.
 
-// readerBodySQL is the body of that function, and takes config.Postgres.Name. It gives its caller only rows that the
-// caller may select, and runs no SQL of the caller's choice. Its owner cannot replace the body, but can make it
+// readerBodySQL is the body of that function, and takes config.Postgres.Name. It serves only a connector, gives it only
+// rows that it may select, and runs no SQL of the caller's choice. Its owner cannot replace the body, but can make it
 // SECURITY INVOKER or give it a search_path, which the first two statements cover. The query runs to its end here, so
 // that a FETCH evaluates nothing.
 const readerBodySQL = `
@@ -27,7 +27,9 @@ BEGIN
   SELECT relkind = 'p' INTO is_partitioned FROM pg_class c, pg_roles
     WHERE c.oid = source AND rolname = session_user AND relkind IN ('r', 'p') AND has_table_privilege(rolname, source, 'SELECT')
     AND (NOT relrowsecurity OR rolbypassrls OR rolsuper OR pg_has_role(rolname, relowner, 'USAGE') AND NOT relforcerowsecurity)
-    AND (relowner = reader OR starts_with(current_user, '%s__'));
+    AND (relowner = reader OR starts_with(current_user, '%[1]s__'))
+    AND EXISTS (SELECT FROM pg_class s JOIN pg_namespace n ON n.oid = s.relnamespace
+      WHERE nspname = '%[1]s' AND s.relname = 'state' AND has_table_privilege(rolname, s.oid, 'UPDATE'));
   IF NOT FOUND OR operators <@ ARRAY(SELECT format('OPERATOR(%%s.%%s)', oprnamespace::regnamespace, oprname) FROM pg_operator
     WHERE oid IN (SELECT amopopr FROM pg_amop) GROUP BY oprnamespace, oprname) IS NOT TRUE THEN
     RAISE insufficient_privilege USING MESSAGE = format('role %%I may not run this query on table %%s', session_user, source);
