@@ -32,7 +32,7 @@ func TestLabelThatIsAddedAndRenamedDuringTheSnapshot(t *testing.T) {
 	f.configureConnector = func(c *Connector) {
 		var isReading atomic.Bool
 		interceptWrites(c, func(_ net.Conn, data []byte) {
-			if bytes.Contains(data, []byte(`prices WHERE "ctid"`)) {
+			if bytes.Contains(data, []byte("prices WHERE ctid")) {
 				isReading.Store(true)
 			} else if isReading.Load() && bytes.Contains(data, []byte("ROLLBACK TO")) {
 				hasRead.Store(true)

@@ -20,7 +20,7 @@ type stallingConn struct {
 }
 
 func (c stallingConn) Write(data []byte) (int, error) {
-	if bytes.Contains(data, []byte(`WHERE "ctid"`)) && !c.hasStalled.Swap(true) {
+	if bytes.Contains(data, []byte("ctid >=")) && !c.hasStalled.Swap(true) {
 		return len(data), nil
 	}
 	return c.Conn.Write(data)

@@ -88,7 +88,7 @@ func TestStalledReloadIsRetried(t *testing.T) {
 		c.loadSilenceTimeout = 2 * time.Second
 		// The backend is idle before it receives a statement.
 		interceptWrites(c, func(_ net.Conn, data []byte) {
-			if bytes.Contains(data, []byte(`WHERE "ctid"`)) && isArmed.Swap(false) {
+			if bytes.Contains(data, []byte("ctid >=")) && isArmed.Swap(false) {
 				<-stoppedCtx.Done()
 			}
 		})

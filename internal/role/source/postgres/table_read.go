@@ -38,9 +38,7 @@ const filesSQL = `SELECT pg_relation_size(oid) / current_setting('block_size')::
 
 const codeLockNotAvailable = "55P03"
 
-var pageRange = []catalog.Comparison{
-	{Column: "ctid", Operator: "OPERATOR(pg_catalog.>=)"}, {Column: "ctid", Operator: "OPERATOR(pg_catalog.<)"},
-}
+var pageRange = []catalog.Comparison{{Column: "ctid", Operator: ">="}, {Column: "ctid", Operator: "<"}}
 
 // errUnreadable marks a failure that concerns one table, and leaves the connection usable.
 var errUnreadable = errors.New("the table cannot be read")

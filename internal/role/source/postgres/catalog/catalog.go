@@ -240,4 +240,10 @@ func QuoteName(name string) string { return pgx.Identifier{name}.Sanitize() }
 var textEscaper = strings.NewReplacer(`'`, `''`, `\`, `\\`)
 
 // QuoteText returns text as a SQL literal, under any standard_conforming_strings.
-func QuoteText(text string) string { return "E'" + textEscaper.Replace(text) + "'" }
+func QuoteText(text string) string {
+	literal := "'" + textEscaper.Replace(text) + "'"
+	if strings.Contains(text, `\`) {
+		return "E" + literal
+	}
+	return literal
+}

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Comparison has the form `Column Operator operand`. Operator has the syntax OPERATOR(schema.name).
+// Comparison has the form `Column Operator operand`. Operator is >=, < or OPERATOR(schema.name).
 type Comparison struct {
 	Column, Operator string
 	// ComparesText casts the column to text.
@@ -44,7 +44,10 @@ func formatDirectQuery(shape *Shape, columns []Column, condition Condition) stri
 	formatAlternative := func(operands []string) string {
 		var terms []string
 		for i, comparison := range condition.Comparisons {
-			column := QuoteName(comparison.Column)
+			column := comparison.Column
+			if column != "ctid" {
+				column = QuoteName(column)
+			}
 			if comparison.ComparesText {
 				column += "::text"
 			}

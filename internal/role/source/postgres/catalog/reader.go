@@ -30,7 +30,8 @@ BEGIN
     AND (relowner = reader OR starts_with(current_user, '%[1]s__'))
     AND EXISTS (SELECT FROM pg_class s JOIN pg_namespace n ON n.oid = s.relnamespace
       WHERE nspname = '%[1]s' AND s.relname = 'state' AND has_table_privilege(rolname, s.oid, 'UPDATE'));
-  IF NOT FOUND OR operators <@ ARRAY(SELECT format('OPERATOR(%%s.%%s)', oprnamespace::regnamespace, oprname) FROM pg_operator
+  IF NOT FOUND OR operators <@ ARRAY(VALUES ('>='), ('<') UNION ALL
+    SELECT format('OPERATOR(%%s.%%s)', oprnamespace::regnamespace, oprname) FROM pg_operator
     WHERE oid IN (SELECT amopopr FROM pg_amop) GROUP BY oprnamespace, oprname) IS NOT TRUE THEN
     RAISE insufficient_privilege USING MESSAGE = format('role %%I may not run this query on table %%s', session_user, source);
   END IF;
