@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -67,19 +68,23 @@ type worker struct {
 	basePort int
 }
 
-// newWorkers divides the cores that this process may use. It reserves the ports until the process exits.
-func newWorkers(t *testing.T) chan worker {
+// getWorkers divides the cores that this process may use. It reserves the ports until the process exits.
+var getWorkers = sync.OnceValues(func() (chan worker, error) {
 	coreList, err := exec.Command("python3", "-c", "import os; print(*sorted(os.sched_getaffinity(0)))").Output()
-	require.NoError(t, err)
+	if err != nil {
+		return nil, err
+	}
 	cores := strings.Fields(string(coreList))
 	workers := make(chan worker, max(1, len(cores)/coresPerScript))
 	for i := range cap(workers) {
 		basePort, err := loopback.FindFreePorts(portsPerScript)
-		require.NoError(t, err)
+		if err != nil {
+			return nil, err
+		}
 		workers <- worker{strings.Join(cores[i*coresPerScript:min((i+1)*coresPerScript, len(cores))], ","), basePort}
 	}
-	return workers
-}
+	return workers, nil
+})
 
 // runScript returns an error if the script itself has failed. Scripts build the clients of the repository's root.
 func (w worker) runScript(t *testing.T, executable, script string) (showsBug bool, _ error) {
@@ -103,7 +108,10 @@ func runEachScript(t *testing.T, fileName string, check func(t *testing.T, isRac
 	if !*runsScripts {
 		t.Skip("pass -known-bugs")
 	}
-	executable, workers := *testedExecutable, newWorkers(t)
+	t.Parallel()
+	workers, err := getWorkers()
+	require.NoError(t, err)
+	executable := *testedExecutable
 	if executable == "" {
 		executable = testcluster.BuildExecutable(t)
 	}
