@@ -170,7 +170,7 @@ linters:
             - github.com/betterfield/freshpath/internal/protocol
         replication:
           list-mode: lax
-          files: ["**/internal/replication/**", "**/internal/stream/**", "!$test", "!**/*test/*.go"]
+          files: ["**/internal/replication/**", "!$test", "!**/*test/*.go"]
           deny: [{pkg: github.com/betterfield}]
           allow:
             - github.com/betterfield/freshpath/internal/replication
@@ -235,8 +235,8 @@ linters:
             - github.com/betterfield/freshpath/internal/protocol
         rowcache:
           list-mode: lax
-          files: ["**/internal/rowcache/**", "!$test", "!**/*test/*.go"]
-          deny: [{pkg: github.com/betterfield}]
+          files: ["**/internal/rowcache/**", "**/internal/stream/**", "!$test", "!**/*test/*.go"]
+          deny: [{pkg: github.com/betterfield}, {pkg: github.com/cockroachdb}, {pkg: github.com/prometheus}]
           allow:
             - github.com/betterfield/freshpath/internal/rowcache
             - github.com/betterfield/freshpath/internal/stream

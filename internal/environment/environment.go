@@ -19,8 +19,8 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/security"
+	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/admission"
-	"github.com/betterfield/freshpath/internal/transport/freeze"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -28,8 +28,9 @@ import (
 type Environment struct {
 	Self  topology.Node
 	Clock clock.Clock
-	// Freezes says which moments omit a time in which Clock stood still.
-	Freezes freeze.Detector
+	// Validity says which moments a freeze of Clock or a revocation has voided.
+	stream.Validity
+	SavedWatermarks stream.SavedWatermarks
 	// Endpoint dials other nodes and holds the cluster ID.
 	Endpoint *wire.Endpoint
 	// Server accepts other nodes on Self.NodeAddress. A role registers its services in its constructor.
@@ -114,7 +115,7 @@ func (e *Environment) HasExpiredSettings() bool {
 	if age <= 0 {
 		return false
 	}
-	return min(age, e.Freezes.Watermarks.Load("").Moment.ComputeAge(now)) > settings.Config.ComputeMaxAnswerAge()
+	return min(age, e.SavedWatermarks.Load(stream.BaseDataset).Moment.ComputeAge(now)) > settings.Config.ComputeMaxAnswerAge()
 }
 
 // Role is a running source member, gateway, replica, view builder or cache.

@@ -13,7 +13,7 @@ const minUnverifiedAge = time.Second
 // publishProgress advances the Tracker to position, with what the node may use of received.
 func (f *Follower) publishProgress(position freshness.CommitIndex, received freshness.Watermark) {
 	if received.Moment.IsUnverified() {
-		now := f.env.Clock.Now()
+		now := f.host.Clock.Now()
 		isVerifiedOneDue := received.Moment.ComputeAge(now) < minUnverifiedAge
 		if saved := f.confirmSavedWatermark(received); !isVerifiedOneDue || saved.Moment.ComputeAge(now) < minUnverifiedAge {
 			f.advanceTracker(position, saved)
@@ -24,13 +24,13 @@ func (f *Follower) publishProgress(position freshness.CommitIndex, received fres
 	}
 	f.advanceTracker(position, received)
 	if newest := f.Tracker.Load().Newest; newest.Moment.IsVerified() {
-		f.env.Freezes.Watermarks.Store(f.Request.Dataset, newest)
+		f.host.SavedWatermarks.Store(f.Request.Dataset, newest)
 	}
 }
 
 // advanceTracker ignores a watermark of settings that the node lacks. Upstream repeats its newest one.
 func (f *Follower) advanceTracker(position freshness.CommitIndex, watermark freshness.Watermark) {
-	if !f.env.SettingsVersion.Load().Covers(watermark.Settings) {
+	if !f.host.HasSettings(watermark.Settings) {
 		watermark = freshness.Watermark{}
 	}
 	f.Tracker.Advance(position, watermark)
@@ -39,8 +39,8 @@ func (f *Follower) advanceTracker(position freshness.CommitIndex, watermark fres
 // confirmSavedWatermark returns a verified watermark for a Tracker that has none, as after a restart, or zero. It
 // states no more than either the saved one or unverified does, so a wrong file alone never lowers an age.
 func (f *Follower) confirmSavedWatermark(unverified freshness.Watermark) freshness.Watermark {
-	saved := f.env.Freezes.Watermarks.Load(f.Request.Dataset)
-	if f.Tracker.Load().Newest.Moment.IsVerified() || !saved.Moment.IsVerified() || f.env.Freezes.IsInvalid(&saved) {
+	saved := f.host.SavedWatermarks.Load(f.Request.Dataset)
+	if f.Tracker.Load().Newest.Moment.IsVerified() || !saved.Moment.IsVerified() || f.host.Validity.isVoid(&saved) {
 		return freshness.Watermark{}
 	}
 	return freshness.Watermark{

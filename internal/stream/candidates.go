@@ -3,10 +3,7 @@ package stream
 import (
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/environment"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/replication/members"
 )
 
 // Candidate is a node that a Follower may subscribe to.
@@ -38,12 +35,6 @@ func OrderByPreference(placement *topology.Map, self topology.Node, nodes []topo
 	return ordered
 }
 
-// RankUpstream returns the preference for node among those that take this node's commits and escalations.
-func RankUpstream(env *environment.Environment, node topology.Node) int {
-	placement := env.Topology.Load()
-	return slices.Index(OrderByPreference(placement, env.Self, members.ListUpstreams(placement, env.Self.Role)), node)
-}
-
 // NewCandidates returns an ordinary Candidate for each node.
 func NewCandidates(nodes []topology.Node) []Candidate {
 	candidates := make([]Candidate, len(nodes))
@@ -51,28 +42,4 @@ func NewCandidates(nodes []topology.Node) []Candidate {
 		candidates[i].Node = node
 	}
 	return candidates
-}
-
-// ListFallbacks returns the source members as candidates with IsFallback.
-func ListFallbacks(placement *topology.Map, self topology.Node) []Candidate {
-	candidates := NewCandidates(OrderByPreference(placement, self, members.List(placement)))
-	for i := range candidates {
-		candidates[i].IsFallback = true
-	}
-	return candidates
-}
-
-// ListBaseCandidates returns the upstreams of a cache or a view builder for the base tables of slots: the
-// gateways unless bypass is off, and then the replicas. Gateways have no snapshots, so below them a builder
-// has the source as its fallback.
-func ListBaseCandidates(env *environment.Environment, slots keyspace.SlotRange) []Candidate {
-	placement := env.Topology.Load()
-	candidates := NewCandidates(OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleReplica, slots)))
-	if env.Config.Load().Escalation.MaxBypassBandwidth == 0 {
-		return candidates
-	}
-	if env.Self.Role == topology.RoleView && placement.HasRole(topology.RoleGateway) {
-		candidates = append(candidates, ListFallbacks(placement, env.Self)...)
-	}
-	return append(NewCandidates(OrderByPreference(placement, env.Self, placement.ListGateways())), candidates...)
 }

@@ -8,8 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/betterfield/freshpath/internal/client/routing"
-	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -32,9 +30,7 @@ type FollowerOptions struct {
 	ListCandidates func() []Candidate
 	// GetBudget returns the tightest budget that depends on the stream.
 	GetBudget func() time.Duration
-	// Pool, for wire.ServiceRead, measures the candidates.
-	Pool *routing.Pool
-	Sink Sink
+	Sink      Sink
 	// Tracker has the Sink's position and lineage when Run starts, and follows it.
 	Tracker *freshness.Tracker
 }
@@ -42,7 +38,7 @@ type FollowerOptions struct {
 // Follower keeps a Sink up to date from the best of several upstreams.
 type Follower struct {
 	FollowerOptions
-	env      *environment.Environment
+	host     Host
 	queue    *eventQueue
 	upstream atomic.Pointer[topology.Node]
 	// statusFailure is the error of the last status call, or nil.
@@ -51,15 +47,18 @@ type Follower struct {
 	receivedPosition atomic.Uint64
 	hasConflict      atomic.Bool
 	// These belong to the current subscription. hasAge says that the Tracker has a watermark, or will once the
-	// queue is empty. discardedAt is the detection of the latest freeze for which the watermarks were discarded.
+	// queue is empty. discardedAt is the latest cutoff of the Validity for which the watermarks were discarded.
 	hasAge         bool
 	discardedAt    freshness.Moment
 	upstreamClocks map[string]*upstreamClock
 }
 
 // NewFollower returns a Follower that is idle until Run.
-func NewFollower(env *environment.Environment, options FollowerOptions) *Follower {
-	return &Follower{FollowerOptions: options, env: env, queue: &eventQueue{env: env, pushed: make(chan struct{}, 1), popped: make(chan struct{}, 1)}}
+func NewFollower(host Host, options FollowerOptions) *Follower {
+	if host.applyDefaults(); host.GetTightestBudget == nil {
+		host.GetTightestBudget = options.GetBudget
+	}
+	return &Follower{FollowerOptions: options, host: host, queue: newEventQueue(host.InjectedLag, host.RecordWait)}
 }
 
 func (f *Follower) getReceivedPosition() freshness.CommitIndex {
@@ -72,8 +71,8 @@ func usesBypass(role topology.Role) bool {
 
 func (f *Follower) buildRequest() Request {
 	request := f.Request
-	request.From, request.Budget, request.IsBypass = f.getReceivedPosition(), f.GetBudget(), usesBypass(f.env.Self.Role)
-	request.IsStale = request.IsBypass && f.Tracker.Load().ComputeAge(f.env.Clock.Now()) > request.Budget
+	request.From, request.Budget, request.IsBypass = f.getReceivedPosition(), f.GetBudget(), usesBypass(f.host.Self.Role)
+	request.IsStale = request.IsBypass && f.Tracker.Load().ComputeAge(f.host.Clock.Now()) > request.Budget
 	return request
 }
 
@@ -95,7 +94,7 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.hasAge, f.upstreamClocks = f.Tracker.Load().Newest.Moment != freshness.UnknownMoment, map[string]*upstreamClock{}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.applyEvents(groupCtx) })
-	s := supervisor{Follower: f, selector: selector{self: f.env.Self, resetMode: f.Request.Reset}, replies: make(chan func())}
+	s := supervisor{Follower: f, selector: selector{self: f.host.Self, resetMode: f.Request.Reset}, replies: make(chan func())}
 	group.Go(func() error { return s.run(groupCtx) })
 	return group.Wait()
 }
@@ -113,9 +112,9 @@ func (f *Follower) applyEvents(ctx context.Context) error {
 		if !ok {
 			return nil
 		}
-		if next.followsFreeze {
+		if next.voidsWatermarks {
 			f.Tracker.DiscardWatermarks()
-			f.env.Freezes.Watermarks.Store(f.Request.Dataset, freshness.Watermark{})
+			f.host.SavedWatermarks.Store(f.Request.Dataset, freshness.Watermark{})
 		}
 		var err error
 		switch next.kind {

@@ -21,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
@@ -33,6 +34,7 @@ const budget = 4 * time.Second
 // relay is a node that keeps its stream in memory and serves it on.
 type relay struct {
 	*change.Tail
+	clock                               *freezingClock
 	env                                 *environment.Environment
 	tracker                             *freshness.Tracker
 	follower                            *stream.Follower
@@ -88,7 +90,9 @@ type tree struct {
 func (c *tree) newRelay(name string, position freshness.CommitIndex) *relay {
 	c.placement.Nodes = append(c.placement.Nodes, testenv.NewNode(name, topology.RoleReplica))
 	r := &relay{Tail: change.NewTail(position, c.logBytes), tracker: freshness.NewTracker(position), env: testenv.New(c.t, c.network.NewHost(name), c.placement.Clone(), name, config.Default())}
-	publisher := stream.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil })
+	r.clock = &freezingClock{Clock: r.env.Clock}
+	r.env.Clock = r.clock
+	publisher := streaming.NewPublisher(r.env, func(*stream.Request) (stream.Feed, error) { return r, nil })
 	serving.RegisterReadService(r.env, publisher, nil)
 	r.publisher = publisher
 	return r
@@ -101,11 +105,11 @@ func (c *tree) newFollower(r *relay, reset stream.ResetMode, upstreams ...*relay
 	}
 	pool := routing.NewPool(r.env.Endpoint, wire.ServiceRead, r.env.Clock)
 	c.t.Cleanup(pool.Close)
-	return stream.NewFollower(r.env, stream.FollowerOptions{
+	return streaming.NewFollower(r.env, pool, stream.FollowerOptions{
 		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: reset},
 		ListCandidates: func() []stream.Candidate { return candidates },
 		GetBudget:      func() time.Duration { return budget },
-		Pool:           pool, Sink: r, Tracker: r.tracker,
+		Sink:           r, Tracker: r.tracker,
 	})
 }
 

@@ -91,20 +91,19 @@ func TestFrozenUpstreamsGiveNoVerifiedAge(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
 				first, second := c.newRelay("first", 0), c.newRelay("second", 0)
-				frozen := &freezingClock{Clock: first.env.Clock}
 				for _, upstream := range []*relay{first, second} {
-					upstream.env.Clock = frozen
 					testenv.Serve(t, upstream.env, c.newFollower(upstream, stream.ResetToPosition, c.source).Run)
 				}
 				time.Sleep(time.Second)
 				c.source.stop()
 				time.Sleep(outage - 2*time.Second)
-				frozen.lostDuration.Store(int64(lostDuration))
+				first.clock.lostDuration.Store(int64(lostDuration))
+				second.clock.lostDuration.Store(int64(lostDuration))
 
 				leaf := c.newRelay("leaf", 0)
 				if test.savedAge != 0 {
 					moment := freshness.NewMoment(leaf.env.Clock.Now().Add(2*time.Second - test.savedAge))
-					leaf.env.Freezes.Watermarks.Store(stream.BaseDataset, freshness.Watermark{Index: 1, Moment: moment})
+					leaf.env.SavedWatermarks.Store(stream.BaseDataset, freshness.Watermark{Index: 1, Moment: moment})
 				}
 				follower := c.newFollower(leaf, stream.ResetToPosition, first, second)
 				follower.Request.Dataset = test.dataset
@@ -143,32 +142,16 @@ func TestRelayPassesOnThatAnAgeIsUnverified(t *testing.T) {
 	})
 }
 
-func TestFollowerUsesNoWatermarkOfSettingsThatItLacks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
-		leaf := c.startRelay("leaf", c.source)
-		c.configVersion.Store(2)
-		time.Sleep(5 * time.Second)
-		require.InDelta(t, 5*time.Second, leaf.computeAge(), ageTolerance)
-		require.GreaterOrEqual(t, leaf.tracker.Load().Position+2, c.source.tracker.Load().Position)
-		leaf.env.SettingsVersion.Store(freshness.SettingsVersion{Config: 2})
-		time.Sleep(100 * time.Millisecond)
-		require.Less(t, leaf.computeAge(), 100*time.Millisecond)
-	})
-}
-
 func TestNodeNoticesThatItsOwnClockStoodStill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startSource(t, func(feed stream.Feed) stream.Feed { return feed })
 		first, leaf := c.startRelay("first", c.source), c.newRelay("leaf", 0)
-		frozen := &freezingClock{Clock: leaf.env.Clock}
-		leaf.env.Clock = frozen
 		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
 		time.Sleep(time.Second)
 		c.source.stop()
 		for range 5000 {
 			time.Sleep(time.Millisecond)
-			frozen.lostDuration.Add(int64(time.Millisecond))
+			leaf.clock.lostDuration.Add(int64(time.Millisecond))
 		}
 		time.Sleep(time.Second)
 		require.InDelta(t, 6100*time.Millisecond, leaf.computeAge(), float64(100*time.Millisecond))
@@ -187,8 +170,6 @@ func TestNodeNoticesItsFreezeOnANewConnection(t *testing.T) {
 			}
 			return first, nil
 		}
-		frozen := &freezingClock{Clock: leaf.env.Clock}
-		leaf.env.Clock = frozen
 		testenv.Serve(t, leaf.env, c.newFollower(leaf, stream.ResetToPosition, first).Run)
 		time.Sleep(time.Second)
 		isDisconnected.Store(true)
@@ -196,7 +177,7 @@ func TestNodeNoticesItsFreezeOnANewConnection(t *testing.T) {
 		c.source.stop()
 		for range 5000 {
 			time.Sleep(time.Millisecond)
-			frozen.lostDuration.Add(int64(time.Millisecond))
+			leaf.clock.lostDuration.Add(int64(time.Millisecond))
 		}
 		isDisconnected.Store(false)
 		time.Sleep(time.Second)
@@ -278,7 +259,7 @@ func TestFrozenNodeGivesNewSubscriberNoEarlierWatermark(t *testing.T) {
 		leaf := c.startRelay("leaf", frozen)
 		time.Sleep(time.Second)
 		require.Equal(t, freshness.UnknownAge, leaf.computeAge())
-		status, err := stream.FetchStatus(t.Context(), leaf.env.Clock, leaf.follower.Pool.GetPeer(frozen.env.Self.NodeAddress), &leaf.follower.Request)
+		status, err := stream.FetchStatus(t.Context(), leaf.env.Clock, endpointDialer{leaf.env.Endpoint, frozen.env.Self.NodeAddress}, &leaf.follower.Request)
 		require.NoError(t, err)
 		require.Equal(t, freshness.UnknownMoment, status.Moment)
 

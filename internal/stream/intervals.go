@@ -2,8 +2,6 @@ package stream
 
 import (
 	"time"
-
-	"github.com/betterfield/freshpath/internal/config"
 )
 
 const (
@@ -13,26 +11,20 @@ const (
 	maxIdleInterval     = 120 * time.Millisecond
 	// keepAliveInterval separates the frames of a stream that has no new watermark.
 	keepAliveInterval = 150 * time.Millisecond
-	// After stallTimeout without a frame a Follower looks for another upstream, and after silenceTimeout it
+	// After stallTimeout without a frame a Follower looks for another upstream, and after idleTimeout it
 	// closes the connection even without one.
-	stallTimeout   = 230 * time.Millisecond
-	silenceTimeout = 3 * time.Second
-	// After handshakeGrace without a connection, a Follower looks for a young upstream. Once it has left a handshake,
+	stallTimeout = 230 * time.Millisecond
+	idleTimeout  = 3 * time.Second
+	// After slowHandshakeDelay without a connection, a Follower looks for a young upstream. Once it has left a handshake,
 	// it leaves no other for handshakeBackoff, because distance or load can make all of them that slow.
-	handshakeGrace   = time.Second
-	handshakeBackoff = time.Minute
+	slowHandshakeDelay = time.Second
+	handshakeBackoff   = time.Minute
 	// A frame can wait longer for bandwidth, so its timeout doubles with each attempt, up to maxThrottleTimeout.
-	maxThrottleTimeout = 32 * silenceTimeout
+	maxThrottleTimeout = 32 * idleTimeout
 )
 
 // ComputeLagThreshold returns the age above which a stream with this budget is lagging. It leaves
 // time to switch before the budget runs out, and lies above the age that three regions cause.
 func ComputeLagThreshold(budget time.Duration) time.Duration {
 	return min(max(budget/4, 400*time.Millisecond), 10*time.Second)
-}
-
-// ComputeEjectionThreshold returns the age above which any stream looks for a younger upstream. It is
-// that of the tightest path, because a session that has just written needs a recent index on every path.
-func ComputeEjectionThreshold(configuration *config.Config) time.Duration {
-	return ComputeLagThreshold(configuration.Paths[0].Limits.Budget)
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/replication/members"
-	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 // conflictReportInterval separates two reports of one Follower.
@@ -28,7 +26,7 @@ func (s *publication) sendLineage() error {
 		return nil
 	}
 	s.sentLineage = lineage.GetLast()
-	return s.conn.Write(kindLineage, lineage.AppendTo)
+	return s.conn.Write(kindLineage, encodeLineageFrame(lineage))
 }
 
 // followLineage checks a frame before it takes effect, and makes the Tracker's lineage cover it.
@@ -56,21 +54,9 @@ func (s *subscription) followLineage(frame *update) error {
 // HasConflict reports whether the last frame came from an upstream with another history. f may be nil.
 func (f *Follower) HasConflict() bool { return f != nil && f.hasConflict.Load() }
 
-// reportConflict shows point to the source members, which this node may never dial otherwise. They stop if
-// their own history contradicts it. If it is the upstream that is wrong, that finds its own conflict.
 func (s *supervisor) reportConflict(ctx context.Context, calls *sync.WaitGroup, conflict conflictError) {
-	if time.Since(s.reportedAt) < conflictReportInterval {
-		return
-	}
-	s.reportedAt = time.Now()
-	s.env.Endpoint.Conflict.Store(&conflict.point)
-	for _, member := range members.List(s.env.Topology.Load()) {
-		calls.Go(func() {
-			dialCtx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
-			defer cancel()
-			if conn, err := s.env.Endpoint.Dial(dialCtx, member.NodeAddress, wire.ServiceRead); err == nil {
-				conn.Close()
-			}
-		})
+	if s.host.ReportConflict != nil && time.Since(s.reportedAt) >= conflictReportInterval {
+		s.reportedAt = time.Now()
+		calls.Go(func() { s.host.ReportConflict(ctx, conflict.point) })
 	}
 }

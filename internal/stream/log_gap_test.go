@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
@@ -67,7 +68,7 @@ func TestGapCrossesSixLayersWithinLagThreshold(t *testing.T) {
 		}
 		for range 400 {
 			time.Sleep(10 * time.Millisecond)
-			require.Less(t, last.computeAge(), stream.ComputeEjectionThreshold(config.Default()))
+			require.Less(t, last.computeAge(), streaming.ComputeEjectionThreshold(config.Default()))
 		}
 		require.EqualValues(t, 2, last.resetCount.Load())
 	})

@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"encoding/json"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // The frames of wire.ServiceStream. The subscriber sends a request and then probes; the publisher sends the others.
 const (
 	kindRequest wire.Kind = iota + 1
-	// kindProbe carries the subscriber's clock reading, its environment.WriteDelay, and the index of a demand or zero.
+	// kindProbe carries a probe.
 	kindProbe
 	kindUpdate
 	// A reset is an update over the gap, updates with an empty index range that carry rows, and an empty one.
@@ -31,8 +32,9 @@ const (
 	kindTruncated
 	// kindLineage carries the freshness.Lineage of the frames that follow. It is nil until the first.
 	kindLineage
-	// kindRevocation voids the watermarks of the earlier frames (freeze.Detector.RevokeWatermarks).
+	// kindRevocation voids the watermarks of the earlier frames (Revocations.RevokeWatermarks).
 	kindRevocation
+	lastKind = kindRevocation
 )
 
 // BaseDataset names the base tables. Each view is a dataset under its own name.
@@ -75,16 +77,51 @@ type Request struct {
 
 func (r *Request) appendTo(buffer []byte, sentAt clock.Time) []byte {
 	encoded, _ := json.Marshal(r) // Strings and numbers cannot fail.
-	return append(codec.AppendUint(buffer, sentAt), encoded...)
+	return append(codec.EndFields(codec.AppendUint(buffer, sentAt)), encoded...)
 }
 
 func decodeRequest(payload []byte) (request Request, sentAt clock.Time, err error) {
 	decoder := codec.NewDecoder(payload)
-	sentAt, err = clock.Time(decoder.ReadUint()), json.Unmarshal(decoder.ReadRemaining(), &request)
+	sentAt = clock.Time(decoder.ReadUint())
+	decoder.SkipFields()
+	err = json.Unmarshal(decoder.ReadRemaining(), &request)
 	if filter := &request.Filter; filter.IncludesPrivate || max(filter.Slots.Start, filter.Slots.End) > keyspace.SlotCount || request.From > freshness.MaxCommitIndex {
 		return Request{}, 0, codec.ErrMalformed
 	}
 	return request, sentAt, err
+}
+
+// probe is a reading of the subscriber's clock, which the following updates echo.
+type probe struct {
+	sentAt clock.Time
+	// writeDelay is the result of Host.GetWriteDelay.
+	writeDelay time.Duration
+	// demandedIndex is that of a freshness.Demand, or zero.
+	demandedIndex freshness.CommitIndex
+}
+
+func (p *probe) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, p.sentAt), p.writeDelay)
+	return codec.EndFields(codec.AppendUint(buffer, p.demandedIndex))
+}
+
+func decodeProbe(payload []byte) (p probe, err error) {
+	decoder := codec.NewDecoder(payload)
+	p.sentAt, p.writeDelay = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
+	p.demandedIndex = freshness.ReadIndex(&decoder)
+	decoder.SkipFields()
+	return p, decoder.Finish()
+}
+
+func encodeLineageFrame(lineage freshness.Lineage) wire.Encoder {
+	return func(buffer []byte) []byte { return lineage.AppendTo(codec.EndFields(buffer)) }
+}
+
+func decodeLineageFrame(payload []byte) (freshness.Lineage, error) {
+	decoder := codec.NewDecoder(payload)
+	decoder.SkipFields()
+	lineage, err := freshness.DecodeLineage(decoder.ReadRemaining())
+	return lineage, cmp.Or(decoder.Finish(), err)
 }
 
 // update is a segment with the publisher's newest watermark, whose age is in echo.
@@ -103,7 +140,8 @@ func (u *update) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.watermarkIndex), u.watermarkID)
 	buffer = codec.AppendBool(u.settings.AppendTo(buffer), u.isVerified)
 	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.ProbeSentAt), u.echo.Held)
-	return append(codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed), u.segment.Changes...)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, u.echo.Age), u.echo.Elapsed)
+	return append(codec.EndFields(buffer), u.segment.Changes...)
 }
 
 // decodeUpdate returns an update whose changes alias payload, and are not validated.
@@ -114,6 +152,7 @@ func decodeUpdate(payload []byte) (u update, err error) {
 	u.settings, u.isVerified = freshness.ReadSettingsVersion(&decoder), decoder.ReadBool()
 	u.echo.ProbeSentAt, u.echo.Held = clock.Time(decoder.ReadUint()), decoder.ReadDuration()
 	u.echo.Age, u.echo.Elapsed = decoder.ReadDuration(), decoder.ReadDuration()
+	decoder.SkipFields()
 	u.segment.Changes = decoder.ReadRemaining()
 	return u, decoder.Finish()
 }

@@ -10,14 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -58,43 +54,48 @@ type BandwidthLimiter interface {
 	OpenThrottle(budget time.Duration) (_ Throttle, release func())
 }
 
-// Publisher serves subscriptions to the feeds of one node.
-type Publisher struct {
+// PublisherOptions configure a Publisher.
+type PublisherOptions struct {
+	// Name spreads the ticks of different processes over their interval.
+	Name     string
+	Clock    clock.Clock
+	Validity *Validity
 	// FindFeed returns the feed of request. It must fail unless the feed holds every change that
 	// request.Filter selects, because a subscriber takes the absence of a change as proof.
 	FindFeed func(request *Request) (Feed, error)
 	// BypassLimiter is nil except on a source member.
 	BypassLimiter BandwidthLimiter
+	// SetSubscriberDelay takes the Host.GetWriteDelay that is typical of the subscribers.
+	SetSubscriberDelay func(time.Duration)
+}
 
-	env           *environment.Environment
-	startedAt     clock.Time
-	bulkLimiter   *rate.Limiter
-	sentBytes     prometheus.Counter
-	snapshotCount prometheus.Counter
-	delayUpdates  rate.Sometimes
+// Publisher serves subscriptions to the feeds of one node.
+type Publisher struct {
+	PublisherOptions
+	startedAt                clock.Time
+	bulkLimiter              *rate.Limiter
+	sentBytes, snapshotCount atomic.Uint64
+	delayUpdates             rate.Sometimes
 
 	mutex       sync.Mutex
 	subscribers []*publication
 }
 
-// NewPublisher returns a Publisher and registers it for wire.ServiceStream.
-func NewPublisher(env *environment.Environment, findFeed func(*Request) (Feed, error)) *Publisher {
-	metrics := promauto.With(env.Metrics)
-	p := &Publisher{
-		FindFeed:      findFeed,
-		env:           env,
-		startedAt:     env.Clock.Now(),
-		delayUpdates:  rate.Sometimes{Interval: probeInterval / 2},
-		bulkLimiter:   rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
-		sentBytes:     metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_sent_bytes_total", Help: "Bytes of changes, watermarks and snapshots sent to subscribers."}),
-		snapshotCount: metrics.NewCounter(prometheus.CounterOpts{Name: "freshpath_stream_snapshots_sent_total", Help: "Snapshots that subscribers started to fetch."}),
+// NewPublisher returns a Publisher, which works in the calls of ServeConnection and ServeStatus.
+func NewPublisher(options PublisherOptions) *Publisher {
+	return &Publisher{
+		PublisherOptions: options,
+		startedAt:        options.Clock.Now(),
+		delayUpdates:     rate.Sometimes{Interval: probeInterval / 2},
+		bulkLimiter:      rate.NewLimiter(bulkBytesPerSecond, maxScanBytes),
 	}
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "freshpath_stream_subscribers", Help: "Open subscriptions to this node."}, func() float64 {
-		return float64(p.countSubscribers())
-	})
-	env.Server.Handle(wire.ServiceStream, p.serveConnection)
-	return p
 }
+
+// GetSentBytes returns the size of all changes, watermarks and snapshots that p has sent.
+func (p *Publisher) GetSentBytes() uint64 { return p.sentBytes.Load() }
+
+// GetSnapshotCount returns how many snapshots subscribers have started to fetch.
+func (p *Publisher) GetSnapshotCount() uint64 { return p.snapshotCount.Load() }
 
 func (p *Publisher) findReadyFeed(request *Request) (Feed, error) {
 	feed, err := p.FindFeed(request)
@@ -116,7 +117,8 @@ func hasLogAfter(feed Feed, position freshness.CommitIndex) bool {
 		!errors.Is(feed.ReadChanges(position, func(change.Segment) bool { return false }), change.ErrTruncated)
 }
 
-func (p *Publisher) serveConnection(ctx context.Context, conn *wire.Conn) {
+// ServeConnection is the handler of wire.ServiceStream.
+func (p *Publisher) ServeConnection(ctx context.Context, conn *wire.Conn) {
 	s := publication{Publisher: p, conn: conn, demand: watch.NewValue(freshness.Demand{})}
 	err := s.run(ctx)
 	kind := kindFailure
@@ -150,24 +152,24 @@ type publication struct {
 }
 
 type receivedProbe struct {
-	sentAt, receivedAt clock.Time
-	writeDelay         time.Duration
+	probe
+	receivedAt clock.Time
 }
 
 // run returns why the subscription ended, which is never nil.
 func (s *publication) run(ctx context.Context) error {
 	watchdog := time.AfterFunc(subscriberTimeout, s.conn.Close)
-	_, payload, err := s.conn.ReadFrame()
+	_, payload, err := s.conn.ReadKnownFrame(lastKind)
 	request, sentAt, decodeErr := decodeRequest(payload)
 	s.request, err = request, cmp.Or(err, decodeErr)
-	s.probe.Store(&receivedProbe{sentAt: sentAt, receivedAt: s.env.Clock.Now()})
+	s.probe.Store(&receivedProbe{probe: probe{sentAt: sentAt}, receivedAt: s.Clock.Now()})
 	go s.receiveProbes(watchdog)
 	if err != nil {
 		return err
 	}
 	// A new subscriber has no earlier reading of this node's clock, from which it could detect a freeze.
-	s.env.Freezes.WaitForHeartbeats()
-	go s.sendRevocations(s.env.Freezes.WatchRevocation())
+	s.Validity.Freezes.WaitForHeartbeats()
+	go s.sendRevocations(s.Validity.Revocations.watchRevocation())
 	feed, err := s.findReadyFeed(&s.request)
 	if err != nil {
 		return err
@@ -191,20 +193,19 @@ func (s *publication) run(ctx context.Context) error {
 func (s *publication) receiveProbes(watchdog *time.Timer) {
 	defer watchdog.Stop()
 	for {
-		_, payload, err := s.conn.ReadFrame()
+		_, payload, err := s.conn.ReadKnownFrame(lastKind)
 		if err != nil {
 			return
 		}
-		decoder := codec.NewDecoder(payload)
-		probe := &receivedProbe{sentAt: clock.Time(decoder.ReadUint()), receivedAt: s.env.Clock.Now(), writeDelay: decoder.ReadDuration()}
-		if index := freshness.ReadIndex(&decoder); index > 0 {
-			s.demand.Store(freshness.NewDemand(index))
-		}
-		if err := decoder.Finish(); err != nil {
+		received, err := decodeProbe(payload)
+		if err != nil {
 			s.conn.CloseWithCause(err)
 			return
 		}
-		s.probe.Store(probe)
+		s.probe.Store(&receivedProbe{probe: received, receivedAt: s.Clock.Now()})
+		if received.demandedIndex > 0 {
+			s.demand.Store(freshness.NewDemand(received.demandedIndex))
+		}
 		s.delayUpdates.Do(s.updateSubscriberDelay)
 		watchdog.Reset(subscriberTimeout)
 	}
@@ -222,7 +223,7 @@ func (s *publication) sendReset(ctx context.Context, feed Feed) error {
 			return err
 		}
 		defer func() { _ = snapshot.Close() }()
-		s.snapshotCount.Inc()
+		s.snapshotCount.Add(1)
 		position, readRows = snapshot.GetIndex(), snapshot.ReadRows
 	case ResetToPosition:
 		if earlier := feed.GetTracker().GetOldestIndex(); s.request.StartsEarly && s.request.From == 0 && hasLogAfter(feed, earlier) {
@@ -263,7 +264,7 @@ func (s *publication) waitForBandwidth(ctx context.Context, byteCount int) (err 
 		notice.Stop()
 	}
 	if err == nil {
-		s.sentBytes.Add(float64(byteCount))
+		s.sentBytes.Add(uint64(byteCount))
 	}
 	return err
 }

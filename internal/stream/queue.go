@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
@@ -30,8 +29,8 @@ type event struct {
 	segment    change.Segment
 	watermark  freshness.Watermark
 	resetIndex freshness.CommitIndex
-	// followsFreeze voids the earlier watermarks, because the local clock has stood still since.
-	followsFreeze bool
+	// voidsWatermarks follows a freeze of the local clock, or a revocation.
+	voidsWatermarks bool
 	// sendTime is on the clock of the subscription.
 	sendTime  time.Duration
 	arrivedAt time.Time
@@ -40,19 +39,26 @@ type event struct {
 // isMergeable is false for a watermark ahead of its segment, which must not replace one that takes effect at once,
 // and for an unverified one, which counts apart from the others.
 func (e *event) isMergeable() bool {
-	return e.kind == kindUpdate && !e.followsFreeze && e.watermark.Index <= e.segment.Through &&
+	return e.kind == kindUpdate && !e.voidsWatermarks && e.watermark.Index <= e.segment.Through &&
 		!e.watermark.Moment.IsUnverified()
 }
 
 // eventQueue connects one receiver to one applier. It outlives subscriptions, so a change of
 // upstream loses nothing that was received.
 type eventQueue struct {
-	env *environment.Environment
+	injectedLag *watch.Value[time.Duration]
+	recordWait  func(time.Duration)
 
 	mutex          sync.Mutex
 	events         []event
 	byteCount      int
 	pushed, popped chan struct{}
+}
+
+func newEventQueue(injectedLag *watch.Value[time.Duration], recordWait func(time.Duration)) *eventQueue {
+	return &eventQueue{
+		injectedLag: injectedLag, recordWait: recordWait, pushed: make(chan struct{}, 1), popped: make(chan struct{}, 1),
+	}
 }
 
 // push takes an event that has already waited for wait. It merges consecutive updates.
@@ -61,7 +67,7 @@ func (q *eventQueue) push(added event, wait time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.byteCount += len(added.segment.Changes)
-	if len(q.events) > 0 && added.isMergeable() && q.env.InjectedLag.Load() == 0 {
+	if len(q.events) > 0 && added.isMergeable() && q.injectedLag.Load() == 0 {
 		if last := &q.events[len(q.events)-1]; last.isMergeable() && len(last.segment.Changes)+len(added.segment.Changes) <= maxMergedBytes {
 			last.segment.Through, last.segment.Changes = added.segment.Through, append(last.segment.Changes, added.segment.Changes...)
 			// As in freshness.History, a repeated watermark never gets younger.
@@ -79,13 +85,13 @@ func (q *eventQueue) isFull() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	byteCount := q.byteCount + len(q.events)*eventOverheadBytes
-	return byteCount > maxLaggedQueueBytes || byteCount > maxQueueBytes && q.env.InjectedLag.Load() == 0
+	return byteCount > maxLaggedQueueBytes || byteCount > maxQueueBytes && q.injectedLag.Load() == 0
 }
 
 // pop returns the oldest event once the injected lag has passed, or false when ctx ends.
 func (q *eventQueue) pop(ctx context.Context) (next event, ok bool) {
 	for ctx.Err() == nil {
-		lag, lagChanged := q.env.InjectedLag.Watch()
+		lag, lagChanged := q.injectedLag.Watch()
 		pushed, due := q.pushed, (<-chan time.Time)(nil)
 		q.mutex.Lock()
 		if len(q.events) > 0 {
@@ -95,7 +101,7 @@ func (q *eventQueue) pop(ctx context.Context) (next event, ok bool) {
 				q.events, q.byteCount = q.events[1:], q.byteCount-len(next.segment.Changes)
 				q.mutex.Unlock()
 				watch.SendSignal(q.popped)
-				q.env.WriteDelay.RecordWait(wait)
+				q.recordWait(wait)
 				return next, true
 			}
 			pushed, due = nil, time.After(-wait)

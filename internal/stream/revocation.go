@@ -1,16 +1,64 @@
 package stream
 
 import (
-	"fmt"
-	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// revocationSeparator precedes a duration at the end of the error of a status call. It is part of the protocol.
-const revocationSeparator = "; it revokes the watermarks from before its start, uptime="
+// Revocations holds what a process knows of watermarks that the source has issued on a history which lacks
+// acknowledged writes. The zero value is ready for concurrent use.
+type Revocations struct {
+	// RevokedPosition is nonzero only on a source member that waits on such a history. Subscribers through that commit
+	// index can hold its watermarks. freshness.MaxCommitIndex includes those without a position.
+	RevokedPosition atomic.Uint64
+
+	latest freshness.Cutoff
+	// revoked is closed and replaced by each RevokeWatermarks. It is nil until it is watched.
+	revoked atomic.Pointer[chan struct{}]
+}
+
+// RevokeWatermarks voids every watermark from before now, in this process and in its subscribers.
+func (r *Revocations) RevokeWatermarks(now clock.Time) {
+	r.latest.Raise(now)
+	if revoked := r.revoked.Swap(nil); revoked != nil {
+		close(*revoked)
+	}
+}
+
+// watchRevocation returns a channel that the next RevokeWatermarks closes.
+func (r *Revocations) watchRevocation() <-chan struct{} {
+	for {
+		if revoked := r.revoked.Load(); revoked != nil {
+			return *revoked
+		}
+		r.revoked.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
+// isRevoked reports whether a watermark of moment can predate the last RevokeWatermarks. Unlike one from before a
+// freeze, it is not valid with a newly measured age either.
+func (r *Revocations) isRevoked(moment freshness.Moment) bool {
+	return moment.GetNominal() <= r.latest.Load()
+}
+
+// includesPosition reports whether a subscriber at position is within RevokedPosition.
+func (r *Revocations) includesPosition(position freshness.CommitIndex) bool {
+	revoked := freshness.CommitIndex(r.RevokedPosition.Load())
+	return revoked == freshness.MaxCommitIndex || position != 0 && position <= revoked
+}
+
+// revokingError is the failure of a status call, which is all that a waiting source member sends to a subscriber. It
+// revokes the watermarks from before the member's start.
+type revokingError struct {
+	wire.RemoteError
+	uptime time.Duration
+}
+
+func (e revokingError) Unwrap() error { return e.RemoteError }
 
 // sendRevocations waits neither for a tick nor for bandwidth.
 func (s *publication) sendRevocations(revoked <-chan struct{}) {
@@ -19,7 +67,7 @@ func (s *publication) sendRevocations(revoked <-chan struct{}) {
 		case <-s.conn.Closed():
 			return
 		case <-revoked:
-			revoked = s.env.Freezes.WatchRevocation()
+			revoked = s.Validity.Revocations.watchRevocation()
 			_ = s.conn.Send(kindRevocation, nil) // A failure closes the connection.
 		}
 	}
@@ -28,29 +76,18 @@ func (s *publication) sendRevocations(revoked <-chan struct{}) {
 // receiveRevocation passes none on for a stream without an age, so that a cycle of subscriptions ends it.
 func (s *subscription) receiveRevocation(now clock.Time) {
 	if s.hasAge {
-		s.env.Freezes.RevokeWatermarks(now)
-		s.discardWatermarks(s.env.Freezes.GetDetectionMoment(), now)
+		s.host.Validity.Revocations.RevokeWatermarks(now)
+		s.discardWatermarks(s.host.Validity.getCutoff(), now)
 	}
 }
 
-// attachRevocation extends the error of a status call, which is all that a waiting source member sends to a subscriber at position.
-func (p *Publisher) attachRevocation(err error, position freshness.CommitIndex) error {
-	revoked := freshness.CommitIndex(p.env.Freezes.RevokedPosition.Load())
-	if revoked != freshness.MaxCommitIndex && (position == 0 || position > revoked) {
-		return err
-	}
-	return fmt.Errorf("%w%s%v", err, revocationSeparator, p.env.Clock.Now().Sub(p.startedAt).Truncate(time.Millisecond))
-}
-
-// applyAttachedRevocation revokes once for each start of the member. A later watermark shows that other members work without it.
-func (f *Follower) applyAttachedRevocation(failure string) {
-	_, suffix, _ := strings.Cut(failure, revocationSeparator)
-	uptime, err := time.ParseDuration(suffix)
-	if err != nil {
-		return
-	}
-	now, newest := f.env.Clock.Now(), max(f.Tracker.Load().Newest.Moment, f.env.Freezes.Watermarks.Load(BaseDataset).Moment)
-	if startedAt := now.Add(-uptime); !f.env.Freezes.IsRevoked(freshness.NewMoment(startedAt)) && !newest.IsAfter(startedAt) {
-		f.env.Freezes.RevokeWatermarks(now)
+// applyRevokingError revokes once for each start of the member. A later watermark shows that other members work
+// without it.
+func (f *Follower) applyRevokingError(err revokingError) {
+	now, revocations := f.host.Clock.Now(), &f.host.Validity.Revocations
+	newest := max(f.Tracker.Load().GetNominalMoment(), f.host.SavedWatermarks.Load(BaseDataset).Moment)
+	startedAt := now.Add(-err.uptime)
+	if !revocations.isRevoked(freshness.NewMoment(startedAt)) && !newest.IsAfter(startedAt) {
+		revocations.RevokeWatermarks(now)
 	}
 }

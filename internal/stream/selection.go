@@ -36,7 +36,7 @@ type streamState struct {
 	watermark freshness.Watermark
 	// A throttled upstream counts as silent.
 	isSilent, isThrottled bool
-	// hasSlowHandshake says that the upstream has not accepted the subscription within handshakeGrace.
+	// hasSlowHandshake says that the upstream has not accepted the subscription within slowHandshakeDelay.
 	hasSlowHandshake bool
 }
 

@@ -1,12 +1,9 @@
 package stream
 
 import (
-	"crypto/rand"
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
-	"github.com/betterfield/freshpath/internal/store/scratch"
 )
 
 // spoolRecordBytes is the size from which a spool moves its newest changes from memory to its file.
@@ -16,10 +13,10 @@ const spoolRecordBytes = 1 << 20
 var maxSpoolMemoryBytes = 256 << 20
 
 // spool is a FIFO queue of the segments that arrive while a snapshot loads. Upstream's log then need not
-// exceed the snapshot. The file is unlinked, so a crash leaves nothing behind.
+// exceed the snapshot.
 type spool struct {
-	env  *environment.Environment
-	file *scratch.Spool
+	createFile func() (SpoolFile, error)
+	file       SpoolFile
 	// stored has the index range of each record, and the changes of those that are not in file. newest follows them.
 	stored []change.Segment
 	newest change.Segment
@@ -50,10 +47,7 @@ func (s *spool) push(segment change.Segment) error {
 
 func (s *spool) writeRecord(changes change.Batch) (err error) {
 	if s.file == nil {
-		path := s.env.FileSystem.PathJoin(s.env.DataDirectory, ".spool-"+rand.Text())
-		if s.file, err = scratch.CreateSpool(s.env.FileSystem, path); err == nil {
-			err = s.env.FileSystem.Remove(path)
-		}
+		s.file, err = s.createFile()
 	}
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package stream
 import (
 	"context"
 
-	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -22,8 +21,11 @@ type Status struct {
 	receivedAt clock.Time
 }
 
-// FetchStatus asks peer, on wire.ServiceRead, about the dataset that request would subscribe to.
-func FetchStatus(ctx context.Context, nodeClock clock.Clock, peer *routing.Peer, request *Request) (Status, error) {
+// tagRevokingFailure, in the reply to a status call, carries the text of a revokingError.
+const tagRevokingFailure codec.Tag = 1
+
+// FetchStatus asks peer about the dataset that request would subscribe to.
+func FetchStatus(ctx context.Context, nodeClock clock.Clock, peer Caller, request *Request) (Status, error) {
 	var sentAt clock.Time
 	payload, err := peer.Call(ctx, wire.MethodStatus, func(buffer []byte) []byte {
 		sentAt = nodeClock.Now()
@@ -35,8 +37,12 @@ func FetchStatus(ctx context.Context, nodeClock clock.Clock, peer *routing.Peer,
 	decoder := codec.NewDecoder(payload)
 	status := Status{Position: freshness.ReadIndex(&decoder), Moment: freshness.ConvertAge(sentAt, 0, decoder.ReadDuration()), HasLog: decoder.ReadBool()}
 	status.echo, status.receivedAt = freshness.Echo{ProbeSentAt: sentAt, Age: freshness.UnknownAge, Elapsed: decoder.ReadDuration()}, nodeClock.Now()
-	if err := decoder.Finish(); err != nil {
-		return Status{}, err
+	fields := decoder.ReadFields()
+	switch failure := wire.RemoteError(fields.GetString(tagRevokingFailure)); {
+	case decoder.Finish() != nil:
+		return Status{}, decoder.Finish()
+	case failure != "":
+		return Status{}, revokingError{RemoteError: failure, uptime: status.echo.Elapsed}
 	}
 	return status, nil
 }
@@ -48,15 +54,21 @@ func (p *Publisher) ServeStatus(call wire.Call) {
 	if err == nil {
 		feed, err = p.findReadyFeed(&request)
 	}
-	if err != nil {
-		call.Fail(p.attachRevocation(err, request.From))
+	progress, hasLog, revokingFailure := &freshness.Progress{}, false, ""
+	switch {
+	case err == nil:
+		p.Validity.Freezes.WaitForHeartbeats()
+		hasLog, progress = hasLogAfter(feed, request.From), p.Validity.FilterProgress(feed.GetTracker().Load())
+	case p.Validity.Revocations.includesPosition(request.From):
+		revokingFailure = err.Error()
+	default:
+		call.Fail(err)
 		return
 	}
-	p.env.Freezes.WaitForHeartbeats()
-	hasLog, progress := hasLogAfter(feed, request.From), p.env.Freezes.FilterProgress(feed.GetTracker().Load())
 	call.ReplyInline(func(buffer []byte) []byte {
-		now := p.env.Clock.Now()
-		buffer = codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.GetNominalMoment().ComputeAge(now)), hasLog)
-		return codec.AppendUint(buffer, max(0, now.Sub(p.startedAt)))
+		now := p.Clock.Now()
+		buffer = codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.GetNominalMoment().ComputeAge(now))
+		buffer = codec.AppendUint(codec.AppendBool(buffer, hasLog), max(0, now.Sub(p.startedAt)))
+		return codec.EndFields(codec.AppendBytesField(buffer, tagRevokingFailure, revokingFailure))
 	})
 }

@@ -30,13 +30,14 @@ func (p *Publisher) removeSubscriber(removed *publication) {
 	p.updateSubscriberDelay()
 }
 
-func (p *Publisher) countSubscribers() int {
+// CountSubscribers returns the number of open subscriptions.
+func (p *Publisher) CountSubscribers() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return len(p.subscribers)
 }
 
-// updateSubscriberDelay takes the highest upper quartile of a role's environment.WriteDelay. A role with one node does not
+// updateSubscriberDelay takes the highest upper quartile of a role's write delays. A role with one node does not
 // count, so no single subscriber slows the writes.
 func (p *Publisher) updateSubscriberDelay() {
 	p.mutex.Lock()
@@ -53,7 +54,7 @@ func (p *Publisher) updateSubscriberDelay() {
 			highest = max(highest, ComputeQuantile(slices.Collect(maps.Values(delays)), 0.75))
 		}
 	}
-	p.env.WriteDelay.SetSubscribers(highest)
+	p.SetSubscriberDelay(highest)
 }
 
 // ComputeQuantile sorts delays, which must not be empty. It rounds down, so it never returns the longest of several.

@@ -26,8 +26,8 @@ const (
 	probeInterval = 200 * time.Millisecond
 	// maxSegmentBytes is above the size of any transaction.
 	maxSegmentBytes = 2 * wire.MaxPayloadBytes
-	// busyGrace is how long after a connect or a full queue an upstream's age is not judged.
-	busyGrace = 300 * time.Millisecond
+	// lagCheckDelay is how long after a connect or a full queue an upstream's age is not judged.
+	lagCheckDelay = 300 * time.Millisecond
 )
 
 // subscription is one connection, seen from downstream.
@@ -55,13 +55,13 @@ type subscription struct {
 	// spool exists from the start of a reset until the queue has taken the changes that followed it.
 	spool *spool
 
-	reception   atomic.Pointer[reception]
-	isThrottled atomic.Bool
-	isConnected atomic.Bool
+	receiverStatus atomic.Pointer[receiverStatus]
+	isThrottled    atomic.Bool
+	isConnected    atomic.Bool
 }
 
-// reception is what the receiver tells the supervisor.
-type reception struct {
+// receiverStatus is what the receiver tells the supervisor.
+type receiverStatus struct {
 	// watermark is upstream's newest, with its nominal Moment, whether or not it is applied here yet.
 	watermark freshness.Watermark
 	// lastFrameAt also advances while the receiver waits for the applier.
@@ -70,23 +70,23 @@ type reception struct {
 
 func (s *subscription) markBusy(duration time.Duration) {
 	if s.spool != nil {
-		duration = silenceTimeout
+		duration = idleTimeout
 	}
-	now := s.env.Clock.Now()
-	s.reception.Store(&reception{watermark: s.reception.Load().watermark, lastFrameAt: now, busyUntil: now.Add(duration)})
+	now := s.host.Clock.Now()
+	s.receiverStatus.Store(&receiverStatus{watermark: s.receiverStatus.Load().watermark, lastFrameAt: now, busyUntil: now.Add(duration)})
 }
 
 func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node, request Request) *subscription {
 	s := &subscription{Follower: f, budget: request.Budget, ended: make(chan struct{}), probeRequests: make(chan struct{}, 1), nextFrom: request.From}
 	s.clock = f.findUpstreamClock(upstream.Name)
-	s.reception.Store(&reception{})
+	s.receiverStatus.Store(&receiverStatus{})
 	ctx, s.cancel = context.WithCancel(ctx)
-	s.markBusy(silenceTimeout)
+	s.markBusy(idleTimeout)
 	f.upstream.Store(&upstream)
 	go func() {
 		defer close(s.ended)
 		defer f.upstream.Store(nil)
-		s.err = s.run(ctx, upstream.NodeAddress, &request)
+		s.err = s.run(ctx, upstream, &request)
 		if s.resetIndex != 0 {
 			f.queue.push(event{kind: kindFailure}, 0)
 		}
@@ -98,21 +98,21 @@ func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node
 }
 
 // run returns why the subscription ended, which is never nil.
-func (s *subscription) run(ctx context.Context, address string, request *Request) (err error) {
+func (s *subscription) run(ctx context.Context, upstream topology.Node, request *Request) (err error) {
 	dialCtx, cancel := context.WithTimeout(ctx, wire.DialTimeout)
 	defer cancel()
 	startedAt := time.Now()
-	if s.conn, err = s.env.Endpoint.Dial(dialCtx, address, wire.ServiceStream); err != nil {
+	if s.conn, err = s.host.Dialer.DialStream(dialCtx, upstream); err != nil {
 		return err
 	}
 	defer s.conn.Close()
 	defer context.AfterFunc(ctx, s.conn.Close)()
 	s.isConnected.Store(true)
-	s.markBusy(busyGrace + time.Since(startedAt))
-	if request.Dataset == BaseDataset {
-		s.env.Freezes.Upstream.Store(s.GetUpstream())
+	s.markBusy(lagCheckDelay + time.Since(startedAt))
+	if s.host.OnConnected != nil {
+		s.host.OnConnected(upstream)
 	}
-	s.probedAt = s.env.Clock.Now()
+	s.probedAt = s.host.Clock.Now()
 	err = s.conn.Write(kindRequest, func(buffer []byte) []byte { return request.appendTo(buffer, s.probedAt) })
 	go s.sendDemands(ctx)
 	for err == nil {
@@ -139,20 +139,21 @@ func (s *subscription) sendDemands(ctx context.Context) {
 
 func (s *subscription) sendProbe(demandedIndex freshness.CommitIndex) error {
 	return s.conn.Write(kindProbe, func(buffer []byte) []byte {
-		return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, s.env.Clock.Now()), s.env.WriteDelay.GetOwn()), demandedIndex)
+		sent := probe{sentAt: s.host.Clock.Now(), writeDelay: s.host.GetWriteDelay(), demandedIndex: demandedIndex}
+		return sent.appendTo(buffer)
 	})
 }
 
 func (s *subscription) receiveFrame() error {
-	kind, payload, err := s.conn.ReadFrame()
+	kind, payload, err := s.conn.ReadKnownFrame(lastKind)
 	if s.isThrottled.Store(kind == kindThrottled && s.spool == nil); err != nil || kind == kindThrottled {
 		return err
 	}
 	if kind == kindLineage {
-		s.upstreamLineage, err = freshness.DecodeLineage(payload)
+		s.upstreamLineage, err = decodeLineageFrame(payload)
 		return err
 	}
-	now := s.env.Clock.Now()
+	now := s.host.Clock.Now()
 	if kind == kindRevocation {
 		s.receiveRevocation(now)
 		return nil
@@ -164,10 +165,10 @@ func (s *subscription) receiveFrame() error {
 	reported := received.watermark
 	reported.Moment = reported.Moment.GetNominal()
 	if received.kind == kindResetBegin {
-		s.spool = &spool{env: s.env, newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
+		s.spool = &spool{createFile: s.host.CreateSpoolFile, newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
 	}
 	if s.spool != nil {
-		s.markBusy(silenceTimeout)
+		s.markBusy(idleTimeout)
 	}
 	if received.kind == kindUpdate && s.spool != nil {
 		err = s.spoolUpdate(received)
@@ -175,11 +176,11 @@ func (s *subscription) receiveFrame() error {
 		s.enqueueEvent(received, s.conn.MeasureFrameWait(received.sendTime))
 		err = s.waitForApplier()
 	}
-	latest := *s.reception.Load()
-	if latest.lastFrameAt = s.env.Clock.Now(); reported.Moment > latest.watermark.Moment {
+	latest := *s.receiverStatus.Load()
+	if latest.lastFrameAt = s.host.Clock.Now(); reported.Moment > latest.watermark.Moment {
 		latest.watermark = reported
 	}
-	s.reception.Store(&latest)
+	s.receiverStatus.Store(&latest)
 	if err == nil && now.Sub(s.probedAt) >= probeInterval {
 		s.probedAt, err = now, s.sendProbe(0)
 	}
@@ -199,7 +200,7 @@ func (s *subscription) waitForApplier() error {
 		case <-s.conn.Closed():
 			return s.conn.GetCloseCause()
 		}
-		s.markBusy(busyGrace)
+		s.markBusy(lagCheckDelay)
 	}
 	return nil
 }
@@ -218,7 +219,7 @@ func (s *subscription) spoolUpdate(received event) error {
 		if isLast {
 			s.spool.close()
 			s.spool = nil
-			s.markBusy(busyGrace)
+			s.markBusy(lagCheckDelay)
 		}
 	}
 	return nil

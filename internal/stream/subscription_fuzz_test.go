@@ -2,14 +2,11 @@ package stream
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -23,7 +20,7 @@ func FuzzDecodeEvent(f *testing.F) {
 		f.Add(uint8(kind), kind != kindResetBegin, (&update{segment: change.Segment{From: position, Through: resetIndex, Changes: rows}}).appendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, kind uint8, isResetting bool, payload []byte) {
-		follower := NewFollower(&environment.Environment{InjectedLag: watch.NewValue(time.Duration(0))}, FollowerOptions{Tracker: freshness.NewTracker(position)})
+		follower := NewFollower(Host{}, FollowerOptions{Tracker: freshness.NewTracker(position)})
 		s := &subscription{Follower: follower, clock: &upstreamClock{}, nextFrom: position}
 		if isResetting {
 			s.resetIndex = resetIndex

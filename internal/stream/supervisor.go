@@ -48,7 +48,7 @@ func (s *supervisor) run(ctx context.Context) error {
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		s.updateCandidates()
-		delay := watch.ComputeTickDelay(s.env.Self.Name, pollInterval)
+		delay := watch.ComputeTickDelay(s.host.Self.Name, pollInterval)
 		if state, isBusy := s.observeStream(); !isBusy {
 			if err := s.updateSubscription(ctx, state); err != nil {
 				return err
@@ -56,8 +56,8 @@ func (s *supervisor) run(ctx context.Context) error {
 			polled, pollDelay := s.selector.selectPoll()
 			delay = min(delay, pollDelay)
 			if polled != nil {
-				address := polled.Node.NodeAddress
-				calls.Go(func() { s.pollCandidate(ctx, polled, address) })
+				candidate := polled.Node
+				calls.Go(func() { s.pollCandidate(ctx, polled, candidate) })
 			}
 		}
 		var ended <-chan struct{}
@@ -83,7 +83,7 @@ func (s *supervisor) run(ctx context.Context) error {
 }
 
 func (s *supervisor) updateCandidates() {
-	placement := s.env.Topology.Load()
+	placement := s.host.Topology.Load()
 	if s.subscription != nil && placement == s.placement && time.Since(s.listedAt) < listInterval {
 		return
 	}
@@ -97,9 +97,9 @@ func (s *supervisor) updateCandidates() {
 // observeStream also reports whether this node keeps watermarks from arriving, so that their age says
 // nothing about the upstream.
 func (s *supervisor) observeStream() (state streamState, isBusy bool) {
-	state = streamState{now: time.Now(), reading: s.env.Clock.Now(), budget: s.env.Config.Load().Paths[0].Limits.Budget}
+	state = streamState{now: time.Now(), reading: s.host.Clock.Now(), budget: s.host.GetTightestBudget()}
 	if s.subscription != nil {
-		received := s.subscription.reception.Load()
+		received := s.subscription.receiverStatus.Load()
 		silence := state.reading.Sub(received.lastFrameAt)
 		state.watermark, state.isThrottled = received.watermark, s.subscription.isThrottled.Load()
 		state.isSilent = silence > stallTimeout || state.isThrottled
@@ -107,7 +107,7 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 			// A host that has rebooted resets the connection only when it receives something.
 			watch.SendSignal(s.subscription.probeRequests)
 		}
-		timeout, position := silenceTimeout, s.getReceivedPosition()
+		timeout, position := idleTimeout, s.getReceivedPosition()
 		if state.isThrottled && position == s.throttledPosition {
 			timeout = max(timeout, s.throttleTimeout)
 		}
@@ -117,7 +117,7 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 			}
 			s.failSubscription(fmt.Errorf("no frame for %v", silence.Round(time.Millisecond)))
 		} else {
-			state.hasSlowHandshake = !s.subscription.isConnected.Load() && silence > handshakeGrace && state.now.Sub(s.leftHandshakeAt) > handshakeBackoff
+			state.hasSlowHandshake = !s.subscription.isConnected.Load() && silence > slowHandshakeDelay && state.now.Sub(s.leftHandshakeAt) > handshakeBackoff
 			isBusy = state.reading < received.busyUntil && !state.isThrottled && !state.hasSlowHandshake
 		}
 	}
@@ -141,7 +141,7 @@ func (s *supervisor) updateSubscription(ctx context.Context, state streamState) 
 	} else if request.Reset == ResetNever {
 		return change.ErrTruncated
 	}
-	s.env.Logger.Debug("subscription started", "dataset", request.Dataset, "upstream", selected.Node.Name, "from", request.From, "has_log", selected.HasLog)
+	s.host.Logger.Debug("subscription started", "dataset", request.Dataset, "upstream", selected.Node.Name, "from", request.From, "has_log", selected.HasLog)
 	s.subscription = s.startSubscription(ctx, selected.Node, request)
 	return nil
 }
@@ -160,25 +160,27 @@ func (s *supervisor) failSubscription(cause error) {
 	if time.Since(failed.failedAt) > failureLogInterval {
 		level = slog.LevelInfo
 	}
-	s.env.Logger.Log(context.Background(), level, "subscription ended", "dataset", s.Request.Dataset, "upstream", failed.Node.Name, "error", cause)
+	s.host.Logger.Log(context.Background(), level, "subscription ended", "dataset", s.Request.Dataset, "upstream", failed.Node.Name, "error", cause)
 	s.selector.recordFailure(cause, time.Now())
 }
 
-func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, address string) {
+func (s *supervisor) pollCandidate(ctx context.Context, polled *observation, candidate topology.Node) {
 	callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	status, err := FetchStatus(callCtx, s.env.Clock, s.Pool.GetPeer(address), new(s.buildRequest()))
+	status, err := FetchStatus(callCtx, s.host.Clock, s.host.Dialer.GetCaller(candidate), new(s.buildRequest()))
 	var failure *string
 	if err != nil {
 		failure = new(err.Error())
-		s.applyAttachedRevocation(*failure)
+	}
+	if revoking, isRevoking := errors.AsType[revokingError](err); isRevoking {
+		s.applyRevokingError(revoking)
 	}
 	s.statusFailure.Store(failure)
 	recordStatus := func() {
 		// The clock of the current upstream belongs to its subscription.
 		if name := polled.Node.Name; err == nil && (s.selector.current == nil || s.selector.current.Node.Name != name) {
 			observed := s.findUpstreamClock(name)
-			observed.checkLocalClock(&s.env.Freezes, status.echo, status.receivedAt)
+			observed.checkLocalClock(&s.host.Validity.Freezes, status.echo, status.receivedAt)
 			observed.convertEcho(status.echo, status.receivedAt)
 		}
 		s.selector.recordStatus(polled, status, time.Now())

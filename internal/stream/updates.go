@@ -28,7 +28,7 @@ const (
 )
 
 func (s *publication) computeIntervals() (tick, idle time.Duration) {
-	tick = min(time.Duration(1+s.countSubscribers()/subscribersPerInterval)*frameInterval, maxTickInterval)
+	tick = min(time.Duration(1+s.CountSubscribers()/subscribersPerInterval)*frameInterval, maxTickInterval)
 	idle = min(max(s.request.Budget/idleIntervalDivisor, minIdleInterval, minIdleTickCount*tick), maxIdleInterval)
 	if !s.request.NeedsEveryTick {
 		tick = max(tick, idle/maxIdleTickCount)
@@ -87,7 +87,7 @@ func (s *publication) sendUpdates(ctx context.Context) error {
 			waitForEvent(ctx, timer, keepAliveAt, progressChanged, demandChanged)
 		}
 		if hasAdvanced && !isBehind {
-			tickAt = time.Now().Add(watch.ComputeTickDelay(s.env.Self.Name, tickInterval))
+			tickAt = time.Now().Add(watch.ComputeTickDelay(s.Name, tickInterval))
 		}
 	}
 	return ctx.Err()
@@ -145,7 +145,7 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 		return err
 	}
 	// The probe and the watermark are loaded before the one clock reading that measures both.
-	probe, now := s.probe.Load(), s.env.Clock.Now()
+	probe, now := s.probe.Load(), s.Clock.Now()
 	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, echo: freshness.Echo{
 		ProbeSentAt: probe.sentAt,
 		Held:        max(0, now.Sub(probe.receivedAt)),
@@ -153,11 +153,11 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 		Elapsed:     max(0, now.Sub(s.startedAt)),
 	}}
 	frame.settings, frame.isVerified = s.watermark.Settings, s.watermark.Moment.IsVerified()
-	if s.env.Freezes.IsInvalid(&s.watermark) {
+	if s.Validity.isVoid(&s.watermark) {
 		frame.echo.Age = freshness.UnknownAge
 	}
 	if negativecontrol.IsEnabled(negativecontrol.AgeFromWallClock) {
-		frame.echo.ProbeSentAt = clock.Time(s.env.Clock.ReadWallTime().UnixNano())
+		frame.echo.ProbeSentAt = clock.Time(s.Clock.ReadWallTime().UnixNano())
 	}
 	return s.conn.Write(kind, frame.appendTo)
 }

@@ -62,25 +62,25 @@ func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshnes
 	case negativecontrol.IsEnabled(negativecontrol.AgeFromReceiveTime):
 		return freshness.ConvertAge(now, 0, echo.Age)
 	case negativecontrol.IsEnabled(negativecontrol.AgeFromWallClock):
-		transit := s.env.Clock.ReadWallTime().Sub(time.Unix(0, int64(echo.ProbeSentAt)))
+		transit := s.host.Clock.ReadWallTime().Sub(time.Unix(0, int64(echo.ProbeSentAt)))
 		return freshness.ConvertAge(now.Add(-transit), 0, echo.Age)
 	case echo.ProbeSentAt > now.Add(2*clock.MaxReadingError):
 		// No probe of this connection was sent in the future.
 		return freshness.UnknownMoment
 	}
-	s.clock.checkLocalClock(&s.env.Freezes, echo, now)
+	s.clock.checkLocalClock(&s.host.Validity.Freezes, echo, now)
 	probedAt := freshness.NewMoment(echo.ProbeSentAt)
 	if probedAt > s.discardedAt {
-		s.env.Freezes.CheckEcho(echo, now)
+		s.host.Validity.Freezes.CheckEcho(echo, now)
 	}
-	if detectedAt := s.env.Freezes.GetDetectionMoment(); detectedAt != s.discardedAt {
+	if detectedAt := s.host.Validity.getCutoff(); detectedAt != s.discardedAt {
 		s.discardWatermarks(detectedAt, now)
 	}
 	if probedAt <= s.discardedAt {
 		return freshness.UnknownMoment
 	}
 	// An upstream that was cut off during a revocation still reports the revoked watermarks.
-	if moment := s.clock.convertEcho(echo, now); !s.env.Freezes.IsRevoked(moment) {
+	if moment := s.clock.convertEcho(echo, now); !s.host.Validity.Revocations.isRevoked(moment) {
 		return moment
 	}
 	return freshness.UnknownMoment
@@ -90,5 +90,5 @@ func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshnes
 func (s *subscription) discardWatermarks(detectedAt freshness.Moment, now clock.Time) {
 	s.discardedAt, s.hasAge, s.probedAt = detectedAt, false, now.Add(-probeInterval)
 	position := s.getReceivedPosition()
-	s.queue.push(event{kind: kindUpdate, segment: change.Segment{From: position, Through: position}, followsFreeze: true}, 0)
+	s.queue.push(event{kind: kindUpdate, segment: change.Segment{From: position, Through: position}, voidsWatermarks: true}, 0)
 }

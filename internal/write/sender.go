@@ -7,7 +7,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
-	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 )
 
 const (
@@ -140,7 +140,7 @@ func (f *Forwarder) measureWriteDelay() time.Duration {
 	if f.GetStreamAge == nil {
 		return f.env.WriteDelay.GetOwn()
 	}
-	return max(f.env.WriteDelay.GetOwn(), f.GetStreamAge()-stream.ComputeEjectionThreshold(f.env.Config.Load()))
+	return max(f.env.WriteDelay.GetOwn(), f.GetStreamAge()-streaming.ComputeEjectionThreshold(f.env.Config.Load()))
 }
 
 func (f *Forwarder) addAttempt(batch *pendingBatch) {

@@ -12,7 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/members"
-	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -85,7 +85,9 @@ func (u *uplink) runLink(node topology.Node, conn *wire.Conn) {
 	l := &link{conn: conn, node: node, sentAt: now, receivedAt: now}
 	u.mutex.Lock()
 	u.links = append(u.links, l)
-	slices.SortFunc(u.links, func(a, b *link) int { return stream.RankUpstream(u.env, a.node) - stream.RankUpstream(u.env, b.node) })
+	slices.SortFunc(u.links, func(a, b *link) int {
+		return streaming.RankUpstream(u.env, a.node) - streaming.RankUpstream(u.env, b.node)
+	})
 	l.sendPing(now)
 	u.mutex.Unlock()
 	for {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 )
 
 // Roles lists upstream roles first.
@@ -120,7 +120,7 @@ type Fleet struct {
 func NewFleet(configuration *config.Config, nodes []*Node, surveyedAt time.Time) *Fleet {
 	f := &Fleet{
 		Config: configuration, Nodes: nodes, SurveyedAt: surveyedAt.UTC(),
-		LagThreshold: Age(stream.ComputeEjectionThreshold(configuration)), nodesByName: map[string]*Node{},
+		LagThreshold: Age(streaming.ComputeEjectionThreshold(configuration)), nodesByName: map[string]*Node{},
 	}
 	for _, node := range nodes {
 		f.nodesByName[node.Name] = node

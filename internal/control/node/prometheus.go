@@ -8,7 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/control/diagnosis"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 )
 
 var (
@@ -32,7 +32,7 @@ func (c budgetCollector) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
 	configuration, status := c.node.env.Config.Load(), c.node.getStatus()
-	sendGauge(lagThresholdMetric, stream.ComputeEjectionThreshold(configuration).Seconds())
+	sendGauge(lagThresholdMetric, streaming.ComputeEjectionThreshold(configuration).Seconds())
 	switch status.Role {
 	case topology.RoleSource:
 		isLeader := 0.0

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// momentFileName holds freeze.Detector.Watermarks. It is in the volatile directory, because the host's clock
+	// momentFileName holds stream.SavedWatermarks. It is in the volatile directory, because the host's clock
 	// starts again at a reboot. A lost or wrong file never lowers an age, so no failure is reported.
 	momentFileName = "verified-watermarks.json"
 	// momentSaveInterval is what a restart at the start of a source outage can add to ages.
@@ -34,14 +34,14 @@ func (n *node) loadMoments() {
 	var saved map[string]freshness.Watermark
 	if content, err := io.ReadAll(file); err == nil && json.Unmarshal(content, &saved) == nil {
 		for dataset, watermark := range saved {
-			n.env.Freezes.Watermarks.Store(dataset, watermark)
+			n.env.SavedWatermarks.Store(dataset, watermark)
 		}
 	}
 }
 
 func (n *node) saveMoments(ctx context.Context) {
-	for saved := n.env.Freezes.Watermarks.LoadAll(); watch.Sleep(ctx, momentSaveInterval); {
-		if newest := n.env.Freezes.Watermarks.LoadAll(); !maps.Equal(newest, saved) {
+	for saved := n.env.SavedWatermarks.LoadAll(); watch.Sleep(ctx, momentSaveInterval); {
+		if newest := n.env.SavedWatermarks.LoadAll(); !maps.Equal(newest, saved) {
 			_, saved = atomicfile.WriteJSON(n.env.VolatileFileSystem, n.getMomentPath(), newest), newest
 		}
 	}

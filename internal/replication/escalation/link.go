@@ -10,7 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
-	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -112,7 +112,7 @@ func (c *Client) runLink(node topology.Node, conn *wire.Conn) {
 	l := &link{
 		node: node, conn: conn, balances: map[string]*balance{}, reportedAge: freshness.UnknownAge,
 		calls: map[uint64]*call{}, callsByKey: map[string]*call{}, unsentCalls: map[callKind]*call{},
-		preference: stream.RankUpstream(c.env, node),
+		preference: streaming.RankUpstream(c.env, node),
 	}
 	c.mutex.Lock()
 	c.links = append(c.links, l)

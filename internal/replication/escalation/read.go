@@ -89,7 +89,7 @@ func (c *Client) Read(ctx context.Context, batch *lookup.Batch, itemIndexes []in
 func filterMoments(env *environment.Environment, batch *lookup.Batch) {
 	env.Freezes.WaitForHeartbeats()
 	for i := range batch.Items {
-		batch.Items[i].Moment = env.Freezes.FilterMoment(batch.Items[i].Moment)
+		batch.Items[i].Moment = env.FilterMoment(batch.Items[i].Moment)
 	}
 }
 

@@ -290,7 +290,7 @@ func (s *Server) readBatch(ctx context.Context, batch *lookup.Batch) {
 // young as this member's ever are.
 func (s *Server) waitForWatermark(ctx context.Context, dataset serving.Dataset, maxAge time.Duration) {
 	first := dataset.GetTracker().Load()
-	if s.env.Freezes.FilterProgress(first).ComputeAge(s.env.Clock.Now()) <= maxAge {
+	if s.env.FilterProgress(first).ComputeAge(s.env.Clock.Now()) <= maxAge {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)

@@ -153,6 +153,6 @@ func receiveFromPeer(ctx context.Context, env *environment.Environment, address 
 			return
 		}
 		env.Freezes.CheckEcho(echo, now)
-		isProbeDue = echo.Held >= probeInterval || env.Freezes.FilterMoment(freshness.NewMoment(echo.ProbeSentAt)) == freshness.UnknownMoment
+		isProbeDue = echo.Held >= probeInterval || freshness.NewMoment(echo.ProbeSentAt) <= env.Freezes.GetDetectionMoment()
 	}
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/viewlang"
@@ -359,7 +360,7 @@ func (c *testCluster) startUpstream(env *environment.Environment, tables ...stri
 		Tail: change.NewTail(1, 64<<20), model: c.model, tracker: freshness.NewTracker(1), filter: change.Filter{Slots: keyspace.AllSlots, Tables: tables},
 	}
 	u.reader = serving.Reader{Clock: env.Clock, Config: env.Config, FloorTimeout: 100 * time.Millisecond, FindDataset: func([]byte) (serving.Dataset, error) { return u, nil }}
-	publisher := stream.NewPublisher(env, func(*stream.Request) (stream.Feed, error) {
+	publisher := streaming.NewPublisher(env, func(*stream.Request) (stream.Feed, error) {
 		if u.hasOtherDefinition.Load() {
 			return nil, errors.New("the view has another definition")
 		}

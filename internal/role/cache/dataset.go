@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 	"github.com/betterfield/freshpath/internal/stream"
 )
@@ -100,8 +101,8 @@ func (d *dataset) followStream() {
 	d.startGeneration(position)
 	d.tracker.Advance(position, freshness.Watermark{})
 	d.cache.startGoroutine(d.trimWindow)
-	follower := stream.NewFollower(d.cache.env, stream.FollowerOptions{
-		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Pool: d.cache.pool, Sink: d, Tracker: d.tracker,
+	follower := streaming.NewFollower(d.cache.env, d.cache.pool, stream.FollowerOptions{
+		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Sink: d, Tracker: d.tracker,
 	})
 	d.follower.Store(follower)
 	if err := follower.Run(d.ctx); err != nil {
@@ -111,7 +112,7 @@ func (d *dataset) followStream() {
 
 func (d *dataset) listCandidates() []stream.Candidate {
 	if d.view == nil {
-		return stream.ListBaseCandidates(d.cache.env, d.request.Filter.Slots)
+		return streaming.ListBaseCandidates(d.cache.env, d.request.Filter.Slots)
 	}
 	return stream.NewCandidates(d.upstreams.Load().nodes)
 }

@@ -162,7 +162,7 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 		item.Code = lookup.CodeUnavailable
 	}
 	// Only a subscription can tell that an upstream's clock stood still, or that a watermark is of later settings.
-	item.Moment = min(d.cache.env.Freezes.FilterMoment(item.Moment).GetNominal(), streamMoment).MarkUnverified()
+	item.Moment = min(d.cache.env.FilterMoment(item.Moment).GetNominal(), streamMoment).MarkUnverified()
 	entry, isCovered := d.coverAnswer(hash, item)
 	if !isCovered {
 		item.Moment = max(item.Moment, d.findVerifiedMoment(item.AsOf))
@@ -176,7 +176,7 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 
 // findVerifiedMoment returns that of the state at index by the stream's own watermarks, or freshness.UnknownMoment.
 func (d *dataset) findVerifiedMoment(index freshness.CommitIndex) freshness.Moment {
-	return d.cache.env.Freezes.FilterMoment(d.tracker.FindWatermark(index).Moment)
+	return d.cache.env.FilterMoment(d.tracker.FindWatermark(index).Moment)
 }
 
 func (k *keyTask) acceptFill(answer *lookup.Answer, entry *entrytable.Entry, isCovered bool) {

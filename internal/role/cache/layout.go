@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/stream"
 )
 
@@ -155,7 +156,7 @@ func (c *Cache) buildLayout(
 		next.tables = append(next.tables, route)
 	}
 	next.cacheRoutes = c.buildCacheRoutes(next)
-	next.currentAge = stream.ComputeEjectionThreshold(configuration)
+	next.currentAge = streaming.ComputeEjectionThreshold(configuration)
 	return next, nil
 }
 

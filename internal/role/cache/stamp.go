@@ -40,7 +40,7 @@ type tableState struct {
 
 // loadProgress returns the progress from which the ages of answers may derive.
 func (d *dataset) loadProgress() *freshness.Progress {
-	return d.cache.env.Freezes.FilterProgress(d.tracker.Load())
+	return d.cache.env.FilterProgress(d.tracker.Load())
 }
 
 // load reads the progress before the generation. In the other order, an entry from before a gap could get
@@ -84,7 +84,7 @@ func (s *tableState) mayUseStamp(entry *entrytable.Entry) bool {
 	if isStored := entry.Generation != 0; isStored && !s.settings.Covers(c.layout.Load().settings) {
 		return false
 	}
-	return c.env.Freezes.FilterMoment(entry.Moment) != freshness.UnknownMoment &&
+	return c.env.FilterMoment(entry.Moment) != freshness.UnknownMoment &&
 		(!s.progress.Newest.Moment.IsUnverified() || entry.Moment.ComputeAge(s.now) <= maxAge)
 }
 

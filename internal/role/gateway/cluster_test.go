@@ -19,6 +19,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -117,16 +118,16 @@ func (c *cluster) startNode(name string, position freshness.CommitIndex) *testNo
 	default:
 		pool := routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)
 		c.T.Cleanup(pool.Close)
-		n.follower = stream.NewFollower(env, stream.FollowerOptions{
+		n.follower = streaming.NewFollower(env, pool, stream.FollowerOptions{
 			Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: stream.ResetToPosition},
-			ListCandidates: func() []stream.Candidate { return stream.ListBaseCandidates(env, keyspace.AllSlots) },
+			ListCandidates: func() []stream.Candidate { return streaming.ListBaseCandidates(env, keyspace.AllSlots) },
 			GetBudget:      func() time.Duration { return env.Config.Load().Paths[0].Limits.Budget },
-			Pool:           pool, Sink: n, Tracker: n.tracker,
+			Sink:           n, Tracker: n.tracker,
 		})
 		run = n.follower.Run
 	}
 	if env.Self.Role != topology.RoleGateway {
-		serving.RegisterReadService(env, stream.NewPublisher(env, func(*stream.Request) (stream.Feed, error) { return n, nil }), nil)
+		serving.RegisterReadService(env, streaming.NewPublisher(env, func(*stream.Request) (stream.Feed, error) { return n, nil }), nil)
 	}
 	c.nodes[name], n.stop = n, testenv.Serve(c.T, env, run, runInjector)
 	return n

@@ -25,6 +25,7 @@ import (
 	"github.com/betterfield/freshpath/internal/replication/escalation"
 	"github.com/betterfield/freshpath/internal/replication/members"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 	"github.com/betterfield/freshpath/internal/write"
@@ -53,13 +54,13 @@ func New(env *environment.Environment) *Gateway {
 		env: env, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock),
 		log: &recentLog{Tail: change.NewTail(0, maxLogBytes), tracker: freshness.NewTracker(0)},
 	}
-	g.follower = stream.NewFollower(env, stream.FollowerOptions{
+	g.follower = streaming.NewFollower(env, g.pool, stream.FollowerOptions{
 		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: stream.ResetToPosition, StartsEarly: true, NeedsEveryTick: true},
 		ListCandidates: g.listCandidates,
 		GetBudget:      func() time.Duration { return env.Config.Load().Paths[0].Limits.Budget },
-		Pool:           g.pool, Sink: g.log, Tracker: g.log.tracker,
+		Sink:           g.log, Tracker: g.log.tracker,
 	})
-	serving.RegisterReadService(env, stream.NewPublisher(env, g.findFeed), nil)
+	serving.RegisterReadService(env, streaming.NewPublisher(env, g.findFeed), nil)
 	g.tasks = append(g.tasks, g.followSource, escalation.NewProxy(env).Run, write.NewRelay(env).Run)
 	return g
 }

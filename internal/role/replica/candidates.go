@@ -5,6 +5,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/stream"
 )
 
@@ -22,7 +23,7 @@ func rankCandidates(placement *topology.Map, self topology.Node, slots keyspace.
 		})))
 	}
 	gateways := stream.NewCandidates(stream.OrderByPreference(placement, self, placement.ListGateways()))
-	fallbacks := stream.ListFallbacks(placement, self)
+	fallbacks := streaming.ListFallbacks(placement, self)
 	switch {
 	case placement.HasRole(topology.RoleGateway):
 	case self.IsHead:

@@ -24,6 +24,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/store/storage"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/crashfs"
@@ -99,7 +100,7 @@ func (c *testCluster) newEnvironment(name string) *environment.Environment {
 func (c *testCluster) startSource() {
 	env, store := c.newEnvironment("source"), c.sourceStore
 	env.Clock = c.client.Clock // The store's Tracker outlives a restart, so its moments need one clock.
-	serving.RegisterReadService(env, stream.NewPublisher(env, func(*stream.Request) (stream.Feed, error) { return store, nil }), nil)
+	serving.RegisterReadService(env, streaming.NewPublisher(env, func(*stream.Request) (stream.Feed, error) { return store, nil }), nil)
 	c.source, c.stopSource = env, testenv.Serve(c.T, env, func(ctx context.Context) error {
 		for watch.Sleep(ctx, commitInterval) {
 			index := store.GetPosition() + 1

@@ -25,6 +25,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/store/storage"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -54,7 +55,7 @@ func New(env *environment.Environment) (*Replica, error) {
 	r := &Replica{env: env, pool: routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock), shards: watch.NewValue[[]*shard](nil)}
 	r.registerMetrics()
 	reader := &serving.Reader{Clock: env.Clock, Config: env.Config, FindDataset: r.findDataset, FloorTimeout: floorTimeout, StoreReads: serving.NewStoreReadLimit()}
-	serving.RegisterReadService(env, stream.NewPublisher(env, r.FindFeed), reader)
+	serving.RegisterReadService(env, streaming.NewPublisher(env, r.FindFeed), reader)
 	return r, nil
 }
 

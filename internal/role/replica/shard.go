@@ -13,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/store/storage"
 	"github.com/betterfield/freshpath/internal/stream"
 )
@@ -145,11 +146,10 @@ func (s *shard) serveStore(ctx context.Context, options storage.Options) error {
 func (s *shard) followUpstream(ctx context.Context, sink *lineageSink, options storage.Options) error {
 	r, store := s.replica, sink.store
 	// A head must not trail the caches, because in a source outage the other nodes get the last changes from it.
-	follower := stream.NewFollower(r.env, stream.FollowerOptions{
+	follower := streaming.NewFollower(r.env, r.pool, stream.FollowerOptions{
 		Request:        stream.Request{Dataset: stream.BaseDataset, Filter: change.Filter{Slots: s.slots}, Reset: stream.ResetToSnapshot, NeedsEveryTick: r.env.Self.IsHead},
 		ListCandidates: s.listCandidates,
 		GetBudget:      r.getTightestBudget,
-		Pool:           r.pool,
 		Sink:           sink,
 		Tracker:        store.GetTracker(),
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/replication/escalation"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/role/source/embedded"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/write"
@@ -51,7 +52,7 @@ func New(env *environment.Environment) (*Source, error) {
 func NewWithDatabase(env *environment.Environment, database Database) *Source {
 	s := &Source{database: database}
 	s.escalations = escalation.NewServer(env, s.findDataset)
-	publisher := stream.NewPublisher(env, s.FindFeed)
+	publisher := streaming.NewPublisher(env, s.FindFeed)
 	publisher.BypassLimiter = newBypassLimiter(env)
 	serving.RegisterReadService(env, publisher, nil)
 	write.RegisterService(env, database)

@@ -22,6 +22,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/members"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -58,11 +59,11 @@ func (c *cluster) startRecording() (*recordingSink, *freshness.Tracker) {
 	env, runInjector := c.newEnvironment("replica-0")
 	sink, tracker, pool := &recordingSink{}, freshness.NewTracker(0), routing.NewPool(env.Endpoint, wire.ServiceRead, env.Clock)
 	c.T.Cleanup(pool.Close)
-	follower := stream.NewFollower(env, stream.FollowerOptions{
+	follower := streaming.NewFollower(env, pool, stream.FollowerOptions{
 		Request:        stream.Request{Filter: change.Filter{Slots: keyspace.AllSlots}, Reset: stream.ResetToPosition},
 		ListCandidates: func() []stream.Candidate { return stream.NewCandidates(members.List(c.Placement)) },
 		GetBudget:      func() time.Duration { return 2 * time.Second },
-		Pool:           pool, Sink: sink, Tracker: tracker,
+		Sink:           sink, Tracker: tracker,
 	})
 	testenv.Serve(c.T, env, runInjector, follower.Run)
 	poller.WaitUntil(c.T, "a subscription", func() bool { return tracker.Load().Position > 0 })

@@ -26,7 +26,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/replication/serving"
-	"github.com/betterfield/freshpath/internal/stream"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -49,7 +49,7 @@ func New(env *environment.Environment) (*Builder, error) {
 	env.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "freshpath_view_max_memory_bytes", Help: "builder.max_memory, for all views of the node.",
 	}, func() float64 { return float64(b.getMemoryLimit()) }))
-	serving.RegisterReadService(env, stream.NewPublisher(env, b.findFeed), reader{builder: b})
+	serving.RegisterReadService(env, streaming.NewPublisher(env, b.findFeed), reader{builder: b})
 	return b, nil
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/serving"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/role/view/viewtest"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
@@ -147,7 +148,7 @@ func runCluster(t *testing.T, seed uint64, configYAML string, test func(t *testi
 
 func (c *testCluster) startUpstream(name string) *fakeUpstream {
 	u := &fakeUpstream{testCluster: c, env: c.NewEnvironment(name), tracker: freshness.NewTracker(1)}
-	serving.RegisterReadService(u.env, stream.NewPublisher(u.env, func(*stream.Request) (stream.Feed, error) { return u, nil }), nil)
+	serving.RegisterReadService(u.env, streaming.NewPublisher(u.env, func(*stream.Request) (stream.Feed, error) { return u, nil }), nil)
 	u.stop = testenv.Serve(c.T, u.env)
 	return u
 }
@@ -243,14 +244,14 @@ type subscriber struct {
 func (c *testCluster) startSubscriber(viewName string, builderNames ...string) *subscriber {
 	s := &subscriber{cluster: c, view: c.Config.FindTable([]byte(viewName)).View, tracker: freshness.NewTracker(0)}
 	nodes := c.Placement.SelectNodes(func(node *topology.Node) bool { return slices.Contains(builderNames, node.Name) })
-	follower := stream.NewFollower(c.client, stream.FollowerOptions{
+	follower := streaming.NewFollower(c.client, c.pool, stream.FollowerOptions{
 		Request: stream.Request{
 			Dataset: viewName, Definition: s.view.Fingerprint, Filter: change.Filter{Slots: keyspace.AllSlots},
 			Reset: stream.ResetToSnapshot,
 		},
 		ListCandidates: func() []stream.Candidate { return stream.NewCandidates(nodes) },
 		GetBudget:      func() time.Duration { return 2 * time.Second },
-		Pool:           c.pool, Sink: s, Tracker: s.tracker,
+		Sink:           s, Tracker: s.tracker,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)

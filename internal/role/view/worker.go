@@ -10,6 +10,7 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/replication/streaming"
 	"github.com/betterfield/freshpath/internal/role/view/checkpoint"
 	"github.com/betterfield/freshpath/internal/stream"
 	"github.com/betterfield/freshpath/internal/viewlang"
@@ -60,13 +61,13 @@ func (w *worker) start(ctx context.Context, fail func(error)) {
 	w.goroutines.Go(func() {
 		w.persister.recoverState(ctx)
 		w.goroutines.Go(func() { w.persister.run(ctx) })
-		follower := stream.NewFollower(w.builder.env, stream.FollowerOptions{
+		follower := streaming.NewFollower(w.builder.env, w.builder.pool, stream.FollowerOptions{
 			Request: stream.Request{
 				Dataset: stream.BaseDataset, Filter: w.dataset.options.BuildInputFilter(),
 				Reset: stream.ResetToSnapshot,
 			},
 			ListCandidates: w.listCandidates, GetBudget: w.getBudget,
-			Pool: w.builder.pool, Sink: w.dataset, Tracker: w.dataset.tracker,
+			Sink: w.dataset, Tracker: w.dataset.tracker,
 		})
 		w.follower.Store(follower)
 		if err := follower.Run(ctx); err != nil && ctx.Err() == nil {
@@ -85,7 +86,7 @@ func (w *worker) stop() {
 func (w *worker) getBudget() time.Duration { return w.path.Load().Limits.Budget }
 
 func (w *worker) listCandidates() []stream.Candidate {
-	return stream.ListBaseCandidates(w.builder.env, keyspace.AllSlots)
+	return streaming.ListBaseCandidates(w.builder.env, keyspace.AllSlots)
 }
 
 // viewStatus is one view's part of the status document.

@@ -102,11 +102,11 @@ func (n *Node) restartOnBranch(markerName, cause string) {
 func (n *Node) scheduleRestart(markerName, cause string) {
 	if n.pendingRestart == nil {
 		n.pendingRestart = &pendingRestart{markerName: markerName, cause: cause, tick: n.tickCount + noticeTicks}
-		n.env.Freezes.RevokeWatermarks(n.env.Clock.Now())
+		n.env.Revocations.RevokeWatermarks(n.env.Clock.Now())
 	}
 }
 
-// computeRevokedPosition returns freeze.Detector.RevokedPosition, for the subscribers that scheduleRestart has not reached.
+// computeRevokedPosition returns stream.Revocations.RevokedPosition, for the subscribers that scheduleRestart has not reached.
 func (n *Node) computeRevokedPosition(decision *recoveryDecision, reports map[string]report) freshness.CommitIndex {
 	if n.recovery.phase != phaseUntrusted || n.recovery.isSecondCluster || !decision.awaitsAcceptance || decision.isReplaying {
 		return 0

@@ -69,7 +69,7 @@ func (n *Node) startRecovery(evidence raftlog.Evidence, hasQuarantine, hasLostDa
 
 func (n *Node) finishRecovery() {
 	n.recovery = recoveryState{waitingFor: "its disk to record the recovery"}
-	n.env.Freezes.RevokedPosition.Store(0)
+	n.env.Revocations.RevokedPosition.Store(0)
 	n.writes.pending.needsSync = true // The next record writes the evidence.
 	n.env.Logger.Info("raft member has recovered", "last_index", n.writes.last.Index)
 }
@@ -246,7 +246,7 @@ func (n *Node) evaluateReports() recoveryDecision {
 	})
 	n.recovery.waitingFor, n.recovery.awaitsAcceptance = decision.waitingFor, decision.awaitsAcceptance
 	n.recovery.isOnBranch = n.recovery.isOnBranch || decision.awaitsAcceptance && !decision.isReplaying
-	n.env.Freezes.RevokedPosition.Store(uint64(n.computeRevokedPosition(&decision, validReports)))
+	n.env.Revocations.RevokedPosition.Store(uint64(n.computeRevokedPosition(&decision, validReports)))
 	n.recovery.state = ""
 	switch {
 	case n.recovery.phase == phaseBelowFloor:

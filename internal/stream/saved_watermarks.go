@@ -1,4 +1,4 @@
-package freeze
+package stream
 
 import (
 	"maps"
@@ -7,15 +7,15 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 )
 
-// Watermarks holds a node's newest verified watermark of each dataset, which may be from before its restart. It is what a
-// stream knows of an upstream that may have been frozen. The zero value is ready for concurrent use.
-type Watermarks struct {
+// SavedWatermarks holds the newest verified watermark of each dataset, which may be from before a restart. It dates the
+// stream of an upstream that may have been frozen. The zero value is ready for concurrent use.
+type SavedWatermarks struct {
 	mutex     sync.Mutex
 	byDataset map[string]freshness.Watermark
 }
 
 // Store replaces the watermark of dataset.
-func (w *Watermarks) Store(dataset string, watermark freshness.Watermark) {
+func (w *SavedWatermarks) Store(dataset string, watermark freshness.Watermark) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.byDataset == nil {
@@ -25,14 +25,14 @@ func (w *Watermarks) Store(dataset string, watermark freshness.Watermark) {
 }
 
 // Load returns the zero value for a dataset that has had no watermark.
-func (w *Watermarks) Load(dataset string) freshness.Watermark {
+func (w *SavedWatermarks) Load(dataset string) freshness.Watermark {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.byDataset[dataset]
 }
 
 // LoadAll returns a copy of every dataset's watermark.
-func (w *Watermarks) LoadAll() map[string]freshness.Watermark {
+func (w *SavedWatermarks) LoadAll() map[string]freshness.Watermark {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return maps.Clone(w.byDataset)
