@@ -127,7 +127,8 @@ func (c *Client) startCall(l *link, started *call, isExclusive bool) {
 func (c *Client) sendCall(l *link, sent *call) {
 	sent.sentAt = c.env.Clock.Now()
 	sendFrame(l.conn, kindRead, func(buffer []byte) []byte {
-		return lookup.AppendUniformRequest(codec.AppendUint(buffer, sent.id), sent.kind.header, sent.keys, sent.floor, 0)
+		buffer = codec.AppendUint(codec.AppendUint(buffer, sent.sentAt), sent.id)
+		return lookup.AppendUniformRequest(buffer, sent.kind.header, sent.keys, sent.floor, 0)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
@@ -45,5 +46,22 @@ func TestCallFromBeforeAFreezeGivesNoAge(t *testing.T) {
 		outcome := readKeys(c.clients[0], "price", 1)
 		require.Equal(t, 1, outcome.answeredCount)
 		require.Equal(t, freshness.UnknownMoment, outcome.last.Moment)
+	})
+}
+
+// The members hear no heartbeat, and their clocks lose 400 ms of the 800 ms since their last watermark.
+func TestAgeIncludesAFreezeThatTheMemberHasNotNoticed(t *testing.T) {
+	runWithAndWithoutGateways(t, func(t *testing.T, gatewayCount int) {
+		c := startClusterWithGateways(t, 1000, 1, gatewayCount)
+		for _, m := range c.members {
+			m.isStalled.Store(true)
+		}
+		c.SkewClocks([]string{"source-0", "source-1", "source-2"}, fault.ClockSkew{DriftPPM: -500_000})
+		stalledAt := time.Now()
+		time.Sleep(800 * time.Millisecond)
+		outcome := readKeys(c.clients[0], "price", 1)
+		require.Equal(t, 1, outcome.answeredCount)
+		age := outcome.last.Moment.ComputeAge(c.clients[0].env.Clock.Now())
+		require.InDelta(t, time.Since(stalledAt)+50*time.Millisecond, age, float64(50*time.Millisecond))
 	})
 }

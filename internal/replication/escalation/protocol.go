@@ -14,7 +14,7 @@ import (
 const (
 	// kindDemand carries a demandFrame, and is answered with kindStatus.
 	kindDemand wire.Kind = iota + 1
-	// kindRead carries a call ID and a lookup request. At a member it spends a token per key.
+	// kindRead carries a clock reading, a call ID and a lookup request. At a member it spends a token per key.
 	kindRead
 	// kindStatus carries a statusFrame. It is also sent when the health changes, and with a shortage.
 	kindStatus

@@ -43,7 +43,7 @@ func (p *Proxy) serveConnection(ctx context.Context, conn *wire.Conn) {
 			return nil
 		},
 		admitRead: func(*lookup.Batch) error { return nil },
-		readBatch: func(batch *lookup.Batch) {
+		readBatch: func(batch *lookup.Batch, _ callerClock) {
 			itemIndexes := make([]int, len(batch.Items))
 			for i := range itemIndexes {
 				itemIndexes[i] = i

@@ -1,6 +1,7 @@
 package escalation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -192,7 +193,7 @@ func (s *Server) serveConnection(ctx context.Context, conn *wire.Conn) {
 	serveFrames(conn, s.env.Clock, s.replyMemory, frameHandlers{
 		serveDemand: func(demand demandFrame) error { return s.serveDemand(h, demand) },
 		admitRead:   func(batch *lookup.Batch) error { return s.admitRead(h, batch) },
-		readBatch:   func(batch *lookup.Batch) { s.readBatch(ctx, batch) },
+		readBatch:   func(batch *lookup.Batch, caller callerClock) { s.readBatch(ctx, batch, caller) },
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -261,15 +262,13 @@ func (s *Server) countArrivals(batch *lookup.Batch) {
 	}
 }
 
-func (s *Server) readBatch(ctx context.Context, batch *lookup.Batch) {
+func (s *Server) readBatch(ctx context.Context, batch *lookup.Batch, caller callerClock) {
 	dataset, err := s.findDataset()
 	if err != nil {
 		batch.RefusePending(err.Error())
 		return
 	}
-	if batch.Budget > 0 {
-		s.waitForWatermark(ctx, dataset, batch.Budget/4)
-	}
+	s.waitForWatermark(ctx, dataset.GetTracker(), caller, cmp.Or(batch.Budget, freshness.UnknownAge)/4)
 	reader := serving.Reader{
 		Clock: s.env.Clock, Config: s.env.Config, FloorTimeout: floorTimeout, StoreReads: s.storeReads, StopsAtOverload: true,
 		FindDataset: func([]byte) (serving.Dataset, error) { return dataset, nil },
@@ -277,6 +276,9 @@ func (s *Server) readBatch(ctx context.Context, batch *lookup.Batch) {
 	batch.Timeout = readTimeout
 	reader.ReadPending(ctx, batch)
 	filterMoments(s.env, batch)
+	for i := range batch.Items {
+		batch.Items[i].Moment = caller.correctMoment(batch.Items[i].Moment)
+	}
 	if required := dataset.GetTracker().Load().Newest.Settings; !batch.Settings.Covers(required) {
 		reason := fmt.Sprintf("settings not confirmed: the cache lacks config_version=%d or credentials_version=%d",
 			required.Config, required.Credentials)
@@ -286,16 +288,24 @@ func (s *Server) readBatch(ctx context.Context, batch *lookup.Batch) {
 	}
 }
 
-// waitForWatermark waits for an age of at most maxAge, or else for the next watermark, which is as
-// young as this member's ever are.
-func (s *Server) waitForWatermark(ctx context.Context, dataset serving.Dataset, maxAge time.Duration) {
-	first := dataset.GetTracker().Load()
-	if s.env.FilterProgress(first).ComputeAge(s.env.Clock.Now()) <= maxAge {
+// waitForWatermark waits for a verified age of at most maxAge, or else for a new watermark that needs little
+// correction, which is as young as this member's ever are.
+func (s *Server) waitForWatermark(
+	ctx context.Context, tracker *freshness.Tracker, caller callerClock, maxAge time.Duration,
+) {
+	first := tracker.Load()
+	isSufficient := func(progress *freshness.Progress) bool {
+		moment := s.env.FilterProgress(progress).Newest.Moment
+		corrected := caller.correctMoment(moment)
+		return corrected.IsVerified() && (corrected.ComputeAge(s.env.Clock.Now()) <= maxAge ||
+			moment != first.Newest.Moment && time.Duration(moment-corrected) <= maxAge)
+	}
+	if isSufficient(first) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, watermarkTimeout)
 	defer cancel()
-	for progress, changed := dataset.GetTracker().Watch(); progress.Newest.Moment == first.Newest.Moment; progress, changed = dataset.GetTracker().Watch() {
+	for progress, changed := tracker.Watch(); !isSufficient(progress); progress, changed = tracker.Watch() {
 		select {
 		case <-changed:
 		case <-ctx.Done():

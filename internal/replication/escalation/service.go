@@ -16,7 +16,7 @@ type frameHandlers struct {
 	serveDemand func(demandFrame) error
 	admitRead   func(*lookup.Batch) error
 	// readBatch runs on its own goroutine. The batch is not empty. It passes each value to ReserveValue.
-	readBatch func(*lookup.Batch)
+	readBatch func(*lookup.Batch, callerClock)
 }
 
 // serveFrames returns after conn has closed and its reads have ended.
@@ -24,6 +24,11 @@ func serveFrames(conn *wire.Conn, nodeClock clock.Clock, replyMemory *memory.Bud
 	conn.SetReplyMemory(replyMemory)
 	var reads sync.WaitGroup
 	defer reads.Wait()
+	var readings callerClock
+	addReading := func(sentAt clock.Time) (current callerClock) {
+		current, readings = readings.addReading(clockReading{sentAt: sentAt, receivedAt: nodeClock.Now()})
+		return current
+	}
 	for conn.GetCloseCause() == nil {
 		kind, payload, err := conn.ReadKnownFrame(lastKind)
 		switch {
@@ -31,10 +36,13 @@ func serveFrames(conn *wire.Conn, nodeClock clock.Clock, replyMemory *memory.Bud
 		case kind == kindDemand:
 			var demand demandFrame
 			if demand, err = decodeDemand(payload); err == nil {
+				addReading(demand.sentAt)
 				err = handlers.serveDemand(demand)
 			}
 		case kind == kindRead:
-			err = handlers.startRead(conn, nodeClock, payload, &reads)
+			decoder := codec.NewDecoder(payload)
+			caller := addReading(clock.Time(decoder.ReadUint()))
+			err = handlers.startRead(conn, nodeClock, caller, decoder.ReadRemaining(), &reads)
 		default:
 			err = fmt.Errorf("%w: unexpected frame kind=%d", codec.ErrMalformed, kind)
 		}
@@ -44,7 +52,9 @@ func serveFrames(conn *wire.Conn, nodeClock clock.Clock, replyMemory *memory.Bud
 	}
 }
 
-func (h frameHandlers) startRead(conn *wire.Conn, nodeClock clock.Clock, payload []byte, reads *sync.WaitGroup) error {
+func (h frameHandlers) startRead(
+	conn *wire.Conn, nodeClock clock.Clock, caller callerClock, payload []byte, reads *sync.WaitGroup,
+) error {
 	id, request, err := splitCallID(payload)
 	batch := new(lookup.Batch)
 	if err != nil || batch.DecodeRequest(request) != nil || len(batch.Items) == 0 {
@@ -58,7 +68,7 @@ func (h frameHandlers) startRead(conn *wire.Conn, nodeClock clock.Clock, payload
 	batch.Arena.Memory.Budget = conn.GetReplyMemory()
 	reads.Go(func() {
 		defer batch.Arena.ReleaseValues()
-		h.readBatch(batch)
+		h.readBatch(batch, caller)
 		sendFrame(conn, kindReply, func(buffer []byte) []byte {
 			now := nodeClock.Now()
 			buffer = batch.Arena.FitValues(codec.AppendUint(buffer, id), batch.Items)
