@@ -132,5 +132,5 @@ func (c *Cache) stopGoroutines() {
 	c.goroutines.Wait()
 	c.pool.Close()
 	c.largeFills.pool.Close()
-	c.layout.Load().store.closeTable()
+	c.layout.Load().store.Close()
 }

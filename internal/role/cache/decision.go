@@ -12,8 +12,8 @@ const (
 	actionEscalate
 )
 
-// situation is everything that selects an action.
-type situation struct {
+// readConditions is everything that selects an action.
+type readConditions struct {
 	// isComplete says that every key is answered, at one as-of and young enough.
 	isComplete bool
 	// isTerminated says that the deadline has passed, the floor cannot be real, or an upstream is overloaded.
@@ -37,7 +37,7 @@ type situation struct {
 }
 
 // selectAction is the cache's whole read decision.
-func selectAction(s situation) action {
+func selectAction(s readConditions) action {
 	switch {
 	case s.isComplete || s.isTerminated:
 		return actionFinish

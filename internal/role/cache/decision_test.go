@@ -29,7 +29,7 @@ func TestSelectAction(t *testing.T) {
 		"fill escalate":                             actionEscalate,
 	} {
 		has := func(word string) bool { return slices.Contains(strings.Fields(script), word) }
-		require.Equal(t, expected, selectAction(situation{
+		require.Equal(t, expected, selectAction(readConditions{
 			isComplete: has("complete"), isTerminated: has("terminated"), isAhead: has("ahead"), needsFill: has("fill"), hasWaited: has("waited"),
 			isFarAhead: has("far"), mayEscalate: has("escalate"), lacksToken: has("no-token"),
 			isStreamUsable: has("usable"), isStreamCurrent: has("current"), isStreamWithinBudgets: has("budgets"),

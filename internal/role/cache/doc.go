@@ -20,5 +20,5 @@
 //   - Every read ends within lookup.MaxDuration (TestSilentReplicasBoundEveryRead).
 //   - A hit allocates nothing (TestHitDoesNotAllocate).
 //
-// Lock order: store.mutex, then Cache.goroutineMutex. Neither is held while waiting.
+// Lock order: the store's lock, then Cache.goroutineMutex. Neither is held while waiting.
 package cache

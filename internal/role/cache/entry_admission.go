@@ -14,6 +14,6 @@ const maxProtectionAge = 5 * time.Minute
 func (d *dataset) admitsEntries(now clock.Time) bool {
 	current := d.cache.layout.Load()
 	base := current.getBaseDataset()
-	age := base.tracker.Load().ComputeAge(now)
-	return age <= max(base.getBudget(), current.currentAge) || age > maxProtectionAge || d.store.table.GetStatistics().EvictionCount == 0
+	age := base.rows.Tracker.Load().ComputeAge(now)
+	return age <= max(base.getBudget(), current.currentAge) || age > maxProtectionAge || d.store.Table.GetStatistics().EvictionCount == 0
 }

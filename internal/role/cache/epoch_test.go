@@ -23,8 +23,8 @@ func TestAnswerIsNotValidBeforeItsEpoch(t *testing.T) {
 		lookup.Read(t.Context(), c.replicas[0], fill)
 		assert.Equal(t, epochStart, fill.Items[0].ValidFrom, "the replica")
 
-		d.tracker.SetLineage(lineage)
-		d.startGeneration(epochStart)
+		d.rows.Tracker.SetLineage(lineage)
+		d.rows.StartGeneration(epochStart)
 		actual := c.requireFresh(0, "price:a", 0)
 		assert.Equal(t, [2]freshness.CommitIndex{version, epochStart}, [2]freshness.CommitIndex{actual.Version, actual.ValidFrom}, "the cache")
 	})

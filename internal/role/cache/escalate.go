@@ -43,18 +43,18 @@ func (t *tableRead) escalateKeys() {
 		t.arena.AdmittedBytes = t.arena.GetValueBytes() + batch.Arena.GetValueBytes()
 		batch.Arena.ReleaseValues()
 	}
-	d.store.mutex.Lock()
+	d.store.Lock()
 	for i, task := range tasks {
 		answer := &batch.Items[i].Answer
 		entry, isCovered := d.coverAnswer(task.hash, &batch.Items[i])
 		task.acceptAnswer(answer, &entry, isCovered)
-		if isCovered && (entry.ValidFrom <= d.window.through || t.isEscalatedByAll(task.item.Key)) {
+		if isCovered && (entry.ValidFrom <= d.rows.GetPosition() || t.isEscalatedByAll(task.item.Key)) {
 			d.storeEntry(task.hash, task.item.Key, entry)
 		}
 	}
-	d.store.mutex.Unlock()
+	d.store.Unlock()
 	t.hasEscalated = true
-	t.resume()
+	t.resumeRead()
 }
 
 // isEscalatedByAll reports whether every read of key is about to need the source. Otherwise a version above the

@@ -33,7 +33,7 @@ type fillCall struct {
 	reply       *fillReply
 	resumed     []*tableRead
 
-	// These are guarded by store.mutex. The deadlines are those of the readers.
+	// These are guarded by the store's lock. The deadlines are those of the readers.
 	firstDeadline, lastDeadline clock.Time
 	// endsAtDeadline says that the call has been sent with a timeout below fillTimeout, so no later read may join.
 	endsAtDeadline bool
@@ -58,18 +58,18 @@ func (f *fillCall) addKey(task *keyTask, floor freshness.CommitIndex) *fillLease
 	return &f.leases[i]
 }
 
-// seal sets the options of a call that takes no more keys. The caller holds store.mutex.
-func (f *fillCall) seal() {
+// finalizeOptions sets the options of a call that takes no more keys. The caller holds the store's lock.
+func (f *fillCall) finalizeOptions() {
 	d := f.dataset
 	now := d.cache.env.Clock.Now()
 	f.options = d.prepareFill(&f.batch, now, min(f.lastDeadline.Sub(now), fillTimeout))
 	f.endsAtDeadline = f.options.Timeout < fillTimeout
 }
 
-// prepareFill sets the lineage of batch, and returns its options. It requires store.mutex.
+// prepareFill sets the lineage of batch, and returns its options. It requires the store's lock.
 func (d *dataset) prepareFill(batch *lookup.Batch, now clock.Time, timeout time.Duration) routing.ReadOptions {
-	windowStart := d.window.from
-	batch.Lineage = d.tracker.GetLineage().EncodeRange(windowStart, d.window.through)
+	windowStart := d.rows.GetWindowStart()
+	batch.Lineage = d.rows.EncodeLineage()
 	return routing.ReadOptions{
 		Peers: d.upstreams.Load().peers, HedgeDelay: hedgeDelay, Timeout: timeout, MaxReplies: maxUpstreamReplies,
 		IsFinal: func(item *lookup.Item) bool {
@@ -100,7 +100,7 @@ func (f *fillCall) send() {
 // complete follows the outcome of every item.
 func (f *fillCall) complete() {
 	d := f.dataset
-	d.store.mutex.Lock()
+	d.store.Lock()
 	d.fills.removeCall(f)
 	f.completeLeases()
 	d.unlockAndSendCalls(true)
@@ -115,7 +115,7 @@ func (f *fillCall) complete() {
 }
 
 // completeLeases stores the answers, passes them to their tasks, and collects the reads that wait for no other fill.
-// A failure leaves the key's entry as it is. The caller holds store.mutex.
+// A failure leaves the key's entry as it is. The caller holds the store's lock.
 func (f *fillCall) completeLeases() {
 	d, leases := f.dataset, f.leases[:len(f.batch.Items)]
 	f.prefetchReads()
@@ -127,7 +127,7 @@ func (f *fillCall) completeLeases() {
 	}
 	for i := range leases {
 		if i%entrytable.PrefetchCount == 0 {
-			d.store.table.PrefetchInsertions(hashes[i:len(leases)])
+			d.store.Table.PrefetchInsertions(hashes[i:len(leases)])
 		}
 		lease, item := &leases[i], &f.batch.Items[i]
 		d.fills.removeLease(lease)
@@ -155,7 +155,7 @@ func (f *fillCall) completeLeases() {
 	}
 }
 
-// storeFill is coverAnswer for the reply to a fill, and stores its entry if it can. The caller holds store.mutex.
+// storeFill is coverAnswer for the reply to a fill, and stores its entry if it can. The caller holds the store's lock.
 func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, streamMoment freshness.Moment) (entrytable.Entry, bool) {
 	if item.Code == lookup.CodeDeadlineExceeded {
 		// That deadline was the fill's, and the read may have time left.
@@ -168,7 +168,7 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 		item.Moment = max(item.Moment, d.findVerifiedMoment(item.AsOf))
 	}
 	// The stream brings a later version into the window soon, and until then other reads would have to wait for it.
-	if isCovered && entry.ValidFrom <= d.window.through && admitsEntries {
+	if isCovered && entry.ValidFrom <= d.rows.GetPosition() && admitsEntries {
 		d.storeEntry(hash, item.Key, entrytable.Entry{Value: entry.Value, ValidFrom: entry.ValidFrom, Found: entry.Found})
 	}
 	return entry, isCovered
@@ -176,7 +176,7 @@ func (d *dataset) storeFill(hash uint64, item *lookup.Item, admitsEntries bool, 
 
 // findVerifiedMoment returns that of the state at index by the stream's own watermarks, or freshness.UnknownMoment.
 func (d *dataset) findVerifiedMoment(index freshness.CommitIndex) freshness.Moment {
-	return d.cache.env.FilterMoment(d.tracker.FindWatermark(index).Moment)
+	return d.cache.env.FilterMoment(d.rows.Tracker.FindWatermark(index).Moment)
 }
 
 func (k *keyTask) acceptFill(answer *lookup.Answer, entry *entrytable.Entry, isCovered bool) {
@@ -215,7 +215,7 @@ func (k *keyTask) leaveLease(resumed []*tableRead) []*tableRead {
 	return resumed
 }
 
-// removeExpiredTasks appends the reads that it has removed from their last lease. The caller holds store.mutex.
+// removeExpiredTasks appends the reads that it has removed from their last lease. The caller holds the store's lock.
 func (f *fillCall) removeExpiredTasks(now clock.Time, expired []*tableRead) []*tableRead {
 	f.firstDeadline = noDeadline
 	for i := range f.itemIndexes {

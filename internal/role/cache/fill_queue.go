@@ -20,7 +20,7 @@ const (
 	maxQueuedCalls = 256
 )
 
-// fillQueue holds the calls and leases of one dataset. It is guarded by store.mutex.
+// fillQueue holds the calls and leases of one dataset. It is guarded by the store's lock.
 type fillQueue struct {
 	leaseIndex
 	// Both are oldest first. Only the last of unsent takes more keys.
@@ -48,7 +48,7 @@ func (t *queueTimer) setDelay(delay time.Duration, d *dataset, handle func(*data
 }
 
 // queueFills makes t wait for the keys that lack a value. It reports false if the queue is full. The caller
-// holds store.mutex, and calls sendFills later.
+// holds the store's lock, and calls sendFills later.
 func (d *dataset) queueFills(t *tableRead) bool {
 	queue, deadline := &d.fills, t.parent.deadline
 	if len(queue.sent)+len(queue.unsent) >= maxFillCalls+maxQueuedCalls {
@@ -75,7 +75,7 @@ func (k *keyTask) takeFillFloor() freshness.CommitIndex {
 		return 0
 	}
 	k.isExhausted = true
-	return k.read.route.dataset.window.from
+	return k.read.route.dataset.rows.GetWindowStart()
 }
 
 // joinLease adds task to a lease of its key, which is new unless a suitable one exists.
@@ -106,14 +106,14 @@ func (l *layout) sendFills() {
 
 func (d *dataset) sendFills() {
 	if d.fills.unsentCount.Load() > 0 {
-		d.store.mutex.Lock()
+		d.store.Lock()
 		d.unlockAndSendCalls(len(d.fills.sent) == 0)
 	}
 }
 
 // sendAllFills also sends a partial call while another is in flight.
 func (d *dataset) sendAllFills() {
-	d.store.mutex.Lock()
+	d.store.Lock()
 	d.unlockAndSendCalls(true)
 }
 
@@ -130,7 +130,7 @@ func (d *dataset) unlockAndSendCalls(isDue bool) {
 		queue.batchTimer.isSet = false
 		queue.batchTimer.timer.Stop()
 	}
-	d.store.mutex.Unlock()
+	d.store.Unlock()
 	for _, call := range due {
 		call.send()
 	}
@@ -142,7 +142,7 @@ func (q *fillQueue) takeCall() *fillCall {
 	q.sent, q.unsent = append(q.sent, call), slices.Delete(q.unsent, 0, 1)
 	q.sentCount.Add(1)
 	q.unsentCount.Add(-1)
-	call.seal()
+	call.finalizeOptions()
 	return call
 }
 
@@ -160,7 +160,7 @@ func (d *dataset) scheduleReview(reviewAt, now clock.Time) {
 func (d *dataset) endExpiredReads() {
 	queue, now, nextDeadline := &d.fills, d.cache.env.Clock.Now(), noDeadline
 	var expired []*tableRead
-	d.store.mutex.Lock()
+	d.store.Lock()
 	for _, call := range slices.Concat(queue.sent, queue.unsent) {
 		if call.firstDeadline <= now {
 			expired = call.removeExpiredTasks(now, expired)
@@ -170,7 +170,7 @@ func (d *dataset) endExpiredReads() {
 	if queue.deadlineTimer.isSet = false; nextDeadline != noDeadline {
 		d.scheduleReview(max(nextDeadline, now.Add(reviewInterval)), now)
 	}
-	d.store.mutex.Unlock()
+	d.store.Unlock()
 	resumeReads(expired)
 }
 
@@ -182,7 +182,7 @@ func resumeReads(reads []*tableRead) {
 			output.Cork()
 		}
 		for ; len(reads) > 0 && reads[0].parent.output == output; reads = reads[1:] {
-			reads[0].resume()
+			reads[0].resumeRead()
 		}
 		if output != nil {
 			output.Uncork()

@@ -35,11 +35,11 @@ func newFillScript(t testing.TB) *fillScript {
 }
 
 func (s *fillScript) publishPosition() {
-	s.tracker.Advance(s.window.through, freshness.Watermark{Index: s.window.through, Moment: freshness.NewMoment(s.cache.env.Clock.Now()), ID: uint64(s.window.through)})
+	s.rows.Tracker.Advance(s.rows.GetPosition(), freshness.Watermark{Index: s.rows.GetPosition(), Moment: freshness.NewMoment(s.cache.env.Clock.Now()), ID: uint64(s.rows.GetPosition())})
 }
 
 func (s *fillScript) skipTo(position freshness.CommitIndex) {
-	s.startGeneration(position)
+	s.rows.StartGeneration(position)
 	s.publishPosition()
 }
 
@@ -49,7 +49,7 @@ func (s *fillScript) streamWrite(index freshness.CommitIndex, value string) {
 	if value == "" {
 		changes = change.Batch{}.AppendDelete(index, s.key)
 	}
-	_ = s.ApplySegment(change.Segment{From: s.window.through, Through: index, Changes: changes})
+	_ = s.rows.ApplySegment(change.Segment{From: s.rows.GetPosition(), Through: index, Changes: changes})
 	s.publishPosition()
 }
 
@@ -58,7 +58,7 @@ func (s *fillScript) beginFill() {
 	task := s.newTask(s.key)
 	// The read also waits for a fill that never ends, so it is not resumed.
 	task.read.openFillCount++
-	s.fills.joinLease(task, s.window.through+freshness.CommitIndex(s.leaseCount), 0)
+	s.fills.joinLease(task, s.rows.GetPosition()+freshness.CommitIndex(s.leaseCount), 0)
 	s.leaseCount++
 	s.lease = s.fills.takeCall()
 }
@@ -81,7 +81,7 @@ func (s *fillScript) deliverAnswer(answer lookup.Answer) {
 
 // evictKey replaces the entry by one that does not fit.
 func (s *fillScript) evictKey() {
-	s.store.table.Put(entrytable.ComputeHash(s.key), s.key, &entrytable.Entry{Value: make([]byte, 4<<20)})
+	s.store.Table.Put(entrytable.ComputeHash(s.key), s.key, &entrytable.Entry{Value: make([]byte, 4<<20)})
 }
 
 func (s *fillScript) describeResident() string {
@@ -98,7 +98,7 @@ func TestFillInterleavings(t *testing.T) {
 		run            func(*fillScript)
 	}{
 		{"behind the stream, unchanged", "old@5", func(s *fillScript) {
-			s.window.through = 20
+			_ = s.rows.ApplySegment(change.Segment{From: 10, Through: 20})
 			s.beginFill()
 			s.completeFill("old", 5, 12)
 		}},
@@ -166,7 +166,7 @@ func TestFillInterleavings(t *testing.T) {
 		{"truncation during the fill", "miss", func(s *fillScript) {
 			s.beginFill()
 			s.streamWrite(11, "new")
-			s.window.discardThrough(11)
+			s.rows.TrimWindow(11)
 			s.completeFill("old", 5, 10)
 		}},
 		{"gap after the fill", "miss", func(s *fillScript) {

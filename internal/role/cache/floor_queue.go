@@ -13,7 +13,7 @@ import (
 const reviewInterval = 25 * time.Millisecond
 
 // floorQueue holds the reads that wait for the stream, in the order of their required indexes. Their deadlines
-// bound it in time, and the front ends' limits on pending reads in size. It is guarded by store.mutex.
+// bound it in time, and the front ends' limits on pending reads in size. It is guarded by the store's lock.
 type floorQueue struct {
 	reads []*tableRead
 	// added is signaled when the queue stops being empty.
@@ -24,7 +24,7 @@ func (q *floorQueue) addRead(t *tableRead) {
 	if q.reads = slices.Insert(q.reads, q.countThrough(t.requiredIndex), t); len(q.reads) == 1 {
 		watch.SendSignal(q.added)
 	}
-	t.route.dataset.tracker.RequestPosition(t.requiredIndex)
+	t.route.dataset.rows.Tracker.RequestPosition(t.requiredIndex)
 }
 
 func (q *floorQueue) countThrough(position freshness.CommitIndex) int {
@@ -37,7 +37,7 @@ func (d *dataset) serveFloorQueue() {
 	defer d.advanceWaitingReads(freshness.MaxCommitIndex)
 	var reviewDue <-chan time.Time
 	for d.ctx.Err() == nil {
-		progress, changed := d.tracker.Watch()
+		progress, changed := d.rows.Tracker.Watch()
 		if d.advanceWaitingReads(progress.Position) == 0 {
 			changed, reviewDue = nil, nil
 		} else if reviewDue == nil {
@@ -56,13 +56,13 @@ func (d *dataset) serveFloorQueue() {
 
 // advanceWaitingReads removes the reads whose index is at most position, and returns how many others remain.
 func (d *dataset) advanceWaitingReads(position freshness.CommitIndex) (remainingCount int) {
-	d.store.mutex.Lock()
+	d.store.Lock()
 	due := slices.Clone(d.floors.reads[:d.floors.countThrough(position)])
 	d.floors.reads = slices.Delete(d.floors.reads, 0, len(due))
 	remainingCount = len(d.floors.reads)
-	d.store.mutex.Unlock()
+	d.store.Unlock()
 	for _, t := range due {
-		t.advance()
+		t.advanceRead()
 	}
 	return remainingCount
 }

@@ -49,7 +49,7 @@ func newLargeFills(env *environment.Environment) *largeFills {
 	}
 }
 
-// recordLargeValue raises the estimate for the tables of the lease's readers. The caller holds store.mutex.
+// recordLargeValue raises the estimate for the tables of the lease's readers. The caller holds the store's lock.
 func (l *fillLease) recordLargeValue(byteCount int) {
 	for task := l.firstTask; task != nil; task = task.nextInLease {
 		t := task.read
@@ -57,7 +57,7 @@ func (l *fillLease) recordLargeValue(byteCount int) {
 	}
 }
 
-// estimateFillBytes requires store.mutex.
+// estimateFillBytes requires the store's lock.
 func (t *tableRead) estimateFillBytes() (byteCount int) {
 	for i := 0; i < len(t.tasks) && t.route.valueBytes > 0; i++ {
 		if t.tasks[i].needsFill() {
@@ -67,7 +67,7 @@ func (t *tableRead) estimateFillBytes() (byteCount int) {
 	return min(byteCount, keyspace.MaxReadBytes)
 }
 
-// needsLargeFill requires store.mutex.
+// needsLargeFill requires the store's lock.
 func (t *tableRead) needsLargeFill() bool {
 	return t.hasLargeValue || t.estimateFillBytes() >= minLargeFillBytes
 }
@@ -93,17 +93,17 @@ func (t *tableRead) fillLargeValues() {
 		}
 		endCall()
 	} else if !t.waitForLargeCall(call) {
-		t.resume()
+		t.resumeRead()
 		return
 	}
 	if !call.isOverloaded {
-		t.resume()
+		t.resumeRead()
 		return
 	}
-	d.store.mutex.Lock()
+	d.store.Lock()
 	t.load(t.parent.layout, t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
 	t.observeKeys()
-	d.store.mutex.Unlock()
+	d.store.Unlock()
 	t.cause = largeFillOverload
 	t.finish()
 }
@@ -111,8 +111,8 @@ func (t *tableRead) fillLargeValues() {
 // joinLargeCall returns endCall only for a new call, which the caller must perform.
 func (t *tableRead) joinLargeCall() (_ *largeCall, endCall func()) {
 	d := t.route.dataset
-	d.store.mutex.Lock()
-	defer d.store.mutex.Unlock()
+	d.store.Lock()
+	defer d.store.Unlock()
 	var identity []byte
 	for i := range t.tasks {
 		// A key that has an answer is asked for with a floor.
@@ -126,8 +126,8 @@ func (t *tableRead) joinLargeCall() (_ *largeCall, endCall func()) {
 	call := &largeCall{done: make(chan struct{})}
 	d.largeCalls[string(identity)] = call
 	return call, func() {
-		d.store.mutex.Lock()
-		defer d.store.mutex.Unlock()
+		d.store.Lock()
+		defer d.store.Unlock()
 		delete(d.largeCalls, string(identity))
 		close(call.done)
 	}
@@ -142,7 +142,7 @@ func (t *tableRead) waitForLargeCall(call *largeCall) bool {
 	}
 	d, batch := t.route.dataset, &lookup.Batch{}
 	var tasks []*keyTask
-	d.store.mutex.Lock()
+	d.store.Lock()
 	t.load(t.parent.layout, t.route, t.parent.batch, t.parent.cache.env.Clock.Now())
 	t.observeKeys()
 	for i := range t.tasks {
@@ -152,7 +152,7 @@ func (t *tableRead) waitForLargeCall(call *largeCall) bool {
 		}
 	}
 	t.hasLargeValue = t.hasLargeValue && len(tasks) == 0
-	d.store.mutex.Unlock()
+	d.store.Unlock()
 	t.acceptLargeValues(tasks, batch)
 	return true
 }
@@ -166,11 +166,11 @@ func (t *tableRead) reserveLargeFill() (byteCount int, _ error) {
 		return 0, err
 	}
 	defer c.largeFills.turn.Release(1)
-	d.store.mutex.Lock()
+	d.store.Lock()
 	if t.needsLargeFill() {
 		byteCount = max(t.estimateFillBytes(), minLargeFillBytes)
 	}
-	d.store.mutex.Unlock()
+	d.store.Unlock()
 	return byteCount, c.largeFills.expectedBytes.Acquire(ctx, int64(byteCount))
 }
 
@@ -179,7 +179,7 @@ func (t *tableRead) fetchLargeValues(expectedBytes int) map[string]lookup.Answer
 	p, c, d := t.parent, t.parent.cache, t.route.dataset
 	batch := &lookup.Batch{RequestHeader: lookup.RequestHeader{Definition: d.request.Definition}}
 	var tasks []*keyTask
-	d.store.mutex.Lock()
+	d.store.Lock()
 	t.load(p.layout, t.route, p.batch, c.env.Clock.Now())
 	// Another read may have stored the values meanwhile.
 	isTerminated := t.observeKeys().isTerminated
@@ -192,7 +192,7 @@ func (t *tableRead) fetchLargeValues(expectedBytes int) map[string]lookup.Answer
 	transferTime := time.Duration(expectedBytes) * time.Second / slowLinkBytesPerSecond
 	options := d.prepareFill(batch, t.now, min(p.computeTimeout(), fillTimeout+transferTime))
 	t.hasLargeValue = false
-	d.store.mutex.Unlock()
+	d.store.Unlock()
 	if isTerminated || len(tasks) == 0 {
 		return nil
 	}
@@ -217,9 +217,9 @@ func (t *tableRead) fetchLargeValues(expectedBytes int) map[string]lookup.Answer
 	}
 	if errors.Is(context.Cause(ctx), errSilentUpstreams) {
 		// No reply can correct the estimate, and the waiting reads may be of small values.
-		d.store.mutex.Lock()
+		d.store.Lock()
 		t.route.valueBytes = 0
-		d.store.mutex.Unlock()
+		d.store.Unlock()
 	}
 	t.acceptLargeValues(tasks, batch)
 	return answers
@@ -254,8 +254,8 @@ func (f *largeFills) convertPeers(shared []*routing.Peer) (peers []*routing.Peer
 
 func (t *tableRead) acceptLargeValues(tasks []*keyTask, batch *lookup.Batch) {
 	d := t.route.dataset
-	d.store.mutex.Lock()
-	defer d.store.mutex.Unlock()
+	d.store.Lock()
+	defer d.store.Unlock()
 	admitsEntries, streamMoment := d.admitsEntries(d.cache.env.Clock.Now()), d.loadProgress().Newest.Moment
 	valueBytes, answerCount := 0, 0
 	for i, task := range tasks {

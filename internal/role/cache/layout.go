@@ -43,7 +43,7 @@ type tableRoute struct {
 	otherPrefixes []keyspace.TablePrefix
 	dataset       *dataset
 	counters      *pathCounters
-	// valueBytes estimates the size of a value, if large ones have been fetched. It is guarded by store.mutex.
+	// valueBytes estimates the size of a value, if large ones have been fetched. It is guarded by the store's lock.
 	valueBytes int
 	// holdsJSON says that a value can be a row failure.
 	holdsJSON bool
@@ -111,7 +111,7 @@ func (c *Cache) updateLayout(
 			}
 		}
 		if next.store != previous.store {
-			previous.store.closeTable()
+			previous.store.Close()
 		}
 	}
 	for _, d := range next.datasets {

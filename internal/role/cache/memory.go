@@ -5,7 +5,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/memory"
-	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
+	"github.com/betterfield/freshpath/internal/rowcache"
 	"github.com/betterfield/freshpath/internal/store/hostmemory"
 )
 
@@ -13,6 +13,10 @@ import (
 const (
 	// minSpareBytes, or half of a smaller host, is never given to entries.
 	minSpareBytes = 1 << 30
+
+	// minWindowBytes is the limit of the base tables' window, and of those of all views together, unless
+	// max_memory is higher or the host is small. It holds over a minute of 30,000 changes a second.
+	minWindowBytes = 768 << 20
 
 	baseWindowDivisor = 4
 	viewWindowDivisor = 8
@@ -24,6 +28,14 @@ const (
 	minInputBytes = 256 << 20
 )
 
+// store is a rowcache.Store with the limits of its windows. Its lock also guards the fills and floor queues of its
+// datasets.
+type store struct {
+	*rowcache.Store
+	maxWindowBytes int
+	hostBytes      int64
+}
+
 // newStore also fits the budgets of env into the spare memory.
 func newStore(env *environment.Environment, maxBytes int64) (*store, error) {
 	hostBytes := cmp.Or(env.HostBytes, hostmemory.GetLimit())
@@ -34,26 +46,26 @@ func newStore(env *environment.Environment, maxBytes int64) (*store, error) {
 	spareBytes := hostBytes - entryBytes
 	env.ReplyMemory.LimitReplies(int(min(memory.MaxReplyBytes, max(minReplyBytes, spareBytes/replyDivisor))))
 	env.InputMemory.SetMaxBytes(int(min(memory.MaxInputBytes, max(minInputBytes, spareBytes/inputDivisor))))
-	table, err := entrytable.New(entryBytes)
-	return &store{table: table, maxWindowBytes: int(max(entryBytes, minWindowBytes)), hostBytes: hostBytes}, err
+	rows, err := rowcache.NewStore(entryBytes)
+	return &store{Store: rows, maxWindowBytes: int(max(entryBytes, minWindowBytes)), hostBytes: hostBytes}, err
 }
 
-// computeWindowLimit makes the windows of all views share one limit. Each may use what the others leave, and at
-// least an equal part. The caller holds store.mutex.
-func (d *dataset) computeWindowLimit() int {
+// ComputeWindowLimit makes the windows of all views share one limit. Each may use what the others leave, and at
+// least an equal part. The caller holds the store's lock.
+func (d *dataset) ComputeWindowLimit() int {
 	// A window can shrink at once, so it may use the memory of entries that do not exist yet.
-	spareBytes := int(d.store.hostBytes - d.store.table.GetStatistics().ResidentBytes)
+	spareBytes := int(d.store.hostBytes - d.store.Table.GetStatistics().ResidentBytes)
 	if d.view == nil {
 		return min(d.store.maxWindowBytes, spareBytes/baseWindowDivisor)
 	}
 	maxBytes, views := min(d.store.maxWindowBytes, spareBytes/viewWindowDivisor), d.cache.layout.Load().datasets[1:]
 	equalBytes := maxBytes / max(1, len(views))
-	if d.window.byteCount <= equalBytes {
+	if d.rows.GetWindowBytes() <= equalBytes {
 		return equalBytes
 	}
 	for _, other := range views {
 		if other != d && other.store == d.store {
-			maxBytes -= other.window.byteCount
+			maxBytes -= other.rows.GetWindowBytes()
 		}
 	}
 	return max(equalBytes, maxBytes)

@@ -156,9 +156,9 @@ func TestWindowsOfViewsShareOneLimit(t *testing.T) {
 		current.store.maxWindowBytes = maxBytes
 		applyChanges := func(d *dataset) (windowBytes int) {
 			for range 12_000 {
-				from := d.window.through
+				from := d.rows.GetPosition()
 				changes := change.Batch(nil).AppendSet(from+1, []byte(d.view.Name+":a"), make([]byte, 1000))
-				require.NoError(t, d.ApplySegment(change.Segment{From: from, Through: from + 1, Changes: changes}))
+				require.NoError(t, d.rows.ApplySegment(change.Segment{From: from, Through: from + 1, Changes: changes}))
 			}
 			return d.getWindowBytes()
 		}
@@ -181,17 +181,17 @@ func TestCacheFitsIntoSmallHost(t *testing.T) {
 	value := make([]byte, 1000)
 	for _, key := range listNumberedKeys("price:%d", hostBytes/len(value)) {
 		hash := entrytable.ComputeHash([]byte(key))
-		current.store.table.Put(hash, []byte(key), &entrytable.Entry{Value: value, Found: true})
+		current.store.Table.Put(hash, []byte(key), &entrytable.Entry{Value: value, Found: true})
 		for _, d := range current.datasets {
-			from := d.window.through
-			require.NoError(t, d.ApplySegment(change.Segment{From: from, Through: from + 1, Changes: change.Batch(nil).AppendSet(from+1, []byte(key), value)}))
+			from := d.rows.GetPosition()
+			require.NoError(t, d.rows.ApplySegment(change.Segment{From: from, Through: from + 1, Changes: change.Batch(nil).AppendSet(from+1, []byte(key), value)}))
 		}
 	}
 	for _, d := range current.datasets {
 		usedBytes += d.getWindowBytes()
 	}
 	// The windows leave at least half of the spare memory for requests and replies.
-	require.Less(t, usedBytes, (hostBytes-int(current.store.table.GetStatistics().ResidentBytes))/2)
+	require.Less(t, usedBytes, (hostBytes-int(current.store.Table.GetStatistics().ResidentBytes))/2)
 	require.Equal(t, minReplyBytes, env.ReplyMemory.GetMaxBytes())
 	require.Equal(t, minInputBytes, env.InputMemory.GetMaxBytes())
 	request := memory.InputReservation{Budget: &env.InputMemory}

@@ -161,15 +161,15 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 		output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	statistics := current.store.table.GetStatistics()
+	statistics := current.store.Table.GetStatistics()
 	sendGauge(m.entries, float64(statistics.EntryCount))
 	sendGauge(m.residentBytes, float64(statistics.ResidentBytes))
 	output <- prometheus.MustNewConstMetric(m.evictions, prometheus.CounterValue, float64(statistics.EvictionCount))
 	for _, d := range current.datasets {
-		if age := d.tracker.Load().ComputeAge(m.cache.env.Clock.Now()); age != freshness.UnknownAge {
+		if age := d.rows.Tracker.Load().ComputeAge(m.cache.env.Clock.Now()); age != freshness.UnknownAge {
 			sendGauge(m.streamAge, age.Seconds(), d.getLabel())
 		}
-		sendGauge(m.streamPosition, float64(d.tracker.Load().Position), d.getLabel())
+		sendGauge(m.streamPosition, float64(d.rows.Tracker.Load().Position), d.getLabel())
 		sendGauge(m.windowBytes, float64(d.getWindowBytes()), d.getLabel())
 	}
 }

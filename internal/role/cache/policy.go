@@ -17,7 +17,7 @@ type failure struct {
 
 // planAction adds the state of the stream to observed, and selects an action. An escalation that is known to
 // fail is not started, so that a refusal costs no more than a hit; cause is then set.
-func (s *tableState) planAction(current *layout, observed situation, cause *failure) action {
+func (s *tableState) planAction(current *layout, observed readConditions, cause *failure) action {
 	age := s.progress.ComputeAge(s.now)
 	observed.isStreamUsable = (s.isOnTarget(s.progress.Newest.Moment) || age <= s.limits.MaxStale) && s.progress.Position > 0
 	observed.isStreamCurrent = age <= current.currentAge

@@ -66,8 +66,8 @@ func TestPinnedReadNeedsNoFillForRewoundKeys(t *testing.T) {
 		for i := range batch.Items {
 			read.tasks = append(read.tasks, keyTask{read: read, item: &batch.Items[i], hash: entrytable.ComputeHash(batch.Items[i].Key), isExhausted: i == 0})
 		}
-		current.store.mutex.Lock()
-		defer current.store.mutex.Unlock()
+		current.store.Lock()
+		defer current.store.Unlock()
 		read.load(current, current.findTableRoute(batch, &batch.Items[0]), batch, now)
 		require.False(t, read.observeKeys().needsFill, "a fill that joins no lease is never resumed")
 		require.Equal(t, "1", string(batch.Items[1].Value))

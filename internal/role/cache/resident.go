@@ -89,7 +89,7 @@ func (r *readState) findTableState(item *lookup.Item) *tableState {
 // readItems reports whether each of up to entrytable.PrefetchCount items has its outcome, computed rows
 // aside. Only keys of the node's slots have entries, so a hit needs no slot computation.
 func (r *readState) readItems(items []lookup.Item) (isComplete bool) {
-	table, cursors := r.layout.store.table, r.cursors[:len(items)]
+	table, cursors := r.layout.store.Table, r.cursors[:len(items)]
 	for i := range items {
 		cursors[i] = entrytable.ComputeHash(items[i].Key)
 	}
@@ -160,7 +160,7 @@ func (r *readState) finishMiss(state *tableState, item *lookup.Item, isResident 
 	if item.AsOf > item.ValidThrough {
 		item.Answer = lookup.Answer{}
 	}
-	observed := situation{
+	observed := readConditions{
 		isAhead: item.Floor > state.progress.Position, isFarAhead: state.progress.IsFarBehind(item.Floor),
 		needsFill: !isResident, mayEscalate: state.mayEscalate(item.Moment != freshness.UnknownMoment),
 	}

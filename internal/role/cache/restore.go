@@ -19,7 +19,7 @@ func hidePartialRestore(restore config.Restore, batch *lookup.Batch) {
 // the base tables. The stream of a view does not reset while its builders are down, so it can still have lost rows.
 func (l *layout) hideEarlierEpochs(batch *lookup.Batch) {
 	if l.config.Postgres == nil {
-		raiseFloors(batch, l.getBaseDataset().tracker.GetLineage().GetStart())
+		raiseFloors(batch, l.getBaseDataset().rows.Tracker.GetLineage().GetStart())
 	}
 }
 

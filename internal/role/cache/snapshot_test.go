@@ -101,9 +101,9 @@ func TestHitsDuringSegmentSeeWholeTransactions(t *testing.T) {
 			for _, key := range keys {
 				changes = changes.AppendSet(index, []byte(key), fmt.Append(nil, index))
 			}
-			assert.NoError(t, s.ApplySegment(change.Segment{From: index - 1, Through: index, Changes: changes}))
+			assert.NoError(t, s.rows.ApplySegment(change.Segment{From: index - 1, Through: index, Changes: changes}))
 			s.publishPosition()
-			s.window.discardThrough(index)
+			s.rows.TrimWindow(index)
 		}
 	})
 	for range 50_000 {

@@ -8,6 +8,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/rowcache"
 	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
 )
 
@@ -34,23 +35,20 @@ type tableState struct {
 	// refusal is the one that was last formatted, which most keys of a lagging table share.
 	refusal refusal
 	// status combines those of the base tables of route in statuses.
-	statuses *tableStatuses
-	status   tableStatus
+	statuses *rowcache.TableStatuses
+	status   rowcache.TableStatus
 }
 
 // loadProgress returns the progress from which the ages of answers may derive.
 func (d *dataset) loadProgress() *freshness.Progress {
-	return d.cache.env.FilterProgress(d.tracker.Load())
+	return d.cache.env.FilterProgress(d.rows.Tracker.Load())
 }
 
-// load reads the progress before the generation. In the other order, an entry from before a gap could get
-// a position from after it.
 func (s *tableState) load(current *layout, route *tableRoute, batch *lookup.Batch, now clock.Time) {
-	*s = tableState{route: route, now: now, limits: route.Path.Limits.TightenBudget(batch.Budget), progress: route.dataset.loadProgress()}
-	s.generation, s.group = route.dataset.generation.Load(), batch.Scope.SelectGroup(route.Index, route.View != nil)
-	// A table may have been unavailable at any index before the generation.
-	s.status.index = freshness.CommitIndex(route.dataset.minValidFrom.Load())
-	s.status.index = max(s.status.index, route.dataset.tracker.GetLineage().ComputeMinValidFrom(s.progress.Position))
+	state := route.dataset.rows.LoadState()
+	*s = tableState{route: route, now: now, limits: route.Path.Limits.TightenBudget(batch.Budget)}
+	s.progress, s.generation = route.dataset.cache.env.FilterProgress(state.Progress), state.Generation
+	s.status.Index, s.group = state.MinValidFrom, batch.Scope.SelectGroup(route.Index, route.View != nil)
 	if s.settings = current.selectSettings(batch); !s.progress.IsUsableUnder(s.settings) {
 		s.progress = &freshness.Progress{Position: s.progress.Position}
 	} else if s.progress.Unverified.Moment != freshness.UnknownMoment && s.needsUnverifiedAge() {
@@ -93,10 +91,10 @@ func (s *tableState) mayUseStamp(entry *entrytable.Entry) bool {
 // serve. Under a floor above both indexes, the item's AsOf exceeds its ValidThrough, and it must not be returned.
 func (s *tableState) answerItem(item *lookup.Item, entry *entrytable.Entry, knownIndex freshness.CommitIndex) {
 	// The first test saves a call for each hit.
-	if s.route.dataset.statuses.Load() != nil && s.refuseIfUnavailable(item) {
+	if s.route.dataset.rows.LoadStatuses() != nil && s.refuseIfUnavailable(item) {
 		return
 	}
-	validFrom := max(entry.ValidFrom, s.status.index)
+	validFrom := max(entry.ValidFrom, s.status.Index)
 	asOf, moment, _ := s.progress.ComputeStamp(s.base, validFrom, item.Floor)
 	if entry.Moment > moment && !s.isOnTarget(moment) && s.mayUseStamp(entry) {
 		asOf, moment = max(asOf, entry.AsOf), entry.Moment

@@ -23,16 +23,16 @@ type streamStatus struct {
 func (c *Cache) GetStatus() environment.Status {
 	current := c.layout.Load()
 	base := current.getBaseDataset()
-	progress := base.tracker.Load()
+	progress := base.rows.Tracker.Load()
 	status := environment.Status{AppliedIndex: progress.Position, Moment: progress.Newest.Moment, IsReady: progress.Newest.Moment != freshness.UnknownMoment}
 	streams := map[string]streamStatus{}
 	for _, d := range current.datasets {
 		streams[d.getLabel()] = d.describeStream()
 		if len(d.upstreams.Load().nodes) > 0 {
-			status.Moment = min(status.Moment, d.tracker.Load().Newest.Moment)
+			status.Moment = min(status.Moment, d.rows.Tracker.Load().Newest.Moment)
 		}
 	}
-	statistics := current.store.table.GetStatistics()
+	statistics := current.store.Table.GetStatistics()
 	status.Details = map[string]any{
 		"streams": streams, "entry_count": statistics.EntryCount, "resident_bytes": statistics.ResidentBytes,
 	}
@@ -43,7 +43,7 @@ func (c *Cache) GetStatus() environment.Status {
 }
 
 func (d *dataset) describeStream() streamStatus {
-	progress, follower := d.tracker.Load(), d.follower.Load()
+	progress, follower := d.rows.Tracker.Load(), d.follower.Load()
 	described := streamStatus{Position: progress.Position, WindowBytes: d.getWindowBytes()}
 	if age := progress.ComputeAge(d.cache.env.Clock.Now()); age != freshness.UnknownAge {
 		described.AgeMilliseconds = new(freshness.RoundUpToMilliseconds(age))
@@ -58,12 +58,12 @@ func (d *dataset) describeStream() streamStatus {
 }
 
 func (d *dataset) getWindowBytes() int {
-	d.store.mutex.Lock()
-	defer d.store.mutex.Unlock()
-	return d.window.byteCount
+	d.store.Lock()
+	defer d.store.Unlock()
+	return d.rows.GetWindowBytes()
 }
 
 // GetBaseAge returns the age of the stream of the base tables.
 func (c *Cache) GetBaseAge() time.Duration {
-	return c.layout.Load().getBaseDataset().tracker.Load().ComputeAge(c.env.Clock.Now())
+	return c.layout.Load().getBaseDataset().rows.Tracker.Load().ComputeAge(c.env.Clock.Now())
 }

@@ -22,8 +22,8 @@ const (
 	maxPooledBytes = 256 << 10
 )
 
-// tableRead takes the keys of one table and of the node's slots to one as-of. It observes their situation,
-// and performs what selectAction says. While it is in a queue, it is guarded by store.mutex.
+// tableRead takes the keys of one table and of the node's slots to one as-of. It observes their conditions,
+// and performs what selectAction says. While it is in a queue, it is guarded by the store's lock.
 type tableRead struct {
 	tableState
 	parent *pendingRead
@@ -52,31 +52,31 @@ type keyTask struct {
 	nextInLease *keyTask
 }
 
-// resume follows a fill or an escalation, which usually completes the read without the lock.
-func (t *tableRead) resume() {
+// resumeRead follows a fill or an escalation, which usually completes the read without the lock.
+func (t *tableRead) resumeRead() {
 	t.now, t.onTargetMoment = t.parent.cache.env.Clock.Now(), math.MaxUint64
 	if t.isSnapshotComplete(t.selectOpenTasks()) && !t.parent.batch.IsPinned {
 		t.finish()
 	} else {
-		t.advance()
+		t.advanceRead()
 	}
 }
 
-// advance takes the next action. It does not block, and t must not be used afterwards.
-func (t *tableRead) advance() {
+// advanceRead takes the next action. It does not block, and t must not be used afterwards.
+func (t *tableRead) advanceRead() {
 	d := t.route.dataset
 	t.takeAction()
 	d.sendFills()
 }
 
-// takeAction is advance for a caller that sends the fills later.
+// takeAction is advanceRead for a caller that sends the fills later.
 func (t *tableRead) takeAction() {
 	p, d := t.parent, t.route.dataset
-	d.store.mutex.Lock()
+	d.store.Lock()
 	t.load(p.layout, t.route, p.batch, p.cache.env.Clock.Now())
 	next := t.planAction(p.layout, t.observeKeys(), &t.cause)
 	if next == actionFill && t.needsLargeFill() {
-		d.store.mutex.Unlock()
+		d.store.Unlock()
 		p.cache.startWork(t.fillLargeValues)
 		return
 	}
@@ -88,7 +88,7 @@ func (t *tableRead) takeAction() {
 			next = actionFinish
 		}
 	}
-	d.store.mutex.Unlock()
+	d.store.Unlock()
 	switch next {
 	case actionEscalate:
 		p.cache.startWork(t.escalateKeys)
@@ -97,10 +97,10 @@ func (t *tableRead) takeAction() {
 	}
 }
 
-// observeKeys brings every answer up to the stream's position. The caller holds store.mutex.
-func (t *tableRead) observeKeys() situation {
+// observeKeys brings every answer up to the stream's position. The caller holds the store's lock.
+func (t *tableRead) observeKeys() readConditions {
 	p, d := t.parent, t.route.dataset
-	var observed situation
+	var observed readConditions
 	var floor freshness.CommitIndex
 	for i := range t.tasks {
 		task := &t.tasks[i]
@@ -115,7 +115,7 @@ func (t *tableRead) observeKeys() situation {
 	}
 	common, isAnswered := computeIntersection(t.selectOpenTasks())
 	t.requiredIndex = max(floor, common.From)
-	observed.isComplete, observed.isAhead = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment), !isAnswered && t.requiredIndex > d.window.through
+	observed.isComplete, observed.isAhead = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment), !isAnswered && t.requiredIndex > d.rows.GetPosition()
 	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment != freshness.UnknownMoment)
 	observed.hasWaited, observed.isFarAhead = t.now.Sub(p.startedAt) >= minFloorWait, t.progress.IsFarBehind(t.requiredIndex)
 	switch {
@@ -123,7 +123,7 @@ func (t *tableRead) observeKeys() situation {
 		t.cause = failure{lookup.CodeDeadlineExceeded, cmp.Or(t.cause.reason, "the read's deadline has passed")}
 	case d.ctx.Err() != nil:
 		t.cause, observed.isTerminated = failure{reason: "the cache is stopping or changing its settings"}, true
-	case floor > d.window.through && t.progress.Newest.Moment.IsAfter(p.startedAt):
+	case floor > d.rows.GetPosition() && t.progress.Newest.Moment.IsAfter(p.startedAt):
 		t.cause = failure{lookup.CodeInvalidFloor, "the floor is invalid: the source had not reached it when the read arrived"}
 	}
 	observed.isTerminated = observed.isTerminated || t.cause.code.IsFinal() && t.cause.code != lookup.CodeNoToken
@@ -135,10 +135,10 @@ func (t *tableRead) renewAnswer(task *keyTask) {
 	d, item := t.route.dataset, task.item
 	entry, knownIndex := convertAnswer(&item.Answer), item.ValidThrough
 	switch {
-	case item.State == lookup.StateRefused || d.followsUnseenStatus(&item.Answer):
+	case item.State == lookup.StateRefused || d.rows.FollowsUnseenStatus(&item.Answer):
 		return
-	case item.State == lookup.StateAnswered && d.window.patchEntry(task.hash, item.Key, knownIndex, &entry):
-	case d.peekEntry(task.hash, item.Key, &entry):
+	case item.State == lookup.StateAnswered && d.rows.PatchEntry(task.hash, item.Key, knownIndex, &entry):
+	case d.rows.PeekEntry(task.hash, item.Key, &entry):
 		if !t.reserveValue(item, len(entry.Value)) {
 			return
 		}
@@ -146,7 +146,7 @@ func (t *tableRead) renewAnswer(task *keyTask) {
 	default:
 		return
 	}
-	t.answerItem(item, &entry, max(knownIndex, d.window.through))
+	t.answerItem(item, &entry, max(knownIndex, d.rows.GetPosition()))
 }
 
 // reserveValue is lookup.Arena.ReserveValue. An overload refuses all keys of t and frees their values, so that
@@ -168,27 +168,28 @@ func (t *tableRead) reserveValue(item *lookup.Item, byteCount int) bool {
 // rewindAnswers answers each key of a pinned read with the version that it had at its floor. It changes nothing
 // unless it can for all, so that they otherwise keep a common as-of at the stream's position.
 func (t *tableRead) rewindAnswers() {
-	w := &t.route.dataset.window
-	versions := make([]*keyVersion, len(t.tasks))
+	// An element without ValidFrom leaves its answer unchanged.
+	versions := make([]entrytable.Entry, len(t.tasks))
 	for i := range t.tasks {
 		if item := t.tasks[i].item; item.State == lookup.StatePending || item.ValidFrom > item.Floor {
-			if versions[i] = w.findVersion(t.tasks[i].hash, item.Key, item.Floor); versions[i] == nil || item.Floor > w.through || item.Floor < t.status.index {
+			var isKnown bool
+			versions[i], isKnown = t.route.dataset.rows.FindVersion(t.tasks[i].hash, item.Key, item.Floor)
+			if !isKnown || item.Floor < t.status.Index {
 				return
 			}
 		}
 	}
-	for i, version := range versions {
-		item := t.tasks[i].item
-		if version != nil {
-			t.answerItem(item, new(version.convertToEntry()), 0)
+	for i := range versions {
+		if item := t.tasks[i].item; versions[i].ValidFrom != 0 {
+			t.answerItem(item, &versions[i], 0)
 			item.ValidThrough = item.Floor
 		}
 	}
 }
 
-// needsFill is valid under store.mutex, after renewAnswer.
+// needsFill is valid under the store's lock, after renewAnswer.
 func (k *keyTask) needsFill() bool {
-	return !k.isExhausted && k.item.State != lookup.StateRefused && k.item.ValidThrough < k.read.route.dataset.window.through
+	return !k.isExhausted && k.item.State != lookup.StateRefused && k.item.ValidThrough < k.read.route.dataset.rows.GetPosition()
 }
 
 // computeIntersection also reports whether every key that is not refused is answered within it.
@@ -265,9 +266,9 @@ func (k *keyTask) acceptAnswer(answer *lookup.Answer, entry *entrytable.Entry, i
 	case !t.reserveValue(k.item, max(0, len(answer.Value)-len(k.item.Value))):
 		t.cause = failure{k.item.Code, k.item.Reason}
 	case isCovered:
-		t.answerItem(k.item, entry, max(answer.ValidThrough, t.route.dataset.window.through))
-	case t.route.describeBlockedView(answer.BlockedViews) != "":
-		t.cause = failure{lookup.CodeRowFailed, t.route.describeBlockedView(answer.BlockedViews)}
+		t.answerItem(k.item, entry, max(answer.ValidThrough, t.route.dataset.rows.GetPosition()))
+	case t.route.isViewBlocked(answer.BlockedViews):
+		t.cause = failure{lookup.CodeRowFailed, t.route.describeBlockedView()}
 	case answer.Moment >= k.item.Moment:
 		k.item.Answer = *answer
 		k.item.Limits, k.item.BlockedViews = t.limits, nil
@@ -275,16 +276,16 @@ func (k *keyTask) acceptAnswer(answer *lookup.Answer, entry *entrytable.Entry, i
 }
 
 // coverAnswer returns the entry of an upstream's answer, and reports whether it is valid through the
-// stream's position. Otherwise the answer may be used only with its own stamp. The caller holds store.mutex.
+// stream's position. Otherwise the answer may be used only with its own stamp. The caller holds the store's lock.
 func (d *dataset) coverAnswer(hash uint64, item *lookup.Item) (entry entrytable.Entry, isCovered bool) {
 	entry = convertAnswer(&item.Answer)
 	if item.State != lookup.StateAnswered {
 		return entry, false
 	}
-	if d.recordBlockedViews(&item.Answer); d.followsUnseenStatus(&item.Answer) {
+	if d.rows.RecordBlockedViews(&item.Answer); d.rows.FollowsUnseenStatus(&item.Answer) {
 		return entry, false
 	}
-	if isCovered = d.window.patchEntry(hash, item.Key, item.ValidThrough, &entry); !isCovered {
+	if isCovered = d.rows.PatchEntry(hash, item.Key, item.ValidThrough, &entry); !isCovered {
 		d.cache.metrics.uncoveredFills.Inc()
 	}
 	return entry, isCovered

@@ -50,7 +50,7 @@ func TestFillFromBeforeAnUnseenRefusalIsNotPatched(t *testing.T) {
 		setLag(c.replicas, time.Minute)
 		position := c.model.commitWrite("_table:price", "it is being loaded")
 		time.Sleep(settleDelay)
-		c.caches[0].layout.Load().getBaseDataset().startGeneration(position)
+		c.caches[0].layout.Load().getBaseDataset().rows.StartGeneration(position)
 		c.model.commitWrite("price:a", "half converted")
 		time.Sleep(settleDelay)
 		require.Equal(t, "1", string(c.requireFresh(0, "price:a", 0).Value))
@@ -69,7 +69,7 @@ func TestAnswerIsNotValidInsideAReloadBeforeTheGeneration(t *testing.T) {
 		fill := buildBatch(0, "price:a")
 		lookup.Read(t.Context(), c.replicas[0], fill)
 		require.Equal(t, end, fill.Items[0].ValidFrom)
-		c.caches[0].layout.Load().getBaseDataset().startGeneration(end)
+		c.caches[0].layout.Load().getBaseDataset().rows.StartGeneration(end)
 		require.Equal(t, end, c.requireFresh(0, "price:a", 0).ValidFrom)
 	})
 }
@@ -79,8 +79,8 @@ func TestAnswerFromBeyondAnUnseenReloadBecomesNoEntry(t *testing.T) {
 		version := c.model.commitWrite("_table:price", "", "price:a", "1")
 		time.Sleep(settleDelay)
 		end, d := version+2, c.caches[0].layout.Load().getBaseDataset()
-		d.store.mutex.Lock()
-		defer d.store.mutex.Unlock()
+		d.store.Lock()
+		defer d.store.Unlock()
 		_, isCovered := d.coverAnswer(0, &lookup.Item{Key: []byte("price:a"), Answer: lookup.Answer{
 			State: lookup.StateAnswered, Found: true, Version: version, ValidFrom: end, AsOf: end, ValidThrough: end,
 		}})
@@ -106,7 +106,7 @@ func TestBlockedViewIsRefusedWithoutItsTables(t *testing.T) {
 		requireBlocked()
 
 		// The stream of this generation has carried no status row.
-		current.getBaseDataset().startGeneration(position)
+		current.getBaseDataset().rows.StartGeneration(position)
 		requireBlocked()
 
 		// The replicas still report the view as blocked.
@@ -127,7 +127,7 @@ func TestViewIsNotComputedFromBlockedAnswerBeforeTheGeneration(t *testing.T) {
 		setLag(c.replicas, time.Minute)
 		position := c.model.commitWrite("_table:price", "", "_table:stock", "")
 		time.Sleep(settleDelay)
-		current.getBaseDataset().startGeneration(position)
+		current.getBaseDataset().rows.StartGeneration(position)
 		time.Sleep(settleDelay)
 		c.source.hasTokens.Store(false)
 		c.requireFresh(0, "price:a", 0)
@@ -143,10 +143,10 @@ func TestReportedViewStaysBlockedAfterEarlierStatusRow(t *testing.T) {
 		time.Sleep(settleDelay)
 		current := c.caches[0].layout.Load()
 		d := current.getBaseDataset()
-		d.store.mutex.Lock()
+		d.store.Lock()
 		views := keyspace.NewViewSet(current.config.FindTable([]byte("card")).View.Fingerprint)
-		d.recordBlockedViews(&lookup.Answer{AsOf: position + 2, BlockedViews: views})
-		d.store.mutex.Unlock()
+		d.rows.RecordBlockedViews(&lookup.Answer{AsOf: position + 2, BlockedViews: views})
+		d.store.Unlock()
 		require.Equal(t, position+1, c.model.commitWrite("_table:price", ""))
 		time.Sleep(settleDelay)
 		c.requireUnavailable("card:a", "does not fit the types")

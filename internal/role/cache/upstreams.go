@@ -58,12 +58,7 @@ func computeTier(node topology.Node, region string, slots keyspace.SlotRange) (t
 func (d *dataset) trimWindow() {
 	var applied freshness.CommitIndex
 	for watch.Sleep(d.ctx, trimInterval) {
-		isEmpty := false
-		for hasDiscarded := true; hasDiscarded; {
-			d.store.mutex.Lock()
-			hasDiscarded, isEmpty = d.window.discardThrough(applied), d.window.byteCount == 0
-			d.store.mutex.Unlock()
-		}
+		isEmpty := d.rows.TrimWindow(applied)
 		if list := d.upstreams.Load(); !isEmpty || len(list.nodes) > 0 && list.peers[0].Address != list.nodes[0].NodeAddress {
 			applied = d.measureUpstreams(lookup.MaxDuration)
 		}
@@ -74,9 +69,9 @@ func (d *dataset) trimWindow() {
 // that is behind the window last in its own tier, so that fills stay where they are when all lag.
 func (d *dataset) measureUpstreams(timeout time.Duration) freshness.CommitIndex {
 	env, list, deadline := d.cache.env, d.upstreams.Load(), time.Now().Add(timeout)
-	d.store.mutex.Lock()
-	windowStart := d.window.from
-	d.store.mutex.Unlock()
+	d.store.Lock()
+	windowStart := d.rows.GetWindowStart()
+	d.store.Unlock()
 	var covered, behind, unmeasured, silent []*routing.Peer
 	var positions []freshness.CommitIndex
 	var bestTier int

@@ -73,9 +73,9 @@ func TestCacheThatStartsDuringLagCoversItsFills(t *testing.T) {
 func TestTruncatedWindowProvesNothing(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		s := c.caches[0].layout.Load().store
-		s.mutex.Lock()
+		s.Lock()
 		s.maxWindowBytes = 1000
-		s.mutex.Unlock()
+		s.Unlock()
 		setLag(c.replicas, time.Minute)
 		c.model.commitWrite("strict:a", "1", "stock:a", "1")
 		c.model.commitWrite("strict:large", strings.Repeat("v", 1000))
@@ -89,9 +89,9 @@ func TestHotKeyDoesNotFillTheWindow(t *testing.T) {
 	runWithCluster(t, "", 1, func(t *testing.T, c *testCluster) {
 		const maxWindowBytes = 4 << 20
 		current := c.caches[0].layout.Load()
-		current.store.mutex.Lock()
+		current.store.Lock()
 		current.store.maxWindowBytes = maxWindowBytes
-		current.store.mutex.Unlock()
+		current.store.Unlock()
 		c.requireFresh(0, "strict:resident", 0)
 		setLag(c.replicas, time.Minute)
 		time.Sleep(time.Second)

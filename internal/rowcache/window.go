@@ -1,4 +1,4 @@
-package cache
+package rowcache
 
 import (
 	"bytes"
@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// minWindowBytes is the limit of the base tables' window, and of those of all views together, unless
-	// max_memory is higher or the host is small. It holds over a minute of 30,000 changes a second.
-	minWindowBytes = 768 << 20
 	// changeOverheadBytes is a windowChange and its share of window.buckets.
 	changeOverheadBytes = int(unsafe.Sizeof(windowChange{}) + unsafe.Sizeof(changeLink{}))
 	// minBucketCount keeps the buckets in the processor's cache while the window is short.
@@ -27,7 +24,7 @@ const (
 
 // window holds every change with from < index <= through, where through is the stream's position. A value
 // that was read at an index in that range is therefore known at every later one. Its length follows the
-// lag of the replicas, and nothing else does. It is guarded by store.mutex.
+// lag of the replicas, and nothing else does. It is guarded by the Store's lock.
 type window struct {
 	from, through freshness.CommitIndex
 	// minKnownIndex is the lowest index at which an answer may have been read to be patched.
@@ -195,8 +192,7 @@ func (w *window) findVersion(hash uint64, key []byte, index freshness.CommitInde
 	return nil
 }
 
-// patchEntry makes entry, which is valid through knownIndex, valid through the stream's position too. It
-// reports false if the window does not reach back that far.
+// patchEntry is Dataset.PatchEntry.
 func (w *window) patchEntry(hash uint64, key []byte, knownIndex freshness.CommitIndex, entry *entrytable.Entry) bool {
 	switch {
 	case knownIndex >= w.through || negativecontrol.IsEnabled(negativecontrol.UnguardedFills):

@@ -1,4 +1,4 @@
-package cache
+package rowcache
 
 import (
 	"iter"
@@ -8,7 +8,7 @@ import (
 )
 
 // decodedChanges holds the changes of one segment with their hashes. A sink fills it before it takes
-// store.mutex, and reuses it.
+// the Store's lock, and reuses it.
 type decodedChanges struct {
 	changes []change.Change
 	hashes  []uint64

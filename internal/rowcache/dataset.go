@@ -1,0 +1,91 @@
+package rowcache
+
+import (
+	"sync/atomic"
+
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/lookup"
+)
+
+// Owner is the user of a Dataset. Its methods may be called with the Store's lock.
+type Owner interface {
+	// ComputeWindowLimit returns how many bytes the window may have now.
+	ComputeWindowLimit() int
+	// HasTableStatuses reports whether the source can make a table unavailable, as PostgreSQL does. A row that was read
+	// before the generation then proves nothing.
+	HasTableStatuses() bool
+	// CountTruncations follows the discarding of changes for that limit, and CountReset a gap in the stream.
+	CountTruncations(count int)
+	CountReset()
+}
+
+// Dataset is the base tables or one view.
+type Dataset struct {
+	// Tracker follows the window's end. The stream.Follower advances it.
+	Tracker *freshness.Tracker
+
+	store *Store
+	owner Owner
+	// generation changes, under the lock, before Tracker shows a position that follows a gap.
+	generation atomic.Uint32
+	// minValidFrom is window.minKnownIndex, for use without the lock. It changes before generation.
+	minValidFrom atomic.Uint64
+	statuses     atomic.Pointer[TableStatuses]
+
+	// decoded belongs to ApplySegment.
+	_       [cacheLineBytes]byte
+	decoded decodedChanges
+	// replacedValues is never reset, so each of its arrays is freed with the last change that refers to it.
+	replacedValues lookup.Arena
+	window         window
+}
+
+// NewDataset returns an empty Dataset at position zero.
+func NewDataset(store *Store, owner Owner) *Dataset {
+	d := &Dataset{Tracker: freshness.NewTracker(0), store: store, owner: owner}
+	d.StartGeneration(0)
+	return d
+}
+
+// State is what a reader knows about a Dataset at one instant.
+type State struct {
+	// An entry of Generation that is looked up afterwards is valid through Progress.Position.
+	Progress   *freshness.Progress
+	Generation uint32
+	// MinValidFrom is the lowest index at which an entry counts as valid. Before it, its table may have been
+	// unavailable, or the source may have had another history.
+	MinValidFrom freshness.CommitIndex
+}
+
+// LoadState takes no lock. It reads the progress before the generation: in the other order, an entry from before a gap
+// could get a position from after it.
+func (d *Dataset) LoadState() State {
+	progress := d.Tracker.Load()
+	generation := d.generation.Load()
+	historyStart := d.Tracker.GetLineage().ComputeMinValidFrom(progress.Position)
+	return State{progress, generation, max(freshness.CommitIndex(d.minValidFrom.Load()), historyStart)}
+}
+
+// StartGeneration invalidates every entry, and continues from position.
+func (d *Dataset) StartGeneration(position freshness.CommitIndex) {
+	d.store.Lock()
+	defer d.store.Unlock()
+	d.window = newWindow(position)
+	if d.owner.HasTableStatuses() {
+		d.window.minKnownIndex = position
+	}
+	d.minValidFrom.Store(uint64(d.window.minKnownIndex))
+	d.store.lastGeneration++
+	d.generation.Store(d.store.lastGeneration)
+	d.statuses.Store(nil)
+}
+
+// TrimWindow discards the changes through index, and reports whether none is left. It releases the lock between chunks.
+func (d *Dataset) TrimWindow(index freshness.CommitIndex) (isEmpty bool) {
+	for hasDiscarded := true; hasDiscarded; {
+		d.store.Lock()
+		hasDiscarded, isEmpty = d.window.discardThrough(index), d.window.byteCount == 0
+		d.store.Unlock()
+	}
+	return isEmpty
+}

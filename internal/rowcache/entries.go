@@ -1,0 +1,52 @@
+package rowcache
+
+import (
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
+)
+
+// The methods of this file require the Store's lock. A hash is that of entrytable.ComputeHash.
+
+// GetPosition returns the index through which every change is applied. The Tracker can be behind it.
+func (d *Dataset) GetPosition() freshness.CommitIndex { return d.window.through }
+
+// GetWindowStart returns the index after which the window has every change.
+func (d *Dataset) GetWindowStart() freshness.CommitIndex { return d.window.from }
+
+// GetWindowBytes returns the size of the window.
+func (d *Dataset) GetWindowBytes() int { return d.window.byteCount }
+
+// EncodeLineage returns lookup.RequestHeader.Lineage, for a read whose rows are to be patched.
+func (d *Dataset) EncodeLineage() string {
+	return d.Tracker.GetLineage().EncodeRange(d.window.from, d.window.through)
+}
+
+// PeekEntry finds the entry of key, without counting a use. Its value is valid while the lock is held.
+func (d *Dataset) PeekEntry(hash uint64, key []byte, entry *entrytable.Entry) bool {
+	return d.store.Table.Peek(hash, key, entry) && entry.Generation == d.generation.Load()
+}
+
+// PatchEntry makes entry, which is valid through knownIndex, valid through the position too. It reports false if the
+// window does not reach back that far.
+func (d *Dataset) PatchEntry(hash uint64, key []byte, knownIndex freshness.CommitIndex, entry *entrytable.Entry) bool {
+	return d.window.patchEntry(hash, key, knownIndex, entry)
+}
+
+// StoreEntry stores an entry that is valid through the position, unless the key has a later one.
+func (d *Dataset) StoreEntry(hash uint64, key []byte, entry entrytable.Entry) (wasResident bool) {
+	entry.Generation = d.generation.Load()
+	var resident entrytable.Entry
+	wasResident = d.store.Table.Peek(hash, key, &resident)
+	if !wasResident || resident.Generation != entry.Generation || resident.GetKnownIndex() <= entry.GetKnownIndex() {
+		d.store.Table.Put(hash, key, &entry)
+	}
+	return wasResident
+}
+
+// FindVersion returns the value or the absence that key had at index, if the window knows it.
+func (d *Dataset) FindVersion(hash uint64, key []byte, index freshness.CommitIndex) (_ entrytable.Entry, isKnown bool) {
+	if version := d.window.findVersion(hash, key, index); version != nil && index <= d.window.through {
+		return version.convertToEntry(), true
+	}
+	return entrytable.Entry{}, false
+}

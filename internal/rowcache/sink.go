@@ -1,0 +1,74 @@
+package rowcache
+
+import (
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
+	"github.com/betterfield/freshpath/internal/rowcache/entrytable"
+)
+
+// ApplySegment implements stream.Sink.
+func (d *Dataset) ApplySegment(segment change.Segment) error {
+	remaining := d.decoded.decodeBatch(segment.Changes)
+	d.store.Lock()
+	defer d.store.Unlock()
+	d.applyDecodedChanges()
+	for len(remaining) > 0 {
+		remaining = d.decoded.decodeBatch(remaining)
+		d.applyDecodedChanges()
+	}
+	d.window.through = segment.Through
+	if truncationCount := d.window.limitBytes(d.owner.ComputeWindowLimit()); truncationCount > 0 {
+		d.owner.CountTruncations(truncationCount)
+	}
+	return nil
+}
+
+func (d *Dataset) applyDecodedChanges() {
+	d.window.prefetchBuckets(d.decoded.hashes)
+	for hash, committed := range d.decoded.iteratePrefetched(d.store.Table) {
+		if table, isStatus := keyspace.CutTableStatusKey(committed.Key); isStatus {
+			d.applyTableStatus(table, committed)
+			continue
+		}
+		version := keyVersion{index: committed.Index, value: committed.Value, isFound: committed.Kind == change.KindSet}
+		next := windowChange{hash: hash, key: committed.Key, keyVersion: version}
+		d.updateEntry(&next)
+		d.window.addChange(&next)
+	}
+}
+
+// updateEntry applies next to the key's entry, if it has an older one. It keeps the replaced version for
+// pinned reads.
+func (d *Dataset) updateEntry(next *windowChange) {
+	var resident entrytable.Entry
+	if !d.PeekEntry(next.hash, next.key, &resident) || next.index <= resident.GetKnownIndex() {
+		return
+	}
+	if !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
+		next.replaced = keyVersion{index: resident.ValidFrom, value: d.replacedValues.CopyBytes(resident.Value), isFound: resident.Found}
+	}
+	d.store.Table.Put(next.hash, next.key, &entrytable.Entry{Value: next.value, ValidFrom: next.index, Generation: resident.Generation, Found: next.isFound})
+}
+
+// BeginReset implements stream.Sink.
+func (d *Dataset) BeginReset(index freshness.CommitIndex) (change.Restore, error) {
+	return positionReset{dataset: d, index: index}, nil
+}
+
+// positionReset skips a gap in the stream. No entry can be shown to have survived it.
+type positionReset struct {
+	dataset *Dataset
+	index   freshness.CommitIndex
+}
+
+func (positionReset) AddRows(change.Batch) error { return nil }
+
+func (positionReset) Abort() {}
+
+func (r positionReset) Commit() error {
+	r.dataset.StartGeneration(r.index)
+	r.dataset.owner.CountReset()
+	return nil
+}
