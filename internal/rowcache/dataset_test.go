@@ -48,7 +48,8 @@ func TestDatasetMatchesModel(t *testing.T) {
 				reset, err := sink.BeginReset(position + 1)
 				require.NoError(t, errors.Join(err, reset.Commit()))
 			} else {
-				require.NoError(t, sink.ApplySegment(change.Segment{From: position, Through: position + 1, Changes: changes}))
+				require.NoError(t, sink.ApplySegment(change.Segment{From: position, Through: position + 1,
+					Changes: changes}))
 			}
 		case action == 100:
 			dataset.TrimWindow(earlier)

@@ -47,9 +47,12 @@ func (d *Dataset) updateEntry(next *windowChange) {
 		return
 	}
 	if !negativecontrol.IsEnabled(negativecontrol.MixedSnapshots) {
-		next.replaced = keyVersion{index: resident.ValidFrom, value: d.replacedValues.CopyBytes(resident.Value), isFound: resident.Found}
+		next.replaced = keyVersion{index: resident.ValidFrom, value: d.replacedValues.CopyBytes(resident.Value),
+			isFound: resident.Found}
 	}
-	d.store.Table.Put(next.hash, next.key, &entrytable.Entry{Value: next.value, ValidFrom: next.index, Generation: resident.Generation, Found: next.isFound})
+	d.store.Table.Put(next.hash, next.key,
+		&entrytable.Entry{Value: next.value, ValidFrom: next.index, Generation: resident.Generation,
+			Found: next.isFound})
 }
 
 // BeginReset implements stream.Sink.

@@ -71,7 +71,8 @@ func usesBypass(role topology.Role) bool {
 
 func (f *Follower) buildRequest() Request {
 	request := f.Request
-	request.From, request.Budget, request.IsBypass = f.getReceivedPosition(), f.GetBudget(), usesBypass(f.host.Self.Role)
+	request.From, request.Budget, request.IsBypass = f.getReceivedPosition(), f.GetBudget(),
+		usesBypass(f.host.Self.Role)
 	request.IsStale = request.IsBypass && f.Tracker.Load().ComputeAge(f.host.Clock.Now()) > request.Budget
 	return request
 }
@@ -94,7 +95,8 @@ func (f *Follower) Run(ctx context.Context) error {
 	f.hasAge, f.upstreamClocks = f.Tracker.Load().Newest.Moment != freshness.UnknownMoment, map[string]*upstreamClock{}
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.applyEvents(groupCtx) })
-	s := supervisor{Follower: f, selector: selector{self: f.host.Self, resetMode: f.Request.Reset}, replies: make(chan func())}
+	s := supervisor{Follower: f, selector: selector{self: f.host.Self, resetMode: f.Request.Reset},
+		replies: make(chan func())}
 	group.Go(func() error { return s.run(groupCtx) })
 	return group.Wait()
 }

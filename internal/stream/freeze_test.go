@@ -259,7 +259,8 @@ func TestFrozenNodeGivesNewSubscriberNoEarlierWatermark(t *testing.T) {
 		leaf := c.startRelay("leaf", frozen)
 		time.Sleep(time.Second)
 		require.Equal(t, freshness.UnknownAge, leaf.computeAge())
-		status, err := stream.FetchStatus(t.Context(), leaf.env.Clock, endpointDialer{leaf.env.Endpoint, frozen.env.Self.NodeAddress}, &leaf.follower.Request)
+		status, err := stream.FetchStatus(t.Context(), leaf.env.Clock,
+			testenv.StreamDialer{Endpoint: leaf.env.Endpoint}.GetCaller(frozen.env.Self), &leaf.follower.Request)
 		require.NoError(t, err)
 		require.Equal(t, freshness.UnknownMoment, status.Moment)
 

@@ -15,7 +15,8 @@ const (
 	// closes the connection even without one.
 	stallTimeout = 230 * time.Millisecond
 	idleTimeout  = 3 * time.Second
-	// After slowHandshakeDelay without a connection, a Follower looks for a young upstream. Once it has left a handshake,
+	// After slowHandshakeDelay without a connection, a Follower looks for a young upstream. Once it has left a
+	// handshake,
 	// it leaves no other for handshakeBackoff, because distance or load can make all of them that slow.
 	slowHandshakeDelay = time.Second
 	handshakeBackoff   = time.Minute

@@ -57,7 +57,8 @@ type eventQueue struct {
 
 func newEventQueue(injectedLag *watch.Value[time.Duration], recordWait func(time.Duration)) *eventQueue {
 	return &eventQueue{
-		injectedLag: injectedLag, recordWait: recordWait, pushed: make(chan struct{}, 1), popped: make(chan struct{}, 1),
+		injectedLag: injectedLag, recordWait: recordWait, pushed: make(chan struct{}, 1),
+		popped: make(chan struct{}, 1),
 	}
 }
 

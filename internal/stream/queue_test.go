@@ -12,7 +12,8 @@ import (
 // An upstream whose clock was frozen repeats a watermark with too low an age.
 func TestMergedUpdatesNeverMakeWatermarkYounger(t *testing.T) {
 	queue := NewFollower(Host{}, FollowerOptions{}).queue
-	watermarks := []freshness.Watermark{{Index: 1, Moment: freshness.NewMoment(10), ID: 1}, {Index: 1, Moment: freshness.NewMoment(20), ID: 2}, {Index: 1, Moment: freshness.NewMoment(30), ID: 2}}
+	watermarks := []freshness.Watermark{{Index: 1, Moment: freshness.NewMoment(10), ID: 1},
+		{Index: 1, Moment: freshness.NewMoment(20), ID: 2}, {Index: 1, Moment: freshness.NewMoment(30), ID: 2}}
 	for _, watermark := range watermarks {
 		queue.push(event{kind: kindUpdate, segment: change.Segment{From: 1, Through: 1}, watermark: watermark}, 0)
 	}

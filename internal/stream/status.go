@@ -67,7 +67,8 @@ func (p *Publisher) ServeStatus(call wire.Call) {
 	}
 	call.ReplyInline(func(buffer []byte) []byte {
 		now := p.Clock.Now()
-		buffer = codec.AppendUint(codec.AppendUint(buffer, progress.Position), progress.GetNominalMoment().ComputeAge(now))
+		buffer = codec.AppendUint(codec.AppendUint(buffer, progress.Position),
+			progress.GetNominalMoment().ComputeAge(now))
 		buffer = codec.AppendUint(codec.AppendBool(buffer, hasLog), max(0, now.Sub(p.startedAt)))
 		return codec.EndFields(codec.AppendBytesField(buffer, tagRevokingFailure, revokingFailure))
 	})

@@ -73,7 +73,8 @@ func (s *subscription) markBusy(duration time.Duration) {
 		duration = idleTimeout
 	}
 	now := s.host.Clock.Now()
-	s.receiverStatus.Store(&receiverStatus{watermark: s.receiverStatus.Load().watermark, lastFrameAt: now, busyUntil: now.Add(duration)})
+	s.receiverStatus.Store(&receiverStatus{watermark: s.receiverStatus.Load().watermark, lastFrameAt: now,
+		busyUntil: now.Add(duration)})
 }
 
 func (f *Follower) startSubscription(ctx context.Context, upstream topology.Node, request Request) *subscription {
@@ -165,7 +166,8 @@ func (s *subscription) receiveFrame() error {
 	reported := received.watermark
 	reported.Moment = reported.Moment.GetNominal()
 	if received.kind == kindResetBegin {
-		s.spool = &spool{createFile: s.host.CreateSpoolFile, newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
+		s.spool = &spool{createFile: s.host.CreateSpoolFile,
+			newest: change.Segment{From: s.resetIndex, Through: s.resetIndex}}
 	}
 	if s.spool != nil {
 		s.markBusy(idleTimeout)

@@ -117,7 +117,8 @@ func (s *supervisor) observeStream() (state streamState, isBusy bool) {
 			}
 			s.failSubscription(fmt.Errorf("no frame for %v", silence.Round(time.Millisecond)))
 		} else {
-			state.hasSlowHandshake = !s.subscription.isConnected.Load() && silence > slowHandshakeDelay && state.now.Sub(s.leftHandshakeAt) > handshakeBackoff
+			state.hasSlowHandshake = !s.subscription.isConnected.Load() && silence > slowHandshakeDelay &&
+				state.now.Sub(s.leftHandshakeAt) > handshakeBackoff
 			isBusy = state.reading < received.busyUntil && !state.isThrottled && !state.hasSlowHandshake
 		}
 	}
@@ -141,7 +142,8 @@ func (s *supervisor) updateSubscription(ctx context.Context, state streamState) 
 	} else if request.Reset == ResetNever {
 		return change.ErrTruncated
 	}
-	s.host.Logger.Debug("subscription started", "dataset", request.Dataset, "upstream", selected.Node.Name, "from", request.From, "has_log", selected.HasLog)
+	s.host.Logger.Debug("subscription started", "dataset", request.Dataset, "upstream", selected.Node.Name, "from",
+		request.From, "has_log", selected.HasLog)
 	s.subscription = s.startSubscription(ctx, selected.Node, request)
 	return nil
 }
@@ -160,7 +162,8 @@ func (s *supervisor) failSubscription(cause error) {
 	if time.Since(failed.failedAt) > failureLogInterval {
 		level = slog.LevelInfo
 	}
-	s.host.Logger.Log(context.Background(), level, "subscription ended", "dataset", s.Request.Dataset, "upstream", failed.Node.Name, "error", cause)
+	s.host.Logger.Log(context.Background(), level, "subscription ended", "dataset", s.Request.Dataset, "upstream",
+		failed.Node.Name, "error", cause)
 	s.selector.recordFailure(cause, time.Now())
 }
 

@@ -130,7 +130,8 @@ func (s *publication) sendPending(ctx context.Context, holdsWatermark bool) erro
 	return s.sendOtherWatermark(s.tracker.FindWatermark(segment.Through))
 }
 
-// sendOtherWatermark follows the frame of the pending changes. It sends other, unless that is zero or was in that frame.
+// sendOtherWatermark follows the frame of the pending changes. It sends other, unless that is zero or was in
+// that frame.
 func (s *publication) sendOtherWatermark(other freshness.Watermark) error {
 	if other.Moment == freshness.UnknownMoment || other == s.watermark {
 		return nil
@@ -146,12 +147,13 @@ func (s *publication) sendFrame(kind wire.Kind, segment change.Segment) error {
 	}
 	// The probe and the watermark are loaded before the one clock reading that measures both.
 	probe, now := s.probe.Load(), s.Clock.Now()
-	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID, echo: freshness.Echo{
-		ProbeSentAt: probe.sentAt,
-		Held:        max(0, now.Sub(probe.receivedAt)),
-		Age:         s.watermark.Moment.ComputeAge(now),
-		Elapsed:     max(0, now.Sub(s.startedAt)),
-	}}
+	frame := update{segment: segment, watermarkIndex: s.watermark.Index, watermarkID: s.watermark.ID,
+		echo: freshness.Echo{
+			ProbeSentAt: probe.sentAt,
+			Held:        max(0, now.Sub(probe.receivedAt)),
+			Age:         s.watermark.Moment.ComputeAge(now),
+			Elapsed:     max(0, now.Sub(s.startedAt)),
+		}}
 	frame.settings, frame.isVerified = s.watermark.Settings, s.watermark.Moment.IsVerified()
 	if s.Validity.isVoid(&s.watermark) {
 		frame.echo.Age = freshness.UnknownAge

@@ -90,5 +90,6 @@ func (s *subscription) convertEcho(echo freshness.Echo, now clock.Time) freshnes
 func (s *subscription) discardWatermarks(detectedAt freshness.Moment, now clock.Time) {
 	s.discardedAt, s.hasAge, s.probedAt = detectedAt, false, now.Add(-probeInterval)
 	position := s.getReceivedPosition()
-	s.queue.push(event{kind: kindUpdate, segment: change.Segment{From: position, Through: position}, voidsWatermarks: true}, 0)
+	s.queue.push(event{kind: kindUpdate, segment: change.Segment{From: position, Through: position},
+		voidsWatermarks: true}, 0)
 }

@@ -61,7 +61,8 @@ func (f *Fleet) waitUntilInForce(ctx context.Context, change *settings.Change) e
 	}
 	suspendedNodes, silentNodes := sendNotices(ctx, document, pendingNodes, removedNodes)
 	if len(suspendedNodes) > 0 {
-		f.printLine("removed but still running, and serving no client without this change: %s", formatNames(suspendedNodes))
+		f.printLine("removed but still running, and serving no client without this change: %s",
+			formatNames(suspendedNodes))
 	}
 	// An interrupted run can have stored the change, so the previous Document does not show what clients hold.
 	if change.ConfigText != nil && !watch.Sleep(ctx, localCacheDelay) {
@@ -100,7 +101,8 @@ func listRemovedNodes(ctx context.Context, document *settings.Document) []topolo
 }
 
 // sendNotices reaches the nodes that are cut off from the cluster, but not from its clients. It adds the effect to the
-// Reason of each of pendingNodes, and returns those of removedNodes that are suspended, and those whose address is silent.
+// Reason of each of pendingNodes, and returns those of removedNodes that are suspended, and those whose
+// address is silent.
 func sendNotices(
 	ctx context.Context, document *settings.Document, pendingNodes []PendingNode, removedNodes []topology.Node,
 ) (suspendedNodes, silentNodes []topology.Node) {
@@ -127,13 +129,15 @@ func sendNotices(
 				isSuspended, err = settings.SendNotice(ctx, wire.TCP{}, pending.Node, signed)
 			}
 			if err != nil {
-				pending.Reason += ", and can keep its old budgets and tokens; to stop that, run the command again with --identity-dir"
+				pending.Reason += ", and can keep its old budgets and tokens; " +
+					"to stop that, run the command again with --identity-dir"
 			}
 		}
 		if isSuspended {
 			pending.Reason += ", and serves no client until then"
 		}
-		return isSuspended, err != nil && !errors.Is(err, syscall.ECONNREFUSED) && !errors.Is(err, wire.ErrClusterMismatch)
+		return isSuspended, err != nil && !errors.Is(err, syscall.ECONNREFUSED) &&
+			!errors.Is(err, wire.ErrClusterMismatch)
 	}
 	var calls sync.WaitGroup
 	for i := range pendingNodes {

@@ -47,8 +47,9 @@ func startShardedCluster(t *testing.T) (_ *testCluster, cacheDisk *stallingDisk)
 	require.True(t, second.Slots.Contains(keyspace.ComputeSlot([]byte(shardKeys[1]))))
 	cacheDisk = &stallingDisk{FS: vfs.NewMem()}
 	c := &testCluster{
-		Cluster: testenv.NewCluster(t, testenv.NewNode("source", topology.RoleSource), testenv.NewHead("head"), first, second),
-		disks:   map[string]vfs.FS{"cache": cacheDisk}, stops: map[string]func(){},
+		Cluster: testenv.NewCluster(t, testenv.NewNode("source", topology.RoleSource), testenv.NewHead("head"), first,
+			second),
+		disks: map[string]vfs.FS{"cache": cacheDisk}, stops: map[string]func(){},
 	}
 	c.startNodesWithFaults("source", "head", "cache", "peer")
 	c.waitForVersions(firstVersions, "source", "head", "cache", "peer")
@@ -155,7 +156,8 @@ func TestFenceDelayCoversEveryEarlierConfiguration(t *testing.T) {
 		for _, step := range []struct {
 			budget        string
 			expectedLimit time.Duration
-		}{{"25s", 5 * time.Second}, {"3s", 25 * time.Second}, {"2s", 15 * time.Second}, {"1s", 5 * time.Second}, {"4s", time.Second}} {
+		}{{"25s", 5 * time.Second}, {"3s", 25 * time.Second}, {"2s", 15 * time.Second}, {"1s", 5 * time.Second},
+			{"4s", time.Second}} {
 			change := newBudgetChange(step.budget)
 			document, err := c.submitChange(change)
 			require.NoError(t, err)

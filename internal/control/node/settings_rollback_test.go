@@ -70,7 +70,8 @@ func TestCacheNeverReturnsToSettingsBeforeThoseItConfirmed(t *testing.T) {
 				c.startNodesWithFaults("source")
 				c.waitForVersions(versions, "cache")
 				// The cache was ready with an unverified age, which gives no fresh answer.
-				require.Eventually(t, func() bool { return c.fetchStatus("cache").IsCurrent() }, 20*time.Second, 20*time.Millisecond)
+				require.Eventually(t, func() bool { return c.fetchStatus("cache").IsCurrent() }, 20*time.Second,
+					20*time.Millisecond)
 				c.requireBudget(session, 30*time.Minute)
 			})
 		}

@@ -139,7 +139,8 @@ func (h *History) publishWatermark(watermark Watermark) {
 
 func (h *History) publishUnverified(watermark Watermark) {
 	p := &h.progress
-	if p.Unverified.Moment != UnknownMoment && (watermark.Moment <= p.Unverified.Moment || watermark.ID == p.Unverified.ID) {
+	if p.Unverified.Moment != UnknownMoment &&
+		(watermark.Moment <= p.Unverified.Moment || watermark.ID == p.Unverified.ID) {
 		return
 	}
 	watermark.Index = max(watermark.Index, p.Newest.Index, p.Unverified.Index)
@@ -170,7 +171,8 @@ func (h *History) publishVerified(watermark Watermark) {
 // FindWatermark returns the youngest verified watermark that h still has whose Index is at most position, or zero.
 func (h *History) FindWatermark(position CommitIndex) Watermark {
 	for _, watermarks := range [...][]Watermark{h.recent, h.sampled} {
-		if count := sort.Search(len(watermarks), func(i int) bool { return watermarks[i].Index > position }); count > 0 {
+		if count := sort.Search(len(watermarks),
+			func(i int) bool { return watermarks[i].Index > position }); count > 0 {
 			return watermarks[count-1]
 		}
 	}

@@ -76,7 +76,8 @@ func TestStampStaysInsideValidityInterval(t *testing.T) {
 func TestHistoryKeepsUnverifiedWatermarkApart(t *testing.T) {
 	var history History
 	unverified := Watermark{Index: 5, Moment: NewMoment(200).MarkUnverified(), ID: 1}
-	older, younger := Watermark{Index: 5, Moment: NewMoment(100), ID: 2}, Watermark{Index: 5, Moment: NewMoment(300), ID: 3}
+	older, younger := Watermark{Index: 5, Moment: NewMoment(100), ID: 2},
+		Watermark{Index: 5, Moment: NewMoment(300), ID: 3}
 	history.AdvancePosition(5)
 	for _, step := range []struct {
 		added    Watermark

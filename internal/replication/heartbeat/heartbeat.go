@@ -153,6 +153,7 @@ func receiveFromPeer(ctx context.Context, env *environment.Environment, address 
 			return
 		}
 		env.Freezes.CheckEcho(echo, now)
-		isProbeDue = echo.Held >= probeInterval || freshness.NewMoment(echo.ProbeSentAt) <= env.Freezes.GetDetectionMoment()
+		isProbeDue = echo.Held >= probeInterval ||
+			freshness.NewMoment(echo.ProbeSentAt) <= env.Freezes.GetDetectionMoment()
 	}
 }

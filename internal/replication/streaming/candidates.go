@@ -15,7 +15,8 @@ import (
 // RankUpstream returns the preference for node among those that take this node's commits and escalations.
 func RankUpstream(env *environment.Environment, node topology.Node) int {
 	placement := env.Topology.Load()
-	return slices.Index(stream.OrderByPreference(placement, env.Self, members.ListUpstreams(placement, env.Self.Role)), node)
+	return slices.Index(stream.OrderByPreference(placement, env.Self, members.ListUpstreams(placement, env.Self.Role)),
+		node)
 }
 
 // ListFallbacks returns the source members as candidates with IsFallback.
@@ -32,14 +33,16 @@ func ListFallbacks(placement *topology.Map, self topology.Node) []stream.Candida
 // has the source as its fallback.
 func ListBaseCandidates(env *environment.Environment, slots keyspace.SlotRange) []stream.Candidate {
 	placement := env.Topology.Load()
-	candidates := stream.NewCandidates(stream.OrderByPreference(placement, env.Self, placement.ListHolders(topology.RoleReplica, slots)))
+	candidates := stream.NewCandidates(stream.OrderByPreference(placement, env.Self,
+		placement.ListHolders(topology.RoleReplica, slots)))
 	if env.Config.Load().Escalation.MaxBypassBandwidth == 0 {
 		return candidates
 	}
 	if env.Self.Role == topology.RoleView && placement.HasRole(topology.RoleGateway) {
 		candidates = append(candidates, ListFallbacks(placement, env.Self)...)
 	}
-	return append(stream.NewCandidates(stream.OrderByPreference(placement, env.Self, placement.ListGateways())), candidates...)
+	return append(stream.NewCandidates(stream.OrderByPreference(placement, env.Self, placement.ListGateways())),
+		candidates...)
 }
 
 // ComputeEjectionThreshold returns the age above which any stream looks for a younger upstream. It is

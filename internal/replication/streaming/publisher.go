@@ -17,7 +17,8 @@ func NewPublisher(env *environment.Environment, findFeed func(*stream.Request) (
 	})
 	metrics := promauto.With(env.Metrics)
 	metrics.NewCounterFunc(prometheus.CounterOpts{
-		Name: "freshpath_stream_sent_bytes_total", Help: "Bytes of changes, watermarks and snapshots sent to subscribers.",
+		Name: "freshpath_stream_sent_bytes_total",
+		Help: "Bytes of changes, watermarks and snapshots sent to subscribers.",
 	}, func() float64 { return float64(publisher.GetSentBytes()) })
 	metrics.NewCounterFunc(prometheus.CounterOpts{
 		Name: "freshpath_stream_snapshots_sent_total", Help: "Snapshots that subscribers started to fetch.",

@@ -23,8 +23,10 @@ func appendBenchmarkKey(buffer []byte, number int) []byte {
 // loadCache returns a Cache with keyCount resident values of 100 bytes that stay fresh for an hour.
 func loadCache(t testing.TB, keyCount int) *Cache {
 	s := newFillScript(t)
-	s.rows.Tracker.Advance(0, freshness.Watermark{Index: 10, Moment: freshness.NewMoment(s.cache.env.Clock.Now().Add(time.Hour))})
-	entry := entrytable.Entry{Value: make([]byte, 100), ValidFrom: 1, Found: true, Generation: s.rows.LoadState().Generation}
+	s.rows.Tracker.Advance(0, freshness.Watermark{Index: 10,
+		Moment: freshness.NewMoment(s.cache.env.Clock.Now().Add(time.Hour))})
+	entry := entrytable.Entry{Value: make([]byte, 100), ValidFrom: 1, Found: true,
+		Generation: s.rows.LoadState().Generation}
 	for i := range keyCount {
 		key := appendBenchmarkKey(nil, i)
 		s.store.Table.Put(entrytable.ComputeHash(key), key, &entry)
@@ -60,7 +62,8 @@ func BenchmarkHit(b *testing.B) {
 		for _, batchSize := range []int{1, 32} {
 			b.Run(fmt.Sprintf("hot_share=%v/batch=%d", hotShare, batchSize), func(b *testing.B) {
 				b.ReportAllocs()
-				b.ReportMetric(float64(c.layout.Load().store.Table.GetStatistics().ResidentBytes)/keyCount, "resident-B/key")
+				b.ReportMetric(float64(c.layout.Load().store.Table.GetStatistics().ResidentBytes)/keyCount,
+					"resident-B/key")
 				var workerCount atomic.Int64
 				b.RunParallel(func(iterations *testing.PB) {
 					batch := &lookup.Batch{}

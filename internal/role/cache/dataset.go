@@ -69,7 +69,8 @@ func (d *dataset) followStream() {
 	d.rows.Tracker.Advance(position, freshness.Watermark{})
 	d.cache.startGoroutine(d.trimWindow)
 	follower := streaming.NewFollower(d.cache.env, d.cache.pool, stream.FollowerOptions{
-		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Sink: d.rows, Tracker: d.rows.Tracker,
+		Request: d.request, ListCandidates: d.listCandidates, GetBudget: d.getBudget, Sink: d.rows,
+		Tracker: d.rows.Tracker,
 	})
 	d.follower.Store(follower)
 	if err := follower.Run(d.ctx); err != nil {

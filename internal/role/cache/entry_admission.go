@@ -15,5 +15,6 @@ func (d *dataset) admitsEntries(now clock.Time) bool {
 	current := d.cache.layout.Load()
 	base := current.getBaseDataset()
 	age := base.rows.Tracker.Load().ComputeAge(now)
-	return age <= max(base.getBudget(), current.currentAge) || age > maxProtectionAge || d.store.Table.GetStatistics().EvictionCount == 0
+	return age <= max(base.getBudget(), current.currentAge) || age > maxProtectionAge ||
+		d.store.Table.GetStatistics().EvictionCount == 0
 }

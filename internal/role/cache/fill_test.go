@@ -35,7 +35,9 @@ func newFillScript(t testing.TB) *fillScript {
 }
 
 func (s *fillScript) publishPosition() {
-	s.rows.Tracker.Advance(s.rows.GetPosition(), freshness.Watermark{Index: s.rows.GetPosition(), Moment: freshness.NewMoment(s.cache.env.Clock.Now()), ID: uint64(s.rows.GetPosition())})
+	s.rows.Tracker.Advance(s.rows.GetPosition(),
+		freshness.Watermark{Index: s.rows.GetPosition(), Moment: freshness.NewMoment(s.cache.env.Clock.Now()),
+			ID: uint64(s.rows.GetPosition())})
 }
 
 func (s *fillScript) skipTo(position freshness.CommitIndex) {
@@ -65,7 +67,8 @@ func (s *fillScript) beginFill() {
 
 func (s *fillScript) newTask(key []byte) *keyTask {
 	task := &keyTask{read: &tableRead{parent: &pendingRead{}}, item: &lookup.Item{Key: key}, hash: entrytable.ComputeHash(key)}
-	task.read.load(s.cache.layout.Load(), s.cache.layout.Load().findTableRoute(&lookup.Batch{}, task.item), &lookup.Batch{}, s.cache.env.Clock.Now())
+	task.read.load(s.cache.layout.Load(), s.cache.layout.Load().findTableRoute(&lookup.Batch{}, task.item),
+		&lookup.Batch{}, s.cache.env.Clock.Now())
 	return task
 }
 

@@ -43,7 +43,8 @@ func TestLaggingStreamIsAwaitedOnlyForNearFloor(t *testing.T) {
 		refused := c.readKey(0, "price:a", latest)
 		require.Equal(t, lookup.CodeFloorNotReached, refused.Code)
 		require.Zero(t, refused.latency)
-		require.Positive(t, c.requireFresh(0, "price:a", c.caches[0].layout.Load().getBaseDataset().rows.Tracker.Load().Position+10).latency)
+		require.Positive(t, c.requireFresh(0, "price:a",
+			c.caches[0].layout.Load().getBaseDataset().rows.Tracker.Load().Position+10).latency)
 	})
 }
 

@@ -184,7 +184,8 @@ func TestCacheFitsIntoSmallHost(t *testing.T) {
 		current.store.Table.Put(hash, []byte(key), &entrytable.Entry{Value: value, Found: true})
 		for _, d := range current.datasets {
 			from := d.rows.GetPosition()
-			require.NoError(t, d.rows.ApplySegment(change.Segment{From: from, Through: from + 1, Changes: change.Batch(nil).AppendSet(from+1, []byte(key), value)}))
+			require.NoError(t, d.rows.ApplySegment(change.Segment{From: from, Through: from + 1,
+				Changes: change.Batch(nil).AppendSet(from+1, []byte(key), value)}))
 		}
 	}
 	for _, d := range current.datasets {

@@ -19,7 +19,8 @@ type failure struct {
 // fail is not started, so that a refusal costs no more than a hit; cause is then set.
 func (s *tableState) planAction(current *layout, observed readConditions, cause *failure) action {
 	age := s.progress.ComputeAge(s.now)
-	observed.isStreamUsable = (s.isOnTarget(s.progress.Newest.Moment) || age <= s.limits.MaxStale) && s.progress.Position > 0
+	observed.isStreamUsable = (s.isOnTarget(s.progress.Newest.Moment) || age <= s.limits.MaxStale) &&
+		s.progress.Position > 0
 	observed.isStreamCurrent = age <= current.currentAge
 	// A path whose budget is below the duration of a read must not take the wait from the others.
 	observed.isStreamWithinBudgets = age <= max(current.config.Paths[0].Limits.Budget, min(s.route.Path.Limits.Budget, lookup.MaxDuration))

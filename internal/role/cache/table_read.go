@@ -115,7 +115,8 @@ func (t *tableRead) observeKeys() readConditions {
 	}
 	common, isAnswered := computeIntersection(t.selectOpenTasks())
 	t.requiredIndex = max(floor, common.From)
-	observed.isComplete, observed.isAhead = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment), !isAnswered && t.requiredIndex > d.rows.GetPosition()
+	observed.isComplete, observed.isAhead = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment),
+		!isAnswered && t.requiredIndex > d.rows.GetPosition()
 	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment != freshness.UnknownMoment)
 	observed.hasWaited, observed.isFarAhead = t.now.Sub(p.startedAt) >= minFloorWait, t.progress.IsFarBehind(t.requiredIndex)
 	switch {
@@ -189,7 +190,8 @@ func (t *tableRead) rewindAnswers() {
 
 // needsFill is valid under the store's lock, after renewAnswer.
 func (k *keyTask) needsFill() bool {
-	return !k.isExhausted && k.item.State != lookup.StateRefused && k.item.ValidThrough < k.read.route.dataset.rows.GetPosition()
+	return !k.isExhausted && k.item.State != lookup.StateRefused &&
+		k.item.ValidThrough < k.read.route.dataset.rows.GetPosition()
 }
 
 // computeIntersection also reports whether every key that is not refused is answered within it.

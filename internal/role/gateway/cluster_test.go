@@ -127,7 +127,8 @@ func (c *cluster) startNode(name string, position freshness.CommitIndex) *testNo
 		run = n.follower.Run
 	}
 	if env.Self.Role != topology.RoleGateway {
-		serving.RegisterReadService(env, streaming.NewPublisher(env, func(*stream.Request) (stream.Feed, error) { return n, nil }), nil)
+		serving.RegisterReadService(env, streaming.NewPublisher(env,
+			func(*stream.Request) (stream.Feed, error) { return n, nil }), nil)
 	}
 	c.nodes[name], n.stop = n, testenv.Serve(c.T, env, run, runInjector)
 	return n

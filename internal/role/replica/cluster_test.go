@@ -100,7 +100,8 @@ func (c *testCluster) newEnvironment(name string) *environment.Environment {
 func (c *testCluster) startSource() {
 	env, store := c.newEnvironment("source"), c.sourceStore
 	env.Clock = c.client.Clock // The store's Tracker outlives a restart, so its moments need one clock.
-	serving.RegisterReadService(env, streaming.NewPublisher(env, func(*stream.Request) (stream.Feed, error) { return store, nil }), nil)
+	serving.RegisterReadService(env, streaming.NewPublisher(env,
+		func(*stream.Request) (stream.Feed, error) { return store, nil }), nil)
 	c.source, c.stopSource = env, testenv.Serve(c.T, env, func(ctx context.Context) error {
 		for watch.Sleep(ctx, commitInterval) {
 			index := store.GetPosition() + 1

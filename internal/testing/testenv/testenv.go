@@ -54,7 +54,8 @@ func New(t testing.TB, network wire.Network, placement *topology.Map, name strin
 		VolatileFileSystem: vfs.NewMem(), VolatileDirectory: "/",
 		Config: watch.NewValue(configuration), Topology: watch.NewValue(placement), InjectedLag: watch.NewValue(time.Duration(0)),
 		SettingsVersion: watch.NewValue(freshness.SettingsVersion{}),
-		Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name), Metrics: prometheus.NewRegistry(),
+		Logger:          slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", name),
+		Metrics:         prometheus.NewRegistry(),
 	}
 	return env
 }
