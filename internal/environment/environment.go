@@ -115,7 +115,8 @@ func (e *Environment) HasExpiredSettings() bool {
 	if age <= 0 {
 		return false
 	}
-	return min(age, e.SavedWatermarks.Load(stream.BaseDataset).Moment.ComputeAge(now)) > settings.Config.ComputeMaxAnswerAge()
+	age = min(age, e.SavedWatermarks.Load(stream.BaseDataset).Moment.ComputeAge(now))
+	return age > settings.Config.ComputeMaxAnswerAge()
 }
 
 // Role is a running source member, gateway, replica, view builder or cache.

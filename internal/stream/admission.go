@@ -15,8 +15,8 @@ func (f *Follower) publishProgress(position freshness.CommitIndex, received fres
 	if received.Moment.IsUnverified() {
 		now := f.host.Clock.Now()
 		isVerifiedOneDue := received.Moment.ComputeAge(now) < minUnverifiedAge
-		if saved := f.confirmSavedWatermark(received); !isVerifiedOneDue ||
-			saved.Moment.ComputeAge(now) < minUnverifiedAge {
+		saved := f.confirmSavedWatermark(received)
+		if !isVerifiedOneDue || saved.Moment.ComputeAge(now) < minUnverifiedAge {
 			f.advanceTracker(position, saved)
 		}
 		if isVerifiedOneDue {

@@ -16,8 +16,7 @@ const (
 	stallTimeout = 230 * time.Millisecond
 	idleTimeout  = 3 * time.Second
 	// After slowHandshakeDelay without a connection, a Follower looks for a young upstream. Once it has left a
-	// handshake,
-	// it leaves no other for handshakeBackoff, because distance or load can make all of them that slow.
+	// handshake, it leaves no other for handshakeBackoff, because distance or load can make all of them that slow.
 	slowHandshakeDelay = time.Second
 	handshakeBackoff   = time.Minute
 	// A frame can wait longer for bandwidth, so its timeout doubles with each attempt, up to maxThrottleTimeout.

@@ -142,8 +142,8 @@ func (s *supervisor) updateSubscription(ctx context.Context, state streamState) 
 	} else if request.Reset == ResetNever {
 		return change.ErrTruncated
 	}
-	s.host.Logger.Debug("subscription started", "dataset", request.Dataset, "upstream", selected.Node.Name, "from",
-		request.From, "has_log", selected.HasLog)
+	s.host.Logger.Debug("subscription started", "dataset", request.Dataset, "upstream", selected.Node.Name,
+		"from", request.From, "has_log", selected.HasLog)
 	s.subscription = s.startSubscription(ctx, selected.Node, request)
 	return nil
 }
@@ -162,8 +162,8 @@ func (s *supervisor) failSubscription(cause error) {
 	if time.Since(failed.failedAt) > failureLogInterval {
 		level = slog.LevelInfo
 	}
-	s.host.Logger.Log(context.Background(), level, "subscription ended", "dataset", s.Request.Dataset, "upstream",
-		failed.Node.Name, "error", cause)
+	s.host.Logger.Log(context.Background(), level, "subscription ended", "dataset", s.Request.Dataset,
+		"upstream", failed.Node.Name, "error", cause)
 	s.selector.recordFailure(cause, time.Now())
 }
 

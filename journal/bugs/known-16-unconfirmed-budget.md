@@ -7,5 +7,6 @@
 - **What remains:** a node that neither the cluster nor the command reaches, and a command that is killed before its timeout.
   In execution A, every other node stops at time t. In execution B, the cache is cut off at t, and a budget goes from 10 min to 2 s. The cache gets the same bytes at the same times in both. In A it must answer fresh at t + 20 s, so it does in B. A lease shorter than the budget would end that, and with it all service in a source outage.
   Activating in two phases changes no answer of that cache. It would only keep every other cache on the old budget, or on a revoked token, for as long as one node is dead, so that more answers are older than the operator asked for. The exit code already says whether the budget holds everywhere.
+- **Later:** [the settings fence](../settings-fence.md) ends that remainder with the old limits, and the command reports when.
 - **Test:** `TestCutOffCacheIsSuspendedByATighterBudget`, `TestNoticeOfSettingsThatWereNeverStoredHasNoLastingEffect`, `TestCutOffNodesRefuseARevokedToken`, `TestLocalCacheHasNoOldBudgetOnceConfigApplyHasSucceeded`, `TestStoreKeepsNewerParts` and `TestConfirmedSettingsHold`.
 - **Cost:** a suspended cache refuses every path and credential, not only the changed one. `config apply` takes 2.2 s longer.

@@ -16,6 +16,8 @@
 //     never brings back an old budget (TestCacheNeverReturnsToSettingsBeforeThoseItConfirmed in package node).
 //   - A node that is told of a tighter budget or a revocation which it lacks, or that cannot parse the configuration,
 //     awaits its settings again (TestCutOffCacheIsSuspendedByATighterBudget in package node).
+//   - A node that lacks a change serves no client after its Document.ComputeFenceDelay
+//     (TestCacheWithOldSettingsIsFencedOnEveryReadPath and TestFencedCacheTakesNoWrite in package node).
 //   - A revocation that one node has taken without the source reaches every node, and the row
 //     (TestRevocationWithoutTheSource in cmd/freshpath).
 //   - An operator's Change never follows one that was stored after its sender connected

@@ -100,6 +100,6 @@ func (d *Document) ComputeFenceDelay(change *Change) (delay time.Duration, isFen
 	if change.RevokeCredential != "" {
 		limit = max(limit, d.computeMaxAnswerAge())
 	}
-	return freshness.SettingsGrace + limit, rest.isEmpty() &&
-		(change.ConfigText != nil || change.RevokeCredential != "")
+	isFenced = rest.isEmpty() && (change.ConfigText != nil || change.RevokeCredential != "")
+	return freshness.SettingsGrace + limit, isFenced
 }

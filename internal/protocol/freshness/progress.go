@@ -171,8 +171,8 @@ func (h *History) publishVerified(watermark Watermark) {
 // FindWatermark returns the youngest verified watermark that h still has whose Index is at most position, or zero.
 func (h *History) FindWatermark(position CommitIndex) Watermark {
 	for _, watermarks := range [...][]Watermark{h.recent, h.sampled} {
-		if count := sort.Search(len(watermarks),
-			func(i int) bool { return watermarks[i].Index > position }); count > 0 {
+		count := sort.Search(len(watermarks), func(i int) bool { return watermarks[i].Index > position })
+		if count > 0 {
 			return watermarks[count-1]
 		}
 	}

@@ -177,7 +177,7 @@ func (a *Answer) DescribeRefusal(age time.Duration) string {
 	case a.State != StateAnswered:
 		return a.Reason
 	case a.Moment.IsUnverified():
-		return "freshness budget exceeded: age=unverified: no watermark has been issued since the cache met its upstream"
+		return "freshness budget exceeded: age=unverified: it may omit a freeze of an upstream"
 	case age == freshness.UnknownAge:
 		return fmt.Sprintf("freshness budget exceeded: age=unknown budget=%v", a.Limits.Budget)
 	default:

@@ -36,8 +36,8 @@ func (c callerClock) correctMoment(moment freshness.Moment) freshness.Moment {
 	last := c[len(c)-1]
 	for _, earlier := range slices.Backward(c) {
 		if freshness.NewMoment(earlier.receivedAt) <= moment {
-			return moment - freshness.Moment(max(0,
-				last.sentAt.Sub(earlier.sentAt)-last.receivedAt.Sub(earlier.receivedAt)))
+			lostDuration := last.sentAt.Sub(earlier.sentAt) - last.receivedAt.Sub(earlier.receivedAt)
+			return moment - freshness.Moment(max(0, lostDuration))
 		}
 	}
 	return moment.MarkUnverified()

@@ -115,8 +115,8 @@ func (t *tableRead) observeKeys() readConditions {
 	}
 	common, isAnswered := computeIntersection(t.selectOpenTasks())
 	t.requiredIndex = max(floor, common.From)
-	observed.isComplete, observed.isAhead = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment),
-		!isAnswered && t.requiredIndex > d.rows.GetPosition()
+	observed.isComplete = len(t.tasks) == 0 || isAnswered && t.isOnTarget(common.Moment)
+	observed.isAhead = !isAnswered && t.requiredIndex > d.rows.GetPosition()
 	observed.mayEscalate = !t.hasEscalated && t.mayEscalate(isAnswered && common.Moment != freshness.UnknownMoment)
 	observed.hasWaited, observed.isFarAhead = t.now.Sub(p.startedAt) >= minFloorWait, t.progress.IsFarBehind(t.requiredIndex)
 	switch {
