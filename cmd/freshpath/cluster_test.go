@@ -63,7 +63,7 @@ func TestRestartAppliesConfigurationAndPorts(t *testing.T) {
 
 func TestNodesJoinFromASeedAndTakeOver(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, localcluster.Options{Shape: smallShape, ConfigFile: writeConfig(t, "30s")})
+	cluster := startCluster(t, localcluster.Options{Shape: smallShape, ConfigFile: writeConfig(t, "30s"), IsManualInit: true})
 	cluster.requireSuccess("set price:a 1")
 	original := cluster.requireSuccess("topology show")
 	cluster.requireFailure("topology apply --force "+writeFile(t, strings.ReplaceAll(original, "source-r1-0", "other")), "more than half of the voters")
@@ -111,6 +111,11 @@ func TestHostsRunOneGeneratedTopology(t *testing.T) {
 		require.Zero(t, manifest.SelectNodes(topology.RoleSource, "")[0].PID)
 		return manifest.SelectNodes(topology.RoleReplica, "")[0].PID
 	}
+	poller.WaitUntil(t, "status named the command", func() bool {
+		output, _ := cluster.runCommand("status")
+		return strings.Contains(output, "waits for `freshpath source init`")
+	})
+	cluster.requireSuccess("source init")
 	waitUntilReady()
 	cluster.requireSuccess("set price:a 1")
 	poller.WaitUntil(t, "cluster.json had the cluster ID", func() bool {

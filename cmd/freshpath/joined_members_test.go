@@ -37,6 +37,7 @@ func startGrownCluster(t *testing.T) *grownCluster {
 	shape.Caches = 2
 	g := &grownCluster{testCluster: startCluster(t, localcluster.Options{
 		Shape: shape, BasePort: findBasePort(t, shape.CountPorts()), ConfigFile: writeConfig(t, "30s"), ReadyTimeout: poller.Timeout,
+		IsManualInit: true,
 	})}
 	for _, name := range []string{"joined-1", "joined-2"} {
 		member, port := topology.Node{Name: name, Role: topology.RoleSource}, findBasePort(t, 3)

@@ -9,6 +9,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 func startSmallestCluster(t *testing.T, sourceCount int) *testCluster {
@@ -45,7 +46,7 @@ func TestSeedOfAnotherClusterIsRefused(t *testing.T) {
 
 func TestRemovedMemberRestartsWithItsCommand(t *testing.T) {
 	t.Parallel()
-	cluster := startSmallestCluster(t, 1)
+	cluster := startCluster(t, localcluster.Options{Shape: testcluster.SmallestShape, IsManualInit: true})
 	arguments := cluster.addSeed(buildJoinArguments(t, topology.RoleSource))
 	stop := startProcess(t, arguments...)
 	cluster.waitForVoter("joined")

@@ -106,7 +106,9 @@ func TestClusterStartsAgainUnderAJoinedLeader(t *testing.T) {
 	t.Parallel()
 	basePort, err := strconv.Atoi(findFreePort(t, smallShape.CountPorts()))
 	require.NoError(t, err)
-	cluster := startCluster(t, localcluster.Options{Shape: smallShape, BasePort: basePort, ConfigFile: writeConfig(t, "30s")})
+	cluster := startCluster(t, localcluster.Options{
+		Shape: smallShape, BasePort: basePort, ConfigFile: writeConfig(t, "30s"), IsManualInit: true,
+	})
 	cluster.requireSuccess("set price:a 1")
 	first, _ := cluster.joinNode(topology.RoleSource, "r1", "")
 	second, _ := cluster.joinNode(topology.RoleSource, "r1", "")

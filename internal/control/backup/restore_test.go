@@ -37,7 +37,9 @@ func startRestoreTarget(t *testing.T) *restoreTarget {
 	database, err := embedded.Open(env)
 	require.NoError(t, err)
 	testenv.Serve(t, env, database.Run)
-	testenv.Poller{Timeout: time.Minute, Interval: 10 * time.Millisecond}.WaitUntil(t, "the member is ready", func() bool { return database.GetWaitingFor() == "" })
+	poller := testenv.Poller{Timeout: time.Minute, Interval: 10 * time.Millisecond}
+	poller.WaitUntil(t, "the initialization", func() bool { return database.Initialize(true, nil) == nil })
+	poller.WaitUntil(t, "the member is ready", func() bool { return database.GetWaitingFor() == "" })
 	return &restoreTarget{Database: database, t: t, env: env}
 }
 

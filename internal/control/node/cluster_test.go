@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 )
 
@@ -29,6 +32,9 @@ type testCluster struct {
 	*testenv.Cluster
 	disks map[string]vfs.FS
 	stops map[string]func()
+	// isUnattended applies to later starts. Otherwise the operator confirms every wait for `source init` or
+	// `source resume`, also by mistake.
+	isUnattended bool
 }
 
 // newTestCluster plans a source, a head and a cache, and starts none.
@@ -61,10 +67,22 @@ func (c *testCluster) startNode(name string, options Options) {
 func (c *testCluster) startNodeWithRestarts(name string, options Options, needsRestart func(error) bool) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
+	self, _ := c.Placement.FindNode(name)
+	isAttended := !c.isUnattended && self.Role == topology.RoleSource
+	runNode := func() error {
+		var operator sync.WaitGroup
+		ctx, cancel := context.WithCancel(ctx)
+		defer operator.Wait()
+		defer cancel()
+		if isAttended {
+			operator.Go(func() { c.confirmUntilReady(ctx, name) })
+		}
+		return Run(ctx, options)
+	}
 	go func() {
-		err := Run(ctx, options)
+		err := runNode()
 		for needsRestart(err) {
-			err = Run(ctx, options)
+			err = runNode()
 		}
 		ended <- err
 		close(ended)
@@ -74,6 +92,25 @@ func (c *testCluster) startNodeWithRestarts(name string, options Options, needsR
 		require.NoError(c.T, <-ended, name)
 	}
 	c.T.Cleanup(c.stops[name])
+}
+
+// confirmUntilReady repeats both calls, which a member refuses unless it waits for one.
+func (c *testCluster) confirmUntilReady(ctx context.Context, name string) {
+	for watch.Sleep(ctx, 100*time.Millisecond) && c.callRoute(ctx, http.MethodGet, name, "/readyz") != http.StatusOK {
+		c.callRoute(ctx, http.MethodPost, name, InitRoute)
+		c.callRoute(ctx, http.MethodPost, name, ResumeRoute)
+	}
+}
+
+// callRoute returns the status code, or zero if the node does not answer.
+func (c *testCluster) callRoute(ctx context.Context, method, name, path string) int {
+	request, _ := http.NewRequestWithContext(ctx, method, "http://"+name+":2"+path, strings.NewReader("{}"))
+	response, err := (&http.Transport{DialContext: c.dialAddress, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return 0
+	}
+	_ = response.Body.Close()
+	return response.StatusCode
 }
 
 func (c *testCluster) stopNodes(names ...string) {

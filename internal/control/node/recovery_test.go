@@ -31,12 +31,7 @@ func (c *testCluster) copyDataDirectory(name string) vfs.FS {
 }
 
 func (c *testCluster) declareLost(name string) {
-	request, err := http.NewRequestWithContext(c.T.Context(), http.MethodPut, "http://"+name+":2"+lostMembersRoute+name, nil)
-	require.NoError(c.T, err)
-	response, err := (&http.Transport{DialContext: c.dialAddress, DisableKeepAlives: true}).RoundTrip(request)
-	require.NoError(c.T, err)
-	require.NoError(c.T, response.Body.Close())
-	require.Equal(c.T, http.StatusOK, response.StatusCode)
+	require.Equal(c.T, http.StatusOK, c.callRoute(c.T.Context(), http.MethodPut, name, lostMembersRoute+name))
 }
 
 func (c *testCluster) commitValue(session *freshpath.Session, key, value string) {

@@ -39,6 +39,7 @@ func startDiskCluster(b *testing.B) []*write.Forwarder {
 		placement.Nodes = append(placement.Nodes, node)
 	}
 	var forwarders []*write.Forwarder
+	var members []*source.Source
 	for _, node := range placement.Nodes {
 		env := testenv.New(b, wire.TCP{}, placement, node.Name, config.Default())
 		env.Endpoint = &wire.Endpoint{Network: wire.TCP{}, Self: node}
@@ -52,7 +53,9 @@ func startDiskCluster(b *testing.B) []*write.Forwarder {
 		role, err := source.New(env)
 		require.NoError(b, err)
 		testenv.Serve(b, env, role.Run)
+		members = append(members, role)
 	}
+	initializeSource(b, members[0])
 	for _, forwarder := range forwarders {
 		require.Eventually(b, func() bool { return commitRequest(forwarder, newSet("price:a", "")).Outcome == commit.OutcomeCommitted }, 20*time.Second, time.Millisecond)
 	}

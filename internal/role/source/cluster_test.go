@@ -76,8 +76,13 @@ func startClusterWithRelays(t *testing.T, relayNames []string, roundTrips ...tim
 		testenv.Serve(t, env, runInjector, added.Run, added.escalations.Run)
 		c.caches = append(c.caches, added)
 	}
+	initializeSource(t, c.members[memberNames[0]].Source)
 	c.waitUntilReady()
 	return c
+}
+
+func initializeSource(t testing.TB, first *source.Source) {
+	poller.WaitUntil(t, "the initialization", func() bool { return first.GetEmbeddedDatabase().Initialize(false, nil) == nil })
 }
 
 // newEnvironment returns an environment without a cluster ID, which the members choose.

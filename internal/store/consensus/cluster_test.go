@@ -26,6 +26,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 	"github.com/betterfield/freshpath/internal/testing/testenv"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -44,6 +45,9 @@ type testCluster struct {
 	history    *history
 	// hasConstantLineage applies to later starts. It stands for a lost history that only continues a common term.
 	hasConstantLineage bool
+	// isUnattended applies to later starts. Otherwise the operator confirms every wait for Initialize or Resume, also
+	// by mistake, so that the other checks are tested alone.
+	isUnattended bool
 }
 
 type testMember struct {
@@ -138,6 +142,9 @@ func (c *testCluster) tryStart(m *testMember) error {
 		goroutines.Wait()
 		return runError
 	}}
+	if !c.isUnattended {
+		goroutines.Go(func() { confirmEveryWait(ctx, node) })
+	}
 	goroutines.Go(func() { injector.Run(ctx) })
 	goroutines.Go(func() { env.Server.Serve(ctx, listener) })
 	goroutines.Go(func() {
@@ -147,6 +154,22 @@ func (c *testCluster) tryStart(m *testMember) error {
 	})
 	m.process.Store(process)
 	return nil
+}
+
+func confirmEveryWait(ctx context.Context, node *Node) {
+	for ctx.Err() == nil {
+		status, changed := node.WatchStatus()
+		if status.RecoveryState == recovery.AwaitsInit {
+			_ = node.Initialize(false, nil)
+		}
+		if status.RecoveryState == recovery.AwaitsResume {
+			_ = node.Resume()
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // kill ends the processes at once, in the middle of their writes. The page cache survives.

@@ -141,7 +141,7 @@ func (n *Node) checkEvidence(name string, answer report) {
 		n.requireRestart(lossMarkerName, "node=%s has commit_index=%d, which is beyond its log", observed.positionName, observed.position)
 		return
 	}
-	if isGated && len(others) == 0 && n.evidenceCheck.mayHaveMoved && !n.learner.membership.IsStandalone && !n.recovery.isConfirmed {
+	if len(others) == 0 && n.evidenceCheck.mayHaveMoved && !n.learner.membership.IsStandalone && !n.recovery.isConfirmed {
 		n.recovery.state, n.recovery.waitingFor = recovery.AwaitsResume, waitingForResume
 		return
 	}

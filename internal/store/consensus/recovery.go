@@ -259,10 +259,6 @@ func (n *Node) evaluateReports() recoveryDecision {
 		n.recovery.waitingFor = "the members to apply their logs"
 	case n.isWaitingForDialers(decision.voterCount):
 		n.recovery.waitingFor = "any other members to connect"
-	case decision.shouldBootstrap && !isGated:
-		n.bootstrapCluster(decision.clusterID, false, nil)
-	case !isGated:
-		n.adoptFloor(decision)
 	case decision.shouldBootstrap:
 		n.recovery.state, n.recovery.waitingFor = recovery.AwaitsInit, waitingForInit
 	case decision.needsConfirmation && !n.recovery.isConfirmed:
@@ -335,9 +331,6 @@ func (n *Node) DeclareLost(name string) error {
 		return nil
 	})
 }
-
-// isGated is false until every caller initializes its source.
-const isGated = false
 
 const (
 	waitingForInit   = "`freshpath source init`: every member is empty; run it only to start a new cluster"

@@ -52,6 +52,7 @@ type cluster struct {
 	supervisors                    sync.WaitGroup
 	processCount, lossCount        atomic.Int64
 	isStopping, hasOvertakenBypass atomic.Bool
+	isInitialized                  atomic.Bool
 
 	// mutex guards the fields below and the replacement of faults, which holds lags and clock faults.
 	mutex     sync.Mutex

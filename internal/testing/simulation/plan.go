@@ -16,6 +16,8 @@ const unreachableMaxRate = 50_000
 // plan is what a seed selects before the run starts.
 type plan struct {
 	shape localcluster.Shape
+	// isStandalone applies to a source of one member.
+	isStandalone bool
 	// promisesText is the start of the cluster's configuration file, and tuningText the rest.
 	promisesText, tuningText string
 	// regionDelay and localDelay are the one-way delays between regions and inside one.
@@ -72,6 +74,8 @@ func drawPlan(random *rand.Rand) plan {
 			}
 		}
 	}
+	// A further draw would change the faults of every seed.
+	p.isStandalone = len(p.faultKinds)%2 == 0
 	return p
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
+	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/store/storage"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
@@ -85,6 +86,9 @@ func startProcess(m *machine) *process {
 		FileSystem: disk{FS: m.fileSystem, process: p}, VolatileFileSystem: disk{FS: m.volatileFileSystem, process: p, isVolatile: true},
 	}
 	c.supervisors.Go(p.followStalls)
+	if m.node.Role == topology.RoleSource {
+		c.supervisors.Go(p.runOperator)
+	}
 	go func() {
 		defer close(p.exited)
 		joinProcess(p.id)

@@ -3,6 +3,7 @@
 package testcluster
 
 import (
+	"context"
 	"os"
 	"testing"
 
@@ -10,8 +11,10 @@ import (
 
 	"github.com/betterfield/freshpath"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/store/volatile"
+	"github.com/betterfield/freshpath/internal/transport/loopback"
 )
 
 // SmallestShape has one node of each role that a cluster with views needs.
@@ -21,6 +24,9 @@ var SmallestShape = localcluster.Shape{Sources: 1, Regions: 1, Shards: 1, Replic
 // directories and, after a failure, prints the logs of the source nodes.
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
+	if options.IsManualInit {
+		defer startOperator(t, &options)()
+	}
 	cluster, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -37,6 +43,24 @@ func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 		}
 	})
 	return cluster
+}
+
+// startOperator runs `source init`, for a source that can grow, and then `source resume`. The cluster's start reports
+// their failure.
+func startOperator(t testing.TB, options *localcluster.Options) (stop func()) {
+	var err error
+	if options.BasePort == 0 {
+		options.BasePort, err = loopback.FindFreePorts(options.Shape.CountPorts())
+		require.NoError(t, err)
+	}
+	placement, err := localcluster.PlanTopology(options.Shape, options.BasePort)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		_ = node.InitializeSource(ctx, placement.Nodes, node.InitRequest{})
+		_, _ = node.ResumeSource(ctx, placement.Nodes)
+	}()
+	return cancel
 }
 
 // DialClient returns a client that is closed when the test ends.

@@ -75,6 +75,8 @@ func startSingleMember(t *testing.T, directory string) *Database {
 	database, err := Open(env)
 	require.NoError(t, err)
 	testenv.Serve(t, env, database.Run)
+	isConfirmed := func() bool { return database.Initialize(false, nil) == nil || database.Resume() == nil }
+	require.Eventually(t, isConfirmed, time.Minute, time.Millisecond)
 	require.Eventually(t, func() bool { return database.GetWaitingFor() == "" }, time.Minute, time.Millisecond)
 	return database
 }

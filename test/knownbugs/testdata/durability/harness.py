@@ -1,5 +1,7 @@
 """Runs freshpath nodes as separate processes on loopback, and speaks RESP and HTTP to them."""
+import contextlib
 import glob
+import http.client
 import json
 import os
 import shutil
@@ -8,6 +10,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 
@@ -82,6 +85,15 @@ def require(result, description):
     return result
 
 
+def confirm_source(process, http_address, is_attended):
+    """Acts as an operator who confirms every wait for `source init` or `source resume`, also by mistake."""
+    while process.poll() is None and is_attended():
+        for command in ("init", "resume"):
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                HTTP_OPENER.open(f"http://{http_address}/v1/source/{command}", b"{}", timeout=1).close()
+        time.sleep(0.05)
+
+
 class Node:
     def __init__(self, cluster, name, role):
         self.cluster, self.name, self.role, self.process = cluster, name, role, None
@@ -102,6 +114,9 @@ class Node:
         with open(self.log_path, "ab") as log:
             self.process = subprocess.Popen(self.command_prefix + [BINARY, "node", "--data-dir", self.data_directory] + self.arguments,
                                             stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+        if self.role == "source":
+            arguments = (self.process, "127.0.0.1:%d" % self.http_port, lambda: self.cluster.is_attended)
+            threading.Thread(target=confirm_source, args=arguments, daemon=True).start()
 
     def is_running(self):
         return self.process is not None and self.process.poll() is None
@@ -157,6 +172,8 @@ class Node:
 
 
 class Cluster:
+    is_attended = True
+
     def __init__(self, source_count=3, head_count=1, cache_count=1, gateway_count=0, config=DEFAULT_CONFIG):
         self.directory = os.path.realpath(tempfile.mkdtemp(prefix="freshpath-"))
         self.topology_path, self.config_path = (os.path.join(self.directory, name) for name in ("topology.yaml", "config.yaml"))
