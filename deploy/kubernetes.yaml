@@ -1,6 +1,6 @@
 # UNTESTED: this manifest has never been applied.
 # Three pods, each a region with a source member, two replicas, a view builder and a cache.
-# docs/operate/deployment.md creates the ConfigMap and the Secret.
+# docs/operate/deployment.md creates the ConfigMap and the Secret, and runs `freshpath source init` once.
 apiVersion: v1
 kind: Service
 metadata:

@@ -72,13 +72,21 @@ func (c *sourceInitCommand) Run(ctx context.Context) error {
 	})
 }
 
-type sourceResumeCommand struct{ startingFleetFlags }
+type sourceResumeCommand struct {
+	startingFleetFlags
+	Standalone bool `help:"Also make the source standalone, so that it never needs this command again. It can then never add or replace a member."`
+}
 
 func (c *sourceResumeCommand) Run(ctx context.Context) error {
 	return c.callSource(ctx, func(ctx context.Context, nodes []topology.Node) error {
 		resumedNames, err := node.ResumeSource(ctx, nodes)
 		for _, name := range resumedNames {
 			fmt.Printf("%s: resumes on its data directory\n", name)
+		}
+		if err == nil && c.Standalone {
+			if err = node.MakeSourceStandalone(ctx, nodes); err == nil {
+				fmt.Println("the source is standalone")
+			}
 		}
 		if err == nil {
 			fmt.Println("the source serves")

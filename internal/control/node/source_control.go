@@ -104,6 +104,17 @@ func ResumeSource(ctx context.Context, nodes []topology.Node) (resumedNames []st
 	return resumedNames, err
 }
 
+// MakeSourceStandalone returns once the leader among nodes has applied that the source takes no further member.
+func MakeSourceStandalone(ctx context.Context, nodes []topology.Node) error {
+	return pollMembers(ctx, nodes, func(addresses []string, statuses []Status) (bool, error) {
+		i := slices.IndexFunc(statuses, Status.IsLeader)
+		if i < 0 || statuses[i].IsStandalone() {
+			return i >= 0, nil
+		}
+		return false, ignoreChangedState(CallNode(ctx, http.MethodPut, addresses[i], standaloneRoute, nil, &Status{}))
+	})
+}
+
 func isServing(statuses []Status) bool {
 	return slices.ContainsFunc(statuses, func(status Status) bool { return status.IsLeader() && status.IsReady })
 }

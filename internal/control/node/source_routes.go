@@ -17,6 +17,7 @@ import (
 const (
 	InitRoute        = "/v1/source/init"
 	ResumeRoute      = "/v1/source/resume"
+	standaloneRoute  = "/v1/source/standalone"
 	lostMembersRoute = "/v1/source/lost-members/"
 )
 
@@ -36,7 +37,7 @@ func (n *node) registerSourceRoutes(routes *http.ServeMux, database *embedded.Da
 		routes.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
 			if database == nil {
 				writeText(response, http.StatusConflict, ErrNotEmbedded.Error())
-			} else if err := call(request); errors.Is(err, consensus.ErrNotAwaited) {
+			} else if err := call(request); errors.Is(err, consensus.ErrNotAwaited) || errors.Is(err, consensus.ErrNotLeader) {
 				writeText(response, http.StatusPreconditionFailed, err.Error())
 			} else if err != nil {
 				writeText(response, http.StatusConflict, err.Error())
@@ -55,6 +56,7 @@ func (n *node) registerSourceRoutes(routes *http.ServeMux, database *embedded.Da
 		return database.Initialize(body.IsStandalone, body.SystemRows)
 	})
 	registerRoute("POST "+ResumeRoute, func(*http.Request) error { return database.Resume() })
+	registerRoute("PUT "+standaloneRoute, func(*http.Request) error { return database.MakeStandalone() })
 	registerRoute("PUT "+lostMembersRoute+"{name}", func(request *http.Request) error {
 		return database.DeclareLost(request.PathValue("name"))
 	})

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // abstentionID is the raft ID of no member.
@@ -231,10 +232,37 @@ func (n *Node) reconcileMembership() {
 	if sourceNames := listSourceNames(placement); !slices.Contains(sourceNames, n.env.Self.Name) && n.transferLeadership(sourceNames) {
 		return
 	}
-	next := n.planMembership(placement, caughtUpIndex)
-	if next != nil && n.raft.ProposeConfChange(&raftpb.ConfChange{Context: next.encode()}) == nil {
+	if next := n.planMembership(placement, caughtUpIndex); next != nil {
+		n.proposeMembership(next)
+	}
+}
+
+// MakeStandalone proposes that the group takes no further member, which Status.IsStandalone then shows. It returns
+// ErrNotLeader unless this member leads and has applied every earlier change.
+func (n *Node) MakeStandalone() error {
+	return n.callLoop(func() error {
 		n.processReady()
-		leadership.membershipIndex = n.writes.last.Index
+		state, placement := n.raft.BasicStatus(), n.env.Topology.Load()
+		voters, sourceNames := n.membership.listNames(false), listSourceNames(placement)
+		switch {
+		case n.membership.IsStandalone:
+			return nil
+		case state.Lead != n.id || n.applied.Term != state.GetTerm() || n.getLeadership().membershipIndex > n.applied.Index:
+			return ErrNotLeader
+		case len(voters) > recovery.MaxMinorityVoterCount || len(voters) < len(n.membership.Members) || !slices.Equal(voters, sourceNames):
+			return fmt.Errorf("a standalone source has 1 or 2 members that all vote, but sources=%v and voters=%v", sourceNames, voters)
+		}
+		next := n.membership.buildSuccessor(max(placement.Version, n.membership.TopologyVersion), "")
+		next.IsStandalone = true
+		n.proposeMembership(next)
+		return nil
+	})
+}
+
+func (n *Node) proposeMembership(next *membership) {
+	if n.raft.ProposeConfChange(&raftpb.ConfChange{Context: next.encode()}) == nil {
+		n.processReady()
+		n.getLeadership().membershipIndex = n.writes.last.Index
 	}
 }
 

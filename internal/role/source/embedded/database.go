@@ -164,6 +164,9 @@ func (d *Database) Initialize(isStandalone bool, systemRows []commit.Write) erro
 // Resume is consensus.Node.Resume.
 func (d *Database) Resume() error { return d.node.Resume() }
 
+// MakeStandalone is consensus.Node.MakeStandalone.
+func (d *Database) MakeStandalone() error { return d.node.MakeStandalone() }
+
 // DeclareLost is the operator's statement that the named member is gone for good.
 func (d *Database) DeclareLost(name string) error { return d.node.DeclareLost(name) }
 
