@@ -20,9 +20,10 @@ import (
 )
 
 type clusterCommand struct {
-	Up      clusterUpCommand      `cmd:"" help:"Run each node as a process on 127.0.0.1 until SIGINT or SIGTERM."`
-	Host    clusterHostCommand    `cmd:"" help:"Run this machine's nodes of a topology file, and restart those that exit, until SIGINT or SIGTERM."`
-	Restart clusterRestartCommand `cmd:"" help:"Restart the nodes of a running cluster one after another, each from its executable on disk."`
+	Up       clusterUpCommand       `cmd:"" help:"Run each node as a process on 127.0.0.1 until SIGINT or SIGTERM."`
+	Host     clusterHostCommand     `cmd:"" help:"Run this machine's nodes of a topology file, and restart those that exit, until SIGINT or SIGTERM."`
+	Restart  clusterRestartCommand  `cmd:"" help:"Restart the nodes of a running cluster one after another, each from its executable on disk."`
+	Finalize clusterFinalizeCommand `cmd:"" help:"Turn on the cluster version that every node's binary supports. Older binaries cannot return."`
 }
 
 type clusterUpCommand struct {

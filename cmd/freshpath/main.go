@@ -8,12 +8,9 @@ import (
 	"os"
 	"os/signal"
 	"reflect"
-	"runtime"
 	"syscall"
 
 	"github.com/alecthomas/kong"
-
-	"github.com/betterfield/freshpath/internal/control/node"
 )
 
 // The exit codes other than 0.
@@ -33,7 +30,7 @@ const (
 type commands struct {
 	accessFlags
 	Demo       demoCommand       `cmd:"" help:"Start a small cluster, run traffic through a source outage, and check every answer."`
-	Cluster    clusterCommand    `cmd:"" help:"Run a cluster, or its part on this machine, and restart a fleet."`
+	Cluster    clusterCommand    `cmd:"" help:"Run a cluster, or its part on this machine, and restart or upgrade a fleet."`
 	Node       nodeCommand       `cmd:"" help:"Run one node, from a topology file or a seed address."`
 	Status     statusCommand     `cmd:"" help:"Show the fleet by path, region and role, and the cause of any staleness."`
 	Explain    explainCommand    `cmd:"" help:"Show a key's route, the age that each layer added, and why it is refused or degraded."`
@@ -104,12 +101,5 @@ func decodeString(ctx *kong.DecodeContext, target reflect.Value) error {
 	if err == nil {
 		target.SetString(fmt.Sprint(token.Value))
 	}
-	return err
-}
-
-type versionCommand struct{}
-
-func (versionCommand) Run() error {
-	_, err := fmt.Printf("freshpath %s %s %s/%s\n", node.GetVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	return err
 }

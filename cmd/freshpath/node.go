@@ -24,6 +24,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/volatile"
@@ -138,6 +139,9 @@ func (c *nodeCommand) Run(ctx context.Context, access *accessFlags) (err error) 
 	// Once the file has been replaced, the path that the kernel reports can be that of the old one.
 	executable, err := exec.LookPath(os.Args[0])
 	options.AllowsRestart = err == nil
+	options.CheckRestart = func(ctx context.Context, active version.Cluster) error {
+		return checkExecutable(ctx, executable, active)
+	}
 	if err := node.Run(ctx, options); !errors.Is(err, node.ErrRestartRequested) {
 		return err
 	}

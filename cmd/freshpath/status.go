@@ -97,6 +97,7 @@ func printFleet(output io.Writer, fleet *diagnosis.Fleet, statuses []node.Status
 	for _, group := range fleet.ListGroups() {
 		table.printLine("%s\t%s\t%d\t%d\t%d\t%d\t%s", group.Region, group.Role, group.NodeCount, group.CurrentCount, group.LaggingCount, group.SilentCount, group.OldestAge)
 	}
+	table.printVersions(statuses)
 	readyCount := 0
 	for _, status := range statuses {
 		if status.IsReady {

@@ -8,17 +8,20 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
 const (
-	identityFileName      = "node.json"
-	identityFormatVersion = 1
+	identityFileName = "node.json"
+	// identityFormatVersion 2 adds ClusterVersion. The releases without one refuse it.
+	identityFormatVersion = 2
 	maxIdentityBytes      = 4 << 10
 	lockFileName          = "node.lock"
 )
@@ -29,6 +32,8 @@ type identity struct {
 	Name          string        `json:"name"`
 	Role          topology.Role `json:"role"`
 	ClusterID     string        `json:"cluster_id"`
+	// ClusterVersion is the latest under which the node may have written data. It is zero before the node knows one.
+	ClusterVersion version.Cluster `json:"cluster_version"`
 	// IsSecured says that the node has run with an identity.
 	IsSecured bool `json:"is_secured,omitempty"`
 }
@@ -38,11 +43,15 @@ type dataDirectory struct {
 	fileSystem vfs.FS
 	path       string
 	lock       io.Closer
-	identity   identity
+	// mutex orders the changes of identity once the node runs.
+	mutex    sync.Mutex
+	identity identity
 }
 
-// openDataDirectory leaves the identity zero for an empty directory.
-func openDataDirectory(fileSystem vfs.FS, path string) (*dataDirectory, error) {
+// openDataDirectory leaves the identity zero for an empty directory. It refuses data that is outside supported.
+func openDataDirectory(
+	fileSystem vfs.FS, path string, supported version.Range[version.Cluster],
+) (*dataDirectory, error) {
 	if err := atomicfile.CreateDirectory(fileSystem, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
@@ -51,7 +60,7 @@ func openDataDirectory(fileSystem vfs.FS, path string) (*dataDirectory, error) {
 		return nil, fmt.Errorf("lock data directory %s (is another process using it?): %w", path, err)
 	}
 	d := &dataDirectory{fileSystem: fileSystem, path: path, lock: lock}
-	if err := d.loadIdentity(); err != nil {
+	if err := d.loadIdentity(supported); err != nil {
 		d.close()
 		return nil, fmt.Errorf("data directory %s: %w", path, err)
 	}
@@ -60,16 +69,18 @@ func openDataDirectory(fileSystem vfs.FS, path string) (*dataDirectory, error) {
 
 func (d *dataDirectory) close() { _ = d.lock.Close() }
 
-func (d *dataDirectory) loadIdentity() error {
+func (d *dataDirectory) loadIdentity(supported version.Range[version.Cluster]) error {
 	switch err := d.readIdentity(); {
 	case errors.Is(err, fs.ErrNotExist):
 		return d.checkEmpty()
 	case err != nil:
 		return fmt.Errorf("read %s: %w", identityFileName, err)
-	case d.identity.FormatVersion != identityFormatVersion:
+	case d.identity.FormatVersion == 1:
+		d.identity.ClusterVersion = version.Initial
+	case d.identity.FormatVersion != identityFormatVersion && d.identity.ClusterVersion <= supported.Max:
 		return fmt.Errorf("%s has format_version=%d, expected %d", identityFileName, d.identity.FormatVersion, identityFormatVersion)
 	}
-	return nil
+	return version.CheckCluster(supported, identityFileName, d.identity.ClusterVersion)
 }
 
 // claim gives an empty directory to self, and refuses that of another node. A secured directory stays secured.
@@ -82,8 +93,8 @@ func (d *dataDirectory) claim(self topology.Node, isSecured bool) error {
 		return fmt.Errorf("data directory %s belongs to node %s with role %s, not to node %s with role %s", d.path, actual.Name, actual.Role, self.Name, self.Role)
 	case actual.IsSecured && !isSecured:
 		return fmt.Errorf("data directory %s belongs to a secured cluster; pass --identity-dir", d.path)
-	case isSecured && !actual.IsSecured:
-		d.identity.IsSecured = true
+	case isSecured && !actual.IsSecured, actual.FormatVersion < identityFormatVersion:
+		d.identity.IsSecured, d.identity.FormatVersion = isSecured, identityFormatVersion
 		return d.writeIdentity()
 	}
 	return nil
@@ -124,12 +135,27 @@ func (d *dataDirectory) writeIdentity() error {
 	return atomicfile.WriteJSON(d.fileSystem, d.fileSystem.PathJoin(d.path, identityFileName), d.identity)
 }
 
+// saveClusterVersion writes nothing if the directory has next already, so that a restart works on a full disk.
+func (d *dataDirectory) saveClusterVersion(next version.Cluster) (err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if saved := d.identity.ClusterVersion; next > saved {
+		d.identity.ClusterVersion = next
+		if err = d.writeIdentity(); err != nil {
+			d.identity.ClusterVersion = saved
+		}
+	}
+	return err
+}
+
 // bindClusterID gives endpoint the stored cluster ID, or stores the one that it adopts later.
 func (d *dataDirectory) bindClusterID(endpoint *wire.Endpoint) error {
 	if d.identity.ClusterID != "" {
 		return endpoint.AdoptClusterID(d.identity.ClusterID)
 	}
 	endpoint.SaveClusterID = func(clusterID string) error {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
 		d.identity.ClusterID = clusterID
 		return d.writeIdentity()
 	}

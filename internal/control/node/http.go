@@ -84,7 +84,7 @@ func (n *node) newCommonRoutes() *http.ServeMux {
 		document := *n.settings.GetDocument()
 		document.Credentials = document.GetCredentials(n.env.Guard)
 		if caller := n.env.Guard.GetPrincipal(request.Context()); caller.CheckAdmin() != nil || n.env.Guard.CheckTokenIsCurrent(caller) != nil {
-			document.Credentials, document.RevokedNames, document.RevokedHashes = nil, nil, nil
+			document.HideCredentials()
 		}
 		writeJSON(response, &document)
 	}))

@@ -34,6 +34,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/replication/heartbeat"
 	"github.com/betterfield/freshpath/internal/security"
@@ -63,6 +64,10 @@ type Options struct {
 	Join           *Join
 	// AllowsRestart lets an operator end Run with ErrRestartRequested.
 	AllowsRestart bool
+	// CheckRestart, if set, can refuse an operator's restart. It receives the active cluster version.
+	CheckRestart func(context.Context, version.Cluster) error
+	// ClusterVersions default to version.Supported.
+	ClusterVersions version.Range[version.Cluster]
 	// Identity turns on TLS and authentication on every address.
 	Identity *security.Identity
 	// RequiresLoopback refuses to listen on any other address.
@@ -102,6 +107,7 @@ func (o *Options) applyDefaults() {
 	if o.Clock == nil {
 		o.Clock = clock.NewSystem()
 	}
+	o.ClusterVersions = cmp.Or(o.ClusterVersions, version.Supported)
 	o.Network = cmp.Or[wire.Network](o.Network, wire.TCP{})
 	o.FileSystem = cmp.Or(o.FileSystem, vfs.Default)
 	o.VolatileFileSystem = cmp.Or(o.VolatileFileSystem, vfs.Default)
@@ -121,8 +127,9 @@ type node struct {
 	// startID differs between two runs.
 	startID string
 	// ctx ends after the caller's does, or when a task fails.
-	ctx   context.Context
-	tasks *errgroup.Group
+	ctx           context.Context
+	tasks         *errgroup.Group
+	versionKeeper *versionKeeper
 	// cacheHTTP is nil in any other role.
 	cacheHTTP *httpapi.Server
 	// started is nil until the role is constructed.
@@ -139,7 +146,7 @@ var ErrAborted = errors.New("the node was aborted")
 func Run(ctx context.Context, options Options) error {
 	options.applyDefaults()
 	ctx = security.WithAccess(ctx, options.Identity.GetAccess())
-	directory, err := openDataDirectory(options.FileSystem, options.DataDirectory)
+	directory, err := openDataDirectory(options.FileSystem, options.DataDirectory, options.ClusterVersions)
 	if err != nil {
 		return err
 	}
@@ -159,6 +166,7 @@ func Run(ctx context.Context, options Options) error {
 		}
 		cancel()
 	})()
+	n.tasks.Go(func() error { return n.versionKeeper.run(n.ctx) })
 	n.tasks.Go(n.start)
 	if err := n.tasks.Wait(); err != nil && ctx.Err() == nil {
 		if options.AllowsRestart && errors.Is(err, consensus.ErrRestartRequired) {
@@ -185,6 +193,9 @@ func newNode(ctx context.Context, options Options, directory *dataDirectory) (*n
 	if err := directory.bindClusterID(n.env.Endpoint); err != nil {
 		return nil, err
 	}
+	if n.versionKeeper, err = newVersionKeeper(n.env, directory, options.ClusterVersions); err != nil {
+		return nil, err
+	}
 	n.env.Endpoint.GetObservation = n.getObservation
 	var forcedTopology *topology.Map
 	if options.ForcesTopology {
@@ -200,6 +211,7 @@ func newNode(ctx context.Context, options Options, directory *dataDirectory) (*n
 
 func newEnvironment(options Options, self topology.Node) *environment.Environment {
 	endpoint := &wire.Endpoint{Network: options.Network, Self: self, TLSConfig: options.Identity.GetAccess().TLSConfig}
+	endpoint.Logger = options.Logger.With("node", self.Name)
 	server, guard := wire.NewServer(endpoint), security.NewGuard(options.Identity, options.Metrics)
 	if guard != nil {
 		server.Guard = guard
@@ -212,7 +224,7 @@ func newEnvironment(options Options, self topology.Node) *environment.Environmen
 		FileSourceNames: listSourceNames(options.Topology),
 		SettingsVersion: watch.NewValue(freshness.SettingsVersion{}),
 		InjectedLag:     watch.NewValue(time.Duration(0)),
-		Logger:          options.Logger.With("node", self.Name), Metrics: options.Metrics,
+		Logger:          endpoint.Logger, Metrics: options.Metrics,
 	}
 }
 
@@ -244,6 +256,9 @@ func (n *node) start() error {
 		return err
 	}
 	n.settings.Refresh(n.ctx)
+	if err := n.versionKeeper.unsupported.Load(); err != nil {
+		return err
+	}
 	if err := n.startRole(); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/role/source"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -42,7 +43,9 @@ type Join struct {
 // findSelf returns the node's entry and, unless it starts from its files, the cluster's settings.
 func findSelf(ctx context.Context, options *Options, directory *dataDirectory) (topology.Node, *settings.Document, error) {
 	stored, err := settings.ReadFile(options.FileSystem, options.DataDirectory)
-	if err != nil {
+	if errors.Is(err, version.ErrUnsupported) {
+		return topology.Node{}, nil, err
+	} else if err != nil {
 		options.Logger.Error("ignoring the saved settings, which the cluster will send again", "error", err)
 	}
 	if options.Join == nil {
@@ -92,7 +95,8 @@ func joinCluster(ctx context.Context, options *Options, clusterID string) (*sett
 	for attempt := 0; ; attempt++ {
 		seed := join.Seeds[attempt%len(join.Seeds)]
 		document, err := joinThroughSeed(ctx, options, seed, clusterID)
-		if err == nil || errors.Is(err, settings.ErrRefused) || errors.Is(err, wire.ErrClusterMismatch) {
+		if err == nil || errors.Is(err, settings.ErrRefused) || errors.Is(err, wire.ErrClusterMismatch) ||
+			errors.Is(err, version.ErrUnsupported) {
 			return document, err
 		}
 		options.Logger.Warn("cannot join yet; a seed is the http_address of a running node", "seed", seed, "error", err)
@@ -111,6 +115,9 @@ func joinThroughSeed(ctx context.Context, options *Options, seed, clusterID stri
 		}
 	}
 	document, err := FetchSettings(ctx, seed)
+	if err == nil {
+		err = version.CheckCluster(options.ClusterVersions, "the cluster", document.GetClusterVersion())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -134,17 +141,26 @@ func (n *node) startSettings() {
 		n.startTask(n.settings.Verify)
 	}
 	if n.options.AllowsRestart {
-		service.Restart = func() {
-			n.tasks.Go(func() error {
-				n.handOver()
-				return ErrRestartRequested
-			})
-		}
+		service.Restart = n.restart
 	}
 	service.Register()
 	n.startTask(service.Follow)
 	n.startTask(service.Recover)
 	n.startTask(n.completeJoin)
+}
+
+// restart is settings.Service.Restart.
+func (n *node) restart(ctx context.Context) error {
+	if check := n.options.CheckRestart; check != nil {
+		if err := check(ctx, n.env.Endpoint.ClusterVersion.GetActive()); err != nil {
+			return err
+		}
+	}
+	n.tasks.Go(func() error {
+		n.handOver()
+		return ErrRestartRequested
+	})
+	return nil
 }
 
 // completeJoin activates the node whenever it is joining and has caught up, and removes the one that it replaces.

@@ -17,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 )
 
 // The values of Status.State that are no topology.State.
@@ -41,6 +42,9 @@ type Status struct {
 	IsReady         bool   `json:"is_ready"`
 	ClusterID       string `json:"cluster_id"`
 	Version         string `json:"version"`
+	// ClusterVersion is the active one, or zero before the node knows it.
+	ClusterVersion           version.Cluster                `json:"cluster_version"`
+	SupportedClusterVersions version.Range[version.Cluster] `json:"supported_cluster_versions"`
 	// State is "active", "joining", "drained", or "unlisted" for a node that the topology does not have.
 	State string `json:"state"`
 	// Versions are those of the settings that the node serves with, or zeros while it has none from the
@@ -127,6 +131,7 @@ func (n *node) getStatus() Status {
 		Name: self.Name, Role: self.Role, Region: self.Region, Slots: self.Slots.String(),
 		AppliedIndex: uint64(role.AppliedIndex), IsReady: role.IsReady, IsStoreClosed: role.IsStoreClosed, Details: role.Details,
 		ClusterID: n.env.Endpoint.GetClusterID(), Version: GetVersion(), OmittedNodes: n.settings.ListOmittedNodes(),
+		ClusterVersion: n.env.Endpoint.ClusterVersion.GetActive(), SupportedClusterVersions: n.options.ClusterVersions,
 		WallTime: n.env.Clock.ReadWallTime().UTC(), UptimeSeconds: int64(time.Since(n.startedAt).Seconds()),
 	}
 	if self.Role == topology.RoleCache && status.IsReady && n.env.Config.Load().Restore.IsRunning {

@@ -127,6 +127,9 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 			next, err = change.applyCredentials(next, guard, caller)
 		}
 	}
+	if err == nil {
+		next, err = a.raiseClusterVersion(ctx, change, next)
+	}
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,11 @@ type Change struct {
 	// IsForced accepts a configuration that breaks clients or sessions, and a topology that interrupts
 	// views or leaves a region without caches. It never accepts a risk to the source.
 	IsForced bool `json:"is_forced,omitempty"`
+	// FinalizesVersion raises the cluster version to the newest that a node supports, if all do.
+	FinalizesVersion bool `json:"finalizes_version,omitempty"`
+
+	// survey is set by the leader, for FinalizesVersion.
+	survey versionSurvey
 }
 
 func (c *Change) isEmpty() bool { return reflect.ValueOf(*c).IsZero() }

@@ -13,6 +13,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -60,7 +61,7 @@ func SubmitChange(ctx context.Context, network wire.Network, placement *topology
 			roundFailures = append(roundFailures, fmt.Errorf("%s: %w", member.Name, err))
 		}
 		for _, failure := range roundFailures {
-			if errors.Is(failure, wire.ErrUnauthorized) {
+			if errors.Is(failure, wire.ErrUnauthorized) || errors.Is(failure, version.ErrUnsupported) {
 				return nil, failure
 			}
 		}
@@ -105,7 +106,7 @@ func RequestRestart(ctx context.Context, network wire.Network, node topology.Nod
 		return err
 	}
 	defer caller.Close()
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
 	_, err = caller.Call(ctx, methodRestart, nil)
 	if refusal, isRefused := errors.AsType[wire.RemoteError](err); isRefused {

@@ -1,5 +1,5 @@
-// Package settings is the control plane: one Document with the configuration, the topology and the
-// credentials, which the source stores as a row, and which every node keeps on its disk.
+// Package settings is the control plane: one Document with the configuration, the topology, the credentials
+// and the cluster version, which the source stores as a row, and which every node keeps on its disk.
 //
 // The leader applies each Change with a version condition. Source members read the row, head replicas
 // watch a source member, and all other nodes watch a head, so the source's load does not grow with

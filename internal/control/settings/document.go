@@ -12,13 +12,15 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 	"github.com/betterfield/freshpath/internal/security"
 )
 
 const formatVersion = 1
 
-// Document is the settings of a cluster. Its three parts have separate versions. It is immutable.
+// Document is the settings of a cluster. Its four parts have separate versions. It is immutable.
 type Document struct {
 	FormatVersion int `json:"format_version"`
 	// ConfigVersion is zero in a provisional Document, which a node has built from its own files.
@@ -40,18 +42,26 @@ type Document struct {
 	// RevokedNames and RevokedHashes, which are of tokens, share CredentialsVersion.
 	RevokedNames  []string `json:"revoked_names,omitempty"`
 	RevokedHashes []string `json:"revoked_hashes,omitempty"`
+	// ClusterVersion is the version of its own part. It is zero for version.Initial.
+	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
+	// ClusterVersionIndex is a commit index from just before the commit that has stored ClusterVersion.
+	ClusterVersionIndex freshness.CommitIndex `json:"cluster_version_index,omitempty"`
+
+	unknownFields []unknownField
 }
 
 // Versions identify the parts of a Document.
 type Versions struct {
-	Config      uint64 `json:"config_version"`
-	Topology    uint64 `json:"topology_version"`
-	Credentials uint64 `json:"credentials_version"`
+	Config      uint64          `json:"config_version"`
+	Topology    uint64          `json:"topology_version"`
+	Credentials uint64          `json:"credentials_version"`
+	Cluster     version.Cluster `json:"stored_cluster_version,omitempty"`
 }
 
 // Covers reports whether no part of v is older than that of other.
 func (v Versions) Covers(other Versions) bool {
-	return v.Config >= other.Config && v.Topology >= other.Topology && v.Credentials >= other.Credentials
+	return v.Config >= other.Config && v.Topology >= other.Topology && v.Credentials >= other.Credentials &&
+		v.Cluster >= other.Cluster
 }
 
 // Describe omits the version of credentials that have never changed.
@@ -75,7 +85,9 @@ func (d *Document) GetVersions() Versions {
 	if d.IsProvisional() {
 		return Versions{}
 	}
-	return Versions{Config: d.ConfigVersion, Topology: d.Topology.Version, Credentials: d.CredentialsVersion}
+	return Versions{
+		Config: d.ConfigVersion, Topology: d.Topology.Version, Credentials: d.CredentialsVersion, Cluster: d.ClusterVersion,
+	}
 }
 
 // mergeNewer returns d with each part that is newer in other, or d itself if there is none.
@@ -96,6 +108,10 @@ func (d *Document) mergeNewer(other *Document) *Document {
 		merged.CredentialsVersion, merged.Credentials, merged.RevokedNames = other.CredentialsVersion, other.Credentials, other.RevokedNames
 		merged.RevokedHashes = other.RevokedHashes
 	}
+	if offered.Cluster > own.Cluster {
+		merged.ClusterVersion, merged.ClusterVersionIndex = other.ClusterVersion, other.ClusterVersionIndex
+	}
+	merged.unknownFields = d.mergeUnknownFields(other)
 	return &merged
 }
 
@@ -106,7 +122,11 @@ func ReadDocument(input io.Reader) (*Document, error) {
 	if err == nil {
 		err = json.Unmarshal(content, document)
 	}
+	// A later format can have caused err, and ClusterVersion is decoded nonetheless.
+	versionErr := version.CheckCluster(version.Supported, "the cluster", document.ClusterVersion)
 	switch {
+	case document.FormatVersion > formatVersion && versionErr != nil:
+		return nil, versionErr
 	case err != nil:
 		return nil, fmt.Errorf("decode settings: %w", err)
 	case document.FormatVersion != formatVersion:

@@ -42,7 +42,10 @@ func (s *Store) raiseEvidenceLocked(versions Versions) {
 	env, next := s.env, evidence{ClusterID: s.env.Endpoint.GetClusterID(), Name: s.env.Self.Name, Versions: versions, PendingHashes: s.getPendingRevocations()}
 	if s.hasEvidenceLocked() {
 		known := s.evidence.Versions
-		next.Versions = Versions{max(known.Config, versions.Config), max(known.Topology, versions.Topology), max(known.Credentials, versions.Credentials)}
+		next.Versions = Versions{
+			max(known.Config, versions.Config), max(known.Topology, versions.Topology),
+			max(known.Credentials, versions.Credentials), max(known.Cluster, versions.Cluster),
+		}
 		next.PendingHashes = s.saved.Load().listUnrevoked(slices.Concat(next.PendingHashes, s.evidence.PendingHashes))
 	} else if env.AwaitsSettings.Load() {
 		return

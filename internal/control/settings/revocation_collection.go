@@ -104,6 +104,18 @@ func newCollectionCalls() *collectionCalls {
 	return &collectionCalls{slots: semaphore.NewWeighted(int64(slotCount)), startRate: rate.NewLimiter(collectionCallsPerSecond, collectionCallBurst)}
 }
 
+// acquireSlot waits until a call may start, and reports false if ctx ends first. The caller releases one of slots.
+func (c *collectionCalls) acquireSlot(ctx context.Context) bool {
+	if c.slots.Acquire(ctx, 1) != nil {
+		return false
+	}
+	isAcquired := watch.Sleep(ctx, c.startRate.Reserve().Delay())
+	if !isAcquired {
+		c.slots.Release(1)
+	}
+	return isAcquired
+}
+
 // collectionResult is the outcome of a call that began after the start of each collection up to lastCollectionID.
 type collectionResult struct {
 	lastCollectionID uint64
@@ -123,13 +135,10 @@ func (s *Store) collectFromNode(ctx context.Context, node topology.Node, collect
 
 // fetchRevocations returns the zero value if ctx ends first, so that the other collections repeat the call.
 func (s *Store) fetchRevocations(ctx context.Context, node topology.Node) collectionResult {
-	if s.collectionCalls.slots.Acquire(ctx, 1) != nil {
+	if !s.collectionCalls.acquireSlot(ctx) {
 		return collectionResult{}
 	}
 	defer s.collectionCalls.slots.Release(1)
-	if !watch.Sleep(ctx, s.collectionCalls.startRate.Reserve().Delay()) {
-		return collectionResult{}
-	}
 	lastCollectionID := s.collectionCalls.lastCollectionID.Load()
 	deadline := time.Now().Add(CollectionTimeout)
 	callCtx, cancel := context.WithDeadline(ctx, deadline)

@@ -46,8 +46,8 @@ type Service struct {
 	IsCurrent func() bool
 	// Authority is nil except on a source member.
 	Authority *Authority
-	// Restart makes the process start again. It is nil if the process cannot.
-	Restart func()
+	// Restart makes the process start again, or returns why it must not. It is nil if the process cannot.
+	Restart func(context.Context) error
 
 	newerPeers       chan topology.Node
 	overtakenCallers overtakenCallers
@@ -103,8 +103,7 @@ func (s *Service) serveCall(ctx context.Context, caller wire.Hello, dialedVersio
 	case call.Method == methodChange && s.Authority != nil:
 		return s.serveChange(ctx, dialedVersion, call.Payload)
 	case call.Method == methodRestart && s.Restart != nil:
-		s.Restart()
-		return nil, nil
+		return nil, s.Restart(ctx)
 	}
 	return nil, wire.ErrUnknownMethod
 }
@@ -170,6 +169,10 @@ func (s *Service) serveChange(ctx context.Context, dialedVersion freshness.Commi
 	if err := json.Unmarshal(payload, &change); err != nil {
 		return nil, fmt.Errorf("decode the change: %w", err)
 	}
+	// A joining node of a later release may add fields, but no part of an operator's change may be left out.
+	if err := decodeStrictly(payload, new(Change)); err != nil && change.Join == nil && change.Joined == "" {
+		return nil, fmt.Errorf("node=%s is too old for this change: %w", s.Store.env.Self.Name, err)
+	}
 	env := s.Store.env
 	caller := env.Guard.GetPrincipal(ctx)
 	var partial *partialCollection
@@ -181,6 +184,12 @@ func (s *Service) serveChange(ctx context.Context, dialedVersion freshness.Commi
 		if partial, err = s.Store.verifyAdmin(ctx, s.overtakenCallers.findCollection(caller, env.Clock.Now())); err != nil {
 			return nil, err
 		}
+	}
+	if change.FinalizesVersion {
+		if leadership, _ := s.Authority.database.WatchLeadership(); !leadership.IsLeader {
+			return nil, nil
+		}
+		change.survey = s.Store.surveyVersions(ctx, finalizeSurveyTimeout)
 	}
 	switch err := s.Authority.applyChange(ctx, &change, dialedVersion); {
 	case errors.Is(err, errOvertaken):

@@ -126,6 +126,9 @@ func (s *Store) adopt(offered *Document, isAuthoritative bool) error {
 	if next == previous.Document {
 		return nil
 	}
+	if err := s.env.Endpoint.ClusterVersion.Activate("the cluster", next.GetClusterVersion()); err != nil {
+		return err
+	}
 	next = keepRevocations(previous.Document, next)
 	if s.forcedTopology != nil && s.forcedTopology.Version > next.Topology.Version {
 		next.Topology = s.forcedTopology

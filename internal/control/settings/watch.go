@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/codec"
+	"github.com/betterfield/freshpath/internal/protocol/version"
 )
 
 // watchRequest is that of methodWatch. It describes the caller's Document.
@@ -18,14 +19,18 @@ type watchRequest struct {
 
 func (r watchRequest) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, r.known.Config), r.known.Topology), r.known.Credentials)
+	buffer = codec.AppendUint(buffer, r.known.Cluster)
 	return appendHashes(codec.AppendBool(codec.AppendUint(buffer, r.digest), r.waits), r.pendingHashes)
 }
 
 func decodeWatchRequest(payload []byte) (watchRequest, error) {
 	decoder := codec.NewDecoder(payload)
 	request := watchRequest{
-		known: Versions{Config: decoder.ReadUint(), Topology: decoder.ReadUint(), Credentials: decoder.ReadUint()}, digest: decoder.ReadUint(), waits: decoder.ReadBool(),
-		pendingHashes: readHashes(&decoder),
+		known: Versions{
+			Config: decoder.ReadUint(), Topology: decoder.ReadUint(), Credentials: decoder.ReadUint(),
+			Cluster: version.Cluster(decoder.ReadUint()),
+		},
+		digest: decoder.ReadUint(), waits: decoder.ReadBool(), pendingHashes: readHashes(&decoder),
 	}
 	return request, decoder.Finish()
 }

@@ -1,0 +1,30 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/betterfield/freshpath/internal/control/settings"
+)
+
+// FinalizeVersion stores the newest cluster version of the nodes' binaries, and waits until every node has saved it.
+func (f *Fleet) FinalizeVersion(ctx context.Context) error {
+	previous := f.Document.GetClusterVersion()
+	document, err := f.submitChange(ctx, settings.Change{FinalizesVersion: true})
+	if err != nil {
+		return err
+	}
+	f.Document = document
+	if stored := document.GetClusterVersion(); stored == previous {
+		f.printLine("the cluster already has version %d, and no running node supports a later one", stored)
+	} else {
+		f.printLine("stored cluster version %d after commit index %d; older binaries can no longer run",
+			stored, document.ClusterVersionIndex)
+	}
+	if pendingNodes := WaitForConfirmation(ctx, document, f.Timeout); len(pendingNodes) > 0 {
+		return fmt.Errorf("%w; these adopt the version once they reach the cluster:\n%s",
+			ErrUnconfirmed, formatPendingNodes(pendingNodes))
+	}
+	f.printLine("all %d nodes have confirmed", len(document.Topology.ListAllNodes()))
+	return nil
+}
