@@ -80,7 +80,8 @@ func (s *Session) commitRequest(ctx context.Context, request *commit.Request) (i
 	routes, affectedPaths := s.client.router.GetRoutes(), make([]string, 0, 8)
 	// A restore also writes tables that no path lists, and its end raises the floor of every read.
 	for i := 0; i < len(request.Writes) && !request.IsRestore(); i++ {
-		table, err := s.client.router.ResolveTable(ctx, request.Writes[i].Key)
+		key, _ := commit.CutMarkerKey(request.Writes[i].Key)
+		table, err := s.client.router.ResolveTable(ctx, key)
 		if err != nil {
 			return 0, false, err
 		}
@@ -93,7 +94,7 @@ func (s *Session) commitRequest(ctx context.Context, request *commit.Request) (i
 		s.floors.CoverMovedTables(routes, result.Index)
 		return uint64(result.Index), true, nil
 	case commit.OutcomeConflict:
-		return 0, true, s.recordConflict(ctx, request, &result)
+		return 0, true, s.recordConflict(ctx, &result)
 	case commit.OutcomeInvalid:
 		if result.Code == commit.CodeUnauthorized {
 			return 0, false, fmt.Errorf("freshpath: %w: %s", ErrUnauthorized, result.Reason)
@@ -106,11 +107,11 @@ func (s *Session) commitRequest(ctx context.Context, request *commit.Request) (i
 	}
 }
 
-func (s *Session) recordConflict(ctx context.Context, request *commit.Request, result *commit.Result) error {
+func (s *Session) recordConflict(ctx context.Context, result *commit.Result) error {
 	conflictError := &ConflictError{}
 	for _, condition := range result.Conflicts {
 		conflictError.Conflicts = append(conflictError.Conflicts, Conflict{Key: string(condition.Key), Version: uint64(condition.Version)})
-		if request.IsRestore() {
+		if _, isMarker := commit.CutMarkerKey(condition.Key); isMarker {
 			continue
 		}
 		routes := s.client.router.GetRoutes()

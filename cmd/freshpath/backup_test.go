@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/rowfile"
@@ -63,7 +62,7 @@ func TestBackupHoldsRowsOfUnlistedTables(t *testing.T) {
 	fileName := filepath.Join(t.TempDir(), "backup")
 	original.requireSuccess("backup --timeout 1m " + fileName)
 
-	restored, _ := startDataCluster(t, 1, "")
+	restored := startUninitializedCluster(t, localcluster.Options{})
 	restored.requireSuccess("restore --timeout 1m " + fileName)
 	restored.requireSuccess("config apply --timeout 1m " + writeFile(t, dataConfig))
 	require.Equal(t, map[string]string{"price:a": "2", "shelf:a": "1"}, restored.exportRows(rowfile.FormatCSV, ""))
@@ -72,81 +71,18 @@ func TestBackupHoldsRowsOfUnlistedTables(t *testing.T) {
 func TestRestoreKeepsAConfigurationThatIsAppliedAfterItsStart(t *testing.T) {
 	t.Parallel()
 	original, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
-	original.requireSuccess("set shelf:a 1")
-	fileName := filepath.Join(t.TempDir(), "backup")
-	original.requireSuccess("backup --timeout 1m " + fileName)
-
-	restored, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
-	// Without the source, the command gets no further than its verification.
-	restored.requireSuccess("fault kill source")
-	command := restored.startUntilProgress("restore --keep-config --timeout 2m "+fileName, "verified")
-	require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
-	restored.requireSuccess("fault restart source")
-	restored.requireSuccess("config apply --timeout 1m " + writeFile(t, dataConfig+"# later\n"))
-	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
-	require.NoError(t, command.Wait())
-	require.Contains(t, restored.requireSuccess("config show --yaml"), "# later")
-}
-
-func TestClusterWithPlaceholderPathRefusesClientsUntilItIsRestored(t *testing.T) {
-	t.Parallel()
-	original, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
-	original.requireSuccess("set price:a 349")
-	fileName := filepath.Join(t.TempDir(), "backup")
-	original.requireSuccess("backup --timeout 1m " + fileName)
-
-	restored, client := startDataCluster(t, 1, writeFile(t, "paths: {placeholder: {tables: [placeholder], budget: 1s, policy: refuse}}"))
-	restored.requireFailure("get price:a", "no path")
-	restored.requireFailure("set price:a 1", "no path")
-	session := client.NewSession()
-	_, err := session.Get(t.Context(), "price:a")
-	require.ErrorContains(t, err, "no path")
-
-	restored.requireSuccess("restore --timeout 1m " + fileName)
-	require.Contains(t, restored.requireSuccess("get price:a"), "349")
-	poller.WaitUntil(t, "the client that connected before the restore read the row", func() bool {
-		result, err := session.Get(t.Context(), "price:a")
-		return err == nil && string(result.Value) == "349"
-	})
-}
-
-func TestRestoreRunsAgainAfterTheSourceIsRolledBack(t *testing.T) {
-	t.Parallel()
-	original, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
-	arguments, expected := writeShelves(t, 3000)
+	arguments, _ := writeShelves(t, 60)
 	original.requireSuccess("import " + arguments)
 	fileName := filepath.Join(t.TempDir(), "backup")
 	original.requireSuccess("backup --timeout 1m " + fileName)
 
-	for name, hasBegun := range map[string]bool{"before the restore": false, "during the restore": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
-			if hasBegun {
-				c.killAfterProgress("restore --rate 20 "+fileName, "restored")
-			}
-			dataDirectory, copyDirectory := filepath.Join(c.directory, "source-r1-0"), t.TempDir()
-			c.requireSuccess("fault kill source")
-			require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
-			c.requireSuccess("fault restart source")
-			c.requireSuccess("restore --timeout 1m " + fileName)
-
-			c.requireSuccess("fault kill source")
-			require.NoError(t, os.RemoveAll(dataDirectory))
-			require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
-			c.requireSuccess("fault restart source")
-			poller.WaitUntil(t, "the member accepted the declaration", func() bool {
-				_, exitCode := c.runCommand("source declare-lost source-r1-0 --accept-data-loss")
-				return exitCode == 0
-			})
-			if hasBegun {
-				poller.WaitUntil(t, "the cache hid the partial restore", func() bool { return c.fetchStatus("cache-r1-0").DescribeWait() == config.RestoringReason })
-			}
-			c.requireSuccess("restore --timeout 1m " + fileName)
-			require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
-			c.requireSuccess("set price:a 1")
-		})
-	}
+	restored := startUninitializedCluster(t, localcluster.Options{ConfigFile: writeFile(t, dataConfig)})
+	command := restored.startUntilProgress("restore --keep-config --rate 20 --timeout 2m "+fileName, "restored")
+	require.NoError(t, command.Process.Signal(syscall.SIGSTOP))
+	restored.requireSuccess("config apply --timeout 1m " + writeFile(t, dataConfig+"# later\n"))
+	require.NoError(t, command.Process.Signal(syscall.SIGCONT))
+	require.NoError(t, command.Wait())
+	require.Contains(t, restored.requireSuccess("config show --yaml"), "# later")
 }
 
 func TestStaleExportTakesTheRowsOfAWaitingMember(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
@@ -32,7 +33,8 @@ type clusterUpCommand struct {
 	BasePort   int    `default:"7001" help:"First port; 0 finds free ones."`
 	Faults     bool   `help:"Allow 'freshpath fault'."`
 	Secure     bool   `help:"Require TLS and credentials, with the files in D/security. D then stays secured."`
-	ManualInit bool   `help:"Leave 'source init' and 'source resume' to the operator, so that a source of one or two members can grow."`
+	ManualInit bool   `help:"Leave 'source init' and 'source resume' to the operator, so that a source of one or two members can grow." xor:"init"`
+	Restore    string `help:"Start a new cluster from this backup, with its configuration unless --config is set." placeholder:"FILE" xor:"init"`
 	shapeFlags
 	postgresFlag
 	RoundTrips   []time.Duration `help:"Round-trip times to add between the regions r1-r2, r1-r3, r2-r3, ..., such as 30ms,60ms,80ms." placeholder:"DURATION"`
@@ -42,7 +44,17 @@ type clusterUpCommand struct {
 
 func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	startedAt := time.Now()
+	var restore *localcluster.Restore
+	if c.Restore != "" {
+		run, err := c.verifyBackup(ctx)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = run.input.Close() }()
+		restore = &localcluster.Restore{SystemRows: run.state.ListSystemRows(), Finish: run.finishOnce}
+	}
 	cluster, err := localcluster.Start(ctx, localcluster.Options{
+		Restore:   restore,
 		Directory: c.Dir, Shape: c.getShape(), BasePort: c.BasePort, ConfigFile: c.Config, IsManualInit: c.ManualInit,
 		IsSecure: c.Secure, IdentityDirectory: access.IdentityDir, AllowsFaults: c.Faults, RoundTrips: c.RoundTrips, ReadyTimeout: c.ReadyTimeout,
 		NodeArguments: c.formatArguments(), NodeEnvironment: c.formatEnvironment(), Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
@@ -56,7 +68,7 @@ func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	manifest := cluster.GetManifest()
 	cache := cluster.GetEntryNode()
 	if cluster.IsRestoring() {
-		fmt.Printf("%d nodes run, but refuse clients until `freshpath restore FILE --dir %s` has finished the interrupted restore.\n", len(manifest.Nodes), c.Dir)
+		fmt.Printf("%d nodes run, but refuse clients until `freshpath restore FILE --dir %s` has finished.\n", len(manifest.Nodes), c.Dir)
 	} else {
 		fmt.Printf("%d nodes are ready after %.1fs. Ctrl-C stops them.\n", len(manifest.Nodes), time.Since(startedAt).Seconds())
 	}
@@ -71,6 +83,16 @@ func (c *clusterUpCommand) Run(ctx context.Context, access *accessFlags) error {
 	fmt.Printf("  logs            %s\n", filepath.Dir(manifest.Nodes[0].LogFile))
 	<-ctx.Done()
 	return nil
+}
+
+// verifyBackup returns a run without a rate limit, because no client can use the cluster meanwhile.
+func (c *clusterUpCommand) verifyBackup(ctx context.Context) (*restoreRun, error) {
+	command := &restoreCommand{File: c.Restore, KeepConfig: c.Config != "", Timeout: c.ReadyTimeout}
+	cfg, err := config.Load(c.Config)
+	if err != nil {
+		return nil, err
+	}
+	return command.verifyBackup(ctx, cfg)
 }
 
 type clusterHostCommand struct {

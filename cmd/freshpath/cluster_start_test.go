@@ -6,12 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
-	"github.com/betterfield/freshpath/internal/control/backup"
 	"github.com/betterfield/freshpath/internal/control/localcluster"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-	"github.com/betterfield/freshpath/internal/protocol/topology"
 )
 
 func TestClusterStartsWithAViewThatNeedsARepair(t *testing.T) {
@@ -45,17 +40,4 @@ views:
 			cluster.requireFailure("get brands:all", "refused")
 		})
 	}
-}
-
-func TestClusterStartsAfterARestoreHasOnlyStoppedCommits(t *testing.T) {
-	t.Parallel()
-	options := localcluster.Options{Directory: t.TempDir(), Shape: smallShape}
-	cluster := startCluster(t, options)
-	state := backup.RestoreState{ClusterID: "other", AsOf: 1, FirstIndex: 1000, RunID: "interrupted"}
-	_, err := backup.StoreRestoreState(t.Context(), cluster.fetchTopology().ListHolders(topology.RoleSource, keyspace.AllSlots), state, time.Minute)
-	require.NoError(t, err)
-	cluster.Stop()
-
-	options.ReadyTimeout = time.Minute
-	startCluster(t, options).requireFailure("set price:a 1", "a restore from a backup has not finished")
 }

@@ -95,8 +95,7 @@ func TestReleasedDataOpens(t *testing.T) {
 			require.Equal(t, expectedStores, listStores(), "a member's store was replaced by a snapshot")
 
 			if hasSettings {
-				restored := startSecuredCluster(t, smallShape)
-				restored.requireAllowed(t, restored.adminToken, "restore "+filepath.Join(directory, "rows.backup"))
+				restored := restoreSecuredCluster(t, filepath.Join(directory, "rows.backup"))
 				requireReleasedRows(t, restored.dialSession(t, restored.adminToken))
 			}
 		})

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"net/http"
 	"os"
@@ -20,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/rowfile"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/testing/testcluster"
 )
 
 // dataConfig has budgets that a slow machine keeps, and a table that the default configuration lacks.
@@ -33,6 +35,22 @@ func startDataCluster(t *testing.T, sourceCount int, configFile string) (*testCl
 	shape := localcluster.Shape{Sources: sourceCount, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}
 	c := startCluster(t, localcluster.Options{Shape: shape, ConfigFile: configFile})
 	return c, c.dialCaches()
+}
+
+// startUninitializedCluster starts the nodes as `cluster host` does. options.Shape defaults to the smallest.
+func startUninitializedCluster(t *testing.T, options localcluster.Options) *testCluster {
+	options.Shape = cmp.Or(options.Shape, testcluster.SmallestShape)
+	options.BasePort = findBasePort(t, options.Shape.CountPorts())
+	placement, err := localcluster.PlanTopology(options.Shape, options.BasePort)
+	require.NoError(t, err)
+	topologyFile := writeFile(t, string(config.FormatTopology(placement)))
+	options.Host = &localcluster.Host{TopologyFile: topologyFile, Name: "127.0.0.1"}
+	c := startCluster(t, options)
+	poller.WaitUntil(t, "the source waited for its initialization", func() bool {
+		output, _ := c.runCommand("status")
+		return strings.Contains(output, "source init")
+	})
+	return c
 }
 
 func (c *testCluster) dialCaches() *freshpath.Client {
@@ -176,10 +194,11 @@ func TestOverlappingRestoreUndoesNoDelete(t *testing.T) {
 	original.requireSuccess("import " + arguments)
 	original.requireSuccess("backup --timeout 1m " + fileName)
 
-	restored, client := startDataCluster(t, 1, "")
+	restored := startUninitializedCluster(t, localcluster.Options{})
 	first := restored.waitForProgress("restore --timeout 1m --rate 20 "+fileName, "restored")
 	require.NoError(t, first.Process.Signal(syscall.SIGSTOP))
 	restored.requireSuccess("restore --timeout 1m " + fileName)
+	client := restored.dialCaches()
 	retryUntilSuccess(t, func() error {
 		_, err := client.NewSession().Commit(t.Context(), freshpath.Delete("shelf:99"))
 		return err
@@ -199,7 +218,7 @@ func TestBackupAndRestore(t *testing.T) {
 	require.NoError(t, err)
 	expected["price:a"] = "199"
 	require.Contains(t, original.requireSuccess("backup --timeout 1m "+fileName), "saved 3001 rows")
-	original.requireFailure("restore "+fileName, "the backup is of this cluster")
+	original.requireFailure("restore "+fileName, "the source is already initialized")
 	lostVersion, err := originalSession.Commit(t.Context(), freshpath.Set("price:a", []byte("249")))
 	require.NoError(t, err)
 
@@ -208,21 +227,18 @@ func TestBackupAndRestore(t *testing.T) {
 	original.requireFailure("backup --timeout 0s "+fileName, "--allow-stale")
 	require.Len(t, original.exportRows(rowfile.FormatCSV, "--allow-stale"), len(expected))
 
-	restored, client := startDataCluster(t, 3, "")
+	shape := testcluster.SmallestShape
+	shape.Sources = 3
+	restored := startUninitializedCluster(t, localcluster.Options{Shape: shape})
 	content, err := os.ReadFile(fileName)
 	require.NoError(t, err)
 	restored.requireFailure("restore "+writeFile(t, string(content[:len(content)-9])), "truncated")
 	restored.requireFailure("restore --keep-config "+fileName, `unknown table "shelf"`)
 	restored.requireFailure("restore --first-index 1 "+fileName, "must be above")
-	retryUntilSuccess(t, func() error {
-		_, err := client.NewSession().Commit(t.Context(), freshpath.Set("price:other", nil))
-		return err
-	})
-	restored.requireFailure("restore "+fileName, "not empty")
-	_, err = client.NewSession().Commit(t.Context(), freshpath.Delete("price:other"))
-	require.NoError(t, err)
+	require.Contains(t, restored.requireSuccess("status"), "source init", "a refused restore has initialized the source")
 
 	restored.killAfterProgress("restore --rate 20 "+fileName, "restored")
+	client := restored.dialCaches()
 	restored.requireSuccess("fault restart leader --wipe")
 	for _, key := range []string{"shelf:999", "card:a"} {
 		_, err = client.NewSession().Get(t.Context(), key)
@@ -270,7 +286,6 @@ func TestDataCommandsOnSecuredCluster(t *testing.T) {
 	c.requireRefused(t, feedToken, "restore "+fileName, "no admin access")
 	c.Stop()
 
-	restored := startSecuredCluster(t, smallShape)
-	restored.requireAllowed(t, restored.adminToken, "restore "+fileName)
+	restored := restoreSecuredCluster(t, fileName)
 	require.Regexp(t, `^\{"key":"price:a","value":"1","version":\d{16}\}\n$`, restored.requireAllowed(t, restored.adminToken, "export --timeout 1m --format jsonl -"))
 }

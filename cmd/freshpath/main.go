@@ -40,7 +40,7 @@ type commands struct {
 	Import     importCommand     `cmd:"" help:"Write the rows of a CSV or JSON Lines file."`
 	Export     exportCommand     `cmd:"" help:"Save base tables, at one commit index, as CSV or JSON Lines."`
 	Backup     backupCommand     `cmd:"" help:"Save every row and the configuration, at one commit index."`
-	Restore    restoreCommand    `cmd:"" help:"Load a backup into a new cluster."`
+	Restore    restoreCommand    `cmd:"" help:"Start a new cluster from a backup, in place of 'source init'."`
 	Fault      faultCommand      `cmd:"" help:"Inject a fault into a local cluster that was started with --faults."`
 	Load       loadCommand       `cmd:"" help:"Run the Betterfield mix against a cluster, and record and check a history."`
 	Check      checkCommand      `cmd:"" help:"Check the six promises on recorded histories."`

@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/client/routing"
 	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
 	"github.com/betterfield/freshpath/internal/protocol/clock"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -30,7 +31,7 @@ func TestUpstreamsRefuseTheRowsOfAnUnfinishedRestore(t *testing.T) {
 	fileName := filepath.Join(t.TempDir(), "backup")
 	original.requireSuccess("backup --timeout 1m " + fileName)
 
-	c, _ := startDataCluster(t, 1, writeFile(t, shelfCountConfig))
+	c := startUninitializedCluster(t, localcluster.Options{})
 	configuration, err := config.Parse("freshpath.yaml", []byte(shelfCountConfig))
 	require.NoError(t, err)
 	pool := routing.NewPool(&wire.Endpoint{Network: wire.TCP{}}, wire.ServiceRead, clock.NewRuntime())

@@ -1,67 +1,84 @@
 package main
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/backup"
 	"github.com/betterfield/freshpath/internal/control/bulk"
+	"github.com/betterfield/freshpath/internal/control/localcluster"
+	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/rowfile"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 )
 
 func TestRunningRestoreFailsAfterTheSourceIsRolledBack(t *testing.T) {
 	t.Parallel()
-	c, _ := startDataCluster(t, 1, writeFile(t, dataConfig))
+	c := startUninitializedCluster(t, localcluster.Options{})
 	placement := c.fetchTopology()
 	state := backup.RestoreState{ClusterID: "original", AsOf: 10, FirstIndex: 1000, RunID: "first"}
-	_, err := backup.StoreRestoreState(t.Context(), listSourceMembers(placement), state, time.Minute)
-	require.NoError(t, err)
-	client, err := dialCaches(t.Context(), placement)
-	require.NoError(t, err)
-	defer func() { _ = client.Close() }()
-	writer := bulk.NewWriter(client.NewSession(), bulk.Options{RestoreRunID: state.RunID, OnCommit: func(int) error { return nil }})
-	writeRow := func(key string) error {
-		return errors.Join(writer.AddRow(t.Context(), []byte(key), []byte("1")), writer.Flush(t.Context()))
+	storeState := func() error {
+		_, err := backup.StoreRestoreState(t.Context(), listSourceMembers(placement), state, time.Minute)
+		return err
 	}
-	waitForSource := func() {
-		poller.WaitUntil(t, "the member was ready", func() bool { return c.fetchStatus("source-r1-0").IsReady })
-	}
+	c.initializeForRestore(state)
+	require.NoError(t, storeState())
+	marker := bulk.NewMarker("restore")
+	writeRow := startChain(t, c.dialCaches().NewSession(), &marker, func() []byte { return commit.NewRestoreID("first") })
+	require.NoError(t, writeRow())
+	rollBackSource := c.copySource()
+	require.NoError(t, writeRow())
+	rollBackSource()
 
-	require.NoError(t, writeRow("price:kept"))
-	dataDirectory, copyDirectory := filepath.Join(c.directory, "source-r1-0"), t.TempDir()
-	c.requireSuccess("fault kill source")
-	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(dataDirectory)))
-	c.requireSuccess("fault restart source")
-	waitForSource()
-	require.NoError(t, writeRow("price:"+strings.Repeat("k", keyspace.MaxKeyBytes-len("price:"))))
-
-	c.requireSuccess("fault kill source")
-	require.NoError(t, os.RemoveAll(dataDirectory))
-	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(copyDirectory)))
-	c.requireSuccess("fault restart source")
-	poller.WaitUntil(t, "the member accepted the declaration", func() bool {
-		_, exitCode := c.runCommand("source declare-lost source-r1-0 --accept-data-loss")
-		return exitCode == 0
-	})
-	waitForSource()
-
-	require.ErrorContains(t, writeRow("price:later"), "has lost commit_index")
-	state.IsComplete, state.LastKey, state.LastIndex = true, []byte(writer.LastKey), freshness.CommitIndex(writer.LastIndex)
-	_, err = backup.StoreRestoreState(t.Context(), listSourceMembers(placement), state, time.Minute)
-	require.ErrorContains(t, err, "has lost commit_index")
+	require.ErrorIs(t, writeRow(), bulk.ErrChainBroken)
+	state.IsComplete, state.MarkerKey, state.MarkerVersion = true, marker.GetKey(), freshness.CommitIndex(marker.Version)
+	require.ErrorContains(t, storeState(), "has lost commit_index")
 	_, exitCode := c.runCommand("set price:client 1")
 	require.NotZero(t, exitCode, "a client committed before the restore was complete")
 
-	state.RunID, state.LastKey, state.LastIndex = "second", nil, 0
+	state.RunID, state.MarkerKey, state.MarkerVersion = "second", "", 0
 	for _, state.IsComplete = range []bool{false, true} {
-		_, err = backup.StoreRestoreState(t.Context(), listSourceMembers(placement), state, time.Minute)
-		require.NoError(t, err)
+		require.NoError(t, storeState())
+	}
+}
+
+// initializeForRestore leaves the cluster as a restore does that is interrupted after its first step.
+func (c *testCluster) initializeForRestore(state backup.RestoreState) {
+	request := node.InitRequest{IsStandalone: true, SystemRows: state.ListSystemRows()}
+	require.NoError(c.t, node.InitializeSource(c.t.Context(), c.fetchTopology().Nodes, request))
+	c.waitForRestoreFence()
+}
+
+func (c *testCluster) waitForRestoreFence() {
+	poller.WaitUntil(c.t, "the cache hid the partial restore", func() bool {
+		return c.fetchStatus("cache-r1-0").DescribeWait() == config.RestoringReason
+	})
+}
+
+func TestRestoreRunsAgainAfterTheSourceIsRolledBack(t *testing.T) {
+	t.Parallel()
+	fileName, expected := backUpShelves(t, 3000)
+	run, err := (&restoreCommand{File: fileName}).verifyBackup(t.Context(), nil)
+	require.NoError(t, err)
+	require.NoError(t, run.input.Close())
+	for name, hasRows := range map[string]bool{"before the first row": false, "between rows": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startUninitializedCluster(t, localcluster.Options{})
+			if c.initializeForRestore(run.state); hasRows {
+				c.killAfterProgress("restore --rate 20 "+fileName, "restored")
+			}
+			rollBackSource := c.copySource()
+			c.requireSuccess("restore --timeout 1m " + fileName)
+			rollBackSource()
+			c.waitForRestoreFence()
+			c.requireSuccess("restore --timeout 1m " + fileName)
+			require.Equal(t, expected, c.exportRows(rowfile.FormatCSV, ""))
+			c.requireSuccess("set price:a 1")
+		})
 	}
 }

@@ -21,8 +21,9 @@ func TestRestoreRefusesAClusterThatAcceptsARevokedFirstToken(t *testing.T) {
 	require.NoError(t, os.CopyFS(filepath.Join(directory, localcluster.SecurityDirectoryName), os.DirFS(original.getSecurityPath(""))))
 	original.Stop()
 
-	restored := startSecuredClusterIn(t, directory, testcluster.SmallestShape)
+	restored := startUninitializedSecuredCluster(t, directory)
 	require.Equal(t, original.adminToken, restored.adminToken)
+	restored.requireRefused(t, restored.adminToken, "restore "+backupFile, "--identity-dir")
 	restored.requireFailure("restore "+backupFile, "the original cluster had revoked the token of credential admin")
 	restored.requireSuccess("credential add ops --admin --timeout 1m")
 	restored.requireSuccess("credential revoke admin --timeout 1m")

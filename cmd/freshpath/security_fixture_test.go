@@ -36,7 +36,28 @@ func startSecuredCluster(t *testing.T, shape localcluster.Shape) *securedCluster
 }
 
 func startSecuredClusterIn(t *testing.T, directory string, shape localcluster.Shape) *securedCluster {
-	c := &securedCluster{testCluster: startCluster(t, localcluster.Options{Directory: directory, Shape: shape, IsSecure: true, NodeArguments: []string{"--log-level=debug"}})}
+	return newSecuredCluster(t, startCluster(t, localcluster.Options{
+		Directory: directory, Shape: shape, IsSecure: true, NodeArguments: []string{"--log-level=debug"},
+	}))
+}
+
+// startUninitializedSecuredCluster keeps the security files that directory has.
+func startUninitializedSecuredCluster(t *testing.T, directory string) *securedCluster {
+	securityDirectory := filepath.Join(directory, localcluster.SecurityDirectoryName)
+	require.NoError(t, security.RenewIdentity(securityDirectory))
+	return newSecuredCluster(t, startUninitializedCluster(t, localcluster.Options{
+		Directory: directory, IdentityDirectory: filepath.Join(securityDirectory, security.IdentityDirectoryName),
+	}))
+}
+
+func restoreSecuredCluster(t *testing.T, backupFile string) *securedCluster {
+	c := startUninitializedSecuredCluster(t, t.TempDir())
+	c.requireAllowed(t, "", "restore --timeout 1m --identity-dir "+c.options.IdentityDirectory+" "+backupFile)
+	return c
+}
+
+func newSecuredCluster(t *testing.T, cluster *testCluster) *securedCluster {
+	c := &securedCluster{testCluster: cluster}
 	c.cache = c.GetManifest().SelectNodes(topology.RoleCache, "")[0]
 	var err error
 	c.adminToken, err = security.ReadToken(c.getSecurityPath(security.AdminTokenFileName))

@@ -54,9 +54,14 @@ func (f startingFleetFlags) callSource(ctx context.Context, call func(context.Co
 	return err
 }
 
+// standaloneFlag is that of the commands that initialize a source.
+type standaloneFlag struct {
+	Standalone bool `help:"Let a source of one or two members restart without 'source resume'. It can never add or replace a member."`
+}
+
 type sourceInitCommand struct {
 	startingFleetFlags
-	Standalone bool `help:"Let a source of one or two members restart without 'source resume'. It can never add or replace a member."`
+	standaloneFlag
 }
 
 func (c *sourceInitCommand) Run(ctx context.Context) error {

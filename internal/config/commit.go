@@ -23,12 +23,17 @@ func (c *Config) ValidateCommit(r *commit.Request) error {
 		checkKey = checkRestoredKey
 	}
 	for _, condition := range r.Conditions {
-		if err := checkKey(condition.Key, "guarded"); err != nil {
+		key, _ := commit.CutMarkerKey(condition.Key)
+		if err := checkKey(key, "guarded"); err != nil {
 			return err
 		}
 	}
 	for i := range r.Writes {
-		if err := checkKey(r.Writes[i].Key, "written"); err != nil {
+		key, isMarker := commit.CutMarkerKey(r.Writes[i].Key)
+		if isMarker && len(r.Writes[i].Value) > 0 {
+			return fmt.Errorf("%w: key=%.80q is a marker of an import, which has no value", commit.ErrInvalid, r.Writes[i].Key)
+		}
+		if err := checkKey(key, "written"); err != nil {
 			return err
 		}
 	}

@@ -120,9 +120,18 @@ func (p *Principal) checkRead(table *config.Table) error {
 	return nil
 }
 
-// AuthorizeCommit checks the keys of request. A condition needs read access, because a conflict reports
-// the key's version. It then scopes request.ID to the credential, since a repeated ID returns the first
-// request's result and writes nothing. Only an admin may send a transaction of a restore, whose ID stays as it is.
+func (p *Principal) checkWrite(table *config.Table) error {
+	if p.credential.IsAdmin || hasPath(p.credential.Write, table.Path) {
+		return nil
+	}
+	reason := fmt.Sprintf("credential=%s has no write access to path=%s", p.credential.Name, table.Path.Name)
+	return &DeniedError{wire.ForbiddenCode, reason}
+}
+
+// AuthorizeCommit checks the keys of request. A condition needs read access, because a conflict reports the key's
+// version, but one on the marker of an import needs write access. It then scopes request.ID to the credential, since a
+// repeated ID returns the first request's result and writes nothing. Only an admin may send a transaction of a restore,
+// whose ID stays as it is.
 func (p *Principal) AuthorizeCommit(cfg *config.Config, request *commit.Request) error {
 	if p == nil {
 		return nil
@@ -138,14 +147,21 @@ func (p *Principal) AuthorizeCommit(cfg *config.Config, request *commit.Request)
 	}
 	// Validate has resolved every key.
 	for _, condition := range request.Conditions {
-		table, _ := cfg.ResolveKey(condition.Key)
-		if err := p.checkRead(table); err != nil {
+		key, isMarker := commit.CutMarkerKey(condition.Key)
+		checkAccess := p.checkRead
+		if isMarker {
+			checkAccess = p.checkWrite
+		}
+		table, _ := cfg.ResolveKey(key)
+		if err := checkAccess(table); err != nil {
 			return err
 		}
 	}
 	for i := range request.Writes {
-		if table, _ := cfg.ResolveKey(request.Writes[i].Key); !p.credential.IsAdmin && !hasPath(p.credential.Write, table.Path) {
-			return &DeniedError{wire.ForbiddenCode, fmt.Sprintf("credential=%s has no write access to path=%s", p.credential.Name, table.Path.Name)}
+		key, _ := commit.CutMarkerKey(request.Writes[i].Key)
+		table, _ := cfg.ResolveKey(key)
+		if err := p.checkWrite(table); err != nil {
+			return err
 		}
 	}
 	if len(request.ID) > 0 {

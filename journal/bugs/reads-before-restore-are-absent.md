@@ -8,3 +8,4 @@
 - **Cost:** one more line in the procedure.
 - **Open:** a cluster that starts with the application's paths. In one execution the operator starts it for a new application, and a client reads a key that nobody has written: the answer must be fresh and absent.
   In the other the operator starts it with the same command, the client sends the same read, and `restore` runs a minute later. Up to the answer, every node has received the same input.
+- **Since then:** ended by [a design change](../restore-in-place-of-init.md), whose test replaces the script.

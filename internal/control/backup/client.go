@@ -33,8 +33,8 @@ func FetchSnapshot(ctx context.Context, nodes []topology.Node, tables []string, 
 	return callNodes(ctx, nodes, timeout, http.MethodGet, snapshotRoute+"?"+query.Encode(), nil)
 }
 
-// StoreRestoreState sends state to the leader among members. It is refused unless the cluster is empty or
-// has received a part of the same backup. From then until a complete state, only state.RunID can commit.
+// StoreRestoreState sends state to the leader among members. It is refused unless the source was initialized
+// for the same backup. From then until a complete state, only state.RunID can commit.
 func StoreRestoreState(ctx context.Context, members []topology.Node, state RestoreState, timeout time.Duration) (stored RestoreReply, _ error) {
 	body, err := json.Marshal(state)
 	if err != nil {

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,10 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/environment"
-	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
@@ -42,15 +39,40 @@ type RestoreState struct {
 	RunID string `json:"run_id"`
 	// IsComplete says that every row is written, and that no run writes another.
 	IsComplete bool `json:"is_complete"`
-	// LastKey, if set, is a key of the run's last transaction, and must still have the version LastIndex.
-	LastKey   []byte                `json:"last_key,omitempty"`
-	LastIndex freshness.CommitIndex `json:"last_index,omitempty"`
+	// MarkerKey, if set, is that of the run's last transaction, and must still have MarkerVersion.
+	MarkerKey     string                `json:"marker_key,omitempty"`
+	MarkerVersion freshness.CommitIndex `json:"marker_version,omitempty"`
+}
+
+// Validate checks what does not depend on the cluster.
+func (s RestoreState) Validate() error {
+	switch _, isMarker := commit.CutMarkerKey([]byte(s.MarkerKey)); {
+	case s.RunID == "" || strings.Contains(s.RunID, ":"):
+		return newRefusal("run_id=%.80q, expected text without a colon", s.RunID)
+	case s.MarkerKey != "" && !isMarker:
+		return newRefusal("marker_key=%.80q is not the key of a marker", s.MarkerKey)
+	case s.FirstIndex <= s.AsOf || s.FirstIndex > MaxFirstIndex:
+		return newRefusal("first_index=%d must be above the backup's as_of=%d and at most %d; "+
+			"correct this machine's clock, or pass --first-index to `restore`", s.FirstIndex, s.AsOf, MaxFirstIndex)
+	}
+	return nil
+}
+
+// ListSystemRows returns the rows that store s and, until it is complete, fence off clients. A source can receive a
+// backup only if it was initialized with them.
+func (s RestoreState) ListSystemRows() []commit.Write {
+	encodedState, _ := json.Marshal(storedState{RestoreState: s, HasBegunEmpty: true}) // Strings and numbers cannot fail.
+	return []commit.Write{
+		{Key: []byte(stateKey), Value: encodedState},
+		{Key: []byte(embedded.RestoreRunKey), Value: []byte(s.RunID), IsDelete: s.IsComplete},
+		{Key: keyspace.AppendTableStatusKey(nil, keyspace.AllTables), IsDelete: s.IsComplete},
+	}
 }
 
 // storedState is the row stateKey.
 type storedState struct {
 	RestoreState
-	// HasBegunEmpty says that the cluster had no row when its clients could no longer commit.
+	// HasBegunEmpty says that no client has written a row before the restore. Only an earlier release omits it.
 	HasBegunEmpty bool `json:"has_begun_empty"`
 	version       freshness.CommitIndex
 }
@@ -60,7 +82,12 @@ type RestoreReply struct {
 	// Index includes every earlier commit.
 	Index      freshness.CommitIndex `json:"index"`
 	IsComplete bool                  `json:"is_complete"`
+	// IsServing says that the settings have the end of the restore too, so nothing remains to do.
+	IsServing bool `json:"is_serving"`
 }
+
+// ErrPostgresRestore refuses a restore into a cluster in front of PostgreSQL.
+var ErrPostgresRestore = errors.New("the cluster's source is PostgreSQL; restore that database with its own tools")
 
 // refusal is an error that no retry can resolve.
 type refusal struct{ error }
@@ -80,22 +107,22 @@ func RegisterRestoreRoute(routes *http.ServeMux, env *environment.Environment, d
 		} else if err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 		} else {
-			_ = json.NewEncoder(response).Encode(RestoreReply{Index: database.GetTracker().Load().Position, IsComplete: isComplete})
+			_ = json.NewEncoder(response).Encode(RestoreReply{
+				Index: database.GetTracker().Load().Position, IsComplete: isComplete,
+				IsServing: isComplete && !env.Config.Load().Restore.IsRunning,
+			})
 		}
 	})
 }
 
 // storeState changes nothing once the restore is complete, because clients may have committed since.
 func storeState(ctx context.Context, env *environment.Environment, database settings.Database, verifyAdmin func(context.Context) error, next RestoreState) (isComplete bool, err error) {
+	if err := next.Validate(); err != nil {
+		return false, err
+	}
 	switch leadership, _ := database.WatchLeadership(); {
 	case env.Config.Load().Postgres != nil:
-		return false, newRefusal("the cluster's source is PostgreSQL; restore that database with its own tools")
-	case next.RunID == "" || strings.Contains(next.RunID, ":"):
-		return false, newRefusal("run_id=%.80q, expected text without a colon; run the restore with the release of the cluster", next.RunID)
-	case next.FirstIndex <= next.AsOf || next.FirstIndex > MaxFirstIndex:
-		return false, newRefusal("first_index=%d must be above the backup's as_of=%d and at most %d; correct this machine's clock, or pass --first-index", next.FirstIndex, next.AsOf, MaxFirstIndex)
-	case next.ClusterID == env.Endpoint.GetClusterID():
-		return false, newRefusal("the backup is of this cluster; start a new cluster on empty data directories, and restore into that")
+		return false, refusal{ErrPostgresRestore}
 	case !leadership.IsLeader || database.GetWaitingFor() != "":
 		return false, errors.New("the member does not lead")
 	}
@@ -118,37 +145,14 @@ func storeState(ctx context.Context, env *environment.Environment, database sett
 	if err := checkLastCommit(database, next); err != nil {
 		return false, err
 	}
-	// A restore that the previous release began has no HasBegunEmpty.
-	if !current.HasBegunEmpty && !isRunning {
-		if current, err = fenceEmptyCluster(ctx, database, current, next); err != nil {
-			return false, err
-		}
+	writes := []commit.Write{{Key: []byte(embedded.FirstIndexKey), Value: codec.AppendUint(nil, next.FirstIndex)}}
+	if next.MarkerKey != "" {
+		writes = append(writes, commit.Write{Key: []byte(next.MarkerKey), IsDelete: true})
 	}
-	firstIndex := commit.Write{Key: []byte(embedded.FirstIndexKey), Value: codec.AppendUint(nil, next.FirstIndex)}
-	return next.IsComplete, writeState(ctx, database, storedState{RestoreState: next, HasBegunEmpty: true, version: current.version}, firstIndex)
-}
-
-// fenceEmptyCluster stops the commits of clients, unless they have written a row. It returns the state that it has stored.
-func fenceEmptyCluster(ctx context.Context, database settings.Database, current storedState, next RestoreState) (storedState, error) {
-	// The first check spares a cluster that is in use any interruption.
-	err := checkEmpty(database)
-	if err == nil {
-		if err = writeState(ctx, database, storedState{RestoreState: next, version: current.version}); err == nil {
-			current, err = readState(database)
-		}
-		if err == nil && (current.RunID != next.RunID || current.HasBegunEmpty) {
-			return current, errors.New("another request has changed the state of the restore")
-		} else if err == nil {
-			err = checkEmpty(database)
-		}
-	}
-	if errors.As(err, new(refusal)) && current.version != 0 {
-		return current, cmp.Or(settings.CommitSystemRows(ctx, database, &commit.Request{
-			Conditions: []commit.Condition{{Key: []byte(stateKey), Version: current.version}},
-			Writes:     []commit.Write{{Key: []byte(stateKey), IsDelete: true}, {Key: []byte(embedded.RestoreRunKey), IsDelete: true}},
-		}), err)
-	}
-	return current, err
+	return next.IsComplete, settings.CommitSystemRows(ctx, database, &commit.Request{
+		Conditions: []commit.Condition{{Key: []byte(stateKey), Version: current.version}},
+		Writes:     append(writes, next.ListSystemRows()...),
+	})
 }
 
 // IsRestoreUnfinished reports whether a restore has begun in database, and has not written its last row.
@@ -171,28 +175,13 @@ func readState(database settings.Database) (state storedState, _ error) {
 	return state, nil
 }
 
-// writeState replaces the row that has state.version, and moves the fence of the source with it.
-func writeState(ctx context.Context, database settings.Database, state storedState, firstWrites ...commit.Write) error {
-	encodedState, err := json.Marshal(state)
-	if err != nil {
-		return err
-	}
-	return settings.CommitSystemRows(ctx, database, &commit.Request{
-		Conditions: []commit.Condition{{Key: []byte(stateKey), Version: state.version}},
-		Writes: append(firstWrites,
-			commit.Write{Key: []byte(stateKey), Value: encodedState},
-			commit.Write{Key: []byte(embedded.RestoreRunKey), Value: []byte(state.RunID), IsDelete: state.IsComplete},
-			commit.Write{Key: keyspace.AppendTableStatusKey(nil, keyspace.AllTables), IsDelete: !state.HasBegunEmpty || state.IsComplete},
-		),
-	})
-}
-
 func checkTransition(current storedState, next RestoreState, isRunning bool) error {
 	switch {
 	case current.version != 0 && (current.ClusterID != next.ClusterID || current.AsOf != next.AsOf):
 		return newRefusal("the cluster has received another backup, with cluster_id=%s as_of=%d; restore into a new cluster", current.ClusterID, current.AsOf)
-	case current.IsComplete && !next.IsComplete && !isRunning:
-		return newRefusal("the cluster has already been restored from this backup")
+	case !current.HasBegunEmpty && !current.IsComplete && !isRunning:
+		return newRefusal("the source is already initialized, and a restore takes the place of `source init`; " +
+			"start every node on an empty data directory, or run `cluster up --restore` with a new directory")
 	case !current.IsComplete && next.IsComplete && (current.RunID != next.RunID || !current.HasBegunEmpty):
 		return newRefusal("another run of the restore has taken over")
 	}
@@ -201,34 +190,13 @@ func checkTransition(current storedState, next RestoreState, isRunning bool) err
 
 // checkLastCommit finds a rollback of the source. Each transaction of a run has the same condition on the previous one.
 func checkLastCommit(database settings.Database, next RestoreState) error {
-	if len(next.LastKey) == 0 {
+	if next.MarkerKey == "" {
 		return nil
 	}
 	var storedVersion freshness.CommitIndex
-	_, err := database.ReadRows([][]byte{next.LastKey}, func(_ int, _ []byte, version freshness.CommitIndex) { storedVersion = version })
-	if err == nil && storedVersion != next.LastIndex {
-		return newRefusal("the source has lost commit_index=%d of this run", next.LastIndex)
+	_, err := database.ReadRows([][]byte{[]byte(next.MarkerKey)}, func(_ int, _ []byte, version freshness.CommitIndex) { storedVersion = version })
+	if err == nil && storedVersion != next.MarkerVersion {
+		return newRefusal("the source has lost commit_index=%d of this run", next.MarkerVersion)
 	}
 	return err
-}
-
-func checkEmpty(database settings.Database) error {
-	snapshot, err := database.OpenSnapshot(change.Filter{Slots: keyspace.AllSlots})
-	if err != nil {
-		return err
-	}
-	defer func() { _ = snapshot.Close() }()
-	for {
-		rows, err := snapshot.ReadRows(targetFrameBytes)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		for row := range rows.All() {
-			if !config.IsSystemKey(row.Key) {
-				return newRefusal("the cluster is not empty: it has key=%.80q; restore into a new cluster", row.Key)
-			}
-		}
-	}
 }

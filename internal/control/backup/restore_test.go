@@ -11,7 +11,6 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/environment"
-	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/role/source/embedded"
@@ -25,11 +24,9 @@ type restoreTarget struct {
 	*embedded.Database
 	t   *testing.T
 	env *environment.Environment
-	// afterSnapshot, if set, runs once, after the next snapshot is taken.
-	afterSnapshot func()
 }
 
-func startRestoreTarget(t *testing.T) *restoreTarget {
+func startRestoreTarget(t *testing.T, systemRows []commit.Write) *restoreTarget {
 	network, placement := simnet.New(), &topology.Map{Nodes: []topology.Node{testenv.NewNode("source", topology.RoleSource)}}
 	env := testenv.New(t, network, placement, "source", config.Default())
 	env.Endpoint = &wire.Endpoint{Network: network, Self: env.Self}
@@ -38,43 +35,58 @@ func startRestoreTarget(t *testing.T) *restoreTarget {
 	require.NoError(t, err)
 	testenv.Serve(t, env, database.Run)
 	poller := testenv.Poller{Timeout: time.Minute, Interval: 10 * time.Millisecond}
-	poller.WaitUntil(t, "the initialization", func() bool { return database.Initialize(true, nil) == nil })
+	poller.WaitUntil(t, "the initialization", func() bool { return database.Initialize(true, systemRows) == nil })
 	poller.WaitUntil(t, "the member is ready", func() bool { return database.GetWaitingFor() == "" })
 	return &restoreTarget{Database: database, t: t, env: env}
-}
-
-func (r *restoreTarget) OpenSnapshot(filter change.Filter) (change.Snapshot, error) {
-	if action := r.afterSnapshot; action != nil {
-		r.afterSnapshot = nil
-		defer action()
-	}
-	return r.Database.OpenSnapshot(filter)
 }
 
 func (r *restoreTarget) commitClientRow() error {
 	return settings.CommitSystemRows(r.t.Context(), r, &commit.Request{Writes: []commit.Write{{Key: []byte("price:a"), Value: []byte("1")}}})
 }
 
-func (r *restoreTarget) storeRun(runID string, isComplete bool) (bool, error) {
-	verifyAdmin := func(context.Context) error { return nil }
-	return storeState(r.t.Context(), r.env, r, verifyAdmin, RestoreState{ClusterID: "original", AsOf: 10, FirstIndex: 1000, RunID: runID, IsComplete: isComplete})
+func newState(runID string, isComplete bool) RestoreState {
+	return RestoreState{ClusterID: "original", AsOf: 10, FirstIndex: 1000, RunID: runID, IsComplete: isComplete}
 }
 
-func TestRestoreRefusesRowThatPrecedesItsFence(t *testing.T) {
+func (r *restoreTarget) storeRun(runID string, isComplete bool) (bool, error) {
+	verifyAdmin := func(context.Context) error { return nil }
+	return storeState(r.t.Context(), r.env, r, verifyAdmin, newState(runID, isComplete))
+}
+
+func TestRestoreRefusesAnEmptyInitializedSource(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		target := startRestoreTarget(t)
-		target.afterSnapshot = func() { require.NoError(t, target.commitClientRow()) }
-		for range 2 {
-			_, err := target.storeRun("first", false)
-			require.ErrorContains(t, err, "not empty")
-			require.NoError(t, target.commitClientRow())
+		target := startRestoreTarget(t, nil)
+		_, err := target.storeRun("first", false)
+		require.ErrorContains(t, err, "already initialized")
+		require.NoError(t, target.commitClientRow())
+	})
+}
+
+func TestLeaderKeepsOnlyTheNewestMarkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target := startRestoreTarget(t, nil)
+		// The older markers are last in key order.
+		for _, chainID := range []string{"OLD", "NEW"} {
+			request := &commit.Request{}
+			for i := range uint64(maxMarkerCount) {
+				request.Writes = append(request.Writes, commit.Write{Key: []byte(commit.FormatMarkerKey("price", chainID, i))})
+			}
+			require.NoError(t, settings.CommitSystemRows(t.Context(), target, request))
 		}
+		require.NoError(t, deleteOldestMarkers(t.Context(), target))
+		markers, err := listMarkers(target)
+		require.NoError(t, err)
+		require.Len(t, markers, maxMarkerCount)
+		require.Contains(t, string(markers[maxMarkerCount-1].Key), ":NEW:")
 	})
 }
 
 func TestClientsCannotCommitFromFirstStateUntilCompletion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		target := startRestoreTarget(t)
+		target := startRestoreTarget(t, newState("first", false).ListSystemRows())
+		require.Error(t, target.commitClientRow())
+		marker := commit.Write{Key: []byte(commit.FormatMarkerKey("price", "A", 1))}
+		require.Error(t, settings.CommitSystemRows(t.Context(), target, &commit.Request{Writes: []commit.Write{marker}}))
 		for _, runID := range []string{"first", "second"} {
 			_, err := target.storeRun(runID, false)
 			require.NoError(t, err)

@@ -1,11 +1,10 @@
-// Package bulk writes a sequence of rows through the Go client, in throttled transactions.
+// Package bulk writes a sequence of rows through the Go client, in a chain of throttled transactions.
 package bulk
 
 import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -19,8 +18,7 @@ const (
 	maxBatchRows  = 2000
 	maxBatchBytes = 1 << 20
 	// batchesPerSecond is how many transactions share a low rate.
-	batchesPerSecond = 10
-	// unavailableTimeout is how long a transaction is repeated while it is certain that it has not committed.
+	batchesPerSecond   = 10
 	unavailableTimeout = time.Minute
 	retryDelay         = 200 * time.Millisecond
 )
@@ -29,10 +27,10 @@ const (
 type Options struct {
 	// RowsPerSecond is zero for no limit.
 	RowsPerSecond int
-	// RestoreRunID, unless it is empty, commits as that run of a restore, and skips the rows whose keys exist.
-	RestoreRunID string
-	// GetRequestID, if set, returns the ID of the next transaction, which no earlier one may have.
-	GetRequestID func() string
+	// Marker is the end of the chain. The Writer advances it before each OnCommit.
+	Marker *Marker
+	// GetRequestID returns the ID of the next transaction, which no earlier one may have.
+	GetRequestID func() []byte
 	// OnCommit receives the number of rows that a transaction has written or skipped.
 	OnCommit func(rowCount int) error
 }
@@ -46,9 +44,6 @@ type Writer struct {
 	byteCount int
 	// LastIndex is the commit index of the latest transaction.
 	LastIndex uint64
-	// LastKey is a key that the latest transaction of a restore has written. No one else can write meanwhile,
-	// so its version is LastIndex unless the source has been rolled back.
-	LastKey string
 }
 
 type row struct {
@@ -62,7 +57,7 @@ func NewWriter(session *freshpath.Session, options Options) *Writer {
 	if options.RowsPerSecond > 0 {
 		limiter = rate.NewLimiter(rate.Limit(options.RowsPerSecond), min(max(options.RowsPerSecond/batchesPerSecond, 1), maxBatchRows))
 	}
-	return &Writer{options: options, session: session, limiter: limiter}
+	return &Writer{options: options, session: session, limiter: limiter, LastIndex: options.Marker.Version}
 }
 
 // AddRow keeps value, and commits once a transaction is full.
@@ -75,60 +70,45 @@ func (w *Writer) AddRow(ctx context.Context, key, value []byte) error {
 }
 
 // Flush commits the remaining rows.
-func (w *Writer) Flush(ctx context.Context) error {
+func (w *Writer) Flush(ctx context.Context) error { return w.commitRows(ctx, true) }
+
+// Finish is the last Flush. It writes no marker for a chain of one transaction, which cannot be lost in part.
+func (w *Writer) Finish(ctx context.Context) error {
+	return w.commitRows(ctx, w.options.Marker.Sequence > 0)
+}
+
+func (w *Writer) commitRows(ctx context.Context, writesMarker bool) error {
 	if len(w.rows) == 0 {
 		return nil
 	}
 	if err := w.limiter.WaitN(ctx, len(w.rows)); err != nil {
 		return err
 	}
-	if err := w.commitRows(ctx); err != nil {
-		return err
+	marker, operations := w.options.Marker, []freshpath.Operation{setUnusedID(w.options.GetRequestID())}
+	for _, row := range w.rows {
+		operations = append(operations, freshpath.Set(row.key, row.value))
+	}
+	if writesMarker {
+		operations = append(marker.appendRemoval(operations...), freshpath.Set(marker.buildSuccessor(0).GetKey(), nil))
+	}
+	index, err := commitWithRetries(ctx, w.session, operations...)
+	if err != nil {
+		return marker.wrapConflict(err)
+	}
+	if w.LastIndex = index; writesMarker {
+		*marker = marker.buildSuccessor(index)
 	}
 	rowCount := len(w.rows)
 	w.rows, w.byteCount = w.rows[:0], 0
 	return w.options.OnCommit(rowCount)
 }
 
-func (w *Writer) commitRows(ctx context.Context) error {
-	existingKeys := map[string]bool{}
+// commitWithRetries repeats a transaction that has certainly not committed, for up to unavailableTimeout.
+func commitWithRetries(ctx context.Context, s *freshpath.Session, operations ...freshpath.Operation) (uint64, error) {
 	for deadline := time.Now().Add(unavailableTimeout); ; {
-		var operations []freshpath.Operation
-		var writtenKey string
-		for _, row := range w.rows {
-			if existingKeys[row.key] {
-				continue
-			}
-			operations = append(operations, freshpath.Set(row.key, row.value))
-			if w.options.RestoreRunID != "" {
-				operations = append(operations, freshpath.IfVersion(row.key, 0))
-				writtenKey = row.key
-			}
-		}
-		if len(operations) == 0 {
-			return nil
-		}
-		if w.LastKey != "" {
-			operations = append(operations, freshpath.IfVersion(w.LastKey, w.LastIndex))
-		}
-		if w.options.RestoreRunID != "" {
-			operations = append(operations, setUnusedID(commit.NewRestoreID(w.options.RestoreRunID)))
-		} else if w.options.GetRequestID != nil {
-			operations = append(operations, setUnusedID([]byte(w.options.GetRequestID())))
-		}
-		index, err := w.session.Commit(ctx, operations...)
-		if conflictError, isConflict := errors.AsType[*freshpath.ConflictError](err); isConflict {
-			for _, conflict := range conflictError.Conflicts {
-				if conflict.Key == w.LastKey {
-					return fmt.Errorf("the source has lost commit_index=%d of this run", w.LastIndex)
-				}
-				existingKeys[conflict.Key] = true
-			}
-		} else if !errors.Is(err, freshpath.ErrUnavailable) || time.Now().After(deadline) || !watch.Sleep(ctx, retryDelay) {
-			if err == nil {
-				w.LastIndex, w.LastKey = index, writtenKey
-			}
-			return err
+		index, err := s.Commit(ctx, operations...)
+		if !errors.Is(err, freshpath.ErrUnavailable) || time.Now().After(deadline) || !watch.Sleep(ctx, retryDelay) {
+			return index, err
 		}
 	}
 }

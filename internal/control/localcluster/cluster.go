@@ -24,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/betterfield/freshpath/internal/control/fault"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
@@ -48,6 +49,8 @@ type Options struct {
 	// for a new cluster. If it is empty, a new cluster has the defaults.
 	ConfigFile   string
 	AllowsFaults bool
+	// Restore, if set, fills a whole cluster from a backup before it counts as ready.
+	Restore *Restore
 	// IsManualInit leaves `source init` and `source resume` to the operator, as Host does.
 	IsManualInit bool
 	// IdentityDirectory secures the nodes. IsSecure makes one in Directory, which later starts use too.
@@ -66,6 +69,14 @@ type Options struct {
 	Executable string
 	// Logger receives the exits of nodes and the faults. The default discards them.
 	Logger *slog.Logger
+}
+
+// Restore is that of one backup.
+type Restore struct {
+	// SystemRows initialize a new source.
+	SystemRows []commit.Write
+	// Finish gets the HTTP address of a node once all have started. ReadyTimeout does not bound it.
+	Finish func(ctx context.Context, httpAddress string) error
 }
 
 // Cluster supervises the processes of a local cluster. It is safe for concurrent use.

@@ -49,11 +49,21 @@ func listStages(placement *topology.Map) (stages [][]topology.Node) {
 	}
 }
 
-// startUntilReady starts every node, waits for its own readiness, and then uses every cache as a client would.
 func (c *Cluster) startUntilReady(ctx context.Context) error {
+	if err := c.startStages(ctx, listStages(c.placement)); err != nil || c.options.Restore == nil {
+		return err
+	}
+	if err := c.options.Restore.Finish(ctx, c.placement.Nodes[0].HTTPAddress); err != nil {
+		return err
+	}
+	return c.startStages(ctx, nil)
+}
+
+// startStages starts their nodes, waits for each one's own readiness, and then uses every cache as a client would.
+func (c *Cluster) startStages(ctx context.Context, stages [][]topology.Node) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.options.ReadyTimeout, fmt.Errorf("the cluster is not ready after %v", c.options.ReadyTimeout))
 	defer cancel()
-	for _, stage := range listStages(c.placement) {
+	for _, stage := range stages {
 		if err := c.startEach(ctx, stage); err != nil {
 			return err
 		}
@@ -213,7 +223,7 @@ func (c *Cluster) probeCache(ctx context.Context, cache topology.Node, faults *t
 			key := table.Name + keySuffix
 			body := fmt.Sprintf(`{"conditions": [{"key": %q, "version": 0}], "writes": [{"key": %[1]q, "delete": true}]}`, key)
 			err := node.CallNode(ctx, http.MethodPost, cache.HTTPAddress, "/v1/commit", strings.NewReader(body), &struct{}{})
-			// A restore stops the commits before it changes the settings, and can be interrupted in between.
+			// An earlier release's restore can have been interrupted between its fence and its change of the settings.
 			failure, isReply := errors.AsType[*node.HTTPError](err)
 			if err != nil && (!isReply || failure.StatusCode != http.StatusConflict && !strings.Contains(failure.Error(), config.RestoringReason)) {
 				return fmt.Errorf("write through %s: %w", cache.Name, err)

@@ -45,5 +45,9 @@ func (c *Cluster) confirmSource(ctx context.Context, member topology.Node, state
 }
 
 func (c *Cluster) buildInitRequest() node.InitRequest {
-	return node.InitRequest{IsStandalone: len(members.List(c.placement)) <= recovery.MaxMinorityVoterCount}
+	request := node.InitRequest{IsStandalone: len(members.List(c.placement)) <= recovery.MaxMinorityVoterCount}
+	if c.options.Restore != nil {
+		request.SystemRows = c.options.Restore.SystemRows
+	}
+	return request
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"github.com/betterfield/freshpath/internal/control/backup"
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
@@ -10,13 +12,16 @@ import (
 	"github.com/betterfield/freshpath/internal/stream"
 )
 
-// registerBackupRoutes adds routes that only admins can call on a secured node.
+// registerBackupRoutes adds routes that only admins can call on a secured node, and starts the pruning of markers.
 func (n *node) registerBackupRoutes(started *startedRole) {
 	var findFeed func(*stream.Request) (stream.Feed, error)
 	switch role := started.role.(type) {
 	case *source.Source:
 		findFeed = role.FindFeed
 		backup.RegisterRestoreRoute(started.routes, n.env, role.GetDatabase(), n.settings.VerifyAdmin)
+		if n.env.Config.Load().Postgres == nil {
+			n.startTask(func(ctx context.Context) { backup.PruneMarkers(ctx, role.GetDatabase()) })
+		}
 	case *replica.Replica:
 		findFeed = role.FindFeed
 	default:

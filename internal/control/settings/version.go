@@ -29,6 +29,8 @@ func (a *Authority) newFirstDocument(provisional *Document) (*Document, error) {
 	}
 	first.ConfigVersion, first.Topology = version, provisional.Topology.Clone()
 	first.Topology.Version = max(first.Topology.Version, version)
+	// No cache answers before it has this Document, so none ever takes the keys of a backup for absent.
+	first.Restore.IsRunning = a.IsRestoreUnfinished()
 	if guard := a.store.env.Guard; guard != nil && version > 1 {
 		first.CredentialsVersion, first.Credentials = version, guard.GetInitialCredentials()
 	}

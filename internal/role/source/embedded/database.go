@@ -2,11 +2,9 @@ package embedded
 
 import (
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strconv"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -123,17 +121,10 @@ func (d *Database) GetWaitingFor() string {
 	}
 }
 
-// maxStatusLineageLength covers 16 terms.
-const maxStatusLineageLength = 32
-
 // GetDetails returns the fields of the status document that describe the group.
 func (d *Database) GetDetails() map[string]any {
 	status := d.node.GetStatus()
 	details := map[string]any{"term": status.Term, "leader": status.Leader, "voters": status.Voters, "learners": status.Learners}
-	// This is a string, because a JSON number can lose the low bits.
-	details["epoch_start_index"] = strconv.FormatUint(d.machine.epochStart.Load(), 10)
-	lineage := d.GetTracker().GetLineage()
-	details["recent_lineage"] = base64.StdEncoding.EncodeToString(lineage[max(0, len(lineage)-maxStatusLineageLength):].AppendTo(nil))
 	if status.AwaitsAcceptance {
 		details["awaits_acceptance"] = true
 	}

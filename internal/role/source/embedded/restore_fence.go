@@ -47,7 +47,11 @@ func (f *restoreFence) recordCommit(request *commit.Request) {
 	}
 }
 
-// writesSystemRows needs only the first key, because no transaction mixes system rows with others.
+// writesSystemRows needs only the first key, because the only system rows that a client can write are markers.
 func writesSystemRows(request *commit.Request) bool {
-	return len(request.Writes) > 0 && config.IsSystemKey(request.Writes[0].Key)
+	if len(request.Writes) == 0 {
+		return false
+	}
+	key, isMarker := commit.CutMarkerKey(request.Writes[0].Key)
+	return !isMarker && config.IsSystemKey(key)
 }
