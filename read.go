@@ -40,7 +40,8 @@ func (r *Result) setValue(answer *lookup.Answer) {
 }
 
 func (r *Result) setLabel(answer *lookup.Answer, status freshness.Status, age time.Duration, measuredAt time.Time) {
-	r.AsOf, r.Age, r.TTL, r.MeasuredAt, r.Degraded = uint64(answer.AsOf), age, answer.Limits.ComputeTTL(age), measuredAt, status == freshness.StatusDegraded
+	r.AsOf, r.Age, r.TTL = uint64(answer.AsOf), age, answer.Limits.ComputeTTL(status, age)
+	r.MeasuredAt, r.Degraded = measuredAt, status == freshness.StatusDegraded
 }
 
 // ReadOption changes one read.

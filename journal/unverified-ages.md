@@ -23,6 +23,8 @@ A model-labelled review of the other ways in which an age arrives found two more
 - A member that was frozen while cut off from its peers understated the age of an escalation. It now compares its clock with its caller's.
 
 The first version lost each unverified watermark at a relay's subscriber, whose queue merged it with the verified one of the frame before.
+It also gave such an answer a budget of zero, to end its TTL. That budget outlived the unverified age in a snapshot across caches, whose keys then had
+two labels in 18 of 200 simulation seeds. The TTL now follows the label.
 
 ## Cost
 

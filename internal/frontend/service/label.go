@@ -36,7 +36,9 @@ func (l *Label) ImpliesFresh(answer *lookup.Answer) bool {
 func (l *Label) GetAgeMilliseconds() int64 { return freshness.RoundUpToMilliseconds(l.Age) }
 
 // GetTTLMilliseconds returns the rest of the budget, rounded down.
-func (l *Label) GetTTLMilliseconds() int64 { return l.Limits.ComputeTTL(l.Age).Milliseconds() }
+func (l *Label) GetTTLMilliseconds() int64 {
+	return l.Limits.ComputeTTL(l.Status, l.Age).Milliseconds()
+}
 
 // Labeler labels the answers of one output, and derives the limits on its delivery.
 type Labeler struct {

@@ -59,8 +59,13 @@ func (l Limits) ComputeReserve(deliveryReserve time.Duration) time.Duration {
 	return min(deliveryReserve, l.Budget/4)
 }
 
-// ComputeTTL returns how long an answer of this age stays inside the budget.
-func (l Limits) ComputeTTL(age time.Duration) time.Duration { return max(0, l.Budget-age) }
+// ComputeTTL returns how long an answer of this status and age stays fresh. An unverified age can be below the budget.
+func (l Limits) ComputeTTL(status Status, age time.Duration) time.Duration {
+	if status != StatusFresh {
+		return 0
+	}
+	return max(0, l.Budget-age)
+}
 
 // ClassifyAge labels an answer. deliveryReserve is zero where the receiver checks the age again.
 func (l Limits) ClassifyAge(age, deliveryReserve time.Duration) Status {

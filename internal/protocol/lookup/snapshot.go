@@ -195,7 +195,8 @@ func buildPinnedBatch(batch *Batch, now clock.Time) (pinned *Batch, itemIndexes 
 	pinned.IsPinned = true
 	visitIntersections(batch.Items, func(common Intersection) {
 		age, lowestAge := common.Moment.ComputeAge(now), common.youngest.ComputeAge(now)
-		if !common.IsEmpty() && !slices.ContainsFunc(batch.Items, func(item Item) bool {
+		losesVerification := common.youngest.IsVerified() && !common.Moment.IsVerified()
+		if !common.IsEmpty() && !losesVerification && !slices.ContainsFunc(batch.Items, func(item Item) bool {
 			return item.isAnsweredIn(common.group) && item.Limits.ClassifyAge(age, batch.Reserve) != item.Limits.ClassifyAge(lowestAge, batch.Reserve)
 		}) {
 			return

@@ -64,10 +64,6 @@ func (s *tableState) applyPolicy(batch *lookup.Batch, item *lookup.Item, cause f
 		if status == freshness.StatusDegraded && !batch.IsPinned {
 			s.route.counters.add(stripeIndex, counterDegraded, 1)
 		}
-		if item.Moment.IsUnverified() && !batch.IsPinned {
-			// Its age can be below the budget, of which nothing may count as a TTL.
-			item.Limits.Budget = 0
-		}
 		return
 	}
 	next := refusal{moment: item.Moment, cause: cause, outcome: s.refusal.outcome}

@@ -15,7 +15,7 @@ const NoExpiry = clock.Time(math.MaxInt64)
 func ComputeExpiry(now clock.Time, status freshness.Status, age time.Duration, limits freshness.Limits, reserve time.Duration) clock.Time {
 	switch status {
 	case freshness.StatusFresh:
-		ttl := limits.ComputeTTL(age)
+		ttl := limits.ComputeTTL(status, age)
 		return now.Add(ttl - time.Duration(float64(ttl)*freshness.MaxDrift))
 	case freshness.StatusDegraded:
 		// The label keeps no reserve below MaxStale, so the last answers before it get one here.
