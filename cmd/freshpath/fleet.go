@@ -71,6 +71,14 @@ func (f fleetFlags) findClusterID(ctx context.Context) (string, error) {
 }
 
 func (f fleetFlags) fetchDocument(ctx context.Context) (*settings.Document, error) {
+	document, err := f.fetchSeedDocument(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return fleet.FetchLaterDocument(ctx, document), nil
+}
+
+func (f fleetFlags) fetchSeedDocument(ctx context.Context) (*settings.Document, error) {
 	addresses := []string{f.getAddress()}
 	if f.Dir != "" {
 		nodes, err := f.listManifestNodes()
@@ -82,7 +90,7 @@ func (f fleetFlags) fetchDocument(ctx context.Context) (*settings.Document, erro
 			addresses = append(addresses, member.HTTPAddress)
 		}
 	}
-	document, err := fleet.FetchDocument(ctx, addresses)
+	document, err := fleet.FetchSeedDocument(ctx, addresses)
 	if err != nil {
 		return nil, wrapSeedFailure(err)
 	}

@@ -11,7 +11,9 @@ import (
 	"text/tabwriter"
 
 	"github.com/betterfield/freshpath/internal/control/diagnosis"
+	"github.com/betterfield/freshpath/internal/control/fleet"
 	"github.com/betterfield/freshpath/internal/control/node"
+	"github.com/betterfield/freshpath/internal/control/settings"
 )
 
 // Without --all, a fleet above maxListedNodeCount lists at most maxUnhealthyNodeCount nodes.
@@ -36,20 +38,38 @@ func (c *statusCommand) findClusterID(ctx context.Context) (string, error) {
 	return "", err
 }
 
-func (c *statusCommand) Run(ctx context.Context) error {
-	nodes, err := c.listNodes(ctx)
-	if err != nil {
-		return err
+// surveyFleet asks the source for later settings meanwhile, so that a silent member costs only one timeout.
+func surveyFleet(ctx context.Context, seed *settings.Document) (*diagnosis.Fleet, []node.Status, error) {
+	later := make(chan *settings.Document, 1)
+	go func() { later <- fleet.FetchLaterDocument(ctx, seed) }()
+	surveyed, statuses, err := surveyListedNodes(ctx, seed)
+	if document := <-later; document.GetVersions() != seed.GetVersions() {
+		return surveyListedNodes(ctx, document)
 	}
-	document, err := c.fetchDocument(ctx)
-	if err != nil {
-		return fmt.Errorf("no node answers, of %d: %w", len(nodes), err)
-	}
+	return surveyed, statuses, err
+}
+
+func surveyListedNodes(ctx context.Context, document *settings.Document) (*diagnosis.Fleet, []node.Status, error) {
 	configuration, err := document.ParseConfig()
 	if err != nil {
+		return nil, nil, err
+	}
+	surveyed, statuses := node.SurveyFleet(ctx, configuration, sortByRole(document.Topology.ListAllNodes()))
+	return surveyed, statuses, nil
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	seed, err := c.fetchSeedDocument(ctx)
+	if err != nil {
+		if nodes, manifestErr := c.listManifestNodes(); c.Dir != "" && manifestErr == nil {
+			return fmt.Errorf("no node answers, of %d: %w", len(nodes), err)
+		}
 		return err
 	}
-	fleet, statuses := node.SurveyFleet(ctx, configuration, nodes)
+	fleet, statuses, err := surveyFleet(ctx, seed)
+	if err != nil {
+		return err
+	}
 	if c.JSON {
 		err = printJSON(map[string]any{"findings": append([]diagnosis.Finding{}, fleet.Findings...), "paths": fleet.Paths, "rates": fleet.Rates, "nodes": statuses})
 	} else {

@@ -87,3 +87,14 @@ func TestStatusOfLargeFleetIsCompact(t *testing.T) {
 	require.Less(t, strings.Count(output.String(), "\n"), 70)
 	require.Regexp(t, `(?s)--all lists 825 more nodes.*835 of 835.*Cause: lagging replicas: [^\n]{1,200} and 271 more\n$`, output.String())
 }
+
+// The timeout for a silent node is 2 s, so two in sequence would take at least 4 s.
+func TestStatusWaitsOnceForPausedMembers(t *testing.T) {
+	c := startCluster(t, localcluster.Options{Shape: localcluster.Shape{Sources: 3, Regions: 1, Shards: 1, Replicas: 1, Views: 1, Caches: 1}})
+	c.requireSuccess("fault pause source")
+	defer c.requireSuccess("fault resume source")
+	startedAt := time.Now()
+	output := c.requireSuccess("status")
+	require.Less(t, time.Since(startedAt), 4*time.Second)
+	require.Len(t, regexp.MustCompile(`(?m)^source-.* unresponsive`).FindAllString(output, -1), 3, output)
+}

@@ -29,8 +29,8 @@ const (
 	clientRefreshDelay = 2500 * time.Millisecond
 	// redisClientTimeout exceeds the interval at which go-redis fetches the slots without a hint.
 	redisClientTimeout = 65 * time.Second
-	// maxSequentialSeeds is how many addresses FetchDocument tries in order, before it asks the others concurrently.
-	maxSequentialSeeds = 16
+	// seedDelay is how long FetchSeedDocument waits for an answer before it doubles the number of nodes that it asks.
+	seedDelay = 100 * time.Millisecond
 )
 
 // ErrUnconfirmed reports settings that are stored, but that some nodes do not serve with yet.
@@ -46,28 +46,52 @@ type Fleet struct {
 	Output io.Writer
 }
 
-// FetchDocument returns the settings of the first node at httpAddresses that answers, or later ones
-// from a source member, or from any node if those have only their files. It works while the source is down.
-func FetchDocument(ctx context.Context, httpAddresses []string) (document *settings.Document, err error) {
-	sequentialCount := min(len(httpAddresses), maxSequentialSeeds)
-	for _, address := range httpAddresses[:sequentialCount] {
-		if document, err = node.FetchSettings(ctx, address); err == nil {
-			break
-		}
-	}
+// FetchDocument is FetchSeedDocument and FetchLaterDocument. It works while the source is down.
+func FetchDocument(ctx context.Context, httpAddresses []string) (*settings.Document, error) {
+	document, err := FetchSeedDocument(ctx, httpAddresses)
 	if err != nil {
-		var remainingSeeds []topology.Node
-		for _, address := range httpAddresses[sequentialCount:] {
-			remainingSeeds = append(remainingSeeds, topology.Node{HTTPAddress: address})
+		return nil, err
+	}
+	return FetchLaterDocument(ctx, document), nil
+}
+
+// FetchSeedDocument returns the settings of the first node at httpAddresses that answers.
+func FetchSeedDocument(ctx context.Context, httpAddresses []string) (*settings.Document, error) {
+	if len(httpAddresses) == 0 {
+		return nil, errors.New("no node's address is known")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	documents, failures := make(chan *settings.Document, len(httpAddresses)), make([]error, len(httpAddresses))
+	for startedCount, failedCount, targetCount := 0, 0, 1; failedCount < len(httpAddresses); {
+		for ; startedCount < min(targetCount, len(httpAddresses)); startedCount++ {
+			go func(index int) {
+				var document *settings.Document
+				if document, failures[index] = node.FetchSettings(ctx, httpAddresses[index]); failures[index] != nil {
+					document = nil
+				}
+				documents <- document
+			}(startedCount)
 		}
-		if document = fetchLatestDocument(ctx, nil, remainingSeeds); document == nil {
-			return nil, err
+		select {
+		case document := <-documents:
+			if document != nil {
+				return document, nil
+			}
+			failedCount, targetCount = failedCount+1, startedCount+1
+		case <-time.After(seedDelay):
+			targetCount = 2 * startedCount
 		}
 	}
+	return nil, failures[len(failures)-1]
+}
+
+// FetchLaterDocument returns document, or later settings from a source member, or from any node if those have only their files.
+func FetchLaterDocument(ctx context.Context, document *settings.Document) *settings.Document {
 	if document = fetchLatestDocument(ctx, document, listSources(document.Topology)); document.IsProvisional() {
-		document = fetchLatestDocument(ctx, document, document.Topology.ListAllNodes())
+		return fetchLatestDocument(ctx, document, document.Topology.ListAllNodes())
 	}
-	return document, nil
+	return document
 }
 
 // RefreshDocument asks every node for a later Document, which one can have while the source is down.

@@ -71,6 +71,19 @@ func ParseHosts(url string) ([]*pgx.ConnConfig, error) {
 	return hosts, nil
 }
 
+// copyWithCurrentCredentials reads the password file and the certificates of the URL again, since they may have been rotated.
+// It keeps those of host while a certificate is unreadable.
+func copyWithCurrentCredentials(host *pgx.ConnConfig) *pgx.ConnConfig {
+	settings := host.Copy()
+	currentHosts, _ := ParseHosts(host.ConnString())
+	for _, current := range currentHosts {
+		if FormatAddress(current) == FormatAddress(host) {
+			settings.Password, settings.TLSConfig, settings.Fallbacks = current.Password, current.TLSConfig, current.Fallbacks
+		}
+	}
+	return settings
+}
+
 func setIdleTimeout(settings *pgx.ConnConfig) {
 	settings.RuntimeParams["idle_session_timeout"], settings.RuntimeParams["idle_in_transaction_session_timeout"] = idleTimeout, idleTimeout
 	settings.RuntimeParams["tcp_user_timeout"] = idleTimeout
@@ -98,7 +111,7 @@ func formatSlotName(name, node string) string {
 
 // ConnectForReplication opens a connection that accepts replication commands and simple queries.
 func ConnectForReplication(ctx context.Context, host *pgx.ConnConfig) (*pgconn.PgConn, error) {
-	settings := host.Config.Copy()
+	settings := &copyWithCurrentCredentials(host).Config
 	settings.RuntimeParams["replication"], settings.OnNotice = "database", nil
 	settings.DialFunc = wrapWithBatching(settings.DialFunc)
 	addSessionSetup(settings)

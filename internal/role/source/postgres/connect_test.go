@@ -3,6 +3,9 @@ package postgres
 import (
 	"errors"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -109,4 +112,24 @@ func TestConnectorStreamsWithoutItsVolatileDirectory(t *testing.T) {
 	c.stop()
 	_, err := f.volatileDisks["a"].Stat(c.getPublishedFileName())
 	require.ErrorIs(t, err, fs.ErrNotExist, "an outdated file would vouch for the next start")
+}
+
+func TestRotatedPasswordIsUsedAfterRestart(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, plainTable+"; CREATE ROLE reader LOGIN SUPERUSER", plainMapping)
+	f.placement.Nodes = f.placement.Nodes[:1]
+	rules := "host all postgres 127.0.0.1/32 trust\nhost all reader 127.0.0.1/32 scram-sha-256\n"
+	require.NoError(t, os.WriteFile(pgtest.Query[string](f.server, "SHOW hba_file"), []byte(rules), 0o600))
+	passwordFile := filepath.Join(t.TempDir(), "pgpass")
+	f.url = strings.Replace(f.url, "postgres@", "reader@", 1) + "&passfile=" + passwordFile
+	restartWithPassword := func(password string) {
+		f.server.Execute("ALTER ROLE reader PASSWORD '" + password + "'")
+		require.NoError(t, os.WriteFile(passwordFile, []byte("*:*:*:reader:"+password), 0o600))
+		f.server.Crash()
+		f.server.Start()
+	}
+	restartWithPassword("first")
+	c := f.startConnector("a").waitUntilFresh()
+	restartWithPassword("second")
+	c.requireRows("price:1", "100")
 }

@@ -47,7 +47,7 @@ func getSessionState(conn *pgconn.PgConn) sessionState {
 
 // connectSQL opens every connection but those of ConnectForReplication.
 func connectSQL(ctx context.Context, host *pgx.ConnConfig) (*pgx.Conn, error) {
-	settings := host.Copy()
+	settings := copyWithCurrentCredentials(host)
 	addSessionSetup(&settings.Config)
 	return pgx.ConnectConfig(ctx, settings)
 }
