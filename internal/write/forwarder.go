@@ -25,7 +25,7 @@ const (
 
 	reasonStopped        = "the cache is stopping"
 	reasonAwaitsSettings = "the cache has not confirmed its settings"
-	// Clients of the Redis protocol read the field cache_time.
+	// Redis clients that do not pass JSONERRORS read cache_time from this text.
 	reasonExpiry = "the attempt has expired, or its expiry is for another cache: cache_time="
 )
 
@@ -231,8 +231,8 @@ func (f *Forwarder) reportResult(entry submission, mayCommit bool, result commit
 	if !mayCommit {
 		result.Outcome = commit.OutcomeUnavailable
 	}
-	if result.Outcome == commit.OutcomeUnavailable && entry.mayBeRetry {
-		result.Outcome, result.Reason = commit.OutcomeUnknown, result.Reason+commit.EarlierAttemptNotice
+	if entry.mayBeRetry {
+		result.AccountForEarlierAttempt()
 	}
 	if isExpired && !entry.isQueued {
 		f.expiredCount.Inc()

@@ -238,7 +238,15 @@ class StandaloneTest(unittest.TestCase):
         index = self.client.create_session().commit(sets={self.price: "249"})
         with self.assertRaises(freshpath.ConflictError):
             self.session.commit(if_versions={self.price: 0}, sets={self.stock: "1"})
-        self.assertEqual(self.session.get_floor("prices"), index)
+        self.assertGreaterEqual(self.session.get_floor("prices"), index)
+
+    def test_read_after_a_conflict_sees_the_delete(self) -> None:
+        version = self.session.commit(sets={self.price: "249"})
+        index = self.client.create_session().commit(deletes=[self.price])
+        with self.assertRaises(freshpath.ConflictError):
+            self.session.commit(if_versions={self.price: version}, sets={self.stock: "1"})
+        self.assertGreaterEqual(self.session.get_floor("prices"), index)
+        self.assertIsNone(self.session.get(self.price).value)
 
     def test_lost_reply_commits_once(self) -> None:
         with replace_commit_replies(redis.ConnectionError("reset")) as indexes:

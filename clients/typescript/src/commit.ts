@@ -3,7 +3,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { startStopwatch, waitWithTimeout, type Argument, type ClockSample, type Connection, type Description } from "./connection.js";
 import { ConflictError, FreshpathError, InvalidError, RepeatExpiredError, UnauthorizedError, UnknownOutcomeError } from "./errors.js";
-import { parseIndex, type IndexReply } from "./indexes.js";
+import { exportIndex, parseIndex, type IndexReply } from "./indexes.js";
+import { parseOutcome, type Outcome } from "./outcome.js";
 
 const commitTimeoutMs = 5000;
 // A working cache answers sooner. After this delay another cache gets an attempt too, and the first stays open.
@@ -18,8 +19,6 @@ const maxSampleAgeMs = 30_000;
 const maxRepeatDelayMs = 90_000;
 // Exceeds the minute within which an UnknownOutcomeError invites a repeat.
 const unresolvedIdRetentionMs = 120_000;
-const cacheTimePattern = /^UNKNOWN .*cache_time=([0-9a-f]+):(\d+)/;
-const refusalPattern = /^UNKNOWN .*; this attempt wrote nothing/;
 // A generated ID has the milliseconds since 1970 of its first attempt, for a repeat in another process.
 const generatedIdPattern = /^freshpath\.(\d{1,16})\.[\w-]+$/;
 
@@ -154,10 +153,15 @@ export class Commit {
       if (result.error instanceof FreshpathError) throw result.error;
       openAttempts.delete(result.attempt);
       cause = result.error;
-      const message = cause instanceof Error ? cause.message : "";
+      const outcome = parseOutcome(cause);
+      if (outcome.conflictAsOf !== undefined) {
+        throw new ConflictError(outcome.message, { cause, asOf: exportIndex(outcome.conflictAsOf) });
+      }
       // A slow link states its time after the hedge has left, and the hedge's reply would come after the timeout.
-      const isFirstSample = !sample.time && cacheTimePattern.test(message);
-      if (result.attempt === latest || isFirstSample) [sample, nextAttemptAt] = this.#scheduleRetry((latest = result.attempt), message);
+      const isFirstSample = !sample.time && outcome.cacheTime !== undefined;
+      if (result.attempt === latest || isFirstSample) {
+        [sample, nextAttemptAt] = this.#scheduleRetry((latest = result.attempt), outcome);
+      }
     }
     throw this.#describeUnknownOutcome(cause);
   }
@@ -168,28 +172,29 @@ export class Commit {
   }
 
   /** Returns the sample and the performance.now() of the next attempt. That time is Infinity if there is none. */
-  #scheduleRetry({ sample, startedAt }: Attempt, message: string): [ClockSample, number] {
-    const [now, match] = [performance.now(), cacheTimePattern.exec(message)];
-    const delayMs = match && !sample.time ? 0 : retryDelayMs;
+  #scheduleRetry({ sample, startedAt }: Attempt, { cacheTime, isAttemptRefused }: Outcome): [ClockSample, number] {
+    const now = performance.now();
+    const delayMs = cacheTime && !sample.time ? 0 : retryDelayMs;
     // An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
-    const refusalMs = !match && !this.#mayHaveCommitted() && refusalPattern.test(message) ? now - startedAt : 0;
-    const stated = match && { node: sample.node, time: { clockId: match[1], milliseconds: Number(match[2]), receivedAt: now } };
+    const refusalMs = !cacheTime && !this.#mayHaveCommitted() && isAttemptRefused ? now - startedAt : 0;
+    const stated = cacheTime && { node: sample.node, time: { ...cacheTime, receivedAt: now } };
     const next = stated ? (this.connection.commitSample = stated) : this.#selectOtherCache(sample);
     return [next, this.#measureRemainingMs() > delayMs + refusalMs ? now + delayMs : Infinity];
   }
 
   async #sendAttempt(description: Description, attempt: Attempt, commandArguments: Argument[]): Promise<AttemptResult> {
     const { sample, expiresAt } = attempt;
-    const expiry = description.accepts_expires ? ["EXPIRES", convertExpiry(sample, expiresAt, description.max_drift)] : [];
-    if (sample.time || !description.accepts_expires) this.#uncertainAttempts.add(attempt);
+    const options = ["EXPIRES", convertExpiry(sample, expiresAt, description.max_drift), "JSONERRORS", "TEXTINDEXES"];
+    if (sample.time) this.#uncertainAttempts.add(attempt);
     const { node } = sample;
     const socket = "stream" in node ? node.stream : undefined;
     try {
-      return { attempt, index: (await this.connection.callCommand("FCOMMIT", [...expiry, ...commandArguments], node)) as IndexReply };
+      const index = await this.connection.callCommand("FCOMMIT", [...options, ...commandArguments], node);
+      return { attempt, index: index as IndexReply };
     } catch (error) {
       // After a reconnection, ioredis has sent the command again, and the refusal is only of that repeat.
       const isSameSocket = "stream" in node && node.stream === socket && node.status === "ready";
-      const isRefusal = error instanceof FreshpathError || (error instanceof Error && refusalPattern.test(error.message));
+      const isRefusal = error instanceof FreshpathError || parseOutcome(error).isAttemptRefused;
       if (isSameSocket && isRefusal) this.#uncertainAttempts.delete(attempt);
       return { attempt, error };
     }

@@ -1,6 +1,6 @@
 import { Command, type Cluster, type Redis } from "ioredis";
 
-import { ConflictError, FreshpathError, InvalidError, UnauthorizedError } from "./errors.js";
+import { FreshpathError, InvalidError, UnauthorizedError } from "./errors.js";
 
 const refreshIntervalMs = 2000;
 // Limits the refreshes that keys of unknown tables cause.
@@ -13,7 +13,6 @@ const errorClasses = new Map([
   ["NOAUTH", UnauthorizedError],
   ["NOPERM", UnauthorizedError],
   ["WRONGPASS", UnauthorizedError],
-  ["CONFLICT", ConflictError],
 ]);
 
 export type Argument = string | Buffer | number;
@@ -27,8 +26,6 @@ export interface Table {
 export interface Description {
   cluster_id: string;
   max_drift: number;
-  accepts_expires?: boolean;
-  accepts_text_indexes?: boolean;
   tables: Record<string, Table>;
   floor_names: { paths_version: number; codes: Record<string, number> };
 }

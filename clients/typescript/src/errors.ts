@@ -1,3 +1,5 @@
+import type { CommitIndex } from "./indexes.js";
+
 /** The base of this package's errors. */
 export class FreshpathError extends Error {
   override name = this.constructor.name;
@@ -26,8 +28,15 @@ export class StaleError extends FreshpathError {
   }
 }
 
-/** A version in ifVersions is not current. Nothing was written. */
-export class ConflictError extends FreshpathError {}
+/** A version in ifVersions is not current, as of the commit index asOf. Nothing was written. */
+export class ConflictError extends FreshpathError {
+  readonly asOf: CommitIndex;
+
+  constructor(message?: string, options: ErrorOptions & { asOf?: CommitIndex } = {}) {
+    super(message, options);
+    this.asOf = options.asOf ?? 0;
+  }
+}
 
 /**
  * The transaction may or may not commit, though never after a later one. Commit it again with requestId within

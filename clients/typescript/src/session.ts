@@ -8,8 +8,6 @@ import { encodeToken, type SessionState } from "./token.js";
 
 // Ends a read that ioredis has lost. It is long enough to leave reconnections to ioredis.
 const readTimeoutMs = 30_000;
-// One key of a CONFLICT error, which may be quoted, and its version.
-const conflictPattern = / (?:"(?:[^"\\]|\\.)*"|\S+) (\d+)/g;
 
 /** The answer for one key. ageMs and ttlMs include the round trip. */
 export interface Result {
@@ -121,9 +119,8 @@ export class Session {
     const floors = ["PATHS", description.floor_names.paths_version, ...paths.flatMap((path) => ["FLOOR", path, String(this.getFloor(path))])];
     floors.push(...this.#listWriteFloorOptions());
     // The description can be from a cache that lacks a change of max_stale_ms.
-    const options = ["WITHMAXSTALE", ...(budgetMs === undefined ? [] : ["BUDGET", budgetMs])];
+    const options = ["WITHMAXSTALE", "TEXTINDEXES", ...(budgetMs === undefined ? [] : ["BUDGET", budgetMs])];
     if (snapshot) options.push("SNAPSHOT");
-    if (description.accepts_text_indexes) options.push("TEXTINDEXES");
     const measureMs = startStopwatch();
     const call = this.connection.callRead(keys, [...floors, ...options]) as Promise<Reply[]>;
     const replies = await waitWithTimeout(call, readTimeoutMs);
@@ -163,13 +160,12 @@ export class Session {
           ...Object.entries(ifVersions).flatMap(([key, version]) => ["IFVERSION", key, String(version)]),
           ...Object.entries(sets).flatMap((write) => ["SET", ...write]),
           ...deletes.flatMap((key) => ["DEL", key]),
-          ...(description.accepts_text_indexes ? ["TEXTINDEXES"] : []),
         ]);
         writtenPaths.forEach((path) => this.#raisePathFloor(path, index, description));
         return exportIndex(index);
       } catch (error) {
         if (error instanceof ConflictError) {
-          const index = findHighestIndex([...error.message.matchAll(conflictPattern)].map((match) => BigInt(match[1])));
+          const index = parseIndex(error.asOf);
           guardedPaths.forEach((path) => this.#raisePathFloor(path, index, description));
         }
         throw error;

@@ -252,7 +252,7 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
     const { client, session, price, stock } = await setUp(context);
     const index = await (await client.createSession()).commit({ sets: { [price]: "249" } });
     await assert.rejects(session.commit({ ifVersions: { [price]: 0 }, sets: { [stock]: "1" } }), { name: "ConflictError" });
-    assert.equal(session.getFloor("prices"), index);
+    assert.ok(session.getFloor("prices") >= index);
   });
 
   await test(`${mode}: a lost reply commits once`, async (context) => {

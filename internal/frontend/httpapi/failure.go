@@ -48,10 +48,11 @@ type failureJSON struct {
 	RefusalCode string            `json:"refusal_code,omitempty"`
 	Message     string            `json:"error"`
 	Conflicts   []conditionJSON   `json:"conflicts,omitempty"`
+	service.OutcomeJSON
 }
 
 func encodeFailure(failure *service.Failure, keyEncoding encoding) []byte {
-	document := failureJSON{Code: failure.Code, Message: failure.Message}
+	document := failureJSON{Code: failure.Code, Message: failure.Message, OutcomeJSON: failure.DescribeOutcome()}
 	if failure.Code == service.CodeStale {
 		document.RefusalCode = failure.Refusal.String()
 	}

@@ -25,8 +25,10 @@ func executeFDescribe(c *connection, _ [][]byte) error {
 		tables[table.Name] = described
 	}
 	reply, err := json.Marshal(map[string]any{
-		"cluster_id": c.server.env.Endpoint.GetClusterID(), "max_drift": freshness.MaxDrift, "accepts_expires": true, "tables": tables,
-		"floor_names": cfg.ListFloorNames(), "accepts_text_indexes": true,
+		"cluster_id": c.server.env.Endpoint.GetClusterID(), "max_drift": freshness.MaxDrift, "tables": tables,
+		"floor_names": cfg.ListFloorNames(),
+		// Without these, the packages of cd0fa5f would send commits that never expire, and round large indexes.
+		"accepts_expires": true, "accepts_text_indexes": true,
 	})
 	if err == nil {
 		c.addValue(string(reply))

@@ -32,7 +32,9 @@ type write struct {
 	request        commit.Request
 	reply          writeReply
 	elementReplies []writeReply
-	paths          service.AffectedPaths
+	// hasJSONErrors makes the text of a failure JSON.
+	hasJSONErrors bool
+	paths         service.AffectedPaths
 	// barrierSequence is the command before which all replies must be made before the submission.
 	barrierSequence uint64
 	result          atomic.Pointer[commit.Result]
@@ -68,6 +70,8 @@ func (w *write) appendReply(buffer []byte, isRESP3 bool) []byte {
 		return appendNull(buffer, isRESP3)
 	case result.Outcome == commit.OutcomeConflict && w.reply == writeReplyOneOrZero:
 		return appendNumber(buffer, ':', 0)
+	case w.hasJSONErrors:
+		return appendOutcome(buffer, service.ClassifyResult(result))
 	default:
 		return appendFailure(buffer, service.ClassifyResult(result))
 	}

@@ -81,8 +81,11 @@ func parseFCommit(arguments [][]byte) (*write, error) {
 			request.Expiry, request.HasExpiry, arguments = expiry, true, arguments[2:]
 		case isKeyword(name, "TEXTINDEXES"):
 			w.reply, arguments = writeReplyTextIndex, arguments[1:]
+		case isKeyword(name, "JSONERRORS"):
+			w.hasJSONErrors, arguments = true, arguments[1:]
 		default:
-			return nil, fmt.Errorf("syntax error at %.40q: expected ID request_id, one EXPIRES time, TEXTINDEXES, IFVERSION key version, SET key value or DEL key", name)
+			return nil, fmt.Errorf("syntax error at %.40q: expected ID request_id, one EXPIRES time, TEXTINDEXES, "+
+				"JSONERRORS, IFVERSION key version, SET key value or DEL key", name)
 		}
 	}
 	return w, nil

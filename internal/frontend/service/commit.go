@@ -91,5 +91,29 @@ func (f *Failure) AccountForEarlierAttempt() *Failure {
 	if f.Code != CodeUnavailable || f.Result != nil {
 		return f
 	}
-	return &Failure{Code: CodeUnknown, Message: f.Message + commit.EarlierAttemptNotice}
+	result := &commit.Result{Outcome: commit.OutcomeUnavailable, Reason: f.Message}
+	result.AccountForEarlierAttempt()
+	return ClassifyResult(result)
+}
+
+// OutcomeJSON holds the fields from which a client decides whether to retry a commit.
+type OutcomeJSON struct {
+	// Cause is the name of a commit.Code.
+	Cause string `json:"cause,omitempty"`
+	// IsAttemptRefused says that this attempt wrote nothing, although the outcome of its ID is unknown.
+	IsAttemptRefused bool `json:"attempt_refused,omitempty"`
+	// CacheTime is the base for the expiry of the next attempt on this cache.
+	CacheTime string `json:"cache_time,omitempty"`
+}
+
+// DescribeOutcome returns no fields unless f has a Result.
+func (f *Failure) DescribeOutcome() (outcome OutcomeJSON) {
+	if f.Result == nil {
+		return outcome
+	}
+	outcome.Cause, outcome.IsAttemptRefused = f.Result.Code.String(), f.Result.IsAttemptRefused
+	if f.Result.CacheTime.ClockID != 0 {
+		outcome.CacheTime = f.Result.CacheTime.String()
+	}
+	return outcome
 }

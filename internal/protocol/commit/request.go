@@ -26,7 +26,7 @@ type Write struct {
 const MaxOrderingDelay = 2 * time.Second
 
 // EarlierAttemptNotice ends the reason of a refusal that is reported as OutcomeUnknown because the Request has an ID.
-// The Python and TypeScript clients match it.
+// Its text is fixed, because the Python and TypeScript packages of cd0fa5f match it.
 const EarlierAttemptNotice = "; this attempt wrote nothing, but an earlier one with the same ID may have"
 
 // Request is one atomic transaction.
@@ -114,6 +114,14 @@ const (
 	CodeUnauthorized
 )
 
+var codeNames = map[Code]string{
+	CodeOverloaded: "overloaded", CodeExpired: "expired", CodeNoLeader: "no_leader", CodeUnconfirmed: "unconfirmed",
+	CodeRestoring: "restoring", CodeIDReused: "id_reused", CodeUnauthorized: "unauthorized",
+}
+
+// String returns the name that the client protocols use. It is empty for CodeNone and for an unknown code.
+func (c Code) String() string { return codeNames[c] }
+
 // IsFinal reports whether every cache would give the same answer, which forbids a retry.
 func (c Code) IsFinal() bool { return c == CodeOverloaded || c == CodeRestoring || c == CodeIDReused }
 
@@ -132,6 +140,15 @@ type Result struct {
 	Reason string
 	// CacheTime is set if Request.Expiry shortened the deadline, so that the client can renew its sample of that clock.
 	CacheTime CacheTime
+	// IsAttemptRefused says that an unknown outcome is due only to other attempts with the ID. It is not encoded.
+	IsAttemptRefused bool
+}
+
+// AccountForEarlierAttempt makes an unavailable outcome unknown, for a Request whose ID may have been sent before.
+func (r *Result) AccountForEarlierAttempt() {
+	if r.Outcome == OutcomeUnavailable {
+		r.Outcome, r.IsAttemptRefused, r.Reason = OutcomeUnknown, true, r.Reason+EarlierAttemptNotice
+	}
 }
 
 // Sequence commits the requests of one client connection in the order of their submission.

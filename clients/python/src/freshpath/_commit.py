@@ -22,6 +22,7 @@ from ._connection import (
     translate_error,
 )
 from ._errors import ConflictError, InvalidError, RepeatExpiredError, UnauthorizedError, UnknownOutcomeError
+from ._outcome import parse_outcome
 
 COMMIT_TIMEOUT_SECONDS = 5.0
 # A working cache answers sooner. After this delay another cache gets an attempt too, and the first stays open.
@@ -34,7 +35,6 @@ RETRY_DELAY_SECONDS = 0.1
 MAX_REPEAT_DELAY_SECONDS = 90.0
 # Exceeds the minute within which an UnknownOutcomeError invites a repeat.
 UNRESOLVED_ID_RETENTION_SECONDS = 120.0
-REFUSAL_PATTERN = re.compile(r"^UNKNOWN .*; this attempt wrote nothing")
 # A generated ID has the milliseconds since 1970 of its first attempt, for a repeat in another process.
 GENERATED_ID_PATTERN = re.compile(r"freshpath\.([0-9]{1,16})\.[\w-]+")
 
@@ -160,7 +160,7 @@ class Commit:
 
     def send_operations(self, description: Description, operations: list[str | bytes | int]) -> int:
         """Return the commit index. It must run inside guard_outcome."""
-        arguments = self._connection.encode_arguments(["ID", self._request_id, *operations])
+        arguments = self._connection.encode_arguments(["ID", self._request_id, "JSONERRORS", *operations])
         self._connection.commit_sizes[id(self)] = sum(map(len, arguments))
         bytes_in_flight = sum(self._connection.commit_sizes.copy().values())
         self._transfer_seconds = min(bytes_in_flight / TRANSFER_BYTES_PER_SECOND, MAX_TRANSFER_SECONDS)
@@ -203,7 +203,7 @@ class Commit:
         # A step of the wall clock ends the commit before its attempts expire, so no thread may send from now on.
         self._has_ended.set()
         self._uncertain_attempts = {attempt for attempt in self._uncertain_attempts if attempt.may_be_accepted.is_set()}
-        raise self._describe_unknown_outcome(str(error)) from error
+        raise self._describe_unknown_outcome(parse_outcome(error).message) from error
 
     def _select_other_cache(self, sample: ClockSample) -> ClockSample:
         if (node := self._connection.list_nodes(failed_node=sample.node)[0]) == sample.node:
@@ -214,20 +214,18 @@ class Commit:
     def _schedule_retry(self, failed: Attempt, error: redis.RedisError, is_expiry_refused: bool) -> float:
         """Return the time.monotonic() of the next attempt, or infinity."""
         # An attempt that is open at the timeout would turn a certain refusal into an unknown outcome.
-        is_refused = not is_expiry_refused and not self._may_have_committed() and REFUSAL_PATTERN.match(str(error))
+        is_refused = parse_outcome(error).is_attempt_refused and not (is_expiry_refused or self._may_have_committed())
         refusal_seconds = time.monotonic() - failed.started_at if is_refused else 0
         has_time = self.measure_remaining_seconds() > RETRY_DELAY_SECONDS + refusal_seconds
         return time.monotonic() + RETRY_DELAY_SECONDS if has_time else math.inf
 
     def _start_attempt(self, description: Description, attempt: Attempt, arguments: list[bytes]) -> futures.Future[int]:
         def add_expiry(current: ClockSample) -> list[bytes]:
-            if current.is_known() or not description.accepts_expires:
+            if current.is_known():
                 attempt.may_be_accepted.set()
             # send_operations sets and tests these two events in the opposite order.
             if self._has_ended.is_set():
                 raise redis.TimeoutError("the commit has ended before this attempt was sent")
-            if not description.accepts_expires:
-                return arguments
             return [b"EXPIRES", current.convert_expiry(attempt.expires_at, description.max_drift), *arguments]
 
         self._uncertain_attempts.add(attempt)
@@ -235,11 +233,12 @@ class Commit:
 
     def _record_failure(self, attempt: Attempt, error: redis.RedisError) -> None:
         """Raise if no other attempt would succeed."""
-        if str(error).startswith("CONFLICT "):
-            raise ConflictError(str(error)) from error
+        outcome = parse_outcome(error)
+        if outcome.conflict_as_of is not None:
+            raise ConflictError(outcome.message, outcome.conflict_as_of) from error
         cause = error.cause if isinstance(error, NotSentError) else error
         refusal = translate_error(cause)
-        if refusal is not None or not attempt.may_be_accepted.is_set() or REFUSAL_PATTERN.match(str(error)):
+        if refusal is not None or not attempt.may_be_accepted.is_set() or outcome.is_attempt_refused:
             self._uncertain_attempts.remove(attempt)
         if refusal is not None:
             raise refusal from cause

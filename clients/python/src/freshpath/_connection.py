@@ -2,7 +2,6 @@ import contextvars
 import json
 import math
 import random
-import re
 import threading
 import time
 import weakref
@@ -16,6 +15,7 @@ import redis
 from redis.client import NEVER_DECODE
 
 from ._errors import InvalidError, UnauthorizedError
+from ._outcome import parse_outcome
 
 REFRESH_INTERVAL_SECONDS = 2.0
 # Limits the refreshes that keys of unknown tables cause.
@@ -25,7 +25,6 @@ DESCRIBE_HEDGE_SECONDS = 0.2
 REPLY_POLL_SECONDS = 0.05
 # The drift allowance of an older sample would use too much of an attempt's lifetime.
 MAX_SAMPLE_AGE_SECONDS = 30.0
-CACHE_TIME_PATTERN = re.compile(r"^UNKNOWN .*cache_time=([0-9a-f]+):(\d+)")
 
 Value = TypeVar("Value")
 
@@ -45,7 +44,6 @@ class Description:
     max_drift: float
     tables: dict[str, Table]
     fetched_at: float
-    accepts_expires: bool
     paths_version: int
     floor_codes: dict[str, int]
 
@@ -91,8 +89,10 @@ class ClockSample:
 
 def parse_clock_sample(node: Any, error: redis.RedisError) -> ClockSample | None:
     """Return the time that a cache has just stated in its refusal of an expiry."""
-    match = CACHE_TIME_PATTERN.match(str(error))
-    return ClockSample(node, match[1], int(match[2]), time.monotonic()) if match else None
+    if (cache_time := parse_outcome(error).cache_time) is None:
+        return None
+    clock_id, milliseconds = cache_time.split(":")
+    return ClockSample(node, clock_id, int(milliseconds), time.monotonic())
 
 
 class NotSentError(redis.RedisError):
@@ -170,17 +170,19 @@ class Connection:
                 if has_ended.is_set():
                     connection.disconnect()
                     raise redis.TimeoutError("the commit has ended before the cache has answered")
-            return int(client.parse_response(connection, "FCOMMIT"))
+            try:
+                return int(client.parse_response(connection, "FCOMMIT"))
+            except redis.ResponseError as error:
+                if stated := parse_clock_sample(sample.node, error):
+                    self._samples_by_connection[connection] = self.commit_sample = stated
+                raise
 
         if (own_sample := self._samples_by_connection.get(connection)) is not None and own_sample.is_recent():
             sample = self.commit_sample = own_sample
         try:
             return send_commit(sample)
         except redis.ResponseError as error:
-            if (stated := parse_clock_sample(sample.node, error)) is None:
-                raise
-            self._samples_by_connection[connection] = self.commit_sample = stated
-            if stated.clock_id == sample.clock_id:
+            if (stated := parse_clock_sample(sample.node, error)) is None or stated.clock_id == sample.clock_id:
                 raise
             return send_commit(stated)
         finally:
@@ -231,7 +233,6 @@ class Connection:
             reply["max_drift"],
             tables,
             time.monotonic(),
-            reply.get("accepts_expires", False),
             reply["floor_names"]["paths_version"],
             reply["floor_names"]["codes"],
         )

@@ -34,7 +34,11 @@ class StaleError(FreshpathError):
 
 
 class ConflictError(FreshpathError):
-    """A version in if_versions is not current. Nothing was written."""
+    """A version in if_versions is not current, as of the commit index as_of. Nothing was written."""
+
+    def __init__(self, message: str, as_of: int = 0) -> None:
+        super().__init__(message)
+        self.as_of = as_of
 
 
 class UnknownOutcomeError(FreshpathError):

@@ -19,9 +19,6 @@ from ._errors import (
 from ._floors import ALL_PATHS, PATH_WRITE_PREFIX, WRITE_FLOOR_PREFIX, follow_description, raise_floor
 from ._token import encode_token
 
-# One key of a CONFLICT error, which may be quoted, and its version.
-CONFLICT_PATTERN = re.compile(r' (?:"(?:[^"\\]|\\.)*"|\S+) (\d+)')
-
 
 @dataclass(frozen=True)
 class Result:
@@ -163,9 +160,8 @@ class Session:
             try:
                 index = commit.send_operations(description, operations)
             except ConflictError as conflict:
-                version = max(map(int, CONFLICT_PATTERN.findall(str(conflict))), default=0)
-                self._raise_floors(guarded_tables, version)
-                self._cover_moved_tables(description, version)
+                self._raise_floors(guarded_tables, conflict.as_of)
+                self._cover_moved_tables(description, conflict.as_of)
                 raise
         self._raise_floors(written_tables, index)
         self._cover_moved_tables(description, index)

@@ -1,0 +1,90 @@
+"""The test vectors that the three clients share. internal/testing/vectors describes their fields."""
+
+import json
+import unittest
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import redis
+from redis._parsers import BaseParser, Encoder
+
+import freshpath
+from freshpath._connection import Stopwatch
+
+VECTORS = json.loads((Path(__file__).parents[2] / "testdata" / "vectors.json").read_text())
+ERRORS = {
+    "conflict": freshpath.ConflictError,
+    "invalid": freshpath.InvalidError,
+    "foreign": freshpath.ForeignSessionError,
+}
+FIRST_CLOCK_SAMPLE = 'UNKNOWN {"error":"expired","cause":"expired","attempt_refused":true,"cache_time":"a1:0"}'
+
+
+def create_redis_mock() -> Any:
+    redis_client = mock.Mock()
+    redis_client.execute_command.return_value = json.dumps(VECTORS["description"])
+    redis_client.get_encoder.return_value = Encoder("utf-8", "strict", False)  # type: ignore[no-untyped-call]
+    return redis_client
+
+
+def parse_error(reply: str) -> redis.RedisError:
+    error: redis.RedisError = BaseParser.parse_error(reply)  # type: ignore[no-untyped-call]
+    return error
+
+
+class VectorTest(unittest.TestCase):
+    def assert_floors(self, session: freshpath.Session, expected: dict[str, str]) -> None:
+        self.assertEqual({path: str(session.get_floor(path)) for path in expected}, expected)
+
+    def test_commits(self) -> None:
+        for vector in VECTORS["commits"]:
+            with self.subTest(vector["name"]), mock.patch("freshpath._commit.wait_until") as wait_for_expiry:
+                redis_client, may_commit = create_redis_mock(), vector.get("may_commit", False)
+                replies = [FIRST_CLOCK_SAMPLE, vector["json_reply"], "ERR the final refusal"]
+                redis_client.parse_response.side_effect = map(parse_error, replies)
+                session = freshpath.Client(redis_client).create_session()
+                expected = freshpath.UnknownOutcomeError if may_commit else ERRORS[vector.get("error", "invalid")]
+                with self.assertRaises(expected):
+                    session.commit(if_versions={"price:a b": 1}, deletes=["order:1"])
+                attempts = redis_client.connection_pool.get_connection().send_command.call_args_list
+                self.assertEqual(len(attempts) == len(replies), vector.get("retries", False))
+                self.assertEqual(attempts[-1].args[2].startswith(b"b7:"), vector.get("renews_expiry", False))
+                self.assertEqual(wait_for_expiry.called, may_commit)
+                self.assert_floors(session, {"prices": vector.get("floor", "0")})
+
+    def test_tokens(self) -> None:
+        client = freshpath.Client(create_redis_mock())
+        for vector in VECTORS["tokens"]:
+            with self.subTest(vector["name"]):
+                if "error" in vector:
+                    self.assertRaises(ERRORS[vector["error"]], client.resume_session, vector["token"])
+                else:
+                    session = client.resume_session(vector["token"])
+                    self.assert_floors(session, vector["floors"])
+                    self.assertEqual(session.encode_token(), vector["encoded"])
+
+    def test_cookies(self) -> None:
+        client = freshpath.Client(create_redis_mock())
+        for vector in VECTORS["cookies"]:
+            with self.subTest(vector["name"]):
+                cookies = dict(cookie.split("=") for cookie in vector["received"])
+                session = client.resume_cookies(cookies, secrets=vector["secrets"])
+                self.assert_floors(session, vector["floors"])
+                self.assertEqual([header.split(";")[0] for header in session.list_cookie_headers()], vector["set"])
+
+    def test_ages(self) -> None:
+        for vector in VECTORS["ages"]:
+            round_trip = mock.patch.object(Stopwatch, "measure_seconds", return_value=vector["round_trip_ms"] / 1000)
+            with self.subTest(vector["name"]), round_trip:
+                redis_client, label = create_redis_mock(), vector["reply"]
+                reply = [label["status"].encode(), b"1", 1, 1, label["age_ms"], label["ttl_ms"], vector["max_stale_ms"]]
+                replies = {"FDESCRIBE": json.dumps(VECTORS["description"]), "FMGET": [reply]}
+                redis_client.execute_command = lambda name, *_, replies=replies, **__: replies[name]
+                (result,) = freshpath.Client(redis_client).create_session().get_many(["stock:a"])
+                if isinstance(result, freshpath.StaleError):
+                    self.assertEqual(("refused", result.code), (vector["expected"]["status"], "budget_exceeded"))
+                else:
+                    status = "degraded" if result.is_degraded else "fresh"
+                    actual = {"status": status, "age_ms": result.age_ms, "ttl_ms": result.ttl_ms}
+                    self.assertEqual(actual, vector["expected"])

@@ -1,0 +1,93 @@
+// The test vectors that the three clients share. internal/testing/vectors describes their fields.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+
+import type { Redis } from "ioredis";
+
+import { Client, StaleError, type Session } from "../src/index.js";
+
+const errorNames = { conflict: "ConflictError", invalid: "InvalidError", foreign: "ForeignSessionError" };
+const firstClockSample = 'UNKNOWN {"error":"expired","cause":"expired","attempt_refused":true,"cache_time":"a1:0"}';
+
+type Floors = Record<string, string>;
+type Vector<Fields> = Fields & { name: string; error?: keyof typeof errorNames };
+type Decisions = Partial<Record<"retries" | "renews_expiry" | "may_commit", boolean>>;
+
+interface Label {
+  status: string;
+  age_ms: number;
+  ttl_ms: number;
+}
+
+const vectors = JSON.parse(readFileSync(new URL("../../../testdata/vectors.json", import.meta.url), "utf8")) as {
+  description: unknown;
+  commits: Vector<Decisions & { json_reply: string; floor?: string }>[];
+  tokens: Vector<{ token: string; floors: Floors; encoded: string }>[];
+  cookies: Vector<{ received: string[]; secrets: string[]; floors: Floors; set: string[] }>[];
+  ages: Vector<{ reply: Label; max_stale_ms: number; round_trip_ms: number; expected: Label }>[];
+};
+
+/** Returns a Client of a fake cache, on which getReply answers FCOMMIT and FMGET. */
+function createClient(getReply?: (commandArguments: string[]) => Promise<unknown>): Client {
+  const callBuffer = (name: string, commandArguments: string[]): unknown =>
+    name === "FDESCRIBE" ? Promise.resolve(JSON.stringify(vectors.description)) : getReply?.(commandArguments);
+  return new Client({ stream: {}, status: "ready", callBuffer, sendCommand: getReply } as unknown as Redis);
+}
+
+function assertFloors(session: Session, expected: Floors): void {
+  for (const [path, floor] of Object.entries(expected)) assert.equal(String(session.getFloor(path)), floor, path);
+}
+
+// An unknown outcome is reported only at the commit's timeout, so the vectors run concurrently.
+await test("commits", { concurrency: true }, async (context) => {
+  const runVector = async (vector: (typeof vectors.commits)[number]): Promise<void> => {
+    const replies = [firstClockSample, vector.json_reply, "ERR the final refusal"];
+    const expiries: string[] = [];
+    const client = createClient(([, expiry]) => Promise.reject(new Error(replies[expiries.push(expiry) - 1])));
+    const session = await client.createSession();
+    const name = vector.may_commit ? "UnknownOutcomeError" : errorNames[vector.error ?? "invalid"];
+    await assert.rejects(session.commit({ ifVersions: { "price:a b": 1 }, deletes: ["order:1"] }), { name });
+    assert.equal(expiries.length === replies.length, vector.retries ?? false);
+    assert.equal(expiries.at(-1)?.startsWith("b7:"), vector.renews_expiry ?? false);
+    assertFloors(session, { prices: vector.floor ?? "0" });
+  };
+  await Promise.all(vectors.commits.map((vector) => context.test(vector.name, () => runVector(vector))));
+});
+
+for (const vector of vectors.tokens) {
+  await test(`token: ${vector.name}`, async () => {
+    const resumed = createClient().resumeSession(vector.token);
+    if (vector.error) return assert.rejects(resumed, { name: errorNames[vector.error] });
+    assertFloors(await resumed, vector.floors);
+    assert.equal((await resumed).encodeToken(), vector.encoded);
+  });
+}
+
+for (const vector of vectors.cookies) {
+  await test(`cookie: ${vector.name}`, async () => {
+    const cookies = Object.fromEntries(vector.received.map((cookie) => cookie.split("=") as [string, string]));
+    const session = await createClient().resumeCookies(cookies, { secrets: vector.secrets });
+    assertFloors(session, vector.floors);
+    assert.deepEqual(session.listCookieHeaders().map((header) => header.split(";")[0]), vector.set);
+  });
+}
+
+for (const { name, reply, max_stale_ms: maxStaleMs, round_trip_ms: roundTripMs, expected } of vectors.ages) {
+  await test(`age: ${name}`, async (context) => {
+    let now = 0;
+    for (const clock of [Date, performance]) context.mock.method(clock, "now", () => now);
+    const session = await createClient(() => {
+      now += roundTripMs;
+      return Promise.resolve([[reply.status, Buffer.from("1"), 1, 1, reply.age_ms, reply.ttl_ms, maxStaleMs]]);
+    }).createSession();
+    const [result] = await session.getMany(["stock:a"]);
+    if (result instanceof StaleError) {
+      assert.deepEqual(["refused", result.code], [expected.status, "budget_exceeded"]);
+    } else {
+      const status = result.isDegraded ? "degraded" : "fresh";
+      assert.deepEqual({ status, age_ms: result.ageMs, ttl_ms: result.ttlMs }, expected);
+    }
+  });
+}
