@@ -44,7 +44,7 @@ func (g *Guard) WrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		isRead := request.Method == http.MethodGet || request.Method == http.MethodHead
 		if err := g.CheckBrowser(isRead, len(request.Header.Values("Origin")) > 0, request.Header.Get("Sec-Fetch-Site"), request.Host); err != nil {
-			writeRefusal(response, http.StatusForbidden, "ERR", err.Error())
+			writeRefusal(response, http.StatusForbidden, "ERR", err)
 			return
 		}
 		if g == nil {
@@ -59,12 +59,12 @@ func (g *Guard) WrapHandler(next http.Handler) http.Handler {
 		needsAdmin := !slices.Contains(credentialRoutes, path) && !strings.HasPrefix(request.URL.EscapedPath(), keyRoutePrefix)
 		// A node that has lost its disk knows no token that was added.
 		if needsAdmin && (err == nil && principal.HasToken() || errors.Is(err, ErrInvalidToken)) && g.mayLackRevocation() {
-			writeRefusal(response, http.StatusServiceUnavailable, "UNAVAILABLE", ErrUnverifiedToken.Error())
+			writeRefusal(response, http.StatusServiceUnavailable, "UNAVAILABLE", ErrUnverifiedToken)
 			return
 		}
 		if err != nil {
 			response.Header()["Www-Authenticate"] = HTTPChallenges
-			writeRefusal(response, http.StatusUnauthorized, wire.UnauthorizedCode, err.Error())
+			writeRefusal(response, http.StatusUnauthorized, wire.UnauthorizedCode, err)
 			return
 		}
 		descriptors.GetSlot(request.Context()).MarkAuthenticated()
@@ -73,7 +73,7 @@ func (g *Guard) WrapHandler(next http.Handler) http.Handler {
 		}
 		if needsAdmin {
 			if err := principal.CheckAdmin(); err != nil {
-				writeRefusal(response, http.StatusForbidden, wire.ForbiddenCode, err.Error())
+				writeRefusal(response, http.StatusForbidden, wire.ForbiddenCode, err)
 				return
 			}
 		}
@@ -116,9 +116,18 @@ func (g *Guard) CheckBrowser(isRead, hasOrigin bool, fetchSite, host string) err
 	return nil
 }
 
-func writeRefusal(response http.ResponseWriter, statusCode int, code, message string) {
+// UnverifiedTokenCause is the field cause of the HTTP error for ErrUnverifiedToken.
+const UnverifiedTokenCause = "unverified_token"
+
+func writeRefusal(response http.ResponseWriter, statusCode int, code string, err error) {
+	body := map[string]string{"code": code, "error": err.Error()}
+	if denial, isDenied := errors.AsType[*DeniedError](err); isDenied {
+		body["error"] = denial.Reason
+	} else if errors.Is(err, ErrUnverifiedToken) {
+		body["cause"] = UnverifiedTokenCause
+	}
 	response.Header().Set("Cache-Control", "no-store")
 	response.Header().Set("Content-Type", "application/json")
 	response.WriteHeader(statusCode)
-	_ = json.NewEncoder(response).Encode(map[string]string{"code": code, "error": strings.TrimPrefix(message, code+" ")})
+	_ = json.NewEncoder(response).Encode(body)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/betterfield/freshpath/internal/control/fleet"
 	"github.com/betterfield/freshpath/internal/control/node"
 	"github.com/betterfield/freshpath/internal/control/settings"
+	"github.com/betterfield/freshpath/internal/protocol/commit"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
@@ -133,7 +134,7 @@ func (c *Cluster) checkStatuses(ctx context.Context) (failure error) {
 		switch {
 		case failures[i] != nil:
 			nodeFailure = fmt.Errorf("node %s: %w", member.Name, failures[i])
-		case !status.IsReady && status.DescribeWait() != config.RestoringReason:
+		case !status.IsReady && !status.AwaitsRestore:
 			nodeFailure = fmt.Errorf("node %s: %s (log: %s)", member.Name, status.DescribeWait(), c.directory.getLogFile(member.Name))
 		}
 		failure = cmp.Or(nodeFailure, failure)
@@ -225,7 +226,9 @@ func (c *Cluster) probeCache(ctx context.Context, cache topology.Node, faults *t
 			err := node.CallNode(ctx, http.MethodPost, cache.HTTPAddress, "/v1/commit", strings.NewReader(body), &struct{}{})
 			// An earlier release's restore can have been interrupted between its fence and its change of the settings.
 			failure, isReply := errors.AsType[*node.HTTPError](err)
-			if err != nil && (!isReply || failure.StatusCode != http.StatusConflict && !strings.Contains(failure.Error(), config.RestoringReason)) {
+			isExpected := isReply &&
+				(failure.StatusCode == http.StatusConflict || failure.Cause == commit.CodeRestoring.String())
+			if err != nil && !isExpected {
 				return fmt.Errorf("write through %s: %w", cache.Name, err)
 			}
 			break

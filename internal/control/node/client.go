@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/betterfield/freshpath/internal/control/settings"
 	"github.com/betterfield/freshpath/internal/security"
 	"github.com/betterfield/freshpath/internal/transport/wire"
@@ -60,11 +62,13 @@ type HTTPError struct {
 	StatusCode int
 	// Body is that of the reply. ClusterID is set only in the refusal of an unverified token.
 	Body, ClusterID string
+	// Cause is the field cause of a JSON body, or "".
+	Cause string
 }
 
 // FindUnverifiedTokenError returns the reply in err with which a node has refused a token as security.ErrUnverifiedToken, or nil.
 func FindUnverifiedTokenError(err error) *HTTPError {
-	if reply, hasReplied := errors.AsType[*HTTPError](err); hasReplied && strings.Contains(reply.Body, security.ErrUnverifiedToken.Error()) {
+	if reply, hasReplied := errors.AsType[*HTTPError](err); hasReplied && reply.Cause == security.UnverifiedTokenCause {
 		return reply
 	}
 	return nil
@@ -93,6 +97,7 @@ func CallNode(ctx context.Context, method, httpAddress, path string, body io.Rea
 		text := strings.TrimSpace(string(content))
 		return &HTTPError{
 			StatusCode: response.StatusCode, Body: text, ClusterID: response.Header.Get(wire.ClusterIDHeader),
+			Cause: gjson.Get(text, "cause").String(),
 			error: fmt.Errorf("%s %s: %s: %.400s", method, request.URL, response.Status, text),
 		}
 	}

@@ -37,6 +37,8 @@ type Status struct {
 	UnservedIndex uint64 `json:"unserved_index,omitempty"`
 	// IsStoreClosed is environment.Status.IsStoreClosed.
 	IsStoreClosed bool `json:"is_store_closed,omitempty"`
+	// AwaitsRestore says that only an unfinished restore keeps a cache from being ready.
+	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 	// AgeMilliseconds is nil while the age is unknown.
 	AgeMilliseconds *int64 `json:"age_ms"`
 	IsReady         bool   `json:"is_ready"`
@@ -135,7 +137,8 @@ func (n *node) getStatus() Status {
 		WallTime: n.env.Clock.ReadWallTime().UTC(), UptimeSeconds: int64(time.Since(n.startedAt).Seconds()),
 	}
 	if self.Role == topology.RoleCache && status.IsReady && n.env.Config.Load().Restore.IsRunning {
-		status.IsReady, status.Details = false, map[string]any{"waiting_for": config.RestoringReason}
+		status.IsReady, status.AwaitsRestore = false, true
+		status.Details = map[string]any{"waiting_for": config.RestoringReason}
 		maps.Copy(status.Details, role.Details)
 	}
 	if forwarder := n.forwarder.Load(); forwarder != nil && n.env.Config.Load().Postgres == nil {
