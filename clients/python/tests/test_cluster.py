@@ -183,7 +183,8 @@ class StandaloneTest(unittest.TestCase):
         for index in indexes:
             self.session.raise_floor("stock_levels", index)
             self.assertEqual([self.session.get_floor(path) for path in ("stock_levels", "prices")], [int(index)] * 2)
-        for path, index in [("stock", "1"), ("prices", "0/16B3748"), ("prices", "-1")]:
+        invalid: list[tuple[str, Any]] = [("stock", "1"), ("prices", "0/16B3748"), ("prices", "-1"), ("prices", None)]
+        for path, index in invalid:
             with self.assertRaises(freshpath.InvalidError):
                 self.session.raise_floor(path, index)
 
@@ -317,7 +318,8 @@ class StandaloneTest(unittest.TestCase):
             try:
                 return parse_response(client, connection, name, **options)
             except redis.ResponseError as error:
-                raise redis.ResponseError(re.sub("_time=0*", "_time=" + "0" * prefix_length, str(error))) from error
+                reply = re.sub('(?<="cache_time":")0*', "0" * prefix_length, str(error))
+                raise redis.ResponseError(reply) from error
 
         with (
             mock.patch.object(redis.ConnectionPool, "release", release_connection),

@@ -154,7 +154,9 @@ for (const [mode, connectRedis] of Object.entries(connectors)) {
       assert.deepEqual([session.getFloor("stock_levels"), session.getFloor("prices")], [Number(index), Number(index)]);
     }
     assert.throws(() => session.raiseFloor("stock", 1), InvalidError);
-    for (const index of ["", "0/16B3748", 2 ** 53, 2n ** 63n]) assert.throws(() => session.raiseFloor("prices", index), RangeError);
+    for (const index of ["", "0/16B3748", 2 ** 53, 2n ** 63n, null, undefined]) {
+      assert.throws(() => session.raiseFloor("prices", index as number), RangeError);
+    }
   });
 
   await test(`${mode}: an index from 2^53 stays exact`, async (context) => {
