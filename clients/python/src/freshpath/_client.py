@@ -1,10 +1,12 @@
+import inspect
 from collections.abc import Mapping, Sequence
 
 import redis
 
+from ._arguments import check_type
 from ._connection import Connection
 from ._cookies import CookieCodec
-from ._errors import ForeignSessionError
+from ._errors import ForeignSessionError, InvalidError
 from ._session import CookieSession, Session
 from ._token import decode_token
 
@@ -13,6 +15,9 @@ class Client:
     """A cluster, reached through redis_client. Threads can share it. The caller closes redis_client."""
 
     def __init__(self, redis_client: redis.Redis | redis.RedisCluster) -> None:
+        if not hasattr(redis_client, "execute_command") or inspect.iscoroutinefunction(redis_client.execute_command):
+            actual = f"{type(redis_client).__module__}.{type(redis_client).__name__}"
+            raise InvalidError(f"redis_client has type={actual}, expected a blocking redis.Redis or redis.RedisCluster")
         self._connection = Connection(redis_client)
 
     def create_session(self) -> Session:
@@ -23,6 +28,7 @@ class Client:
         """Return the session of a token from any client of this cluster, or a new one for no token."""
         if not token:
             return self.create_session()
+        check_type("token", token, str)
         cluster_id, floors = decode_token(token)
         description = self._connection.load_description()
         if cluster_id != description.cluster_id:

@@ -6,6 +6,7 @@ import hmac
 import io
 from collections.abc import Mapping, Sequence
 
+from ._arguments import check_type, list_strings
 from ._connection import Description
 from ._errors import InvalidError
 from ._floors import ALL_PATHS, ASSIGNMENT_PREFIX, PATH_WRITE_PREFIX, WRITE_FLOOR_PREFIX, raise_floor
@@ -23,13 +24,17 @@ class CookieCodec:
     """Converts between floors and the cookies of one request and its response."""
 
     def __init__(self, description: Description, cookies: Mapping[str, str], secrets: Sequence[str], name: str) -> None:
-        if isinstance(secrets, str) or not secrets or not all(secrets):
+        check_type("cookies", cookies, Mapping)
+        check_type("name", name, str)
+        if not (secrets := list_strings("secrets", secrets)) or not all(secrets):
             raise InvalidError("secrets must be a list of at least one secret, and none may be empty")
         context = b"freshpath cookie " + description.cluster_id.encode()
         self._keys = [hmac.digest(secret.encode(), context, "sha256") for secret in secrets]
         self._description = description
         self._prefix = name + "."
-        self._received = {key: value for key, value in cookies.items() if key.startswith(self._prefix)}
+        self._received = {key: cookies[key] for key in list_strings("cookies", cookies) if key.startswith(self._prefix)}
+        for value in self._received.values():
+            check_type("a cookie's value", value, str)
 
     def decode_floors(self) -> dict[str, int]:
         """Return the highest floors of the cookies that one of the secrets has signed."""

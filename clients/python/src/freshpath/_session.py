@@ -1,11 +1,12 @@
 import math
 import re
 import threading
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any
 
+from ._arguments import check_mapping, check_type, list_strings
 from ._commit import Commit
 from ._connection import Connection, Description, Stopwatch, Table
 from ._cookies import CookieCodec
@@ -45,12 +46,6 @@ def _check_age(key: str, reply: list[Any], elapsed_ms: int) -> Result | StaleErr
         message = f"key={key!r}: the answer expired in transit: age_ms={age_ms} round_trip_ms={elapsed_ms}"
         return StaleError(message, RefusalCode.BUDGET_EXCEEDED)
     return Result(value, version, as_of, age_ms, max(0, ttl_ms - elapsed_ms), is_degraded=not is_fresh)
-
-
-def _list_keys(name: str, keys: Iterable[str]) -> list[str]:
-    if isinstance(keys, str):
-        raise InvalidError(f"{name}={keys[:80]!r} is one string, expected a list of keys")
-    return list(keys)
 
 
 class Session:
@@ -99,6 +94,7 @@ class Session:
 
     def get(self, key: str, *, budget_ms: int | None = None) -> Result:
         """Read key, or raise StaleError. budget_ms can only tighten the path's budget."""
+        check_type("key", key, str)
         (result,) = self.get_many([key], budget_ms=budget_ms)
         if isinstance(result, StaleError):
             raise result
@@ -111,8 +107,10 @@ class Session:
 
         The keys of one table have one as_of. With snapshot, all keys have.
         """
-        if not (keys := _list_keys("keys", keys)):
+        if not (keys := list_strings("keys", keys)):
             return []
+        if budget_ms is not None and not str(budget_ms).isdigit():
+            check_type("budget_ms", budget_ms, int)
         description = self._load_description(keys)
         tables = [description.get_table(key) for key in keys]
         options: list[str | int] = [] if budget_ms is None else ["BUDGET", budget_ms]
@@ -144,7 +142,10 @@ class Session:
         Each key of if_versions must have that version, or be absent for 0. Retries share one request_id.
         Whatever it raises, the transaction cannot be ordered after a commit that starts afterwards.
         """
-        sets, deletes, if_versions = sets or {}, _list_keys("deletes", deletes), if_versions or {}
+        sets, deletes, if_versions = sets or {}, list_strings("deletes", deletes), if_versions or {}
+        check_mapping("sets", sets, "bytes or str")
+        check_mapping("if_versions", if_versions, "int")
+        check_type("request_id", request_id or "", str)
         operations: list[str | bytes | int] = []
         for key, version in if_versions.items():
             operations += ["IFVERSION", key, version]
