@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"context"
 	"fmt"
 	"net"
 	"strings"
@@ -10,31 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/betterfield/freshpath/internal/protocol/clock"
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
-	"github.com/betterfield/freshpath/internal/protocol/lookup"
+	"github.com/betterfield/freshpath/internal/testing/fakecache"
 	"github.com/betterfield/freshpath/internal/testing/simnet"
 )
 
 const benchmarkKeyCount = 32
-
-// constantReader answers every key with one value, so that only the front end is measured.
-type constantReader struct {
-	clock clock.Clock
-	value []byte
-}
-
-func (r *constantReader) ReadResident(batch *lookup.Batch) bool {
-	moment := freshness.NewMoment(r.clock.Now())
-	for i := range batch.Items {
-		answer := &batch.Items[i].Answer
-		answer.State, answer.Found, answer.Value, answer.Moment = lookup.StateAnswered, true, r.value, moment
-		answer.Version, answer.AsOf, answer.Limits.Budget = freshness.CommitIndex(12_000_000+i), 13_000_000, 5*time.Second
-	}
-	return true
-}
-
-func (r *constantReader) ReadPending(context.Context, *lookup.Batch) {}
 
 // countingConn discards its output.
 type countingConn struct {
@@ -67,7 +46,7 @@ func listHitInputs() map[string]string {
 // newHitRunner returns a function that passes input to a connection as one socket read.
 func newHitRunner(t testing.TB, input string) (run func(), socket *countingConn) {
 	f := newFixture(t, simnet.New(), 1, func(s *Server) {
-		s.service.Reader = &constantReader{clock: s.env.Clock, value: make([]byte, 100)}
+		s.service.Reader = &fakecache.ConstantReader{Clock: s.env.Clock, Value: make([]byte, 100)}
 	})
 	socket = &countingConn{}
 	c := f.newConnection(socket)
