@@ -21,3 +21,4 @@
   with 2 million rows and one connector, a read at the floor was fresh 5.8-6.1 s after its restart instead of 0.2 s, in three restarts each.
   Every role may emit that message. A snapshot on the lost branch would also still pass the ceiling of a restored clock, which the script does not simulate.
 - **Test:** the expected failure in `test/knownbugs`.
+- **Since fixed:** see [the decision](../postgres-floors-and-sessions.md). The script is now a regression test.

@@ -11,3 +11,4 @@
     A fallback to the direct read is no remedy, because the table's owner can revoke the grant. And after a restore of `pg_dump --no-owner`, a superuser owned the function, which would give the index function that role.
   - The reader looks for such indexes first, so that only their tables need the function. `CREATE INDEX` does not wait for the reader's lock, and an index that was created between the two statements read the other table.
 - **Test:** the expected failure in `test/knownbugs`.
+- **Since fixed:** see [the decision](../postgres-table-owners.md). The script is now a regression test.

@@ -18,3 +18,4 @@
 - **Tried in SQL:** the slot keeps the deleted row of `pg_publication_rel`, and `EXPLAIN ANALYZE` of a bitmap index scan counts it: 0 before the filter, and 1 after it and a `VACUUM`.
   But the count stayed 1 when that row was vacuumed and a second filter was added and dropped. Each heartbeat would also depend on a forced plan.
 - **Test:** the expected failure in `test/knownbugs`.
+- **Since fixed:** see [the decision](../postgres-partition-filters.md). The script is now a regression test.
