@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/role/source/embedded"
 	"github.com/betterfield/freshpath/internal/store/consensus"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // The routes of the operator's statements to a source member. Each needs admin access, and returns the Status.
@@ -37,7 +38,7 @@ func (n *node) registerSourceRoutes(routes *http.ServeMux, database *embedded.Da
 		routes.HandleFunc(pattern, func(response http.ResponseWriter, request *http.Request) {
 			if database == nil {
 				writeText(response, http.StatusConflict, ErrNotEmbedded.Error())
-			} else if err := call(request); errors.Is(err, consensus.ErrNotAwaited) || errors.Is(err, consensus.ErrNotLeader) {
+			} else if err := call(request); errors.Is(err, recovery.ErrNotAwaited) || errors.Is(err, consensus.ErrNotLeader) {
 				writeText(response, http.StatusPreconditionFailed, err.Error())
 			} else if err != nil {
 				writeText(response, http.StatusConflict, err.Error())

@@ -22,8 +22,6 @@ var (
 	// ErrRestartRequired ends Run when the member has found that it must not go on with its state. It has
 	// recorded that on its disk, and recovers at its next start.
 	ErrRestartRequired = errors.New("the member must restart to recover")
-	// ErrNotAwaited reports a call of Initialize or Resume in another state. It had no effect.
-	ErrNotAwaited = errors.New("the member does not wait for this command")
 	// ErrStopped reports that Run has ended.
 	ErrStopped = errors.New("the member has stopped")
 )
@@ -82,17 +80,16 @@ type Status struct {
 	// Leader is the name of the leader, or "" while none is known.
 	Leader string
 	// IsLeader says that Propose with Term can succeed.
-	IsLeader bool
-	// IsRecovering says that the member has not joined a cluster yet, or cannot trust its disk and has
-	// not caught up. Meanwhile it neither votes, counts toward a quorum nor confirms a read index.
-	IsRecovering bool
-	// WaitingFor describes, for an operator, what ends the recovery. It is "" otherwise.
+	IsLeader      bool
+	RecoveryState recovery.State
+	// WaitingFor describes, for an operator, what ends RecoveryState.
 	WaitingFor string
-	// AwaitsAcceptance says that the recovery has found a loss, and ends only if it is accepted (DeclareLost).
-	AwaitsAcceptance bool
-	RecoveryState    recovery.State
 	// IsStandalone says that the group takes no further member.
 	IsStandalone bool
 	// Voters and Learners are node names in ascending order.
 	Voters, Learners []string
 }
+
+// IsRecovering reports whether the member has not joined a cluster yet, or cannot trust its disk and has
+// not caught up. Meanwhile it neither campaigns nor confirms a read index.
+func (s Status) IsRecovering() bool { return s.RecoveryState.IsRecovering() }

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // The first byte of a normal entry that is not empty.
@@ -75,7 +76,7 @@ func (b *applyBatch) addEntry(entry *raftpb.Entry, members *membership) {
 	committed := Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
 	if data := entry.GetData(); entry.GetType() == raftpb.EntryNormal && len(data) > 0 && data[0] == tagData {
 		committed.Data = data[1:]
-	} else if entry.GetIndex() == bootstrapIndex {
+	} else if entry.GetIndex() == recovery.BootstrapIndex {
 		committed.Data = decodeInitialData(entry)
 	}
 	b.entries, b.end = append(b.entries, committed), appliedState{Position: getPosition(entry), membership: members}
@@ -87,7 +88,7 @@ func newApplier(machine StateMachine, state appliedState, log *raftlog.Log) (*ap
 		return nil, err
 	}
 	position := a.getPosition()
-	if term, err := log.Term(position.Index); err == nil && term > position.Term && computeEpoch(term) == computeEpoch(position.Term) {
+	if term, err := log.Term(position.Index); err == nil && term > position.Term && recovery.ComputeEpoch(term) == recovery.ComputeEpoch(position.Term) {
 		a.machinePosition.Store(&raftlog.Position{Term: term, Index: position.Index})
 	}
 	return a, nil
@@ -95,7 +96,7 @@ func newApplier(machine StateMachine, state appliedState, log *raftlog.Log) (*ap
 
 func (a *applier) loadPosition() error {
 	epoch, err := a.machine.ReadEpoch()
-	a.machinePosition.Store(&raftlog.Position{Term: epoch << epochShift, Index: a.machine.GetAppliedIndex()})
+	a.machinePosition.Store(&raftlog.Position{Term: epoch << recovery.EpochShift, Index: a.machine.GetAppliedIndex()})
 	return err
 }
 
@@ -128,15 +129,15 @@ func skipEntriesThrough(entries []Entry, index uint64) []Entry {
 
 func (a *applier) applyEntries(batch *applyBatch) error {
 	position := a.getPosition()
-	entries, epoch := skipEntriesThrough(batch.entries, position.Index), computeEpoch(position.Term)
+	entries, epoch := skipEntriesThrough(batch.entries, position.Index), recovery.ComputeEpoch(position.Term)
 	for len(entries) > 0 {
-		if next := computeEpoch(entries[0].Term); next > epoch {
+		if next := recovery.ComputeEpoch(entries[0].Term); next > epoch {
 			if err := a.machine.StartEpoch(next); err != nil {
 				return fmt.Errorf("start epoch=%d at index=%d: %w", next, entries[0].Index, err)
 			}
 			epoch = next
 		}
-		count := sort.Search(len(entries), func(i int) bool { return computeEpoch(entries[i].Term) > epoch })
+		count := sort.Search(len(entries), func(i int) bool { return recovery.ComputeEpoch(entries[i].Term) > epoch })
 		if err := a.machine.Apply(entries[:count]); err != nil {
 			return fmt.Errorf("apply entries from index=%d: %w", entries[0].Index, err)
 		}
@@ -182,8 +183,8 @@ func (n *Node) submitApply() {
 		return
 	}
 	batch := n.applies.pending
-	if n.recovery.phase == phaseTrusted && batch.end.Index >= n.applier.getPosition().Index {
-		if err := n.evidence.SaveCommitIndex(xxh3.HashString(n.membership.ClusterID), computeEpoch(batch.end.Term), n.writes.hardState.Commit); err != nil {
+	if n.recovery.GetPhase().HasEvidence() && batch.end.Index >= n.applier.getPosition().Index {
+		if err := n.evidence.SaveCommitIndex(xxh3.HashString(n.membership.ClusterID), recovery.ComputeEpoch(batch.end.Term), n.writes.hardState.Commit); err != nil {
 			n.stop(err)
 			return
 		}
@@ -200,7 +201,7 @@ func (n *Node) finishApply(batch *applyBatch) {
 	for _, response := range batch.responses {
 		n.stepRaft(response)
 	}
-	if batch.hasOwnNonce && n.recovery.phase == phaseUntrusted {
-		n.recovery.hasAppliedNonce = true
+	if batch.hasOwnNonce {
+		n.recovery.RecordNonce()
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // noticeTicks lets a branchNotice, and the revocation of the watermarks, leave before the member stops.
@@ -35,7 +35,7 @@ type branchNotice struct {
 	// MembershipSequence keeps a member that has led alone from stopping those that have joined since.
 	MembershipSequence uint64 `json:"membership_sequence"`
 	Cause              string `json:"cause"`
-	// IsSecondCluster marks a notice of detectSecondCluster. Its MembershipSequence is zero, so earlier releases ignore it.
+	// IsSecondCluster marks a notice of detectSecondCluster.
 	IsSecondCluster bool `json:"is_second_cluster,omitempty"`
 }
 
@@ -47,14 +47,14 @@ func (n *Node) tickBranchCheck() {
 			n.transport.sendJSON(id, kindBranchNotice, check.notice)
 		}
 	case check.observed == nil:
-		if n.recovery.phase == phaseTrusted && n.publishedState.leader != raft.None && n.isBehindObservation() {
+		if n.recovery.GetPhase().HasEvidence() && n.publishedState.leader != raft.None && n.isBehindObservation() {
 			check.observed = new(n.getObservations())
 			n.goroutines.Go(n.confirmBranchCheck)
 		}
 	case check.readIndex == 0 || applied.Index < check.readIndex:
 	default:
 		if cause := n.describeLostCommit(*check.observed); cause != "" {
-			check.notice = &branchNotice{Epoch: computeEpoch(applied.Term), MembershipSequence: n.membership.Sequence, Cause: cause}
+			check.notice = &branchNotice{Epoch: recovery.ComputeEpoch(applied.Term), MembershipSequence: n.membership.Sequence, Cause: cause}
 			n.stopOnBranch(*check.notice)
 		} else {
 			*check = branchCheck{}
@@ -82,7 +82,7 @@ func (n *Node) stopOnBranch(notice branchNotice) {
 		}
 		return
 	}
-	if n.recovery.phase != phaseTrusted || notice.Epoch != computeEpoch(n.writes.hardState.Term) || notice.MembershipSequence < n.membership.Sequence {
+	if !n.recovery.GetPhase().HasEvidence() || notice.Epoch != recovery.ComputeEpoch(n.writes.hardState.Term) || notice.MembershipSequence < n.membership.Sequence {
 		n.branchCheck.notice = nil
 		return
 	}
@@ -106,28 +106,6 @@ func (n *Node) scheduleRestart(markerName, cause string) {
 	}
 }
 
-// computeRevokedPosition returns stream.Revocations.RevokedPosition, for the subscribers that scheduleRestart has not reached.
-func (n *Node) computeRevokedPosition(decision *recoveryDecision, reports map[string]report) freshness.CommitIndex {
-	if n.recovery.phase != phaseUntrusted || n.recovery.isSecondCluster || !decision.awaitsAcceptance || decision.isReplaying {
-		return 0
-	}
-	summary, observed := summarizeReports(reports), n.getObservations()
-	if summary.hasBranched || n.describeConflict(observed) != "" {
-		return freshness.MaxCommitIndex
-	}
-	// A report shows the loss only of a commit that was observed before its poll.
-	for name, answer := range reports {
-		if name != n.env.Self.Name {
-			observed.position = min(observed.position, answer.Poll.ObservedPosition)
-		}
-	}
-	if observed.position <= summary.maxPosition {
-		return 0
-	}
-	// These logs may never have been served. A subscriber beyond them has the later history, and keeps its watermark.
-	return summary.maxPosition
-}
-
 func (n *Node) tickPendingRestart() {
 	if restart := n.pendingRestart; restart != nil && n.tickCount >= restart.tick {
 		n.requireRestart(restart.markerName, "%s", restart.cause)
@@ -137,6 +115,7 @@ func (n *Node) tickPendingRestart() {
 // startEpochAfterBranch makes this leader step down into a new epoch, which resets the subscribers of a member that has led alone.
 func (n *Node) startEpochAfterBranch(term uint64) {
 	n.env.Logger.Warn("a member has led alone on an old disk; starting an epoch")
-	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(abstentionID)), Term: new(n.computeNextEpochTerm(term, 0))})
+	term = recovery.ComputeNextEpochTerm(term, n.getObservations().position, n.env.Clock.ReadWallTime())
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(abstentionID)), Term: &term})
 	_ = n.raft.ForgetLeader()
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -75,7 +76,7 @@ func TestNewerDirectoryAfterBranchStartsEpoch(t *testing.T) {
 		c.start(c.members...)
 		c.acceptLossOfBranch()
 		c.waitForConvergence(c.members...)
-		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term))
+		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term))
 	})
 }
 
@@ -105,8 +106,8 @@ func TestEpochStartsAboveObservedPosition(t *testing.T) {
 		c.waitUntil("the cluster ID", func() bool { return m.process.Load().env.Endpoint.GetClusterID() != "" })
 		m.showPosition(uint64(observedTime.UnixMicro()))
 		require.NoError(c.T, m.process.Load().DeclareLost(m.name))
-		c.waitUntil("an epoch", func() bool { return computeEpoch(m.getStatus().Term) > 0 })
-		require.Greater(c.T, computeEpoch(m.getStatus().Term), uint64(observedTime.Unix()))
+		c.waitUntil("an epoch", func() bool { return recovery.ComputeEpoch(m.getStatus().Term) > 0 })
+		require.Greater(c.T, recovery.ComputeEpoch(m.getStatus().Term), uint64(observedTime.Unix()))
 	})
 }
 

@@ -334,7 +334,7 @@ func (c *testCluster) waitForConvergence(members ...*testMember) {
 	for _, m := range members {
 		process := m.process.Load()
 		c.waitUntil(m.name+" caught up", func() bool {
-			return !process.GetStatus().IsRecovering && process.machine.GetAppliedIndex() >= uint64(len(expected))
+			return !process.GetStatus().IsRecovering() && process.machine.GetAppliedIndex() >= uint64(len(expected))
 		})
 		require.True(c.T, slices.EqualFunc(expected, process.machine.listEntries()[:len(expected)], func(a, b Entry) bool {
 			return a.Term == b.Term && slices.Equal(a.Data, b.Data)

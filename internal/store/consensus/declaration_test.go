@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // revertedGrowth is a source whose first members have got copies from before it added the later ones. The testCluster
@@ -69,7 +69,7 @@ func (g *revertedGrowth) acceptLoss() {
 
 func (c *testCluster) declareOwnLoss(members []*testMember) {
 	c.waitUntil("the wait for the acceptance", func() bool {
-		return !slices.ContainsFunc(members, func(m *testMember) bool { return !m.getStatus().AwaitsAcceptance })
+		return !slices.ContainsFunc(members, func(m *testMember) bool { return !m.getStatus().RecoveryState.AwaitsAcceptance() })
 	})
 	for _, m := range members {
 		require.NoError(c.T, m.process.Load().DeclareLost(m.name))
@@ -103,7 +103,7 @@ func (g *revertedGrowth) requireConflict() {
 				g.restartOnOwnHistory(m)
 			}
 		}
-		return !slices.ContainsFunc(members, func(m *testMember) bool { return !strings.Contains(m.getStatus().WaitingFor, WaitingForOneHistory) })
+		return !slices.ContainsFunc(members, func(m *testMember) bool { return m.getStatus().RecoveryState != recovery.AwaitsOneHistory })
 	})
 	g.requireNoCommit()
 	require.Empty(g.T, g.grownHistory.listViolations())

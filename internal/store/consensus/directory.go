@@ -1,7 +1,11 @@
 package consensus
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
@@ -105,4 +109,20 @@ func PrepareDirectory(env *environment.Environment, stateName string) error {
 		return err
 	}
 	return removeMarkers(env, branchMarkerName, conflictMarkerName)
+}
+
+// loadDataFile decodes the JSON file called name. It leaves value unchanged if that is absent or damaged.
+func loadDataFile[T any](n *Node, name string, value *T) error {
+	file, err := n.env.FileSystem.Open(n.getDataPath(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	content, err := io.ReadAll(file)
+	var decoded T
+	if json.Unmarshal(content, &decoded) == nil {
+		*value = decoded
+	}
+	return errors.Join(err, file.Close())
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // Raft's own election timer is random over a whole timeout, so only a leader ticks raft, and the
@@ -102,7 +103,7 @@ func (n *Node) tickElection() {
 }
 
 func (n *Node) startCampaign() {
-	if n.recovery.phase != phaseTrusted || n.evidenceCheck != nil || !n.membership.hasVoter(n.env.Self.Name) {
+	if n.recovery.GetPhase() != recovery.PhaseTrusted || !n.membership.hasVoter(n.env.Self.Name) {
 		return
 	}
 	n.applyCommitHint()

@@ -112,7 +112,7 @@ func (f *randomFaults) startStopped() {
 
 func (f *randomFaults) injectNext() {
 	for _, m := range f.members {
-		if m.process.Load() != nil && !m.getStatus().IsRecovering {
+		if m.process.Load() != nil && !m.getStatus().IsRecovering() {
 			delete(f.hasLostData, m)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // The moved member and the lagging ones are a majority, and lack an entry.
@@ -44,7 +45,7 @@ func TestRecoveryWaitsUntilItsGenerationIsStored(t *testing.T) {
 		c.DelayLinks(listNames(rebooted), listNames(unreachable), fault.Delay{Duration: 4 * time.Second})
 		c.start(rebooted)
 		time.Sleep(5 * time.Second)
-		require.True(c.T, rebooted.getStatus().IsRecovering)
+		require.True(c.T, rebooted.getStatus().IsRecovering())
 		require.Contains(c.T, rebooted.getStatus().WaitingFor, unreachable.name)
 		c.heal()
 		c.waitForConvergence(c.members...)
@@ -58,7 +59,7 @@ func TestRecoveryOutbidsStoredGeneration(t *testing.T) {
 		wiped, other := c.members[0], c.members[1].process.Load()
 		c.wipe(wiped)
 		require.NoError(c.T, other.callLoop(func() error {
-			other.recordGeneration(wiped.name, generation{Number: 1 << 60})
+			other.performEffects(other.recovery.ReceivePoll(wiped.name, recovery.Poll{Generation: 1 << 60}))
 			return nil
 		}))
 		c.start(wiped)
@@ -96,7 +97,7 @@ func TestGrownMemberDoesNotLeadOnPreviousHost(t *testing.T) {
 					c.start(c.members[1:]...)
 				}
 				c.waitForConvergence(c.members...)
-				require.Zero(c.T, computeEpoch(c.findLeader().getStatus().Term))
+				require.Zero(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term))
 			})
 		})
 	}

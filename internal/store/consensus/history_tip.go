@@ -8,6 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // Raft assumes that entries with one term and index are equal, and that a leader holds every committed entry. A start
@@ -21,7 +22,7 @@ const (
 
 // historyTip shows a member's history to another. Only the one that is ahead can compare them, so each answers with a verdict.
 type historyTip struct {
-	// ClusterID is empty before the member has one, and from an earlier release.
+	// ClusterID is empty before the member has one.
 	ClusterID   string                 `json:"cluster_id,omitempty"`
 	Incarnation uint64                 `json:"incarnation"`
 	Point       freshness.LineagePoint `json:"point"`
@@ -33,9 +34,9 @@ type historyTip struct {
 	// Term is the member's current one. No leader of a later term has told it of a commit.
 	Term uint64 `json:"term,omitempty"`
 	// LeaderTerm is zero unless the member leads.
-	LeaderTerm   uint64            `json:"leader_term"`
-	Rank         historyRank       `json:"rank"`
-	Declarations declarationRecord `json:"declarations,omitzero"`
+	LeaderTerm   uint64                     `json:"leader_term"`
+	Rank         recovery.HistoryRank       `json:"rank"`
+	Declarations recovery.DeclarationRecord `json:"declarations,omitzero"`
 	// IsQuery asks for an answer with a Verdict.
 	IsQuery bool            `json:"is_query"`
 	Verdict *historyVerdict `json:"verdict"`
@@ -89,7 +90,7 @@ func (n *Node) admitMessage(id, incarnation uint64, message *raftpb.Message) boo
 	// A new leader's append precedes its heartbeats. Only the first gets a response, because each response causes another append.
 	state := n.raft.BasicStatus()
 	isFirstAppend := message.GetType() == raftpb.MsgApp && (message.GetTerm() > state.GetTerm() || message.GetTerm() == state.GetTerm() && state.Lead == raft.None)
-	if !isShared || message.GetType() != raftpb.MsgHeartbeat && !isFirstAppend || computeEpoch(message.GetTerm()) < n.getCommittedEpoch() {
+	if !isShared || message.GetType() != raftpb.MsgHeartbeat && !isFirstAppend || recovery.ComputeEpoch(message.GetTerm()) < n.getCommittedEpoch() {
 		return false
 	}
 	// This commits nothing and confirms no read. It keeps a distant leader in office for the round trip of the query.
@@ -108,13 +109,13 @@ func isLeaderMessage(message *raftpb.Message) bool {
 
 // admitLeader also admits a deposed leader, which raft only tells of the later term. One of a lost history must not learn that term.
 func (n *Node) admitLeader(id, term uint64) bool {
-	return term == n.getComparison(id).leaderTerm || term < n.raft.BasicStatus().GetTerm() && computeEpoch(term) >= n.getCommittedEpoch()
+	return term == n.getComparison(id).leaderTerm || term < n.raft.BasicStatus().GetTerm() && recovery.ComputeEpoch(term) >= n.getCommittedEpoch()
 }
 
 // trustCandidate follows a granted vote. A log that ends in the same term as this member's, and is no shorter,
 // holds all its entries. So a failover needs no further round trip.
 func (n *Node) trustCandidate(request *raftpb.Message) {
-	if n.hasVerifiedTail && request.GetLogTerm() == n.writes.last.Term && computeEpoch(request.GetTerm()) == n.getCommittedEpoch() {
+	if n.hasVerifiedTail && request.GetLogTerm() == n.writes.last.Term && recovery.ComputeEpoch(request.GetTerm()) == n.getCommittedEpoch() {
 		n.getComparison(request.GetFrom()).leaderTerm = request.GetTerm()
 	}
 }
@@ -127,7 +128,7 @@ func (n *Node) getCommittedPosition() raftlog.Position {
 }
 
 func (n *Node) getCommittedEpoch() uint64 {
-	return computeEpoch(max(n.getCommittedPosition().Term, n.applier.getPosition().Term))
+	return recovery.ComputeEpoch(max(n.getCommittedPosition().Term, n.applier.getPosition().Term))
 }
 
 func (n *Node) buildHistoryTip() historyTip {
@@ -164,7 +165,7 @@ func (n *Node) broadcastHistoryQuery() {
 // getLastEntry returns the last committed entry that a leader of term must hold. The term of Applied can be too
 // low, which is harmless only where the member would give way to that leader.
 func (t *historyTip) getLastEntry(term uint64) raftlog.Position {
-	if t.Applied.Index > t.Committed.Index && t.Rank.Epoch < computeEpoch(term) {
+	if t.Applied.Index > t.Committed.Index && t.Rank.Epoch < recovery.ComputeEpoch(term) {
 		return t.Applied
 	}
 	return t.Committed
@@ -176,7 +177,7 @@ func (n *Node) lacksEntry(term uint64, committed raftlog.Position, memberTerm ui
 	if committed.Term > term {
 		return n.isSoleVoter() // No other member can have been elected.
 	}
-	if memberTerm > term && computeEpoch(memberTerm) == computeEpoch(term) && !n.isSoleVoter() {
+	if memberTerm > term && recovery.ComputeEpoch(memberTerm) == recovery.ComputeEpoch(term) && !n.isSoleVoter() {
 		return false // A later leader can have committed an entry of an earlier term. The member does not follow this one.
 	}
 	switch ownTerm, err := n.log.Term(committed.Index); {
@@ -196,11 +197,11 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 	n.processReady()
 	n.mergeDeclarations(tip.Declarations)
 	id, own := computeMemberID(name), n.buildHistoryTip()
-	own.Rank.name, own.Rank.isOmitted = n.env.Self.Name, n.declarations.omitsMember(n.env.Self.Name, own.Rank.Epoch)
-	tip.Rank.name, tip.Rank.isOmitted = name, n.declarations.omitsMember(name, tip.Rank.Epoch)
+	own.Rank.IsOmitted = n.declarations.OmitsMember(n.env.Self.Name, own.Rank.Epoch)
+	tip.Rank.IsOmitted = n.declarations.OmitsMember(name, tip.Rank.Epoch)
 	lineage, position := n.applier.machine.GetLineage()
 	entry, isAnswer := tip.getLastEntry(own.LeaderTerm), tip.Verdict != nil && tip.Verdict.Incarnation == n.incarnation
-	hasConflict := lineage.Contradicts(position, tip.Point) || isAnswer && tip.Verdict.HasConflict || hasEpochConflict(own.Rank, tip.Rank) ||
+	hasConflict := lineage.Contradicts(position, tip.Point) || isAnswer && tip.Verdict.HasConflict || recovery.HasEpochConflict(own.Rank, tip.Rank) ||
 		own.LeaderTerm != 0 && (n.lacksEntry(own.LeaderTerm, entry, tip.Term) || tip.Tail != nil && n.contradictsTail(tip.Tail))
 
 	result := n.getComparison(id)
@@ -213,7 +214,7 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 	if isAnswer && !hasConflict {
 		result.wasRecovering = tip.Rank.IsRecovering
 		// A later epoch can lack any entry that the query has not covered.
-		epoch, coversCommits := computeEpoch(tip.LeaderTerm), tip.Verdict.Index >= n.raft.BasicStatus().GetCommit()
+		epoch, coversCommits := recovery.ComputeEpoch(tip.LeaderTerm), tip.Verdict.Index >= n.raft.BasicStatus().GetCommit()
 		if tip.LeaderTerm != 0 && tip.LeaderTerm >= own.Term && tip.Verdict.CoversTail && (epoch == own.Rank.Epoch || epoch > own.Rank.Epoch && coversCommits) {
 			result.leaderTerm, n.hasVerifiedTail = max(result.leaderTerm, tip.LeaderTerm), true
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/environment"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // copyDisks stops the members, and returns their disks and their history.
@@ -58,7 +59,7 @@ func TestNewerCopyOnOneMemberReplacesBranch(t *testing.T) {
 					c.restartWhenRequired(m)
 				}
 				c.waitUntil("every member awaits the acceptance", func() bool {
-					return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().AwaitsAcceptance })
+					return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().RecoveryState.AwaitsAcceptance() })
 				})
 				for _, m := range c.members {
 					require.NoError(c.T, m.process.Load().DeclareLost(m.name))
@@ -92,7 +93,7 @@ func TestCopyOfAnotherHistoryStopsWorkingQuorum(t *testing.T) {
 		c.start(restored)
 		c.acceptLossOfBranch()
 		c.waitForConvergence(c.members...)
-		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the copy must reset")
+		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), "the subscribers of the copy must reset")
 	})
 }
 
@@ -267,7 +268,7 @@ func TestFirstMemberWithLearnersStartsEpochAfterGrowth(t *testing.T) {
 		c.restartOnOwnHistory(first)
 		c.restartWhenRequired(first)
 		c.waitForConvergence(c.members...)
-		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")
+		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")
 	})
 }
 

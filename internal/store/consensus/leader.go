@@ -73,7 +73,7 @@ func (n *Node) getFollower(id uint64) *followerState {
 
 // attachTrust tells the leader that this member has recovered, in a field that raft leaves empty in a follower's response.
 func (n *Node) attachTrust(response *raftpb.Message) {
-	if n.recovery.phase == phaseTrusted {
+	if n.recovery.GetPhase().HasEvidence() {
 		response.Vote = &trustedMark
 	}
 }

@@ -44,8 +44,7 @@ func (n *Node) runLoop() {
 func (n *Node) advance() {
 	for hasStepped := true; hasStepped; {
 		n.processReady()
-		n.finishRecoveryAtNonce()
-		n.finishRecoveryAtFloor()
+		n.recordRecoveryProgress()
 		hasStepped = n.submitWrite()
 	}
 	n.updateJoining()
@@ -55,13 +54,12 @@ func (n *Node) advance() {
 
 func (n *Node) handleTick() {
 	n.transport.updatePeers(n.env.Topology.Load(), n.membership)
-	n.tickEvidenceCheck()
+	n.tickRecovery()
 	if n.raft.BasicStatus().RaftState == raft.StateLeader {
 		n.tickLeader()
 	} else {
 		n.tickElection()
 	}
-	n.tickRecovery()
 	n.tickBranchCheck()
 	n.tickPendingRestart()
 	if n.tickCount%historyTipTicks == 0 {
@@ -133,7 +131,8 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 }
 
 func (n *Node) receiveMessage(id, incarnation uint64, message *raftpb.Message) {
-	if n.evidenceCheck != nil || n.pendingRestart != nil || !n.admitMessage(id, incarnation, message) || !n.restrictIncoming(message) {
+	if n.recovery.GetPhase() == recovery.PhaseCheckingEvidence || n.pendingRestart != nil ||
+		!n.admitMessage(id, incarnation, message) || !n.restrictIncoming(message) {
 		return
 	}
 	switch message.GetType() {
@@ -166,20 +165,17 @@ func (n *Node) receiveMessage(id, incarnation uint64, message *raftpb.Message) {
 
 // publishedState is what the published Status was built from.
 type publishedState struct {
-	term, leader     uint64
-	isLeader         bool
-	waitingFor       string
-	awaitsAcceptance bool
-	recoveryState    recovery.State
-	membership       *membership
+	term, leader uint64
+	isLeader     bool
+	wait         recovery.Wait
+	membership   *membership
 }
 
 func (n *Node) publishStatus() {
 	raftState := n.raft.BasicStatus()
 	previous := n.publishedState
 	state := publishedState{
-		term: raftState.GetTerm(), leader: raftState.Lead, waitingFor: n.recovery.waitingFor, membership: n.membership,
-		awaitsAcceptance: n.recovery.awaitsAcceptance, recoveryState: n.recovery.state,
+		term: raftState.GetTerm(), leader: raftState.Lead, wait: n.recovery.GetWait(), membership: n.membership,
 		isLeader: raftState.RaftState == raft.StateLeader && raftState.LeadTransferee == raft.None,
 	}
 	if state == previous {
@@ -188,8 +184,7 @@ func (n *Node) publishStatus() {
 	n.publishedState = state
 	status := Status{
 		Term: state.term, Leader: n.findMemberName(state.leader), IsLeader: state.isLeader,
-		IsRecovering: state.waitingFor != "", WaitingFor: state.waitingFor, AwaitsAcceptance: state.awaitsAcceptance,
-		RecoveryState: state.recoveryState, IsStandalone: n.membership.IsStandalone,
+		RecoveryState: state.wait.State, WaitingFor: state.wait.Description, IsStandalone: n.membership.IsStandalone,
 		Voters: n.membership.listNames(false), Learners: n.membership.listNames(true),
 	}
 	if state.term != previous.term || state.leader != previous.leader {

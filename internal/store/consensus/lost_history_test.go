@@ -11,6 +11,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/control/fault"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // acceptLossOfMajority expects the members to wait for the operator, and then to continue in a new epoch.
@@ -18,14 +19,14 @@ func (c *testCluster) acceptLossOfMajority() {
 	c.T.Helper()
 	c.requireNoCommit()
 	for _, m := range c.members {
-		if m.getStatus().IsRecovering {
+		if m.getStatus().IsRecovering() {
 			c.requireWaitingFor(m, "a majority, have lost data")
-			require.True(c.T, m.getStatus().AwaitsAcceptance)
+			require.True(c.T, m.getStatus().RecoveryState.AwaitsAcceptance())
 			require.NoError(c.T, m.process.Load().DeclareLost(m.name))
 		}
 	}
 	c.waitForConvergence(c.members...)
-	require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term))
+	require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term))
 }
 
 // The third member lacks the last entry, and the reboot leaves no evidence of it.
@@ -64,7 +65,7 @@ func TestEarlierDamageDoesNotDelayRecovery(t *testing.T) {
 		c.cutPower(c.members...)
 		c.start(c.members...)
 		c.waitForConvergence(c.members...)
-		require.Zero(c.T, computeEpoch(c.findLeader().getStatus().Term))
+		require.Zero(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term))
 	})
 }
 
@@ -92,7 +93,7 @@ func (c *testCluster) loseHistory() *testMember {
 	c.requireNoCommit()
 	require.NoError(c.T, erased.process.Load().DeclareLost(lost.name))
 	c.waitForConvergence(lagging, erased)
-	require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term))
+	require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term))
 	return lost
 }
 
@@ -191,7 +192,7 @@ func TestFirstMemberDoesNotLeadAloneAfterGrowth(t *testing.T) {
 					first.disk = vfs.NewCrashableMem()
 				}
 				c.start(first)
-				c.waitUntil("the recovery", func() bool { return !first.getStatus().IsRecovering })
+				c.waitUntil("the recovery", func() bool { return !first.getStatus().IsRecovering() })
 				require.Len(c.T, first.getStatus().Voters, 3)
 				c.waitForConvergence(c.members...)
 			})
@@ -207,7 +208,7 @@ func TestIsolatedFirstMemberGivesWayAfterGrowth(t *testing.T) {
 		c.restartOnOwnHistory(first)
 		c.restartWhenRequired(first)
 		c.waitForConvergence(c.members...)
-		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")
+		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")
 	})
 }
 
@@ -226,7 +227,7 @@ func TestMemberWithOutdatedEvidenceRecovers(t *testing.T) {
 		follower.disk, follower.volatile = oldDisk, oldVolatile
 		c.start(follower)
 		c.restartWhenRequired(follower)
-		require.True(c.T, follower.getStatus().IsRecovering)
+		require.True(c.T, follower.getStatus().IsRecovering())
 		c.waitForConvergence(c.members...)
 	})
 }

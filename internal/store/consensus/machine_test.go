@@ -17,6 +17,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // history holds the entries that any member has applied, and reports members that disagree.
@@ -124,7 +125,7 @@ func (m *listMachine) GetAppliedIndex() uint64 { return uint64(len(m.listEntries
 
 func (m *listMachine) ReadEpoch() (uint64, error) {
 	if entries := m.listEntries(); len(entries) > 0 {
-		m.epoch = computeEpoch(entries[len(entries)-1].Term)
+		m.epoch = recovery.ComputeEpoch(entries[len(entries)-1].Term)
 	}
 	return m.epoch, nil
 }
@@ -166,7 +167,7 @@ func (m *listMachine) Apply(entries []Entry) error {
 		if entry.Index != uint64(len(m.entries))+1 {
 			return fmt.Errorf("entry index=%d follows index=%d", entry.Index, len(m.entries))
 		}
-		if computeEpoch(entry.Term) != m.epoch {
+		if recovery.ComputeEpoch(entry.Term) != m.epoch {
 			return fmt.Errorf("entry index=%d has term=%d in epoch=%d", entry.Index, entry.Term, m.epoch)
 		}
 		m.history.recordEntry(m.name, entry)

@@ -34,6 +34,10 @@ type member struct {
 	id     uint64
 }
 
+func newLearner(node topology.Node) member {
+	return member{Name: node.Name, Address: node.NodeAddress, IsLearner: true, JoinID: rand.Uint64()}
+}
+
 func (m member) getChangeType() raftpb.ConfChangeType {
 	if m.IsLearner {
 		return raftpb.ConfChangeAddLearnerNode
@@ -91,25 +95,10 @@ func (m *membership) encode() []byte {
 	return encoded
 }
 
-// bootstrapContext is that of the first entry. It decodes as a membership too.
-type bootstrapContext struct {
-	membership
-	// InitialData is Entry.Data.
-	InitialData []byte `json:"initial_data,omitempty"`
-}
-
-func encodeBootstrapContext(first *membership, initialData []byte) []byte {
-	encoded, _ := json.Marshal(bootstrapContext{membership: *first, InitialData: initialData})
-	return encoded
-}
-
-// decodeInitialData leaves a malformed entry for decodeMembershipEntry to report.
-func decodeInitialData(entry *raftpb.Entry) []byte {
-	var change raftpb.ConfChange
-	var decoded bootstrapContext
-	_ = proto.Unmarshal(entry.GetData(), &change)
-	_ = json.Unmarshal(change.GetContext(), &decoded)
-	return decoded.InitialData
+func (m *membership) describeMembers() recovery.Members {
+	return recovery.Members{
+		Sequence: m.Sequence, Voters: m.listNames(false), Learners: m.listNames(true), IsStandalone: m.IsStandalone,
+	}
 }
 
 func (m *membership) findMember(name string) (member, bool) {
@@ -273,8 +262,7 @@ func (n *Node) planMembership(placement *topology.Map, caughtUpIndex uint64) *me
 	sourceNames := listSourceNames(placement)
 	for _, node := range listSources(placement) {
 		if _, isMember := n.membership.findMember(node.Name); !isMember && !n.membership.IsStandalone {
-			added := member{Name: node.Name, Address: node.NodeAddress, IsLearner: true, JoinID: rand.Uint64()}
-			return n.membership.buildSuccessor(placement.Version, "", added)
+			return n.membership.buildSuccessor(placement.Version, "", newLearner(node))
 		}
 	}
 	hasLearners := n.membership.countVoters() < len(n.membership.Members)

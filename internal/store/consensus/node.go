@@ -17,6 +17,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -89,17 +90,15 @@ type Node struct {
 	// membership is the one that raft uses.
 	membership *membership
 	// applied is the last entry that the state machine has finished.
-	applied       appliedState
-	learner       learnerState
-	writes        writeQueue
-	applies       applyQueue
-	truncation    truncationState
-	election      electionState
-	leadership    leadershipState
-	recovery      recoveryState
-	generations   generationTable
-	declarations  declarationRecord
-	evidenceCheck *evidenceCheck
+	applied      appliedState
+	learner      learnerState
+	writes       writeQueue
+	applies      applyQueue
+	truncation   truncationState
+	election     electionState
+	leadership   leadershipState
+	recovery     *recovery.Machine
+	declarations recovery.DeclarationRecord
 	// startCommitIndex is the one that the log had at the start.
 	startCommitIndex uint64
 	// comparisons has an entry for each raft ID that has sent a message.

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 func runForEachSize(t *testing.T, memberCounts []int, test func(c *testCluster)) {
@@ -23,7 +24,7 @@ func runForEachSize(t *testing.T, memberCounts []int, test func(c *testCluster))
 
 // getDialWait returns how long the members wait for others that their disks may not know.
 func (c *testCluster) getDialWait() time.Duration {
-	if len(c.members) > maxMinorityVoterCount {
+	if len(c.members) > recovery.MaxMinorityVoterCount {
 		return 0
 	}
 	return 4 * time.Second
@@ -137,7 +138,7 @@ func TestSnapshotConvergesWhenItOutlastsTheLog(t *testing.T) {
 			return isTruncated
 		})
 		require.Zero(c.T, rebuilt.process.Load().machine.getRestoreCount())
-		c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering })
+		c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering() })
 		require.Equal(c.T, 1, rebuilt.process.Load().machine.getRestoreCount())
 		require.Len(c.T, rebuilt.getStatus().Learners, 1)
 		c.waitForConvergence(rebuilt)

@@ -3,24 +3,18 @@ package consensus
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"slices"
+	"time"
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
-// The members that a recovering member knows come from its own disk and its own topology, which can both be
-// from before the cluster grew. It therefore waits for the nodes that dial it before it relies on reports.
 const (
-	// dialWaitTicks exceeds maxRedialDelay.
-	dialWaitTicks = 12
-	// One or two voters can be a minority of the present ones, and then only a dialer reveals that. A dial that
-	// began while the host was down can take dialTimeout to fail, except on loopback.
-	loopbackDialWaitTicks = 40
-	remoteDialWaitTicks   = int(dialTimeout/tickInterval) + loopbackDialWaitTicks
-	maxMinorityVoterCount = 2
+	// foreignDialTicks is how long a foreignDial counts. It covers the next dial, also after one that has timed out.
+	foreignDialTicks = int((recovery.DialTimeout + time.Second) / tickInterval)
 	// maxBoundedBytes is the length of the unapplied log up to which a member bounds its commit index.
 	maxBoundedBytes = 16 << 20
 )
@@ -79,19 +73,19 @@ func (n *Node) detectSecondCluster(peer wire.Hello) {
 	if peer.Role != topology.RoleSource || n.membership.hasVoter(peer.Name) {
 		return
 	}
-	n.transport.foreignDials[peer.Name] = foreignDial{clusterID: peer.ClusterID, endTick: n.tickCount + remoteDialWaitTicks}
+	n.transport.foreignDials[peer.Name] = foreignDial{clusterID: peer.ClusterID, endTick: n.tickCount + foreignDialTicks}
 	dialerNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		dial := n.transport.foreignDials[name]
 		return dial.clusterID != peer.ClusterID || n.tickCount >= dial.endTick
 	})
-	if len(dialerNames) > len(names)/2 && n.recovery.phase == phaseTrusted {
+	if len(dialerNames) > len(names)/2 && n.recovery.GetPhase().HasEvidence() {
 		n.branchCheck.notice = &branchNotice{IsSecondCluster: true, Cause: cause}
 		n.stopOnBranch(*n.branchCheck.notice)
 	}
 }
 
 func (n *Node) mayBeSecondCluster() bool {
-	return n.membership.Sequence == 1 && !n.recovery.isSecondCluster
+	return n.membership.Sequence == 1 && !n.recovery.IsSecondCluster()
 }
 
 func (n *Node) getObservations() peerObservations {
@@ -125,7 +119,7 @@ func (n *Node) isSoleVoter() bool {
 // boundCommitIndex returns a commit index that no entry of this member's log exceeds.
 func (n *Node) boundCommitIndex() freshness.CommitIndex {
 	applied, last := n.applier.getPosition(), n.log.GetLastPosition()
-	if last != n.writes.last || computeEpoch(n.writes.hardState.Term) > computeEpoch(applied.Term) {
+	if last != n.writes.last || recovery.ComputeEpoch(n.writes.hardState.Term) > recovery.ComputeEpoch(applied.Term) {
 		return freshness.MaxCommitIndex
 	}
 	var unapplied applyBatch
@@ -172,21 +166,4 @@ func (n *Node) listClusterDialerNames() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
-}
-
-// isWaitingForDialers reports whether a running node may not have reached this process yet.
-func (n *Node) isWaitingForDialers(voterCount int) bool {
-	return n.tickCount < n.computeDialWaitTicks(voterCount)
-}
-
-func (n *Node) computeDialWaitTicks(voterCount int) int {
-	host, _, _ := net.SplitHostPort(n.env.Self.NodeAddress)
-	switch {
-	case voterCount > maxMinorityVoterCount:
-		return dialWaitTicks
-	case host == "localhost" || net.ParseIP(host).IsLoopback():
-		return loopbackDialWaitTicks
-	default:
-		return remoteDialWaitTicks
-	}
 }

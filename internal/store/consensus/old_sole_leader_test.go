@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 // splitCase describes a first member that leads alone on a disk from before the growth, and then meets the others.
@@ -98,12 +99,12 @@ func runSplit(c *testCluster, split splitCase) {
 		require.Empty(c.T, branch.listViolations())
 		// The evidence of the first member shows the loss if the branch is the longer history.
 		for _, m := range c.members {
-			if m.getStatus().AwaitsAcceptance {
+			if m.getStatus().RecoveryState.AwaitsAcceptance() {
 				require.NoError(c.T, m.process.Load().DeclareLost(m.name))
 			}
 		}
 		return !slices.ContainsFunc(c.members, func(m *testMember) bool {
-			return m.getStatus().IsRecovering || len(m.getStatus().Voters) < len(c.members)
+			return m.getStatus().IsRecovering() || len(m.getStatus().Voters) < len(c.members)
 		})
 	})
 	c.waitForConvergence(c.members...)
@@ -112,7 +113,7 @@ func runSplit(c *testCluster, split splitCase) {
 	}
 	if split.branchCount > 0 {
 		require.True(c.T, first.hasFile(lostHistoryDirectoryName))
-		require.Positive(c.T, computeEpoch(c.findLeader().getStatus().Term), "the subscribers of the branch must reset")
+		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), "the subscribers of the branch must reset")
 	}
 }
 
@@ -177,13 +178,13 @@ func (c *testCluster) startUndeclaredEpoch(m *testMember) {
 	newerDisk, branch := m.copyDisk(), m.process.Load().machine.history
 	m.showPosition(1000)
 	c.restartOnOwnHistory(m)
-	c.waitUntil("the wait for a newer data directory", func() bool { return m.getStatus().AwaitsAcceptance })
+	c.waitUntil("the wait for a newer data directory", func() bool { return m.getStatus().RecoveryState.AwaitsAcceptance() })
 	c.kill(m)
 	m.disk = newerDisk
 	c.startWithHistory(m, branch)
-	c.waitUntil("the wait for the acceptance", func() bool { return m.getStatus().AwaitsAcceptance })
+	c.waitUntil("the wait for the acceptance", func() bool { return m.getStatus().RecoveryState.AwaitsAcceptance() })
 	require.NoError(c.T, m.process.Load().DeclareLost(m.name))
-	c.waitUntil("a leader of a new epoch", func() bool { return m.getStatus().IsLeader && computeEpoch(m.getStatus().Term) > 0 })
+	c.waitUntil("a leader of a new epoch", func() bool { return m.getStatus().IsLeader && recovery.ComputeEpoch(m.getStatus().Term) > 0 })
 	time.Sleep(time.Second)
 }
 
@@ -213,17 +214,17 @@ func TestUndeclaredEpochOfFirstMemberDoesNotReplaceMajority(t *testing.T) {
 					require.False(c.T, m.hasFile(conflictMarkerName) || m.hasFile(lostHistoryDirectoryName), "member=%s", m.name)
 				}
 
-				branchEpoch := computeEpoch(first.getStatus().Term)
+				branchEpoch := recovery.ComputeEpoch(first.getStatus().Term)
 				c.wipe(first)
 				c.start(first)
 				c.waitUntil("the wait for the acceptance", func() bool {
-					return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().AwaitsAcceptance })
+					return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().RecoveryState.AwaitsAcceptance() })
 				})
 				for _, m := range c.members {
 					require.NoError(c.T, m.process.Load().DeclareLost(m.name))
 				}
 				c.waitForConvergence(c.members...)
-				require.Greater(c.T, computeEpoch(c.findLeader().getStatus().Term), branchEpoch, "the subscribers of the first member must reset")
+				require.Greater(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), branchEpoch, "the subscribers of the first member must reset")
 			})
 		})
 	}
@@ -259,7 +260,7 @@ func TestUndeclaredEpochOfTwoMembersDoesNotReplaceMajority(t *testing.T) {
 		c.partition(firstMembers...)
 		hasLeader := func() bool { return firstMembers[0].getStatus().IsLeader || firstMembers[1].getStatus().IsLeader }
 		awaitsAcceptance := func() bool {
-			return firstMembers[0].getStatus().AwaitsAcceptance && firstMembers[1].getStatus().AwaitsAcceptance
+			return firstMembers[0].getStatus().RecoveryState.AwaitsAcceptance() && firstMembers[1].getStatus().RecoveryState.AwaitsAcceptance()
 		}
 
 		restoreFirstCopies()
@@ -300,7 +301,7 @@ func TestUndeclaredEpochOfTwoMembersDoesNotReplaceMajority(t *testing.T) {
 		}
 		c.start(firstMembers...)
 		c.waitUntil("the wait for the acceptance", func() bool {
-			return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().AwaitsAcceptance })
+			return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().RecoveryState.AwaitsAcceptance() })
 		})
 		for _, m := range c.members {
 			require.NoError(c.T, m.process.Load().DeclareLost(m.name))

@@ -24,7 +24,7 @@ func TestLearnerIsPromotedOnlyAfterItsRecovery(t *testing.T) {
 			time.Sleep(2*time.Second + delay)
 			c.start(learner)
 			c.waitUntil("the promotion", func() bool { return slices.Contains(leader.getStatus().Voters, learner.name) })
-			require.False(c.T, learner.getStatus().IsRecovering, "delay=%s", delay)
+			require.False(c.T, learner.getStatus().IsRecovering(), "delay=%s", delay)
 			c.waitForConvergence(c.listOthers(dead)...)
 		})
 	}

@@ -62,7 +62,7 @@ func (n *Node) startRead(results chan<- readResult) {
 // admitRead decides whether raft may receive a read request, local or forwarded.
 func (n *Node) admitRead() error {
 	state := n.raft.BasicStatus()
-	if state.Lead == raft.None || n.recovery.phase != phaseTrusted || n.pendingRestart != nil {
+	if state.Lead == raft.None || !n.recovery.GetPhase().HasEvidence() || n.pendingRestart != nil {
 		return ErrNoQuorum
 	}
 	if state.RaftState != raft.StateLeader {

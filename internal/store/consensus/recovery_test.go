@@ -15,7 +15,7 @@ import (
 
 func (c *testCluster) requireWaitingFor(m *testMember, expected string) {
 	c.T.Helper()
-	require.True(c.T, m.getStatus().IsRecovering, "member=%s", m.name)
+	require.True(c.T, m.getStatus().IsRecovering(), "member=%s", m.name)
 	require.Contains(c.T, m.getStatus().WaitingFor, expected)
 }
 
@@ -69,8 +69,8 @@ func TestFollowerRecoversUnderTheSameLeader(t *testing.T) {
 		follower, expected := c.listOthers(c.findLeader())[0], c.findLeader().getStatus()
 		loseDisk(follower)
 		c.start(follower)
-		require.True(c.T, follower.getStatus().IsRecovering)
-		c.waitUntil("the recovery of an idle cluster", func() bool { return !follower.getStatus().IsRecovering })
+		require.True(c.T, follower.getStatus().IsRecovering())
+		c.waitUntil("the recovery of an idle cluster", func() bool { return !follower.getStatus().IsRecovering() })
 		require.Equal(c.T, expected, c.findLeader().getStatus(), "a lost disk costs no election")
 		c.kill(c.findLeader())
 		c.waitForConvergence(follower)
@@ -125,7 +125,7 @@ func TestIntactMemberRejoinsWithRegionDown(t *testing.T) {
 			c.waitForConvergence(survivors...)
 			c.kill(m)
 			c.start(m)
-			require.False(c.T, m.getStatus().IsRecovering)
+			require.False(c.T, m.getStatus().IsRecovering())
 			require.Less(c.T, c.commit("after the restart"), 1500*time.Millisecond)
 		}
 	})
@@ -269,7 +269,7 @@ func TestLearnerWithUncommittedPromotionDoesNotBlockRecovery(t *testing.T) {
 		c.waitUntil("a learner", func() bool { return len(leader.getStatus().Learners) == 1 })
 		c.start(learner)
 		c.waitUntil("the learner has recovered", func() bool {
-			return len(learner.getStatus().Learners) == 1 && !learner.getStatus().IsRecovering
+			return len(learner.getStatus().Learners) == 1 && !learner.getStatus().IsRecovering()
 		})
 		cutPower := c.stallDisk(leader)
 		process := learner.process.Load()

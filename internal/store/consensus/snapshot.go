@@ -152,7 +152,7 @@ func (s *snapshotTransfers) sendSnapshot(ctx context.Context, target *peer, requ
 			}
 		}
 	})
-	_, _, err = conn.ReadFrame()
+	_, _, err = conn.ReadKnownFrame(lastKind)
 	return err
 }
 

@@ -60,7 +60,7 @@ func (s *snapshotTransfers) isFaster(conn *wire.Conn, running *incomingTransfer)
 	defer hasEnded.Store(true)
 	go func() {
 		for !hasEnded.Load() {
-			if kind, payload, err := conn.ReadFrame(); err != nil {
+			if kind, payload, err := conn.ReadKnownFrame(lastKind); err != nil {
 				return
 			} else if kind == kindSnapshotRows {
 				rowBytes.Add(int64(len(payload)))

@@ -15,6 +15,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/change"
 	"github.com/betterfield/freshpath/internal/protocol/codec"
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 	"github.com/betterfield/freshpath/internal/store/scratch"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
@@ -99,7 +100,7 @@ func (s *snapshotTransfers) receiveSnapshot(conn *wire.Conn, header []byte) erro
 // one to the present leader only if its last entry is that leader's, because a deposed leader can lack the others.
 func (n *Node) stepSnapshot(message *raftpb.Message) {
 	state, snapshotTerm := n.raft.BasicStatus(), message.GetSnapshot().GetMetadata().GetTerm()
-	if term := max(state.GetTerm(), snapshotTerm); message.GetTerm() < term && computeEpoch(message.GetTerm()) == computeEpoch(term) {
+	if term := max(state.GetTerm(), snapshotTerm); message.GetTerm() < term && recovery.ComputeEpoch(message.GetTerm()) == recovery.ComputeEpoch(term) {
 		message.From, message.Term = &state.Lead, &term
 		if state.Lead == raft.None || snapshotTerm != state.GetTerm() {
 			message.From = new(uint64(abstentionID))
@@ -146,7 +147,7 @@ func (s *entrySpool) discard() {
 // receiveEntries ends at the first error, after which raft sends the remaining entries. It drops them if spool is nil.
 func receiveEntries(conn *wire.Conn, spool *scratch.Spool) {
 	for {
-		if kind, payload, err := conn.ReadFrame(); err != nil || kind != kindSnapshotEntries || spool != nil && spool.AppendRecord(payload) != nil {
+		if kind, payload, err := conn.ReadKnownFrame(lastKind); err != nil || kind != kindSnapshotEntries || spool != nil && spool.AppendRecord(payload) != nil {
 			return
 		}
 	}
@@ -197,7 +198,7 @@ func (s *snapshotTransfers) receiveRows(transfer *incomingTransfer, restore chan
 	for {
 		timeout := time.AfterFunc(snapshotIdleTimeout, transfer.conn.Close)
 		transfer.isReading.Store(true)
-		kind, payload, err := transfer.conn.ReadFrame()
+		kind, payload, err := transfer.conn.ReadKnownFrame(lastKind)
 		transfer.isReading.Store(false)
 		timeout.Stop()
 		switch {
@@ -237,14 +238,14 @@ func (s *snapshotTransfers) commitRestore(restore change.Restore, state appliedS
 			return err
 		}
 		// A snapshot of an earlier epoch can hold a history that has been declared lost.
-		if computeEpoch(senderTerm) < computeEpoch(max(s.node.GetStatus().Term, machine.getPosition().Term)) {
+		if recovery.ComputeEpoch(senderTerm) < recovery.ComputeEpoch(max(s.node.GetStatus().Term, machine.getPosition().Term)) {
 			return errEarlierEpoch
 		}
 		if isCommitted = state.Index > machine.getPosition().Index; isCommitted {
 			if err = restore.Commit(); err == nil {
 				err = machine.loadPosition()
 			}
-		} else if position := machine.getPosition(); computeEpoch(position.Term) < computeEpoch(state.Term) {
+		} else if position := machine.getPosition(); recovery.ComputeEpoch(position.Term) < recovery.ComputeEpoch(state.Term) {
 			return errEarlierEpoch
 		} else {
 			err = machine.machine.Sync()

@@ -53,7 +53,7 @@ func TestSnapshotConvergesAcrossChangesOfLeader(t *testing.T) {
 		rebuilt, stopFeed := c.startRebuild(1, vfs.DiskUsage{})
 		defer stopFeed()
 		handOverCount := 0
-		for ; rebuilt.getStatus().IsRecovering; handOverCount++ {
+		for ; rebuilt.getStatus().IsRecovering(); handOverCount++ {
 			require.Less(c.T, handOverCount, 10, c.describeState())
 			time.Sleep(2 * time.Second)
 			c.findLeader().process.Load().HandOver(c.T.Context())
@@ -73,7 +73,7 @@ func TestSnapshotConvergesWithSmallSpool(t *testing.T) {
 				rebuilt, stopFeed := c.startRebuild(20, vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: availableBytes})
 				defer stopFeed()
 				c.waitUntil("the limit", c.isFeedLimited)
-				c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering })
+				c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering() })
 				c.waitUntil("the end of the limit", func() bool { return !c.isFeedLimited() })
 				c.waitForConvergence(c.members...)
 			})
@@ -91,7 +91,7 @@ func TestSlowFormerLeaderDoesNotBlockSnapshot(t *testing.T) {
 		c.start(rebuilt)
 		time.Sleep(2 * time.Second)
 		slow.process.Load().HandOver(c.T.Context())
-		require.Less(c.T, c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering }), 10*time.Second)
+		require.Less(c.T, c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering() }), 10*time.Second)
 		c.waitForConvergence(c.members...)
 	})
 }

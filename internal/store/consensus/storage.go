@@ -11,6 +11,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/negativecontrol"
 	"github.com/betterfield/freshpath/internal/store/atomicfile"
 	"github.com/betterfield/freshpath/internal/store/consensus/raftlog"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 const commitRecordTicks = 40
@@ -40,8 +41,8 @@ type writeBatch struct {
 	// hasLostData keeps the file that says so.
 	hasLostData bool
 	// generations and declarations, if set, replace the stored ones.
-	generations  generationTable
-	declarations *declarationRecord
+	generations  recovery.GenerationTable
+	declarations *recovery.DeclarationRecord
 	// messages and callbacks wait until the record, and every earlier one, is durable.
 	messages  []*raftpb.Message
 	callbacks []func()
@@ -74,15 +75,25 @@ func (n *Node) openStorage(machine StateMachine) error {
 		return err
 	}
 	n.membership = n.applied.membership
-	if err := errors.Join(n.updateLearnerState(), n.adoptClusterID(n.membership), n.loadGenerations(), loadDataFile(n, declarationsFileName, &n.declarations)); err != nil {
+	// Without the file the member has generation zero, so the others make it recover, which fills the table again.
+	var generations recovery.GenerationTable
+	if err := errors.Join(n.updateLearnerState(), n.adoptClusterID(n.membership),
+		loadDataFile(n, generationsFileName, &generations), loadDataFile(n, declarationsFileName, &n.declarations)); err != nil {
 		return err
 	}
+	return n.startRecovery(generations, evidence, isTrusted)
+}
+
+func (n *Node) startRecovery(generations recovery.GenerationTable, evidence raftlog.Evidence, matchesEvidence bool) error {
+	config, wallTime := n.buildRecoveryConfig(), n.env.Clock.ReadWallTime()
 	n.writes.hasLossMarker = hasDataFile(n.env, lossMarkerName)
 	isSecondCluster, isOnBranch := hasDataFile(n.env, secondClusterMarkerName), hasDataFile(n.env, branchMarkerName)
-	if isTrusted && !n.writes.hasLossMarker && !isSecondCluster && !isOnBranch || negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
-		if !negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) {
-			n.evidenceCheck = n.newEvidenceCheck(evidence)
-		}
+	if negativecontrol.IsEnabled(negativecontrol.TrustOldDisk) && n.writes.last.Index > 0 {
+		n.recovery = recovery.NewTrusted(config, generations)
+	} else if matchesEvidence && !n.writes.hasLossMarker && !isSecondCluster && !isOnBranch {
+		n.recovery = recovery.NewWithEvidence(config, generations, evidence, wallTime)
+	}
+	if n.recovery != nil {
 		return n.evidence.SaveLogChecksum(n.writes.writer.GetLastChecksum())
 	}
 	isRolledBack := evidence.LogChecksum != 0 && evidence.ClusterHash == xxh3.HashString(n.membership.ClusterID)
@@ -92,8 +103,12 @@ func (n *Node) openStorage(machine StateMachine) error {
 		}
 		n.writes.hasLossMarker = true
 	}
-	n.startRecovery(evidence, hasDataFile(n.env, quarantineDirectoryName), n.writes.hasLossMarker)
-	n.recovery.isSecondCluster, n.recovery.isOnBranch = isSecondCluster, isOnBranch
+	var effects recovery.Effects
+	n.recovery, effects = recovery.NewUntrusted(config, generations, recovery.Disk{
+		Evidence: evidence, HasQuarantine: hasDataFile(n.env, quarantineDirectoryName), HasLostData: n.writes.hasLossMarker,
+		IsSecondCluster: isSecondCluster, IsRefuted: isOnBranch,
+	}, wallTime)
+	n.performEffects(effects)
 	return n.evidence.SaveLogChecksum(0)
 }
 
@@ -190,7 +205,8 @@ func (n *Node) submitWrite() bool {
 		n.releaseBatch(&batch)
 		return true
 	}
-	batch.record.HardState, batch.isTrusted, batch.hasLostData = queue.hardState, n.recovery.phase == phaseTrusted, n.recovery.hasLostData
+	batch.record.HardState = queue.hardState
+	batch.isTrusted, batch.hasLostData = n.recovery.GetPhase().HasEvidence(), n.recovery.HasLostData()
 	queue.isBusy, queue.startTick = true, n.tickCount
 	queue.batches <- &batch
 	return false
@@ -209,7 +225,7 @@ func (n *Node) runWriter() {
 			}
 			location, err := n.writes.writer.Write(&batch.record)
 			if err == nil && batch.generations != nil {
-				err = n.saveGenerations(batch.generations)
+				err = atomicfile.WriteJSON(n.env.FileSystem, n.getDataPath(generationsFileName), batch.generations)
 			}
 			if err == nil && n.writes.hasLossMarker && !batch.hasLostData {
 				n.writes.hasLossMarker, err = false, removeMarkers(n.env, secondClusterMarkerName, branchMarkerName, lossMarkerName)
@@ -225,7 +241,7 @@ func (n *Node) runWriter() {
 			n.postEvent(func() {
 				n.writes.isBusy = false
 				if batch.isTrusted {
-					n.recovery.waitingFor = ""
+					n.recovery.RecordEvidence()
 				}
 				n.log.Add(&batch.record, location)
 				if err := n.updateLearnerState(); err != nil {

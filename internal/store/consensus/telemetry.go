@@ -34,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 func (m *metrics) recordStatus(status Status) {
 	m.term.Set(float64(status.Term))
-	if status.IsRecovering {
+	if status.IsRecovering() {
 		m.isRecovering.Set(1)
 	} else {
 		m.isRecovering.Set(0)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 )
 
@@ -33,6 +34,7 @@ const (
 	kindBranchNotice
 	kindShortageNotice
 	kindHistoryTip
+	lastKind = kindHistoryTip
 )
 
 // laneOpening describes the dialer of a lane, which sends it again when its topology has changed.
@@ -61,7 +63,6 @@ const (
 )
 
 const (
-	dialTimeout         = 3 * time.Second
 	minRedialDelay      = 20 * time.Millisecond
 	maxRedialDelay      = 250 * time.Millisecond
 	keepaliveInterval   = 500 * time.Millisecond
@@ -76,8 +77,9 @@ type transport struct {
 	peers map[uint64]*peer
 	// dialers holds the opening of each accepted lane.
 	dialers map[*wire.Conn]laneOpening
-	// foreignDials is indexed by the dialer's name.
-	foreignDials map[string]foreignDial
+	// reportOrigins and foreignDials are indexed by the dialer's name.
+	reportOrigins map[string]reportOrigin
+	foreignDials  map[string]foreignDial
 	// listedAddresses holds the address of each name in the latest topology that this member or a dialer has.
 	listedAddresses map[string]string
 	// peers was built from these. members is nil after a change of dialers.
@@ -94,7 +96,10 @@ type peer struct {
 }
 
 func newTransport(node *Node) *transport {
-	return &transport{node: node, peers: map[uint64]*peer{}, dialers: map[*wire.Conn]laneOpening{}, foreignDials: map[string]foreignDial{}}
+	return &transport{
+		node: node, peers: map[uint64]*peer{}, dialers: map[*wire.Conn]laneOpening{},
+		reportOrigins: map[string]reportOrigin{}, foreignDials: map[string]foreignDial{},
+	}
 }
 
 // updatePeers keeps lanes to the topology's source nodes, to the members, and to the members that
@@ -139,7 +144,7 @@ func (t *transport) updatePeers(placement *topology.Map, members *membership) {
 }
 
 func (t *transport) dialPeer(ctx context.Context, p *peer) (*wire.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, recovery.DialTimeout)
 	defer cancel()
 	conn, err := t.node.env.Endpoint.Dial(ctx, p.address, wire.ServiceConsensus)
 	if err == nil && conn.Peer.Name != p.name {
@@ -252,7 +257,7 @@ func (t *transport) sendJSON(id uint64, kind wire.Kind, value any) {
 	t.sendFrame(id, laneControl, kind, encodeJSON(value))
 }
 
-func (t *transport) broadcastPoll(request poll) {
+func (t *transport) broadcastPoll(request recovery.Poll) {
 	t.node.broadcastHistoryQuery()
 	for id := range t.peers {
 		t.sendJSON(id, kindPoll, request)
@@ -282,7 +287,7 @@ func (t *transport) requestRedial(id uint64) {
 func (t *transport) serveConnection(ctx context.Context, conn *wire.Conn) {
 	n := t.node
 	defer context.AfterFunc(n.lifetime, conn.Close)()
-	kind, payload, err := conn.ReadFrame()
+	kind, payload, err := conn.ReadKnownFrame(lastKind)
 	switch {
 	case err != nil || conn.Peer.Role != topology.RoleSource || conn.Peer.Name == n.env.Self.Name:
 	case kind == kindOpenLane:
@@ -320,7 +325,7 @@ func (t *transport) serveLane(ctx context.Context, conn *wire.Conn, payload []by
 				event()
 			}
 		})
-		if kind, payload, err = conn.ReadFrame(); err != nil {
+		if kind, payload, err = conn.ReadKnownFrame(lastKind); err != nil {
 			return
 		}
 	}
@@ -353,13 +358,13 @@ func (n *Node) decodeLaneFrame(conn *wire.Conn, kind wire.Kind, payload []byte) 
 		}
 		return func() { n.receiveMessage(id, n.transport.dialers[conn].Incarnation, message) }, err
 	case kindPoll:
-		var request poll
+		var request recovery.Poll
 		err := json.Unmarshal(payload, &request)
 		return func() { n.answerPoll(name, request) }, err
 	case kindReport:
-		answer := report{lane: conn}
+		var answer recovery.Report
 		err := json.Unmarshal(payload, &answer)
-		return func() { n.receiveReport(name, answer) }, err
+		return func() { n.receiveReport(conn, answer) }, err
 	case kindBranchNotice:
 		var notice branchNotice
 		err := json.Unmarshal(payload, &notice)

@@ -110,7 +110,7 @@ func (d *Database) GetLatencies() write.Latencies { return d.latencies.getLatenc
 // GetWaitingFor describes what must happen before the member serves, or returns "".
 func (d *Database) GetWaitingFor() string {
 	switch status := d.node.GetStatus(); {
-	case status.IsRecovering:
+	case status.IsRecovering():
 		return "recovery: " + status.WaitingFor
 	case d.GetTracker().Load().Newest.Moment != freshness.UnknownMoment:
 		return ""
@@ -125,10 +125,10 @@ func (d *Database) GetWaitingFor() string {
 func (d *Database) GetDetails() map[string]any {
 	status := d.node.GetStatus()
 	details := map[string]any{"term": status.Term, "leader": status.Leader, "voters": status.Voters, "learners": status.Learners}
-	if status.AwaitsAcceptance {
+	if status.RecoveryState.AwaitsAcceptance() {
 		details["awaits_acceptance"] = true
 	}
-	if status.RecoveryState != "" {
+	if status.IsRecovering() {
 		details["recovery_state"] = string(status.RecoveryState)
 	}
 	details["is_standalone"] = status.IsStandalone

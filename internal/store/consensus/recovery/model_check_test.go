@@ -1,7 +1,7 @@
 // The checker has no concurrency, and the race detector only slows it down.
 //go:build !race
 
-package consensus
+package recovery
 
 import (
 	"cmp"
@@ -62,7 +62,7 @@ func (m *model) listViolations(s *modelState) (violations []string) {
 		}
 		for i := range m.memberCount {
 			follower := &s.members[i]
-			if follower.phase != phaseTrusted || follower.term > term || !s.terms[term].hasLeader {
+			if follower.phase != PhaseTrusted || follower.term > term || !s.terms[term].hasLeader {
 				continue
 			}
 			heartbeatIndex := min(follower.acknowledged[term], s.getKnownCommitIndex(term))

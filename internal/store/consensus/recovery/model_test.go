@@ -1,7 +1,7 @@
 // The checker has no concurrency, and the race detector only slows it down.
 //go:build !race
 
-package consensus
+package recovery
 
 import "math/bits"
 
@@ -57,7 +57,7 @@ type modelMember struct {
 	knowsChange bool
 
 	// The process.
-	phase    recoveryPhase
+	phase    Phase
 	isLeader bool
 	floor    modelPosition
 	// lengthsAtRestart tells which entries are new enough to carry the restart nonce.
@@ -165,7 +165,7 @@ func (m *modelMember) clearReports() {
 }
 
 func (m *modelMember) becomeTrusted() {
-	m.phase, m.hasLostData, m.floor, m.lengthsAtRestart = phaseTrusted, false, modelPosition{}, [modelMaxTerm + 1]uint8{}
+	m.phase, m.hasLostData, m.floor, m.lengthsAtRestart = PhaseTrusted, false, modelPosition{}, [modelMaxTerm + 1]uint8{}
 	m.clearReports()
 }
 
@@ -237,7 +237,7 @@ func (s *modelState) findRemovalIndex(member *modelMember) uint8 {
 // mayCampaign relies on raft: the append of a removal carries a commit index that includes the demotion, and a
 // member campaigns only after it has applied every committed change.
 func (s *modelState) mayCampaign(member *modelMember) bool {
-	return member.phase == phaseTrusted && !member.isLearner() && (member.knowsChange || s.findRemovalIndex(member) == 0)
+	return member.phase == PhaseTrusted && !member.isLearner() && (member.knowsChange || s.findRemovalIndex(member) == 0)
 }
 
 // mayReportRemoval reports whether the membership of member can be one without the demoted member.
@@ -294,7 +294,7 @@ func (m *model) visitElectionSteps(s, next *modelState, i int, visit modelVisito
 		changed.advanceTerm(term)
 		visit(modelStep{"learn a term", i, term, 0}, next)
 	}
-	for j := 0; j < m.memberCount && current.phase != phaseUntrusted; j++ {
+	for j := 0; j < m.memberCount && current.phase != PhaseUntrusted; j++ {
 		if candidate := &s.members[j]; candidate.voters != 0 && candidate.term == current.term && current.vote&^(1<<j) == 0 &&
 			!candidate.log.isBefore(findLaterPosition(current.log, current.floor)) {
 			*next = *s
@@ -337,7 +337,7 @@ func (m *model) visitLeaderSteps(s, next *modelState, i int, visit modelVisitor)
 func (m *model) visitReplicationSteps(s, next *modelState, i int, visit modelVisitor) {
 	current, changed := &s.members[i], &next.members[i]
 	term := current.term
-	isCounted := current.phase != phaseUntrusted || m.defect == countUntrustedAcknowledgements || m.defect == catchUpThenVote
+	isCounted := current.phase != PhaseUntrusted || m.defect == countUntrustedAcknowledgements || m.defect == catchUpThenVote
 	maxCountedIndex := m.maxEntries
 	if current.change == changePromotion && current.isLearner() && m.defect != acknowledgeAsLearner {
 		maxCountedIndex = 0
@@ -361,7 +361,7 @@ func (m *model) visitReplicationSteps(s, next *modelState, i int, visit modelVis
 		commitIndex := s.getKnownCommitIndex(term)
 		committed := s.getPosition(modelPosition{term: term}, min(index, commitIndex))
 		hasNonce := committed.index > current.lengthsAtRestart[committed.term]
-		if current.phase == phaseUntrusted && (hasNonce || m.defect == catchUpThenVote && index >= commitIndex) {
+		if current.phase == PhaseUntrusted && (hasNonce || m.defect == catchUpThenVote && index >= commitIndex) {
 			changed.becomeTrusted()
 			visit(modelStep{stepRecoverByNonce, i, term, index}, next)
 		}
@@ -369,7 +369,7 @@ func (m *model) visitReplicationSteps(s, next *modelState, i int, visit modelVis
 }
 
 func (m *modelMember) finishAtFloor() {
-	if m.phase == phaseBelowFloor && !m.log.isBefore(m.floor) {
+	if m.phase == PhaseBelowFloor && !m.log.isBefore(m.floor) {
 		m.becomeTrusted()
 	}
 }
@@ -383,7 +383,7 @@ func (m *model) getReportedLog(member *modelMember) modelPosition {
 
 func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisitor) {
 	current, changed := &s.members[i], &next.members[i]
-	if current.phase == phaseTrusted {
+	if current.phase == PhaseTrusted {
 		return
 	}
 	if m.maxCollectors > 0 && current.reporters == 0 && m.countMembers(s, func(other *modelMember) bool { return other.reporters != 0 }) >= m.maxCollectors {
@@ -406,16 +406,16 @@ func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisito
 		*next = *s
 		changed.clearReports()
 		// Below the floor, a later set of reports can lower it.
-		if floor := findLaterPosition(current.reportedLog, m.getReportedLog(current)); m.defect != skipLogFloor && (current.phase == phaseUntrusted || floor.isBefore(current.floor)) {
+		if floor := findLaterPosition(current.reportedLog, m.getReportedLog(current)); m.defect != skipLogFloor && (current.phase == PhaseUntrusted || floor.isBefore(current.floor)) {
 			changed.floor = floor
 		}
-		if current.phase == phaseUntrusted && m.defect != skipAbstention {
+		if current.phase == PhaseUntrusted && m.defect != skipAbstention {
 			changed.advanceTerm(current.reportedTerm)
 			if changed.vote == 0 {
 				changed.vote = modelAbstention
 			}
 		}
-		changed.phase, changed.lengthsAtRestart = phaseBelowFloor, [modelMaxTerm + 1]uint8{}
+		changed.phase, changed.lengthsAtRestart = PhaseBelowFloor, [modelMaxTerm + 1]uint8{}
 		step := modelStep{stepAdoptFloor, i, changed.floor.term, changed.floor.index}
 		changed.finishAtFloor()
 		visit(step, next)
@@ -464,7 +464,7 @@ func (m *model) restartMember(s *modelState, i int) {
 	// Only the affected member waits for its disk before it acts on the change.
 	restarted.knowsChange = restarted.knowsChange && restarted.change != 0
 	if m.defect != trustOldDisk {
-		restarted.phase = phaseUntrusted
+		restarted.phase = PhaseUntrusted
 		for term := range s.terms {
 			restarted.lengthsAtRestart[term] = s.terms[term].length
 		}

@@ -1,13 +1,14 @@
 // The checker has no concurrency, and the race detector only slows it down.
 //go:build !race
 
-package consensus
+package recovery
 
 import (
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,7 +17,7 @@ import (
 
 // This file models what model_test.go leaves out: the growth from one member to three, declarations, epochs and a
 // subscriber. In return, an election with its commit is one step, and so is a round of reports, for which it
-// calls decideRecovery. Running nodes reach each other.
+// runs a Machine. Running nodes reach each other. The operator calls Initialize and Resume when they are true.
 
 const (
 	growthMemberCount = 3
@@ -28,9 +29,13 @@ const (
 	violationLostHistory   = "a member with another history counts toward a commit"
 	violationNoMajority    = "a promotion leaves no working majority"
 
-	stepAcceptLoss = "accept a loss"
-	stepDiscard    = "set the history aside"
-	stepReset      = "reset the subscriber"
+	stepInit           = "initialize"
+	stepResume         = "resume"
+	stepWithholdInit   = "leave an emptied member waiting"
+	stepWithholdResume = "leave an old disk waiting"
+	stepAcceptLoss     = "accept a loss"
+	stepDiscard        = "set the history aside"
+	stepReset          = "reset the subscriber"
 )
 
 // growthLog has one byte for each committed entry: entryBootstrap, entryPromotion, a digit that starts that
@@ -60,7 +65,7 @@ func (l growthLog) findEpoch() (epoch uint8, start int) {
 
 func (l growthLog) getPosition() raftlog.Position {
 	if epoch, _ := l.findEpoch(); epoch > 0 {
-		return raftlog.Position{Term: firstEpochTerm + uint64(epoch)<<epochShift, Index: uint64(len(l))}
+		return raftlog.Position{Term: firstEpochTerm + uint64(epoch)<<EpochShift, Index: uint64(len(l))}
 	}
 	return raftlog.Position{Term: uint64(min(len(l), 1)), Index: uint64(len(l))}
 }
@@ -80,12 +85,20 @@ type growthState struct {
 	declaredLost                       int
 	mayLose                            bool
 	writeCount, faultCount, epochCount uint8
+	// isLossFinal keeps the declared member stopped. With one that the declaration has missed, it would be a majority.
+	isLossFinal bool
 }
 
 type growthDefect int
 
 const (
-	ignoreDialers growthDefect = iota + 1
+	// confirmEveryWait is a member that needs neither Initialize nor Resume, or an operator who always calls them.
+	confirmEveryWait growthDefect = iota + 1
+	// confirmWhileDialed is confirmEveryWait while a running node knows of the growth, which must be harmless.
+	confirmWhileDialed
+	// ignoreDialers is confirmWhileDialed without the check of the dialers.
+	ignoreDialers
+	growStandalone
 	skipEpoch
 	resumeAcrossEpoch
 	skipHistoryCheck
@@ -225,60 +238,84 @@ func listGrowthNames(count int) (names []string) {
 // countKnownMembers returns how many members are in the log or the topology file of member i.
 func (s *growthState) countKnownMembers(i int) int { return max(i+1, s.members[i].log.countVoters()) }
 
-// collectReports returns what member i hears.
-func (c *growthChecker) collectReports(s growthState, i int) recoveryInput {
-	input := recoveryInput{ownName: fmt.Sprint(i), reports: map[string]report{}}
+// collectReports returns member i after the dial wait, with the reports of the members that it reaches.
+func (c *growthChecker) collectReports(s growthState, i int) (*Machine, *View) {
+	machine, _ := NewUntrusted(Config{Name: fmt.Sprint(i)}, nil, Disk{}, time.Time{})
+	view := &View{Uptime: remoteDialWait, Links: map[string]Link{}}
 	for j, other := range s.members {
-		isDialer := !other.isDown && i < s.countKnownMembers(j)
-		if !other.isDown && j < s.countKnownMembers(i) || isDialer && c.defect != ignoreDialers {
-			voterCount := other.log.countVoters()
-			input.reports[fmt.Sprint(j)] = report{
-				Last: other.log.getPosition(), IsLearner: voterCount > 0 && j >= voterCount, MembershipSequence: uint64(voterCount),
-				Voters: listGrowthNames(voterCount), SourceNames: listGrowthNames(s.countKnownMembers(j)),
-			}
+		name, voterCount := fmt.Sprint(j), other.log.countVoters()
+		status := LogStatus{
+			Last: other.log.getPosition(), IsLearner: voterCount > 0 && j >= voterCount, SourceNames: listGrowthNames(s.countKnownMembers(j)),
+			Members: Members{Sequence: uint64(voterCount), Voters: listGrowthNames(voterCount), IsStandalone: c.defect == growStandalone},
+		}
+		if isDialer := i < s.countKnownMembers(j) && c.defect != ignoreDialers; j == i {
+			view.LogStatus = status
+		} else if !other.isDown && (j < s.countKnownMembers(i) || isDialer) {
+			machine.reports[name] = Report{LogStatus: status, Generations: machine.generations, KnowsGenerations: other.isTrusted}
+			view.Links[name] = LinkCompared
 		}
 	}
 	if c.defect != ignoreDialers {
-		input.observedNames = listGrowthNames(s.subscriber.countVoters())
+		view.ObservedNames = listGrowthNames(s.subscriber.countVoters())
 	}
 	if s.declaredLost > 0 {
-		input.lostNames = []string{fmt.Sprint(s.declaredLost - 1)}
+		machine.lostNames = []string{fmt.Sprint(s.declaredLost - 1)}
 	}
-	return input
+	return machine, view
 }
 
-// visitRecovery takes member i to the floor. It omits the case that no member can detect, in which no running
-// node has a log or a position from after the growth.
-func (c *growthChecker) visitRecovery(s growthState, i int) {
-	knowsGrowth := s.subscriber.countVoters() >= s.committed.countVoters() || slices.ContainsFunc(s.members[:], func(m growthMember) bool {
+// knowsGrowth reports whether a running node has a log or a position from after the last promotion.
+func (s *growthState) knowsGrowth() bool {
+	return s.subscriber.countVoters() >= s.committed.countVoters() || slices.ContainsFunc(s.members[:], func(m growthMember) bool {
 		return !m.isDown && m.log.countVoters() >= s.committed.countVoters()
 	})
-	if s.members[i].isTrusted || !knowsGrowth {
+}
+
+// confirmsByMistake reports whether a wait for the operator ends although the statement is false.
+func (c *growthChecker) confirmsByMistake(s growthState) bool {
+	return c.defect == confirmEveryWait || s.knowsGrowth() && (c.defect == confirmWhileDialed || c.defect == ignoreDialers)
+}
+
+// visitRecovery takes member i to the floor.
+func (c *growthChecker) visitRecovery(s growthState, i int) {
+	if s.members[i].isTrusted {
 		return
 	}
-	input, next := c.collectReports(s, i), s
-	decision := decideRecovery(input)
+	machine, view := c.collectReports(s, i)
+	effects, next := machine.StartPoll(view), s
 	m := &next.members[i]
-	if decision.shouldBootstrap && s.committed != "" {
-		c.reportViolation(violationSecondCluster, s)
-	} else if decision.shouldBootstrap {
-		m.log, next.committed = entryBootstrap, entryBootstrap
-		c.visitState("bootstrap", i, next)
+	switch machine.GetWait().State {
+	case AwaitsInit:
+		if s.committed == "" {
+			m.log, next.committed = entryBootstrap, entryBootstrap
+			c.visitState(stepInit, i, next)
+		} else if c.actionCounts[stepWithholdInit]++; c.confirmsByMistake(s) {
+			c.reportViolation(violationSecondCluster, s)
+		}
+	case AwaitsResume:
+		if !m.hasLostData || c.confirmsByMistake(s) {
+			effects, _ = machine.Resume(view)
+			c.actionCounts[stepResume]++
+		} else {
+			c.actionCounts[stepWithholdResume]++
+		}
+	default:
 	}
-	holder := slices.IndexFunc(s.members[:], func(other growthMember) bool { return !other.isDown && other.log.getPosition() == decision.floor })
-	if !decision.hasFloor || !m.log.isPrefixOf(s.members[holder].log) {
+	holder := slices.IndexFunc(s.members[:], func(other growthMember) bool { return !other.isDown && other.log.getPosition() == machine.floor })
+	if machine.GetPhase() != PhaseBelowFloor || !m.log.isPrefixOf(s.members[holder].log) {
 		return
 	}
 	m.log, m.isTrusted, m.hasLostData = s.members[holder].log, true, false
 	for j, other := range s.members {
-		if _, hasReported := input.reports[fmt.Sprint(j)]; hasReported {
+		if _, hasReported := machine.reports[fmt.Sprint(j)]; hasReported {
 			m.epoch = max(m.epoch, other.epoch)
 		}
 	}
-	if !decision.acceptsLoss {
+	if effects.Declaration == nil {
 		c.visitState(stepAdoptFloor, i, next)
 	} else if s.epochCount < maxGrowthFaults {
 		next.epochCount, next.mayLose = s.epochCount+1, true
+		next.isLossFinal = s.isLossFinal || !s.knowsGrowth()
 		if c.defect != skipEpoch {
 			m.epoch = next.epochCount
 		}
@@ -315,6 +352,9 @@ func (c *growthChecker) visitSubscriber(s growthState, i int) {
 func (c *growthChecker) visitFaults(s growthState, i int) {
 	next := s
 	m, isGrown := &next.members[i], s.committed.countVoters() == growthMemberCount
+	if s.isLossFinal && s.declaredLost == i+1 {
+		return
+	}
 	if m.isDown {
 		m.isDown = false
 		c.visitState("start", i, next)
@@ -349,12 +389,15 @@ func checkGrowthModel(defect growthDefect, targets ...string) *growthChecker {
 }
 
 func TestModelOfGrowthAndEpochsIsSafe(t *testing.T) {
-	checker := checkGrowthModel(0)
+	checker := checkGrowthModel(confirmWhileDialed)
 	t.Logf("state_count=%d", len(checker.visited))
 	for violation, path := range checker.counterexamples {
 		t.Errorf("%s:\n%s", violation, path)
 	}
-	for _, action := range []string{"promote", "roll back", stepAdoptFloor, stepRecoverByNonce, stepAcceptLoss, stepDiscard, stepReset} {
+	for _, action := range []string{
+		"promote", "roll back", stepAdoptFloor, stepRecoverByNonce, stepAcceptLoss, stepDiscard, stepReset,
+		stepInit, stepResume, stepWithholdInit, stepWithholdResume,
+	} {
 		require.Positive(t, checker.actionCounts[action], "action=%q never happened", action)
 	}
 }
@@ -365,6 +408,8 @@ func TestModelOfGrowthAndEpochsFindsEachDefect(t *testing.T) {
 		expected []string
 	}{
 		"a member's own disk does not certify its membership": {ignoreDialers, []string{violationLostEntry, violationSecondCluster}},
+		"empty and small sources need the operator":           {confirmEveryWait, []string{violationLostEntry, violationSecondCluster}},
+		"a standalone source must not grow":                   {growStandalone, []string{violationLostEntry}},
 		"a declaration needs an epoch":                        {skipEpoch, []string{violationWrongRows}},
 		"a jump of the index is not enough":                   {resumeAcrossEpoch, []string{violationWrongRows}},
 		"a returning member must compare its history":         {skipHistoryCheck, []string{violationLostHistory}},
