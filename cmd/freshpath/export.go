@@ -21,7 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/lookup"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
-	"github.com/betterfield/freshpath/internal/store/consensus"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 const storePollInterval = 200 * time.Millisecond
@@ -100,7 +100,7 @@ func (f snapshotFlags) addOmittedNodes(ctx context.Context, placement *topology.
 }
 
 func isWaitingForOneHistory(status node.Status) bool {
-	return strings.Contains(status.DescribeWait(), consensus.WaitingForOneHistory)
+	return status.GetRecoveryState() == recovery.AwaitsOneHistory
 }
 
 // describeAppliedIndexes omits the nodes that have not answered.
