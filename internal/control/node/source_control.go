@@ -121,7 +121,8 @@ func isServing(statuses []Status) bool {
 
 // ignoreChangedState returns nil for the refusal of a member that has left the state which its status showed.
 func ignoreChangedState(err error) error {
-	if reply, hasReplied := errors.AsType[*HTTPError](err); hasReplied && reply.StatusCode == http.StatusPreconditionFailed {
+	if reply, hasReplied := errors.AsType[*HTTPError](err); hasReplied &&
+		reply.StatusCode == http.StatusPreconditionFailed {
 		return nil
 	}
 	return err
@@ -129,7 +130,8 @@ func ignoreChangedState(err error) error {
 
 // pollMembers passes the HTTP addresses and statuses of the source members among nodes to visit, until that is done or
 // fails. A member that does not answer has the zero Status.
-func pollMembers(ctx context.Context, nodes []topology.Node, visit func([]string, []Status) (isDone bool, _ error)) error {
+func pollMembers(ctx context.Context, nodes []topology.Node,
+	visit func([]string, []Status) (isDone bool, _ error)) error {
 	sources := members.List(&topology.Map{Nodes: nodes})
 	var waits []error
 	for {

@@ -88,7 +88,8 @@ func newApplier(machine StateMachine, state appliedState, log *raftlog.Log) (*ap
 		return nil, err
 	}
 	position := a.getPosition()
-	if term, err := log.Term(position.Index); err == nil && term > position.Term && recovery.ComputeEpoch(term) == recovery.ComputeEpoch(position.Term) {
+	if term, err := log.Term(position.Index); err == nil && term > position.Term &&
+		recovery.ComputeEpoch(term) == recovery.ComputeEpoch(position.Term) {
 		a.machinePosition.Store(&raftlog.Position{Term: term, Index: position.Index})
 	}
 	return a, nil
@@ -184,7 +185,8 @@ func (n *Node) submitApply() {
 	}
 	batch := n.applies.pending
 	if n.recovery.GetPhase().HasEvidence() && batch.end.Index >= n.applier.getPosition().Index {
-		if err := n.evidence.SaveCommitIndex(xxh3.HashString(n.membership.ClusterID), recovery.ComputeEpoch(batch.end.Term), n.writes.hardState.Commit); err != nil {
+		if err := n.evidence.SaveCommitIndex(xxh3.HashString(n.membership.ClusterID), recovery.ComputeEpoch(batch.end.Term),
+			n.writes.hardState.Commit); err != nil {
 			n.stop(err)
 			return
 		}

@@ -54,7 +54,8 @@ func (n *Node) tickBranchCheck() {
 	case check.readIndex == 0 || applied.Index < check.readIndex:
 	default:
 		if cause := n.describeLostCommit(*check.observed); cause != "" {
-			check.notice = &branchNotice{Epoch: recovery.ComputeEpoch(applied.Term), MembershipSequence: n.membership.Sequence, Cause: cause}
+			check.notice = &branchNotice{Epoch: recovery.ComputeEpoch(applied.Term), MembershipSequence: n.membership.Sequence,
+				Cause: cause}
 			n.stopOnBranch(*check.notice)
 		} else {
 			*check = branchCheck{}
@@ -82,7 +83,8 @@ func (n *Node) stopOnBranch(notice branchNotice) {
 		}
 		return
 	}
-	if !n.recovery.GetPhase().HasEvidence() || notice.Epoch != recovery.ComputeEpoch(n.writes.hardState.Term) || notice.MembershipSequence < n.membership.Sequence {
+	if !n.recovery.GetPhase().HasEvidence() || notice.Epoch != recovery.ComputeEpoch(n.writes.hardState.Term) ||
+		notice.MembershipSequence < n.membership.Sequence {
 		n.branchCheck.notice = nil
 		return
 	}

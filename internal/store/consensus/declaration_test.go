@@ -69,7 +69,9 @@ func (g *revertedGrowth) acceptLoss() {
 
 func (c *testCluster) declareOwnLoss(members []*testMember) {
 	c.waitUntil("the wait for the acceptance", func() bool {
-		return !slices.ContainsFunc(members, func(m *testMember) bool { return !m.getStatus().RecoveryState.AwaitsAcceptance() })
+		return !slices.ContainsFunc(members, func(m *testMember) bool {
+			return !m.getStatus().RecoveryState.AwaitsAcceptance()
+		})
 	})
 	for _, m := range members {
 		require.NoError(c.T, m.process.Load().DeclareLost(m.name))
@@ -103,7 +105,9 @@ func (g *revertedGrowth) requireConflict() {
 				g.restartOnOwnHistory(m)
 			}
 		}
-		return !slices.ContainsFunc(members, func(m *testMember) bool { return m.getStatus().RecoveryState != recovery.AwaitsOneHistory })
+		return !slices.ContainsFunc(members, func(m *testMember) bool {
+			return m.getStatus().RecoveryState != recovery.AwaitsOneHistory
+		})
 	})
 	g.requireNoCommit()
 	require.Empty(g.T, g.grownHistory.listViolations())

@@ -13,9 +13,11 @@
 //     Otherwise it follows the restart rule of package recovery (TestRolledBackMemberDoesNotVote).
 //     Evidence of a host that the member has left is refuted (TestPreviousHostIsRefutedWithoutLeader).
 //   - A recovery that can lose a committed entry needs the operator, and starts an epoch. A member sets
-//     aside what it has committed and a later epoch lacks (TestDeclaredLostMemberDiscardsItsHistory, recovery.HasEpochConflict).
+//     aside what it has committed and a later epoch lacks (TestDeclaredLostMemberDiscardsItsHistory,
+//     recovery.HasEpochConflict).
 //   - No raft message passes between two histories (admitMessage). A member gives up committed entries only
-//     by recovery.DecideConflict, and a branch stops once it meets the other history (TestOldSoleLeaderNeverReplacesMajority).
+//     by recovery.DecideConflict, and a branch stops once it meets the other history
+//     (TestOldSoleLeaderNeverReplacesMajority).
 //   - A cluster starts only by Initialize, when every member is empty (TestEmptyMajorityDoesNotBootstrap).
 //   - The StateMachine can be ahead of the log, but never behind its first entry.
 package consensus

@@ -13,15 +13,19 @@ func (n *Node) buildCommittedMembership() recovery.CommittedMembership {
 	if n.learner.membership.Sequence > members.Sequence {
 		members = n.learner.membership
 	}
-	return recovery.CommittedMembership{Sequence: members.Sequence, Hashes: members.listHashes(), AppliedEpoch: recovery.ComputeEpoch(n.applied.Term)}
+	return recovery.CommittedMembership{Sequence: members.Sequence, Hashes: members.listHashes(),
+		AppliedEpoch: recovery.ComputeEpoch(n.applied.Term)}
 }
 
 func (n *Node) buildHistoryRank(leaderTerm uint64) recovery.HistoryRank {
 	rank := recovery.HistoryRank{
-		Epoch: max(n.getCommittedEpoch(), recovery.ComputeEpoch(leaderTerm)), TermEpoch: recovery.ComputeEpoch(n.writes.hardState.Term),
-		IsRecovering: n.recovery.GetPhase() == recovery.PhaseUntrusted, IsRefuted: n.recovery.IsRefuted(), IsEpochUndeclared: n.writes.hardState.Term&recovery.UndeclaredEpochBit != 0,
-		IsSoleVoter: n.isSoleVoter(), MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false),
-		IsQuorumEpochUndeclared: n.writes.hardState.Term&recovery.UndeclaredQuorumEpochBit != 0, Committed: n.buildCommittedMembership(),
+		Epoch:        max(n.getCommittedEpoch(), recovery.ComputeEpoch(leaderTerm)),
+		TermEpoch:    recovery.ComputeEpoch(n.writes.hardState.Term),
+		IsRecovering: n.recovery.GetPhase() == recovery.PhaseUntrusted, IsRefuted: n.recovery.IsRefuted(),
+		IsEpochUndeclared: n.writes.hardState.Term&recovery.UndeclaredEpochBit != 0,
+		IsSoleVoter:       n.isSoleVoter(), MembershipSequence: n.membership.Sequence, Voters: n.membership.listNames(false),
+		IsQuorumEpochUndeclared: n.writes.hardState.Term&recovery.UndeclaredQuorumEpochBit != 0,
+		Committed:               n.buildCommittedMembership(),
 	}
 	// Only the ancestors of the later epoch's membership are compared.
 	if rank.Epoch == 0 && rank.TermEpoch == 0 {

@@ -90,7 +90,8 @@ func (n *Node) admitMessage(id, incarnation uint64, message *raftpb.Message) boo
 	// A new leader's append precedes its heartbeats. Only the first gets a response, because each response causes another append.
 	state := n.raft.BasicStatus()
 	isFirstAppend := message.GetType() == raftpb.MsgApp && (message.GetTerm() > state.GetTerm() || message.GetTerm() == state.GetTerm() && state.Lead == raft.None)
-	if !isShared || message.GetType() != raftpb.MsgHeartbeat && !isFirstAppend || recovery.ComputeEpoch(message.GetTerm()) < n.getCommittedEpoch() {
+	if !isShared || message.GetType() != raftpb.MsgHeartbeat && !isFirstAppend ||
+		recovery.ComputeEpoch(message.GetTerm()) < n.getCommittedEpoch() {
 		return false
 	}
 	// This commits nothing and confirms no read. It keeps a distant leader in office for the round trip of the query.
@@ -109,13 +110,15 @@ func isLeaderMessage(message *raftpb.Message) bool {
 
 // admitLeader also admits a deposed leader, which raft only tells of the later term. One of a lost history must not learn that term.
 func (n *Node) admitLeader(id, term uint64) bool {
-	return term == n.getComparison(id).leaderTerm || term < n.raft.BasicStatus().GetTerm() && recovery.ComputeEpoch(term) >= n.getCommittedEpoch()
+	return term == n.getComparison(id).leaderTerm ||
+		term < n.raft.BasicStatus().GetTerm() && recovery.ComputeEpoch(term) >= n.getCommittedEpoch()
 }
 
 // trustCandidate follows a granted vote. A log that ends in the same term as this member's, and is no shorter,
 // holds all its entries. So a failover needs no further round trip.
 func (n *Node) trustCandidate(request *raftpb.Message) {
-	if n.hasVerifiedTail && request.GetLogTerm() == n.writes.last.Term && recovery.ComputeEpoch(request.GetTerm()) == n.getCommittedEpoch() {
+	if n.hasVerifiedTail && request.GetLogTerm() == n.writes.last.Term &&
+		recovery.ComputeEpoch(request.GetTerm()) == n.getCommittedEpoch() {
 		n.getComparison(request.GetFrom()).leaderTerm = request.GetTerm()
 	}
 }
@@ -201,7 +204,8 @@ func (n *Node) receiveHistoryTip(name string, tip historyTip) {
 	tip.Rank.IsOmitted = n.declarations.OmitsMember(name, tip.Rank.Epoch)
 	lineage, position := n.applier.machine.GetLineage()
 	entry, isAnswer := tip.getLastEntry(own.LeaderTerm), tip.Verdict != nil && tip.Verdict.Incarnation == n.incarnation
-	hasConflict := lineage.Contradicts(position, tip.Point) || isAnswer && tip.Verdict.HasConflict || recovery.HasEpochConflict(own.Rank, tip.Rank) ||
+	hasConflict := lineage.Contradicts(position, tip.Point) || isAnswer && tip.Verdict.HasConflict ||
+		recovery.HasEpochConflict(own.Rank, tip.Rank) ||
 		own.LeaderTerm != 0 && (n.lacksEntry(own.LeaderTerm, entry, tip.Term) || tip.Tail != nil && n.contradictsTail(tip.Tail))
 
 	result := n.getComparison(id)

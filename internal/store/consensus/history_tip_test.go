@@ -59,7 +59,9 @@ func TestNewerCopyOnOneMemberReplacesBranch(t *testing.T) {
 					c.restartWhenRequired(m)
 				}
 				c.waitUntil("every member awaits the acceptance", func() bool {
-					return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().RecoveryState.AwaitsAcceptance() })
+					return !slices.ContainsFunc(c.members, func(m *testMember) bool {
+						return !m.getStatus().RecoveryState.AwaitsAcceptance()
+					})
 				})
 				for _, m := range c.members {
 					require.NoError(c.T, m.process.Load().DeclareLost(m.name))
@@ -93,7 +95,8 @@ func TestCopyOfAnotherHistoryStopsWorkingQuorum(t *testing.T) {
 		c.start(restored)
 		c.acceptLossOfBranch()
 		c.waitForConvergence(c.members...)
-		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), "the subscribers of the copy must reset")
+		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term),
+			"the subscribers of the copy must reset")
 	})
 }
 
@@ -268,7 +271,8 @@ func TestFirstMemberWithLearnersStartsEpochAfterGrowth(t *testing.T) {
 		c.restartOnOwnHistory(first)
 		c.restartWhenRequired(first)
 		c.waitForConvergence(c.members...)
-		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")
+		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term),
+			"the subscribers of the first member must reset")
 	})
 }
 

@@ -208,7 +208,8 @@ func TestIsolatedFirstMemberGivesWayAfterGrowth(t *testing.T) {
 		c.restartOnOwnHistory(first)
 		c.restartWhenRequired(first)
 		c.waitForConvergence(c.members...)
-		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), "the subscribers of the first member must reset")
+		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term),
+			"the subscribers of the first member must reset")
 	})
 }
 

@@ -238,8 +238,10 @@ func (n *Node) MakeStandalone() error {
 			return nil
 		case state.Lead != n.id || n.applied.Term != state.GetTerm() || n.getLeadership().membershipIndex > n.applied.Index:
 			return ErrNotLeader
-		case len(voters) > recovery.MaxMinorityVoterCount || len(voters) < len(n.membership.Members) || !slices.Equal(voters, sourceNames):
-			return fmt.Errorf("a standalone source has 1 or 2 members that all vote, but sources=%v and voters=%v", sourceNames, voters)
+		case len(voters) > recovery.MaxMinorityVoterCount || len(voters) < len(n.membership.Members) ||
+			!slices.Equal(voters, sourceNames):
+			return fmt.Errorf("a standalone source has 1 or 2 members that all vote, but sources=%v and voters=%v", sourceNames,
+				voters)
 		}
 		next := n.membership.buildSuccessor(max(placement.Version, n.membership.TopologyVersion), "")
 		next.IsStandalone = true

@@ -33,8 +33,10 @@ func listHistories(start *membership, changeCount int, newMember func(topology.N
 func isQuarantined(own, other *membership) bool {
 	buildRank := func(members *membership, epoch uint64) recovery.HistoryRank {
 		return recovery.HistoryRank{
-			Epoch: epoch, TermEpoch: epoch, IsOmitted: epoch == 0, MembershipSequence: members.Sequence, Voters: members.listNames(false),
-			Committed: recovery.CommittedMembership{Sequence: members.Sequence, Hashes: members.listHashes(), AppliedEpoch: epoch},
+			Epoch: epoch, TermEpoch: epoch, IsOmitted: epoch == 0, MembershipSequence: members.Sequence,
+			Voters: members.listNames(false),
+			Committed: recovery.CommittedMembership{Sequence: members.Sequence, Hashes: members.listHashes(),
+				AppliedEpoch: epoch},
 		}
 	}
 	return recovery.DecideConflict(buildRank(own, 0), buildRank(other, 1), false) == recovery.ActionQuarantineHistory

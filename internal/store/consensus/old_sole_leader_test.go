@@ -113,7 +113,8 @@ func runSplit(c *testCluster, split splitCase) {
 	}
 	if split.branchCount > 0 {
 		require.True(c.T, first.hasFile(lostHistoryDirectoryName))
-		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), "the subscribers of the branch must reset")
+		require.Positive(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term),
+			"the subscribers of the branch must reset")
 	}
 }
 
@@ -178,13 +179,17 @@ func (c *testCluster) startUndeclaredEpoch(m *testMember) {
 	newerDisk, branch := m.copyDisk(), m.process.Load().machine.history
 	m.showPosition(1000)
 	c.restartOnOwnHistory(m)
-	c.waitUntil("the wait for a newer data directory", func() bool { return m.getStatus().RecoveryState.AwaitsAcceptance() })
+	c.waitUntil("the wait for a newer data directory", func() bool {
+		return m.getStatus().RecoveryState.AwaitsAcceptance()
+	})
 	c.kill(m)
 	m.disk = newerDisk
 	c.startWithHistory(m, branch)
 	c.waitUntil("the wait for the acceptance", func() bool { return m.getStatus().RecoveryState.AwaitsAcceptance() })
 	require.NoError(c.T, m.process.Load().DeclareLost(m.name))
-	c.waitUntil("a leader of a new epoch", func() bool { return m.getStatus().IsLeader && recovery.ComputeEpoch(m.getStatus().Term) > 0 })
+	c.waitUntil("a leader of a new epoch", func() bool {
+		return m.getStatus().IsLeader && recovery.ComputeEpoch(m.getStatus().Term) > 0
+	})
 	time.Sleep(time.Second)
 }
 
@@ -218,13 +223,16 @@ func TestUndeclaredEpochOfFirstMemberDoesNotReplaceMajority(t *testing.T) {
 				c.wipe(first)
 				c.start(first)
 				c.waitUntil("the wait for the acceptance", func() bool {
-					return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().RecoveryState.AwaitsAcceptance() })
+					return !slices.ContainsFunc(c.members, func(m *testMember) bool {
+						return !m.getStatus().RecoveryState.AwaitsAcceptance()
+					})
 				})
 				for _, m := range c.members {
 					require.NoError(c.T, m.process.Load().DeclareLost(m.name))
 				}
 				c.waitForConvergence(c.members...)
-				require.Greater(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), branchEpoch, "the subscribers of the first member must reset")
+				require.Greater(c.T, recovery.ComputeEpoch(c.findLeader().getStatus().Term), branchEpoch,
+					"the subscribers of the first member must reset")
 			})
 		})
 	}
@@ -260,7 +268,8 @@ func TestUndeclaredEpochOfTwoMembersDoesNotReplaceMajority(t *testing.T) {
 		c.partition(firstMembers...)
 		hasLeader := func() bool { return firstMembers[0].getStatus().IsLeader || firstMembers[1].getStatus().IsLeader }
 		awaitsAcceptance := func() bool {
-			return firstMembers[0].getStatus().RecoveryState.AwaitsAcceptance() && firstMembers[1].getStatus().RecoveryState.AwaitsAcceptance()
+			return firstMembers[0].getStatus().RecoveryState.AwaitsAcceptance() &&
+				firstMembers[1].getStatus().RecoveryState.AwaitsAcceptance()
 		}
 
 		restoreFirstCopies()
@@ -301,7 +310,9 @@ func TestUndeclaredEpochOfTwoMembersDoesNotReplaceMajority(t *testing.T) {
 		}
 		c.start(firstMembers...)
 		c.waitUntil("the wait for the acceptance", func() bool {
-			return !slices.ContainsFunc(c.members, func(m *testMember) bool { return !m.getStatus().RecoveryState.AwaitsAcceptance() })
+			return !slices.ContainsFunc(c.members, func(m *testMember) bool {
+				return !m.getStatus().RecoveryState.AwaitsAcceptance()
+			})
 		})
 		for _, m := range c.members {
 			require.NoError(c.T, m.process.Load().DeclareLost(m.name))

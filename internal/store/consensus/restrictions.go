@@ -44,7 +44,8 @@ func (n *Node) detectRollback(message *raftpb.Message) bool {
 		return false
 	}
 	term, err := n.log.Term(message.GetCommit())
-	if message.GetCommit() <= n.writes.last.Index && (err != nil || message.GetLogTerm() == 0 || term == message.GetLogTerm()) {
+	if message.GetCommit() <= n.writes.last.Index &&
+		(err != nil || message.GetLogTerm() == 0 || term == message.GetLogTerm()) {
 		return false
 	}
 	n.requireRestart(lossMarkerName, "its log lacks the entry at index=%d, which it has acknowledged", message.GetCommit())

@@ -100,7 +100,8 @@ func (s *snapshotTransfers) receiveSnapshot(conn *wire.Conn, header []byte) erro
 // one to the present leader only if its last entry is that leader's, because a deposed leader can lack the others.
 func (n *Node) stepSnapshot(message *raftpb.Message) {
 	state, snapshotTerm := n.raft.BasicStatus(), message.GetSnapshot().GetMetadata().GetTerm()
-	if term := max(state.GetTerm(), snapshotTerm); message.GetTerm() < term && recovery.ComputeEpoch(message.GetTerm()) == recovery.ComputeEpoch(term) {
+	if term := max(state.GetTerm(), snapshotTerm); message.GetTerm() < term &&
+		recovery.ComputeEpoch(message.GetTerm()) == recovery.ComputeEpoch(term) {
 		message.From, message.Term = &state.Lead, &term
 		if state.Lead == raft.None || snapshotTerm != state.GetTerm() {
 			message.From = new(uint64(abstentionID))
@@ -147,7 +148,8 @@ func (s *entrySpool) discard() {
 // receiveEntries ends at the first error, after which raft sends the remaining entries. It drops them if spool is nil.
 func receiveEntries(conn *wire.Conn, spool *scratch.Spool) {
 	for {
-		if kind, payload, err := conn.ReadKnownFrame(lastKind); err != nil || kind != kindSnapshotEntries || spool != nil && spool.AppendRecord(payload) != nil {
+		if kind, payload, err := conn.ReadKnownFrame(lastKind); err != nil || kind != kindSnapshotEntries ||
+			spool != nil && spool.AppendRecord(payload) != nil {
 			return
 		}
 	}
@@ -238,14 +240,16 @@ func (s *snapshotTransfers) commitRestore(restore change.Restore, state appliedS
 			return err
 		}
 		// A snapshot of an earlier epoch can hold a history that has been declared lost.
-		if recovery.ComputeEpoch(senderTerm) < recovery.ComputeEpoch(max(s.node.GetStatus().Term, machine.getPosition().Term)) {
+		if recovery.ComputeEpoch(senderTerm) < recovery.ComputeEpoch(
+			max(s.node.GetStatus().Term, machine.getPosition().Term)) {
 			return errEarlierEpoch
 		}
 		if isCommitted = state.Index > machine.getPosition().Index; isCommitted {
 			if err = restore.Commit(); err == nil {
 				err = machine.loadPosition()
 			}
-		} else if position := machine.getPosition(); recovery.ComputeEpoch(position.Term) < recovery.ComputeEpoch(state.Term) {
+		} else if position := machine.getPosition(); recovery.ComputeEpoch(position.Term) < recovery.ComputeEpoch(
+			state.Term) {
 			return errEarlierEpoch
 		} else {
 			err = machine.machine.Sync()

@@ -91,7 +91,9 @@ func TestSlowFormerLeaderDoesNotBlockSnapshot(t *testing.T) {
 		c.start(rebuilt)
 		time.Sleep(2 * time.Second)
 		slow.process.Load().HandOver(c.T.Context())
-		require.Less(c.T, c.waitUntil("the recovery", func() bool { return !rebuilt.getStatus().IsRecovering() }), 10*time.Second)
+		require.Less(c.T, c.waitUntil("the recovery", func() bool {
+			return !rebuilt.getStatus().IsRecovering()
+		}), 10*time.Second)
 		c.waitForConvergence(c.members...)
 	})
 }

@@ -78,13 +78,15 @@ func (n *Node) openStorage(machine StateMachine) error {
 	// Without the file the member has generation zero, so the others make it recover, which fills the table again.
 	var generations recovery.GenerationTable
 	if err := errors.Join(n.updateLearnerState(), n.adoptClusterID(n.membership),
-		loadDataFile(n, generationsFileName, &generations), loadDataFile(n, declarationsFileName, &n.declarations)); err != nil {
+		loadDataFile(n, generationsFileName, &generations),
+		loadDataFile(n, declarationsFileName, &n.declarations)); err != nil {
 		return err
 	}
 	return n.startRecovery(generations, evidence, isTrusted)
 }
 
-func (n *Node) startRecovery(generations recovery.GenerationTable, evidence raftlog.Evidence, matchesEvidence bool) error {
+func (n *Node) startRecovery(generations recovery.GenerationTable, evidence raftlog.Evidence,
+	matchesEvidence bool) error {
 	config, wallTime := n.buildRecoveryConfig(), n.env.Clock.ReadWallTime()
 	n.writes.hasLossMarker = hasDataFile(n.env, lossMarkerName)
 	isSecondCluster, isOnBranch := hasDataFile(n.env, secondClusterMarkerName), hasDataFile(n.env, branchMarkerName)

@@ -20,7 +20,8 @@ func (p *process) runOperator() {
 			c.isInitialized.Store(true)
 			return
 		case status.GetRecoveryState() == recovery.AwaitsInit && !c.isInitialized.Load():
-			c.postRequest(m, node.InitRoute, fmt.Sprintf(`{"is_standalone": %t}`, c.plan.isStandalone && c.plan.shape.Sources == 1))
+			c.postRequest(m, node.InitRoute,
+				fmt.Sprintf(`{"is_standalone": %t}`, c.plan.isStandalone && c.plan.shape.Sources == 1))
 		case status.GetRecoveryState() == recovery.AwaitsResume && m.lossNumber.Load() == 0:
 			if status.IsStandalone() {
 				c.addFailure("node=%s is standalone, but waits for `source resume`", m.node.Name)

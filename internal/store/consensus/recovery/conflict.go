@@ -48,14 +48,17 @@ func (m CommittedMembership) lacksMembership(other CommittedMembership) bool {
 	return offset < uint64(len(m.Hashes)) && m.Hashes[offset] != other.Hashes[0]
 }
 
-// predatesGrowth reports whether r is the sole voter of a source that has since got other voters in the history of other.
+// predatesGrowth reports whether r is the sole voter of a source that has since got other voters in the history of
+// other.
 func (r HistoryRank) predatesGrowth(other HistoryRank) bool {
 	return r.IsSoleVoter && r.MembershipSequence < other.MembershipSequence && !slices.Equal(r.Voters, other.Voters)
 }
 
 // lacksLaterVoter reports whether other has a later membership, with a voter that r does not have.
 func (r HistoryRank) lacksLaterVoter(other HistoryRank) bool {
-	return r.MembershipSequence < other.MembershipSequence && slices.ContainsFunc(other.Voters, func(name string) bool { return !slices.Contains(r.Voters, name) })
+	return r.MembershipSequence < other.MembershipSequence && slices.ContainsFunc(other.Voters, func(name string) bool {
+		return !slices.Contains(r.Voters, name)
+	})
 }
 
 // omitsMember reports whether other has joined in a history that r lacks, and no declaration since has known of it.
@@ -67,7 +70,8 @@ func (r HistoryRank) compareEpochs(other HistoryRank) int {
 	return cmp.Or(cmp.Compare(r.Epoch, other.Epoch), cmp.Compare(r.TermEpoch, other.TermEpoch))
 }
 
-// HasEpochConflict reports whether the later epoch omits the other member, or is an undeclared one without which the other history has grown.
+// HasEpochConflict reports whether the later epoch omits the other member, or is an undeclared one without which
+// the other history has grown.
 // No operator has accepted the loss of the grown history, which a lineage that starts at that epoch cannot contradict.
 func HasEpochConflict(a, b HistoryRank) bool {
 	if a.compareEpochs(b) < 0 {
@@ -76,7 +80,8 @@ func HasEpochConflict(a, b HistoryRank) bool {
 	if a.Committed.AppliedEpoch > b.Epoch && a.omitsMember(b) {
 		return true
 	}
-	// This tests a.Epoch, because a member that has only adopted the term can lag behind the membership of its own history.
+	// This tests a.Epoch, because a member that has only adopted the term can lag behind the membership of its own
+	// history.
 	if a.IsQuorumEpochUndeclared && a.Epoch > b.TermEpoch && a.lacksLaterVoter(b) {
 		return true
 	}

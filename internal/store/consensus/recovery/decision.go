@@ -59,7 +59,9 @@ func newRound(ownName string, reports map[string]Report, view *View) *round {
 func (r *round) countVoters() int { return cmp.Or(len(r.members.Voters), len(r.view.SourceNames)) }
 
 func (r *round) selectVoters(isSelected func(Report) bool) []string {
-	return slices.DeleteFunc(slices.Clone(r.members.Voters), func(name string) bool { return !isSelected(r.reports[name]) })
+	return slices.DeleteFunc(slices.Clone(r.members.Voters), func(name string) bool {
+		return !isSelected(r.reports[name])
+	})
 }
 
 // hasWorkingQuorum reports whether the other members can commit the restart nonce.
@@ -107,8 +109,9 @@ func (r *round) decide(lostNames []string, isSecondCluster bool) Wait {
 	isAccepted, isAppliedBeyondLogs := slices.Contains(lostNames, r.ownName), r.applied.isAfter(newEpochIndex(r.floor))
 	switch loss, cause := r.findLoss(); {
 	case isSecondCluster && !isAccepted:
-		return newWait(AwaitsOneCluster, "one cluster: nodes of an earlier cluster list this member; to keep this cluster and "+
-			"its writes, stop those nodes and run `freshpath source declare-lost %s --accept-data-loss`; "+
+		return newWait(AwaitsOneCluster, "one cluster: nodes of an earlier cluster list this member; "+
+			"to keep this cluster and its writes, stop those nodes and run "+
+			"`freshpath source declare-lost %s --accept-data-loss`; "+
 			"to give up its writes and rejoin them, restart it on an empty data directory", r.ownName)
 	// A learner's applied index can exceed the floor while a leader commits between two reports.
 	case r.hasWorkingQuorum() && (isAppliedBeyondLogs || loss != lossNone):
@@ -117,7 +120,8 @@ func (r *round) decide(lostNames []string, isSecondCluster bool) Wait {
 		return newWait(AwaitsOneHistory,
 			"one history: %s; empty the data directory of each member whose history is to be given up", r.historyConflict)
 	case missing != "" && r.isEmpty():
-		return newWait(AwaitsReports, "reports from members=%s: a new cluster starts only when every member is empty, by `%s`",
+		return newWait(AwaitsReports,
+			"reports from members=%s: a new cluster starts only when every member is empty, by `%s`",
 			missing, AwaitsInit.GetCommand())
 	case missing != "":
 		return newWait(AwaitsReports,

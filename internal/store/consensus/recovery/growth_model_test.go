@@ -245,13 +245,16 @@ func (c *growthChecker) collectReports(s growthState, i int) (*Machine, *View) {
 	for j, other := range s.members {
 		name, voterCount := fmt.Sprint(j), other.log.countVoters()
 		status := LogStatus{
-			Last: other.log.getPosition(), IsLearner: voterCount > 0 && j >= voterCount, SourceNames: listGrowthNames(s.countKnownMembers(j)),
-			Members: Members{Sequence: uint64(voterCount), Voters: listGrowthNames(voterCount), IsStandalone: c.defect == growStandalone},
+			Last: other.log.getPosition(), IsLearner: voterCount > 0 &&
+				j >= voterCount, SourceNames: listGrowthNames(s.countKnownMembers(j)),
+			Members: Members{Sequence: uint64(voterCount), Voters: listGrowthNames(voterCount),
+				IsStandalone: c.defect == growStandalone},
 		}
 		if isDialer := i < s.countKnownMembers(j) && c.defect != ignoreDialers; j == i {
 			view.LogStatus = status
 		} else if !other.isDown && (j < s.countKnownMembers(i) || isDialer) {
-			machine.reports[name] = Report{LogStatus: status, Generations: machine.generations, KnowsGenerations: other.isTrusted}
+			machine.reports[name] = Report{LogStatus: status, Generations: machine.generations,
+				KnowsGenerations: other.isTrusted}
 			view.Links[name] = LinkCompared
 		}
 	}
@@ -266,9 +269,10 @@ func (c *growthChecker) collectReports(s growthState, i int) (*Machine, *View) {
 
 // knowsGrowth reports whether a running node has a log or a position from after the last promotion.
 func (s *growthState) knowsGrowth() bool {
-	return s.subscriber.countVoters() >= s.committed.countVoters() || slices.ContainsFunc(s.members[:], func(m growthMember) bool {
-		return !m.isDown && m.log.countVoters() >= s.committed.countVoters()
-	})
+	return s.subscriber.countVoters() >= s.committed.countVoters() ||
+		slices.ContainsFunc(s.members[:], func(m growthMember) bool {
+			return !m.isDown && m.log.countVoters() >= s.committed.countVoters()
+		})
 }
 
 // confirmsByMistake reports whether a wait for the operator ends although the statement is false.
@@ -301,7 +305,9 @@ func (c *growthChecker) visitRecovery(s growthState, i int) {
 		}
 	default:
 	}
-	holder := slices.IndexFunc(s.members[:], func(other growthMember) bool { return !other.isDown && other.log.getPosition() == machine.floor })
+	holder := slices.IndexFunc(s.members[:], func(other growthMember) bool {
+		return !other.isDown && other.log.getPosition() == machine.floor
+	})
 	if machine.GetPhase() != PhaseBelowFloor || !m.log.isPrefixOf(s.members[holder].log) {
 		return
 	}
@@ -408,12 +414,13 @@ func TestModelOfGrowthAndEpochsFindsEachDefect(t *testing.T) {
 		expected []string
 	}{
 		"a member's own disk does not certify its membership": {ignoreDialers, []string{violationLostEntry, violationSecondCluster}},
-		"empty and small sources need the operator":           {confirmEveryWait, []string{violationLostEntry, violationSecondCluster}},
-		"a standalone source must not grow":                   {growStandalone, []string{violationLostEntry}},
-		"a declaration needs an epoch":                        {skipEpoch, []string{violationWrongRows}},
-		"a jump of the index is not enough":                   {resumeAcrossEpoch, []string{violationWrongRows}},
-		"a returning member must compare its history":         {skipHistoryCheck, []string{violationLostHistory}},
-		"silence does not show that a learner has recovered":  {promoteSilentLearner, []string{violationNoMajority}},
+		"empty and small sources need the operator": {confirmEveryWait,
+			[]string{violationLostEntry, violationSecondCluster}},
+		"a standalone source must not grow":                  {growStandalone, []string{violationLostEntry}},
+		"a declaration needs an epoch":                       {skipEpoch, []string{violationWrongRows}},
+		"a jump of the index is not enough":                  {resumeAcrossEpoch, []string{violationWrongRows}},
+		"a returning member must compare its history":        {skipHistoryCheck, []string{violationLostHistory}},
+		"silence does not show that a learner has recovered": {promoteSilentLearner, []string{violationNoMajority}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -122,7 +122,8 @@ func NewTrusted(config Config, generations GenerationTable) *Machine {
 }
 
 // NewWithEvidence returns a Machine in PhaseCheckingEvidence, for a log that matches evidence.
-func NewWithEvidence(config Config, generations GenerationTable, evidence raftlog.Evidence, wallTime time.Time) *Machine {
+func NewWithEvidence(config Config, generations GenerationTable, evidence raftlog.Evidence,
+	wallTime time.Time) *Machine {
 	m := &Machine{config: config, generations: generations, phase: PhaseCheckingEvidence, wait: evidenceWait}
 	m.reports, m.downtime = map[string]Report{}, wallTime.Sub(time.UnixMilli(int64(evidence.RunningAtMilliseconds)))
 	return m
@@ -240,7 +241,8 @@ func (m *Machine) Resume(view *View) (Effects, error) {
 }
 
 // DeclareLost is the operator's statement that the named member's data is gone for good, so that this member stops
-// waiting for its report. With this member's own name, it accepts a loss that the reports show (State.AwaitsAcceptance).
+// waiting for its report. With this member's own name, it accepts a loss that the reports show
+// (State.AwaitsAcceptance).
 // Either can lose acknowledged writes, so a recovery that depends on it starts an epoch. It has no effect on a member
 // with evidence, and it lasts until the recovery ends.
 func (m *Machine) DeclareLost(name string, view *View) (Effects, error) {

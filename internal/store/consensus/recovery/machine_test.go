@@ -21,7 +21,8 @@ type scenario struct {
 
 // newScenario gives each of names a log that ends at lastIndex, and no evidence.
 func newScenario(lastIndex uint64, names ...string) *scenario {
-	s := &scenario{View: View{Uptime: remoteDialWait, WallTime: startTime, Links: map[string]Link{}}, others: map[string]*Report{}}
+	s := &scenario{View: View{Uptime: remoteDialWait, WallTime: startTime, Links: map[string]Link{}},
+		others: map[string]*Report{}}
 	if s.SourceNames = names; lastIndex > 0 {
 		s.ClusterID, s.Term, s.Last = "cluster", 2, raftlog.Position{Term: 2, Index: lastIndex}
 		s.Members = Members{Sequence: 1, Voters: names}
@@ -61,10 +62,12 @@ func TestTransitions(t *testing.T) {
 		change      func(s *scenario)
 		expected    State
 	}{
-		"empty members":               {3, 0, func(*scenario) {}, AwaitsInit},
-		"an absent empty member":      {3, 0, func(s *scenario) { delete(s.others, "c") }, AwaitsReports},
-		"an unknown dialer":           {1, 0, func(s *scenario) { s.ObservedNames = []string{"d"} }, AwaitsReports},
-		"unequal topologies":          {3, 0, func(s *scenario) { s.others["b"].SourceNames = []string{"b"} }, AwaitsTopology},
+		"empty members":          {3, 0, func(*scenario) {}, AwaitsInit},
+		"an absent empty member": {3, 0, func(s *scenario) { delete(s.others, "c") }, AwaitsReports},
+		"an unknown dialer":      {1, 0, func(s *scenario) { s.ObservedNames = []string{"d"} }, AwaitsReports},
+		"unequal topologies": {3, 0, func(s *scenario) {
+			s.others["b"].SourceNames = []string{"b"}
+		}, AwaitsTopology},
 		"a damaged log":               {3, 0, func(s *scenario) { s.disk.HasQuarantine = true }, AwaitsRestoredDirectory},
 		"evidence of the first entry": {3, 0, func(s *scenario) { s.setEvidence(BootstrapIndex) }, AwaitsInit},
 		"evidence of a later entry":   {3, 0, func(s *scenario) { s.setEvidence(2) }, AwaitsRestoredDirectory},
@@ -83,11 +86,15 @@ func TestTransitions(t *testing.T) {
 		"a working quorum": {3, 8, func(s *scenario) {
 			s.others["b"].IsLeader, s.others["b"].IsCounted, s.others["c"].IsCounted = true, true, true
 		}, AwaitsNonce},
-		"two histories":            {3, 8, func(s *scenario) { s.others["b"].HistoryConflict = "c" }, AwaitsOneHistory},
-		"a second cluster":         {1, 8, func(s *scenario) { s.disk = Disk{IsSecondCluster: true, HasLostData: true} }, AwaitsOneCluster},
+		"two histories": {3, 8, func(s *scenario) { s.others["b"].HistoryConflict = "c" }, AwaitsOneHistory},
+		"a second cluster": {1, 8, func(s *scenario) {
+			s.disk = Disk{IsSecondCluster: true, HasLostData: true}
+		}, AwaitsOneCluster},
 		"evidence beyond logs":     {3, 8, func(s *scenario) { s.setEvidence(9) }, AwaitsNewerDirectory},
 		"a subscriber beyond logs": {1, 8, func(s *scenario) { s.ObservedPosition = 9 }, AwaitsNewerDirectory},
-		"a majority without data":  {3, 8, func(s *scenario) { s.disk.HasLostData, s.others["b"].HasLostData = true, true }, AwaitsNewerDirectory},
+		"a majority without data": {3, 8, func(s *scenario) {
+			s.disk.HasLostData, s.others["b"].HasLostData = true, true
+		}, AwaitsNewerDirectory},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(test.lastIndex, []string{"a", "b", "c"}[:test.memberCount]...)
@@ -112,7 +119,8 @@ func TestTransitions(t *testing.T) {
 }
 
 func (s *scenario) setEvidence(commitIndex uint64) {
-	s.ClusterID, s.disk.Evidence = "cluster", raftlog.Evidence{ClusterHash: xxh3.HashString("cluster"), CommitIndex: commitIndex}
+	s.ClusterID, s.disk.Evidence = "cluster",
+		raftlog.Evidence{ClusterHash: xxh3.HashString("cluster"), CommitIndex: commitIndex}
 }
 
 func TestThreeMembersCannotBeStandalone(t *testing.T) {

@@ -337,7 +337,8 @@ func (m *model) visitLeaderSteps(s, next *modelState, i int, visit modelVisitor)
 func (m *model) visitReplicationSteps(s, next *modelState, i int, visit modelVisitor) {
 	current, changed := &s.members[i], &next.members[i]
 	term := current.term
-	isCounted := current.phase != PhaseUntrusted || m.defect == countUntrustedAcknowledgements || m.defect == catchUpThenVote
+	isCounted := current.phase != PhaseUntrusted || m.defect == countUntrustedAcknowledgements ||
+		m.defect == catchUpThenVote
 	maxCountedIndex := m.maxEntries
 	if current.change == changePromotion && current.isLearner() && m.defect != acknowledgeAsLearner {
 		maxCountedIndex = 0
@@ -406,7 +407,8 @@ func (m *model) visitRecoverySteps(s, next *modelState, i int, visit modelVisito
 		*next = *s
 		changed.clearReports()
 		// Below the floor, a later set of reports can lower it.
-		if floor := findLaterPosition(current.reportedLog, m.getReportedLog(current)); m.defect != skipLogFloor && (current.phase == PhaseUntrusted || floor.isBefore(current.floor)) {
+		if floor := findLaterPosition(current.reportedLog, m.getReportedLog(current)); m.defect != skipLogFloor &&
+			(current.phase == PhaseUntrusted || floor.isBefore(current.floor)) {
 			changed.floor = floor
 		}
 		if current.phase == PhaseUntrusted && m.defect != skipAbstention {

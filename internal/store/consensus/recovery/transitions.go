@@ -47,7 +47,8 @@ func (m *Machine) checkEvidence(view *View) {
 	for name, answer := range m.reports {
 		if latest := answer.Generations[ownName].Number; latest > ownNumber {
 			m.effects.RestartCause = fmt.Sprintf(
-				"its data directory is of generation=%d, but member=%s has seen it recover in generation=%d", ownNumber, name, latest)
+				"its data directory is of generation=%d, but member=%s has seen it recover in generation=%d", ownNumber, name,
+				latest)
 			return
 		}
 	}
@@ -145,7 +146,9 @@ func (m *Machine) adoptFloor(r *round, loss lossKind) {
 func (m *Machine) finishRecoveryAtNonce(voters []string) {
 	otherNames := m.listOthers(voters)
 	otherCount := len(otherNames)
-	unconfirmedNames := slices.DeleteFunc(otherNames, func(name string) bool { return m.confirmsGeneration(m.reports[name]) })
+	unconfirmedNames := slices.DeleteFunc(otherNames, func(name string) bool {
+		return m.confirmsGeneration(m.reports[name])
+	})
 	if otherCount-len(unconfirmedNames) >= min(len(voters)/2+1, otherCount) {
 		m.finishRecovery()
 	} else if !m.wait.State.AwaitsAcceptance() {
