@@ -21,6 +21,7 @@ import (
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
 	"github.com/betterfield/freshpath/internal/protocol/topology"
 	"github.com/betterfield/freshpath/internal/security"
+	"github.com/betterfield/freshpath/internal/store/consensus/recovery"
 )
 
 var configWithoutShelves = strings.Replace(dataConfig, "stock, shelf", "stock", 1)
@@ -173,11 +174,11 @@ func TestStaleSnapshotFailsWhileMembersHoldTwoHistories(t *testing.T) {
 				snapshotCount.Add(1)
 				return
 			}
-			waitingFor := "recovery: one history: member=source-0 conflicts with members=source-1"
+			state := recovery.AwaitsOneHistory
 			if statusCount.Add(1) > conflictingStatusCount {
-				waitingFor = "recovery: reports from members=source-2"
+				state = recovery.AwaitsReports
 			}
-			_, _ = fmt.Fprintf(writer, `{"name": %q, "applied_index": %d, "waiting_for": %q}`, name, appliedIndex, waitingFor)
+			_, _ = fmt.Fprintf(writer, `{"name": %q, "applied_index": %d, "recovery_state": %q}`, name, appliedIndex, state)
 		}))
 		t.Cleanup(server.Close)
 		placement.Nodes = append(placement.Nodes, topology.Node{Name: name, Role: topology.RoleSource, Slots: keyspace.AllSlots, HTTPAddress: server.Listener.Addr().String()})

@@ -67,7 +67,8 @@ type sourceInitCommand struct {
 func (c *sourceInitCommand) Run(ctx context.Context) error {
 	return c.callSource(ctx, func(ctx context.Context, nodes []topology.Node) error {
 		err := node.InitializeSource(ctx, nodes, node.InitRequest{IsStandalone: c.Standalone})
-		if existing, isInitialized := errors.AsType[*node.InitializedError](err); isInitialized && existing.IsStandalone == c.Standalone {
+		existing, isInitialized := errors.AsType[*node.InitializedError](err)
+		if isInitialized && existing.IsStandalone == c.Standalone {
 			fmt.Println(err)
 			return nil
 		} else if err == nil {

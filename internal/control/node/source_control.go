@@ -95,7 +95,7 @@ func ResumeSource(ctx context.Context, nodes []topology.Node) (resumedNames []st
 					resumedNames = append(resumedNames, status.Name)
 				}
 				return false, ignoreChangedState(err)
-			case state == recovery.AwaitsInit || status.Details["awaits_acceptance"] == true:
+			case state == recovery.AwaitsInit || state.AwaitsAcceptance():
 				return false, fmt.Errorf("%s waits for %s", status.Name, status.DescribeWait())
 			}
 		}

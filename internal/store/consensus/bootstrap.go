@@ -36,20 +36,19 @@ func (n *Node) bootstrapCluster(knownClusterID string, isStandalone bool, initia
 	for _, node := range listSources(placement) {
 		voters = append(voters, member{Name: node.Name, Address: node.NodeAddress})
 	}
-	first := (&membership{ClusterID: cmp.Or(knownClusterID, rand.Text()), IsStandalone: isStandalone}).buildSuccessor(
-		placement.Version, "", voters...)
+	empty := membership{ClusterID: cmp.Or(knownClusterID, rand.Text()), IsStandalone: isStandalone}
+	first := empty.buildSuccessor(placement.Version, "", voters...)
 	data, err := proto.Marshal(&raftpb.ConfChange{Context: encodeBootstrapContext(first, initialData)})
 	if err != nil {
 		n.stop(err)
 		return
 	}
 	n.env.Logger.Info("starting a new cluster", "cluster_id", first.ClusterID)
+	entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(), Data: data}
 	// Raft takes the entry as if a leader had sent it.
 	n.stepRaft(&raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(uint64(abstentionID)), Term: new(max(n.writes.hardState.Term, 1)),
-		Commit: new(uint64(1)),
-		Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Type: raftpb.EntryConfChange.Enum(),
-			Data: data}},
+		Commit: entry.Index, Entries: []*raftpb.Entry{entry},
 	})
 	_ = n.raft.ForgetLeader()
 }

@@ -240,16 +240,16 @@ func (s *snapshotTransfers) commitRestore(restore change.Restore, state appliedS
 			return err
 		}
 		// A snapshot of an earlier epoch can hold a history that has been declared lost.
-		if recovery.ComputeEpoch(senderTerm) < recovery.ComputeEpoch(
-			max(s.node.GetStatus().Term, machine.getPosition().Term)) {
+		ownTerm := max(s.node.GetStatus().Term, machine.getPosition().Term)
+		if recovery.ComputeEpoch(senderTerm) < recovery.ComputeEpoch(ownTerm) {
 			return errEarlierEpoch
 		}
 		if isCommitted = state.Index > machine.getPosition().Index; isCommitted {
 			if err = restore.Commit(); err == nil {
 				err = machine.loadPosition()
 			}
-		} else if position := machine.getPosition(); recovery.ComputeEpoch(position.Term) < recovery.ComputeEpoch(
-			state.Term) {
+		} else if position := machine.getPosition(); recovery.ComputeEpoch(position.Term) <
+			recovery.ComputeEpoch(state.Term) {
 			return errEarlierEpoch
 		} else {
 			err = machine.machine.Sync()

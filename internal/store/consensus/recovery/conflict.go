@@ -48,8 +48,7 @@ func (m CommittedMembership) lacksMembership(other CommittedMembership) bool {
 	return offset < uint64(len(m.Hashes)) && m.Hashes[offset] != other.Hashes[0]
 }
 
-// predatesGrowth reports whether r is the sole voter of a source that has since got other voters in the history of
-// other.
+// predatesGrowth reports whether r is the sole voter of a source that has other voters in the history of other.
 func (r HistoryRank) predatesGrowth(other HistoryRank) bool {
 	return r.IsSoleVoter && r.MembershipSequence < other.MembershipSequence && !slices.Equal(r.Voters, other.Voters)
 }
@@ -71,8 +70,8 @@ func (r HistoryRank) compareEpochs(other HistoryRank) int {
 }
 
 // HasEpochConflict reports whether the later epoch omits the other member, or is an undeclared one without which
-// the other history has grown.
-// No operator has accepted the loss of the grown history, which a lineage that starts at that epoch cannot contradict.
+// the other history has grown. No operator has accepted the loss of the grown history, which a lineage that
+// starts at that epoch cannot contradict.
 func HasEpochConflict(a, b HistoryRank) bool {
 	if a.compareEpochs(b) < 0 {
 		a, b = b, a
@@ -80,8 +79,7 @@ func HasEpochConflict(a, b HistoryRank) bool {
 	if a.Committed.AppliedEpoch > b.Epoch && a.omitsMember(b) {
 		return true
 	}
-	// This tests a.Epoch, because a member that has only adopted the term can lag behind the membership of its own
-	// history.
+	// This tests a.Epoch, because a member that has only adopted the term can lag behind its history's membership.
 	if a.IsQuorumEpochUndeclared && a.Epoch > b.TermEpoch && a.lacksLaterVoter(b) {
 		return true
 	}

@@ -242,9 +242,8 @@ func (m *Machine) Resume(view *View) (Effects, error) {
 
 // DeclareLost is the operator's statement that the named member's data is gone for good, so that this member stops
 // waiting for its report. With this member's own name, it accepts a loss that the reports show
-// (State.AwaitsAcceptance).
-// Either can lose acknowledged writes, so a recovery that depends on it starts an epoch. It has no effect on a member
-// with evidence, and it lasts until the recovery ends.
+// (State.AwaitsAcceptance). Either can lose acknowledged writes, so a recovery that depends on it starts an epoch.
+// It has no effect on a member with evidence, and it lasts until the recovery ends.
 func (m *Machine) DeclareLost(name string, view *View) (Effects, error) {
 	knownNames := slices.Concat(view.Members.Voters, view.Members.Learners, view.SourceNames, view.ObservedNames)
 	for _, answer := range m.reports {

@@ -72,8 +72,8 @@ func newWait(state State, format string, values ...any) Wait {
 }
 
 var (
-	initWait = newWait(AwaitsInit, "`%s`: every member is empty; run it only to start a new cluster",
-		AwaitsInit.GetCommand())
+	initWait = newWait(AwaitsInit, "`%s`: every member is empty; run it only to start a new cluster, "+
+		"or `freshpath restore` to start from a backup", AwaitsInit.GetCommand())
 	resumeWait = newWait(AwaitsResume, "`%s`: run it if this data directory is the member's latest, and no older copy",
 		AwaitsResume.GetCommand())
 	nonceWait    = Wait{AwaitsNonce, "the leader to send the log through this member's restart nonce"}
