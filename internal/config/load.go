@@ -148,8 +148,10 @@ func listBoundedEntries(field yamlfile.Field, maxCount int) []yamlfile.Field {
 }
 
 func (e *Escalation) applyField(field yamlfile.Field) {
-	// bypass_form has no effect. Files and stored settings of earlier releases have it.
 	fields := field.GetMapping("max_rate", "max_bypass_bandwidth", "bypass_form")
+	if removed := fields["bypass_form"]; removed.IsSet() {
+		removed.FailUnlessStored("this setting no longer exists; remove it")
+	}
 	e.MaxRate = fields["max_rate"].ParseInt(e.MaxRate, 0, maxEscalationRate)
 	e.MaxBypassBandwidth = fields["max_bypass_bandwidth"].ParseSize(e.MaxBypassBandwidth)
 }

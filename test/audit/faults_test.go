@@ -50,7 +50,7 @@ func makeRandomConfig(random *rand.Rand, isTight bool) string {
 	if *pinningFlag {
 		memorySizes = []string{"16MiB", "32MiB"}
 	}
-	return formatConfig(isTight, pick(random, "auto", "values", "hashes"), pick(random, "64MiB", "64MiB", "200KiB", "0"), pick(random, memorySizes...))
+	return formatConfig(isTight, pick(random, "64MiB", "64MiB", "200KiB", "0"), pick(random, memorySizes...))
 }
 
 // runEpisodes deals the faults from shuffled copies of the whole list, so a long run has each of them.

@@ -11,7 +11,7 @@ import (
 
 // A stream that the machine stalls is not healthy, and may escalate. So one whole round must pass, and not every round.
 func TestImpossibleFloorCostsNoEscalation(t *testing.T) {
-	c := startCluster(t, buildBinary(t), t.TempDir(), formatConfig(false, "auto", "64MiB", "16MiB"), 2, 1)
+	c := startCluster(t, buildBinary(t), t.TempDir(), formatConfig(false, "64MiB", "16MiB"), 2, 1)
 	clients := c.dialClients(0)[:1]
 	countEscalations := func() (sum float64) {
 		for _, member := range c.selectNodes("source") {

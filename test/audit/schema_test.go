@@ -43,7 +43,7 @@ func (p *path) getBudget(isTight bool) time.Duration {
 	return p.looseBudget
 }
 
-func formatConfig(isTight bool, bypassForm, bypassBandwidth, maxMemory string) string {
+func formatConfig(isTight bool, bypassBandwidth, maxMemory string) string {
 	var text strings.Builder
 	text.WriteString("paths:\n")
 	for _, p := range paths {
@@ -53,8 +53,8 @@ func formatConfig(isTight bool, bypassForm, bypassBandwidth, maxMemory string) s
 		}
 		text.WriteString("}\n")
 	}
-	fmt.Fprintf(&text, "escalation: {max_rate: %d, bypass_form: %s, max_bypass_bandwidth: %s}\ncache: {max_memory: %s}\n",
-		maxEscalationRate, bypassForm, bypassBandwidth, maxMemory)
+	fmt.Fprintf(&text, "escalation: {max_rate: %d, max_bypass_bandwidth: %s}\ncache: {max_memory: %s}\n",
+		maxEscalationRate, bypassBandwidth, maxMemory)
 	// This gives the smallest memtables, so that a run flushes them.
 	text.WriteString("storage: {cache_memory: 48MiB}\n")
 	return text.String()
