@@ -196,7 +196,10 @@ func (c *cluster) requireNextReleaseFormats(isFinalized bool) {
 		if member.Role == topology.RoleSource && c.database == nil {
 			poller.WaitUntil(c.t, "the log entries had the format of the cluster version", func() bool {
 				log, err := os.ReadFile(member.LogFile)
-				return err == nil && strings.Contains(string(log), gatedEntryMessage) == isFinalized
+				require.NoError(c.t, err)
+				isUsed := strings.Contains(string(log), gatedEntryMessage)
+				require.True(c.t, isFinalized || !isUsed, "node=%s has a gated entry before the finalization", member.Name)
+				return isUsed == isFinalized
 			})
 		}
 	}

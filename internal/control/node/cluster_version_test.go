@@ -98,3 +98,23 @@ func TestUnsupportedBinaryDoesNotStart(t *testing.T) {
 		c.waitForClusterVersion(newerVersion)
 	})
 }
+
+func TestClusterVersionReturnsToASourceThatHasLostIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startTestCluster(t)
+		c.stopNodes("source")
+		oldDisk := c.copyDisk("source")
+		c.startRelease(newerVersion, "source", "head", "cache")
+		c.waitForClusterVersion(olderVersion)
+		c.applyChange(finalization)
+		c.waitForClusterVersion(newerVersion)
+
+		// Only the node.json of the cache keeps the version.
+		c.stopNodes("source", "head", "cache")
+		require.NoError(t, c.disks["cache"].Remove(settingsPath))
+		c.disks["source"], c.disks["head"] = oldDisk, nil
+		c.startRelease(newerVersion, "source", "head", "cache")
+		c.waitForClusterVersion(newerVersion)
+		c.writePrice(c.dialSession("cache"))
+	})
+}
