@@ -11,7 +11,7 @@ application. A node also decoded the settings into a struct and encoded them aga
 Only the chosen options were built. The others were rejected by reasoning.
 
 **Optional fields** are a list of tagged, length-prefixed values after a message's fixed fields. An empty list is one
-byte and no allocation. Protocol Buffers would have replaced the hand-packed encodings of the hit path. "Ignore trailing
+byte and no allocation. Protocol Buffers would have replaced the compact encodings of the hit path. "Ignore trailing
 bytes" costs nothing, but fails for messages that end in a body, and needs every earlier addition to be present.
 
 **The cluster version is a fourth part of the settings document.** A row of its own would have needed its own storage in
