@@ -30,6 +30,8 @@ type Config struct {
 	PathsVersion uint64
 	// Text is the content that Parse was given, in UTF-8.
 	Text string
+	Typing Typing
+	fileName string
 	// strictError holds the mistakes for which only Load refuses Text.
 	strictError error
 }

@@ -63,11 +63,16 @@ func LoadStored(fileName string) (*Config, error) {
 // adds or replaces views by name, and any other omitted field keeps its default. Each error names
 // fileName, a line and a field.
 func Parse(fileName string, content []byte) (*Config, error) {
+	return ParseTyped(fileName, content, Typing{})
+}
+
+// ParseTyped is Parse with the columns of the SQL tables. Without them, a view over such a table has a View.Refusal.
+func ParseTyped(fileName string, content []byte, typing Typing) (*Config, error) {
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", fileName, err)
 	}
-	b := &builder{config: &Config{Text: string(text)}}
+	b := &builder{config: &Config{Text: string(text), Typing: typing, fileName: fileName}}
 	if err := b.readFile("default.yaml", defaultYAML, true); err != nil {
 		return nil, err
 	}

@@ -115,11 +115,16 @@ func (f Field) appendError(recorded []error, cause error) []error {
 	if len(recorded) >= maxErrorCount {
 		return recorded
 	}
+	return append(recorded, f.LocateError(cause))
+}
+
+// LocateError returns cause with the file, the line and the name of the field.
+func (f Field) LocateError(cause error) error {
 	location := fmt.Sprintf("%s:%d", f.document.fileName, f.line)
 	if f.path != "" {
 		location += ": " + f.path
 	}
-	return append(recorded, fmt.Errorf("%s: %w", location, cause))
+	return fmt.Errorf("%s: %w", location, cause)
 }
 
 // Require records an error unless the field is set, and returns it.

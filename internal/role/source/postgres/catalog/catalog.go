@@ -46,9 +46,9 @@ type Finding struct {
 	IsWarning bool
 	// ConcernsFailover says that the problem has no effect until a standby is promoted.
 	ConcernsFailover bool
-	// Table is the base table that the problem concerns, or "" if it concerns all.
+	// Table is the table that the problem concerns, or "" if it concerns all.
 	Table string
-	// ConcernsView says that Table is served, and only a view over it is refused.
+	// ConcernsView says that Table is a view, whose inputs are served.
 	ConcernsView bool
 }
 
@@ -73,10 +73,7 @@ type Catalog struct {
 	// Shapes holds the base tables whose changes the stream carries, and Problems the cause for each other one.
 	Shapes   map[string]*Shape
 	Problems map[string]string
-	// ViewProblems holds the cause for each view that reads a column which its input lacks, or whose join can miss a row.
-	ViewProblems map[string]string
-	// IsViewBlocked says, for the fingerprint of each view, whether a join of it or of a view below can miss a row.
-	IsViewBlocked map[string]bool
+	ViewCheck
 	// System is the shape of SystemTable.
 	System *Shape
 	// StandbyNames is synchronous_standby_names. HasQuorum says that it requires a majority of the servers that it names.
@@ -117,7 +114,7 @@ func InspectAndCommit(ctx context.Context, conn *pgx.Conn, name string, cfg *con
 }
 
 func inspectCatalog(ctx context.Context, conn *pgx.Conn, name string, cfg *config.Config, commits bool) (*Catalog, error) {
-	c := &Catalog{name: name, schema: QuoteName(name), Shapes: map[string]*Shape{}, Problems: map[string]string{}, ViewProblems: map[string]string{}}
+	c := &Catalog{name: name, schema: QuoteName(name), Shapes: map[string]*Shape{}, Problems: map[string]string{}}
 	mappings := []config.PostgresTable{{
 		From: c.schema + ".system_rows", KeyLiterals: []string{SystemTable + ":", ""}, KeyColumns: []string{"name"}, ValueColumn: "value",
 	}}
@@ -145,19 +142,19 @@ func inspectCatalog(ctx context.Context, conn *pgx.Conn, name string, cfg *confi
 	c.checkPublicationOwner(relations)
 	if relations[0] == nil {
 		c.addError(c.formatAddTableSQL(mappings[0].From), "publication %s lacks table %s", c.schema, mappings[0].From)
-	} else if c.System, _ = c.checkTable(&mappings[0], relations[0], nil); c.System != nil {
+	} else if c.System, _ = c.checkTable(&mappings[0], relations[0]); c.System != nil {
 		c.Fingerprint = fmt.Sprint(c.publication.Version, " ", c.System.Membership)
 	}
 	for i := 1; i < len(mappings); i++ {
 		table := mappings[i].GetName()
-		if shape, problem := c.checkTable(&mappings[i], relations[i], cfg.Tables); shape != nil {
+		if shape, problem := c.checkTable(&mappings[i], relations[i]); shape != nil {
 			c.Shapes[table] = shape
 		} else {
 			c.Problems[table] = problem
 		}
 	}
 	if cfg != nil {
-		c.checkJoins(cfg, relations[1:])
+		c.checkViews(cfg, relations[1:])
 	}
 	return c, nil
 }

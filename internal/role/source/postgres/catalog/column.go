@@ -3,7 +3,6 @@ package catalog
 import (
 	"slices"
 
-	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 )
 
@@ -16,23 +15,27 @@ var (
 
 // resolveColumns completes the RowFormat, and reports whether every column exists.
 func (t *tableCheck) resolveColumns() bool {
-	valueColumns := t.mapping.Columns
-	if t.shape.IsSingleValue {
-		valueColumns = []string{t.mapping.ValueColumn}
-	} else if len(valueColumns) == 0 {
-		valueColumns = t.listColumnNames()
-	}
 	for _, name := range t.mapping.KeyColumns {
 		t.shape.KeyIndexes = append(t.shape.KeyIndexes, t.addColumn(name))
 	}
-	for _, name := range valueColumns {
+	for _, name := range listValueColumns(t.mapping, t.root) {
 		t.shape.ValueIndexes = append(t.shape.ValueIndexes, t.addColumn(name))
 	}
 	return !slices.Contains(t.shape.KeyIndexes, -1) && !slices.Contains(t.shape.ValueIndexes, -1)
 }
 
-func (t *tableCheck) listColumnNames() (names []string) {
-	for _, attribute := range t.root.Attributes {
+func listValueColumns(mapping *config.PostgresTable, table *member) []string {
+	switch {
+	case mapping.ValueColumn != "":
+		return []string{mapping.ValueColumn}
+	case len(mapping.Columns) == 0:
+		return table.listColumnNames()
+	}
+	return mapping.Columns
+}
+
+func (m *member) listColumnNames() (names []string) {
+	for _, attribute := range m.Attributes {
 		names = append(names, attribute.Name)
 	}
 	return names
@@ -46,7 +49,7 @@ func (t *tableCheck) addColumn(name string) int {
 	attribute := t.root.findAttribute(name)
 	switch {
 	case attribute == nil:
-		t.refuseTable("table %s has no column %q; %s", t.root.Name, name, yamlfile.SuggestName(name, t.listColumnNames()))
+		t.refuseTable("table %s has no column %q; %s", t.root.Name, name, yamlfile.SuggestName(name, t.root.listColumnNames()))
 		return -1
 	case attribute.Generated == "v":
 		t.refuseColumn(name, "is a virtual generated column, which the stream omits")
@@ -93,27 +96,4 @@ func (t *tableCheck) classifyColumn(attribute *attribute) Column {
 		}
 	}
 	return column
-}
-
-// checkViewFields requires a value column for each field that a view reads by name. It leaves the shape valid: the
-// view's own evaluation refuses the rows that need a missing one.
-func (t *tableCheck) checkViewFields(tables []*config.Table) {
-	if t.shape.IsSingleValue {
-		return
-	}
-	var fields []string
-	for _, index := range t.shape.ValueIndexes {
-		fields = append(fields, t.shape.Columns[index].Name)
-	}
-	for _, table := range tables {
-		if table.View == nil {
-			continue
-		}
-		for _, field := range table.View.ListFields(t.mapping.GetName()) {
-			if !slices.Contains(fields, field) {
-				t.ViewProblems[table.Name] = table.View.DescribeMissingColumn(field, t.root.Name) + "; " + yamlfile.SuggestName(field, fields)
-				t.findings = append(t.findings, Finding{Problem: t.ViewProblems[table.Name], ConcernsView: true})
-			}
-		}
-	}
 }

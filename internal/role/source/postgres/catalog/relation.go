@@ -12,10 +12,12 @@ import (
 const firstUserOID = 16384
 
 // typesSQL follows the type of the attribute a through domains, arrays and ranges.
-const typesSQL = `WITH RECURSIVE chain (id, depth) AS (SELECT a.atttypid, 0 UNION ALL
-		SELECT CASE typtype WHEN 'd' THEN typbasetype WHEN 'b' THEN typelem ELSE (SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid)) END, depth + 1
+const typesSQL = `WITH RECURSIVE chain (id, depth, modifier) AS (SELECT a.atttypid, 0, a.atttypmod UNION ALL
+		SELECT CASE typtype WHEN 'd' THEN typbasetype WHEN 'b' THEN typelem ELSE (SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid)) END, depth + 1,
+			greatest(modifier, typtypmod)
 		FROM chain, LATERAL (SELECT * FROM pg_type WHERE oid = id OFFSET 0) AS t WHERE typtype IN ('d', 'r', 'm') OR typoutput = 'pg_catalog.array_out'::regproc)
-	SELECT json_agg((SELECT json_build_object('oid', id::bigint, 'name', typname, 'kind', typtype, 'modifier', typtypmod, 'delimiter', typdelim, 'output', prosrc, 'isImmutable', provolatile = 'i',
+	SELECT json_agg((SELECT json_build_object('oid', id::bigint, 'name', typname, 'kind', typtype, 'sqlName', format_type(id, modifier),
+		'delimiter', typdelim, 'output', prosrc, 'isImmutable', provolatile = 'i',
 		'jsonCast', (SELECT f.prosrc FROM pg_cast JOIN pg_proc f ON f.oid = castfunc WHERE castsource = id AND casttarget = 'pg_catalog.json'::regtype),
 		'labels', (SELECT json_object_agg(enumlabel, concat(e.oid, ' ', e.xmin)) FROM pg_enum e WHERE enumtypid = id))
 		FROM pg_type t JOIN pg_proc p ON p.oid = typoutput WHERE t.oid = id) ORDER BY depth) FROM chain`
@@ -30,7 +32,7 @@ const otherSubscriberSQL = `SELECT format('publication %I', pubname) FROM pg_pub
 // attributesSQL selects the columns of the table m, and their types if it is the mapped table c. PostgreSQL 18 sets
 // attnotnull for a constraint that is NOT VALID too.
 const attributesSQL = `SELECT json_agg(json_build_object('name', attname, 'number', attnum, 'version', a.xmin, 'generated', attgenerated,
-	'modifier', atttypmod, 'typeName', format_type(atttypid, atttypmod), 'collation', (SELECT collname FROM pg_collation WHERE oid = attcollation AND NOT collisdeterministic),
+	'collation', CASE WHEN m.oid = c.oid THEN (` + collationSQL + `) END,
 	'isNotNull', attnotnull AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = m.oid AND contype = 'n' AND NOT convalidated AND conkey = ARRAY[attnum]),
 	'types', CASE WHEN m.oid = c.oid THEN (` + typesSQL + `) END) ORDER BY attnum) FROM pg_attribute a WHERE attrelid = m.oid AND attnum > 0 AND NOT attisdropped`
 
@@ -120,17 +122,15 @@ type attribute struct {
 	Name, Version, Generated string
 	Number                   int
 	IsNotNull                bool
-	// Modifier is atttypmod. Collation is empty unless it is nondeterministic.
-	Modifier            int
-	TypeName, Collation string
+	Collation                collation
 	// Types starts with the declared type, and each further one is the content of the previous one.
 	Types []dataType
 }
 
 type dataType struct {
 	OID uint32
-	// Modifier is that which a domain gives its base type, or -1.
-	Modifier int
+	// SQLName has the modifier that the column or a domain gives the type.
+	SQLName string
 	// Output and JSONCast are the source of the output function and of the cast to json.
 	Name, Kind, Delimiter, Output string
 	JSONCast                      *string

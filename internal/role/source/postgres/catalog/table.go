@@ -35,7 +35,7 @@ type tableCheck struct {
 
 // checkTable adds the findings of a mapping, whose table r may be nil. It returns a shape if the stream carries
 // every change of the table, and otherwise the cause.
-func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation, tables []*config.Table) (*Shape, string) {
+func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation) (*Shape, string) {
 	t := &tableCheck{Catalog: c, relation: r, mapping: mapping, layoutIndexes: map[uint32]int{}}
 	if r == nil {
 		t.refuseTable("table %s does not exist", mapping.From)
@@ -56,7 +56,6 @@ func (c *Catalog) checkTable(mapping *config.PostgresTable, r *relation, tables 
 		t.checkUpgrade()
 		t.checkPartitionKey()
 		t.checkAccess(t.shape.Columns)
-		t.checkViewFields(tables)
 	}
 	for _, finding := range t.findings {
 		if name := mapping.GetName(); name != SystemTable {

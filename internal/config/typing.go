@@ -1,0 +1,57 @@
+package config
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/betterfield/freshpath/internal/viewlang"
+)
+
+// AllViews stands for every view of the file in Typing.UntypedViews.
+const AllViews = "*"
+
+// Typing is what the views of a configuration are compiled with, beside its text. The settings store it, so that
+// every node compiles the same views. It is immutable.
+type Typing struct {
+	// Tables holds the columns of each mapped SQL table, by base table, as a connector has recorded them.
+	Tables map[string]viewlang.Table `json:"tables,omitempty"`
+	// UntypedViews names the views that were written for a release without types, and are migrated.
+	UntypedViews []string `json:"untyped_views,omitempty"`
+}
+
+// Equals reports whether t and other have the same content.
+func (t Typing) Equals(other Typing) bool {
+	hasTables := len(t.Tables)+len(other.Tables) > 0
+	return slices.Equal(t.UntypedViews, other.UntypedViews) && (!hasTables || reflect.DeepEqual(t.Tables, other.Tables))
+}
+
+func (t Typing) isUntyped(view string) bool {
+	return slices.Contains(t.UntypedViews, AllViews) || slices.Contains(t.UntypedViews, view)
+}
+
+// Recompile returns the configuration that the text of c gives with typing. Its tables have the same indexes.
+func (c *Config) Recompile(typing Typing) *Config {
+	if typing.Equals(c.Typing) {
+		return c
+	}
+	compiled, err := ParseTyped(c.fileName, []byte(c.Text), typing)
+	if err != nil {
+		panic(fmt.Sprintf("a mistake that depends on types has refused a whole configuration: %v", err))
+	}
+	compiled.Restore, compiled.PathsVersion = c.Restore, c.PathsVersion
+	return compiled
+}
+
+// ListUntypedViews returns the Typing.UntypedViews of next, which replaces c. A view keeps its meaning until its
+// definition is edited.
+func (c *Config) ListUntypedViews(next *Config) (names []string) {
+	for _, table := range next.Tables {
+		previous := c.FindTable([]byte(table.Name))
+		if table.View != nil && previous != nil && previous.View != nil && previous.View.IsUntyped &&
+			previous.View.writtenText == table.View.writtenText {
+			names = append(names, table.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/viewlang"
+)
+
+// collationSQL selects the collation of the attribute a. The default one has the provider and the locale of the
+// database.
+const collationSQL = `SELECT json_build_object('name', collname, 'isNondeterministic', NOT collisdeterministic,
+	'provider', CASE collprovider WHEN 'd' THEN datlocprovider ELSE collprovider END,
+	'locale', CASE collprovider WHEN 'd' THEN coalesce(datlocale, datcollate) ELSE coalesce(colllocale, collcollate) END,
+	'hasRules', CASE collprovider WHEN 'd' THEN daticurules ELSE collicurules END IS NOT NULL)
+	FROM pg_collation, pg_database WHERE pg_collation.oid = attcollation AND datname = current_database()`
+
+var (
+	// byteOrderLocales are the locales of the C library that order by code points.
+	byteOrderLocales = []string{"C", "POSIX", "C.UTF-8", "C.utf8"}
+	// extensionTypes are those that views know by name, in whichever schema they are.
+	extensionTypes = []string{"citext", "hstore"}
+)
+
+// collation is a row of collationSQL. It is zero for a type that has none.
+type collation struct {
+	// Provider is "b" for the builtin one, "c" for the C library, and "i" for ICU.
+	Name, Provider, Locale       string
+	IsNondeterministic, HasRules bool
+}
+
+func (c *collation) ordersByBytes() bool {
+	return c.Provider == "" || c.Provider == "b" || c.Provider == "c" && slices.Contains(byteOrderLocales, c.Locale)
+}
+
+// ViewCheck compares the views of the inspected configuration with the columns in the catalog.
+type ViewCheck struct {
+	// Config is that configuration, compiled with those columns. A table that lacks a mapped column keeps the recorded
+	// ones.
+	Config *config.Config
+	// IsViewBlocked says, for the fingerprint of each inspected view, whether it has another one in Config.
+	IsViewBlocked map[string]bool
+	// NeedsRecording says that the settings must take Config.Tables, because a view or a key depends on a difference.
+	// A column that nothing reads by name is no such difference.
+	NeedsRecording bool
+	// ViewProblems holds the cause for each view that is refused in Config.
+	ViewProblems map[string]string
+}
+
+// checkViews sets c.ViewCheck, and adds a finding for each mistake. relations are those of the mappings of cfg.
+func (c *Catalog) checkViews(cfg *config.Config, relations []*relation) {
+	typing := cfg.Typing
+	typing.Tables = map[string]viewlang.Table{}
+	maps.Copy(typing.Tables, cfg.Typing.Tables)
+	for i, mapping := range cfg.Postgres.Tables {
+		if table, isComplete := describeTable(&mapping, relations[i]); isComplete {
+			recorded := typing.Tables[mapping.GetName()]
+			c.NeedsRecording = c.NeedsRecording || !slices.Equal(recorded.KeyColumns, table.KeyColumns)
+			typing.Tables[mapping.GetName()] = table
+		}
+	}
+	c.Config, c.IsViewBlocked, c.ViewProblems = cfg.Recompile(typing), map[string]bool{}, map[string]string{}
+	for i, table := range c.Config.Tables {
+		view, recorded := table.View, cfg.Tables[i].View
+		if view == nil {
+			continue
+		}
+		hasChanged := view.Fingerprint != recorded.Fingerprint
+		c.NeedsRecording = c.NeedsRecording || hasChanged
+		// Every node refuses a view with a Refusal by itself.
+		c.IsViewBlocked[recorded.Fingerprint] = hasChanged && recorded.Refusal == ""
+		if view.Refusal != "" {
+			c.ViewProblems[table.Name] = view.Refusal
+		}
+		for _, mistake := range view.Mistakes {
+			c.addFinding(Finding{Problem: mistake.Error(), Table: table.Name, ConcernsView: true})
+		}
+	}
+}
+
+// describeTable returns the mapped columns of r, which may be nil, and reports whether all exist.
+func describeTable(mapping *config.PostgresTable, r *relation) (table viewlang.Table, isComplete bool) {
+	if r == nil {
+		return table, false
+	}
+	root, isComplete := &r.Members[0], true
+	describeColumns := func(names []string) (columns []viewlang.Column) {
+		for _, name := range names {
+			if attribute := root.findAttribute(name); attribute != nil {
+				columns = append(columns, describeColumn(attribute))
+			} else {
+				isComplete = false
+			}
+		}
+		return columns
+	}
+	table = viewlang.Table{
+		From: root.Name, KeyLiterals: mapping.KeyLiterals, IsSingleValue: mapping.ValueColumn != "",
+		KeyColumns: describeColumns(mapping.KeyColumns), ValueColumns: describeColumns(listValueColumns(mapping, root)),
+	}
+	return table, isComplete
+}
+
+func describeColumn(a *attribute) viewlang.Column {
+	column := viewlang.Column{Name: a.Name, Type: describeType(a.Types), IsNondeterministic: a.Collation.IsNondeterministic}
+	if !a.Collation.ordersByBytes() {
+		column.Collation = a.Collation.Name
+		if !a.Collation.HasRules {
+			column.Locale = a.Collation.Locale
+		}
+	}
+	return column
+}
+
+// describeType returns the viewlang.Column.Type for attribute.Types.
+func describeType(types []dataType) string {
+	switch first := types[0]; {
+	case first.Kind == "d":
+		return describeType(types[1:])
+	case first.Output == "array_out":
+		return describeType(types[1:]) + "[]"
+	case first.Kind == "e":
+		return "enum"
+	case NormalizeType(first.OID) == pgtype.TextOID:
+		return "text"
+	case slices.Contains(extensionTypes, first.Name):
+		return first.Name
+	default:
+		return first.SQLName
+	}
+}
