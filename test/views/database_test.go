@@ -1,0 +1,166 @@
+package views
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/betterfield/freshpath/internal/config"
+	"github.com/betterfield/freshpath/internal/protocol/change"
+	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/role/source/postgres"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/pgtest"
+	"github.com/betterfield/freshpath/internal/role/view/dataflow"
+	"github.com/betterfield/freshpath/internal/viewlang"
+)
+
+// database holds the mapped rows of a server, as a connector converts them.
+type database struct {
+	t    *testing.T
+	conn *pgx.Conn
+	// mappings, tables and rows are by base table. Each mapping is an item of postgres.tables.
+	mappings map[string]string
+	tables   map[string]viewlang.Table
+	rows     map[string]map[string]string
+}
+
+func formatMapping(from, key string) string { return fmt.Sprintf("{from: %s, key: %q}", from, key) }
+
+// loadDatabase completes the setup of server for mappings, and reads their rows.
+func loadDatabase(t *testing.T, server *pgtest.Server, mappings map[string]string) *database {
+	d := &database{t: t, mappings: mappings, rows: map[string]map[string]string{}}
+	cfg, err := config.Parse("test.yaml", d.formatConfig(slices.Sorted(maps.Keys(mappings)), nil))
+	require.NoError(t, err)
+	findings, err := postgres.Check(t.Context(), pgtest.FormatURL(server), cfg, 1)
+	require.NoError(t, err)
+	server.RunScript(catalog.FormatScript(findings))
+	hosts, err := postgres.ParseHosts(pgtest.FormatURL(server))
+	require.NoError(t, err)
+	d.conn, err = pgx.ConnectConfig(t.Context(), hosts[0])
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = d.conn.PgConn().Conn().Close() })
+	var inspected *catalog.Catalog
+	require.NoError(t, catalog.ReadInSnapshot(t.Context(), d.conn, func(tx pgx.Tx) (err error) {
+		inspected, err = catalog.Inspect(t.Context(), tx, cfg.Postgres.Name, cfg)
+		return err
+	}))
+	require.Empty(t, inspected.Problems)
+	d.tables = inspected.Config.Typing.Tables
+	for table, shape := range inspected.Shapes {
+		d.rows[table] = d.readRows(shape)
+	}
+	d.queryTexts("SET search_path = public")
+	return d
+}
+
+func (d *database) queryTexts(sql string) [][][]byte {
+	result := d.conn.PgConn().ExecParams(d.t.Context(), sql, nil, nil, nil, nil).Read()
+	require.NoError(d.t, result.Err, sql)
+	return result.Rows
+}
+
+func (d *database) readRows(shape *catalog.Shape) map[string]string {
+	rows := map[string]string{}
+	for _, texts := range d.queryTexts(shape.FormatQuery()) {
+		fields := make([]catalog.Field, len(shape.Columns))
+		for i := range fields {
+			fields[i].Text = texts[i]
+		}
+		key, err := shape.AppendKey(nil, fields)
+		require.NoError(d.t, err)
+		rows[string(key)] = string(shape.EncodeValue(key, fields, nil))
+	}
+	return rows
+}
+
+// formatConfig returns a file with tables, and with views, which holds the YAML fields of each view by its name.
+func (d *database) formatConfig(tables []string, views map[string]string) []byte {
+	viewNames := slices.Sorted(maps.Keys(views))
+	text := fmt.Appendf(nil, "paths: {all: {tables: [%s], budget: 5s}}\npostgres:\n  tables:\n",
+		strings.Join(slices.Concat(tables, viewNames), ", "))
+	for _, table := range tables {
+		text = fmt.Appendf(text, "    - %s\n", d.mappings[table])
+	}
+	text = append(text, "views:\n"...)
+	for _, name := range viewNames {
+		text = fmt.Appendf(text, "  %s: {%s}\n", name, views[name])
+	}
+	return text
+}
+
+// compileView returns the view called v in text, which may have a Refusal.
+func (d *database) compileView(text []byte, isUntyped bool) *config.View {
+	typing := config.Typing{Tables: d.tables}
+	if isUntyped {
+		typing.UntypedViews = []string{config.AllViews}
+	}
+	cfg, err := config.ParseTyped("test.yaml", text, typing)
+	require.NoError(d.t, err, "%s", text)
+	return cfg.FindTable([]byte("v")).View
+}
+
+// builtView is a view on two builders, each with half of the slots.
+type builtView []*dataflow.Pipeline
+
+// buildView loads every other input row from a snapshot, and applies the rest as a transaction.
+func (d *database) buildView(view *config.View) (built builtView) {
+	const middle = keyspace.SlotCount / 2
+	var batches [2]change.Batch
+	for _, table := range view.BaseTables {
+		for i, key := range slices.Sorted(maps.Keys(d.rows[table])) {
+			if value := []byte(d.rows[table][key]); i%2 == 0 {
+				batches[0] = batches[0].AppendSet(1, []byte(key), value)
+			} else {
+				batches[1] = batches[1].AppendSet(2, []byte(key), value)
+			}
+		}
+	}
+	for _, slots := range []keyspace.SlotRange{{First: 0, Last: middle - 1}, {First: middle, Last: keyspace.AllSlots.Last}} {
+		options := dataflow.Options{View: view, Slots: slots, Index: 1, ReportError: func([]byte, *viewlang.RowError) {}}
+		pipeline, filter := dataflow.New(options), options.BuildInputFilter()
+		pipeline.LoadRows(filter.AppendMatches(nil, batches[0], 0))
+		pipeline.FinishLoad()
+		pipeline.ApplyChanges(slices.Collect(filter.AppendMatches(nil, batches[1], 0).All()))
+		built = append(built, pipeline)
+	}
+	return built
+}
+
+// readRow returns "" for an absent row.
+func (b builtView) readRow(key string) string {
+	slot := keyspace.ComputeSlot([]byte(key))
+	index := slices.IndexFunc(b, func(pipeline *dataflow.Pipeline) bool { return pipeline.Slots.Contains(slot) })
+	value, _ := b[index].ReadRow(new([]byte), []byte(key))
+	return string(value)
+}
+
+func (b builtView) listRows() map[string]string {
+	rows := map[string]string{}
+	for _, pipeline := range b {
+		for key := range pipeline.TakeSnapshot().ListKeys() {
+			rows[string(key)] = b.readRow(string(key))
+		}
+	}
+	return rows
+}
+
+// computeRow returns the row at key as a cache computes it, for a view with CanEscalate.
+func (d *database) computeRow(view *config.View, key string) string {
+	inputs := make([]viewlang.Input, 1+len(view.Joins))
+	for i := range inputs {
+		inputKey, exists := view.AppendInputKey(nil, []byte(key), i)
+		if value, isFound := d.rows[string(keyspace.GetTable(inputKey))][string(inputKey)]; exists && isFound {
+			inputs[i] = viewlang.Input{Value: []byte(value), Version: 1}
+		}
+	}
+	if row, isFound := view.AppendRow(nil, []byte(key), inputs); isFound {
+		return string(row)
+	}
+	return ""
+}
