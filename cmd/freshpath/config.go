@@ -53,11 +53,12 @@ func (c *configApplyCommand) Run(ctx context.Context) error {
 	if c.File == "" {
 		return exitError{errors.New("the file name is empty"), exitUsage}
 	}
-	cfg, err := config.Load(c.File)
+	// The source checks the views, because it knows their columns, and which of them are migrated.
+	cfg, err := config.LoadStored(c.File)
 	if err != nil {
 		return err
 	}
-	return c.applyChange(ctx, settings.Change{ConfigText: &cfg.Text, IsReapplied: true})
+	return c.applyChange(ctx, settings.Change{ConfigText: &cfg.Text, ConfigFileName: c.File, IsReapplied: true})
 }
 
 type configCheckCommand struct {

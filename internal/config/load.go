@@ -46,6 +46,9 @@ func Load(fileName string) (*Config, error) {
 	return cfg, err
 }
 
+// GetStrictError returns the mistakes for which Load refuses the text, or nil.
+func (c *Config) GetStrictError() error { return c.strictError }
+
 // LoadStored is as Load for a file with which a cluster may already run. Like Parse, it accepts the mistakes of
 // yamlfile.Field.FailUnlessStored.
 func LoadStored(fileName string) (*Config, error) {

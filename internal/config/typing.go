@@ -55,3 +55,9 @@ func (c *Config) ListUntypedViews(next *Config) (names []string) {
 	}
 	return names
 }
+
+// HasView reports whether c has a view with the name, the definition and the types of view.
+func (c *Config) HasView(view *View) bool {
+	table := c.FindTable([]byte(view.Name))
+	return table != nil && table.View != nil && table.View.Fingerprint == view.Fingerprint
+}

@@ -113,12 +113,12 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 	current := a.store.GetDocument()
 	if current.IsProvisional() {
 		var err error
-		if current, err = a.newFirstDocument(current); err != nil {
+		if current, err = a.newFirstDocument(a.recordColumns(current)); err != nil {
 			return fmt.Errorf("%w: %w", errRetryable, err)
 		}
 	}
 	voters, _ := a.database.GetDetails()["voters"].([]string)
-	next, err := change.applyTo(a.reopenRestore(current), voters)
+	next, err := change.applyTo(a.recordColumns(a.reopenRestore(current)), voters)
 	guard := a.store.env.Guard
 	if err == nil && !change.isEmpty() {
 		// The row has been read, so this sees every revocation.
@@ -142,7 +142,7 @@ func (a *Authority) applyChange(ctx context.Context, change *Change, dialedVersi
 	if err := checkVoterRemoval(a.database, current.Topology, next.Topology, voters); err != nil {
 		return err
 	}
-	if err := a.checkDatabase(current, next, change.IsForced); err != nil {
+	if err := a.checkDatabase(current, next, change); err != nil {
 		return err
 	}
 	next = markMovedTables(current, change.issueVersions(current, recordRemovals(current, next, guard), a.database.GetPosition(), guard))

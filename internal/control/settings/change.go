@@ -18,6 +18,10 @@ import (
 type Change struct {
 	// ConfigText replaces the configuration.
 	ConfigText *string `json:"config_text,omitempty"`
+	// ConfigFileName is set if ConfigText is a user's file, whose mistakes refuse the Change.
+	ConfigFileName string `json:"config_file_name,omitempty"`
+	// UntypedViews is config.Typing.UntypedViews, if ConfigText is that of a backup.
+	UntypedViews []string `json:"untyped_views,omitempty"`
 	// IsReapplied gives ConfigText a new version even if it is unchanged, so that builders retry the views that they have dropped.
 	IsReapplied bool `json:"is_reapplied,omitempty"`
 	// Restore starts or finishes the only restore of a cluster.
@@ -70,9 +74,8 @@ func (c *Change) applyTo(current *Document, voters []string) (*Document, error) 
 		}
 		placement.Version, next.Topology = current.Topology.Version+1, placement
 	}
-	if c.ConfigText != nil && (*c.ConfigText != current.ConfigText || c.IsReapplied) {
-		next.ConfigVersion, next.ConfigText = current.ConfigVersion+1, *c.ConfigText
-		if err := c.checkConfig(current, &next); err != nil {
+	if c.ConfigText != nil && (*c.ConfigText != current.ConfigText || c.IsReapplied || c.UntypedViews != nil) {
+		if err := c.replaceConfig(current, &next); err != nil {
 			return nil, err
 		}
 	}
@@ -106,16 +109,33 @@ func (c *Change) checkTopology(previous, next *topology.Map, voters []string) er
 	return suggestForce(listTopologyRisks(previous, next))
 }
 
-func (c *Change) checkConfig(previous, next *Document) error {
-	after, err := next.ParseConfig()
-	if err != nil || c.IsForced {
+// replaceConfig leaves the columns of the SQL tables to Authority.checkDatabase.
+func (c *Change) replaceConfig(previous, next *Document) error {
+	next.ConfigVersion, next.ConfigText = previous.ConfigVersion+1, *c.ConfigText
+	next.Typing = config.Typing{UntypedViews: c.UntypedViews}
+	after, err := c.parseConfig(next)
+	if err != nil {
 		return err
 	}
 	before, err := previous.ParseConfig()
 	if err != nil {
 		return err
 	}
+	if c.UntypedViews == nil {
+		next.Typing.UntypedViews = before.ListUntypedViews(after)
+	}
+	if after = after.Recompile(next.Typing); c.ConfigFileName != "" && after.GetStrictError() != nil {
+		return after.GetStrictError()
+	}
+	if c.IsForced {
+		return nil
+	}
 	return suggestForce(listConfigRisks(before, after, next.Topology))
+}
+
+// parseConfig returns the configuration of next, the result of c, whose mistakes name the user's file.
+func (c *Change) parseConfig(next *Document) (*config.Config, error) {
+	return config.ParseTyped(cmp.Or(c.ConfigFileName, storedConfigName), []byte(next.ConfigText), next.Typing)
 }
 
 // EditTopology returns the topology that c makes of current, without checking it.

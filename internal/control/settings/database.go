@@ -8,9 +8,12 @@ import (
 	"github.com/betterfield/freshpath/internal/config"
 )
 
-// configChecker is a Database with requirements of its own.
+// configChecker is a Database with requirements of its own, and with columns.
 type configChecker interface {
-	CheckConfig(previous, next *config.Config, isForced bool) error
+	// CheckConfig returns next.Typing with the present columns.
+	CheckConfig(previous, next *config.Config, isForced bool) (config.Typing, error)
+	// UpdateTyping returns recorded, with the present columns if a key or a view of configText depends on a difference.
+	UpdateTyping(configText string, recorded config.Typing) config.Typing
 }
 
 // transientError is an error of a configChecker that another attempt or another member need not have.
@@ -19,13 +22,14 @@ type transientError interface {
 	IsTransient() bool
 }
 
-// checkDatabase refuses a new configuration that the source's database cannot serve.
-func (a *Authority) checkDatabase(previous, next *Document, isForced bool) error {
+// checkDatabase refuses a new configuration that the source's database cannot serve, and records its columns in
+// next, the result of change.
+func (a *Authority) checkDatabase(previous, next *Document, change *Change) error {
 	if previous.ConfigVersion == next.ConfigVersion {
 		return nil
 	}
 	before, beforeErr := previous.ParseConfig()
-	after, afterErr := next.ParseConfig()
+	after, afterErr := change.parseConfig(next)
 	if err := errors.Join(beforeErr, afterErr); err != nil {
 		return err
 	}
@@ -36,11 +40,28 @@ func (a *Authority) checkDatabase(previous, next *Document, isForced bool) error
 	if !ok {
 		return nil
 	}
-	err := checker.CheckConfig(before, after, isForced)
+	var err error
+	next.Typing, err = checker.CheckConfig(before, after, change.IsForced)
 	if transient, isMarked := errors.AsType[transientError](err); isMarked && transient.IsTransient() {
 		return fmt.Errorf("%w: %w", errRetryable, err)
 	}
 	return err
+}
+
+// recordColumns returns document, or a successor with the present columns if it lacks them or DDL has outdated them.
+func (a *Authority) recordColumns(document *Document) *Document {
+	checker, hasColumns := a.database.(configChecker)
+	if !hasColumns {
+		return document
+	}
+	next := *document
+	if next.Typing = checker.UpdateTyping(document.ConfigText, document.Typing); next.Typing.Equals(document.Typing) {
+		return document
+	}
+	if !next.IsProvisional() {
+		next.ConfigVersion++
+	}
+	return &next
 }
 
 // MergeRow returns the value of the row with Key with the node's newer parts, or nil unless its configuration is one.

@@ -34,12 +34,17 @@ type unreachableDatabase struct {
 	error
 }
 
-func (unreachableDatabase) IsTransient() bool                               { return true }
-func (d unreachableDatabase) CheckConfig(_, _ *config.Config, _ bool) error { return d }
+func (unreachableDatabase) IsTransient() bool { return true }
+
+func (d unreachableDatabase) CheckConfig(_, next *config.Config, _ bool) (config.Typing, error) {
+	return next.Typing, d
+}
+
+func (unreachableDatabase) UpdateTyping(_ string, recorded config.Typing) config.Typing { return recorded }
 
 func TestUnreachableDatabaseRefusesNoChange(t *testing.T) {
 	authority := NewAuthority(nil, unreachableDatabase{error: errors.New("timeout")})
-	require.ErrorIs(t, authority.checkDatabase(newVersionedDocument(1, 1, ""), newVersionedDocument(2, 1, ""), false), errRetryable)
+	require.ErrorIs(t, authority.checkDatabase(newVersionedDocument(1, 1, ""), newVersionedDocument(2, 1, ""), &Change{}), errRetryable)
 }
 
 func TestSoleSourceNodeFetchesSettingsFromOtherNodes(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
 	"github.com/betterfield/freshpath/internal/store/storage"
@@ -63,8 +64,8 @@ type Connector struct {
 	// tables is as of the Store's position.
 	tables     *watch.Value[map[string]*tableState]
 	failedRows failedRows
-	// viewProblems is catalog.Catalog.ViewProblems of the last inspection.
-	viewProblems *watch.Value[map[string]string]
+	// viewCheck is that of the last inspection whose records are committed.
+	viewCheck *watch.Value[*catalog.ViewCheck]
 	// loadDelayCauses describes, by token, what keeps this connector's load of a table from ending.
 	loadDelayCauses sync.Map
 	// invalidation is a reason for a new snapshot that the next session must record in the database.
@@ -94,7 +95,7 @@ func Open(env *environment.Environment, settings Settings, url string) (*Connect
 	c := &Connector{
 		env: env, name: env.Config.Load().Postgres.Name, settings: settings, hosts: hosts, fence: newFence(len(hosts)),
 		loadSilenceTimeout: defaultLoadSilenceTimeout, slotStallTimeout: initialSlotStallTimeout, dialGrace: defaultDialGrace,
-		streaming: watch.NewValue[*session](nil), tables: watch.NewValue(map[string]*tableState{}), viewProblems: watch.NewValue(map[string]string{}),
+		streaming: watch.NewValue[*session](nil), tables: watch.NewValue(map[string]*tableState{}), viewCheck: watch.NewValue(&catalog.ViewCheck{}),
 	}
 	directory := env.FileSystem.PathJoin(env.DataDirectory, "postgres-rows")
 	if c.Store, err = storage.Open(storage.Options{

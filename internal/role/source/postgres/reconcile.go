@@ -95,7 +95,7 @@ func (r *reconciler) reconcileRecords(ctx context.Context, reloadCauses map[stri
 		}
 		if err == nil {
 			r.agreed = next
-			r.reportViewProblems(next.catalog.ViewProblems)
+			r.reportViewCheck(&next.catalog.ViewCheck)
 			return nil
 		} else if !errors.Is(err, errRecordConflict) {
 			return err

@@ -74,19 +74,34 @@ func (c *Connector) HadEarlierCluster() (bool, error) {
 	return version != 0, err
 }
 
-// CheckConfig refuses a configuration under which a table would have a new problem, unless isForced.
-func (c *Connector) CheckConfig(previous, next *config.Config, isForced bool) error {
+// CheckConfig returns next.Typing with the present columns. Unless isForced, it refuses a configuration under which a
+// table or a view would have a new problem.
+func (c *Connector) CheckConfig(previous, next *config.Config, isForced bool) (typing config.Typing, _ error) {
 	if next.Postgres.Name != c.name {
-		return fmt.Errorf("postgres.name cannot change from %s; start a new cluster", c.name)
+		return typing, fmt.Errorf("postgres.name cannot change from %s; start a new cluster", c.name)
 	}
 	before, after, err := c.inspectConfigs(previous, next)
 	if isStatementError(err) {
-		return err
+		return typing, err
 	} else if err != nil {
 		c.env.Logger.Warn("the check of a configuration failed", "error", err)
-		return transientError{err}
+		return typing, transientError{err}
 	}
-	return catalog.JoinProblems(slices.DeleteFunc(after.Findings, func(finding catalog.Finding) bool { return isForced || slices.Contains(before.Findings, finding) }))
+	return after.Config.Typing, catalog.JoinProblems(slices.DeleteFunc(after.Findings, func(finding catalog.Finding) bool {
+		// The problem of a view names a file and a line, which differ even if the view does not.
+		return isForced || slices.Contains(before.Findings, finding) ||
+			finding.ConcernsView && before.Config.HasView(after.Config.FindTable([]byte(finding.Table)).View)
+	}))
+}
+
+// UpdateTyping returns recorded, with the columns of the last inspection if that was of the same configuration, and a
+// key or a view depends on a difference.
+func (c *Connector) UpdateTyping(configText string, recorded config.Typing) config.Typing {
+	check := c.viewCheck.Load()
+	if check.NeedsRecording && check.Config.Text == configText && check.Recorded.Equals(recorded) {
+		return check.Config.Typing
+	}
+	return recorded
 }
 
 func (c *Connector) inspectConfigs(previous, next *config.Config) (before, after *catalog.Catalog, err error) {

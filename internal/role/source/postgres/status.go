@@ -50,7 +50,7 @@ func (c *Connector) listTableStatuses() (statuses []tableStatus) {
 		}
 		statuses = append(statuses, status)
 	}
-	problems := c.viewProblems.Load()
+	problems := c.viewCheck.Load().ViewProblems
 	for _, view := range slices.Sorted(maps.Keys(problems)) {
 		// A base table can have had the same name under the previous configuration.
 		if table := tables[view]; table == nil || table.IsUnmapped {
@@ -60,13 +60,13 @@ func (c *Connector) listTableStatuses() (statuses []tableStatus) {
 	return statuses
 }
 
-func (c *Connector) reportViewProblems(problems map[string]string) {
-	for view, cause := range problems {
-		if c.viewProblems.Load()[view] != cause {
-			c.env.Logger.Error("a view cannot compute every row until its problem is repaired", "view", view, "cause", cause)
+func (c *Connector) reportViewCheck(check *catalog.ViewCheck) {
+	for view, cause := range check.ViewProblems {
+		if c.viewCheck.Load().ViewProblems[view] != cause {
+			c.env.Logger.Error("a view is refused until its problem is repaired", "view", view, "cause", cause)
 		}
 	}
-	c.viewProblems.Store(problems)
+	c.viewCheck.Store(check)
 }
 
 func (c *Connector) collectMetrics(output chan<- prometheus.Metric) {

@@ -41,9 +41,11 @@ type ViewCheck struct {
 	// Config is that configuration, compiled with those columns. A table that lacks a mapped column keeps the recorded
 	// ones.
 	Config *config.Config
+	// Recorded is the Typing of the inspected configuration.
+	Recorded config.Typing
 	// IsViewBlocked says, for the fingerprint of each inspected view, whether it has another one in Config.
 	IsViewBlocked map[string]bool
-	// NeedsRecording says that the settings must take Config.Tables, because a view or a key depends on a difference.
+	// NeedsRecording says that the settings must take Config.Typing, because a view or a key depends on a difference.
 	// A column that nothing reads by name is no such difference.
 	NeedsRecording bool
 	// ViewProblems holds the cause for each view that is refused in Config.
@@ -62,7 +64,8 @@ func (c *Catalog) checkViews(cfg *config.Config, relations []*relation) {
 			typing.Tables[mapping.GetName()] = table
 		}
 	}
-	c.Config, c.IsViewBlocked, c.ViewProblems = cfg.Recompile(typing), map[string]bool{}, map[string]string{}
+	c.Config, c.Recorded = cfg.Recompile(typing), cfg.Typing
+	c.IsViewBlocked, c.ViewProblems = map[string]bool{}, map[string]string{}
 	for i, table := range c.Config.Tables {
 		view, recorded := table.View, cfg.Tables[i].View
 		if view == nil {
