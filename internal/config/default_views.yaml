@@ -18,6 +18,7 @@ views:
 
   open_orders:
     from: order:{<store>}:<shopper>:<order>
+    members: {row: {optional status: any, optional sku: any, optional quantity: any}}
     where: row.status in ["placed", "picking", "delivering"]
     key: open_orders:{<store>}:<shopper>
     top: {limit: 100}
@@ -29,6 +30,7 @@ views:
 
   aisle_stock:
     from: stock:{<store>}:<sku>
+    members: {row: {optional quantity: any, optional aisle: any}}
     where: (row.quantity ?? 0) > 0
     key: aisle_stock:{<store>}:a<row.aisle>
     aggregate:
@@ -37,6 +39,7 @@ views:
 
   sku_sales:
     from: order:{<store>}:<shopper>:<order>
+    members: {row: {optional status: any, optional sku: any, optional quantity: any}}
     where: row.sku != nil && row.status != "cancelled"
     key: sku_sales:{<store>}:<row.sku>
     aggregate:

@@ -90,11 +90,8 @@ func computePower(operands ...any) (any, error) {
 	return convertToOperand(new(big.Rat).SetFrac(new(big.Int).Exp(base.Num(), count, nil), new(big.Int).Exp(base.Denom(), count, nil)))
 }
 
-func compareOperands(operands ...any) (order int, err error) {
+func compareNumbers(operands ...any) (order int, err error) {
 	if a, b, ok := assertPair[int](operands); ok {
-		return cmp.Compare(a, b), nil
-	}
-	if a, b, ok := assertPair[string](operands); ok {
 		return cmp.Compare(a, b), nil
 	}
 	a, b, err := convertPair(operands)
@@ -102,13 +99,6 @@ func compareOperands(operands ...any) (order int, err error) {
 		return 0, err
 	}
 	return a.Cmp(b), nil
-}
-
-func newComparison(accepts func(order int) bool) exactFunction {
-	return func(operands ...any) (any, error) {
-		order, err := compareOperands(operands...)
-		return accepts(order), err
-	}
 }
 
 func newUnary(apply func(*big.Rat) *big.Rat) exactFunction {
@@ -154,19 +144,6 @@ func roundOperand(operands ...any) (any, error) {
 		return nil, fmt.Errorf("cannot round to %.40s digits, expected 0 to %d", fmt.Sprint(operands[1]), fractionDigitCount)
 	}
 	return newUnary(func(x *big.Rat) *big.Rat { return roundRatio(x, digitCount) })(operands[0])
-}
-
-// newExtremum returns max for direction 1, and min for -1.
-func newExtremum(direction int, comparison *valueComparison) exactFunction {
-	return func(operands ...any) (any, error) {
-		return foldNumbers(nil, operands, func(pair ...any) (any, error) {
-			order, err := comparison.compareValues(pair[1], cmp.Or(pair[0], pair[1]))
-			if order == -direction {
-				return pair[0], err
-			}
-			return pair[1], err
-		})
-	}
 }
 
 // foldNumbers combines result with operand or, if that is an array, with its elements at any depth.

@@ -16,7 +16,8 @@ func (d *Definition) AppendInputKey(buffer, outputKey []byte, inputIndex int) (r
 	switch {
 	case !ok:
 	case inputIndex == 0:
-		result, ok = append(append(buffer, d.OutputMapping.fromPrefix...), suffix...), d.key.matchesSuffix(outputKey)
+		result = append(append(buffer, d.OutputMapping.fromPrefix...), suffix...)
+		ok = d.refusal != nil || d.from.matchesSuffix(result[len(buffer):])
 	case d.Joins[inputIndex-1].Mapping != nil:
 		result = append(append(buffer, d.Joins[inputIndex-1].Mapping.prefix...), suffix...)
 	default:
@@ -28,14 +29,14 @@ func (d *Definition) AppendInputKey(buffer, outputKey []byte, inputIndex int) (r
 	return result, true
 }
 
-func (d *Definition) renderJoinedKey(buffer, outputKey []byte, key *template) (result []byte, ok bool) {
+func (d *Definition) renderJoinedKey(buffer, outputKey []byte, key *keyTemplate) (result []byte, ok bool) {
 	e := d.AcquireEvaluator()
 	defer d.ReleaseEvaluator(e)
 	e.fromKey, _ = d.OutputMapping.AppendFromKey(e.fromKey[:0], outputKey)
-	if !e.MatchKey(e.fromKey) {
+	if d.refusal != nil || !e.MatchKey(e.fromKey) {
 		return buffer, false
 	}
-	result, err := key.render(buffer, e)
+	result, _, err := key.render(buffer, e)
 	return result, err == nil
 }
 
@@ -71,14 +72,31 @@ func (d *Definition) ConvertBaseValue(value []byte) []byte {
 	if d.CanBaseRowsFail && IsFailure(value) {
 		return StripKnownFields(value)
 	}
-	return ConvertToJSON(value)
+	converted := ConvertToJSON(value)
+	if d.CanBaseRowsFail && len(converted) == len(value) && value[0] == '"' {
+		return slices.Concat([]byte{quotedTextMarker}, value)
+	}
+	return converted
+}
+
+// quotedTextMarker precedes a stored value that is a JSON string, to tell the text "a" from the text a. Like white
+// space, it is skipped by parseValue.
+const quotedTextMarker = 1
+
+func trimQuotedTextMarker(row []byte) []byte { return bytes.TrimPrefix(row, []byte{quotedTextMarker}) }
+
+// readWholeText is the inverse of ConvertBaseValue.
+func readWholeText(row []byte) jsonValue {
+	if row[0] == '"' {
+		return parseValue(aliasString(row))
+	}
+	return newStringValue(aliasString(trimQuotedTextMarker(row)))
 }
 
 func (d *Definition) canConcatenate() bool {
 	return d.where == nil && !slices.ContainsFunc(d.Joins, func(join Join) bool { return join.Mapping == nil }) &&
 		!slices.ContainsFunc(d.columns, func(c column) bool {
-			variables := c.value.variables
-			return c.value.program != nil || len(variables) != 1 || variables[0].kind == referenceKeyPart || len(variables[0].path) > 0
+			return !c.value.copiesWholeRow() && (c.value.program != nil || c.value.variables[0].kind != referenceVersion)
 		})
 }
 
@@ -89,7 +107,7 @@ func (d *Definition) concatenateInputs(buffer []byte, inputs []Input) (result []
 	}
 	result = buffer
 	for i := range d.columns {
-		target := &d.columns[i].value.variables[0]
+		target := d.columns[i].value.variables[0]
 		result = append(result, d.columns[i].prefix...)
 		switch input := &inputs[target.index]; {
 		case target.kind == referenceVersion:

@@ -7,7 +7,6 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
-	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 // MaxRowBytes bounds an output value. It admits the card of any two 1 MiB inputs, even fully escaped.
@@ -42,6 +41,7 @@ type Aggregate struct {
 	// Prefix is the JSON text that precedes the field's value, such as `{"units":`.
 	Prefix   string
 	Function Function
+	name     string
 	argument *expression
 }
 
@@ -50,11 +50,7 @@ type Join struct {
 	Table string
 	// Mapping is set if the joined key and the `from` key determine each other.
 	Mapping *KeyMapping
-	key     *template
-	// convertsSpelling says that the key can spell a value otherwise than its placeholder does. See findRespelledRow.
-	convertsSpelling bool
-	// comparesEscapes says that a plain value is compared with text that a view has computed from encoded key parts.
-	comparesEscapes bool
+	key     *keyTemplate
 }
 
 // KeyMapping is a bijection between `from` keys and other keys that differ only in their prefix.
@@ -86,6 +82,8 @@ type Definition struct {
 	VersionedTables []string
 	// CanonicalText is equal for two definitions that differ only in YAML layout.
 	CanonicalText string
+	// TypeText changes with each type on which the rows depend.
+	TypeText string
 	// CanBaseRowsFail says that a value of a base table can be from lookup.EncodeRowFailure, as on a
 	// PostgreSQL source. On the embedded source the same bytes are ordinary data.
 	CanBaseRowsFail bool
@@ -95,16 +93,21 @@ type Definition struct {
 	// ReadsViews says that an input is a view.
 	ReadsViews bool
 
-	// fields holds the result of ListFields by table, with duplicates.
-	fields map[string][]string
-	// inputLayouts holds the layout of the `from` table, and then that of each join.
-	inputLayouts []keyformat.Layout
-	// references are those of expressions, without duplicates.
-	references  []reference
-	expressions []*expression
+	// rowNames holds the name of the `from` row, and then that of each join.
+	rowNames     []string
+	declarations map[string]declaration
+	// references are those of all expressions, without duplicates.
+	references []reference
+	// refusal is the argument of Refuse.
+	refusal error
+	// The rows depend on readBoundaries of the `from` key, and pass copiedBoundaries on to the views above.
+	readBoundaries, copiedBoundaries BoundarySet
+	// collation and rankCollation are nil unless the definition names an order of text.
+	collation, rankCollation *collation
 	// isConcatenation says that a row consists of whole inputs and their versions, and has no filter.
 	isConcatenation bool
-	from, key       *template
+	from            *keyPattern
+	key             *keyTemplate
 	where, rank     *expression
 	isDescending    bool
 	// columns holds one element without a prefix if the projection is a single expression.
@@ -113,8 +116,8 @@ type Definition struct {
 }
 
 type column struct {
-	prefix string
-	value  *expression
+	name, prefix string
+	value        *expression
 }
 
 // Input is one input row. Version is zero if the row is absent.
@@ -138,18 +141,27 @@ func (d *Definition) HasKnownInputKeys() bool {
 // PreservesHashTag reports whether a row of the input table that has a hash tag can affect only output
 // rows with that tag.
 func (d *Definition) PreservesHashTag(table string) bool {
-	source := d.key.describeTagSource(d.from)
-	for _, join := range d.Joins {
-		if join.Table == table && (join.key.describeTagSource(d.from) != source || join.canRespellTag()) {
-			return false
-		}
+	return d.key.hasHashTagOf(d.from) &&
+		!slices.ContainsFunc(d.Joins, func(join Join) bool { return join.Table == table && !join.key.hasHashTagOf(d.from) })
+}
+
+// getTable returns the table of the `from` row for rowIndex 0, and then those of the joins.
+func (d *Definition) getTable(rowIndex int) string {
+	if rowIndex == 0 {
+		return d.FromTable
 	}
-	return source != "" && source == d.from.describeTagSource(d.from)
+	return d.Joins[rowIndex-1].Table
 }
 
 // ListFields returns the top-level fields that expressions read by name from rows of table, in ascending order.
-func (d *Definition) ListFields(table string) []string {
-	return slices.Compact(slices.Sorted(slices.Values(d.fields[table])))
+func (d *Definition) ListFields(table string) (fields []string) {
+	for _, target := range d.references {
+		if target.field != "" && d.getTable(target.index) == table {
+			fields = append(fields, target.field)
+		}
+	}
+	slices.Sort(fields)
+	return slices.Compact(fields)
 }
 
 // AcquireEvaluator returns an Evaluator for the caller's exclusive use.

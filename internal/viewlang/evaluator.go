@@ -1,10 +1,12 @@
 package viewlang
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/bits"
 	"strconv"
 	"unsafe"
 
@@ -19,14 +21,15 @@ const ValueHashBytes = 16
 
 // Evaluator evaluates one Definition on one goroutine, and reuses its memory between rows.
 type Evaluator struct {
-	// KeepsKnownFields is for output that another view reads. See StripKnownFields.
-	KeepsKnownFields bool
+	Consumer Consumer
 	// AreRowsImmutable says that the memory of an input never changes, so evaluations can share its extracted fields.
 	AreRowsImmutable bool
 
 	definition *Definition
 	parts      []string
-	// boundaries holds the index and the end of each placeholder of the last key that contains the separator after it.
+	// partEnds holds the offset at which each part of the last rendered key ends. boundaries holds the index and the
+	// offset of those that keyLayout.splitKey does not find.
+	partEnds   []int
 	boundaries []byte
 	rows       []Input
 	// fields holds, by variable.fieldIndex, the field in the last two rows. An entry counts only in its generation.
@@ -54,7 +57,10 @@ func newEvaluator(definition *Definition) *Evaluator {
 
 // MatchKey reports whether key matches the `from` template.
 func (e *Evaluator) MatchKey(key []byte) (isMatch bool) {
-	e.parts, isMatch = e.definition.from.match(e.parts[:0], aliasString(key))
+	if e.definition.refusal != nil {
+		return string(keyspace.GetTable(key)) == e.definition.FromTable
+	}
+	e.parts, isMatch = e.definition.from.matchKey(e.parts[:0], aliasString(key))
 	e.machine.stepCount = 0
 	return isMatch
 }
@@ -62,12 +68,25 @@ func (e *Evaluator) MatchKey(key []byte) (isMatch bool) {
 // PredictOutputKey returns the output key of the last key that MatchKey accepted, if that does not
 // depend on any row. The result is valid until the next call of any method.
 func (e *Evaluator) PredictOutputKey() (outputKey []byte, isKnown bool) {
-	if !e.definition.key.usesOnlyKeyParts() {
+	if e.definition.refusal != nil || !e.definition.key.usesOnlyKeyParts() {
 		return nil, false
 	}
-	var err error
-	e.key, err = e.definition.key.render(e.key[:0], e)
+	err := e.renderOutputKey()
 	return e.key, err == nil
+}
+
+// renderOutputKey sets e.key and e.boundaries.
+func (e *Evaluator) renderOutputKey() error {
+	key, missed, err := e.definition.key.render(e.key[:0], e)
+	if e.key = key; missed&e.Consumer.requiredBoundaries == 0 && (missed != allBoundaries || !e.Consumer.splitsKeys) {
+		return err
+	}
+	// The known part of the key precedes the first value whose end is missed.
+	index, layout := bits.TrailingZeros64(uint64(missed)), e.definition.key.layout
+	if e.key = key[:len(layout.literals[0])]; index > 0 {
+		e.key = key[:e.partEnds[index-1]+len(layout.literals[index])]
+	}
+	return errAmbiguousPart
 }
 
 // Evaluate appends to buffer the Contribution of the row at key. Every value must be JSON or a failure.
@@ -75,6 +94,10 @@ func (e *Evaluator) PredictOutputKey() (outputKey []byte, isKnown bool) {
 func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(joinIndex int, key []byte) Input) ([]byte, *RowError) {
 	if !e.MatchKey(key) {
 		return buffer, nil
+	}
+	if d := e.definition; d.refusal != nil {
+		buffer = appendFailedContribution(buffer, ExtentPrefix, []byte(d.Name+":"), d.EncodeFailure(key, d.refusal))
+		return buffer, newRowError(ReasonExpression, d.refusal)
 	}
 	defer clear(e.rows)
 	if !e.AreRowsImmutable {
@@ -89,8 +112,7 @@ func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(j
 	// The output key gets the same steps as in PredictOutputKey.
 	extent := ExtentKey
 	e.machine.stepCount = 0
-	e.key, err = e.definition.key.render(e.key[:0], e)
-	switch {
+	switch err = e.renderOutputKey(); {
 	case err == nil:
 	case errors.Is(err, errNullKeyPart):
 		return buffer, newRowError(ReasonKey, err)
@@ -106,7 +128,7 @@ func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(j
 		rowError = newRowError(ReasonExpression, err)
 	}
 	failure := e.definition.EncodeFailure(key, rowError.Cause)
-	if e.KeepsKnownFields && e.definition.Kind == KindProjection {
+	if e.Consumer.isView && e.definition.Kind == KindProjection {
 		failure = e.appendKnownFields(failure, isSelected)
 	}
 	return appendFailedContribution(buffer, extent, e.key, failure), rowError
@@ -115,16 +137,11 @@ func (e *Evaluator) Evaluate(buffer, key []byte, row Input, findJoinedRow func(j
 // bindRows sets e.rows, and returns the first failure among them.
 func (e *Evaluator) bindRows(key []byte, row Input, findJoinedRow func(joinIndex int, key []byte) Input) (rowError *RowError) {
 	e.rows[0] = row
+	_, e.rows[0].Value = cutBoundaries(row.Value)
 	for i, join := range e.definition.Joins {
 		var err error
-		e.key, err = join.key.render(e.key[:0], e)
-		if err == nil {
-			if e.rows[1+i] = findJoinedRow(i, e.key); e.rows[1+i].Version == 0 && join.convertsSpelling {
-				e.rows[1+i], err = e.findRespelledRow(i, findJoinedRow)
-			}
-			if err == nil && join.comparesEscapes {
-				err = join.key.checkEscapes(e, e.rows[1+i].Version != 0)
-			}
+		if e.key, _, err = join.key.render(e.key[:0], e); err == nil {
+			e.rows[1+i] = e.selectJoinedRow(join.key, findJoinedRow(i, e.key))
 		}
 		switch {
 		case err == nil:
@@ -146,6 +163,16 @@ func (e *Evaluator) bindRows(key []byte, row Input, findJoinedRow func(joinIndex
 		}
 	}
 	return rowError
+}
+
+// selectJoinedRow returns an absent row if the key of row, which key has just rendered, holds other values.
+func (e *Evaluator) selectJoinedRow(key *keyTemplate, row Input) Input {
+	var boundaries []byte
+	boundaries, row.Value = cutBoundaries(row.Value)
+	if key.layout.isAmbiguous && !bytes.Equal(boundaries, e.boundaries) && !IsFailure(row.Value) {
+		return Input{}
+	}
+	return row
 }
 
 func (e *Evaluator) evaluateFilter() (bool, error) {
@@ -186,7 +213,8 @@ func (e *Evaluator) evaluateProjection() error {
 		if err != nil {
 			return err
 		}
-		if err = e.appendResultRank(d.rank, value, d.isDescending); err != nil {
+		order := rankOrder{valueType: d.rank.valueType, collation: d.rankCollation, isDescending: d.isDescending}
+		if e.rank, err = e.ranker.appendRank(e.rank, value, order); err != nil {
 			return err
 		}
 	}
@@ -203,19 +231,26 @@ func (e *Evaluator) evaluateProjection() error {
 	if d.columns[0].prefix != "" {
 		e.value = append(e.value, '}')
 	}
+	hasBoundaries := len(e.boundaries) > 0 && e.Consumer.isView && d.Kind == KindProjection
 	if d.Kind == KindProjection && d.OutputMapping == nil {
 		e.text = appendCanonicalJSON(e.text[:0], parseValue(aliasString(e.value)), maxCanonicalDepth)
+		if hasBoundaries {
+			e.text = append(e.text, e.boundaries...)
+		}
 		hash := sha256.Sum256(e.text)
 		e.rank = append(e.rank, hash[:ValueHashBytes]...)
+	}
+	if hasBoundaries {
+		e.value = AttachBoundaries(e.value, e.boundaries)
 	}
 	return nil
 }
 
 // appendColumn appends the JSON text of column. A whole row is copied byte for byte.
 func (e *Evaluator) appendColumn(buffer []byte, column *expression) ([]byte, error) {
-	if column.program == nil {
-		if v := &column.variables[0]; v.kind == referenceRow && len(v.path) == 0 && e.rows[v.index].Version != 0 && !IsFailure(e.rows[v.index].Value) {
-			return append(buffer, e.rows[v.index].Value...), nil
+	if column.copiesWholeRow() {
+		if row := &e.rows[column.variables[0].index]; row.Version != 0 && !IsFailure(row.Value) {
+			return append(buffer, trimQuotedTextMarker(row.Value)...), nil
 		}
 	}
 	value, err := e.evaluateExpression(column)
@@ -240,22 +275,18 @@ func (e *Evaluator) evaluateAggregate(aggregate *Aggregate) error {
 		e.rank = e.number.AppendBinary(e.rank)
 		return err
 	}
-	if err = e.appendResultRank(aggregate.argument, value, aggregate.Function == FunctionMax); err != nil {
-		return err
+	order := rankOrder{valueType: aggregate.argument.valueType, collation: e.definition.collation}
+	order.isDescending = aggregate.Function == FunctionMax
+	if e.rank, err = e.ranker.appendRank(e.rank, value, order); err == nil {
+		e.value = appendCanonicalJSON(e.value, value, 0)
 	}
-	if value.kind == gjson.Number {
-		e.value, err = appendNumber(e.value, value.text)
-		return err
-	}
-	text, err := value.decodeString()
-	e.value = appendJSONString(e.value, text)
 	return err
 }
 
 // evaluateExpression returns a value that is valid until its next call.
 func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) {
 	if compiled.program == nil {
-		return e.resolveReference(&compiled.variables[0])
+		return e.resolveReference(compiled.variables[0])
 	}
 	result, err := e.machine.runExpression(compiled)
 	if err != nil {
@@ -280,14 +311,6 @@ func (e *Evaluator) evaluateExpression(compiled *expression) (jsonValue, error) 
 }
 
 func (e *Evaluator) resolveReference(target *variable) (jsonValue, error) {
-	value, err := e.readReference(target)
-	if err != nil || !target.encoding.HasEscapes() {
-		return value, err
-	}
-	return removeEscapes(value, target.encoding)
-}
-
-func (e *Evaluator) readReference(target *variable) (jsonValue, error) {
 	if target.kind == referenceKeyPart {
 		return newStringValue(e.parts[target.index]), nil
 	}
@@ -298,6 +321,8 @@ func (e *Evaluator) readReference(target *variable) (jsonValue, error) {
 		return e.formatInteger(int64(row.Version)), nil
 	case row.Version == 0:
 		return jsonValue{}, nil
+	case target.valueType.isWholeText:
+		return readWholeText(row.Value), nil
 	default:
 		return e.readField(target, row.Value)
 	}
@@ -310,7 +335,7 @@ func (e *Evaluator) readField(target *variable, row []byte) (jsonValue, error) {
 			return recent[i].value, nil
 		}
 	}
-	value, err := extractField(aliasString(row), target.path...)
+	value, err := target.extractValue(aliasString(row))
 	if err != nil {
 		return value, err
 	}

@@ -119,10 +119,7 @@ func mayBeAbsent(row []byte) bool {
 
 // checkColumn fails if row is of one of the ColumnTables, and lacks the field of target.
 func (d *Definition) checkColumn(target *reference, row []byte) error {
-	table := d.FromTable
-	if target.index > 0 {
-		table = d.Joins[target.index-1].Table
-	}
+	table := d.getTable(target.index)
 	if !slices.Contains(d.ColumnTables, table) || hasField(aliasString(row), target.field) {
 		return nil
 	}

@@ -17,6 +17,10 @@ type function struct {
 	call exactFunction
 	// countSteps replaces the default cost, which is a visit of all operands and of the result.
 	countSteps func(operands []any) int
+	// extraStepFactor adds that many visits of the operands to the default cost.
+	extraStepFactor int
+	// isSearch says that the function compares text by its bytes.
+	isSearch bool
 }
 
 func newFunction(result typeSet, call exactFunction, parameters ...typeSet) *function {
@@ -30,6 +34,11 @@ func (f *function) makeLastOptional() *function {
 
 func (f *function) makeVariadic() *function {
 	f.isVariadic = true
+	return f
+}
+
+func (f *function) makeSearch() *function {
+	f.isSearch = true
 	return f
 }
 
@@ -58,6 +67,7 @@ var (
 	arrayLiteral  = newFunction(typeArray, func(operands ...any) (any, error) { return append([]any{}, operands...), nil }, typeAny).makeShallow(0)
 	objectLiteral = newFunction(typeObject, buildObject, typeAny).makeShallow(objectStepCount)
 	addition      = newFunction(typeNumber, addNumbers, typeNumber)
+	concatenation = newFunction(typeString, addOperands, typeString)
 	negation      = newFunction(typeBoolean, func(operands ...any) (any, error) { return operands[0] == false, nil }, typeBoolean)
 )
 
@@ -76,22 +86,22 @@ var binaryOperators = map[string]*function{
 	"%":  newFunction(typeNumber, newDivision(computeRemainder), typeNumber),
 	"**": newFunction(typeNumber, computePower, typeNumber),
 	"^":  newFunction(typeNumber, computePower, typeNumber),
-	"<":  newFunction(typeBoolean, newComparison(func(order int) bool { return order < 0 }), typeOrdered),
-	"<=": newFunction(typeBoolean, newComparison(func(order int) bool { return order <= 0 }), typeOrdered),
-	">":  newFunction(typeBoolean, newComparison(func(order int) bool { return order > 0 }), typeOrdered),
-	">=": newFunction(typeBoolean, newComparison(func(order int) bool { return order >= 0 }), typeOrdered),
 	"==": newFunction(typeBoolean, func(operands ...any) (any, error) { return areEqual(operands[0], operands[1]), nil }, typeAny),
 	"!=": newFunction(typeBoolean, func(operands ...any) (any, error) { return !areEqual(operands[0], operands[1]), nil }, typeAny),
 	"in": newFunction(typeBoolean, checkMembership, typeAny, typeArray|typeObject|typeNull),
 	"..": newFunction(typeArray, buildRange, typeNumber),
 
-	"contains":   newTextTest(strings.Contains),
-	"startsWith": newTextTest(strings.HasPrefix),
-	"endsWith":   newTextTest(strings.HasSuffix),
+	"contains":   newTextTest(strings.Contains).makeSearch(),
+	"startsWith": newTextTest(strings.HasPrefix).makeSearch(),
+	"endsWith":   newTextTest(strings.HasSuffix).makeSearch(),
 }
 
-// extremumDirections holds the argument of newExtremum for the functions whose call compileFunction creates.
-var extremumDirections = map[string]int{"min": -1, "max": 1}
+var orderingOperators = map[string]func(order int) bool{
+	"<":  func(order int) bool { return order < 0 },
+	"<=": func(order int) bool { return order <= 0 },
+	">":  func(order int) bool { return order > 0 },
+	">=": func(order int) bool { return order >= 0 },
+}
 
 // functions and loops are deterministic, and their output is not much larger than their input. That
 // excludes now, date, keys, values, repeat, replace and reduce, among others.
@@ -111,13 +121,13 @@ var functions = map[string]*function{
 	"last":   newFunction(typeAny, func(operands ...any) (any, error) { return findEnd(operands[0], "-1"), nil }, typeAny).makeShallow(0),
 	"len":    newFunction(typeNumber, func(operands ...any) (any, error) { return computeLength(operands[0]), nil }, typeString|typeArray|typeObject).makeShallow(0),
 
-	"hasPrefix":   newTextFunction(typeBoolean, strings.HasPrefix),
-	"hasSuffix":   newTextFunction(typeBoolean, strings.HasSuffix),
-	"indexOf":     newIndexFunction(strings.Index),
-	"lastIndexOf": newIndexFunction(strings.LastIndex),
+	"hasPrefix":   newTextFunction(typeBoolean, strings.HasPrefix).makeSearch(),
+	"hasSuffix":   newTextFunction(typeBoolean, strings.HasSuffix).makeSearch(),
+	"indexOf":     newIndexFunction(strings.Index).makeSearch(),
+	"lastIndexOf": newIndexFunction(strings.LastIndex).makeSearch(),
 	"lower":       newCaseFunction(strings.ToLower),
 	"upper":       newCaseFunction(strings.ToUpper),
-	"split":       newFunction(typeArray, splitText, typeString, typeString, typeNumber).makeLastOptional(),
+	"split":       newFunction(typeArray, splitText, typeString, typeString, typeNumber).makeLastOptional().makeSearch(),
 	"trim":        newTrimFunction(),
 	"trimPrefix":  newTextFunction(typeString, strings.TrimPrefix).makeLastOptional(),
 	"trimSuffix":  newTextFunction(typeString, strings.TrimSuffix).makeLastOptional(),

@@ -110,6 +110,8 @@ func parseValue(text string) jsonValue {
 	return jsonValue{text: result.Raw, kind: result.Type}
 }
 
+func (v jsonValue) isNull() bool { return v.kind == gjson.Null }
+
 // decodeString requires a string. It fails where the library would replace an escape by U+FFFD.
 func (v jsonValue) decodeString() (string, error) {
 	switch {

@@ -70,14 +70,32 @@ func sumValues(m *machine, _, values []any) (any, error) {
 }
 
 func (c *compiler) compileLoop(n *ast.BuiltinNode, l *loop) *program {
-	arguments := n.Arguments
-	if n.Name == "sum" && len(arguments) == 1 {
+	arrayNode := n.Arguments[0]
+	if n.Name == "sum" && len(n.Arguments) == 1 && c.compileNode(arrayNode).valueType.kind != kindArray {
 		// It takes a single number too.
-		arguments = []ast.Node{&ast.ArrayNode{Nodes: arguments}}
+		return newCall(n, arrayLiteral, c.compileOperand(n, arrayNode, l.predicate)).runLoop(n, l, elementProgram)
 	}
-	array, predicate := c.compileOperand(n, arguments[0], typeArray), c.compilePredicate(n, arguments[1:], l.predicate)
-	return &program{types: l.result, run: func(m *machine) (any, error) {
-		operand, err := array.run(m)
+	array, element := c.convertOperand(n, arrayNode, typeArray), uncheckedType
+	if array.valueType.getJSONTypes()&typeArray != 0 {
+		array, element = c.compileCollection(n, arrayNode)
+	}
+	predicate := c.compilePredicate(n, element, l.predicate)
+	compiled := array.checkTypes(n, typeArray).runLoop(n, l, predicate)
+	switch n.Name {
+	case "find":
+		compiled.valueType = element
+	case "filter":
+		compiled.valueType = newArrayType(element)
+	case "map":
+		compiled.valueType = newArrayType(predicate.valueType.getCopiedType())
+	}
+	return compiled
+}
+
+// runLoop returns a program that applies l to the array that p gives.
+func (p *program) runLoop(n ast.Node, l *loop, predicate *program) *program {
+	return &program{valueType: getResultType(l.result), types: l.result, run: func(m *machine) (any, error) {
+		operand, err := p.run(m)
 		if err != nil {
 			return nil, err
 		}
@@ -100,25 +118,28 @@ func (c *compiler) compileLoop(n *ast.BuiltinNode, l *loop) *program {
 	}}
 }
 
-// compilePredicate compiles the only element of arguments, or `#` if there is none.
-func (c *compiler) compilePredicate(n *ast.BuiltinNode, arguments []ast.Node, accepted typeSet) *program {
-	if len(arguments) == 0 {
+// compilePredicate compiles the second argument of n, or `#` if there is none.
+func (c *compiler) compilePredicate(n *ast.BuiltinNode, element *valueType, accepted typeSet) *program {
+	defer func(outer *valueType) { c.elementType = outer }(c.elementType)
+	if c.elementType = element; len(n.Arguments) == 1 {
 		return c.compileOperand(n, &ast.PointerNode{}, accepted)
 	}
 	if c.isInPredicate {
 		return c.fail("predicates cannot be nested")
 	}
-	c.isInPredicate, c.loopArray = true, n.Arguments[0]
+	c.isInPredicate = true
 	defer func() { c.isInPredicate = false }()
-	return c.compileOperand(n, arguments[0].(*ast.PredicateNode).Node, accepted)
+	return c.compileOperand(n, n.Arguments[1].(*ast.PredicateNode).Node, accepted)
 }
+
+var elementProgram = &program{types: typeAny, run: func(m *machine) (any, error) { return m.element, nil }}
 
 func (c *compiler) compilePointer(n *ast.PointerNode) *program {
 	switch n.Name {
 	case "":
-		return &program{types: typeAny, run: func(m *machine) (any, error) { return m.element, nil }}
+		return elementProgram.cloneWithType(c.elementType)
 	case "index":
-		return &program{types: typeNumber, run: func(m *machine) (any, error) { return m.elementIndex, nil }}
+		return &program{valueType: numberType, types: typeNumber, run: func(m *machine) (any, error) { return m.elementIndex, nil }}
 	default:
 		return c.compileMistake(n, "unknown name #%.80s; expected # or #index", n.Name)
 	}

@@ -3,8 +3,6 @@ package viewlang
 import (
 	"fmt"
 	"slices"
-
-	"github.com/expr-lang/expr/ast"
 )
 
 const (
@@ -23,19 +21,12 @@ const (
 
 var errStepCount = fmt.Errorf("the evaluation exceeds the limit of %d steps", maxStepCount)
 
-// program is a compiled node of an expression.
-type program struct {
-	// types holds each type that the value can have.
-	types typeSet
-	run   func(m *machine) (any, error)
-}
-
 // machine holds the state of the programs of one Evaluator.
 type machine struct {
 	evaluator *Evaluator
 	stepCount int
 	// variables are those of the running expression. values holds the ones that it has decoded.
-	variables []variable
+	variables []*variable
 	values    []decodedVariable
 	// stack holds the operands of the calls in progress.
 	stack []any
@@ -67,7 +58,7 @@ func (m *machine) loadVariable(index int) (any, error) {
 	if m.values[index].isDecoded {
 		return m.values[index].value, nil
 	}
-	target := &m.variables[index]
+	target := m.variables[index]
 	if target.kind == referenceRow {
 		m.stepCount += len(m.evaluator.rows[target.index].Value) / scannedBytesPerStep
 	}
@@ -132,59 +123,18 @@ func (m *machine) callFunction(callee *function, operands ...any) (any, error) {
 		}
 		return callee.call(operands...)
 	}
+	start := m.stepCount
 	for _, operand := range operands {
 		if err := m.chargeValue(operand); err != nil {
 			return nil, err
 		}
+	}
+	if err := m.chargeSteps(callee.extraStepFactor * (m.stepCount - start)); err != nil {
+		return nil, err
 	}
 	result, err := callee.call(operands...)
 	if err != nil {
 		return nil, err
 	}
 	return result, m.chargeCreation(result)
-}
-
-func newConstant(value any) *program {
-	return &program{types: getType(value), run: func(*machine) (any, error) { return value, nil }}
-}
-
-func newCall(node ast.Node, callee *function, operands ...*program) *program {
-	return &program{types: callee.result, run: func(m *machine) (any, error) {
-		start := len(m.stack)
-		for _, operand := range operands {
-			value, err := operand.run(m)
-			if err != nil {
-				return nil, err
-			}
-			m.stack = append(m.stack, value)
-		}
-		result, err := m.callFunction(callee, m.stack[start:]...)
-		m.stack = m.stack[:start]
-		return result, locateError(err, node)
-	}}
-}
-
-// newShortCircuit returns the value of left if isResult accepts it, and otherwise that of right.
-func newShortCircuit(left, right *program, isResult func(value any) bool) *program {
-	return &program{types: left.types | right.types, run: func(m *machine) (any, error) {
-		m.stepCount++
-		if value, err := left.run(m); err != nil || isResult(value) {
-			return value, err
-		}
-		return right.run(m)
-	}}
-}
-
-func newConditional(condition, ifTrue, ifFalse *program) *program {
-	return &program{types: ifTrue.types | ifFalse.types, run: func(m *machine) (any, error) {
-		m.stepCount++
-		switch value, err := condition.run(m); {
-		case err != nil:
-			return nil, err
-		case value == true:
-			return ifTrue.run(m)
-		default:
-			return ifFalse.run(m)
-		}
-	}}
 }

@@ -77,6 +77,36 @@ func appendNumber(buffer []byte, text string) ([]byte, error) {
 	return append(buffer, text...), nil
 }
 
+// isShortestNumber reports whether text is a result of appendNumber.
+func isShortestNumber(text string) bool {
+	integer, fraction, hasFraction := strings.Cut(strings.TrimPrefix(text, "-"), ".")
+	return areDigits(integer) && (integer[0] != '0' || len(integer) == 1) && text != "-0" &&
+		(!hasFraction || areDigits(fraction) && !strings.HasSuffix(fraction, "0"))
+}
+
+func areDigits(text string) bool {
+	for i := range len(text) {
+		if text[i]-'0' > 9 {
+			return false
+		}
+	}
+	return text != ""
+}
+
+// getNonFiniteOrder returns the position, relative to zero for all finite numbers, of a SQL number that is a string.
+func getNonFiniteOrder(text string) int {
+	switch text {
+	case "-Infinity":
+		return -1
+	case "Infinity":
+		return 1
+	case "NaN":
+		return 2
+	default:
+		return 0
+	}
+}
+
 // parseOperand returns the int or the exactNumber that text denotes.
 func parseOperand(text string) (any, error) {
 	if !strings.Contains(text, ".") {

@@ -1,9 +1,10 @@
 package viewlang
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/expr-lang/expr/ast"
@@ -24,26 +25,33 @@ const (
 
 var aggregateCall = regexp.MustCompile(`(?is)^(count|sum|min|max)\s*\((.*)\)$`)
 
+var plainName = regexp.MustCompile(`^\w+$`)
+
 // definitionParser builds one Definition, and reports each mistake at its field.
 type definitionParser struct {
 	definition *Definition
 	scope      map[string]reference
-	// tables holds the table of each row: `from`, then the joins.
-	tables    []string
-	canonical strings.Builder
+	canonical  strings.Builder
 }
 
-// Parse compiles the view called field.Name. It reports mistakes with Field.Fail, and the result
-// must not be used if there is one.
+// Parse reads the view called field.Name, which then needs Compile. It reports errors that do not depend on types
+// with Field.Fail, and the result must not be used if there is one.
 func Parse(field yamlfile.Field) *Definition {
-	p := &definitionParser{definition: &Definition{Name: field.Name, fields: map[string][]string{}}, scope: map[string]reference{}}
-	fields := field.Require().GetMapping("from", "join", "where", "key", "select", "aggregate", "top")
+	p := &definitionParser{definition: &Definition{Name: field.Name, declarations: map[string]declaration{}}, scope: map[string]reference{}}
+	fields := field.Require().GetMapping("from", "join", "where", "key", "select", "aggregate", "top", "members", "collate")
 	if !field.IsSet() || !p.parseFrom(fields["from"]) {
 		return p.definition
 	}
 	for _, join := range listEntries(fields["join"], maxJoinCount) {
 		p.parseJoin(join)
 	}
+	members := fields["members"].GetMapping(p.definition.rowNames...)
+	for _, name := range p.definition.rowNames {
+		if members[name].Node != nil {
+			p.definition.declarations[name] = p.parseDeclaration(members[name], 0)
+		}
+	}
+	p.definition.collation = p.parseCollation(fields["collate"])
 	if fields["where"].IsSet() {
 		p.definition.where = p.parseExpression(fields["where"])
 	}
@@ -57,9 +65,24 @@ func Parse(field yamlfile.Field) *Definition {
 		p.parseAggregates(fields["aggregate"])
 	}
 	p.parseKey(fields["key"])
-	p.definition.isConcatenation = p.definition.canConcatenate()
 	p.definition.CanonicalText = p.canonical.String()
+	names := &checker{definition: p.definition}
+	names.checkDefinition(nil)
+	for _, mistake := range names.syntaxErrors {
+		mistake.Field.Fail("%w", mistake.Err)
+	}
 	return p.definition
+}
+
+func (p *definitionParser) parseCollation(field yamlfile.Field) *collation {
+	if !field.IsSet() {
+		return nil
+	}
+	order, err := parseCollation(p.readText(field))
+	if err != nil {
+		field.Fail("%w", err)
+	}
+	return order
 }
 
 func listEntries(field yamlfile.Field, maxCount int) []yamlfile.Field {
@@ -96,22 +119,30 @@ func isIdentifier(node ast.Node, name string) bool {
 	return ok && identifier.Value == name && !strings.HasPrefix(name, "$")
 }
 
-func (p *definitionParser) declareRow(field yamlfile.Field, name, table string) {
-	p.declareName(field, name, reference{kind: referenceRow, index: len(p.tables)})
-	p.declareName(field, name+versionSuffix, reference{kind: referenceVersion, index: len(p.tables)})
-	p.tables = append(p.tables, table)
+func (p *definitionParser) declareRow(field yamlfile.Field, name string) {
+	p.declareName(field, name, reference{kind: referenceRow, index: len(p.definition.rowNames)})
+	p.declareName(field, name+versionSuffix, reference{kind: referenceVersion, index: len(p.definition.rowNames)})
+	p.definition.rowNames = append(p.definition.rowNames, name)
+}
+
+// readTemplate returns nil after an error.
+func (p *definitionParser) readTemplate(field yamlfile.Field) *template {
+	parsed, err := parseTemplate(p.readText(field))
+	if err == nil {
+		parsed.field = field
+	} else if field.IsSet() {
+		field.Fail("%w", err)
+	}
+	return parsed
 }
 
 func (p *definitionParser) parseFrom(field yamlfile.Field) (isValid bool) {
-	from, err := parseTemplate(p.readText(field))
-	if err != nil {
-		if field.IsSet() {
-			field.Fail("%w", err)
-		}
+	from := p.readTemplate(field)
+	if from == nil {
 		return false
 	}
-	p.definition.from, p.definition.FromTable = from, from.getTable()
-	p.declareRow(field, fromRowName, from.getTable())
+	p.definition.from, p.definition.FromTable = &keyPattern{template: from}, from.getTable()
+	p.declareRow(field, fromRowName)
 	for i, name := range from.placeholders {
 		if i > 0 && from.literals[i] == "" {
 			field.Fail("<%s> and <%s> need a separator between them", from.placeholders[i-1], name)
@@ -121,17 +152,14 @@ func (p *definitionParser) parseFrom(field yamlfile.Field) (isValid bool) {
 	return true
 }
 
-// parseKeyTemplate returns a template whose placeholders are expressions, or nil.
-func (p *definitionParser) parseKeyTemplate(field yamlfile.Field) *template {
-	key, err := parseTemplate(p.readText(field))
-	if err != nil {
-		if field.IsSet() {
-			field.Fail("%w", err)
-		}
+// parseKeyTemplate returns nil after an error.
+func (p *definitionParser) parseKeyTemplate(field yamlfile.Field) *keyTemplate {
+	key := &keyTemplate{template: p.readTemplate(field)}
+	if key.template == nil {
 		return nil
 	}
 	for _, placeholder := range key.placeholders {
-		key.expressions = append(key.expressions, p.compileSource(field, placeholder))
+		key.expressions = append(key.expressions, p.newExpression(field, placeholder))
 	}
 	return key
 }
@@ -139,28 +167,25 @@ func (p *definitionParser) parseKeyTemplate(field yamlfile.Field) *template {
 func (p *definitionParser) parseJoin(field yamlfile.Field) {
 	p.canonical.WriteString("join;")
 	if key := p.parseKeyTemplate(field); key != nil {
-		p.definition.Joins = append(p.definition.Joins, Join{Table: key.getTable(), Mapping: key.findMapping(p.definition.from), key: key})
-		p.declareRow(field, field.Name, key.getTable())
+		p.definition.Joins = append(p.definition.Joins, Join{Table: key.getTable(), key: key})
+		p.declareRow(field, field.Name)
 	}
 }
 
 func (p *definitionParser) parseKey(field yamlfile.Field) {
 	d := p.definition
 	if d.key = p.parseKeyTemplate(field); d.key == nil {
-		return
-	}
-	if d.key.getTable() != d.Name {
+		// The other expressions are still checked.
+		d.key = &keyTemplate{template: &template{literals: []string{""}}}
+	} else if d.key.getTable() != d.Name {
 		field.Fail("the key must start with the view's name and a colon: expected %s:, found %.80s:", d.Name, d.key.getTable())
-	}
-	if d.Kind == KindProjection {
-		d.OutputMapping = d.key.findMapping(d.from)
 	}
 }
 
 func (p *definitionParser) parseExpression(field yamlfile.Field) *expression {
 	source := p.readText(field)
 	if !field.IsSet() || field.Node.Kind != yaml.ScalarNode {
-		return &expression{}
+		return &expression{tree: &ast.NilNode{}}
 	}
 	if field.HasNonSpecificTag() {
 		field.FailUnlessStored(tagAdvice)
@@ -170,32 +195,16 @@ func (p *definitionParser) parseExpression(field yamlfile.Field) *expression {
 			p.canonical.WriteString("negated;")
 		}
 	}
-	return p.compileSource(field, source)
+	return p.newExpression(field, source)
 }
 
-func (p *definitionParser) compileSource(field yamlfile.Field, source string) *expression {
-	compiled, err := compileExpression(source, p.scope)
+func (p *definitionParser) newExpression(field yamlfile.Field, source string) *expression {
+	tree, err := parseSource(source)
 	if err != nil {
 		field.Fail("%w", err)
-		return &expression{}
+		tree = &ast.NilNode{}
 	}
-	if compiled.typeError != nil {
-		field.FailUnlessStored("%w", compiled.typeError)
-	}
-	p.definition.expressions = append(p.definition.expressions, compiled)
-	for i, v := range compiled.variables {
-		if !slices.ContainsFunc(p.definition.references, v.equals) {
-			p.definition.references = append(p.definition.references, v.reference)
-		}
-		compiled.variables[i].fieldIndex = slices.IndexFunc(p.definition.references, v.equals)
-		if v.field != "" {
-			p.definition.fields[p.tables[v.index]] = append(p.definition.fields[p.tables[v.index]], v.field)
-		}
-		if v.kind == referenceVersion && !slices.Contains(p.definition.VersionedTables, p.tables[v.index]) {
-			p.definition.VersionedTables = append(p.definition.VersionedTables, p.tables[v.index])
-		}
-	}
-	return compiled
+	return &expression{field: field, source: source, tree: tree, scope: maps.Clone(p.scope)}
 }
 
 // listColumns returns the entries of a mapping that must not be empty.
@@ -218,13 +227,13 @@ func (p *definitionParser) parseSelect(field yamlfile.Field) {
 	d := p.definition
 	switch {
 	case !field.IsSet():
-		d.columns = []column{{value: p.compileSource(field, fromRowName)}}
+		d.columns = []column{{value: p.newExpression(field, fromRowName)}}
 	case field.Node.Kind == yaml.ScalarNode:
 		d.columns = []column{{value: p.parseExpression(field)}}
 	default:
 		p.canonical.WriteString("columns;")
 		for i, entry := range listColumns(field) {
-			d.columns = append(d.columns, column{prefix: formatPrefix(i, entry.Name), value: p.parseExpression(entry)})
+			d.columns = append(d.columns, column{name: entry.Name, prefix: formatPrefix(i, entry.Name), value: p.parseExpression(entry)})
 		}
 	}
 }
@@ -235,14 +244,19 @@ func (p *definitionParser) parseTop(field yamlfile.Field) {
 		d.Limit = 1
 		return
 	}
-	fields := field.GetMapping("limit", "by", "order")
+	fields := field.GetMapping("limit", "by", "order", "collate")
 	d.Kind, d.Limit = KindTop, fields["limit"].Require().ParseInt(1, 1, maxTopLimit)
 	d.isDescending = strings.HasPrefix(yamlfile.ParseChoice(fields["order"], "descending", "descending", "ascending", "desc", "asc"), "desc")
 	fmt.Fprintf(&p.canonical, "top %d %t;", d.Limit, d.isDescending)
 	if fields["by"].IsSet() {
 		d.rank = p.parseExpression(fields["by"])
-	} else if fields["order"].IsSet() {
-		fields["order"].Fail("needs `by`; without it, rows are in ascending order of their input keys")
+		d.rankCollation = cmp.Or(p.parseCollation(fields["collate"]), d.collation)
+		return
+	}
+	for _, name := range []string{"order", "collate"} {
+		if fields[name].IsSet() {
+			fields[name].Fail("needs `by`; without it, rows are in ascending order of their input keys")
+		}
 	}
 }
 
@@ -256,10 +270,10 @@ func (p *definitionParser) parseAggregates(field yamlfile.Field) {
 			entry.Fail("expected count(), sum(EXPRESSION), min(EXPRESSION) or max(EXPRESSION), found %.80q", text)
 			continue
 		}
-		aggregate := Aggregate{Prefix: formatPrefix(i, entry.Name), Function: Function(strings.ToLower(call[1]))}
+		aggregate := Aggregate{name: entry.Name, Prefix: formatPrefix(i, entry.Name), Function: Function(strings.ToLower(call[1]))}
 		argument := strings.TrimSpace(call[2])
 		if aggregate.Function != FunctionCount {
-			aggregate.argument = p.compileSource(entry, argument)
+			aggregate.argument = p.newExpression(entry, argument)
 		} else if argument != "" && argument != "*" {
 			entry.Fail("count() takes no argument; use where, or sum(CONDITION ? 1 : 0)")
 		}

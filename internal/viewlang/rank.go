@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/big"
 	"strconv"
-	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -12,61 +11,51 @@ import (
 // infinityTag is above the first byte of any integer. It ends a number, and starts a string.
 const infinityTag = 0xFF
 
-// The ranks of the string -Infinity.
-var (
-	ascendingNegativeInfinity, _  = new(ranker).appendRank(nil, newStringValue("-Infinity"), false)
-	descendingNegativeInfinity, _ = new(ranker).appendRank(nil, newStringValue("-Infinity"), true)
-)
-
-// RankOrder describes the ranks of one term. Its slices must not be modified.
-type RankOrder struct {
-	IsDescending bool
-	// NegativeInfinity is the rank of the string -Infinity.
-	NegativeInfinity []byte
-}
-
-// GetRankOrder returns that of the term at termNumber, which is a min, a max or the term of a KindTop.
-func (d *Definition) GetRankOrder(termNumber int) RankOrder {
-	if d.isDescending || d.Kind == KindAggregate && d.Aggregates[termNumber].Function == FunctionMax {
-		return RankOrder{IsDescending: true, NegativeInfinity: descendingNegativeInfinity}
-	}
-	return RankOrder{NegativeInfinity: ascendingNegativeInfinity}
-}
-
-// GetNumberRange returns the bounds, both inclusive, of the first byte of the rank of a number.
-func (o RankOrder) GetNumberRange() (low, high byte) {
-	if o.IsDescending {
-		return 1, infinityTag
-	}
-	return 0, infinityTag - 1
+// rankOrder is an order of the values of one type.
+type rankOrder struct {
+	valueType    *valueType
+	collation    *collation
+	isDescending bool
 }
 
 // ranker holds the scratch memory of appendRank.
 type ranker struct{ numerator, denominator, quotient, remainder big.Int }
 
-// appendRank appends a prefix-free encoding of a number or a string whose byte order is the order
-// of the values, or its reverse if isDescending. Numbers sort before strings.
-func (r *ranker) appendRank(buffer []byte, value jsonValue, isDescending bool) ([]byte, error) {
-	start := len(buffer)
-	switch value.kind {
-	case gjson.Number:
-		if err := value.decodeFraction(&r.numerator, &r.denominator); err != nil {
-			return buffer, err
+// appendRank appends a prefix-free encoding of value whose byte order is order. Among JSON values of any type,
+// numbers are below strings.
+func (r *ranker) appendRank(buffer []byte, value jsonValue, order rankOrder) (_ []byte, err error) {
+	start, t := len(buffer), order.valueType
+	switch {
+	case value.kind == gjson.Number:
+		if err = value.decodeFraction(&r.numerator, &r.denominator); err == nil {
+			buffer = r.appendContinuedFraction(buffer)
 		}
-		buffer = r.appendContinuedFraction(buffer)
-	case gjson.String:
-		text, err := value.decodeString()
-		if err != nil {
-			return buffer, err
+	case value.kind == gjson.String:
+		var text string
+		if text, err = value.decodeString(); err == nil {
+			buffer, err = order.appendTextRank(buffer, t.decodeText(text))
 		}
-		buffer = append(append(append(buffer, infinityTag), strings.ReplaceAll(text, "\x00", "\x00\xFF")...), 0, 0)
+	case t.kind == kindBoolean && !value.isNull():
+		buffer, err = order.appendTextRank(buffer, value.text)
 	default:
-		return buffer, fmt.Errorf("cannot order by %.40s, expected a number or a string", appendValue(nil, value))
+		err = fmt.Errorf("cannot order by %.40s, expected a number or a string", appendValue(nil, value))
 	}
-	if isDescending {
+	if order.isDescending {
 		invertBytes(buffer[start:])
 	}
-	return buffer, nil
+	return buffer, err
+}
+
+func (o rankOrder) appendTextRank(buffer []byte, text string) ([]byte, error) {
+	if o.valueType.scalar != 0 {
+		value, err := o.valueType.parseScalar(text)
+		return value.AppendSortKey(buffer), err
+	}
+	if position := getNonFiniteOrder(text); o.valueType.kind == kindNumber && position != 0 {
+		// The first byte of a finite number is within longLength of zeroLengthTag.
+		return append(buffer, byte(zeroLengthTag+min(position, 1)*longLength+position)), nil
+	}
+	return o.collation.appendSortKey(append(buffer, infinityTag), text), nil
 }
 
 // appendContinuedFraction appends the terms of a0 + 1/(a1 + 1/(a2 + ...)), of which the last is infinity. That is

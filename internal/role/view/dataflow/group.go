@@ -64,8 +64,6 @@ type groupSet struct {
 	entries sortedmap.Map
 	deltas  []delta
 	lastID  uint64
-	// hasNegativeInfinity says that a term on PostgreSQL has had that rank. See visitEntries.
-	hasNegativeInfinity bool
 	// initialOutputs holds, for each group that a transaction of several chunks has changed, its output before that.
 	initialOutputs     map[string][]byte
 	initialOutputBytes int
@@ -190,7 +188,7 @@ func (g *groupSet) updateOutput(current *group, deltas []delta) {
 	if canHaveFailure {
 		failure, deltas = g.findFailure(current.id), slices.DeleteFunc(deltas, func(d delta) bool { return d.isFailure })
 	}
-	isAmbiguous := s.view.Kind != viewlang.KindProjection && g.updateBoundaries(current, deltas)
+	boundaries, isAmbiguous := g.updateBoundaries(current, deltas)
 	switch s.view.Kind {
 	case viewlang.KindAggregate:
 		g.updateAggregates(current, deltas)
@@ -210,14 +208,19 @@ func (g *groupSet) updateOutput(current *group, deltas []delta) {
 	case len(current.output) > viewlang.MaxRowBytes:
 		s.reportError(outputKey, &viewlang.RowError{Reason: viewlang.ReasonRowSize, Cause: viewlang.ErrRowSize})
 		current.output, g.output = s.view.EncodeFailure(outputKey, viewlang.ErrRowSize), nil
+	case boundaries != nil && s.consumer != nil && !viewlang.IsFailure(current.output):
+		current.output = viewlang.AttachBoundaries(current.output, boundaries)
 	}
 	if failure == nil && viewlang.IsFailure(current.output) {
 		s.pipeline.failureCount++
 	}
 }
 
-// updateBoundaries reports whether the members' output keys come from different values.
-func (g *groupSet) updateBoundaries(current *group, deltas []delta) (isAmbiguous bool) {
+// updateBoundaries returns the boundaries of the members, or that their output keys come from different values.
+func (g *groupSet) updateBoundaries(current *group, deltas []delta) (common []byte, isAmbiguous bool) {
+	if g.stage.view.Kind == viewlang.KindProjection {
+		return nil, false
+	}
 	for i := range deltas {
 		if boundaries := deltas[i].terms.Boundaries; len(boundaries) > 0 {
 			current.boundedCount += deltas[i].getSign()
@@ -225,14 +228,14 @@ func (g *groupSet) updateBoundaries(current *group, deltas []delta) (isAmbiguous
 		}
 	}
 	if current.boundedCount < current.memberCount {
-		return current.boundedCount > 0
+		return nil, current.boundedCount > 0
 	}
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], current.id, boundaryTermNumber)
 	for firstKey := range g.entries.ListPrefix(g.entryKey) {
-		_, fromKey := codec.CutBytes(firstKey[len(g.entryKey):])
-		return g.findNextRank(firstKey[:len(firstKey)-len(fromKey)]) != nil
+		boundaries, fromKey := codec.CutBytes(firstKey[len(g.entryKey):])
+		return slices.Clone(boundaries), g.findNextRank(firstKey[:len(firstKey)-len(fromKey)]) != nil
 	}
-	return false
+	return nil, false
 }
 
 // findNextRank returns the key of the first entry with the prefix g.entryKey after those that start with rankedPrefix, or nil.
@@ -273,7 +276,6 @@ func (g *groupSet) updateAggregates(current *group, deltas []delta) {
 				g.term.DecodeBinary(rank)
 				sum.Add(&g.term, deltas[i].isRetraction)
 			default:
-				g.recordNegativeInfinity(number, rank)
 				g.updateEntry(current.id, &deltas[i], number, rank, value)
 			}
 		}
@@ -300,7 +302,7 @@ func (g *groupSet) updateList(current *group, deltas []delta, hasFailedMember bo
 	for i := range deltas {
 		rank, value := deltas[i].terms.ReadNext()
 		g.updateEntry(current.id, &deltas[i], 0, rank, value)
-		isAffected = g.recordNegativeInfinity(0, rank) || isAffected || bytes.Compare(g.entryKey, current.summary) <= 0
+		isAffected = isAffected || bytes.Compare(g.entryKey, current.summary) <= 0
 	}
 	if hasFailedMember {
 		current.summary = nil
@@ -310,9 +312,6 @@ func (g *groupSet) updateList(current *group, deltas []delta, hasFailedMember bo
 	}
 	g.output = append(resetSlice(g.output), '[')
 	g.summary = append(g.summary[:0], g.appendEntries(current.id, 0, view.Limit)...)
-	if !g.isStableBoundary(g.summary) {
-		g.summary = g.summary[:0]
-	}
 	g.output = append(g.output, ']')
 	g.stage.pipeline.appliedChangeCount += min(current.memberCount, view.Limit) / listEntriesPerChange
 	current.output, current.summary = g.output, g.summary
@@ -362,15 +361,13 @@ func appendEntryPrefix(buffer []byte, groupID uint64, termNumber int) []byte {
 func (g *groupSet) appendEntries(groupID uint64, termNumber, limit int) (lastKey []byte) {
 	g.entryKey = appendEntryPrefix(g.entryKey[:0], groupID, termNumber)
 	count := 0
-	appendEntry := func(key, value []byte) bool {
+	for key, value := range g.entries.ListPrefix(g.entryKey) {
 		if count++; count > 1 {
 			g.output = append(g.output, ',')
 		}
 		if g.output = append(g.output, value...); count == limit || len(g.output) > viewlang.MaxRowBytes {
-			lastKey = key
+			return key
 		}
-		return lastKey == nil
 	}
-	g.visitEntries(termNumber, appendEntry)
-	return lastKey
+	return nil
 }

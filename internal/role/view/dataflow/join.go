@@ -30,7 +30,6 @@ type joinedEvaluation struct {
 // applyJoinedChanges evaluates each affected row without and with the pending changes. Stored contributions
 // would double the memory, and a fan-out would rewrite them all.
 func (s *stage) applyJoinedChanges() {
-	s.pending = append(s.pending, s.listAliasChanges(s.pending, s.index)...)
 	slices.SortFunc(s.pending, func(a, b change.Change) int { return bytes.Compare(a.Key, b.Key) })
 	s.collectAffectedKeys()
 	s.pipeline.appliedChangeCount += len(s.affectedKeys)
@@ -159,7 +158,7 @@ func (s *stage) addAffectedKey(key []byte) {
 func (s *stage) evaluateChunk(keys [][]byte) evaluatedChunk {
 	// The evaluator is not released, because reads expect those of the pool to be unmodified.
 	worker, rows := joinWorker{stage: s, evaluator: s.view.AcquireEvaluator()}, make([]affectedRow, 0, len(keys))
-	worker.evaluator.KeepsKnownFields, worker.evaluator.AreRowsImmutable = s.evaluator.KeepsKnownFields, true
+	worker.evaluator.Consumer, worker.evaluator.AreRowsImmutable = s.evaluator.Consumer, true
 	var loader prefetcher
 	byteCount := 0
 	for batch := range slices.Chunk(keys, prefetchLength) {

@@ -121,19 +121,20 @@ func New(options Options) *Pipeline {
 	if options.Slots != keyspace.AllSlots {
 		isNeeded = func(outputKey []byte) bool { return options.Slots.Contains(keyspace.ComputeSlot(outputKey)) }
 	}
-	last := p.addStage(options.View, isNeeded, p.appendOutput)
+	last := p.addStage(options.View, viewlang.Consumer{}, isNeeded, p.appendOutput)
 	last.failedScopes, last.tableStatuses = failedScopes{}, map[string]change.Change{}
 	return p
 }
 
-func (p *Pipeline) addStage(view *config.View, isNeeded func([]byte) bool, emit func(change.Change)) *stage {
+func (p *Pipeline) addStage(
+	view *config.View, consumer viewlang.Consumer, isNeeded func([]byte) bool, emit func(change.Change),
+) *stage {
 	s := newStage(p, view, isNeeded, emit)
-	if isNeeded != nil {
+	if s.evaluator.Consumer = consumer; isNeeded != nil {
 		isNeeded = s.needsInput
 	}
 	for _, input := range view.InputViews {
-		producer := p.addStage(input, isNeeded, s.receiveChange)
-		producer.consumer, producer.evaluator.KeepsKnownFields = s, true
+		p.addStage(input, view.DescribeUse(input.Name, consumer), isNeeded, s.receiveChange).consumer = s
 	}
 	s.number = keyspace.Slot(len(p.stages))
 	p.stages = append(p.stages, s)

@@ -118,9 +118,7 @@ func (s *stage) addPending(input change.Change) {
 			s.applyChunk()
 		}
 	case s.pipeline.isLoading:
-		for _, loaded := range append(s.listAliasChanges([]change.Change{input}, input.Index), input) {
-			s.writeRow(&loaded)
-		}
+		s.writeRow(&input)
 		return
 	default:
 		s.pendingBytes += len(input.Key) + len(input.Value)

@@ -1,0 +1,128 @@
+package viewlang
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// maxTypeStepCount bounds the visits of nested types, whose number can multiply with each stacked view.
+const maxTypeStepCount = 10_000
+
+// checker type-checks one Definition.
+type checker struct {
+	definition *Definition
+	// rows holds the type of the `from` row, and then that of each join.
+	rows         []*valueType
+	placeholders []boundPlaceholder
+	mistakes     []Mistake
+	// syntaxErrors do not depend on types.
+	syntaxErrors  []Mistake
+	typeText      []byte
+	typeStepCount int
+}
+
+func (c *checker) takeTypeStep() bool {
+	c.typeStepCount++
+	return c.typeStepCount <= maxTypeStepCount
+}
+
+// Compile type-checks the view against the schemas of its input tables, and returns the schema of its output. The uses
+// of a table without a schema are not checked, and the view must then not be evaluated. A view with mistakes refuses
+// every row. Compile must precede any evaluation.
+func (d *Definition) Compile(inputs map[string]*Schema) (*Schema, []Mistake) {
+	if d.from == nil {
+		// Parse has reported an error.
+		return uncheckedSchema, nil
+	}
+	c := &checker{definition: d}
+	output := c.checkDefinition(inputs)
+	if d.TypeText = string(c.typeText); len(c.mistakes) > 0 {
+		d.Refuse(fmt.Errorf("its definition needs an edit: %w", c.mistakes[0].Err))
+		return uncheckedSchema, c.mistakes
+	}
+	return output, nil
+}
+
+// Refuse makes every row of the view fail with cause. It must follow Compile, and precede any evaluation.
+func (d *Definition) Refuse(cause error) {
+	d.refusal, d.isConcatenation, d.TypeText = cause, false, "refused: "+cause.Error()
+}
+
+func (c *checker) checkDefinition(inputs map[string]*Schema) *Schema {
+	d := c.definition
+	d.references, d.refusal, d.readBoundaries, d.copiedBoundaries = nil, nil, 0, 0
+	output := &Schema{partType: textType}
+	for i, name := range d.rowNames {
+		input := cmp.Or(inputs[d.getTable(i)], uncheckedSchema)
+		if i == 0 {
+			c.bindPattern(input)
+		} else {
+			c.checkJoin(&d.Joins[i-1], input)
+		}
+		row := input.row.cloneWithPath([]string{name})
+		if declared, isDeclared := d.declarations[name]; isDeclared {
+			row = c.applyDeclaration(row, declared).cloneWithPath(row.path)
+		}
+		if c.rows = append(c.rows, row); input.partType == uncheckedType {
+			output.partType = uncheckedType
+		}
+		c.typeText = input.key.appendFingerprint(c.typeText)
+	}
+	if d.where != nil {
+		c.compileExpression(d.where, typeBoolean|typeNull)
+	}
+	if d.Kind == KindAggregate {
+		output.row = c.checkAggregates()
+	} else {
+		output.row = c.checkSelection()
+	}
+	if c.checkOutputKey(); output.partType != uncheckedType {
+		output.key = d.key.layout
+	}
+	d.isConcatenation = d.canConcatenate()
+	return output
+}
+
+func (c *checker) checkAggregates() *valueType {
+	fields := map[string]*valueType{}
+	for _, aggregate := range c.definition.Aggregates {
+		fields[aggregate.name] = numberType
+		switch aggregate.Function {
+		case FunctionCount:
+		case FunctionSum:
+			c.compileExpression(aggregate.argument, typeNumber|typeNull)
+		case FunctionMin, FunctionMax:
+			c.checkRank(aggregate.argument, c.definition.collation)
+			fields[aggregate.name] = aggregate.argument.valueType.getCopiedType()
+		}
+	}
+	return newObjectType(fields)
+}
+
+func (c *checker) checkRank(rank *expression, order *collation) {
+	c.compileExpression(rank, typeAny)
+	c.reportResult(rank, c.checkOrder(rank.valueType, order))
+}
+
+func (c *checker) checkSelection() *valueType {
+	d, fields := c.definition, map[string]*valueType{}
+	for _, column := range d.columns {
+		c.compileExpression(column.value, typeAny)
+		fields[column.name] = column.value.valueType.getCopiedType()
+		if column.value.program == nil && column.value.variables[0].valueType.isWholeText {
+			// A whole row is copied as JSON if it is valid JSON.
+			fields[column.name] = &valueType{kind: kindCopyOnly}
+		}
+	}
+	row := newObjectType(fields)
+	if len(d.columns) == 1 && d.columns[0].prefix == "" {
+		row = fields[""]
+	}
+	if d.rank != nil {
+		c.checkRank(d.rank, d.rankCollation)
+	}
+	if d.Kind == KindTop {
+		return newArrayType(row)
+	}
+	return row
+}

@@ -1,0 +1,130 @@
+package viewlang
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
+	"github.com/betterfield/freshpath/internal/viewlang/scalar"
+)
+
+const (
+	citextName  = "citext"
+	varcharName = "character varying"
+)
+
+// typeModifier matches (length) or (precision,scale).
+var typeModifier = regexp.MustCompile(`\((\d+)(?:,(-?\d+))?\)`)
+
+// sqlTypes holds each type that is not opaque, by its name without a modifier.
+var sqlTypes = map[string]*valueType{
+	"smallint": numberType, "integer": numberType, "bigint": numberType,
+	"numeric": numberType, "real": numberType, "double precision": numberType,
+	"text": textType, varcharName: textType, "character": textType, "name": textType, `"char"`: textType,
+	"json": jsonType, "jsonb": jsonType, "hstore": jsonType,
+
+	"boolean":                     booleanType,
+	"enum":                        {kind: kindEnum},
+	citextName:                    {kind: kindInexactText},
+	"uuid":                        newScalarType(scalar.UUID),
+	"date":                        newScalarType(scalar.Date),
+	"time without time zone":      newScalarType(scalar.Time),
+	"time with time zone":         newScalarType(scalar.TimeTZ),
+	"timestamp without time zone": newScalarType(scalar.Timestamp),
+	"timestamp with time zone":    newScalarType(scalar.TimestampTZ),
+}
+
+var opaqueTypesWithOneSpelling = []string{
+	"bit", "bit varying", "bytea", "cidr", "inet", "ltree", "macaddr", "macaddr8", "money", "oid", "pg_lsn",
+	"daterange", "int4range", "int8range", "tsrange", "tstzrange",
+	"datemultirange", "int4multirange", "int8multirange", "tsmultirange", "tstzmultirange",
+}
+
+// Schema describes the keys and the rows of a base table or a view.
+type Schema struct {
+	// key is nil if the keys are arbitrary text, of which a pattern binds parts of partType.
+	key      *keyLayout
+	partType *valueType
+	row      *valueType
+}
+
+var uncheckedSchema = &Schema{partType: uncheckedType, row: uncheckedType}
+
+// NewEmbeddedSchema returns the schema of a table of the embedded source.
+func NewEmbeddedSchema() *Schema { return &Schema{partType: textType, row: jsonType} }
+
+// NewTableSchema returns the schema of a mapped SQL table. No literal between two key columns may be empty.
+func NewTableSchema(table Table) *Schema {
+	var parts []*valueType
+	for i, column := range table.KeyColumns {
+		part := column.buildTextType()
+		part.keyColumn = strconv.Quote(table.From) + column.Name
+		if escape := keyformat.FindMappingFormat(table.KeyLiterals, i); part.canContain(byte(escape)) {
+			part.escape = escape
+		}
+		parts = append(parts, part)
+	}
+	schema := &Schema{key: newKeyLayout(table.KeyLiterals, parts), partType: textType}
+	if table.IsSingleValue {
+		schema.row = table.ValueColumns[0].buildRowType()
+		return schema
+	}
+	fields := map[string]*valueType{}
+	for _, column := range table.ValueColumns {
+		fields[column.Name], _ = column.buildFieldType()
+	}
+	schema.row = newObjectType(fields)
+	return schema
+}
+
+// buildFieldType returns the type of the column's JSON, and the encoding.scale of its text.
+func (c Column) buildFieldType() (_ *valueType, scale int) {
+	name, isArray := strings.CutSuffix(typeModifier.ReplaceAllString(c.Type, ""), "[]")
+	t := &valueType{kind: kindOpaque}
+	if known := sqlTypes[name]; known != nil {
+		t = known.clone()
+	}
+	t.sqlName, t.collation = name, c.Collation
+	if c.IsNondeterministic && t.kind == kindText {
+		t.kind = kindInexactText
+	}
+	// typeModifier admits only integers, and an omitted scale is zero.
+	switch modifier := typeModifier.FindStringSubmatch(c.Type); {
+	case name == "character" && modifier != nil:
+		t.paddedLength, _ = strconv.Atoi(modifier[1])
+	case name == "numeric" && modifier != nil:
+		scale, _ = strconv.Atoi(modifier[2])
+		scale = max(scale, 0)
+	case name == "numeric" || name == "real" || name == "double precision":
+		scale = variableScale
+	}
+	if t.isSQLElement = isArray; isArray {
+		return newArrayType(t), scale
+	}
+	return t, scale
+}
+
+// buildTextType returns the type of PostgreSQL's text of the column.
+func (c Column) buildTextType() *valueType {
+	t, scale := c.buildFieldType()
+	if t.isContainer() {
+		return &valueType{kind: kindOpaque, sqlName: c.Type}
+	}
+	t.scale, t.isQuoted = scale, t.kind == kindNumber || t.kind == kindBoolean
+	t.isColumnText = t.scalar == scalar.Boolean || t.scalar == scalar.Timestamp || t.scalar == scalar.TimestampTZ
+	return t
+}
+
+// buildRowType returns the type of the column as a whole row, which is PostgreSQL's text for all but arrays and bytea.
+func (c Column) buildRowType() *valueType {
+	field, _ := c.buildFieldType()
+	if field.kind == kindNumber || field.isContainer() && c.Type != "hstore" {
+		return field
+	}
+	t := c.buildTextType()
+	if t.isWholeText = t.scalar == 0; c.Type == "bytea" {
+		t.kind = kindText
+	}
+	return t
+}
