@@ -13,8 +13,8 @@ func TestClusterStartsWithAViewThatNeedsARepair(t *testing.T) {
 	const brandConfig = `
 paths: {prices: {tables: [price, brand, brands], budget: 30s}}
 views:
-  brand: {from: "price:<sku>", key: "brand:<row.brand>", aggregate: {n: count()}}
-  brands: {from: "brand:<name>", key: "brands:all", aggregate: {n: count()}}
+  brand: {from: "price:<sku>", key: "brand:<row.brand>", aggregate: {n: count()}, members: {row: {optional brand: any}}}
+  brands: {from: "brand:<name>", key: "brands:all", aggregate: {n: count()}, members: {row: {optional brand: any}}}
 `
 	for name, commandLine := range map[string]string{
 		"failed row":   `set price:a {"brand":["a","b"]}`,

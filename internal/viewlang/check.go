@@ -2,7 +2,9 @@ package viewlang
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 )
 
 // maxTypeStepCount bounds the visits of nested types, whose number can multiply with each stacked view.
@@ -16,8 +18,10 @@ type checker struct {
 	placeholders []boundPlaceholder
 	mistakes     []Mistake
 	// syntaxErrors do not depend on types.
-	syntaxErrors  []Mistake
-	typeText      []byte
+	syntaxErrors []Mistake
+	// usedTypes holds those of all nodes and input key parts.
+	usedTypes     []*valueType
+	keyLiterals   [][]string
 	typeStepCount int
 }
 
@@ -36,11 +40,21 @@ func (d *Definition) Compile(inputs map[string]*Schema) (*Schema, []Mistake) {
 	}
 	c := &checker{definition: d}
 	output := c.checkDefinition(inputs)
-	if d.TypeText = string(c.typeText); len(c.mistakes) > 0 {
+	if d.TypeText = c.formatTypeText(); len(c.mistakes) > 0 {
 		d.Refuse(fmt.Errorf("its definition needs an edit: %w", c.mistakes[0].Err))
 		return uncheckedSchema, c.mistakes
 	}
 	return output, nil
+}
+
+func (c *checker) formatTypeText() string {
+	text := fmt.Appendf(nil, "%q", c.keyLiterals)
+	// Only beside char(n) does varchar differ from text.
+	hasPadding := slices.ContainsFunc(c.usedTypes, func(t *valueType) bool { return t.paddedLength > 0 })
+	for _, t := range c.usedTypes {
+		text = t.appendFingerprint(fmt.Append(text, hasPadding && t.sqlName == varcharName))
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
 // Refuse makes every row of the view fail with cause. It must follow Compile, and precede any evaluation.
@@ -66,7 +80,9 @@ func (c *checker) checkDefinition(inputs map[string]*Schema) *Schema {
 		if c.rows = append(c.rows, row); input.partType == uncheckedType {
 			output.partType = uncheckedType
 		}
-		c.typeText = input.key.appendFingerprint(c.typeText)
+		if input.key != nil {
+			c.usedTypes, c.keyLiterals = append(c.usedTypes, input.key.parts...), append(c.keyLiterals, input.key.literals)
+		}
 	}
 	if d.where != nil {
 		c.compileExpression(d.where, typeBoolean|typeNull)

@@ -112,7 +112,7 @@ func (c *checker) compileExpression(e *expression, accepted typeSet) {
 func (c *compiler) compileNode(node ast.Node) *program {
 	if c.programs[node] == nil {
 		c.programs[node] = c.buildProgram(node)
-		c.typeText = c.programs[node].valueType.appendFingerprint(c.typeText)
+		c.usedTypes = append(c.usedTypes, c.programs[node].valueType)
 	}
 	return c.programs[node]
 }

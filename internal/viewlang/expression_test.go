@@ -110,9 +110,8 @@ func TestNumberInKeyKeepsEveryDigit(t *testing.T) {
 
 func TestCheckSkipsArgumentsOfCallWithWrongCount(t *testing.T) {
 	for _, source := range []string{"first(row.a, 1)", "first(map(row.a, first(map(#, #))), 1)"} {
-		compiled, err := compileExpression(source, map[string]reference{"row": {kind: referenceRow}})
-		require.NoError(t, err)
-		require.ErrorContains(t, compiled.typeError, "does not take 2 arguments")
-		require.Empty(t, compiled.result.references, source)
+		_, mistakes := mustParse(t, minimalView+"select: "+source).Compile(map[string]*Schema{"t": NewEmbeddedSchema()})
+		require.Len(t, mistakes, 1)
+		require.ErrorContains(t, mistakes[0].Err, "does not take 2 arguments")
 	}
 }

@@ -38,16 +38,6 @@ func (l *keyLayout) String() string {
 	return text.String() + l.literals[len(l.parts)]
 }
 
-func (l *keyLayout) appendFingerprint(buffer []byte) []byte {
-	if l == nil {
-		return buffer
-	}
-	for _, part := range l.parts {
-		buffer = part.appendFingerprint(buffer)
-	}
-	return fmt.Appendf(buffer, "%q", l.literals)
-}
-
 // isUntyped reports whether the parts are text from no SQL column, of which a pattern may bind any substring.
 func (l *keyLayout) isUntyped() bool {
 	return !slices.ContainsFunc(l.parts, func(t *valueType) bool { return t.kind != kindText || t.sqlName != "" })

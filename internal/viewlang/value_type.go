@@ -96,9 +96,10 @@ func (t *valueType) String() string {
 	}
 }
 
-// appendFingerprint appends what evaluation depends on, without the types within a container.
+// appendFingerprint appends what evaluation depends on, without the members of an object. It is equal for types that
+// differ only in their range, such as integer and bigint.
 func (t *valueType) appendFingerprint(buffer []byte) []byte {
-	if buffer = fmt.Append(buffer, t.kind, t.scalar, t.encoding, t.isWholeText, t.sqlName); t.element != nil {
+	if buffer = fmt.Append(buffer, t.kind, t.scalar, t.encoding, t.isWholeText); t.element != nil {
 		return t.element.appendFingerprint(buffer)
 	}
 	return append(buffer, ';')

@@ -28,7 +28,7 @@ const minimalView = "from: t:<id>\nkey: v:<id>\n"
 
 // evaluateRow returns the output key and the value of the first term, or two empty strings.
 func evaluateRow(definition *Definition, key, value string) (outputKey, output string, rowError *RowError) {
-	row := Input{Value: ConvertToJSON([]byte(value)), Version: 7}
+	row := Input{Value: definition.ConvertBaseValue([]byte(value)), Version: 7}
 	contribution, rowError := definition.AcquireEvaluator().Evaluate(nil, []byte(key), row, func(int, []byte) Input { return row })
 	keyBytes, terms := Contribution(contribution).Split()
 	_, outputBytes := terms.ReadNext()
@@ -191,7 +191,7 @@ func TestRankOrderMatchesValueOrder(t *testing.T) {
 				values[i] = newStringValue(string(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xFF}), 0, 3).Draw(t, "text")))
 			}
 			var err error
-			ranks[i], err = new(ranker).appendRank(nil, values[i], isDescending)
+			ranks[i], err = new(ranker).appendRank(nil, values[i], rankOrder{valueType: jsonType, isDescending: isDescending})
 			require.NoError(t, err)
 		}
 		expected := int(values[0].kind - values[1].kind)
@@ -252,7 +252,7 @@ func FuzzParseTemplate(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if parts, isMatch := parsed.match(nil, key); isMatch {
+		if parts, isMatch := matchLiterals(nil, parsed.literals, key); isMatch {
 			actual := parsed.literals[0]
 			for i, part := range parts {
 				actual += part + parsed.literals[i+1]

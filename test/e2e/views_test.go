@@ -28,10 +28,12 @@ paths:
   refused:   {tables: [brand_prices], budget: 2s, policy: refuse}
 views:
   sold_out:
+    members: {row: {optional quantity: any}}
     from: stock:{<store>}:<sku>
     where: row.quantity == 0
     key: sold_out:{<store>}:<sku>
   listing:
+    members: {row: {optional cents: any, optional product: any}, product: {optional brand: any}}
     from: price:{<store>}:<sku>
     join:
       product: product:<row.product>
@@ -42,6 +44,7 @@ views:
     key: brand_prices:<row.brand>
     aggregate: {n: count(), total: sum(row.cents), low: min(row.cents), high: max(row.cents)}
   cheapest:
+    members: {row: {optional cents: any}}
     from: price:{<store>}:<sku>
     key: cheapest:{<store>}
     top: {limit: 2, by: row.cents, order: ascending}
@@ -162,6 +165,7 @@ views:
       product: product:<row.product>
     key: listing:{<store>}:<sku>
     select: product
+    members: {row: {optional product: any}}
 `
 
 // loadListings returns the keys of rowCount listings of one product.
@@ -264,7 +268,8 @@ func (c *cluster) applyListingView(label string) {
 	text := fmt.Sprintf(changingViews, "", "")
 	if label != "" {
 		text = fmt.Sprintf(changingViews, "listings: {tables: [listing], budget: 5s, policy: degrade}", fmt.Sprintf(
-			`listing: {from: "price:{<store>}:<sku>", join: {product: "product:<row.product>"}, key: "listing:{<store>}:<sku>", select: '"%s"'}`, label))
+			`listing: {from: "price:{<store>}:<sku>", join: {product: "product:<row.product>"}, key: "listing:{<store>}:<sku>", select: '"%s"',
+    members: {row: {optional product: any}}}`, label))
 	}
 	output, exitCode := testcluster.RunProgram(c.t, getBinary(c.t), "config", "apply", testcluster.WriteFile(c.t, "freshpath.yaml", text), "--dir", c.directory, "--force")
 	require.Zero(c.t, exitCode, output)

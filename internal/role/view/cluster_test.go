@@ -106,6 +106,7 @@ func (s *fakeSnapshot) ReadRows(int) (change.Batch, error) {
 // builtCardYAML has the rows of the default card. Its unused join on a field makes builders maintain it.
 const builtCardYAML = `views:
   card:
+    members: {row: {optional substitute: any}}
     from: price:<id>
     join: {stock: "stock:<id>", substitute: "stock:<row.substitute>"}
     key: card:<id>
@@ -115,7 +116,8 @@ const builtCardYAML = `views:
 // parseWithBuiltViews does the same for sold_out.
 func parseWithBuiltViews(t *testing.T, content string) *config.Config {
 	beforeViews, views, _ := strings.Cut(content, "views:\n")
-	views = strings.Replace(views, "  sold_out:\n", "  sold_out:\n    join: {substitute: 'stock:<row.substitute>'}\n", 1)
+	views = strings.Replace(views, "  sold_out:\n    members: {row: {",
+		"  sold_out:\n    join: {substitute: 'stock:<row.substitute>'}\n    members: {row: {optional substitute: any, ", 1)
 	return viewtest.ParseConfig(t, beforeViews+builtCardYAML+views)
 }
 

@@ -25,7 +25,8 @@ func TestBackfillEvaluatesEachRowOnce(t *testing.T) {
 paths: {all: {tables: [price, total, deal], budget: 5s, policy: refuse}}
 views:
   total: {from: "price:<id>", key: "total:all", aggregate: {n: count()}}
-  deal: {from: "price:<id>", join: {total: "total:all"}, key: "deal:<id>", select: total.n / row.cents}
+  deal: {from: "price:<id>", join: {total: "total:all"}, key: "deal:<id>", select: total.n / row.cents,
+    members: {row: {cents: number}}}
 `).FindTable([]byte("deal")).View
 	d := newDataset(view, keyspace.AllSlots, newViewMetrics(prometheus.NewRegistry(), slog.New(slog.DiscardHandler), "deal"))
 	restore, err := d.BeginReset(2)
@@ -68,7 +69,8 @@ func TestFanOutStopsAtMemoryLimit(t *testing.T) {
 	const content = `
 paths: {all: {tables: [price, stock, card, product, copied], budget: 5s, policy: refuse}}
 views:
-  copied: {from: "price:<id>", join: {product: "product:<row.product>"}, key: "copied:<id>:x", select: product}
+  copied: {from: "price:<id>", join: {product: "product:<row.product>"}, key: "copied:<id>:x", select: product,
+    members: {row: {product: any}}}
 builder: {max_memory: 16MiB}
 `
 	runCluster(t, 1, content, func(t *testing.T, c *testCluster) {

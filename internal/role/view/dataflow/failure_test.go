@@ -62,7 +62,8 @@ func TestFailedProjectionFailsOnlyItsGroupInTheViewAbove(t *testing.T) {
 paths:
   all: {tables: [price, unit, brand], budget: 2s, policy: refuse}
 views:
-  unit: {from: "price:<id>", key: "unit:<id>", where: row.cents > 0, select: {cents: row.cents / row.grams, brand: row.brand}}
+  unit: {from: "price:<id>", key: "unit:<id>", where: row.cents > 0, select: {cents: row.cents / row.grams, brand: row.brand},
+    members: {row: {optional cents: any, optional grams: any, optional brand: any}}}
   brand: {from: "unit:<id>", key: "brand:<row.brand>", aggregate: {n: count()}}
 `).FindTable([]byte("brand")).View, keyspace.AllSlots)
 	h.writeRows(t, 2, "price:1", `{"brand":"a","cents":1,"grams":0}`, "price:2", `{"brand":"b","cents":1,"grams":1}`, "price:3", `{"brand":"c"}`)

@@ -24,10 +24,15 @@ paths:
   others: {tables: [sold_out, listing, brand_prices, product_price, cheapest, price_sales, family], budget: 2s, policy: refuse}
 views:
   sold_out:
+    members: {row: {optional quantity: any}}
     from: stock:{<store>}:<sku>
     where: row.quantity == 0
     key: sold_out:{<store>}:<sku>
   listing:
+    members:
+      row: {optional cents: any, optional product: any}
+      product: {optional brand: any}
+      brand: {optional name: any}
     from: price:{<store>}:<sku>
     join:
       product: product:<row.product>
@@ -40,10 +45,12 @@ views:
     key: brand_prices:<row.brand>
     aggregate: {n: count(), total: sum(row.cents), low: min(row.cents), high: max(row.cents)}
   product_price:
+    members: {row: {optional cents: any, optional product: any}}
     from: price:{<store>}:<sku>
     key: product_price:<row.product>
     select: row.cents
   cheapest:
+    members: {row: {optional cents: any}, stock: {optional quantity: any}}
     from: price:{<store>}:<sku>
     join:
       stock: stock:{<store>}:<sku>
@@ -52,12 +59,14 @@ views:
     top: {limit: 2, by: row.cents, order: ascending}
     select: sku
   price_sales:
+    members: {row: {optional cents: any}}
     from: price:{<store>}:<sku>
     join:
       sales: sku_sales:{<store>}:<sku>
     key: price_sales:<sku>:<store>
     select: {cents: row.cents, units: sales.units}
   family:
+    members: {row: {optional parent: any}, parent: {optional brand: any}}
     from: product:<id>
     join:
       parent: product:<row.parent>
