@@ -8,6 +8,7 @@ import (
 
 	"github.com/betterfield/freshpath/internal/protocol/freshness"
 	"github.com/betterfield/freshpath/internal/protocol/keyspace"
+	"github.com/betterfield/freshpath/internal/viewlang"
 )
 
 // ErrInvalidKey reports a key that is too long or belongs to no configured table.
@@ -29,8 +30,8 @@ type Config struct {
 	// PathsVersion is the version of the last configuration in which a table left its path, or zero.
 	PathsVersion uint64
 	// Text is the content that Parse was given, in UTF-8.
-	Text string
-	Typing Typing
+	Text     string
+	Typing   Typing
 	fileName string
 	// strictError holds the mistakes for which only Load refuses Text.
 	strictError error
@@ -56,6 +57,8 @@ type Table struct {
 	Path  *Path
 	// View is nil for a base table.
 	View *View
+	// Schema is nil for a view with a Refusal, and for a SQL table that Typing.Tables lacks.
+	Schema *viewlang.Schema
 	// BaseTables are View.BaseTables, or the table itself.
 	BaseTables []string
 	// AffectedPaths are Path and the paths of all views over this table, direct or not. A commit

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
-	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 const (
@@ -61,29 +60,6 @@ func (t *PostgresTable) GetName() string {
 // mapsColumns reports whether each row of the base table called name is a JSON object of SQL columns.
 func (p *Postgres) mapsColumns(name string) bool {
 	return slices.ContainsFunc(p.Tables, func(table PostgresTable) bool { return table.GetName() == name && table.ValueColumn == "" })
-}
-
-// findKeyLayout returns the layout of the keys of the base table called name, which is empty without a mapping.
-func (p *Postgres) findKeyLayout(name string) (layout keyformat.Layout) {
-	index := slices.IndexFunc(p.Tables, func(table PostgresTable) bool { return table.GetName() == name })
-	// An empty separator has been reported.
-	if index < 0 || slices.Contains(p.Tables[index].KeyLiterals[:len(p.Tables[index].KeyColumns)], "") {
-		return layout
-	}
-	table := &p.Tables[index]
-	layout.Literals = table.KeyLiterals
-	layout.Row.Part = keyformat.Part{Format: keyformat.Plain, Origin: keyformat.Origin{Table: name, Column: table.ValueColumn}}
-	if table.ValueColumn != "" {
-		layout.Row.Origin.Spelling = keyformat.SpellingValue
-	}
-	for i, column := range table.KeyColumns {
-		part := keyformat.Part{Format: keyformat.FindMappingFormat(table.KeyLiterals, i), Origin: keyformat.Origin{Table: name, Column: column, Spelling: keyformat.SpellingColumnText}}
-		if table.ValueColumn == "" && (len(table.Columns) == 0 || slices.Contains(table.Columns, column)) {
-			part.Column = column
-		}
-		layout.Parts = append(layout.Parts, part)
-	}
-	return layout
 }
 
 // parsePostgres returns nil for an omitted section. tables are those of the linked configuration.

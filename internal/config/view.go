@@ -8,13 +8,12 @@ import (
 
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 	"github.com/betterfield/freshpath/internal/viewlang"
-	"github.com/betterfield/freshpath/internal/viewlang/keyformat"
 )
 
 const (
 	// viewSemanticsVersion is part of every fingerprint. Raise it when a release computes different
 	// rows from the same definition, so that builders and caches discard the old ones.
-	viewSemanticsVersion = 5
+	viewSemanticsVersion = 6
 	// maxViewStageCount bounds the views that one view evaluates: itself and those it reads, directly or not.
 	maxViewStageCount = 16
 )
@@ -32,9 +31,20 @@ type View struct {
 	Fingerprint string
 	// CanEscalate says that AppendInputKey and AppendRow give a row from base tables.
 	CanEscalate bool
+	// Mistakes are the type errors of the definition, each with its file and line.
+	Mistakes []error
+	// Refusal is empty, or says why every row is refused: the view or one below it has a mistake, or else
+	// AwaitsColumns, because Typing.Tables lacks one of its base tables.
+	Refusal       string
+	AwaitsColumns bool
+	// IsUntyped says that the view is among Typing.UntypedViews. MigratedYAML is then its entry of `views` in today's
+	// language, unless that is the written one.
+	IsUntyped    bool
+	MigratedYAML string
 
+	// writtenText is the CanonicalText before a migration.
+	writtenText      string
 	stageCount       int
-	keyLayout        keyformat.Layout
 	isComputedOnRead bool
 }
 
@@ -52,7 +62,7 @@ func (v *View) IsPartitionedBy(baseTable string) bool {
 // parseView reads the definition of the view called field.Name.
 func parseView(field yamlfile.Field) *View {
 	definition := viewlang.Parse(field)
-	view := &View{Definition: definition, Inputs: []string{definition.FromTable}}
+	view := &View{Definition: definition, Inputs: []string{definition.FromTable}, writtenText: definition.CanonicalText}
 	for _, join := range definition.Joins {
 		if !slices.Contains(view.Inputs, join.Table) {
 			view.Inputs = append(view.Inputs, join.Table)
@@ -63,6 +73,7 @@ func parseView(field yamlfile.Field) *View {
 
 // linkViews completes each view that is attached to a table.
 func (b *builder) linkViews() {
+	b.buildBaseSchemas()
 	for _, declaration := range b.views {
 		view := declaration.view
 		if table := b.findTable(view.Name); table == nil || table.View != view {
@@ -76,12 +87,6 @@ func (b *builder) linkViews() {
 			if slices.Contains(view.VersionedTables, input.Name) {
 				declaration.field.Fail("the version of a row of view %q cannot be read, because it can differ between builders", input.Name)
 			}
-			fields := input.ListOutputFields()
-			for _, field := range view.ListFields(input.Name) {
-				if fields != nil && !slices.Contains(fields, field) {
-					declaration.field.FailUnlessStored("the rows of view %q have no field %.80q; %s", input.Name, field, yamlfile.SuggestName(field, fields))
-				}
-			}
 		}
 	}
 }
@@ -91,42 +96,30 @@ func (b *builder) linkView(view *View) {
 	if view.stageCount > 0 {
 		return
 	}
-	view.stageCount, view.CanBaseRowsFail = 1, b.config.Postgres != nil
-	text := fmt.Appendf(nil, "%d;%s", viewSemanticsVersion, view.CanonicalText)
+	view.stageCount = 1
 	for _, name := range view.Inputs {
 		input := b.findTable(name).View
 		if input == nil {
 			view.BaseTables = append(view.BaseTables, name)
-			if b.config.Postgres != nil && b.config.Postgres.mapsColumns(name) {
-				view.ColumnTables, text = append(view.ColumnTables, name), fmt.Appendf(text, "columns of %s;", name)
-			}
 			continue
 		}
 		b.linkView(input)
-		view.InputViews, view.ReadsViews = append(view.InputViews, input), true
-		view.BaseTables = append(view.BaseTables, input.BaseTables...)
+		view.InputViews, view.BaseTables = append(view.InputViews, input), append(view.BaseTables, input.BaseTables...)
 		view.stageCount = min(view.stageCount+input.stageCount, maxViewStageCount+1)
-		text = append(text, input.Fingerprint...)
 	}
 	view.BaseTables = slices.Compact(slices.Sorted(slices.Values(view.BaseTables)))
-	view.CanEscalate = view.HasKnownInputKeys() && len(view.InputViews) == 0
-	// This precedes the layouts. They can only give a tag with an escape another spelling, which a cache reads from another shard.
-	view.isComputedOnRead = view.CanEscalate && !slices.ContainsFunc(view.BaseTables, func(name string) bool { return !view.IsPartitionedBy(name) })
-	text = fmt.Append(text, b.applyKeyLayouts(view))
-	digest := sha256.Sum256(text)
-	view.Fingerprint = hex.EncodeToString(digest[:12])
-}
-
-// applyKeyLayouts returns the layout of each input of view, whose input views must be linked.
-func (b *builder) applyKeyLayouts(view *View) map[string]keyformat.Layout {
-	layouts := map[string]keyformat.Layout{}
+	b.compileView(view)
+	view.CanBaseRowsFail, view.ReadsViews = b.config.Postgres != nil, len(view.InputViews) > 0
+	text := fmt.Appendf(nil, "%d;%s%q", viewSemanticsVersion, view.CanonicalText, view.TypeText)
 	for _, name := range view.Inputs {
 		if input := b.findTable(name).View; input != nil {
-			layouts[name] = input.keyLayout
-		} else if b.config.Postgres != nil {
-			layouts[name] = b.config.Postgres.findKeyLayout(name)
+			text = append(text, input.Fingerprint...)
+		} else if b.config.Postgres != nil && b.config.Postgres.mapsColumns(name) {
+			view.ColumnTables, text = append(view.ColumnTables, name), fmt.Appendf(text, "columns of %s;", name)
 		}
 	}
-	view.keyLayout = view.ApplyKeyLayouts(layouts)
-	return layouts
+	digest := sha256.Sum256(text)
+	view.Fingerprint = hex.EncodeToString(digest[:12])
+	view.CanEscalate = view.HasKnownInputKeys() && len(view.InputViews) == 0
+	view.isComputedOnRead = view.CanEscalate && !slices.ContainsFunc(view.BaseTables, func(name string) bool { return !view.IsPartitionedBy(name) })
 }

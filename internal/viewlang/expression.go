@@ -33,6 +33,8 @@ type expression struct {
 	// Without a program, the expression is its only variable, copied without decoding.
 	program   *program
 	variables []*variable
+	// programs holds that of each compiled node.
+	programs map[ast.Node]*program
 }
 
 func (e *expression) usesOnlyKeyParts() bool {
@@ -100,7 +102,7 @@ type compiler struct {
 func (c *checker) compileExpression(e *expression, accepted typeSet) {
 	e.variables = nil
 	nodes := &compiler{checker: c, expression: e, programs: map[ast.Node]*program{}, elementType: uncheckedType}
-	e.program = nodes.convertOperand(e.tree, e.tree, accepted)
+	e.program, e.programs = nodes.convertOperand(e.tree, e.tree, accepted), nodes.programs
 	if e.valueType = e.program.valueType; e.program.variable != nil {
 		e.program, e.variables = nil, []*variable{e.program.variable}
 	}

@@ -9,6 +9,8 @@ type Column struct {
 	Type string
 	// Collation is the name of the column's collation, or empty if that orders by bytes.
 	Collation string
+	// Locale is that of Collation, such as "en" or "en_US.UTF-8", or empty if the collation has rules of its own.
+	Locale string
 	// IsNondeterministic says that the collation can call different bytes equal.
 	IsNondeterministic bool
 }

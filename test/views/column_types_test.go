@@ -52,7 +52,9 @@ var (
 	lookupLayouts = []string{"<value>", "{<value>}", "{<value>}:<kind>", "<value>:<kind>", "<kind>:<value>", "<value>-<kind>"}
 )
 
-func selectRandom[T any](random *rand.Rand, candidates []T) T { return candidates[random.IntN(len(candidates))] }
+func selectRandom[T any](random *rand.Rand, candidates []T) T {
+	return candidates[random.IntN(len(candidates))]
+}
 
 func quoteSQL(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
 

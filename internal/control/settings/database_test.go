@@ -40,7 +40,9 @@ func (d unreachableDatabase) CheckConfig(_, next *config.Config, _ bool) (config
 	return next.Typing, d
 }
 
-func (unreachableDatabase) UpdateTyping(_ string, recorded config.Typing) config.Typing { return recorded }
+func (unreachableDatabase) UpdateTyping(_ string, recorded config.Typing) config.Typing {
+	return recorded
+}
 
 func TestUnreachableDatabaseRefusesNoChange(t *testing.T) {
 	authority := NewAuthority(nil, unreachableDatabase{error: errors.New("timeout")})

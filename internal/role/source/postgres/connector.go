@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/environment"
 	"github.com/betterfield/freshpath/internal/protocol/watch"
+	"github.com/betterfield/freshpath/internal/role/source/postgres/catalog"
 	"github.com/betterfield/freshpath/internal/store/storage"
 	"github.com/betterfield/freshpath/internal/transport/wire"
 	"github.com/betterfield/freshpath/internal/write"

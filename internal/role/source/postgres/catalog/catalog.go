@@ -94,8 +94,6 @@ type Catalog struct {
 	hasExternalFencing bool
 	// unusedLocale is the database's lc_monetary, if that formats money otherwise than the connector does by default.
 	unusedLocale string
-	// hasDefaultMoneyFormat says that the connection formats money as the locale C does.
-	hasDefaultMoneyFormat bool
 	// partitionOIDs are the leaves of all partitioned tables.
 	partitionOIDs []uint32
 	// publication is nil if it does not exist.

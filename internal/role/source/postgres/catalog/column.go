@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/betterfield/freshpath/internal/config"
 	"github.com/betterfield/freshpath/internal/config/yamlfile"
 )
 

@@ -36,7 +36,6 @@ const settingsSQL = `SELECT current_setting('server_version_num')::integer, quot
 	current_setting('max_slot_wal_keep_size'), current_setting('fsync'), current_setting('synchronous_standby_names'), current_setting('cluster_name'),
 	coalesce(current_setting('synchronized_standby_slots', true), ''),
 	(SELECT CASE WHEN current_setting('` + URLLocaleSetting + `', true) <> '' OR reset_val ~ '^(C|POSIX|en_US)([.]|$)' THEN '' ELSE reset_val END FROM pg_settings WHERE name = 'lc_monetary'),
-	(-1234567)::money::text = '-$1,234,567.00',
 	ARRAY(SELECT slot_name::text FROM pg_replication_slots WHERE NOT starts_with(slot_name, $1) ORDER BY 1),
 	ARRAY(SELECT oid::regprocedure::text FROM pg_proc WHERE proname = ANY ($2::name[]) AND pronamespace = 'pg_catalog'::regnamespace
 		AND NOT has_function_privilege(oid, 'EXECUTE') ORDER BY 1)`
@@ -52,7 +51,7 @@ func checkServerVersion(version int) error {
 func (c *Catalog) checkSettings(row pgx.Row) error {
 	var walLevel, keepSize, fsync, serverName, heldSlots string
 	var otherSlots, deniedFunctions []string
-	if err := row.Scan(&c.serverVersion, &c.role, &walLevel, &keepSize, &fsync, &c.StandbyNames, &serverName, &heldSlots, &c.unusedLocale, &c.hasDefaultMoneyFormat, &otherSlots, &deniedFunctions); err != nil {
+	if err := row.Scan(&c.serverVersion, &c.role, &walLevel, &keepSize, &fsync, &c.StandbyNames, &serverName, &heldSlots, &c.unusedLocale, &otherSlots, &deniedFunctions); err != nil {
 		return err
 	}
 	if err := checkServerVersion(c.serverVersion); err != nil {

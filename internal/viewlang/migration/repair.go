@@ -1,0 +1,171 @@
+package migration
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/expr-lang/expr/ast"
+	"golang.org/x/text/language"
+
+	"github.com/betterfield/freshpath/internal/viewlang"
+	"github.com/betterfield/freshpath/internal/viewlang/scalar"
+)
+
+var (
+	orderingOperators = []string{"<", "<=", ">", ">=", "min", "max"}
+	// moneyText matches an amount as the default locale spells it.
+	moneyText = regexp.MustCompile(`^-?\$\d{1,3}(,\d{3})*\.\d\d$`)
+	// firstInstants holds, for each type, the text that completes a prefix to the lowest value that has it.
+	firstInstants = map[scalar.Type]string{
+		scalar.Date: "0000-01-01", scalar.Time: "00:00:00",
+		scalar.Timestamp: "0000-01-01T00:00:00", scalar.TimestampTZ: "0000-01-01T00:00:00+00:00",
+	}
+)
+
+// repairMistakes declares members first, because the other mistakes can follow from their types.
+func (m *migrator) repairMistakes() {
+	changeCount := m.changeCount
+	for _, mistake := range m.Mistakes {
+		if mistake.Member != nil {
+			m.declareMember(mistake.Member)
+		}
+	}
+	if m.changeCount > changeCount {
+		return
+	}
+	var collated []*viewlang.TypedExpression
+	for _, e := range m.Definition.ListExpressions() {
+		for _, mistake := range m.Mistakes {
+			if _, isInExpression := e.DescribeNode(mistake.Operand); isInExpression {
+				m.repairOperand(e, mistake)
+			} else if mistake.NeedsCollation && mistake.Field.Node == e.Field.Node {
+				collated = append(collated, e)
+			}
+		}
+	}
+	m.nameCollation(collated)
+}
+
+// declareMember declares path as optional and of any type, which is how every member was read.
+func (m *migrator) declareMember(path []string) {
+	node := m.addEntry(m.view.Node, "members", "")
+	for i, name := range path {
+		if i > 0 && name != "*" {
+			name = "optional " + name
+		}
+		node = m.addEntry(node, name, "any")
+	}
+}
+
+// nameCollation names the language of the columns that expressions order, if they have a single one.
+func (m *migrator) nameCollation(expressions []*viewlang.TypedExpression) {
+	languages, top := map[string]bool{}, findEntry(m.view.Node, "top")
+	owner := top
+	for _, e := range expressions {
+		ordered := []ast.Node{e.Tree}
+		visitNodes(e.Tree, func(node ast.Node) {
+			if slices.Contains(orderingOperators, getOperator(node)) {
+				ordered = append(ordered, listOperands(node)...)
+			}
+		})
+		for _, node := range ordered {
+			if nodeType, _ := e.DescribeNode(node); nodeType.Collation != "" {
+				languages[m.findLanguage(nodeType.Collation)] = true
+			}
+		}
+		if len(ordered) > 1 || top == nil || e.Field.Node != findEntry(top, "by") {
+			owner = m.view.Node
+		}
+	}
+	if names := slices.Collect(maps.Keys(languages)); len(names) == 1 && names[0] != "" {
+		m.addEntry(owner, "collate", names[0])
+	}
+}
+
+// findLanguage returns the language tag of the named collation, or "".
+func (m *migrator) findLanguage(collation string) string {
+	for _, name := range slices.Sorted(maps.Keys(m.tables)) {
+		for _, column := range slices.Concat(m.tables[name].KeyColumns, m.tables[name].ValueColumns) {
+			if column.Collation != collation {
+				continue
+			}
+			// A locale of the C library ends with its encoding.
+			locale, _, _ := strings.Cut(column.Locale, ".")
+			if tag, err := language.Parse(locale); err == nil {
+				return tag.String()
+			}
+		}
+	}
+	return ""
+}
+
+// repairOperand makes the operand of mistake text, where an operation on its text was right.
+func (m *migrator) repairOperand(e *viewlang.TypedExpression, mistake viewlang.Mistake) {
+	operandType, _ := e.DescribeNode(mistake.Operand)
+	parent := ast.Find(e.Tree, func(node ast.Node) bool { return slices.Contains(listOperands(node), mistake.Operand) })
+	operator := getOperator(parent)
+	others := slices.DeleteFunc(slices.Clone(listOperands(parent)), func(node ast.Node) bool { return node == mistake.Operand })
+	if len(others) != 1 {
+		// The placeholder of a join that spans key parts is text that is already a part of a key.
+		if operandType.IsSpan || parent == nil && !e.IsJoinedValue && m.isJoin(e) {
+			m.editor.wrapInCall(e, mistake.Operand, mistake.Function)
+		}
+		return
+	}
+	otherType, _ := e.DescribeNode(others[0])
+	isTextual := operandType.IsSpan || operator == "+" && otherType.HoldsStrings
+	if slices.Contains(orderingOperators, operator) {
+		m.completePrefix(e, parent, operandType)
+	} else if literals := listLiterals(others[0]); literals != nil {
+		isTextual = isTextual || !slices.ContainsFunc(literals, func(text string) bool { return !isOnlySpelling(operandType, text) })
+	} else {
+		// A key part was a string, and so was a date or a uuid.
+		isString := operandType.IsQuoted || operandType.Scalar != 0
+		isTextual = isTextual || isString && otherType.IsVariable && otherType.HoldsStrings && otherType.Scalar == 0
+	}
+	if isTextual {
+		m.editor.wrapInCall(e, mistake.Operand, mistake.Function)
+	}
+}
+
+func (m *migrator) isJoin(e *viewlang.TypedExpression) bool {
+	joins := findEntry(m.view.Node, "join")
+	return joins != nil && slices.Contains(joins.Content, e.Field.Node)
+}
+
+// listLiterals returns nil unless node is a string literal, or an array of those.
+func listLiterals(node ast.Node) (texts []string) {
+	elements := []ast.Node{node}
+	if array, isArray := node.(*ast.ArrayNode); isArray {
+		elements = array.Nodes
+	}
+	for _, element := range elements {
+		literal, isLiteral := element.(*ast.StringNode)
+		if !isLiteral {
+			return nil
+		}
+		texts = append(texts, literal.Value)
+	}
+	return texts
+}
+
+// isOnlySpelling reports whether text equals exactly the values of t that have that text.
+func isOnlySpelling(t viewlang.NodeType, text string) bool {
+	return t.SQLName == "money" && moneyText.MatchString(text) || t.SQLName == "citext" && strings.ToLower(text) == strings.ToUpper(text)
+}
+
+// completePrefix repairs `day >= '2027-03'` and `day < '2028'`, whose literal stands for the first instant that has it.
+func (m *migrator) completePrefix(e *viewlang.TypedExpression, parent ast.Node, operandType viewlang.NodeType) {
+	literalIndex, isBound := map[string]int{">=": 1, "<": 1, "<=": 0, ">": 0}[getOperator(parent)]
+	literal, isLiteral := listOperands(parent)[literalIndex].(*ast.StringNode)
+	first := firstInstants[operandType.Scalar]
+	if !isBound || !isLiteral || len(literal.Value) >= len(first) {
+		return
+	}
+	completed := literal.Value + first[len(literal.Value):]
+	if _, isValid := operandType.Scalar.Parse(completed); isValid {
+		m.editor.replaceLiteral(e, literal, completed)
+	}
+}
