@@ -29,6 +29,10 @@ func (c *compiler) findMemberType(node ast.Node, parent *valueType, name string)
 		return member{valueType: uncheckedType}
 	}
 	for _, path := range found.undeclaredPaths {
+		if path == nil {
+			// Only a number, text or a boolean is computed without a type, and its members are null.
+			continue
+		}
 		err := fmt.Errorf("the JSON member %s is not declared; add %s to the view", formatPath(path), formatDeclaration(path))
 		if len(parent.members) > 0 {
 			err = fmt.Errorf("%w, or correct it: %s", err, yamlfile.SuggestName(name, listSortedKeys(parent.members)))

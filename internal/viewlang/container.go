@@ -33,7 +33,7 @@ type container struct {
 type member struct {
 	*valueType
 	isRequired bool
-	// undeclaredPaths holds the declarations that the read of the member lacks.
+	// undeclaredPaths holds the declarations that the read of the member lacks. One is nil if its parent is computed.
 	undeclaredPaths [][]string
 }
 
@@ -79,7 +79,7 @@ func (t *valueType) findMember(name string) member {
 		if isElementName(name) || t.element != nil {
 			path[len(t.path)] = elementName
 		}
-		if found = t.findUnnamedMember(name, path); found.valueType == nil {
+		if found = t.findUnnamedMember(name); found.valueType == nil {
 			return found
 		}
 	}
@@ -95,7 +95,7 @@ func (t *valueType) findMember(name string) member {
 }
 
 // findUnnamedMember requires a decoded value for anyMember of an object or of an array literal.
-func (t *valueType) findUnnamedMember(name string, path []string) (found member) {
+func (t *valueType) findUnnamedMember(name string) (found member) {
 	switch isElement := isElementName(name); {
 	case t.element != nil && (isElement || t.kind == kindJSON):
 		found.valueType = t.element
@@ -115,8 +115,8 @@ func (t *valueType) findUnnamedMember(name string, path []string) (found member)
 		found.valueType = t
 	case t.kind == kindJSON && isElement:
 		found.valueType = jsonType
-	case t.kind == kindJSON && t.path != nil:
-		return member{valueType: jsonType, undeclaredPaths: [][]string{path}}
+	case t.kind == kindJSON:
+		return member{valueType: jsonType, undeclaredPaths: [][]string{nil}}
 	}
 	return found
 }

@@ -110,7 +110,7 @@ func TestNumberInKeyKeepsEveryDigit(t *testing.T) {
 
 func TestCheckSkipsArgumentsOfCallWithWrongCount(t *testing.T) {
 	for _, source := range []string{"first(row.a, 1)", "first(map(row.a, first(map(#, #))), 1)"} {
-		_, mistakes := mustParse(t, minimalView+"select: "+source).Compile(map[string]*Schema{"t": NewEmbeddedSchema()})
+		_, mistakes := mustParse(t, minimalView+"select: '"+source+"'").Compile(map[string]*Schema{"t": NewEmbeddedSchema()})
 		require.Len(t, mistakes, 1)
 		require.ErrorContains(t, mistakes[0].Err, "does not take 2 arguments")
 	}

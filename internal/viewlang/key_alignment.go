@@ -57,7 +57,8 @@ func (l *keyLayout) alignPattern(literals []string) ([]segment, error) {
 
 func (a *aligner) alignFrom(patternOffset, layoutOffset int) ([]segment, bool) {
 	pattern, layout := a.patternText[patternOffset:], a.layoutText[layoutOffset:]
-	for pattern != "" && layout != "" && pattern[0] == layout[0] && pattern[:1] != partMarker {
+	followsLiteral := startWithSameLiteral(pattern, layout)
+	for startWithSameLiteral(pattern, layout) {
 		pattern, layout, patternOffset, layoutOffset = pattern[1:], layout[1:], patternOffset+1, layoutOffset+1
 	}
 	isPlaceholder, isPart := strings.HasPrefix(pattern, partMarker), strings.HasPrefix(layout, partMarker)
@@ -77,7 +78,11 @@ func (a *aligner) alignFrom(patternOffset, layoutOffset int) ([]segment, bool) {
 			return slices.Insert(rest, 0, next), true
 		}
 	}
-	for length := 0; isPart && length <= len(pattern); length++ {
+	// Text of the pattern lies within a part only if the pattern has the literals on both sides of that.
+	for length := 0; isPart && followsLiteral && length <= len(pattern); length++ {
+		if len(layout) > 1 && !startWithSameLiteral(pattern[length:], layout[1:]) {
+			continue
+		}
 		if rest, isAligned := a.alignFrom(patternOffset+length, layoutOffset+1); isAligned {
 			if next.pieces = strings.Split(pattern[:length], partMarker); a.canHoldPieces(next.partIndex, next.pieces) {
 				return slices.Insert(rest, 0, next), true
@@ -86,6 +91,10 @@ func (a *aligner) alignFrom(patternOffset, layoutOffset int) ([]segment, bool) {
 	}
 	a.isDeadEnd[[2]int{patternOffset, layoutOffset}] = true
 	return nil, false
+}
+
+func startWithSameLiteral(pattern, layout string) bool {
+	return pattern != "" && pattern[:1] != partMarker && strings.HasPrefix(layout, pattern[:1])
 }
 
 // canHoldPieces reports whether the part at index can consist of pieces with whole characters between them.

@@ -25,6 +25,12 @@ type ranker struct{ numerator, denominator, quotient, remainder big.Int }
 // numbers are below strings.
 func (r *ranker) appendRank(buffer []byte, value jsonValue, order rankOrder) (_ []byte, err error) {
 	start, t := len(buffer), order.valueType
+	if t.kind == kindNumber && t.isQuoted && value.kind == gjson.String {
+		// The text of a number has no JSON escapes.
+		if text, _ := value.decodeString(); getNonFiniteOrder(t.decodeText(text)) == 0 {
+			value = jsonValue{kind: gjson.Number, text: t.decodeText(text)}
+		}
+	}
 	switch {
 	case value.kind == gjson.Number:
 		if err = value.decodeFraction(&r.numerator, &r.denominator); err == nil {
